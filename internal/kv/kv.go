@@ -1,0 +1,81 @@
+// Package kv defines the ordered key-value interfaces that the log and the
+// state machine are stored through. Production uses Pebble (package pebblekv);
+// the simulator uses memory with crash semantics (package memorykv).
+package kv
+
+import (
+	"errors"
+	"io"
+)
+
+// ErrCorrupt is wrapped by errors that report damaged data, as opposed to a failed device.
+var ErrCorrupt = errors.New("stored data is corrupt")
+
+// Reader reads an ordered set of keys.
+type Reader interface {
+	// Get returns a copy of the value of key.
+	Get(key []byte) (value []byte, found bool, err error)
+	// Scan calls visit for each key in [lower, upper) in ascending order until
+	// visit returns false. The slices are valid only during the call.
+	Scan(lower, upper []byte, visit func(key, value []byte) bool) error
+	// ScanReverse is Scan in descending order.
+	ScanReverse(lower, upper []byte, visit func(key, value []byte) bool) error
+}
+
+// Batch collects changes that commit atomically. Its methods copy their
+// arguments. Reading the store does not show them before Commit.
+type Batch interface {
+	Set(key, value []byte)
+	Delete(key []byte)
+	// DeleteRange deletes the keys in [lower, upper).
+	DeleteRange(lower, upper []byte)
+	// Commit applies the changes and releases the batch. With sync, it returns
+	// once this batch and all earlier ones are durable.
+	Commit(sync bool) error
+}
+
+// Snapshot is an immutable view of a store. It stays usable after the store's Close.
+type Snapshot interface {
+	Reader
+	Close() error
+}
+
+// Store is one database. It is safe for concurrent use. After a crash it holds
+// a prefix of the committed batches that includes every durable one.
+type Store interface {
+	Reader
+	NewBatch() Batch
+	// NewSnapshot fails once the store is closed.
+	NewSnapshot() (Snapshot, error)
+	// Flush makes every committed batch durable.
+	Flush() error
+	// Export streams a checksummed image that holds at least every batch
+	// committed before the call. It does not block writers.
+	Export(writer io.Writer) error
+	// Close releases the store once its snapshots and exports have ended.
+	Close() error
+}
+
+// Profile selects how a store is tuned.
+type Profile int
+
+const (
+	// ProfileLog is for appends with frequent syncs.
+	ProfileLog Profile = iota
+	// ProfileState is for data that a log can replay: only Flush makes it
+	// durable, and Commit must not be asked to sync.
+	ProfileState
+)
+
+// Volume is a set of named stores on one disk.
+type Volume interface {
+	// Open opens the store, creating it if it does not exist.
+	Open(name string, profile Profile) (Store, error)
+	// Import durably creates a store from an image written by Store.Export.
+	// It reads no further than the end of the image.
+	Import(name string, reader io.Reader) error
+	// Remove deletes a closed store, once its snapshots and exports have ended.
+	Remove(name string) error
+	// List returns the names of all stores in ascending order.
+	List() ([]string, error)
+}
