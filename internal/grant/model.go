@@ -1,0 +1,44 @@
+package grant
+
+import (
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/clock"
+)
+
+// RetryWindow is how long a grant exists after its expiry, measured on the time floor.
+const RetryWindow = time.Hour
+
+// Query asks whether Subject may perform Action on the exact path Resource.
+type Query struct{ Subject, Action, Resource string }
+
+// Record is what the index needs to know about a grant.
+type Record struct {
+	// Parent is zero for a root grant.
+	ID, Parent        ID
+	Subject, Resource string
+	Actions           []string
+	// The validity [NotBefore, ExpiresAt) lies within the parent's.
+	NotBefore, ExpiresAt clock.Time
+	// RevokedIndex is the log index that revoked this grant itself, or 0.
+	RevokedIndex uint64
+}
+
+// Horizon selects the state as of one log index.
+type Horizon struct {
+	Index uint64
+	// Floor is the time floor at Index.
+	Floor clock.Time
+}
+
+// Decision answers a Query.
+type Decision struct {
+	Reason pb.Reason
+	// GrantID and its validity are zero for NO_GRANT.
+	GrantID              ID
+	NotBefore, ExpiresAt clock.Time
+	// ChangedIndex starts a range of log indexes, ending at the horizon, over
+	// which the decision holds.
+	ChangedIndex uint64
+}
