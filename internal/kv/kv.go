@@ -11,12 +11,19 @@ import (
 // ErrCorrupt is wrapped by errors that report damaged data, as opposed to a failed device.
 var ErrCorrupt = errors.New("stored data is corrupt")
 
+// ErrClosed is returned by a store after Close.
+var ErrClosed = errors.New("store is closed")
+
+// ErrSyncUnsupported is returned by a synced commit to a ProfileState store.
+var ErrSyncUnsupported = errors.New("a store with ProfileState cannot sync a commit")
+
 // Reader reads an ordered set of keys.
 type Reader interface {
 	// Get returns a copy of the value of key.
 	Get(key []byte) (value []byte, found bool, err error)
 	// Scan calls visit for each key in [lower, upper) in ascending order until
-	// visit returns false. The slices are valid only during the call.
+	// visit returns false. The slices are valid only during the call. A nil
+	// bound is unlimited.
 	Scan(lower, upper []byte, visit func(key, value []byte) bool) error
 	// ScanReverse is Scan in descending order.
 	ScanReverse(lower, upper []byte, visit func(key, value []byte) bool) error

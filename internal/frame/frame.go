@@ -1,0 +1,82 @@
+// Package frame delimits and checksums byte strings in a stream. Peer messages,
+// transfers and store images all use it, so they can nest in one stream: Read
+// consumes nothing beyond its frame.
+//
+// A frame is the payload's size (4 bytes, big-endian), the CRC-32C of the size
+// and the payload (4 bytes, big-endian), and the payload. The checksum covers
+// the size so that a run of zeros is not a valid empty frame.
+package frame
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+)
+
+// HeaderSize is the number of bytes that precede a payload.
+const HeaderSize = 8
+
+// minGrowth is the most that Read allocates on the evidence of a header alone.
+const minGrowth = 1 << 20
+
+// ErrInvalid is wrapped by the errors for an oversized or damaged frame.
+var ErrInvalid = errors.New("invalid frame")
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+func computeChecksum(header, payload []byte) uint32 {
+	return crc32.Update(crc32.Checksum(header[:4], castagnoliTable), castagnoliTable, payload)
+}
+
+// PutHeader stores the header of payload in the first HeaderSize bytes of header.
+func PutHeader(header, payload []byte) {
+	binary.BigEndian.PutUint32(header, uint32(len(payload)))
+	binary.BigEndian.PutUint32(header[4:], computeChecksum(header, payload))
+}
+
+// Write writes payload as one frame.
+func Write(writer io.Writer, payload []byte) error {
+	var header [HeaderSize]byte
+	PutHeader(header[:], payload)
+	if _, err := writer.Write(header[:]); err != nil || len(payload) == 0 {
+		return err
+	}
+	_, err := writer.Write(payload)
+	return err
+}
+
+// Read returns the payload of the next frame, in buffer if it fits. Every stream
+// marks its own end, so the end of reader is always io.ErrUnexpectedEOF.
+func Read(reader io.Reader, buffer []byte, maxSize int) ([]byte, error) {
+	var header [HeaderSize]byte
+	if err := readFull(reader, header[:]); err != nil {
+		return nil, err
+	}
+	size := int(binary.BigEndian.Uint32(header[:]))
+	if size > maxSize {
+		return nil, fmt.Errorf("%w: size %d exceeds the limit of %d bytes", ErrInvalid, size, maxSize)
+	}
+	payload := buffer[:0]
+	for offset := 0; offset < size; offset = len(payload) {
+		readSize := min(size-offset, max(3*offset, minGrowth))
+		payload = slices.Grow(payload, readSize)[:offset+readSize]
+		if err := readFull(reader, payload[offset:]); err != nil {
+			return nil, err
+		}
+	}
+	if computeChecksum(header[:], payload) != binary.BigEndian.Uint32(header[4:]) {
+		return nil, fmt.Errorf("%w: checksum mismatch in a payload of %d bytes", ErrInvalid, size)
+	}
+	return payload, nil
+}
+
+func readFull(reader io.Reader, buffer []byte) error {
+	_, err := io.ReadFull(reader, buffer)
+	if errors.Is(err, io.EOF) {
+		return io.ErrUnexpectedEOF
+	}
+	return err
+}
