@@ -1,0 +1,145 @@
+// Package config defines the two JSON files of a deployment: the configuration
+// of one node, which `serve` and `witness` share, and the cluster description
+// that clients connect by.
+//
+// Both are strict, because a misspelled safety setting must not fall back to a
+// default. A relative path in either is relative to the file, so a directory can
+// be copied to another machine as it is.
+package config
+
+import (
+	"fmt"
+	"path/filepath"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+)
+
+// Values of Config.HostClock.
+const (
+	// HostClockContinuous promises that the host clock or the witness counter keeps running.
+	HostClockContinuous = "continuous"
+	// HostClockMayFreeze admits that both can stop at once, as in a paused virtual machine.
+	HostClockMayFreeze = "may-freeze"
+)
+
+// Values of Config.WitnessSource.
+const (
+	WitnessSourceKernel    = "kernel"
+	WitnessSourceSimulated = "simulated"
+)
+
+// DefaultMaxClockUncertainty applies when the file has no max_clock_uncertainty.
+const DefaultMaxClockUncertainty = 500 * time.Millisecond
+
+// Config is the configuration of one node.
+type Config struct {
+	ClusterID string `json:"cluster_id"`
+	// Node is the name of this node's element of Nodes.
+	Node string `json:"node"`
+	// HostClock has no default: only the operator knows whether the host can freeze.
+	HostClock           string   `json:"host_clock"`
+	MaxClockUncertainty Duration `json:"max_clock_uncertainty"`
+	// DisableLeases makes every check take a quorum round.
+	DisableLeases bool `json:"disable_leases"`
+
+	DataDirectory  string `json:"data_directory"`
+	WitnessSocket  string `json:"witness_socket"`
+	WitnessSource  string `json:"witness_source"`
+	WitnessKeyFile string `json:"witness_key_file"`
+	PeerKeyFile    string `json:"peer_key_file"`
+	CAFile         string `json:"ca_file"`
+	ServerCertFile string `json:"server_cert_file"`
+	ServerKeyFile  string `json:"server_key_file"`
+
+	PeerListen string `json:"peer_listen"`
+	GRPCListen string `json:"grpc_listen"`
+	HTTPListen string `json:"http_listen"`
+	// PeerAddressOverrides maps a node name to the address that this node dials
+	// instead of that node's peer address.
+	PeerAddressOverrides map[string]string `json:"peer_address_overrides,omitempty"`
+
+	// Admins and Nodes seed the replicated state at the cluster's first boot.
+	// After it, the API changes them.
+	Admins []string `json:"admins"`
+	Nodes  []Node   `json:"nodes"`
+}
+
+// Node describes one machine of the cluster.
+type Node struct {
+	Name string `json:"name"`
+	Site string `json:"site"`
+	// Voter is false for a check replica.
+	Voter       bool   `json:"voter"`
+	PeerAddress string `json:"peer_address"`
+	GRPCAddress string `json:"grpc_address"`
+	HTTPURL     string `json:"http_url"`
+	// PeerKey and WitnessKey are Ed25519 public keys, base64 in JSON.
+	PeerKey    []byte `json:"peer_key"`
+	WitnessKey []byte `json:"witness_key"`
+}
+
+// Load reads and validates a node's configuration and resolves its relative paths.
+func Load(path string) (*Config, error) {
+	config := &Config{MaxClockUncertainty: Duration(DefaultMaxClockUncertainty)}
+	if err := ReadJSON(path, config); err != nil {
+		return nil, err
+	}
+	if err := config.Validate(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	for _, field := range config.listPathFields() {
+		resolvePath(filepath.Dir(path), field.value)
+	}
+	return config, nil
+}
+
+// GetNodes returns Nodes in the form of the API.
+func (c *Config) GetNodes() []*pb.Node {
+	nodes := make([]*pb.Node, len(c.Nodes))
+	for index, node := range c.Nodes {
+		nodes[index] = node.ToProto()
+	}
+	return nodes
+}
+
+// ToProto returns the node in the form of the API.
+func (n Node) ToProto() *pb.Node {
+	return &pb.Node{
+		Name: n.Name, Site: n.Site, Voter: n.Voter,
+		PeerAddress: n.PeerAddress, GrpcAddress: n.GRPCAddress, HttpUrl: n.HTTPURL,
+		PeerKeys: [][]byte{n.PeerKey}, WitnessKeys: [][]byte{n.WitnessKey},
+	}
+}
+
+type pathField struct {
+	name  string
+	value *string
+}
+
+func (c *Config) listPathFields() []pathField {
+	return []pathField{
+		{"data_directory", &c.DataDirectory},
+		{"witness_socket", &c.WitnessSocket},
+		{"witness_key_file", &c.WitnessKeyFile},
+		{"peer_key_file", &c.PeerKeyFile},
+		{"ca_file", &c.CAFile},
+		{"server_cert_file", &c.ServerCertFile},
+		{"server_key_file", &c.ServerKeyFile},
+	}
+}
+
+// Duration is a time.Duration that JSON holds as a string such as "500ms".
+type Duration time.Duration
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) error {
+	value, err := time.ParseDuration(string(text))
+	*d = Duration(value)
+	return err
+}
+
+func (d Duration) String() string { return time.Duration(d).String() }

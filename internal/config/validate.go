@@ -1,0 +1,132 @@
+package config
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"regexp"
+	"slices"
+	"strconv"
+)
+
+const (
+	// VoterCount is the number of voting replicas of every cluster.
+	VoterCount = 5
+	// maxVotersPerSite leaves a majority after the loss of any one site.
+	maxVotersPerSite = VoterCount / 2
+)
+
+// namePattern keeps a node or site name usable as a file name and in a comma-separated list.
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+
+// Validate returns an error that names each invalid field and its value.
+func (c *Config) Validate() error {
+	problems := []error{
+		validateChoice("host_clock", c.HostClock, HostClockContinuous, HostClockMayFreeze),
+		validateChoice("witness_source", c.WitnessSource, WitnessSourceKernel, WitnessSourceSimulated),
+		validateAddress("peer_listen", c.PeerListen),
+		validateAddress("grpc_listen", c.GRPCListen),
+		validateAddress("http_listen", c.HTTPListen),
+		validateNodes(c.Nodes),
+	}
+	for _, field := range append(c.listPathFields(), pathField{"cluster_id", &c.ClusterID}) {
+		if *field.value == "" {
+			problems = append(problems, fmt.Errorf("%s is required", field.name))
+		}
+	}
+	if !slices.ContainsFunc(c.Nodes, func(node Node) bool { return node.Name == c.Node }) {
+		problems = append(problems, fmt.Errorf("node %q is not an element of nodes", c.Node))
+	}
+	if len(c.Admins) == 0 {
+		problems = append(problems, errors.New("admins is empty, expected at least one subject"))
+	}
+	if c.MaxClockUncertainty <= 0 {
+		problems = append(problems, fmt.Errorf("max_clock_uncertainty is %s, expected a positive duration", c.MaxClockUncertainty))
+	}
+	for name, address := range c.PeerAddressOverrides {
+		problems = append(problems, validateAddress(fmt.Sprintf("peer_address_overrides[%q]", name), address))
+	}
+	return errors.Join(problems...)
+}
+
+// validateNodes checks each node, and the layout that the fault model assumes.
+func validateNodes(nodes []Node) error {
+	voterCount := 0
+	voterCountBySite := map[string]int{}
+	// No two nodes may share a name, an address or a key. A shared witness key
+	// would count one clock twice in the quorum interval.
+	ownerByValue := map[string]string{}
+	for _, node := range nodes {
+		if err := node.validate(); err != nil {
+			return fmt.Errorf("node %q: %w", node.Name, err)
+		}
+		for _, value := range []string{
+			"name " + node.Name, "address " + node.PeerAddress, "address " + node.GRPCAddress, "URL " + node.HTTPURL,
+			fmt.Sprintf("key %x", node.PeerKey), fmt.Sprintf("key %x", node.WitnessKey),
+		} {
+			if owner, found := ownerByValue[value]; found {
+				return fmt.Errorf("node %q: %s is already used by node %q", node.Name, value, owner)
+			}
+			ownerByValue[value] = node.Name
+		}
+		if node.Voter {
+			voterCount++
+			voterCountBySite[node.Site]++
+		}
+	}
+	if voterCount != VoterCount {
+		return fmt.Errorf("the cluster has %d voters, expected exactly %d", voterCount, VoterCount)
+	}
+	for site, count := range voterCountBySite {
+		if count > maxVotersPerSite {
+			return fmt.Errorf("site %q has %d voters, expected at most %d so that a majority survives its loss", site, count, maxVotersPerSite)
+		}
+	}
+	return nil
+}
+
+func (n Node) validate() error {
+	var urlProblem error
+	if parsed, err := url.Parse(n.HTTPURL); err != nil || parsed.Scheme != "https" || parsed.Host == "" {
+		urlProblem = fmt.Errorf("http_url is %q, expected https://HOST:PORT", n.HTTPURL)
+	}
+	return errors.Join(
+		validateName("name", n.Name), validateName("site", n.Site),
+		validateAddress("peer_address", n.PeerAddress), validateAddress("grpc_address", n.GRPCAddress), urlProblem,
+		validatePublicKey("peer_key", n.PeerKey), validatePublicKey("witness_key", n.WitnessKey),
+	)
+}
+
+func validateName(field, value string) error {
+	if !namePattern.MatchString(value) {
+		return fmt.Errorf("%s is %q, expected 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit", field, value)
+	}
+	return nil
+}
+
+func validateChoice(field, value, first, second string) error {
+	if value != first && value != second {
+		return fmt.Errorf("%s is %q, expected %q or %q", field, value, first, second)
+	}
+	return nil
+}
+
+func validateAddress(field, value string) error {
+	_, port, err := net.SplitHostPort(value)
+	if err == nil {
+		_, err = strconv.ParseUint(port, 10, 16)
+	}
+	if err != nil {
+		return fmt.Errorf("%s is %q, expected HOST:PORT", field, value)
+	}
+	return nil
+}
+
+func validatePublicKey(field string, key []byte) error {
+	if len(key) != ed25519.PublicKeySize {
+		return fmt.Errorf("%s has %d bytes, expected %d", field, len(key), ed25519.PublicKeySize)
+	}
+	return nil
+}
