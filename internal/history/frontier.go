@@ -1,0 +1,118 @@
+package history
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+	"strings"
+)
+
+// revelation is a response that proved a log index released.
+type revelation struct {
+	Call
+	index uint64
+}
+
+func (r revelation) describe() Event {
+	if r.index == 0 {
+		return Event{}
+	}
+	return Event{r.Call, fmt.Sprintf("a response reveals index %d", r.index)}
+}
+
+// frontier maps a time to the highest index that a response had revealed before it.
+type frontier struct {
+	steps      []revelation // increasing in End and in index
+	orderError Time
+}
+
+func (f *frontier) getBefore(start Time) revelation {
+	count := sort.Search(len(f.steps), func(i int) bool { return f.steps[i].End+f.orderError >= start })
+	if count == 0 {
+		return revelation{}
+	}
+	return f.steps[count-1]
+}
+
+func compareCalls(a, b Call) int {
+	return cmp.Or(cmp.Compare(a.End, b.End), cmp.Compare(a.Start, b.Start), cmp.Compare(a.Node, b.Node))
+}
+
+// earliestCalls holds the first response that revealed each index.
+type earliestCalls map[uint64]Call
+
+func (e earliestCalls) addCall(index uint64, call Call) {
+	if known, found := e[index]; !found || (call.End <= known.End && compareCalls(call, known) < 0) {
+		call.Node = strings.Clone(call.Node)
+		e[index] = call
+	}
+}
+
+func (c *checker) buildFrontier() {
+	fromWrites := earliestCalls{}
+	for _, op := range c.operations {
+		if op.outcome == succeeded {
+			fromWrites.addCall(op.effect.last, op.Call)
+		}
+	}
+	c.history.reads.scan(func(input *decoder) {
+		read := input.readRead()
+		fromWrites.addCall(max(read.Grant.GetCreatedIndex(), read.Grant.GetRevokedIndex()), read.Call)
+	})
+	parts := []earliestCalls{fromWrites}
+	c.history.checks.scanInParallel(func() func(*decoder) {
+		part := earliestCalls{}
+		parts = append(parts, part)
+		return newCheckVisitor(func(check *Check) { part.addCall(check.Index, check.Call) })
+	})
+
+	var revelations []revelation
+	for _, part := range parts {
+		for index, call := range part {
+			revelations = append(revelations, revelation{call, index})
+		}
+	}
+	slices.SortFunc(revelations, func(a, b revelation) int {
+		return cmp.Or(compareCalls(a.Call, b.Call), cmp.Compare(b.index, a.index))
+	})
+	c.frontier.orderError = Time(c.history.orderError)
+	var highestIndex uint64
+	for _, candidate := range revelations {
+		if candidate.index > highestIndex {
+			highestIndex = candidate.index
+			c.frontier.steps = append(c.frontier.steps, candidate)
+		}
+	}
+}
+
+// judgeFloors checks P6 and sorts c.floors.
+func (c *checker) judgeFloors() {
+	c.history.floors.scan(func(input *decoder) { c.floors = append(c.floors, input.readFloor()) })
+	slices.SortFunc(c.floors, func(a, b Floor) int {
+		return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(a.Floor, b.Floor), cmp.Compare(a.ObservedAt, b.ObservedAt))
+	})
+	c.floors = slices.CompactFunc(c.floors, func(a, b Floor) bool { return a.Index == b.Index && a.Floor == b.Floor })
+	for i, floor := range c.floors {
+		if floor.Floor > floor.ObservedAt+c.clockError {
+			c.addViolation(WrongFloor, "the floor is ahead of true time", floor)
+		}
+		if i == 0 {
+			continue
+		}
+		if previous := c.floors[i-1]; previous.Index == floor.Index {
+			c.addViolation(WrongFloor, "one index has two floors", floor, previous)
+		} else if floor.Floor < previous.Floor {
+			c.addViolation(WrongFloor, "the floor decreases", floor, previous)
+		}
+	}
+}
+
+// getKnownFloor returns a lower bound on the floor at index.
+func (c *checker) getKnownFloor(index uint64) Time {
+	count := sort.Search(len(c.floors), func(i int) bool { return c.floors[i].Index > index })
+	if count == 0 {
+		return unknownTime
+	}
+	return c.floors[count-1].Floor
+}

@@ -1,0 +1,81 @@
+package history
+
+import (
+	"sync"
+	"sync/atomic"
+)
+
+// checker is the model that one call of Judge builds.
+type checker struct {
+	collector
+	history    *History
+	clockError Time
+	frontier   frontier
+	floors     []Floor // sorted by index once all writes are read
+
+	operations []*operation
+	// grants holds every grant that exists or may exist.
+	grants      []*grant
+	grantsByID  map[string]*grant
+	grantsByKey map[grantKey]*grant
+	// pendingGrants holds, by subject, the grants whose write has an unknown outcome.
+	pendingGrants map[string][]*grant
+	// ambiguousGrants holds, by grant ID, the pending grants that a check may have named.
+	ambiguousGrants map[string][]*grant
+	// The revocations that took effect or may have, by their target.
+	revokes, subjectRevokes map[string][]*operation
+	// orphanRevokes name a grant ID that no write is known to have created.
+	orphanRevokes []*operation
+	// observedRevocations holds the lowest index at which a response showed a grant revoked.
+	observedRevocations map[*grant]observation
+	// inferenceMutex guards what parallel scans learn about writes with unknown outcomes.
+	inferenceMutex sync.Mutex
+}
+
+// Judge checks the history against the promises. The history must contain every
+// write that affects the checked subjects. The verdict is deterministic.
+func (h *History) Judge() *Report {
+	c := &checker{
+		collector:           collector{report: Report{CountByKind: map[Kind]int64{}}},
+		history:             h,
+		clockError:          Time(h.options.ClockError),
+		grantsByID:          map[string]*grant{},
+		grantsByKey:         map[grantKey]*grant{},
+		pendingGrants:       map[string][]*grant{},
+		ambiguousGrants:     map[string][]*grant{},
+		revokes:             map[string][]*operation{},
+		subjectRevokes:      map[string][]*operation{},
+		observedRevocations: map[*grant]observation{},
+	}
+	c.readOperations()
+	c.judgeFloors()
+	c.buildFrontier()
+	c.indexOperations()
+	c.inferGrants()
+	c.resolveRevocations()
+	c.inferRevocations()
+	c.judgeOperations()
+	c.judgeReads()
+
+	var checkCount atomic.Int64
+	c.scanChecks(func(check *Check) {
+		checkCount.Add(1)
+		c.judgeCheck(check)
+	})
+	c.report.CheckCount = checkCount.Load()
+	return &c.report
+}
+
+// scanChecks calls visit concurrently for each decided check. The argument is reused.
+func (c *checker) scanChecks(visit func(*Check)) {
+	c.history.checks.scanInParallel(func() func(*decoder) { return newCheckVisitor(visit) })
+}
+
+func newCheckVisitor(visit func(*Check)) func(*decoder) {
+	check := &Check{}
+	return func(input *decoder) {
+		if input.readCheck(check); check.Failure == "" {
+			visit(check)
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package history
+
+import (
+	"bytes"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"github.com/klauspost/compress/s2"
+)
+
+const (
+	logCount = 4
+	// blockSize keeps the compression of one block, which delays one caller, well under 100 µs.
+	blockSize  = 32 << 10
+	shardCount = 16
+)
+
+// recordLog is an unordered set of encoded records in compressed blocks. Blocks
+// hold no pointers, so garbage collection does not slow down as the log grows.
+type recordLog struct {
+	shards [shardCount]logShard
+}
+
+type logShard struct {
+	mutex   sync.Mutex
+	open    []byte // whole records that are not compressed yet
+	scratch []byte
+	blocks  [][]byte
+}
+
+// appendRecord uses the first uncontended shard, so a single-threaded caller gets a deterministic log.
+func (l *recordLog) appendRecord(encode func([]byte) []byte) {
+	shard := l.lockShard()
+	defer shard.mutex.Unlock()
+	shard.open = encode(shard.open)
+	if len(shard.open) >= blockSize {
+		shard.sealBlock()
+	}
+}
+
+func (l *recordLog) lockShard() *logShard {
+	for i := range l.shards {
+		if l.shards[i].mutex.TryLock() {
+			return &l.shards[i]
+		}
+	}
+	l.shards[0].mutex.Lock()
+	return &l.shards[0]
+}
+
+func (s *logShard) sealBlock() {
+	if len(s.open) == 0 {
+		return
+	}
+	s.scratch = s2.Encode(s.scratch[:cap(s.scratch)], s.open)
+	s.blocks = append(s.blocks, bytes.Clone(s.scratch))
+	s.open = s.open[:0]
+}
+
+func (l *recordLog) getBlocks() [][]byte {
+	var blocks [][]byte
+	for i := range l.shards {
+		l.shards[i].sealBlock()
+		blocks = append(blocks, l.shards[i].blocks...)
+	}
+	return blocks
+}
+
+func (l *recordLog) addBlocks(blocks [][]byte) {
+	l.shards[0].blocks = append(l.shards[0].blocks, blocks...)
+}
+
+// scan calls visit once per record, in a fixed order. visit consumes the record from the decoder.
+func (l *recordLog) scan(visit func(*decoder)) {
+	for _, block := range l.getBlocks() {
+		scanBlock(block, visit)
+	}
+}
+
+// scanInParallel is scan on all cores. newVisitor is called once per worker, on the calling goroutine.
+func (l *recordLog) scanInParallel(newVisitor func() func(*decoder)) {
+	blocks := l.getBlocks()
+	var nextBlock atomic.Int64
+	var workers sync.WaitGroup
+	for range min(runtime.GOMAXPROCS(0), len(blocks)) {
+		visit := newVisitor()
+		workers.Go(func() {
+			for i := nextBlock.Add(1) - 1; i < int64(len(blocks)); i = nextBlock.Add(1) - 1 {
+				scanBlock(blocks[i], visit)
+			}
+		})
+	}
+	workers.Wait()
+}
+
+func scanBlock(block []byte, visit func(*decoder)) {
+	data, err := s2.Decode(nil, block)
+	mustSucceed(err)
+	for input := (decoder{data: data, text: string(data)}); input.offset < len(data); {
+		visit(&input)
+	}
+}
+
+// mustSucceed guards the decoding of bytes that this package encoded. Load verifies a checksum first.
+func mustSucceed(err error) {
+	if err != nil {
+		panic("history: corrupt record: " + err.Error())
+	}
+}
