@@ -358,8 +358,12 @@ type LeaseRequest struct {
 	// False asks only for a barrier and clock evidence.
 	LeaseRequested bool      `protobuf:"varint,2,opt,name=lease_requested,json=leaseRequested,proto3" json:"lease_requested,omitempty"`
 	Progress       *Progress `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The holder has a decision interval, so it could sequence writes as the leader.
+	ClockValid bool `protobuf:"varint,4,opt,name=clock_valid,json=clockValid,proto3" json:"clock_valid,omitempty"`
+	// The holder's estimate of the time to replicate a write if it were the leader; 0 if unknown.
+	LeaderCostNanos int64 `protobuf:"varint,5,opt,name=leader_cost_nanos,json=leaderCostNanos,proto3" json:"leader_cost_nanos,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LeaseRequest) Reset() {
@@ -411,6 +415,20 @@ func (x *LeaseRequest) GetProgress() *Progress {
 		return x.Progress
 	}
 	return nil
+}
+
+func (x *LeaseRequest) GetClockValid() bool {
+	if x != nil {
+		return x.ClockValid
+	}
+	return false
+}
+
+func (x *LeaseRequest) GetLeaderCostNanos() int64 {
+	if x != nil {
+		return x.LeaderCostNanos
+	}
+	return 0
 }
 
 type LeaseReply struct {
@@ -1012,11 +1030,14 @@ const file_grantd_wire_v1_peer_proto_rawDesc = "" +
 	"\x04body\"T\n" +
 	"\bProgress\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12#\n" +
-	"\rcleared_index\x18\x02 \x01(\x04R\fclearedIndex\"\x83\x01\n" +
+	"\rcleared_index\x18\x02 \x01(\x04R\fclearedIndex\"\xd0\x01\n" +
 	"\fLeaseRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12'\n" +
 	"\x0flease_requested\x18\x02 \x01(\bR\x0eleaseRequested\x124\n" +
-	"\bprogress\x18\x03 \x01(\v2\x18.grantd.wire.v1.ProgressR\bprogress\"\xfc\x01\n" +
+	"\bprogress\x18\x03 \x01(\v2\x18.grantd.wire.v1.ProgressR\bprogress\x12\x1f\n" +
+	"\vclock_valid\x18\x04 \x01(\bR\n" +
+	"clockValid\x12*\n" +
+	"\x11leader_cost_nanos\x18\x05 \x01(\x03R\x0fleaderCostNanos\"\xfc\x01\n" +
 	"\n" +
 	"LeaseReply\x12-\n" +
 	"\x12holder_incarnation\x18\x01 \x01(\x06R\x11holderIncarnation\x12\x14\n" +

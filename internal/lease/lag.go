@@ -1,0 +1,70 @@
+package lease
+
+import "time"
+
+const (
+	// maxLag is how far a holder may trail the log and still have its lease renewed.
+	maxLag = 300 * time.Millisecond
+	// maxProgressStep is the most that one advance of the log counts for: the
+	// interval of an idle leader's tick entries.
+	maxProgressStep = 100 * time.Millisecond
+	// sampleInterval is the resolution of the lag measurement.
+	sampleInterval = 10 * time.Millisecond
+)
+
+type progressSample struct {
+	progress time.Duration
+	index    uint64
+}
+
+// lagMeter measures lag in log progress: time that passes only while entries
+// are applied. An election stops it, and so costs no holder its lease.
+type lagMeter struct {
+	progress   time.Duration
+	advancedAt time.Duration
+	// samples are ascending and younger than maxLag.
+	samples []progressSample
+	// requiredIndex was applied at least maxLag of progress ago.
+	requiredIndex uint64
+}
+
+func (m *lagMeter) recordProgress(now time.Duration, index uint64) {
+	m.progress += min(now-m.advancedAt, maxProgressStep)
+	m.advancedAt = now
+	for len(m.samples) > 0 && m.progress-m.samples[0].progress >= maxLag {
+		m.requiredIndex = m.samples[0].index
+		m.samples = m.samples[1:]
+	}
+	if len(m.samples) == 0 || m.progress-m.samples[len(m.samples)-1].progress >= sampleInterval {
+		m.samples = append(m.samples, progressSample{progress: m.progress, index: index})
+	}
+}
+
+func (m *lagMeter) isLagging(appliedIndex uint64) bool { return appliedIndex < m.requiredIndex }
+
+const (
+	initialBackoff = 2 * time.Second
+	maxBackoff     = 30 * time.Second
+	// backoffResetInterval is how long a node must cause no stall for its record to be dropped.
+	backoffResetInterval = 20 * time.Second
+)
+
+type backoffState struct {
+	blockedUntil time.Duration
+	next         time.Duration
+}
+
+// backoff withholds leases from a node that stalls writes repeatedly. The first
+// stall is free. The node still answers checks meanwhile, by quorum rounds.
+type backoff map[string]backoffState
+
+func (b backoff) recordStall(now time.Duration, node string) {
+	state, found := b[node]
+	if !found || now >= state.blockedUntil+backoffResetInterval {
+		b[node] = backoffState{blockedUntil: now, next: initialBackoff}
+		return
+	}
+	b[node] = backoffState{blockedUntil: now + state.next, next: min(2*state.next, maxBackoff)}
+}
+
+func (b backoff) isBlocked(now time.Duration, node string) bool { return now < b[node].blockedUntil }

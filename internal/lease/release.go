@@ -1,0 +1,25 @@
+package lease
+
+import "polaris.example/grantd/internal/membership"
+
+// Release tracks the released index from the voters' cleared indexes. The zero value is usable.
+type Release struct {
+	clearedIndexes membership.Values
+	releasedIndex  uint64
+}
+
+// ObserveCleared records that the voter with raftID has cleared index.
+func (r *Release) ObserveCleared(raftID, index uint64) {
+	if r.clearedIndexes == nil {
+		r.clearedIndexes = membership.Values{}
+	}
+	r.clearedIndexes[raftID] = max(r.clearedIndexes[raftID], index)
+}
+
+// AdvanceReleased returns the highest index known to be released. quorum is the
+// membership as of appliedIndex; it says nothing about later entries, so the
+// result is at most appliedIndex.
+func (r *Release) AdvanceReleased(quorum membership.Quorum, appliedIndex uint64) uint64 {
+	r.releasedIndex = max(r.releasedIndex, min(quorum.GetMajorityValue(r.clearedIndexes), appliedIndex))
+	return r.releasedIndex
+}

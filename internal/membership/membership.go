@@ -1,0 +1,104 @@
+// Package membership interprets the mapping from Raft IDs to nodes, and plans
+// the changes by which a node replaces its Raft ID. It is pure.
+//
+// A node rejoins in three changes: its new ID is added as a learner; the new ID
+// enters and the old one starts leaving (joint consensus); the old ID is
+// dropped. Each half of every membership therefore has one voter per voter node.
+package membership
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/quorum"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"polaris.example/grantd/internal/wire"
+)
+
+// FindMember returns the member with raftID, or nil.
+func FindMember(current *wire.Membership, raftID uint64) *wire.Member {
+	for _, member := range current.GetMembers() {
+		if member.RaftId == raftID {
+			return member
+		}
+	}
+	return nil
+}
+
+// FindNodeMember returns the member of node that has role, or nil.
+func FindNodeMember(current *wire.Membership, node string, role wire.Member_Role) *wire.Member {
+	for _, member := range current.GetMembers() {
+		if member.Node == node && member.Role == role {
+			return member
+		}
+	}
+	return nil
+}
+
+// IsJoint reports whether a voter swap is in progress.
+func IsJoint(current *wire.Membership) bool {
+	return len(selectRaftIDs(current, wire.Member_ENTERING)) > 0
+}
+
+// IsGrantor reports whether member grants leases and clears entries. An
+// entering voter does neither until the swap is complete.
+func IsGrantor(member *wire.Member) bool {
+	return member.GetRole() == wire.Member_VOTER || member.GetRole() == wire.Member_LEAVING
+}
+
+func selectRaftIDs(current *wire.Membership, roles ...wire.Member_Role) []uint64 {
+	var raftIDs []uint64
+	for _, member := range current.GetMembers() {
+		if slices.Contains(roles, member.Role) {
+			raftIDs = append(raftIDs, member.RaftId)
+		}
+	}
+	return raftIDs
+}
+
+// GetConfState returns the membership in the form that Raft starts from.
+func GetConfState(current *wire.Membership) *raftpb.ConfState {
+	confState := &raftpb.ConfState{
+		Voters:    selectRaftIDs(current, wire.Member_VOTER, wire.Member_ENTERING),
+		Learners:  selectRaftIDs(current, wire.Member_LEARNER),
+		AutoLeave: new(false),
+	}
+	if IsJoint(current) {
+		confState.VotersOutgoing = selectRaftIDs(current, wire.Member_VOTER, wire.Member_LEAVING)
+	}
+	return confState
+}
+
+// Quorum counts majorities of a membership, in both halves while it is joint.
+type Quorum struct {
+	halves quorum.JointConfig
+}
+
+// NewQuorum returns the quorum of current.
+func NewQuorum(current *wire.Membership) Quorum {
+	confState := GetConfState(current)
+	var result Quorum
+	for half, raftIDs := range [][]uint64{confState.Voters, confState.VotersOutgoing} {
+		result.halves[half] = quorum.MajorityConfig{}
+		for _, raftID := range raftIDs {
+			result.halves[half][raftID] = struct{}{}
+		}
+	}
+	return result
+}
+
+// Values maps Raft IDs to indexes or rounds. A missing ID counts as 0.
+type Values map[uint64]uint64
+
+// AckedIndex implements quorum.AckedIndexer.
+func (v Values) AckedIndex(raftID uint64) (quorum.Index, bool) {
+	return quorum.Index(v[raftID]), true
+}
+
+// GetMajorityValue returns the highest value that a majority has reached, or 0 without voters.
+func (q Quorum) GetMajorityValue(values Values) uint64 {
+	if len(q.halves[0]) == 0 {
+		return 0
+	}
+	return uint64(q.halves.CommittedIndex(values))
+}

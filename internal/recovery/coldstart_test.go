@@ -1,0 +1,171 @@
+package recovery
+
+import (
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/wire"
+)
+
+const (
+	intact      = wire.DiskCondition_DISK_INTACT
+	initialized = wire.DiskCondition_DISK_INITIALIZED
+	empty       = wire.DiskCondition_DISK_EMPTY
+	old         = wire.DiskCondition_DISK_OLD
+)
+
+var voterNames = []string{"a1", "a2", "b1", "b2", "c1"}
+
+// testVoter completes every action at once, and answers probes without delay.
+type testVoter struct {
+	cluster  *testCluster
+	name     string
+	machine  *Machine
+	local    Local
+	down     bool
+	source   string
+	founded  bool
+	dataLoss bool
+}
+
+type testCluster map[string]*testVoter
+
+func newTestCluster(disks ...Local) testCluster {
+	var nodes []*pb.Node
+	for _, name := range voterNames {
+		nodes = append(nodes, &pb.Node{Name: name, Site: name[:1], Voter: true})
+	}
+	cluster := testCluster{}
+	for index, name := range voterNames {
+		voter := &testVoter{cluster: &cluster, name: name, local: disks[index]}
+		voter.local.Nodes = nodes
+		voter.machine = NewMachine(name, uint64(index), rand.New(rand.NewPCG(1, uint64(index))), voter)
+		cluster[name] = voter
+	}
+	return cluster
+}
+
+func (c testCluster) runTicks(count int) {
+	for range count {
+		for _, name := range voterNames {
+			if voter := c[name]; !voter.down {
+				voter.machine.Tick(voter.local)
+			}
+		}
+	}
+}
+
+func (c testCluster) listFounders() string {
+	var names []string
+	for _, name := range voterNames {
+		if c[name].founded {
+			names = append(names, name)
+		}
+	}
+	return strings.Join(names, ",")
+}
+
+func (v *testVoter) SendProbe(node string, probe *wire.RecoveryProbe) {
+	if receiver := (*v.cluster)[node]; !receiver.down {
+		v.machine.HandleStatus(node, receiver.machine.HandleProbe(receiver.local, v.name, v.machine.incarnation, probe))
+	}
+}
+
+func (v *testVoter) AddLearner(string, uint64) {}
+func (v *testVoter) Retire()                   { v.local.RaftID = 0 }
+
+func (v *testVoter) RaiseTerm(term uint64, condition wire.DiskCondition) {
+	v.local.Term, v.local.Condition = term, condition
+}
+
+func (v *testVoter) Found(raftID, _ uint64, members []*wire.Member, dataLoss bool) {
+	v.founded, v.dataLoss = true, dataLoss
+	v.local.RaftID, v.local.Membership = raftID, &wire.Membership{Index: v.local.LastIndex + 1, Members: members}
+	v.machine.ObserveCurrent()
+}
+
+func (v *testVoter) Fetch(source string, raftID uint64) {
+	v.source, v.local.RaftID, v.local.Membership = source, raftID, (*v.cluster)[source].local.Membership
+	v.machine.ObserveCurrent()
+}
+
+func newDisk(condition wire.DiskCondition, lastTerm, lastIndex uint64) Local {
+	return Local{Condition: condition, Term: lastTerm, LastTerm: lastTerm, LastIndex: lastIndex}
+}
+
+func TestColdStartFoundsFromTheMostUpToDateLog(t *testing.T) {
+	cluster := newTestCluster(newDisk(intact, 3, 90), newDisk(empty, 0, 0), newDisk(intact, 4, 50), newDisk(intact, 4, 51), newDisk(old, 1, 5))
+	cluster.runTicks(60)
+	if founders := cluster.listFounders(); founders != "b2" || cluster["b2"].dataLoss {
+		t.Fatalf("founders = %q with dataLoss = %v, expected b2 without loss", founders, cluster["b2"].dataLoss)
+	}
+	for name, voter := range cluster {
+		if voter.local.RaftID == 0 || voter.local.Term != 5 {
+			t.Errorf("%s has Raft ID %d and term %d, expected a nonzero ID and term 5", name, voter.local.RaftID, voter.local.Term)
+		}
+	}
+	if source := cluster["b1"].source; source != "b2" {
+		t.Errorf("b1 fetched from %q, expected its own site's b2", source)
+	}
+}
+
+func TestColdStartNeedsEveryVoter(t *testing.T) {
+	disk := newDisk(intact, 1, 10)
+	cluster := newTestCluster(disk, disk, disk, disk, disk)
+	cluster["c1"].down = true
+	cluster.runTicks(60)
+	report := cluster["b1"].machine.GetReport(cluster["b1"].local)
+	if cluster.listFounders() != "" || !strings.Contains(report.WaitingFor, "no answer from c1") {
+		t.Fatalf("founders = %q, report = %+v, expected a wait for c1", cluster.listFounders(), report)
+	}
+}
+
+func TestFirstBootNeedsInitializedDisks(t *testing.T) {
+	for condition, expected := range map[wire.DiskCondition]string{initialized: "a1", empty: ""} {
+		disk := newDisk(condition, 0, 0)
+		cluster := newTestCluster(disk, disk, disk, disk, disk)
+		cluster.runTicks(60)
+		if founders := cluster.listFounders(); founders != expected {
+			t.Errorf("five %s disks: founders = %q, expected %q", condition, founders, expected)
+		}
+	}
+}
+
+func TestColdStartWithThreeLostDisksNeedsConsent(t *testing.T) {
+	cluster := newTestCluster(newDisk(initialized, 0, 0), newDisk(empty, 0, 0), newDisk(old, 1, 5), newDisk(intact, 1, 9), newDisk(intact, 1, 8))
+	operator := cluster["c1"]
+	if operator.machine.AcceptLoss(operator.local) {
+		t.Fatal("AcceptLoss succeeded before any loss was known")
+	}
+	cluster.runTicks(60)
+	report := operator.machine.GetReport(operator.local)
+	if cluster.listFounders() != "" || !strings.Contains(report.WaitingFor, "a1, a2, b1 are old or empty") {
+		t.Fatalf("founders = %q, report = %+v, expected a wait for an operator", cluster.listFounders(), report)
+	}
+	if !operator.machine.AcceptLoss(operator.local) {
+		t.Fatal("AcceptLoss failed")
+	}
+	cluster.runTicks(60)
+	if cluster.listFounders() != "b2" || !cluster["b2"].dataLoss {
+		t.Fatalf("founders = %q, expected b2 with data loss", cluster.listFounders())
+	}
+}
+
+func TestThreeCurrentVotersInAStuckJointMembershipStartCold(t *testing.T) {
+	joint := &wire.Membership{Index: 9, Members: []*wire.Member{
+		{RaftId: 1, Node: "a1", Role: wire.Member_LEAVING}, {RaftId: 6, Node: "a1", Role: wire.Member_ENTERING},
+		{RaftId: 2, Node: "a2", Role: wire.Member_VOTER}, {RaftId: 3, Node: "b1", Role: wire.Member_VOTER},
+		{RaftId: 4, Node: "b2", Role: wire.Member_VOTER}, {RaftId: 5, Node: "c1", Role: wire.Member_VOTER},
+	}}
+	disk := newDisk(intact, 1, 10)
+	cluster := newTestCluster(disk, disk, disk, disk, disk)
+	for name, raftID := range map[string]uint64{"a1": 6, "a2": 2, "b1": 3} {
+		cluster[name].local.RaftID, cluster[name].local.Membership = raftID, joint
+	}
+	cluster.runTicks(60)
+	if founders := cluster.listFounders(); founders != "a1" {
+		t.Fatalf("founders = %q, expected a1", founders)
+	}
+}

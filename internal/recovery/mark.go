@@ -1,0 +1,46 @@
+package recovery
+
+import (
+	"bytes"
+	"encoding/binary"
+)
+
+// Token is the random value that identifies one sync of a disk. A counter
+// would not do: two forks of a disk can reach the same count.
+type Token = [16]byte
+
+const raftIDSize = 8
+
+// EncodeMark returns the disk mark to store in the witness page after a sync.
+func EncodeMark(raftID uint64, token Token) []byte {
+	return append(binary.BigEndian.AppendUint64(nil, raftID), token[:]...)
+}
+
+// Verdict is what the disk mark proves about a disk.
+type Verdict int
+
+const (
+	// Unproven means that the disk may or may not be current.
+	Unproven Verdict = iota
+	// Current means that the replica may resume under the disk's Raft ID.
+	Current
+	// RolledBack means that the replica synced something that the disk lacks.
+	RolledBack
+)
+
+// JudgeDisk compares a disk with the mark found in the witness page. The mark
+// can be one sync behind, because a crash can separate a sync from its mark;
+// nothing that depends on such a sync was sent or applied.
+func JudgeDisk(mark []byte, raftID uint64, token, previousToken Token) Verdict {
+	if len(mark) != raftIDSize+len(token) {
+		return Unproven
+	}
+	markedToken := mark[raftIDSize:]
+	if !bytes.Equal(markedToken, token[:]) && !bytes.Equal(markedToken, previousToken[:]) {
+		return RolledBack
+	}
+	if raftID == 0 || binary.BigEndian.Uint64(mark) != raftID {
+		return Unproven
+	}
+	return Current
+}

@@ -1,0 +1,63 @@
+package recovery
+
+import (
+	"fmt"
+	"strings"
+)
+
+// The phases that a replica reports in its status.
+const (
+	PhaseStarting   = "starting"
+	PhaseRecovering = "recovering"
+	PhaseRejoining  = "rejoining"
+	PhaseColdStart  = "cold-start"
+	PhaseServing    = "serving"
+)
+
+// Report tells an operator why a replica does not serve.
+type Report struct {
+	Phase          string
+	WaitingFor     string
+	OperatorAction string
+}
+
+// NoAction is the OperatorAction of a wait that ends by itself.
+const NoAction = "None: this completes automatically."
+
+// GetReport describes a replica that is not current, or is current without a leader.
+func (m *Machine) GetReport(local Local) Report {
+	voters := listVoters(local.Nodes)
+	var silent, lost []string
+	for _, voter := range voters {
+		if m.getFreshStatus(voter) == nil {
+			silent = append(silent, voter)
+		}
+	}
+	statuses := m.getAllStatuses(voters)
+	for _, position := range listLostDisks(statuses) {
+		lost = append(lost, voters[position])
+	}
+	switch {
+	case m.candidate.fetchCount > 0 && local.Busy:
+		return Report{PhaseRejoining, "the transfer of the cluster's history from another replica", NoAction}
+	case m.findLeader(voters) != nil:
+		return Report{PhaseRejoining, "the leader to admit this node's new Raft ID, which needs three current voters", NoAction}
+	case len(silent) > 0:
+		names := strings.Join(silent, ", ")
+		return Report{
+			PhaseRecovering,
+			fmt.Sprintf("a leader, which needs three current voters, or a cold start, which needs all five; no answer from %s", names),
+			fmt.Sprintf("Start or reconnect %s. Replace a machine that is gone by starting its node with an empty data directory.", names),
+		}
+	case !needsColdStart(statuses):
+		return Report{PhaseRecovering, "the current voters to elect a leader", "If this persists, check the network between the voters."}
+	case isBlockedByLoss(statuses):
+		return Report{
+			PhaseColdStart,
+			fmt.Sprintf("an operator: the disks of %s are old or empty, so acknowledged writes may be missing", strings.Join(lost, ", ")),
+			"Attach a current disk of one of those nodes, or run `grantd recover accept-data-loss`, which suspends all grants until an admin accepts them.",
+		}
+	default:
+		return Report{PhaseColdStart, "all five voters to agree on the most up-to-date log", NoAction}
+	}
+}

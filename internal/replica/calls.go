@@ -1,0 +1,125 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/clock"
+	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/wire"
+)
+
+// waitTimeout bounds the waits of one check or read. It covers an election followed by the expiry of a dead holder's leases.
+const waitTimeout = 3 * time.Second
+
+var errWaitTimeout = apierror.New(apierror.NoQuorum, "a majority of voters did not confirm or release the state in time")
+
+// ObserveCaller records the caller's clock in one stream message, and returns the Stamp of its checks.
+func (r *Replica) ObserveCaller(timebase *clock.CallerTimebase, stamp int64) clock.Stamp {
+	return r.node.ObserveCaller(timebase, stamp)
+}
+
+// TryChecks decides the checks that need no wait, and reports whether all are
+// decided. It neither blocks nor allocates.
+func (r *Replica) TryChecks(batch *CheckBatch) bool {
+	select {
+	case <-r.ctx.Done():
+		return batch.Fail(errStopping)
+	default:
+		return r.node.TryChecks(batch)
+	}
+}
+
+// FinishChecks decides the checks that TryChecks left.
+func (r *Replica) FinishChecks(ctx context.Context, batch *CheckBatch) {
+	if !r.retryUntilDone(ctx, &batch.Wait, func() bool { return r.TryChecks(batch) }) {
+		batch.Fail(errWaitTimeout)
+	}
+}
+
+// Read runs query on linearizable state, and returns once that state is released.
+func (r *Replica) Read(ctx context.Context, caller *wire.Caller, query func(*state.Reader, clock.Interval) error) error {
+	read := &Read{Caller: caller, Query: query}
+	attempt := func() bool { return r.node.TryRead(read) }
+	if !attempt() && !r.retryUntilDone(ctx, &read.Wait, attempt) {
+		return errWaitTimeout
+	}
+	return read.Err
+}
+
+// retryUntilDone calls attempt each time that wait is over, and reports whether one succeeded in time.
+func (r *Replica) retryUntilDone(ctx context.Context, wait *Wait, attempt func() bool) bool {
+	timeout := time.NewTimer(waitTimeout)
+	defer timeout.Stop()
+	for {
+		over := r.waiters.add(*wait, r.node)
+		if wait.NeedsRound(r.node.GetView()) && r.node.RequestRound() {
+			r.step(func() {})
+		}
+		select {
+		case <-over:
+			if attempt() {
+				return true
+			}
+			continue
+		case <-timeout.C:
+		case <-ctx.Done():
+		case <-r.ctx.Done():
+		}
+		r.waiters.remove(over)
+		return false
+	}
+}
+
+// Write runs validated writes in order, and returns their results once they are released.
+func (r *Replica) Write(ctx context.Context, caller *wire.Caller, writes []*pb.Write) ([]*pb.WriteResult, error) {
+	var results []*pb.WriteResult
+	failures := make(chan *apierror.Error, 1)
+	done := func(released []*pb.WriteResult, failure *apierror.Error) {
+		results = released
+		failures <- failure
+	}
+	if !r.step(func() { r.node.Submit(caller, writes, done) }) {
+		return nil, errStopping
+	}
+	select {
+	case failure := <-failures:
+		if failure != nil {
+			return nil, failure
+		}
+		return results, nil
+	case <-ctx.Done():
+	case <-r.ctx.Done():
+	}
+	return nil, errOutcomeUnknown
+}
+
+// GetStatus describes the replica.
+func (r *Replica) GetStatus() *pb.GetStatusResponse {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.node.GetStatus()
+}
+
+// GetReadiness returns nil if the replica can decide checks.
+func (r *Replica) GetReadiness() *apierror.Error {
+	if r.ctx.Err() != nil {
+		return errStopping
+	}
+	return r.node.GetView().getFailure()
+}
+
+// GetSummary returns the applied state, which is not proved current.
+func (r *Replica) GetSummary() *state.Summary { return r.node.GetView().GetSummary() }
+
+// AcceptDataLoss lets a cold start proceed although three or more disks are old or empty.
+func (r *Replica) AcceptDataLoss(caller *wire.Caller) error {
+	failure := errStopping
+	r.step(func() { failure = r.node.AcceptDataLoss(caller) })
+	if failure != nil {
+		return failure
+	}
+	return nil
+}

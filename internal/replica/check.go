@@ -1,0 +1,230 @@
+package replica
+
+import (
+	"sync/atomic"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/clock"
+	"polaris.example/grantd/internal/grant"
+	"polaris.example/grantd/internal/wire"
+)
+
+// Check is one validated query and, once Decided, its Decision or Err.
+type Check struct {
+	Query grant.Query
+	// Quorum forbids the use of a lease.
+	Quorum bool
+
+	Decided  bool
+	Decision grant.Decision
+	Index    uint64
+	Interval clock.Interval
+	Err      *apierror.Error
+
+	// readIndex is the first index that was proved current for this check; 0
+	// before that. Any released index from there on is a correct one to answer
+	// at, so writes that keep changing the answer cannot starve the check.
+	readIndex uint64
+	// provisional marks a Decision that the clocks have not confirmed yet.
+	provisional bool
+}
+
+// CheckBatch is the checks of one caller that arrived together.
+type CheckBatch struct {
+	Caller *wire.Caller
+	// Stamp is the caller timebase; the zero value offers none.
+	Stamp  clock.Stamp
+	Checks []Check
+
+	arrival arrival
+	// Wait is what the undecided checks wait for.
+	Wait Wait
+}
+
+// arrival records which rounds were sent after a call arrived.
+type arrival struct{ firstRound uint64 }
+
+func (a *arrival) observe(view *View) {
+	if a.firstRound == 0 {
+		a.firstRound = view.sentRound + 1
+	}
+}
+
+// Wait is the condition under which an undecided call should be tried again.
+// With no field set, that is at once.
+type Wait struct {
+	// round, if nonzero, must be proven; it needs no clock evidence if stateOnly.
+	round     uint64
+	stateOnly bool
+	// index, if nonzero, must be released.
+	index uint64
+}
+
+// NeedsRound reports whether the caller should call Node.RequestRound.
+func (w Wait) NeedsRound(view *View) bool { return w.round > view.sentRound }
+
+// IsOver reports whether a new attempt on view would make progress.
+func (w Wait) IsOver(view *View) bool {
+	failure, round := view.getFailure(), view.getProvenRound()
+	if w.stateOnly {
+		failure, round = view.refusal, view.confirmedRound
+	}
+	return failure != nil || w.round == 0 && w.index == 0 ||
+		w.round != 0 && round >= w.round || w.index != 0 && view.releasedIndex >= w.index
+}
+
+type checkCounts struct{ lease, quorum atomic.Uint64 }
+
+// proof is what one View and one clock reading establish for a call.
+type proof struct {
+	// byRound: a round sent after the call arrived is confirmed. byLease: a lease runs.
+	byRound, byLease bool
+	interval         clock.Interval
+	// failure is set if there is a proof but no decision interval.
+	failure *apierror.Error
+}
+
+func (p proof) covers(check *Check) bool { return p.byRound || p.byLease && !check.Quorum }
+
+// getProof reads the clocks.
+func (n *Node) getProof(view *View, batch *CheckBatch) proof {
+	now := n.environment.ReadClocks()
+	result := proof{byRound: view.getProvenRound() >= batch.arrival.firstRound}
+	var unobserved time.Duration
+	if !result.byRound {
+		var anchored bool
+		unobserved, anchored = batch.Stamp.GetUnobserved(now, view.getAnchorRound())
+		result.byLease = (anchored || !n.config.MayFreeze) && view.getLeaseRemaining(now) > unobserved
+		if !result.byLease {
+			return result
+		}
+	}
+	result.interval, result.failure = view.estimate.GetInterval(now, unobserved, view.summary.Floor)
+	if result.failure != nil && unobserved > 0 {
+		// The caller's clock alone spoiled the interval. A round does not depend on it.
+		return proof{}
+	}
+	return result
+}
+
+// ObserveCaller records the caller's clock in one stream message, and returns the Stamp of its checks.
+func (n *Node) ObserveCaller(timebase *clock.CallerTimebase, stamp int64) clock.Stamp {
+	view := n.GetView()
+	timebase.Observe(stamp, n.environment.ReadClocks(), view.sentRound, view.getAnchorRound())
+	return timebase.GetStamp()
+}
+
+// TryChecks decides every check of batch that needs no wait, and reports
+// whether all are decided. If not, call it again once batch.Wait is over.
+//
+// It reads the clocks before the grants, to evaluate them, and again after, to
+// confirm the lease, the evidence age and the upper bound. A pause at any
+// instruction therefore ends in a refusal or a new attempt.
+func (n *Node) TryChecks(batch *CheckBatch) bool {
+	view := n.GetView()
+	batch.arrival.observe(view)
+	batch.Wait = Wait{}
+	if failure := view.getFailure(); failure != nil {
+		return batch.Fail(failure)
+	}
+	before := n.getProof(view, batch)
+	if before.failure != nil {
+		return batch.Fail(before.failure)
+	}
+	if before.byRound || before.byLease {
+		if failure := view.summary.Access.Authenticate(batch.Caller, before.interval); failure != nil {
+			return batch.Fail(failure)
+		}
+	}
+	evaluateChecks(view, batch, before)
+	after := n.getProof(view, batch)
+	if after.failure != nil {
+		return batch.Fail(after.failure)
+	}
+	return n.confirmChecks(batch, after)
+}
+
+// evaluateChecks gives a provisional decision to each check that is proved current and whose answer is released.
+func evaluateChecks(view *View, batch *CheckBatch, before proof) {
+	index, access := view.machine.GetIndex(), view.summary.Access
+	anySubject := access.CanCheckAnySubject(batch.Caller)
+	for position := range batch.Checks {
+		check := &batch.Checks[position]
+		check.provisional = false
+		switch {
+		case check.Decided:
+			continue
+		case !before.covers(check):
+			batch.Wait.round = batch.arrival.firstRound
+			continue
+		case !anySubject && check.Query.Subject != batch.Caller.Subject:
+			check.Decided, check.Err = true, errForeignSubject
+			continue
+		}
+		horizon := grant.Horizon{Index: view.summary.Index, Floor: view.summary.Floor}
+		if check.readIndex == 0 {
+			check.readIndex = horizon.Index
+		} else if view.releasedIndex >= check.readIndex {
+			horizon.Index = view.releasedIndex
+		}
+		check.Decision, check.Index = index.Decide(check.Query, horizon, before.interval), horizon.Index
+		check.provisional = check.Decision.ChangedIndex <= view.releasedIndex
+		if !check.provisional {
+			batch.Wait.lowerIndex(min(check.readIndex, check.Decision.ChangedIndex))
+		}
+	}
+}
+
+var errForeignSubject = apierror.NewForField(apierror.PermissionDenied, "subject", "checking another subject requires the checker role")
+
+func (w *Wait) lowerIndex(index uint64) {
+	if w.index == 0 || index < w.index {
+		w.index = index
+	}
+}
+
+// confirmChecks makes final the provisional decisions that still hold under after.
+func (n *Node) confirmChecks(batch *CheckBatch, after proof) bool {
+	done, confirmedCount := true, uint64(0)
+	for position := range batch.Checks {
+		check := &batch.Checks[position]
+		switch {
+		case check.Decided:
+		case !check.provisional:
+			done = false
+		case after.covers(check) && isConsistent(check.Decision, after.interval):
+			check.Decided, check.Interval = true, after.interval
+			confirmedCount++
+		default:
+			done, batch.Wait = false, Wait{}
+		}
+	}
+	if after.byRound {
+		n.checkCounts.quorum.Add(confirmedCount)
+	} else {
+		n.checkCounts.lease.Add(confirmedCount)
+	}
+	return done
+}
+
+// isConsistent reports whether decision is still true of its grant after the interval has moved.
+func isConsistent(decision grant.Decision, interval clock.Interval) bool {
+	switch decision.Reason {
+	case pb.Reason_NO_GRANT, pb.Reason_REVOKED:
+		return true
+	default:
+		return decision.Reason == grant.JudgeValidity(decision.NotBefore, decision.ExpiresAt, interval)
+	}
+}
+
+// Fail decides every undecided check with failure. It returns true, as TryChecks then does.
+func (b *CheckBatch) Fail(failure *apierror.Error) bool {
+	for position := range b.Checks {
+		if check := &b.Checks[position]; !check.Decided {
+			check.Decided, check.Decision, check.Err = true, grant.Decision{}, failure
+		}
+	}
+	return true
+}

@@ -1,0 +1,67 @@
+// Package replica drives Raft and the pure cores of one grantd replica.
+//
+// Node is the whole protocol on one logical thread. It starts no goroutine,
+// and reaches clocks, the network and background work only through an
+// Environment, so the simulator runs it unchanged. Replica is the production
+// Environment: it serializes calls into a Node with a mutex.
+//
+// Checks never take that mutex. After each step a Node publishes an immutable
+// View, and a check reads one View, the check index and the clocks.
+package replica
+
+import (
+	"io"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/clock"
+	"polaris.example/grantd/internal/wire"
+)
+
+const (
+	// TickInterval is the period of Node.Tick.
+	TickInterval = 25 * time.Millisecond
+	// CooldownDuration is the delay between Environment.StartCooldown and
+	// Node.EndCooldown. It limits the rate of log entries, progress messages
+	// and on-demand rounds, while an idle replica still reacts at once.
+	CooldownDuration = 4 * time.Millisecond
+)
+
+// ticks counts calls of Node.Tick. Timeouts that only affect liveness use it,
+// so that a lying clock cannot disturb them.
+type ticks uint64
+
+const (
+	millisecondsPerTick = ticks(TickInterval / time.Millisecond)
+
+	roundInterval      = 50 / millisecondsPerTick
+	heartbeatInterval  = 50 / millisecondsPerTick
+	electionTimeout    = 400 / millisecondsPerTick
+	recoveryInterval   = 100 / millisecondsPerTick
+	compactionInterval = 1000 / millisecondsPerTick
+)
+
+// Task is background work. It runs outside the Node's thread, must not touch
+// the Node, and returns a completion to run on the Node's thread.
+type Task func() (complete func())
+
+// Environment is the world outside a Node.
+type Environment interface {
+	// ReadClocks may be called from any thread.
+	ReadClocks() clock.Reading
+	// Send queues envelope for another node. It may lose it.
+	Send(node string, envelope *wire.Envelope)
+	// SetNodes replaces the directory of peers.
+	SetNodes(nodes []*pb.Node)
+	// Run starts task.
+	Run(task Task)
+	// StartCooldown schedules one call of Node.EndCooldown.
+	StartCooldown()
+	// Halt stops the replica: the Node must not be called again.
+	Halt(err error)
+
+	// WriteMark stores the disk mark in the witness page. Only tasks call it.
+	WriteMark(mark []byte)
+	// OpenTransfer streams storage.Disk.WriteTransfer from source. Only tasks call it.
+	OpenTransfer(source string, request *wire.TransferRequest) (io.ReadCloser, error)
+}

@@ -1,0 +1,115 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"polaris.example/grantd/internal/wire"
+)
+
+const (
+	// reachableTimeout is how long after its last message a node counts as reachable.
+	reachableTimeout = 1000 / millisecondsPerTick
+	// successorTimeout is how recently a successor must have reported a decision interval.
+	successorTimeout = 200 / millisecondsPerTick
+	// clocklessTimeout is how long a leader keeps leading without a decision interval.
+	clocklessTimeout = 500 / millisecondsPerTick
+	// placementDelay is how long another voter must be better placed before it is given the leadership.
+	placementDelay = 3000 / millisecondsPerTick
+	// placementMargin is the least gain that is worth a handover.
+	placementMargin = 10 * time.Millisecond
+)
+
+func (n *Node) isReachable(peer *peerState) bool {
+	return peer.heardAt != 0 && n.tick-peer.heardAt <= reachableTimeout
+}
+
+func (p *peerState) observeRequest(now ticks, request *wire.LeaseRequest) {
+	p.clockValidAt, p.leaderCost = 0, time.Duration(request.LeaderCostNanos)
+	if request.ClockValid {
+		p.clockValidAt = now
+	}
+}
+
+// observeRoundTrip tracks the path's delay without its queueing: the estimate falls at once and rises slowly.
+func (p *peerState) observeRoundTrip(sample time.Duration) {
+	if p.roundTrip == 0 || sample < p.roundTrip {
+		p.roundTrip = sample
+	} else {
+		p.roundTrip += min(sample-p.roundTrip, p.roundTrip) / 64
+	}
+}
+
+// getLeaderCost estimates the part of the worst write latency that depends on
+// the leader's location, were it this replica: the commit by a majority, plus
+// the trip from the farthest origin and the one to the farthest holder.
+func (t *tenure) getLeaderCost() time.Duration {
+	roundTrips, voterCount := []time.Duration{0}, 0
+	for _, node := range t.nodes {
+		if !node.Voter {
+			continue
+		}
+		voterCount++
+		if peer := t.getPeer(node.Name); node.Name != t.config.Node && t.isReachable(peer) && peer.roundTrip > 0 {
+			roundTrips = append(roundTrips, peer.roundTrip)
+		}
+	}
+	if len(roundTrips) <= voterCount/2 {
+		return 0
+	}
+	slices.Sort(roundTrips)
+	return roundTrips[voterCount/2] + roundTrips[len(roundTrips)-1]
+}
+
+// observeLeadership follows a change of Raft's term, role or leader.
+func (t *tenure) observeLeadership() {
+	c := t.consensus
+	status := c.raft.BasicStatus()
+	if status.Lead == c.leaderID && status.GetTerm() == c.term {
+		return
+	}
+	c.leaderID, c.term, c.leaderHeardAt = status.Lead, status.GetTerm(), t.tick
+	// The origins send their proposals again to the next leader.
+	t.sequencer = nil
+	if status.RaftState == raft.StateLeader {
+		t.sequencer = newSequencer(t.tick)
+	}
+	if c.leaderID != raft.None {
+		t.logger.Info("leader changed", "leader", t.findNodeName(c.leaderID), "term", c.term)
+	}
+}
+
+// considerHandover transfers the leadership if this replica is stopping, has
+// no clock, or is placed worse than another voter.
+func (t *tenure) considerHandover() {
+	s := t.sequencer
+	if s == nil || t.consensus.raft.BasicStatus().LeadTransferee != raft.None {
+		return
+	}
+	if t.getClockFailure() == nil {
+		s.clockValidAt = t.tick
+	}
+	successor, cost := t.findSuccessor()
+	if successor == raft.None || cost == 0 || cost+placementMargin >= t.getLeaderCost() {
+		s.wellPlacedAt = t.tick
+	}
+	if successor != raft.None && (t.stopping || t.tick-s.clockValidAt >= clocklessTimeout || t.tick-s.wellPlacedAt >= placementDelay) {
+		s.wellPlacedAt = t.tick
+		t.consensus.raft.TransferLeader(successor)
+	}
+}
+
+// findSuccessor returns the best-placed other voter that is caught up and has a clock.
+func (t *tenure) findSuccessor() (raftID uint64, cost time.Duration) {
+	for _, member := range t.membership.Members {
+		peer := t.getPeer(member.Node)
+		eligible := member.Role == wire.Member_VOTER && member.RaftId != t.raftID && member.RaftId == peer.raftID &&
+			peer.clockValidAt != 0 && t.tick-peer.clockValidAt <= successorTimeout
+		if eligible && (raftID == raft.None || peer.leaderCost < cost) && t.isCaughtUp(member.RaftId) {
+			raftID, cost = member.RaftId, peer.leaderCost
+		}
+	}
+	return raftID, cost
+}

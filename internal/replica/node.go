@@ -1,0 +1,266 @@
+package replica
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/clock"
+	"polaris.example/grantd/internal/recovery"
+	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/storage"
+	"polaris.example/grantd/internal/wire"
+)
+
+// Config is the static configuration of a replica.
+type Config struct {
+	ClusterID string
+	Node      string
+	// Nodes and Admins found a new cluster. Once it has state, its replicated
+	// directory and roles apply; Nodes then serves only a node without usable data.
+	Nodes  []*pb.Node
+	Admins []string
+	// MayFreeze says that the host can stop both local timebases unnoticed.
+	// Only checks with a caller timebase then use leases.
+	MayFreeze bool
+	// DisableLeases makes every check take a quorum round. Writes then neither
+	// wait for the farthest replica nor stall when one dies. It is off because
+	// each check costs a round trip to another site; turn it on if checks are
+	// rare and revoke latency matters most. See journal/read-path.md.
+	DisableLeases  bool
+	MaxUncertainty time.Duration
+	Logger         *slog.Logger
+}
+
+// NodeOptions is what a Node starts from.
+type NodeOptions struct {
+	Config
+	Environment Environment
+	// Disk must have been opened with state.Options.Incarnation set to Incarnation.
+	Disk *storage.Disk
+	// Incarnation is nonzero, and random for each process start.
+	Incarnation uint64
+	// Mark is the disk mark found in the witness page; nil if there was none.
+	Mark   []byte
+	Random *rand.Rand
+	Verify clock.Verifier
+}
+
+// Node is the protocol state of one replica process. Only GetView, TryChecks,
+// TryRead, ObserveCaller and RequestRound are safe for concurrent use. Every
+// other call must be followed by Flush.
+type Node struct {
+	config      Config
+	environment Environment
+	disk        *storage.Disk
+	incarnation uint64
+	random      *rand.Rand
+	logger      *slog.Logger
+
+	tick      ticks
+	timebases clock.Timebases
+	tracker   *clock.Tracker
+	// estimate is nil when it must be recomputed.
+	estimate      *clock.Estimate
+	witnessBootID uint64
+
+	// machine and summary are the applied state that this thread knows of. The
+	// machine itself may be ahead.
+	machine *state.Machine
+	summary *state.Summary
+	nodes   []*pb.Node
+	peers   map[string]*peerState
+
+	recovery *recovery.Machine
+	// tenure is nil unless the replica is current.
+	tenure *tenure
+	// sentRound is the highest lease round of this process.
+	sentRound uint64
+	forwarder forwarder
+	diskWork  diskWork
+
+	started, stopping bool
+	coolingDown       bool
+	// outbox holds messages until the View that they presuppose is published.
+	outbox []outgoingMessage
+
+	view           atomic.Pointer[View]
+	roundRequested atomic.Bool
+	checkCounts    checkCounts
+}
+
+type outgoingMessage struct {
+	node     string
+	envelope *wire.Envelope
+}
+
+// peerState is what the latest messages of one node revealed.
+type peerState struct {
+	heardAt      ticks
+	raftID       uint64
+	appliedIndex uint64
+	// clockValidAt is when the node last reported a decision interval; 0 if its latest report had none.
+	clockValidAt ticks
+	roundTrip    time.Duration
+	leaderCost   time.Duration
+}
+
+// NewNode returns a Node that has begun to verify its disk.
+func NewNode(options NodeOptions) *Node {
+	n := &Node{
+		config:      options.Config,
+		environment: options.Environment,
+		disk:        options.Disk,
+		incarnation: options.Incarnation,
+		random:      options.Random,
+		logger:      options.Logger,
+		tick:        1,
+		peers:       map[string]*peerState{},
+		tracker: clock.NewTracker(clock.TrackerConfig{
+			ClusterID: options.ClusterID, Node: options.Node, MaxUncertainty: options.MaxUncertainty, Verify: options.Verify,
+		}),
+	}
+	n.recovery = recovery.NewMachine(options.Node, options.Incarnation, options.Random, recoveryEffects{n})
+	n.adoptDiskState()
+	n.verifyDisk(options.Mark)
+	n.publishView()
+	return n
+}
+
+// adoptDiskState reads the applied state after a change of the disk that did not go through Raft.
+func (n *Node) adoptDiskState() {
+	n.machine = n.disk.GetMachine()
+	n.setSummary(n.machine.GetSummary())
+}
+
+func (n *Node) setSummary(summary *state.Summary) {
+	n.summary = summary
+	nodes := summary.Nodes
+	// The directory on a disk that is known to be old may name retired keys and addresses.
+	if len(nodes) == 0 || (n.tenure == nil && n.disk.GetMetadata().Condition != wire.DiskCondition_DISK_INTACT) {
+		nodes = n.config.Nodes
+	}
+	if !slices.Equal(nodes, n.nodes) {
+		n.nodes = nodes
+		n.tracker.SetNodes(nodes)
+		n.environment.SetNodes(nodes)
+		n.estimate = nil
+	}
+}
+
+// Tick advances every timer by TickInterval.
+func (n *Node) Tick() {
+	n.tick++
+	n.timebases.Tick(n.environment.ReadClocks())
+	n.estimate = nil
+	if n.tenure != nil {
+		n.tenure.advanceTimers()
+	}
+	if n.started && n.tick%recoveryInterval == 0 {
+		n.recovery.Tick(n.getRecoveryInput())
+	}
+	if n.tick%compactionInterval == 0 {
+		n.startCompaction()
+	}
+	n.expireWrites()
+}
+
+// EndCooldown lets the next Flush do rate-limited work.
+func (n *Node) EndCooldown() { n.coolingDown = false }
+
+// ObservePoll records the result of polling the local witness.
+func (n *Node) ObservePoll(poll clock.Poll) {
+	// A new boot can mean that the machine was resumed from a memory image.
+	if poll.BootID != n.witnessBootID && n.tenure != nil {
+		n.tenure.returnLeases()
+	}
+	n.witnessBootID = poll.BootID
+	n.tracker.ObserveLocal(poll, n.summary.Floor)
+	n.estimate = nil
+}
+
+func (n *Node) getEstimate() *clock.Estimate {
+	if n.estimate == nil {
+		n.estimate = n.tracker.GetEstimate(n.environment.ReadClocks(), n.summary.Floor)
+	}
+	return n.estimate
+}
+
+// getLeaseClock returns the clock that granted leases run on.
+func (n *Node) getLeaseClock() time.Duration { return n.timebases.Advance(n.environment.ReadClocks()) }
+
+func (n *Node) getPeer(node string) *peerState {
+	peer := n.peers[node]
+	if peer == nil {
+		peer = &peerState{}
+		n.peers[node] = peer
+	}
+	return peer
+}
+
+// Receive handles a message from the authenticated node from.
+func (n *Node) Receive(from string, envelope *wire.Envelope) {
+	n.getPeer(from).heardAt = n.tick
+	switch body := envelope.Body.(type) {
+	case *wire.Envelope_RecoveryProbe:
+		if n.started {
+			status := n.recovery.HandleProbe(n.getRecoveryInput(), from, envelope.FromIncarnation, body.RecoveryProbe)
+			n.send(from, &wire.Envelope{Body: &wire.Envelope_RecoveryStatus{RecoveryStatus: status}})
+		}
+	case *wire.Envelope_RecoveryStatus:
+		n.recovery.HandleStatus(from, body.RecoveryStatus)
+	default:
+		// Raft ignores the addressee of a message, so identities are fenced here.
+		if n.tenure != nil && envelope.ToRaftId == n.tenure.raftID {
+			n.tenure.receive(from, envelope)
+		}
+	}
+}
+
+func (n *Node) send(node string, envelope *wire.Envelope) {
+	n.outbox = append(n.outbox, outgoingMessage{node: node, envelope: envelope})
+}
+
+// Flush does the work that the preceding calls made due. It publishes the View
+// before it sends anything: a progress report or a lease return is a promise
+// about what every later check will see.
+func (n *Node) Flush() {
+	for pending := true; pending; {
+		n.forwardWrites()
+		if n.tenure != nil {
+			n.tenure.flush()
+		}
+		n.startDiskAction()
+		n.publishView()
+		n.acknowledgeWrites()
+
+		outbox := n.outbox
+		n.outbox, pending = nil, false
+		for _, message := range outbox {
+			if message.node == n.config.Node {
+				n.Receive(message.node, message.envelope)
+				pending = true
+			} else {
+				n.environment.Send(message.node, message.envelope)
+			}
+		}
+	}
+}
+
+// BeginStop starts a graceful stop: the replica refuses checks, returns its
+// leases and hands over leadership. It keeps voting and granting until it exits.
+func (n *Node) BeginStop() {
+	n.stopping = true
+	if n.tenure != nil {
+		n.tenure.returnLeases()
+		n.tenure.considerHandover()
+	}
+}
+
+// CanStop reports whether a graceful stop has nothing left to wait for.
+func (n *Node) CanStop() bool {
+	return len(n.forwarder.pending) == 0 && (n.tenure == nil || !n.tenure.isLeader())
+}

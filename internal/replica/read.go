@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"math"
+
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/clock"
+	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/wire"
+)
+
+// Read is a linearizable query of the stored state.
+type Read struct {
+	Caller *wire.Caller
+	// Query runs once. Without a clock, its interval runs from the floor to the end of time.
+	Query func(*state.Reader, clock.Interval) error
+
+	// Err is the outcome once TryRead has returned true.
+	Err error
+	// Wait is what the read waits for until then.
+	Wait Wait
+
+	arrival  arrival
+	executed bool
+}
+
+// TryRead advances read and reports whether it is complete. If not, call it
+// again once read.Wait is over. The query's result, or its error, may be shown
+// only after completion, because it can depend on entries that are not released.
+func (n *Node) TryRead(read *Read) bool {
+	view := n.GetView()
+	read.arrival.observe(view)
+	if view.refusal != nil {
+		read.Err = view.refusal
+		return true
+	}
+	if !read.executed {
+		now := n.environment.ReadClocks()
+		leased := !n.config.MayFreeze && view.clockFailure == nil && view.getLeaseRemaining(now) > 0
+		if !leased && view.confirmedRound < read.arrival.firstRound {
+			read.Wait = Wait{round: read.arrival.firstRound, stateOnly: true}
+			return false
+		}
+		read.executed, read.Wait = true, Wait{stateOnly: true}
+		read.Err = read.execute(view, now)
+	}
+	return view.releasedIndex >= read.Wait.index
+}
+
+func (r *Read) execute(view *View, now clock.Reading) error {
+	reader, err := view.machine.NewReader()
+	if err != nil {
+		return apierror.New(apierror.Recovering, "the state is being replaced: %v", err)
+	}
+	defer reader.Close()
+	summary := reader.GetSummary()
+	interval, failure := view.estimate.GetInterval(now, 0, summary.Floor)
+	if failure == nil && view.clockFailure == nil {
+		failure = summary.Access.Authenticate(r.Caller, interval)
+	} else {
+		interval = clock.Interval{Earliest: summary.Floor, Latest: math.MaxInt64}
+		failure = summary.Access.AuthenticateByFloor(r.Caller, summary.Floor)
+	}
+	if failure != nil {
+		return failure
+	}
+	err = r.Query(reader, interval)
+	r.Wait.index = reader.GetChangedIndex()
+	return err
+}

@@ -1,0 +1,163 @@
+package replica
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"polaris.example/grantd/internal/recovery"
+	"polaris.example/grantd/internal/storage"
+	"polaris.example/grantd/internal/wire"
+)
+
+// diskWork tracks the running tasks. At most one of each kind runs, and an
+// action runs only while Raft is stopped and no append or apply is left.
+type diskWork struct {
+	appending, applying, compacting, fetching bool
+	// acting is true from runDiskAction until the action completes.
+	acting bool
+	// nextAction waits for the running append and apply.
+	nextAction func() error
+	// catchUpCount rotates through the sources of a lagging follower.
+	catchUpCount int
+}
+
+func (n *Node) getLogPosition() (lastIndex, lastTerm uint64) {
+	// The last index and its term are always in memory.
+	lastIndex, _ = n.disk.LastIndex()
+	lastTerm, _ = n.disk.Term(lastIndex)
+	return lastIndex, lastTerm
+}
+
+func (n *Node) getRecoveryInput() recovery.Local {
+	metadata := n.disk.GetMetadata()
+	local := recovery.Local{
+		Busy:       n.diskWork.acting || n.diskWork.fetching,
+		Membership: n.summary.Membership,
+		Nodes:      n.nodes,
+		Condition:  metadata.Condition,
+		Term:       metadata.Term,
+	}
+	local.LastIndex, local.LastTerm = n.getLogPosition()
+	if n.tenure != nil {
+		leaderID, _ := n.tenure.getLeader()
+		local.RaftID, local.Leader = n.tenure.raftID, n.tenure.isLeader()
+		// A learner never campaigns, so Raft remembers its leader forever.
+		local.HasLeader = leaderID != 0 && (local.Leader || n.tick-n.tenure.consensus.leaderHeardAt <= electionTimeout)
+	}
+	return local
+}
+
+// runDiskAction stops Raft and runs action in a task. Afterwards the committed
+// log is applied, and Raft starts if the disk has a Raft ID.
+func (n *Node) runDiskAction(action func() error) {
+	if n.tenure != nil {
+		n.tenure.stopConsensus()
+	}
+	n.diskWork.acting, n.diskWork.nextAction = true, action
+}
+
+func (n *Node) startDiskAction() {
+	action := n.diskWork.nextAction
+	if action == nil || n.diskWork.appending || n.diskWork.applying {
+		return
+	}
+	n.diskWork.nextAction = nil
+	n.environment.Run(func() func() {
+		err := action()
+		if err == nil {
+			_, err = n.disk.ApplyCommitted()
+		}
+		return func() { n.completeDiskAction(err) }
+	})
+}
+
+func (n *Node) completeDiskAction(err error) {
+	if err != nil {
+		n.environment.Halt(fmt.Errorf("update the disk: %w", err))
+		return
+	}
+	n.diskWork.acting, n.started = false, true
+	n.adoptDiskState()
+	switch {
+	case n.tenure != nil:
+		n.tenure.observeApplied()
+		n.tenure.startConsensus()
+	case n.disk.GetMetadata().RaftID != 0:
+		n.startTenure()
+	}
+}
+
+// verifyDisk keeps the disk's Raft ID only if mark proves the disk current.
+func (n *Node) verifyDisk(mark []byte) {
+	metadata := n.disk.GetMetadata()
+	verdict := recovery.JudgeDisk(mark, metadata.RaftID, metadata.Token, metadata.PreviousToken)
+	if verdict != recovery.Current {
+		metadata.RaftID = 0
+		n.logger.Info("no disk mark proves the disk current; waiting for a new Raft ID", "condition", metadata.Condition.String())
+	}
+	if verdict == recovery.RolledBack && metadata.Condition != wire.DiskCondition_DISK_EMPTY {
+		metadata.Condition = wire.DiskCondition_DISK_OLD
+		n.logger.Warn("the disk is older than the disk mark")
+	}
+	n.runDiskAction(func() error { return n.saveAndMark(metadata, nil) })
+}
+
+func (n *Node) startCompaction() {
+	if n.diskWork.compacting || !n.started {
+		return
+	}
+	n.diskWork.compacting = true
+	n.environment.Run(func() func() {
+		err := n.disk.Compact()
+		return func() {
+			n.diskWork.compacting = false
+			if err != nil {
+				n.environment.Halt(fmt.Errorf("compact the log: %w", err))
+			}
+		}
+	})
+}
+
+// recoveryEffects carries out the decisions of the recovery machine.
+type recoveryEffects struct{ *Node }
+
+func (e recoveryEffects) SendProbe(node string, probe *wire.RecoveryProbe) {
+	e.send(node, &wire.Envelope{FromIncarnation: e.incarnation, Body: &wire.Envelope_RecoveryProbe{RecoveryProbe: probe}})
+}
+
+func (e recoveryEffects) AddLearner(node string, raftID uint64) { e.tenure.admitLearner(node, raftID) }
+
+func (e recoveryEffects) Retire() {
+	e.logger.Info("retired the Raft ID", "raft_id", formatRaftID(e.tenure.raftID))
+	e.tenure.returnLeases()
+	e.runDiskAction(func() error {
+		metadata := e.disk.GetMetadata()
+		metadata.RaftID = 0
+		return e.saveAndMark(metadata, nil)
+	})
+	e.tenure = nil
+}
+
+func (e recoveryEffects) RaiseTerm(term uint64, condition wire.DiskCondition) {
+	metadata := e.disk.GetMetadata()
+	metadata.Term, metadata.Vote, metadata.Condition = term, 0, condition
+	e.runDiskAction(func() error { return e.saveAndMark(metadata, nil) })
+}
+
+func (e recoveryEffects) Found(raftID, term uint64, members []*wire.Member, dataLoss bool) {
+	lastIndex, _ := e.getLogPosition()
+	e.logger.Info("founding the cluster from this node's log", "last_index", lastIndex, "term", term, "data_loss", dataLoss)
+	record := &wire.LogEntry{ColdStart: &wire.ColdStart{Members: members, Nodes: e.config.Nodes, Admins: e.config.Admins, DataLoss: dataLoss}}
+	e.runDiskAction(func() error {
+		data, err := record.MarshalVT()
+		if err != nil {
+			return err
+		}
+		entry := &raftpb.Entry{Term: new(term), Index: new(lastIndex + 1), Type: raftpb.EntryNormal.Enum(), Data: data}
+		metadata := storage.Metadata{RaftID: raftID, Condition: wire.DiskCondition_DISK_INTACT, Term: term, Commit: lastIndex + 1}
+		return e.saveAndMark(metadata, []*raftpb.Entry{entry})
+	})
+}
+
+func (e recoveryEffects) Fetch(source string, raftID uint64) { e.fetchTransfer(source, raftID, 0) }

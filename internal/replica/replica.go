@@ -1,0 +1,180 @@
+package replica
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/clock"
+	"polaris.example/grantd/internal/kv"
+	"polaris.example/grantd/internal/peer"
+	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/storage"
+	"polaris.example/grantd/internal/wire"
+	"polaris.example/grantd/internal/witness"
+)
+
+const (
+	// attachTimeout is how long a starting replica waits for its witness. Without
+	// the disk mark it rejoins, so revokes do not depend on the witness.
+	attachTimeout = 3 * time.Second
+	// handoverTimeout bounds a graceful stop.
+	handoverTimeout = time.Second
+)
+
+// Options configures a Replica.
+type Options struct {
+	Config
+	Volume  kv.Volume
+	Witness *witness.Client
+	// Peer needs only Key, ListenAddress and AddressOverrides.
+	Peer peer.Options
+}
+
+// Replica runs a Node on real clocks, sockets and disks. It is safe for concurrent use.
+type Replica struct {
+	witness   *witness.Client
+	disk      *storage.Disk
+	transport *peer.Transport
+
+	// mutex is the Node's thread. Whichever goroutine has an event runs the
+	// Node itself, which saves the wake-up of a dedicated one.
+	mutex    sync.Mutex
+	node     *Node
+	cooldown *time.Timer
+	waiters  waiterSet
+
+	// ctx ends when the replica halts or stops; the Node is not called after that.
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	goroutines sync.WaitGroup
+}
+
+var errStopped = errors.New("the replica was stopped")
+
+// Start opens the disk and runs the replica until Stop.
+func Start(options Options) (*Replica, error) {
+	attachContext, cancelAttach := context.WithTimeout(context.Background(), attachTimeout)
+	defer cancelAttach()
+	mark, err := options.Witness.Attach(attachContext)
+	if errors.Is(err, witness.ErrLocked) {
+		return nil, err
+	} else if err != nil {
+		options.Logger.Warn("starting without the witness", "error", err)
+	}
+
+	var seed [32]byte
+	cryptorand.Read(seed[:])
+	random := rand.New(rand.NewChaCha8(seed))
+	incarnation := random.Uint64() | 1
+	disk, err := storage.Open(options.Volume, storage.Options{
+		Identity: storage.Identity{ClusterID: options.ClusterID, Node: options.Node},
+		Random:   cryptorand.Reader,
+		State:    state.Options{Incarnation: incarnation},
+		Logger:   options.Logger,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open the disk: %w", err)
+	}
+
+	r := &Replica{witness: options.Witness, disk: disk}
+	r.ctx, r.cancel = context.WithCancelCause(context.Background())
+	// Messages that arrive before the Node exists wait here.
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	peerOptions := options.Peer
+	peerOptions.ClusterID, peerOptions.Node, peerOptions.Logger = options.ClusterID, options.Node, options.Logger
+	peerOptions.ServeTransfer = disk.WriteTransfer
+	peerOptions.Deliver = func(from string, envelope *wire.Envelope) { r.step(func() { r.node.Receive(from, envelope) }) }
+	if r.transport, err = peer.New(peerOptions); err != nil {
+		r.cancel(err)
+		return nil, errors.Join(err, disk.Close())
+	}
+	r.cooldown = time.AfterFunc(CooldownDuration, func() { r.step(func() { r.node.EndCooldown() }) })
+	r.node = NewNode(NodeOptions{
+		Config: options.Config, Environment: processEnvironment{r}, Disk: disk,
+		Incarnation: incarnation, Mark: mark, Random: random, Verify: clock.VerifyEd25519,
+	})
+	r.node.Flush()
+	r.goroutines.Go(r.runTicker)
+	r.goroutines.Go(func() {
+		r.witness.Run(r.ctx, func(poll clock.Poll) { r.step(func() { r.node.ObservePoll(poll) }) })
+	})
+	return r, nil
+}
+
+// step runs event on the Node's thread. It returns false, without running it, after a halt or stop.
+func (r *Replica) step(event func()) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.ctx.Err() != nil {
+		return false
+	}
+	event()
+	if r.ctx.Err() == nil {
+		r.node.Flush()
+		r.waiters.wake(r.node.GetView())
+	}
+	return true
+}
+
+func (r *Replica) runTicker() {
+	ticker := time.NewTicker(TickInterval)
+	defer ticker.Stop()
+	for r.step(r.node.Tick) {
+		<-ticker.C
+	}
+}
+
+// Stop hands over leadership, returns the leases and closes the disk.
+func (r *Replica) Stop() error {
+	r.step(r.node.BeginStop)
+	canStop := false
+	for start := time.Now(); time.Since(start) < handoverTimeout; time.Sleep(CooldownDuration) {
+		if !r.step(func() { canStop = r.node.CanStop() }) || canStop {
+			break
+		}
+	}
+	r.step(func() { r.cancel(errStopped) })
+	transportError := r.transport.Close()
+	r.goroutines.Wait()
+	return errors.Join(transportError, r.disk.Close())
+}
+
+// Done is closed when the replica has halted or stopped.
+func (r *Replica) Done() <-chan struct{} { return r.ctx.Done() }
+
+// Err returns the error that halted the replica, or nil.
+func (r *Replica) Err() error {
+	if err := context.Cause(r.ctx); !errors.Is(err, errStopped) {
+		return err
+	}
+	return nil
+}
+
+// processEnvironment is the Environment of a real process.
+type processEnvironment struct{ *Replica }
+
+func (e processEnvironment) ReadClocks() clock.Reading { return e.witness.ReadClocks() }
+func (e processEnvironment) SetNodes(nodes []*pb.Node) { e.transport.SetNodes(nodes) }
+func (e processEnvironment) StartCooldown()            { e.cooldown.Reset(CooldownDuration) }
+func (e processEnvironment) Halt(err error)            { e.cancel(err) }
+func (e processEnvironment) WriteMark(mark []byte)     { e.witness.WriteMark(mark) }
+
+func (e processEnvironment) Send(node string, envelope *wire.Envelope) {
+	e.transport.Send(node, envelope)
+}
+
+func (e processEnvironment) Run(task Task) {
+	e.goroutines.Go(func() { e.step(task()) })
+}
+
+func (e processEnvironment) OpenTransfer(source string, request *wire.TransferRequest) (io.ReadCloser, error) {
+	return e.transport.OpenTransfer(e.ctx, source, request)
+}

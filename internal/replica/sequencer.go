@@ -1,0 +1,144 @@
+package replica
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+
+	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/wire"
+)
+
+const (
+	// tickEntryInterval is how often an idle leader advances the floor.
+	tickEntryInterval = 100 / millisecondsPerTick
+	// clockWaitTimeout is how long writes that need a clock wait for one, or for a handover.
+	clockWaitTimeout = clocklessTimeout + 250/millisecondsPerTick
+
+	// maxEntryWeight bounds one lane's share of a log entry, and so the time to apply it.
+	maxEntryWeight = 1000
+	// maxWindowWeight bounds the ordinary writes between the sequencer and their
+	// release. It is all that a revoke can wait behind. Revocations may use as much again.
+	maxWindowWeight = 6000
+)
+
+// sequencer is the serial decision point of writes. It exists for one term as leader.
+type sequencer struct {
+	revocations, ordinary writeLane
+	// admitted holds the proposals that are queued or in the window, to drop duplicates.
+	admitted map[proposalKey]struct{}
+	// window holds the entries that are sequenced and not released, in log order.
+	window       []windowEntry
+	windowWeight int
+
+	// The last ticks at which an entry carried a clock, the clock was valid, and no voter was better placed.
+	sequencedAt, clockValidAt, wellPlacedAt ticks
+	// changedMembership is the base of the membership change proposed at changedAt.
+	changedMembership *wire.Membership
+	changedAt         ticks
+}
+
+type proposalKey struct{ originIncarnation, requestID uint64 }
+
+type windowEntry struct {
+	// index is 0 until Raft has reported it.
+	index  uint64
+	weight int
+	// completed lists the proposals whose last write is in this entry.
+	completed []proposalKey
+}
+
+func newSequencer(now ticks) *sequencer {
+	return &sequencer{admitted: map[proposalKey]struct{}{}, clockValidAt: now, wellPlacedAt: now}
+}
+
+func (t *tenure) handleProposal(from sender, proposal *wire.Proposal) {
+	s := t.sequencer
+	key := proposalKey{proposal.OriginIncarnation, proposal.RequestId}
+	if s == nil {
+		return
+	}
+	if _, duplicate := s.admitted[key]; duplicate {
+		return
+	}
+	lane := &s.revocations
+	for _, write := range proposal.Writes {
+		if !state.IsRevocation(write) {
+			lane = &s.ordinary
+		}
+	}
+	if lane.enqueue(proposal) {
+		s.admitted[key] = struct{}{}
+		return
+	}
+	refusal := &wire.ProposalRefusal{OriginIncarnation: proposal.OriginIncarnation, RequestId: proposal.RequestId}
+	t.sendTo(from.Node, from.raftID, &wire.Envelope{Body: &wire.Envelope_ProposalRefusal{ProposalRefusal: refusal}})
+}
+
+// trimWindow forgets the entries that are released.
+func (s *sequencer) trimWindow(releasedIndex uint64) {
+	for len(s.window) > 0 && s.window[0].index != 0 && s.window[0].index <= releasedIndex {
+		s.windowWeight -= s.window[0].weight
+		for _, key := range s.window[0].completed {
+			delete(s.admitted, key)
+		}
+		s.window = s.window[1:]
+	}
+}
+
+// observeAppended records that Raft's log, with every proposed entry, ends at lastIndex.
+func (s *sequencer) observeAppended(lastIndex uint64) {
+	if len(s.window) > 0 && s.window[len(s.window)-1].index == 0 {
+		s.window[len(s.window)-1].index = lastIndex
+	}
+}
+
+// sequenceWrites appends at most one entry, and reports whether it did. It
+// reads the clock after all queueing, immediately before the append.
+func (t *tenure) sequenceWrites() bool {
+	s := t.sequencer
+	s.trimWindow(t.leasing.releasedIndex)
+	hasRevocations := s.revocations.weight > 0 && s.windowWeight < 2*maxWindowWeight
+	hasOrdinary := s.ordinary.weight > 0 && s.windowWeight < maxWindowWeight
+	tickDue := t.tick-s.sequencedAt >= tickEntryInterval
+	if !hasRevocations && !hasOrdinary && !tickDue || t.consensus.raft.BasicStatus().LeadTransferee != raft.None {
+		return false
+	}
+
+	entry := &wire.LogEntry{}
+	failure := errTimebasesDead
+	if !t.timebases.IsDead() {
+		entry.Clock, failure = t.tracker.NewRecord(t.environment.ReadClocks(), t.summary.Floor)
+	}
+	if failure == nil {
+		s.sequencedAt = t.tick
+	} else {
+		// Apply still returns the outcomes of retries, and refuses the rest for this reason.
+		entry.ClockFailure = failure.Reason
+		hasOrdinary = hasOrdinary && t.tick-s.clockValidAt >= clockWaitTimeout
+		if !hasRevocations && !hasOrdinary {
+			return false
+		}
+	}
+
+	var slot windowEntry
+	if hasRevocations {
+		s.revocations.dequeue(entry, &slot)
+	}
+	if hasOrdinary {
+		s.ordinary.dequeue(entry, &slot)
+	}
+	data, err := entry.MarshalVT()
+	if err != nil {
+		t.environment.Halt(fmt.Errorf("encode a log entry: %w", err))
+		return false
+	}
+	if err := t.consensus.raft.Propose(data); err != nil {
+		// Raft drops proposals only as this replica stops leading. The origins send them again.
+		t.sequencer = newSequencer(t.tick)
+		return false
+	}
+	s.window = append(s.window, slot)
+	s.windowWeight += slot.weight
+	return true
+}

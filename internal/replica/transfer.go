@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"polaris.example/grantd/internal/recovery"
+	"polaris.example/grantd/internal/storage"
+	"polaris.example/grantd/internal/wire"
+)
+
+// catchUp handles a leader's notice that its log starts after compactedIndex.
+func (t *tenure) catchUp(compactedIndex uint64) {
+	if t.diskWork.fetching || compactedIndex <= t.summary.Index {
+		return
+	}
+	var sources []string
+	for _, node := range recovery.SortByProximity(t.nodes, t.config.Node) {
+		if peer := t.getPeer(node.Name); t.isReachable(peer) && peer.appliedIndex >= compactedIndex {
+			sources = append(sources, node.Name)
+		}
+	}
+	if len(sources) > 0 {
+		t.fetchTransfer(sources[t.diskWork.catchUpCount%len(sources)], t.raftID, compactedIndex)
+		t.diskWork.catchUpCount++
+	}
+}
+
+// fetchTransfer downloads the history of source beside the local data, then installs it under raftID.
+func (n *Node) fetchTransfer(source string, raftID, minIndex uint64) {
+	request := &wire.TransferRequest{AppliedIndex: n.summary.Index, AppliedHash: n.summary.Hash[:], RaftId: raftID, MinIndex: minIndex}
+	n.diskWork.fetching = true
+	n.environment.Run(func() func() {
+		transfer, err := n.downloadTransfer(source, request)
+		return func() {
+			n.diskWork.fetching = false
+			if err != nil {
+				n.logger.Warn("transfer failed", "source", source, "error", err)
+				return
+			}
+			n.logger.Info("received a transfer", "source", source, "index", transfer.Index)
+			n.diskWork.catchUpCount = 0
+			n.runDiskAction(func() error { return n.installTransfer(transfer, raftID) })
+		}
+	})
+}
+
+func (n *Node) downloadTransfer(source string, request *wire.TransferRequest) (*storage.Transfer, error) {
+	reader, err := n.environment.OpenTransfer(source, request)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	return n.disk.ReadTransfer(reader)
+}
+
+// installTransfer runs as a disk action.
+func (n *Node) installTransfer(transfer *storage.Transfer, raftID uint64) error {
+	metadata := n.disk.GetMetadata()
+	if metadata.RaftID == raftID && n.hasEntry(transfer.Index, transfer.Term) {
+		// Raft got here first. The entries after that one were acknowledged and must stay.
+		transfer.Discard()
+		return nil
+	}
+	// A leader of a term before the source's may lack the transferred entries, so it must be refused.
+	if transfer.SourceTerm > metadata.Term || metadata.RaftID != raftID {
+		metadata.Term, metadata.Vote = max(metadata.Term, transfer.SourceTerm), 0
+	}
+	metadata.RaftID, metadata.Condition = raftID, wire.DiskCondition_DISK_INTACT
+	saved, err := n.disk.Install(transfer, metadata)
+	if err == nil {
+		n.writeMark(saved)
+	}
+	return err
+}
+
+// hasEntry reports whether the local history contains the committed entry at index.
+func (n *Node) hasEntry(index, term uint64) bool {
+	localTerm, err := n.disk.Term(index)
+	return index <= n.disk.GetMachine().GetSummary().Index || (err == nil && localTerm == term)
+}

@@ -1,0 +1,81 @@
+package replica
+
+import (
+	"time"
+
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/clock"
+	"polaris.example/grantd/internal/lease"
+	"polaris.example/grantd/internal/state"
+)
+
+// View is an immutable snapshot of what checks and reads need from a Node.
+type View struct {
+	// refusal is set while the replica can decide nothing, and clockFailure
+	// while it can decide only what needs no clock.
+	refusal, clockFailure *apierror.Error
+
+	machine *state.Machine
+	// summary.Index is the read index. releasedIndex <= summary.Index.
+	summary       *state.Summary
+	releasedIndex uint64
+	estimate      *clock.Estimate
+
+	// No round above sentRound was sent before this View was replaced.
+	// leaseRound <= confirmedRound <= sentRound; leaseRound is 0 without a lease.
+	sentRound, confirmedRound, leaseRound uint64
+	leaseSentAt                           clock.Reading
+}
+
+var (
+	errRecovering = apierror.New(apierror.Recovering, "this replica has not proved its disk current; its status says what it waits for")
+	errStopping   = apierror.New(apierror.Recovering, "this replica is shutting down")
+	errNoQuorum   = apierror.New(apierror.NoQuorum, "no majority of voters has confirmed that this replica is current")
+)
+
+// GetView returns the latest View.
+func (n *Node) GetView() *View { return n.view.Load() }
+
+// GetSummary returns the applied state.
+func (v *View) GetSummary() *state.Summary { return v.summary }
+
+func (n *Node) publishView() {
+	previous := n.view.Load()
+	view := View{machine: n.machine, summary: n.summary, sentRound: n.sentRound, estimate: n.getEstimate(), clockFailure: n.getClockFailure()}
+	switch t := n.tenure; {
+	case n.stopping:
+		view.refusal = errStopping
+	case t == nil || !t.isServing():
+		view.refusal = errRecovering
+	case !t.hasQuorum():
+		view.refusal = errNoQuorum
+	default:
+		view.releasedIndex, view.confirmedRound = t.leasing.releasedIndex, t.leasing.confirmedRound
+		view.leaseRound, view.leaseSentAt = t.holder.GetLease(t.quorum)
+	}
+	if previous == nil || view != *previous {
+		n.view.Store(new(view))
+	}
+}
+
+// getFailure returns why no check can be decided, or nil.
+func (v *View) getFailure() *apierror.Error {
+	if v.refusal != nil {
+		return v.refusal
+	}
+	return v.clockFailure
+}
+
+// getProvenRound returns the newest round that vouches for both the state and the clock estimate.
+func (v *View) getProvenRound() uint64 { return min(v.confirmedRound, v.estimate.GetRound()) }
+
+// getAnchorRound returns the round before which a caller timebase needs its anchor.
+func (v *View) getAnchorRound() uint64 { return min(v.leaseRound, v.estimate.GetRound()) }
+
+// getLeaseRemaining returns a positive duration while the lease runs.
+func (v *View) getLeaseRemaining(now clock.Reading) time.Duration {
+	if v.leaseRound == 0 {
+		return 0
+	}
+	return lease.HeldDuration - now.MaxElapsedSince(v.leaseSentAt)
+}

@@ -1,0 +1,103 @@
+package replica
+
+import (
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/wire"
+)
+
+const (
+	// bytesPerWeight makes a large write count as several, so that the bounds also limit memory.
+	bytesPerWeight = 512
+	// maxCallerWeight bounds the queue of one caller, and maxLaneWeight all of
+	// them. A caller with nothing queued is admitted up to twice that, so that
+	// busy callers cannot lock it out.
+	maxCallerWeight = 30_000
+	maxLaneWeight   = 60_000
+	// maxTurnWeight is how much of one caller is sequenced before the next caller's turn.
+	maxTurnWeight = 250
+)
+
+func getWeight(write *pb.Write) int { return 1 + write.SizeVT()/bytesPerWeight }
+
+// writeLane queues proposals in front of the sequencer: in order for each
+// caller, and round-robin between callers. The zero value is empty.
+type writeLane struct {
+	queues map[string]*callerQueue
+	// turns lists the queues in the order in which they are served. None is empty.
+	turns  []*callerQueue
+	weight int
+}
+
+type callerQueue struct {
+	subject   string
+	proposals []*wire.Proposal
+	// offset counts the writes of proposals[0] that are already sequenced.
+	offset int
+	weight int
+}
+
+// enqueue reports whether the lane had room for proposal.
+func (l *writeLane) enqueue(proposal *wire.Proposal) bool {
+	subject := proposal.Caller.GetSubject()
+	queue := l.queues[subject]
+	full := l.weight >= 2*maxLaneWeight || queue != nil && (queue.weight >= maxCallerWeight || l.weight >= maxLaneWeight)
+	if full || len(proposal.Writes) == 0 {
+		return false
+	}
+	if queue == nil {
+		if l.queues == nil {
+			l.queues = map[string]*callerQueue{}
+		}
+		queue = &callerQueue{subject: subject}
+		l.queues[subject] = queue
+		l.turns = append(l.turns, queue)
+	}
+	queue.proposals = append(queue.proposals, proposal)
+	for _, write := range proposal.Writes {
+		weight := getWeight(write)
+		queue.weight += weight
+		l.weight += weight
+	}
+	return true
+}
+
+// dequeue moves about maxEntryWeight of writes into entry, and accounts for them in slot.
+func (l *writeLane) dequeue(entry *wire.LogEntry, slot *windowEntry) {
+	for limit := l.weight - maxEntryWeight; len(l.turns) > 0 && l.weight > limit; {
+		queue := l.turns[0]
+		l.turns = l.turns[1:]
+		weight := queue.dequeueTurn(entry, slot)
+		l.weight -= weight
+		slot.weight += weight
+		if len(queue.proposals) > 0 {
+			l.turns = append(l.turns, queue)
+		} else {
+			delete(l.queues, queue.subject)
+		}
+	}
+}
+
+// dequeueTurn returns the weight that it moved. A proposal may be split: each
+// part's request ID is that of the whole plus the offset of the part's first write.
+func (q *callerQueue) dequeueTurn(entry *wire.LogEntry, slot *windowEntry) int {
+	weight := 0
+	for len(q.proposals) > 0 && weight < maxTurnWeight {
+		proposal, start := q.proposals[0], q.offset
+		for ; q.offset < len(proposal.Writes) && weight < maxTurnWeight; q.offset++ {
+			weight += getWeight(proposal.Writes[q.offset])
+		}
+		entry.Proposals = append(entry.Proposals, &wire.Proposal{
+			OriginIncarnation: proposal.OriginIncarnation,
+			RequestId:         proposal.RequestId + uint64(start),
+			Caller:            proposal.Caller,
+			Writes:            proposal.Writes[start:q.offset],
+		})
+		if q.offset == len(proposal.Writes) {
+			slot.completed = append(slot.completed, proposalKey{proposal.OriginIncarnation, proposal.RequestId})
+			q.proposals[0] = nil
+			q.proposals, q.offset = q.proposals[1:], 0
+		}
+	}
+	q.weight -= weight
+	return weight
+}
