@@ -1,0 +1,210 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/clock"
+	"polaris.example/grantd/internal/grant"
+	"polaris.example/grantd/internal/wire"
+)
+
+// Entry is a committed log entry.
+type Entry struct {
+	Index, Term uint64
+	Hash        [32]byte
+	// Data is nil for Raft's empty entries.
+	Data *wire.LogEntry
+}
+
+// Applied is the effect of one Apply.
+type Applied struct {
+	Summary *Summary
+	// Results has one element for each proposal, in log order.
+	Results []Result
+}
+
+// Result answers one proposal.
+type Result struct {
+	OriginIncarnation, RequestID uint64
+	// Index is that of the proposal's entry. The answer must wait for its release.
+	Index uint64
+	// Writes is parallel to the proposal's writes. A failure sets WriteResult.Error.
+	Writes []*pb.WriteResult
+}
+
+// Apply applies the entries that follow the summary's index, in one unsynced
+// batch. After an error the Machine applies nothing more.
+func (m *Machine) Apply(entries []Entry) (Applied, error) {
+	if m.failure != nil {
+		return Applied{}, m.failure
+	}
+	summary := *m.GetSummary()
+	writeCount := countWrites(entries)
+	t := &transaction{
+		// A write puts its outcome and at most one other value.
+		view:      view{reader: m.store, index: m.index, summary: &summary, uncommitted: make(map[string][]byte, 2*writeCount)},
+		batch:     m.store.NewBatch(),
+		recentIDs: m.recentIDs,
+	}
+	// Reclamation scans the store, so it runs while nothing is uncommitted.
+	m.reclaimer.reclaim(t, m.options.ReclaimBudget+writeCount)
+
+	var results []Result
+	for _, entry := range entries {
+		if entry.Index != summary.Index+1 {
+			t.setError(fmt.Errorf("entry has index %d, expected %d", entry.Index, summary.Index+1))
+			break
+		}
+		results = t.applyEntry(entry, m.options.Incarnation, results)
+	}
+	t.put(progressKey, summary.encodeProgress())
+
+	if err := m.commit(t); err != nil {
+		m.failure = fmt.Errorf("apply after index %d: %w", m.GetSummary().Index, err)
+		return Applied{}, m.failure
+	}
+	return Applied{Summary: &summary, Results: results}, nil
+}
+
+func countWrites(entries []Entry) int {
+	writeCount := 0
+	for _, entry := range entries {
+		for _, proposal := range entry.Data.GetProposals() {
+			writeCount += len(proposal.GetWrites())
+		}
+	}
+	return writeCount
+}
+
+func (m *Machine) commit(t *transaction) error {
+	if t.err != nil {
+		return t.err
+	}
+	m.commitMutex.Lock()
+	defer m.commitMutex.Unlock()
+	if err := t.batch.Commit(false); err != nil {
+		return err
+	}
+	m.summary.Store(t.summary)
+	return nil
+}
+
+// applyEntry appends to results those of the entry's proposals that come from
+// incarnation, or all if it is zero.
+func (t *transaction) applyEntry(entry Entry, incarnation uint64, results []Result) []Result {
+	t.summary.Index, t.summary.Term, t.summary.Hash = entry.Index, entry.Term, entry.Hash
+	if entry.Data == nil {
+		return results
+	}
+	if coldStart := entry.Data.GetColdStart(); coldStart != nil {
+		t.applyColdStart(coldStart)
+	}
+	if change := entry.Data.GetMembershipChange(); change != nil && change.GetPreviousIndex() == t.summary.Membership.GetIndex() {
+		t.setMembers(change.GetMembers())
+	}
+	e := &execution{transaction: t}
+	e.interval, e.clockFailure = t.advanceFloor(entry.Data)
+
+	for _, proposal := range entry.Data.GetProposals() {
+		isAwaited := incarnation == 0 || incarnation == proposal.GetOriginIncarnation()
+		result := Result{OriginIncarnation: proposal.GetOriginIncarnation(), RequestID: proposal.GetRequestId(), Index: entry.Index}
+		e.caller = proposal.GetCaller()
+		for _, write := range proposal.GetWrites() {
+			e.position++
+			outcome := e.applyWrite(write)
+			if isAwaited {
+				result.Writes = append(result.Writes, e.newResult(write, outcome))
+			}
+		}
+		if isAwaited {
+			results = append(results, result)
+		}
+	}
+	return results
+}
+
+// advanceFloor returns the entry's decision interval, which starts at the new
+// floor, or the reason why the entry has none.
+func (t *transaction) advanceFloor(data *wire.LogEntry) (clock.Interval, *apierror.Error) {
+	if data.GetClock() == nil {
+		reason := cmp.Or(data.GetClockFailure(), apierror.ClockEvidenceMissing)
+		return clock.Interval{}, apierror.New(reason, "the leader had no valid clock evidence; retry with the same operation_id")
+	}
+	interval, failure := clock.ValidateRecord(data.GetClock(), t.summary.Floor)
+	if failure != nil {
+		return clock.Interval{}, failure
+	}
+	t.summary.Floor = max(t.summary.Floor, interval.Earliest)
+	interval.Earliest = t.summary.Floor
+	t.summary.dataLoss.observeInterval(interval)
+	return interval, nil
+}
+
+// execution is the context of the write that is being applied.
+type execution struct {
+	*transaction
+	// interval is valid only if clockFailure is nil.
+	interval     clock.Interval
+	clockFailure *apierror.Error
+	caller       *wire.Caller
+	// position counts the entry's writes from 1. Position 0 stands for the entry itself.
+	position int
+	id       operationID
+	// outcome is recorded if the operation succeeds. The operation may add to it.
+	outcome *wire.StoredOutcome
+}
+
+// applyWrite returns the recorded outcome of write, executing it if there is
+// none. A failure before the execution records nothing and leaves the ID unused.
+func (e *execution) applyWrite(write *pb.Write) *wire.StoredOutcome {
+	op, class := newOperation(write)
+	var failure *apierror.Error
+	if e.id, failure = validateOperation(op); failure != nil {
+		return newFailedOutcome(failure)
+	}
+	if failure = cmp.Or(e.summary.Access.AuthenticateByFloor(e.caller, e.summary.Floor), e.checkRetryWindow(class)); failure != nil {
+		return newFailedOutcome(failure)
+	}
+
+	key, requestHash := newOutcomeKey(e.id, e.caller.GetSubject()), e.hashRequest(write, op)
+	if recorded := e.findOutcome(key, requestHash); recorded != nil {
+		return recorded
+	}
+	if failure = e.admitOperation(class); failure != nil {
+		return newFailedOutcome(failure)
+	}
+
+	e.outcome = &wire.StoredOutcome{Index: e.summary.Index, FloorUnixNanos: int64(e.summary.Floor)}
+	if refusal := op.execute(e); refusal != nil {
+		e.outcome = newFailedOutcome(refusal)
+	}
+	e.outcome.RequestHash = requestHash
+	e.put(key, e.outcome)
+	e.recentIDs.add(e.id)
+	return e.outcome
+}
+
+// admitOperation decides whether an operation without a recorded outcome may run in this entry.
+func (e *execution) admitOperation(class operationClass) *apierror.Error {
+	if e.position > grant.MaxPosition {
+		return apierror.New(apierror.Overloaded, "the log entry has more than %d writes; retry with the same operation_id", grant.MaxPosition)
+	}
+	if class == classTimed {
+		if e.clockFailure != nil {
+			return e.clockFailure
+		}
+		if failure := e.summary.Access.Authenticate(e.caller, e.interval); failure != nil {
+			return failure
+		}
+	}
+	if e.clockFailure != nil {
+		return nil
+	}
+	return e.checkSkew(class)
+}
+
+// newGrantID returns the ID of the current write's position in the log.
+func (e *execution) newGrantID() grant.ID { return grant.NewID(e.summary.Index, e.position, e.id) }

@@ -1,0 +1,82 @@
+package state
+
+import (
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/clock"
+	"polaris.example/grantd/internal/grant"
+)
+
+// dataLoss is the consequence of cold starts that may have lost acknowledged
+// writes. A lost revoke must not leave its grant usable, so grants are
+// suspended. A lost outcome must not let its operation run twice, so the
+// watermark is raised. journal/operation-ids.md has the reasoning.
+type dataLoss struct {
+	// Grants created before suspendedBeforeIndex are suspended. It is 0 if none are.
+	suspendedBeforeIndex   uint64
+	suspensionChangedIndex uint64
+	// latestTime is at or after the true time of the last loss, or 0 if there was none.
+	latestTime clock.Time
+	// timePending is true while latestTime does not yet cover the last loss. The
+	// surviving floor can be arbitrarily old, so only a new interval can.
+	timePending bool
+}
+
+func (d *dataLoss) observeInterval(interval clock.Interval) {
+	if d.timePending {
+		d.latestTime, d.timePending = max(d.latestTime, interval.Latest), false
+	}
+}
+
+// getMinOperationTime returns the lowest timestamp that an operation ID may have.
+// Lost IDs can be up to maxSkew ahead of the loss. Revocations are exempt from
+// that margin: repeating one is safe, and refusing one is not.
+func (d *dataLoss) getMinOperationTime(class operationClass) clock.Time {
+	if d.latestTime == 0 {
+		return 0
+	}
+	lastClosed := d.latestTime
+	if class != classRevocation {
+		lastClosed = lastClosed.Add(maxSkew)
+	}
+	return getFirstOperationID(lastClosed.Add(time.Millisecond)).getTime()
+}
+
+func (d *dataLoss) isSuspended(id grant.ID) bool { return id.GetIndex() < d.suspendedBeforeIndex }
+
+func (d *dataLoss) publishSuspension(index *grant.Index) {
+	var through grant.ID
+	if d.suspendedBeforeIndex != 0 {
+		through = grant.NewID(d.suspendedBeforeIndex, 0, operationID{})
+	}
+	index.SetSuspension(through, d.suspensionChangedIndex)
+}
+
+func (t *transaction) recordDataLoss() {
+	t.summary.dataLoss.timePending = true
+	t.suspendGrantsBefore(t.summary.Index)
+}
+
+// suspendGrantsBefore ends the suspension if index is 0.
+func (t *transaction) suspendGrantsBefore(index uint64) {
+	t.summary.GrantsSuspended = index != 0
+	t.summary.dataLoss.suspendedBeforeIndex = index
+	t.summary.dataLoss.suspensionChangedIndex = t.summary.Index
+	t.summary.dataLoss.publishSuspension(t.index)
+}
+
+type acceptGrantsOperation struct{ *pb.AcceptGrantsRequest }
+
+func (acceptGrantsOperation) validate() *apierror.Error { return nil }
+
+func (acceptGrantsOperation) execute(e *execution) *apierror.Error {
+	if refusal := e.summary.Access.requireRole(e.caller, RoleAdmin, "accept suspended grants"); refusal != nil {
+		return refusal
+	}
+	if e.summary.GrantsSuspended {
+		e.suspendGrantsBefore(0)
+	}
+	return nil
+}

@@ -1,0 +1,130 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/clock"
+	"polaris.example/grantd/internal/grant"
+	"polaris.example/grantd/internal/wire"
+)
+
+// maxCandidateCount bounds the grants that one explanation lists.
+const maxCandidateCount = 20
+
+// reasonsByRelevance orders candidates from the nearest to an allow to the farthest.
+var reasonsByRelevance = []pb.Reason{
+	pb.Reason_ALLOWED, pb.Reason_VALIDITY_UNCERTAIN, pb.Reason_NOT_YET_VALID, pb.Reason_REVOKED, pb.Reason_EXPIRED, pb.Reason_NO_GRANT,
+}
+
+// candidate is a grant that covers the checked path, with the answer that it alone gives.
+type candidate struct {
+	storedGrant
+	reason      pb.Reason
+	explanation string
+}
+
+// ExplainCheck decides a check and lists the subject's grants that cover its
+// path. An auditor sees their whole chains, and others only what they may read.
+func (r *Reader) ExplainCheck(caller *wire.Caller, request *pb.CheckRequest, interval clock.Interval) (*pb.ExplainResponse, error) {
+	query := grant.Query{Subject: request.GetSubject(), Action: request.GetAction(), Resource: request.GetResource()}
+	refusal := grant.ValidateQuery(query)
+	if query.Subject != caller.GetSubject() && !r.isAuditor(caller) {
+		refusal = cmp.Or(refusal, r.summary.Access.requireRole(caller, RoleChecker, "explain a check of another subject"))
+	}
+	if refusal != nil {
+		return nil, r.finishQuery(0, refusal)
+	}
+
+	decision := r.index.Decide(query, grant.Horizon{Index: r.summary.Index, Floor: r.summary.Floor}, interval)
+	candidates, isTruncated := r.findCandidates(query, interval, decision.GrantID)
+	response := &pb.ExplainResponse{Decision: NewCheckResponse(decision, r.summary.Index, interval), Truncated: isTruncated}
+	for _, c := range candidates {
+		response.Candidates = append(response.Candidates,
+			&pb.ExplainedGrant{Chain: r.getVisibleChain(caller, c.storedGrant), Reason: c.reason, Explanation: c.explanation})
+	}
+	if err := r.finishQuery(r.summary.Index, nil); err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+// NewCheckResponse returns the API form of a decision made at index and interval.
+func NewCheckResponse(decision grant.Decision, index uint64, interval clock.Interval) *pb.CheckResponse {
+	response := &pb.CheckResponse{
+		Allowed:  decision.Reason == pb.Reason_ALLOWED,
+		Reason:   decision.Reason,
+		GrantId:  decision.GrantID.String(),
+		Index:    index,
+		Interval: interval.ToProto(),
+	}
+	if !decision.GrantID.IsZero() {
+		response.ExpiresAt = decision.ExpiresAt.ToProto()
+	}
+	return response
+}
+
+// findCandidates puts the deciding grant first, even if the search ends before reaching it.
+func (r *Reader) findCandidates(query grant.Query, interval clock.Interval, deciding grant.ID) (candidates []candidate, isTruncated bool) {
+	filter := grantFilter{subject: query.Subject, includeInactive: true}
+	examinedCount := 0
+	for g := range r.walkCandidates(filter, grant.ID{}) {
+		if examinedCount++; examinedCount > maxExaminedGrants {
+			isTruncated = true
+			break
+		}
+		if g.id != deciding && r.matchesFilter(g, filter) && grant.CoversResource(g.Resource, query.Resource) {
+			candidates = append(candidates, r.judgeCandidate(g, query.Action, interval))
+		}
+	}
+	slices.SortFunc(candidates, func(a, b candidate) int {
+		return cmp.Or(slices.Index(reasonsByRelevance, a.reason)-slices.Index(reasonsByRelevance, b.reason), b.id.Compare(a.id))
+	})
+	if g, exists := r.findGrant(deciding); exists {
+		candidates = slices.Insert(candidates, 0, r.judgeCandidate(g, query.Action, interval))
+	}
+	return candidates[:min(len(candidates), maxCandidateCount)], isTruncated || len(candidates) > maxCandidateCount
+}
+
+func (r *Reader) judgeCandidate(g storedGrant, action string, interval clock.Interval) candidate {
+	newCandidate := func(reason pb.Reason, format string, arguments ...any) candidate {
+		return candidate{g, reason, fmt.Sprintf(format, arguments...)}
+	}
+	period, revokedIndex := g.getValidity(), r.getRevokedIndex(g.id)
+	switch {
+	case !grant.CoversActions(g.Actions, []string{action}):
+		return newCandidate(pb.Reason_NO_GRANT, "its actions do not include %s", grant.Quote(action))
+	case revokedIndex != 0 && revokedIndex == g.RevokedIndex:
+		return newCandidate(pb.Reason_REVOKED, "it was revoked at index %d", revokedIndex)
+	case revokedIndex != 0:
+		return newCandidate(pb.Reason_REVOKED, "an ancestor, or all grants of its subject, were revoked at index %d", revokedIndex)
+	case r.summary.dataLoss.isSuspended(g.id):
+		return newCandidate(pb.Reason_REVOKED, "it is suspended after a data loss, until an admin accepts the grants")
+	case interval.Earliest >= period.expiresAt:
+		return newCandidate(pb.Reason_EXPIRED, "it expired at %s", formatTime(period.expiresAt))
+	case interval.Latest < period.notBefore:
+		return newCandidate(pb.Reason_NOT_YET_VALID, "it is not valid before %s", formatTime(period.notBefore))
+	case interval.Earliest < period.notBefore:
+		return newCandidate(pb.Reason_VALIDITY_UNCERTAIN, "its not_before %s is within the clock's interval", formatTime(period.notBefore))
+	case interval.Latest >= period.expiresAt:
+		return newCandidate(pb.Reason_VALIDITY_UNCERTAIN, "its expires_at %s is within the clock's interval", formatTime(period.expiresAt))
+	default:
+		return newCandidate(pb.Reason_ALLOWED, "it is valid until %s", formatTime(period.expiresAt))
+	}
+}
+
+// getVisibleChain returns g and, unless caller is an auditor, its ancestors only
+// up to the highest one that caller holds.
+func (r *Reader) getVisibleChain(caller *wire.Caller, g storedGrant) []*pb.Grant {
+	var chain []*pb.Grant
+	visibleLength := 1
+	for link := range r.walkChain(g) {
+		chain = append(chain, link.toProto(r.getRevokedIndex(link.id)))
+		if r.isAuditor(caller) || link.Subject == caller.GetSubject() {
+			visibleLength = len(chain)
+		}
+	}
+	return chain[:visibleLength]
+}

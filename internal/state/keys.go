@@ -1,0 +1,151 @@
+package state
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"math/bits"
+	"time"
+
+	"polaris.example/grantd/internal/clock"
+	"polaris.example/grantd/internal/grant"
+)
+
+// The key layout. Integers are big-endian, so that keys sort numerically.
+//
+//	a subject 0x00 role                empty: a role binding
+//	b bucket kind hash(8) grant ID     empty: a listing entry
+//	c serial number                    empty: a revoked certificate
+//	g grant ID                         wire.StoredGrant
+//	m m                                wire.Membership
+//	m n                                wire.StoredNodes
+//	m p                                wire.StoredProgress
+//	o operation ID(16) caller          wire.StoredOutcome
+//	v bucket grant ID                  wire.StoredSubjectRevocation
+//
+// Grant IDs and operation IDs both grow with time, so g and o are appended to,
+// and a range delete removes old outcomes. Listing entries are the only random
+// inserts. They are partitioned by expiry, so a range delete removes them too,
+// and a bucket doubles as the list of the grants to delete.
+// journal/state-layout.md has the alternatives.
+const (
+	prefixRole               = 'a'
+	prefixListing            = 'b'
+	prefixRevokedCertificate = 'c'
+	prefixGrant              = 'g'
+	prefixMetadata           = 'm'
+	prefixOutcome            = 'o'
+	prefixSubjectRevocation  = 'v'
+)
+
+var (
+	membershipKey = []byte{prefixMetadata, 'm'}
+	nodesKey      = []byte{prefixMetadata, 'n'}
+	progressKey   = []byte{prefixMetadata, 'p'}
+)
+
+// listingKind names the attribute by which a listing entry finds its grant.
+type listingKind byte
+
+const (
+	listingByParent   listingKind = 'p'
+	listingByResource listingKind = 'r'
+	listingBySubject  listingKind = 's'
+)
+
+const (
+	bucketLength      = 8
+	listingHashLength = 8
+	// roleSeparator cannot occur in a subject.
+	roleSeparator = "\x00"
+)
+
+// listing identifies the grants with one value of one attribute. The hash keeps
+// keys short; readers compare the stored grant to exclude collisions.
+type listing [1 + listingHashLength]byte
+
+func newListing(kind listingKind, value string) listing {
+	hash := sha256.Sum256([]byte(value))
+	result := listing{byte(kind)}
+	copy(result[1:], hash[:])
+	return result
+}
+
+// bucket groups grants by expiry. Its value is a Unix time in seconds at which
+// all of them have expired.
+type bucket uint64
+
+// chooseBucket rounds expiresAt up to a power of two of at most a quarter of the
+// time for which the grant will be retained. Space is thus held at most 25%
+// longer than needed, and at most nine buckets of each width exist at a time.
+func chooseBucket(floor, expiresAt clock.Time) bucket {
+	retainedSeconds := uint64((expiresAt.Sub(floor) + grant.RetryWindow) / time.Second)
+	width := bucket(1) << (bits.Len64(retainedSeconds) - 3)
+	return (getLastEndedBucket(expiresAt)/width + 1) * width
+}
+
+// getLastEndedBucket returns the highest bucket whose grants have all expired at instant.
+func getLastEndedBucket(instant clock.Time) bucket {
+	return bucket(max(instant, 0) / clock.Time(time.Second))
+}
+
+// newBucketPrefix reserves capacity for the longest key that starts with a bucket.
+func newBucketPrefix(prefix byte, b bucket) []byte {
+	key := make([]byte, 0, 1+bucketLength+len(listing{})+grant.KeyLength)
+	return binary.BigEndian.AppendUint64(append(key, prefix), uint64(b))
+}
+
+func parseBucket(key []byte) bucket { return bucket(binary.BigEndian.Uint64(key[1:])) }
+
+func newListingPrefix(b bucket, l listing) []byte {
+	return append(newBucketPrefix(prefixListing, b), l[:]...)
+}
+
+func newListingKey(b bucket, l listing, id grant.ID) []byte {
+	return id.AppendKey(newListingPrefix(b, l))
+}
+
+func newGrantKey(id grant.ID) []byte {
+	return id.AppendKey(append(make([]byte, 0, 1+grant.KeyLength), prefixGrant))
+}
+
+// newSubjectRevocationKey files a revocation for reexamination once b is reclaimable.
+func newSubjectRevocationKey(b bucket, through grant.ID) []byte {
+	return through.AppendKey(newBucketPrefix(prefixSubjectRevocation, b))
+}
+
+// parseTrailingID returns the grant ID that ends a b, g or v key.
+func parseTrailingID(key []byte) grant.ID { return grant.IDFromKey(key[len(key)-grant.KeyLength:]) }
+
+func newOutcomeKey(id operationID, caller string) []byte {
+	key := make([]byte, 0, 1+len(id)+len(caller))
+	return append(append(append(key, prefixOutcome), id[:]...), caller...)
+}
+
+func parseOutcomeKey(key []byte) operationID { return operationID(key[1:]) }
+
+func newRoleKey(subject string, role Role) []byte {
+	return []byte(string(prefixRole) + subject + roleSeparator + role.String())
+}
+
+func parseRoleKey(key []byte) (subject, role string) {
+	subjectBytes, roleBytes, _ := bytes.Cut(key[1:], []byte(roleSeparator))
+	return string(subjectBytes), string(roleBytes)
+}
+
+func newRevokedCertificateKey(serialNumber string) []byte {
+	return []byte(string(prefixRevokedCertificate) + serialNumber)
+}
+
+// getKeyAfter returns the lowest key above key.
+func getKeyAfter(key []byte) []byte { return append(bytes.Clone(key), 0) }
+
+// getPrefixEnd returns the lowest key above all that start with prefix, whose first byte is not 0xff.
+func getPrefixEnd(prefix []byte) []byte {
+	end := bytes.Clone(prefix)
+	for end[len(end)-1] == 0xff {
+		end = end[:len(end)-1]
+	}
+	end[len(end)-1]++
+	return end
+}

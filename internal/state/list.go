@@ -1,0 +1,165 @@
+package state
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/grant"
+	"polaris.example/grantd/internal/wire"
+)
+
+const (
+	defaultPageSize = 100
+	maxPageSize     = 1000
+	// maxExaminedGrants bounds the work of one query. A page that reaches it is
+	// short, possibly empty, and has a next_page_token.
+	maxExaminedGrants = 10_000
+	// maxPageBytes keeps a page of the largest grants below gRPC's default message limit.
+	maxPageBytes = 3 << 20
+	// mergeLength is the number of IDs read from each bucket at a time.
+	mergeLength = 256
+)
+
+// grantFilter is a validated and authorized ListGrantsRequest. Zero fields match everything.
+type grantFilter struct {
+	subject, resource string
+	parent            grant.ID
+	includeInactive   bool
+}
+
+// ListGrants returns one page of grants in creation order. A caller that is not
+// an auditor lists its own grants, or the children of a grant that it may see.
+func (r *Reader) ListGrants(caller *wire.Caller, request *pb.ListGrantsRequest) (*pb.ListGrantsResponse, error) {
+	after, refusal := validateListRequest(request)
+	if refusal != nil {
+		return nil, r.finishQuery(0, refusal)
+	}
+	filter, refusal := r.authorizeFilter(caller, request)
+	if refusal != nil {
+		return nil, r.finishQuery(0, refusal)
+	}
+
+	response := &pb.ListGrantsResponse{Index: r.summary.Index}
+	pageSize := cmp.Or(int(request.GetPageSize()), defaultPageSize)
+	examinedCount, pageBytes := 0, 0
+	for g := range r.walkCandidates(filter, after) {
+		isMatch := r.matchesFilter(g, filter)
+		if examinedCount == maxExaminedGrants || isMatch && (len(response.Grants) == pageSize || pageBytes >= maxPageBytes) {
+			response.NextPageToken = after.String()
+			break
+		}
+		if isMatch {
+			listed := g.toProto(r.getRevokedIndex(g.id))
+			response.Grants = append(response.Grants, listed)
+			pageBytes += listed.SizeVT()
+		}
+		after = g.id
+		examinedCount++
+	}
+	if err := r.finishQuery(r.summary.Index, nil); err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+// validateListRequest returns the ID after which the page starts.
+func validateListRequest(request *pb.ListGrantsRequest) (after grant.ID, failure *apierror.Error) {
+	if request.GetPageSize() > maxPageSize {
+		return after, apierror.NewForField(apierror.LimitExceeded, "page_size", "is %d, and the limit is %d", request.GetPageSize(), maxPageSize)
+	}
+	if token := request.GetPageToken(); token != "" {
+		var err error
+		if after, err = grant.ParseID(token); err != nil {
+			return after, apierror.NewInvalid("page_token", "%s is not a next_page_token", grant.Quote(token))
+		}
+	}
+	if request.GetSubject() != "" {
+		failure = grant.ValidateSubject("subject", request.GetSubject())
+	}
+	if request.GetResource() != "" {
+		failure = cmp.Or(failure, grant.ValidateResourcePattern("resource", request.GetResource()))
+	}
+	return after, failure
+}
+
+func (r *Reader) authorizeFilter(caller *wire.Caller, request *pb.ListGrantsRequest) (grantFilter, *apierror.Error) {
+	filter := grantFilter{subject: request.GetSubject(), resource: request.GetResource(), includeInactive: request.GetIncludeInactive()}
+	if request.GetParentGrantId() != "" {
+		parent, refusal := r.findVisibleGrant(caller, parentField, request.GetParentGrantId())
+		filter.parent = parent.id
+		return filter, refusal
+	}
+	if filter.subject == "" && !r.isAuditor(caller) {
+		filter.subject = caller.GetSubject()
+	}
+	if filter.subject == caller.GetSubject() {
+		return filter, nil
+	}
+	return filter, r.summary.Access.requireRole(caller, RoleAuditor, "list the grants of other subjects")
+}
+
+// matchesFilter counts a suspended grant as active, so that an admin can review it before accepting it.
+func (r *Reader) matchesFilter(g storedGrant, filter grantFilter) bool {
+	return r.isRetained(g) &&
+		(filter.subject == "" || g.Subject == filter.subject) &&
+		(filter.resource == "" || g.Resource == filter.resource) &&
+		(filter.parent.IsZero() || g.getParentID() == filter.parent) &&
+		(filter.includeInactive || g.getValidity().expiresAt > r.summary.Floor && r.getRevokedIndex(g.id) == 0)
+}
+
+// walkCandidates yields, in ID order, a superset of the grants above after that
+// match filter. The parent takes precedence over the subject, and the subject
+// over the resource, as in authorizeFilter: a page token is the ID of a
+// candidate, so the caller must be allowed to see each one.
+func (r *Reader) walkCandidates(filter grantFilter, after grant.ID) iter.Seq[storedGrant] {
+	oldestExpiry := r.summary.Floor
+	if filter.includeInactive {
+		oldestExpiry = oldestExpiry.Add(-grant.RetryWindow)
+	}
+	ended := getLastEndedBucket(oldestExpiry)
+	switch {
+	case !filter.parent.IsZero():
+		return r.walkListing(newListing(listingByParent, filter.parent.String()), ended, after)
+	case filter.subject != "":
+		return r.walkListing(newListing(listingBySubject, filter.subject), ended, after)
+	case filter.resource != "":
+		return r.walkListing(newListing(listingByResource, filter.resource), ended, after)
+	default:
+		return r.walkAllGrants(after)
+	}
+}
+
+func (r *Reader) walkAllGrants(after grant.ID) iter.Seq[storedGrant] {
+	return func(yield func(storedGrant) bool) {
+		r.scan(getKeyAfter(newGrantKey(after)), []byte{prefixGrant + 1}, func(key, value []byte) bool {
+			g := storedGrant{parseTrailingID(key), &wire.StoredGrant{}}
+			return r.decode(key, value, g.StoredGrant) && yield(g)
+		})
+	}
+}
+
+// walkListing merges the buckets above ended.
+func (r *Reader) walkListing(l listing, ended bucket, after grant.ID) iter.Seq[storedGrant] {
+	return func(yield func(storedGrant) bool) {
+		buckets := r.listBuckets(ended)
+		for {
+			var ids []grant.ID
+			for _, b := range buckets {
+				ids = r.appendListedIDs(ids, b, l, after, mergeLength)
+			}
+			slices.SortFunc(ids, grant.ID.Compare)
+			for _, after = range ids[:min(len(ids), mergeLength)] {
+				g := storedGrant{after, &wire.StoredGrant{}}
+				if r.get(newGrantKey(after), g.StoredGrant) && !yield(g) {
+					return
+				}
+			}
+			if len(ids) < mergeLength {
+				return
+			}
+		}
+	}
+}

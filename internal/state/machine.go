@@ -1,0 +1,158 @@
+// Package state is the replicated state machine. Every replica applies the same
+// log entries and must reach the same results, so nothing here reads a clock or
+// starts a goroutine: time arrives inside the entries, and all I/O goes through
+// a kv.Store.
+//
+// The store is the source of truth. The check index and the Summary are derived
+// from it by Open and maintained by Apply. What exists is defined by the time
+// floor alone: a grant exists until the floor is one retry window past its
+// expiry, and an outcome until the watermark passes its operation ID. Deleting
+// the bytes comes later, at a pace that differs between replicas, and therefore
+// changes no result.
+//
+// keys.go describes the stored layout, and operation.go how to add an operation.
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/clock"
+	"polaris.example/grantd/internal/grant"
+	"polaris.example/grantd/internal/kv"
+	"polaris.example/grantd/internal/wire"
+)
+
+// Options tunes a Machine. No option changes the replicated state, and the zero
+// value is the production setting.
+type Options struct {
+	// Incarnation, if nonzero, limits Applied.Results to proposals of that origin.
+	Incarnation uint64
+	// ReclaimBudget is the number of ended grants that one Apply may delete, on
+	// top of one for each write that it applies.
+	ReclaimBudget int
+}
+
+// Summary is the small part of the state, as of one log index. It is immutable.
+type Summary struct {
+	Index, Term uint64
+	// Hash is the hash chain's value at Index.
+	Hash  [32]byte
+	Floor clock.Time
+	// Membership and Access are never nil. They and Nodes keep their identity
+	// while they are unchanged.
+	Membership *wire.Membership
+	Nodes      []*pb.Node
+	Access     *Access
+	// GrantsSuspended is true from a data loss until AcceptGrants.
+	GrantsSuspended bool
+
+	// accessChangedIndex is the index of the last change to Access.
+	accessChangedIndex uint64
+	dataLoss           dataLoss
+}
+
+// Machine applies log entries to a store. Apply belongs to one goroutine; the
+// other methods may be called from any.
+type Machine struct {
+	store   kv.Store
+	options Options
+	index   *grant.Index
+
+	// commitMutex makes a commit and the publication of its summary one step for NewReader.
+	commitMutex sync.Mutex
+	summary     atomic.Pointer[Summary]
+
+	// The remaining fields belong to the goroutine that calls Apply.
+	recentIDs *recentIDFilter
+	reclaimer reclaimer
+	// failure is permanent, because memory may be ahead of the store after a failed Apply.
+	failure error
+}
+
+// Open loads the state in store and rebuilds the check index. An empty store is
+// the state at index 0. The caller remains responsible for closing store.
+func Open(store kv.Store, options Options) (*Machine, error) {
+	options.ReclaimBudget = cmp.Or(options.ReclaimBudget, defaultReclaimBudget)
+	source := &view{reader: store, index: grant.NewIndex()}
+	source.summary = source.loadSummary()
+	source.loadCheckIndex()
+	machine := &Machine{store: store, options: options, index: source.index, recentIDs: source.loadRecentIDs()}
+	if source.err != nil {
+		return nil, fmt.Errorf("open state: %w", source.err)
+	}
+	machine.summary.Store(source.summary)
+	return machine, nil
+}
+
+// GetSummary returns the summary of the last successful Apply.
+func (m *Machine) GetSummary() *Summary { return m.summary.Load() }
+
+// GetIndex returns the check index, which is at or ahead of GetSummary.
+func (m *Machine) GetIndex() *grant.Index { return m.index }
+
+func (s *Summary) encodeProgress() *wire.StoredProgress {
+	return &wire.StoredProgress{
+		Index:                  s.Index,
+		Term:                   s.Term,
+		Hash:                   s.Hash[:],
+		FloorUnixNanos:         int64(s.Floor),
+		AccessChangedIndex:     s.accessChangedIndex,
+		SuspendedBeforeIndex:   s.dataLoss.suspendedBeforeIndex,
+		SuspensionChangedIndex: s.dataLoss.suspensionChangedIndex,
+		DataLossUnixNanos:      int64(s.dataLoss.latestTime),
+		DataLossTimePending:    s.dataLoss.timePending,
+	}
+}
+
+func (v *view) loadSummary() *Summary {
+	var progress wire.StoredProgress
+	var directory wire.StoredNodes
+	membership := &wire.Membership{}
+	v.get(progressKey, &progress)
+	v.get(nodesKey, &directory)
+	v.get(membershipKey, membership)
+	summary := &Summary{
+		Index:              progress.Index,
+		Term:               progress.Term,
+		Floor:              clock.Time(progress.FloorUnixNanos),
+		Membership:         membership,
+		Nodes:              directory.Nodes,
+		Access:             v.loadAccess(),
+		GrantsSuspended:    progress.SuspendedBeforeIndex != 0,
+		accessChangedIndex: progress.AccessChangedIndex,
+		dataLoss: dataLoss{
+			suspendedBeforeIndex:   progress.SuspendedBeforeIndex,
+			suspensionChangedIndex: progress.SuspensionChangedIndex,
+			latestTime:             clock.Time(progress.DataLossUnixNanos),
+			timePending:            progress.DataLossTimePending,
+		},
+	}
+	copy(summary.Hash[:], progress.Hash)
+	return summary
+}
+
+// loadCheckIndex skips reclaimable grants, some of whose parents may already be
+// deleted. The parent of any other grant is present: it expires no earlier.
+func (v *view) loadCheckIndex() {
+	reclaimTime := getReclaimTime(v.summary.Floor)
+	var stored wire.StoredGrant
+	v.scanPrefix([]byte{prefixGrant}, func(key, value []byte) bool {
+		stored = wire.StoredGrant{Actions: stored.Actions[:0]}
+		if v.decode(key, value, &stored) && clock.Time(stored.ExpiresAtUnixNanos) > reclaimTime {
+			v.index.Add(storedGrant{parseTrailingID(key), &stored}.toRecord())
+		}
+		return true
+	})
+	v.scanPrefix([]byte{prefixSubjectRevocation}, func(key, value []byte) bool {
+		var revocation wire.StoredSubjectRevocation
+		if v.decode(key, value, &revocation) {
+			v.index.RevokeSubject(revocation.Subject, revocation.Index, parseTrailingID(key))
+		}
+		return true
+	})
+	v.summary.dataLoss.publishSuspension(v.index)
+}

@@ -1,0 +1,81 @@
+package state
+
+import (
+	"cmp"
+	"math/big"
+	"strings"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/grant"
+)
+
+// maxSerialNumberBytes fits the 20 octets that RFC 5280 allows, with separators.
+const maxSerialNumberBytes = 64
+
+func validateRoleRequest(request *pb.RoleRequest) *apierror.Error {
+	if _, isKnown := parseRole(request.GetRole()); !isKnown {
+		return apierror.NewInvalid("role", "%s is not one of %s", grant.Quote(request.GetRole()), strings.Join(roleNames, ", "))
+	}
+	return grant.ValidateSubject("subject", request.GetSubject())
+}
+
+type addRoleOperation struct{ *pb.RoleRequest }
+
+func (o addRoleOperation) validate() *apierror.Error { return validateRoleRequest(o.RoleRequest) }
+
+func (o addRoleOperation) execute(e *execution) *apierror.Error {
+	if refusal := e.summary.Access.requireRole(e.caller, RoleAdmin, "add a role"); refusal != nil {
+		return refusal
+	}
+	role, _ := parseRole(o.Role)
+	e.addRole(o.Subject, role)
+	return nil
+}
+
+type removeRoleOperation struct{ *pb.RoleRequest }
+
+func (o removeRoleOperation) validate() *apierror.Error { return validateRoleRequest(o.RoleRequest) }
+
+func (o removeRoleOperation) execute(e *execution) *apierror.Error {
+	if refusal := e.summary.Access.requireRole(e.caller, RoleAdmin, "remove a role"); refusal != nil {
+		return refusal
+	}
+	role, _ := parseRole(o.Role)
+	if role == RoleAdmin && e.summary.Access.isLastAdmin(o.Subject) {
+		return apierror.NewForField(apierror.FailedPrecondition, "subject", "%s is the last admin; add another one first", grant.Quote(o.Subject))
+	}
+	e.removeRole(o.Subject, role)
+	return nil
+}
+
+// parseSerialNumber returns the form of wire.Caller.CertificateSerial. It accepts
+// the forms that certificate tools print: either case, leading zeros, colons, "0x".
+func parseSerialNumber(text string) (string, *apierror.Error) {
+	if failure := validateText("serial_number", text, maxSerialNumberBytes); failure != nil {
+		return "", failure
+	}
+	digits := strings.ReplaceAll(strings.TrimPrefix(strings.ToLower(text), "0x"), ":", "")
+	number, isValid := new(big.Int).SetString(digits, 16)
+	if !isValid || number.Sign() < 0 {
+		return "", apierror.NewInvalid("serial_number", "%s is not a hexadecimal number", grant.Quote(text))
+	}
+	return number.Text(16), nil
+}
+
+type revokeCertificateOperation struct{ *pb.RevokeCertificateRequest }
+
+func (o revokeCertificateOperation) validate() *apierror.Error {
+	_, failure := parseSerialNumber(o.GetSerialNumber())
+	return failure
+}
+
+func (o revokeCertificateOperation) execute(e *execution) *apierror.Error {
+	serialNumber, failure := parseSerialNumber(o.SerialNumber)
+	if refusal := cmp.Or(failure, e.summary.Access.requireRole(e.caller, RoleAdmin, "revoke a certificate")); refusal != nil {
+		return refusal
+	}
+	e.getMutableAccess().revokedSerials[serialNumber] = struct{}{}
+	e.batch.Set(newRevokedCertificateKey(serialNumber), nil)
+	return nil
+}

@@ -1,0 +1,185 @@
+package state
+
+import (
+	"cmp"
+	"strings"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/clock"
+	"polaris.example/grantd/internal/grant"
+	"polaris.example/grantd/internal/wire"
+)
+
+const parentField = "parent_grant_id"
+
+// grantRequest is what a root grant and a delegation have in common.
+type grantRequest interface {
+	GetSubject() string
+	GetResource() string
+	GetActions() []string
+	GetTtl() *durationpb.Duration
+	GetExpiresAt() *timestamppb.Timestamp
+	GetNotBefore() *timestamppb.Timestamp
+	GetDelegationDepth() uint32
+	GetReason() string
+}
+
+func validateGrantRequest(request grantRequest) *apierror.Error {
+	if depth := request.GetDelegationDepth(); depth > grant.MaxDelegationDepth {
+		return apierror.NewForField(apierror.LimitExceeded, "delegation_depth", "is %d, and the limit is %d", depth, grant.MaxDelegationDepth)
+	}
+	return cmp.Or(
+		grant.ValidateSubject("subject", request.GetSubject()),
+		grant.ValidateResourcePattern("resource", request.GetResource()),
+		grant.ValidateActions("actions", request.GetActions()),
+		validateValidity(request),
+	)
+}
+
+// newStoredGrant derives a grant from its request and its outcome alone.
+func newStoredGrant(request grantRequest, parent grant.ID, outcome *wire.StoredOutcome, id operationID, issuer string) storedGrant {
+	stored := &wire.StoredGrant{
+		Subject:            request.GetSubject(),
+		Resource:           request.GetResource(),
+		Actions:            grant.CanonicalizeActions(request.GetActions()),
+		NotBeforeUnixNanos: outcome.FloorUnixNanos + outcome.NotBeforeOffsetNanos,
+		ExpiresAtUnixNanos: outcome.FloorUnixNanos + outcome.ExpiresAtOffsetNanos,
+		DelegationDepth:    request.GetDelegationDepth(),
+		Issuer:             issuer,
+		Reason:             request.GetReason(),
+	}
+	if !parent.IsZero() {
+		stored.ParentKey = parent.AppendKey(nil)
+	}
+	return storedGrant{grant.NewID(outcome.Index, int(outcome.Position), id), stored}
+}
+
+// createGrant stores an authorized grant. parent is zero for a root grant.
+func (e *execution) createGrant(request grantRequest, parent grant.ID, period validity) {
+	floor := e.summary.Floor
+	e.outcome.Position = uint32(e.position)
+	e.outcome.NotBeforeOffsetNanos = int64(period.notBefore.Sub(floor))
+	e.outcome.ExpiresAtOffsetNanos = int64(period.expiresAt.Sub(floor))
+	created := newStoredGrant(request, parent, e.outcome, e.id, e.caller.GetSubject())
+
+	e.put(newGrantKey(created.id), created.StoredGrant)
+	b := chooseBucket(floor, period.expiresAt)
+	e.batch.Set(newListingKey(b, newListing(listingBySubject, created.Subject), created.id), nil)
+	e.batch.Set(newListingKey(b, newListing(listingByResource, created.Resource), created.id), nil)
+	if !parent.IsZero() {
+		e.batch.Set(newListingKey(b, newListing(listingByParent, parent.String()), created.id), nil)
+	}
+	e.index.Add(created.toRecord())
+}
+
+type grantOperation struct{ *pb.GrantRequest }
+
+func (o grantOperation) validate() *apierror.Error {
+	if failure := validateGrantRequest(o); failure != nil {
+		return failure
+	}
+	if o.GetTtl() == nil && o.GetExpiresAt() == nil {
+		return apierror.NewInvalid("ttl", "either ttl or expires_at is required, because every grant expires")
+	}
+	return nil
+}
+
+func (o grantOperation) execute(e *execution) *apierror.Error {
+	if refusal := e.summary.Access.requireRole(e.caller, RoleAdmin, "issue a root grant"); refusal != nil {
+		return refusal
+	}
+	period, refusal := resolveValidity(o, validity{notBefore: e.summary.Floor}, e.summary.Floor)
+	if refusal != nil {
+		return refusal
+	}
+	e.createGrant(o, grant.ID{}, period)
+	return nil
+}
+
+func (o grantOperation) describeResult(result *pb.WriteResult, outcome *wire.StoredOutcome, id operationID, caller string) {
+	result.Grant = newStoredGrant(o, grant.ID{}, outcome, id, caller).toProto(0)
+}
+
+type delegateOperation struct{ *pb.DelegateRequest }
+
+func (o delegateOperation) validate() *apierror.Error {
+	_, failure := parseGrantID(parentField, o.GetParentGrantId())
+	return cmp.Or(failure, validateGrantRequest(o))
+}
+
+func (o delegateOperation) execute(e *execution) *apierror.Error {
+	parent, refusal := e.findPermittedGrant(e.caller, parentField, o.ParentGrantId, func(g storedGrant) bool {
+		return g.Subject == e.caller.GetSubject()
+	})
+	if refusal != nil {
+		return refusal
+	}
+	if refusal := cmp.Or(e.checkParentActive(parent), o.checkScope(parent)); refusal != nil {
+		return refusal
+	}
+	period, refusal := o.resolveValidityWithin(parent.getValidity(), e.summary.Floor)
+	if refusal != nil {
+		return refusal
+	}
+	e.createGrant(o, parent.id, period)
+	return nil
+}
+
+func (o delegateOperation) describeResult(result *pb.WriteResult, outcome *wire.StoredOutcome, id operationID, caller string) {
+	parent, _ := parseGrantID(parentField, o.ParentGrantId)
+	result.Grant = newStoredGrant(o, parent, outcome, id, caller).toProto(0)
+}
+
+// checkParentActive accepts a parent that is not yet valid, since its child starts no earlier.
+func (e *execution) checkParentActive(parent storedGrant) *apierror.Error {
+	if revokedIndex := e.getRevokedIndex(parent.id); revokedIndex != 0 {
+		return apierror.NewForField(apierror.ParentInactive, parentField, "grant %s was revoked at index %d", parent.id, revokedIndex)
+	}
+	if expiresAt := parent.getValidity().expiresAt; expiresAt <= e.interval.Latest {
+		return apierror.NewForField(apierror.ParentInactive, parentField, "grant %s expired at %s", parent.id, formatTime(expiresAt))
+	}
+	if e.summary.dataLoss.isSuspended(parent.id) {
+		return apierror.NewForField(apierror.ParentInactive, parentField, "grant %s is suspended after a data loss, until an admin accepts the grants", parent.id)
+	}
+	return nil
+}
+
+func newWideningError(field, format string, arguments ...any) *apierror.Error {
+	return apierror.NewForField(apierror.DelegationWidens, field, format, arguments...)
+}
+
+func (o delegateOperation) checkScope(parent storedGrant) *apierror.Error {
+	if o.DelegationDepth >= parent.DelegationDepth {
+		if parent.DelegationDepth == 0 {
+			return newWideningError("delegation_depth", "the parent's delegation_depth is 0, so it cannot be delegated")
+		}
+		return newWideningError("delegation_depth", "%d is not below the parent's %d", o.DelegationDepth, parent.DelegationDepth)
+	}
+	if !grant.CoversResource(parent.Resource, o.Resource) {
+		return newWideningError("resource", "%s is not within the parent's %s", grant.Quote(o.Resource), grant.Quote(parent.Resource))
+	}
+	for position, action := range o.Actions {
+		if !grant.CoversActions(parent.Actions, o.Actions[position:position+1]) {
+			return newWideningError("actions", "%s is not among the parent's %s", grant.Quote(action), grant.Quote(strings.Join(parent.Actions, ", ")))
+		}
+	}
+	return nil
+}
+
+func (o delegateOperation) resolveValidityWithin(parent validity, floor clock.Time) (validity, *apierror.Error) {
+	if o.NotBefore != nil {
+		if notBefore := clock.FromProto(o.NotBefore); notBefore < parent.notBefore || notBefore >= parent.expiresAt {
+			return validity{}, newWideningError("not_before", "%s is outside the parent's validity, %s to %s",
+				formatTime(notBefore), formatTime(parent.notBefore), formatTime(parent.expiresAt))
+		}
+	}
+	period, refusal := resolveValidity(o, validity{notBefore: max(floor, parent.notBefore), expiresAt: parent.expiresAt}, floor)
+	if refusal == nil && period.expiresAt > parent.expiresAt {
+		refusal = newWideningError(getEndField(o), "the end %s is after the parent's expires_at %s", formatTime(period.expiresAt), formatTime(parent.expiresAt))
+	}
+	return period, refusal
+}

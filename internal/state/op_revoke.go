@@ -1,0 +1,54 @@
+package state
+
+import (
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/grant"
+	"polaris.example/grantd/internal/wire"
+)
+
+const grantIDField = "grant_id"
+
+type revokeOperation struct{ *pb.RevokeRequest }
+
+func (o revokeOperation) validate() *apierror.Error {
+	_, failure := parseGrantID(grantIDField, o.GetGrantId())
+	return failure
+}
+
+// execute marks one grant. Its descendants are revoked through their chains.
+func (o revokeOperation) execute(e *execution) *apierror.Error {
+	subject := e.caller.GetSubject()
+	target, refusal := e.findPermittedGrant(e.caller, grantIDField, o.GrantId, func(g storedGrant) bool {
+		return e.summary.Access.HasRole(e.caller, RoleAdmin) || g.Issuer == subject || e.isHeldBy(g, subject)
+	})
+	if refusal != nil {
+		return refusal
+	}
+	if e.getRevokedIndex(target.id) == 0 {
+		target.RevokedIndex = e.summary.Index
+		e.put(newGrantKey(target.id), target.StoredGrant)
+		e.index.Revoke(target.id, e.summary.Index)
+	}
+	return nil
+}
+
+type revokeSubjectOperation struct{ *pb.RevokeSubjectRequest }
+
+func (o revokeSubjectOperation) validate() *apierror.Error {
+	return grant.ValidateSubject("subject", o.GetSubject())
+}
+
+// execute revokes the grants that precede this write in the log. Later ones are unaffected.
+func (o revokeSubjectOperation) execute(e *execution) *apierror.Error {
+	if o.Subject != e.caller.GetSubject() {
+		if refusal := e.summary.Access.requireRole(e.caller, RoleAdmin, "revoke the grants of another subject"); refusal != nil {
+			return refusal
+		}
+	}
+	through := e.newGrantID()
+	key := newSubjectRevocationKey(getLastEndedBucket(e.summary.Floor), through)
+	e.put(key, &wire.StoredSubjectRevocation{Subject: o.Subject, Index: e.summary.Index})
+	e.index.RevokeSubject(o.Subject, e.summary.Index, through)
+	return nil
+}

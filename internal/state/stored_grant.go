@@ -1,0 +1,154 @@
+package state
+
+import (
+	"iter"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/clock"
+	"polaris.example/grantd/internal/grant"
+	"polaris.example/grantd/internal/wire"
+)
+
+// storedGrant is a stored value together with its ID.
+type storedGrant struct {
+	id grant.ID
+	*wire.StoredGrant
+}
+
+func (g storedGrant) getValidity() validity {
+	return validity{notBefore: clock.Time(g.NotBeforeUnixNanos), expiresAt: clock.Time(g.ExpiresAtUnixNanos)}
+}
+
+func (g storedGrant) getParentID() grant.ID {
+	if len(g.ParentKey) != grant.KeyLength {
+		return grant.ID{}
+	}
+	return grant.IDFromKey(g.ParentKey)
+}
+
+func (g storedGrant) toRecord() grant.Record {
+	return grant.Record{
+		ID:           g.id,
+		Parent:       g.getParentID(),
+		Subject:      g.Subject,
+		Resource:     g.Resource,
+		Actions:      g.Actions,
+		NotBefore:    g.getValidity().notBefore,
+		ExpiresAt:    g.getValidity().expiresAt,
+		RevokedIndex: g.RevokedIndex,
+	}
+}
+
+// toProto takes the index that revoked the grant, its subject or an ancestor.
+func (g storedGrant) toProto(revokedIndex uint64) *pb.Grant {
+	return &pb.Grant{
+		GrantId:         g.id.String(),
+		Subject:         g.Subject,
+		Resource:        g.Resource,
+		Actions:         g.Actions,
+		NotBefore:       g.getValidity().notBefore.ToProto(),
+		ExpiresAt:       g.getValidity().expiresAt.ToProto(),
+		ParentGrantId:   g.getParentID().String(),
+		DelegationDepth: g.DelegationDepth,
+		Issuer:          g.Issuer,
+		Reason:          g.Reason,
+		CreatedIndex:    g.id.GetIndex(),
+		RevokedIndex:    revokedIndex,
+	}
+}
+
+func parseGrantID(field, text string) (grant.ID, *apierror.Error) {
+	id, err := grant.ParseID(text)
+	if err != nil {
+		return id, apierror.NewInvalid(field, "%v", err)
+	}
+	return id, nil
+}
+
+// findGrant decides existence by the floor, whether or not reclamation has run.
+func (v *view) findGrant(id grant.ID) (storedGrant, bool) {
+	result := storedGrant{id, &wire.StoredGrant{}}
+	exists := !id.IsZero() && v.get(newGrantKey(id), result.StoredGrant) && v.isRetained(result)
+	return result, exists
+}
+
+func (v *view) isRetained(g storedGrant) bool {
+	return g.getValidity().expiresAt > v.summary.Floor.Add(-grant.RetryWindow)
+}
+
+func (v *view) getRevokedIndex(id grant.ID) uint64 {
+	return v.index.GetRevokedIndex(id, v.summary.Index)
+}
+
+// walkChain yields g and then its ancestors, at most grant.MaxDelegationDepth of them.
+func (v *view) walkChain(g storedGrant) iter.Seq[storedGrant] {
+	return func(yield func(storedGrant) bool) {
+		for exists := true; exists && yield(g); {
+			g, exists = v.findGrant(g.getParentID())
+		}
+	}
+}
+
+// isHeldBy reports whether subject holds g or one of its ancestors.
+func (v *view) isHeldBy(g storedGrant, subject string) bool {
+	for link := range v.walkChain(g) {
+		if link.Subject == subject {
+			return true
+		}
+	}
+	return false
+}
+
+// findPermittedGrant returns the grant that the request field names, if
+// isPermitted accepts it. A caller that may not read all grants gets the same
+// refusal for a missing grant as for someone else's.
+func (v *view) findPermittedGrant(caller *wire.Caller, field, text string, isPermitted func(storedGrant) bool) (storedGrant, *apierror.Error) {
+	id, failure := parseGrantID(field, text)
+	if failure != nil {
+		return storedGrant{}, failure
+	}
+	result, exists := v.findGrant(id)
+	switch {
+	case exists && isPermitted(result):
+		return result, nil
+	case !v.summary.Access.HasRole(caller, RoleAuditor):
+		failure = apierror.NewForField(apierror.PermissionDenied, field, "grant %s does not exist or does not belong to %s", id, grant.Quote(caller.GetSubject()))
+	case exists:
+		failure = apierror.NewForField(apierror.PermissionDenied, field, "grant %s belongs to %s, not to %s", id, grant.Quote(result.Subject), grant.Quote(caller.GetSubject()))
+	default:
+		failure = apierror.NewForField(apierror.GrantNotFound, field, "grant %s does not exist, or expired more than %s ago", id, grant.RetryWindow)
+	}
+	return storedGrant{}, failure
+}
+
+// listBuckets returns the buckets above ended that have listing entries, in ascending order.
+func (v *view) listBuckets(ended bucket) []bucket {
+	var buckets []bucket
+	for {
+		next, found := v.findBucket(ended + 1)
+		if !found {
+			return buckets
+		}
+		buckets, ended = append(buckets, next), next
+	}
+}
+
+// findBucket returns the lowest bucket at or above lowest that has listing entries.
+func (v *view) findBucket(lowest bucket) (result bucket, found bool) {
+	v.scan(newBucketPrefix(prefixListing, lowest), []byte{prefixListing + 1}, func(key, _ []byte) bool {
+		result, found = parseBucket(key), true
+		return false
+	})
+	return result, found
+}
+
+// appendListedIDs appends the lowest IDs above after in one bucket of a listing, at most limit of them.
+func (v *view) appendListedIDs(ids []grant.ID, b bucket, l listing, after grant.ID, limit int) []grant.ID {
+	end := len(ids) + limit
+	v.scan(getKeyAfter(newListingKey(b, l, after)), getPrefixEnd(newListingPrefix(b, l)), func(key, _ []byte) bool {
+		ids = append(ids, parseTrailingID(key))
+		return len(ids) < end
+	})
+	return ids
+}

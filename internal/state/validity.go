@@ -1,0 +1,86 @@
+package state
+
+import (
+	"cmp"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/clock"
+)
+
+// maxGrantTime is 2200-01-01T00:00:00Z. It leaves 62 years to the end of
+// clock.Time, so that adding a retry window to a grant's time cannot overflow.
+const maxGrantTime = 7_258_118_400 * clock.Time(time.Second)
+
+// validity is the period [notBefore, expiresAt).
+type validity struct{ notBefore, expiresAt clock.Time }
+
+func validateValidity(request grantRequest) *apierror.Error {
+	ttl, notBefore, expiresAt := request.GetTtl(), request.GetNotBefore(), request.GetExpiresAt()
+	if failure := cmp.Or(validateTimestamp("not_before", notBefore), validateTimestamp("expires_at", expiresAt)); failure != nil {
+		return failure
+	}
+	switch {
+	case ttl != nil && expiresAt != nil:
+		return apierror.NewInvalid("ttl", "cannot be combined with expires_at")
+	case ttl != nil && !ttl.IsValid():
+		return apierror.NewInvalid("ttl", "%d seconds and %d nanoseconds is not a valid duration", ttl.GetSeconds(), ttl.GetNanos())
+	case ttl != nil && ttl.AsDuration() <= 0:
+		return apierror.NewInvalid("ttl", "%s is not positive", ttl.AsDuration())
+	case notBefore != nil && expiresAt != nil:
+		return validity{clock.FromProto(notBefore), clock.FromProto(expiresAt)}.checkOrder()
+	}
+	return nil
+}
+
+// validateTimestamp accepts nil.
+func validateTimestamp(field string, timestamp *timestamppb.Timestamp) *apierror.Error {
+	switch {
+	case timestamp == nil:
+		return nil
+	case !timestamp.IsValid():
+		return apierror.NewInvalid(field, "%d seconds and %d nanoseconds is not a valid timestamp", timestamp.GetSeconds(), timestamp.GetNanos())
+	case timestamp.GetSeconds() < 0 || timestamp.AsTime().After(maxGrantTime.ToTime()):
+		return apierror.NewInvalid(field, "%s is outside the range %s to %s", timestamp.AsTime().Format(time.RFC3339Nano), formatTime(0), formatTime(maxGrantTime))
+	}
+	return nil
+}
+
+func (v validity) checkOrder() *apierror.Error {
+	if v.expiresAt <= v.notBefore {
+		return apierror.NewInvalid("expires_at", "%s is not after not_before %s", formatTime(v.expiresAt), formatTime(v.notBefore))
+	}
+	return nil
+}
+
+// getEndField names the field that sets the end of the request's validity.
+func getEndField(request grantRequest) string {
+	if request.GetTtl() != nil {
+		return "ttl"
+	}
+	return "expires_at"
+}
+
+// resolveValidity fills in from defaults what a validated request leaves out.
+func resolveValidity(request grantRequest, defaults validity, floor clock.Time) (validity, *apierror.Error) {
+	result := defaults
+	if request.GetNotBefore() != nil {
+		result.notBefore = clock.FromProto(request.GetNotBefore())
+	}
+	if request.GetExpiresAt() != nil {
+		result.expiresAt = clock.FromProto(request.GetExpiresAt())
+	}
+	if ttl := request.GetTtl(); ttl != nil {
+		// AsDuration saturates, and the comparison precedes the addition.
+		if ttl.AsDuration() > maxGrantTime.Sub(result.notBefore) {
+			return result, apierror.NewInvalid("ttl", "%d seconds from %s ends after the limit %s", ttl.GetSeconds(), formatTime(result.notBefore), formatTime(maxGrantTime))
+		}
+		result.expiresAt = result.notBefore.Add(ttl.AsDuration())
+	}
+	if result.expiresAt <= floor {
+		return result, apierror.NewInvalid(getEndField(request), "the end %s is not after the cluster's time %s", formatTime(result.expiresAt), formatTime(floor))
+	}
+	return result, result.checkOrder()
+}

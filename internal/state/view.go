@@ -1,0 +1,80 @@
+package state
+
+import (
+	"fmt"
+
+	"polaris.example/grantd/internal/grant"
+	"polaris.example/grantd/internal/kv"
+)
+
+// message is a stored value.
+type message interface {
+	MarshalVT() ([]byte, error)
+	UnmarshalVT(data []byte) error
+}
+
+// view reads the state as of summary. Apply and Reader share it, so they agree
+// on what exists and who may see it.
+//
+// A storage failure is kept in err, and the failed read reports "not found".
+// The owner of a view checks err before it lets any result escape. Operations
+// thus return only refusals, which are replicated outcomes, and cannot record a
+// local failure as one.
+type view struct {
+	reader  kv.Reader
+	index   *grant.Index
+	summary *Summary
+	// uncommitted holds the values that the current Apply has put. Scans do not see them.
+	uncommitted map[string][]byte
+	err         error
+}
+
+func (v *view) setError(err error) {
+	if v.err == nil {
+		v.err = err
+	}
+}
+
+// get decodes the value of key into target and reports whether there is one.
+func (v *view) get(key []byte, target message) bool {
+	value, found := v.uncommitted[string(key)]
+	if !found {
+		var err error
+		value, found, err = v.reader.Get(key)
+		v.setError(err)
+	}
+	return found && v.decode(key, value, target)
+}
+
+func (v *view) decode(key, value []byte, target message) bool {
+	if err := target.UnmarshalVT(value); err != nil {
+		v.setError(fmt.Errorf("%w: value of key %q: %w", kv.ErrCorrupt, key, err))
+		return false
+	}
+	return true
+}
+
+func (v *view) scan(lower, upper []byte, visit func(key, value []byte) bool) {
+	v.setError(v.reader.Scan(lower, upper, visit))
+}
+
+func (v *view) scanPrefix(prefix []byte, visit func(key, value []byte) bool) {
+	v.scan(prefix, getPrefixEnd(prefix), visit)
+}
+
+// transaction is the changes of one Apply. Its summary is private until the commit.
+type transaction struct {
+	view
+	batch     kv.Batch
+	recentIDs *recentIDFilter
+	// ownsAccess is true once summary.Access is a copy that may be modified.
+	ownsAccess bool
+}
+
+// put stores a value that later writes of the same transaction can get.
+func (t *transaction) put(key []byte, value message) {
+	encoded, err := value.MarshalVT()
+	t.setError(err)
+	t.batch.Set(key, encoded)
+	t.uncommitted[string(key)] = encoded
+}
