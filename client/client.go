@@ -1,0 +1,116 @@
+// Package client is the Go SDK of grantd.
+//
+// A [Client] is safe for concurrent use, and a process needs only one. It sends
+// each request to the nearest replica that answers, its own site's first, and
+// moves to the next on an error or on silence.
+//
+// Checks travel on one CheckStream per replica. There is no linger timer: a lone
+// check is sent by the goroutine that asked, and under load whatever is waiting
+// shares the next message. Every message carries the caller's monotonic clock,
+// which lets a replica notice that its whole machine was frozen. No answer is
+// ever cached, so a revoke takes effect with its acknowledgement.
+//
+// Writes are idempotent by operation ID. The client mints the ID, repeats it in
+// every attempt, and reports [ReasonOutcomeUnknown] if it cannot learn the outcome.
+//
+// Every error that a call returns is or wraps an [*Error]; see [AsError].
+package client
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"polaris.example/grantd/internal/apierror"
+)
+
+// Client calls a grantd cluster. Create it with [New].
+type Client struct {
+	config      Config
+	dialOptions []grpc.DialOption
+	router      router
+	hedgeBudget hedgeBudget
+	// clusterEpoch is the cluster's Unix time in nanoseconds at readClock() == 0.
+	// It is 0 until the cluster reports that the host's wall clock is wrong.
+	clusterEpoch atomic.Int64
+	// minOperationTime is the earliest Unix time in nanoseconds that the cluster
+	// admits in a new operation ID, as reported after a recovery with data loss.
+	minOperationTime atomic.Int64
+
+	// lifetime ends with Close.
+	lifetime   context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// New returns a client that connects in the background. It fails only for an
+// invalid configuration, never because a replica is unreachable.
+func New(config Config) (*Client, error) {
+	config, err := config.resolve()
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{config: config, dialOptions: newDialOptions(config)}
+	c.lifetime, c.cancel = context.WithCancel(context.Background())
+	c.router.client = c
+	c.router.needsStandbys.Store(!config.DisableRemoteStandby)
+	c.router.setEndpoints(config.Endpoints)
+	if !config.DisableDiscovery {
+		c.goroutines.Go(c.runDiscovery)
+	}
+	return c, nil
+}
+
+// Close fails the calls in progress and closes every connection. It must not be
+// called from a [Client.CheckAsync] callback.
+func (c *Client) Close() error {
+	// The mutex orders the cancellation with router.connect, which adds goroutines.
+	c.router.mutex.Lock()
+	c.cancel()
+	c.router.mutex.Unlock()
+	c.goroutines.Wait()
+	return nil
+}
+
+// WaitUntilReady returns once a replica can decide checks and the initial
+// connections are established, failed or silent for a second. Calls work without
+// it; it keeps the TLS handshakes out of their latency.
+func (c *Client) WaitUntilReady(ctx context.Context) error {
+	for delay := time.Millisecond; ; delay = min(2*delay, 100*time.Millisecond) {
+		if c.lifetime.Err() != nil {
+			return errClosed
+		}
+		err := c.router.getReadiness(readClock())
+		if err == nil {
+			return nil
+		}
+		if !isFailoverError(err) {
+			return err
+		}
+		if !sleep(ctx, delay) {
+			return wrapContextError(ctx, err)
+		}
+	}
+}
+
+var clockOrigin = time.Now()
+
+// readClock returns the process's monotonic time. It is never 0, which means "unset".
+func readClock() time.Duration { return time.Since(clockOrigin) + 1 }
+
+// sleep waits for duration and returns false if ctx ends first.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func newTimeoutError(elapsed time.Duration) *Error {
+	return apierror.New(apierror.Unreachable, "no replica answered within %v", elapsed.Round(time.Millisecond))
+}

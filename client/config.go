@@ -1,0 +1,92 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"polaris.example/grantd/internal/apierror"
+)
+
+// Defaults of the durations in [Config].
+const (
+	DefaultCheckTimeout = 3 * time.Second
+	DefaultCallTimeout  = 10 * time.Second
+	DefaultHedgeDelay   = 3 * time.Millisecond
+)
+
+// Endpoint is the gRPC address of one replica.
+type Endpoint struct {
+	// Address is host:port.
+	Address string
+	// Site is the replica's site; empty if unknown.
+	Site string
+}
+
+// Config configures a [Client]. Endpoints and either CAFile or TLSConfig are required.
+type Config struct {
+	// Endpoints lists replicas. Discovery adds the others.
+	Endpoints []Endpoint
+	// Site is the caller's site, whose replicas are preferred. Other replicas
+	// are ranked by measured round trip.
+	Site string
+
+	// CAFile, CertFile and KeyFile are the PEM files of the cluster's CA and of
+	// the caller's certificate and key.
+	CAFile, CertFile, KeyFile string
+	// TLSConfig, from [NewTLSConfig], replaces the three files. Clients can share one.
+	TLSConfig *tls.Config
+	// GetToken, if set, supplies a bearer token for each call and each new stream.
+	GetToken func(ctx context.Context) (string, error)
+
+	// DisableDiscovery restricts the client to Endpoints. Set it if the addresses
+	// that the replicas advertise are not the ones that this caller must dial.
+	DisableDiscovery bool
+	// DisableRemoteStandby postpones connections to other sites until a request
+	// needs one. It saves one idle connection per site, and is off by default
+	// because the first failover then waits for a handshake. Set it in short-lived
+	// processes and load generators. See journal/sdk-failover.md.
+	DisableRemoteStandby bool
+	// UnaryChecks sends each check as a unary call, for proxies that balance or
+	// log by request. It is off by default because it costs several times the CPU
+	// and offers the replica no caller timebase. See journal/sdk-failover.md.
+	UnaryChecks bool
+
+	// CheckTimeout bounds a check, including all of its attempts.
+	CheckTimeout time.Duration
+	// CallTimeout bounds any other call whose context has no deadline.
+	CallTimeout time.Duration
+	// HedgeDelay is how much longer than usual a replica may take over a check
+	// before a second replica is asked.
+	HedgeDelay time.Duration
+}
+
+// resolve validates the configuration, fills in the defaults and loads the PEM files.
+func (c Config) resolve() (Config, error) {
+	if len(c.Endpoints) == 0 {
+		return c, apierror.NewInvalid("Endpoints", "at least one endpoint is required")
+	}
+	c.Endpoints = slices.Clone(c.Endpoints)
+	for i, endpoint := range c.Endpoints {
+		if _, _, err := net.SplitHostPort(endpoint.Address); err != nil {
+			return c, apierror.NewInvalid(fmt.Sprintf("Endpoints[%d]", i), "%q is not host:port", endpoint.Address)
+		}
+	}
+	if min(c.CheckTimeout, c.CallTimeout, c.HedgeDelay) < 0 {
+		return c, apierror.New(apierror.InvalidArgument, "CheckTimeout %v, CallTimeout %v and HedgeDelay %v must not be negative",
+			c.CheckTimeout, c.CallTimeout, c.HedgeDelay)
+	}
+	c.CheckTimeout = cmp.Or(c.CheckTimeout, DefaultCheckTimeout)
+	c.CallTimeout = cmp.Or(c.CallTimeout, DefaultCallTimeout)
+	c.HedgeDelay = cmp.Or(c.HedgeDelay, DefaultHedgeDelay)
+	if c.TLSConfig != nil {
+		return c, nil
+	}
+	var err error
+	c.TLSConfig, err = NewTLSConfig(c.CAFile, c.CertFile, c.KeyFile)
+	return c, err
+}

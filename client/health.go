@@ -1,0 +1,101 @@
+package client
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+)
+
+// The components of a replica's cost. A request goes to the lowest cost.
+const (
+	// connectingCost ranks a local replica behind one that has answered.
+	connectingCost = time.Millisecond
+	// offSiteCost ranks a replica behind the own site however near it is.
+	offSiteCost = 2 * time.Millisecond
+	// roundTripResolution makes the replicas of one remote site tie and share the load.
+	roundTripResolution = 4 * time.Millisecond
+	// unmeasuredCost stands in for the round trip to a replica that has never answered.
+	unmeasuredCost = 100 * time.Millisecond
+	// refusalCost makes a replica that refuses checks the last resort.
+	refusalCost = time.Hour
+)
+
+const (
+	// initialLatency leaves room for the handshake before a replica's first answer.
+	initialLatency = 25 * time.Millisecond
+	// maxServiceLatency caps the part of the latency estimate that is not round trip.
+	maxServiceLatency = 60 * time.Millisecond
+)
+
+// health is what the client knows about one replica. Its stream writes it, and
+// any goroutine reads it without a lock.
+type health struct {
+	isLocal atomic.Bool
+	// roundTrip tracks the fastest recent heartbeat; 0 until one is answered.
+	roundTrip atomic.Int64
+	// latency is the moving average of the time that a check takes; 0 like roundTrip.
+	latency atomic.Int64
+	// stalledSince is when the replica was sent the oldest request that it should
+	// have answered by now; 0 if it is not stalled.
+	stalledSince atomic.Int64
+	// refusal is why the replica cannot decide checks; nil if it can.
+	refusal atomic.Pointer[Error]
+}
+
+// getCost estimates how long the replica would take over a request. A stall counts
+// with its length, so a short one diverts requests to a replica of the same site,
+// and only a stall longer than the round trip diverts them to another site.
+func (h *health) getCost(now time.Duration) time.Duration {
+	cost := h.getStall(now)
+	roundTrip := time.Duration(h.roundTrip.Load())
+	switch isLocal := h.isLocal.Load(); {
+	case isLocal && roundTrip == 0:
+		cost += connectingCost
+	case roundTrip == 0:
+		cost += unmeasuredCost
+	case !isLocal:
+		cost += offSiteCost + roundTrip.Truncate(roundTripResolution)
+	}
+	if h.isRefusing() {
+		cost += refusalCost
+	}
+	return cost
+}
+
+func (h *health) getStall(now time.Duration) time.Duration {
+	since := time.Duration(h.stalledSince.Load())
+	if since == 0 {
+		return 0
+	}
+	return max(now-since, 1)
+}
+
+func (h *health) isRefusing() bool { return h.refusal.Load() != nil }
+
+func (h *health) isMeasured() bool { return h.roundTrip.Load() != 0 }
+
+// getOverdueDelay returns the age at which an unanswered check is overdue. It
+// grows with the latency, so an overloaded or distant replica causes no hedges.
+func (h *health) getOverdueDelay(hedgeDelay time.Duration) time.Duration {
+	return hedgeDelay + cmp.Or(time.Duration(h.latency.Load()), initialLatency)*3/2
+}
+
+// observeRoundTrip follows a shorter sample at once and a longer one slowly.
+func (h *health) observeRoundTrip(sample time.Duration) {
+	sample = max(sample, 1)
+	previous := time.Duration(h.roundTrip.Load())
+	if previous == 0 {
+		h.latency.Store(int64(min(sample, unmeasuredCost)))
+	} else {
+		sample = min(sample, previous+previous/16)
+	}
+	h.roundTrip.Store(int64(sample))
+}
+
+// observeLatency clamps the sample, so that the rare check that waits for a
+// concurrent write barely moves the average.
+func (h *health) observeLatency(sample time.Duration) {
+	previous := time.Duration(h.latency.Load())
+	sample = min(sample, 2*previous+time.Millisecond, time.Duration(h.roundTrip.Load())+maxServiceLatency)
+	h.latency.Store(int64(previous + (sample-previous)/8))
+}

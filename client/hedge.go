@@ -1,0 +1,101 @@
+package client
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// slowCheckDelay is the longest that a check normally waits for a concurrent
+	// write or a quorum round.
+	slowCheckDelay = 150 * time.Millisecond
+	// slowCallDelay is longer than a write takes from the farthest site.
+	slowCallDelay = 300 * time.Millisecond
+	// failedStallDuration is the stall after which a replica counts as failed. It does
+	// no work, so moving its requests adds no load and needs no budget.
+	failedStallDuration = 100 * time.Millisecond
+)
+
+// hedgePolicy says when a request is also sent to a second replica.
+type hedgePolicy struct {
+	// slowDelay is the wait after which the request is hedged even if its replica is healthy.
+	slowDelay time.Duration
+	// minStall is the shortest stall of its replica for which the request is hedged.
+	minStall time.Duration
+	// isHedgedNearby hedges an overdue request at once if a healthy replica is near.
+	isHedgedNearby bool
+	// isBudgetExempt marks a revocation, which is never held back to spare the cluster.
+	isBudgetExempt bool
+}
+
+var (
+	leaseCheckHedging  = hedgePolicy{slowDelay: slowCheckDelay, isHedgedNearby: true}
+	quorumCheckHedging = hedgePolicy{slowDelay: slowCheckDelay}
+	callHedging        = hedgePolicy{slowDelay: slowCallDelay, minStall: failedStallDuration}
+	revocationHedging  = hedgePolicy{slowDelay: slowCallDelay, minStall: failedStallDuration, isBudgetExempt: true}
+)
+
+// selectHedgeTarget returns the replica that should also get an overdue request,
+// which has waited for current, or nil if none should yet. It charges the budget.
+func (c *Client) selectHedgeTarget(policy hedgePolicy, current *replica, excluded []*replica, now, waited time.Duration) *replica {
+	target := c.router.selectReplica(now, excluded)
+	if target == nil {
+		return nil
+	}
+	stall := current.getStall(now)
+	isSuspect := stall > policy.minStall || current.isRefusing()
+	isDue := waited >= policy.slowDelay ||
+		isSuspect && !target.isRefusing() ||
+		policy.isHedgedNearby && target.getCost(now) <= offSiteCost
+	if isDue && (policy.isBudgetExempt || stall >= failedStallDuration || c.hedgeBudget.withdraw(now)) {
+		return target
+	}
+	return nil
+}
+
+const (
+	budgetWindow = time.Second
+	// A window admits minHedgeCount hedges, and one more per requestsPerHedge requests.
+	minHedgeCount    = 4
+	requestsPerHedge = 5
+)
+
+// hedgeBudget bounds the extra load of hedges and of retries that are unlikely to
+// succeed. It scales with recent traffic and does not accumulate, so that many
+// idle clients cannot save up a burst.
+type hedgeBudget struct {
+	mutex                                          sync.Mutex
+	windowStart                                    time.Duration
+	previousRequestCount, requestCount, hedgeCount int
+}
+
+func (b *hedgeBudget) countRequests(now time.Duration, count int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.advanceWindow(now)
+	b.requestCount += count
+}
+
+// withdraw reports whether the budget admits another hedge, and counts it if so.
+func (b *hedgeBudget) withdraw(now time.Duration) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.advanceWindow(now)
+	if b.hedgeCount >= minHedgeCount+max(b.previousRequestCount, b.requestCount)/requestsPerHedge {
+		return false
+	}
+	b.hedgeCount++
+	return true
+}
+
+func (b *hedgeBudget) advanceWindow(now time.Duration) {
+	age := now - b.windowStart
+	if age < budgetWindow {
+		return
+	}
+	b.previousRequestCount = b.requestCount
+	if age >= 2*budgetWindow {
+		b.previousRequestCount = 0
+	}
+	b.windowStart, b.requestCount, b.hedgeCount = now, 0, 0
+}

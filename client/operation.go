@@ -1,0 +1,94 @@
+package client
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/google/uuid"
+
+	"polaris.example/grantd/internal/apierror"
+)
+
+// NewOperationID returns a new UUIDv7. Writes mint their own, so it is needed only
+// to store an ID before the write, for a retry after the caller itself has crashed.
+func NewOperationID() string { return newOperationIDAt(time.Now()) }
+
+func newOperationIDAt(now time.Time) string {
+	id := uuid.New()
+	// RFC 9562: 48 bits of Unix milliseconds, the version, and random bits with the variant.
+	randomBits := binary.BigEndian.Uint64(id[:]) & 0x0fff
+	binary.BigEndian.PutUint64(id[:], uint64(now.UnixMilli())<<16|0x7000|randomBits)
+	return id.String()
+}
+
+// mintOperationID applies the corrections that the cluster has reported.
+func (c *Client) mintOperationID() string {
+	now := time.Now().UnixNano()
+	if epoch := c.clusterEpoch.Load(); epoch != 0 {
+		now = epoch + int64(readClock())
+	}
+	return newOperationIDAt(time.Unix(0, max(now, c.minOperationTime.Load())))
+}
+
+// operation tracks what the client knows about one write across its attempts.
+type operation struct {
+	// id points into the caller's request.
+	id *string
+	// isReplaceable is true if the client minted id for this call and has not yet corrected it.
+	isReplaceable bool
+	// isAmbiguous is true once an attempt has ended without a known outcome.
+	isAmbiguous bool
+}
+
+func (c *Client) newOperation(id *string) operation {
+	if *id != "" {
+		return operation{id: id}
+	}
+	*id = c.mintOperationID()
+	return operation{id: id, isReplaceable: true}
+}
+
+// correctOperationID handles a refusal of the ID's timestamp and reports whether the
+// operation has a new ID. An ID that may have taken effect is never replaced,
+// because the write could then run twice.
+func (c *Client) correctOperationID(o *operation, err *Error) bool {
+	if err.Reason != apierror.OperationIDSkewed && err.Reason != apierror.RetryWindowClosed {
+		return false
+	}
+	clusterTime, clusterTimeErr := time.Parse(time.RFC3339Nano, err.Metadata["cluster_time"])
+	if clusterTimeErr == nil {
+		c.clusterEpoch.Store(clusterTime.Add(-readClock()).UnixNano())
+	}
+	minTime, minTimeErr := time.Parse(time.RFC3339Nano, err.Metadata["min_operation_time"])
+	if minTimeErr == nil {
+		// An ID holds whole milliseconds, so round up.
+		c.minOperationTime.Store(minTime.Add(time.Millisecond - 1).UnixNano())
+	}
+	if clusterTimeErr != nil && minTimeErr != nil || !o.isReplaceable || o.isAmbiguous {
+		return false
+	}
+	*o.id, o.isReplaceable = c.mintOperationID(), false
+	return true
+}
+
+// getFinalError returns the error to report when the last attempt failed with err.
+func (o *operation) getFinalError(err *Error) *Error {
+	if !o.isAmbiguous || isConclusiveRefusal(err) {
+		return err
+	}
+	result := apierror.New(apierror.OutcomeUnknown, "operation %s may have taken effect; retry with the same operation ID (last error: %v)", *o.id, err)
+	result.Metadata = map[string]string{"operation_id": *o.id}
+	return result
+}
+
+// isConclusiveRefusal reports whether err is the outcome of every attempt with the
+// same operation ID, because it follows from the request alone or is recorded under the ID.
+func isConclusiveRefusal(err *Error) bool {
+	switch err.Reason {
+	case ReasonInvalidArgument, ReasonLimitExceeded, ReasonOperationIDInvalid, ReasonOperationIDReused, ReasonPermissionDenied,
+		ReasonNotFound, ReasonGrantNotFound, ReasonDelegationWidens, ReasonParentInactive, ReasonFailedPrecondition:
+		return true
+	default:
+		return false
+	}
+}

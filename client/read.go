@@ -1,0 +1,83 @@
+package client
+
+import (
+	"context"
+	"iter"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "polaris.example/grantd/api/grantdv1"
+)
+
+// Explain decides a query and lists the grants that were considered, with their chains.
+func (c *Client) Explain(ctx context.Context, query Query) (*pb.ExplainResponse, error) {
+	return callEachOnce[pb.ExplainResponse](ctx, c, pb.PermissionService_Explain_FullMethodName, query.toProto())
+}
+
+// GetGrant returns one grant.
+func (c *Client) GetGrant(ctx context.Context, request *pb.GetGrantRequest) (*pb.GetGrantResponse, error) {
+	return callEachOnce[pb.GetGrantResponse](ctx, c, pb.PermissionService_GetGrant_FullMethodName, request)
+}
+
+// ListGrants returns one page of grants.
+func (c *Client) ListGrants(ctx context.Context, request *pb.ListGrantsRequest) (*pb.ListGrantsResponse, error) {
+	return callEachOnce[pb.ListGrantsResponse](ctx, c, pb.PermissionService_ListGrants_FullMethodName, request)
+}
+
+// ListAllGrants iterates over the grants of every page, and ends after an error.
+// Each page is read at its own log index.
+func (c *Client) ListAllGrants(ctx context.Context, request *pb.ListGrantsRequest) iter.Seq2[*pb.Grant, error] {
+	return func(yield func(*pb.Grant, error) bool) {
+		pageRequest := new(pb.ListGrantsRequest)
+		proto.Merge(pageRequest, request)
+		for {
+			page, err := c.ListGrants(ctx, pageRequest)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, grant := range page.GetGrants() {
+				if !yield(grant, nil) {
+					return
+				}
+			}
+			if pageRequest.PageToken = page.GetNextPageToken(); pageRequest.PageToken == "" {
+				return
+			}
+		}
+	}
+}
+
+// ListRoles lists role bindings.
+func (c *Client) ListRoles(ctx context.Context, request *pb.ListRolesRequest) (*pb.ListRolesResponse, error) {
+	return callEachOnce[pb.ListRolesResponse](ctx, c, pb.AdminService_ListRoles_FullMethodName, request)
+}
+
+// ListRevokedCertificates lists the serial numbers of revoked client certificates.
+func (c *Client) ListRevokedCertificates(ctx context.Context, request *pb.ListRevokedCertificatesRequest) (*pb.ListRevokedCertificatesResponse, error) {
+	return callEachOnce[pb.ListRevokedCertificatesResponse](ctx, c, pb.AdminService_ListRevokedCertificates_FullMethodName, request)
+}
+
+// GetStatus describes the nearest replica that answers. To address one replica, use
+// a client with only that endpoint and DisableDiscovery.
+func (c *Client) GetStatus(ctx context.Context) (*pb.GetStatusResponse, error) {
+	return callEachOnce[pb.GetStatusResponse](ctx, c, pb.AdminService_GetStatus_FullMethodName, &pb.GetStatusRequest{})
+}
+
+// AcceptDataLoss tells a replica that its cold start may proceed although three or
+// more disks are old or empty. It selects the replica as [Client.GetStatus] does.
+func (c *Client) AcceptDataLoss(ctx context.Context) error {
+	_, err := callEachOnce[pb.AcceptDataLossResponse](ctx, c, pb.AdminService_AcceptDataLoss_FullMethodName, &pb.AcceptDataLossRequest{})
+	return err
+}
+
+// callEachOnce runs a call without an operation ID, and asks each replica at most once.
+func callEachOnce[Response any](ctx context.Context, c *Client, method string, request any) (*Response, error) {
+	ctx, cancel := c.applyCallTimeout(ctx)
+	defer cancel()
+	outcome := invoke[Response](ctx, c, call{method: method, request: request, hedging: callHedging})
+	if outcome.err != nil {
+		return nil, wrapContextError(ctx, outcome.err)
+	}
+	return outcome.response, nil
+}

@@ -1,0 +1,129 @@
+package client
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
+
+	"polaris.example/grantd/internal/apierror"
+)
+
+const (
+	minReconnectDelay = 50 * time.Millisecond
+	maxReconnectDelay = time.Second
+	// connectionTimeout bounds a handshake, and the wait for a TCP or HTTP/2 acknowledgement.
+	connectionTimeout = 5 * time.Second
+	// keepaliveInterval is the lowest that grpc-go accepts. Heartbeats are more
+	// frequent, so only a silent connection is ever pinged.
+	keepaliveInterval = 10 * time.Second
+	// flowControlWindow is static because a dynamic window costs a ping per response.
+	flowControlWindow = 4 << 20
+	// maxResponseSize admits the results of the largest batch.
+	maxResponseSize = 256 << 20
+)
+
+// replica is the connection to one endpoint.
+type replica struct {
+	health
+	client  *Client
+	address string
+	site    string // Guarded by router.mutex.
+
+	// lifetime ends when the client closes or the replica leaves the cluster.
+	lifetime context.Context
+	cancel   context.CancelFunc
+	// stream is nil until dial. Between streams it is the last one, closed.
+	stream atomic.Pointer[checkStream]
+	// connection is set before stream, and stays nil if dial failed.
+	connection *grpc.ClientConn
+}
+
+func newReplica(client *Client, address string) *replica {
+	r := &replica{client: client, address: address}
+	r.lifetime, r.cancel = context.WithCancel(client.lifetime)
+	return r
+}
+
+func newDialOptions(config Config) []grpc.DialOption {
+	options := []grpc.DialOption{
+		grpc.WithTransportCredentials(credentials.NewTLS(config.TLSConfig)),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(maxResponseSize)),
+		grpc.WithStaticStreamWindowSize(flowControlWindow),
+		grpc.WithStaticConnWindowSize(flowControlWindow),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: connectionTimeout}),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: minReconnectDelay, Multiplier: 1.6, Jitter: 0.3, MaxDelay: maxReconnectDelay},
+			MinConnectTimeout: connectionTimeout,
+		}),
+		grpc.WithIdleTimeout(0),
+	}
+	if config.GetToken != nil {
+		options = append(options, grpc.WithPerRPCCredentials(tokenCredentials(config.GetToken)))
+	}
+	return options
+}
+
+func (r *replica) isDialed() bool { return r.stream.Load() != nil }
+
+// dial starts connecting, once. The caller holds router.mutex.
+func (r *replica) dial() {
+	if r.isDialed() {
+		return
+	}
+	err := r.lifetime.Err()
+	if err == nil {
+		r.connection, err = grpc.NewClient("passthrough:///"+r.address, r.client.dialOptions...)
+	}
+	if err != nil {
+		failure := r.convertError(apierror.New(apierror.Unreachable, "%v", err))
+		r.refusal.Store(failure)
+		r.stream.Store(&checkStream{replica: r, failure: failure})
+		return
+	}
+	r.stream.Store(newCheckStream(r))
+	r.client.goroutines.Go(r.runStreams)
+}
+
+// runStreams keeps a stream open for the replica's lifetime.
+func (r *replica) runStreams() {
+	defer r.connection.Close()
+	var delay time.Duration
+	for {
+		openedAt := readClock()
+		r.stream.Load().run()
+		if readClock()-openedAt > maxReconnectDelay {
+			delay = 0
+		}
+		if !sleep(r.lifetime, addJitter(delay)) {
+			return
+		}
+		delay = min(max(2*delay, minReconnectDelay), maxReconnectDelay)
+		// gRPC redials in this state with its own backoff, and leaves it on success.
+		if r.connection.GetState() == connectivity.TransientFailure &&
+			!r.connection.WaitForStateChange(r.lifetime, connectivity.TransientFailure) {
+			return
+		}
+		r.stream.Store(newCheckStream(r))
+	}
+}
+
+// setRefusal records whether the replica can decide checks, and replaces it as a
+// standby when it stops doing so.
+func (r *replica) setRefusal(refusal *Error) {
+	if previous := r.refusal.Swap(refusal); previous == nil && refusal != nil {
+		r.client.router.connect()
+	}
+}
+
+func (r *replica) convertError(err error) *Error {
+	if r.client.lifetime.Err() != nil {
+		return errClosed
+	}
+	return convertTransportError(r.address, err)
+}

@@ -1,0 +1,140 @@
+package client
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"polaris.example/grantd/internal/apierror"
+)
+
+// handshakeGracePeriod is how long WaitUntilReady waits for a silent replica when another is ready.
+const handshakeGracePeriod = time.Second
+
+var errConnecting = apierror.New(apierror.Unreachable, "the initial connections are not established yet")
+
+// router holds the known replicas, decides which are connected, and ranks them.
+type router struct {
+	client *Client
+	// replicas is never empty. The slice is replaced, never modified.
+	replicas atomic.Pointer[[]*replica]
+	// needsStandbys is true if one replica of every other site is kept connected.
+	needsStandbys atomic.Bool
+	// mutex serializes changes to replicas, their sites and their connections.
+	mutex sync.Mutex
+}
+
+// selectReplica returns the replica with the lowest cost that is not in excluded,
+// or nil. Ties are broken at random, which spreads the load over a site; replicas
+// that have never been dialed are taken in the configured order.
+func (r *router) selectReplica(now time.Duration, excluded []*replica) *replica {
+	var best *replica
+	var bestCost time.Duration
+	tieCount := 0
+	for _, candidate := range *r.replicas.Load() {
+		if slices.Contains(excluded, candidate) {
+			continue
+		}
+		switch cost := candidate.getCost(now); {
+		case best == nil || cost < bestCost:
+			best, bestCost, tieCount = candidate, cost, 1
+		case cost == bestCost && candidate.isDialed():
+			if tieCount++; rand.IntN(tieCount) == 0 {
+				best = candidate
+			}
+		}
+	}
+	return best
+}
+
+// getStream returns the current stream of target, which is dialed if necessary.
+func (r *router) getStream(target *replica) *checkStream {
+	if !target.isDialed() {
+		r.mutex.Lock()
+		target.dial()
+		r.mutex.Unlock()
+		// The own site did not suffice, so measure which other site is nearest.
+		if r.client.config.Site != "" && !r.needsStandbys.Swap(true) {
+			r.connect()
+		}
+	}
+	return target.stream.Load()
+}
+
+// connect dials every replica of the own site and, if standbys are needed, one in
+// each site that has no working connection.
+func (r *router) connect() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	replicas := *r.replicas.Load()
+	// A replica of an unknown site counts as a site of its own.
+	getGroup := func(member *replica) string { return cmp.Or(member.site, member.address) }
+	isConnected := make(map[string]bool)
+	for _, member := range replicas {
+		if member.isDialed() && !member.isRefusing() {
+			isConnected[getGroup(member)] = true
+		}
+	}
+	for _, i := range rand.Perm(len(replicas)) {
+		member := replicas[i]
+		if !member.isDialed() && (member.isLocal.Load() || r.needsStandbys.Load() && !isConnected[getGroup(member)]) {
+			member.dial()
+			isConnected[getGroup(member)] = true
+		}
+	}
+}
+
+// setEndpoints replaces the set of replicas and keeps the connections of those that
+// remain. An address that is listed twice takes the last site given for it.
+func (r *router) setEndpoints(endpoints []Endpoint) {
+	r.mutex.Lock()
+	var previous, next []*replica
+	if current := r.replicas.Load(); current != nil {
+		previous = *current
+	}
+	byAddress := make(map[string]*replica)
+	for _, member := range previous {
+		byAddress[member.address] = member
+	}
+	for _, endpoint := range endpoints {
+		member := byAddress[endpoint.Address]
+		if member == nil {
+			member = newReplica(r.client, endpoint.Address)
+			byAddress[endpoint.Address] = member
+		}
+		member.site = cmp.Or(endpoint.Site, member.site)
+		member.isLocal.Store(member.site != "" && member.site == r.client.config.Site)
+		if !slices.Contains(next, member) {
+			next = append(next, member)
+		}
+	}
+	r.replicas.Store(&next)
+	for _, member := range previous {
+		if !slices.Contains(next, member) {
+			member.cancel()
+		}
+	}
+	r.mutex.Unlock()
+	r.connect()
+}
+
+// getReadiness returns nil if a replica is ready and none is in its first handshake.
+func (r *router) getReadiness(now time.Duration) *Error {
+	best := r.selectReplica(now, nil)
+	r.getStream(best)
+	if refusal := best.refusal.Load(); refusal != nil {
+		return refusal
+	}
+	if !best.isMeasured() {
+		return errConnecting
+	}
+	for _, member := range *r.replicas.Load() {
+		if member.isDialed() && !member.isMeasured() && !member.isRefusing() && member.getStall(now) < handshakeGracePeriod {
+			return errConnecting
+		}
+	}
+	return nil
+}

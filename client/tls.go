@@ -1,0 +1,78 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"os"
+
+	"polaris.example/grantd/internal/apierror"
+)
+
+// serverName is a DNS name in every replica's certificate, whatever its host.
+const serverName = "grantd"
+
+// NewTLSConfig returns a configuration that trusts the CA in caFile and presents
+// the certificate in certFile and keyFile, which are both empty for a caller that
+// authenticates by bearer token.
+//
+// A replica's certificate is verified by chain, key usage and name, but not by the
+// host's wall clock: a caller with a wrong clock must still be able to revoke.
+func NewTLSConfig(caFile, certFile, keyFile string) (*tls.Config, error) {
+	if caFile == "" {
+		return nil, apierror.NewInvalid("CAFile", "a CA certificate is required")
+	}
+	caPEM, err := os.ReadFile(caFile)
+	if err != nil {
+		return nil, apierror.NewInvalid("CAFile", "%v", err)
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(caPEM) {
+		return nil, apierror.NewInvalid("CAFile", "%s contains no PEM certificate", caFile)
+	}
+	config := &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		ServerName: serverName,
+		// VerifyConnection replaces the built-in verification, which reads the wall clock.
+		InsecureSkipVerify: true,
+		VerifyConnection:   func(state tls.ConnectionState) error { return verifyServer(roots, state.PeerCertificates) },
+	}
+	if certFile == "" && keyFile == "" {
+		return config, nil
+	}
+	certificate, err := tls.LoadX509KeyPair(certFile, keyFile)
+	if err != nil {
+		return nil, apierror.NewInvalid("CertFile", "cannot load certificate %q with key %q: %v", certFile, keyFile, err)
+	}
+	config.Certificates = []tls.Certificate{certificate}
+	return config, nil
+}
+
+// verifyServer verifies chain, which crypto/tls guarantees to be non-empty, as of
+// the time at which its leaf became valid.
+func verifyServer(roots *x509.CertPool, chain []*x509.Certificate) error {
+	intermediates := x509.NewCertPool()
+	for _, certificate := range chain[1:] {
+		intermediates.AddCert(certificate)
+	}
+	_, err := chain[0].Verify(x509.VerifyOptions{
+		DNSName:       serverName,
+		Roots:         roots,
+		Intermediates: intermediates,
+		CurrentTime:   chain[0].NotBefore,
+	})
+	return err
+}
+
+// tokenCredentials adapts Config.GetToken to gRPC.
+type tokenCredentials func(ctx context.Context) (string, error)
+
+func (getToken tokenCredentials) GetRequestMetadata(ctx context.Context, _ ...string) (map[string]string, error) {
+	token, err := getToken(ctx)
+	if err != nil {
+		return nil, apierror.New(apierror.Unauthenticated, "GetToken: %v", err)
+	}
+	return map[string]string{"authorization": "Bearer " + token}, nil
+}
+
+func (tokenCredentials) RequireTransportSecurity() bool { return true }

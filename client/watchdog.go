@@ -1,0 +1,189 @@
+package client
+
+import (
+	"time"
+
+	"polaris.example/grantd/internal/apierror"
+)
+
+// The watchdog is a stream's one timer. It sends heartbeats, detects a stall,
+// hedges overdue checks and enforces their timeouts. On a healthy stream it is
+// postponed before it fires, except for the idle heartbeat.
+//
+// One overdue check is no stall, because a check rightly waits for a concurrent
+// write to its grant. The watchdog then sends a heartbeat, and the replica is
+// stalled only if that heartbeat or a second check becomes overdue as well.
+
+const (
+	heartbeatInterval = 2 * time.Second
+	// refusalProbeInterval is the heartbeat interval while the replica refuses checks.
+	refusalProbeInterval = 250 * time.Millisecond
+	// streamResetDelay is how long past CheckTimeout a request may stay unanswered
+	// before the stream is replaced, which frees what it holds.
+	streamResetDelay = 5 * time.Second
+)
+
+func (s *checkStream) getOverdueDelay() time.Duration {
+	return s.replica.getOverdueDelay(s.replica.client.config.HedgeDelay)
+}
+
+func (s *checkStream) getNextHeartbeatTime() time.Duration {
+	if s.replica.isRefusing() {
+		return s.lastSentAt + refusalProbeInterval
+	}
+	return s.lastSentAt + heartbeatInterval
+}
+
+func (s *checkStream) setWatchdog(now, deadline time.Duration) {
+	s.watchdogDeadline = deadline
+	s.watchdog.Reset(deadline - now)
+}
+
+// advanceWatchdog makes the watchdog run no later than deadline.
+func (s *checkStream) advanceWatchdog(now, deadline time.Duration) {
+	if deadline < s.watchdogDeadline {
+		s.setWatchdog(now, deadline)
+	}
+}
+
+// relaxWatchdog postpones the watchdog to the next heartbeat if nothing is unanswered.
+func (s *checkStream) relaxWatchdog(now time.Duration) {
+	if len(s.messages) == 0 && s.heartbeatQueuedAt == 0 {
+		s.setWatchdog(now, s.getNextHeartbeatTime())
+	}
+}
+
+// probe sends a heartbeat unless one is unanswered.
+func (s *checkStream) probe() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.failure == nil {
+		s.queueHeartbeat(readClock())
+	}
+}
+
+func (s *checkStream) queueHeartbeat(now time.Duration) {
+	if s.heartbeatQueuedAt == 0 {
+		s.heartbeatQueuedAt = now
+		s.advanceWatchdog(now, now+s.getOverdueDelay())
+		s.startSending(false)
+	}
+}
+
+func (s *checkStream) receiveHeartbeat(response *streamResponse) {
+	var refusal *Error
+	if len(response.results) > 0 {
+		refusal = apierror.FromProto(response.results[0].Error)
+	}
+	s.replica.setRefusal(refusal)
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := readClock()
+	if s.heartbeatSentAt != 0 {
+		s.replica.observeRoundTrip(now - s.heartbeatSentAt)
+		s.heartbeatQueuedAt, s.heartbeatSentAt = 0, 0
+	}
+	s.replica.stalledSince.Store(int64(s.findStallStart(now)))
+	s.relaxWatchdog(now)
+}
+
+// findStallStart returns since when the replica has been stalled, or 0.
+func (s *checkStream) findStallStart(now time.Duration) time.Duration {
+	overdueBefore := now - s.getOverdueDelay()
+	overdueCount := 0
+	for _, m := range s.messages {
+		if m.queuedAt > overdueBefore {
+			break
+		}
+		if m.queuedAt > s.lastResultAt {
+			if overdueCount += m.leaseCheckCount; overdueCount >= 2 {
+				return m.queuedAt
+			}
+		}
+	}
+	// Results prove that the replica is alive even if the heartbeat is queued behind checks.
+	if silentSince := max(s.heartbeatQueuedAt, s.lastResultAt); s.heartbeatQueuedAt != 0 && silentSince <= overdueBefore {
+		return silentSince
+	}
+	return 0
+}
+
+// hedge is a check to send to a second replica or, without a target, to time out.
+type hedge struct {
+	check  pendingCheck
+	target *replica
+}
+
+func (s *checkStream) runWatchdog() {
+	now := readClock()
+	client := s.replica.client
+	hedges := s.inspect(now)
+	for i := range hedges {
+		if h := &hedges[i]; h.target != nil {
+			client.startAttempt(&h.check, h.target, readClock())
+		} else {
+			client.expireCheck(&h.check)
+		}
+	}
+}
+
+// inspect does the watchdog's work under the mutex and schedules its next run.
+func (s *checkStream) inspect(now time.Duration) (hedges []hedge) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.failure != nil {
+		return nil
+	}
+	stallStart := s.findStallStart(now)
+	isNewStall := s.replica.stalledSince.Swap(int64(stallStart)) == 0 && stallStart != 0
+
+	overdueDelay := s.getOverdueDelay()
+	// What is overdue is revisited less often as it ages.
+	getRevisitTime := func(queuedAt time.Duration) time.Duration { return now + max(overdueDelay, (now-queuedAt)/8) }
+	needsHeartbeat := now >= s.getNextHeartbeatTime()
+	next, oldest := now+heartbeatInterval, now
+	for _, m := range s.messages {
+		if now >= m.inspectAt || isNewStall {
+			m.inspectAt = getRevisitTime(m.queuedAt)
+			hedges = s.inspectMessage(m, now, hedges)
+			needsHeartbeat = needsHeartbeat || s.lastResultAt <= now-overdueDelay
+		}
+		next, oldest = min(next, m.inspectAt), min(oldest, m.queuedAt)
+	}
+	if needsHeartbeat {
+		s.queueHeartbeat(now)
+	}
+	if s.heartbeatQueuedAt != 0 {
+		next, oldest = min(next, getRevisitTime(s.heartbeatQueuedAt)), min(oldest, s.heartbeatQueuedAt)
+	} else {
+		next = min(next, s.getNextHeartbeatTime())
+	}
+	if now-oldest > s.replica.client.config.CheckTimeout+streamResetDelay {
+		s.cancel()
+	}
+	s.setWatchdog(now, next)
+	return hedges
+}
+
+// inspectMessage appends the checks of m that are to be hedged or timed out.
+func (s *checkStream) inspectMessage(m *message, now time.Duration, hedges []hedge) []hedge {
+	for i := range m.checks {
+		check := &m.checks[i]
+		if check.callback == nil || check.shareAttempts(s.replica).isFinished.Load() {
+			continue
+		}
+		if now >= check.deadline {
+			hedges = append(hedges, hedge{check: *check})
+			continue
+		}
+		m.inspectAt = min(m.inspectAt, check.deadline)
+		if !check.isHedged {
+			if target := s.replica.client.reserveHedge(check, s.replica, now, now-m.queuedAt); target != nil {
+				hedges = append(hedges, hedge{check: *check, target: target})
+				check.isHedged = true
+			}
+		}
+	}
+	return hedges
+}

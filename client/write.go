@@ -1,0 +1,190 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/apierror"
+)
+
+// batchWriteDelayPerItem postpones the hedge of a batch by its expected service time.
+const batchWriteDelayPerItem = 500 * time.Microsecond
+
+// Grant issues a root grant.
+//
+// Like every write, it stores a new operation ID in request if that has none, and
+// retries with it until the outcome is known or the context ends. After an error with
+// [ReasonOutcomeUnknown], pass the same request again.
+func (c *Client) Grant(ctx context.Context, request *pb.GrantRequest) (*pb.WriteResult, error) {
+	return c.write(ctx, pb.PermissionService_Grant_FullMethodName, request, &request.OperationId, callHedging)
+}
+
+// Delegate passes on a subset of a grant that the caller holds.
+func (c *Client) Delegate(ctx context.Context, request *pb.DelegateRequest) (*pb.WriteResult, error) {
+	return c.write(ctx, pb.PermissionService_Delegate_FullMethodName, request, &request.OperationId, callHedging)
+}
+
+// Revoke revokes a grant and its descendants. Once it succeeds, no replica allows by them.
+func (c *Client) Revoke(ctx context.Context, request *pb.RevokeRequest) (*pb.WriteResult, error) {
+	return c.write(ctx, pb.PermissionService_Revoke_FullMethodName, request, &request.OperationId, revocationHedging)
+}
+
+// RevokeSubject revokes every existing grant of a subject, and their descendants.
+func (c *Client) RevokeSubject(ctx context.Context, request *pb.RevokeSubjectRequest) (*pb.WriteResult, error) {
+	return c.write(ctx, pb.PermissionService_RevokeSubject_FullMethodName, request, &request.OperationId, revocationHedging)
+}
+
+// AddRole gives a role to a subject.
+func (c *Client) AddRole(ctx context.Context, request *pb.RoleRequest) (*pb.WriteResult, error) {
+	return c.write(ctx, pb.AdminService_AddRole_FullMethodName, request, &request.OperationId, callHedging)
+}
+
+// RemoveRole takes a role from a subject.
+func (c *Client) RemoveRole(ctx context.Context, request *pb.RoleRequest) (*pb.WriteResult, error) {
+	return c.write(ctx, pb.AdminService_RemoveRole_FullMethodName, request, &request.OperationId, revocationHedging)
+}
+
+// RevokeCertificate makes the cluster refuse one client certificate.
+func (c *Client) RevokeCertificate(ctx context.Context, request *pb.RevokeCertificateRequest) (*pb.WriteResult, error) {
+	return c.write(ctx, pb.AdminService_RevokeCertificate_FullMethodName, request, &request.OperationId, revocationHedging)
+}
+
+// AcceptGrants reinstates the grants that a recovery with data loss suspended.
+func (c *Client) AcceptGrants(ctx context.Context, request *pb.AcceptGrantsRequest) (*pb.WriteResult, error) {
+	return c.write(ctx, pb.AdminService_AcceptGrants_FullMethodName, request, &request.OperationId, callHedging)
+}
+
+// PutNode adds a check replica, or changes the addresses or keys of a node.
+func (c *Client) PutNode(ctx context.Context, request *pb.PutNodeRequest) (*pb.WriteResult, error) {
+	return c.write(ctx, pb.AdminService_PutNode_FullMethodName, request, &request.OperationId, callHedging)
+}
+
+// RemoveNode removes a check replica.
+func (c *Client) RemoveNode(ctx context.Context, request *pb.RemoveNodeRequest) (*pb.WriteResult, error) {
+	return c.write(ctx, pb.AdminService_RemoveNode_FullMethodName, request, &request.OperationId, callHedging)
+}
+
+func (c *Client) write(ctx context.Context, method string, request any, operationID *string, hedging hedgePolicy) (*pb.WriteResult, error) {
+	ctx, cancel := c.applyCallTimeout(ctx)
+	defer cancel()
+	o := c.newOperation(operationID)
+	for {
+		outcome := invoke[pb.WriteResult](ctx, c, call{method: method, request: request, hedging: hedging, isRepeated: true})
+		if outcome.err == nil {
+			return outcome.response, nil
+		}
+		if o.isAmbiguous = outcome.isAmbiguous; !c.correctOperationID(&o, outcome.err) {
+			return nil, wrapContextError(ctx, o.getFinalError(outcome.err))
+		}
+	}
+}
+
+// BatchWrite runs up to 10,000 independent writes and returns their results in
+// order. A write that fails has WriteResult.Error set. Writes that fail retryably
+// are sent again, and can then take effect after writes that follow them.
+//
+// An error return means that no write has a result. If its reason is
+// [ReasonOutcomeUnknown], pass the same request again.
+func (c *Client) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
+	ctx, cancel := c.applyCallTimeout(ctx)
+	defer cancel()
+	response := &pb.BatchWriteResponse{Results: make([]*pb.WriteResult, len(request.GetWrites()))}
+	remaining := make([]batchItem, len(request.GetWrites()))
+	for i, write := range request.GetWrites() {
+		id := getOperationIDField(write)
+		if id == nil {
+			return nil, apierror.NewInvalid(fmt.Sprintf("writes[%d]", i), "no operation is set")
+		}
+		remaining[i] = batchItem{operation: c.newOperation(id), write: write, result: &response.Results[i]}
+	}
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		outcome := c.sendBatch(ctx, remaining)
+		if outcome.err != nil && *remaining[0].result == nil {
+			return nil, wrapContextError(ctx, getBatchError(outcome))
+		}
+		remaining = c.recordBatchOutcome(remaining, outcome)
+		if len(remaining) == 0 || !sleep(ctx, addJitter(delay)) {
+			return response, nil
+		}
+	}
+}
+
+// batchItem is a write that has no final result yet.
+type batchItem struct {
+	operation
+	write *pb.Write
+	// result points into the response. It holds what to report if no further attempt is made.
+	result **pb.WriteResult
+}
+
+func (c *Client) sendBatch(ctx context.Context, items []batchItem) callOutcome[pb.BatchWriteResponse] {
+	request := &pb.BatchWriteRequest{Writes: make([]*pb.Write, len(items))}
+	for i := range items {
+		request.Writes[i] = items[i].write
+	}
+	hedging := callHedging
+	hedging.slowDelay += time.Duration(len(items)) * batchWriteDelayPerItem
+	outcome := invoke[pb.BatchWriteResponse](ctx, c, call{
+		method: pb.PermissionService_BatchWrite_FullMethodName, request: request, hedging: hedging, isRepeated: true,
+	})
+	if resultCount := len(outcome.response.GetResults()); outcome.err == nil && resultCount != len(items) {
+		outcome.err, outcome.isAmbiguous = apierror.New(apierror.Internal, "%d results for %d writes", resultCount, len(items)), true
+	}
+	return outcome
+}
+
+// recordBatchOutcome stores the results of items and returns those to send again.
+func (c *Client) recordBatchOutcome(items []batchItem, outcome callOutcome[pb.BatchWriteResponse]) (remaining []batchItem) {
+	for i, item := range items {
+		err := outcome.err
+		if err == nil {
+			*item.result = outcome.response.GetResults()[i]
+			if err = apierror.FromProto((*item.result).GetError()); err == nil {
+				continue
+			}
+		}
+		item.isAmbiguous = item.isAmbiguous || outcome.isAmbiguous || outcome.err == nil && isAmbiguousError(err)
+		*item.result = &pb.WriteResult{Error: item.getFinalError(err).ToProto()}
+		if outcome.err == nil && (err.IsRetryable() || c.correctOperationID(&item.operation, err)) {
+			remaining = append(remaining, item)
+		}
+	}
+	return remaining
+}
+
+func getBatchError(outcome callOutcome[pb.BatchWriteResponse]) *Error {
+	if !outcome.isAmbiguous {
+		return outcome.err
+	}
+	return apierror.New(apierror.OutcomeUnknown, "the batch may have taken effect; retry with the same operation IDs (last error: %v)", outcome.err)
+}
+
+// getOperationIDField returns the operation_id field of whichever request write holds, or nil.
+func getOperationIDField(write *pb.Write) *string {
+	switch {
+	case write.GetGrant() != nil:
+		return &write.GetGrant().OperationId
+	case write.GetDelegate() != nil:
+		return &write.GetDelegate().OperationId
+	case write.GetRevoke() != nil:
+		return &write.GetRevoke().OperationId
+	case write.GetRevokeSubject() != nil:
+		return &write.GetRevokeSubject().OperationId
+	case write.GetAddRole() != nil:
+		return &write.GetAddRole().OperationId
+	case write.GetRemoveRole() != nil:
+		return &write.GetRemoveRole().OperationId
+	case write.GetRevokeCertificate() != nil:
+		return &write.GetRevokeCertificate().OperationId
+	case write.GetAcceptGrants() != nil:
+		return &write.GetAcceptGrants().OperationId
+	case write.GetPutNode() != nil:
+		return &write.GetPutNode().OperationId
+	case write.GetRemoveNode() != nil:
+		return &write.GetRemoveNode().OperationId
+	default:
+		return nil
+	}
+}
