@@ -1,0 +1,110 @@
+package storage
+
+import (
+	"sort"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// entryOverhead is counted for each entry beside its data, so that limits in
+// bytes also bound the number of entries. It exceeds Raft's own encoding overhead.
+const entryOverhead = 64
+
+// record is what memory holds of one log entry.
+type record struct {
+	position
+	endOffset uint64        // the total size of the log through this entry, from an arbitrary origin
+	entry     *raftpb.Entry // nil if it is not cached
+}
+
+// logIndex mirrors the stored log: the position of every entry, and the newest
+// entries themselves. It is not safe for concurrent use.
+type logIndex struct {
+	base       position // precedes records[0]
+	baseOffset uint64
+	records    []record
+	// Exactly the entries after evictedIndex are cached. base.index <= evictedIndex <= last index.
+	evictedIndex uint64
+	cacheSize    uint64
+}
+
+func newLogIndex(base position, cacheSize uint64) logIndex {
+	return logIndex{base: base, evictedIndex: base.index, cacheSize: cacheSize}
+}
+
+func (x *logIndex) getLastIndex() uint64 { return x.base.index + uint64(len(x.records)) }
+
+// getRecords returns the records in (afterIndex, lastIndex], without copying them.
+func (x *logIndex) getRecords(afterIndex, lastIndex uint64) []record {
+	return x.records[afterIndex-x.base.index : lastIndex-x.base.index]
+}
+
+func (x *logIndex) getPosition(index uint64) (position, error) {
+	switch {
+	case index < x.base.index:
+		return position{}, raft.ErrCompacted
+	case index > x.getLastIndex():
+		return position{}, raft.ErrUnavailable
+	case index == x.base.index:
+		return x.base, nil
+	}
+	return x.records[index-x.base.index-1].position, nil
+}
+
+func (x *logIndex) getEndOffset(index uint64) uint64 {
+	if index == x.base.index {
+		return x.baseOffset
+	}
+	return x.records[index-x.base.index-1].endOffset
+}
+
+// getSize returns the size of the entries in (afterIndex, lastIndex].
+func (x *logIndex) getSize(afterIndex, lastIndex uint64) uint64 {
+	return x.getEndOffset(lastIndex) - x.getEndOffset(afterIndex)
+}
+
+// copyRange returns the position before lo and a copy of the records in [lo, hi)
+// that fit in maxSize, but at least one.
+func (x *logIndex) copyRange(lo, hi, maxSize uint64) (position, []record, error) {
+	if lo <= x.base.index {
+		return position{}, nil, raft.ErrCompacted
+	}
+	if lo > hi || hi-1 > x.getLastIndex() {
+		return position{}, nil, raft.ErrUnavailable
+	}
+	records, startOffset := x.getRecords(lo-1, hi-1), x.getEndOffset(lo-1)
+	count := sort.Search(len(records), func(i int) bool { return i > 0 && records[i].endOffset-startOffset > maxSize })
+	previous, err := x.getPosition(lo - 1)
+	return previous, append([]record(nil), records[:count]...), err
+}
+
+// replaceSuffix replaces everything after previousIndex with records, which carry their entries.
+func (x *logIndex) replaceSuffix(previousIndex uint64, records []record) {
+	clear(x.getRecords(previousIndex, x.getLastIndex()))
+	x.records = x.records[:previousIndex-x.base.index]
+	x.evictedIndex = min(x.evictedIndex, previousIndex)
+	offset := x.getEndOffset(previousIndex)
+	for _, added := range records {
+		offset += uint64(len(added.entry.Data)) + entryOverhead
+		added.endOffset = offset
+		x.records = append(x.records, added)
+	}
+	for offset-x.getEndOffset(x.evictedIndex) > x.cacheSize {
+		x.records[x.evictedIndex-x.base.index].entry = nil
+		x.evictedIndex++
+	}
+}
+
+// dropPrefix drops the longest prefix that leaves at least tailSize at or before flushedIndex.
+func (x *logIndex) dropPrefix(flushedIndex, tailSize uint64) {
+	flushed, endOffset := x.getRecords(x.base.index, flushedIndex), x.getEndOffset(flushedIndex)
+	count := sort.Search(len(flushed), func(i int) bool { return endOffset-flushed[i].endOffset < tailSize })
+	if count == 0 {
+		return
+	}
+	x.base, x.baseOffset = flushed[count-1].position, flushed[count-1].endOffset
+	x.evictedIndex = max(x.evictedIndex, x.base.index)
+	clear(x.records[:count])
+	x.records = x.records[count:]
+}

@@ -1,0 +1,192 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"polaris.example/grantd/internal/frame"
+	"polaris.example/grantd/internal/wire"
+)
+
+// ErrTransferMismatch is wrapped by Install's error for entries that do not
+// continue the applied history. The disk is unchanged and remains usable.
+var ErrTransferMismatch = errors.New("transfer does not continue the applied history")
+
+// maxTransferMessageSize bounds a transfer's header and trailer.
+const maxTransferMessageSize = 1 << 10
+
+// Transfer is a complete and verified history that is ready for Install. It is
+// not safe for concurrent use.
+type Transfer struct {
+	// Index and Term are those of the last entry of the history.
+	Index, Term uint64
+	// SourceTerm is the source's Raft term, and at least Term.
+	SourceTerm uint64
+
+	disk *Disk // nil once installed or discarded
+	// Either image is set, or records continue base.
+	image   *stateStore
+	base    position
+	records []record
+}
+
+// Discard releases the transfer. It does nothing after Install or Discard.
+func (t *Transfer) Discard() {
+	if t.image != nil {
+		t.disk.discardState(t.image)
+	}
+	t.disk, t.image, t.records = nil, nil, nil
+}
+
+// getPosition returns the position at an index in [t.base.index, t.Index].
+func (t *Transfer) getPosition(index uint64) position {
+	if index == t.base.index {
+		return t.base
+	}
+	return t.records[index-t.base.index-1].position
+}
+
+// ReadTransfer reads what WriteTransfer wrote. An image goes to a new store, whose
+// check index is built here. Current data is untouched, and an error leaves nothing behind.
+func (d *Disk) ReadTransfer(reader io.Reader) (*Transfer, error) {
+	header := &wire.TransferHeader{}
+	if err := readTransferMessage(reader, header); err != nil {
+		return nil, err
+	}
+	if header.FormatVersion != FormatVersion {
+		return nil, fmt.Errorf("the transfer has format version %d, but this program supports version %d", header.FormatVersion, FormatVersion)
+	}
+	t, trailer := &Transfer{disk: d}, &wire.TransferTrailer{}
+	var err error
+	if header.Base != nil {
+		err = t.readEntries(reader, header, trailer)
+	} else {
+		err = t.readImage(reader, trailer)
+	}
+	if err != nil {
+		return nil, err
+	}
+	t.Index = t.base.index + uint64(len(t.records))
+	t.Term = t.getPosition(t.Index).term
+	t.SourceTerm = max(trailer.SourceTerm, t.Term)
+	return t, nil
+}
+
+func readTransferMessage(reader io.Reader, value message) error {
+	encoded, err := frame.Read(reader, nil, maxTransferMessageSize)
+	if err == nil {
+		err = value.UnmarshalVT(encoded)
+	}
+	if err != nil {
+		return fmt.Errorf("read %T: %w", value, err)
+	}
+	return nil
+}
+
+func (t *Transfer) readEntries(reader io.Reader, header *wire.TransferHeader, trailer *wire.TransferTrailer) (err error) {
+	t.base = decodePosition(header.Base)
+	if t.base.index+header.EntryCount < t.base.index {
+		return fmt.Errorf("entry_count %d overflows base index %d", header.EntryCount, t.base.index)
+	}
+	previous, remainingSize := t.base, maxTransferLogSize
+	var encoded []byte
+	for range header.EntryCount {
+		if encoded, err = frame.Read(reader, encoded, remainingSize); err != nil {
+			return fmt.Errorf("read entry %d of the transfer: %w", previous.index+1, err)
+		}
+		remainingSize -= len(encoded)
+		decoded, err := decodeEntry(previous, encoded)
+		if err != nil {
+			return err
+		}
+		t.records, previous = append(t.records, decoded), decoded.position
+	}
+	return readTransferMessage(reader, trailer)
+}
+
+func (t *Transfer) readImage(reader io.Reader, trailer *wire.TransferTrailer) error {
+	name := t.disk.newStoreName(statePrefix)
+	if err := t.disk.volume.Import(name, reader); err != nil {
+		return err
+	}
+	// The trailer comes first so that the source does not wait for the index to be built.
+	err := readTransferMessage(reader, trailer)
+	if err == nil {
+		t.image, err = t.disk.openState(name)
+	}
+	if err != nil {
+		return errors.Join(err, t.disk.volume.Remove(name))
+	}
+	t.base = t.image.getPosition()
+	return nil
+}
+
+// Install makes t this disk's history in one synced write, and only then deletes
+// what it replaces. Afterwards LastIndex and Commit equal t.Index: later entries
+// are dropped. Term is at least t.SourceTerm, and Vote is cleared if that raised
+// it. The caller then calls ApplyCommitted.
+//
+// No Save or Apply may be running. Install consumes t, also if it fails.
+func (d *Disk) Install(t *Transfer, metadata Metadata) (Metadata, error) {
+	if t.disk != d {
+		return Metadata{}, errors.New("transfer was already consumed, or was read by another disk")
+	}
+	defer t.Discard()
+	d.compactMutex.Lock()
+	defer d.compactMutex.Unlock()
+	metadata.Commit = t.Index
+	if metadata.Term < t.SourceTerm {
+		metadata.Term, metadata.Vote = t.SourceTerm, 0
+	}
+	install, previous := d.installEntries, d.state.Load()
+	if t.image != nil {
+		install = d.installImage
+	}
+	d.rewriteMutex.Lock()
+	metadata, err := install(t, metadata)
+	d.rewriteMutex.Unlock()
+	if err != nil {
+		return Metadata{}, err
+	}
+	if previous != d.state.Load() {
+		d.discardState(previous)
+	}
+	d.removeStores(func(name string) bool { return parseGeneration(name) < parseGeneration(d.logName) })
+	return metadata, nil
+}
+
+func (d *Disk) installImage(t *Transfer, metadata Metadata) (Metadata, error) {
+	// A commit that fails may still be durable, so from here on the image must not be removed.
+	image := t.image
+	t.image = nil
+	batch := d.log.NewBatch()
+	deleteEntries(batch, d.index.base.index+1, d.index.getLastIndex())
+	putMessage(batch, baseKey, t.base.toProto())
+	putMessage(batch, manifestKey, d.newManifest(image.name, false))
+	metadata, err := d.commitLog(batch, metadata, true, func() {
+		d.index = newLogIndex(t.base, d.options.CacheSize)
+		d.flushedIndex = t.Index
+		d.state.Store(image)
+	})
+	if err != nil {
+		return Metadata{}, errors.Join(err, image.store.Close())
+	}
+	return metadata, nil
+}
+
+func (d *Disk) installEntries(t *Transfer, metadata Metadata) (Metadata, error) {
+	// The state may have advanced past the base since the request, if Raft was running.
+	keptIndex := max(t.base.index, d.getAppliedIndex())
+	kept, err := d.index.getPosition(keptIndex)
+	if err != nil || keptIndex > t.Index || kept != t.getPosition(keptIndex) {
+		return Metadata{}, fmt.Errorf("%w: it spans index %d to %d, and the applied index is %d",
+			ErrTransferMismatch, t.base.index, t.Index, d.getAppliedIndex())
+	}
+	records := t.records[keptIndex-t.base.index:]
+	batch := d.log.NewBatch()
+	deleteEntries(batch, keptIndex+1, d.index.getLastIndex())
+	putEntries(batch, records)
+	putMessage(batch, manifestKey, d.newManifest(d.state.Load().name, false))
+	return d.commitLog(batch, metadata, true, func() { d.index.replaceSuffix(keptIndex, records) })
+}
