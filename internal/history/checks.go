@@ -9,7 +9,7 @@ import (
 // judgeCheck reports at most one violation. The named grant must justify the
 // reason, no other grant may outrank it, and the interval must be honest.
 func (c *checker) judgeCheck(check *Check) {
-	before := c.frontier.getBefore(check.Start)
+	before := c.released.getBefore(check.Start)
 	found := c.findFaultInNamedGrant(check, before)
 	if found == nil || found.kind == WrongReason {
 		if outranking := c.findOutrankingGrant(check, before); outranking != nil {
@@ -88,45 +88,30 @@ func (c *checker) findFaultInGrant(check *Check, before revelation, g *grant, gr
 		return newFinding(kind, "the named grant does not match the check", g.creation)
 	case granted.expiresAt != check.ExpiresAt:
 		return newFinding(kind, "expires_at differs from that of the named grant", g.creation)
-	case g.creation.Start > check.End+c.frontier.orderError:
-		return newFinding(kind, "the named grant was requested after the check ended", g.creation)
+	case g.creation.effect.first > check.Index:
+		return newFinding(kind, "the named grant did not exist at the check's index", g.creation)
 	case check.Reason == pb.Reason_ALLOWED:
 		return c.findFaultInAllow(check, before, g, granted)
 	case getPrecedence(check.Reason) == getPrecedence(pb.Reason_EXPIRED) && c.getKnownFloor(check.Index) >= granted.expiresAt+retention:
 		return newFinding(kind, "the floor is past the retention of the named grant", g.creation)
 	case check.Reason == pb.Reason_REVOKED:
-		if !c.isRevocable(g, check) {
+		if g.revoked.first > check.Index {
 			return newFinding(kind, "nothing had revoked the named grant", g.creation)
 		}
 	case granted.getReasonByTime(check.Earliest, check.Latest) != check.Reason:
 		return newFinding(kind, "the reason is not true of the named grant in the interval", g.creation)
-	case check.Reason != pb.Reason_EXPIRED && g.revoked.last <= max(check.Index, before.index):
+	case check.Reason != pb.Reason_EXPIRED && c.hasHappened(g.revoked, max(check.Index, before.index), check.Start):
 		return newFinding(kind, "the named grant was revoked", g.creation, g.revoker)
 	}
 	return nil
-}
-
-// isRevocable reports whether a revocation of g can be visible to the check. A
-// denial's reason holds at its index, but the grant that it names may be from a
-// later index that the replica had applied, so the bound here is real time.
-func (c *checker) isRevocable(g *grant, check *Check) bool {
-	isRevocable := g.revoked.first <= check.Index
-	for depth := 0; !isRevocable && g != nil && depth <= maxDelegationDepth; g, depth = g.parent, depth+1 {
-		c.visitRevocations(g, func(op *operation, _ indexRange) {
-			isRevocable = isRevocable || op.Start <= check.End+c.frontier.orderError
-		})
-	}
-	return isRevocable
 }
 
 func (c *checker) findFaultInAllow(check *Check, before revelation, g *grant, granted *terms) *finding {
 	switch {
 	case g.revoked.last <= check.Index:
 		return newFinding(WrongAllow, "the grant was revoked at the check's index", g.creation, g.revoker)
-	case g.revoked.last <= before.index:
+	case c.hasHappened(g.revoked, before.index, check.Start):
 		return newFinding(WrongAllow, "the revocation was visible before the check started", g.creation, g.revoker, before)
-	case g.creation.effect.first > check.Index:
-		return newFinding(WrongAllow, "the grant did not exist at the check's index", g.creation)
 	case check.Start-c.clockError >= granted.expiresAt || check.End+c.clockError < granted.notBefore:
 		return newFinding(WrongAllow, "true time is outside the grant's validity", g.creation)
 	case granted.getReasonByTime(check.Earliest, check.Latest) != pb.Reason_ALLOWED:
@@ -141,17 +126,17 @@ func (c *checker) findOutrankingGrant(check *Check, before revelation) *finding 
 	c.visitOutrankingGrants(check, func(g *grant, reason pb.Reason) {
 		for _, position := range [...]revelation{{}, before} {
 			index := max(check.Index, position.index)
-			isRevocationIrrelevant := getPrecedence(check.Reason) < getPrecedence(pb.Reason_REVOKED)
-			if g.creation.effect.last > index || (found != nil && found.kind != WrongReason) {
+			if !c.hasHappened(g.creation.effect, index, check.Start) || (found != nil && found.kind == WrongRefusal) {
 				continue
 			}
-			if g.revoked.first > index || isRevocationIrrelevant {
-				kind, expected := WrongReason, reason
-				if g.revoked.first <= index {
-					expected = pb.Reason_REVOKED
-				} else if reason == pb.Reason_ALLOWED {
-					kind = WrongRefusal
-				}
+			expected, kind := reason, WrongReason
+			if g.revoked.first <= index {
+				expected = pb.Reason_REVOKED
+			}
+			if expected == pb.Reason_ALLOWED {
+				kind = WrongRefusal
+			}
+			if getPrecedence(expected) > getPrecedence(check.Reason) {
 				found = newFinding(kind, fmt.Sprintf("a matching grant gives %s at index %d", expected, index), g.creation, position)
 				return
 			}
@@ -160,27 +145,35 @@ func (c *checker) findOutrankingGrant(check *Check, before revelation) *finding 
 	return found
 }
 
-// visitOutrankingGrants calls visit for each matching grant that, if it exists
-// and is not revoked, gives a higher reason than the check did.
+// visitOutrankingGrants calls visit for each identified, matching and certainly
+// retained grant that, unless revoked, gives a higher reason than the check did.
 func (c *checker) visitOutrankingGrants(check *Check, visit func(*grant, pb.Reason)) {
 	if check.Reason == pb.Reason_ALLOWED {
 		return
 	}
+	c.visitMatchingGrants(check, func(g *grant) {
+		reason := g.getReasonByTime(check.Earliest, check.Latest)
+		if g.id != "" && check.Latest < g.expiresAt+retention && getPrecedence(reason) > getPrecedence(check.Reason) {
+			visit(g, reason)
+		}
+	})
+}
+
+func (c *checker) visitMatchingGrants(check *Check, visit func(*grant)) {
 	visitKey := func(resource string) {
 		for g := c.grantsByKey[grantKey{check.Subject, resource}]; g != nil; g = g.sameKey {
-			if g.id == "" || !g.coversAction(check.Action) || check.Latest >= g.expiresAt+retention {
-				continue
-			}
-			if reason := g.getReasonByTime(check.Earliest, check.Latest); getPrecedence(reason) > getPrecedence(check.Reason) {
-				visit(g, reason)
+			if g.coversAction(check.Action) {
+				visit(g)
 			}
 		}
 	}
 	visitKey(check.Resource)
 	visitKey("**")
+	pattern := make([]byte, 0, 128)
 	for end := range len(check.Resource) + 1 {
 		if end == len(check.Resource) || check.Resource[end] == '/' {
-			visitKey(check.Resource[:end] + "/**")
+			pattern = append(append(pattern[:0], check.Resource[:end]...), "/**"...)
+			visitKey(string(pattern))
 		}
 	}
 }
@@ -211,7 +204,7 @@ func (c *checker) findFaultInRead(read *Read) *finding {
 	switch {
 	case !actual.isEqual(&g.terms) || read.Grant.GetCreatedIndex() != g.creation.effect.last || read.Grant.GetParentGrantId() != g.creation.target:
 		return newFinding(WrongRead, "the grant differs from the write's result", g.creation)
-	case revokedIndex == 0 && g.revoked.last <= c.frontier.getBefore(read.Start).index:
+	case revokedIndex == 0 && c.hasHappened(g.revoked, c.released.getBefore(read.Start).index, read.Start):
 		return newFinding(LostWrite, "a revocation that had taken effect is missing", g.creation, g.revoker)
 	case revokedIndex != 0 && (revokedIndex < g.revoked.first || revokedIndex > g.revoked.last):
 		return newFinding(WrongRead, "no write explains revoked_index", g.creation, g.revoker)

@@ -6,9 +6,11 @@ import (
 	"slices"
 	"sort"
 	"strings"
+
+	pb "polaris.example/grantd/api/grantdv1"
 )
 
-// revelation is a response that proved a log index released.
+// revelation is a response that showed a log index.
 type revelation struct {
 	Call
 	index uint64
@@ -49,7 +51,8 @@ func (e earliestCalls) addCall(index uint64, call Call) {
 	}
 }
 
-func (c *checker) buildFrontier() {
+// buildFrontier combines the indexes in write results and reads with the one that getIndex takes from each check.
+func (c *checker) buildFrontier(getIndex func(*Check) uint64) frontier {
 	fromWrites := earliestCalls{}
 	for _, op := range c.operations {
 		if op.outcome == succeeded {
@@ -64,7 +67,7 @@ func (c *checker) buildFrontier() {
 	c.history.checks.scanInParallel(func() func(*decoder) {
 		part := earliestCalls{}
 		parts = append(parts, part)
-		return newCheckVisitor(func(check *Check) { part.addCall(check.Index, check.Call) })
+		return newCheckVisitor(func(check *Check) { part.addCall(getIndex(check), check.Call) })
 	})
 
 	var revelations []revelation
@@ -76,14 +79,43 @@ func (c *checker) buildFrontier() {
 	slices.SortFunc(revelations, func(a, b revelation) int {
 		return cmp.Or(compareCalls(a.Call, b.Call), cmp.Compare(b.index, a.index))
 	})
-	c.frontier.orderError = Time(c.history.orderError)
+	result := frontier{orderError: c.orderError}
 	var highestIndex uint64
 	for _, candidate := range revelations {
 		if candidate.index > highestIndex {
 			highestIndex = candidate.index
-			c.frontier.steps = append(c.frontier.steps, candidate)
+			result.steps = append(result.steps, candidate)
 		}
 	}
+	return result
+}
+
+// getRevealedIndex returns a lower bound on the index from which the check's answer
+// has held. The check's own index may not be released yet, but this one must be.
+func (c *checker) getRevealedIndex(check *Check) uint64 {
+	var revealed uint64
+	if check.Reason == pb.Reason_ALLOWED {
+		if g := c.grantsByID[check.GrantID]; g != nil {
+			revealed = g.creation.effect.first
+		}
+	} else if check.Reason != pb.Reason_NO_GRANT {
+		revealed = never
+		c.visitMatchingGrants(check, func(g *grant) { revealed = min(revealed, g.creation.effect.first) })
+	}
+	c.visitOutrankingGrants(check, func(g *grant, _ pb.Reason) {
+		if g.creation.effect.last < g.revoked.first && g.revoked.first <= check.Index {
+			revealed = max(revealed, g.revoked.first)
+		}
+	})
+	if revealed > check.Index {
+		return 0 // judgeCheck reports this check
+	}
+	return revealed
+}
+
+// hasHappened reports whether an event is certainly visible at index to a call that starts at start.
+func (c *checker) hasHappened(event indexRange, index uint64, start Time) bool {
+	return event.last <= index || (event.observedAt != 0 && event.observedAt+c.orderError < start)
 }
 
 // judgeFloors checks P6 and sorts c.floors.
