@@ -42,3 +42,17 @@ type Decision struct {
 	// which the decision holds.
 	ChangedIndex uint64
 }
+
+// JudgeValidity returns what a grant that is not revoked answers at a time within interval.
+func JudgeValidity(notBefore, expiresAt clock.Time, interval clock.Interval) pb.Reason {
+	switch {
+	case interval.Earliest >= expiresAt:
+		return pb.Reason_EXPIRED
+	case interval.Latest < notBefore:
+		return pb.Reason_NOT_YET_VALID
+	case interval.Earliest >= notBefore && interval.Latest < expiresAt:
+		return pb.Reason_ALLOWED
+	default:
+		return pb.Reason_VALIDITY_UNCERTAIN
+	}
+}
