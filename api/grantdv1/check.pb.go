@@ -210,8 +210,8 @@ type CheckResponse struct {
 	// The grant that decided the check; empty for NO_GRANT.
 	GrantId   string                 `protobuf:"bytes,3,opt,name=grant_id,json=grantId,proto3" json:"grant_id,omitempty"`
 	ExpiresAt *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
-	// The log index as of which the answer holds. It is at least the index of
-	// every write that was acknowledged before the check began.
+	// A released log index as of which the answer holds. It can trail an
+	// acknowledged write that does not change this answer.
 	Index uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
 	// The decision interval.
 	Interval      *Interval `protobuf:"bytes,6,opt,name=interval,proto3" json:"interval,omitempty"`

@@ -169,7 +169,7 @@ func evaluateChecks(view *View, batch *CheckBatch, before proof) {
 		} else if view.releasedIndex >= check.readIndex {
 			horizon.Index = view.releasedIndex
 		}
-		check.Decision, check.Index = index.Decide(check.Query, horizon, before.interval), horizon.Index
+		check.Decision, check.Index = index.Decide(check.Query, horizon, before.interval), view.releasedIndex
 		check.provisional = check.Decision.ChangedIndex <= view.releasedIndex
 		if !check.provisional {
 			batch.Wait.lowerIndex(min(check.readIndex, check.Decision.ChangedIndex))

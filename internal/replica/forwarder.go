@@ -153,12 +153,22 @@ func (n *Node) recordResults(results []state.Result) {
 		write.appliedIndex, write.sentAt = result.Index, n.tick
 		for index, outcome := range result.Writes {
 			slot := &write.results[int(offset)+index]
-			if *slot == nil {
-				write.missingCount--
-				*slot = outcome
+			if *slot != nil {
+				continue
+			}
+			write.missingCount--
+			if *slot = outcome; write.sendCount > 1 && isUnrecorded(outcome) {
+				// Another copy may be sequenced later, and succeed.
+				*slot = &pb.WriteResult{Error: errOutcomeUnknown.ToProto()}
 			}
 		}
 	}
+}
+
+// isUnrecorded reports whether a later attempt with the same operation ID can have another outcome.
+func isUnrecorded(result *pb.WriteResult) bool {
+	failure := apierror.FromProto(result.Error)
+	return failure != nil && (failure.IsRetryable() || failure.Reason == apierror.OperationIDSkewed)
 }
 
 // acknowledgeWrites completes the writes whose results are all released.

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"errors"
+
 	"polaris.example/grantd/internal/recovery"
 	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/wire"
@@ -65,6 +67,10 @@ func (n *Node) installTransfer(transfer *storage.Transfer, raftID uint64) error 
 	}
 	metadata.RaftID, metadata.Condition = raftID, wire.DiskCondition_DISK_INTACT
 	saved, err := n.disk.Install(transfer, metadata)
+	if errors.Is(err, storage.ErrTransferMismatch) {
+		// The disk is unchanged, and the need for a transfer brings another.
+		return nil
+	}
 	if err == nil {
 		n.writeMark(saved)
 	}

@@ -161,10 +161,12 @@ func (c *Client) attachPage(witness *connection) (uint64, error) {
 		if err != nil {
 			return 0, err
 		}
-		if c.page == nil {
+		if c.page == nil && c.mark == nil {
 			c.mark = next.readMark()
 		} else {
 			next.writeMark(c.mark)
+		}
+		if c.page != nil {
 			// The old page gets no more marks, so it must never vouch for a disk again.
 			c.page.writeMark(nil)
 			c.lock.release()
@@ -211,19 +213,22 @@ func (c *Client) pollWitness(ctx context.Context, witness *connection, bootID ui
 
 // WriteMark replaces the disk mark; a crash leaves either the old or the new one. While the
 // witness is unreachable it writes to the last page, which is correct whether or not that
-// witness still runs. It panics if mark is longer than MaxMarkLength, or if the Client does
-// not hold the page, since the caller is about to rely on the mark.
+// witness still runs. Before the first page is attached it keeps the mark for that page; a
+// replica that has read no mark never resumes an old Raft ID, so it needs no page to be safe.
+// It panics if mark is longer than MaxMarkLength or the Client is closed.
 func (c *Client) WriteMark(mark []byte) {
 	if len(mark) > MaxMarkLength {
 		panic(fmt.Sprintf("witness: mark has %d bytes, the limit is %d", len(mark), MaxMarkLength))
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.page == nil {
-		panic("witness: WriteMark before Attach or after Close")
+	if c.isClosed {
+		panic("witness: WriteMark after Close")
 	}
 	c.mark = append(c.mark[:0], mark...)
-	c.page.writeMark(mark)
+	if c.page != nil {
+		c.page.writeMark(mark)
+	}
 }
 
 // Close unlocks the page and stops the counter. The mark stays on the page.

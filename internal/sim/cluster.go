@@ -1,0 +1,167 @@
+// Package sim runs a cluster of production replica.Nodes, with real Raft, on
+// one thread. The network, the disks, the clocks and the clients are simulated
+// from a seed, and true time is the oracle.
+//
+// A run has a fault phase, judged for safety by package history and by
+// invariants that need true time, and a healed phase, judged for liveness:
+// every node must serve again, and then any three must, so that refusing
+// everything fails.
+//
+// Raft draws its election jitter from crypto/rand, so a run replays exactly
+// only under testing/cryptotest.SetGlobalRandom.
+package sim
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/clock"
+	"polaris.example/grantd/internal/history"
+	"polaris.example/grantd/internal/replica"
+)
+
+const (
+	clusterID    = "simulated"
+	adminSubject = "user:admin"
+	voterCount   = 5
+	// startTime is true time at the start of every run: 2030-01-01 UTC.
+	startTime = clock.Time(1_893_456_000 * time.Second)
+)
+
+var nodeNames = []string{"a1", "a2", "b1", "b2", "c1", "a3", "c2"}
+
+// Options selects the cluster of a run.
+type Options struct {
+	Seed              uint64
+	MayFreeze         bool
+	DisableLeases     bool
+	CheckReplicaCount int
+	// RetainLog keeps the production log size. Otherwise the log is tiny, so that transfers are frequent.
+	RetainLog bool
+	// Trace receives the replicas' logs and the faults; nil discards them.
+	Trace io.Writer
+}
+
+// Counts says how often each fault, recovery path and answer occurred.
+type Counts map[string]int
+
+// cluster is one simulation.
+type cluster struct {
+	scheduler
+	options Options
+	random  *rand.Rand
+
+	nodes []*pb.Node
+	// machines[i] runs nodes[i]. staleMachines were replaced, but still run.
+	machines, staleMachines []*machine
+	network                 network
+	clients                 clients
+	activeFaultCount        int
+
+	history *history.History
+	// appliedHashes is the history that the first replica to apply each index saw.
+	appliedHashes map[uint64][32]byte
+	failures      []error
+	counts        Counts
+}
+
+// newCluster returns a cluster of freshly initialized machines that are booting.
+func newCluster(options Options) *cluster {
+	c := &cluster{
+		options:       options,
+		random:        rand.New(rand.NewPCG(options.Seed, 0)),
+		history:       history.New(history.Options{}),
+		appliedHashes: map[uint64][32]byte{},
+		counts:        Counts{},
+	}
+	c.network, c.clients = newNetwork(c), newClients(c)
+	for index, name := range nodeNames[:voterCount+options.CheckReplicaCount] {
+		c.nodes = append(c.nodes, &pb.Node{
+			Name: name, Site: name[:1], Voter: index < voterCount,
+			WitnessKeys: [][]byte{binary.BigEndian.AppendUint64(make([]byte, 24), uint64(index))},
+		})
+	}
+	for _, node := range c.nodes {
+		c.machines = append(c.machines, newMachine(c, node))
+	}
+	for _, m := range c.machines {
+		m.initializeDisk()
+		m.boot()
+	}
+	return c
+}
+
+func (c *cluster) getTrueTime() clock.Time { return startTime.Add(c.now) }
+
+// drawDuration returns a uniform duration in [low, high).
+func (c *cluster) drawDuration(low, high time.Duration) time.Duration {
+	return low + time.Duration(c.random.Int64N(int64(high-low)))
+}
+
+func (c *cluster) drawChance(probability float64) bool { return c.random.Float64() < probability }
+
+func drawElement[T any](c *cluster, elements []T) T { return elements[c.random.IntN(len(elements))] }
+
+// record counts an occurrence of name and traces it.
+func (c *cluster) record(name string, details ...any) {
+	c.counts[name]++
+	if c.options.Trace != nil {
+		fmt.Fprintln(c.options.Trace, append([]any{c.getTrueTime().ToTime().UTC().Format("15:04:05.000"), name}, details...)...)
+	}
+}
+
+// maxFailureCount keeps the report of a broken run readable.
+const maxFailureCount = 5
+
+func (c *cluster) fail(format string, arguments ...any) {
+	if len(c.failures) < maxFailureCount {
+		c.failures = append(c.failures, fmt.Errorf("at %v: %s", c.now, fmt.Sprintf(format, arguments...)))
+		c.record("FAILURE", c.failures[len(c.failures)-1])
+	}
+}
+
+// verifyApplied checks the invariants of a replica's applied state.
+func (c *cluster) verifyApplied(name string, view *replica.View) {
+	summary := view.GetSummary()
+	if summary.Floor > c.getTrueTime() {
+		c.fail("the floor of %s is %v ahead of true time", name, summary.Floor.Sub(c.getTrueTime()))
+	}
+	if hash, found := c.appliedHashes[summary.Index]; found && hash != summary.Hash {
+		c.fail("%s applied another history at index %d", name, summary.Index)
+	}
+	c.appliedHashes[summary.Index] = summary.Hash
+}
+
+// judge returns every failure of the run.
+func (c *cluster) judge() error {
+	return errors.Join(errors.Join(c.failures...), c.history.Judge().Err())
+}
+
+// logRecorder turns a replica's log messages into counts, which show the recovery paths that a run reached.
+type logRecorder struct {
+	cluster *cluster
+	node    string
+}
+
+func (r logRecorder) Enabled(_ context.Context, level slog.Level) bool {
+	return level >= slog.LevelInfo
+}
+func (r logRecorder) WithAttrs([]slog.Attr) slog.Handler { return r }
+func (r logRecorder) WithGroup(string) slog.Handler      { return r }
+
+func (r logRecorder) Handle(_ context.Context, record slog.Record) error {
+	details := []any{r.node}
+	record.Attrs(func(attribute slog.Attr) bool {
+		details = append(details, attribute)
+		return true
+	})
+	r.cluster.record("replica: "+record.Message, details...)
+	return nil
+}

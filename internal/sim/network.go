@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"time"
+
+	"polaris.example/grantd/internal/wire"
+)
+
+type link struct{ from, to string }
+
+// network carries envelopes between machines. It promises nothing: under
+// faults it loses, duplicates, reorders and delays them.
+type network struct {
+	cluster *cluster
+	blocked map[link]bool
+	// faultRate is the probability of each kind of fault for one message.
+	faultRate float64
+	// lastArrival keeps the messages of a link in order, apart from faults.
+	lastArrival map[link]time.Duration
+}
+
+func newNetwork(c *cluster) network {
+	return network{cluster: c, blocked: map[link]bool{}, lastArrival: map[link]time.Duration{}}
+}
+
+// getDelay returns half the round trip between the sites of two nodes.
+func getDelay(from, to string) time.Duration {
+	switch sites := string(min(from[0], to[0])) + string(max(from[0], to[0])); sites {
+	case "ab":
+		return 15 * time.Millisecond
+	case "bc":
+		return 21 * time.Millisecond
+	case "ac":
+		return 37500 * time.Microsecond
+	default:
+		return 200 * time.Microsecond
+	}
+}
+
+func (n *network) send(from, to string, envelope *wire.Envelope) {
+	c, path := n.cluster, link{from, to}
+	if n.blocked[path] || n.drawFault() {
+		return
+	}
+	deliver := func() {
+		for _, m := range c.findMachines(to) {
+			if p := m.process; p != nil {
+				p.post(func() { p.node.Receive(from, envelope) })
+			}
+		}
+	}
+	if n.drawFault() {
+		c.schedule(c.drawDuration(0, 3*time.Second), deliver)
+	}
+	if n.drawFault() {
+		c.schedule(c.drawDuration(0, 1500*time.Millisecond), deliver)
+		return
+	}
+	arrival := max(n.lastArrival[path], c.now+getDelay(from, to)+c.drawDuration(0, time.Millisecond))
+	n.lastArrival[path] = arrival
+	c.schedule(arrival-c.now, deliver)
+}
+
+func (n *network) drawFault() bool { return n.faultRate > 0 && n.cluster.drawChance(n.faultRate) }
+
+// block drops the traffic from each of sources to each of targets.
+func (n *network) block(sources, targets []*machine) {
+	for _, source := range sources {
+		for _, target := range targets {
+			n.blocked[link{source.name, target.name}] = true
+		}
+	}
+}
+
+func (n *network) partition(left, right []*machine) {
+	n.block(left, right)
+	n.block(right, left)
+}
+
+func (n *network) heal() { clear(n.blocked) }
+
+// findMachines returns the machine of node, and any stale one that claims the same name.
+func (c *cluster) findMachines(node string) []*machine {
+	var found []*machine
+	for index, m := range c.machines {
+		if m.name == node {
+			found = c.machines[index : index+1 : index+1]
+		}
+	}
+	for _, m := range c.staleMachines {
+		if m.name == node {
+			found = append(found, m)
+		}
+	}
+	return found
+}
