@@ -14,6 +14,8 @@ func NewRootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		newOperationIDCommand(),
+		newServeCommand(), newWitnessCommand(),
+		newInitCommand(), newDevCommand(), newDemoCommand(),
 	)
 	return root
 }

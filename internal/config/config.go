@@ -10,6 +10,7 @@ package config
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -92,6 +93,15 @@ func Load(path string) (*Config, error) {
 		resolvePath(filepath.Dir(path), field.value)
 	}
 	return config, nil
+}
+
+// FindNode returns the element of Nodes that has the given name.
+func (c *Config) FindNode(name string) (Node, bool) {
+	index := slices.IndexFunc(c.Nodes, func(node Node) bool { return node.Name == name })
+	if index < 0 {
+		return Node{}, false
+	}
+	return c.Nodes[index], true
 }
 
 // GetNodes returns Nodes in the form of the API.

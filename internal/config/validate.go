@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/url"
 	"regexp"
-	"slices"
 	"strconv"
 )
 
@@ -36,7 +35,7 @@ func (c *Config) Validate() error {
 			problems = append(problems, fmt.Errorf("%s is required", field.name))
 		}
 	}
-	if !slices.ContainsFunc(c.Nodes, func(node Node) bool { return node.Name == c.Node }) {
+	if _, found := c.FindNode(c.Node); !found {
 		problems = append(problems, fmt.Errorf("node %q is not an element of nodes", c.Node))
 	}
 	if len(c.Admins) == 0 {

@@ -1,0 +1,190 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"polaris.example/grantd/internal/config"
+	"polaris.example/grantd/internal/deployment"
+	"polaris.example/grantd/internal/devcluster"
+)
+
+const defaultDevDirectory = ".grantd"
+
+func newDevCommand() *cobra.Command {
+	command := newDevGroupCommand("dev", "Run a five-node cluster on this machine and inject faults",
+		newDevUpCommand(), newDevDownCommand(), newDevCredentialsCommand(), newDevFaultCommand(), newDevSuperviseCommand())
+	command.PersistentFlags().String("directory", defaultDevDirectory, "the cluster's `directory`")
+	return command
+}
+
+func getDevDirectory(command *cobra.Command) string { return command.Flag("directory").Value.String() }
+
+// runOnDevCluster returns a cobra RunE function that opens the cluster of --directory.
+func runOnDevCluster(run func(command *cobra.Command, cluster *devcluster.Cluster, arguments []string) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		cluster, err := devcluster.Open(getDevDirectory(command))
+		if err != nil {
+			return err
+		}
+		return run(command, cluster, arguments)
+	}
+}
+
+// devUpFlags holds the flags of `dev up`.
+type devUpFlags struct {
+	options    devcluster.Options
+	roundTrips []time.Duration
+	hostClock  string
+}
+
+func newDevUpCommand() *cobra.Command {
+	var values devUpFlags
+	command := &cobra.Command{
+		Use:   "up",
+		Short: "Start or restart the nodes a1, a2, b1, b2 and c1",
+		Long: `Start or restart the nodes a1, a2, b1, b2 and c1, each a replica and a witness.
+
+An existing cluster keeps its data, and its value for each flag that is not given.
+If it is running, its missing processes are started.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			options, err := values.getOptions(command)
+			if err != nil {
+				return err
+			}
+			ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
+			defer stop()
+			cluster, err := devcluster.Up(ctx, options)
+			if err != nil {
+				return err
+			}
+			if err := printDevCluster(command.OutOrStdout(), cluster); err != nil || options.Detach {
+				return err
+			}
+			fmt.Fprintln(command.OutOrStdout(), "Press Ctrl-C to stop it.")
+			if err := cluster.WaitUntilDown(ctx); ctx.Err() == nil {
+				return err
+			}
+			stop()
+			return cluster.Down(command.Context())
+		},
+	}
+	flags := command.Flags()
+	flags.BoolVar(&values.options.Detach, "detach", false, "return once all nodes are ready, and leave them running")
+	flags.DurationSliceVar(&values.roundTrips, "rtt", devcluster.DefaultRoundTrips[:], "the round trips between sites, as `A-B,B-C,A-C`")
+	flags.StringVar(&values.hostClock, "host-clock", config.HostClockContinuous, `"continuous" or "may-freeze"`)
+	flags.BoolVar(&values.options.DisableLeases, "disable-leases", false, "make every check take a quorum round")
+	flags.IntVar(&values.options.CheckReplicas, "check-replicas", 0, "the `count` of non-voting nodes r1, r2, ...")
+	flags.IntVar(&values.options.CoresPerReplica, "cores-per-replica", 0, "pin each node to this `count` of CPUs of its own")
+	flags.IntVar(&values.options.FirstCore, "first-core", 0, "the first `CPU` that --cores-per-replica uses")
+	return command
+}
+
+// getOptions combines the flags that were given with the cluster's saved options.
+func (f *devUpFlags) getOptions(command *cobra.Command) (devcluster.Options, error) {
+	options := f.options
+	options.Directory = getDevDirectory(command)
+	if len(f.roundTrips) != len(options.RoundTrips) {
+		return options, fmt.Errorf("--rtt is %v, expected three durations such as 30ms,42ms,75ms", f.roundTrips)
+	}
+	copy(options.RoundTrips[:], f.roundTrips)
+	if options.MayFreeze = f.hostClock == config.HostClockMayFreeze; !options.MayFreeze && f.hostClock != config.HostClockContinuous {
+		return options, fmt.Errorf("--host-clock is %q, expected %q or %q", f.hostClock, config.HostClockContinuous, config.HostClockMayFreeze)
+	}
+	// Up reports a file that exists and is invalid.
+	if saved, err := devcluster.LoadOptions(options.Directory); err == nil {
+		keepUnlessGiven(command, "rtt", &options.RoundTrips, saved.RoundTrips)
+		keepUnlessGiven(command, "host-clock", &options.MayFreeze, saved.MayFreeze)
+		keepUnlessGiven(command, "disable-leases", &options.DisableLeases, saved.DisableLeases)
+		keepUnlessGiven(command, "check-replicas", &options.CheckReplicas, saved.CheckReplicas)
+		keepUnlessGiven(command, "cores-per-replica", &options.CoresPerReplica, saved.CoresPerReplica)
+		keepUnlessGiven(command, "first-core", &options.FirstCore, saved.FirstCore)
+	}
+	return options, nil
+}
+
+func keepUnlessGiven[T any](command *cobra.Command, flagName string, option *T, saved T) {
+	if !command.Flags().Changed(flagName) {
+		*option = saved
+	}
+}
+
+func printDevCluster(output io.Writer, cluster *devcluster.Cluster) error {
+	columns := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(columns, "NODE\tSITE\tGRPC\tJSON")
+	for _, node := range cluster.Nodes {
+		fmt.Fprintf(columns, "%s\t%s\t%s\t%s\n", node.Name, node.Site, node.GRPCAddress, node.HTTPURL)
+	}
+	fmt.Fprintf(columns, "\nThe cluster is ready. Clients connect by %s.\n", deployment.Deployment(cluster.Directory).GetDescriptionPath())
+	return columns.Flush()
+}
+
+func newDevDownCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "down",
+		Short: "Stop the cluster and keep its data",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return devcluster.Down(command.Context(), getDevDirectory(command))
+		},
+	}
+}
+
+func newDevCredentialsCommand() *cobra.Command {
+	var subject string
+	command := &cobra.Command{
+		Use:   "credentials --subject SUBJECT",
+		Short: "Issue a client certificate and print the names of its files as JSON",
+		Args:  cobra.NoArgs,
+		RunE: runOnDevCluster(func(command *cobra.Command, cluster *devcluster.Cluster, _ []string) error {
+			credentials, err := cluster.IssueCredentials(subject)
+			if err != nil {
+				return err
+			}
+			return printCredentials(command.OutOrStdout(), credentials)
+		}),
+	}
+	command.Flags().StringVar(&subject, "subject", "", "the `subject` that the certificate authenticates")
+	requireFlags(command, "subject")
+	return command
+}
+
+func newDevSuperviseCommand() *cobra.Command {
+	var untilStdinCloses bool
+	command := &cobra.Command{
+		Use:    "supervise",
+		Short:  "Run the supervisor process; `dev up` starts it",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
+			defer stop()
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			if untilStdinCloses {
+				go func() {
+					defer cancel()
+					_, _ = io.Copy(io.Discard, command.InOrStdin())
+				}()
+			}
+			return devcluster.Supervise(ctx, getDevDirectory(command))
+		},
+	}
+	command.Flags().BoolVar(&untilStdinCloses, "until-stdin-closes", false, "stop the cluster at the end of standard input")
+	return command
+}
+
+func newDevGroupCommand(name, summary string, children ...*cobra.Command) *cobra.Command {
+	command := &cobra.Command{Use: name, Short: summary}
+	command.AddCommand(children...)
+	return command
+}

@@ -1,0 +1,84 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"polaris.example/grantd/internal/config"
+	"polaris.example/grantd/internal/deployment"
+)
+
+func newInitCommand() *cobra.Command {
+	var (
+		directory     string
+		nodeArguments []string
+		spec          deployment.Spec
+	)
+	command := &cobra.Command{
+		Use:   "init --directory DIRECTORY --host-clock continuous|may-freeze --node NAME,SITE,HOST[:PORT] ...",
+		Short: "Write the configuration, keys and certificates of a new five-node cluster",
+		Long: `Write the configuration, keys and certificates of a new five-node cluster.
+
+Each node gets one self-contained directory to copy to its machine. Nothing is overwritten.
+
+--host-clock has no default. Choose "continuous" only if the host's clock or the
+witness keeps running whenever real time does, as on bare metal. Choose "may-freeze"
+for virtual machines: checks that bring no caller timebase then take a quorum round.`,
+		Example: `  grantd init --directory prod --host-clock may-freeze \
+    --node a1,east,10.0.1.1 --node a2,east,10.0.1.2 \
+    --node b1,central,10.0.2.1 --node b2,central,10.0.2.2 \
+    --node c1,west,10.0.3.1`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if len(nodeArguments) != config.VoterCount {
+				return fmt.Errorf("--node is given %d times, expected exactly %d voters", len(nodeArguments), config.VoterCount)
+			}
+			for _, argument := range nodeArguments {
+				fields := strings.Split(argument, ",")
+				if len(fields) != 3 {
+					return fmt.Errorf("--node is %q, expected NAME,SITE,HOST or NAME,SITE,HOST:PORT", argument)
+				}
+				voter, err := deployment.NewNodeSpec(strings.TrimSpace(fields[0]), strings.TrimSpace(fields[1]), strings.TrimSpace(fields[2]))
+				if err != nil {
+					return err
+				}
+				spec.Voters = append(spec.Voters, voter)
+			}
+			files := deployment.Deployment(directory)
+			if err := files.Create(spec); err != nil {
+				return err
+			}
+			output := command.OutOrStdout()
+			fmt.Fprintln(output, "Created a cluster. Copy each node's directory to its machine:")
+			for _, voter := range spec.Voters {
+				fmt.Fprintf(output, "  %s -> %s\n", files.GetNodeDirectory(voter.Name), voter.Host)
+			}
+			fmt.Fprintf(output, "%sThe cluster forms once all five run. Clients connect by %s.\nKeep ca.key off the nodes.\n", nodeStartInstructions, files.GetDescriptionPath())
+			return nil
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&directory, "directory", "", "the output `directory`")
+	flags.StringArrayVar(&nodeArguments, "node", nil, fmt.Sprintf("a voter as `NAME,SITE,HOST[:PORT]`, five times; it uses three ports from PORT (default %d)", deployment.DefaultPort))
+	flags.StringVar(&spec.HostClock, "host-clock", "", `"continuous" or "may-freeze"`)
+	flags.StringVar(&spec.WitnessSource, "witness-source", config.WitnessSourceKernel, `"kernel", or "simulated" for a trial on hosts without a synchronized clock`)
+	flags.StringVar(&spec.Admin, "admin", deployment.DefaultAdmin, "the `subject` of the first admin")
+	requireFlags(command, "directory", "host-clock", "node")
+	return command
+}
+
+const nodeStartInstructions = `In that directory, run both:
+  grantd witness --config config.json
+  grantd serve --config config.json
+`
+
+// requireFlags marks flags of command as required. It panics if one is not defined.
+func requireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		if err := command.MarkFlagRequired(name); err != nil {
+			panic(err)
+		}
+	}
+}
