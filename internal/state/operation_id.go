@@ -14,7 +14,8 @@ import (
 
 // Keys of apierror.Error.Metadata. Their values are RFC 3339 timestamps.
 const (
-	// MetadataClusterTime accompanies OPERATION_ID_SKEWED.
+	// MetadataClusterTime accompanies OPERATION_ID_SKEWED, and a
+	// RETRY_WINDOW_CLOSED that is due to the ID's age.
 	MetadataClusterTime = "cluster_time"
 	// MetadataMinOperationTime accompanies a RETRY_WINDOW_CLOSED that is due to a
 	// data loss. It is the lowest timestamp that a new operation ID may have.
@@ -63,9 +64,11 @@ func (id operationID) getTime() clock.Time {
 func (e *execution) checkRetryWindow(class operationClass) *apierror.Error {
 	idTime := e.id.getTime()
 	if idTime < e.summary.Floor.Add(-grant.RetryWindow) {
-		return apierror.NewForField(apierror.RetryWindowClosed, operationIDField,
+		failure := apierror.NewForField(apierror.RetryWindowClosed, operationIDField,
 			"its timestamp %s is more than %s before the cluster's time %s; the operation will not run, and the outcome of any earlier attempt is unknown",
 			formatTime(idTime), grant.RetryWindow, formatTime(e.summary.Floor))
+		failure.Metadata[MetadataClusterTime] = formatTime(e.summary.Floor)
+		return failure
 	}
 	if minTime := e.summary.dataLoss.getMinOperationTime(class); idTime < minTime {
 		failure := apierror.NewForField(apierror.RetryWindowClosed, operationIDField,
