@@ -54,9 +54,9 @@ type Client struct {
 	// page is the last page attached, which lock protects; nil before Attach and after Close.
 	page *page
 	lock pageLock
-	// mark equals page's mark.
-	mark     []byte
-	isClosed bool
+	// mark is the latest mark, and equals page's. hasMark is false until it is read or written.
+	mark              []byte
+	hasMark, isClosed bool
 }
 
 // NewClient returns a Client that is not attached.
@@ -213,9 +213,9 @@ func (c *Client) pollWitness(ctx context.Context, witness *connection, bootID ui
 
 // WriteMark replaces the disk mark; a crash leaves either the old or the new one. While the
 // witness is unreachable it writes to the last page, which is correct whether or not that
-// witness still runs. Before the first page is attached it keeps the mark for that page; a
-// replica that has read no mark never resumes an old Raft ID, so it needs no page to be safe.
-// It panics if mark is longer than MaxMarkLength or the Client is closed.
+// witness still runs. If Attach timed out, Run writes the mark to the first page that it
+// attaches. WriteMark panics if mark is longer than MaxMarkLength or the Client is closed,
+// since the caller is about to rely on the mark.
 func (c *Client) WriteMark(mark []byte) {
 	if len(mark) > MaxMarkLength {
 		panic(fmt.Sprintf("witness: mark has %d bytes, the limit is %d", len(mark), MaxMarkLength))

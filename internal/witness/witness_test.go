@@ -172,6 +172,20 @@ func TestClientFollowsWitnessRestart(t *testing.T) {
 	requireMark(t, options, "written while detached")
 }
 
+func TestLateAttachReplacesStoredMark(t *testing.T) {
+	options := newOptions(t)
+	startWitness(t, options)
+	previous := requireMark(t, options, "")
+	previous.WriteMark([]byte("outdated"))
+	previous.Close()
+
+	client := NewClient(options.SocketPath, hostclock.New(), testLogger)
+	client.WriteMark([]byte("written before attaching"))
+	startPolling(t, client)(acceptAnyPoll)
+	client.Close()
+	requireMark(t, options, "written before attaching")
+}
+
 // TestMarkWriterProcess is the child process of TestKilledWriterLeavesCompleteMark.
 func TestMarkWriterProcess(t *testing.T) {
 	socketPath := os.Getenv("GRANTD_TEST_WITNESS_SOCKET")
