@@ -7,7 +7,10 @@
 package membership
 
 import (
+	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 
 	"go.etcd.io/raft/v3/quorum"
 	"go.etcd.io/raft/v3/raftpb"
@@ -34,6 +37,18 @@ func FindNodeMember(current *wire.Membership, node string, role wire.Member_Role
 	}
 	return nil
 }
+
+// Format returns the members as text for a log line.
+func Format(current *wire.Membership) string {
+	var parts []string
+	for _, member := range current.GetMembers() {
+		parts = append(parts, fmt.Sprintf("%s:%s:%s", member.Node, FormatRaftID(member.RaftId), member.Role))
+	}
+	return strings.Join(parts, " ")
+}
+
+// FormatRaftID returns raftID in hexadecimal, as Raft's own log lines show it.
+func FormatRaftID(raftID uint64) string { return strconv.FormatUint(raftID, 16) }
 
 // IsJoint reports whether a voter swap is in progress.
 func IsJoint(current *wire.Membership) bool {

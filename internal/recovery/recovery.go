@@ -258,7 +258,7 @@ func isSuperseded(local Local, leaderMembership *wire.Membership) bool {
 		return false
 	}
 	isShared := func(member *wire.Member) bool { return membership.FindMember(leaderMembership, member.RaftId) != nil }
-	return leaderMembership.GetIndex() > local.Membership.Index || !slices.ContainsFunc(local.Membership.Members, isShared)
+	return leaderMembership.GetIndex() >= local.Membership.Index || !slices.ContainsFunc(local.Membership.Members, isShared)
 }
 
 // fetchIfAdmitted reports whether some membership contains the candidate ID, and fetches its history.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -146,33 +147,52 @@ func (n *Node) TryChecks(batch *CheckBatch) bool {
 	return n.confirmChecks(batch, after)
 }
 
+// groupSize is how many lookups overlap their cache misses.
+const groupSize = 16
+
 // evaluateChecks gives a provisional decision to each check that is proved current and whose answer is released.
 func evaluateChecks(view *View, batch *CheckBatch, before proof) {
-	index, access := view.machine.GetIndex(), view.summary.Access
-	anySubject := access.CanCheckAnySubject(batch.Caller)
+	anySubject := view.summary.Access.CanCheckAnySubject(batch.Caller)
+	var storage [groupSize]*Check
+	group := storage[:0]
 	for position := range batch.Checks {
 		check := &batch.Checks[position]
 		check.provisional = false
 		switch {
 		case check.Decided:
-			continue
 		case !before.covers(check):
 			batch.Wait.round = batch.arrival.firstRound
-			continue
 		case !anySubject && check.Query.Subject != batch.Caller.Subject:
 			check.Decided, check.Err = true, errForeignSubject
-			continue
+		case check.readIndex != 0 && view.releasedIndex >= check.readIndex:
+			evaluateGroup(view, view.releasedIndex, before.interval, []*Check{check}, &batch.Wait)
+		default:
+			check.readIndex = cmp.Or(check.readIndex, view.summary.Index)
+			if group = append(group, check); len(group) == groupSize {
+				evaluateGroup(view, view.summary.Index, before.interval, group, &batch.Wait)
+				group = group[:0]
+			}
 		}
-		horizon := grant.Horizon{Index: view.summary.Index, Floor: view.summary.Floor}
-		if check.readIndex == 0 {
-			check.readIndex = horizon.Index
-		} else if view.releasedIndex >= check.readIndex {
-			horizon.Index = view.releasedIndex
-		}
-		check.Decision, check.Index = index.Decide(check.Query, horizon, before.interval), view.releasedIndex
+	}
+	if len(group) > 0 {
+		evaluateGroup(view, view.summary.Index, before.interval, group, &batch.Wait)
+	}
+}
+
+// evaluateGroup looks up at most groupSize checks as of index, and extends wait for those whose answer is not released.
+func evaluateGroup(view *View, index uint64, interval clock.Interval, group []*Check, wait *Wait) {
+	var queries [groupSize]grant.Query
+	var decisions [groupSize]grant.Decision
+	for position, check := range group {
+		queries[position] = check.Query
+	}
+	horizon := grant.Horizon{Index: index, Floor: view.summary.Floor}
+	view.machine.GetIndex().DecideBatch(queries[:len(group)], horizon, interval, decisions[:len(group)])
+	for position, check := range group {
+		check.Decision, check.Index = decisions[position], view.releasedIndex
 		check.provisional = check.Decision.ChangedIndex <= view.releasedIndex
 		if !check.provisional {
-			batch.Wait.lowerIndex(min(check.readIndex, check.Decision.ChangedIndex))
+			wait.lowerIndex(min(check.readIndex, check.Decision.ChangedIndex))
 		}
 	}
 }

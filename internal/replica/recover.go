@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"polaris.example/grantd/internal/membership"
 	"polaris.example/grantd/internal/recovery"
 	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/wire"
@@ -100,7 +101,13 @@ func (n *Node) verifyDisk(mark []byte) {
 		metadata.Condition = wire.DiskCondition_DISK_OLD
 		n.logger.Warn("the disk is older than the disk mark")
 	}
-	n.runDiskAction(func() error { return n.saveAndMark(metadata, nil) })
+	n.runDiskAction(func() error {
+		// The mark may be one sync behind. A crash after the next sync must not leave it two behind.
+		if verdict != recovery.RolledBack {
+			n.writeMark(metadata)
+		}
+		return n.saveAndMark(metadata, nil)
+	})
 }
 
 func (n *Node) startCompaction() {
@@ -129,7 +136,7 @@ func (e recoveryEffects) SendProbe(node string, probe *wire.RecoveryProbe) {
 func (e recoveryEffects) AddLearner(node string, raftID uint64) { e.tenure.admitLearner(node, raftID) }
 
 func (e recoveryEffects) Retire() {
-	e.logger.Info("retired the Raft ID", "raft_id", formatRaftID(e.tenure.raftID))
+	e.logger.Info("retired the Raft ID", "raft_id", membership.FormatRaftID(e.tenure.raftID))
 	e.tenure.returnLeases()
 	e.runDiskAction(func() error {
 		metadata := e.disk.GetMetadata()

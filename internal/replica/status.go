@@ -7,6 +7,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/membership"
 	"polaris.example/grantd/internal/recovery"
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/wire"
@@ -41,7 +42,7 @@ func (n *Node) GetStatus() *pb.GetStatusResponse {
 	}
 	if t := n.tenure; t != nil {
 		_, status.Leader = t.getLeader()
-		status.RaftId, status.ReleasedIndex = formatRaftID(t.raftID), t.leasing.releasedIndex
+		status.RaftId, status.ReleasedIndex = membership.FormatRaftID(t.raftID), t.leasing.releasedIndex
 	}
 	for _, node := range n.nodes {
 		peer := n.getPeer(node.Name)

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"fmt"
-
 	"go.etcd.io/raft/v3"
 
 	"polaris.example/grantd/internal/lease"
@@ -47,10 +45,8 @@ func (n *Node) startTenure() {
 	n.recovery.ObserveCurrent()
 	t.observeApplied()
 	t.startConsensus()
-	n.logger.Info("started Raft", "raft_id", formatRaftID(t.raftID), "applied_index", n.summary.Index)
+	n.logger.Info("started Raft", "raft_id", membership.FormatRaftID(t.raftID), "applied_index", n.summary.Index)
 }
-
-func formatRaftID(raftID uint64) string { return fmt.Sprintf("%016x", raftID) }
 
 // observeApplied passes a new summary to the lease cores.
 func (t *tenure) observeApplied() {
@@ -58,6 +54,7 @@ func (t *tenure) observeApplied() {
 		t.membership = t.summary.Membership
 		t.member = membership.FindMember(t.membership, t.raftID)
 		t.quorum = membership.NewQuorum(t.membership)
+		t.logger.Info("membership changed", "index", t.membership.Index, "members", membership.Format(t.membership))
 	}
 	t.holder.SetApplied(t.summary.Index)
 	t.grantor.SetApplied(t.getLeaseClock(), t.summary.Index)

@@ -133,6 +133,11 @@ func (c *cluster) verifyApplied(name string, view *replica.View) {
 	if summary.Floor > c.getTrueTime() {
 		c.fail("the floor of %s is %v ahead of true time", name, summary.Floor.Sub(c.getTrueTime()))
 	}
+	// A cold start's entry is applied before any other disk has it, and may be
+	// lost unreleased with that disk. The hash of the next entry covers it.
+	if summary.Index == summary.Membership.Index {
+		return
+	}
 	if hash, found := c.appliedHashes[summary.Index]; found && hash != summary.Hash {
 		c.fail("%s applied another history at index %d", name, summary.Index)
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"io"
 	"log/slog"
@@ -109,11 +110,22 @@ func (p *process) post(event func()) {
 	case p.paused:
 		p.backlog = append(p.backlog, event)
 	default:
+		defer p.recoverDiskFailure()
 		event()
 		if p.isAlive() {
 			p.node.Flush()
 			p.observeView()
 		}
+	}
+}
+
+// recoverDiskFailure ends the process if Raft panicked on an injected read error, as the panic would.
+func (p *process) recoverDiskFailure() {
+	failure := recover()
+	if err, isError := failure.(error); isError && errors.Is(err, errInjected) {
+		p.Halt(err)
+	} else if failure != nil {
+		panic(failure)
 	}
 }
 
@@ -200,6 +212,9 @@ func (p *process) StartCooldown() {
 }
 
 func (p *process) Halt(err error) {
+	if !p.isAlive() {
+		return
+	}
 	if errors.Is(err, errInjected) {
 		p.cluster.record("path: halt after a failed write", p.name)
 	} else {
@@ -209,13 +224,17 @@ func (p *process) Halt(err error) {
 }
 
 func (p *process) WriteMark(mark []byte) {
+	if !p.isAlive() {
+		return
+	}
 	if p.crashBeforeMark {
 		p.cluster.record("fault: crash between sync and mark", p.name)
 		p.killProcess()
 		return
 	}
 	p.mark, p.witness.mark = mark, mark
-	if p.diskLost && p.disk.GetMetadata().RaftID != 0 && p.disk.GetMetadata().Condition == wire.DiskCondition_DISK_INTACT {
+	if binary.BigEndian.Uint64(mark) != 0 {
+		// The mark names a Raft ID, so the replica has proved its disk current or replaced its history.
 		p.diskLost = false
 	}
 }
