@@ -134,7 +134,7 @@ func (t *transaction) getMutableAccess() *Access {
 
 func (t *transaction) addRole(subject string, role Role) {
 	t.getMutableAccess().rolesBySubject[subject] |= 1 << role
-	t.batch.Set(newRoleKey(subject, role), nil)
+	t.putKey(newRoleKey(subject, role))
 }
 
 func (t *transaction) removeRole(subject string, role Role) {
@@ -143,5 +143,5 @@ func (t *transaction) removeRole(subject string, role Role) {
 	if rolesBySubject[subject] == 0 {
 		delete(rolesBySubject, subject)
 	}
-	t.batch.Delete(newRoleKey(subject, role))
+	t.deleteKey(newRoleKey(subject, role))
 }

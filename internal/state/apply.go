@@ -44,9 +44,10 @@ func (m *Machine) Apply(entries []Entry) (Applied, error) {
 	summary := *m.GetSummary()
 	writeCount := countWrites(entries)
 	t := &transaction{
-		// A write puts its outcome and at most one other value.
+		// The capacities fit delegations: two values and three listing entries each.
 		view:      view{reader: m.store, index: m.index, summary: &summary, uncommitted: make(map[string][]byte, 2*writeCount)},
 		batch:     m.store.NewBatch(),
+		changes:   make([]change, 0, 5*writeCount+1),
 		recentIDs: m.recentIDs,
 	}
 	// Reclamation scans the store, so it runs while nothing is uncommitted.
@@ -83,6 +84,7 @@ func (m *Machine) commit(t *transaction) error {
 	if t.err != nil {
 		return t.err
 	}
+	t.fillBatch()
 	m.commitMutex.Lock()
 	defer m.commitMutex.Unlock()
 	if err := t.batch.Commit(false); err != nil {

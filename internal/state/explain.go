@@ -19,6 +19,14 @@ var reasonsByRelevance = []pb.Reason{
 	pb.Reason_ALLOWED, pb.Reason_VALIDITY_UNCERTAIN, pb.Reason_NOT_YET_VALID, pb.Reason_REVOKED, pb.Reason_EXPIRED, pb.Reason_NO_GRANT,
 }
 
+// validityExplanations has format strings that take not_before and expires_at.
+var validityExplanations = map[pb.Reason]string{
+	pb.Reason_ALLOWED:            "it is valid from %s until %s",
+	pb.Reason_VALIDITY_UNCERTAIN: "the clock's interval contains its not_before %s or its expires_at %s",
+	pb.Reason_NOT_YET_VALID:      "it will be valid from %s until %s",
+	pb.Reason_EXPIRED:            "it was valid from %s and expired at %s",
+}
+
 // candidate is a grant that covers the checked path, with the answer that it alone gives.
 type candidate struct {
 	storedGrant
@@ -102,17 +110,9 @@ func (r *Reader) judgeCandidate(g storedGrant, action string, interval clock.Int
 		return newCandidate(pb.Reason_REVOKED, "an ancestor, or all grants of its subject, were revoked at index %d", revokedIndex)
 	case r.summary.dataLoss.isSuspended(g.id):
 		return newCandidate(pb.Reason_REVOKED, "it is suspended after a data loss, until an admin accepts the grants")
-	case interval.Earliest >= period.expiresAt:
-		return newCandidate(pb.Reason_EXPIRED, "it expired at %s", formatTime(period.expiresAt))
-	case interval.Latest < period.notBefore:
-		return newCandidate(pb.Reason_NOT_YET_VALID, "it is not valid before %s", formatTime(period.notBefore))
-	case interval.Earliest < period.notBefore:
-		return newCandidate(pb.Reason_VALIDITY_UNCERTAIN, "its not_before %s is within the clock's interval", formatTime(period.notBefore))
-	case interval.Latest >= period.expiresAt:
-		return newCandidate(pb.Reason_VALIDITY_UNCERTAIN, "its expires_at %s is within the clock's interval", formatTime(period.expiresAt))
-	default:
-		return newCandidate(pb.Reason_ALLOWED, "it is valid until %s", formatTime(period.expiresAt))
 	}
+	reason := grant.JudgeValidity(period.notBefore, period.expiresAt, interval)
+	return newCandidate(reason, validityExplanations[reason], formatTime(period.notBefore), formatTime(period.expiresAt))
 }
 
 // getVisibleChain returns g and, unless caller is an auditor, its ancestors only

@@ -76,6 +76,6 @@ func (o revokeCertificateOperation) execute(e *execution) *apierror.Error {
 		return refusal
 	}
 	e.getMutableAccess().revokedSerials[serialNumber] = struct{}{}
-	e.batch.Set(newRevokedCertificateKey(serialNumber), nil)
+	e.putKey(newRevokedCertificateKey(serialNumber))
 	return nil
 }

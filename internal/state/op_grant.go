@@ -68,10 +68,10 @@ func (e *execution) createGrant(request grantRequest, parent grant.ID, period va
 
 	e.put(newGrantKey(created.id), created.StoredGrant)
 	b := chooseBucket(floor, period.expiresAt)
-	e.batch.Set(newListingKey(b, newListing(listingBySubject, created.Subject), created.id), nil)
-	e.batch.Set(newListingKey(b, newListing(listingByResource, created.Resource), created.id), nil)
+	e.putKey(newListingKey(b, newListing(listingBySubject, created.Subject), created.id))
+	e.putKey(newListingKey(b, newListing(listingByResource, created.Resource), created.id))
 	if !parent.IsZero() {
-		e.batch.Set(newListingKey(b, newListing(listingByParent, parent.String()), created.id), nil)
+		e.putKey(newListingKey(b, newListing(listingByParent, parent.String()), created.id))
 	}
 	e.index.Add(created.toRecord())
 }

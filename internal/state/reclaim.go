@@ -78,7 +78,7 @@ func (r *reclaimer) deleteGrants(t *transaction, reclaimable bucket, budget int)
 			return false
 		}
 		budget--
-		t.batch.Delete(newGrantKey(parseTrailingID(key)))
+		t.deleteKey(newGrantKey(parseTrailingID(key)))
 		return true
 	})
 	if r.cursor == nil {
@@ -101,7 +101,7 @@ func (t *transaction) reviewSubjectRevocation(reclaimable bucket) bool {
 	if key == nil {
 		return false
 	}
-	t.batch.Delete(key)
+	t.deleteKey(key)
 	through, bySubject := parseTrailingID(key), newListing(listingBySubject, revocation.Subject)
 	for _, b := range slices.Backward(t.listBuckets(reclaimable)) {
 		if first := t.appendListedIDs(nil, b, bySubject, grant.ID{}, 1); len(first) > 0 && first[0].Compare(through) < 0 {

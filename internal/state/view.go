@@ -61,20 +61,3 @@ func (v *view) scan(lower, upper []byte, visit func(key, value []byte) bool) {
 func (v *view) scanPrefix(prefix []byte, visit func(key, value []byte) bool) {
 	v.scan(prefix, getPrefixEnd(prefix), visit)
 }
-
-// transaction is the changes of one Apply. Its summary is private until the commit.
-type transaction struct {
-	view
-	batch     kv.Batch
-	recentIDs *recentIDFilter
-	// ownsAccess is true once summary.Access is a copy that may be modified.
-	ownsAccess bool
-}
-
-// put stores a value that later writes of the same transaction can get.
-func (t *transaction) put(key []byte, value message) {
-	encoded, err := value.MarshalVT()
-	t.setError(err)
-	t.batch.Set(key, encoded)
-	t.uncommitted[string(key)] = encoded
-}
