@@ -16,6 +16,7 @@ const (
 	Recovering           = "RECOVERING"
 	Overloaded           = "OVERLOADED"
 	OutcomeUnknown       = "OUTCOME_UNKNOWN"
+	ShuttingDown         = "SHUTTING_DOWN"
 	// Unreachable is set by a client that got no answer from a replica.
 	Unreachable = "UNREACHABLE"
 )
@@ -50,6 +51,7 @@ var codeByReason = map[string]codes.Code{
 	Recovering:           codes.Unavailable,
 	Overloaded:           codes.Unavailable,
 	OutcomeUnknown:       codes.Unavailable,
+	ShuttingDown:         codes.Unavailable,
 	Unreachable:          codes.Unavailable,
 
 	InvalidArgument:    codes.InvalidArgument,

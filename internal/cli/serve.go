@@ -1,0 +1,39 @@
+package cli
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"polaris.example/grantd/internal/daemon"
+)
+
+func newServeCommand() *cobra.Command {
+	var options daemon.ReplicaOptions
+	command := &cobra.Command{
+		Use:   "serve --config FILE",
+		Short: "Run a node's replica and its gRPC and JSON API",
+		Long: "Run a node's replica and its gRPC and JSON API. Logs go to standard error as JSON lines.\n" +
+			"On SIGTERM or SIGINT the replica hands over leadership, returns its leases and exits with status 0.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if options.FaultFile != "" && options.FaultSocket == "" {
+				return errors.New("--fault-file requires --fault-socket")
+			}
+			options.LogOutput = command.ErrOrStderr()
+			return daemon.RunReplica(command.Context(), options)
+		},
+	}
+	addConfigFlag(command, &options.ConfigFile)
+	flags := command.Flags()
+	flags.StringVar(&options.FaultSocket, "fault-socket", "", "accept host clock faults on the Unix socket at `PATH` (for tests only)")
+	flags.StringVar(&options.FaultFile, "fault-file", "", "start with the host clock fault in `FILE`, if it exists")
+	flags.StringVar(&options.ProfileSocket, "pprof-socket", "", "serve /debug/pprof/ on the Unix socket at `PATH`")
+	return command
+}
+
+func addConfigFlag(command *cobra.Command, target *string) {
+	command.Flags().StringVar(target, "config", "", "the node's configuration `FILE`, as written by init (required)")
+	cobra.CheckErr(command.MarkFlagRequired("config"))
+	cobra.CheckErr(command.MarkFlagFilename("config", "json"))
+}

@@ -1,0 +1,31 @@
+package cli
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"polaris.example/grantd/internal/daemon"
+)
+
+func newWitnessCommand() *cobra.Command {
+	var options daemon.WitnessOptions
+	command := &cobra.Command{
+		Use:   "witness --config FILE",
+		Short: "Run a node's clock witness",
+		Long: "Run a node's clock witness, which signs time observations for the replica and holds its disk mark.\n" +
+			"Logs go to standard error as JSON lines. On SIGTERM or SIGINT the witness exits with status 0.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if options.FaultFile != "" && !options.AllowFaults {
+				return errors.New("--fault-file requires --allow-faults")
+			}
+			options.LogOutput = command.ErrOrStderr()
+			return daemon.RunWitness(command.Context(), options)
+		},
+	}
+	addConfigFlag(command, &options.ConfigFile)
+	command.Flags().BoolVar(&options.AllowFaults, "allow-faults", false, "accept injected faults on the witness socket (for tests only)")
+	command.Flags().StringVar(&options.FaultFile, "fault-file", "", "start with the witness fault in `FILE`, if it exists")
+	return command
+}

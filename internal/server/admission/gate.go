@@ -1,0 +1,50 @@
+package admission
+
+import "runtime"
+
+// yieldCost is the cost from which a request yields the processor after
+// entering. Below it, the yield would be a noticeable part of the request.
+const yieldCost = 64
+
+// Gate limits how many goroutines run processor-bound work at once.
+//
+// Without it, overload accumulates in the Go scheduler's run queues, which are
+// unbounded and have no priorities, and the goroutines that renew leases wait
+// behind it. Goroutines that wait at a Gate are parked, so the run queues stay
+// short. The Gate's own queue is bounded and serves callers in round-robin order.
+type Gate struct {
+	// running has one element for each goroutine between Enter and Leave.
+	running chan struct{}
+	queue   *Limiter
+}
+
+// NewGate returns a Gate that runs concurrency requests and queues a total cost of queueCapacity.
+func NewGate(concurrency, queueCapacity int) *Gate {
+	return &Gate{running: make(chan struct{}, concurrency), queue: NewLimiter(queueCapacity)}
+}
+
+// Enter waits until the request may run, or returns false at once if the
+// caller's share of the queue is full. After true, call Leave, and do not block before that.
+func (g *Gate) Enter(caller string, cost int) bool {
+	select {
+	case g.running <- struct{}{}:
+	default:
+		permit, isAdmitted := g.queue.TryAcquire(caller, cost)
+		if !isAdmitted {
+			return false
+		}
+		permit.account.queueMutex.Lock()
+		g.running <- struct{}{}
+		permit.account.queueMutex.Unlock()
+		permit.Release()
+	}
+	if cost >= yieldCost {
+		// Everything else that is runnable goes first. Other requests among it
+		// find the Gate full, and so move from the run queue to the Gate's queue.
+		runtime.Gosched()
+	}
+	return true
+}
+
+// Leave lets the next request run.
+func (g *Gate) Leave() { <-g.running }

@@ -1,0 +1,72 @@
+package server
+
+import (
+	"context"
+
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/replica"
+	"polaris.example/grantd/internal/wire"
+)
+
+func (s *Server) handleCheck(ctx context.Context, c *call) (err *apierror.Error) {
+	if c.batch.Checks, err = c.format.DecodeCheck(c.request, c.batch.Checks); err != nil {
+		return err
+	}
+	c.batch.Caller = c.caller
+	if err := s.completeChecks(ctx, &c.batch, s.backend.TryChecks(&c.batch)); err != nil {
+		return err
+	}
+	c.response = c.format.AppendCheck(c.response, &c.batch.Checks[0])
+	return nil
+}
+
+func (s *Server) handleBatchCheck(ctx context.Context, c *call) (err *apierror.Error) {
+	if !s.limits.processors.Enter(c.caller.GetSubject(), len(c.request)/typicalCheckBytes+requestOverhead) {
+		return errTooManyQueuedChecks
+	}
+	c.batch.Caller = c.caller
+	c.batch.Checks, err = c.format.DecodeBatchCheck(c.request, c.batch.Checks)
+	isDone := err == nil && s.backend.TryChecks(&c.batch)
+	s.limits.processors.Leave()
+	if err != nil {
+		return err
+	}
+	if err := s.completeChecks(ctx, &c.batch, isDone); err != nil {
+		return err
+	}
+	c.response = c.format.AppendBatchCheck(c.response, c.batch.Checks)
+	return nil
+}
+
+// DecideChecks decides checks for an adapter, under the limits and metrics of
+// BatchCheck. Create them with codec.NewCheck. It returns the first error of any
+// check; after nil, each has a Decision.
+func (s *Server) DecideChecks(ctx context.Context, caller *wire.Caller, checks []replica.Check) *apierror.Error {
+	if !s.limits.processors.Enter(caller.GetSubject(), len(checks)+requestOverhead) {
+		return errTooManyQueuedChecks
+	}
+	batch := &replica.CheckBatch{Caller: caller, Checks: checks}
+	isDone := s.backend.TryChecks(batch)
+	s.limits.processors.Leave()
+	return s.completeChecks(ctx, batch, isDone)
+}
+
+// completeChecks follows TryChecks, which returned isDone. It waits for the
+// undecided checks and returns the first error of any check.
+func (s *Server) completeChecks(ctx context.Context, batch *replica.CheckBatch, isDone bool) *apierror.Error {
+	if !isDone {
+		permit, err := s.limits.waitingChecks.acquirePermit(batch.Caller, len(batch.Checks)+requestOverhead)
+		if err != nil {
+			return err
+		}
+		s.backend.FinishChecks(ctx, batch)
+		permit.Release()
+	}
+	for index := range batch.Checks {
+		if err := batch.Checks[index].Err; err != nil {
+			return err
+		}
+	}
+	s.metrics.countChecks(batch.Checks)
+	return nil
+}

@@ -1,0 +1,194 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"io"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
+
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/clock"
+	"polaris.example/grantd/internal/replica"
+	"polaris.example/grantd/internal/server/codec"
+)
+
+// checkStream serves one CheckStream call. Its receive goroutine decides and
+// answers the checks that need no wait. The rest of a message moves to a
+// goroutine of its own, so it delays no other check.
+type checkStream struct {
+	server      *Server
+	stream      grpc.ServerStream
+	credentials callCredentials
+	duration    prometheus.Observer
+
+	// timebase and message belong to the receive goroutine.
+	timebase clock.CallerTimebase
+	message  mem.Buffer
+
+	sendMutex sync.Mutex
+	// waiters counts the goroutines that may still send.
+	waiters sync.WaitGroup
+}
+
+func (s *Server) newCheckStreamHandler() grpc.StreamHandler {
+	streams := newLimit(maxCallsPerMethod, errTooManyCalls)
+	duration := s.metrics.callDurations.WithLabelValues("CheckStream")
+	return func(_ any, stream grpc.ServerStream) error {
+		handler := &checkStream{server: s, stream: stream, credentials: s.getGRPCCredentials(stream.Context()), duration: duration}
+		return s.reportGRPCError(handler.receiveMessages(streams))
+	}
+}
+
+func (cs *checkStream) receiveMessages(streams *limit) *apierror.Error {
+	ctx := cs.stream.Context()
+	caller, err := cs.server.identifyCaller(ctx, cs.credentials)
+	if err != nil {
+		return err
+	}
+	permit, err := streams.acquirePermit(caller, 1)
+	if err != nil {
+		return err
+	}
+	defer permit.Release()
+	defer cs.waiters.Wait()
+
+	for !cs.server.isDraining.Load() {
+		if err := cs.stream.RecvMsg(&cs.message); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return apierror.From(err)
+		}
+		err := cs.handleMessage(ctx, cs.message.ReadOnlyData())
+		cs.message.Free()
+		cs.message = nil
+		if err != nil {
+			return err
+		}
+	}
+	return errShuttingDown
+}
+
+// handleMessage answers one CheckStreamRequest. An error ends the stream.
+func (cs *checkStream) handleMessage(ctx context.Context, data []byte) *apierror.Error {
+	start := time.Now()
+	caller, err := cs.server.identifyCaller(ctx, cs.credentials)
+	if err != nil {
+		return err
+	}
+	request, err := codec.ParseStreamRequest(data)
+	if err != nil {
+		return err
+	}
+	c := newCall(caller, codec.Protobuf{})
+	defer c.releaseBuffers()
+	c.batch.Caller, c.batch.Stamp = caller, cs.server.backend.ObserveCaller(&cs.timebase, request.CallerNanos)
+	if request.CheckCount == 0 {
+		cs.answerHeartbeat(c)
+		return nil
+	}
+
+	for index := range uint64(request.CheckCount) {
+		c.ids = append(c.ids, request.FirstID+index)
+	}
+	if !cs.tryChecks(c, request) {
+		cs.startWaiter(ctx, c)
+	}
+	if len(c.batch.Checks) > 0 {
+		cs.server.metrics.countChecks(c.batch.Checks)
+		cs.sendResults(c)
+	}
+	cs.duration.Observe(time.Since(start).Seconds())
+	return nil
+}
+
+// answerHeartbeat sends an empty response if the replica is ready, and otherwise the cause under ID 0.
+func (cs *checkStream) answerHeartbeat(c *call) {
+	if err := cs.server.getReadiness(); err != nil {
+		c.ids, c.batch.Checks = append(c.ids, 0), append(c.batch.Checks, replica.Check{Decided: true, Err: err})
+	}
+	cs.sendResults(c)
+}
+
+// tryChecks fills c.batch with the checks of request and reports whether all are decided.
+func (cs *checkStream) tryChecks(c *call, request codec.StreamRequest) bool {
+	processors := cs.server.limits.processors
+	if !processors.Enter(c.caller.GetSubject(), request.CheckCount+requestOverhead) {
+		for range request.CheckCount {
+			c.batch.Checks = append(c.batch.Checks, replica.Check{Decided: true, Err: errTooManyQueuedChecks})
+		}
+		return true
+	}
+	defer processors.Leave()
+	c.batch.Checks = request.DecodeChecks(c.batch.Checks)
+	return cs.server.backend.TryChecks(&c.batch)
+}
+
+// startWaiter moves the undecided checks of c to a new goroutine, or sheds them.
+// Either way, the checks that remain in c are decided.
+func (cs *checkStream) startWaiter(ctx context.Context, c *call) {
+	undecidedCount := 0
+	for index := range c.batch.Checks {
+		if !c.batch.Checks[index].Decided {
+			undecidedCount++
+		}
+	}
+	permit, err := cs.server.limits.waitingChecks.acquirePermit(c.caller, undecidedCount+requestOverhead)
+	if err != nil {
+		for index := range c.batch.Checks {
+			if check := &c.batch.Checks[index]; !check.Decided {
+				check.Decided, check.Err = true, err
+			}
+		}
+		return
+	}
+	waiting := c.extractUndecidedChecks(undecidedCount)
+	cs.waiters.Go(func() {
+		defer permit.Release()
+		cs.server.backend.FinishChecks(ctx, &waiting.batch)
+		cs.server.metrics.countChecks(waiting.batch.Checks)
+		cs.sendResults(waiting)
+	})
+}
+
+// extractUndecidedChecks moves the undecided checks to a call that owns their
+// strings. That call is not pooled, so that its memory matches its permit.
+func (c *call) extractUndecidedChecks(undecidedCount int) *call {
+	// Copying the batch keeps the progress that TryChecks stored in it.
+	waiting := &call{batch: c.batch, ids: make([]uint64, 0, undecidedCount)}
+	waiting.batch.Checks = make([]replica.Check, 0, undecidedCount)
+	decidedCount := 0
+	for index, check := range c.batch.Checks {
+		if check.Decided {
+			c.batch.Checks[decidedCount], c.ids[decidedCount] = check, c.ids[index]
+			decidedCount++
+			continue
+		}
+		query := &check.Query
+		query.Subject, query.Action, query.Resource = strings.Clone(query.Subject), strings.Clone(query.Action), strings.Clone(query.Resource)
+		waiting.batch.Checks, waiting.ids = append(waiting.batch.Checks, check), append(waiting.ids, c.ids[index])
+	}
+	clear(c.batch.Checks[decidedCount:])
+	c.batch.Checks, c.ids = c.batch.Checks[:decidedCount], c.ids[:decidedCount]
+	return waiting
+}
+
+// sendResults sends the checks of c in at least one message. It blocks while the
+// client does not read. After a failure gRPC has ended the stream, which RecvMsg then reports.
+func (cs *checkStream) sendResults(c *call) {
+	for ids, checks := c.ids, c.batch.Checks; ; {
+		var count int
+		c.response, count = codec.AppendStreamResponse(c.response[:0], ids, checks)
+		cs.sendMutex.Lock()
+		err := cs.stream.SendMsg(mem.Copy(c.response, mem.DefaultBufferPool()))
+		cs.sendMutex.Unlock()
+		if ids, checks = ids[count:], checks[count:]; err != nil || len(checks) == 0 {
+			return
+		}
+	}
+}

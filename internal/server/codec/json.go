@@ -1,0 +1,204 @@
+package codec
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/dynamicpb"
+
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/grant"
+)
+
+const (
+	byteOrderMark = "\xef\xbb\xbf"
+	// maxJSONDepth limits nesting. The deepest valid request, a batch of grants, has 5 levels.
+	maxJSONDepth = 16
+	// maxQuotedBytes limits how much of a request an error message repeats.
+	maxQuotedBytes = 200
+)
+
+// JSON is the protobuf JSON mapping with snake_case names and explicit default values.
+type JSON struct{}
+
+// Decode implements Format. An empty body is an empty message.
+func (JSON) Decode(data []byte, message proto.Message) *apierror.Error {
+	data = bytes.TrimPrefix(data, []byte(byteOrderMark))
+	if len(bytes.TrimSpace(data)) == 0 {
+		return nil
+	}
+	if err := validateJSONSize(data); err != nil {
+		return err
+	}
+	if err := protojson.Unmarshal(data, message); err != nil {
+		return locateJSONError(data, message.ProtoReflect().Descriptor(), err)
+	}
+	return nil
+}
+
+// Append implements Format. It removes the white space that protojson varies
+// between builds, so that every replica answers a retry with the same bytes.
+func (JSON) Append(buffer []byte, message proto.Message) ([]byte, error) {
+	encoded, err := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(message)
+	if err != nil {
+		return buffer, err
+	}
+	output := bytes.NewBuffer(buffer)
+	err = json.Compact(output, encoded)
+	return output.Bytes(), err
+}
+
+// validateJSONSize enforces the limits on items and nesting in one pass without
+// allocation. It leaves syntax errors to the decoder.
+func validateJSONSize(data []byte) *apierror.Error {
+	var commaCounts [maxJSONDepth + 1]int
+	var topLevelField []byte
+	depth, valueCount := 0, 0
+	for offset := 0; offset < len(data); offset++ {
+		switch data[offset] {
+		case '"':
+			start := offset + 1
+			for offset++; offset < len(data) && data[offset] != '"'; offset++ {
+				if data[offset] == '\\' {
+					offset++
+				}
+			}
+			if depth == 1 && offset < len(data) {
+				topLevelField = data[start:offset]
+			}
+		case '{', '[':
+			if depth++; depth > maxJSONDepth {
+				return apierror.NewForField(apierror.LimitExceeded, bodyField, "exceeds the nesting limit of %d levels", maxJSONDepth)
+			}
+			commaCounts[depth] = 0
+		case '}', ']':
+			depth = max(depth-1, 0)
+		case ',':
+			if commaCounts[depth]++; depth == 2 && commaCounts[depth] >= MaxBatchItems {
+				return newItemLimitError(truncateText(string(topLevelField)))
+			}
+			if valueCount++; valueCount > maxValueCount {
+				return newValueLimitError()
+			}
+		}
+	}
+	return nil
+}
+
+// locateJSONError returns an error that names the field for which protojson
+// refused data with cause. protojson reports only a line and a column, in text
+// that it does not keep stable, so the fields are decoded again one at a time.
+func locateJSONError(data []byte, descriptor protoreflect.MessageDescriptor, cause error) *apierror.Error {
+	var values map[string]json.RawMessage
+	err := json.Unmarshal(data, &values)
+	if syntaxError, found := errors.AsType[*json.SyntaxError](err); found {
+		return apierror.NewInvalid(bodyField, "malformed JSON at byte %d: %v", syntaxError.Offset, syntaxError)
+	}
+	if values == nil {
+		return newJSONValueError(bodyField, data, "an object")
+	}
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		field := descriptor.Fields().ByTextName(name)
+		if field == nil {
+			field = descriptor.Fields().ByJSONName(name)
+		}
+		if field == nil {
+			return apierror.NewInvalid(truncateText(name), "unknown field %s; expected one of: %s",
+				grant.Quote(name), joinFieldNames(descriptor))
+		}
+		if err := locateJSONFieldError(values[name], field); err != nil {
+			return err
+		}
+	}
+	// Each field is valid by itself: a name is repeated, or a oneof is set twice.
+	return apierror.NewInvalid(bodyField, "%s", truncateText(cause.Error()))
+}
+
+func locateJSONFieldError(value json.RawMessage, field protoreflect.FieldDescriptor) *apierror.Error {
+	if string(value) == "null" {
+		return nil
+	}
+	if !field.IsList() {
+		return locateJSONValueError(field.TextName(), value, field)
+	}
+	var items []json.RawMessage
+	if json.Unmarshal(value, &items) != nil {
+		return newJSONValueError(field.TextName(), value, "an array")
+	}
+	for index, item := range items {
+		if err := locateJSONValueError(formatItemPath(field.TextName(), index), item, field); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// locateJSONValueError decodes value as field, or as one item of field if that is a list.
+func locateJSONValueError(path string, value json.RawMessage, field protoreflect.FieldDescriptor) *apierror.Error {
+	prefix, suffix := `{"`+field.TextName()+`":`, "}"
+	if field.IsList() {
+		prefix, suffix = prefix+"[", "]}"
+	}
+	err := protojson.Unmarshal(slices.Concat([]byte(prefix), value, []byte(suffix)), dynamicpb.NewMessage(field.ContainingMessage()))
+	if err == nil {
+		return nil
+	}
+	if expected := describeJSONScalar(field); expected != "" {
+		return newJSONValueError(path, value, expected)
+	}
+	return prefixField(path, locateJSONError(value, field.Message(), err))
+}
+
+// describeJSONScalar describes the values of field, or returns "" if they are objects.
+func describeJSONScalar(field protoreflect.FieldDescriptor) string {
+	switch field.Kind() {
+	case protoreflect.MessageKind:
+		switch field.Message().FullName() {
+		case "google.protobuf.Duration":
+			return `a duration in seconds, such as "900s"`
+		case "google.protobuf.Timestamp":
+			return `an RFC 3339 timestamp, such as "2030-01-02T15:04:05Z"`
+		}
+		return ""
+	case protoreflect.EnumKind:
+		values := field.Enum().Values()
+		names := make([]string, values.Len())
+		for index := range names {
+			names[index] = string(values.Get(index).Name())
+		}
+		return "one of: " + strings.Join(names, ", ")
+	case protoreflect.StringKind:
+		return "a UTF-8 string"
+	case protoreflect.BytesKind:
+		return "a base64 string"
+	default:
+		return "a value of type " + field.Kind().String()
+	}
+}
+
+func joinFieldNames(descriptor protoreflect.MessageDescriptor) string {
+	names := make([]string, descriptor.Fields().Len())
+	for index := range names {
+		names[index] = descriptor.Fields().Get(index).TextName()
+	}
+	return strings.Join(names, ", ")
+}
+
+func newJSONValueError(path string, value []byte, expected string) *apierror.Error {
+	return apierror.NewInvalid(path, "invalid value %s; expected %s", truncateText(aliasString(value)), expected)
+}
+
+// truncateText returns a bounded copy of text that is valid UTF-8, as every string in a response must be.
+func truncateText(text string) string {
+	if len(text) > maxQuotedBytes {
+		text = text[:maxQuotedBytes] + "..."
+	}
+	return strings.Clone(strings.ToValidUTF8(text, "\uFFFD"))
+}

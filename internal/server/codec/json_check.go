@@ -1,0 +1,186 @@
+package codec
+
+import (
+	"strconv"
+	"strings"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/clock"
+	"polaris.example/grantd/internal/grant"
+	"polaris.example/grantd/internal/replica"
+)
+
+// DecodeCheck implements Format.
+func (j JSON) DecodeCheck(data []byte, checks []replica.Check) ([]replica.Check, *apierror.Error) {
+	scanner := jsonScanner{rest: aliasString(data)}
+	check, isPlain := scanner.scanCheck()
+	if !isPlain || !scanner.isAtEnd() {
+		check = decodeCheckMessage(j, data)
+	}
+	return append(checks, check), check.Err
+}
+
+// DecodeBatchCheck implements Format.
+func (j JSON) DecodeBatchCheck(data []byte, checks []replica.Check) ([]replica.Check, *apierror.Error) {
+	scanner := jsonScanner{rest: aliasString(data)}
+	extended, isPlain := scanner.scanBatchCheck(checks)
+	if !isPlain || !scanner.isAtEnd() {
+		return decodeBatchCheckMessage(j, data, extended[:len(checks)])
+	}
+	return extended, nil
+}
+
+// jsonScanner reads the plain form of a check request: valid checks whose
+// values are strings without escape sequences. It reports false for anything else.
+type jsonScanner struct{ rest string }
+
+func (s *jsonScanner) scanBatchCheck(checks []replica.Check) ([]replica.Check, bool) {
+	if !s.skipByte('{') {
+		return checks, false
+	}
+	if name, found := s.scanString(); !found || name != "checks" || !s.skipByte(':') || !s.skipByte('[') {
+		return checks, false
+	}
+	for range MaxBatchItems {
+		check, isPlain := s.scanCheck()
+		if !isPlain {
+			break
+		}
+		checks = append(checks, check)
+		if !s.skipByte(',') {
+			return checks, s.skipByte(']') && s.skipByte('}')
+		}
+	}
+	return checks, false
+}
+
+func (s *jsonScanner) scanCheck() (replica.Check, bool) {
+	var query grant.Query
+	var consistencyName string
+	if !s.skipByte('{') {
+		return replica.Check{}, false
+	}
+	for hasMore := true; hasMore; hasMore = s.skipByte(',') {
+		var target *string
+		switch name, _ := s.scanString(); name {
+		case "subject":
+			target = &query.Subject
+		case "action":
+			target = &query.Action
+		case "resource":
+			target = &query.Resource
+		case "consistency":
+			target = &consistencyName
+		}
+		// Empty values are not plain, so a target that is set means a repeated name.
+		if target == nil || *target != "" || !s.skipByte(':') {
+			return replica.Check{}, false
+		}
+		if *target, _ = s.scanString(); *target == "" {
+			return replica.Check{}, false
+		}
+	}
+	var consistency int32
+	if consistencyName != "" {
+		var found bool
+		if consistency, found = pb.Consistency_value[consistencyName]; !found {
+			return replica.Check{}, false
+		}
+	}
+	// Validation refuses the control characters and invalid UTF-8 that JSON forbids.
+	check := newValidatedCheck(query, pb.Consistency(consistency))
+	return check, check.Err == nil && s.skipByte('}')
+}
+
+func (s *jsonScanner) scanString() (string, bool) {
+	if !s.skipByte('"') {
+		return "", false
+	}
+	length := strings.IndexByte(s.rest, '"')
+	if length < 0 || strings.IndexByte(s.rest[:length], '\\') >= 0 {
+		return "", false
+	}
+	value := s.rest[:length]
+	s.rest = s.rest[length+1:]
+	return value, true
+}
+
+// skipByte consumes white space, and then expected if it is next.
+func (s *jsonScanner) skipByte(expected byte) bool {
+	if s.isAtEnd() || s.rest[0] != expected {
+		return false
+	}
+	s.rest = s.rest[1:]
+	return true
+}
+
+// isAtEnd consumes white space and reports whether nothing follows it.
+func (s *jsonScanner) isAtEnd() bool {
+	for ; s.rest != ""; s.rest = s.rest[1:] {
+		if next := s.rest[0]; next != ' ' && next != '\n' && next != '\r' && next != '\t' {
+			return false
+		}
+	}
+	return true
+}
+
+// AppendCheck implements Format.
+func (JSON) AppendCheck(buffer []byte, check *replica.Check) []byte {
+	return appendJSONBasis(appendJSONDecision(buffer, &check.Decision), check)
+}
+
+// AppendBatchCheck implements Format.
+func (JSON) AppendBatchCheck(buffer []byte, checks []replica.Check) []byte {
+	var storage [160]byte
+	var basis []byte
+	buffer = append(buffer, `{"results":[`...)
+	for index := range checks {
+		check := &checks[index]
+		if index > 0 {
+			buffer = append(buffer, ',')
+		}
+		if index == 0 || !hasSameBasis(check, &checks[index-1]) {
+			basis = appendJSONBasis(storage[:0], check)
+		}
+		buffer = append(appendJSONDecision(buffer, &check.Decision), basis...)
+	}
+	return append(buffer, "]}"...)
+}
+
+// appendJSONDecision opens the object that appendJSONBasis closes.
+func appendJSONDecision(buffer []byte, decision *grant.Decision) []byte {
+	buffer = strconv.AppendBool(append(buffer, `{"allowed":`...), decision.Reason == pb.Reason_ALLOWED)
+	buffer = append(append(buffer, `,"reason":"`...), pb.Reason_name[int32(decision.Reason)]...)
+	buffer = append(buffer, `","grant_id":"`...)
+	if decision.GrantID.IsZero() {
+		return append(buffer, '"')
+	}
+	buffer, _ = decision.GrantID.AppendText(buffer) // AppendText never fails.
+	return appendJSONTimestamp(append(buffer, `","expires_at":`...), decision.ExpiresAt)
+}
+
+func appendJSONBasis(buffer []byte, check *replica.Check) []byte {
+	buffer = strconv.AppendUint(append(buffer, `,"index":"`...), check.Index, 10)
+	buffer = appendJSONTimestamp(append(buffer, `","interval":{"earliest":`...), check.Interval.Earliest)
+	buffer = appendJSONTimestamp(append(buffer, `,"latest":`...), check.Interval.Latest)
+	return append(buffer, "}}"...)
+}
+
+// appendJSONTimestamp appends value with 0, 3, 6 or 9 fractional digits, as protojson does.
+func appendJSONTimestamp(buffer []byte, value clock.Time) []byte {
+	instant := value.ToTime()
+	buffer = instant.AppendFormat(append(buffer, '"'), time.RFC3339)
+	if nanos := instant.Nanosecond(); nanos != 0 {
+		// The decimal point replaces the "Z", and the leading 1 that preserves leading zeros.
+		point := len(buffer) - 1
+		buffer = strconv.AppendInt(buffer[:point], int64(1e9+nanos), 10)
+		buffer[point] = '.'
+		for ; nanos%1000 == 0; nanos /= 1000 {
+			buffer = buffer[:len(buffer)-3]
+		}
+		buffer = append(buffer, 'Z')
+	}
+	return append(buffer, '"')
+}

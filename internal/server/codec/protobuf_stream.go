@@ -1,0 +1,145 @@
+package codec
+
+import (
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/clock"
+	"polaris.example/grantd/internal/replica"
+)
+
+const (
+	tagStreamFirstID     = 1<<3 | typeVarint
+	tagStreamCheck       = 2<<3 | typeBytes
+	tagStreamCallerNanos = 3<<3 | typeVarint
+
+	tagStreamResult   = 1<<3 | typeBytes
+	tagStreamIndex    = 2<<3 | typeVarint
+	tagStreamEarliest = 3<<3 | typeFixed64
+	tagStreamLatest   = 4<<3 | typeFixed64
+
+	tagResultID        = 1<<3 | typeVarint
+	tagResultReason    = 2<<3 | typeVarint
+	tagResultGrantID   = 3<<3 | typeBytes
+	tagResultExpiresAt = 4<<3 | typeFixed64
+	tagResultError     = 5<<3 | typeBytes
+
+	// maxStreamResponseBytes is the size at which a response takes no more
+	// results. It keeps messages below the 4 MiB that gRPC clients accept by default.
+	maxStreamResponseBytes = 1 << 20
+)
+
+// StreamRequest is a CheckStreamRequest whose checks are not decoded yet, so
+// that a server can refuse them without that cost.
+type StreamRequest struct {
+	FirstID     uint64
+	CallerNanos int64
+	CheckCount  int
+	// data is the whole message. Its top-level fields are well formed.
+	data []byte
+}
+
+// ParseStreamRequest reads the top-level fields of a CheckStreamRequest. The result points into data.
+func ParseStreamRequest(data []byte) (StreamRequest, *apierror.Error) {
+	request := StreamRequest{data: data}
+	for len(data) > 0 {
+		tag, value, _, length := consumeStreamField(data)
+		if length < 0 {
+			return request, newMalformedProtobufError(protowire.ParseError(length))
+		}
+		switch tag {
+		case uint64(tagStreamFirstID):
+			request.FirstID = value
+		case uint64(tagStreamCallerNanos):
+			request.CallerNanos = int64(value)
+		case uint64(tagStreamCheck):
+			if request.CheckCount++; request.CheckCount > MaxBatchItems {
+				return request, newItemLimitError("checks")
+			}
+		default:
+			return request, apierror.NewInvalid(bodyField,
+				"unknown field number %d with wire type %d in grantd.v1.CheckStreamRequest", tag>>3, tag&7)
+		}
+		data = data[length:]
+	}
+	return request, nil
+}
+
+// DecodeChecks appends the request's checks to checks. An invalid check is decided with an error.
+func (r StreamRequest) DecodeChecks(checks []replica.Check) []replica.Check {
+	for data := r.data; len(data) > 0; {
+		tag, _, content, length := consumeStreamField(data)
+		if tag == uint64(tagStreamCheck) {
+			checks = append(checks, decodeProtobufCheck(content))
+		}
+		data = data[length:]
+	}
+	return checks
+}
+
+// consumeStreamField reads one check or one varint field. A negative length is a protowire error.
+func consumeStreamField(data []byte) (tag, value uint64, content []byte, length int) {
+	tag, tagLength := protowire.ConsumeVarint(data)
+	if tagLength < 0 {
+		return 0, 0, nil, tagLength
+	}
+	if tag == uint64(tagStreamCheck) {
+		content, length = protowire.ConsumeBytes(data[tagLength:])
+	} else {
+		value, length = protowire.ConsumeVarint(data[tagLength:])
+	}
+	if length < 0 {
+		return 0, 0, nil, length
+	}
+	return tag, value, content, tagLength + length
+}
+
+// AppendStreamResponse appends one CheckStreamResponse for a prefix of checks
+// and returns the length of that prefix, which is positive unless checks is
+// empty. checks[i] has the ID ids[i], and all are decided. The prefix ends where
+// the index or the interval changes, or when the message is full.
+func AppendStreamResponse(buffer []byte, ids []uint64, checks []replica.Check) ([]byte, int) {
+	var basis *replica.Check
+	// Shed checks share one error, which is encoded once.
+	var lastError *apierror.Error
+	var encodedError []byte
+
+	count, sizeLimit := 0, len(buffer)+maxStreamResponseBytes
+	for ; count < len(checks) && len(buffer) < sizeLimit; count++ {
+		check := &checks[count]
+		if check.Err == nil {
+			if basis != nil && !hasSameBasis(check, basis) {
+				break
+			}
+			basis = check
+		} else if check.Err != lastError {
+			lastError = check.Err
+			encodedError, _ = check.Err.ToProto().MarshalVT() // A message of strings always encodes.
+		}
+		buffer = appendStreamResult(buffer, ids[count], check, encodedError)
+	}
+	if basis != nil {
+		buffer = appendVarintField(buffer, tagStreamIndex, basis.Index)
+		buffer = appendTimeField(buffer, tagStreamEarliest, basis.Interval.Earliest)
+		buffer = appendTimeField(buffer, tagStreamLatest, basis.Interval.Latest)
+	}
+	return buffer, count
+}
+
+func appendStreamResult(buffer []byte, id uint64, check *replica.Check, encodedError []byte) []byte {
+	buffer, start := beginField(buffer, tagStreamResult)
+	buffer = appendVarintField(buffer, tagResultID, id)
+	if check.Err != nil {
+		return endField(protowire.AppendBytes(append(buffer, tagResultError), encodedError), start)
+	}
+	buffer = appendVarintField(buffer, tagResultReason, uint64(check.Decision.Reason))
+	if !check.Decision.GrantID.IsZero() {
+		buffer = appendGrantIDField(buffer, tagResultGrantID, check.Decision.GrantID)
+		buffer = appendTimeField(buffer, tagResultExpiresAt, check.Decision.ExpiresAt)
+	}
+	return endField(buffer, start)
+}
+
+func appendTimeField(buffer []byte, tag byte, value clock.Time) []byte {
+	return protowire.AppendFixed64(append(buffer, tag), uint64(value))
+}

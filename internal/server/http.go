@@ -1,0 +1,194 @@
+package server
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/grant"
+	"polaris.example/grantd/internal/server/codec"
+)
+
+const (
+	// transferTimeout limits reading a request, and separately deciding and writing its response.
+	transferTimeout = time.Minute
+	idleTimeout     = 10 * time.Minute
+)
+
+// Header values that every JSON response shares.
+var (
+	jsonContentType = []string{"application/json"}
+	noSniffOption   = []string{"nosniff"}
+	noStoreControl  = []string{"no-store"}
+)
+
+// routeHandler writes a response, or returns an error before it has written anything.
+type routeHandler func(writer http.ResponseWriter, request *http.Request) *apierror.Error
+
+type connectionKey struct{}
+
+func (s *Server) newHTTPServer() *http.Server {
+	return &http.Server{
+		Handler:   http.HandlerFunc(s.routeRequest),
+		TLSConfig: s.trust.newTLSConfig(),
+		ConnContext: func(ctx context.Context, _ net.Conn) context.Context {
+			return context.WithValue(ctx, connectionKey{}, &connection{})
+		},
+		ReadHeaderTimeout: handshakeTimeout,
+		ReadTimeout:       transferTimeout,
+		WriteTimeout:      transferTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxCallsPerConnection},
+		// Anonymous clients can cause these messages at will, such as by failing a handshake.
+		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
+	}
+}
+
+func (s *Server) addRoute(httpMethod, path string, handler routeHandler) {
+	if s.routes[path] == nil {
+		s.routes[path] = map[string]routeHandler{}
+	}
+	s.routes[path][httpMethod] = handler
+}
+
+// HandleHTTP adds a route, such as an adapter's. handler runs only for
+// authenticated callers, which GetCaller returns, and with a bounded body. An
+// error that it returns is sent in the standard form. Call HandleHTTP before Serve.
+func (s *Server) HandleHTTP(httpMethod, path string, handler func(http.ResponseWriter, *http.Request) error) {
+	calls := newLimit(maxCallsPerMethod, errTooManyCalls)
+	s.addRoute(httpMethod, path, func(writer http.ResponseWriter, request *http.Request) *apierror.Error {
+		return s.runAddedHandler(request.Context(), getHTTPCredentials(request), calls, func(ctx context.Context) error {
+			request = request.WithContext(ctx)
+			request.Body = http.MaxBytesReader(writer, request.Body, maxRequestBytes)
+			return handler(writer, request)
+		})
+	})
+}
+
+// registerOperationalRoutes adds the probes, which are anonymous, and the metrics, which are not.
+func (s *Server) registerOperationalRoutes() {
+	s.addRoute(http.MethodGet, "/healthz", func(writer http.ResponseWriter, _ *http.Request) *apierror.Error {
+		writeJSON(writer, http.StatusOK, []byte(`{"status":"ok"}`))
+		return nil
+	})
+	s.addRoute(http.MethodGet, "/readyz", func(writer http.ResponseWriter, _ *http.Request) *apierror.Error {
+		if err := s.getReadiness(); err != nil {
+			// The message can describe the cluster, so an anonymous caller gets only the reason.
+			writeError(writer, http.StatusServiceUnavailable, apierror.New(err.Reason, "not ready; GET /v1/status has the cause"))
+		} else {
+			writeJSON(writer, http.StatusOK, []byte(`{"status":"ready"}`))
+		}
+		return nil
+	})
+	metricsHandler := s.metrics.newHandler()
+	s.HandleHTTP(http.MethodGet, "/metrics", func(writer http.ResponseWriter, request *http.Request) error {
+		metricsHandler.ServeHTTP(writer, request)
+		return nil
+	})
+}
+
+// routeRequest matches paths exactly. http.ServeMux would answer in plain text and redirect unclean paths.
+func (s *Server) routeRequest(writer http.ResponseWriter, request *http.Request) {
+	httpMethod := request.Method
+	if httpMethod == http.MethodHead {
+		httpMethod = http.MethodGet
+	}
+	handlers := s.routes[request.URL.Path]
+	var err *apierror.Error
+	var statusCode int
+	switch handler := handlers[httpMethod]; {
+	case handlers == nil:
+		err = apierror.NewForField(apierror.NotFound, "path", "%s is not a path of this API", grant.Quote(request.URL.Path))
+	case handler == nil:
+		allowed := strings.Join(slices.Sorted(maps.Keys(handlers)), ", ")
+		writer.Header().Set("Allow", allowed)
+		statusCode = http.StatusMethodNotAllowed
+		err = apierror.NewInvalid("method", "%s is not allowed for %s; expected %s", grant.Quote(request.Method), request.URL.Path, allowed)
+	case s.crossOrigin.Check(request) != nil:
+		// A browser attaches its client certificate to requests that other sites cause.
+		err = apierror.New(apierror.PermissionDenied, "cross-origin requests from a browser are refused")
+	default:
+		err = handler(writer, request)
+	}
+	if err != nil {
+		s.metrics.countErrors(err.Reason, 1)
+		writeError(writer, cmp.Or(statusCode, err.GetHTTPStatus()), err)
+	}
+}
+
+func (s *Server) newJSONHandler(m *method) routeHandler {
+	return func(writer http.ResponseWriter, request *http.Request) *apierror.Error {
+		caller, err := s.identifyCaller(request.Context(), getHTTPCredentials(request))
+		if err != nil {
+			return err
+		}
+		if request.URL.RawQuery != "" {
+			return apierror.NewInvalid("query", "%s is not accepted; send parameters in the JSON body", grant.Quote(request.URL.RawQuery))
+		}
+		c := newCall(caller, codec.JSON{})
+		defer c.releaseBuffers()
+		err = m.invoke(request.Context(), c, func() *apierror.Error { return readBody(writer, request, c, m.maxRequestBytes) })
+		if err == nil {
+			writeJSON(writer, http.StatusOK, c.response)
+		}
+		return err
+	}
+}
+
+func getHTTPCredentials(request *http.Request) callCredentials {
+	return callCredentials{
+		connection:    request.Context().Value(connectionKey{}).(*connection),
+		chain:         request.TLS.PeerCertificates,
+		authorization: request.Header.Get("Authorization"),
+	}
+}
+
+// readBody sets c.request. The buffer grows with the bytes that arrive, not with the declared length.
+func readBody(writer http.ResponseWriter, request *http.Request, c *call, maxBytes int) *apierror.Error {
+	if request.ContentLength > int64(maxBytes) {
+		return newRequestSizeError(maxBytes)
+	}
+	var body io.Reader = request.Body
+	if request.ContentLength < 0 {
+		body = http.MaxBytesReader(writer, request.Body, int64(maxBytes))
+	}
+	buffer := bytes.NewBuffer(c.body)
+	_, err := buffer.ReadFrom(body)
+	c.body, c.request = buffer.Bytes(), buffer.Bytes()
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return newRequestSizeError(maxBytes)
+	} else if err != nil {
+		return apierror.NewInvalid("body", "cannot be read: %q", err)
+	}
+	return nil
+}
+
+func writeError(writer http.ResponseWriter, statusCode int, err *apierror.Error) {
+	body, encodingError := codec.JSON{}.Append(nil, err.ToProto())
+	if encodingError != nil {
+		body, _ = codec.JSON{}.Append(nil, apierror.New(err.Reason, "%q", err.Message).ToProto()) // Quoting yields valid UTF-8.
+	}
+	writeJSON(writer, statusCode, body)
+}
+
+func writeJSON(writer http.ResponseWriter, statusCode int, body []byte) {
+	header := writer.Header()
+	header["Content-Type"] = jsonContentType
+	header["X-Content-Type-Options"] = noSniffOption
+	header["Cache-Control"] = noStoreControl
+	header["Content-Length"] = []string{strconv.Itoa(len(body))}
+	writer.WriteHeader(statusCode)
+	_, _ = writer.Write(body) // A failure means that the client is gone.
+}

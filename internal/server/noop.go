@@ -1,0 +1,61 @@
+package server
+
+import (
+	"context"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/clock"
+	"polaris.example/grantd/internal/replica"
+	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/wire"
+)
+
+var (
+	errNoState  = apierror.New(apierror.FailedPrecondition, "the no-op backend has no state")
+	noopSummary = &state.Summary{Membership: &wire.Membership{}, Access: &state.Access{}}
+)
+
+// NoopBackend answers every check with NO_GRANT at once and stores nothing. A
+// Server with this Backend measures the transports alone: the benchmark's roofline.
+type NoopBackend struct{}
+
+// TryChecks denies every check.
+func (NoopBackend) TryChecks(batch *replica.CheckBatch) bool {
+	for index := range batch.Checks {
+		if check := &batch.Checks[index]; !check.Decided {
+			check.Decided, check.Decision.Reason = true, pb.Reason_NO_GRANT
+		}
+	}
+	return true
+}
+
+// FinishChecks denies every check.
+func (b NoopBackend) FinishChecks(_ context.Context, batch *replica.CheckBatch) { b.TryChecks(batch) }
+
+// ObserveCaller ignores the stamp.
+func (NoopBackend) ObserveCaller(*clock.CallerTimebase, int64) clock.Stamp { return clock.Stamp{} }
+
+// Write refuses.
+func (NoopBackend) Write(context.Context, *wire.Caller, []*pb.Write) ([]*pb.WriteResult, error) {
+	return nil, errNoState
+}
+
+// Read refuses.
+func (NoopBackend) Read(context.Context, *wire.Caller, func(*state.Reader, clock.Interval) error) error {
+	return errNoState
+}
+
+// GetStatus describes a ready node.
+func (NoopBackend) GetStatus() *pb.GetStatusResponse {
+	return &pb.GetStatusResponse{Node: "noop", Phase: "serving", Ready: true}
+}
+
+// GetReadiness reports ready.
+func (NoopBackend) GetReadiness() *apierror.Error { return nil }
+
+// GetSummary returns an empty state.
+func (NoopBackend) GetSummary() *state.Summary { return noopSummary }
+
+// AcceptDataLoss refuses.
+func (NoopBackend) AcceptDataLoss(*wire.Caller) error { return errNoState }

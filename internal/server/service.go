@@ -1,0 +1,192 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"math"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/clock"
+	"polaris.example/grantd/internal/server/codec"
+	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/wire"
+)
+
+// errNoInterval refuses Explain if the clock was unusable during the read but has recovered since.
+var errNoInterval = apierror.New(apierror.ClockEvidenceMissing, "the replica had no decision interval")
+
+// service implements the API with generated message types. Check, BatchCheck
+// and CheckStream bypass those types and are methods of Server.
+type service struct {
+	pb.UnimplementedPermissionServiceServer
+	pb.UnimplementedAdminServiceServer
+	server *Server
+}
+
+func (s *service) Grant(ctx context.Context, request *pb.GrantRequest) (*pb.WriteResult, error) {
+	return s.runWrite(ctx, &pb.Write{Operation: &pb.Write_Grant{Grant: request}})
+}
+
+func (s *service) Delegate(ctx context.Context, request *pb.DelegateRequest) (*pb.WriteResult, error) {
+	return s.runWrite(ctx, &pb.Write{Operation: &pb.Write_Delegate{Delegate: request}})
+}
+
+func (s *service) Revoke(ctx context.Context, request *pb.RevokeRequest) (*pb.WriteResult, error) {
+	return s.runWrite(ctx, &pb.Write{Operation: &pb.Write_Revoke{Revoke: request}})
+}
+
+func (s *service) RevokeSubject(ctx context.Context, request *pb.RevokeSubjectRequest) (*pb.WriteResult, error) {
+	return s.runWrite(ctx, &pb.Write{Operation: &pb.Write_RevokeSubject{RevokeSubject: request}})
+}
+
+func (s *service) AddRole(ctx context.Context, request *pb.RoleRequest) (*pb.WriteResult, error) {
+	return s.runWrite(ctx, &pb.Write{Operation: &pb.Write_AddRole{AddRole: request}})
+}
+
+func (s *service) RemoveRole(ctx context.Context, request *pb.RoleRequest) (*pb.WriteResult, error) {
+	return s.runWrite(ctx, &pb.Write{Operation: &pb.Write_RemoveRole{RemoveRole: request}})
+}
+
+func (s *service) RevokeCertificate(ctx context.Context, request *pb.RevokeCertificateRequest) (*pb.WriteResult, error) {
+	return s.runWrite(ctx, &pb.Write{Operation: &pb.Write_RevokeCertificate{RevokeCertificate: request}})
+}
+
+func (s *service) PutNode(ctx context.Context, request *pb.PutNodeRequest) (*pb.WriteResult, error) {
+	return s.runWrite(ctx, &pb.Write{Operation: &pb.Write_PutNode{PutNode: request}})
+}
+
+func (s *service) RemoveNode(ctx context.Context, request *pb.RemoveNodeRequest) (*pb.WriteResult, error) {
+	return s.runWrite(ctx, &pb.Write{Operation: &pb.Write_RemoveNode{RemoveNode: request}})
+}
+
+func (s *service) AcceptGrants(ctx context.Context, request *pb.AcceptGrantsRequest) (*pb.WriteResult, error) {
+	return s.runWrite(ctx, &pb.Write{Operation: &pb.Write_AcceptGrants{AcceptGrants: request}})
+}
+
+func (s *service) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
+	results, err := s.server.RunWrites(ctx, GetCaller(ctx), request.GetWrites())
+	if err != nil {
+		return nil, err
+	}
+	for _, result := range results {
+		if result.GetError() != nil {
+			s.server.metrics.countErrors(result.GetError().GetReason(), 1)
+		}
+	}
+	return &pb.BatchWriteResponse{Results: results}, nil
+}
+
+// runWrite runs one write, whose failure is the call's error.
+func (s *service) runWrite(ctx context.Context, write *pb.Write) (*pb.WriteResult, error) {
+	results, err := s.server.RunWrites(ctx, GetCaller(ctx), []*pb.Write{write})
+	if err != nil {
+		return nil, err
+	}
+	if err := apierror.FromProto(results[0].GetError()); err != nil {
+		return nil, err
+	}
+	return results[0], nil
+}
+
+func (s *service) Explain(ctx context.Context, request *pb.CheckRequest) (*pb.ExplainResponse, error) {
+	if err := codec.NewCheck(request).Err; err != nil {
+		return nil, err
+	}
+	var response *pb.ExplainResponse
+	caller := GetCaller(ctx)
+	err := s.server.ReadState(ctx, caller, func(reader *state.Reader, interval clock.Interval) (err error) {
+		if interval.Latest == math.MaxInt64 {
+			return cmp.Or(s.server.backend.GetReadiness(), errNoInterval)
+		}
+		response, err = reader.ExplainCheck(caller, request, interval)
+		return err
+	})
+	return response, err
+}
+
+func (s *service) GetGrant(ctx context.Context, request *pb.GetGrantRequest) (*pb.GetGrantResponse, error) {
+	return runQuery(ctx, s.server, (*state.Reader).GetGrant, request)
+}
+
+func (s *service) ListGrants(ctx context.Context, request *pb.ListGrantsRequest) (*pb.ListGrantsResponse, error) {
+	return runQuery(ctx, s.server, (*state.Reader).ListGrants, request)
+}
+
+func (s *service) ListRoles(ctx context.Context, request *pb.ListRolesRequest) (*pb.ListRolesResponse, error) {
+	return runQuery(ctx, s.server, (*state.Reader).ListRoles, request)
+}
+
+func (s *service) ListRevokedCertificates(ctx context.Context, request *pb.ListRevokedCertificatesRequest) (*pb.ListRevokedCertificatesResponse, error) {
+	return runQuery(ctx, s.server, (*state.Reader).ListRevokedCertificates, request)
+}
+
+func (s *service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
+	if err := s.server.authenticateByFloor(GetCaller(ctx)); err != nil {
+		return nil, err
+	}
+	return s.server.backend.GetStatus(), nil
+}
+
+func (s *service) AcceptDataLoss(ctx context.Context, _ *pb.AcceptDataLossRequest) (*pb.AcceptDataLossResponse, error) {
+	return &pb.AcceptDataLossResponse{}, s.server.backend.AcceptDataLoss(GetCaller(ctx))
+}
+
+func runQuery[Request, Response any](ctx context.Context, server *Server,
+	query func(*state.Reader, *wire.Caller, Request) (Response, error), request Request,
+) (Response, error) {
+	var response Response
+	caller := GetCaller(ctx)
+	err := server.ReadState(ctx, caller, func(reader *state.Reader, _ clock.Interval) (err error) {
+		response, err = query(reader, caller, request)
+		return err
+	})
+	return response, err
+}
+
+// ReadState runs a linearizable query under the limit on reads.
+func (s *Server) ReadState(ctx context.Context, caller *wire.Caller, query func(*state.Reader, clock.Interval) error) error {
+	permit, err := s.limits.reads.acquirePermit(caller, 1)
+	if err != nil {
+		return err
+	}
+	defer permit.Release()
+	return s.backend.Read(ctx, caller, query)
+}
+
+// RunWrites returns one result for each write. An invalid write fails in its
+// result, and the others run. Writes that are all revocations have a limit of their own.
+func (s *Server) RunWrites(ctx context.Context, caller *wire.Caller, writes []*pb.Write) ([]*pb.WriteResult, error) {
+	results := make([]*pb.WriteResult, len(writes))
+	validWrites := make([]*pb.Write, 0, len(writes))
+	lane := s.limits.revocations
+	for index, write := range writes {
+		if err := state.ValidateWrite(write); err != nil {
+			results[index] = &pb.WriteResult{Error: err.ToProto()}
+			continue
+		}
+		validWrites = append(validWrites, write)
+		if !state.IsRevocation(write) {
+			lane = s.limits.writes
+		}
+	}
+	if len(validWrites) == 0 {
+		return results, nil
+	}
+	permit, overloaded := lane.acquirePermit(caller, len(validWrites)+requestOverhead)
+	if overloaded != nil {
+		return nil, overloaded
+	}
+	defer permit.Release()
+	outcomes, err := s.backend.Write(ctx, caller, validWrites)
+	if err != nil {
+		return nil, err
+	}
+	s.metrics.countWrites(validWrites, outcomes)
+	for index := range results {
+		if results[index] == nil {
+			results[index], outcomes = outcomes[0], outcomes[1:]
+		}
+	}
+	return results, nil
+}

@@ -1,0 +1,163 @@
+package server
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/clock"
+	"polaris.example/grantd/internal/grant"
+	"polaris.example/grantd/internal/wire"
+)
+
+// maxChainLength limits the certificates that a client may present.
+const maxChainLength = 5
+
+// trustStore holds the server's certificate and the client authorities, and follows their files.
+type trustStore struct {
+	caFile, certFile, keyFile string
+	// contents is what reloadFiles last read, whether or not it was valid.
+	contents [][]byte
+
+	certificate atomic.Pointer[tls.Certificate]
+	// authorities keeps its identity while the CA file is unchanged.
+	authorities atomic.Pointer[authorities]
+}
+
+// authorities is one version of the CA file.
+type authorities struct {
+	content      []byte
+	pool         *x509.CertPool
+	certificates []*x509.Certificate
+}
+
+func newTrustStore(caFile, certFile, keyFile string) (*trustStore, error) {
+	store := &trustStore{caFile: caFile, certFile: certFile, keyFile: keyFile}
+	_, err := store.reloadFiles()
+	return store, err
+}
+
+// reloadFiles loads the files if their contents changed. After an error, such as a
+// certificate that was replaced before its key, the loaded versions remain.
+func (t *trustStore) reloadFiles() (isChanged bool, err error) {
+	contents := make([][]byte, 3)
+	for index, path := range []string{t.caFile, t.certFile, t.keyFile} {
+		if contents[index], err = os.ReadFile(path); err != nil {
+			return false, fmt.Errorf("read TLS file: %w", err)
+		}
+	}
+	if slices.EqualFunc(contents, t.contents, bytes.Equal) {
+		return false, nil
+	}
+	t.contents = contents
+	if loaded := t.authorities.Load(); loaded == nil || !bytes.Equal(loaded.content, contents[0]) {
+		parsed, err := parseAuthorities(contents[0])
+		if err != nil {
+			return false, fmt.Errorf("CA file %s: %w", t.caFile, err)
+		}
+		t.authorities.Store(parsed)
+	}
+	certificate, err := tls.X509KeyPair(contents[1], contents[2])
+	if err != nil {
+		return false, fmt.Errorf("certificate %s with key %s: %w", t.certFile, t.keyFile, err)
+	}
+	t.certificate.Store(&certificate)
+	return true, nil
+}
+
+func parseAuthorities(content []byte) (*authorities, error) {
+	result := &authorities{content: content, pool: x509.NewCertPool()}
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		certificate, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, err
+		}
+		result.pool.AddCert(certificate)
+		result.certificates = append(result.certificates, certificate)
+	}
+	if len(result.certificates) == 0 {
+		return nil, errors.New("no PEM certificate found")
+	}
+	return result, nil
+}
+
+// newTLSConfig returns a configuration in which the wall clock decides nothing.
+func (t *trustStore) newTLSConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS12,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return t.certificate.Load(), nil },
+		// The handshake proves that the client has the certificate's key. The chain
+		// is verified afterwards, so that a refusal is an API error with a cause.
+		ClientAuth: tls.RequestClientCert,
+		// crypto/tls judges the age of a session ticket by the wall clock.
+		SessionTicketsDisabled: true,
+	}
+}
+
+// verifyChain returns the caller that chain identifies. The caller's validity is
+// the period in which the whole chain is valid; the Backend compares it with cluster time.
+func (a *authorities) verifyChain(chain []*x509.Certificate) (*wire.Caller, *apierror.Error) {
+	if len(chain) == 0 {
+		return nil, apierror.New(apierror.Unauthenticated, "the request has no client certificate")
+	}
+	if len(chain) > maxChainLength {
+		return nil, apierror.New(apierror.Unauthenticated,
+			"the client presented %d certificates; the limit is %d", len(chain), maxChainLength)
+	}
+	leaf := chain[0]
+	options := x509.VerifyOptions{
+		Roots:         a.pool,
+		Intermediates: x509.NewCertPool(),
+		KeyUsages:     []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	for _, intermediate := range chain[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	// A chain that is valid at any time is valid at the latest NotBefore in it.
+	var failure error
+	for _, candidate := range slices.Concat(chain, a.certificates) {
+		if candidate != leaf && !candidate.NotBefore.After(leaf.NotBefore) {
+			continue
+		}
+		// The zero time would select the wall clock.
+		options.CurrentTime = candidate.NotBefore.Add(time.Nanosecond)
+		verifiedChains, err := leaf.Verify(options)
+		if err == nil {
+			return newCaller(verifiedChains)
+		}
+		failure = cmp.Or(failure, err)
+	}
+	return nil, apierror.New(apierror.Unauthenticated, "the client certificate is not trusted: %q", failure)
+}
+
+// newCaller uses the chain that stays valid longest, as when the CA file holds an authority and its renewal.
+func newCaller(chains [][]*x509.Certificate) (*wire.Caller, *apierror.Error) {
+	leaf := chains[0][0]
+	subject := leaf.Subject.CommonName
+	if len(leaf.URIs) == 1 && leaf.URIs[0].Scheme == "spiffe" {
+		subject = leaf.URIs[0].String()
+	}
+	if err := grant.ValidateSubject("client certificate subject", subject); err != nil {
+		return nil, apierror.New(apierror.Unauthenticated, "%s", err.Message)
+	}
+	caller := &wire.Caller{Subject: subject, CertificateSerial: leaf.SerialNumber.Text(16)}
+	for index, chain := range chains {
+		notBefore, notAfter := clock.FromTime(leaf.NotBefore), clock.FromTime(leaf.NotAfter)
+		for _, issuer := range chain[1:] {
+			notBefore, notAfter = max(notBefore, clock.FromTime(issuer.NotBefore)), min(notAfter, clock.FromTime(issuer.NotAfter))
+		}
+		if index == 0 || int64(notAfter) > caller.NotAfterUnixNanos {
+			caller.NotBeforeUnixNanos, caller.NotAfterUnixNanos = int64(notBefore), int64(notAfter)
+		}
+	}
+	return caller, nil
+}
