@@ -7,13 +7,14 @@ import (
 	"polaris.example/grantd/internal/clock"
 )
 
-// batchWidth is the number of checks whose cache misses DecideBatch overlaps.
+// batchWidth is the number of queries or records whose cache misses are overlapped.
 const batchWidth = 16
 
 // probe is a query with its hashes.
 type probe struct {
 	Query
 	subjectHash, actionHash, pathHash uint64
+	exactChainHash                    uint64    // For the query's own path and action, the most likely chain.
 	subject                           reference // 0 if the subject has no grants.
 }
 
@@ -30,7 +31,10 @@ func (x *Index) Decide(query Query, at Horizon, interval clock.Interval) Decisio
 	x.startProbe(&p, &query)
 	v := view{at, interval, x.getSuspension(at.Index)}
 	defer x.readers.enterEpoch().Add(-1)
+	x.names.prefetchEntry(p.subjectHash)
+	x.chains.prefetchEntry(p.exactChainHash)
 	p.subject = x.findName(p.Subject, p.subjectHash)
+	x.visitChainKeys(&p, func(key chainKey) { x.chains.prefetchBucket(key.hash) })
 	return x.decideProbe(&p, &v)
 }
 
@@ -40,6 +44,7 @@ func (x *Index) DecideBatch(queries []Query, at Horizon, interval clock.Interval
 	v := view{at, interval, x.getSuspension(at.Index)}
 	defer x.readers.enterEpoch().Add(-1)
 	var buffer [batchWidth]probe
+	var chainHashes [4 * batchWidth]uint64
 	for start := 0; start < len(queries); start += batchWidth {
 		// Each pass reads what the one before it prefetched.
 		probes := buffer[:min(batchWidth, len(queries)-start)]
@@ -49,13 +54,20 @@ func (x *Index) DecideBatch(queries []Query, at Horizon, interval clock.Interval
 		for position := range probes {
 			x.names.prefetchEntry(probes[position].subjectHash)
 		}
+		hashCount := 0
 		for position := range probes {
 			p := &probes[position]
 			p.subject = x.findName(p.Subject, p.subjectHash)
-			x.visitChainKeys(p, func(key chainKey) { x.chains.prefetchBucket(key.hash) })
+			x.visitChainKeys(p, func(key chainKey) {
+				if hashCount < len(chainHashes) {
+					x.chains.prefetchBucket(key.hash)
+					chainHashes[hashCount] = key.hash
+					hashCount++
+				}
+			})
 		}
-		for position := range probes {
-			x.visitChainKeys(&probes[position], func(key chainKey) { x.chains.prefetchEntry(key.hash) })
+		for _, hash := range chainHashes[:hashCount] {
+			x.chains.prefetchEntry(hash)
 		}
 		for position := range probes {
 			decisions[start+position] = x.decideProbe(&probes[position], &v)
@@ -69,7 +81,8 @@ func (x *Index) startProbe(p *probe, query *Query) {
 	p.subjectHash = x.hashText(p.Subject)
 	x.names.prefetchBucket(p.subjectHash)
 	p.actionHash, p.pathHash = x.hashText(p.Action), x.hashText(p.Resource)
-	x.chains.prefetchBucket(hashChain(p.subjectHash, p.pathHash, p.actionHash, false))
+	p.exactChainHash = hashChain(p.subjectHash, p.pathHash, p.actionHash, false)
+	x.chains.prefetchBucket(p.exactChainHash)
 }
 
 // visitChainKeys calls visit for each chain that would match the probe and that

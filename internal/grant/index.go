@@ -60,25 +60,65 @@ func NewIndex() *Index {
 // GetGrantCount returns the number of stored grants, including ended ones not yet reclaimed.
 func (x *Index) GetGrantCount() int { return int(x.grantCount.Load()) }
 
+// addition is a record with its hashes.
+type addition struct {
+	root                          string
+	isSubtree                     bool
+	actions                       []string
+	idHash, subjectHash, rootHash uint64
+}
+
 // Add stores a valid grant, whose ID must be above all earlier ones. A grant
 // whose parent is missing is dropped: it has no authority, and since it expired
 // no later than that parent, it is past retention as well.
 func (x *Index) Add(record Record) {
+	var prepared addition
+	x.prepareAddition(&prepared, &record)
+	x.storeGrant(&prepared, &record)
+}
+
+// AddBatch calls Add for each record. It is faster, because it overlaps the
+// cache misses of several records.
+func (x *Index) AddBatch(records []Record) {
+	var additions [batchWidth]addition
+	for batch := range slices.Chunk(records, batchWidth) {
+		for position := range batch {
+			x.prepareAddition(&additions[position], &batch[position])
+		}
+		for position := range batch {
+			x.names.prefetchEntry(additions[position].subjectHash)
+			if parent := batch[position].Parent; !parent.IsZero() {
+				x.grants.prefetchEntry(x.hashSequence(parent.sequence))
+			}
+		}
+		for position := range batch {
+			x.storeGrant(&additions[position], &batch[position])
+		}
+	}
+}
+
+// prepareAddition hashes a record and prefetches the buckets that storeGrant needs.
+func (x *Index) prepareAddition(a *addition, record *Record) {
+	a.root, a.isSubtree = splitPattern(record.Resource)
+	a.actions = selectChainActions(record.Actions)
+	a.idHash, a.subjectHash, a.rootHash = x.hashSequence(record.ID.sequence), x.hashText(record.Subject), x.hashText(a.root)
+	x.names.prefetchBucket(a.subjectHash)
+	x.grants.prefetchBucket(a.idHash)
+	for _, action := range a.actions {
+		x.chains.prefetchBucket(hashChain(a.subjectHash, a.rootHash, x.hashText(action), a.isSubtree))
+	}
+	if !record.Parent.IsZero() {
+		x.grants.prefetchBucket(x.hashSequence(record.Parent.sequence))
+	}
+}
+
+func (x *Index) storeGrant(a *addition, record *Record) {
 	if record.ID.sequence <= x.lastSequence {
 		panic(fmt.Sprintf("grant: %v is added out of ID order", record.ID))
 	}
 	x.lastSequence = record.ID.sequence
-	idHash := x.hashSequence(record.ID.sequence)
-	x.grants.prefetchBucket(idHash)
 
-	var key chainKey
-	key.root, key.isSubtree = splitPattern(record.Resource)
-	subjectHash, rootHash := x.hashText(record.Subject), x.hashText(key.root)
-	actions := selectChainActions(record.Actions)
-	for _, action := range actions {
-		x.chains.prefetchBucket(hashChain(subjectHash, rootHash, x.hashText(action), key.isSubtree))
-	}
-
+	expiresAt := record.ExpiresAt
 	var parentReference reference
 	if !record.Parent.IsZero() {
 		if parentReference = x.findGrant(record.Parent); parentReference == 0 {
@@ -87,16 +127,16 @@ func (x *Index) Add(record Record) {
 		parent := x.getGrant(parentReference)
 		parent.hasChildren, x.getName(parent.subject).hasDelegated = true, true
 		// Reclaim's memory safety depends on this bound, so it is not left to the caller.
-		record.ExpiresAt = min(record.ExpiresAt, parent.expiresAt)
+		expiresAt = min(expiresAt, parent.expiresAt)
 	}
-	key.subject = x.acquireName(record.Subject, subjectHash)
+	key := chainKey{subject: x.acquireName(record.Subject, a.subjectHash), isSubtree: a.isSubtree, root: a.root}
 
-	ref := x.arena.allocateBlock(getGrantBlockBytes(len(actions), len(key.root))) + reference(len(actions))*linkWords
+	ref := x.arena.allocateBlock(getGrantBlockBytes(len(a.actions), len(key.root))) + reference(len(a.actions))*linkWords
 	grant := x.getGrant(ref)
 	grant.sequence, grant.salt = record.ID.sequence, record.ID.salt
-	grant.notBefore, grant.expiresAt = record.NotBefore, record.ExpiresAt
+	grant.notBefore, grant.expiresAt = record.NotBefore, expiresAt
 	grant.subject, grant.parent = key.subject, parentReference
-	grant.rootLength, grant.isSubtree, grant.actionCount = uint16(len(key.root)), key.isSubtree, uint8(len(actions))
+	grant.rootLength, grant.isSubtree, grant.actionCount = uint16(len(key.root)), key.isSubtree, uint8(len(a.actions))
 	copy(grant.getRootBytes(), key.root)
 	if record.RevokedIndex != 0 {
 		grant.revocation.Store(stateMarked | record.RevokedIndex)
@@ -104,9 +144,9 @@ func (x *Index) Add(record Record) {
 	x.retainSubjectMark(grant)
 	grant.nextExpiring = x.expiries.pushGrant(grant.expiresAt, ref)
 
-	for distance, action := range actions {
+	for distance, action := range a.actions {
 		actionHash := x.hashText(action)
-		key.action, key.hash = action, hashChain(subjectHash, rootHash, actionHash, key.isSubtree)
+		key.action, key.hash = action, hashChain(a.subjectHash, a.rootHash, actionHash, key.isSubtree)
 		x.addPatternLength(&key)
 		linkReference := getLinkReference(ref, distance)
 		added := x.getLink(linkReference)
@@ -114,7 +154,7 @@ func (x *Index) Add(record Record) {
 		added.packed = uint32(distance)<<bucketHashBits | uint32(key.hash)&(1<<bucketHashBits-1)
 		x.appendLink(&key, linkReference)
 	}
-	x.grants.insertEntry(idHash, ref)
+	x.grants.insertEntry(a.idHash, ref)
 	x.growCheckpoints(int(x.grantCount.Add(1)))
 	if len(x.arena.retired) >= recycleThreshold {
 		x.arena.recycleBlocks(&x.readers)

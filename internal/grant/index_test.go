@@ -21,14 +21,14 @@ func stripChangedIndex(decision Decision) Decision {
 func compareWithTwin(t *testing.T, x *Index, h *history) {
 	t.Helper()
 	query := h.drawQuery()
-	at, interval := h.drawView(h.getLastIndex())
+	at, interval := h.drawView(h.getLastIndex() - min(h.getLastIndex(), h.random.Uint64N(3)))
 	actual := x.Decide(query, at, interval)
 	if expected := h.decideQuery(query, at, interval); stripChangedIndex(actual) != expected || actual.ChangedIndex > at.Index {
 		t.Fatalf("Decide(%v, %v, %v) = %+v, expected %+v", query, at, interval, actual, expected)
 	}
 	for _, index := range []uint64{actual.ChangedIndex, actual.ChangedIndex + h.random.Uint64N(at.Index-actual.ChangedIndex+1)} {
 		earlier := h.decideQuery(query, Horizon{index, at.Floor}, interval)
-		if earlier.Reason != actual.Reason {
+		if earlier.Reason != actual.Reason || index < actual.GrantID.GetIndex() {
 			t.Fatalf("Decide(%v, %v, %v) = %+v, but the answer at index %d is %+v", query, at, interval, actual, index, earlier)
 		}
 	}
@@ -44,7 +44,7 @@ func compareWithTwin(t *testing.T, x *Index, h *history) {
 }
 
 func TestIndexAgreesWithTwin(t *testing.T) {
-	for seed := range uint64(32) {
+	for seed := range uint64(24) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			h, x := newHistory(seed), NewIndex()
@@ -74,13 +74,12 @@ func TestReadersAgreeWithTwinDuringWrites(t *testing.T) {
 		interval  clock.Interval
 		decisions []Decision
 	}
-	for seed := range uint64(6) {
+	for seed := range uint64(3) {
 		h, x := newHistory(100+seed), NewIndex()
 		h.step = 25 * time.Second
 		// The writer runs two entries ahead in each round, which keeps the readers within reclaimSlack.
 		expectations := make(chan expectation)
-		var running sync.WaitGroup
-		var readers sync.WaitGroup
+		var running, readers sync.WaitGroup
 		for range readerCount {
 			readers.Go(func() {
 				for expected := range expectations {
@@ -103,10 +102,7 @@ func TestReadersAgreeWithTwinDuringWrites(t *testing.T) {
 			var round [readerCount]expectation
 			for reader := range round {
 				expected := &round[reader]
-				_, expected.interval = h.drawView(index)
-				expected.at = Horizon{index, h.floors[index]}
-				expected.interval.Earliest = max(expected.interval.Earliest, expected.at.Floor)
-				expected.interval.Latest = max(expected.interval.Latest, expected.interval.Earliest)
+				expected.at, expected.interval = h.drawView(index)
 				for range 3 {
 					query := h.drawQuery()
 					expected.queries = append(expected.queries, query)

@@ -207,7 +207,9 @@ func (t *table) splitBucket() {
 	}
 	t.compactOverflow(source)
 
-	// The next split reads the hash of every entry in the next bucket.
+	// Buckets split in order, and a split reads the hash of each entry in its source.
+	prefetch(unsafe.Pointer(target), cacheLineBytes)
+	prefetch(unsafe.Pointer(source), 2*cacheLineBytes)
 	for b := t.getBucket((number + 1) & (splitBit - 1)); b != nil; b = t.getOverflow(b) {
 		for slot := range slotsPerBucket {
 			if entry := reference(b.entries[slot].Load()); entry != 0 {

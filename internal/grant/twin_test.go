@@ -116,9 +116,8 @@ func (h *history) drawQuery() Query {
 	return Query{fmt.Sprint("n", h.random.IntN(h.subjectCount)), fmt.Sprint("n", h.random.IntN(h.actionCount)), path}
 }
 
-// drawView returns a horizon up to two steps behind index, and an interval for it.
+// drawView returns the horizon at index and a random interval for it.
 func (h *history) drawView(index uint64) (Horizon, clock.Interval) {
-	index -= min(index, uint64(h.random.IntN(3)))
 	earliest := h.floors[index].Add(h.drawDuration(pickOne(h.random, 0, 2, 30)))
 	return Horizon{index, h.floors[index]}, clock.Interval{Earliest: earliest, Latest: earliest.Add(h.drawDuration(2))}
 }
@@ -185,11 +184,15 @@ func (h *history) appendEntry() (writes []func(*Index)) {
 	return append(writes, func(x *Index) { x.Reclaim(floor, budget) })
 }
 
-// loadIndex builds an Index as a restart does, with the subject marks at random points among the grants.
+// loadIndex builds an Index as a restart does, with the subject marks shuffled among the grants.
 func (h *history) loadIndex() *Index {
-	var writes []func(*Index)
+	var records []Record
 	for _, grant := range h.grants {
-		writes = append(writes, func(x *Index) { x.Add(grant.Record) })
+		records = append(records, grant.Record)
+	}
+	var writes []func(*Index)
+	for batch := range slices.Chunk(records, 1+h.random.IntN(40)) {
+		writes = append(writes, func(x *Index) { x.AddBatch(batch) })
 	}
 	for _, position := range h.random.Perm(len(h.subjectMarks)) {
 		writes = slices.Insert(writes, pickOne(h.random, 0, len(writes), h.random.IntN(len(writes))), h.subjectMarks[position])
