@@ -12,10 +12,25 @@ func NewRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
+	addCommandGroup(root, "Permissions:",
+		newGrantCommand(), newDelegateCommand(), newRevokeCommand(), newRevokeSubjectCommand(), newBatchCommand(),
+		newCheckCommand(), newExplainCommand(), newGetCommand(), newListCommand(), newOperationIDCommand(),
+	)
+	addCommandGroup(root, "Administration:",
+		newStatusCommand(), newRoleCommand(), newCertificateCommand(), newNodeCommand(), newRecoverCommand(),
+	)
 	root.AddCommand(
-		newOperationIDCommand(),
 		newServeCommand(), newWitnessCommand(),
-		newInitCommand(), newDevCommand(), newDemoCommand(),
+		newInitCommand(), newDevCommand(), newDemoCommand(), newBenchCommand(),
 	)
 	return root
+}
+
+// addCommandGroup adds commands under one heading of the help text.
+func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
 }

@@ -97,12 +97,16 @@ func getOperationID(request *pb.Write) string {
 	return outer.Get(field).Message().Interface().(interface{ GetOperationId() string }).GetOperationId()
 }
 
+// IsOutcomeUnknown reports whether a write that failed this way may still take effect, at any later time.
+func IsOutcomeUnknown(failure *apierror.Error) bool {
+	return slices.Contains([]codes.Code{codes.Unavailable, codes.DeadlineExceeded, codes.Canceled, codes.Internal, codes.Unknown}, failure.Code)
+}
+
 func classifyOutcome(failure *pb.Error) outcome {
 	if failure == nil {
 		return succeeded
 	}
-	switch apierror.FromProto(failure).Code {
-	case codes.Unavailable, codes.DeadlineExceeded, codes.Canceled, codes.Internal, codes.Unknown:
+	if IsOutcomeUnknown(apierror.FromProto(failure)) {
 		return unknown
 	}
 	switch failure.GetReason() {

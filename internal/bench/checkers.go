@@ -1,0 +1,170 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net/http"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/apierror"
+)
+
+const (
+	// maxJSONConnections is per checker and replica. HTTP/1.1 opens one beyond the first only when calls overlap.
+	maxJSONConnections = 4
+	maxBatchSize       = 1000
+	batchWorkerCount   = 2
+)
+
+// jsonChecker is a plain HTTPS client that takes its site's replicas in turn, without failover.
+type jsonChecker struct {
+	httpClient *http.Client
+	urls       []string
+	callCount  atomic.Uint64
+}
+
+func connectJSONChecker(ctx context.Context, urls []string, tlsConfig *tls.Config) (Checker, error) {
+	transport := &http.Transport{TLSClientConfig: tlsConfig.Clone(), MaxConnsPerHost: maxJSONConnections, MaxIdleConnsPerHost: maxJSONConnections, DisableCompression: true}
+	c := &jsonChecker{httpClient: &http.Client{Transport: transport}, urls: urls}
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	for _, url := range urls {
+		if _, _, err := c.sendRequest(ctx, http.MethodGet, url+"/healthz", nil); err != nil {
+			return nil, errors.Join(err, c.Close())
+		}
+	}
+	return c, nil
+}
+
+func (c *jsonChecker) CheckAsync(query client.Query, done func(client.Decision, error)) {
+	go func() { done(c.sendCheck(query)) }()
+}
+
+func (c *jsonChecker) Close() error {
+	c.httpClient.CloseIdleConnections()
+	return nil
+}
+
+func (c *jsonChecker) sendCheck(query client.Query) (client.Decision, error) {
+	request := &pb.CheckRequest{Subject: query.Subject, Action: query.Action, Resource: query.Resource}
+	if query.Quorum {
+		request.Consistency = pb.Consistency_CONSISTENCY_QUORUM
+	}
+	body, err := protojson.Marshal(request)
+	if err != nil {
+		return client.Decision{}, err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), checkTimeout)
+	defer cancel()
+	statusCode, body, err := c.sendRequest(ctx, http.MethodPost, c.urls[c.callCount.Add(1)%uint64(len(c.urls))]+"/v1/check", body)
+	if err != nil {
+		return client.Decision{}, apierror.New(apierror.Unreachable, "%v", err)
+	}
+	if statusCode != http.StatusOK {
+		failure := &pb.Error{}
+		if protojson.Unmarshal(body, failure) != nil || failure.GetReason() == "" {
+			return client.Decision{}, apierror.New(apierror.Internal, "HTTP status %d with body %q", statusCode, body)
+		}
+		return client.Decision{}, apierror.FromProto(failure)
+	}
+	response := &pb.CheckResponse{}
+	err = protojson.Unmarshal(body, response)
+	return client.Decision{
+		Allowed: response.GetAllowed(), Reason: response.GetReason(), GrantID: response.GetGrantId(), ExpiresAt: response.GetExpiresAt().AsTime(),
+		Index: response.GetIndex(), Earliest: response.GetInterval().GetEarliest().AsTime(), Latest: response.GetInterval().GetLatest().AsTime(),
+	}, err
+}
+
+func (c *jsonChecker) sendRequest(ctx context.Context, method, url string, body []byte) (statusCode int, responseBody []byte, err error) {
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
+	if err != nil {
+		return 0, nil, err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	response, err := c.httpClient.Do(request)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer response.Body.Close()
+	responseBody, err = io.ReadAll(response.Body)
+	return response.StatusCode, responseBody, err
+}
+
+// batchChecker sends whatever checks are waiting as one BatchCheck call, with no linger timer.
+type batchChecker struct {
+	sdk     *client.Client
+	queue   chan queuedCheck
+	workers sync.WaitGroup
+}
+
+type queuedCheck struct {
+	query client.Query
+	done  func(client.Decision, error)
+}
+
+var errBatchQueueFull = apierror.New(generatorLimit, "the queue of the batch checker is full")
+
+func newBatchChecker(sdk *client.Client) *batchChecker {
+	c := &batchChecker{sdk: sdk, queue: make(chan queuedCheck, batchWorkerCount*maxBatchSize)}
+	for range batchWorkerCount {
+		c.workers.Go(c.sendBatches)
+	}
+	return c
+}
+
+func (c *batchChecker) CheckAsync(query client.Query, done func(client.Decision, error)) {
+	select {
+	case c.queue <- queuedCheck{query, done}:
+	default:
+		done(client.Decision{}, errBatchQueueFull)
+	}
+}
+
+func (c *batchChecker) Close() error {
+	close(c.queue)
+	c.workers.Wait()
+	return c.sdk.Close()
+}
+
+func (c *batchChecker) sendBatches() {
+	var batch []queuedCheck
+	for first := range c.queue {
+		batch = c.appendWaiting(append(batch[:0], first))
+		queries := make([]client.Query, len(batch))
+		for i := range batch {
+			queries[i] = batch[i].query
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), checkTimeout)
+		decisions, err := c.sdk.BatchCheck(ctx, queries)
+		cancel()
+		if err != nil {
+			decisions = make([]client.Decision, len(batch))
+		}
+		for i := range batch {
+			batch[i].done(decisions[i], err)
+		}
+	}
+}
+
+func (c *batchChecker) appendWaiting(batch []queuedCheck) []queuedCheck {
+	for len(batch) < maxBatchSize {
+		select {
+		case next, isOpen := <-c.queue:
+			if !isOpen {
+				return batch
+			}
+			batch = append(batch, next)
+		default:
+			return batch
+		}
+	}
+	return batch
+}

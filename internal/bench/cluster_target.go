@@ -1,0 +1,186 @@
+package bench
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/config"
+)
+
+const connectTimeout = 30 * time.Second
+
+// ClusterOptions configures a ClusterTarget.
+type ClusterOptions struct {
+	// Description lists the replicas to use. The load authenticates as its admin.
+	Description config.Description
+	// Site, if set, is the only site with clients, as on one of several load machines.
+	Site string
+	// KeepRemoteStandby keeps connections to the other sites open, for runs with faults.
+	KeepRemoteStandby bool
+	// GetPID, if set, returns the local process of a node, whose CPU time and memory are then reported.
+	GetPID func(node string) (int, error)
+}
+
+// ClusterTarget is a running grantd cluster.
+type ClusterTarget struct {
+	options   ClusterOptions
+	tlsConfig *tls.Config
+	caller    string
+	sites     []Site
+	// statusClients has one client per node of the description.
+	statusClients []*client.Client
+}
+
+// NewClusterTarget does not wait for the cluster. Close the result.
+func NewClusterTarget(options ClusterOptions) (*ClusterTarget, error) {
+	description := options.Description
+	tlsConfig, err := client.NewTLSConfig(description.CAFile, description.Admin.CertFile, description.Admin.KeyFile)
+	if err != nil {
+		return nil, err
+	}
+	keyPair, err := tls.LoadX509KeyPair(description.Admin.CertFile, description.Admin.KeyFile)
+	if err != nil {
+		return nil, err
+	}
+	t := &ClusterTarget{options: options, tlsConfig: tlsConfig, caller: keyPair.Leaf.Subject.CommonName}
+	if uris := keyPair.Leaf.URIs; len(uris) == 1 && uris[0].Scheme == "spiffe" {
+		t.caller = uris[0].String()
+	}
+	for _, node := range description.Nodes {
+		if i := slices.IndexFunc(t.sites, func(site Site) bool { return site.Name == node.Site }); i >= 0 {
+			t.sites[i].ReplicaCount++
+		} else if options.Site == "" || options.Site == node.Site {
+			t.sites = append(t.sites, Site{node.Site, 1})
+		}
+		statusClient, err := client.New(client.Config{Endpoints: []client.Endpoint{{Address: node.GRPCAddress}}, TLSConfig: tlsConfig, DisableDiscovery: true})
+		if err != nil {
+			return nil, errors.Join(err, t.Close())
+		}
+		t.statusClients = append(t.statusClients, statusClient)
+	}
+	if len(t.sites) == 0 {
+		return nil, errors.Join(fmt.Errorf("the cluster has no node at site %q", options.Site), t.Close())
+	}
+	return t, nil
+}
+
+// Close closes the connections that SampleServers uses.
+func (t *ClusterTarget) Close() (err error) {
+	for _, statusClient := range t.statusClients {
+		err = errors.Join(err, statusClient.Close())
+	}
+	return err
+}
+
+// GetSites implements Target.
+func (t *ClusterTarget) GetSites() []Site { return t.sites }
+
+// GetCaller implements Target.
+func (t *ClusterTarget) GetCaller() string { return t.caller }
+
+func (t *ClusterTarget) connectClient(ctx context.Context, site string, isUnary bool) (*client.Client, error) {
+	settings := client.Config{
+		Site: site, TLSConfig: t.tlsConfig, DisableDiscovery: true, DisableRemoteStandby: !t.options.KeepRemoteStandby,
+		UnaryChecks: isUnary, CheckTimeout: checkTimeout,
+	}
+	for _, node := range t.options.Description.Nodes {
+		settings.Endpoints = append(settings.Endpoints, client.Endpoint{Address: node.GetGRPCAddress(site), Site: node.Site})
+	}
+	sdk, err := client.New(settings)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	if err := sdk.WaitUntilReady(ctx); err != nil {
+		return nil, errors.Join(err, sdk.Close())
+	}
+	return sdk, nil
+}
+
+// NewChecker implements Target.
+func (t *ClusterTarget) NewChecker(ctx context.Context, site string, transport Interface) (Checker, error) {
+	if transport == InterfaceJSON {
+		var urls []string
+		for _, node := range t.options.Description.Nodes {
+			if node.Site == site {
+				urls = append(urls, node.HTTPURL)
+			}
+		}
+		return connectJSONChecker(ctx, urls, t.tlsConfig)
+	}
+	sdk, err := t.connectClient(ctx, site, transport != InterfaceSDK)
+	switch {
+	case err != nil:
+		return nil, err
+	case transport == InterfaceBatch:
+		return newBatchChecker(sdk), nil
+	default:
+		return sdk, nil
+	}
+}
+
+// NewWriter implements Target.
+func (t *ClusterTarget) NewWriter(ctx context.Context, site string) (Writer, error) {
+	sdk, err := t.connectClient(ctx, site, false)
+	if err != nil {
+		return nil, err
+	}
+	return sdkWriter{sdk}, nil
+}
+
+// SampleServers implements Target.
+func (t *ClusterTarget) SampleServers(ctx context.Context) []ServerSample {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	samples := make([]ServerSample, len(t.statusClients))
+	var samplers sync.WaitGroup
+	for i, node := range t.options.Description.Nodes {
+		samplers.Go(func() {
+			if t.options.GetPID != nil {
+				if pid, err := t.options.GetPID(node.Name); err == nil {
+					samples[i] = SampleProcess(pid)
+				}
+			}
+			samples[i].Name, samples[i].Site = node.Name, node.Site
+			if status, err := t.statusClients[i].GetStatus(ctx); err == nil {
+				samples[i].LeaseCheckCount, samples[i].QuorumCheckCount = status.GetLeaseCheckCount(), status.GetQuorumCheckCount()
+			}
+		})
+	}
+	samplers.Wait()
+	return samples
+}
+
+type sdkWriter struct{ *client.Client }
+
+// Write sends a single write through its own method, as an application would.
+func (w sdkWriter) Write(ctx context.Context, writes []*pb.Write) ([]*pb.WriteResult, error) {
+	if len(writes) > 1 {
+		response, err := w.BatchWrite(ctx, &pb.BatchWriteRequest{Writes: writes})
+		return response.GetResults(), err
+	}
+	var result *pb.WriteResult
+	var err error
+	switch operation := writes[0].GetOperation().(type) {
+	case *pb.Write_Grant:
+		result, err = w.Grant(ctx, operation.Grant)
+	case *pb.Write_Delegate:
+		result, err = w.Delegate(ctx, operation.Delegate)
+	case *pb.Write_Revoke:
+		result, err = w.Revoke(ctx, operation.Revoke)
+	case *pb.Write_RevokeSubject:
+		result, err = w.RevokeSubject(ctx, operation.RevokeSubject)
+	default:
+		err = apierror.NewInvalid("writes[0]", "%T is not part of any workload", operation)
+	}
+	return []*pb.WriteResult{result}, err
+}

@@ -1,0 +1,79 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	proxyCoreCount   = 2
+	minLoadCoreCount = 2
+)
+
+// CoreRange is Count consecutive CPUs from First. The zero value pins nothing.
+type CoreRange struct {
+	First int `json:"first"`
+	Count int `json:"count"`
+}
+
+// CoreLayout gives the servers, the delay proxy and the load generator their own CPUs.
+type CoreLayout struct {
+	Servers CoreRange `json:"servers"`
+	Proxy   CoreRange `json:"proxy"`
+	Load    CoreRange `json:"load"`
+}
+
+// PlanCores divides the CPUs from firstCore upward. The load gets the remainder, or at most
+// maxLoadCoreCount if that is positive. With too few CPUs it returns the zero layout.
+func PlanCores(firstCore, serverCoreCount, maxLoadCoreCount int) CoreLayout {
+	var allowed unix.CPUSet
+	if serverCoreCount == 0 || unix.SchedGetaffinity(0, &allowed) != nil {
+		return CoreLayout{}
+	}
+	availableCount := 0
+	for allowed.IsSet(firstCore + availableCount) {
+		availableCount++
+	}
+	loadCoreCount := availableCount - serverCoreCount - proxyCoreCount
+	if loadCoreCount < minLoadCoreCount {
+		return CoreLayout{}
+	}
+	if maxLoadCoreCount > 0 {
+		loadCoreCount = min(loadCoreCount, maxLoadCoreCount)
+	}
+	return CoreLayout{
+		Servers: CoreRange{firstCore, serverCoreCount},
+		Proxy:   CoreRange{firstCore + serverCoreCount, proxyCoreCount},
+		Load:    CoreRange{firstCore + serverCoreCount + proxyCoreCount, loadCoreCount},
+	}
+}
+
+// PinProcess restricts all threads of this process, and the children that it starts afterwards, to the range.
+func (r CoreRange) PinProcess() error {
+	if r.Count == 0 {
+		return nil
+	}
+	var cores unix.CPUSet
+	for offset := range r.Count {
+		cores.Set(r.First + offset)
+	}
+	// The second pass covers a thread that an unpinned thread started during the first.
+	for range 2 {
+		threads, err := procfs.AllThreads(os.Getpid())
+		if err != nil {
+			return err
+		}
+		for _, thread := range threads {
+			if err := unix.SchedSetaffinity(thread.PID, &cores); err != nil && !errors.Is(err, unix.ESRCH) {
+				return fmt.Errorf("pin the process to CPUs %d to %d: %w", r.First, r.First+r.Count-1, err)
+			}
+		}
+	}
+	runtime.GOMAXPROCS(r.Count)
+	return nil
+}

@@ -1,0 +1,155 @@
+package bench
+
+import "time"
+
+const mebibyte = 1 << 20
+
+// Measurement is the outcome of one load. Each latency at the top level is that of the worst site.
+// The check latencies cover uncontended checks, and the counts cover both classes.
+type Measurement struct {
+	DurationSeconds float64 `json:"duration_seconds"`
+	// ChecksPerSecond and WritesPerSecond leave out failed calls.
+	ChecksPerSecond  float64      `json:"checks_per_second"`
+	WritesPerSecond  float64      `json:"writes_per_second"`
+	CheckP50         Milliseconds `json:"check_p50_ms"`
+	CheckP99         Milliseconds `json:"check_p99_ms"`
+	CheckP999        Milliseconds `json:"check_p999_ms"`
+	WorstSecondP99   Milliseconds `json:"worst_second_p99_ms"`
+	ContendedP99     Milliseconds `json:"contended_check_p99_ms"`
+	GrantP99         Milliseconds `json:"grant_p99_ms"`
+	RevokeP99        Milliseconds `json:"revoke_p99_ms"`
+	RevokeMax        Milliseconds `json:"revoke_max_ms"`
+	LongestOutage    Milliseconds `json:"longest_outage_ms"`
+	CheckCount       uint64       `json:"check_count"`
+	FailedCheckCount uint64       `json:"failed_check_count"`
+	FailedWriteCount uint64       `json:"failed_write_count"`
+	// FailureCounts is keyed by call and reason. "check LATE" is an answer after 200 ms.
+	FailureCounts  map[string]uint64 `json:"failure_counts"`
+	DeniedShare    float64           `json:"denied_share"`
+	ContendedShare float64           `json:"contended_share"`
+	ServerUsage
+	Generator GeneratorUsage    `json:"generator"`
+	Sites     []SiteMeasurement `json:"sites"`
+}
+
+// ServerUsage is zero for what the target cannot sample.
+type ServerUsage struct {
+	// LeaseShare is the fraction of decided checks that needed no quorum round.
+	LeaseShare float64 `json:"lease_share"`
+	// CPUPerCheck divides all CPU time of the servers, including that for writes, by the checks sent.
+	CPUPerCheck float64 `json:"cpu_per_check_us"`
+	// PeakRSS is that of the largest server since it started.
+	PeakRSS float64 `json:"peak_rss_mib"`
+}
+
+// GeneratorUsage shows whether the generator limited the measurement.
+type GeneratorUsage struct {
+	// Lateness is the delay from the scheduled to the actual send, which every check latency includes.
+	Lateness  Latency `json:"lateness"`
+	CoreCount float64 `json:"busy_core_count"`
+	GCCount   uint32  `json:"gc_count"`
+}
+
+// SiteMeasurement is what the clients of one site saw.
+type SiteMeasurement struct {
+	Site           string       `json:"site"`
+	Checks         Latency      `json:"checks"`
+	Contended      Latency      `json:"contended_checks"`
+	Grants         Latency      `json:"grants"`
+	Revokes        Latency      `json:"revokes"`
+	Retries        Latency      `json:"retries"`
+	WorstSecondP99 Milliseconds `json:"worst_second_p99_ms"`
+	LongestOutage  Milliseconds `json:"longest_outage_ms"`
+	ServerUsage
+	Series []SecondMeasurement `json:"series"`
+}
+
+// SecondMeasurement covers the calls scheduled in one second.
+type SecondMeasurement struct {
+	Second           int          `json:"second"`
+	CheckCount       uint64       `json:"check_count"`
+	FailedCheckCount uint64       `json:"failed_check_count"`
+	CheckP50         Milliseconds `json:"check_p50_ms"`
+	CheckP99         Milliseconds `json:"check_p99_ms"`
+	RevokeMax        Milliseconds `json:"revoke_max_ms"`
+	RSS              float64      `json:"rss_mib"`
+}
+
+func newMeasurement(meters []*siteMeter, used usage, elapsed time.Duration) *Measurement {
+	m := &Measurement{DurationSeconds: max(elapsed, 0).Seconds(), FailureCounts: map[string]uint64{}}
+	var lateness histogram
+	var total siteUsage
+	var writeCount, deniedCount, contendedCount uint64
+	for _, meter := range meters {
+		servers := used.sites[meter.name]
+		site := newSiteMeasurement(meter, servers)
+		m.addSite(site)
+		for _, writes := range []Latency{site.Grants, site.Revokes, site.Retries} {
+			writeCount += writes.Count
+			m.FailedWriteCount += writes.FailedCount
+		}
+		for reason, count := range meter.failures {
+			m.FailureCounts[reason] += count
+		}
+		deniedCount += meter.deniedCount.Load()
+		contendedCount += site.Contended.Count
+		lateness.addHistogram(&meter.lateness)
+		total.cpuTime += servers.cpuTime
+		total.leaseCheckCount += servers.leaseCheckCount
+		total.quorumCheckCount += servers.quorumCheckCount
+		total.peakResidentBytes = max(total.peakResidentBytes, servers.peakResidentBytes)
+	}
+	m.ChecksPerSecond = divide(float64(m.CheckCount-m.FailedCheckCount), m.DurationSeconds)
+	m.WritesPerSecond = divide(float64(writeCount-m.FailedWriteCount), m.DurationSeconds)
+	m.DeniedShare, m.ContendedShare = divide(deniedCount, m.CheckCount), divide(contendedCount, m.CheckCount)
+	m.ServerUsage = total.summarize(m.CheckCount)
+	m.Generator = GeneratorUsage{lateness.summarize(), divide(used.generatorCPUTime.Seconds(), m.DurationSeconds), used.generatorGCCount}
+	return m
+}
+
+func (m *Measurement) addSite(site SiteMeasurement) {
+	m.Sites = append(m.Sites, site)
+	m.CheckP50, m.CheckP99, m.CheckP999 = max(m.CheckP50, site.Checks.P50), max(m.CheckP99, site.Checks.P99), max(m.CheckP999, site.Checks.P999)
+	m.WorstSecondP99, m.LongestOutage = max(m.WorstSecondP99, site.WorstSecondP99), max(m.LongestOutage, site.LongestOutage)
+	m.ContendedP99, m.GrantP99 = max(m.ContendedP99, site.Contended.P99), max(m.GrantP99, site.Grants.P99)
+	m.RevokeP99, m.RevokeMax = max(m.RevokeP99, site.Revokes.P99), max(m.RevokeMax, site.Revokes.Max)
+	m.CheckCount += site.Checks.Count + site.Contended.Count
+	m.FailedCheckCount += site.Checks.FailedCount + site.Contended.FailedCount
+}
+
+func newSiteMeasurement(meter *siteMeter, servers *siteUsage) SiteMeasurement {
+	site := SiteMeasurement{
+		Site: meter.name, Contended: meter.contended.summarize(), Grants: meter.grants.summarize(), Retries: meter.retries.summarize(),
+		LongestOutage: toMilliseconds(meter.getLongestOutage()),
+	}
+	var total secondMeter
+	for i := range meter.seconds {
+		second := &meter.seconds[i]
+		total.checks.addHistogram(&second.checks)
+		total.revokes.addHistogram(&second.revokes)
+		checks := second.checks.summarize()
+		site.WorstSecondP99 = max(site.WorstSecondP99, checks.P99)
+		site.Series = append(site.Series, SecondMeasurement{
+			i, checks.Count, checks.FailedCount, checks.P50, checks.P99, second.revokes.summarize().Max, divide(servers.residentBytes[i], mebibyte),
+		})
+	}
+	site.Checks, site.Revokes = total.checks.summarize(), total.revokes.summarize()
+	site.ServerUsage = servers.summarize(site.Checks.Count + site.Contended.Count)
+	return site
+}
+
+func (u *siteUsage) summarize(checkCount uint64) ServerUsage {
+	return ServerUsage{
+		LeaseShare:  divide(u.leaseCheckCount, u.leaseCheckCount+u.quorumCheckCount),
+		CPUPerCheck: divide(uint64(u.cpuTime.Microseconds()), checkCount),
+		PeakRSS:     divide(u.peakResidentBytes, mebibyte),
+	}
+}
+
+// divide returns 0 for a zero divisor, because JSON has no NaN.
+func divide[T uint64 | float64](dividend, divisor T) float64 {
+	if divisor == 0 {
+		return 0
+	}
+	return float64(dividend) / float64(divisor)
+}

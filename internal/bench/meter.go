@@ -1,0 +1,121 @@
+package bench
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"polaris.example/grantd/internal/history"
+)
+
+// outageResolution is the width of the time slots from which outages are derived.
+const outageResolution = history.Time(time.Millisecond)
+
+const (
+	slotHasSuccess uint32 = 1 << iota
+	slotHasFailure
+)
+
+// window is the schedule of one load. Only calls scheduled in [start, end) are measured.
+type window struct{ warmUpStart, start, end history.Time }
+
+func newWindow(warmUpStart history.Time, warmUp, duration time.Duration) window {
+	start := warmUpStart + history.Time(warmUp)
+	return window{warmUpStart, start, start + history.Time(duration)}
+}
+
+func (w window) getSecondCount() int { return int((w.end-w.start-1)/history.Time(time.Second)) + 1 }
+
+// siteMeter collects the latencies of one site. It attributes each call to its scheduled time.
+type siteMeter struct {
+	window
+	name                string
+	seconds             []secondMeter
+	slots               []atomic.Uint32
+	contended, lateness histogram
+	grants, retries     histogram
+	deniedCount         atomic.Uint64
+
+	failureMutex sync.Mutex
+	failures     map[string]uint64
+}
+
+type secondMeter struct{ checks, revokes histogram }
+
+func newSiteMeter(name string, w window) *siteMeter {
+	return &siteMeter{
+		window: w, name: name, failures: map[string]uint64{},
+		seconds: make([]secondMeter, w.getSecondCount()),
+		slots:   make([]atomic.Uint32, (w.end-w.start)/outageResolution+1),
+	}
+}
+
+func (m *siteMeter) getSecond(scheduled history.Time) *secondMeter {
+	return &m.seconds[(scheduled-m.start)/history.Time(time.Second)]
+}
+
+func (m *siteMeter) addLateness(scheduled, sent history.Time) {
+	if scheduled >= m.start {
+		m.lateness.addCall(time.Duration(sent-scheduled), false)
+	}
+}
+
+func (m *siteMeter) addCheck(scheduled history.Time, latency time.Duration, failure string, isAllowed, isContended bool) {
+	if scheduled < m.start {
+		return
+	}
+	if failure == "" && !isAllowed {
+		m.deniedCount.Add(1)
+	}
+	if failure == "" && !isContended && latency > checkDeadline {
+		failure = "LATE"
+	}
+	m.addFailure("check", failure)
+	if isContended {
+		m.contended.addCall(latency, failure != "")
+		return
+	}
+	m.getSecond(scheduled).checks.addCall(latency, failure != "")
+	state := slotHasSuccess
+	if failure != "" {
+		state = slotHasFailure
+	}
+	if slot := &m.slots[(scheduled-m.start)/outageResolution]; slot.Load()&state == 0 {
+		slot.Or(state)
+	}
+}
+
+func (m *siteMeter) addWrite(scheduled history.Time, latency time.Duration, class writeClass, failure string) {
+	if scheduled < m.start {
+		return
+	}
+	m.addFailure("write", failure)
+	histograms := [writeClassCount]*histogram{grantClass: &m.grants, revokeClass: &m.getSecond(scheduled).revokes, retryClass: &m.retries}
+	histograms[class].addCall(latency, failure != "")
+}
+
+func (m *siteMeter) addFailure(call, reason string) {
+	if reason == "" {
+		return
+	}
+	m.failureMutex.Lock()
+	defer m.failureMutex.Unlock()
+	m.failures[call+" "+reason]++
+}
+
+// getLongestOutage returns the longest span from a failed check to the last one before a success.
+func (m *siteMeter) getLongestOutage() time.Duration {
+	longest, firstFailure := 0, -1
+	for i := range m.slots {
+		switch state := m.slots[i].Load(); {
+		case state&slotHasSuccess != 0:
+			firstFailure = -1
+		case state&slotHasFailure != 0:
+			if firstFailure < 0 {
+				firstFailure = i
+			}
+			longest = max(longest, i-firstFailure+1)
+		}
+	}
+	return time.Duration(longest) * time.Duration(outageResolution)
+}

@@ -1,0 +1,83 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+)
+
+// WriteText prints the result as tables. Latencies are in milliseconds.
+func (r *Result) WriteText(output io.Writer) error {
+	w := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(w, "%s on %s through %s: %d grants (loaded in %.1f s), %d connections, %.0f s\n",
+		r.Workload, r.Target, r.Interface, r.GrantCount, r.LoadSeconds, r.ConnectionCount, r.DurationSeconds)
+	fmt.Fprintf(w, "%.0f checks/s (%.1f%% denied, %.2f%% contended), %.0f writes/s\n\n", r.ChecksPerSecond, 100*r.DeniedShare, 100*r.ContendedShare, r.WritesPerSecond)
+
+	fmt.Fprintln(w, "SITE\tCALLS\tCOUNT\tFAILED\tP50 MS\tP99 MS\tP99.9 MS\tMAX MS")
+	for _, site := range r.Sites {
+		names := []string{"checks", "contended checks", "grants", "revokes", "retries"}
+		for i, l := range []Latency{site.Checks, site.Contended, site.Grants, site.Revokes, site.Retries} {
+			fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%.2f\t%.2f\t%.2f\t%.2f\n", site.Site, names[i], l.Count, l.FailedCount, l.P50, l.P99, l.P999, l.Max)
+		}
+	}
+	fmt.Fprintln(w, "\nSITE\tWORST 1 S P99 MS\tLONGEST OUTAGE MS\tLEASE PATH\tCPU µS/CHECK\tPEAK RSS MIB")
+	for _, site := range r.Sites {
+		fmt.Fprintf(w, "%s\t%.2f\t%.0f\t%.2f%%\t%.1f\t%.0f\n", site.Site, site.WorstSecondP99, site.LongestOutage, 100*site.LeaseShare, site.CPUPerCheck, site.PeakRSS)
+	}
+	if len(r.Saturation) > 0 {
+		fmt.Fprintln(w, "\nINTERFACE\tCHECKS/S WITH P99 UNDER 10 MS")
+	}
+	for _, found := range r.Saturation {
+		fmt.Fprintf(w, "%s\t%.0f\n", found.Interface, found.ChecksPerSecond)
+	}
+	r.writeFaults(w)
+
+	fmt.Fprintln(w)
+	for _, reason := range slices.Sorted(maps.Keys(r.FailureCounts)) {
+		fmt.Fprintf(w, "failed: %d × %s\n", r.FailureCounts[reason], reason)
+	}
+	lateness := r.Generator.Lateness
+	fmt.Fprintf(w, "generator: lateness p50 %.3f ms, p99 %.3f ms, p99.9 %.3f ms; %.1f cores busy; %d garbage collections\n",
+		lateness.P50, lateness.P99, lateness.P999, r.Generator.CoreCount, r.Generator.GCCount)
+	fmt.Fprintf(w, "worst site: check p99 %.2f ms, revoke p99 %.1f ms; %d failed checks\n", r.CheckP99, r.RevokeP99, r.FailedCheckCount)
+	if err := w.Flush(); err != nil {
+		return err
+	}
+	return r.Verdict.WriteText(output)
+}
+
+func (r *Result) writeFaults(w io.Writer) {
+	if len(r.Faults) > 0 {
+		fmt.Fprintln(w, "\nFAULT\tNODES\tAT S\tRECOVERY S\tFAILED CHECKS\tWORST 1 S P99 MS\tSLOWEST REVOKE MS")
+	}
+	for _, fault := range r.Faults {
+		var worst SecondMeasurement
+		for _, site := range r.Sites {
+			for _, second := range site.Series {
+				if second.Second >= int(fault.StartSecond) && second.Second <= int(fault.RecoveredSecond) {
+					worst.FailedCheckCount += second.FailedCheckCount
+					worst.CheckP99, worst.RevokeMax = max(worst.CheckP99, second.CheckP99), max(worst.RevokeMax, second.RevokeMax)
+				}
+			}
+		}
+		fmt.Fprintf(w, "%s\t%s\t%.1f\t%.1f\t%d\t%.1f\t%.0f\n", fault.Name, strings.Join(fault.Nodes, ","),
+			fault.StartSecond, fault.RecoveredSecond-fault.RepairSecond, worst.FailedCheckCount, worst.CheckP99, worst.RevokeMax)
+	}
+	if len(r.SkippedFaults) > 0 {
+		fmt.Fprintf(w, "skipped because the run ended first: %s\n", strings.Join(r.SkippedFaults, ", "))
+	}
+}
+
+// WriteText prints the earliest violations and a summary line.
+func (v *Verdict) WriteText(output io.Writer) error {
+	summary := "verdict: not judged"
+	if v.IsJudged {
+		summary = fmt.Sprintf("verdict: %d violations in %d checks, %d writes (%d with unknown outcome) and %d reads; %.0f MiB judged in %.1f s",
+			v.ViolationCount, v.JudgedCheckCount, v.JudgedWriteCount, v.UnknownWriteCount, v.JudgedReadCount, v.HistorySize, v.JudgeSeconds)
+	}
+	_, err := fmt.Fprintln(output, strings.Join(append(slices.Clone(v.Violations), summary), "\n"))
+	return err
+}

@@ -1,0 +1,144 @@
+package bench
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+)
+
+// Lifetime is one class of the validity that grants are issued with.
+type Lifetime struct {
+	Share    float64
+	Duration time.Duration
+}
+
+// Workload describes data and traffic. Start from NewWorkload.
+type Workload struct {
+	Name string
+	// GrantCount is the number of live grants at the start.
+	GrantCount int
+	Lifetimes  []Lifetime
+	// Duration is the measured time, which follows WarmUp. For saturation it is that of one step.
+	Duration, WarmUp time.Duration
+	// CheckRate and WriteRate are per second, over all sites.
+	CheckRate, WriteRate float64
+	// ContendedShare is the fraction of checks aimed at a write in flight.
+	ContendedShare float64
+	// StormRate is the rate of extra grants that are issued in one window and expire in a later one.
+	StormRate float64
+
+	Interface Interface
+	// ConnectionCount is the number of connections for checks, over all sites.
+	ConnectionCount int
+	// QuorumShare is the fraction of checks with CONSISTENCY_QUORUM.
+	QuorumShare float64
+	Seed        uint64
+}
+
+// The names of the workloads.
+const (
+	Polaris    = "polaris"
+	Storm      = "storm"
+	Failover   = "failover"
+	Polaris10x = "polaris-10x"
+	Saturation = "saturation"
+)
+
+// WorkloadNames lists the arguments of NewWorkload.
+var WorkloadNames = []string{Polaris, Storm, Failover, Polaris10x, Saturation}
+
+const (
+	// maxGrantCount keeps grant numbers within 32 bits.
+	maxGrantCount = 1 << 30
+	maxDuration   = 24 * time.Hour
+	maxRate       = 1e8
+)
+
+// NewWorkload returns a named workload at full size.
+func NewWorkload(name string) (Workload, error) {
+	w := Workload{
+		Name:       name,
+		GrantCount: 3_000_000,
+		Lifetimes:  []Lifetime{{0.7, 15 * time.Minute}, {0.2, time.Hour}, {0.094, 12 * time.Hour}, {0.006, 7 * 24 * time.Hour}},
+		Duration:   time.Minute, WarmUp: 2 * time.Second,
+		CheckRate: 40_000, WriteRate: 400, ContendedShare: 0.002,
+		Interface: InterfaceSDK, ConnectionCount: 5000, Seed: 1,
+	}
+	switch name {
+	case Polaris:
+	case Storm:
+		w.Duration, w.StormRate = 4*time.Minute, 200_000.0/60
+	case Failover:
+		w.Duration = 5 * time.Minute
+	case Polaris10x:
+		w.GrantCount, w.CheckRate, w.WriteRate = 30_000_000, 400_000, 4000
+	case Saturation:
+		// An empty Interface selects all, and CheckRate is that of the first step.
+		w.Duration, w.WarmUp, w.Interface, w.CheckRate, w.ConnectionCount = 2*time.Second, 500*time.Millisecond, "", 10_000, 16
+	default:
+		return w, fmt.Errorf("workload %q is unknown: expected one of %q", name, WorkloadNames)
+	}
+	return w, nil
+}
+
+// Validate names the first parameter that is out of range.
+func (w *Workload) Validate() error {
+	switch {
+	case w.GrantCount < 1 || w.GrantCount > maxGrantCount:
+		return fmt.Errorf("grant count %d is out of range: expected 1 to %d", w.GrantCount, maxGrantCount)
+	case w.Duration <= 0 || w.Duration > maxDuration:
+		return fmt.Errorf("duration %s is out of range: expected a positive value up to %s", w.Duration, maxDuration)
+	case !(w.CheckRate > 0 && w.CheckRate <= maxRate):
+		return fmt.Errorf("check rate %v is out of range: expected a positive value up to %v", w.CheckRate, maxRate)
+	case !(w.WriteRate >= 0 && w.WriteRate <= maxRate) || w.getCapacity() > maxGrantCount:
+		return fmt.Errorf("write rate %v is out of range: expected 0 or more, and at most %d grants in all", w.WriteRate, maxGrantCount)
+	case w.ConnectionCount < 1:
+		return fmt.Errorf("connection count %d is out of range: expected 1 or more", w.ConnectionCount)
+	}
+	switch w.Interface {
+	case InterfaceSDK, InterfaceGRPC, InterfaceJSON, InterfaceBatch:
+	default:
+		if w.Interface != "" || w.Name != Saturation {
+			return fmt.Errorf("interface %q is unknown: expected sdk, grpc, json or batch", w.Interface)
+		}
+	}
+	return nil
+}
+
+// getCapacity bounds the number of grants that a run creates, with slack for Poisson noise.
+func (w *Workload) getCapacity() int {
+	seconds := (w.WarmUp + w.Duration).Seconds()
+	if w.Name == Saturation {
+		seconds *= maxStepCount * float64(len(saturationInterfaces))
+	}
+	return w.GrantCount + int(1.1*(w.WriteRate*seconds+w.StormRate*w.getStormWindow().Seconds())) + 1000
+}
+
+// getStormWindow is one minute, or less in a short run.
+func (w *Workload) getStormWindow() time.Duration { return min(time.Minute, w.Duration/4) }
+
+func (w *Workload) drawLifetime(random *rand.Rand) time.Duration {
+	return w.drawWeightedLifetime(random, func(l Lifetime) float64 { return l.Share })
+}
+
+// drawRemainingLifetime samples the steady state: a class is live in proportion to
+// its share times its duration, and a live grant's age is uniform. Preloaded grants
+// therefore expire at the rate at which a long-running cluster would issue them.
+func (w *Workload) drawRemainingLifetime(random *rand.Rand) time.Duration {
+	lifetime := w.drawWeightedLifetime(random, func(l Lifetime) float64 { return l.Share * l.Duration.Seconds() })
+	return 1 + time.Duration(random.Int64N(int64(lifetime)))
+}
+
+func (w *Workload) drawWeightedLifetime(random *rand.Rand, getWeight func(Lifetime) float64) time.Duration {
+	var total float64
+	for _, lifetime := range w.Lifetimes {
+		total += getWeight(lifetime)
+	}
+	remaining := random.Float64() * total
+	for _, lifetime := range w.Lifetimes {
+		if remaining -= getWeight(lifetime); remaining < 0 {
+			return lifetime.Duration
+		}
+	}
+	return w.Lifetimes[0].Duration
+}

@@ -1,0 +1,178 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"polaris.example/grantd/internal/bench"
+	"polaris.example/grantd/internal/devcluster"
+)
+
+// minBenchConnections is the lower limit when --grants scales the default of --connections.
+const minBenchConnections = 20
+
+type benchFlags struct {
+	setup   bench.Setup
+	options bench.Options
+	// overrides holds the workload flags. Only those that were given apply.
+	overrides                 bench.Workload
+	workloadName, consistency string
+	roundTrips                []time.Duration
+	isJSON                    bool
+}
+
+func newBenchCommand() *cobra.Command {
+	var values benchFlags
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Measure a cluster under open-loop load, and judge every answer",
+		Long: "Measure a cluster under open-loop load, and judge every answer.\n" +
+			"Without --directory it starts a dev cluster in a temporary directory. Progress goes to standard error.\n" +
+			"A failed check has infinite latency, which JSON shows as 1e9. The exit status is 1 after a violation.",
+		Example: "  grantd bench --workload polaris --grants 100000 --duration 20s\n  grantd bench --workload saturation --target noop --json",
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return values.runBenchmark(command) },
+	}
+	flags, overrides := command.Flags(), &values.overrides
+	flags.StringVar(&values.workloadName, "workload", bench.Polaris, "one of "+strings.Join(bench.WorkloadNames, ", "))
+	flags.StringVar(&values.options.TargetName, "target", bench.TargetGrantd, "grantd, or noop for the same transports without a replica")
+	flags.BoolVar(&values.isJSON, "json", false, "print one JSON object, with a series per second")
+
+	flags.IntVar(&overrides.GrantCount, "grants", 0, "the number of live grants (default: the workload's)")
+	flags.DurationVar(&overrides.Duration, "duration", 0, "the measured time, or that of one saturation step (default: the workload's)")
+	flags.Float64Var(&overrides.CheckRate, "check-rate", 0, "checks per second over all sites (default: the workload's)")
+	flags.Float64Var(&overrides.WriteRate, "write-rate", 0, "writes per second over all sites (default: the workload's)")
+	flags.StringVar((*string)(&overrides.Interface), "interface", "", "sdk (stream), grpc (unary), json or batch (default: sdk, and all for saturation)")
+	flags.IntVar(&overrides.ConnectionCount, "connections", 0, "connections for checks over all sites (default: the workload's, scaled down with --grants)")
+	flags.StringVar(&values.consistency, "consistency", "default", "default or quorum")
+	flags.Uint64Var(&overrides.Seed, "seed", 1, "the seed of the data and the arrivals")
+
+	flags.StringVar(&values.setup.Directory, "directory", "", "use the running cluster that `D`/cluster.json describes")
+	flags.StringVar(&values.setup.Site, "site", "", "run only the clients of this site, at the full rates")
+	flags.StringVar(&values.options.HistoryFile, "history", "", "save every request and answer to `FILE`, for \"bench judge\"")
+	flags.DurationVar(&values.options.ClockError, "clock-error", time.Millisecond, "how far this machine's clock can be from true time")
+
+	flags.DurationSliceVar(&values.roundTrips, "rtt", devcluster.DefaultRoundTrips[:], "the round trips between sites, as `A-B,B-C,A-C`")
+	flags.BoolVar(&values.setup.DisableLeases, "disable-leases", false, "start replicas that take a quorum round for every check")
+	flags.IntVar(&values.setup.FirstCore, "first-core", 0, "the first CPU to use: replicas, then the delay proxy, then the load")
+	flags.IntVar(&values.setup.CoresPerReplica, "replica-cores", 2, "CPUs per replica; nothing is pinned with 0 or with too few CPUs (8 for polaris-10x)")
+	flags.IntVar(&values.setup.LoadCoreCount, "load-cores", 0, "the most CPUs for the load generator (default: all that remain)")
+	for _, name := range []string{"rtt", "disable-leases", "first-core", "replica-cores", "load-cores"} {
+		command.MarkFlagsMutuallyExclusive("directory", name)
+	}
+	cobra.CheckErr(command.RegisterFlagCompletionFunc("workload", cobra.FixedCompletions(bench.WorkloadNames, cobra.ShellCompDirectiveNoFileComp)))
+	command.AddCommand(newBenchJudgeCommand(), newBenchServeNoopCommand())
+	return command
+}
+
+func (f *benchFlags) getWorkload(command *cobra.Command) (bench.Workload, error) {
+	workload, err := bench.NewWorkload(f.workloadName)
+	if err != nil {
+		return workload, err
+	}
+	fullSize := workload
+	overrideIfGiven(command, "grants", &workload.GrantCount, f.overrides.GrantCount)
+	if scale := float64(workload.GrantCount) / float64(fullSize.GrantCount); scale < 1 {
+		workload.ConnectionCount = max(int(scale*float64(fullSize.ConnectionCount)), min(minBenchConnections, fullSize.ConnectionCount))
+	}
+	overrideIfGiven(command, "connections", &workload.ConnectionCount, f.overrides.ConnectionCount)
+	overrideIfGiven(command, "duration", &workload.Duration, f.overrides.Duration)
+	overrideIfGiven(command, "check-rate", &workload.CheckRate, f.overrides.CheckRate)
+	overrideIfGiven(command, "write-rate", &workload.WriteRate, f.overrides.WriteRate)
+	overrideIfGiven(command, "interface", &workload.Interface, f.overrides.Interface)
+	workload.Seed = f.overrides.Seed
+	switch f.consistency {
+	case "default":
+	case "quorum":
+		workload.QuorumShare = 1
+	default:
+		return workload, fmt.Errorf("--consistency %q is unknown: expected default or quorum", f.consistency)
+	}
+	return workload, nil
+}
+
+func overrideIfGiven[T any](command *cobra.Command, name string, field *T, value T) {
+	if command.Flags().Changed(name) {
+		*field = value
+	}
+}
+
+func (f *benchFlags) runBenchmark(command *cobra.Command) (err error) {
+	if f.options.Workload, err = f.getWorkload(command); err != nil {
+		return err
+	}
+	if len(f.roundTrips) != len(f.setup.RoundTrips) {
+		return fmt.Errorf("--rtt has %d values: expected 3, as in 30ms,42ms,75ms", len(f.roundTrips))
+	}
+	copy(f.setup.RoundTrips[:], f.roundTrips)
+	if f.workloadName == bench.Polaris10x && !command.Flags().Changed("replica-cores") {
+		f.setup.CoresPerReplica = 8
+	}
+	f.options.Progress = command.ErrOrStderr()
+	ctx, stopSignals := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
+	defer stopSignals()
+	result, err := bench.RunBuiltIn(ctx, f.setup, f.options)
+	if result == nil {
+		return err
+	}
+	return printBenchReport(command, result, &result.Verdict, f.isJSON, err)
+}
+
+// printBenchReport returns runError if there is one, and otherwise the exit code of the verdict.
+func printBenchReport(command *cobra.Command, report interface{ WriteText(io.Writer) error }, verdict *bench.Verdict, isJSON bool, runError error) error {
+	var err error
+	if isJSON {
+		err = json.NewEncoder(command.OutOrStdout()).Encode(report)
+	} else {
+		err = report.WriteText(command.OutOrStdout())
+	}
+	if err = errors.Join(runError, err); err == nil && verdict.ViolationCount > 0 {
+		return exitError(exitRefused)
+	}
+	return err
+}
+
+func newBenchJudgeCommand() *cobra.Command {
+	var isJSON bool
+	command := &cobra.Command{
+		Use:   "judge FILE...",
+		Short: "Merge the histories of one run's load machines, and judge them together",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, paths []string) error {
+			record, err := bench.MergeHistoryFiles(paths)
+			if err != nil {
+				return err
+			}
+			verdict := bench.JudgeHistory(record)
+			return printBenchReport(command, &verdict, &verdict, isJSON, nil)
+		},
+	}
+	command.Flags().BoolVar(&isJSON, "json", false, "print one JSON object")
+	return command
+}
+
+func newBenchServeNoopCommand() *cobra.Command {
+	var directory string
+	var port int
+	command := &cobra.Command{
+		Use:    "serve-noop",
+		Short:  "Run one server of --target noop until standard input closes",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return bench.ServeNoop(command.Context(), directory, port, command.InOrStdin())
+		},
+	}
+	command.Flags().StringVar(&directory, "directory", "", "the directory of the TLS files")
+	command.Flags().IntVar(&port, "port", 0, "the loopback port for gRPC; HTTPS takes the next")
+	return command
+}
