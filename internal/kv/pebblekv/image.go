@@ -8,7 +8,9 @@ import (
 	"io/fs"
 	"regexp"
 	"slices"
+	"strings"
 
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"polaris.example/grantd/internal/frame"
@@ -28,7 +30,7 @@ const (
 var fileNamePattern = regexp.MustCompile(`^(\d+\.(sst|blob|log)|(MANIFEST|OPTIONS)-\d+|marker\.[a-z-]+\.\d+\.[A-Z0-9-]+)$`)
 
 // Export implements kv.Store. A checkpoint consists of hard links, so the cost is
-// one flush and a sequential read.
+// one flush and reading the files.
 func (s *store) Export(writer io.Writer) error {
 	return s.runOperation(func() error {
 		if err := s.db.Flush(); err != nil {
@@ -39,11 +41,12 @@ func (s *store) Export(writer io.Writer) error {
 		if err := s.db.Checkpoint(path); err != nil {
 			return err
 		}
-		return errors.Join(v.writeImage(writer, path), v.options.FS.RemoveAll(path))
+		return errors.Join(s.writeImage(writer, path), v.options.FS.RemoveAll(path))
 	})
 }
 
-func (v *Volume) writeImage(writer io.Writer, directory string) error {
+func (s *store) writeImage(writer io.Writer, directory string) error {
+	v := s.volume
 	names, err := v.options.FS.List(directory)
 	if err != nil {
 		return err
@@ -51,14 +54,40 @@ func (v *Volume) writeImage(writer io.Writer, directory string) error {
 	slices.Sort(names)
 	buffer := make([]byte, imageChunkSize)
 	for _, name := range names {
+		path := v.options.FS.PathJoin(directory, name)
+		if strings.HasSuffix(name, ".sst") {
+			if err := s.verifyTable(path); err != nil {
+				return fmt.Errorf("verify table %s: %w", name, err)
+			}
+		}
 		if err := frame.Write(writer, []byte(name)); err != nil {
 			return err
 		}
-		if err := v.writeFile(writer, v.options.FS.PathJoin(directory, name), buffer); err != nil {
+		if err := v.writeFile(writer, path, buffer); err != nil {
 			return err
 		}
 	}
 	return frame.Write(writer, nil)
+}
+
+// verifyTable checks every block. Without it, a transfer would copy one disk's
+// undetected corruption to others, with valid frame checksums.
+func (s *store) verifyTable(path string) error {
+	file, err := s.volume.options.FS.Open(path)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	options := s.newPebbleOptions()
+	options.EnsureDefaults()
+	table, err := sstable.NewReader(context.Background(), readable, options.MakeReaderOptions())
+	if err != nil {
+		return errors.Join(err, readable.Close())
+	}
+	return errors.Join(table.ValidateBlockChecksums(), table.Close())
 }
 
 func (v *Volume) writeFile(writer io.Writer, path string, buffer []byte) error {
