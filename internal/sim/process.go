@@ -34,8 +34,10 @@ type process struct {
 	// While paused, events wait in backlog.
 	paused  bool
 	backlog []func()
-	// slowDisk stretches every task.
-	slowDisk time.Duration
+	// Every task takes minTaskDelay, and up to slowDisk more.
+	minTaskDelay, slowDisk time.Duration
+	// extraCooldown holds the sequencer.
+	extraCooldown time.Duration
 	// crashBeforeMark kills the process between its next sync and the mark.
 	crashBeforeMark bool
 	// onClockRead, if set, replaces ReadClocks; a check uses it to pause itself.
@@ -199,7 +201,7 @@ func (p *process) SetNodes([]*pb.Node) {}
 func (p *process) Run(task replica.Task) {
 	c := p.cluster
 	drawLatency := func() time.Duration { return c.drawDuration(0, 500*time.Microsecond+p.slowDisk) }
-	c.schedule(drawLatency(), func() {
+	c.schedule(p.minTaskDelay+drawLatency(), func() {
 		p.post(func() {
 			complete := task()
 			c.schedule(drawLatency(), func() { p.post(complete) })
@@ -208,7 +210,7 @@ func (p *process) Run(task replica.Task) {
 }
 
 func (p *process) StartCooldown() {
-	p.cluster.schedule(replica.CooldownDuration, func() { p.post(p.node.EndCooldown) })
+	p.cluster.schedule(replica.CooldownDuration+p.extraCooldown, func() { p.post(p.node.EndCooldown) })
 }
 
 func (p *process) Halt(err error) {
