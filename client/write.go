@@ -161,6 +161,14 @@ func getBatchError(outcome callOutcome[pb.BatchWriteResponse]) *Error {
 	return apierror.New(apierror.OutcomeUnknown, "the batch may have taken effect; retry with the same operation IDs (last error: %v)", outcome.err)
 }
 
+// GetOperationID returns the operation ID of whichever request write holds.
+func GetOperationID(write *pb.Write) string {
+	if id := getOperationIDField(write); id != nil {
+		return *id
+	}
+	return ""
+}
+
 // getOperationIDField returns the operation_id field of whichever request write holds, or nil.
 func getOperationIDField(write *pb.Write) *string {
 	switch {

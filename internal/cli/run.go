@@ -1,9 +1,26 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
 )
+
+const (
+	// exitRefused is a check that denies, or a batch with a failed write.
+	exitRefused = 1
+	// exitFailed is any error. Usage errors share it, so that a mistyped check is
+	// taken for neither an allow nor a denial.
+	exitFailed = 2
+)
+
+// exitError ends a command that has printed its result with a nonzero exit code.
+type exitError int
+
+func (e exitError) Error() string { return fmt.Sprintf("exit code %d", int(e)) }
 
 // Run executes a command line and returns the process exit code.
 func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
@@ -12,9 +29,39 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	root.SetIn(stdin)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
-	if err := root.Execute(); err != nil {
-		fmt.Fprintln(stderr, "grantd:", err)
-		return 2
+	root.SetFlagErrorFunc(addUsageHint)
+	command, err := root.ExecuteC()
+	if err == nil {
+		// A subject such as "-h" must not turn a check into a successful call for help.
+		if isHelp, _ := command.Flags().GetBool("help"); isHelp && command.Name() == "check" && len(arguments) > 2 {
+			return exitFailed
+		}
+		return 0
 	}
-	return 0
+	if code, isExit := errors.AsType[exitError](err); isExit {
+		return int(code)
+	}
+	for line := range strings.SplitSeq("grantd: "+strings.TrimSpace(err.Error()), "\n") {
+		fmt.Fprintln(stderr, escapeText(strings.ReplaceAll(line, "\t", "  ")))
+	}
+	return exitFailed
+}
+
+func addUsageHint(command *cobra.Command, err error) error {
+	return fmt.Errorf("%w; see %q", err, command.CommandPath()+" --help")
+}
+
+// newGroupCommand returns a command that only holds subcommands. Unlike cobra's
+// default, it fails if the subcommand is missing or unknown.
+func newGroupCommand(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	command := &cobra.Command{
+		Use:   name,
+		Short: summary,
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return addUsageHint(command, errors.New("a subcommand is required"))
+		},
+	}
+	command.AddCommand(subcommands...)
+	return command
 }

@@ -1,7 +1,138 @@
 package cli
 
 import (
+	"context"
+	"errors"
+	"fmt"
+
 	"github.com/spf13/cobra"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/client"
 )
 
-func newOperationIDCommand() *cobra.Command { return &cobra.Command{Use: "operation-id"} }
+// newWriteCommand makes command run one write, whose operation_id field is operationID.
+func newWriteCommand(command *cobra.Command, operationID *string, write func(context.Context, *client.Client) (*pb.WriteResult, error)) *cobra.Command {
+	command.Flags().StringVar(operationID, "operation-id", "", "`UUIDv7` of the write, to retry it safely; default a new one")
+	return newClientCommand(command, func(ctx context.Context, s *session) error {
+		result, err := write(ctx, s.client)
+		if err != nil {
+			if client.AsError(err).Reason == client.ReasonOutcomeUnknown {
+				return fmt.Errorf("%w\nRepeat the command with --operation-id %s", err, *operationID)
+			}
+			return err
+		}
+		return s.printResult(result, func(t *table) {
+			if result.GetGrant() != nil {
+				t.addGrantFields(result.GetGrant())
+			} else {
+				t.addField("Applied at index", formatIndex(result.GetIndex()))
+			}
+			t.addField("Operation ID", *operationID)
+		})
+	})
+}
+
+func addReasonFlag(command *cobra.Command, reason *string) {
+	command.Flags().StringVar(reason, "reason", "", "`text` to record with the write")
+}
+
+// grantFlags are the flags that grant and delegate share.
+type grantFlags struct {
+	operationID, subject, resource, reason string
+	actions                                []string
+	ttl                                    durationValue
+	expiresAt, notBefore                   timeValue
+	delegationDepth                        uint32
+}
+
+func addGrantFlags(command *cobra.Command) *grantFlags {
+	f, flags := &grantFlags{}, command.Flags()
+	flags.StringVar(&f.subject, "subject", "", "the `subject` that receives the grant")
+	flags.StringSliceVar(&f.actions, "action", nil, "comma-separated `actions`, or * for all; repeatable")
+	flags.StringVar(&f.resource, "resource", "", "an exact `path`, a/b/** for a subtree, or ** for everything")
+	flags.Var(&f.ttl, "ttl", "lifetime, such as 15m or 7d")
+	flags.Var(&f.expiresAt, "expires-at", "end of the validity, in RFC 3339")
+	flags.Var(&f.notBefore, "not-before", "start of the validity, in RFC 3339; default now")
+	flags.Uint32Var(&f.delegationDepth, "delegation-depth", 0, "how many further `levels` the grant may be passed on")
+	addReasonFlag(command, &f.reason)
+	registerCompletion(command, "ttl", cobra.FixedCompletions([]string{"15m", "1h", "12h", "7d"}, cobra.ShellCompDirectiveNoFileComp))
+	return f
+}
+
+func newGrantCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "grant SUBJECT ACTIONS RESOURCE (--ttl DURATION | --expires-at TIME)",
+		Short:   "Issue a root grant",
+		Example: "  grantd grant user:alice read,write 'reports/**' --ttl 15m --delegation-depth 1",
+	}
+	f := addGrantFlags(command)
+	bindOperands(command, "subject", "action", "resource")
+	return newWriteCommand(command, &f.operationID, func(ctx context.Context, c *client.Client) (*pb.WriteResult, error) {
+		if f.ttl == 0 && f.expiresAt.timestamp == nil {
+			return nil, errors.New("every grant expires: give --ttl or --expires-at")
+		}
+		request := &pb.GrantRequest{
+			OperationId: f.operationID, Subject: f.subject, Resource: f.resource, Actions: f.actions, Reason: f.reason,
+			Ttl: f.ttl.toProto(), ExpiresAt: f.expiresAt.timestamp, NotBefore: f.notBefore.timestamp, DelegationDepth: f.delegationDepth,
+		}
+		defer func() { f.operationID = request.GetOperationId() }()
+		return c.Grant(ctx, request)
+	})
+}
+
+func newDelegateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "delegate PARENT_GRANT_ID SUBJECT ACTIONS RESOURCE",
+		Short:   "Pass on a subset of a grant that the caller holds",
+		Long:    "Pass on a subset of a grant that the caller holds. Without --ttl or --expires-at it ends with its parent.",
+		Example: "  grantd delegate $GRANT_ID user:bob read reports/q1 --cert-file alice.crt --key-file alice.key",
+	}
+	parent := command.Flags().String("parent", "", "the `ID` of the grant to delegate from")
+	f := addGrantFlags(command)
+	bindOperands(command, "parent", "subject", "action", "resource")
+	return newWriteCommand(command, &f.operationID, func(ctx context.Context, c *client.Client) (*pb.WriteResult, error) {
+		request := &pb.DelegateRequest{
+			OperationId: f.operationID, Subject: f.subject, Resource: f.resource, Actions: f.actions, Reason: f.reason,
+			Ttl: f.ttl.toProto(), ExpiresAt: f.expiresAt.timestamp, NotBefore: f.notBefore.timestamp, DelegationDepth: f.delegationDepth,
+			ParentGrantId: *parent,
+		}
+		defer func() { f.operationID = request.GetOperationId() }()
+		return c.Delegate(ctx, request)
+	})
+}
+
+func newRevokeCommand() *cobra.Command {
+	command := &cobra.Command{Use: "revoke GRANT_ID", Short: "Revoke a grant and everything delegated from it"}
+	request := &pb.RevokeRequest{}
+	command.Flags().StringVar(&request.GrantId, "grant-id", "", "the `ID` of the grant")
+	addReasonFlag(command, &request.Reason)
+	bindOperands(command, "grant-id")
+	return newWriteCommand(command, &request.OperationId, func(ctx context.Context, c *client.Client) (*pb.WriteResult, error) {
+		return c.Revoke(ctx, request)
+	})
+}
+
+func newRevokeSubjectCommand() *cobra.Command {
+	command := &cobra.Command{Use: "revoke-subject SUBJECT", Short: "Revoke all of a subject's grants and everything delegated from them"}
+	request := &pb.RevokeSubjectRequest{}
+	command.Flags().StringVar(&request.Subject, "subject", "", "the `subject` that loses its grants")
+	addReasonFlag(command, &request.Reason)
+	bindOperands(command, "subject")
+	return newWriteCommand(command, &request.OperationId, func(ctx context.Context, c *client.Client) (*pb.WriteResult, error) {
+		return c.RevokeSubject(ctx, request)
+	})
+}
+
+func newOperationIDCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:               "operation-id",
+		Short:             "Print a new operation ID",
+		Args:              cobra.NoArgs,
+		ValidArgsFunction: cobra.NoFileCompletions,
+		RunE: func(command *cobra.Command, _ []string) error {
+			_, err := fmt.Fprintln(command.OutOrStdout(), client.NewOperationID())
+			return err
+		},
+	}
+}

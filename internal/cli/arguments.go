@@ -1,0 +1,133 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+)
+
+// bindOperands makes the named flags required, and lets positional arguments stand
+// for them in order: "check alice read a/b" equals "check --subject alice read a/b".
+func bindOperands(command *cobra.Command, names ...string) {
+	listUnset := func() (unset []string) {
+		for _, name := range names {
+			if !command.Flags().Changed(name) {
+				unset = append(unset, name)
+			}
+		}
+		return unset
+	}
+	command.Args = func(command *cobra.Command, arguments []string) error {
+		unset := listUnset()
+		if len(arguments) < len(unset) {
+			return addUsageHint(command, fmt.Errorf("%s is missing", unset[len(arguments)]))
+		}
+		if len(arguments) > len(unset) {
+			return addUsageHint(command, fmt.Errorf("unexpected argument %q", arguments[len(unset)]))
+		}
+		for i, name := range unset {
+			if err := command.Flags().Set(name, arguments[i]); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	command.ValidArgsFunction = func(command *cobra.Command, arguments []string, prefix string) ([]string, cobra.ShellCompDirective) {
+		if unset := listUnset(); len(arguments) < len(unset) {
+			if complete, found := command.GetFlagCompletionFunc(unset[len(arguments)]); found {
+				return complete(command, arguments, prefix)
+			}
+		}
+		return nil, cobra.ShellCompDirectiveNoFileComp
+	}
+}
+
+func registerCompletion(command *cobra.Command, flagName string, complete cobra.CompletionFunc) {
+	if err := command.RegisterFlagCompletionFunc(flagName, complete); err != nil {
+		panic(err) // The flag is undefined or already has a completion.
+	}
+}
+
+// disableFileCompletion stops the shell from offering file names for flags that take none.
+func disableFileCompletion(command *cobra.Command) {
+	command.Flags().VisitAll(func(flag *pflag.Flag) {
+		if _, found := command.GetFlagCompletionFunc(flag.Name); !found && !strings.HasSuffix(flag.Name, "-file") {
+			registerCompletion(command, flag.Name, cobra.NoFileCompletions)
+		}
+	})
+}
+
+const day = 24 * time.Hour
+
+// parseDuration parses a positive Go duration with an optional leading count of days.
+func parseDuration(text string) (time.Duration, error) {
+	errInvalid := errors.New("expected a positive duration such as 90s, 15m, 1h30m or 7d")
+	days, rest, hasDays := strings.Cut(text, "d")
+	if !hasDays {
+		days, rest = "0", text
+	} else if rest == "" {
+		rest = "0"
+	}
+	dayCount, daysErr := strconv.ParseUint(days, 10, 16)
+	remainder, restErr := time.ParseDuration(rest)
+	whole := time.Duration(dayCount) * day
+	if daysErr != nil || restErr != nil || remainder < 0 || remainder > math.MaxInt64-whole || whole+remainder == 0 {
+		return 0, errInvalid
+	}
+	return whole + remainder, nil
+}
+
+// durationValue is a flag in the syntax of parseDuration; zero if unset.
+type durationValue time.Duration
+
+func (d *durationValue) Type() string { return "duration" }
+
+func (d *durationValue) String() string {
+	if *d == 0 {
+		return ""
+	}
+	return time.Duration(*d).String()
+}
+
+func (d *durationValue) Set(text string) error {
+	duration, err := parseDuration(text)
+	*d = durationValue(duration)
+	return err
+}
+
+func (d *durationValue) toProto() *durationpb.Duration {
+	if *d == 0 {
+		return nil
+	}
+	return durationpb.New(time.Duration(*d))
+}
+
+// timeValue is a flag that holds an RFC 3339 time; timestamp is nil if unset.
+type timeValue struct{ timestamp *timestamppb.Timestamp }
+
+func (t *timeValue) Type() string { return "time" }
+
+func (t *timeValue) String() string {
+	if t.timestamp == nil {
+		return ""
+	}
+	return formatTimestamp(t.timestamp)
+}
+
+func (t *timeValue) Set(text string) error {
+	// RFC 3339 permits lower case, and a space in place of the T.
+	instant, err := time.Parse(time.RFC3339Nano, strings.Replace(strings.ToUpper(text), " ", "T", 1))
+	if err != nil {
+		return errors.New("expected a date, a time and a zone, such as 2030-01-02T15:04:05Z or 2030-01-02T10:04:05-05:00")
+	}
+	t.timestamp = timestamppb.New(instant)
+	return nil
+}

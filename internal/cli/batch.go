@@ -1,0 +1,120 @@
+package cli
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/server/codec"
+)
+
+const (
+	// batchCallWriteCount writes of the largest valid size fit in one request.
+	batchCallWriteCount = 2000
+	maxBatchLineSize    = 1 << 20
+	maxBatchWriteCount  = 1_000_000
+	byteOrderMark       = "\ufeff"
+)
+
+func newBatchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "batch [FILE]",
+		Short: "Run the writes in a JSON Lines file or on standard input",
+		Long: `Run the writes in a JSON Lines file or on standard input.
+
+Each line is one element of "writes" in /v1/batch-write; operation_id is optional.
+Nothing is sent unless every line parses. Each write succeeds or fails by itself.
+The exit code is 0 if all succeed, 1 if any fails, and 2 for any other error.`,
+		Example: `  echo '{"grant": {"subject": "user:alice", "actions": ["read"], "resource": "a/b", "ttl": "900s"}}' | grantd batch`,
+		Args:    cobra.MaximumNArgs(1),
+	}
+	return newClientCommand(command, func(ctx context.Context, s *session) error {
+		input := command.InOrStdin()
+		if path := command.Flags().Arg(0); path != "" && path != "-" {
+			file, err := os.Open(path)
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			input = file
+		}
+		writes, lineNumbers, err := readWrites(input)
+		if err != nil {
+			return err
+		}
+		response, hasFailure := runWrites(ctx, s.client, writes)
+		err = s.printResult(response, func(t *table) {
+			t.addRow("LINE", "OPERATION ID", "INDEX", "GRANT ID", "ERROR")
+			for i, result := range response.GetResults() {
+				t.addRow(strconv.Itoa(lineNumbers[i]), client.GetOperationID(writes[i]), formatIndex(result.GetIndex()),
+					result.GetGrant().GetGrantId(), formatError(result.GetError()))
+			}
+		})
+		if err == nil && hasFailure {
+			return exitError(exitRefused)
+		}
+		return err
+	})
+}
+
+func readWrites(input io.Reader) (writes []*pb.Write, lineNumbers []int, err error) {
+	scanner := bufio.NewScanner(input)
+	scanner.Buffer(nil, maxBatchLineSize)
+	lineNumber := 1
+	for ; scanner.Scan(); lineNumber++ {
+		line := bytes.TrimSpace(bytes.TrimPrefix(scanner.Bytes(), []byte(byteOrderMark)))
+		if len(line) == 0 {
+			continue
+		}
+		if len(writes) == maxBatchWriteCount {
+			return nil, nil, fmt.Errorf("line %d: the input has more than %d writes; split it", lineNumber, maxBatchWriteCount)
+		}
+		write := &pb.Write{}
+		if err := (codec.JSON{}).Decode(line, write); err != nil {
+			return nil, nil, fmt.Errorf("line %d: %w", lineNumber, err)
+		}
+		if write.GetOperation() == nil {
+			return nil, nil, fmt.Errorf(`line %d: expected an operation such as "grant", "delegate" or "revoke"`, lineNumber)
+		}
+		writes, lineNumbers = append(writes, write), append(lineNumbers, lineNumber)
+	}
+	if err := scanner.Err(); err != nil {
+		return nil, nil, fmt.Errorf("line %d (a line has at most %d bytes): %w", lineNumber, maxBatchLineSize, err)
+	}
+	return writes, lineNumbers, nil
+}
+
+// runWrites returns one result per write. After a call fails as a whole, the
+// remaining writes are not sent.
+func runWrites(ctx context.Context, c *client.Client, writes []*pb.Write) (_ *pb.BatchWriteResponse, hasFailure bool) {
+	var results []*pb.WriteResult
+	for chunk := range slices.Chunk(writes, batchCallWriteCount) {
+		response, err := c.BatchWrite(ctx, &pb.BatchWriteRequest{Writes: chunk})
+		if err != nil {
+			failed := &pb.WriteResult{Error: client.AsError(err).ToProto()}
+			notSent := &pb.WriteResult{Error: &pb.Error{Code: "ABORTED", Reason: "NOT_SENT", Message: "an earlier call failed"}}
+			results = append(results, slices.Repeat([]*pb.WriteResult{failed}, len(chunk))...)
+			results = append(results, slices.Repeat([]*pb.WriteResult{notSent}, len(writes)-len(results))...)
+			break
+		}
+		results = append(results, response.GetResults()...)
+	}
+	hasFailure = slices.ContainsFunc(results, func(result *pb.WriteResult) bool { return result.GetError() != nil })
+	return &pb.BatchWriteResponse{Results: results}, hasFailure
+}
+
+func formatError(err *pb.Error) string {
+	if err == nil {
+		return ""
+	}
+	return err.GetReason() + ": " + err.GetMessage()
+}

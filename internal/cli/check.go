@@ -1,0 +1,94 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/client"
+)
+
+func addQueryFlags(command *cobra.Command) *client.Query {
+	query, flags := &client.Query{}, command.Flags()
+	flags.StringVar(&query.Subject, "subject", "", "the `subject` that acts")
+	flags.StringVar(&query.Action, "action", "", "one `action`")
+	flags.StringVar(&query.Resource, "resource", "", "one exact `path`")
+	flags.BoolVar(&query.Quorum, "quorum", false, "confirm the answer with a quorum round instead of a lease")
+	bindOperands(command, "subject", "action", "resource")
+	return query
+}
+
+func newCheckCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "check SUBJECT ACTION RESOURCE",
+		Short: "Decide whether a subject may perform an action on a resource",
+		Long: `Decide whether a subject may perform an action on a resource.
+
+The exit code is 0 for allow, 1 for deny, and 2 for cannot decide or any other error.`,
+		Example: "  grantd check user:alice read reports/q1",
+	}
+	query := addQueryFlags(command)
+	return newClientCommand(command, func(ctx context.Context, s *session) error {
+		decision, err := s.client.Check(ctx, *query)
+		if err != nil {
+			return err
+		}
+		response := convertDecision(decision)
+		if err := s.printResult(response, func(t *table) { t.addDecisionFields(response) }); err != nil || decision.Allowed {
+			return err
+		}
+		return exitError(exitRefused)
+	})
+}
+
+func convertDecision(decision client.Decision) *pb.CheckResponse {
+	response := &pb.CheckResponse{
+		Allowed:  decision.Allowed,
+		Reason:   decision.Reason,
+		GrantId:  decision.GrantID,
+		Index:    decision.Index,
+		Interval: &pb.Interval{Earliest: timestamppb.New(decision.Earliest), Latest: timestamppb.New(decision.Latest)},
+	}
+	if !decision.ExpiresAt.IsZero() {
+		response.ExpiresAt = timestamppb.New(decision.ExpiresAt)
+	}
+	return response
+}
+
+func (t *table) addDecisionFields(response *pb.CheckResponse) {
+	t.addField("Allowed", formatBool(response.GetAllowed()))
+	t.addField("Reason", response.GetReason().String())
+	t.addField("Grant ID", response.GetGrantId())
+	t.addField("Expires at", formatTimestamp(response.GetExpiresAt()))
+	t.addField("Index", formatIndex(response.GetIndex()))
+	t.addField("Decided between", formatTimestamp(response.GetInterval().GetEarliest())+" and "+formatTimestamp(response.GetInterval().GetLatest()))
+}
+
+func newExplainCommand() *cobra.Command {
+	command := &cobra.Command{Use: "explain SUBJECT ACTION RESOURCE", Short: "Decide a check and show the grants that were considered"}
+	query := addQueryFlags(command)
+	return newClientCommand(command, func(ctx context.Context, s *session) error {
+		response, err := s.client.Explain(ctx, *query)
+		if err != nil {
+			return err
+		}
+		return s.printResult(response, func(t *table) {
+			t.addDecisionFields(response.GetDecision())
+			for i, candidate := range response.GetCandidates() {
+				t.addRow()
+				t.addRow(fmt.Sprintf("Candidate %d, %s: %s", i+1, candidate.GetReason(), candidate.GetExplanation()))
+				t.addGrantHeader()
+				for _, grant := range candidate.GetChain() {
+					t.addGrantRow(grant)
+				}
+			}
+			if response.GetTruncated() {
+				t.addRow()
+				t.addRow("More candidates exist than are listed.")
+			}
+		})
+	})
+}

@@ -1,0 +1,216 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/config"
+)
+
+// implicitDirectory is used if it exists and --directory is not given.
+const implicitDirectory = ".grantd"
+
+// connectionFlags are the settings that every client command shares.
+type connectionFlags struct {
+	set                       *pflag.FlagSet
+	directory, node, site     string
+	endpoints                 []string
+	caFile, certFile, keyFile string
+	timeout                   durationValue
+}
+
+func addConnectionFlags(command *cobra.Command) *connectionFlags {
+	f := &connectionFlags{set: pflag.NewFlagSet("connection", pflag.ContinueOnError), timeout: durationValue(client.DefaultCallTimeout)}
+	f.set.SortFlags = false
+	f.set.StringVar(&f.directory, "directory", "", "`directory` with the cluster's "+config.DescriptionFileName+"; default ./"+implicitDirectory+" if it exists")
+	f.set.StringVar(&f.node, "node", "", "use only the node with this `name`, without failover")
+	f.set.StringVar(&f.site, "site", "", "the `name` of the caller's site, whose replicas are preferred")
+	f.set.StringSliceVar(&f.endpoints, "endpoint", nil, "gRPC `host:port` to use instead of the directory's nodes; repeatable")
+	f.set.StringVar(&f.caFile, "ca-file", "", "PEM `file` with the cluster's CA certificate")
+	f.set.StringVar(&f.certFile, "cert-file", "", "PEM `file` with the caller's certificate; default the directory's admin")
+	f.set.StringVar(&f.keyFile, "key-file", "", "PEM `file` with the caller's private key")
+	f.set.Var(&f.timeout, "timeout", "time limit of each call, retries included")
+	f.set.VisitAll(func(flag *pflag.Flag) { flag.Usage += " [$" + getEnvironmentName(flag) + "]" })
+	command.Flags().AddFlagSet(f.set)
+
+	registerCompletion(command, "node", f.completeNodeField(func(node config.NodeEndpoints) string { return node.Name }))
+	registerCompletion(command, "site", f.completeNodeField(func(node config.NodeEndpoints) string { return node.Site }))
+	registerCompletion(command, "directory", cobra.FixedCompletions(nil, cobra.ShellCompDirectiveFilterDirs))
+	return f
+}
+
+func getEnvironmentName(flag *pflag.Flag) string {
+	return "GRANTD_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
+}
+
+// applyEnvironment fills in the flags that the command line does not set.
+func (f *connectionFlags) applyEnvironment() (err error) {
+	f.set.VisitAll(func(flag *pflag.Flag) {
+		name := getEnvironmentName(flag)
+		if value := os.Getenv(name); value != "" && !flag.Changed {
+			if setErr := f.set.Set(flag.Name, value); setErr != nil {
+				err = fmt.Errorf("%s: %w", name, setErr)
+			}
+		}
+	})
+	return err
+}
+
+// loadDescription returns an empty description if there is no directory.
+func (f *connectionFlags) loadDescription() (*config.Description, error) {
+	if err := f.applyEnvironment(); err != nil {
+		return nil, err
+	}
+	description, err := config.LoadDescription(filepath.Join(cmp.Or(f.directory, implicitDirectory), config.DescriptionFileName))
+	if f.directory == "" && errors.Is(err, fs.ErrNotExist) {
+		return &config.Description{}, nil
+	}
+	return description, err
+}
+
+func (f *connectionFlags) completeNodeField(getField func(config.NodeEndpoints) string) cobra.CompletionFunc {
+	return func(*cobra.Command, []string, string) ([]string, cobra.ShellCompDirective) {
+		description, err := f.loadDescription()
+		if err != nil {
+			return nil, cobra.ShellCompDirectiveNoFileComp
+		}
+		return listNodeField(description, getField), cobra.ShellCompDirectiveNoFileComp
+	}
+}
+
+func listNodeField(description *config.Description, getField func(config.NodeEndpoints) string) []string {
+	var values []string
+	for _, node := range description.Nodes {
+		values = append(values, getField(node))
+	}
+	slices.Sort(values)
+	return slices.Compact(values)
+}
+
+// target is a replica that the flags select. Its name is empty for an --endpoint.
+type target struct {
+	name string
+	client.Endpoint
+}
+
+func (f *connectionFlags) selectTargets(description *config.Description) ([]target, error) {
+	var targets []target
+	if len(f.endpoints) > 0 {
+		if f.node != "" {
+			return nil, fmt.Errorf("--node %q and --endpoint exclude each other", f.node)
+		}
+		for _, address := range f.endpoints {
+			targets = append(targets, target{Endpoint: client.Endpoint{Address: address}})
+		}
+		return targets, nil
+	}
+	if len(description.Nodes) == 0 {
+		return nil, errors.New(`no cluster is configured: give --directory or --endpoint, or start one with "grantd dev up"`)
+	}
+	sites := listNodeField(description, func(node config.NodeEndpoints) string { return node.Site })
+	if f.site != "" && !slices.Contains(sites, f.site) {
+		return nil, fmt.Errorf("--site %q is not one of %s", f.site, strings.Join(sites, ", "))
+	}
+	for _, node := range description.Nodes {
+		if f.node == "" || f.node == node.Name {
+			targets = append(targets, target{name: node.Name, Endpoint: client.Endpoint{Address: node.GetGRPCAddress(f.site), Site: node.Site}})
+		}
+	}
+	if len(targets) == 0 {
+		names := listNodeField(description, func(node config.NodeEndpoints) string { return node.Name })
+		return nil, fmt.Errorf("--node %q is not one of %s", f.node, strings.Join(names, ", "))
+	}
+	return targets, nil
+}
+
+// session is what a client command works with.
+type session struct {
+	printer
+	client  *client.Client
+	targets []target
+	// isSingleNode is true with --node.
+	isSingleNode bool
+	config       client.Config
+}
+
+func (f *connectionFlags) openSession(output printer) (*session, error) {
+	description, err := f.loadDescription()
+	if err != nil {
+		return nil, err
+	}
+	s := &session{printer: output, isSingleNode: f.node != ""}
+	if s.targets, err = f.selectTargets(description); err != nil {
+		return nil, err
+	}
+	// One of the two alone must not fall back to the admin's identity.
+	credentials := config.Credentials{CertFile: f.certFile, KeyFile: f.keyFile}
+	if !f.set.Changed("cert-file") && !f.set.Changed("key-file") {
+		credentials = description.Admin
+	}
+	caFile := cmp.Or(f.caFile, description.CAFile)
+	if caFile == "" {
+		return nil, errors.New("--ca-file is required without --directory")
+	}
+	if credentials.CertFile == "" || credentials.KeyFile == "" {
+		return nil, fmt.Errorf("both --cert-file and --key-file are required, got %q and %q", credentials.CertFile, credentials.KeyFile)
+	}
+	timeout := time.Duration(f.timeout)
+	// A process that makes one call gains nothing from discovery or standby connections.
+	s.config = client.Config{Site: f.site, DisableDiscovery: true, DisableRemoteStandby: true, CallTimeout: timeout}
+	if f.set.Changed("timeout") {
+		s.config.CheckTimeout = timeout
+	}
+	if s.config.TLSConfig, err = client.NewTLSConfig(caFile, credentials.CertFile, credentials.KeyFile); err != nil {
+		return nil, err
+	}
+	s.client, err = s.newClient(s.targets...)
+	return s, err
+}
+
+func (s *session) newClient(targets ...target) (*client.Client, error) {
+	clientConfig := s.config
+	for _, selected := range targets {
+		clientConfig.Endpoints = append(clientConfig.Endpoints, selected.Endpoint)
+	}
+	return client.New(clientConfig)
+}
+
+// newClientCommand adds the connection flags and --json to command, and makes it
+// call run with an open session. Call it after defining the command's own flags.
+func newClientCommand(command *cobra.Command, run func(context.Context, *session) error) *cobra.Command {
+	command.Flags().SortFlags = false
+	isJSON := command.Flags().Bool("json", false, "print the API's JSON")
+	flags := addConnectionFlags(command)
+	disableFileCompletion(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		s, err := flags.openSession(printer{output: command.OutOrStdout(), isJSON: *isJSON})
+		if err != nil {
+			return err
+		}
+		defer s.client.Close()
+		// An interrupted write then reports its operation ID.
+		ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
+		defer stop()
+		context.AfterFunc(ctx, stop)
+		err = run(ctx, s)
+		if apiError, found := errors.AsType[*client.Error](err); found && s.isJSON {
+			return errors.Join(err, s.printJSON(apiError.ToProto()))
+		}
+		return err
+	}
+	return command
+}

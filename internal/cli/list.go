@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"iter"
+
+	"github.com/spf13/cobra"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/server/codec"
+)
+
+// listPageSize is the largest that the API admits.
+const listPageSize = 1000
+
+func newGetCommand() *cobra.Command {
+	command := &cobra.Command{Use: "get GRANT_ID", Short: "Show one grant"}
+	request := &pb.GetGrantRequest{}
+	command.Flags().StringVar(&request.GrantId, "grant-id", "", "the `ID` of the grant")
+	bindOperands(command, "grant-id")
+	return newClientCommand(command, func(ctx context.Context, s *session) error {
+		response, err := s.client.GetGrant(ctx, request)
+		if err != nil {
+			return err
+		}
+		return s.printResult(response, func(t *table) { t.addGrantFields(response.GetGrant()) })
+	})
+}
+
+func newListCommand() *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "List the grants that match every given filter"}
+	request, flags := &pb.ListGrantsRequest{PageSize: listPageSize}, command.Flags()
+	flags.StringVar(&request.Subject, "subject", "", "only grants of this `subject`")
+	flags.StringVar(&request.Resource, "resource", "", "only grants whose resource is exactly this `pattern`")
+	flags.StringVar(&request.ParentGrantId, "parent", "", "only grants delegated from the grant with this `ID`")
+	flags.BoolVar(&request.IncludeInactive, "include-inactive", false, "also list revoked and expired grants that are still retained")
+	bindOperands(command)
+	return newClientCommand(command, func(ctx context.Context, s *session) error {
+		grants := s.client.ListAllGrants(ctx, request)
+		if s.isJSON {
+			return s.printGrantsJSON(grants)
+		}
+		t := s.newTable()
+		t.addGrantHeader()
+		for grant, err := range grants {
+			if err != nil || t.err != nil {
+				return cmp.Or(err, t.err)
+			}
+			t.addGrantRow(grant)
+		}
+		return t.flush()
+	})
+}
+
+// printGrantsJSON streams all pages as one object, which an error leaves incomplete.
+func (p printer) printGrantsJSON(grants iter.Seq2[*pb.Grant, error]) error {
+	output := bufio.NewWriter(p.output)
+	buffer, separator := []byte(`{"grants":[`), ""
+	for grant, err := range grants {
+		if err == nil {
+			buffer, err = codec.JSON{}.Append(append(buffer, separator...), grant)
+		}
+		if err == nil {
+			_, err = output.Write(buffer)
+		}
+		if err != nil {
+			return err
+		}
+		buffer, separator = buffer[:0], ","
+	}
+	_, err := output.Write(append(buffer, "]}\n"...))
+	return cmp.Or(err, output.Flush())
+}

@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/client"
+)
+
+var completeRole = cobra.FixedCompletions([]string{
+	"admin\troot grants, any revoke and cluster operations",
+	"auditor\tread all grants and roles",
+	"checker\tcheck any subject",
+}, cobra.ShellCompDirectiveNoFileComp)
+
+func newRoleCommand() *cobra.Command {
+	return newGroupCommand("role", "Manage the admin, checker and auditor roles",
+		newRoleChangeCommand("add SUBJECT ROLE", "Give a role to a subject", (*client.Client).AddRole),
+		newRoleChangeCommand("remove SUBJECT ROLE", "Take a role from a subject", (*client.Client).RemoveRole),
+		newRoleListCommand(),
+	)
+}
+
+func newRoleChangeCommand(use, summary string, change func(*client.Client, context.Context, *pb.RoleRequest) (*pb.WriteResult, error)) *cobra.Command {
+	command := &cobra.Command{Use: use, Short: summary}
+	request := &pb.RoleRequest{}
+	command.Flags().StringVar(&request.Subject, "subject", "", "the `subject`")
+	command.Flags().StringVar(&request.Role, "role", "", "the `role`: admin, checker or auditor")
+	registerCompletion(command, "role", completeRole)
+	bindOperands(command, "subject", "role")
+	return newWriteCommand(command, &request.OperationId, func(ctx context.Context, c *client.Client) (*pb.WriteResult, error) {
+		return change(c, ctx, request)
+	})
+}
+
+func newRoleListCommand() *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "List role bindings"}
+	request := &pb.ListRolesRequest{}
+	command.Flags().StringVar(&request.Subject, "subject", "", "only the roles of this `subject`")
+	bindOperands(command)
+	return newClientCommand(command, func(ctx context.Context, s *session) error {
+		response, err := s.client.ListRoles(ctx, request)
+		if err != nil {
+			return err
+		}
+		return s.printResult(response, func(t *table) {
+			t.addRow("SUBJECT", "ROLE")
+			for _, binding := range response.GetBindings() {
+				t.addRow(binding.GetSubject(), binding.GetRole())
+			}
+		})
+	})
+}
