@@ -188,14 +188,15 @@ func BenchmarkDecide(b *testing.B) {
 }
 
 // BenchmarkRewriteKey times one grant, one revocation and two checks on one
-// key, one of them 100 log entries behind the writer.
+// key, one of them up to 200 log entries behind the writer.
 func BenchmarkRewriteKey(b *testing.B) {
 	f, query := getSharedFixture(), Query{"service:rewritten", "read", "key"}
+	random := rand.New(rand.NewPCG(1, 1))
 	for b.Loop() {
 		f.revokeGrant(f.addGrant(ID{}, query, time.Hour))
 		at, interval := f.getView()
 		current := f.Decide(query, at, interval)
-		at.Index -= 100
+		at.Index -= 2 * random.Uint64N(101)
 		if older := f.Decide(query, at, interval); current.Reason != pb.Reason_REVOKED || older.Reason == pb.Reason_ALLOWED {
 			b.Fatalf("current %+v, older %+v", current, older)
 		}

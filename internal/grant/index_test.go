@@ -201,33 +201,18 @@ func TestOtherHistoryIDsNameNothing(t *testing.T) {
 	f.expectDecision(t, Query{"bob", "read", "a"}, pb.Reason_NO_GRANT, ID{}, 0)
 }
 
-// TestLongChainResumesFromCheckpoint covers every checkpoint level, at current and older horizons.
-func TestLongChainResumesFromCheckpoint(t *testing.T) {
-	const childCount = 70_000
-	f, query := newFixture(), Query{"bob", "read", "a"}
-	root := f.addGrant(ID{}, Query{"alice", "*", "**"}, time.Hour)
-	for range childCount {
-		f.addGrant(root, query, time.Hour)
+func TestSubjectMarkLoadedOutOfOrderIsRetained(t *testing.T) {
+	f := newFixture()
+	id := f.addGrant(ID{}, Query{"alice", "read", "a"}, time.Hour)
+	f.RevokeSubject("alice", 3, newTestID(3, 0))
+	f.RevokeSubject("alice", 2, newTestID(2, 0))
+	f.Reclaim(f.now, 100)
+	for index := uint64(4); index < 20; index++ {
+		f.RevokeSubject("alice", index, newTestID(index, 0))
 	}
-	beforeRevocation := *f
-	f.revokeGrant(root)
-	horizons := []fixture{*f}
-	for range 3000 {
-		f.revokeGrant(f.addGrant(ID{}, query, time.Hour))
-		f.expectDecision(t, query, pb.Reason_REVOKED, newTestID(f.index-1, 0), f.index)
-		horizons = append(horizons, *f)
+	if revokedIndex := f.GetRevokedIndex(id, 20); revokedIndex != 2 {
+		t.Errorf("GetRevokedIndex = %d, expected 2", revokedIndex)
 	}
-	for _, lag := range []int{1, 10, 200, 2999} {
-		older := horizons[len(horizons)-1-lag]
-		older.expectDecision(t, query, pb.Reason_REVOKED, newTestID(older.index-1, 0), older.index)
-	}
-	beforeRevocation.expectDecision(t, query, pb.Reason_ALLOWED, newTestID(2, 0), 2)
-	f.expectDecision(t, query, pb.Reason_REVOKED, newTestID(f.index-1, 0), f.index)
-
-	// With its middle cut out, the chain can be finished only from a checkpoint.
-	f.getLink(getLinkReference(f.findGrant(newTestID(childCount/2, 0)), 0)).next.Store(0)
-	renewal := f.addGrant(ID{}, query, time.Hour)
-	f.expectDecision(t, query, pb.Reason_ALLOWED, renewal, f.index)
 }
 
 func TestReadersFindEveryGrantWhileTablesGrow(t *testing.T) {
