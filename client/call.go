@@ -135,8 +135,6 @@ func (v *invocation[Response]) handleTimer() {
 		target = v.client.router.selectReplica(now, v.tried)
 	} else {
 		target = v.client.selectHedgeTarget(v.hedging, v.latest, v.tried, now, waited)
-	}
-	if !v.isRetryDue {
 		v.client.router.getStream(v.latest).probe()
 	}
 	if target != nil {

@@ -30,6 +30,7 @@ const (
 	ReasonRecovering           = apierror.Recovering
 	ReasonOverloaded           = apierror.Overloaded
 	ReasonOutcomeUnknown       = apierror.OutcomeUnknown
+	ReasonShuttingDown         = apierror.ShuttingDown
 	ReasonUnreachable          = apierror.Unreachable
 )
 

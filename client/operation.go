@@ -9,6 +9,9 @@ import (
 	"polaris.example/grantd/internal/apierror"
 )
 
+// maxCorrectionCount admits one correction by cluster_time and one by min_operation_time.
+const maxCorrectionCount = 2
+
 // NewOperationID returns a new UUIDv7. Writes mint their own, so it is needed only
 // to store an ID before the write, for a retry after the caller itself has crashed.
 func NewOperationID() string { return newOperationIDAt(time.Now()) }
@@ -34,8 +37,8 @@ func (c *Client) mintOperationID() string {
 type operation struct {
 	// id points into the caller's request.
 	id *string
-	// isReplaceable is true if the client minted id for this call and has not yet corrected it.
-	isReplaceable bool
+	// correctionCount is how often id may still be replaced; 0 for an ID of the caller's.
+	correctionCount int
 	// isAmbiguous is true once an attempt has ended without a known outcome.
 	isAmbiguous bool
 }
@@ -45,7 +48,7 @@ func (c *Client) newOperation(id *string) operation {
 		return operation{id: id}
 	}
 	*id = c.mintOperationID()
-	return operation{id: id, isReplaceable: true}
+	return operation{id: id, correctionCount: maxCorrectionCount}
 }
 
 // correctOperationID handles a refusal of the ID's timestamp and reports whether the
@@ -64,10 +67,11 @@ func (c *Client) correctOperationID(o *operation, err *Error) bool {
 		// An ID holds whole milliseconds, so round up.
 		c.minOperationTime.Store(minTime.Add(time.Millisecond - 1).UnixNano())
 	}
-	if clusterTimeErr != nil && minTimeErr != nil || !o.isReplaceable || o.isAmbiguous {
+	if clusterTimeErr != nil && minTimeErr != nil || o.correctionCount == 0 || o.isAmbiguous {
 		return false
 	}
-	*o.id, o.isReplaceable = c.mintOperationID(), false
+	*o.id = c.mintOperationID()
+	o.correctionCount--
 	return true
 }
 

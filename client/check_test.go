@@ -1,0 +1,151 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/client"
+)
+
+func TestCheckReturnsDecisions(t *testing.T) {
+	runForBothTransports(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.addReplica("a1")
+		sdk := cluster.newClient()
+
+		allow, err := sdk.Check(t.Context(), aliceQuery)
+		requireNoError(t, err)
+		if !allow.Allowed || allow.Reason != client.Allowed || allow.GrantID != "a1 reports/q1" || allow.Index != 7 ||
+			allow.Latest.Sub(allow.Earliest) != 1 || allow.ExpiresAt.Sub(allow.Latest) != time.Hour {
+			t.Errorf("unexpected allow %+v", allow)
+		}
+		denial, err := sdk.Check(t.Context(), client.Query{Subject: "user:mallory", Action: "read", Resource: "a"})
+		requireNoError(t, err)
+		if denial.Allowed || denial.Reason != client.NoGrant || !denial.ExpiresAt.IsZero() {
+			t.Errorf("unexpected denial %+v", denial)
+		}
+		_, err = sdk.Check(t.Context(), client.Query{Subject: "user:alice", Action: "read"})
+		requireReason(t, err, client.ReasonInvalidArgument)
+	})
+}
+
+func TestBatchCheckKeepsOrder(t *testing.T) {
+	cluster := newFakeCluster(t)
+	cluster.addReplica("a1")
+	decisions, err := cluster.newClient().BatchCheck(t.Context(), []client.Query{{Subject: "user:mallory", Resource: "a"}, aliceQuery})
+	requireNoError(t, err)
+	if len(decisions) != 2 || decisions[0].Allowed || !decisions[1].Allowed {
+		t.Errorf("got %+v, expected a denial and an allow", decisions)
+	}
+}
+
+func TestQueryThatWouldBreakTheStreamIsNotSent(t *testing.T) {
+	cluster := newFakeCluster(t)
+	a1 := cluster.addReplica("a1")
+	sdk := cluster.newReadyClient()
+	_, err := sdk.Check(t.Context(), client.Query{Subject: "\xff", Action: "read", Resource: "a"})
+	requireReason(t, err, client.ReasonInvalidArgument)
+	_, err = sdk.Check(t.Context(), client.Query{Subject: "user:alice", Action: "read", Resource: strings.Repeat("a", 5<<20)})
+	requireReason(t, err, client.ReasonLimitExceeded)
+	getAnsweringReplica(t, sdk)
+	if a1.streamCount.Load() != 1 || a1.checkCount.Load() != 1 {
+		t.Errorf("got %d streams and %d checks, expected one of each", a1.streamCount.Load(), a1.checkCount.Load())
+	}
+}
+
+// submitChecks starts checkCount checks and returns a function that waits for them.
+// Each must be answered exactly once, with its own result.
+func submitChecks(t *testing.T, sdk *client.Client, checkCount int) (wait func()) {
+	var answered sync.WaitGroup
+	answered.Add(checkCount)
+	for i := range checkCount {
+		resource := strconv.Itoa(i)
+		var isAnswered atomic.Bool
+		sdk.CheckAsync(client.Query{Subject: "user:alice", Action: "read", Resource: resource}, func(decision client.Decision, err error) {
+			if isAnswered.Swap(true) || err != nil || !strings.HasSuffix(decision.GrantID, " "+resource) {
+				t.Errorf("check %s: got %+v and error %v, expected its own allow once", resource, decision, err)
+			}
+			answered.Done()
+		})
+	}
+	return answered.Wait
+}
+
+func TestStreamProtocol(t *testing.T) {
+	cluster := newFakeCluster(t)
+	a1 := cluster.addReplica("a1")
+	nextID, lastStamp := uint64(1), int64(0)
+	a1.onMessage = func(request *pb.CheckStreamRequest) {
+		if lastStamp == 0 && len(request.GetChecks()) > 0 {
+			t.Error("the first message is not a heartbeat")
+		}
+		if request.GetCallerNanos() < max(lastStamp, 1) {
+			t.Errorf("caller_nanos %d follows %d", request.GetCallerNanos(), lastStamp)
+		}
+		if len(request.GetChecks()) > 0 && request.GetFirstId() != nextID {
+			t.Errorf("got first_id %d, expected %d", request.GetFirstId(), nextID)
+		}
+		nextID, lastStamp = nextID+uint64(len(request.GetChecks())), request.GetCallerNanos()
+	}
+	// The checks are more than flow control admits, so CheckAsync must queue them without blocking.
+	const checkCount = 20_000
+	a1.isPaused.Store(true)
+	wait := submitChecks(t, cluster.newClient(), checkCount)
+	a1.isPaused.Store(false)
+	wait()
+	if messageCount := a1.messageCount.Load(); messageCount > checkCount/2 {
+		t.Errorf("%d waiting checks took %d messages", checkCount, messageCount)
+	}
+	heartbeatCount := a1.heartbeatCount.Load()
+	waitUntil(t, "the idle stream sends a heartbeat", func() bool { return a1.heartbeatCount.Load() > heartbeatCount })
+}
+
+func TestLateAllowIsAskedAgain(t *testing.T) {
+	runForBothTransports(t, func(t *testing.T, cluster *fakeCluster) {
+		a1 := cluster.addReplica("a1")
+		a1.editResult = func(result *pb.CheckStreamResult) {
+			if a1.checkCount.Load() > 1 {
+				result.Reason = pb.Reason_EXPIRED
+				return
+			}
+			result.ExpiresAtUnixNanos = time.Now().Add(10 * time.Millisecond).UnixNano()
+			time.Sleep(20 * time.Millisecond)
+		}
+		decision, err := cluster.newClient().Check(t.Context(), aliceQuery)
+		requireNoError(t, err)
+		if decision.Allowed || decision.Reason != client.Expired {
+			t.Errorf("got %+v, expected EXPIRED", decision)
+		}
+	})
+}
+
+func TestCheckEndsWithoutAnAnswer(t *testing.T) {
+	runForBothTransports(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.addReplica("a1").isPaused.Store(true)
+		sdk := cluster.newClient()
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+		defer cancel()
+		_, err := sdk.Check(ctx, aliceQuery)
+		requireReason(t, err, client.ReasonUnreachable)
+		if !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("%v does not match context.DeadlineExceeded", err)
+		}
+
+		failures := make(chan error)
+		sdk.CheckAsync(aliceQuery, func(_ client.Decision, err error) { go func() { failures <- err }() })
+		sdk.Close()
+		requireReason(t, <-failures, client.ReasonClosed)
+		_, err = sdk.Check(t.Context(), aliceQuery)
+		requireReason(t, err, client.ReasonClosed)
+
+		cluster.config.CheckTimeout = 20 * time.Millisecond
+		_, err = cluster.newClient().Check(t.Context(), aliceQuery)
+		requireReason(t, err, client.ReasonUnreachable)
+	})
+}

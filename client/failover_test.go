@@ -1,0 +1,179 @@
+package client_test
+
+import (
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/apierror"
+)
+
+var errNoQuorum = apierror.New(apierror.NoQuorum, "no quorum")
+
+var faults = []struct {
+	name           string
+	inject, repair func(*fakeReplica)
+}{
+	{"killed", (*fakeReplica).stop, (*fakeReplica).start},
+	{"paused", func(r *fakeReplica) { r.isPaused.Store(true) }, func(r *fakeReplica) { r.isPaused.Store(false) }},
+	{"refusing", func(r *fakeReplica) { r.refusal.Store(errNoQuorum) }, func(r *fakeReplica) { r.refusal.Store(nil) }},
+}
+
+func TestOwnSiteSharesTheLoad(t *testing.T) {
+	cluster := newFakeCluster(t)
+	cluster.config.HedgeDelay = testTimeout
+	b1, a1, a2 := cluster.addReplica("b1"), cluster.addReplica("a1"), cluster.addReplica("a2")
+	sdk := cluster.newReadyClient()
+	submitChecks(t, sdk, 1000)()
+	if a1.checkCount.Load() < 300 || a2.checkCount.Load() < 300 || b1.checkCount.Load() != 0 {
+		t.Errorf("checks by replica: a1 %d, a2 %d, b1 %d", a1.checkCount.Load(), a2.checkCount.Load(), b1.checkCount.Load())
+	}
+}
+
+func TestFailoverAndReturn(t *testing.T) {
+	for _, fault := range faults {
+		t.Run(fault.name, func(t *testing.T) {
+			runForBothTransports(t, func(t *testing.T, cluster *fakeCluster) {
+				a1, a2 := cluster.addReplica("a1"), cluster.addReplica("a2")
+				cluster.addReplica("b1")
+				sdk := cluster.newReadyClient()
+
+				fault.inject(a1)
+				submitChecks(t, sdk, 100)()
+				waitUntil(t, "a2 answers", func() bool { return getAnsweringReplica(t, sdk) == "a2" })
+				fault.inject(a2)
+				for range 20 {
+					if name := getAnsweringReplica(t, sdk); name != "b1" {
+						t.Fatalf("%s answered although it is %s", name, fault.name)
+					}
+				}
+				fault.repair(a1)
+				waitUntil(t, "a1 answers again", func() bool { return getAnsweringReplica(t, sdk) == "a1" })
+			})
+		})
+	}
+}
+
+func TestReplicaThatAnswersOnlyHeartbeatsIsAvoided(t *testing.T) {
+	cluster := newFakeCluster(t)
+	a1 := cluster.addReplica("a1")
+	cluster.addReplica("a2")
+	sdk := cluster.newReadyClient()
+	a1.dropsChecks.Store(true)
+	waitUntil(t, "50 consecutive checks avoid a1", func() bool {
+		checkCount := a1.checkCount.Load()
+		submitChecks(t, sdk, 50)()
+		return a1.checkCount.Load() == checkCount
+	})
+}
+
+func TestWaitingCheckDoesNotDivertOthers(t *testing.T) {
+	cluster := newFakeCluster(t)
+	cluster.config.HedgeDelay = 200 * time.Millisecond
+	a1, b1 := cluster.addReplica("a1"), cluster.addReplica("b1")
+	a1.heldResult = make(chan struct{})
+	sdk := cluster.newReadyClient()
+	heartbeatCount := a1.heartbeatCount.Load()
+	results := make(chan string, 1)
+	sdk.CheckAsync(client.Query{Subject: "user:alice", Action: "read", Resource: "held"}, func(decision client.Decision, _ error) { results <- decision.GrantID })
+	waitUntil(t, "a1 is probed twice", func() bool { return a1.heartbeatCount.Load() >= heartbeatCount+2 })
+
+	if name := getAnsweringReplica(t, sdk); name != "a1" || b1.checkCount.Load() > 1 {
+		t.Errorf("%s answered and b1 got %d checks, expected a1 and at most the one hedge", name, b1.checkCount.Load())
+	}
+	close(a1.heldResult)
+	if grantID := <-results; grantID != "a1 held" {
+		t.Errorf("the waiting check got grant ID %q", grantID)
+	}
+}
+
+func TestRefusalOfEveryReplicaIsReported(t *testing.T) {
+	runForBothTransports(t, func(t *testing.T, cluster *fakeCluster) {
+		replicas := []*fakeReplica{cluster.addReplica("a1"), cluster.addReplica("a2"), cluster.addReplica("b1")}
+		cluster.addReplica("c1").stop()
+		sdk := cluster.newReadyClient()
+		for _, r := range replicas {
+			r.refusal.Store(errNoQuorum)
+		}
+		_, err := sdk.Check(t.Context(), aliceQuery)
+		requireReason(t, err, client.ReasonNoQuorum)
+	})
+}
+
+func TestRetriesDoNotAmplifyOverload(t *testing.T) {
+	cluster := newFakeCluster(t)
+	replicas := []*fakeReplica{cluster.addReplica("a1"), cluster.addReplica("a2"), cluster.addReplica("b1")}
+	for _, r := range replicas {
+		r.editResult = func(result *pb.CheckStreamResult) { result.Error = apierror.New(apierror.Overloaded, "full").ToProto() }
+	}
+	sdk := cluster.newReadyClient()
+	const checkCount = 1000
+	for range checkCount {
+		_, err := sdk.Check(t.Context(), aliceQuery)
+		requireReason(t, err, client.ReasonOverloaded)
+	}
+	var attemptCount int64
+	for _, r := range replicas {
+		attemptCount += r.checkCount.Load()
+	}
+	if attemptCount > checkCount*3/2 {
+		t.Errorf("%d checks caused %d attempts", checkCount, attemptCount)
+	}
+}
+
+func TestRemoteSitesAreDialedOnDemand(t *testing.T) {
+	cluster := newFakeCluster(t)
+	cluster.config.DisableRemoteStandby, cluster.config.HedgeDelay = true, testTimeout
+	a1, b1 := cluster.addReplica("a1"), cluster.addReplica("b1")
+	sdk := cluster.newReadyClient()
+	if getAnsweringReplica(t, sdk); b1.streamCount.Load() != 0 {
+		t.Error("b1 was dialed while a1 was healthy")
+	}
+	a1.stop()
+	if name := getAnsweringReplica(t, sdk); name != "b1" {
+		t.Errorf("%s answered, expected b1", name)
+	}
+}
+
+func TestDiscoveryFindsTheOwnSite(t *testing.T) {
+	cluster := newFakeCluster(t)
+	b1, a1 := cluster.addReplica("b1"), cluster.addReplica("a1")
+	b1.nodes = []*pb.NodeStatus{{Node: &pb.Node{Site: "a", GrpcAddress: a1.address}}, {Node: &pb.Node{Site: "b", GrpcAddress: b1.address}}}
+	cluster.config.Endpoints, cluster.config.DisableDiscovery = []client.Endpoint{{Address: b1.address}}, false
+	sdk := cluster.newClient()
+	waitUntil(t, "a1 answers", func() bool { return getAnsweringReplica(t, sdk) == "a1" })
+}
+
+func TestNoCheckFailsUnderRandomFaults(t *testing.T) {
+	cluster := newFakeCluster(t)
+	replicas := []*fakeReplica{cluster.addReplica("a1"), cluster.addReplica("a2"), cluster.addReplica("b1")}
+	cluster.addReplica("c1")
+	sdk := cluster.newReadyClient()
+
+	done := make(chan struct{})
+	var load sync.WaitGroup
+	for range 4 {
+		load.Go(func() {
+			for {
+				select {
+				case <-done:
+					return
+				default:
+					submitChecks(t, sdk, 20)()
+				}
+			}
+		})
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 40 {
+		fault, r := faults[random.IntN(len(faults))], replicas[random.IntN(len(replicas))]
+		fault.inject(r)
+		time.Sleep(time.Duration(random.IntN(30)) * time.Millisecond)
+		fault.repair(r)
+	}
+	close(done)
+	load.Wait()
+}

@@ -1,0 +1,289 @@
+package client_test
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"net"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/pki"
+)
+
+// testTimeout only ends a test that would otherwise hang.
+const testTimeout = 30 * time.Second
+
+var aliceQuery = client.Query{Subject: "user:alice", Action: "read", Resource: "reports/q1"}
+
+// fakeCluster is a CA and the fake replicas whose certificates it signed.
+type fakeCluster struct {
+	t         testing.TB
+	serverTLS *tls.Config
+	config    client.Config
+}
+
+func newFakeCluster(t testing.TB) *fakeCluster {
+	directory := t.TempDir()
+	config := client.Config{
+		CAFile: filepath.Join(directory, "ca.crt"), CertFile: filepath.Join(directory, "client.crt"), KeyFile: filepath.Join(directory, "client.key"),
+		Site: "a", DisableDiscovery: true, CheckTimeout: testTimeout, CallTimeout: testTimeout,
+	}
+	authority, err := pki.NewAuthority("test")
+	requireNoError(t, err)
+	requireNoError(t, pki.WriteCertificate(config.CAFile, authority.Certificate))
+	caller, err := authority.IssueClient("user:alice", time.Hour)
+	requireNoError(t, err)
+	requireNoError(t, caller.Write(config.CertFile, config.KeyFile))
+	server, err := authority.IssueServer()
+	requireNoError(t, err)
+	roots := x509.NewCertPool()
+	roots.AddCert(authority.Certificate)
+	return &fakeCluster{t: t, config: config, serverTLS: &tls.Config{
+		Certificates: []tls.Certificate{{Certificate: [][]byte{server.Certificate.Raw}, PrivateKey: server.Key}},
+		ClientAuth:   tls.VerifyClientCertIfGiven,
+		ClientCAs:    roots,
+	}}
+}
+
+// addReplica starts a replica and adds it to the configuration. Its site is the first letter of name.
+func (c *fakeCluster) addReplica(name string) *fakeReplica {
+	r := &fakeReplica{cluster: c, name: name, address: "127.0.0.1:0"}
+	r.start()
+	c.t.Cleanup(func() { r.stop() })
+	c.config.Endpoints = append(c.config.Endpoints, client.Endpoint{Address: r.address, Site: name[:1]})
+	return r
+}
+
+func (c *fakeCluster) newClient() *client.Client {
+	sdk, err := client.New(c.config)
+	requireNoError(c.t, err)
+	c.t.Cleanup(func() { sdk.Close() })
+	return sdk
+}
+
+func (c *fakeCluster) newReadyClient() *client.Client {
+	sdk := c.newClient()
+	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
+	defer cancel()
+	requireNoError(c.t, sdk.WaitUntilReady(ctx))
+	return sdk
+}
+
+// fakeReplica allows every check except those of user:mallory, and names itself and
+// the resource in the grant ID. Hooks are set before the first client connects.
+type fakeReplica struct {
+	pb.UnimplementedPermissionServiceServer
+	pb.UnimplementedAdminServiceServer
+	cluster       *fakeCluster
+	name, address string
+	server        *grpc.Server
+
+	// onMessage sees every stream message, and editResult every result before it is sent.
+	onMessage  func(*pb.CheckStreamRequest)
+	editResult func(*pb.CheckStreamResult)
+	// heldResult delays the result of a check of the resource "held" until it is closed.
+	heldResult chan struct{}
+	onRevoke   func(context.Context, *pb.RevokeRequest) error
+	onBatch    func(*pb.BatchWriteRequest) (*pb.BatchWriteResponse, error)
+	nodes      []*pb.NodeStatus
+
+	// isPaused stops all answers, as SIGSTOP would. dropsChecks still answers heartbeats.
+	isPaused, dropsChecks                                 atomic.Bool
+	refusal                                               atomic.Pointer[apierror.Error]
+	authorization                                         atomic.Value
+	streamCount, messageCount, heartbeatCount, checkCount atomic.Int64
+}
+
+func (r *fakeReplica) start() {
+	listener, err := net.Listen("tcp", r.address)
+	requireNoError(r.cluster.t, err)
+	r.address = listener.Addr().String()
+	server := grpc.NewServer(grpc.Creds(credentials.NewTLS(r.cluster.serverTLS)), grpc.WaitForHandlers(true))
+	pb.RegisterPermissionServiceServer(server, r)
+	pb.RegisterAdminServiceServer(server, r)
+	r.server = server
+	go func() { _ = server.Serve(listener) }()
+}
+
+func (r *fakeReplica) stop() { r.server.Stop() }
+
+func (r *fakeReplica) waitWhilePaused(ctx context.Context) error {
+	for r.isPaused.Load() && ctx.Err() == nil {
+		time.Sleep(time.Millisecond)
+	}
+	return ctx.Err()
+}
+
+func (r *fakeReplica) decide(id uint64, check *pb.CheckRequest, now time.Time) *pb.CheckStreamResult {
+	result := &pb.CheckStreamResult{Id: id, Reason: pb.Reason_NO_GRANT}
+	switch refusal := r.refusal.Load(); {
+	case refusal != nil:
+		result.Error = refusal.ToProto()
+	case check.GetResource() == "":
+		result.Error = apierror.NewInvalid("resource", "is empty").ToProto()
+	case check.GetSubject() != "user:mallory":
+		result.Reason, result.GrantId, result.ExpiresAtUnixNanos = pb.Reason_ALLOWED, r.name+" "+check.GetResource(), now.Add(time.Hour).UnixNano()
+	}
+	if r.editResult != nil {
+		r.editResult(result)
+	}
+	return result
+}
+
+func (r *fakeReplica) CheckStream(stream pb.PermissionService_CheckStreamServer) error {
+	r.streamCount.Add(1)
+	r.authorization.Store(strings.Join(metadata.ValueFromIncomingContext(stream.Context(), "authorization"), ","))
+	var sendMutex sync.Mutex
+	send := func(now time.Time, results ...*pb.CheckStreamResult) {
+		sendMutex.Lock()
+		defer sendMutex.Unlock()
+		_ = stream.Send(&pb.CheckStreamResponse{Results: results, Index: 7, EarliestUnixNanos: now.UnixNano() - 1, LatestUnixNanos: now.UnixNano()})
+	}
+	for {
+		request, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		if err := r.waitWhilePaused(stream.Context()); err != nil {
+			return err
+		}
+		if r.onMessage != nil {
+			r.onMessage(request)
+		}
+		now := time.Now()
+		if len(request.GetChecks()) == 0 {
+			r.heartbeatCount.Add(1)
+			if refusal := r.refusal.Load(); refusal != nil {
+				send(now, &pb.CheckStreamResult{Error: refusal.ToProto()})
+			} else {
+				send(now)
+			}
+			continue
+		}
+		r.messageCount.Add(1)
+		r.checkCount.Add(int64(len(request.GetChecks())))
+		var results []*pb.CheckStreamResult
+		for i, check := range request.GetChecks() {
+			result := r.decide(request.GetFirstId()+uint64(i), check, now)
+			if check.GetResource() != "held" {
+				results = append(results, result)
+				continue
+			}
+			go func() {
+				select {
+				case <-r.heldResult:
+					send(now, result)
+				case <-stream.Context().Done():
+				}
+			}()
+		}
+		if len(results) > 0 && !r.dropsChecks.Load() {
+			send(now, results...)
+		}
+	}
+}
+
+func (r *fakeReplica) Check(ctx context.Context, check *pb.CheckRequest) (*pb.CheckResponse, error) {
+	if err := r.waitWhilePaused(ctx); err != nil {
+		return nil, err
+	}
+	r.checkCount.Add(1)
+	now := time.Now()
+	result := r.decide(1, check, now)
+	if result.GetError() != nil {
+		return nil, apierror.FromProto(result.GetError())
+	}
+	response := &pb.CheckResponse{
+		Allowed: result.GetReason() == pb.Reason_ALLOWED, Reason: result.GetReason(), GrantId: result.GetGrantId(), Index: 7,
+		Interval: &pb.Interval{Earliest: timestamppb.New(now.Add(-1)), Latest: timestamppb.New(now)},
+	}
+	if response.GetAllowed() {
+		response.ExpiresAt = timestamppb.New(time.Unix(0, result.GetExpiresAtUnixNanos()))
+	}
+	return response, nil
+}
+
+func (r *fakeReplica) BatchCheck(ctx context.Context, request *pb.BatchCheckRequest) (*pb.BatchCheckResponse, error) {
+	response := &pb.BatchCheckResponse{}
+	for _, check := range request.GetChecks() {
+		result, err := r.Check(ctx, check)
+		if err != nil {
+			return nil, err
+		}
+		response.Results = append(response.Results, result)
+	}
+	return response, nil
+}
+
+func (r *fakeReplica) Revoke(ctx context.Context, request *pb.RevokeRequest) (*pb.WriteResult, error) {
+	if r.onRevoke != nil {
+		if err := r.onRevoke(ctx, request); err != nil {
+			return nil, err
+		}
+	}
+	return &pb.WriteResult{Index: 7}, r.waitWhilePaused(ctx)
+}
+
+func (r *fakeReplica) BatchWrite(_ context.Context, request *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
+	return r.onBatch(request)
+}
+
+func (r *fakeReplica) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
+	return &pb.GetStatusResponse{Node: r.name, Nodes: r.nodes}, nil
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireReason(t testing.TB, err error, expected string) {
+	t.Helper()
+	if err == nil || client.AsError(err).Reason != expected {
+		t.Fatalf("got error %v, expected reason %s", err, expected)
+	}
+}
+
+func waitUntil(t testing.TB, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timed out waiting until %s", description)
+		}
+	}
+}
+
+// getAnsweringReplica runs a check that must allow, and returns the replica that answered it.
+func getAnsweringReplica(t testing.TB, sdk *client.Client) string {
+	t.Helper()
+	decision, err := sdk.Check(t.Context(), aliceQuery)
+	requireNoError(t, err)
+	name, _, _ := strings.Cut(decision.GrantID, " ")
+	return name
+}
+
+// runForBothTransports runs test with streamed and with unary checks.
+func runForBothTransports(t *testing.T, test func(*testing.T, *fakeCluster)) {
+	for name, isUnary := range map[string]bool{"stream": false, "unary": true} {
+		t.Run(name, func(t *testing.T) {
+			cluster := newFakeCluster(t)
+			cluster.config.UnaryChecks = isUnary
+			test(t, cluster)
+		})
+	}
+}
