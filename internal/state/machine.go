@@ -26,6 +26,10 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
+// loadBatchLength is the number of grants that Open adds to the check index at
+// a time, which lets the index overlap their cache misses.
+const loadBatchLength = 256
+
 // Options tunes a Machine. No option changes the replicated state, and the zero
 // value is the production setting.
 type Options struct {
@@ -139,14 +143,21 @@ func (v *view) loadSummary() *Summary {
 // deleted. The parent of any other grant is present: it expires no earlier.
 func (v *view) loadCheckIndex() {
 	reclaimTime := getReclaimTime(v.summary.Floor)
+	records := make([]grant.Record, 0, loadBatchLength)
 	var stored wire.StoredGrant
 	v.scanPrefix([]byte{prefixGrant}, func(key, value []byte) bool {
-		stored = wire.StoredGrant{Actions: stored.Actions[:0]}
+		// The element that this grant will overwrite lends its actions array.
+		stored = wire.StoredGrant{Actions: records[:len(records)+1][len(records)].Actions[:0]}
 		if v.decode(key, value, &stored) && clock.Time(stored.ExpiresAtUnixNanos) > reclaimTime {
-			v.index.Add(storedGrant{parseTrailingID(key), &stored}.toRecord())
+			records = append(records, storedGrant{parseTrailingID(key), &stored}.toRecord())
+		}
+		if len(records) == loadBatchLength {
+			v.index.AddBatch(records)
+			records = records[:0]
 		}
 		return true
 	})
+	v.index.AddBatch(records)
 	v.scanPrefix([]byte{prefixSubjectRevocation}, func(key, value []byte) bool {
 		var revocation wire.StoredSubjectRevocation
 		if v.decode(key, value, &revocation) {
