@@ -33,9 +33,9 @@ func (g *Gate) Enter(caller string, cost int) bool {
 		if !isAdmitted {
 			return false
 		}
-		permit.account.queueMutex.Lock()
+		permit.account.turn <- struct{}{}
 		g.running <- struct{}{}
-		permit.account.queueMutex.Unlock()
+		<-permit.account.turn
 		permit.Release()
 	}
 	if cost >= yieldCost {

@@ -32,8 +32,9 @@ type Limiter struct {
 type account struct {
 	caller string
 	cost   int
-	// queueMutex is held by the caller's one request in a Gate's shared queue.
-	queueMutex sync.Mutex
+	// turn has an element while a request of the caller is in a Gate's shared
+	// queue. The caller's other requests wait for it in arrival order.
+	turn chan struct{}
 }
 
 // Permit is the capacity that one admitted request holds.
@@ -62,7 +63,7 @@ func (l *Limiter) TryAcquire(caller string, cost int) (Permit, bool) {
 		return Permit{}, false
 	}
 	if holder == nil {
-		holder = &account{caller: caller}
+		holder = &account{caller: caller, turn: make(chan struct{}, 1)}
 		l.accounts[caller] = holder
 	}
 	holder.cost = heldCost

@@ -1,0 +1,80 @@
+package admission
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+)
+
+func acquireAll(limiter *Limiter, caller string, cost int) []Permit {
+	var permits []Permit
+	for {
+		permit, isAdmitted := limiter.TryAcquire(caller, cost)
+		if !isAdmitted {
+			return permits
+		}
+		permits = append(permits, permit)
+	}
+}
+
+func TestGreedyCallerLeavesRoomForRequestOfAnySize(t *testing.T) {
+	limiter := NewLimiter(1000)
+	permits := acquireAll(limiter, "greedy", 1)
+	if len(permits) != 800 {
+		t.Fatalf("one caller holds %d of 1000, expected 800", len(permits))
+	}
+	permit, isAdmitted := limiter.TryAcquire("other", 1_000_000)
+	if !isAdmitted {
+		t.Fatal("the second caller was refused")
+	}
+	for _, permit := range append(permits, permit) {
+		permit.Release()
+	}
+	if limiter.usedCost != 0 || len(limiter.accounts) != 0 {
+		t.Fatalf("after all releases: usedCost = %d, %d accounts", limiter.usedCost, len(limiter.accounts))
+	}
+}
+
+func TestManyCallersStayWithinCapacity(t *testing.T) {
+	limiter := NewLimiter(1000)
+	for index := range 2000 {
+		acquireAll(limiter, fmt.Sprint(index), 1+index%7)
+	}
+	if limiter.usedCost >= 1000 {
+		t.Fatalf("usedCost = %d, expected less than the capacity 1000", limiter.usedCost)
+	}
+}
+
+func TestGateServesCallersInTurnAndShedsExcess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate(1, 10)
+		gate.Enter("first", 1)
+		var order []string
+		var shedCount atomic.Int32
+		var group sync.WaitGroup
+		startRequest := func(caller string) {
+			group.Go(func() {
+				if !gate.Enter(caller, 1) {
+					shedCount.Add(1)
+					return
+				}
+				order = append(order, caller)
+				gate.Leave()
+			})
+		}
+		for range 20 {
+			startRequest("noisy")
+		}
+		synctest.Wait()
+		startRequest("quiet")
+		synctest.Wait()
+		gate.Leave()
+		group.Wait()
+		if len(order) != 9 || shedCount.Load() != 12 || slices.Index(order, "quiet") != 1 {
+			t.Fatalf("order = %v, expected 8 noisy requests with the quiet one second", order)
+		}
+	})
+}
