@@ -6,6 +6,8 @@ import (
 	"net"
 	"os"
 	"time"
+
+	"polaris.example/grantd/internal/frame"
 )
 
 // connection is a TLS connection that lasts as long as its context.
@@ -47,6 +49,11 @@ func (c *connection) explainError(err error) error {
 		return cause
 	}
 	return err
+}
+
+// writeHeartbeats writes empty frames for as long as the connection lasts.
+func (c *connection) writeHeartbeats() {
+	sendHeartbeats(c.ctx, func() error { return frame.Write(c, nil) })
 }
 
 // sendHeartbeats calls send every heartbeatInterval until it fails or ctx ends.

@@ -77,7 +77,12 @@ func startNode(t testing.TB, name string, edits ...func(*Options)) *testNode {
 	var err error
 	node.Transport, err = New(options)
 	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, node.Close()) })
+	t.Cleanup(func() {
+		requireNoError(t, node.Close())
+		if t.Failed() {
+			t.Logf("log of node %s:\n%s", name, &node.log.buffer)
+		}
+	})
 	return node
 }
 

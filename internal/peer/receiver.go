@@ -74,7 +74,7 @@ func (t *Transport) serveConnection(c *connection, hello *wire.Hello) error {
 		return t.serveTransfer(c, hello.TransferRequest)
 	}
 	// Heartbeats have their own goroutine, so back-pressure does not look like a partition.
-	t.receivers.Go(func() { sendHeartbeats(c.ctx, func() error { return frame.Write(c, nil) }) })
+	t.receivers.Go(c.writeHeartbeats)
 	// The first frame takes a whole round trip, and only the attempt that the sender chose has one.
 	if _, err := frame.Read(timeoutReader{c, handshakeTimeout}, nil, 0); err != nil {
 		return err

@@ -112,25 +112,26 @@ func (t *Transport) runConnection(r *remote, channel wire.Hello_Channel, q *queu
 // Whatever accumulates during one write goes into the next, so load is batched
 // and a single message waits for nothing.
 func (t *Transport) writeQueue(c *connection, q *queue) (err error) {
-	ticker := time.NewTicker(heartbeatInterval)
-	defer ticker.Stop()
-	var batch []message
-	var buffer []byte
 	// The first frame tells the listener which of the overlapping attempts is in use.
 	if err := frame.Write(c, nil); err != nil {
 		return err
 	}
-	var isHeartbeatDue, hasWritten bool
+	// Encoding a large message must not delay heartbeats. Each Write holds whole
+	// frames and TLS serializes them, so the two goroutines cannot interleave within a frame.
+	t.senders.Go(c.writeHeartbeats)
+	ticker := time.NewTicker(idleTimeout / 10)
+	defer ticker.Stop()
+	var batch []message
+	var buffer []byte
 	for {
 		isClosing := t.isClosing() // read before the queue, which then holds all that was sent before Close
-		if batch = q.popBatch(batch[:0], writeBatchSize); len(batch) > 0 || isHeartbeatDue {
+		if batch = q.popBatch(batch[:0], writeBatchSize); len(batch) > 0 {
 			if buffer, err = appendFrames(buffer[:0], batch); err != nil {
 				return err
 			}
 			if _, err := c.Write(buffer); err != nil {
 				return err
 			}
-			isHeartbeatDue, hasWritten = false, len(batch) > 0
 			clear(batch)
 			buffer = releaseLargeBuffer(buffer)
 			continue
@@ -147,16 +148,12 @@ func (t *Transport) writeQueue(c *connection, q *queue) (err error) {
 			if q.isIdle(now) {
 				return nil
 			}
-			isHeartbeatDue, hasWritten = !hasWritten, false
 		}
 	}
 }
 
-// appendFrames appends a frame for each message, or a heartbeat if there are none.
+// appendFrames appends a frame for each message.
 func appendFrames(buffer []byte, batch []message) ([]byte, error) {
-	if len(batch) == 0 {
-		batch = []message{{}}
-	}
 	for _, queued := range batch {
 		start, size := len(buffer), frame.HeaderSize+queued.size
 		buffer = slices.Grow(buffer, size)[:start+size]
