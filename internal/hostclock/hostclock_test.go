@@ -1,0 +1,98 @@
+package hostclock
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestClocksMatchKernel(t *testing.T) {
+	host := New()
+	for range 1000 {
+		before := readKernelClock(unix.CLOCK_BOOTTIME)
+		bootTime := host.GetBootTime()
+		after := readKernelClock(unix.CLOCK_BOOTTIME)
+		if bootTime < before-time.Second || bootTime > after+time.Millisecond {
+			t.Fatalf("GetBootTime = %v between kernel values %v and %v", bootTime, before, after)
+		}
+	}
+}
+
+func TestBootTimeCountsSuspend(t *testing.T) {
+	monotonic, wall, suspended := time.Second, 1000*time.Hour, time.Duration(0)
+	var preemption time.Duration
+	callCount := 0
+	reader := bootTimeReader{readBootTime: func() (time.Duration, time.Duration) {
+		callCount++
+		return monotonic + suspended, monotonic + preemption
+	}}
+	requireBootTime := func(step string, expected time.Duration, expectedCallCount int) {
+		t.Helper()
+		if actual := reader.getBootTime(monotonic, wall); actual != expected || callCount != expectedCallCount {
+			t.Fatalf("%s: getBootTime = %v after %d calls, expected %v after %d", step, actual, callCount, expected, expectedCallCount)
+		}
+	}
+	requireBootTime("first read", monotonic, 1)
+	monotonic, wall = monotonic+time.Millisecond, wall+time.Millisecond
+	requireBootTime("cached read", monotonic, 1)
+	wall -= time.Hour
+	requireBootTime("wall clock step", monotonic, 2)
+	wall, suspended, preemption = wall+time.Minute, time.Minute, time.Second
+	requireBootTime("preempted refresh", monotonic+suspended-preemption, 3)
+	preemption = 0
+	requireBootTime("suspend", monotonic+suspended, 4)
+	monotonic, wall, suspended = monotonic+cacheLifetime, wall+cacheLifetime, time.Hour
+	requireBootTime("suspend masked by a step", monotonic+suspended, 5)
+}
+
+func TestFaultsDistortOnlyTheView(t *testing.T) {
+	host := New()
+	host.SetFault(Fault{})
+	frozen, monotonic := host.ReadClocks()
+	time.Sleep(20 * time.Millisecond)
+	if bootTime, laterMonotonic := host.ReadClocks(); bootTime != frozen || laterMonotonic <= monotonic {
+		t.Errorf("frozen clock: boot time moved by %v, monotonic by %v", bootTime-frozen, laterMonotonic-monotonic)
+	}
+
+	start := time.Now()
+	host.SetFault(Fault{Offset: -time.Hour, Rate: 1})
+	if progress := host.GetBootTime() + time.Hour - frozen; progress < 0 || progress > time.Since(start)+time.Millisecond {
+		t.Errorf("boot time moved by %v apart from the offset", progress)
+	}
+	if offset := time.Until(host.GetWallTime()); (offset + time.Hour).Abs() > time.Minute {
+		t.Errorf("wall clock offset = %v, expected -1h", offset)
+	}
+
+	host.SetFault(Fault{Rate: MaxRate})
+	before := host.GetBootTime()
+	time.Sleep(10 * time.Millisecond)
+	if progress := host.GetBootTime() - before; progress < 9*time.Second {
+		t.Errorf("10 ms at rate %d moved the boot time by %v", MaxRate, progress)
+	}
+}
+
+func TestValidateFault(t *testing.T) {
+	for fault, expected := range map[Fault]bool{
+		{}: true, {Offset: -MaxOffset, Rate: MaxRate}: true,
+		{Rate: -1}: false, {Rate: math.NaN()}: false, {Rate: math.Inf(1)}: false, {Offset: math.MinInt64}: false,
+	} {
+		if err := fault.Validate(); (err == nil) != expected {
+			t.Errorf("Validate(%+v) = %v", fault, err)
+		}
+	}
+}
+
+func BenchmarkGetBootTime(b *testing.B) {
+	host := New()
+	for b.Loop() {
+		host.GetBootTime()
+	}
+}
+
+func BenchmarkBootTimeSystemCall(b *testing.B) {
+	for b.Loop() {
+		readKernelClock(unix.CLOCK_BOOTTIME)
+	}
+}
