@@ -17,12 +17,10 @@ import (
 	"polaris.example/grantd/internal/devcluster"
 )
 
-const defaultDevDirectory = ".grantd"
-
 func newDevCommand() *cobra.Command {
-	command := newDevGroupCommand("dev", "Run a five-node cluster on this machine and inject faults",
+	command := newGroupCommand("dev", "Run a five-node cluster on this machine and inject faults",
 		newDevUpCommand(), newDevDownCommand(), newDevCredentialsCommand(), newDevFaultCommand(), newDevSuperviseCommand())
-	command.PersistentFlags().String("directory", defaultDevDirectory, "the cluster's `directory`")
+	command.PersistentFlags().String("directory", implicitDirectory, "the cluster's `directory`")
 	return command
 }
 
@@ -124,7 +122,7 @@ func printDevCluster(output io.Writer, cluster *devcluster.Cluster) error {
 	for _, node := range cluster.Nodes {
 		fmt.Fprintf(columns, "%s\t%s\t%s\t%s\n", node.Name, node.Site, node.GRPCAddress, node.HTTPURL)
 	}
-	fmt.Fprintf(columns, "\nThe cluster is ready. Clients connect by %s.\n", deployment.Deployment(cluster.Directory).GetDescriptionPath())
+	fmt.Fprintf(columns, "\nThe cluster is ready. Its addresses and credentials are in %s.\n", deployment.Deployment(cluster.Directory).GetDescriptionPath())
 	return columns.Flush()
 }
 
@@ -180,11 +178,5 @@ func newDevSuperviseCommand() *cobra.Command {
 		},
 	}
 	command.Flags().BoolVar(&untilStdinCloses, "until-stdin-closes", false, "stop the cluster at the end of standard input")
-	return command
-}
-
-func newDevGroupCommand(name, summary string, children ...*cobra.Command) *cobra.Command {
-	command := &cobra.Command{Use: name, Short: summary}
-	command.AddCommand(children...)
 	return command
 }

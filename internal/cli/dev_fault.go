@@ -12,7 +12,7 @@ import (
 )
 
 func newDevFaultCommand() *cobra.Command {
-	return newDevGroupCommand("fault", "Inject a fault into the running cluster, or end one",
+	return newGroupCommand("fault", "Inject a fault into the running cluster, or end one",
 		newNodeFaultCommand("kill", "Send SIGKILL to the replica", (*devcluster.Cluster).Kill),
 		newNodeFaultCommand("kill-witness", "Send SIGKILL to the witness", (*devcluster.Cluster).KillWitness),
 		newNodeFaultCommand("stop", "Send SIGTERM to the replica and wait for its exit", (*devcluster.Cluster).Stop),

@@ -55,7 +55,7 @@ for virtual machines: checks that bring no caller timebase then take a quorum ro
 			for _, voter := range spec.Voters {
 				fmt.Fprintf(output, "  %s -> %s\n", files.GetNodeDirectory(voter.Name), voter.Host)
 			}
-			fmt.Fprintf(output, "%sThe cluster forms once all five run. Clients connect by %s.\nKeep ca.key off the nodes.\n", nodeStartInstructions, files.GetDescriptionPath())
+			fmt.Fprintf(output, "%s\nThe cluster forms once all five run. Check it with `grantd status --directory %s`.\nKeep ca.key off the nodes.\n", nodeStartInstructions, directory)
 			return nil
 		},
 	}
@@ -69,10 +69,7 @@ for virtual machines: checks that bring no caller timebase then take a quorum ro
 	return command
 }
 
-const nodeStartInstructions = `In that directory, run both:
-  grantd witness --config config.json
-  grantd serve --config config.json
-`
+const nodeStartInstructions = "In that directory, run both `grantd witness --config config.json` and `grantd serve --config config.json`."
 
 // requireFlags marks flags of command as required. It panics if one is not defined.
 func requireFlags(command *cobra.Command, names ...string) {

@@ -11,7 +11,7 @@ import (
 
 func newNodeCommand() *cobra.Command {
 	return newGroupCommand("node", "List nodes, and add or remove check replicas",
-
+		newNodeAddCommand(),
 		newNodeListCommand(),
 		newNodeRemoveCommand(),
 	)

@@ -2,6 +2,7 @@
 //
 //	ca.key, ca.crt    the certificate authority; no node needs the key
 //	cluster.json      the description that clients connect by
+//	template.json     the settings and public keys that a new node starts from
 //	clients/          the first admin's certificate and key
 //	nodes/NAME/       everything that one machine needs
 //
@@ -26,6 +27,7 @@ import (
 const (
 	caCertFileName       = "ca.crt"
 	caKeyFileName        = "ca.key"
+	templateFileName     = "template.json"
 	clientsDirectoryName = "clients"
 	nodesDirectoryName   = "nodes"
 
@@ -49,7 +51,7 @@ type Spec struct {
 
 // Create writes a new cluster. The directory may exist, but none of the cluster's entries.
 func (d Deployment) Create(spec Spec) error {
-	entries := []string{caKeyFileName, caCertFileName, clientsDirectoryName, nodesDirectoryName, config.DescriptionFileName}
+	entries := []string{caKeyFileName, caCertFileName, templateFileName, clientsDirectoryName, nodesDirectoryName, config.DescriptionFileName}
 	for _, entry := range entries {
 		if err := checkAbsent(d.joinPath(entry)); err != nil {
 			return err
@@ -76,7 +78,7 @@ func (d Deployment) Create(spec Spec) error {
 		return err
 	}
 	defer os.RemoveAll(staging)
-	if err := Deployment(staging).writeCluster(base, nodes); err != nil {
+	if err := Deployment(staging).writeCluster(nodes); err != nil {
 		return err
 	}
 	for _, entry := range entries {
@@ -87,7 +89,12 @@ func (d Deployment) Create(spec Spec) error {
 	return nil
 }
 
-func (d Deployment) writeCluster(base config.Config, nodes []generatedNode) error {
+func (d Deployment) writeCluster(nodes []generatedNode) error {
+	base := nodes[0].config
+	base.Node, base.PeerListen, base.GRPCListen, base.HTTPListen = "", "", "", ""
+	if err := config.WriteJSON(d.joinPath(templateFileName), base); err != nil {
+		return err
+	}
 	authority, err := pki.NewAuthority("grantd " + base.ClusterID)
 	if err != nil {
 		return err
@@ -112,12 +119,8 @@ func (d Deployment) writeCluster(base config.Config, nodes []generatedNode) erro
 // AddCheckReplica writes the directory of a check replica, with an empty data
 // directory. The cluster admits it once its entry has been passed to PutNode.
 func (d Deployment) AddCheckReplica(spec NodeSpec) error {
-	description, err := config.LoadDescription(d.GetDescriptionPath())
-	if err != nil {
-		return err
-	}
 	var base config.Config
-	if err := config.ReadJSON(d.GetConfigPath(description.Nodes[0].Name), &base); err != nil {
+	if err := config.ReadJSON(d.joinPath(templateFileName), &base); err != nil {
 		return err
 	}
 	nodes, err := generateNodes(base, []NodeSpec{spec}, false)

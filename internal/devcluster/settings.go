@@ -2,6 +2,7 @@ package devcluster
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -101,6 +102,16 @@ func (o Options) GetRoundTrip(firstSite, secondSite string) time.Duration {
 		return 0
 	}
 	return o.RoundTrips[index]
+}
+
+// ListLogs returns the paths of the logs of the cluster in directory, if there are any.
+func ListLogs(directory string) []string {
+	entries, _ := os.ReadDir(filepath.Join(directory, logDirectory))
+	paths := make([]string, len(entries))
+	for index, entry := range entries {
+		paths[index] = filepath.Join(directory, logDirectory, entry.Name())
+	}
+	return paths
 }
 
 func getLogPath(node, role string) string {
