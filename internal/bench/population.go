@@ -20,7 +20,7 @@ const (
 	familySize = 16
 	// maxProbeCount bounds the search for a grant in a given state.
 	maxProbeCount = 16
-	// parentMargin keeps a delegation clear of its parent's expiry.
+	// parentMargin keeps a delegation clear of its parent's expiry, and of its own.
 	parentMargin = history.Time(5 * time.Second)
 )
 
@@ -175,7 +175,7 @@ func (p *population) newGrantWrite(n grantNumber, lifetime time.Duration, now hi
 		return &pb.Write{Operation: &pb.Write_Grant{Grant: request}}
 	}
 	request := &pb.DelegateRequest{OperationId: client.NewOperationID(), ParentGrantId: p.getID(parent), Subject: p.getSubject(n), Resource: resource, Actions: getActions(n)}
-	if end := int64(now+parentMargin) + int64(lifetime); end < p.grants[parent].expiresAt.Load() {
+	if end := int64(now + max(history.Time(lifetime), parentMargin)); end < p.grants[parent].expiresAt.Load() {
 		request.ExpiresAt = timestamppb.New(time.Unix(0, end))
 	}
 	return &pb.Write{Operation: &pb.Write_Delegate{Delegate: request}}

@@ -9,12 +9,15 @@ import (
 // judgeCheck reports at most one violation. The named grant must justify the
 // reason, no other grant may outrank it, and the interval must be honest.
 func (c *checker) judgeCheck(check *Check) {
-	before := c.released.getBefore(check.Start)
+	before := c.frontier.getBefore(check.Start)
 	found := c.findFaultInNamedGrant(check, before)
 	if found == nil || found.kind == WrongReason {
 		if outranking := c.findOutrankingGrant(check, before); outranking != nil {
 			found = outranking
 		}
+	}
+	if found == nil && !c.isReasonPossible(check) {
+		found = newFinding(WrongReason, "no matching grant gives the reason at the check's index")
 	}
 	if found == nil {
 		found = c.findFaultInInterval(check)
@@ -88,30 +91,60 @@ func (c *checker) findFaultInGrant(check *Check, before revelation, g *grant, gr
 		return newFinding(kind, "the named grant does not match the check", g.creation)
 	case granted.expiresAt != check.ExpiresAt:
 		return newFinding(kind, "expires_at differs from that of the named grant", g.creation)
-	case g.creation.effect.first > check.Index:
-		return newFinding(kind, "the named grant did not exist at the check's index", g.creation)
+	case g.creation.Start > check.End+c.frontier.orderError:
+		return newFinding(kind, "the named grant was requested after the check ended", g.creation)
 	case check.Reason == pb.Reason_ALLOWED:
 		return c.findFaultInAllow(check, before, g, granted)
 	case getPrecedence(check.Reason) == getPrecedence(pb.Reason_EXPIRED) && c.getKnownFloor(check.Index) >= granted.expiresAt+retention:
 		return newFinding(kind, "the floor is past the retention of the named grant", g.creation)
 	case check.Reason == pb.Reason_REVOKED:
-		if g.revoked.first > check.Index {
+		if !c.isRevocable(g, check) {
 			return newFinding(kind, "nothing had revoked the named grant", g.creation)
 		}
 	case granted.getReasonByTime(check.Earliest, check.Latest) != check.Reason:
 		return newFinding(kind, "the reason is not true of the named grant in the interval", g.creation)
-	case check.Reason != pb.Reason_EXPIRED && c.hasHappened(g.revoked, max(check.Index, before.index), check.Start):
+	case check.Reason != pb.Reason_EXPIRED && g.revoked.last <= max(check.Index, before.index):
 		return newFinding(kind, "the named grant was revoked", g.creation, g.revoker)
 	}
 	return nil
+}
+
+// isRevocable reports whether a revocation of g can be visible to the check. A
+// denial's reason holds at its index, but the grant that it names may be from a
+// later index that the replica had applied, so the bound here is real time.
+func (c *checker) isRevocable(g *grant, check *Check) bool {
+	isRevocable := g.revoked.first <= check.Index
+	for depth := 0; !isRevocable && g != nil && depth <= maxDelegationDepth; g, depth = g.parent, depth+1 {
+		c.visitRevocations(g, func(op *operation, _ indexRange) {
+			isRevocable = isRevocable || op.Start <= check.End+c.frontier.orderError
+		})
+	}
+	return isRevocable
+}
+
+// isReasonPossible reports whether some grant, not necessarily the named one, gives a denial's reason at its index.
+// Otherwise the check shows a write that a later check could miss.
+func (c *checker) isReasonPossible(check *Check) bool {
+	if check.Reason == pb.Reason_ALLOWED || check.Reason == pb.Reason_NO_GRANT {
+		return true
+	}
+	isPossible, precedence := false, getPrecedence(check.Reason)
+	c.visitMatchingGrants(check, func(g *grant) {
+		isPossible = isPossible || g.creation.effect.first <= check.Index && (g.id == "" ||
+			getPrecedence(g.getReasonByTime(check.Earliest, check.Latest)) == precedence ||
+			g.revoked.first <= check.Index && getPrecedence(pb.Reason_REVOKED) == precedence)
+	})
+	return isPossible
 }
 
 func (c *checker) findFaultInAllow(check *Check, before revelation, g *grant, granted *terms) *finding {
 	switch {
 	case g.revoked.last <= check.Index:
 		return newFinding(WrongAllow, "the grant was revoked at the check's index", g.creation, g.revoker)
-	case c.hasHappened(g.revoked, before.index, check.Start):
+	case g.revoked.last <= before.index:
 		return newFinding(WrongAllow, "the revocation was visible before the check started", g.creation, g.revoker, before)
+	case g.creation.effect.first > check.Index:
+		return newFinding(WrongAllow, "the grant did not exist at the check's index", g.creation)
 	case check.Start-c.clockError >= granted.expiresAt || check.End+c.clockError < granted.notBefore:
 		return newFinding(WrongAllow, "true time is outside the grant's validity", g.creation)
 	case granted.getReasonByTime(check.Earliest, check.Latest) != pb.Reason_ALLOWED:
@@ -126,7 +159,7 @@ func (c *checker) findOutrankingGrant(check *Check, before revelation) *finding 
 	c.visitOutrankingGrants(check, func(g *grant, reason pb.Reason) {
 		for _, position := range [...]revelation{{}, before} {
 			index := max(check.Index, position.index)
-			if !c.hasHappened(g.creation.effect, index, check.Start) || (found != nil && found.kind == WrongRefusal) {
+			if g.creation.effect.last > index || (found != nil && found.kind == WrongRefusal) {
 				continue
 			}
 			expected, kind := reason, WrongReason
@@ -204,7 +237,7 @@ func (c *checker) findFaultInRead(read *Read) *finding {
 	switch {
 	case !actual.isEqual(&g.terms) || read.Grant.GetCreatedIndex() != g.creation.effect.last || read.Grant.GetParentGrantId() != g.creation.target:
 		return newFinding(WrongRead, "the grant differs from the write's result", g.creation)
-	case revokedIndex == 0 && c.hasHappened(g.revoked, c.released.getBefore(read.Start).index, read.Start):
+	case revokedIndex == 0 && g.revoked.last <= c.frontier.getBefore(read.Start).index:
 		return newFinding(LostWrite, "a revocation that had taken effect is missing", g.creation, g.revoker)
 	case revokedIndex != 0 && (revokedIndex < g.revoked.first || revokedIndex > g.revoked.last):
 		return newFinding(WrongRead, "no write explains revoked_index", g.creation, g.revoker)

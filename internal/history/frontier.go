@@ -6,11 +6,9 @@ import (
 	"slices"
 	"sort"
 	"strings"
-
-	pb "polaris.example/grantd/api/grantdv1"
 )
 
-// revelation is a response that showed a log index.
+// revelation is a response that proved a log index released.
 type revelation struct {
 	Call
 	index uint64
@@ -51,8 +49,7 @@ func (e earliestCalls) addCall(index uint64, call Call) {
 	}
 }
 
-// buildFrontier combines the indexes in write results and reads with the one that getIndex takes from each check.
-func (c *checker) buildFrontier(getIndex func(*Check) uint64) frontier {
+func (c *checker) buildFrontier() {
 	fromWrites := earliestCalls{}
 	for _, op := range c.operations {
 		if op.outcome == succeeded {
@@ -67,7 +64,7 @@ func (c *checker) buildFrontier(getIndex func(*Check) uint64) frontier {
 	c.history.checks.scanInParallel(func() func(*decoder) {
 		part := earliestCalls{}
 		parts = append(parts, part)
-		return newCheckVisitor(func(check *Check) { part.addCall(getIndex(check), check.Call) })
+		return newCheckVisitor(func(check *Check) { part.addCall(check.Index, check.Call) })
 	})
 
 	var revelations []revelation
@@ -79,43 +76,14 @@ func (c *checker) buildFrontier(getIndex func(*Check) uint64) frontier {
 	slices.SortFunc(revelations, func(a, b revelation) int {
 		return cmp.Or(compareCalls(a.Call, b.Call), cmp.Compare(b.index, a.index))
 	})
-	result := frontier{orderError: c.orderError}
+	c.frontier.orderError = Time(c.history.orderError)
 	var highestIndex uint64
 	for _, candidate := range revelations {
 		if candidate.index > highestIndex {
 			highestIndex = candidate.index
-			result.steps = append(result.steps, candidate)
+			c.frontier.steps = append(c.frontier.steps, candidate)
 		}
 	}
-	return result
-}
-
-// getRevealedIndex returns a lower bound on the index from which the check's answer
-// has held. The check's own index may not be released yet, but this one must be.
-func (c *checker) getRevealedIndex(check *Check) uint64 {
-	var revealed uint64
-	if check.Reason == pb.Reason_ALLOWED {
-		if g := c.grantsByID[check.GrantID]; g != nil {
-			revealed = g.creation.effect.first
-		}
-	} else if check.Reason != pb.Reason_NO_GRANT {
-		revealed = never
-		c.visitMatchingGrants(check, func(g *grant) { revealed = min(revealed, g.creation.effect.first) })
-	}
-	c.visitOutrankingGrants(check, func(g *grant, _ pb.Reason) {
-		if g.creation.effect.last < g.revoked.first && g.revoked.first <= check.Index {
-			revealed = max(revealed, g.revoked.first)
-		}
-	})
-	if revealed > check.Index {
-		return 0 // judgeCheck reports this check
-	}
-	return revealed
-}
-
-// hasHappened reports whether an event is certainly visible at index to a call that starts at start.
-func (c *checker) hasHappened(event indexRange, index uint64, start Time) bool {
-	return event.last <= index || (event.observedAt != 0 && event.observedAt+c.orderError < start)
 }
 
 // judgeFloors checks P6 and sorts c.floors.

@@ -3,12 +3,11 @@
 //
 // The checker shares no decision code with the server. It does not search for a
 // linearization, which is infeasible for tens of millions of calls. It verifies
-// the one that the responses propose. A write takes effect at its log index. A
-// response reveals an index: a write its own, and a check that of the last write
-// on which its answer depends. The frontier is the highest index revealed so far.
-// A check must be right at the index that it reports, and also at the frontier at
-// its start if that is higher. This order respects real time by construction, so
-// a server cannot hide a stale answer behind the index that it reports.
+// the one that the responses propose: a write takes effect at its log index, and
+// a check at the larger of its own index and the frontier, the highest index that
+// any response had revealed before the check started. That order respects real
+// time by construction, so a history passes only if it is linearizable, whatever
+// indexes the server reports.
 //
 // A write with an unknown outcome has a range of indexes instead of one. Checks
 // and reads that observe its effect narrow the range, and later calls are held to

@@ -8,7 +8,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 )
 
-// observation is the lowest index at which a response showed an effect, and the first such response.
+// observation is a response that shows an effect to have happened by index.
 type observation struct {
 	index uint64
 	event Event
@@ -16,11 +16,8 @@ type observation struct {
 
 func (o observation) describe() Event { return o.event }
 
-func mergeObservations(a, b observation) observation {
-	if cmp.Or(compareCalls(a.event.Call, b.event.Call), cmp.Compare(a.event.Description, b.event.Description)) > 0 {
-		a, b = b, a
-	}
-	return observation{min(a.index, b.index), a.event}
+func (o observation) isBefore(other observation) bool {
+	return cmp.Or(cmp.Compare(o.index, other.index), compareCalls(o.event.Call, other.event.Call), cmp.Compare(o.event.Description, other.event.Description)) < 0
 }
 
 // inferGrants attributes grant IDs that no write result contains to writes with unknown outcomes.
@@ -59,7 +56,7 @@ func (c *checker) attributeRead(read *Read) {
 	}
 	if chosen != nil {
 		chosen.id, chosen.terms, chosen.pending = read.Grant.GetGrantId(), getIssuedTerms(read.Grant), nil
-		chosen.creation.effect = indexRange{first: createdIndex, last: createdIndex}
+		chosen.creation.effect = indexRange{createdIndex, createdIndex}
 		c.grantsByID[chosen.id] = chosen
 	}
 }
@@ -70,7 +67,7 @@ func (c *checker) attributeChecks(id string, checks []Check) {
 	var candidates []*grant
 	for _, g := range c.pendingGrants[checks[0].Subject] {
 		contradicts := func(check Check) bool {
-			return !g.matchesCheck(&check) || g.creation.Start > check.End+c.orderError ||
+			return !g.matchesCheck(&check) || g.creation.Start > check.End+c.frontier.orderError ||
 				(g.expiresAt != unknownTime && g.expiresAt != check.ExpiresAt)
 		}
 		if g.id == "" && !slices.ContainsFunc(checks, contradicts) {
@@ -86,7 +83,7 @@ func (c *checker) attributeChecks(id string, checks []Check) {
 	c.grantsByID[id] = g
 	for _, check := range checks {
 		if check.Reason == pb.Reason_ALLOWED {
-			g.creation.effect.addObservation(check.Index, check.End)
+			g.creation.effect.last = min(g.creation.effect.last, check.Index)
 		}
 	}
 }
@@ -127,7 +124,7 @@ func (c *checker) resolveRevocation(g *grant) {
 	if g.revoked != (indexRange{}) {
 		return
 	}
-	g.revoked, g.revoker = indexRange{first: never, last: never}, nil
+	g.revoked, g.revoker = indexRange{never, never}, nil
 	if g.parent != nil {
 		c.resolveRevocation(g.parent)
 		g.revoked, g.revoker = g.parent.revoked, g.parent.revoker
@@ -138,13 +135,11 @@ func (c *checker) resolveRevocation(g *grant) {
 	c.visitRevocations(g, func(op *operation, effect indexRange) {
 		g.revoked.first = min(g.revoked.first, effect.first)
 		if effect.last < g.revoked.last {
-			g.revoker = op
+			g.revoked.last, g.revoker = effect.last, op
 		}
-		g.revoked.addObservation(effect.last, effect.observedAt)
 	})
-	if observed, found := c.observedRevocations[g]; found {
-		g.revoker = observed
-		g.revoked.addObservation(observed.index, observed.event.End)
+	if observed, found := c.observedRevocations[g]; found && observed.index <= g.revoked.last {
+		g.revoked.last, g.revoker = observed.index, observed
 	}
 }
 
@@ -155,7 +150,7 @@ func (c *checker) visitRevocations(g *grant, visit func(*operation, indexRange))
 	}
 	if g.id == "" {
 		for _, op := range c.orphanRevokes {
-			visit(op, indexRange{first: op.effect.first, last: never})
+			visit(op, indexRange{op.effect.first, never})
 		}
 	}
 	created := g.creation.effect
@@ -165,7 +160,7 @@ func (c *checker) visitRevocations(g *grant, visit func(*operation, indexRange))
 			visit(op, op.effect)
 		case op.effect.last >= created.first:
 			// Either write may come first: they share a log entry, or an outcome is unknown.
-			visit(op, indexRange{first: max(op.effect.first, created.first), last: never})
+			visit(op, indexRange{max(op.effect.first, created.first), never})
 		}
 	}
 }
@@ -176,16 +171,15 @@ func (c *checker) inferRevocations() {
 		return
 	}
 	observe := func(g *grant, index uint64, call describer) {
-		if index < g.revoked.first || g.revoked.first == g.revoked.last {
+		if index < g.revoked.first || index >= g.revoked.last {
 			return
 		}
 		observed := observation{index, call.describe()}
 		c.inferenceMutex.Lock()
 		defer c.inferenceMutex.Unlock()
-		if known, found := c.observedRevocations[g]; found {
-			observed = mergeObservations(known, observed)
+		if known, found := c.observedRevocations[g]; !found || observed.isBefore(known) {
+			c.observedRevocations[g] = observed
 		}
-		c.observedRevocations[g] = observed
 	}
 	c.history.reads.scan(func(input *decoder) {
 		read := input.readRead()
@@ -195,35 +189,33 @@ func (c *checker) inferRevocations() {
 	})
 	c.scanChecks(func(check *Check) {
 		c.visitOutrankingGrants(check, func(g *grant, _ pb.Reason) {
-			// A grant that is revoked in the log entry that creates it changes no answer, and so proves no release.
-			created := g.creation.effect
-			if created.last <= check.Index && (created.last < g.revoked.first || c.hasHappened(created, c.released.getBefore(check.Start).index, check.Start)) {
+			if g.creation.effect.last <= check.Index {
 				observe(g, check.Index, check)
 			}
 		})
 	})
 	for _, g := range c.grants {
 		if observed, found := c.observedRevocations[g]; found {
-			c.attributeRevocation(g, observed)
+			c.attributeRevocation(g, observed.index)
 		}
 	}
 	c.resolveRevocations()
 }
 
-// attributeRevocation narrows the one write that can have revoked g as observed, so that its whole cascade is enforced.
-func (c *checker) attributeRevocation(g *grant, observed observation) {
+// attributeRevocation narrows the one write that can have revoked g by index, so that its whole cascade is enforced.
+func (c *checker) attributeRevocation(g *grant, index uint64) {
 	var causes []*operation
 	for depth := 0; g != nil && depth <= maxDelegationDepth; g, depth = g.parent, depth+1 {
 		if g.parent == nil && g.creation.target != "" {
 			return
 		}
 		c.visitRevocations(g, func(op *operation, effect indexRange) {
-			if effect.first <= observed.index && !slices.Contains(causes, op) {
+			if effect.first <= index && !slices.Contains(causes, op) {
 				causes = append(causes, op)
 			}
 		})
 	}
-	if len(causes) == 1 && causes[0].outcome == unknown {
-		causes[0].effect.addObservation(observed.index, observed.event.End)
+	if len(causes) == 1 {
+		causes[0].effect.last = min(causes[0].effect.last, index)
 	}
 }

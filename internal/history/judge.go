@@ -10,11 +10,8 @@ type checker struct {
 	collector
 	history    *History
 	clockError Time
-	orderError Time
-	// committed follows every index in a response, which later writes must exceed.
-	// released follows only revealed indexes, which later checks and reads must see.
-	committed, released frontier
-	floors              []Floor // sorted by index once all writes are read
+	frontier   frontier
+	floors     []Floor // sorted by index once all writes are read
 
 	operations []*operation
 	// grants holds every grant that exists or may exist.
@@ -42,7 +39,6 @@ func (h *History) Judge() *Report {
 		collector:           collector{report: Report{CountByKind: map[Kind]int64{}}},
 		history:             h,
 		clockError:          Time(h.options.ClockError),
-		orderError:          Time(h.orderError),
 		grantsByID:          map[string]*grant{},
 		grantsByKey:         map[grantKey]*grant{},
 		pendingGrants:       map[string][]*grant{},
@@ -53,11 +49,10 @@ func (h *History) Judge() *Report {
 	}
 	c.readOperations()
 	c.judgeFloors()
-	c.committed = c.buildFrontier(func(check *Check) uint64 { return check.Index })
+	c.buildFrontier()
 	c.indexOperations()
 	c.inferGrants()
 	c.resolveRevocations()
-	c.released = c.buildFrontier(c.getRevealedIndex)
 	c.inferRevocations()
 	c.judgeOperations()
 	c.judgeReads()

@@ -23,18 +23,7 @@ const (
 
 // indexRange bounds the log index of an event, which cannot have happened below
 // first and has certainly happened at last.
-type indexRange struct {
-	first, last uint64
-	// observedAt, if not zero, is the end of a response that showed an event whose exact index is unknown.
-	observedAt Time
-}
-
-func (r *indexRange) addObservation(index uint64, observedAt Time) {
-	r.last = min(r.last, index)
-	if observedAt != 0 && (r.observedAt == 0 || observedAt < r.observedAt) {
-		r.observedAt = observedAt
-	}
-}
+type indexRange struct{ first, last uint64 }
 
 type operationKind uint8
 

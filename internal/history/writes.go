@@ -193,7 +193,7 @@ func (c *checker) indexOperations() {
 		}
 		if op.outcome == unknown {
 			c.report.UnknownWriteCount++
-			op.effect.first = c.committed.getBefore(op.Start).index + 1
+			op.effect.first = c.frontier.getBefore(op.Start).index + 1
 		}
 		if op.effect.first == never {
 			continue
@@ -225,7 +225,7 @@ func (c *checker) addGrant(g *grant) {
 // judgeOperations checks each decided write against real time and against the other writes.
 func (c *checker) judgeOperations() {
 	for _, op := range c.operations {
-		before := c.committed.getBefore(op.Start)
+		before := c.frontier.getBefore(op.Start)
 		var target *grant
 		if op.kind == grantOperation || op.kind == revokeOperation {
 			target = c.grantsByID[op.target]
@@ -259,7 +259,7 @@ func (c *checker) judgeDelegation(op *operation, parent *grant) {
 
 // isRetained reports whether g certainly exists during the whole call.
 func (c *checker) isRetained(g *grant, call Call) bool {
-	return g.creation.effect.last <= c.released.getBefore(call.Start).index && call.End+c.clockError < g.expiresAt+retention
+	return g.creation.effect.last <= c.frontier.getBefore(call.Start).index && call.End+c.clockError < g.expiresAt+retention
 }
 
 // isActiveThroughout reports whether g is unrevoked and valid under every decision interval possible during the call.
