@@ -120,7 +120,10 @@ func TestChainValidityIsReportedAndNotJudgedByWallClock(t *testing.T) {
 func TestSessionsAreNotResumed(t *testing.T) {
 	client := startFixture(t).newClient("service:a")
 	for range 2 {
-		response := require(client.httpClient.Get(client.httpURL + "/healthz"))
+		response, err := client.httpClient.Get(client.httpURL + "/healthz")
+		if err != nil {
+			t.Fatal(err)
+		}
 		response.Body.Close()
 		client.httpClient.CloseIdleConnections()
 		if response.TLS.DidResume {

@@ -18,6 +18,9 @@ import (
 	"polaris.example/grantd/internal/server/codec"
 )
 
+// errShedMessage has no text, because a refusal repeats it for each check.
+var errShedMessage = apierror.New(apierror.Overloaded, "")
+
 // checkStream serves one CheckStream call. Its receive goroutine decides and
 // answers the checks that need no wait. The rest of a message moves to a
 // goroutine of its own, so it delays no other check.
@@ -93,10 +96,21 @@ func (cs *checkStream) handleMessage(ctx context.Context, data []byte) *apierror
 		return nil
 	}
 
+	processors := cs.server.limits.processors
+	if !processors.Enter(caller.GetSubject(), request.CheckCount+requestOverhead) {
+		cs.server.metrics.countErrors(errShedMessage.Reason, request.CheckCount)
+		c.response = request.AppendRefusal(c.response, errShedMessage)
+		cs.sendMessage(c.response)
+		return nil
+	}
+	c.batch.Checks = request.DecodeChecks(c.batch.Checks)
+	isDone := cs.server.backend.TryChecks(&c.batch)
+	processors.Leave()
+
 	for index := range uint64(request.CheckCount) {
 		c.ids = append(c.ids, request.FirstID+index)
 	}
-	if !cs.tryChecks(c, request) {
+	if !isDone {
 		cs.startWaiter(ctx, c)
 	}
 	if len(c.batch.Checks) > 0 {
@@ -113,20 +127,6 @@ func (cs *checkStream) answerHeartbeat(c *call) {
 		c.ids, c.batch.Checks = append(c.ids, 0), append(c.batch.Checks, replica.Check{Decided: true, Err: err})
 	}
 	cs.sendResults(c)
-}
-
-// tryChecks fills c.batch with the checks of request and reports whether all are decided.
-func (cs *checkStream) tryChecks(c *call, request codec.StreamRequest) bool {
-	processors := cs.server.limits.processors
-	if !processors.Enter(c.caller.GetSubject(), request.CheckCount+requestOverhead) {
-		for range request.CheckCount {
-			c.batch.Checks = append(c.batch.Checks, replica.Check{Decided: true, Err: errTooManyQueuedChecks})
-		}
-		return true
-	}
-	defer processors.Leave()
-	c.batch.Checks = request.DecodeChecks(c.batch.Checks)
-	return cs.server.backend.TryChecks(&c.batch)
 }
 
 // startWaiter moves the undecided checks of c to a new goroutine, or sheds them.
@@ -178,17 +178,22 @@ func (c *call) extractUndecidedChecks(undecidedCount int) *call {
 	return waiting
 }
 
-// sendResults sends the checks of c in at least one message. It blocks while the
-// client does not read. After a failure gRPC has ended the stream, which RecvMsg then reports.
+// sendResults sends the checks of c in at least one message.
 func (cs *checkStream) sendResults(c *call) {
 	for ids, checks := c.ids, c.batch.Checks; ; {
 		var count int
 		c.response, count = codec.AppendStreamResponse(c.response[:0], ids, checks)
-		cs.sendMutex.Lock()
-		err := cs.stream.SendMsg(mem.Copy(c.response, mem.DefaultBufferPool()))
-		cs.sendMutex.Unlock()
-		if ids, checks = ids[count:], checks[count:]; err != nil || len(checks) == 0 {
+		cs.sendMessage(c.response)
+		if ids, checks = ids[count:], checks[count:]; len(checks) == 0 {
 			return
 		}
 	}
+}
+
+// sendMessage blocks while the client does not read.
+func (cs *checkStream) sendMessage(data []byte) {
+	cs.sendMutex.Lock()
+	defer cs.sendMutex.Unlock()
+	// After a failure gRPC has ended the stream, which RecvMsg reports.
+	_ = cs.stream.SendMsg(mem.Copy(data, mem.DefaultBufferPool()))
 }

@@ -2,12 +2,14 @@ package server
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -136,4 +138,28 @@ func TestStoppingServerEndsStreams(t *testing.T) {
 	if _, err := stream.Recv(); err == nil || !apierror.From(err).IsRetryable() {
 		t.Errorf("error = %v, expected UNAVAILABLE", err)
 	}
+}
+
+func TestUnaryFloodStopsAtBusyProcessorsAndResumes(t *testing.T) {
+	gate := admission.NewGate(1, 1000)
+	f := startFixture(t, func(s *Server) {
+		s.limits.processors = gate
+		s.grpcServer.Stop()
+		s.grpcServer = s.newGRPCServer()
+		s.registerAPI()
+	})
+	client := f.newClient("service:a")
+	gate.Enter("service:other", 1)
+	var blockedError error
+	for range readsPerTurn {
+		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+		_, blockedError = client.Check(ctx, newCheckRequest("allowed/x"))
+		cancel()
+		if blockedError != nil {
+			break
+		}
+	}
+	gate.Leave()
+	requireReason(t, blockedError, "DEADLINE_EXCEEDED")
+	require(client.Check(t.Context(), newCheckRequest("allowed/x")))
 }

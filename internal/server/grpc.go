@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"fmt"
-	"net"
 	"runtime"
 	"time"
 
@@ -23,8 +22,8 @@ import (
 )
 
 const (
-	// Static windows avoid the pings with which gRPC estimates bandwidth. The stream
-	// window also bounds the checks that can be queued on one stream.
+	// Static windows bound the checks that can be queued on one stream. gRPC would
+	// otherwise grow them with the bandwidth that it estimates.
 	streamWindowBytes     = 512 << 10
 	connectionWindowBytes = 4 << 20
 	// streamWorkersPerProcessor goroutines keep their grown stacks between unary calls.
@@ -34,7 +33,7 @@ const (
 
 func (s *Server) newGRPCServer() *grpc.Server {
 	return grpc.NewServer(
-		grpc.Creds(connectionCredentials{credentials.NewTLS(s.trust.newTLSConfig())}),
+		grpc.Creds(connectionCredentials{credentials.NewTLS(s.trust.newTLSConfig()), s.limits.processors}),
 		grpc.ForceServerCodecV2(grpcCodec{}),
 		grpc.NumStreamWorkers(uint32(streamWorkersPerProcessor*runtime.GOMAXPROCS(0))),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
@@ -136,24 +135,6 @@ type callerStream struct {
 }
 
 func (s callerStream) Context() context.Context { return s.ctx }
-
-// connectionCredentials is TLS that gives each connection a cache for its identity.
-type connectionCredentials struct {
-	credentials.TransportCredentials
-}
-
-type connectionInfo struct {
-	credentials.TLSInfo
-	connection connection
-}
-
-func (c connectionCredentials) ServerHandshake(rawConnection net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	tlsConnection, info, err := c.TransportCredentials.ServerHandshake(rawConnection)
-	if err != nil {
-		return nil, nil, err
-	}
-	return tlsConnection, &connectionInfo{TLSInfo: info.(credentials.TLSInfo)}, nil
-}
 
 func (s *Server) getGRPCCredentials(ctx context.Context) callCredentials {
 	client, _ := peer.FromContext(ctx)

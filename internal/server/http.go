@@ -50,7 +50,7 @@ func (s *Server) newHTTPServer() *http.Server {
 		WriteTimeout:      transferTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxCallsPerConnection},
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxJSONCallsPerConnection},
 		// Anonymous clients can cause these messages at will, such as by failing a handshake.
 		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
 	}

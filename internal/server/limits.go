@@ -11,8 +11,10 @@ import (
 const (
 	// maxConnections applies to each listener. Further connections wait in its backlog.
 	maxConnections = 20_000
-	// maxCallsPerConnection is the HTTP/2 limit on concurrent streams.
+	// maxCallsPerConnection is the HTTP/2 limit on concurrent gRPC calls.
 	maxCallsPerConnection = 1024
+	// maxJSONCallsPerConnection is lower, because those connections are not paced.
+	maxJSONCallsPerConnection = 128
 	// maxCallsPerMethod is separate for each method, so that no method is shed behind another.
 	maxCallsPerMethod = 16_384
 	maxHeaderBytes    = 32 << 10

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 func acquireAll(limiter *Limiter, caller string, cost int) []Permit {
@@ -71,6 +72,7 @@ func TestGateServesCallersInTurnAndShedsExcess(t *testing.T) {
 		synctest.Wait()
 		startRequest("quiet")
 		synctest.Wait()
+		time.Sleep(refusalDelay)
 		gate.Leave()
 		group.Wait()
 		if len(order) != 9 || shedCount.Load() != 12 || slices.Index(order, "quiet") != 1 {

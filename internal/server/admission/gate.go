@@ -1,10 +1,18 @@
 package admission
 
-import "runtime"
+import (
+	"runtime"
+	"time"
+)
 
-// yieldCost is the cost from which a request yields the processor after
-// entering. Below it, the yield would be a noticeable part of the request.
-const yieldCost = 64
+const (
+	// yieldCost is the cost from which a request yields the processor after
+	// entering. Below it, the yield would be a noticeable part of the request.
+	yieldCost = 64
+	// refusalDelay parks a request before it is refused. Callers that retry at
+	// once would otherwise keep the processors busy with refusals.
+	refusalDelay = 50 * time.Millisecond
+)
 
 // Gate limits how many goroutines run processor-bound work at once.
 //
@@ -23,14 +31,15 @@ func NewGate(concurrency, queueCapacity int) *Gate {
 	return &Gate{running: make(chan struct{}, concurrency), queue: NewLimiter(queueCapacity)}
 }
 
-// Enter waits until the request may run, or returns false at once if the
-// caller's share of the queue is full. After true, call Leave, and do not block before that.
+// Enter waits until the request may run, or returns false after refusalDelay if
+// the caller's share of the queue is full. After true, call Leave, and do not block before that.
 func (g *Gate) Enter(caller string, cost int) bool {
 	select {
 	case g.running <- struct{}{}:
 	default:
 		permit, isAdmitted := g.queue.TryAcquire(caller, cost)
 		if !isAdmitted {
+			time.Sleep(refusalDelay)
 			return false
 		}
 		permit.account.turn <- struct{}{}

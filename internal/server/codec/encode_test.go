@@ -87,11 +87,12 @@ func TestStreamResponsesKeepEachResultWithItsIndexAndInterval(t *testing.T) {
 		interval := clock.Interval{Earliest: clock.Time(response.GetEarliestUnixNanos()), Latest: clock.Time(response.GetLatestUnixNanos())}
 		for index, check := range checks[:count] {
 			expected := &pb.CheckStreamResult{Id: ids[index]}
-			if check.Err != nil {
+			switch {
+			case check.Err != nil:
 				expected.Error = check.Err.ToProto()
-			} else if response.GetIndex() != check.Index || interval != check.Interval {
+			case response.GetIndex() != check.Index || interval != check.Interval:
 				t.Fatalf("response %v does not have the index and interval of %+v", response, check)
-			} else {
+			default:
 				expected.Reason, expected.GrantId = check.Decision.Reason, check.Decision.GrantID.String()
 				expected.ExpiresAtUnixNanos = int64(check.Decision.ExpiresAt)
 			}

@@ -77,6 +77,15 @@ func (r StreamRequest) DecodeChecks(checks []replica.Check) []replica.Check {
 	return checks
 }
 
+// AppendRefusal appends a CheckStreamResponse in which every check of the request fails with err.
+func (r StreamRequest) AppendRefusal(buffer []byte, err *apierror.Error) []byte {
+	refused, encodedError := &replica.Check{Err: err}, encodeError(err)
+	for index := range uint64(r.CheckCount) {
+		buffer = appendStreamResult(buffer, r.FirstID+index, refused, encodedError)
+	}
+	return buffer
+}
+
 // consumeStreamField reads one check or one varint field. A negative length is a protowire error.
 func consumeStreamField(data []byte) (tag, value uint64, content []byte, length int) {
 	tag, tagLength := protowire.ConsumeVarint(data)
@@ -100,7 +109,7 @@ func consumeStreamField(data []byte) (tag, value uint64, content []byte, length 
 // the index or the interval changes, or when the message is full.
 func AppendStreamResponse(buffer []byte, ids []uint64, checks []replica.Check) ([]byte, int) {
 	var basis *replica.Check
-	// Shed checks share one error, which is encoded once.
+	// Checks that fail together share one error, which is encoded once.
 	var lastError *apierror.Error
 	var encodedError []byte
 
@@ -113,8 +122,7 @@ func AppendStreamResponse(buffer []byte, ids []uint64, checks []replica.Check) (
 			}
 			basis = check
 		} else if check.Err != lastError {
-			lastError = check.Err
-			encodedError, _ = check.Err.ToProto().MarshalVT() // A message of strings always encodes.
+			lastError, encodedError = check.Err, encodeError(check.Err)
 		}
 		buffer = appendStreamResult(buffer, ids[count], check, encodedError)
 	}
@@ -138,6 +146,11 @@ func appendStreamResult(buffer []byte, id uint64, check *replica.Check, encodedE
 		buffer = appendTimeField(buffer, tagResultExpiresAt, check.Decision.ExpiresAt)
 	}
 	return endField(buffer, start)
+}
+
+func encodeError(err *apierror.Error) []byte {
+	encoded, _ := err.ToProto().MarshalVT() // A message of strings always encodes.
+	return encoded
 }
 
 func appendTimeField(buffer []byte, tag byte, value clock.Time) []byte {

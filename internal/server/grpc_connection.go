@@ -1,0 +1,64 @@
+package server
+
+import (
+	"net"
+
+	"google.golang.org/grpc/credentials"
+
+	"polaris.example/grantd/internal/server/admission"
+)
+
+const (
+	// readsPerTurn is about 16 unary calls: each is two frames, and gRPC reads a
+	// frame's header and payload separately.
+	readsPerTurn = 64
+	// turnCost is the work of those calls, in checks.
+	turnCost = 256
+)
+
+// connectionCredentials is TLS whose connections cache their identity and are paced.
+type connectionCredentials struct {
+	credentials.TransportCredentials
+	processors *admission.Gate
+}
+
+type connectionInfo struct {
+	credentials.TLSInfo
+	connection connection
+}
+
+func (c connectionCredentials) ServerHandshake(rawConnection net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	tlsConnection, tlsInfo, err := c.TransportCredentials.ServerHandshake(rawConnection)
+	if err != nil {
+		return nil, nil, err
+	}
+	info := &connectionInfo{TLSInfo: tlsInfo.(credentials.TLSInfo)}
+	return &pacedConnection{Conn: tlsConnection, processors: c.processors, state: &info.connection}, info, nil
+}
+
+// pacedConnection makes gRPC's reader take turns at the processor Gate.
+//
+// gRPC starts a goroutine for each call as fast as it can read them, so a flood
+// of unary checks would fill the run queues. Refusing such a check costs as much
+// as answering it. Pacing the reader leaves the excess in the socket instead.
+type pacedConnection struct {
+	net.Conn
+	processors *admission.Gate
+	state      *connection
+	// readCount belongs to the connection's one reader.
+	readCount int
+}
+
+func (c *pacedConnection) Read(buffer []byte) (int, error) {
+	if c.readCount++; c.readCount%readsPerTurn == 0 {
+		var subject string
+		if cached := c.state.identity.Load(); cached != nil {
+			subject = cached.caller.GetSubject()
+		}
+		// A refusal has delayed the reader, which serves the same purpose.
+		if c.processors.Enter(subject, turnCost) {
+			c.processors.Leave()
+		}
+	}
+	return c.Conn.Read(buffer)
+}
