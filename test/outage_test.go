@@ -13,7 +13,6 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
-	"polaris.example/grantd/internal/apierror"
 	"polaris.example/grantd/internal/devcluster"
 	"polaris.example/grantd/internal/witness"
 	"polaris.example/grantd/test/harness"
@@ -36,7 +35,7 @@ func expectUndecided(t *testing.T, cluster *devcluster.Cluster, nodes []string, 
 				failure := caller.Try(request, response)
 				// The SDK, and so the CLI, can time out in the middle of an attempt.
 				canTimeOut := kind == harness.SDK || kind == harness.CLI
-				if failure == nil || !failure.IsRetryable() || !(canTimeOut || strings.HasPrefix(failure.Reason, reasonPrefix)) {
+				if failure == nil || !failure.IsRetryable() || (!canTimeOut && !strings.HasPrefix(failure.Reason, reasonPrefix)) {
 					t.Errorf("%s at %s: {%v} returned {%v}, %v; expected UNAVAILABLE with %s*", kind, node, request, response, failure, reasonPrefix)
 				}
 			})
@@ -164,7 +163,7 @@ func waitUntilRefusing(t *testing.T, cluster *devcluster.Cluster, node, reasonPr
 	harness.WaitUntil(t, func() error {
 		status, err := cluster.GetStatus(t.Context(), node)
 		if err == nil && (status.GetReady() || !strings.HasPrefix(status.GetError().GetReason(), reasonPrefix)) {
-			err = fmt.Errorf("the error of %s is %v, expected %s*", node, apierror.FromProto(status.GetError()), reasonPrefix)
+			err = fmt.Errorf("the error of %s is {%v}, expected %s*", node, status.GetError(), reasonPrefix)
 		}
 		return err
 	})

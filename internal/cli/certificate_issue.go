@@ -14,7 +14,7 @@ import (
 func newCertificateIssueCommand() *cobra.Command {
 	var (
 		directory, subject, pathPrefix string
-		lifetime                       time.Duration
+		lifetime                       = durationValue(deployment.DefaultCertificateLifetime)
 	)
 	command := &cobra.Command{
 		Use:     "issue --directory DIRECTORY --subject SUBJECT --output PREFIX",
@@ -22,7 +22,7 @@ func newCertificateIssueCommand() *cobra.Command {
 		Example: "  grantd certificate issue --directory prod --subject service:billing --output billing",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			credentials, err := deployment.Deployment(directory).IssueCredentials(subject, lifetime, pathPrefix)
+			credentials, err := deployment.Deployment(directory).IssueCredentials(subject, time.Duration(lifetime), pathPrefix)
 			if err != nil {
 				return err
 			}
@@ -33,7 +33,7 @@ func newCertificateIssueCommand() *cobra.Command {
 	flags.StringVar(&directory, "directory", "", "the `directory` that holds ca.crt and ca.key")
 	flags.StringVar(&subject, "subject", "", "the `subject` that the certificate authenticates")
 	flags.StringVar(&pathPrefix, "output", "", "write `PREFIX`.crt and PREFIX.key")
-	flags.DurationVar(&lifetime, "ttl", deployment.DefaultCertificateLifetime, "the certificate's lifetime")
+	flags.Var(&lifetime, "ttl", "the lifetime of the certificate, such as 12h or 30d")
 	requireFlags(command, "directory", "subject", "output")
 	return command
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/witness"
 )
 
 // Values of Config.HostClock.
@@ -26,8 +27,8 @@ const (
 
 // Values of Config.WitnessSource.
 const (
-	WitnessSourceKernel    = "kernel"
-	WitnessSourceSimulated = "simulated"
+	WitnessSourceKernel    = witness.SourceKernel
+	WitnessSourceSimulated = witness.SourceSimulated
 )
 
 // DefaultMaxClockUncertainty applies when the file has no max_clock_uncertainty.

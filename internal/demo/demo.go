@@ -16,8 +16,11 @@ import (
 	"polaris.example/grantd/internal/devcluster"
 )
 
-// runTimeout leaves time to clean up within a minute.
-const runTimeout = 50 * time.Second
+const (
+	// runTimeout leaves time to clean up within a minute.
+	runTimeout   = 50 * time.Second
+	pollInterval = 20 * time.Millisecond
+)
 
 // tour holds the cluster and the first failure. Once err is set, every step does nothing.
 type tour struct {
@@ -97,16 +100,13 @@ func (t *tour) runWrite(actor, action string, write func() (*pb.WriteResult, err
 	return result.GetGrant()
 }
 
-// runRefusedCall runs a call that must fail with one of the expected reasons.
-func (t *tour) runRefusedCall(actor, action string, call func() error, expected ...string) {
+// runRefusedCall runs a call that must fail for the expected reason.
+func (t *tour) runRefusedCall(actor, action string, call func() error, expected string) {
 	t.runStep(actor, action, func() (string, error) {
-		err := call()
-		for _, reason := range expected {
-			if err != nil && apierror.From(err).Reason == reason {
-				return reason, nil
-			}
+		if err := call(); err == nil || apierror.From(err).Reason != expected {
+			return "", errors.Join(fmt.Errorf("expected the error %s", expected), err)
 		}
-		return "", errors.Join(fmt.Errorf("expected one of the errors %v", expected), err)
+		return expected, nil
 	})
 }
 
@@ -115,6 +115,10 @@ func (t *tour) runChecks(ctx context.Context, query client.Query, expected pb.Re
 	for _, site := range sites {
 		t.runStep("site "+site, describeCheck(query), func() (string, error) {
 			decision, err := t.adminBySite[site].Check(ctx, query)
+			// "Cannot decide" is not an answer. The printed latency includes any retries.
+			for err != nil && apierror.From(err).IsRetryable() && sleep(ctx, pollInterval) == nil {
+				decision, err = t.adminBySite[site].Check(ctx, query)
+			}
 			if err == nil && decision.Reason != expected {
 				err = fmt.Errorf("the reason is %s, expected %s", decision.Reason, expected)
 			}

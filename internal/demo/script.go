@@ -116,7 +116,7 @@ func (t *tour) showLeaderFailure(ctx context.Context) {
 	})
 	t.runStep("dev", "kill -9 the replica of "+leader, func() (string, error) { return "killed", t.cluster.Kill(ctx, leader) })
 	t.runChecks(ctx, robotReads, pb.Reason_REVOKED, devcluster.Sites...)
-	t.grantQuery(ctx, carolReads, time.Hour)
+	t.grantQuery(ctx, carolReads, 15*time.Minute)
 	t.runChecks(ctx, carolReads, pb.Reason_ALLOWED, devcluster.Sites...)
 	t.runStep("dev", "restart the replica of "+leader, func() (string, error) {
 		if err := t.cluster.Start(ctx, leader); err != nil {
@@ -133,13 +133,13 @@ func (t *tour) showLyingClock(ctx context.Context) {
 		if err := t.cluster.SetWitnessFault(ctx, lyingNode, witness.Fault{Offset: -2 * time.Hour}); err != nil {
 			return "", err
 		}
-		// Until its last honest observation is dead, the node can still decide by it.
+		// The node notices at its next poll of the witness.
 		for {
 			status, err := t.cluster.GetStatus(ctx, lyingNode)
-			if err != nil || !status.GetReady() {
+			if err != nil || status.GetError().GetReason() == apierror.ClockRolledBack {
 				return "detected", err
 			}
-			if err := sleep(ctx, 20*time.Millisecond); err != nil {
+			if err := sleep(ctx, pollInterval); err != nil {
 				return "", err
 			}
 		}
@@ -147,7 +147,7 @@ func (t *tour) showLyingClock(ctx context.Context) {
 	t.runRefusedCall(lyingNode, describeCheck(bobReads), func() error {
 		_, err := direct.Check(ctx, bobReads)
 		return err
-	}, apierror.ClockRolledBack, apierror.ClockDisagreement)
+	}, apierror.ClockRolledBack)
 	t.runChecks(ctx, bobReads, pb.Reason_EXPIRED, lyingSite)
 	t.runChecks(ctx, carolReads, pb.Reason_ALLOWED, lyingSite)
 	t.runStep("dev", "repair the witness of "+lyingNode, func() (string, error) {
@@ -160,7 +160,7 @@ func (t *tour) showLyingClock(ctx context.Context) {
 
 // grantQuery issues the grant that allows exactly query.
 func (t *tour) grantQuery(ctx context.Context, query client.Query, ttl time.Duration) {
-	t.runWrite("admin", fmt.Sprintf("grant %s %s %s for %s", query.Subject, query.Action, query.Resource, ttl), func() (*pb.WriteResult, error) {
+	t.runWrite("admin", fmt.Sprintf("grant %s %s %s for %.0fs", query.Subject, query.Action, query.Resource, ttl.Seconds()), func() (*pb.WriteResult, error) {
 		return t.adminBySite["b"].Grant(ctx, &pb.GrantRequest{Subject: query.Subject, Resource: query.Resource, Actions: []string{query.Action}, Ttl: durationpb.New(ttl)})
 	})
 }

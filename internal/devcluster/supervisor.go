@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -67,10 +68,12 @@ func Supervise(ctx context.Context, directory string) error {
 		}
 	}
 
+	// An earlier supervisor may have left both. If one cannot be removed, creating it reports that.
+	controlPath := filepath.Join(runDirectory, controlSocketName)
+	_, _ = os.Remove(controlPath), os.Remove(executablePath)
 	// `go run` deletes its binary on exit, but /proc/self/exe still executes it.
 	// The link gives the nodes the process name "grantd" instead of "exe".
-	controlPath := filepath.Join(runDirectory, controlSocketName)
-	if err := errors.Join(os.RemoveAll(executablePath), os.Symlink("/proc/self/exe", executablePath), os.RemoveAll(controlPath)); err != nil {
+	if err := os.Symlink("/proc/self/exe", executablePath); err != nil {
 		return err
 	}
 	listener, err := net.Listen("unix", controlPath)
@@ -110,7 +113,7 @@ func (s *supervisor) serveRequests(ctx context.Context, listener net.Listener) {
 	for {
 		connection, err := listener.Accept()
 		if err != nil {
-			slog.Info("stopping the cluster", "cause", err)
+			slog.Info("stopping the cluster", "cause", cmp.Or(context.Cause(ctx), err))
 			return
 		}
 		handlers.Go(func() {

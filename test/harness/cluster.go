@@ -27,10 +27,12 @@ var crashPattern = regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal er
 
 // shared is the cluster of GetSharedCluster.
 var shared struct {
-	once      sync.Once
+	mutex sync.Mutex
+	// directory is empty while no shared cluster exists.
 	directory string
 	cluster   *devcluster.Cluster
 	err       error
+	userCount int
 }
 
 // StartCluster starts a dev cluster for one test, in a directory of that test.
@@ -46,6 +48,7 @@ func StartCluster(t testing.TB, options devcluster.Options) *devcluster.Cluster 
 // StopClusterOnCleanup stops the cluster in directory when the test ends. It fails
 // the test if a process panicked or reported a data race, and prints the logs of a failed test.
 func StopClusterOnCleanup(t testing.TB, directory string) {
+	RequireNoError(t, stopIdleSharedCluster())
 	t.Cleanup(func() {
 		if err := stopCluster(directory); err != nil {
 			t.Error(err)
@@ -56,28 +59,41 @@ func StopClusterOnCleanup(t testing.TB, directory string) {
 	})
 }
 
-// GetSharedCluster returns the one cluster that the tests of a package share.
+// GetSharedCluster returns a cluster that consecutive tests of a package share.
 // A test must not inject faults into it, and must use subjects of its own.
 func GetSharedCluster(t testing.TB) *devcluster.Cluster {
 	t.Helper()
-	shared.once.Do(func() {
+	shared.mutex.Lock()
+	defer shared.mutex.Unlock()
+	if shared.directory == "" {
 		if shared.directory, shared.err = os.MkdirTemp("", "grantd-test-"); shared.err == nil {
 			shared.cluster, shared.err = devcluster.Up(context.Background(), devcluster.Options{Directory: shared.directory, RoundTrips: ShortRoundTrips})
+		}
+	}
+	shared.userCount++
+	t.Cleanup(func() {
+		shared.mutex.Lock()
+		defer shared.mutex.Unlock()
+		shared.userCount--
+		if t.Failed() {
+			t.Log(formatLogs(shared.directory))
 		}
 	})
 	RequireNoError(t, shared.err)
 	return shared.cluster
 }
 
-func stopSharedCluster(printLogs bool) error {
-	if shared.directory == "" {
+// stopIdleSharedCluster removes the shared cluster unless a test is using it. Even an idle
+// cluster verifies signatures, which under the race detector takes much of a small machine.
+func stopIdleSharedCluster() error {
+	shared.mutex.Lock()
+	defer shared.mutex.Unlock()
+	if shared.directory == "" || shared.userCount > 0 {
 		return nil
 	}
-	err := stopCluster(shared.directory)
-	if printLogs {
-		fmt.Fprintln(os.Stderr, "The logs of the shared cluster:", formatLogs(shared.directory))
-	}
-	return errors.Join(err, os.RemoveAll(shared.directory))
+	err := errors.Join(stopCluster(shared.directory), os.RemoveAll(shared.directory))
+	shared.directory = ""
+	return err
 }
 
 func stopCluster(directory string) error {

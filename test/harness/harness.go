@@ -42,7 +42,7 @@ func Main(m *testing.M) {
 		panic(err)
 	}
 	exitCode := m.Run()
-	if err := stopSharedCluster(exitCode != 0); err != nil {
+	if err := stopIdleSharedCluster(); err != nil {
 		fmt.Fprintln(os.Stderr, "FAIL: the shared cluster:", err)
 		exitCode = 1
 	}

@@ -21,6 +21,7 @@ type Process struct {
 // StartProcess starts grantd with arguments in workingDirectory.
 func StartProcess(t testing.TB, workingDirectory string, arguments ...string) *Process {
 	t.Helper()
+	RequireNoError(t, stopIdleSharedCluster())
 	logFile, err := os.Create(filepath.Join(t.TempDir(), "output.log"))
 	RequireNoError(t, err)
 	defer logFile.Close()
