@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
@@ -16,9 +17,13 @@ import (
 	"polaris.example/grantd/internal/history"
 )
 
-// heapBallastBytes is never touched, so it takes no memory. It makes the generator
-// allocate at least this much between collections (journal/load-generator.md).
-const heapBallastBytes = 1 << 30
+const (
+	// heapBallastBytes is the size of a slice that is never used. It makes the generator allocate at least
+	// this much between collections, and GOGC=400 four times as much (journal/load-generator.md).
+	heapBallastBytes = 1 << 30
+	// judgeGCPercent keeps the heap near the size of the history and the checker's model.
+	judgeGCPercent = 40
+)
 
 // Options configures Run.
 type Options struct {
@@ -72,8 +77,6 @@ type Verdict struct {
 // Run loads the grants, measures the workload and judges the history. If a fault
 // or the read-back fails, it returns the result so far together with the error.
 func Run(ctx context.Context, target Target, options Options) (*Result, error) {
-	ballast := make([]byte, heapBallastBytes)
-	defer runtime.KeepAlive(ballast)
 	w := options.Workload
 	record := history.New(history.Options{ClockError: options.ClockError})
 	driver, err := NewDriver(ctx, target, w, record)
@@ -90,11 +93,13 @@ func Run(ctx context.Context, target Target, options Options) (*Result, error) {
 	result.LoadSeconds = time.Since(loadStart).Seconds()
 	fmt.Fprintf(options.Progress, "\nloaded %d grants in %.1f s\n", w.GrantCount, result.LoadSeconds)
 
+	ballast := make([]byte, heapBallastBytes)
 	if w.Name == Saturation {
 		err = measureSaturation(ctx, driver, options.Progress, result)
 	} else {
 		err = measureLoad(ctx, driver, &options, result)
 	}
+	runtime.KeepAlive(ballast)
 	if result.Measurement == nil || ctx.Err() != nil {
 		return nil, errors.Join(err, ctx.Err())
 	}
@@ -165,6 +170,7 @@ func measureSaturation(ctx context.Context, driver *Driver, progress io.Writer, 
 
 // JudgeHistory runs the checker.
 func JudgeHistory(record *history.History) Verdict {
+	defer debug.SetGCPercent(debug.SetGCPercent(judgeGCPercent))
 	start := time.Now()
 	report := record.Judge()
 	verdict := Verdict{

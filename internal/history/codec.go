@@ -31,7 +31,7 @@ func appendIntegers(buffer []byte, values ...int64) []byte {
 	return buffer
 }
 
-// decoder reads one decompressed block. Its strings share the block's memory.
+// decoder reads one decompressed block. Its strings are parts of text, and outlive the reuse of data.
 type decoder struct {
 	data   []byte
 	text   string // a copy of data

@@ -49,6 +49,7 @@ func (e earliestCalls) addCall(index uint64, call Call) {
 	}
 }
 
+// buildFrontier is the first pass over the checks, and also counts them.
 func (c *checker) buildFrontier() {
 	fromWrites := earliestCalls{}
 	for _, op := range c.operations {
@@ -60,16 +61,24 @@ func (c *checker) buildFrontier() {
 		read := input.readRead()
 		fromWrites.addCall(max(read.Grant.GetCreatedIndex(), read.Grant.GetRevokedIndex()), read.Call)
 	})
-	parts := []earliestCalls{fromWrites}
+	type part struct {
+		calls      earliestCalls
+		checkCount int64
+	}
+	parts := []*part{{calls: fromWrites}}
 	c.history.checks.scanInParallel(func() func(*decoder) {
-		part := earliestCalls{}
-		parts = append(parts, part)
-		return newCheckVisitor(func(check *Check) { part.addCall(check.Index, check.Call) })
+		own := &part{calls: earliestCalls{}}
+		parts = append(parts, own)
+		return newCheckVisitor(func(check *Check) {
+			own.calls.addCall(check.Index, check.Call)
+			own.checkCount++
+		})
 	})
 
 	var revelations []revelation
 	for _, part := range parts {
-		for index, call := range part {
+		c.report.CheckCount += part.checkCount
+		for index, call := range part.calls {
 			revelations = append(revelations, revelation{call, index})
 		}
 	}

@@ -1,9 +1,6 @@
 package history
 
-import (
-	"sync"
-	"sync/atomic"
-)
+import "sync"
 
 // checker is the model that one call of Judge builds.
 type checker struct {
@@ -56,13 +53,7 @@ func (h *History) Judge() *Report {
 	c.inferRevocations()
 	c.judgeOperations()
 	c.judgeReads()
-
-	var checkCount atomic.Int64
-	c.scanChecks(func(check *Check) {
-		checkCount.Add(1)
-		c.judgeCheck(check)
-	})
-	c.report.CheckCount = checkCount.Load()
+	c.scanChecks(c.judgeCheck)
 	return &c.report
 }
 

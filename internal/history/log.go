@@ -11,7 +11,7 @@ import (
 
 const (
 	logCount = 4
-	// blockSize keeps the compression of one block, which delays one caller, well under 100 µs.
+	// blockSize bounds the compression work that delays one caller.
 	blockSize  = 32 << 10
 	shardCount = 16
 )
@@ -73,8 +73,9 @@ func (l *recordLog) addBlocks(blocks [][]byte) {
 
 // scan calls visit once per record, in a fixed order. visit consumes the record from the decoder.
 func (l *recordLog) scan(visit func(*decoder)) {
+	var input decoder
 	for _, block := range l.getBlocks() {
-		scanBlock(block, visit)
+		input.scanBlock(block, visit)
 	}
 }
 
@@ -86,19 +87,20 @@ func (l *recordLog) scanInParallel(newVisitor func() func(*decoder)) {
 	for range min(runtime.GOMAXPROCS(0), len(blocks)) {
 		visit := newVisitor()
 		workers.Go(func() {
+			var input decoder
 			for i := nextBlock.Add(1) - 1; i < int64(len(blocks)); i = nextBlock.Add(1) - 1 {
-				scanBlock(blocks[i], visit)
+				input.scanBlock(blocks[i], visit)
 			}
 		})
 	}
 	workers.Wait()
 }
 
-func scanBlock(block []byte, visit func(*decoder)) {
-	data, err := s2.Decode(nil, block)
+func (d *decoder) scanBlock(block []byte, visit func(*decoder)) {
+	data, err := s2.Decode(d.data[:cap(d.data)], block)
 	mustSucceed(err)
-	for input := (decoder{data: data, text: string(data)}); input.offset < len(data); {
-		visit(&input)
+	for *d = (decoder{data: data, text: string(data)}); d.offset < len(data); {
+		visit(d)
 	}
 }
 

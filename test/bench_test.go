@@ -1,0 +1,59 @@
+package test
+
+import (
+	"encoding/json"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"polaris.example/grantd/test/harness"
+)
+
+type benchReport struct {
+	CheckCount       int64   `json:"check_count"`
+	ViolationCount   int64   `json:"violation_count"`
+	JudgedCheckCount int64   `json:"judged_check_count"`
+	CPUPerCheck      float64 `json:"cpu_per_check_us"`
+}
+
+func runBench(t *testing.T, arguments ...string) benchReport {
+	t.Helper()
+	var report benchReport
+	if err := json.Unmarshal([]byte(harness.RequireCommand(t, append([]string{"bench", "--json"}, arguments...)...)), &report); err != nil {
+		t.Fatal(err)
+	}
+	return report
+}
+
+var smallLoad = []string{"--grants", "100", "--duration", "1s", "--check-rate", "100", "--write-rate", "10", "--connections", "5"}
+
+func TestBenchJudgesARealCluster(t *testing.T) {
+	directory := harness.GetSharedCluster(t).Directory
+	for _, transport := range []string{"sdk", "json"} {
+		historyFile := filepath.Join(t.TempDir(), "history")
+		report := runBench(t, append(smallLoad, "--directory", directory, "--interface", transport, "--history", historyFile)...)
+		if report.CheckCount == 0 || report.JudgedCheckCount < 100 || report.ViolationCount != 0 || report.CPUPerCheck == 0 {
+			t.Errorf("%s: report = %+v, expected judged checks, CPU time and no violation", transport, report)
+		}
+		if saved := runBench(t, "judge", historyFile); saved.JudgedCheckCount != report.JudgedCheckCount {
+			t.Errorf("%s: the saved history has %d checks, expected %d", transport, saved.JudgedCheckCount, report.JudgedCheckCount)
+		}
+	}
+}
+
+func TestBenchMeasuresTheNoopServer(t *testing.T) {
+	if report := runBench(t, append(smallLoad, "--target", "noop", "--interface", "batch", "--replica-cores", "0")...); report.CheckCount == 0 {
+		t.Errorf("report = %+v, expected checks", report)
+	}
+}
+
+func TestBenchNamesABadFlagValue(t *testing.T) {
+	for flag, value := range map[string]string{
+		"--workload": "polaris2", "--target": "redis", "--interface": "soap", "--consistency": "eventual",
+		"--grants": "-5", "--duration": "-1s", "--check-rate": "NaN", "--write-rate": "-3", "--connections": "-7", "--first-core": "-9",
+	} {
+		if result := harness.RunCommand(t, "bench", flag+"="+value); result.ExitCode != 2 || !strings.Contains(result.Stderr, value) {
+			t.Errorf("%s=%s: exit code %d and %q, expected 2 and the value", flag, value, result.ExitCode, result.Stderr)
+		}
+	}
+}
