@@ -102,7 +102,8 @@ func TestStreamProtocol(t *testing.T) {
 	if messageCount := a1.messageCount.Load(); messageCount > checkCount/2 {
 		t.Errorf("%d waiting checks took %d messages", checkCount, messageCount)
 	}
-	heartbeatCount := a1.heartbeatCount.Load()
+	const initialHeartbeatCount = 3
+	heartbeatCount := max(a1.heartbeatCount.Load(), initialHeartbeatCount)
 	waitUntil(t, "the idle stream sends a heartbeat", func() bool { return a1.heartbeatCount.Load() > heartbeatCount })
 }
 

@@ -52,8 +52,8 @@ type Config struct {
 	// processes and load generators. See journal/sdk-failover.md.
 	DisableRemoteStandby bool
 	// UnaryChecks sends each check as a unary call, for proxies that balance or
-	// log by request. It is off by default because it costs several times the CPU
-	// and offers the replica no caller timebase. See journal/sdk-failover.md.
+	// log by request. It is off by default because it costs over 20 times the CPU
+	// under load and offers the replica no caller timebase. See journal/sdk-failover.md.
 	UnaryChecks bool
 
 	// CheckTimeout bounds a check, including all of its attempts.

@@ -9,6 +9,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/delayproxy"
 )
 
 var errNoQuorum = apierror.New(apierror.NoQuorum, "no quorum")
@@ -57,6 +58,28 @@ func TestFailoverAndReturn(t *testing.T) {
 	}
 }
 
+func TestNearestSiteIsUsedWhileItsLinkWorks(t *testing.T) {
+	cluster := newFakeCluster(t)
+	addDelayedReplica := func(name string, roundTrip time.Duration) *delayproxy.Proxy {
+		proxy, err := delayproxy.Listen("127.0.0.1:0", cluster.addReplica(name).address, roundTrip)
+		requireNoError(t, err)
+		t.Cleanup(func() { proxy.Close() })
+		cluster.config.Endpoints[len(cluster.config.Endpoints)-1].Address = proxy.GetAddress()
+		return proxy
+	}
+	addDelayedReplica("c1", 80*time.Millisecond)
+	nearLink := addDelayedReplica("b1", 10*time.Millisecond)
+	sdk := cluster.newReadyClient()
+
+	waitUntil(t, "b1 answers", func() bool { return getAnsweringReplica(t, sdk) == "b1" })
+	nearLink.SetBlocked(true)
+	if name := getAnsweringReplica(t, sdk); name != "c1" {
+		t.Fatalf("%s answered over a blocked link", name)
+	}
+	nearLink.SetBlocked(false)
+	waitUntil(t, "b1 answers again", func() bool { return getAnsweringReplica(t, sdk) == "b1" })
+}
+
 func TestReplicaThatAnswersOnlyHeartbeatsIsAvoided(t *testing.T) {
 	cluster := newFakeCluster(t)
 	a1 := cluster.addReplica("a1")
@@ -76,13 +99,12 @@ func TestWaitingCheckDoesNotDivertOthers(t *testing.T) {
 	a1, b1 := cluster.addReplica("a1"), cluster.addReplica("b1")
 	a1.heldResult = make(chan struct{})
 	sdk := cluster.newReadyClient()
-	heartbeatCount := a1.heartbeatCount.Load()
 	results := make(chan string, 1)
 	sdk.CheckAsync(client.Query{Subject: "user:alice", Action: "read", Resource: "held"}, func(decision client.Decision, _ error) { results <- decision.GrantID })
-	waitUntil(t, "a1 is probed twice", func() bool { return a1.heartbeatCount.Load() >= heartbeatCount+2 })
+	waitUntil(t, "the waiting check is hedged", func() bool { return b1.checkCount.Load() == 1 })
 
 	if name := getAnsweringReplica(t, sdk); name != "a1" || b1.checkCount.Load() > 1 {
-		t.Errorf("%s answered and b1 got %d checks, expected a1 and at most the one hedge", name, b1.checkCount.Load())
+		t.Errorf("%s answered and b1 got %d checks, expected a1 and only the hedge", name, b1.checkCount.Load())
 	}
 	close(a1.heldResult)
 	if grantID := <-results; grantID != "a1 held" {

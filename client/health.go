@@ -31,7 +31,7 @@ const (
 // any goroutine reads it without a lock.
 type health struct {
 	isLocal atomic.Bool
-	// roundTrip tracks the fastest recent heartbeat; 0 until one is answered.
+	// roundTrip tracks the fastest recent answer; 0 until a heartbeat is answered.
 	roundTrip atomic.Int64
 	// latency is the moving average of the time that a check takes; 0 like roundTrip.
 	latency atomic.Int64
@@ -80,13 +80,16 @@ func (h *health) getOverdueDelay(hedgeDelay time.Duration) time.Duration {
 	return hedgeDelay + cmp.Or(time.Duration(h.latency.Load()), initialLatency)*3/2
 }
 
-// observeRoundTrip follows a shorter sample at once and a longer one slowly.
+// observeRoundTrip follows a shorter sample at once and a longer one slowly. The
+// first sample is often inflated by the handshakes, so the latency falls with it.
 func (h *health) observeRoundTrip(sample time.Duration) {
 	sample = max(sample, 1)
-	previous := time.Duration(h.roundTrip.Load())
-	if previous == 0 {
-		h.latency.Store(int64(min(sample, unmeasuredCost)))
-	} else {
+	switch previous := time.Duration(h.roundTrip.Load()); {
+	case previous == 0:
+		h.latency.Store(int64(sample))
+	case sample < previous:
+		h.latency.Store(int64(max(sample, time.Duration(h.latency.Load())-(previous-sample))))
+	default:
 		sample = min(sample, previous+previous/16)
 	}
 	h.roundTrip.Store(int64(sample))
@@ -95,6 +98,9 @@ func (h *health) observeRoundTrip(sample time.Duration) {
 // observeLatency clamps the sample, so that the rare check that waits for a
 // concurrent write barely moves the average.
 func (h *health) observeLatency(sample time.Duration) {
+	if sample < time.Duration(h.roundTrip.Load()) {
+		h.observeRoundTrip(sample)
+	}
 	previous := time.Duration(h.latency.Load())
 	sample = min(sample, 2*previous+time.Millisecond, time.Duration(h.roundTrip.Load())+maxServiceLatency)
 	h.latency.Store(int64(previous + (sample-previous)/8))

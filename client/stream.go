@@ -76,6 +76,7 @@ type checkStream struct {
 	// At most one heartbeat is unanswered. heartbeatQueuedAt is 0 if none is, and
 	// heartbeatSentAt is 0 until it is sent.
 	heartbeatQueuedAt, heartbeatSentAt time.Duration
+	answeredHeartbeatCount             int
 	lastSentAt, lastResultAt           time.Duration
 	watchdog                           *time.Timer
 	watchdogDeadline                   time.Duration
@@ -103,6 +104,8 @@ func (s *checkStream) submit(check *pendingCheck, now time.Duration) *Error {
 		return errQueueFull
 	}
 	m := s.getOpenMessage(now)
+	m.inspectAt = min(m.inspectAt, check.deadline)
+	s.advanceWatchdog(now, m.inspectAt)
 	m.checks = append(m.checks, *check)
 	m.unansweredCount++
 	if !check.query.Quorum {
@@ -130,7 +133,6 @@ func (s *checkStream) getOpenMessage(now time.Duration) *message {
 	*m = message{firstID: s.nextID, checks: m.checks[:0], payload: m.payload[:0], queuedAt: now, inspectAt: now + s.getOverdueDelay()}
 	s.messages = append(s.messages, m)
 	s.unsentCount++
-	s.advanceWatchdog(now, m.inspectAt)
 	return m
 }
 

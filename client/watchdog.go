@@ -16,8 +16,10 @@ import (
 
 const (
 	heartbeatInterval = 2 * time.Second
-	// refusalProbeInterval is the heartbeat interval while the replica refuses checks.
-	refusalProbeInterval = 250 * time.Millisecond
+	// probeInterval is the heartbeat interval while the replica refuses checks, and
+	// until initialHeartbeatCount answers have measured the round trip.
+	probeInterval         = 250 * time.Millisecond
+	initialHeartbeatCount = 3
 	// streamResetDelay is how long past CheckTimeout a request may stay unanswered
 	// before the stream is replaced, which frees what it holds.
 	streamResetDelay = 5 * time.Second
@@ -28,8 +30,8 @@ func (s *checkStream) getOverdueDelay() time.Duration {
 }
 
 func (s *checkStream) getNextHeartbeatTime() time.Duration {
-	if s.replica.isRefusing() {
-		return s.lastSentAt + refusalProbeInterval
+	if s.replica.isRefusing() || s.answeredHeartbeatCount < initialHeartbeatCount {
+		return s.lastSentAt + probeInterval
 	}
 	return s.lastSentAt + heartbeatInterval
 }
@@ -83,6 +85,7 @@ func (s *checkStream) receiveHeartbeat(response *streamResponse) {
 	if s.heartbeatSentAt != 0 {
 		s.replica.observeRoundTrip(now - s.heartbeatSentAt)
 		s.heartbeatQueuedAt, s.heartbeatSentAt = 0, 0
+		s.answeredHeartbeatCount++
 	}
 	s.replica.stalledSince.Store(int64(s.findStallStart(now)))
 	s.relaxWatchdog(now)
@@ -91,6 +94,11 @@ func (s *checkStream) receiveHeartbeat(response *streamResponse) {
 // findStallStart returns since when the replica has been stalled, or 0.
 func (s *checkStream) findStallStart(now time.Duration) time.Duration {
 	overdueBefore := now - s.getOverdueDelay()
+	stallStart := now
+	// Results prove that the replica is alive even if the heartbeat is queued behind checks.
+	if s.heartbeatQueuedAt != 0 {
+		stallStart = max(s.heartbeatQueuedAt, s.lastResultAt)
+	}
 	overdueCount := 0
 	for _, m := range s.messages {
 		if m.queuedAt > overdueBefore {
@@ -98,15 +106,15 @@ func (s *checkStream) findStallStart(now time.Duration) time.Duration {
 		}
 		if m.queuedAt > s.lastResultAt {
 			if overdueCount += m.leaseCheckCount; overdueCount >= 2 {
-				return m.queuedAt
+				stallStart = min(stallStart, m.queuedAt)
+				break
 			}
 		}
 	}
-	// Results prove that the replica is alive even if the heartbeat is queued behind checks.
-	if silentSince := max(s.heartbeatQueuedAt, s.lastResultAt); s.heartbeatQueuedAt != 0 && silentSince <= overdueBefore {
-		return silentSince
+	if stallStart > overdueBefore {
+		return 0
 	}
-	return 0
+	return stallStart
 }
 
 // hedge is a check to send to a second replica or, without a target, to time out.

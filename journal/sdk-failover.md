@@ -1,0 +1,72 @@
+# How the SDK sends checks and leaves a failed replica
+
+## Problem
+
+One client must push 1M checks/s, add no delay at 16 checks/s, and fail no check (no answer in 200 ms) when a replica or a site dies. The worst one-second p99 may be 10 ms where the site still has a replica, and otherwise one round trip plus 20 ms.
+
+A killed process closes its sockets, which is easy. A paused process or a black-holed link says nothing, and neither does a healthy replica whose only pending check waits up to 150 ms for a concurrent write. A replica that is cut off from its peers answers heartbeats but, for a while, no checks.
+
+## Method
+
+A throwaway program drove the SDK against `grantd dev up --rtt 30ms,42ms,75ms`, with faults from `grantd dev fault`. The machine was a 32-core AMD EPYC VM with a load average of 40 to 50 from other work, so small differences mean nothing. Every check asked for the same allowed key, and latency counts from the call, not from a schedule. These runs compare options; they are not the product's figures.
+
+## Who sends a message
+
+One replica. "Async" keeps 8,192 `CheckAsync` calls in flight from one goroutine. "Blocking" runs 1,024 goroutines in `Check`. "Lone" is one `Check` at a time with a pause between. The range is over three alternating runs with `GOMAXPROCS=2`.
+
+| Option | Async, checks/s | Blocking, checks/s | Blocking, CPU per check | Lone, p50 |
+|---|---|---|---|---|
+| The caller always sends (two runs, all cores) | 179k-222k | | | 377-403 µs |
+| A sender goroutine always sends | 1.22M-1.39M | 360k-486k | 3.7 µs | 369-459 µs |
+| The caller sends while at most 4 messages are pending, else a goroutine | 1.23M-1.37M | 263k-318k | 5.1-5.3 µs | 363-451 µs |
+| **The same, and the goroutine yields before each message** | 1.32M-1.37M | 420k-438k | 3.7-3.8 µs | 296-404 µs |
+
+- grpc-go's `SendMsg` only queues, so a caller that always sends never finds anything to coalesce: one check per message, 12 allocations and 12-13 µs of CPU each. It can also block on flow control when the replica is paused, which `CheckAsync` must not do.
+- The yield looked useless in the async test. It pays with blocking callers, who are runnable but have not yet queued their checks: 28% less CPU.
+- Sending from the caller was expected to be a clear gain for a lone check. Its p50 was 3-73 µs lower in these three pairs, and in two pairs on all cores it was 126 µs lower and 64 µs higher. That is near the noise. It stays because it is three lines, but the gain is not established.
+
+The chosen design costs 0.85 µs of CPU and 1.03 allocations (the grant ID) per async check. A pending check is a value in its message, and shared state is allocated only when it is hedged or retried. With 256 in flight on all cores, streams reach 436k/s at 2.3 µs, and `UnaryChecks` 43k/s at 146 µs (28k/s at 67 µs on two cores).
+
+## Telling silence from waiting
+
+Two simpler rules were rejected on paper, not measured. "Nothing received for 3 ms" makes every check that waits for a write look like a dead replica to a low-rate client, and at the one-replica site sends the next checks 42 ms away. "Only heartbeats count" misses the replica that is cut off from its peers.
+
+So an overdue check triggers a heartbeat, and the replica is stalled only when that heartbeat or a second check is overdue too. A stall is not a flag but a cost, added to the round trip: a 4 ms stall diverts traffic to the other local replica, and only a 42 ms stall diverts it to the next site. Until then, checks go to the stalled replica and are hedged.
+
+5,000 checks/s for 4 s, with the fault after 1.2 s. One client unless stated; each figure is one run.
+
+| Fault, seen from the same site | Option | Failed | Worst one-second p99 after the fault |
+|---|---|---|---|
+| a2 paused | no hedging (`HedgeDelay` 1 h) | 6,989 | 3,001 ms (the timeout) |
+| a2 paused | `HedgeDelay` 50 ms | 0 | 35.6 ms |
+| a2 paused | **3 ms** | 0 | 2.2, 1.1 ms |
+| a2 paused | 300 clients | 0 | 5.2, 4.7 ms |
+| a2 paused | `UnaryChecks` | 0 | 14.9 ms (12.2 ms before the fault) |
+| a2 killed | | 0 | 2.2, 0.7 ms |
+| a2 stopped with SIGTERM | | 0 | 5.7 ms |
+| a2 cut off from its peers | 1 and 300 clients | 0 | 5.8 and 5.9 ms |
+| a1 and a2 paused (30 ms to b) | | 0 | 39.7, 38.4 ms |
+| b1 and b2 killed (30 ms to a) | | 0 | 35.4 ms |
+| c1 paused (42 ms to b) | | 0 | 47.3, 46.5 ms |
+| c1 paused | 300 clients | 0 | 53.0 ms |
+| c1 killed | 1 and 300 clients | 0 | 54.8 and 52.7 ms |
+| c1 cut off; c1's witness silent | | 0 | 47.2; 47.6 ms |
+| c1 paused | `DisableRemoteStandby` | 0 | 48.0 ms |
+| c1 paused | `DisableRemoteStandby`, 300 clients | 486 | 453 ms |
+
+One run of "a2 killed" had a p99 of 35 ms in the second before the fault, shortly after a2 had been resumed; the cause was not found. Revokes ran at 20/s throughout. None failed, and the slowest took 0.85-0.98 s in every run that killed, paused or cut off a replica.
+
+Standby connections are on by default because of the last row. The single lazy client did well, presumably because an earlier hedge had already connected it. Without standbys, 2,500 clients with two connections each take 590 MB.
+
+## Wrong guesses
+
+- **The first heartbeat measures the round trip.** With 300 clients connecting at once, it can also measure the queue of handshakes. The first version had a worst p99 of 14.4 ms for "a2 paused", and 81 ms and then a steady 76 ms for "c1 paused", which is the round trip to the far site. Now the first three heartbeats are 250 ms apart, any faster answer lowers both the round trip and the latency estimate, and a stall counts from the earlier of its two signs. Together these gave the 300-client rows above; they were not measured separately.
+- **The hedge timer can enforce timeouts as a side effect.** With a `HedgeDelay` above `CheckTimeout`, checks took 6 s to time out instead of 3. A message is now inspected at its earliest deadline too.
+
+## The hedge budget
+
+A token bucket with a burst large enough for one busy client would let 2,500 quiet clients double the load for minutes. The budget is instead 4 a second plus a fifth of the last second's requests, and does not accumulate. The overdue threshold also grows with the measured latency, so a slow replica is hedged less. A replica that has stalled for 100 ms is doing no work, so moving its requests is free; that keeps a client with an empty budget under 200 ms. A test bounds the attempts at 1.5 per check when every replica answers `OVERLOADED`.
+
+## Late allows
+
+An allow that may have expired in transit is asked again, not turned into a denial. The replica names one grant, and the subject may hold another that lasts longer.
