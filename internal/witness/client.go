@@ -54,9 +54,9 @@ type Client struct {
 	// page is the last page attached, which lock protects; nil before Attach and after Close.
 	page *page
 	lock pageLock
-	// mark is the latest mark, and equals page's. hasMark is false until it is read or written.
-	mark              []byte
-	hasMark, isClosed bool
+	// mark is the latest mark, and equals page's. It is nil until one is read or written.
+	mark     []byte
+	isClosed bool
 }
 
 // NewClient returns a Client that is not attached.
