@@ -146,6 +146,29 @@ func TestRetriesDoNotAmplifyOverload(t *testing.T) {
 	}
 }
 
+func TestOverloadedReplicaIsThrottledLocally(t *testing.T) {
+	cluster := newFakeCluster(t)
+	a1 := cluster.addReplica("a1")
+	a1.refusal.Store(apierror.New(apierror.Overloaded, "full"))
+	sdk := cluster.newClient()
+	waitUntil(t, "a check is refused without reaching a1", func() bool {
+		const checkCount = 1000
+		expectedCount := a1.checkCount.Load() + checkCount
+		var answered sync.WaitGroup
+		answered.Add(checkCount)
+		for range checkCount {
+			sdk.CheckAsync(aliceQuery, func(_ client.Decision, err error) {
+				if err == nil || client.AsError(err).Reason != client.ReasonOverloaded {
+					t.Errorf("got error %v, expected OVERLOADED", err)
+				}
+				answered.Done()
+			})
+		}
+		answered.Wait()
+		return a1.checkCount.Load() < expectedCount
+	})
+}
+
 func TestRemoteSitesAreDialedOnDemand(t *testing.T) {
 	cluster := newFakeCluster(t)
 	cluster.config.DisableRemoteStandby, cluster.config.HedgeDelay = true, testTimeout

@@ -20,8 +20,6 @@ import (
 const (
 	maxMessageCheckCount = 1024
 	maxMessageSize       = 128 << 10
-	// maxPendingCheckCount bounds the memory that one stream holds.
-	maxPendingCheckCount = 1 << 18
 	// maxInlineMessageCount is the most unanswered messages at which the submitting
 	// goroutine sends by itself. They fit in grpc-go's write quota of 64 KiB, so
 	// SendMsg cannot block it.
@@ -31,7 +29,7 @@ const (
 
 var (
 	checkStreamDescription = grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
-	errQueueFull           = apierror.New(apierror.Overloaded, "%d checks are waiting for one replica", maxPendingCheckCount)
+	errQueueFull           = apierror.New(apierror.Overloaded, "too many checks are waiting for one replica")
 	messagePool            = sync.Pool{New: func() any { return new(message) }}
 )
 
@@ -67,6 +65,7 @@ type checkStream struct {
 	// pendingCount and pendingSize sum unansweredCount and the payload sizes over messages.
 	pendingCount, pendingSize int
 	nextID                    uint64
+	throttle                  throttle
 	// isSending is true while a goroutine has the exclusive right to call SendMsg.
 	isSending bool
 	// request is scratch space for encoding.
@@ -100,7 +99,7 @@ func (s *checkStream) submit(check *pendingCheck, now time.Duration) *Error {
 	if s.failure != nil {
 		return s.failure
 	}
-	if s.pendingCount >= maxPendingCheckCount {
+	if s.pendingCount >= s.throttle.getLimit(now) {
 		return errQueueFull
 	}
 	m := s.getOpenMessage(now)
@@ -259,6 +258,9 @@ func (s *checkStream) removeAnswered(response *streamResponse, answered []answer
 		offset := result.Id - m.firstID
 		if offset >= uint64(len(m.checks)) || m.checks[offset].callback == nil {
 			continue
+		}
+		if result.GetError().GetReason() == apierror.Overloaded {
+			s.throttle.observeOverload(now, m.queuedAt, s.pendingCount)
 		}
 		answered = append(answered, answeredCheck{pendingCheck: m.checks[offset], result: result, queuedAt: m.queuedAt})
 		m.checks[offset] = pendingCheck{}
