@@ -28,8 +28,8 @@ type Check struct {
 	// before that. Any released index from there on is a correct one to answer
 	// at, so writes that keep changing the answer cannot starve the check.
 	readIndex uint64
-	// provisional marks a Decision that the clocks have not confirmed yet.
-	provisional bool
+	// provisionalIndex, if nonzero, is the index of a Decision that the clocks have not confirmed yet.
+	provisionalIndex uint64
 }
 
 // CheckBatch is the checks of one caller that arrived together.
@@ -144,7 +144,7 @@ func (n *Node) TryChecks(batch *CheckBatch) bool {
 	if after.failure != nil {
 		return batch.Fail(after.failure)
 	}
-	return n.confirmChecks(batch, after)
+	return n.confirmChecks(view, batch, after)
 }
 
 // groupSize is how many lookups overlap their cache misses.
@@ -157,7 +157,7 @@ func evaluateChecks(view *View, batch *CheckBatch, before proof) {
 	group := storage[:0]
 	for position := range batch.Checks {
 		check := &batch.Checks[position]
-		check.provisional = false
+		check.provisionalIndex = 0
 		switch {
 		case check.Decided:
 		case !before.covers(check):
@@ -190,8 +190,9 @@ func evaluateGroup(view *View, index uint64, interval clock.Interval, group []*C
 	view.machine.GetIndex().DecideBatch(queries[:len(group)], horizon, interval, decisions[:len(group)])
 	for position, check := range group {
 		check.Decision, check.Index = decisions[position], view.releasedIndex
-		check.provisional = check.Decision.ChangedIndex <= view.releasedIndex
-		if !check.provisional {
+		if check.Decision.ChangedIndex <= view.releasedIndex {
+			check.provisionalIndex = index
+		} else {
 			wait.lowerIndex(min(check.readIndex, check.Decision.ChangedIndex))
 		}
 	}
@@ -206,15 +207,15 @@ func (w *Wait) lowerIndex(index uint64) {
 }
 
 // confirmChecks makes final the provisional decisions that still hold under after.
-func (n *Node) confirmChecks(batch *CheckBatch, after proof) bool {
+func (n *Node) confirmChecks(view *View, batch *CheckBatch, after proof) bool {
 	done, confirmedCount := true, uint64(0)
 	for position := range batch.Checks {
 		check := &batch.Checks[position]
 		switch {
 		case check.Decided:
-		case !check.provisional:
+		case check.provisionalIndex == 0:
 			done = false
-		case after.covers(check) && isConsistent(check.Decision, after.interval):
+		case after.covers(check) && isConsistent(view, check, after.interval):
 			check.Decided, check.Interval = true, after.interval
 			confirmedCount++
 		default:
@@ -229,13 +230,17 @@ func (n *Node) confirmChecks(batch *CheckBatch, after proof) bool {
 	return done
 }
 
-// isConsistent reports whether decision is still true of its grant after the interval has moved.
-func isConsistent(decision grant.Decision, interval clock.Interval) bool {
-	switch decision.Reason {
+// isConsistent reports whether a provisional decision still holds after the interval has moved.
+func isConsistent(view *View, check *Check, interval clock.Interval) bool {
+	switch decision := check.Decision; decision.Reason {
 	case pb.Reason_NO_GRANT, pb.Reason_REVOKED:
 		return true
-	default:
+	case pb.Reason_ALLOWED, pb.Reason_EXPIRED:
 		return decision.Reason == grant.JudgeValidity(decision.NotBefore, decision.ExpiresAt, interval)
+	default:
+		// A grant other than the named one may have become valid.
+		horizon := grant.Horizon{Index: check.provisionalIndex, Floor: view.summary.Floor}
+		return decision == view.machine.GetIndex().Decide(check.Query, horizon, interval)
 	}
 }
 
