@@ -19,7 +19,8 @@ machine was a shared 32-core AMD EPYC VM with a load average near 38, which expl
 | `time.Sleep` | 1,875, 1,845, 1,758 | 2,075, 2,490, 2,200 |
 | timerfd (chosen) | 408, 430, 388 | 1,134, 2,188, 622 |
 
-The excess covers two delays, four loopback hops and the echo server. The price is two more descriptors per connection.
+The excess covers two delays, four loopback hops and the echo server. Each direction first owned a timer, which doubled
+the descriptors of a connection. Connections now share a pool and hold a timer only while they sleep.
 
 ## Buffer
 

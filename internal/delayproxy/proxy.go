@@ -140,16 +140,9 @@ func (p *Proxy) startReading(ctx context.Context, source net.Conn) *delayQueue {
 // deliverChunks writes each chunk of queue when it is due, and then the end of the stream.
 func (p *Proxy) deliverChunks(ctx context.Context, queue *delayQueue, destination net.Conn) {
 	defer func() { _ = destination.(*net.TCPConn).CloseWrite() }()
-	timer, err := newPreciseTimer()
-	if err != nil {
-		return
-	}
-	defer timer.close()
-	defer context.AfterFunc(ctx, timer.close)()
-
 	for {
 		due, found := queue.waitForChunk()
-		if !found || timer.sleepUntil(due) != nil || !p.waitUntilUnblocked(ctx.Done()) {
+		if !found || !sleepUntil(ctx, due) || !p.waitUntilUnblocked(ctx.Done()) {
 			return
 		}
 		buffers, isLast := queue.takeDueChunks()

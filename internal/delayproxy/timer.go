@@ -1,6 +1,7 @@
 package delayproxy
 
 import (
+	"context"
 	"errors"
 	"os"
 	"time"
@@ -14,7 +15,46 @@ import (
 // journal/delay-proxy.md has the measurements.
 type preciseTimer struct{ file *os.File }
 
-func newPreciseTimer() (preciseTimer, error) {
+// idleTimers lets connections share timers, so that a quiet one holds no descriptor for them.
+var idleTimers = make(chan preciseTimer, 256)
+
+// sleepUntil returns true at deadline, or false once ctx ends. At the descriptor limit it is only less precise.
+func sleepUntil(ctx context.Context, deadline time.Time) bool {
+	if time.Until(deadline) <= 0 {
+		return true
+	}
+	if timer, err := acquireTimer(); err == nil {
+		keepOpen := context.AfterFunc(ctx, timer.close)
+		err = timer.sleepUntil(deadline)
+		if keepOpen() {
+			releaseTimer(timer)
+		}
+		if err == nil {
+			return true
+		}
+	}
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(time.Until(deadline)):
+		return true
+	}
+}
+
+func releaseTimer(timer preciseTimer) {
+	select {
+	case idleTimers <- timer:
+	default:
+		timer.close()
+	}
+}
+
+func acquireTimer() (preciseTimer, error) {
+	select {
+	case timer := <-idleTimers:
+		return timer, nil
+	default:
+	}
 	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
 		return preciseTimer{}, err
@@ -22,7 +62,6 @@ func newPreciseTimer() (preciseTimer, error) {
 	return preciseTimer{os.NewFile(uintptr(descriptor), "timerfd")}, nil
 }
 
-// sleepUntil returns at deadline, or with an error once the timer is closed.
 func (t preciseTimer) sleepUntil(deadline time.Time) error {
 	connection, err := t.file.SyscallConn()
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -112,6 +113,11 @@ func (s *supervisor) serveRequests(ctx context.Context, listener net.Listener) {
 	defer handlers.Wait()
 	for {
 		connection, err := listener.Accept()
+		if errors.Is(err, syscall.EMFILE) {
+			// A burst of proxied connections must not stop the cluster.
+			time.Sleep(50 * time.Millisecond)
+			continue
+		}
 		if err != nil {
 			slog.Info("stopping the cluster", "cause", cmp.Or(context.Cause(ctx), err))
 			return
