@@ -10,6 +10,9 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -20,9 +23,52 @@ import (
 const (
 	// maxJSONConnections is per checker and replica. HTTP/1.1 opens one beyond the first only when calls overlap.
 	maxJSONConnections = 4
-	maxBatchSize       = 1000
-	batchWorkerCount   = 2
+	// A fixed flow-control window stops grpc-go from sending a ping with each response.
+	windowSize       = 1 << 20
+	maxBatchSize     = 1000
+	batchWorkerCount = 2
 )
+
+// unaryChecker is a generated gRPC client that takes its site's replicas in turn, without failover or hedging.
+type unaryChecker struct {
+	connections []*grpc.ClientConn
+	callCount   atomic.Uint64
+}
+
+func connectUnaryChecker(ctx context.Context, addresses []string, tlsConfig *tls.Config) (Checker, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	c := &unaryChecker{}
+	for _, address := range addresses {
+		connection, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)), grpc.WithNoProxy(),
+			grpc.WithStaticStreamWindowSize(windowSize), grpc.WithStaticConnWindowSize(windowSize), grpc.WithDisableRetry())
+		if err == nil {
+			c.connections = append(c.connections, connection)
+			_, err = grpc_health_v1.NewHealthClient(connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+		}
+		if err != nil {
+			return nil, errors.Join(err, c.Close())
+		}
+	}
+	return c, nil
+}
+
+func (c *unaryChecker) CheckAsync(query client.Query, done func(client.Decision, error)) {
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), checkTimeout)
+		defer cancel()
+		connection := c.connections[c.callCount.Add(1)%uint64(len(c.connections))]
+		response, err := pb.NewPermissionServiceClient(connection).Check(ctx, toCheckRequest(query))
+		done(toDecision(response), err)
+	}()
+}
+
+func (c *unaryChecker) Close() (err error) {
+	for _, connection := range c.connections {
+		err = errors.Join(err, connection.Close())
+	}
+	return err
+}
 
 // jsonChecker is a plain HTTPS client that takes its site's replicas in turn, without failover.
 type jsonChecker struct {
@@ -54,11 +100,7 @@ func (c *jsonChecker) Close() error {
 }
 
 func (c *jsonChecker) sendCheck(query client.Query) (client.Decision, error) {
-	request := &pb.CheckRequest{Subject: query.Subject, Action: query.Action, Resource: query.Resource}
-	if query.Quorum {
-		request.Consistency = pb.Consistency_CONSISTENCY_QUORUM
-	}
-	body, err := protojson.Marshal(request)
+	body, err := protojson.Marshal(toCheckRequest(query))
 	if err != nil {
 		return client.Decision{}, err
 	}
@@ -77,10 +119,22 @@ func (c *jsonChecker) sendCheck(query client.Query) (client.Decision, error) {
 	}
 	response := &pb.CheckResponse{}
 	err = protojson.Unmarshal(body, response)
+	return toDecision(response), err
+}
+
+func toCheckRequest(query client.Query) *pb.CheckRequest {
+	request := &pb.CheckRequest{Subject: query.Subject, Action: query.Action, Resource: query.Resource}
+	if query.Quorum {
+		request.Consistency = pb.Consistency_CONSISTENCY_QUORUM
+	}
+	return request
+}
+
+func toDecision(response *pb.CheckResponse) client.Decision {
 	return client.Decision{
 		Allowed: response.GetAllowed(), Reason: response.GetReason(), GrantID: response.GetGrantId(), ExpiresAt: response.GetExpiresAt().AsTime(),
 		Index: response.GetIndex(), Earliest: response.GetInterval().GetEarliest().AsTime(), Latest: response.GetInterval().GetLatest().AsTime(),
-	}, err
+	}
 }
 
 func (c *jsonChecker) sendRequest(ctx context.Context, method, url string, body []byte) (statusCode int, responseBody []byte, err error) {

@@ -24,6 +24,7 @@ type ClusterOptions struct {
 	// Site, if set, is the only site with clients, as on one of several load machines.
 	Site string
 	// KeepRemoteStandby keeps connections to the other sites open, for runs with faults.
+	// Unary checks then go through the SDK, which fails over, instead of a generated client.
 	KeepRemoteStandby bool
 	// GetPID, if set, returns the local process of a node, whose CPU time and memory are then reported.
 	GetPID func(node string) (int, error)
@@ -108,14 +109,17 @@ func (t *ClusterTarget) connectClient(ctx context.Context, site string, isUnary 
 
 // NewChecker implements Target.
 func (t *ClusterTarget) NewChecker(ctx context.Context, site string, transport Interface) (Checker, error) {
-	if transport == InterfaceJSON {
-		var urls []string
-		for _, node := range t.options.Description.Nodes {
-			if node.Site == site {
-				urls = append(urls, node.HTTPURL)
-			}
+	var urls, addresses []string
+	for _, node := range t.options.Description.Nodes {
+		if node.Site == site {
+			urls, addresses = append(urls, node.HTTPURL), append(addresses, node.GRPCAddress)
 		}
+	}
+	switch {
+	case transport == InterfaceJSON:
 		return connectJSONChecker(ctx, urls, t.tlsConfig)
+	case transport == InterfaceGRPC && !t.options.KeepRemoteStandby:
+		return connectUnaryChecker(ctx, addresses, t.tlsConfig)
 	}
 	sdk, err := t.connectClient(ctx, site, transport != InterfaceSDK)
 	switch {
