@@ -39,7 +39,7 @@ const file_grantd_v1_grantd_proto_rawDesc = "" +
 	"\aExplain\x12\x17.grantd.v1.CheckRequest\x1a\x1a.grantd.v1.ExplainResponse\x12C\n" +
 	"\bGetGrant\x12\x1a.grantd.v1.GetGrantRequest\x1a\x1b.grantd.v1.GetGrantResponse\x12I\n" +
 	"\n" +
-	"ListGrants\x12\x1c.grantd.v1.ListGrantsRequest\x1a\x1d.grantd.v1.ListGrantsResponse2\xfc\x05\n" +
+	"ListGrants\x12\x1c.grantd.v1.ListGrantsRequest\x1a\x1d.grantd.v1.ListGrantsResponse2\xfa\a\n" +
 	"\fAdminService\x129\n" +
 	"\aAddRole\x12\x16.grantd.v1.RoleRequest\x1a\x16.grantd.v1.WriteResult\x12<\n" +
 	"\n" +
@@ -47,6 +47,9 @@ const file_grantd_v1_grantd_proto_rawDesc = "" +
 	"\tListRoles\x12\x1b.grantd.v1.ListRolesRequest\x1a\x1c.grantd.v1.ListRolesResponse\x12P\n" +
 	"\x11RevokeCertificate\x12#.grantd.v1.RevokeCertificateRequest\x1a\x16.grantd.v1.WriteResult\x12p\n" +
 	"\x17ListRevokedCertificates\x12).grantd.v1.ListRevokedCertificatesRequest\x1a*.grantd.v1.ListRevokedCertificatesResponse\x12F\n" +
+	"\x0eSuspendSubject\x12\x1c.grantd.v1.SuspensionRequest\x1a\x16.grantd.v1.WriteResult\x12H\n" +
+	"\x10ReinstateSubject\x12\x1c.grantd.v1.SuspensionRequest\x1a\x16.grantd.v1.WriteResult\x12j\n" +
+	"\x15ListSuspendedSubjects\x12'.grantd.v1.ListSuspendedSubjectsRequest\x1a(.grantd.v1.ListSuspendedSubjectsResponse\x12F\n" +
 	"\tGetStatus\x12\x1b.grantd.v1.GetStatusRequest\x1a\x1c.grantd.v1.GetStatusResponse\x12<\n" +
 	"\aPutNode\x12\x19.grantd.v1.PutNodeRequest\x1a\x16.grantd.v1.WriteResult\x12B\n" +
 	"\n" +
@@ -69,23 +72,26 @@ var file_grantd_v1_grantd_proto_goTypes = []any{
 	(*ListRolesRequest)(nil),                // 11: grantd.v1.ListRolesRequest
 	(*RevokeCertificateRequest)(nil),        // 12: grantd.v1.RevokeCertificateRequest
 	(*ListRevokedCertificatesRequest)(nil),  // 13: grantd.v1.ListRevokedCertificatesRequest
-	(*GetStatusRequest)(nil),                // 14: grantd.v1.GetStatusRequest
-	(*PutNodeRequest)(nil),                  // 15: grantd.v1.PutNodeRequest
-	(*RemoveNodeRequest)(nil),               // 16: grantd.v1.RemoveNodeRequest
-	(*AcceptDataLossRequest)(nil),           // 17: grantd.v1.AcceptDataLossRequest
-	(*AcceptGrantsRequest)(nil),             // 18: grantd.v1.AcceptGrantsRequest
-	(*WriteResult)(nil),                     // 19: grantd.v1.WriteResult
-	(*BatchWriteResponse)(nil),              // 20: grantd.v1.BatchWriteResponse
-	(*CheckResponse)(nil),                   // 21: grantd.v1.CheckResponse
-	(*BatchCheckResponse)(nil),              // 22: grantd.v1.BatchCheckResponse
-	(*CheckStreamResponse)(nil),             // 23: grantd.v1.CheckStreamResponse
-	(*ExplainResponse)(nil),                 // 24: grantd.v1.ExplainResponse
-	(*GetGrantResponse)(nil),                // 25: grantd.v1.GetGrantResponse
-	(*ListGrantsResponse)(nil),              // 26: grantd.v1.ListGrantsResponse
-	(*ListRolesResponse)(nil),               // 27: grantd.v1.ListRolesResponse
-	(*ListRevokedCertificatesResponse)(nil), // 28: grantd.v1.ListRevokedCertificatesResponse
-	(*GetStatusResponse)(nil),               // 29: grantd.v1.GetStatusResponse
-	(*AcceptDataLossResponse)(nil),          // 30: grantd.v1.AcceptDataLossResponse
+	(*SuspensionRequest)(nil),               // 14: grantd.v1.SuspensionRequest
+	(*ListSuspendedSubjectsRequest)(nil),    // 15: grantd.v1.ListSuspendedSubjectsRequest
+	(*GetStatusRequest)(nil),                // 16: grantd.v1.GetStatusRequest
+	(*PutNodeRequest)(nil),                  // 17: grantd.v1.PutNodeRequest
+	(*RemoveNodeRequest)(nil),               // 18: grantd.v1.RemoveNodeRequest
+	(*AcceptDataLossRequest)(nil),           // 19: grantd.v1.AcceptDataLossRequest
+	(*AcceptGrantsRequest)(nil),             // 20: grantd.v1.AcceptGrantsRequest
+	(*WriteResult)(nil),                     // 21: grantd.v1.WriteResult
+	(*BatchWriteResponse)(nil),              // 22: grantd.v1.BatchWriteResponse
+	(*CheckResponse)(nil),                   // 23: grantd.v1.CheckResponse
+	(*BatchCheckResponse)(nil),              // 24: grantd.v1.BatchCheckResponse
+	(*CheckStreamResponse)(nil),             // 25: grantd.v1.CheckStreamResponse
+	(*ExplainResponse)(nil),                 // 26: grantd.v1.ExplainResponse
+	(*GetGrantResponse)(nil),                // 27: grantd.v1.GetGrantResponse
+	(*ListGrantsResponse)(nil),              // 28: grantd.v1.ListGrantsResponse
+	(*ListRolesResponse)(nil),               // 29: grantd.v1.ListRolesResponse
+	(*ListRevokedCertificatesResponse)(nil), // 30: grantd.v1.ListRevokedCertificatesResponse
+	(*ListSuspendedSubjectsResponse)(nil),   // 31: grantd.v1.ListSuspendedSubjectsResponse
+	(*GetStatusResponse)(nil),               // 32: grantd.v1.GetStatusResponse
+	(*AcceptDataLossResponse)(nil),          // 33: grantd.v1.AcceptDataLossResponse
 }
 var file_grantd_v1_grantd_proto_depIdxs = []int32{
 	0,  // 0: grantd.v1.PermissionService.Grant:input_type -> grantd.v1.GrantRequest
@@ -104,34 +110,40 @@ var file_grantd_v1_grantd_proto_depIdxs = []int32{
 	11, // 13: grantd.v1.AdminService.ListRoles:input_type -> grantd.v1.ListRolesRequest
 	12, // 14: grantd.v1.AdminService.RevokeCertificate:input_type -> grantd.v1.RevokeCertificateRequest
 	13, // 15: grantd.v1.AdminService.ListRevokedCertificates:input_type -> grantd.v1.ListRevokedCertificatesRequest
-	14, // 16: grantd.v1.AdminService.GetStatus:input_type -> grantd.v1.GetStatusRequest
-	15, // 17: grantd.v1.AdminService.PutNode:input_type -> grantd.v1.PutNodeRequest
-	16, // 18: grantd.v1.AdminService.RemoveNode:input_type -> grantd.v1.RemoveNodeRequest
-	17, // 19: grantd.v1.AdminService.AcceptDataLoss:input_type -> grantd.v1.AcceptDataLossRequest
-	18, // 20: grantd.v1.AdminService.AcceptGrants:input_type -> grantd.v1.AcceptGrantsRequest
-	19, // 21: grantd.v1.PermissionService.Grant:output_type -> grantd.v1.WriteResult
-	19, // 22: grantd.v1.PermissionService.Delegate:output_type -> grantd.v1.WriteResult
-	19, // 23: grantd.v1.PermissionService.Revoke:output_type -> grantd.v1.WriteResult
-	19, // 24: grantd.v1.PermissionService.RevokeSubject:output_type -> grantd.v1.WriteResult
-	20, // 25: grantd.v1.PermissionService.BatchWrite:output_type -> grantd.v1.BatchWriteResponse
-	21, // 26: grantd.v1.PermissionService.Check:output_type -> grantd.v1.CheckResponse
-	22, // 27: grantd.v1.PermissionService.BatchCheck:output_type -> grantd.v1.BatchCheckResponse
-	23, // 28: grantd.v1.PermissionService.CheckStream:output_type -> grantd.v1.CheckStreamResponse
-	24, // 29: grantd.v1.PermissionService.Explain:output_type -> grantd.v1.ExplainResponse
-	25, // 30: grantd.v1.PermissionService.GetGrant:output_type -> grantd.v1.GetGrantResponse
-	26, // 31: grantd.v1.PermissionService.ListGrants:output_type -> grantd.v1.ListGrantsResponse
-	19, // 32: grantd.v1.AdminService.AddRole:output_type -> grantd.v1.WriteResult
-	19, // 33: grantd.v1.AdminService.RemoveRole:output_type -> grantd.v1.WriteResult
-	27, // 34: grantd.v1.AdminService.ListRoles:output_type -> grantd.v1.ListRolesResponse
-	19, // 35: grantd.v1.AdminService.RevokeCertificate:output_type -> grantd.v1.WriteResult
-	28, // 36: grantd.v1.AdminService.ListRevokedCertificates:output_type -> grantd.v1.ListRevokedCertificatesResponse
-	29, // 37: grantd.v1.AdminService.GetStatus:output_type -> grantd.v1.GetStatusResponse
-	19, // 38: grantd.v1.AdminService.PutNode:output_type -> grantd.v1.WriteResult
-	19, // 39: grantd.v1.AdminService.RemoveNode:output_type -> grantd.v1.WriteResult
-	30, // 40: grantd.v1.AdminService.AcceptDataLoss:output_type -> grantd.v1.AcceptDataLossResponse
-	19, // 41: grantd.v1.AdminService.AcceptGrants:output_type -> grantd.v1.WriteResult
-	21, // [21:42] is the sub-list for method output_type
-	0,  // [0:21] is the sub-list for method input_type
+	14, // 16: grantd.v1.AdminService.SuspendSubject:input_type -> grantd.v1.SuspensionRequest
+	14, // 17: grantd.v1.AdminService.ReinstateSubject:input_type -> grantd.v1.SuspensionRequest
+	15, // 18: grantd.v1.AdminService.ListSuspendedSubjects:input_type -> grantd.v1.ListSuspendedSubjectsRequest
+	16, // 19: grantd.v1.AdminService.GetStatus:input_type -> grantd.v1.GetStatusRequest
+	17, // 20: grantd.v1.AdminService.PutNode:input_type -> grantd.v1.PutNodeRequest
+	18, // 21: grantd.v1.AdminService.RemoveNode:input_type -> grantd.v1.RemoveNodeRequest
+	19, // 22: grantd.v1.AdminService.AcceptDataLoss:input_type -> grantd.v1.AcceptDataLossRequest
+	20, // 23: grantd.v1.AdminService.AcceptGrants:input_type -> grantd.v1.AcceptGrantsRequest
+	21, // 24: grantd.v1.PermissionService.Grant:output_type -> grantd.v1.WriteResult
+	21, // 25: grantd.v1.PermissionService.Delegate:output_type -> grantd.v1.WriteResult
+	21, // 26: grantd.v1.PermissionService.Revoke:output_type -> grantd.v1.WriteResult
+	21, // 27: grantd.v1.PermissionService.RevokeSubject:output_type -> grantd.v1.WriteResult
+	22, // 28: grantd.v1.PermissionService.BatchWrite:output_type -> grantd.v1.BatchWriteResponse
+	23, // 29: grantd.v1.PermissionService.Check:output_type -> grantd.v1.CheckResponse
+	24, // 30: grantd.v1.PermissionService.BatchCheck:output_type -> grantd.v1.BatchCheckResponse
+	25, // 31: grantd.v1.PermissionService.CheckStream:output_type -> grantd.v1.CheckStreamResponse
+	26, // 32: grantd.v1.PermissionService.Explain:output_type -> grantd.v1.ExplainResponse
+	27, // 33: grantd.v1.PermissionService.GetGrant:output_type -> grantd.v1.GetGrantResponse
+	28, // 34: grantd.v1.PermissionService.ListGrants:output_type -> grantd.v1.ListGrantsResponse
+	21, // 35: grantd.v1.AdminService.AddRole:output_type -> grantd.v1.WriteResult
+	21, // 36: grantd.v1.AdminService.RemoveRole:output_type -> grantd.v1.WriteResult
+	29, // 37: grantd.v1.AdminService.ListRoles:output_type -> grantd.v1.ListRolesResponse
+	21, // 38: grantd.v1.AdminService.RevokeCertificate:output_type -> grantd.v1.WriteResult
+	30, // 39: grantd.v1.AdminService.ListRevokedCertificates:output_type -> grantd.v1.ListRevokedCertificatesResponse
+	21, // 40: grantd.v1.AdminService.SuspendSubject:output_type -> grantd.v1.WriteResult
+	21, // 41: grantd.v1.AdminService.ReinstateSubject:output_type -> grantd.v1.WriteResult
+	31, // 42: grantd.v1.AdminService.ListSuspendedSubjects:output_type -> grantd.v1.ListSuspendedSubjectsResponse
+	32, // 43: grantd.v1.AdminService.GetStatus:output_type -> grantd.v1.GetStatusResponse
+	21, // 44: grantd.v1.AdminService.PutNode:output_type -> grantd.v1.WriteResult
+	21, // 45: grantd.v1.AdminService.RemoveNode:output_type -> grantd.v1.WriteResult
+	33, // 46: grantd.v1.AdminService.AcceptDataLoss:output_type -> grantd.v1.AcceptDataLossResponse
+	21, // 47: grantd.v1.AdminService.AcceptGrants:output_type -> grantd.v1.WriteResult
+	24, // [24:48] is the sub-list for method output_type
+	0,  // [0:24] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

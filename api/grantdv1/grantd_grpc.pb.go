@@ -531,6 +531,9 @@ const (
 	AdminService_ListRoles_FullMethodName               = "/grantd.v1.AdminService/ListRoles"
 	AdminService_RevokeCertificate_FullMethodName       = "/grantd.v1.AdminService/RevokeCertificate"
 	AdminService_ListRevokedCertificates_FullMethodName = "/grantd.v1.AdminService/ListRevokedCertificates"
+	AdminService_SuspendSubject_FullMethodName          = "/grantd.v1.AdminService/SuspendSubject"
+	AdminService_ReinstateSubject_FullMethodName        = "/grantd.v1.AdminService/ReinstateSubject"
+	AdminService_ListSuspendedSubjects_FullMethodName   = "/grantd.v1.AdminService/ListSuspendedSubjects"
 	AdminService_GetStatus_FullMethodName               = "/grantd.v1.AdminService/GetStatus"
 	AdminService_PutNode_FullMethodName                 = "/grantd.v1.AdminService/PutNode"
 	AdminService_RemoveNode_FullMethodName              = "/grantd.v1.AdminService/RemoveNode"
@@ -544,9 +547,9 @@ const (
 //
 // AdminService manages roles, certificates and the cluster.
 type AdminServiceClient interface {
-	// Gives a role to a subject.
+	// Gives a role to a subject or a group.
 	AddRole(ctx context.Context, in *RoleRequest, opts ...grpc.CallOption) (*WriteResult, error)
-	// Takes a role from a subject. The last admin cannot be removed.
+	// Takes a role from a subject or a group. The last admin cannot be removed.
 	RemoveRole(ctx context.Context, in *RoleRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// Lists role bindings.
 	ListRoles(ctx context.Context, in *ListRolesRequest, opts ...grpc.CallOption) (*ListRolesResponse, error)
@@ -554,6 +557,12 @@ type AdminServiceClient interface {
 	RevokeCertificate(ctx context.Context, in *RevokeCertificateRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// Lists revoked client certificates.
 	ListRevokedCertificates(ctx context.Context, in *ListRevokedCertificatesRequest, opts ...grpc.CallOption) (*ListRevokedCertificatesResponse, error)
+	// Ends a subject's grants and requests, and refuses its credentials and new grants to it.
+	SuspendSubject(ctx context.Context, in *SuspensionRequest, opts ...grpc.CallOption) (*WriteResult, error)
+	// Ends a suspension. It revives no grant or request.
+	ReinstateSubject(ctx context.Context, in *SuspensionRequest, opts ...grpc.CallOption) (*WriteResult, error)
+	// Lists suspended subjects.
+	ListSuspendedSubjects(ctx context.Context, in *ListSuspendedSubjectsRequest, opts ...grpc.CallOption) (*ListSuspendedSubjectsResponse, error)
 	// Describes the replica that receives the call. Also served as GET /v1/status.
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*GetStatusResponse, error)
 	// Adds a check replica, or changes the addresses or keys of a node.
@@ -624,6 +633,36 @@ func (c *adminServiceClient) ListRevokedCertificates(ctx context.Context, in *Li
 	return out, nil
 }
 
+func (c *adminServiceClient) SuspendSubject(ctx context.Context, in *SuspensionRequest, opts ...grpc.CallOption) (*WriteResult, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResult)
+	err := c.cc.Invoke(ctx, AdminService_SuspendSubject_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminServiceClient) ReinstateSubject(ctx context.Context, in *SuspensionRequest, opts ...grpc.CallOption) (*WriteResult, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResult)
+	err := c.cc.Invoke(ctx, AdminService_ReinstateSubject_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminServiceClient) ListSuspendedSubjects(ctx context.Context, in *ListSuspendedSubjectsRequest, opts ...grpc.CallOption) (*ListSuspendedSubjectsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListSuspendedSubjectsResponse)
+	err := c.cc.Invoke(ctx, AdminService_ListSuspendedSubjects_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminServiceClient) GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*GetStatusResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GetStatusResponse)
@@ -680,9 +719,9 @@ func (c *adminServiceClient) AcceptGrants(ctx context.Context, in *AcceptGrantsR
 //
 // AdminService manages roles, certificates and the cluster.
 type AdminServiceServer interface {
-	// Gives a role to a subject.
+	// Gives a role to a subject or a group.
 	AddRole(context.Context, *RoleRequest) (*WriteResult, error)
-	// Takes a role from a subject. The last admin cannot be removed.
+	// Takes a role from a subject or a group. The last admin cannot be removed.
 	RemoveRole(context.Context, *RoleRequest) (*WriteResult, error)
 	// Lists role bindings.
 	ListRoles(context.Context, *ListRolesRequest) (*ListRolesResponse, error)
@@ -690,6 +729,12 @@ type AdminServiceServer interface {
 	RevokeCertificate(context.Context, *RevokeCertificateRequest) (*WriteResult, error)
 	// Lists revoked client certificates.
 	ListRevokedCertificates(context.Context, *ListRevokedCertificatesRequest) (*ListRevokedCertificatesResponse, error)
+	// Ends a subject's grants and requests, and refuses its credentials and new grants to it.
+	SuspendSubject(context.Context, *SuspensionRequest) (*WriteResult, error)
+	// Ends a suspension. It revives no grant or request.
+	ReinstateSubject(context.Context, *SuspensionRequest) (*WriteResult, error)
+	// Lists suspended subjects.
+	ListSuspendedSubjects(context.Context, *ListSuspendedSubjectsRequest) (*ListSuspendedSubjectsResponse, error)
 	// Describes the replica that receives the call. Also served as GET /v1/status.
 	GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error)
 	// Adds a check replica, or changes the addresses or keys of a node.
@@ -724,6 +769,15 @@ func (UnimplementedAdminServiceServer) RevokeCertificate(context.Context, *Revok
 }
 func (UnimplementedAdminServiceServer) ListRevokedCertificates(context.Context, *ListRevokedCertificatesRequest) (*ListRevokedCertificatesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListRevokedCertificates not implemented")
+}
+func (UnimplementedAdminServiceServer) SuspendSubject(context.Context, *SuspensionRequest) (*WriteResult, error) {
+	return nil, status.Error(codes.Unimplemented, "method SuspendSubject not implemented")
+}
+func (UnimplementedAdminServiceServer) ReinstateSubject(context.Context, *SuspensionRequest) (*WriteResult, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReinstateSubject not implemented")
+}
+func (UnimplementedAdminServiceServer) ListSuspendedSubjects(context.Context, *ListSuspendedSubjectsRequest) (*ListSuspendedSubjectsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListSuspendedSubjects not implemented")
 }
 func (UnimplementedAdminServiceServer) GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
@@ -851,6 +905,60 @@ func _AdminService_ListRevokedCertificates_Handler(srv interface{}, ctx context.
 	return interceptor(ctx, in, info, handler)
 }
 
+func _AdminService_SuspendSubject_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SuspensionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).SuspendSubject(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_SuspendSubject_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).SuspendSubject(ctx, req.(*SuspensionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdminService_ReinstateSubject_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SuspensionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).ReinstateSubject(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_ReinstateSubject_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).ReinstateSubject(ctx, req.(*SuspensionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdminService_ListSuspendedSubjects_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListSuspendedSubjectsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).ListSuspendedSubjects(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_ListSuspendedSubjects_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).ListSuspendedSubjects(ctx, req.(*ListSuspendedSubjectsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _AdminService_GetStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetStatusRequest)
 	if err := dec(in); err != nil {
@@ -967,6 +1075,18 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListRevokedCertificates",
 			Handler:    _AdminService_ListRevokedCertificates_Handler,
+		},
+		{
+			MethodName: "SuspendSubject",
+			Handler:    _AdminService_SuspendSubject_Handler,
+		},
+		{
+			MethodName: "ReinstateSubject",
+			Handler:    _AdminService_ReinstateSubject_Handler,
+		},
+		{
+			MethodName: "ListSuspendedSubjects",
+			Handler:    _AdminService_ListSuspendedSubjects_Handler,
 		},
 		{
 			MethodName: "GetStatus",

@@ -42,7 +42,10 @@ type Grant struct {
 	Reason       string `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
 	CreatedIndex uint64 `protobuf:"varint,11,opt,name=created_index,json=createdIndex,proto3" json:"created_index,omitempty"`
 	// The log index that revoked the grant, its subject or an ancestor; 0 if none did.
-	RevokedIndex  uint64 `protobuf:"varint,12,opt,name=revoked_index,json=revokedIndex,proto3" json:"revoked_index,omitempty"`
+	RevokedIndex uint64 `protobuf:"varint,12,opt,name=revoked_index,json=revokedIndex,proto3" json:"revoked_index,omitempty"`
+	// Set for a grant that came from an access request.
+	EntitlementId string `protobuf:"bytes,13,opt,name=entitlement_id,json=entitlementId,proto3" json:"entitlement_id,omitempty"`
+	RequestId     string `protobuf:"bytes,14,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +162,20 @@ func (x *Grant) GetRevokedIndex() uint64 {
 		return x.RevokedIndex
 	}
 	return 0
+}
+
+func (x *Grant) GetEntitlementId() string {
+	if x != nil {
+		return x.EntitlementId
+	}
+	return ""
+}
+
+func (x *Grant) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
 }
 
 // Interval bounds true time: earliest <= true time <= latest.
@@ -290,7 +307,7 @@ var File_grantd_v1_model_proto protoreflect.FileDescriptor
 
 const file_grantd_v1_model_proto_rawDesc = "" +
 	"\n" +
-	"\x15grantd/v1/model.proto\x12\tgrantd.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb5\x03\n" +
+	"\x15grantd/v1/model.proto\x12\tgrantd.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfb\x03\n" +
 	"\x05Grant\x12\x19\n" +
 	"\bgrant_id\x18\x01 \x01(\tR\agrantId\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1a\n" +
@@ -306,7 +323,10 @@ const file_grantd_v1_model_proto_rawDesc = "" +
 	"\x06reason\x18\n" +
 	" \x01(\tR\x06reason\x12#\n" +
 	"\rcreated_index\x18\v \x01(\x04R\fcreatedIndex\x12#\n" +
-	"\rrevoked_index\x18\f \x01(\x04R\frevokedIndex\"v\n" +
+	"\rrevoked_index\x18\f \x01(\x04R\frevokedIndex\x12%\n" +
+	"\x0eentitlement_id\x18\r \x01(\tR\rentitlementId\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x0e \x01(\tR\trequestId\"v\n" +
 	"\bInterval\x126\n" +
 	"\bearliest\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\bearliest\x122\n" +
 	"\x06latest\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x06latest\"\xc6\x01\n" +

@@ -312,9 +312,11 @@ func (x *ListRolesRequest) GetSubject() string {
 }
 
 type RoleBinding struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Subject       string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
-	Role          string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One of subject and group is set.
+	Subject       string `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	Role          string `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	Group         string `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -359,6 +361,13 @@ func (x *RoleBinding) GetSubject() string {
 func (x *RoleBinding) GetRole() string {
 	if x != nil {
 		return x.Role
+	}
+	return ""
+}
+
+func (x *RoleBinding) GetGroup() string {
+	if x != nil {
+		return x.Group
 	}
 	return ""
 }
@@ -487,6 +496,86 @@ func (x *ListRevokedCertificatesResponse) GetSerialNumbers() []string {
 	return nil
 }
 
+type ListSuspendedSubjectsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSuspendedSubjectsRequest) Reset() {
+	*x = ListSuspendedSubjectsRequest{}
+	mi := &file_grantd_v1_query_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSuspendedSubjectsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSuspendedSubjectsRequest) ProtoMessage() {}
+
+func (x *ListSuspendedSubjectsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_query_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSuspendedSubjectsRequest.ProtoReflect.Descriptor instead.
+func (*ListSuspendedSubjectsRequest) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_query_proto_rawDescGZIP(), []int{9}
+}
+
+type ListSuspendedSubjectsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Subjects      []string               `protobuf:"bytes,1,rep,name=subjects,proto3" json:"subjects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSuspendedSubjectsResponse) Reset() {
+	*x = ListSuspendedSubjectsResponse{}
+	mi := &file_grantd_v1_query_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSuspendedSubjectsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSuspendedSubjectsResponse) ProtoMessage() {}
+
+func (x *ListSuspendedSubjectsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_query_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSuspendedSubjectsResponse.ProtoReflect.Descriptor instead.
+func (*ListSuspendedSubjectsResponse) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_query_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ListSuspendedSubjectsResponse) GetSubjects() []string {
+	if x != nil {
+		return x.Subjects
+	}
+	return nil
+}
+
 var File_grantd_v1_query_proto protoreflect.FileDescriptor
 
 const file_grantd_v1_query_proto_rawDesc = "" +
@@ -510,15 +599,19 @@ const file_grantd_v1_query_proto_rawDesc = "" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\",\n" +
 	"\x10ListRolesRequest\x12\x18\n" +
-	"\asubject\x18\x01 \x01(\tR\asubject\";\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\"Q\n" +
 	"\vRoleBinding\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x12\n" +
-	"\x04role\x18\x02 \x01(\tR\x04role\"G\n" +
+	"\x04role\x18\x02 \x01(\tR\x04role\x12\x14\n" +
+	"\x05group\x18\x03 \x01(\tR\x05group\"G\n" +
 	"\x11ListRolesResponse\x122\n" +
 	"\bbindings\x18\x01 \x03(\v2\x16.grantd.v1.RoleBindingR\bbindings\" \n" +
 	"\x1eListRevokedCertificatesRequest\"H\n" +
 	"\x1fListRevokedCertificatesResponse\x12%\n" +
-	"\x0eserial_numbers\x18\x01 \x03(\tR\rserialNumbersB%Z#polaris.example/grantd/api/grantdv1b\x06proto3"
+	"\x0eserial_numbers\x18\x01 \x03(\tR\rserialNumbers\"\x1e\n" +
+	"\x1cListSuspendedSubjectsRequest\";\n" +
+	"\x1dListSuspendedSubjectsResponse\x12\x1a\n" +
+	"\bsubjects\x18\x01 \x03(\tR\bsubjectsB%Z#polaris.example/grantd/api/grantdv1b\x06proto3"
 
 var (
 	file_grantd_v1_query_proto_rawDescOnce sync.Once
@@ -532,7 +625,7 @@ func file_grantd_v1_query_proto_rawDescGZIP() []byte {
 	return file_grantd_v1_query_proto_rawDescData
 }
 
-var file_grantd_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_grantd_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_grantd_v1_query_proto_goTypes = []any{
 	(*GetGrantRequest)(nil),                 // 0: grantd.v1.GetGrantRequest
 	(*GetGrantResponse)(nil),                // 1: grantd.v1.GetGrantResponse
@@ -543,17 +636,19 @@ var file_grantd_v1_query_proto_goTypes = []any{
 	(*ListRolesResponse)(nil),               // 6: grantd.v1.ListRolesResponse
 	(*ListRevokedCertificatesRequest)(nil),  // 7: grantd.v1.ListRevokedCertificatesRequest
 	(*ListRevokedCertificatesResponse)(nil), // 8: grantd.v1.ListRevokedCertificatesResponse
-	(*Grant)(nil),                           // 9: grantd.v1.Grant
+	(*ListSuspendedSubjectsRequest)(nil),    // 9: grantd.v1.ListSuspendedSubjectsRequest
+	(*ListSuspendedSubjectsResponse)(nil),   // 10: grantd.v1.ListSuspendedSubjectsResponse
+	(*Grant)(nil),                           // 11: grantd.v1.Grant
 }
 var file_grantd_v1_query_proto_depIdxs = []int32{
-	9, // 0: grantd.v1.GetGrantResponse.grant:type_name -> grantd.v1.Grant
-	9, // 1: grantd.v1.ListGrantsResponse.grants:type_name -> grantd.v1.Grant
-	5, // 2: grantd.v1.ListRolesResponse.bindings:type_name -> grantd.v1.RoleBinding
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	11, // 0: grantd.v1.GetGrantResponse.grant:type_name -> grantd.v1.Grant
+	11, // 1: grantd.v1.ListGrantsResponse.grants:type_name -> grantd.v1.Grant
+	5,  // 2: grantd.v1.ListRolesResponse.bindings:type_name -> grantd.v1.RoleBinding
+	3,  // [3:3] is the sub-list for method output_type
+	3,  // [3:3] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_query_proto_init() }
@@ -568,7 +663,7 @@ func file_grantd_v1_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_v1_query_proto_rawDesc), len(file_grantd_v1_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

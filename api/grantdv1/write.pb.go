@@ -374,9 +374,11 @@ func (x *RevokeSubjectRequest) GetReason() string {
 type RoleRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	OperationId string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
-	Subject     string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	// Give exactly one of subject and group.
+	Subject string `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
 	// "admin", "checker" or "auditor".
 	Role          string `protobuf:"bytes,3,opt,name=role,proto3" json:"role,omitempty"`
+	Group         string `protobuf:"bytes,4,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -432,6 +434,188 @@ func (x *RoleRequest) GetRole() string {
 	return ""
 }
 
+func (x *RoleRequest) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+// SuspensionRequest suspends or reinstates a subject.
+type SuspensionRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	OperationId   string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	Subject       string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SuspensionRequest) Reset() {
+	*x = SuspensionRequest{}
+	mi := &file_grantd_v1_write_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuspensionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuspensionRequest) ProtoMessage() {}
+
+func (x *SuspensionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_write_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuspensionRequest.ProtoReflect.Descriptor instead.
+func (*SuspensionRequest) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SuspensionRequest) GetOperationId() string {
+	if x != nil {
+		return x.OperationId
+	}
+	return ""
+}
+
+func (x *SuspensionRequest) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *SuspensionRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+// AuditRetention bounds the audit log. A record is dropped once it exceeds either bound.
+type AuditRetention struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MaxAge        *durationpb.Duration   `protobuf:"bytes,1,opt,name=max_age,json=maxAge,proto3" json:"max_age,omitempty"`
+	MaxBytes      uint64                 `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditRetention) Reset() {
+	*x = AuditRetention{}
+	mi := &file_grantd_v1_write_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditRetention) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditRetention) ProtoMessage() {}
+
+func (x *AuditRetention) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_write_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditRetention.ProtoReflect.Descriptor instead.
+func (*AuditRetention) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AuditRetention) GetMaxAge() *durationpb.Duration {
+	if x != nil {
+		return x.MaxAge
+	}
+	return nil
+}
+
+func (x *AuditRetention) GetMaxBytes() uint64 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+type SetAuditRetentionRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	OperationId string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	// A bound that is not set keeps its value.
+	Retention     *AuditRetention `protobuf:"bytes,2,opt,name=retention,proto3" json:"retention,omitempty"`
+	Reason        string          `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetAuditRetentionRequest) Reset() {
+	*x = SetAuditRetentionRequest{}
+	mi := &file_grantd_v1_write_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetAuditRetentionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetAuditRetentionRequest) ProtoMessage() {}
+
+func (x *SetAuditRetentionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_write_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetAuditRetentionRequest.ProtoReflect.Descriptor instead.
+func (*SetAuditRetentionRequest) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SetAuditRetentionRequest) GetOperationId() string {
+	if x != nil {
+		return x.OperationId
+	}
+	return ""
+}
+
+func (x *SetAuditRetentionRequest) GetRetention() *AuditRetention {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
+func (x *SetAuditRetentionRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type RevokeCertificateRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	OperationId string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
@@ -444,7 +628,7 @@ type RevokeCertificateRequest struct {
 
 func (x *RevokeCertificateRequest) Reset() {
 	*x = RevokeCertificateRequest{}
-	mi := &file_grantd_v1_write_proto_msgTypes[5]
+	mi := &file_grantd_v1_write_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +640,7 @@ func (x *RevokeCertificateRequest) String() string {
 func (*RevokeCertificateRequest) ProtoMessage() {}
 
 func (x *RevokeCertificateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[5]
+	mi := &file_grantd_v1_write_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +653,7 @@ func (x *RevokeCertificateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCertificateRequest.ProtoReflect.Descriptor instead.
 func (*RevokeCertificateRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{5}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RevokeCertificateRequest) GetOperationId() string {
@@ -503,7 +687,7 @@ type AcceptGrantsRequest struct {
 
 func (x *AcceptGrantsRequest) Reset() {
 	*x = AcceptGrantsRequest{}
-	mi := &file_grantd_v1_write_proto_msgTypes[6]
+	mi := &file_grantd_v1_write_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +699,7 @@ func (x *AcceptGrantsRequest) String() string {
 func (*AcceptGrantsRequest) ProtoMessage() {}
 
 func (x *AcceptGrantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[6]
+	mi := &file_grantd_v1_write_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +712,7 @@ func (x *AcceptGrantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptGrantsRequest.ProtoReflect.Descriptor instead.
 func (*AcceptGrantsRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{6}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AcceptGrantsRequest) GetOperationId() string {
@@ -560,6 +744,15 @@ type Write struct {
 	//	*Write_AcceptGrants
 	//	*Write_PutNode
 	//	*Write_RemoveNode
+	//	*Write_SuspendSubject
+	//	*Write_ReinstateSubject
+	//	*Write_CreateEntitlement
+	//	*Write_RevokeEntitlement
+	//	*Write_RequestAccess
+	//	*Write_ApproveRequest
+	//	*Write_DenyRequest
+	//	*Write_CancelRequest
+	//	*Write_SetAuditRetention
 	Operation     isWrite_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -567,7 +760,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_grantd_v1_write_proto_msgTypes[7]
+	mi := &file_grantd_v1_write_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +772,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[7]
+	mi := &file_grantd_v1_write_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +785,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{7}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Write) GetOperation() isWrite_Operation {
@@ -692,6 +885,87 @@ func (x *Write) GetRemoveNode() *RemoveNodeRequest {
 	return nil
 }
 
+func (x *Write) GetSuspendSubject() *SuspensionRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Write_SuspendSubject); ok {
+			return x.SuspendSubject
+		}
+	}
+	return nil
+}
+
+func (x *Write) GetReinstateSubject() *SuspensionRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Write_ReinstateSubject); ok {
+			return x.ReinstateSubject
+		}
+	}
+	return nil
+}
+
+func (x *Write) GetCreateEntitlement() *CreateEntitlementRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Write_CreateEntitlement); ok {
+			return x.CreateEntitlement
+		}
+	}
+	return nil
+}
+
+func (x *Write) GetRevokeEntitlement() *RevokeEntitlementRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Write_RevokeEntitlement); ok {
+			return x.RevokeEntitlement
+		}
+	}
+	return nil
+}
+
+func (x *Write) GetRequestAccess() *RequestAccessRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Write_RequestAccess); ok {
+			return x.RequestAccess
+		}
+	}
+	return nil
+}
+
+func (x *Write) GetApproveRequest() *ReviewRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Write_ApproveRequest); ok {
+			return x.ApproveRequest
+		}
+	}
+	return nil
+}
+
+func (x *Write) GetDenyRequest() *ReviewRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Write_DenyRequest); ok {
+			return x.DenyRequest
+		}
+	}
+	return nil
+}
+
+func (x *Write) GetCancelRequest() *ReviewRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Write_CancelRequest); ok {
+			return x.CancelRequest
+		}
+	}
+	return nil
+}
+
+func (x *Write) GetSetAuditRetention() *SetAuditRetentionRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Write_SetAuditRetention); ok {
+			return x.SetAuditRetention
+		}
+	}
+	return nil
+}
+
 type isWrite_Operation interface {
 	isWrite_Operation()
 }
@@ -736,6 +1010,42 @@ type Write_RemoveNode struct {
 	RemoveNode *RemoveNodeRequest `protobuf:"bytes,10,opt,name=remove_node,json=removeNode,proto3,oneof"`
 }
 
+type Write_SuspendSubject struct {
+	SuspendSubject *SuspensionRequest `protobuf:"bytes,11,opt,name=suspend_subject,json=suspendSubject,proto3,oneof"`
+}
+
+type Write_ReinstateSubject struct {
+	ReinstateSubject *SuspensionRequest `protobuf:"bytes,12,opt,name=reinstate_subject,json=reinstateSubject,proto3,oneof"`
+}
+
+type Write_CreateEntitlement struct {
+	CreateEntitlement *CreateEntitlementRequest `protobuf:"bytes,13,opt,name=create_entitlement,json=createEntitlement,proto3,oneof"`
+}
+
+type Write_RevokeEntitlement struct {
+	RevokeEntitlement *RevokeEntitlementRequest `protobuf:"bytes,14,opt,name=revoke_entitlement,json=revokeEntitlement,proto3,oneof"`
+}
+
+type Write_RequestAccess struct {
+	RequestAccess *RequestAccessRequest `protobuf:"bytes,15,opt,name=request_access,json=requestAccess,proto3,oneof"`
+}
+
+type Write_ApproveRequest struct {
+	ApproveRequest *ReviewRequest `protobuf:"bytes,16,opt,name=approve_request,json=approveRequest,proto3,oneof"`
+}
+
+type Write_DenyRequest struct {
+	DenyRequest *ReviewRequest `protobuf:"bytes,17,opt,name=deny_request,json=denyRequest,proto3,oneof"`
+}
+
+type Write_CancelRequest struct {
+	CancelRequest *ReviewRequest `protobuf:"bytes,18,opt,name=cancel_request,json=cancelRequest,proto3,oneof"`
+}
+
+type Write_SetAuditRetention struct {
+	SetAuditRetention *SetAuditRetentionRequest `protobuf:"bytes,19,opt,name=set_audit_retention,json=setAuditRetention,proto3,oneof"`
+}
+
 func (*Write_Grant) isWrite_Operation() {}
 
 func (*Write_Delegate) isWrite_Operation() {}
@@ -756,6 +1066,24 @@ func (*Write_PutNode) isWrite_Operation() {}
 
 func (*Write_RemoveNode) isWrite_Operation() {}
 
+func (*Write_SuspendSubject) isWrite_Operation() {}
+
+func (*Write_ReinstateSubject) isWrite_Operation() {}
+
+func (*Write_CreateEntitlement) isWrite_Operation() {}
+
+func (*Write_RevokeEntitlement) isWrite_Operation() {}
+
+func (*Write_RequestAccess) isWrite_Operation() {}
+
+func (*Write_ApproveRequest) isWrite_Operation() {}
+
+func (*Write_DenyRequest) isWrite_Operation() {}
+
+func (*Write_CancelRequest) isWrite_Operation() {}
+
+func (*Write_SetAuditRetention) isWrite_Operation() {}
+
 // WriteResult is the outcome of one write.
 type WriteResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -765,14 +1093,18 @@ type WriteResult struct {
 	Index     uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	TimeFloor *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=time_floor,json=timeFloor,proto3" json:"time_floor,omitempty"`
 	// Set only in a batch, for a write that failed.
-	Error         *Error `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	Error *Error `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	// The new entitlement.
+	Entitlement *Entitlement `protobuf:"bytes,5,opt,name=entitlement,proto3" json:"entitlement,omitempty"`
+	// The access request after a write that creates or changes one.
+	Request       *AccessRequest `protobuf:"bytes,6,opt,name=request,proto3" json:"request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteResult) Reset() {
 	*x = WriteResult{}
-	mi := &file_grantd_v1_write_proto_msgTypes[8]
+	mi := &file_grantd_v1_write_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +1116,7 @@ func (x *WriteResult) String() string {
 func (*WriteResult) ProtoMessage() {}
 
 func (x *WriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[8]
+	mi := &file_grantd_v1_write_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +1129,7 @@ func (x *WriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
 func (*WriteResult) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{8}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WriteResult) GetGrant() *Grant {
@@ -828,6 +1160,20 @@ func (x *WriteResult) GetError() *Error {
 	return nil
 }
 
+func (x *WriteResult) GetEntitlement() *Entitlement {
+	if x != nil {
+		return x.Entitlement
+	}
+	return nil
+}
+
+func (x *WriteResult) GetRequest() *AccessRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
 type BatchWriteRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Writes        []*Write               `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
@@ -837,7 +1183,7 @@ type BatchWriteRequest struct {
 
 func (x *BatchWriteRequest) Reset() {
 	*x = BatchWriteRequest{}
-	mi := &file_grantd_v1_write_proto_msgTypes[9]
+	mi := &file_grantd_v1_write_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +1195,7 @@ func (x *BatchWriteRequest) String() string {
 func (*BatchWriteRequest) ProtoMessage() {}
 
 func (x *BatchWriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[9]
+	mi := &file_grantd_v1_write_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +1208,7 @@ func (x *BatchWriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchWriteRequest.ProtoReflect.Descriptor instead.
 func (*BatchWriteRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{9}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BatchWriteRequest) GetWrites() []*Write {
@@ -881,7 +1227,7 @@ type BatchWriteResponse struct {
 
 func (x *BatchWriteResponse) Reset() {
 	*x = BatchWriteResponse{}
-	mi := &file_grantd_v1_write_proto_msgTypes[10]
+	mi := &file_grantd_v1_write_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +1239,7 @@ func (x *BatchWriteResponse) String() string {
 func (*BatchWriteResponse) ProtoMessage() {}
 
 func (x *BatchWriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[10]
+	mi := &file_grantd_v1_write_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +1252,7 @@ func (x *BatchWriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchWriteResponse.ProtoReflect.Descriptor instead.
 func (*BatchWriteResponse) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{10}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BatchWriteResponse) GetResults() []*WriteResult {
@@ -920,7 +1266,7 @@ var File_grantd_v1_write_proto protoreflect.FileDescriptor
 
 const file_grantd_v1_write_proto_rawDesc = "" +
 	"\n" +
-	"\x15grantd/v1/write.proto\x12\tgrantd.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17grantd/v1/cluster.proto\x1a\x15grantd/v1/model.proto\"\xe7\x02\n" +
+	"\x15grantd/v1/write.proto\x12\tgrantd.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17grantd/v1/cluster.proto\x1a\x19grantd/v1/elevation.proto\x1a\x15grantd/v1/model.proto\"\xe7\x02\n" +
 	"\fGrantRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1a\n" +
@@ -954,18 +1300,31 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\x14RevokeSubjectRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"^\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"t\n" +
 	"\vRoleRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x12\n" +
-	"\x04role\x18\x03 \x01(\tR\x04role\"z\n" +
+	"\x04role\x18\x03 \x01(\tR\x04role\x12\x14\n" +
+	"\x05group\x18\x04 \x01(\tR\x05group\"h\n" +
+	"\x11SuspensionRequest\x12!\n" +
+	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x18\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"a\n" +
+	"\x0eAuditRetention\x122\n" +
+	"\amax_age\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x06maxAge\x12\x1b\n" +
+	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\"\x8e\x01\n" +
+	"\x18SetAuditRetentionRequest\x12!\n" +
+	"\foperation_id\x18\x01 \x01(\tR\voperationId\x127\n" +
+	"\tretention\x18\x02 \x01(\v2\x19.grantd.v1.AuditRetentionR\tretention\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"z\n" +
 	"\x18RevokeCertificateRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12#\n" +
 	"\rserial_number\x18\x02 \x01(\tR\fserialNumber\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\"P\n" +
 	"\x13AcceptGrantsRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x83\x05\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xad\n" +
+	"\n" +
 	"\x05Write\x12/\n" +
 	"\x05grant\x18\x01 \x01(\v2\x17.grantd.v1.GrantRequestH\x00R\x05grant\x128\n" +
 	"\bdelegate\x18\x02 \x01(\v2\x1a.grantd.v1.DelegateRequestH\x00R\bdelegate\x122\n" +
@@ -979,14 +1338,25 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\bput_node\x18\t \x01(\v2\x19.grantd.v1.PutNodeRequestH\x00R\aputNode\x12?\n" +
 	"\vremove_node\x18\n" +
 	" \x01(\v2\x1c.grantd.v1.RemoveNodeRequestH\x00R\n" +
-	"removeNodeB\v\n" +
-	"\toperation\"\xae\x01\n" +
+	"removeNode\x12G\n" +
+	"\x0fsuspend_subject\x18\v \x01(\v2\x1c.grantd.v1.SuspensionRequestH\x00R\x0esuspendSubject\x12K\n" +
+	"\x11reinstate_subject\x18\f \x01(\v2\x1c.grantd.v1.SuspensionRequestH\x00R\x10reinstateSubject\x12T\n" +
+	"\x12create_entitlement\x18\r \x01(\v2#.grantd.v1.CreateEntitlementRequestH\x00R\x11createEntitlement\x12T\n" +
+	"\x12revoke_entitlement\x18\x0e \x01(\v2#.grantd.v1.RevokeEntitlementRequestH\x00R\x11revokeEntitlement\x12H\n" +
+	"\x0erequest_access\x18\x0f \x01(\v2\x1f.grantd.v1.RequestAccessRequestH\x00R\rrequestAccess\x12C\n" +
+	"\x0fapprove_request\x18\x10 \x01(\v2\x18.grantd.v1.ReviewRequestH\x00R\x0eapproveRequest\x12=\n" +
+	"\fdeny_request\x18\x11 \x01(\v2\x18.grantd.v1.ReviewRequestH\x00R\vdenyRequest\x12A\n" +
+	"\x0ecancel_request\x18\x12 \x01(\v2\x18.grantd.v1.ReviewRequestH\x00R\rcancelRequest\x12U\n" +
+	"\x13set_audit_retention\x18\x13 \x01(\v2#.grantd.v1.SetAuditRetentionRequestH\x00R\x11setAuditRetentionB\v\n" +
+	"\toperation\"\x9c\x02\n" +
 	"\vWriteResult\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.grantd.v1.GrantR\x05grant\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x129\n" +
 	"\n" +
 	"time_floor\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\ttimeFloor\x12&\n" +
-	"\x05error\x18\x04 \x01(\v2\x10.grantd.v1.ErrorR\x05error\"=\n" +
+	"\x05error\x18\x04 \x01(\v2\x10.grantd.v1.ErrorR\x05error\x128\n" +
+	"\ventitlement\x18\x05 \x01(\v2\x16.grantd.v1.EntitlementR\ventitlement\x122\n" +
+	"\arequest\x18\x06 \x01(\v2\x18.grantd.v1.AccessRequestR\arequest\"=\n" +
 	"\x11BatchWriteRequest\x12(\n" +
 	"\x06writes\x18\x01 \x03(\v2\x10.grantd.v1.WriteR\x06writes\"F\n" +
 	"\x12BatchWriteResponse\x120\n" +
@@ -1004,53 +1374,75 @@ func file_grantd_v1_write_proto_rawDescGZIP() []byte {
 	return file_grantd_v1_write_proto_rawDescData
 }
 
-var file_grantd_v1_write_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_grantd_v1_write_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_grantd_v1_write_proto_goTypes = []any{
 	(*GrantRequest)(nil),             // 0: grantd.v1.GrantRequest
 	(*DelegateRequest)(nil),          // 1: grantd.v1.DelegateRequest
 	(*RevokeRequest)(nil),            // 2: grantd.v1.RevokeRequest
 	(*RevokeSubjectRequest)(nil),     // 3: grantd.v1.RevokeSubjectRequest
 	(*RoleRequest)(nil),              // 4: grantd.v1.RoleRequest
-	(*RevokeCertificateRequest)(nil), // 5: grantd.v1.RevokeCertificateRequest
-	(*AcceptGrantsRequest)(nil),      // 6: grantd.v1.AcceptGrantsRequest
-	(*Write)(nil),                    // 7: grantd.v1.Write
-	(*WriteResult)(nil),              // 8: grantd.v1.WriteResult
-	(*BatchWriteRequest)(nil),        // 9: grantd.v1.BatchWriteRequest
-	(*BatchWriteResponse)(nil),       // 10: grantd.v1.BatchWriteResponse
-	(*durationpb.Duration)(nil),      // 11: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),    // 12: google.protobuf.Timestamp
-	(*PutNodeRequest)(nil),           // 13: grantd.v1.PutNodeRequest
-	(*RemoveNodeRequest)(nil),        // 14: grantd.v1.RemoveNodeRequest
-	(*Grant)(nil),                    // 15: grantd.v1.Grant
-	(*Error)(nil),                    // 16: grantd.v1.Error
+	(*SuspensionRequest)(nil),        // 5: grantd.v1.SuspensionRequest
+	(*AuditRetention)(nil),           // 6: grantd.v1.AuditRetention
+	(*SetAuditRetentionRequest)(nil), // 7: grantd.v1.SetAuditRetentionRequest
+	(*RevokeCertificateRequest)(nil), // 8: grantd.v1.RevokeCertificateRequest
+	(*AcceptGrantsRequest)(nil),      // 9: grantd.v1.AcceptGrantsRequest
+	(*Write)(nil),                    // 10: grantd.v1.Write
+	(*WriteResult)(nil),              // 11: grantd.v1.WriteResult
+	(*BatchWriteRequest)(nil),        // 12: grantd.v1.BatchWriteRequest
+	(*BatchWriteResponse)(nil),       // 13: grantd.v1.BatchWriteResponse
+	(*durationpb.Duration)(nil),      // 14: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),    // 15: google.protobuf.Timestamp
+	(*PutNodeRequest)(nil),           // 16: grantd.v1.PutNodeRequest
+	(*RemoveNodeRequest)(nil),        // 17: grantd.v1.RemoveNodeRequest
+	(*CreateEntitlementRequest)(nil), // 18: grantd.v1.CreateEntitlementRequest
+	(*RevokeEntitlementRequest)(nil), // 19: grantd.v1.RevokeEntitlementRequest
+	(*RequestAccessRequest)(nil),     // 20: grantd.v1.RequestAccessRequest
+	(*ReviewRequest)(nil),            // 21: grantd.v1.ReviewRequest
+	(*Grant)(nil),                    // 22: grantd.v1.Grant
+	(*Error)(nil),                    // 23: grantd.v1.Error
+	(*Entitlement)(nil),              // 24: grantd.v1.Entitlement
+	(*AccessRequest)(nil),            // 25: grantd.v1.AccessRequest
 }
 var file_grantd_v1_write_proto_depIdxs = []int32{
-	11, // 0: grantd.v1.GrantRequest.ttl:type_name -> google.protobuf.Duration
-	12, // 1: grantd.v1.GrantRequest.expires_at:type_name -> google.protobuf.Timestamp
-	12, // 2: grantd.v1.GrantRequest.not_before:type_name -> google.protobuf.Timestamp
-	11, // 3: grantd.v1.DelegateRequest.ttl:type_name -> google.protobuf.Duration
-	12, // 4: grantd.v1.DelegateRequest.expires_at:type_name -> google.protobuf.Timestamp
-	12, // 5: grantd.v1.DelegateRequest.not_before:type_name -> google.protobuf.Timestamp
-	0,  // 6: grantd.v1.Write.grant:type_name -> grantd.v1.GrantRequest
-	1,  // 7: grantd.v1.Write.delegate:type_name -> grantd.v1.DelegateRequest
-	2,  // 8: grantd.v1.Write.revoke:type_name -> grantd.v1.RevokeRequest
-	3,  // 9: grantd.v1.Write.revoke_subject:type_name -> grantd.v1.RevokeSubjectRequest
-	4,  // 10: grantd.v1.Write.add_role:type_name -> grantd.v1.RoleRequest
-	4,  // 11: grantd.v1.Write.remove_role:type_name -> grantd.v1.RoleRequest
-	5,  // 12: grantd.v1.Write.revoke_certificate:type_name -> grantd.v1.RevokeCertificateRequest
-	6,  // 13: grantd.v1.Write.accept_grants:type_name -> grantd.v1.AcceptGrantsRequest
-	13, // 14: grantd.v1.Write.put_node:type_name -> grantd.v1.PutNodeRequest
-	14, // 15: grantd.v1.Write.remove_node:type_name -> grantd.v1.RemoveNodeRequest
-	15, // 16: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
-	12, // 17: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
-	16, // 18: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
-	7,  // 19: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
-	8,  // 20: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	14, // 0: grantd.v1.GrantRequest.ttl:type_name -> google.protobuf.Duration
+	15, // 1: grantd.v1.GrantRequest.expires_at:type_name -> google.protobuf.Timestamp
+	15, // 2: grantd.v1.GrantRequest.not_before:type_name -> google.protobuf.Timestamp
+	14, // 3: grantd.v1.DelegateRequest.ttl:type_name -> google.protobuf.Duration
+	15, // 4: grantd.v1.DelegateRequest.expires_at:type_name -> google.protobuf.Timestamp
+	15, // 5: grantd.v1.DelegateRequest.not_before:type_name -> google.protobuf.Timestamp
+	14, // 6: grantd.v1.AuditRetention.max_age:type_name -> google.protobuf.Duration
+	6,  // 7: grantd.v1.SetAuditRetentionRequest.retention:type_name -> grantd.v1.AuditRetention
+	0,  // 8: grantd.v1.Write.grant:type_name -> grantd.v1.GrantRequest
+	1,  // 9: grantd.v1.Write.delegate:type_name -> grantd.v1.DelegateRequest
+	2,  // 10: grantd.v1.Write.revoke:type_name -> grantd.v1.RevokeRequest
+	3,  // 11: grantd.v1.Write.revoke_subject:type_name -> grantd.v1.RevokeSubjectRequest
+	4,  // 12: grantd.v1.Write.add_role:type_name -> grantd.v1.RoleRequest
+	4,  // 13: grantd.v1.Write.remove_role:type_name -> grantd.v1.RoleRequest
+	8,  // 14: grantd.v1.Write.revoke_certificate:type_name -> grantd.v1.RevokeCertificateRequest
+	9,  // 15: grantd.v1.Write.accept_grants:type_name -> grantd.v1.AcceptGrantsRequest
+	16, // 16: grantd.v1.Write.put_node:type_name -> grantd.v1.PutNodeRequest
+	17, // 17: grantd.v1.Write.remove_node:type_name -> grantd.v1.RemoveNodeRequest
+	5,  // 18: grantd.v1.Write.suspend_subject:type_name -> grantd.v1.SuspensionRequest
+	5,  // 19: grantd.v1.Write.reinstate_subject:type_name -> grantd.v1.SuspensionRequest
+	18, // 20: grantd.v1.Write.create_entitlement:type_name -> grantd.v1.CreateEntitlementRequest
+	19, // 21: grantd.v1.Write.revoke_entitlement:type_name -> grantd.v1.RevokeEntitlementRequest
+	20, // 22: grantd.v1.Write.request_access:type_name -> grantd.v1.RequestAccessRequest
+	21, // 23: grantd.v1.Write.approve_request:type_name -> grantd.v1.ReviewRequest
+	21, // 24: grantd.v1.Write.deny_request:type_name -> grantd.v1.ReviewRequest
+	21, // 25: grantd.v1.Write.cancel_request:type_name -> grantd.v1.ReviewRequest
+	7,  // 26: grantd.v1.Write.set_audit_retention:type_name -> grantd.v1.SetAuditRetentionRequest
+	22, // 27: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
+	15, // 28: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
+	23, // 29: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
+	24, // 30: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
+	25, // 31: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
+	10, // 32: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
+	11, // 33: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_write_proto_init() }
@@ -1059,8 +1451,9 @@ func file_grantd_v1_write_proto_init() {
 		return
 	}
 	file_grantd_v1_cluster_proto_init()
+	file_grantd_v1_elevation_proto_init()
 	file_grantd_v1_model_proto_init()
-	file_grantd_v1_write_proto_msgTypes[7].OneofWrappers = []any{
+	file_grantd_v1_write_proto_msgTypes[10].OneofWrappers = []any{
 		(*Write_Grant)(nil),
 		(*Write_Delegate)(nil),
 		(*Write_Revoke)(nil),
@@ -1071,6 +1464,15 @@ func file_grantd_v1_write_proto_init() {
 		(*Write_AcceptGrants)(nil),
 		(*Write_PutNode)(nil),
 		(*Write_RemoveNode)(nil),
+		(*Write_SuspendSubject)(nil),
+		(*Write_ReinstateSubject)(nil),
+		(*Write_CreateEntitlement)(nil),
+		(*Write_RevokeEntitlement)(nil),
+		(*Write_RequestAccess)(nil),
+		(*Write_ApproveRequest)(nil),
+		(*Write_DenyRequest)(nil),
+		(*Write_CancelRequest)(nil),
+		(*Write_SetAuditRetention)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1078,7 +1480,7 @@ func file_grantd_v1_write_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_v1_write_proto_rawDesc), len(file_grantd_v1_write_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -37,9 +37,12 @@ type StoredProgress struct {
 	// An upper bound of the time of the last data loss; 0 if there was none.
 	DataLossUnixNanos int64 `protobuf:"fixed64,8,opt,name=data_loss_unix_nanos,json=dataLossUnixNanos,proto3" json:"data_loss_unix_nanos,omitempty"`
 	// True from a data loss until the next entry with a clock bounds its time.
-	DataLossTimePending bool `protobuf:"varint,9,opt,name=data_loss_time_pending,json=dataLossTimePending,proto3" json:"data_loss_time_pending,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	DataLossTimePending bool              `protobuf:"varint,9,opt,name=data_loss_time_pending,json=dataLossTimePending,proto3" json:"data_loss_time_pending,omitempty"`
+	Audit               *StoredAuditChain `protobuf:"bytes,10,opt,name=audit,proto3" json:"audit,omitempty"`
+	// Changes with the first cold start and with each one that loses data.
+	HistoryId     uint64 `protobuf:"fixed64,11,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredProgress) Reset() {
@@ -135,6 +138,115 @@ func (x *StoredProgress) GetDataLossTimePending() bool {
 	return false
 }
 
+func (x *StoredProgress) GetAudit() *StoredAuditChain {
+	if x != nil {
+		return x.Audit
+	}
+	return nil
+}
+
+func (x *StoredProgress) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+// StoredAuditChain is the position and the bounds of the audit log.
+type StoredAuditChain struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	LastSequence uint64                 `protobuf:"varint,1,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	LastHash     []byte                 `protobuf:"bytes,2,opt,name=last_hash,json=lastHash,proto3" json:"last_hash,omitempty"`
+	// The size of all records ever appended.
+	TotalBytes  uint64 `protobuf:"varint,3,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	MaxAgeNanos int64  `protobuf:"varint,4,opt,name=max_age_nanos,json=maxAgeNanos,proto3" json:"max_age_nanos,omitempty"`
+	MaxBytes    uint64 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// Records are dropped if they start below min_offset or their floor is below min_floor.
+	MinOffset         uint64 `protobuf:"varint,6,opt,name=min_offset,json=minOffset,proto3" json:"min_offset,omitempty"`
+	MinFloorUnixNanos int64  `protobuf:"fixed64,7,opt,name=min_floor_unix_nanos,json=minFloorUnixNanos,proto3" json:"min_floor_unix_nanos,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *StoredAuditChain) Reset() {
+	*x = StoredAuditChain{}
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredAuditChain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredAuditChain) ProtoMessage() {}
+
+func (x *StoredAuditChain) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredAuditChain.ProtoReflect.Descriptor instead.
+func (*StoredAuditChain) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StoredAuditChain) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
+	}
+	return 0
+}
+
+func (x *StoredAuditChain) GetLastHash() []byte {
+	if x != nil {
+		return x.LastHash
+	}
+	return nil
+}
+
+func (x *StoredAuditChain) GetTotalBytes() uint64 {
+	if x != nil {
+		return x.TotalBytes
+	}
+	return 0
+}
+
+func (x *StoredAuditChain) GetMaxAgeNanos() int64 {
+	if x != nil {
+		return x.MaxAgeNanos
+	}
+	return 0
+}
+
+func (x *StoredAuditChain) GetMaxBytes() uint64 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *StoredAuditChain) GetMinOffset() uint64 {
+	if x != nil {
+		return x.MinOffset
+	}
+	return 0
+}
+
+func (x *StoredAuditChain) GetMinFloorUnixNanos() int64 {
+	if x != nil {
+		return x.MinFloorUnixNanos
+	}
+	return 0
+}
+
 // StoredNodes is the node directory.
 type StoredNodes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -145,7 +257,7 @@ type StoredNodes struct {
 
 func (x *StoredNodes) Reset() {
 	*x = StoredNodes{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[1]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -157,7 +269,7 @@ func (x *StoredNodes) String() string {
 func (*StoredNodes) ProtoMessage() {}
 
 func (x *StoredNodes) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[1]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -170,7 +282,7 @@ func (x *StoredNodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredNodes.ProtoReflect.Descriptor instead.
 func (*StoredNodes) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{1}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StoredNodes) GetNodes() []*grantdv1.Node {
@@ -194,14 +306,17 @@ type StoredGrant struct {
 	Issuer          string `protobuf:"bytes,8,opt,name=issuer,proto3" json:"issuer,omitempty"`
 	Reason          string `protobuf:"bytes,9,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Set only by a revocation of this grant itself, not of its subject or an ancestor.
-	RevokedIndex  uint64 `protobuf:"varint,10,opt,name=revoked_index,json=revokedIndex,proto3" json:"revoked_index,omitempty"`
+	RevokedIndex uint64 `protobuf:"varint,10,opt,name=revoked_index,json=revokedIndex,proto3" json:"revoked_index,omitempty"`
+	// Set if the grant came from an access request. parent_key then names its entitlement.
+	RequestKey    []byte `protobuf:"bytes,11,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	BreakGlass    bool   `protobuf:"varint,12,opt,name=break_glass,json=breakGlass,proto3" json:"break_glass,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredGrant) Reset() {
 	*x = StoredGrant{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[2]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -213,7 +328,7 @@ func (x *StoredGrant) String() string {
 func (*StoredGrant) ProtoMessage() {}
 
 func (x *StoredGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[2]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -226,7 +341,7 @@ func (x *StoredGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredGrant.ProtoReflect.Descriptor instead.
 func (*StoredGrant) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{2}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StoredGrant) GetSubject() string {
@@ -299,6 +414,127 @@ func (x *StoredGrant) GetRevokedIndex() uint64 {
 	return 0
 }
 
+func (x *StoredGrant) GetRequestKey() []byte {
+	if x != nil {
+		return x.RequestKey
+	}
+	return nil
+}
+
+func (x *StoredGrant) GetBreakGlass() bool {
+	if x != nil {
+		return x.BreakGlass
+	}
+	return false
+}
+
+// StoredRequest is an access request. Its state is the last one that a write set.
+type StoredRequest struct {
+	state   protoimpl.MessageState  `protogen:"open.v1"`
+	Request *grantdv1.AccessRequest `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	// The certificates that the requester and each of request.approvals presented.
+	RequesterSerial string   `protobuf:"bytes,2,opt,name=requester_serial,json=requesterSerial,proto3" json:"requester_serial,omitempty"`
+	ApproverSerials []string `protobuf:"bytes,3,rep,name=approver_serials,json=approverSerials,proto3" json:"approver_serials,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *StoredRequest) Reset() {
+	*x = StoredRequest{}
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredRequest) ProtoMessage() {}
+
+func (x *StoredRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredRequest.ProtoReflect.Descriptor instead.
+func (*StoredRequest) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StoredRequest) GetRequest() *grantdv1.AccessRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *StoredRequest) GetRequesterSerial() string {
+	if x != nil {
+		return x.RequesterSerial
+	}
+	return ""
+}
+
+func (x *StoredRequest) GetApproverSerials() []string {
+	if x != nil {
+		return x.ApproverSerials
+	}
+	return nil
+}
+
+// StoredPendingRequests holds the IDs, in key form, of a subject's requests that may be pending.
+type StoredPendingRequests struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestKeys   [][]byte               `protobuf:"bytes,1,rep,name=request_keys,json=requestKeys,proto3" json:"request_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredPendingRequests) Reset() {
+	*x = StoredPendingRequests{}
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredPendingRequests) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredPendingRequests) ProtoMessage() {}
+
+func (x *StoredPendingRequests) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredPendingRequests.ProtoReflect.Descriptor instead.
+func (*StoredPendingRequests) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *StoredPendingRequests) GetRequestKeys() [][]byte {
+	if x != nil {
+		return x.RequestKeys
+	}
+	return nil
+}
+
 // StoredSubjectRevocation revokes the grants that a subject had at a log index.
 type StoredSubjectRevocation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -310,7 +546,7 @@ type StoredSubjectRevocation struct {
 
 func (x *StoredSubjectRevocation) Reset() {
 	*x = StoredSubjectRevocation{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[3]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -322,7 +558,7 @@ func (x *StoredSubjectRevocation) String() string {
 func (*StoredSubjectRevocation) ProtoMessage() {}
 
 func (x *StoredSubjectRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[3]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -335,7 +571,7 @@ func (x *StoredSubjectRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSubjectRevocation.ProtoReflect.Descriptor instead.
 func (*StoredSubjectRevocation) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{3}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoredSubjectRevocation) GetSubject() string {
@@ -365,13 +601,15 @@ type StoredOutcome struct {
 	Position             uint32 `protobuf:"varint,5,opt,name=position,proto3" json:"position,omitempty"`
 	NotBeforeOffsetNanos int64  `protobuf:"zigzag64,6,opt,name=not_before_offset_nanos,json=notBeforeOffsetNanos,proto3" json:"not_before_offset_nanos,omitempty"`
 	ExpiresAtOffsetNanos int64  `protobuf:"zigzag64,7,opt,name=expires_at_offset_nanos,json=expiresAtOffsetNanos,proto3" json:"expires_at_offset_nanos,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// For an entitlement or an access request: the result without its index and floor.
+	Result        *grantdv1.WriteResult `protobuf:"bytes,8,opt,name=result,proto3" json:"result,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredOutcome) Reset() {
 	*x = StoredOutcome{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[4]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +621,7 @@ func (x *StoredOutcome) String() string {
 func (*StoredOutcome) ProtoMessage() {}
 
 func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[4]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +634,7 @@ func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredOutcome.ProtoReflect.Descriptor instead.
 func (*StoredOutcome) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{4}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoredOutcome) GetRequestHash() []byte {
@@ -448,11 +686,18 @@ func (x *StoredOutcome) GetExpiresAtOffsetNanos() int64 {
 	return 0
 }
 
+func (x *StoredOutcome) GetResult() *grantdv1.WriteResult {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
 var File_grantd_wire_v1_state_proto protoreflect.FileDescriptor
 
 const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1agrantd/wire/v1/state.proto\x12\x0egrantd.wire.v1\x1a\x17grantd/v1/cluster.proto\x1a\x15grantd/v1/model.proto\"\x80\x03\n" +
+	"\x1agrantd/wire/v1/state.proto\x12\x0egrantd.wire.v1\x1a\x17grantd/v1/cluster.proto\x1a\x19grantd/v1/elevation.proto\x1a\x15grantd/v1/model.proto\x1a\x15grantd/v1/write.proto\"\xd7\x03\n" +
 	"\x0eStoredProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -462,9 +707,23 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\x16suspended_before_index\x18\x06 \x01(\x04R\x14suspendedBeforeIndex\x128\n" +
 	"\x18suspension_changed_index\x18\a \x01(\x04R\x16suspensionChangedIndex\x12/\n" +
 	"\x14data_loss_unix_nanos\x18\b \x01(\x10R\x11dataLossUnixNanos\x123\n" +
-	"\x16data_loss_time_pending\x18\t \x01(\bR\x13dataLossTimePending\"4\n" +
+	"\x16data_loss_time_pending\x18\t \x01(\bR\x13dataLossTimePending\x126\n" +
+	"\x05audit\x18\n" +
+	" \x01(\v2 .grantd.wire.v1.StoredAuditChainR\x05audit\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\v \x01(\x06R\thistoryId\"\x86\x02\n" +
+	"\x10StoredAuditChain\x12#\n" +
+	"\rlast_sequence\x18\x01 \x01(\x04R\flastSequence\x12\x1b\n" +
+	"\tlast_hash\x18\x02 \x01(\fR\blastHash\x12\x1f\n" +
+	"\vtotal_bytes\x18\x03 \x01(\x04R\n" +
+	"totalBytes\x12\"\n" +
+	"\rmax_age_nanos\x18\x04 \x01(\x03R\vmaxAgeNanos\x12\x1b\n" +
+	"\tmax_bytes\x18\x05 \x01(\x04R\bmaxBytes\x12\x1d\n" +
+	"\n" +
+	"min_offset\x18\x06 \x01(\x04R\tminOffset\x12/\n" +
+	"\x14min_floor_unix_nanos\x18\a \x01(\x10R\x11minFloorUnixNanos\"4\n" +
 	"\vStoredNodes\x12%\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x0f.grantd.v1.NodeR\x05nodes\"\xe2\x02\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x0f.grantd.v1.NodeR\x05nodes\"\xa4\x03\n" +
 	"\vStoredGrant\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x18\n" +
@@ -477,10 +736,20 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\x06issuer\x18\b \x01(\tR\x06issuer\x12\x16\n" +
 	"\x06reason\x18\t \x01(\tR\x06reason\x12#\n" +
 	"\rrevoked_index\x18\n" +
-	" \x01(\x04R\frevokedIndex\"I\n" +
+	" \x01(\x04R\frevokedIndex\x12\x1f\n" +
+	"\vrequest_key\x18\v \x01(\fR\n" +
+	"requestKey\x12\x1f\n" +
+	"\vbreak_glass\x18\f \x01(\bR\n" +
+	"breakGlass\"\x99\x01\n" +
+	"\rStoredRequest\x122\n" +
+	"\arequest\x18\x01 \x01(\v2\x18.grantd.v1.AccessRequestR\arequest\x12)\n" +
+	"\x10requester_serial\x18\x02 \x01(\tR\x0frequesterSerial\x12)\n" +
+	"\x10approver_serials\x18\x03 \x03(\tR\x0fapproverSerials\":\n" +
+	"\x15StoredPendingRequests\x12!\n" +
+	"\frequest_keys\x18\x01 \x03(\fR\vrequestKeys\"I\n" +
 	"\x17StoredSubjectRevocation\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa4\x02\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xd4\x02\n" +
 	"\rStoredOutcome\x12!\n" +
 	"\frequest_hash\x18\x01 \x01(\fR\vrequestHash\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.grantd.v1.ErrorR\x05error\x12\x14\n" +
@@ -488,7 +757,8 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\x10floor_unix_nanos\x18\x04 \x01(\x10R\x0efloorUnixNanos\x12\x1a\n" +
 	"\bposition\x18\x05 \x01(\rR\bposition\x125\n" +
 	"\x17not_before_offset_nanos\x18\x06 \x01(\x12R\x14notBeforeOffsetNanos\x125\n" +
-	"\x17expires_at_offset_nanos\x18\a \x01(\x12R\x14expiresAtOffsetNanosB&Z$polaris.example/grantd/internal/wireb\x06proto3"
+	"\x17expires_at_offset_nanos\x18\a \x01(\x12R\x14expiresAtOffsetNanos\x12.\n" +
+	"\x06result\x18\b \x01(\v2\x16.grantd.v1.WriteResultR\x06resultB&Z$polaris.example/grantd/internal/wireb\x06proto3"
 
 var (
 	file_grantd_wire_v1_state_proto_rawDescOnce sync.Once
@@ -502,24 +772,32 @@ func file_grantd_wire_v1_state_proto_rawDescGZIP() []byte {
 	return file_grantd_wire_v1_state_proto_rawDescData
 }
 
-var file_grantd_wire_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_grantd_wire_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_grantd_wire_v1_state_proto_goTypes = []any{
 	(*StoredProgress)(nil),          // 0: grantd.wire.v1.StoredProgress
-	(*StoredNodes)(nil),             // 1: grantd.wire.v1.StoredNodes
-	(*StoredGrant)(nil),             // 2: grantd.wire.v1.StoredGrant
-	(*StoredSubjectRevocation)(nil), // 3: grantd.wire.v1.StoredSubjectRevocation
-	(*StoredOutcome)(nil),           // 4: grantd.wire.v1.StoredOutcome
-	(*grantdv1.Node)(nil),           // 5: grantd.v1.Node
-	(*grantdv1.Error)(nil),          // 6: grantd.v1.Error
+	(*StoredAuditChain)(nil),        // 1: grantd.wire.v1.StoredAuditChain
+	(*StoredNodes)(nil),             // 2: grantd.wire.v1.StoredNodes
+	(*StoredGrant)(nil),             // 3: grantd.wire.v1.StoredGrant
+	(*StoredRequest)(nil),           // 4: grantd.wire.v1.StoredRequest
+	(*StoredPendingRequests)(nil),   // 5: grantd.wire.v1.StoredPendingRequests
+	(*StoredSubjectRevocation)(nil), // 6: grantd.wire.v1.StoredSubjectRevocation
+	(*StoredOutcome)(nil),           // 7: grantd.wire.v1.StoredOutcome
+	(*grantdv1.Node)(nil),           // 8: grantd.v1.Node
+	(*grantdv1.AccessRequest)(nil),  // 9: grantd.v1.AccessRequest
+	(*grantdv1.Error)(nil),          // 10: grantd.v1.Error
+	(*grantdv1.WriteResult)(nil),    // 11: grantd.v1.WriteResult
 }
 var file_grantd_wire_v1_state_proto_depIdxs = []int32{
-	5, // 0: grantd.wire.v1.StoredNodes.nodes:type_name -> grantd.v1.Node
-	6, // 1: grantd.wire.v1.StoredOutcome.error:type_name -> grantd.v1.Error
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	1,  // 0: grantd.wire.v1.StoredProgress.audit:type_name -> grantd.wire.v1.StoredAuditChain
+	8,  // 1: grantd.wire.v1.StoredNodes.nodes:type_name -> grantd.v1.Node
+	9,  // 2: grantd.wire.v1.StoredRequest.request:type_name -> grantd.v1.AccessRequest
+	10, // 3: grantd.wire.v1.StoredOutcome.error:type_name -> grantd.v1.Error
+	11, // 4: grantd.wire.v1.StoredOutcome.result:type_name -> grantd.v1.WriteResult
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_grantd_wire_v1_state_proto_init() }
@@ -533,7 +811,7 @@ func file_grantd_wire_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_wire_v1_state_proto_rawDesc), len(file_grantd_wire_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
