@@ -201,7 +201,9 @@ func (d *Driver) runLoadAtRate(ctx context.Context, checkRate float64) *Measurem
 	usage := d.sampleUsage(ctx, window)
 	elapsed := time.Duration(min(d.clock.getTime(), window.end) - window.start)
 	pacers.Wait()
-	return newMeasurement(meters, usage, elapsed)
+	measurement := newMeasurement(meters, usage, elapsed)
+	measurement.StartTime = time.Unix(0, int64(window.start)).UTC()
+	return measurement
 }
 
 // ReadBack resolves the writes whose outcome is unknown, checks every grant once,

@@ -7,7 +7,9 @@ const mebibyte = 1 << 20
 // Measurement is the outcome of one load. Each latency at the top level is that of the worst site.
 // The check latencies cover uncontended checks, and the counts cover both classes.
 type Measurement struct {
-	DurationSeconds float64 `json:"duration_seconds"`
+	// StartTime is the wall time of second 0 of the series.
+	StartTime       time.Time `json:"start_time"`
+	DurationSeconds float64   `json:"duration_seconds"`
 	// ChecksPerSecond and WritesPerSecond leave out failed calls.
 	ChecksPerSecond  float64      `json:"checks_per_second"`
 	WritesPerSecond  float64      `json:"writes_per_second"`

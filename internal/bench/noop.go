@@ -47,8 +47,13 @@ func ServeNoop(ctx context.Context, directory string, grpcPort int, input io.Rea
 		_, _ = io.Copy(io.Discard, input)
 		cancel()
 	}()
+	return ServeNoopNode(ctx, newNoopSettings(directory, grpcPort))
+}
+
+// ServeNoopNode runs a no-op server at the addresses and with the TLS files in settings, until ctx ends.
+func ServeNoopNode(ctx context.Context, settings *config.Config) error {
 	go daemon.TuneGarbageCollector(ctx)
-	return daemon.ServeAPI(ctx, server.NoopBackend{}, newNoopSettings(directory, grpcPort), slog.New(slog.DiscardHandler))
+	return daemon.ServeAPI(ctx, server.NoopBackend{}, settings, slog.New(slog.DiscardHandler))
 }
 
 // startNoopTarget starts `grantd bench serve-noop` for each node, on equal parts of cores.

@@ -37,6 +37,8 @@ type Options struct {
 	SkipVerdict bool
 	// ClockError bounds the error of this machine's wall clock.
 	ClockError time.Duration
+	// StartAt, if set, delays the warm-up until that wall time, so that several load machines measure the same period.
+	StartAt time.Time
 	// HistoryFile, if set, receives the history.
 	HistoryFile string
 	// Progress receives the progress bar and one line per phase.
@@ -133,6 +135,11 @@ func measureLoad(ctx context.Context, driver *Driver, options *Options, result *
 		return err
 	}
 	runtime.GC()
+	if delay := time.Until(options.StartAt); delay < 0 && !options.StartAt.IsZero() {
+		fmt.Fprintf(options.Progress, "starting %s after the start time\n", -delay.Round(time.Second))
+	} else if !sleepFor(ctx, delay) {
+		return ctx.Err()
+	}
 	fmt.Fprintf(options.Progress, "sending %.0f checks/s and %.0f writes/s for %s\n", w.CheckRate, w.WriteRate, w.Duration)
 	var injector errgroup.Group
 	if len(options.Faults) > 0 {

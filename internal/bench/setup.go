@@ -26,6 +26,8 @@ type Setup struct {
 	Directory string
 	// Site, if set, restricts the clients to one site.
 	Site string
+	// KeepRemoteStandby is that of ClusterOptions. The workload Failover implies it.
+	KeepRemoteStandby bool
 
 	// The remaining fields apply to servers that the benchmark starts.
 	RoundTrips                                [3]time.Duration
@@ -39,8 +41,8 @@ func RunBuiltIn(ctx context.Context, setup Setup, options Options) (result *Resu
 	switch {
 	case !isNoop && options.TargetName != TargetGrantd:
 		return nil, fmt.Errorf("target %q is unknown: expected %s or %s", options.TargetName, TargetGrantd, TargetNoop)
-	case isNoop && (setup.Directory != "" || setup.Site != "" || options.Workload.Name == Failover):
-		return nil, fmt.Errorf("target %s supports neither a directory, a site nor the workload %s", TargetNoop, Failover)
+	case isNoop && (setup.Directory == "" && setup.Site != "" || options.Workload.Name == Failover):
+		return nil, fmt.Errorf("target %s supports neither a site without a directory nor the workload %s", TargetNoop, Failover)
 	case min(setup.FirstCore, setup.CoresPerReplica, setup.LoadCoreCount) < 0:
 		return nil, fmt.Errorf("first core %d, cores per replica %d and load cores %d must not be negative", setup.FirstCore, setup.CoresPerReplica, setup.LoadCoreCount)
 	}
@@ -114,7 +116,7 @@ func runOnCluster(ctx context.Context, setup Setup, options Options) (*Result, e
 	if err != nil {
 		return nil, err
 	}
-	clusterOptions := ClusterOptions{Description: *description, Site: setup.Site, KeepRemoteStandby: options.Workload.Name == Failover}
+	clusterOptions := ClusterOptions{Description: *description, Site: setup.Site, KeepRemoteStandby: setup.KeepRemoteStandby || options.Workload.Name == Failover}
 	switch _, err := devcluster.LoadOptions(setup.Directory); {
 	case err == nil:
 		cluster, err := devcluster.Open(setup.Directory)
@@ -139,5 +141,9 @@ func runOnCluster(ctx context.Context, setup Setup, options Options) (*Result, e
 		return nil, err
 	}
 	defer target.Close()
+	if options.TargetName == TargetNoop {
+		options.SkipVerdict = true
+		return Run(ctx, &noopTarget{ClusterTarget: target}, options)
+	}
 	return Run(ctx, target, options)
 }

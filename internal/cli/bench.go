@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"polaris.example/grantd/internal/bench"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/devcluster"
 )
 
@@ -58,6 +59,8 @@ func newBenchCommand() *cobra.Command {
 
 	flags.StringVar(&values.setup.Directory, "directory", "", "use the running cluster that `D`/cluster.json describes")
 	flags.StringVar(&values.setup.Site, "site", "", "run only the clients of this site, at the full rates")
+	flags.BoolVar(&values.setup.KeepRemoteStandby, "remote-standby", false, "keep connections to the other sites open, for runs with faults")
+	flags.TimeVar(&values.options.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "after loading the grants, start the load at this RFC 3339 `TIME`")
 	flags.StringVar(&values.options.HistoryFile, "history", "", "save every request and answer to `FILE`, for \"bench judge\"")
 	flags.DurationVar(&values.options.ClockError, "clock-error", time.Millisecond, "how far this machine's clock can be from true time")
 
@@ -161,18 +164,31 @@ func newBenchJudgeCommand() *cobra.Command {
 }
 
 func newBenchServeNoopCommand() *cobra.Command {
-	var directory string
+	var configFile, directory string
 	var port int
 	command := &cobra.Command{
-		Use:    "serve-noop",
-		Short:  "Run one server of --target noop until standard input closes",
-		Hidden: true,
-		Args:   cobra.NoArgs,
+		Use:   "serve-noop --config FILE",
+		Short: "Run a no-op server in place of a node's replica, for --target noop --directory",
+		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return bench.ServeNoop(command.Context(), directory, port, command.InOrStdin())
+			if configFile == "" {
+				return bench.ServeNoop(command.Context(), directory, port, command.InOrStdin())
+			}
+			settings, err := config.Load(configFile)
+			if err != nil {
+				return err
+			}
+			ctx, stopSignals := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
+			defer stopSignals()
+			return bench.ServeNoopNode(ctx, settings)
 		},
 	}
-	command.Flags().StringVar(&directory, "directory", "", "the directory of the TLS files")
-	command.Flags().IntVar(&port, "port", 0, "the loopback port for gRPC; HTTPS takes the next")
+	flags := command.Flags()
+	flags.StringVar(&configFile, "config", "", "the node's configuration `FILE`, for its addresses and TLS files")
+	// A benchmark that starts its own servers passes these two instead.
+	flags.StringVar(&directory, "directory", "", "the directory of the TLS files")
+	flags.IntVar(&port, "port", 0, "the loopback port for gRPC; HTTPS takes the next")
+	cobra.CheckErr(errors.Join(flags.MarkHidden("directory"), flags.MarkHidden("port")))
+	command.MarkFlagsOneRequired("config", "directory")
 	return command
 }
