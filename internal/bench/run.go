@@ -8,6 +8,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"sync"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
@@ -15,14 +16,6 @@ import (
 	"golang.org/x/term"
 
 	"polaris.example/grantd/internal/history"
-)
-
-const (
-	// heapBallastBytes is the size of a slice that is never used. It makes the generator allocate at least
-	// this much between collections, and GOGC=400 four times as much (journal/load-generator.md).
-	heapBallastBytes = 1 << 30
-	// judgeGCPercent keeps the heap near the size of the history and the checker's model.
-	judgeGCPercent = 40
 )
 
 // Options configures Run.
@@ -95,13 +88,16 @@ func Run(ctx context.Context, target Target, options Options) (*Result, error) {
 	result.LoadSeconds = time.Since(loadStart).Seconds()
 	fmt.Fprintf(options.Progress, "\nloaded %d grants in %.1f s\n", w.GrantCount, result.LoadSeconds)
 
-	ballast := make([]byte, heapBallastBytes)
+	var tuner sync.WaitGroup
+	tunerContext, stopTuner := context.WithCancel(ctx)
+	tuner.Go(func() { spaceCollections(tunerContext) })
 	if w.Name == Saturation {
 		err = measureSaturation(ctx, driver, options.Progress, result)
 	} else {
 		err = measureLoad(ctx, driver, &options, result)
 	}
-	runtime.KeepAlive(ballast)
+	stopTuner()
+	tuner.Wait()
 	if result.Measurement == nil || ctx.Err() != nil {
 		return nil, errors.Join(err, ctx.Err())
 	}
@@ -163,6 +159,7 @@ func measureSaturation(ctx context.Context, driver *Driver, progress io.Writer, 
 			return err
 		}
 		found := searchSaturation(ctx, transport, driver.workload.CheckRate, func(rate float64) *Measurement {
+			runtime.GC()
 			m := driver.runLoadAtRate(ctx, rate)
 			fmt.Fprintf(progress, "%s at %.0f checks/s: p99 %.2f ms\n", transport, rate, m.CheckP99)
 			return m
@@ -177,7 +174,7 @@ func measureSaturation(ctx context.Context, driver *Driver, progress io.Writer, 
 
 // JudgeHistory runs the checker.
 func JudgeHistory(record *history.History) Verdict {
-	defer debug.SetGCPercent(debug.SetGCPercent(judgeGCPercent))
+	defer debug.SetGCPercent(debug.SetGCPercent(minGCPercent))
 	start := time.Now()
 	report := record.Judge()
 	verdict := Verdict{
