@@ -25,6 +25,9 @@ type Measurement struct {
 	CheckCount       uint64       `json:"check_count"`
 	FailedCheckCount uint64       `json:"failed_check_count"`
 	FailedWriteCount uint64       `json:"failed_write_count"`
+	// NoDeadlineP50 and NoDeadlineP99 count an answer after 200 ms at its latency instead of as failed.
+	NoDeadlineP50 Milliseconds `json:"no_deadline_check_p50_ms"`
+	NoDeadlineP99 Milliseconds `json:"no_deadline_check_p99_ms"`
 	// FailureCounts is keyed by call and reason. "check LATE" is an answer after 200 ms.
 	FailureCounts  map[string]uint64 `json:"failure_counts"`
 	DeniedShare    float64           `json:"denied_share"`
@@ -56,6 +59,7 @@ type GeneratorUsage struct {
 type SiteMeasurement struct {
 	Site           string       `json:"site"`
 	Checks         Latency      `json:"checks"`
+	NoDeadline     Latency      `json:"no_deadline_checks"`
 	Contended      Latency      `json:"contended_checks"`
 	Grants         Latency      `json:"grants"`
 	Revokes        Latency      `json:"revokes"`
@@ -75,6 +79,7 @@ type SecondMeasurement struct {
 	CheckP99         Milliseconds `json:"check_p99_ms"`
 	RevokeMax        Milliseconds `json:"revoke_max_ms"`
 	RSS              float64      `json:"rss_mib"`
+	NoDeadlineP99    Milliseconds `json:"no_deadline_check_p99_ms"`
 }
 
 func newMeasurement(meters []*siteMeter, used usage, elapsed time.Duration) *Measurement {
@@ -112,6 +117,7 @@ func newMeasurement(meters []*siteMeter, used usage, elapsed time.Duration) *Mea
 func (m *Measurement) addSite(site SiteMeasurement) {
 	m.Sites = append(m.Sites, site)
 	m.CheckP50, m.CheckP99, m.CheckP999 = max(m.CheckP50, site.Checks.P50), max(m.CheckP99, site.Checks.P99), max(m.CheckP999, site.Checks.P999)
+	m.NoDeadlineP50, m.NoDeadlineP99 = max(m.NoDeadlineP50, site.NoDeadline.P50), max(m.NoDeadlineP99, site.NoDeadline.P99)
 	m.WorstSecondP99, m.LongestOutage = max(m.WorstSecondP99, site.WorstSecondP99), max(m.LongestOutage, site.LongestOutage)
 	m.ContendedP99, m.GrantP99 = max(m.ContendedP99, site.Contended.P99), max(m.GrantP99, site.Grants.P99)
 	m.RevokeP99, m.RevokeMax = max(m.RevokeP99, site.Revokes.P99), max(m.RevokeMax, site.Revokes.Max)
@@ -128,14 +134,17 @@ func newSiteMeasurement(meter *siteMeter, servers *siteUsage) SiteMeasurement {
 	for i := range meter.seconds {
 		second := &meter.seconds[i]
 		total.checks.addHistogram(&second.checks)
+		total.lateChecks.addHistogram(&second.lateChecks)
 		total.revokes.addHistogram(&second.revokes)
 		checks := second.checks.summarize()
 		site.WorstSecondP99 = max(site.WorstSecondP99, checks.P99)
 		site.Series = append(site.Series, SecondMeasurement{
 			i, checks.Count, checks.FailedCount, checks.P50, checks.P99, second.revokes.summarize().Max, divide(servers.residentBytes[i], mebibyte),
+			second.summarizeWithoutDeadline().P99,
 		})
 	}
 	site.Checks, site.Revokes = total.checks.summarize(), total.revokes.summarize()
+	site.NoDeadline = total.summarizeWithoutDeadline()
 	site.ServerUsage = servers.summarize(site.Checks.Count + site.Contended.Count)
 	return site
 }

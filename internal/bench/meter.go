@@ -40,7 +40,20 @@ type siteMeter struct {
 	failures     map[string]uint64
 }
 
-type secondMeter struct{ checks, revokes histogram }
+type secondMeter struct {
+	checks, revokes histogram
+	// lateChecks holds the latencies of the answers that checks counts as failed because they missed checkDeadline.
+	lateChecks histogram
+}
+
+// summarizeWithoutDeadline counts a late answer at its latency, so that only an error is infinite.
+func (s *secondMeter) summarizeWithoutDeadline() Latency {
+	var merged histogram
+	merged.addHistogram(&s.checks)
+	merged.addHistogram(&s.lateChecks)
+	merged.failedCount.Add(-s.lateChecks.summarize().Count)
+	return merged.summarize()
+}
 
 func newSiteMeter(name string, w window) *siteMeter {
 	return &siteMeter{
@@ -69,6 +82,7 @@ func (m *siteMeter) addCheck(scheduled history.Time, latency time.Duration, fail
 	}
 	if failure == "" && !isContended && latency > checkDeadline {
 		failure = "LATE"
+		m.getSecond(scheduled).lateChecks.addCall(latency, false)
 	}
 	m.addFailure("check", failure)
 	if isContended {

@@ -54,6 +54,7 @@ type Result struct {
 	Faults        []FaultRecord      `json:"faults,omitempty"`
 	SkippedFaults []string           `json:"skipped_faults,omitempty"`
 	Saturation    []SaturationResult `json:"saturation,omitempty"`
+	Operations    []OperationLatency `json:"operations,omitempty"`
 }
 
 // Verdict is the history checker's part of a Result. It covers the warm-up and the read-back too.
@@ -91,9 +92,12 @@ func Run(ctx context.Context, target Target, options Options) (*Result, error) {
 	var tuner sync.WaitGroup
 	tunerContext, stopTuner := context.WithCancel(ctx)
 	tuner.Go(func() { spaceCollections(tunerContext) })
-	if w.Name == Saturation {
+	switch w.Name {
+	case Saturation:
 		err = measureSaturation(ctx, driver, options.Progress, result)
-	} else {
+	case Operations:
+		err = measureOperations(ctx, driver, &options, result)
+	default:
 		err = measureLoad(ctx, driver, &options, result)
 	}
 	stopTuner()

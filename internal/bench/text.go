@@ -22,6 +22,9 @@ func (r *Result) WriteText(output io.Writer) error {
 		for i, l := range []Latency{site.Checks, site.Contended, site.Grants, site.Revokes, site.Retries} {
 			fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%.2f\t%.2f\t%.2f\t%.2f\n", site.Site, names[i], l.Count, l.FailedCount, l.P50, l.P99, l.P999, l.Max)
 		}
+		if l := site.NoDeadline; l != site.Checks {
+			fmt.Fprintf(w, "%s\tchecks without the deadline\t%d\t%d\t%.2f\t%.2f\t%.2f\t%.2f\n", site.Site, l.Count, l.FailedCount, l.P50, l.P99, l.P999, l.Max)
+		}
 	}
 	fmt.Fprintln(w, "\nSITE\tWORST 1 S P99 MS\tLONGEST OUTAGE MS\tLEASE PATH\tCPU µS/CHECK\tPEAK RSS MIB")
 	for _, site := range r.Sites {
@@ -34,6 +37,7 @@ func (r *Result) WriteText(output io.Writer) error {
 		fmt.Fprintf(w, "%s\t%.0f\n", found.Interface, found.ChecksPerSecond)
 	}
 	r.writeFaults(w)
+	r.writeOperations(w)
 
 	fmt.Fprintln(w)
 	for _, reason := range slices.Sorted(maps.Keys(r.FailureCounts)) {

@@ -42,10 +42,11 @@ const (
 	Failover   = "failover"
 	Polaris10x = "polaris-10x"
 	Saturation = "saturation"
+	Operations = "operations"
 )
 
 // WorkloadNames lists the arguments of NewWorkload.
-var WorkloadNames = []string{Polaris, Storm, Failover, Polaris10x, Saturation}
+var WorkloadNames = []string{Polaris, Storm, Failover, Polaris10x, Saturation, Operations}
 
 const (
 	// maxGrantCount keeps grant numbers within 32 bits.
@@ -75,6 +76,9 @@ func NewWorkload(name string) (Workload, error) {
 	case Saturation:
 		// An empty Interface selects all, and CheckRate is that of the first step.
 		w.Duration, w.WarmUp, w.Interface, w.CheckRate, w.ConnectionCount = 2*time.Second, 500*time.Millisecond, "", 10_000, 16
+	case Operations:
+		// The rates are those of the background load, whose writes keep some log entries unreleased at all times.
+		w.CheckRate, w.ConnectionCount = 1000, 16
 	default:
 		return w, fmt.Errorf("workload %q is unknown: expected one of %q", name, WorkloadNames)
 	}

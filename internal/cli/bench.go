@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -29,10 +30,40 @@ type benchFlags struct {
 	workloadName, consistency string
 	roundTrips                []time.Duration
 	isJSON                    bool
+	run                       BenchRunner
+}
+
+// BenchRunner starts a target and runs a workload against it.
+type BenchRunner func(context.Context, bench.Setup, bench.Options) (*bench.Result, error)
+
+// NewExternalBenchCommand returns a command with the workload flags and the
+// output of `grantd bench`, for a program that measures another system.
+func NewExternalBenchCommand(run BenchRunner) *cobra.Command {
+	values := &benchFlags{run: run, consistency: "default"}
+	command := &cobra.Command{Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error { return values.runBenchmark(command) }}
+	values.addSharedFlags(command)
+	return command
+}
+
+// addSharedFlags adds the flags that apply to any target.
+func (f *benchFlags) addSharedFlags(command *cobra.Command) {
+	flags, overrides := command.Flags(), &f.overrides
+	flags.StringVar(&f.workloadName, "workload", bench.Polaris, "one of "+strings.Join(bench.WorkloadNames, ", "))
+	flags.BoolVar(&f.isJSON, "json", false, "print one JSON object, with a series per second")
+	flags.IntVar(&overrides.GrantCount, "grants", 0, "the number of live grants (default: the workload's)")
+	flags.DurationVar(&overrides.Duration, "duration", 0, "the measured time, or that of one saturation step (default: the workload's)")
+	flags.Float64Var(&overrides.CheckRate, "check-rate", 0, "checks per second over all sites (default: the workload's)")
+	flags.Float64Var(&overrides.WriteRate, "write-rate", 0, "writes per second over all sites (default: the workload's)")
+	flags.IntVar(&overrides.ConnectionCount, "connections", 0, "connections for checks over all sites (default: the workload's, scaled down with --grants)")
+	flags.Uint64Var(&overrides.Seed, "seed", 1, "the seed of the data and the arrivals")
+	flags.DurationSliceVar(&f.roundTrips, "rtt", devcluster.DefaultRoundTrips[:], "the round trips between sites, as `A-B,B-C,A-C`")
+	flags.IntVar(&f.setup.FirstCore, "first-core", 0, "the first CPU to use: replicas, then the delay proxy, then the load")
+	flags.IntVar(&f.setup.CoresPerReplica, "replica-cores", 2, "CPUs per replica; nothing is pinned with 0 or with too few CPUs (8 for polaris-10x)")
+	flags.IntVar(&f.setup.LoadCoreCount, "load-cores", 0, "the most CPUs for the load generator (default: all that remain)")
 }
 
 func newBenchCommand() *cobra.Command {
-	var values benchFlags
+	values := &benchFlags{run: bench.RunBuiltIn}
 	command := &cobra.Command{
 		Use:   "bench",
 		Short: "Measure a cluster under open-loop load, and judge every answer",
@@ -43,19 +74,12 @@ func newBenchCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return values.runBenchmark(command) },
 	}
+	values.addSharedFlags(command)
 	flags, overrides := command.Flags(), &values.overrides
-	flags.StringVar(&values.workloadName, "workload", bench.Polaris, "one of "+strings.Join(bench.WorkloadNames, ", "))
 	flags.StringVar(&values.options.TargetName, "target", bench.TargetGrantd, "grantd, or noop for the same transports without a replica")
-	flags.BoolVar(&values.isJSON, "json", false, "print one JSON object, with a series per second")
 
-	flags.IntVar(&overrides.GrantCount, "grants", 0, "the number of live grants (default: the workload's)")
-	flags.DurationVar(&overrides.Duration, "duration", 0, "the measured time, or that of one saturation step (default: the workload's)")
-	flags.Float64Var(&overrides.CheckRate, "check-rate", 0, "checks per second over all sites (default: the workload's)")
-	flags.Float64Var(&overrides.WriteRate, "write-rate", 0, "writes per second over all sites (default: the workload's)")
 	flags.StringVar((*string)(&overrides.Interface), "interface", "", "sdk (stream), grpc (unary), json or batch (default: sdk, and all for saturation)")
-	flags.IntVar(&overrides.ConnectionCount, "connections", 0, "connections for checks over all sites (default: the workload's, scaled down with --grants)")
 	flags.StringVar(&values.consistency, "consistency", "default", "default or quorum")
-	flags.Uint64Var(&overrides.Seed, "seed", 1, "the seed of the data and the arrivals")
 
 	flags.StringVar(&values.setup.Directory, "directory", "", "use the running cluster that `D`/cluster.json describes")
 	flags.StringVar(&values.setup.Site, "site", "", "run only the clients of this site, at the full rates")
@@ -64,11 +88,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&values.options.HistoryFile, "history", "", "save every request and answer to `FILE`, for \"bench judge\"")
 	flags.DurationVar(&values.options.ClockError, "clock-error", time.Millisecond, "how far this machine's clock can be from true time")
 
-	flags.DurationSliceVar(&values.roundTrips, "rtt", devcluster.DefaultRoundTrips[:], "the round trips between sites, as `A-B,B-C,A-C`")
 	flags.BoolVar(&values.setup.DisableLeases, "disable-leases", false, "start replicas that take a quorum round for every check")
-	flags.IntVar(&values.setup.FirstCore, "first-core", 0, "the first CPU to use: replicas, then the delay proxy, then the load")
-	flags.IntVar(&values.setup.CoresPerReplica, "replica-cores", 2, "CPUs per replica; nothing is pinned with 0 or with too few CPUs (8 for polaris-10x)")
-	flags.IntVar(&values.setup.LoadCoreCount, "load-cores", 0, "the most CPUs for the load generator (default: all that remain)")
 	for _, name := range []string{"rtt", "disable-leases", "first-core", "replica-cores", "load-cores"} {
 		command.MarkFlagsMutuallyExclusive("directory", name)
 	}
@@ -123,7 +143,7 @@ func (f *benchFlags) runBenchmark(command *cobra.Command) (err error) {
 	f.options.Progress = command.ErrOrStderr()
 	ctx, stopSignals := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
 	defer stopSignals()
-	result, err := bench.RunBuiltIn(ctx, f.setup, f.options)
+	result, err := f.run(ctx, f.setup, f.options)
 	if result == nil {
 		return err
 	}

@@ -38,11 +38,16 @@ func Listen(address, target string, roundTrip time.Duration) (*Proxy, error) {
 	if err != nil {
 		return nil, err
 	}
+	return Serve(listener, target, roundTrip), nil
+}
+
+// Serve is like Listen for a TCP or Unix listener, which the proxy then owns.
+func Serve(listener net.Listener, target string, roundTrip time.Duration) *Proxy {
 	ctx, cancel := context.WithCancel(context.Background())
 	proxy := &Proxy{listener: listener, target: target, delay: roundTrip / 2, cancel: cancel, unblocked: make(chan struct{})}
 	close(proxy.unblocked)
 	proxy.workers.Go(func() { proxy.acceptConnections(ctx) })
-	return proxy, nil
+	return proxy
 }
 
 // GetAddress returns the address that the proxy listens at.
@@ -139,7 +144,7 @@ func (p *Proxy) startReading(ctx context.Context, source net.Conn) *delayQueue {
 
 // deliverChunks writes each chunk of queue when it is due, and then the end of the stream.
 func (p *Proxy) deliverChunks(ctx context.Context, queue *delayQueue, destination net.Conn) {
-	defer func() { _ = destination.(*net.TCPConn).CloseWrite() }()
+	defer func() { _ = destination.(interface{ CloseWrite() error }).CloseWrite() }()
 	for {
 		due, found := queue.waitForChunk()
 		if !found || !sleepUntil(ctx, due) || !p.waitUntilUnblocked(ctx.Done()) {
