@@ -40,7 +40,8 @@ type Config struct {
 	CAFile, CertFile, KeyFile string
 	// TLSConfig, from [NewTLSConfig], replaces the three files. Clients can share one.
 	TLSConfig *tls.Config
-	// GetToken, if set, supplies a bearer token for each call and each new stream.
+	// GetToken, if set, supplies a bearer token. It is called for each call and about
+	// once a second, so it must cache; see [UseTokenSource] and [UseTokenFile].
 	GetToken func(ctx context.Context) (string, error)
 
 	// DisableDiscovery restricts the client to Endpoints. Set it if the addresses

@@ -32,6 +32,8 @@ const (
 	ReasonOutcomeUnknown       = apierror.OutcomeUnknown
 	ReasonShuttingDown         = apierror.ShuttingDown
 	ReasonUnreachable          = apierror.Unreachable
+
+	ReasonIdentityProviderUnavailable = apierror.IdentityProviderUnavailable
 )
 
 // Values of Error.Reason with which a request is refused.
@@ -49,6 +51,8 @@ const (
 	ReasonDelegationWidens   = apierror.DelegationWidens
 	ReasonParentInactive     = apierror.ParentInactive
 	ReasonFailedPrecondition = apierror.FailedPrecondition
+	ReasonAlreadyImported    = apierror.AlreadyImported
+	ReasonSubjectRevoked     = apierror.SubjectRevoked
 	ReasonInternal           = apierror.Internal
 )
 

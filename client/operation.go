@@ -90,7 +90,7 @@ func (o *operation) getFinalError(err *Error) *Error {
 func isConclusiveRefusal(err *Error) bool {
 	switch err.Reason {
 	case ReasonInvalidArgument, ReasonLimitExceeded, ReasonOperationIDInvalid, ReasonOperationIDReused, ReasonPermissionDenied,
-		ReasonNotFound, ReasonGrantNotFound, ReasonDelegationWidens, ReasonParentInactive, ReasonFailedPrecondition:
+		ReasonNotFound, ReasonGrantNotFound, ReasonDelegationWidens, ReasonParentInactive, ReasonAlreadyImported, ReasonSubjectRevoked, ReasonFailedPrecondition:
 		return true
 	default:
 		return false

@@ -96,7 +96,9 @@ func (r *replica) runStreams() {
 	var delay time.Duration
 	for {
 		openedAt := readClock()
-		r.stream.Load().run()
+		if r.runCurrentStream() {
+			continue
+		}
 		if readClock()-openedAt > maxReconnectDelay {
 			delay = 0
 		}

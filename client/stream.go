@@ -285,7 +285,7 @@ func (s *checkStream) deliver(answered *answeredCheck, header *pb.CheckStreamRes
 	if err := apierror.FromProto(answered.result.Error); err != nil {
 		if err.IsRetryable() && !s.replica.isRefusing() {
 			// The heartbeat's answer lifts the refusal if only this check was affected.
-			s.replica.setRefusal(err)
+			s.setRefusal(err)
 			s.probe()
 		}
 		client.failAttempt(&answered.pendingCheck, s.replica, err)
@@ -313,7 +313,7 @@ func (s *checkStream) close(failure *Error) {
 	s.messages, s.unsentCount = nil, 0
 	s.mutex.Unlock()
 
-	s.replica.setRefusal(failure)
+	s.setRefusal(failure)
 	for _, m := range messages {
 		for i := range m.checks {
 			if m.checks[i].callback != nil {

@@ -77,7 +77,7 @@ func (s *checkStream) receiveHeartbeat(response *streamResponse) {
 	if len(response.results) > 0 {
 		refusal = apierror.FromProto(response.results[0].Error)
 	}
-	s.replica.setRefusal(refusal)
+	s.setRefusal(refusal)
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

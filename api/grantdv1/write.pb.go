@@ -37,8 +37,10 @@ type GrantRequest struct {
 	NotBefore       *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
 	DelegationDepth uint32                 `protobuf:"varint,8,opt,name=delegation_depth,json=delegationDepth,proto3" json:"delegation_depth,omitempty"`
 	Reason          string                 `protobuf:"bytes,9,opt,name=reason,proto3" json:"reason,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set for a grant that comes from another system. Requires expires_at.
+	ImportOptions *ImportOptions `protobuf:"bytes,15,opt,name=import_options,json=importOptions,proto3" json:"import_options,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GrantRequest) Reset() {
@@ -134,6 +136,71 @@ func (x *GrantRequest) GetReason() string {
 	return ""
 }
 
+func (x *GrantRequest) GetImportOptions() *ImportOptions {
+	if x != nil {
+		return x.ImportOptions
+	}
+	return nil
+}
+
+// ImportOptions makes a grant idempotent by content, without a retry window. A
+// request with the subject, resource, actions, validity and delegation depth of an
+// earlier imported one fails with ALREADY_IMPORTED, even if that grant was revoked.
+type ImportOptions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The latest expires_at of the whole import. Until then, RevokeSubject also
+	// makes imports for that subject fail with SUBJECT_REVOKED.
+	LastExpiresAt *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=last_expires_at,json=lastExpiresAt,proto3" json:"last_expires_at,omitempty"`
+	// Disables SUBJECT_REVOKED for this grant.
+	IncludeRevokedSubjects bool `protobuf:"varint,2,opt,name=include_revoked_subjects,json=includeRevokedSubjects,proto3" json:"include_revoked_subjects,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
+}
+
+func (x *ImportOptions) Reset() {
+	*x = ImportOptions{}
+	mi := &file_grantd_v1_write_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportOptions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportOptions) ProtoMessage() {}
+
+func (x *ImportOptions) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_write_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportOptions.ProtoReflect.Descriptor instead.
+func (*ImportOptions) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ImportOptions) GetLastExpiresAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.LastExpiresAt
+	}
+	return nil
+}
+
+func (x *ImportOptions) GetIncludeRevokedSubjects() bool {
+	if x != nil {
+		return x.IncludeRevokedSubjects
+	}
+	return false
+}
+
 type DelegateRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	OperationId string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
@@ -153,7 +220,7 @@ type DelegateRequest struct {
 
 func (x *DelegateRequest) Reset() {
 	*x = DelegateRequest{}
-	mi := &file_grantd_v1_write_proto_msgTypes[1]
+	mi := &file_grantd_v1_write_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -165,7 +232,7 @@ func (x *DelegateRequest) String() string {
 func (*DelegateRequest) ProtoMessage() {}
 
 func (x *DelegateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[1]
+	mi := &file_grantd_v1_write_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -178,7 +245,7 @@ func (x *DelegateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DelegateRequest.ProtoReflect.Descriptor instead.
 func (*DelegateRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{1}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *DelegateRequest) GetOperationId() string {
@@ -262,7 +329,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_grantd_v1_write_proto_msgTypes[2]
+	mi := &file_grantd_v1_write_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +341,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[2]
+	mi := &file_grantd_v1_write_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +354,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{2}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RevokeRequest) GetOperationId() string {
@@ -322,7 +389,7 @@ type RevokeSubjectRequest struct {
 
 func (x *RevokeSubjectRequest) Reset() {
 	*x = RevokeSubjectRequest{}
-	mi := &file_grantd_v1_write_proto_msgTypes[3]
+	mi := &file_grantd_v1_write_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -334,7 +401,7 @@ func (x *RevokeSubjectRequest) String() string {
 func (*RevokeSubjectRequest) ProtoMessage() {}
 
 func (x *RevokeSubjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[3]
+	mi := &file_grantd_v1_write_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -347,7 +414,7 @@ func (x *RevokeSubjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeSubjectRequest.ProtoReflect.Descriptor instead.
 func (*RevokeSubjectRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{3}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RevokeSubjectRequest) GetOperationId() string {
@@ -385,7 +452,7 @@ type RoleRequest struct {
 
 func (x *RoleRequest) Reset() {
 	*x = RoleRequest{}
-	mi := &file_grantd_v1_write_proto_msgTypes[4]
+	mi := &file_grantd_v1_write_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +464,7 @@ func (x *RoleRequest) String() string {
 func (*RoleRequest) ProtoMessage() {}
 
 func (x *RoleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[4]
+	mi := &file_grantd_v1_write_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +477,7 @@ func (x *RoleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoleRequest.ProtoReflect.Descriptor instead.
 func (*RoleRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{4}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RoleRequest) GetOperationId() string {
@@ -453,7 +520,7 @@ type SuspensionRequest struct {
 
 func (x *SuspensionRequest) Reset() {
 	*x = SuspensionRequest{}
-	mi := &file_grantd_v1_write_proto_msgTypes[5]
+	mi := &file_grantd_v1_write_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +532,7 @@ func (x *SuspensionRequest) String() string {
 func (*SuspensionRequest) ProtoMessage() {}
 
 func (x *SuspensionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[5]
+	mi := &file_grantd_v1_write_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +545,7 @@ func (x *SuspensionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspensionRequest.ProtoReflect.Descriptor instead.
 func (*SuspensionRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{5}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SuspensionRequest) GetOperationId() string {
@@ -513,7 +580,7 @@ type AuditRetention struct {
 
 func (x *AuditRetention) Reset() {
 	*x = AuditRetention{}
-	mi := &file_grantd_v1_write_proto_msgTypes[6]
+	mi := &file_grantd_v1_write_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +592,7 @@ func (x *AuditRetention) String() string {
 func (*AuditRetention) ProtoMessage() {}
 
 func (x *AuditRetention) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[6]
+	mi := &file_grantd_v1_write_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +605,7 @@ func (x *AuditRetention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRetention.ProtoReflect.Descriptor instead.
 func (*AuditRetention) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{6}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AuditRetention) GetMaxAge() *durationpb.Duration {
@@ -567,7 +634,7 @@ type SetAuditRetentionRequest struct {
 
 func (x *SetAuditRetentionRequest) Reset() {
 	*x = SetAuditRetentionRequest{}
-	mi := &file_grantd_v1_write_proto_msgTypes[7]
+	mi := &file_grantd_v1_write_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +646,7 @@ func (x *SetAuditRetentionRequest) String() string {
 func (*SetAuditRetentionRequest) ProtoMessage() {}
 
 func (x *SetAuditRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[7]
+	mi := &file_grantd_v1_write_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +659,7 @@ func (x *SetAuditRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAuditRetentionRequest.ProtoReflect.Descriptor instead.
 func (*SetAuditRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{7}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SetAuditRetentionRequest) GetOperationId() string {
@@ -628,7 +695,7 @@ type RevokeCertificateRequest struct {
 
 func (x *RevokeCertificateRequest) Reset() {
 	*x = RevokeCertificateRequest{}
-	mi := &file_grantd_v1_write_proto_msgTypes[8]
+	mi := &file_grantd_v1_write_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +707,7 @@ func (x *RevokeCertificateRequest) String() string {
 func (*RevokeCertificateRequest) ProtoMessage() {}
 
 func (x *RevokeCertificateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[8]
+	mi := &file_grantd_v1_write_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +720,7 @@ func (x *RevokeCertificateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCertificateRequest.ProtoReflect.Descriptor instead.
 func (*RevokeCertificateRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{8}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RevokeCertificateRequest) GetOperationId() string {
@@ -687,7 +754,7 @@ type AcceptGrantsRequest struct {
 
 func (x *AcceptGrantsRequest) Reset() {
 	*x = AcceptGrantsRequest{}
-	mi := &file_grantd_v1_write_proto_msgTypes[9]
+	mi := &file_grantd_v1_write_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +766,7 @@ func (x *AcceptGrantsRequest) String() string {
 func (*AcceptGrantsRequest) ProtoMessage() {}
 
 func (x *AcceptGrantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[9]
+	mi := &file_grantd_v1_write_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +779,7 @@ func (x *AcceptGrantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptGrantsRequest.ProtoReflect.Descriptor instead.
 func (*AcceptGrantsRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{9}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AcceptGrantsRequest) GetOperationId() string {
@@ -760,7 +827,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_grantd_v1_write_proto_msgTypes[10]
+	mi := &file_grantd_v1_write_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +839,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[10]
+	mi := &file_grantd_v1_write_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +852,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{10}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Write) GetOperation() isWrite_Operation {
@@ -1104,7 +1171,7 @@ type WriteResult struct {
 
 func (x *WriteResult) Reset() {
 	*x = WriteResult{}
-	mi := &file_grantd_v1_write_proto_msgTypes[11]
+	mi := &file_grantd_v1_write_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1183,7 @@ func (x *WriteResult) String() string {
 func (*WriteResult) ProtoMessage() {}
 
 func (x *WriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[11]
+	mi := &file_grantd_v1_write_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1196,7 @@ func (x *WriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
 func (*WriteResult) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{11}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WriteResult) GetGrant() *Grant {
@@ -1183,7 +1250,7 @@ type BatchWriteRequest struct {
 
 func (x *BatchWriteRequest) Reset() {
 	*x = BatchWriteRequest{}
-	mi := &file_grantd_v1_write_proto_msgTypes[12]
+	mi := &file_grantd_v1_write_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1262,7 @@ func (x *BatchWriteRequest) String() string {
 func (*BatchWriteRequest) ProtoMessage() {}
 
 func (x *BatchWriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[12]
+	mi := &file_grantd_v1_write_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1275,7 @@ func (x *BatchWriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchWriteRequest.ProtoReflect.Descriptor instead.
 func (*BatchWriteRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{12}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BatchWriteRequest) GetWrites() []*Write {
@@ -1227,7 +1294,7 @@ type BatchWriteResponse struct {
 
 func (x *BatchWriteResponse) Reset() {
 	*x = BatchWriteResponse{}
-	mi := &file_grantd_v1_write_proto_msgTypes[13]
+	mi := &file_grantd_v1_write_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1306,7 @@ func (x *BatchWriteResponse) String() string {
 func (*BatchWriteResponse) ProtoMessage() {}
 
 func (x *BatchWriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[13]
+	mi := &file_grantd_v1_write_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1319,7 @@ func (x *BatchWriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchWriteResponse.ProtoReflect.Descriptor instead.
 func (*BatchWriteResponse) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{13}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BatchWriteResponse) GetResults() []*WriteResult {
@@ -1266,7 +1333,7 @@ var File_grantd_v1_write_proto protoreflect.FileDescriptor
 
 const file_grantd_v1_write_proto_rawDesc = "" +
 	"\n" +
-	"\x15grantd/v1/write.proto\x12\tgrantd.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17grantd/v1/cluster.proto\x1a\x19grantd/v1/elevation.proto\x1a\x15grantd/v1/model.proto\"\xe7\x02\n" +
+	"\x15grantd/v1/write.proto\x12\tgrantd.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17grantd/v1/cluster.proto\x1a\x19grantd/v1/elevation.proto\x1a\x15grantd/v1/model.proto\"\xa8\x03\n" +
 	"\fGrantRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1a\n" +
@@ -1278,7 +1345,11 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\n" +
 	"not_before\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\tnotBefore\x12)\n" +
 	"\x10delegation_depth\x18\b \x01(\rR\x0fdelegationDepth\x12\x16\n" +
-	"\x06reason\x18\t \x01(\tR\x06reason\"\x92\x03\n" +
+	"\x06reason\x18\t \x01(\tR\x06reason\x12?\n" +
+	"\x0eimport_options\x18\x0f \x01(\v2\x18.grantd.v1.ImportOptionsR\rimportOptions\"\x8d\x01\n" +
+	"\rImportOptions\x12B\n" +
+	"\x0flast_expires_at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\rlastExpiresAt\x128\n" +
+	"\x18include_revoked_subjects\x18\x02 \x01(\bR\x16includeRevokedSubjects\"\x92\x03\n" +
 	"\x0fDelegateRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1a\n" +
@@ -1374,75 +1445,78 @@ func file_grantd_v1_write_proto_rawDescGZIP() []byte {
 	return file_grantd_v1_write_proto_rawDescData
 }
 
-var file_grantd_v1_write_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_grantd_v1_write_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_grantd_v1_write_proto_goTypes = []any{
 	(*GrantRequest)(nil),             // 0: grantd.v1.GrantRequest
-	(*DelegateRequest)(nil),          // 1: grantd.v1.DelegateRequest
-	(*RevokeRequest)(nil),            // 2: grantd.v1.RevokeRequest
-	(*RevokeSubjectRequest)(nil),     // 3: grantd.v1.RevokeSubjectRequest
-	(*RoleRequest)(nil),              // 4: grantd.v1.RoleRequest
-	(*SuspensionRequest)(nil),        // 5: grantd.v1.SuspensionRequest
-	(*AuditRetention)(nil),           // 6: grantd.v1.AuditRetention
-	(*SetAuditRetentionRequest)(nil), // 7: grantd.v1.SetAuditRetentionRequest
-	(*RevokeCertificateRequest)(nil), // 8: grantd.v1.RevokeCertificateRequest
-	(*AcceptGrantsRequest)(nil),      // 9: grantd.v1.AcceptGrantsRequest
-	(*Write)(nil),                    // 10: grantd.v1.Write
-	(*WriteResult)(nil),              // 11: grantd.v1.WriteResult
-	(*BatchWriteRequest)(nil),        // 12: grantd.v1.BatchWriteRequest
-	(*BatchWriteResponse)(nil),       // 13: grantd.v1.BatchWriteResponse
-	(*durationpb.Duration)(nil),      // 14: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),    // 15: google.protobuf.Timestamp
-	(*PutNodeRequest)(nil),           // 16: grantd.v1.PutNodeRequest
-	(*RemoveNodeRequest)(nil),        // 17: grantd.v1.RemoveNodeRequest
-	(*CreateEntitlementRequest)(nil), // 18: grantd.v1.CreateEntitlementRequest
-	(*RevokeEntitlementRequest)(nil), // 19: grantd.v1.RevokeEntitlementRequest
-	(*RequestAccessRequest)(nil),     // 20: grantd.v1.RequestAccessRequest
-	(*ReviewRequest)(nil),            // 21: grantd.v1.ReviewRequest
-	(*Grant)(nil),                    // 22: grantd.v1.Grant
-	(*Error)(nil),                    // 23: grantd.v1.Error
-	(*Entitlement)(nil),              // 24: grantd.v1.Entitlement
-	(*AccessRequest)(nil),            // 25: grantd.v1.AccessRequest
+	(*ImportOptions)(nil),            // 1: grantd.v1.ImportOptions
+	(*DelegateRequest)(nil),          // 2: grantd.v1.DelegateRequest
+	(*RevokeRequest)(nil),            // 3: grantd.v1.RevokeRequest
+	(*RevokeSubjectRequest)(nil),     // 4: grantd.v1.RevokeSubjectRequest
+	(*RoleRequest)(nil),              // 5: grantd.v1.RoleRequest
+	(*SuspensionRequest)(nil),        // 6: grantd.v1.SuspensionRequest
+	(*AuditRetention)(nil),           // 7: grantd.v1.AuditRetention
+	(*SetAuditRetentionRequest)(nil), // 8: grantd.v1.SetAuditRetentionRequest
+	(*RevokeCertificateRequest)(nil), // 9: grantd.v1.RevokeCertificateRequest
+	(*AcceptGrantsRequest)(nil),      // 10: grantd.v1.AcceptGrantsRequest
+	(*Write)(nil),                    // 11: grantd.v1.Write
+	(*WriteResult)(nil),              // 12: grantd.v1.WriteResult
+	(*BatchWriteRequest)(nil),        // 13: grantd.v1.BatchWriteRequest
+	(*BatchWriteResponse)(nil),       // 14: grantd.v1.BatchWriteResponse
+	(*durationpb.Duration)(nil),      // 15: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),    // 16: google.protobuf.Timestamp
+	(*PutNodeRequest)(nil),           // 17: grantd.v1.PutNodeRequest
+	(*RemoveNodeRequest)(nil),        // 18: grantd.v1.RemoveNodeRequest
+	(*CreateEntitlementRequest)(nil), // 19: grantd.v1.CreateEntitlementRequest
+	(*RevokeEntitlementRequest)(nil), // 20: grantd.v1.RevokeEntitlementRequest
+	(*RequestAccessRequest)(nil),     // 21: grantd.v1.RequestAccessRequest
+	(*ReviewRequest)(nil),            // 22: grantd.v1.ReviewRequest
+	(*Grant)(nil),                    // 23: grantd.v1.Grant
+	(*Error)(nil),                    // 24: grantd.v1.Error
+	(*Entitlement)(nil),              // 25: grantd.v1.Entitlement
+	(*AccessRequest)(nil),            // 26: grantd.v1.AccessRequest
 }
 var file_grantd_v1_write_proto_depIdxs = []int32{
-	14, // 0: grantd.v1.GrantRequest.ttl:type_name -> google.protobuf.Duration
-	15, // 1: grantd.v1.GrantRequest.expires_at:type_name -> google.protobuf.Timestamp
-	15, // 2: grantd.v1.GrantRequest.not_before:type_name -> google.protobuf.Timestamp
-	14, // 3: grantd.v1.DelegateRequest.ttl:type_name -> google.protobuf.Duration
-	15, // 4: grantd.v1.DelegateRequest.expires_at:type_name -> google.protobuf.Timestamp
-	15, // 5: grantd.v1.DelegateRequest.not_before:type_name -> google.protobuf.Timestamp
-	14, // 6: grantd.v1.AuditRetention.max_age:type_name -> google.protobuf.Duration
-	6,  // 7: grantd.v1.SetAuditRetentionRequest.retention:type_name -> grantd.v1.AuditRetention
-	0,  // 8: grantd.v1.Write.grant:type_name -> grantd.v1.GrantRequest
-	1,  // 9: grantd.v1.Write.delegate:type_name -> grantd.v1.DelegateRequest
-	2,  // 10: grantd.v1.Write.revoke:type_name -> grantd.v1.RevokeRequest
-	3,  // 11: grantd.v1.Write.revoke_subject:type_name -> grantd.v1.RevokeSubjectRequest
-	4,  // 12: grantd.v1.Write.add_role:type_name -> grantd.v1.RoleRequest
-	4,  // 13: grantd.v1.Write.remove_role:type_name -> grantd.v1.RoleRequest
-	8,  // 14: grantd.v1.Write.revoke_certificate:type_name -> grantd.v1.RevokeCertificateRequest
-	9,  // 15: grantd.v1.Write.accept_grants:type_name -> grantd.v1.AcceptGrantsRequest
-	16, // 16: grantd.v1.Write.put_node:type_name -> grantd.v1.PutNodeRequest
-	17, // 17: grantd.v1.Write.remove_node:type_name -> grantd.v1.RemoveNodeRequest
-	5,  // 18: grantd.v1.Write.suspend_subject:type_name -> grantd.v1.SuspensionRequest
-	5,  // 19: grantd.v1.Write.reinstate_subject:type_name -> grantd.v1.SuspensionRequest
-	18, // 20: grantd.v1.Write.create_entitlement:type_name -> grantd.v1.CreateEntitlementRequest
-	19, // 21: grantd.v1.Write.revoke_entitlement:type_name -> grantd.v1.RevokeEntitlementRequest
-	20, // 22: grantd.v1.Write.request_access:type_name -> grantd.v1.RequestAccessRequest
-	21, // 23: grantd.v1.Write.approve_request:type_name -> grantd.v1.ReviewRequest
-	21, // 24: grantd.v1.Write.deny_request:type_name -> grantd.v1.ReviewRequest
-	21, // 25: grantd.v1.Write.cancel_request:type_name -> grantd.v1.ReviewRequest
-	7,  // 26: grantd.v1.Write.set_audit_retention:type_name -> grantd.v1.SetAuditRetentionRequest
-	22, // 27: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
-	15, // 28: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
-	23, // 29: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
-	24, // 30: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
-	25, // 31: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
-	10, // 32: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
-	11, // 33: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	15, // 0: grantd.v1.GrantRequest.ttl:type_name -> google.protobuf.Duration
+	16, // 1: grantd.v1.GrantRequest.expires_at:type_name -> google.protobuf.Timestamp
+	16, // 2: grantd.v1.GrantRequest.not_before:type_name -> google.protobuf.Timestamp
+	1,  // 3: grantd.v1.GrantRequest.import_options:type_name -> grantd.v1.ImportOptions
+	16, // 4: grantd.v1.ImportOptions.last_expires_at:type_name -> google.protobuf.Timestamp
+	15, // 5: grantd.v1.DelegateRequest.ttl:type_name -> google.protobuf.Duration
+	16, // 6: grantd.v1.DelegateRequest.expires_at:type_name -> google.protobuf.Timestamp
+	16, // 7: grantd.v1.DelegateRequest.not_before:type_name -> google.protobuf.Timestamp
+	15, // 8: grantd.v1.AuditRetention.max_age:type_name -> google.protobuf.Duration
+	7,  // 9: grantd.v1.SetAuditRetentionRequest.retention:type_name -> grantd.v1.AuditRetention
+	0,  // 10: grantd.v1.Write.grant:type_name -> grantd.v1.GrantRequest
+	2,  // 11: grantd.v1.Write.delegate:type_name -> grantd.v1.DelegateRequest
+	3,  // 12: grantd.v1.Write.revoke:type_name -> grantd.v1.RevokeRequest
+	4,  // 13: grantd.v1.Write.revoke_subject:type_name -> grantd.v1.RevokeSubjectRequest
+	5,  // 14: grantd.v1.Write.add_role:type_name -> grantd.v1.RoleRequest
+	5,  // 15: grantd.v1.Write.remove_role:type_name -> grantd.v1.RoleRequest
+	9,  // 16: grantd.v1.Write.revoke_certificate:type_name -> grantd.v1.RevokeCertificateRequest
+	10, // 17: grantd.v1.Write.accept_grants:type_name -> grantd.v1.AcceptGrantsRequest
+	17, // 18: grantd.v1.Write.put_node:type_name -> grantd.v1.PutNodeRequest
+	18, // 19: grantd.v1.Write.remove_node:type_name -> grantd.v1.RemoveNodeRequest
+	6,  // 20: grantd.v1.Write.suspend_subject:type_name -> grantd.v1.SuspensionRequest
+	6,  // 21: grantd.v1.Write.reinstate_subject:type_name -> grantd.v1.SuspensionRequest
+	19, // 22: grantd.v1.Write.create_entitlement:type_name -> grantd.v1.CreateEntitlementRequest
+	20, // 23: grantd.v1.Write.revoke_entitlement:type_name -> grantd.v1.RevokeEntitlementRequest
+	21, // 24: grantd.v1.Write.request_access:type_name -> grantd.v1.RequestAccessRequest
+	22, // 25: grantd.v1.Write.approve_request:type_name -> grantd.v1.ReviewRequest
+	22, // 26: grantd.v1.Write.deny_request:type_name -> grantd.v1.ReviewRequest
+	22, // 27: grantd.v1.Write.cancel_request:type_name -> grantd.v1.ReviewRequest
+	8,  // 28: grantd.v1.Write.set_audit_retention:type_name -> grantd.v1.SetAuditRetentionRequest
+	23, // 29: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
+	16, // 30: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
+	24, // 31: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
+	25, // 32: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
+	26, // 33: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
+	11, // 34: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
+	12, // 35: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_write_proto_init() }
@@ -1453,7 +1527,7 @@ func file_grantd_v1_write_proto_init() {
 	file_grantd_v1_cluster_proto_init()
 	file_grantd_v1_elevation_proto_init()
 	file_grantd_v1_model_proto_init()
-	file_grantd_v1_write_proto_msgTypes[10].OneofWrappers = []any{
+	file_grantd_v1_write_proto_msgTypes[11].OneofWrappers = []any{
 		(*Write_Grant)(nil),
 		(*Write_Delegate)(nil),
 		(*Write_Revoke)(nil),
@@ -1480,7 +1554,7 @@ func file_grantd_v1_write_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_v1_write_proto_rawDesc), len(file_grantd_v1_write_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -17,6 +17,8 @@ const (
 	Overloaded           = "OVERLOADED"
 	OutcomeUnknown       = "OUTCOME_UNKNOWN"
 	ShuttingDown         = "SHUTTING_DOWN"
+	// IdentityProviderUnavailable means that the replica lacks the key that signed a bearer token.
+	IdentityProviderUnavailable = "IDENTITY_PROVIDER_UNAVAILABLE"
 	// Unreachable is set by a client that got no answer from a replica.
 	Unreachable = "UNREACHABLE"
 )
@@ -36,6 +38,8 @@ const (
 	DelegationWidens   = "DELEGATION_WIDENS"
 	ParentInactive     = "PARENT_INACTIVE"
 	FailedPrecondition = "FAILED_PRECONDITION"
+	AlreadyImported    = "ALREADY_IMPORTED"
+	SubjectRevoked     = "SUBJECT_REVOKED"
 	Internal           = "INTERNAL"
 )
 
@@ -54,6 +58,10 @@ var codeByReason = map[string]codes.Code{
 	ShuttingDown:         codes.Unavailable,
 	Unreachable:          codes.Unavailable,
 
+	IdentityProviderUnavailable: codes.Unavailable,
+
+	AlreadyImported:    codes.AlreadyExists,
+	SubjectRevoked:     codes.FailedPrecondition,
 	InvalidArgument:    codes.InvalidArgument,
 	LimitExceeded:      codes.InvalidArgument,
 	OperationIDInvalid: codes.InvalidArgument,

@@ -30,7 +30,10 @@ type connectionFlags struct {
 	directory, node, site     string
 	endpoints                 []string
 	caFile, certFile, keyFile string
+	tokenFile                 string
 	timeout                   durationValue
+	// getToken, if set, replaces every other credential.
+	getToken func(context.Context) (string, error)
 }
 
 func addConnectionFlags(command *cobra.Command) *connectionFlags {
@@ -41,8 +44,9 @@ func addConnectionFlags(command *cobra.Command) *connectionFlags {
 	f.set.StringVar(&f.site, "site", "", "the `name` of the caller's site, whose replicas are preferred")
 	f.set.StringSliceVar(&f.endpoints, "endpoint", nil, "gRPC `host:port` to use instead of the directory's nodes; repeatable")
 	f.set.StringVar(&f.caFile, "ca-file", "", "PEM `file` with the cluster's CA certificate")
-	f.set.StringVar(&f.certFile, "cert-file", "", "PEM `file` with the caller's certificate; default the directory's admin")
+	f.set.StringVar(&f.certFile, "cert-file", "", "PEM `file` with the caller's certificate; default the stored sign-in, or else the directory's admin")
 	f.set.StringVar(&f.keyFile, "key-file", "", "PEM `file` with the caller's private key")
+	f.set.StringVar(&f.tokenFile, "token-file", "", "`file` with a bearer token to send instead of a certificate")
 	f.set.Var(&f.timeout, "timeout", "time limit of each call, retries included")
 	f.set.VisitAll(func(flag *pflag.Flag) { flag.Usage += " [$" + getEnvironmentName(flag) + "]" })
 	command.Flags().AddFlagSet(f.set)
@@ -156,21 +160,17 @@ func (f *connectionFlags) openSession(output printer) (*session, error) {
 	if s.targets, err = f.selectTargets(description); err != nil {
 		return nil, err
 	}
-	// One of the two alone must not fall back to the admin's identity.
-	credentials := config.Credentials{CertFile: f.certFile, KeyFile: f.keyFile}
-	if !f.set.Changed("cert-file") && !f.set.Changed("key-file") {
-		credentials = description.Admin
-	}
 	caFile := cmp.Or(f.caFile, description.CAFile)
 	if caFile == "" {
 		return nil, errors.New("--ca-file is required without --directory")
 	}
-	if credentials.CertFile == "" || credentials.KeyFile == "" {
-		return nil, fmt.Errorf("both --cert-file and --key-file are required, got %q and %q", credentials.CertFile, credentials.KeyFile)
+	credentials, getToken, err := f.selectCredentials(description, caFile)
+	if err != nil {
+		return nil, err
 	}
 	timeout := time.Duration(f.timeout)
 	// A process that makes one call gains nothing from discovery or standby connections.
-	s.config = client.Config{Site: f.site, DisableDiscovery: true, DisableRemoteStandby: true, CallTimeout: timeout}
+	s.config = client.Config{Site: f.site, DisableDiscovery: true, DisableRemoteStandby: true, CallTimeout: timeout, GetToken: getToken}
 	if f.set.Changed("timeout") {
 		s.config.CheckTimeout = timeout
 	}

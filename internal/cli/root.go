@@ -16,6 +16,7 @@ func NewRootCommand() *cobra.Command {
 		newGrantCommand(), newDelegateCommand(), newRevokeCommand(), newRevokeSubjectCommand(), newBatchCommand(),
 		newCheckCommand(), newExplainCommand(), newGetCommand(), newListCommand(), newOperationIDCommand(),
 	)
+	addCommandGroup(root, "Sign-in:", newLoginCommand(), newLogoutCommand(), newTokenCommand())
 	addCommandGroup(root, "Administration:",
 		newStatusCommand(), newRoleCommand(), newCertificateCommand(), newNodeCommand(), newRecoverCommand(),
 	)

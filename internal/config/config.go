@@ -8,6 +8,7 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -61,6 +62,9 @@ type Config struct {
 	// instead of that node's peer address.
 	PeerAddressOverrides map[string]string `json:"peer_address_overrides,omitempty"`
 
+	// OIDC, if set, lets callers authenticate with a bearer token.
+	OIDC *OIDC `json:"oidc,omitempty"`
+
 	// Admins and Nodes seed the replicated state at the cluster's first boot.
 	// After it, the API changes them.
 	Admins []string `json:"admins"`
@@ -92,6 +96,13 @@ func Load(path string) (*Config, error) {
 	}
 	for _, field := range config.listPathFields() {
 		resolvePath(filepath.Dir(path), field.value)
+	}
+	if settings := config.OIDC; settings != nil {
+		node, _ := config.FindNode(config.Node)
+		settings.SetDefaults()
+		settings.ConsoleURL = cmp.Or(settings.ConsoleURL, node.HTTPURL)
+		resolvePath(filepath.Dir(path), &settings.CAFile)
+		resolvePath(filepath.Dir(path), &settings.ConsoleClientSecretFile)
 	}
 	return config, nil
 }

@@ -29,6 +29,7 @@ func (c *Config) Validate() error {
 		validateAddress("grpc_listen", c.GRPCListen),
 		validateAddress("http_listen", c.HTTPListen),
 		validateNodes(c.Nodes),
+		c.OIDC.validate(),
 	}
 	for _, field := range append(c.listPathFields(), pathField{"cluster_id", &c.ClusterID}) {
 		if *field.value == "" {

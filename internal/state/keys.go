@@ -17,6 +17,7 @@ import (
 //	b bucket kind hash(8) grant ID     empty: a listing entry
 //	c serial number                    empty: a revoked certificate
 //	g grant ID                         wire.StoredGrant
+//	i, j, m i                          see import.go
 //	m m                                wire.Membership
 //	m n                                wire.StoredNodes
 //	m p                                wire.StoredProgress

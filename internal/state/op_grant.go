@@ -85,7 +85,7 @@ func (o grantOperation) validate() *apierror.Error {
 	if o.GetTtl() == nil && o.GetExpiresAt() == nil {
 		return apierror.NewInvalid("ttl", "either ttl or expires_at is required, because every grant expires")
 	}
-	return nil
+	return validateImport(o.GrantRequest)
 }
 
 func (o grantOperation) execute(e *execution) *apierror.Error {
@@ -94,6 +94,9 @@ func (o grantOperation) execute(e *execution) *apierror.Error {
 	}
 	period, refusal := resolveValidity(o, validity{notBefore: e.summary.Floor}, e.summary.Floor)
 	if refusal != nil {
+		return refusal
+	}
+	if refusal := e.admitImport(o.GrantRequest); refusal != nil {
 		return refusal
 	}
 	e.createGrant(o, grant.ID{}, period)

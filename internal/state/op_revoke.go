@@ -46,6 +46,7 @@ func (o revokeSubjectOperation) execute(e *execution) *apierror.Error {
 			return refusal
 		}
 	}
+	e.markRevokedSubject(o.Subject)
 	through := e.newGrantID()
 	key := newSubjectRevocationKey(getLastEndedBucket(e.summary.Floor), through)
 	e.put(key, &wire.StoredSubjectRevocation{Subject: o.Subject, Index: e.summary.Index})

@@ -44,6 +44,7 @@ func (r *reclaimer) reclaim(t *transaction, budget int) {
 	r.deleteOutcomes(t)
 	reclaimable := getLastEndedBucket(getReclaimTime(floor))
 	if !r.deleteGrants(t, reclaimable, budget) && !t.reviewSubjectRevocation(reclaimable) {
+		t.deleteImportKeys()
 		r.nextSweep = floor.Add(sweepPeriod)
 	}
 }

@@ -1,0 +1,200 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/pkg/browser"
+	"github.com/spf13/cobra"
+
+	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/config"
+	"polaris.example/grantd/internal/login"
+)
+
+// signInTimeout is how long a person may take to sign in.
+const signInTimeout = 10 * time.Minute
+
+// selectCredentials returns a certificate or a token source. A credential that is
+// named or stored, even an incomplete or expired one, never falls back to the admin's.
+func (f *connectionFlags) selectCredentials(description *config.Description, caFile string) (config.Credentials, func(context.Context) (string, error), error) {
+	credentials := config.Credentials{CertFile: f.certFile, KeyFile: f.keyFile}
+	hasCertificate := f.set.Changed("cert-file") || f.set.Changed("key-file")
+	switch {
+	case f.getToken != nil:
+		return config.Credentials{}, f.getToken, nil
+	case hasCertificate && f.set.Changed("token-file"):
+		return credentials, nil, errors.New("--token-file and --cert-file exclude each other")
+	case f.set.Changed("token-file"):
+		return credentials, client.UseTokenFile(f.tokenFile), nil
+	case !hasCertificate:
+		// Without a home directory there is no login, and NewTLSConfig reports an unreadable caFile.
+		if store, err := login.OpenStore(caFile); err == nil && store.HasLogin() {
+			return credentials, store.NewTokenSource(), nil
+		}
+		if credentials = description.Admin; credentials == (config.Credentials{}) {
+			return credentials, nil, errors.New(`no credentials: run "grantd login", or give both --cert-file and --key-file`)
+		}
+	}
+	if credentials.CertFile == "" || credentials.KeyFile == "" {
+		return credentials, nil, fmt.Errorf("both --cert-file and --key-file are required, got %q and %q", credentials.CertFile, credentials.KeyFile)
+	}
+	return credentials, nil, nil
+}
+
+// loginTarget is the cluster that a login command applies to.
+type loginTarget struct {
+	flags       *connectionFlags
+	description *config.Description
+	caFile      string
+	store       *login.Store
+}
+
+// newLoginStoreCommand adds the connection flags to command, and makes it call run for the cluster that they select.
+func newLoginStoreCommand(command *cobra.Command, run func(context.Context, loginTarget) error) *cobra.Command {
+	command.Args = cobra.NoArgs
+	flags := addConnectionFlags(command)
+	for _, name := range []string{"cert-file", "key-file", "token-file"} {
+		command.Flags().Lookup(name).Hidden = true
+	}
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		target := loginTarget{flags: flags}
+		if target.description, err = flags.loadDescription(); err != nil {
+			return err
+		}
+		if target.caFile = cmp.Or(flags.caFile, target.description.CAFile); target.caFile == "" {
+			return errors.New("no cluster is configured: give --directory or --ca-file")
+		}
+		if target.store, err = login.OpenStore(target.caFile); err != nil {
+			return err
+		}
+		ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
+		defer stop()
+		return run(ctx, target)
+	}
+	return command
+}
+
+func newLoginCommand() *cobra.Command {
+	var options login.Options
+	var httpURLs []string
+	var isBrowserDisabled bool
+	command := &cobra.Command{
+		Use:   "login",
+		Short: "Sign in with the cluster's identity provider",
+		Long: `Sign in with the cluster's identity provider, in a browser or by the device flow.
+
+Until "grantd logout", the other commands call this cluster as the person who
+signed in, unless they are given --cert-file or --token-file.`,
+	}
+	flags := command.Flags()
+	flags.BoolVar(&options.UseDeviceFlow, "device", false, "show a code to enter in a browser on any machine")
+	flags.BoolVar(&isBrowserDisabled, "no-browser", false, "print the sign-in URL without opening it")
+	flags.IntVar(&options.CallbackPort, "callback-port", 0, "the loopback `port` that the browser returns to; default any free one")
+	flags.StringSliceVar(&httpURLs, "url", nil, "a node's JSON `URL`, needed with --endpoint; repeatable")
+	flags.StringVar(&options.ProviderCAFile, "provider-ca-file", "", "PEM `file` with the identity provider's CA certificate; default the system's")
+	return newLoginStoreCommand(command, func(ctx context.Context, target loginTarget) (err error) {
+		ctx, cancel := context.WithTimeout(ctx, signInTimeout)
+		defer cancel()
+		if len(httpURLs) == 0 {
+			httpURLs = listNodeField(target.description, func(node config.NodeEndpoints) string { return node.HTTPURL })
+		}
+		if len(httpURLs) == 0 {
+			return errors.New("--url is required without --directory")
+		}
+		if options.ProviderCAFile != "" {
+			if options.ProviderCAFile, err = filepath.Abs(options.ProviderCAFile); err != nil {
+				return err
+			}
+		}
+		if _, err := target.flags.selectTargets(target.description); err != nil {
+			return err
+		}
+		tlsConfig, err := client.NewTLSConfig(target.caFile, "", "")
+		if err != nil {
+			return err
+		}
+		if options.Settings, err = login.FetchSettings(ctx, tlsConfig, httpURLs); err != nil {
+			return err
+		}
+		options.ShowURL = func(pageURL, userCode string) { showSignInURL(command.ErrOrStderr(), pageURL, userCode, isBrowserDisabled) }
+		var identity string
+		options.CheckToken = func(idToken string) (err error) {
+			identity, err = target.describeIdentity(ctx, idToken)
+			return err
+		}
+		if err := target.store.SignIn(ctx, options); err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "Signed in as %s.\n", escapeText(identity))
+		return err
+	})
+}
+
+func showSignInURL(output io.Writer, pageURL, userCode string, isBrowserDisabled bool) {
+	if userCode != "" {
+		fmt.Fprintf(output, "Open %s and enter the code %s\n", escapeText(pageURL), escapeText(userCode))
+		return
+	}
+	fmt.Fprintf(output, "Sign in at %s\nIf the browser is on another machine, use \"grantd login --device\".\n", escapeText(pageURL))
+	if !isBrowserDisabled {
+		browser.Stdout, browser.Stderr = nil, nil
+		// Some launchers return only when the browser exits. After a failure, the printed URL remains.
+		go func() { _ = browser.OpenURL(pageURL) }()
+	}
+}
+
+// describeIdentity returns the subject and groups to which the cluster maps idToken.
+func (t loginTarget) describeIdentity(ctx context.Context, idToken string) (string, error) {
+	t.flags.getToken = func(context.Context) (string, error) { return idToken, nil }
+	s, err := t.flags.openSession(printer{})
+	if err != nil {
+		return "", err
+	}
+	defer s.client.Close()
+	status, err := s.client.GetStatus(ctx)
+	return strings.Clone(status.GetNode()), err
+}
+
+func newLogoutCommand() *cobra.Command {
+	command := &cobra.Command{Use: "logout", Short: "Delete the stored sign-in and revoke its refresh token"}
+	return newLoginStoreCommand(command, func(ctx context.Context, target loginTarget) error {
+		if !target.store.HasLogin() {
+			_, err := fmt.Fprintln(command.OutOrStdout(), "Not signed in.")
+			return err
+		}
+		warning, err := target.store.SignOut(ctx)
+		if err != nil {
+			return err
+		}
+		if warning != nil {
+			fmt.Fprintln(command.ErrOrStderr(), "grantd: the refresh token is deleted but not revoked:", escapeText(warning.Error()))
+		}
+		_, err = fmt.Fprintln(command.OutOrStdout(), "Signed out.")
+		return err
+	})
+}
+
+func newTokenCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "token",
+		Short:   "Print the bearer token of the stored sign-in, refreshed if needed",
+		Example: `  curl --cacert ca.crt --oauth2-bearer "$(grantd token)" https://HOST:PORT/v1/status`,
+	}
+	return newLoginStoreCommand(command, func(ctx context.Context, target loginTarget) error {
+		token, err := target.store.NewTokenSource()(ctx)
+		if err == nil {
+			_, err = fmt.Fprintln(command.OutOrStdout(), token)
+		}
+		return err
+	})
+}

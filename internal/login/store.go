@@ -1,0 +1,96 @@
+package login
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"polaris.example/grantd/internal/config"
+	"polaris.example/grantd/internal/oidc"
+)
+
+// record is the content of a login file.
+type record struct {
+	oidc.Settings
+	ProviderCAFile string `json:"provider_ca_file,omitempty"`
+	IDToken        string `json:"id_token"`
+	RefreshToken   string `json:"refresh_token,omitempty"`
+	// RefreshAt and ExpiresAt are on this host's clock, counted from the token's
+	// arrival, so a constant error of that clock does not affect them.
+	RefreshAt time.Time `json:"refresh_at"`
+	ExpiresAt time.Time `json:"expires_at"`
+}
+
+// Store is the login file of one cluster.
+type Store struct{ path string }
+
+// OpenStore returns the current user's store for the cluster whose CA certificate
+// is in caFile. The file is named after that certificate, so a token is sent only
+// to replicas that prove to belong to the cluster for which it was obtained.
+func OpenStore(caFile string) (*Store, error) {
+	certificate, err := os.ReadFile(caFile)
+	if err != nil {
+		return nil, err
+	}
+	directory, err := os.UserConfigDir()
+	if err != nil {
+		return nil, err
+	}
+	digest := sha256.Sum256(certificate)
+	return &Store{path: filepath.Join(directory, "grantd", fmt.Sprintf("login-%x.json", digest[:16]))}, nil
+}
+
+// GetPath returns the path of the login file.
+func (s *Store) GetPath() string { return s.path }
+
+// HasLogin is false only if the file is known to be absent.
+func (s *Store) HasLogin() bool {
+	_, err := os.Stat(s.path)
+	return !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR)
+}
+
+func (s *Store) loadRecord() (*record, error) {
+	stored := &record{}
+	if err := config.ReadJSON(s.path, stored); errors.Is(err, fs.ErrNotExist) {
+		return nil, errors.New(`not signed in; run "grantd login"`)
+	} else if err != nil {
+		return nil, fmt.Errorf(`%w; run "grantd login"`, err)
+	}
+	return stored, nil
+}
+
+// saveRecord replaces the file atomically. os.CreateTemp gives it mode 0600.
+func (s *Store) saveRecord(stored *record) error {
+	file, err := os.CreateTemp(filepath.Dir(s.path), ".login-")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	if err := errors.Join(json.NewEncoder(file).Encode(stored), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), s.path)
+}
+
+// withLock excludes other processes while change runs. A provider that rotates
+// refresh tokens ends the session if two of them redeem the same one.
+func (s *Store) withLock(change func() error) error {
+	if err := os.MkdirAll(filepath.Dir(s.path), 0o700); err != nil {
+		return err
+	}
+	directory, err := os.Open(filepath.Dir(s.path))
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX); err != nil {
+		return fmt.Errorf("lock %s: %w", directory.Name(), err)
+	}
+	return change()
+}

@@ -1,0 +1,117 @@
+package state
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/clock"
+	"polaris.example/grantd/internal/grant"
+	"polaris.example/grantd/internal/wire"
+)
+
+// An import can be repeated at any time, by any admin and from any file, because
+// an imported grant leaves a key that is derived from its content alone. The key
+// outlives the grant's expiry, after which the same request is refused as expired.
+//
+// A row that an interrupted import had not reached has no key. So that resuming
+// does not undo a revocation of its subject, such a revocation leaves a mark until
+// the import horizon: the latest expiry of any row of any import that has begun.
+// journal/import.md has the alternatives.
+//
+//	i expires_at hash(16)    wire.StoredImport
+//	j subject                wire.StoredImportHorizon: a revoked subject's mark
+//	m i                      wire.StoredImportHorizon
+const (
+	prefixImport         = 'i'
+	prefixRevokedSubject = 'j'
+
+	importHashLength = 16
+	horizonField     = "import_options.last_expires_at"
+)
+
+var importHorizonKey = []byte{prefixMetadata, 'i'}
+
+func newImportPrefix(expiresAt clock.Time) []byte {
+	return binary.BigEndian.AppendUint64([]byte{prefixImport}, uint64(max(expiresAt, 0)))
+}
+
+// newImportKey ignores the reason and the order of the actions. No field contains a zero byte.
+func newImportKey(request *pb.GrantRequest) []byte {
+	content := binary.BigEndian.AppendUint64(make([]byte, 0, 256), uint64(clock.FromProto(request.NotBefore)))
+	content = binary.BigEndian.AppendUint32(content, request.DelegationDepth)
+	for _, field := range append([]string{request.Subject, request.Resource}, grant.CanonicalizeActions(request.Actions)...) {
+		content = append(append(content, field...), 0)
+	}
+	hash := sha256.Sum256(content)
+	return append(newImportPrefix(clock.FromProto(request.ExpiresAt)), hash[:importHashLength]...)
+}
+
+func newRevokedSubjectKey(subject string) []byte {
+	return append([]byte{prefixRevokedSubject}, subject...)
+}
+
+func validateImport(request *pb.GrantRequest) *apierror.Error {
+	options := request.GetImportOptions()
+	if options != nil && request.GetExpiresAt() == nil {
+		return apierror.NewInvalid("expires_at", "is required with import_options, because a ttl would start again in a repeated import")
+	}
+	return validateTimestamp(horizonField, options.GetLastExpiresAt())
+}
+
+// admitImport refuses a repeated import, or records the grant that the current
+// write is about to create. It must follow every other check of the request.
+func (e *execution) admitImport(request *pb.GrantRequest) *apierror.Error {
+	options := request.GetImportOptions()
+	if options == nil {
+		return nil
+	}
+	key := newImportKey(request)
+	if stored := (&wire.StoredImport{}); e.get(key, stored) {
+		id := grant.IDFromKey(stored.GrantKey)
+		refusal := apierror.New(apierror.AlreadyImported, "it was imported as grant %s", id)
+		refusal.Metadata = map[string]string{grantIDField: id.String()}
+		return refusal
+	}
+	if !options.IncludeRevokedSubjects && e.getHorizon(newRevokedSubjectKey(request.Subject)) > e.summary.Floor {
+		return apierror.NewForField(apierror.SubjectRevoked, "subject", "the grants of %s were revoked after an import began", grant.Quote(request.Subject))
+	}
+	e.put(key, &wire.StoredImport{GrantKey: e.newGrantID().AppendKey(nil)})
+	if horizon := max(clock.FromProto(options.LastExpiresAt), clock.FromProto(request.ExpiresAt)); horizon > e.getHorizon(importHorizonKey) {
+		e.put(importHorizonKey, &wire.StoredImportHorizon{UnixNanos: int64(horizon)})
+	}
+	return nil
+}
+
+// getHorizon returns 0 if key is absent.
+func (v *view) getHorizon(key []byte) clock.Time {
+	var stored wire.StoredImportHorizon
+	v.get(key, &stored)
+	return clock.Time(stored.UnixNanos)
+}
+
+// markRevokedSubject keeps unfinished imports from giving grants to subject.
+func (e *execution) markRevokedSubject(subject string) {
+	if horizon := e.getHorizon(importHorizonKey); horizon > e.summary.Floor {
+		e.put(newRevokedSubjectKey(subject), &wire.StoredImportHorizon{UnixNanos: int64(horizon)})
+	}
+}
+
+// deleteImportKeys deletes the keys and marks that can no longer affect a write.
+func (t *transaction) deleteImportKeys() {
+	reclaimTime := getReclaimTime(t.summary.Floor)
+	t.deleteOccupiedRange([]byte{prefixImport}, newImportPrefix(reclaimTime))
+	// No mark is later than the horizon.
+	if t.getHorizon(importHorizonKey) <= reclaimTime {
+		t.deleteOccupiedRange([]byte{prefixRevokedSubject}, []byte{prefixRevokedSubject + 1})
+	}
+}
+
+// deleteOccupiedRange starts at the first key in [lower, upper), so that its range tombstones do not pile up.
+func (t *transaction) deleteOccupiedRange(lower, upper []byte) {
+	t.scan(lower, upper, func(first, _ []byte) bool {
+		t.batch.DeleteRange(first, upper)
+		return false
+	})
+}
