@@ -47,6 +47,12 @@ type plannedWrite struct {
 	writeCount *atomic.Int32
 }
 
+// hasExpired reports whether the write is a delegation whose requested end is not after now.
+func (w *plannedWrite) hasExpired(now history.Time) bool {
+	end := w.request.GetDelegate().GetExpiresAt()
+	return end != nil && end.AsTime().UnixNano() <= int64(now)
+}
+
 func (d *Driver) planGrant(lifetime time.Duration, now history.Time, random *rand.Rand) *plannedWrite {
 	p := d.population
 	n := p.allocateNumber()
@@ -141,6 +147,8 @@ func (d *Driver) executeWrites(ctx context.Context, site *siteClients, writes []
 			d.applyResult(write, record.Result)
 		case failure.Reason == apierror.ParentInactive:
 			// A delegation can lose a race with its parent's revocation. The checker judges the refusal.
+		case failure.Reason == apierror.InvalidArgument && write.hasExpired(call.End):
+			// A delegation with a short lifetime can wait in a full queue, or through a fault, until after its end.
 		case history.IsOutcomeUnknown(failure):
 			unresolved, cause = append(unresolved, write), cmp.Or(cause, failure)
 		default:
