@@ -41,6 +41,9 @@ const (
 	AlreadyImported    = "ALREADY_IMPORTED"
 	SubjectRevoked     = "SUBJECT_REVOKED"
 	Internal           = "INTERNAL"
+	// CursorExpired and HistoryChanged refuse to continue a watch or an export across a gap.
+	CursorExpired  = "CURSOR_EXPIRED"
+	HistoryChanged = "HISTORY_CHANGED"
 )
 
 var codeByReason = map[string]codes.Code{
@@ -76,4 +79,6 @@ var codeByReason = map[string]codes.Code{
 	ParentInactive:     codes.FailedPrecondition,
 	FailedPrecondition: codes.FailedPrecondition,
 	Internal:           codes.Internal,
+	CursorExpired:      codes.FailedPrecondition,
+	HistoryChanged:     codes.FailedPrecondition,
 }

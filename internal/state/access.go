@@ -40,11 +40,36 @@ type roleSet uint8
 
 func (s roleSet) contains(role Role) bool { return s&(1<<role) != 0 }
 
+func (s roleSet) listNames() (names []string) {
+	for role, name := range roleNames {
+		if s.contains(Role(role)) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// principal is a subject or a group. A subject never has the roles of a group of the same name.
+type principal struct {
+	name    string
+	isGroup bool
+}
+
 // Access says who may call. It is immutable once it is part of a published Summary.
 type Access struct {
-	// rolesBySubject has no empty sets.
-	rolesBySubject map[string]roleSet
-	revokedSerials map[string]struct{}
+	// The role maps have no empty sets. At least one subject that is not suspended is an admin.
+	rolesBySubject, rolesByGroup      map[string]roleSet
+	revokedSerials, suspendedSubjects map[string]struct{}
+}
+
+func (a *Access) isSuspended(subject string) bool {
+	_, isSuspended := a.suspendedSubjects[subject]
+	return isSuspended
+}
+
+func (a *Access) isCertificateRevoked(serialNumber string) bool {
+	_, isRevoked := a.revokedSerials[serialNumber]
+	return isRevoked
 }
 
 // Authenticate accepts a caller whose credential is valid throughout interval.
@@ -59,12 +84,15 @@ func (a *Access) Authenticate(caller *wire.Caller, interval clock.Interval) *api
 	return nil
 }
 
-// AuthenticateByFloor accepts a caller unless its credential is revoked or ended at or before floor.
+// AuthenticateByFloor accepts a caller unless it is suspended, or its credential is revoked or ended at or before floor.
 func (a *Access) AuthenticateByFloor(caller *wire.Caller, floor clock.Time) *apierror.Error {
 	if caller.GetSubject() == "" {
 		return apierror.New(apierror.Unauthenticated, "the credential names no subject")
 	}
-	if _, isRevoked := a.revokedSerials[caller.GetCertificateSerial()]; isRevoked {
+	if a.isSuspended(caller.GetSubject()) {
+		return apierror.New(apierror.Unauthenticated, "%s is suspended until an admin reinstates it", grant.Quote(caller.GetSubject()))
+	}
+	if a.isCertificateRevoked(caller.GetCertificateSerial()) {
 		return apierror.New(apierror.Unauthenticated, "the certificate of %s with serial number %s is revoked",
 			grant.Quote(caller.GetSubject()), caller.GetCertificateSerial())
 	}
@@ -74,10 +102,11 @@ func (a *Access) AuthenticateByFloor(caller *wire.Caller, floor clock.Time) *api
 	return nil
 }
 
-// HasRole reports whether caller has role, or RoleAdmin.
+// HasRole reports whether caller or one of its groups has role, or RoleAdmin.
 func (a *Access) HasRole(caller *wire.Caller, role Role) bool {
-	roles := a.rolesBySubject[caller.GetSubject()]
-	return roles.contains(role) || roles.contains(RoleAdmin)
+	sufficient := roleSet(1<<role | 1<<RoleAdmin)
+	return a.rolesBySubject[caller.GetSubject()]&sufficient != 0 ||
+		slices.ContainsFunc(caller.GetGroups(), func(group string) bool { return a.rolesByGroup[group]&sufficient != 0 })
 }
 
 // CanCheckAnySubject reports whether caller may check subjects other than itself.
@@ -90,58 +119,80 @@ func (a *Access) requireRole(caller *wire.Caller, role Role, action string) *api
 	return apierror.New(apierror.PermissionDenied, "%s needs the role %q to %s", grant.Quote(caller.GetSubject()), role, action)
 }
 
-func (a *Access) isLastAdmin(subject string) bool {
+// checkNotLastAdmin counts no groups, because the cluster cannot know that one has members.
+func (a *Access) checkNotLastAdmin(subject string) *apierror.Error {
 	if !a.rolesBySubject[subject].contains(RoleAdmin) {
-		return false
+		return nil
 	}
 	for other, roles := range a.rolesBySubject {
-		if other != subject && roles.contains(RoleAdmin) {
-			return false
+		if other != subject && roles.contains(RoleAdmin) && !a.isSuspended(other) {
+			return nil
 		}
 	}
-	return true
+	return apierror.NewForField(apierror.FailedPrecondition, "subject", "%s is the last admin; add another one first", grant.Quote(subject))
 }
 
 func (v *view) loadAccess() *Access {
-	access := &Access{rolesBySubject: map[string]roleSet{}, revokedSerials: map[string]struct{}{}}
-	v.scanPrefix([]byte{prefixRole}, func(key, _ []byte) bool {
-		subject, name := parseRoleKey(key)
+	return &Access{
+		rolesBySubject: v.loadRoles(prefixRole), rolesByGroup: v.loadRoles(prefixGroupRole),
+		revokedSerials: v.loadKeySet(prefixRevokedCertificate), suspendedSubjects: v.loadKeySet(prefixSuspension),
+	}
+}
+
+func (v *view) loadRoles(prefix byte) map[string]roleSet {
+	rolesByHolder := map[string]roleSet{}
+	v.scanPrefix([]byte{prefix}, func(key, _ []byte) bool {
+		holder, name := parseRoleKey(key)
 		role, isKnown := parseRole(name)
 		if !isKnown {
 			v.setError(fmt.Errorf("%w: key %q names an unknown role", kv.ErrCorrupt, key))
 			return false
 		}
-		access.rolesBySubject[subject] |= 1 << role
+		rolesByHolder[holder] |= 1 << role
 		return true
 	})
-	v.scanPrefix([]byte{prefixRevokedCertificate}, func(key, _ []byte) bool {
-		access.revokedSerials[string(key[1:])] = struct{}{}
+	return rolesByHolder
+}
+
+func (v *view) loadKeySet(prefix byte) map[string]struct{} {
+	set := map[string]struct{}{}
+	v.scanPrefix([]byte{prefix}, func(key, _ []byte) bool {
+		set[string(key[1:])] = struct{}{}
 		return true
 	})
-	return access
+	return set
 }
 
 // getMutableAccess copies Access at most once for each transaction.
 func (t *transaction) getMutableAccess() *Access {
 	if !t.ownsAccess {
 		shared := t.summary.Access
-		t.summary.Access = &Access{rolesBySubject: maps.Clone(shared.rolesBySubject), revokedSerials: maps.Clone(shared.revokedSerials)}
+		t.summary.Access = &Access{
+			rolesBySubject: maps.Clone(shared.rolesBySubject), rolesByGroup: maps.Clone(shared.rolesByGroup),
+			revokedSerials: maps.Clone(shared.revokedSerials), suspendedSubjects: maps.Clone(shared.suspendedSubjects),
+		}
 		t.ownsAccess = true
 	}
 	t.summary.accessChangedIndex = t.summary.Index
 	return t.summary.Access
 }
 
-func (t *transaction) addRole(subject string, role Role) {
-	t.getMutableAccess().rolesBySubject[subject] |= 1 << role
-	t.putKey(newRoleKey(subject, role))
+func (t *transaction) getMutableRoles(holder principal) map[string]roleSet {
+	if holder.isGroup {
+		return t.getMutableAccess().rolesByGroup
+	}
+	return t.getMutableAccess().rolesBySubject
 }
 
-func (t *transaction) removeRole(subject string, role Role) {
-	rolesBySubject := t.getMutableAccess().rolesBySubject
-	rolesBySubject[subject] &^= 1 << role
-	if rolesBySubject[subject] == 0 {
-		delete(rolesBySubject, subject)
+func (t *transaction) addRole(holder principal, role Role) {
+	t.getMutableRoles(holder)[holder.name] |= 1 << role
+	t.putKey(newRoleKey(holder, role))
+}
+
+func (t *transaction) removeRole(holder principal, role Role) {
+	roles := t.getMutableRoles(holder)
+	if roles[holder.name] &^= 1 << role; roles[holder.name] == 0 {
+		delete(roles, holder.name)
 	}
-	t.deleteKey(newRoleKey(subject, role))
+	t.deleteKey(newRoleKey(holder, role))
 }

@@ -44,10 +44,10 @@ func (m *Machine) Apply(entries []Entry) (Applied, error) {
 	summary := *m.GetSummary()
 	writeCount := countWrites(entries)
 	t := &transaction{
-		// The capacities fit delegations: two values and three listing entries each.
+		// The capacities fit delegations: two values, three listing entries and an expiry each.
 		view:      view{reader: m.store, index: m.index, summary: &summary, uncommitted: make(map[string][]byte, 2*writeCount)},
 		batch:     m.store.NewBatch(),
-		changes:   make([]change, 0, 5*writeCount+1),
+		changes:   make([]change, 0, 6*writeCount+len(entries)+1),
 		recentIDs: m.recentIDs,
 	}
 	// Reclamation scans the store, so it runs while nothing is uncommitted.
@@ -101,6 +101,7 @@ func (t *transaction) applyEntry(entry Entry, incarnation uint64, results []Resu
 	if entry.Data == nil {
 		return results
 	}
+	isFirstStart := t.summary.Membership.GetIndex() == 0
 	if coldStart := entry.Data.GetColdStart(); coldStart != nil {
 		t.applyColdStart(coldStart)
 	}
@@ -113,7 +114,7 @@ func (t *transaction) applyEntry(entry Entry, incarnation uint64, results []Resu
 	for _, proposal := range entry.Data.GetProposals() {
 		isAwaited := incarnation == 0 || incarnation == proposal.GetOriginIncarnation()
 		result := Result{OriginIncarnation: proposal.GetOriginIncarnation(), RequestID: proposal.GetRequestId(), Index: entry.Index}
-		e.caller = proposal.GetCaller()
+		e.caller, e.call = proposal.GetCaller(), nil
 		for _, write := range proposal.GetWrites() {
 			e.position++
 			outcome := e.applyWrite(write)
@@ -125,6 +126,7 @@ func (t *transaction) applyEntry(entry Entry, incarnation uint64, results []Resu
 			results = append(results, result)
 		}
 	}
+	e.appendAuditRecord(entry.Data, isFirstStart)
 	return results
 }
 
@@ -157,6 +159,12 @@ type execution struct {
 	id       operationID
 	// outcome is recorded if the operation succeeds. The operation may add to it.
 	outcome *wire.StoredOutcome
+	// change is audited, also after a refusal. The operation completes it, but
+	// only with what the caller may see, and sets its kind if it succeeds.
+	change *pb.Change
+	// calls is the entry's audit record so far. call is that of the current proposal, or nil.
+	calls []*pb.AuditCall
+	call  *pb.AuditCall
 }
 
 // applyWrite returns the recorded outcome of write, executing it if there is
@@ -180,12 +188,14 @@ func (e *execution) applyWrite(write *pb.Write) *wire.StoredOutcome {
 	}
 
 	e.outcome = &wire.StoredOutcome{Index: e.summary.Index, FloorUnixNanos: int64(e.summary.Floor)}
+	e.change = newChange(op)
 	if refusal := op.execute(e); refusal != nil {
 		e.outcome = newFailedOutcome(refusal)
 	}
 	e.outcome.RequestHash = requestHash
 	e.put(key, e.outcome)
 	e.recentIDs.add(e.id)
+	e.auditWrite(write)
 	return e.outcome
 }
 

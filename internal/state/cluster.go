@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/ed25519"
+	"encoding/binary"
 	"net"
 	"regexp"
 	"slices"
@@ -21,13 +22,16 @@ const (
 	maxKeyCount = 2
 )
 
-var nodeNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
 func (t *transaction) applyColdStart(coldStart *wire.ColdStart) {
+	if t.summary.Membership.GetIndex() == 0 || coldStart.GetDataLoss() {
+		t.summary.historyID = binary.BigEndian.Uint64(t.summary.Hash[:])
+	}
 	if t.summary.Membership.GetIndex() == 0 {
 		t.setNodes(coldStart.GetNodes())
 		for _, subject := range coldStart.GetAdmins() {
-			t.addRole(subject, RoleAdmin)
+			t.addRole(principal{name: subject}, RoleAdmin)
 		}
 	}
 	t.setMembers(coldStart.GetMembers())
@@ -55,8 +59,8 @@ type putNodeOperation struct{ *pb.PutNodeRequest }
 func (o putNodeOperation) validate() *apierror.Error {
 	node := o.GetNode()
 	return cmp.Or(
-		validateNodeName("node.name", node.GetName()),
-		validateNodeName("node.site", node.GetSite()),
+		validateName("node.name", node.GetName()),
+		validateName("node.site", node.GetSite()),
 		validateAddress("node.peer_address", node.GetPeerAddress()),
 		validateAddress("node.grpc_address", node.GetGrpcAddress()),
 		validateText("node.http_url", node.GetHttpUrl(), maxNodeTextBytes),
@@ -65,9 +69,9 @@ func (o putNodeOperation) validate() *apierror.Error {
 	)
 }
 
-func validateNodeName(field, name string) *apierror.Error {
-	if !nodeNamePattern.MatchString(name) {
-		return apierror.NewInvalid(field, "%s does not match %s", grant.Quote(name), nodeNamePattern)
+func validateName(field, name string) *apierror.Error {
+	if !namePattern.MatchString(name) {
+		return apierror.NewInvalid(field, "%s does not match %s", grant.Quote(name), namePattern)
 	}
 	return nil
 }
@@ -135,7 +139,7 @@ func checkKeysDistinct(node *pb.Node, nodes []*pb.Node) *apierror.Error {
 
 type removeNodeOperation struct{ *pb.RemoveNodeRequest }
 
-func (o removeNodeOperation) validate() *apierror.Error { return validateNodeName("name", o.GetName()) }
+func (o removeNodeOperation) validate() *apierror.Error { return validateName("name", o.GetName()) }
 
 func (o removeNodeOperation) execute(e *execution) *apierror.Error {
 	if refusal := e.summary.Access.requireRole(e.caller, RoleAdmin, "remove a node"); refusal != nil {

@@ -106,6 +106,8 @@ func (r *Reader) judgeCandidate(g storedGrant, action string, interval clock.Int
 		return newCandidate(pb.Reason_NO_GRANT, "its actions do not include %s", grant.Quote(action))
 	case revokedIndex != 0 && revokedIndex == g.RevokedIndex:
 		return newCandidate(pb.Reason_REVOKED, "it was revoked at index %d", revokedIndex)
+	case revokedIndex != 0 && len(g.RequestKey) > 0:
+		return newCandidate(pb.Reason_REVOKED, "its entitlement, or all grants of its subject, were revoked at index %d", revokedIndex)
 	case revokedIndex != 0:
 		return newCandidate(pb.Reason_REVOKED, "an ancestor, or all grants of its subject, were revoked at index %d", revokedIndex)
 	case r.summary.dataLoss.isSuspended(g.id):

@@ -16,13 +16,20 @@ import (
 //	a subject 0x00 role                empty: a role binding
 //	b bucket kind hash(8) grant ID     empty: a listing entry
 //	c serial number                    empty: a revoked certificate
+//	d group 0x00 role                  empty: a group's role binding
+//	e name                             pb.Entitlement
 //	g grant ID                         wire.StoredGrant
 //	i, j, m i                          see import.go
+//	l sequence floor offset            pb.AuditRecord
 //	m m                                wire.Membership
 //	m n                                wire.StoredNodes
 //	m p                                wire.StoredProgress
 //	o operation ID(16) caller          wire.StoredOutcome
+//	p subject                          wire.StoredPendingRequests
+//	r request ID                       wire.StoredRequest
+//	s subject                          empty: a suspended subject
 //	v bucket grant ID                  wire.StoredSubjectRevocation
+//	x expiry grant ID                  empty: the order of expiries, for watches
 //
 // Grant IDs and operation IDs both grow with time, so g and o are appended to,
 // and a range delete removes old outcomes. Listing entries are the only random
@@ -33,10 +40,17 @@ const (
 	prefixRole               = 'a'
 	prefixListing            = 'b'
 	prefixRevokedCertificate = 'c'
+	prefixGroupRole          = 'd'
+	prefixEntitlement        = 'e'
 	prefixGrant              = 'g'
+	prefixAudit              = 'l'
 	prefixMetadata           = 'm'
 	prefixOutcome            = 'o'
+	prefixPendingRequests    = 'p'
+	prefixRequest            = 'r'
+	prefixSuspension         = 's'
 	prefixSubjectRevocation  = 'v'
+	prefixExpiry             = 'x'
 )
 
 var (
@@ -52,6 +66,9 @@ const (
 	listingByParent   listingKind = 'p'
 	listingByResource listingKind = 'r'
 	listingBySubject  listingKind = 's'
+	// These two find access requests. Reclamation relies on listingByRequester following listingBySubject.
+	listingByRequester listingKind = 't'
+	listingByPending   listingKind = 'w'
 )
 
 const (
@@ -115,7 +132,7 @@ func newSubjectRevocationKey(b bucket, through grant.ID) []byte {
 	return through.AppendKey(newBucketPrefix(prefixSubjectRevocation, b))
 }
 
-// parseTrailingID returns the grant ID that ends a b, g or v key.
+// parseTrailingID returns the ID that ends a b, g, r, v or x key.
 func parseTrailingID(key []byte) grant.ID { return grant.IDFromKey(key[len(key)-grant.KeyLength:]) }
 
 func newOutcomeKey(id operationID, caller string) []byte {
@@ -125,8 +142,12 @@ func newOutcomeKey(id operationID, caller string) []byte {
 
 func parseOutcomeKey(key []byte) operationID { return operationID(key[1:]) }
 
-func newRoleKey(subject string, role Role) []byte {
-	return []byte(string(prefixRole) + subject + roleSeparator + role.String())
+func newRoleKey(holder principal, role Role) []byte {
+	prefix := prefixRole
+	if holder.isGroup {
+		prefix = prefixGroupRole
+	}
+	return []byte(string(prefix) + holder.name + roleSeparator + role.String())
 }
 
 func parseRoleKey(key []byte) (subject, role string) {
@@ -137,6 +158,23 @@ func parseRoleKey(key []byte) (subject, role string) {
 func newRevokedCertificateKey(serialNumber string) []byte {
 	return []byte(string(prefixRevokedCertificate) + serialNumber)
 }
+
+func newSuspensionKey(subject string) []byte { return []byte(string(prefixSuspension) + subject) }
+
+func newEntitlementKey(name string) []byte { return []byte(string(prefixEntitlement) + name) }
+
+func newRequestKey(id grant.ID) []byte { return id.AppendKey([]byte{prefixRequest}) }
+
+func newPendingRequestsKey(subject string) []byte {
+	return []byte(string(prefixPendingRequests) + subject)
+}
+
+func newExpiryKey(expiresAt clock.Time, id grant.ID) []byte {
+	key := append(make([]byte, 0, 1+8+grant.KeyLength), prefixExpiry)
+	return id.AppendKey(binary.BigEndian.AppendUint64(key, uint64(max(expiresAt, 0))))
+}
+
+func parseExpiryTime(key []byte) clock.Time { return clock.Time(binary.BigEndian.Uint64(key[1:])) }
 
 // getKeyAfter returns the lowest key above key.
 func getKeyAfter(key []byte) []byte { return append(bytes.Clone(key), 0) }

@@ -33,8 +33,9 @@ type grantFilter struct {
 // ListGrants returns one page of grants in creation order. A caller that is not
 // an auditor lists its own grants, or the children of a grant that it may see.
 func (r *Reader) ListGrants(caller *wire.Caller, request *pb.ListGrantsRequest) (*pb.ListGrantsResponse, error) {
+	pageSize, pageRefusal := resolvePageSize(request.GetPageSize())
 	after, refusal := validateListRequest(request)
-	if refusal != nil {
+	if refusal = cmp.Or(pageRefusal, refusal); refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}
 	filter, refusal := r.authorizeFilter(caller, request)
@@ -43,7 +44,6 @@ func (r *Reader) ListGrants(caller *wire.Caller, request *pb.ListGrantsRequest) 
 	}
 
 	response := &pb.ListGrantsResponse{Index: r.summary.Index}
-	pageSize := cmp.Or(int(request.GetPageSize()), defaultPageSize)
 	examinedCount, pageBytes := 0, 0
 	for g := range r.walkCandidates(filter, after) {
 		isMatch := r.matchesFilter(g, filter)
@@ -65,24 +65,33 @@ func (r *Reader) ListGrants(caller *wire.Caller, request *pb.ListGrantsRequest) 
 	return response, nil
 }
 
+func resolvePageSize(pageSize uint32) (int, *apierror.Error) {
+	if pageSize > maxPageSize {
+		return 0, apierror.NewForField(apierror.LimitExceeded, "page_size", "is %d, and the limit is %d", pageSize, maxPageSize)
+	}
+	return cmp.Or(int(pageSize), defaultPageSize), nil
+}
+
 // validateListRequest returns the ID after which the page starts.
 func validateListRequest(request *pb.ListGrantsRequest) (after grant.ID, failure *apierror.Error) {
-	if request.GetPageSize() > maxPageSize {
-		return after, apierror.NewForField(apierror.LimitExceeded, "page_size", "is %d, and the limit is %d", request.GetPageSize(), maxPageSize)
-	}
 	if token := request.GetPageToken(); token != "" {
 		var err error
 		if after, err = grant.ParseID(token); err != nil {
 			return after, apierror.NewInvalid("page_token", "%s is not a next_page_token", grant.Quote(token))
 		}
 	}
-	if request.GetSubject() != "" {
-		failure = grant.ValidateSubject("subject", request.GetSubject())
+	return after, validateFilters(request.GetSubject(), request.GetResource())
+}
+
+// validateFilters accepts empty values, which match everything.
+func validateFilters(subject, resource string) (failure *apierror.Error) {
+	if subject != "" {
+		failure = grant.ValidateSubject("subject", subject)
 	}
-	if request.GetResource() != "" {
-		failure = cmp.Or(failure, grant.ValidateResourcePattern("resource", request.GetResource()))
+	if resource != "" {
+		failure = cmp.Or(failure, grant.ValidateResourcePattern("resource", resource))
 	}
-	return after, failure
+	return failure
 }
 
 func (r *Reader) authorizeFilter(caller *wire.Caller, request *pb.ListGrantsRequest) (grantFilter, *apierror.Error) {
@@ -141,9 +150,20 @@ func (r *Reader) walkAllGrants(after grant.ID) iter.Seq[storedGrant] {
 	}
 }
 
-// walkListing merges the buckets above ended.
 func (r *Reader) walkListing(l listing, ended bucket, after grant.ID) iter.Seq[storedGrant] {
 	return func(yield func(storedGrant) bool) {
+		for id := range r.walkListedIDs(l, ended, after) {
+			g := storedGrant{id, &wire.StoredGrant{}}
+			if r.get(newGrantKey(id), g.StoredGrant) && !yield(g) {
+				return
+			}
+		}
+	}
+}
+
+// walkListedIDs merges the buckets above ended.
+func (r *Reader) walkListedIDs(l listing, ended bucket, after grant.ID) iter.Seq[grant.ID] {
+	return func(yield func(grant.ID) bool) {
 		buckets := r.listBuckets(ended)
 		for {
 			var ids []grant.ID
@@ -152,8 +172,7 @@ func (r *Reader) walkListing(l listing, ended bucket, after grant.ID) iter.Seq[s
 			}
 			slices.SortFunc(ids, grant.ID.Compare)
 			for _, after = range ids[:min(len(ids), mergeLength)] {
-				g := storedGrant{after, &wire.StoredGrant{}}
-				if r.get(newGrantKey(after), g.StoredGrant) && !yield(g) {
+				if !yield(after) {
 					return
 				}
 			}

@@ -57,6 +57,10 @@ type Summary struct {
 	// accessChangedIndex is the index of the last change to Access.
 	accessChangedIndex uint64
 	dataLoss           dataLoss
+	entitlements       entitlementSet
+	audit              auditChain
+	// historyID is part of the hash of the first cold start, or of the last one that lost data.
+	historyID uint64
 }
 
 // Machine applies log entries to a store. Apply belongs to one goroutine; the
@@ -109,6 +113,8 @@ func (s *Summary) encodeProgress() *wire.StoredProgress {
 		SuspensionChangedIndex: s.dataLoss.suspensionChangedIndex,
 		DataLossUnixNanos:      int64(s.dataLoss.latestTime),
 		DataLossTimePending:    s.dataLoss.timePending,
+		Audit:                  s.audit.encode(),
+		HistoryId:              s.historyID,
 	}
 }
 
@@ -128,6 +134,9 @@ func (v *view) loadSummary() *Summary {
 		Access:             v.loadAccess(),
 		GrantsSuspended:    progress.SuspendedBeforeIndex != 0,
 		accessChangedIndex: progress.AccessChangedIndex,
+		entitlements:       v.loadEntitlements(),
+		audit:              decodeAuditChain(progress.Audit),
+		historyID:          progress.HistoryId,
 		dataLoss: dataLoss{
 			suspendedBeforeIndex:   progress.SuspendedBeforeIndex,
 			suspensionChangedIndex: progress.SuspensionChangedIndex,

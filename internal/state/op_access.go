@@ -17,7 +17,18 @@ func validateRoleRequest(request *pb.RoleRequest) *apierror.Error {
 	if _, isKnown := parseRole(request.GetRole()); !isKnown {
 		return apierror.NewInvalid("role", "%s is not one of %s", grant.Quote(request.GetRole()), strings.Join(roleNames, ", "))
 	}
-	return grant.ValidateSubject("subject", request.GetSubject())
+	switch {
+	case request.GetGroup() == "":
+		return grant.ValidateSubject("subject", request.GetSubject())
+	case request.GetSubject() != "":
+		return apierror.NewInvalid("group", "cannot be combined with subject")
+	default:
+		return grant.ValidateSubject("group", request.GetGroup())
+	}
+}
+
+func getRoleHolder(request *pb.RoleRequest) principal {
+	return principal{name: cmp.Or(request.GetGroup(), request.GetSubject()), isGroup: request.GetGroup() != ""}
 }
 
 type addRoleOperation struct{ *pb.RoleRequest }
@@ -29,7 +40,7 @@ func (o addRoleOperation) execute(e *execution) *apierror.Error {
 		return refusal
 	}
 	role, _ := parseRole(o.Role)
-	e.addRole(o.Subject, role)
+	e.addRole(getRoleHolder(o.RoleRequest), role)
 	return nil
 }
 
@@ -42,10 +53,10 @@ func (o removeRoleOperation) execute(e *execution) *apierror.Error {
 		return refusal
 	}
 	role, _ := parseRole(o.Role)
-	if role == RoleAdmin && e.summary.Access.isLastAdmin(o.Subject) {
-		return apierror.NewForField(apierror.FailedPrecondition, "subject", "%s is the last admin; add another one first", grant.Quote(o.Subject))
+	if refusal := e.summary.Access.checkNotLastAdmin(o.Subject); refusal != nil && role == RoleAdmin {
+		return refusal
 	}
-	e.removeRole(o.Subject, role)
+	e.removeRole(getRoleHolder(o.RoleRequest), role)
 	return nil
 }
 

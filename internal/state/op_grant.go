@@ -64,16 +64,28 @@ func (e *execution) createGrant(request grantRequest, parent grant.ID, period va
 	e.outcome.Position = uint32(e.position)
 	e.outcome.NotBeforeOffsetNanos = int64(period.notBefore.Sub(floor))
 	e.outcome.ExpiresAtOffsetNanos = int64(period.expiresAt.Sub(floor))
-	created := newStoredGrant(request, parent, e.outcome, e.id, e.caller.GetSubject())
+	e.storeGrant(newStoredGrant(request, parent, e.outcome, e.id, e.caller.GetSubject()))
+}
 
+func (e *execution) storeGrant(created storedGrant) {
 	e.put(newGrantKey(created.id), created.StoredGrant)
-	b := chooseBucket(floor, period.expiresAt)
+	e.change = created.toChange(pb.Change_GRANT_CREATED)
+	expiresAt := created.getValidity().expiresAt
+	b := chooseBucket(e.summary.Floor, expiresAt)
 	e.putKey(newListingKey(b, newListing(listingBySubject, created.Subject), created.id))
 	e.putKey(newListingKey(b, newListing(listingByResource, created.Resource), created.id))
-	if !parent.IsZero() {
-		e.putKey(newListingKey(b, newListing(listingByParent, parent.String()), created.id))
+	if parent := e.change.ParentGrantId; parent != "" {
+		e.putKey(newListingKey(b, newListing(listingByParent, parent), created.id))
 	}
+	e.putKey(newExpiryKey(expiresAt, created.id))
 	e.index.Add(created.toRecord())
+}
+
+func (e *execution) checkNotSuspended(subject string) *apierror.Error {
+	if e.summary.Access.isSuspended(subject) {
+		return apierror.NewForField(apierror.FailedPrecondition, "subject", "%s is suspended and cannot receive a grant", grant.Quote(subject))
+	}
+	return nil
 }
 
 type grantOperation struct{ *pb.GrantRequest }
@@ -89,7 +101,7 @@ func (o grantOperation) validate() *apierror.Error {
 }
 
 func (o grantOperation) execute(e *execution) *apierror.Error {
-	if refusal := e.summary.Access.requireRole(e.caller, RoleAdmin, "issue a root grant"); refusal != nil {
+	if refusal := cmp.Or(e.summary.Access.requireRole(e.caller, RoleAdmin, "issue a root grant"), e.checkNotSuspended(o.Subject)); refusal != nil {
 		return refusal
 	}
 	period, refusal := resolveValidity(o, validity{notBefore: e.summary.Floor}, e.summary.Floor)
@@ -121,7 +133,7 @@ func (o delegateOperation) execute(e *execution) *apierror.Error {
 	if refusal != nil {
 		return refusal
 	}
-	if refusal := cmp.Or(e.checkParentActive(parent), o.checkScope(parent)); refusal != nil {
+	if refusal := cmp.Or(e.checkParentActive(parent), o.checkScope(parent), e.checkNotSuspended(o.Subject)); refusal != nil {
 		return refusal
 	}
 	period, refusal := o.resolveValidityWithin(parent.getValidity(), e.summary.Floor)

@@ -25,12 +25,18 @@ func (o revokeOperation) execute(e *execution) *apierror.Error {
 	if refusal != nil {
 		return refusal
 	}
+	e.revokeGrant(target)
+	return nil
+}
+
+func (e *execution) revokeGrant(target storedGrant) {
+	e.change = target.toChange(pb.Change_GRANT_REVOKED)
+	e.change.Cascades = target.DelegationDepth > 0
 	if e.getRevokedIndex(target.id) == 0 {
 		target.RevokedIndex = e.summary.Index
 		e.put(newGrantKey(target.id), target.StoredGrant)
 		e.index.Revoke(target.id, e.summary.Index)
 	}
-	return nil
 }
 
 type revokeSubjectOperation struct{ *pb.RevokeSubjectRequest }
@@ -47,6 +53,7 @@ func (o revokeSubjectOperation) execute(e *execution) *apierror.Error {
 		}
 	}
 	e.markRevokedSubject(o.Subject)
+	e.change.Kind, e.change.Cascades = pb.Change_SUBJECT_REVOKED, true
 	through := e.newGrantID()
 	key := newSubjectRevocationKey(getLastEndedBucket(e.summary.Floor), through)
 	e.put(key, &wire.StoredSubjectRevocation{Subject: o.Subject, Index: e.summary.Index})

@@ -81,7 +81,7 @@ func TestRevokeOfManyDescendantsStoresOneMark(t *testing.T) {
 	f.machine.store = counter
 	f.expectWrite("alice", f.newRevoke(root), succeeded)
 	requireEqual(t, "reads (the grant)", counter.readCount, 1)
-	requireEqual(t, "changes (grant, outcome, progress)", counter.changeCount, 3)
+	requireEqual(t, "changes (grant, outcome, audit record, progress)", counter.changeCount, 4)
 	for number := range childCount * grandchildCount {
 		requireEqual(t, "reason", f.decideCheck(fmt.Sprint(number), "docs/a").Reason, pb.Reason_REVOKED)
 	}

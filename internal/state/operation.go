@@ -11,8 +11,8 @@ import (
 // maxReasonBytes bounds the free text that a write may carry.
 const maxReasonBytes = 1024
 
-// operation is one kind of write. Authentication, operation IDs, the clock and
-// the recording of outcomes are handled by execution.applyWrite, so a new kind
+// operation is one kind of write. Authentication, operation IDs, the clock,
+// outcomes and the audit log are handled by execution.applyWrite, so a new kind
 // needs only these methods and a case in newOperation.
 type operation interface {
 	GetOperationId() string
@@ -65,6 +65,24 @@ func newOperation(write *pb.Write) (operation, operationClass) {
 		return putNodeOperation{request.PutNode}, classRepair
 	case *pb.Write_RemoveNode:
 		return removeNodeOperation{request.RemoveNode}, classRepair
+	case *pb.Write_SuspendSubject:
+		return suspendSubjectOperation{suspensionOperation{request.SuspendSubject}}, classRevocation
+	case *pb.Write_ReinstateSubject:
+		return reinstateSubjectOperation{suspensionOperation{request.ReinstateSubject}}, classTimed
+	case *pb.Write_CreateEntitlement:
+		return createEntitlementOperation{request.CreateEntitlement}, classTimed
+	case *pb.Write_RevokeEntitlement:
+		return revokeEntitlementOperation{request.RevokeEntitlement}, classRevocation
+	case *pb.Write_RequestAccess:
+		return requestAccessOperation{request.RequestAccess}, classTimed
+	case *pb.Write_ApproveRequest:
+		return approveRequestOperation{reviewOperation{request.ApproveRequest}}, classTimed
+	case *pb.Write_DenyRequest:
+		return denyRequestOperation{reviewOperation{request.DenyRequest}}, classRevocation
+	case *pb.Write_CancelRequest:
+		return cancelRequestOperation{reviewOperation{request.CancelRequest}}, classRevocation
+	case *pb.Write_SetAuditRetention:
+		return setAuditRetentionOperation{request.SetAuditRetention}, classTimed
 	default:
 		return nil, classTimed
 	}

@@ -58,7 +58,10 @@ func (e *execution) newResult(write *pb.Write, outcome *wire.StoredOutcome) *pb.
 	if outcome.Error != nil {
 		return &pb.WriteResult{Error: outcome.Error}
 	}
-	result := &pb.WriteResult{Index: outcome.Index, TimeFloor: clock.Time(outcome.FloorUnixNanos).ToProto()}
+	result := &pb.WriteResult{
+		Index: outcome.Index, TimeFloor: clock.Time(outcome.FloorUnixNanos).ToProto(),
+		Grant: outcome.Result.GetGrant(), Entitlement: outcome.Result.GetEntitlement(), Request: outcome.Result.GetRequest(),
+	}
 	op, _ := newOperation(write)
 	if described, isDescriber := op.(describer); isDescriber {
 		described.describeResult(result, outcome, e.id, e.caller.GetSubject())

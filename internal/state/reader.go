@@ -6,6 +6,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/clock"
 	"polaris.example/grantd/internal/kv"
 	"polaris.example/grantd/internal/wire"
 )
@@ -84,7 +85,7 @@ func (r *Reader) GetGrant(caller *wire.Caller, request *pb.GetGrantRequest) (*pb
 	return &pb.GetGrantResponse{Grant: found.toProto(revokedIndex), Index: r.changedIndex}, nil
 }
 
-// ListRoles returns role bindings sorted by subject and role. Anyone may list their own.
+// ListRoles returns role bindings sorted by subject and role, and then those of groups. Anyone may list their own.
 func (r *Reader) ListRoles(caller *wire.Caller, request *pb.ListRolesRequest) (*pb.ListRolesResponse, error) {
 	access := r.summary.Access
 	if request.GetSubject() != caller.GetSubject() {
@@ -92,19 +93,42 @@ func (r *Reader) ListRoles(caller *wire.Caller, request *pb.ListRolesRequest) (*
 			return nil, r.finishQuery(0, refusal)
 		}
 	}
-	subjects := []string{request.GetSubject()}
+	subjects, groups := []string{request.GetSubject()}, []string(nil)
 	if request.GetSubject() == "" {
-		subjects = slices.Sorted(maps.Keys(access.rolesBySubject))
+		subjects, groups = slices.Sorted(maps.Keys(access.rolesBySubject)), slices.Sorted(maps.Keys(access.rolesByGroup))
 	}
 	response := &pb.ListRolesResponse{}
 	for _, subject := range subjects {
-		for role, name := range roleNames {
-			if access.rolesBySubject[subject].contains(Role(role)) {
-				response.Bindings = append(response.Bindings, &pb.RoleBinding{Subject: subject, Role: name})
-			}
+		for _, name := range access.rolesBySubject[subject].listNames() {
+			response.Bindings = append(response.Bindings, &pb.RoleBinding{Subject: subject, Role: name})
+		}
+	}
+	for _, group := range groups {
+		for _, name := range access.rolesByGroup[group].listNames() {
+			response.Bindings = append(response.Bindings, &pb.RoleBinding{Group: group, Role: name})
 		}
 	}
 	return response, r.finishQuery(0, nil)
+}
+
+// WhoAmI describes caller.
+func (r *Reader) WhoAmI(caller *wire.Caller, _ *pb.WhoAmIRequest) (*pb.WhoAmIResponse, error) {
+	roles := r.summary.Access.rolesBySubject[caller.GetSubject()]
+	for _, group := range caller.GetGroups() {
+		roles |= r.summary.Access.rolesByGroup[group]
+	}
+	return &pb.WhoAmIResponse{
+		Subject: caller.GetSubject(), Groups: caller.GetGroups(), Roles: roles.listNames(), CertificateSerial: caller.GetCertificateSerial(),
+		CredentialExpiresAt: clock.Time(caller.GetNotAfterUnixNanos()).ToProto(), TimeFloor: r.summary.Floor.ToProto(),
+	}, r.finishQuery(0, nil)
+}
+
+// ListSuspendedSubjects returns the suspended subjects in lexical order.
+func (r *Reader) ListSuspendedSubjects(caller *wire.Caller, _ *pb.ListSuspendedSubjectsRequest) (*pb.ListSuspendedSubjectsResponse, error) {
+	if err := r.finishQuery(0, r.summary.Access.requireRole(caller, RoleAuditor, "list suspended subjects")); err != nil {
+		return nil, err
+	}
+	return &pb.ListSuspendedSubjectsResponse{Subjects: slices.Sorted(maps.Keys(r.summary.Access.suspendedSubjects))}, nil
 }
 
 // ListRevokedCertificates returns the revoked serial numbers in lexical order.

@@ -29,6 +29,9 @@ type reclaimer struct {
 	// deletedOutcomesEnd is the end of the last range delete. Starting the next
 	// one there keeps range tombstones from overlapping.
 	deletedOutcomesEnd operationID
+	// Likewise for expiries and audit records. deletedAuditOffset is the chain's minOffset at that time.
+	deletedExpiriesEnd                  clock.Time
+	deletedAuditEnd, deletedAuditOffset uint64
 	// cursor is the next listing key of a partly processed bucket, or nil.
 	cursor []byte
 }
@@ -38,10 +41,19 @@ func (r *reclaimer) reclaim(t *transaction, budget int) {
 	floor := t.summary.Floor
 	t.index.Reclaim(floor, budget)
 	t.recentIDs.advance(floor)
+	// A bulk load can write the whole retention between two sweeps.
+	if chain := t.summary.audit; chain.minOffset > r.deletedAuditOffset+chain.maxBytes/8 {
+		r.deleteAuditRecords(t)
+	}
 	if floor < r.nextSweep {
 		return
 	}
 	r.deleteOutcomes(t)
+	if end := getReclaimTime(floor); end >= r.deletedExpiriesEnd.Add(sweepPeriod) {
+		t.batch.DeleteRange(newExpiryKey(r.deletedExpiriesEnd, grant.ID{}), newExpiryKey(end, grant.ID{}))
+		r.deletedExpiriesEnd = end
+		r.deleteAuditRecords(t)
+	}
 	reclaimable := getLastEndedBucket(getReclaimTime(floor))
 	if !r.deleteGrants(t, reclaimable, budget) && !t.reviewSubjectRevocation(reclaimable) {
 		t.deleteImportKeys()
@@ -58,7 +70,24 @@ func (r *reclaimer) deleteOutcomes(t *transaction) {
 	}
 }
 
-// deleteGrants deletes up to budget grants of the oldest bucket, and the bucket
+func (r *reclaimer) deleteAuditRecords(t *transaction) {
+	r.deletedAuditOffset = t.summary.audit.minOffset
+	if end := t.findAuditSequence(0); end > max(r.deletedAuditEnd, 1) {
+		t.batch.DeleteRange(newAuditPrefix(r.deletedAuditEnd), newAuditPrefix(end))
+		r.deletedAuditEnd = end
+	}
+}
+
+// deleteRequest also deletes its requester's list of pending requests, if none is pending.
+func (t *transaction) deleteRequest(id grant.ID) {
+	var stored wire.StoredRequest
+	if t.get(newRequestKey(id), &stored) && len(t.listPendingRequests(stored.GetRequest().GetRequester())) == 0 {
+		t.deleteKey(newPendingRequestsKey(stored.GetRequest().GetRequester()))
+	}
+	t.deleteKey(newRequestKey(id))
+}
+
+// deleteGrants deletes up to budget grants and requests of the oldest bucket, and the bucket
 // after its last grant. It returns false if no bucket is reclaimable.
 func (r *reclaimer) deleteGrants(t *transaction, reclaimable bucket, budget int) bool {
 	oldest, found := t.findBucket(0)
@@ -66,20 +95,23 @@ func (r *reclaimer) deleteGrants(t *transaction, reclaimable bucket, budget int)
 		return false
 	}
 	bucketPrefix := newBucketPrefix(prefixListing, oldest)
-	// Each grant has exactly one entry by subject.
-	subjectPrefix := append(slices.Clone(bucketPrefix), byte(listingBySubject))
-	lower := r.cursor
+	// Each grant has exactly one entry by subject, and each request one by requester.
+	lower, upper := r.cursor, append(slices.Clone(bucketPrefix), byte(listingByRequester)+1)
 	if lower == nil {
-		lower = subjectPrefix
+		lower = append(slices.Clone(bucketPrefix), byte(listingBySubject))
 	}
 	r.cursor = nil
-	t.scan(lower, getPrefixEnd(subjectPrefix), func(key, _ []byte) bool {
+	t.scan(lower, upper, func(key, _ []byte) bool {
 		if budget == 0 {
 			r.cursor = slices.Clone(key)
 			return false
 		}
 		budget--
-		t.deleteKey(newGrantKey(parseTrailingID(key)))
+		if listingKind(key[len(bucketPrefix)]) == listingBySubject {
+			t.deleteKey(newGrantKey(parseTrailingID(key)))
+		} else {
+			t.deleteRequest(parseTrailingID(key))
+		}
 		return true
 	})
 	if r.cursor == nil {

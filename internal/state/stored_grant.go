@@ -20,17 +20,43 @@ func (g storedGrant) getValidity() validity {
 	return validity{notBefore: clock.Time(g.NotBeforeUnixNanos), expiresAt: clock.Time(g.ExpiresAtUnixNanos)}
 }
 
-func (g storedGrant) getParentID() grant.ID {
-	if len(g.ParentKey) != grant.KeyLength {
+// parseOptionalID returns the zero ID for an empty key.
+func parseOptionalID(key []byte) grant.ID {
+	if len(key) != grant.KeyLength {
 		return grant.ID{}
 	}
-	return grant.IDFromKey(g.ParentKey)
+	return grant.IDFromKey(key)
+}
+
+// getParentID returns the grant that g was delegated from. An entitlement's anchor does not count.
+func (g storedGrant) getParentID() grant.ID {
+	if len(g.RequestKey) > 0 {
+		return grant.ID{}
+	}
+	return parseOptionalID(g.ParentKey)
+}
+
+// getOrigin returns empty strings unless g came from an access request.
+func (g storedGrant) getOrigin() (entitlementID, requestID string) {
+	if len(g.RequestKey) == 0 {
+		return "", ""
+	}
+	return entitlementIDKind.formatID(parseOptionalID(g.ParentKey)), requestIDKind.formatID(parseOptionalID(g.RequestKey))
+}
+
+func (g storedGrant) toChange(kind pb.Change_Kind) *pb.Change {
+	change := &pb.Change{
+		Kind: kind, Subject: g.Subject, Resource: g.Resource, Actions: g.Actions, GrantId: g.id.String(),
+		ParentGrantId: g.getParentID().String(), ExpiresAt: g.getValidity().expiresAt.ToProto(), BreakGlass: g.BreakGlass,
+	}
+	change.EntitlementId, change.RequestId = g.getOrigin()
+	return change
 }
 
 func (g storedGrant) toRecord() grant.Record {
 	return grant.Record{
 		ID:           g.id,
-		Parent:       g.getParentID(),
+		Parent:       parseOptionalID(g.ParentKey),
 		Subject:      g.Subject,
 		Resource:     g.Resource,
 		Actions:      g.Actions,
@@ -42,6 +68,7 @@ func (g storedGrant) toRecord() grant.Record {
 
 // toProto takes the index that revoked the grant, its subject or an ancestor.
 func (g storedGrant) toProto(revokedIndex uint64) *pb.Grant {
+	entitlementID, requestID := g.getOrigin()
 	return &pb.Grant{
 		GrantId:         g.id.String(),
 		Subject:         g.Subject,
@@ -55,6 +82,8 @@ func (g storedGrant) toProto(revokedIndex uint64) *pb.Grant {
 		Reason:          g.Reason,
 		CreatedIndex:    g.id.GetIndex(),
 		RevokedIndex:    revokedIndex,
+		EntitlementId:   entitlementID,
+		RequestId:       requestID,
 	}
 }
 
@@ -73,8 +102,9 @@ func (v *view) findGrant(id grant.ID) (storedGrant, bool) {
 	return result, exists
 }
 
+// isRetained is false for an entitlement's anchor, which the API never shows.
 func (v *view) isRetained(g storedGrant) bool {
-	return g.getValidity().expiresAt > v.summary.Floor.Add(-grant.RetryWindow)
+	return g.Subject != anchorSubject && g.getValidity().expiresAt > v.summary.Floor.Add(-grant.RetryWindow)
 }
 
 func (v *view) getRevokedIndex(id grant.ID) uint64 {

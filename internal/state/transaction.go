@@ -15,8 +15,8 @@ type transaction struct {
 	batch     kv.Batch
 	changes   []change
 	recentIDs *recentIDFilter
-	// ownsAccess is true once summary.Access is a copy that may be modified.
-	ownsAccess bool
+	// Each is true once that part of summary is a copy that may be modified.
+	ownsAccess, ownsEntitlements bool
 }
 
 // change sets or deletes one key.

@@ -1,0 +1,64 @@
+// Package audit defines the audit log outside the cluster: the hash of a record,
+// the JSON Lines export and its offline verification. It also has the decision
+// log, which is local to one replica and not part of the chain.
+//
+// The chain has no secret. It shows that an export is complete and unchanged up
+// to a hash that the verifier trusts, such as one read from the cluster. Witness
+// signatures show that the recorded times were attested; they do not cover the writes.
+package audit
+
+import (
+	"crypto/sha256"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/wire"
+)
+
+// hashField is the number of AuditRecord.hash, the record's last field.
+const hashField protowire.Number = 15
+
+// SealRecord sets record.Hash and returns the record's encoding. A record has no
+// map fields, so the encoding is the same on every replica.
+func SealRecord(record *pb.AuditRecord) ([]byte, error) {
+	record.Hash = nil
+	size := record.SizeVT()
+	encoded := make([]byte, size, size+protowire.SizeTag(hashField)+protowire.SizeBytes(sha256.Size))
+	if _, err := record.MarshalToSizedBufferVT(encoded); err != nil {
+		return nil, err
+	}
+	hash := sha256.Sum256(encoded)
+	record.Hash = hash[:]
+	return protowire.AppendBytes(protowire.AppendTag(encoded, hashField, protowire.BytesType), record.Hash), nil
+}
+
+// NewEvidence returns the exported form of evidence.
+func NewEvidence(evidence *wire.Evidence) *pb.ClockEvidence {
+	o := evidence.GetObservation()
+	return &pb.ClockEvidence{
+		ClusterId: o.GetClusterId(), Node: o.GetNode(), BootId: o.GetBootId(), Sequence: o.GetSequence(), Nonce: o.GetNonce(),
+		EarliestUnixNanos: o.GetEarliestUnixNanos(), LatestUnixNanos: o.GetLatestUnixNanos(), CounterNanos: o.GetCounterNanos(),
+		Signature: o.GetSignature(), MinAgeNanos: evidence.GetMinAgeNanos(), MaxAgeNanos: evidence.GetMaxAgeNanos(),
+	}
+}
+
+func toObservation(e *pb.ClockEvidence) *wire.Observation {
+	return &wire.Observation{
+		ClusterId: e.GetClusterId(), Node: e.GetNode(), BootId: e.GetBootId(), Sequence: e.GetSequence(), Nonce: e.GetNonce(),
+		EarliestUnixNanos: e.GetEarliestUnixNanos(), LatestUnixNanos: e.GetLatestUnixNanos(), CounterNanos: e.GetCounterNanos(),
+	}
+}
+
+// DescribeWrite returns the name of write's operation, and its reason or justification.
+func DescribeWrite(write *pb.Write) (operation, reason string) {
+	message := write.ProtoReflect()
+	field := message.WhichOneof(message.Descriptor().Oneofs().Get(0))
+	if field == nil {
+		return "", ""
+	}
+	if request, hasReason := message.Get(field).Message().Interface().(interface{ GetReason() string }); hasReason {
+		return field.TextName(), request.GetReason()
+	}
+	return field.TextName(), write.GetRequestAccess().GetJustification()
+}

@@ -1,0 +1,156 @@
+package audit
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/clock"
+)
+
+// Verifier checks consecutive records. The zero value checks only the hash chain.
+type Verifier struct {
+	// WitnessKeys, unless empty, has every accepted public key by node name, and
+	// enables the verification of clock evidence.
+	WitnessKeys map[string][][]byte
+
+	report Report
+	last   *pb.AuditRecord
+	// verified has the last verified observation of each node, which later records often repeat.
+	verified map[string][]byte
+}
+
+// Report summarizes the records that a Verifier has accepted.
+type Report struct {
+	FirstSequence, LastSequence uint64
+	// PreviousHash links the first record to an earlier export.
+	PreviousHash, LastHash                  []byte
+	RecordCount, EventCount, SignatureCount int
+	// ClocklessRecordCount counts the records of entries that had no clock evidence.
+	ClocklessRecordCount int
+	DataLossCount        int
+}
+
+// GetReport returns the summary so far.
+func (v *Verifier) GetReport() Report { return v.report }
+
+// VerifyExport adds every record in reader. An error names the line.
+func (v *Verifier) VerifyExport(reader io.Reader) error {
+	decoder := NewDecoder(reader)
+	for {
+		record, err := decoder.Decode()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if err := v.AddRecord(record); err != nil {
+			return fmt.Errorf("line %d: %w", decoder.GetLineNumber(), err)
+		}
+	}
+}
+
+// AddRecord accepts record if it is intact and follows the previous one.
+func (v *Verifier) AddRecord(record *pb.AuditRecord) error {
+	for _, verify := range []func(*pb.AuditRecord) error{verifyHash, v.verifyLink, v.verifyEvidence} {
+		if err := verify(record); err != nil {
+			return fmt.Errorf("record %d %w", record.GetSequence(), err)
+		}
+	}
+	r := &v.report
+	if v.last == nil {
+		r.FirstSequence, r.PreviousHash = record.GetSequence(), record.GetPreviousHash()
+	}
+	v.last, r.LastSequence, r.LastHash = record, record.GetSequence(), record.GetHash()
+	r.RecordCount++
+	for _, call := range record.GetCalls() {
+		r.EventCount += len(call.GetEvents())
+	}
+	if record.GetInterval() == nil {
+		r.ClocklessRecordCount++
+	}
+	if record.GetColdStart().GetDataLoss() {
+		r.DataLossCount++
+	}
+	return nil
+}
+
+func verifyHash(record *pb.AuditRecord) error {
+	stated := record.GetHash()
+	_, err := SealRecord(record)
+	computed := record.GetHash()
+	record.Hash = stated
+	if err == nil && !bytes.Equal(stated, computed) {
+		err = fmt.Errorf("was modified: its content has the hash %x, and it states %x", computed, stated)
+	}
+	return err
+}
+
+func (v *Verifier) verifyLink(record *pb.AuditRecord) error {
+	last := v.last
+	switch {
+	case last == nil:
+		return nil
+	case record.GetSequence() > last.GetSequence()+1:
+		return fmt.Errorf("follows record %d: the records between them are missing or out of order", last.GetSequence())
+	case record.GetSequence() <= last.GetSequence():
+		return fmt.Errorf("follows record %d: it is repeated or out of order", last.GetSequence())
+	case !bytes.Equal(record.GetPreviousHash(), last.GetHash()):
+		return fmt.Errorf("has the previous_hash %x, expected %x: the record before it was replaced, or the cluster lost data between them",
+			record.GetPreviousHash(), last.GetHash())
+	case record.GetIndex() <= last.GetIndex():
+		return fmt.Errorf("has the index %d, expected more than %d", record.GetIndex(), last.GetIndex())
+	case clock.FromProto(record.GetTimeFloor()) < clock.FromProto(last.GetTimeFloor()):
+		return fmt.Errorf("has the time_floor %s, expected at least %s", clock.FromProto(record.GetTimeFloor()), clock.FromProto(last.GetTimeFloor()))
+	}
+	return nil
+}
+
+// verifyEvidence requires that every observation is signed and was live, and that
+// one of them overlaps the interval. The others may come from faulty witnesses.
+func (v *Verifier) verifyEvidence(record *pb.AuditRecord) error {
+	if len(v.WitnessKeys) == 0 || record.GetInterval() == nil && len(record.GetEvidence()) == 0 {
+		return nil
+	}
+	earliest, latest := clock.FromProto(record.GetInterval().GetEarliest()), clock.FromProto(record.GetInterval().GetLatest())
+	if floor := clock.FromProto(record.GetTimeFloor()); floor != earliest {
+		return fmt.Errorf("has the time_floor %s, expected the start of its interval, %s", floor, earliest)
+	}
+	isSupported := false
+	for _, evidence := range record.GetEvidence() {
+		if err := v.verifySignature(evidence); err != nil {
+			return err
+		}
+		minAge, maxAge := time.Duration(evidence.GetMinAgeNanos()), time.Duration(evidence.GetMaxAgeNanos())
+		if minAge < 0 || maxAge < minAge || maxAge >= clock.EvidenceLifetime {
+			return fmt.Errorf("has evidence of node %q with an age of %s to %s, expected less than %s", evidence.GetNode(), minAge, maxAge, clock.EvidenceLifetime)
+		}
+		isSupported = isSupported ||
+			clock.Time(evidence.GetEarliestUnixNanos()).Add(minAge) <= latest && earliest <= clock.Time(evidence.GetLatestUnixNanos()).Add(maxAge)
+	}
+	if !isSupported {
+		return fmt.Errorf("has the interval %s to %s, which none of its evidence overlaps", earliest, latest)
+	}
+	return nil
+}
+
+func (v *Verifier) verifySignature(evidence *pb.ClockEvidence) error {
+	node, message := evidence.GetNode(), clock.EncodeSignedFields(toObservation(evidence))
+	signed := slices.Concat(message, evidence.GetSignature())
+	if !bytes.Equal(v.verified[node], signed) {
+		keys := v.WitnessKeys[node]
+		if !slices.ContainsFunc(keys, func(key []byte) bool { return clock.VerifyEd25519(key, message, evidence.GetSignature()) }) {
+			return fmt.Errorf("has evidence of node %q that none of its %d given witness keys signed", node, len(keys))
+		}
+		if v.verified == nil {
+			v.verified = map[string][]byte{}
+		}
+		v.verified[node] = signed
+	}
+	v.report.SignatureCount++
+	return nil
+}

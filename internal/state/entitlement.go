@@ -1,0 +1,137 @@
+package state
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/grant"
+	"polaris.example/grantd/internal/wire"
+)
+
+// anchorSubject holds the anchors. An anchor is a stored grant without actions
+// that has an entitlement's ID and is the parent of the entitlement's grants, so
+// that one revocation mark ends them all. No valid subject has a control character.
+const anchorSubject = "\x00entitlement"
+
+// idKind is the prefix that distinguishes the text of an entitlement's or a
+// request's ID from that of a grant's. All three are positions in the log.
+type idKind string
+
+const (
+	grantIDKind       idKind = "g_"
+	entitlementIDKind idKind = "e_"
+	requestIDKind     idKind = "r_"
+)
+
+func (k idKind) formatID(id grant.ID) string {
+	return string(k) + strings.TrimPrefix(id.String(), string(grantIDKind))
+}
+
+func (k idKind) parseID(text string) (grant.ID, bool) {
+	digits, hasPrefix := strings.CutPrefix(strings.ToLower(text), string(k))
+	id, err := grant.ParseID(string(grantIDKind) + digits)
+	return id, hasPrefix && err == nil
+}
+
+// entitlement is one that is not revoked. It is immutable.
+type entitlement struct {
+	id grant.ID
+	*pb.Entitlement
+}
+
+// entitlementSet is immutable once it is part of a published Summary.
+type entitlementSet struct {
+	byID   map[grant.ID]entitlement
+	byName map[string]entitlement
+}
+
+func (s entitlementSet) addEntitlement(definition *pb.Entitlement) {
+	id, _ := entitlementIDKind.parseID(definition.GetEntitlementId())
+	s.byID[id], s.byName[definition.GetName()] = entitlement{id, definition}, entitlement{id, definition}
+}
+
+// findEntitlement takes an ID or a name.
+func (s entitlementSet) findEntitlement(reference string) (result entitlement, exists bool) {
+	if id, isID := entitlementIDKind.parseID(reference); isID {
+		result, exists = s.byID[id]
+	} else {
+		result, exists = s.byName[reference]
+	}
+	return result, exists
+}
+
+func (v *view) loadEntitlements() entitlementSet {
+	set := entitlementSet{byID: map[grant.ID]entitlement{}, byName: map[string]entitlement{}}
+	v.scanPrefix([]byte{prefixEntitlement}, func(key, value []byte) bool {
+		definition := &pb.Entitlement{}
+		isDecoded := v.decode(key, value, definition)
+		set.addEntitlement(definition)
+		return isDecoded
+	})
+	return set
+}
+
+// getMutableEntitlements copies the set at most once for each transaction.
+func (t *transaction) getMutableEntitlements() entitlementSet {
+	if shared := t.summary.entitlements; !t.ownsEntitlements {
+		t.summary.entitlements = entitlementSet{byID: maps.Clone(shared.byID), byName: maps.Clone(shared.byName)}
+		t.ownsEntitlements = true
+	}
+	return t.summary.entitlements
+}
+
+func includesCaller(principals *pb.Principals, caller *wire.Caller) bool {
+	return slices.Contains(principals.GetSubjects(), caller.GetSubject()) ||
+		slices.ContainsFunc(caller.GetGroups(), func(group string) bool {
+			_, found := slices.BinarySearch(principals.GetGroups(), group)
+			return found
+		})
+}
+
+// checkEntitlementActive refuses an entitlement whose revocation a data loss may have lost.
+func (v *view) checkEntitlementActive(source entitlement) *apierror.Error {
+	if v.summary.dataLoss.isSuspended(source.id) {
+		return apierror.New(apierror.FailedPrecondition, "entitlement %q is suspended after a data loss, until an admin accepts the grants", source.Name)
+	}
+	return nil
+}
+
+// ListEntitlements returns one page of entitlements, sorted by name.
+func (r *Reader) ListEntitlements(caller *wire.Caller, request *pb.ListEntitlementsRequest) (*pb.ListEntitlementsResponse, error) {
+	pageSize, refusal := resolvePageSize(request.GetPageSize())
+	if refusal != nil {
+		return nil, r.finishQuery(0, refusal)
+	}
+	var matches []*pb.Entitlement
+	for name, candidate := range r.summary.entitlements.byName {
+		if name > request.GetPageToken() && r.isInScope(caller, candidate, request.GetScope()) {
+			matches = append(matches, candidate.Entitlement)
+		}
+	}
+	slices.SortFunc(matches, func(a, b *pb.Entitlement) int { return strings.Compare(a.Name, b.Name) })
+
+	response, pageBytes := &pb.ListEntitlementsResponse{}, 0
+	for count, match := range matches {
+		if count == pageSize || pageBytes >= maxPageBytes {
+			response.NextPageToken = matches[count-1].Name
+			break
+		}
+		response.Entitlements = append(response.Entitlements, match)
+		pageBytes += match.SizeVT()
+	}
+	return response, r.finishQuery(r.summary.Index, nil)
+}
+
+func (r *Reader) isInScope(caller *wire.Caller, candidate entitlement, scope pb.ListEntitlementsRequest_Scope) bool {
+	switch scope {
+	case pb.ListEntitlementsRequest_REQUESTABLE:
+		return includesCaller(candidate.Requesters, caller)
+	case pb.ListEntitlementsRequest_APPROVABLE:
+		return includesCaller(candidate.Approvers, caller)
+	default:
+		return r.isAuditor(caller) || includesCaller(candidate.Requesters, caller) || includesCaller(candidate.Approvers, caller)
+	}
+}

@@ -1,0 +1,265 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/clock"
+	"polaris.example/grantd/internal/grant"
+	"polaris.example/grantd/internal/wire"
+)
+
+// maxPendingRequestCount applies to each subject. It bounds the approval queue
+// that one subject can fill, and the work of a suspension.
+const maxPendingRequestCount = 16
+
+type requestAccessOperation struct{ *pb.RequestAccessRequest }
+
+func (o requestAccessOperation) validate() *apierror.Error {
+	failure := cmp.Or(
+		validateEntitlementReference(o.GetEntitlement()),
+		validateText("justification", o.GetJustification(), maxReasonBytes),
+		validateDuration("ttl", o.GetTtl(), 1, maxMaxTTL),
+	)
+	if strings.TrimSpace(o.GetJustification()) == "" {
+		failure = cmp.Or(failure, apierror.NewInvalid("justification", "is required"))
+	}
+	if o.GetResource() != "" {
+		failure = cmp.Or(failure, grant.ValidateResourcePattern("resource", o.GetResource()))
+	}
+	if len(o.GetActions()) > 0 {
+		failure = cmp.Or(failure, grant.ValidateActions("actions", o.GetActions()))
+	}
+	return failure
+}
+
+func (o requestAccessOperation) execute(e *execution) *apierror.Error {
+	source, exists := e.summary.entitlements.findEntitlement(o.Entitlement)
+	if !exists || !includesCaller(source.Requesters, e.caller) {
+		return apierror.NewForField(apierror.PermissionDenied, entitlementField,
+			"%q does not exist, or %s is not one of its requesters", o.Entitlement, grant.Quote(e.caller.GetSubject()))
+	}
+	q := o.newRequest(e, source)
+	e.change = q.toChange(pb.Change_KIND_UNSPECIFIED)
+	if refusal := cmp.Or(e.checkEntitlementActive(source), checkWithinEntitlement(q, source)); refusal != nil {
+		return refusal
+	}
+	if source.RequiredApprovals == 0 {
+		e.grantRequest(q, source)
+	} else if refusal := e.enqueueRequest(q, source); refusal != nil {
+		return refusal
+	}
+	e.putKey(newListingKey(q.getBucket(), newListing(listingByRequester, q.Requester), q.id))
+	e.finishRequestWrite(q)
+	return nil
+}
+
+func (o requestAccessOperation) newRequest(e *execution, source entitlement) storedRequest {
+	id, actions := e.newGrantID(), source.Actions
+	if len(o.Actions) > 0 {
+		actions = grant.CanonicalizeActions(o.Actions)
+	}
+	request := &pb.AccessRequest{
+		RequestId: requestIDKind.formatID(id), State: pb.AccessRequest_PENDING, EntitlementId: source.EntitlementId, EntitlementName: source.Name,
+		Requester: e.caller.GetSubject(), Resource: cmp.Or(o.Resource, source.Resource), Actions: actions, Ttl: cmp.Or(o.Ttl, source.MaxTtl),
+		Justification: o.Justification, BreakGlass: source.BreakGlass, RequiredApprovals: source.RequiredApprovals, CreatedAt: e.summary.Floor.ToProto(),
+	}
+	return storedRequest{id, request, &wire.StoredRequest{Request: request, RequesterSerial: e.caller.GetCertificateSerial()}}
+}
+
+// checkWithinEntitlement refuses a request for more than source allows. A request is never trimmed.
+func checkWithinEntitlement(q storedRequest, source entitlement) *apierror.Error {
+	switch {
+	case !grant.CoversResource(source.Resource, q.Resource):
+		return apierror.NewForField(apierror.PermissionDenied, "resource", "%s is not within the entitlement's %s", grant.Quote(q.Resource), grant.Quote(source.Resource))
+	case !grant.CoversActions(source.Actions, q.Actions):
+		return apierror.NewForField(apierror.PermissionDenied, "actions", "%s are not all among the entitlement's %s",
+			grant.Quote(strings.Join(q.Actions, ", ")), grant.Quote(strings.Join(source.Actions, ", ")))
+	case q.Ttl.AsDuration() > source.MaxTtl.AsDuration():
+		return apierror.NewForField(apierror.PermissionDenied, "ttl", "%s is more than the entitlement's max_ttl %s", q.Ttl.AsDuration(), source.MaxTtl.AsDuration())
+	}
+	return nil
+}
+
+// enqueueRequest makes a new request wait for approvals.
+func (e *execution) enqueueRequest(q storedRequest, source entitlement) *apierror.Error {
+	pending := e.listPendingRequests(q.Requester)
+	if len(pending) >= maxPendingRequestCount {
+		return apierror.NewForField(apierror.LimitExceeded, entitlementField,
+			"%s already has the limit of %d pending requests; cancel one", grant.Quote(q.Requester), maxPendingRequestCount)
+	}
+	var candidates wire.StoredPendingRequests
+	for _, request := range append(pending, q) {
+		candidates.RequestKeys = append(candidates.RequestKeys, request.id.AppendKey(nil))
+	}
+	e.put(newPendingRequestsKey(q.Requester), &candidates)
+	q.ApprovalDeadline = e.summary.Floor.Add(source.ApprovalTimeout.AsDuration()).ToProto()
+	e.putKey(newListingKey(q.getBucket(), pendingListing, q.id))
+	e.change.Kind = pb.Change_REQUEST_CREATED
+	return nil
+}
+
+// grantRequest creates the grant of q, which cannot be delegated. Its issuer is the caller.
+func (e *execution) grantRequest(q storedRequest, source entitlement) {
+	floor := e.summary.Floor
+	created := storedGrant{e.newGrantID(), &wire.StoredGrant{
+		Subject: q.Requester, Resource: q.Resource, Actions: q.Actions,
+		NotBeforeUnixNanos: int64(floor), ExpiresAtUnixNanos: int64(floor.Add(q.Ttl.AsDuration())),
+		ParentKey: source.id.AppendKey(nil), RequestKey: q.id.AppendKey(nil), BreakGlass: q.BreakGlass,
+		Issuer: e.caller.GetSubject(), Reason: q.Justification,
+	}}
+	e.storeGrant(created)
+	q.State, q.GrantId, q.ExpiresAt = pb.AccessRequest_ACTIVE, created.id.String(), created.getValidity().expiresAt.ToProto()
+	e.outcome.Result = &pb.WriteResult{Grant: created.toProto(0)}
+}
+
+// finishRequestWrite stores q and makes it part of the write's result.
+func (e *execution) finishRequestWrite(q storedRequest) {
+	e.put(newRequestKey(q.id), q.stored)
+	e.outcome.Result = &pb.WriteResult{Grant: e.outcome.Result.GetGrant(), Request: q.AccessRequest}
+}
+
+func (e *execution) newReview(reason string) *pb.Review {
+	return &pb.Review{Subject: e.caller.GetSubject(), Reason: reason, Time: e.summary.Floor.ToProto()}
+}
+
+// closeRequest ends a pending request in memory and takes it off the approval queue.
+func (e *execution) closeRequest(q storedRequest, state pb.AccessRequest_State, reason string) {
+	q.State, q.Closure = state, e.newReview(reason)
+	e.deleteKey(newListingKey(q.getBucket(), pendingListing, q.id))
+}
+
+// reviewOperation is what approving, denying and canceling have in common.
+type reviewOperation struct{ *pb.ReviewRequest }
+
+func (o reviewOperation) validate() *apierror.Error {
+	_, failure := parseRequestID(requestIDField, o.GetRequestId())
+	return failure
+}
+
+// findTarget returns the request if the caller may see it. A later refusal is audited with its details.
+func (o reviewOperation) findTarget(e *execution) (storedRequest, *apierror.Error) {
+	q, refusal := e.findVisibleRequest(e.caller, o.RequestId)
+	if refusal == nil {
+		e.change = q.toChange(pb.Change_KIND_UNSPECIFIED)
+	}
+	return q, refusal
+}
+
+func checkPending(q storedRequest) *apierror.Error {
+	if q.State != pb.AccessRequest_PENDING {
+		return apierror.NewForField(apierror.FailedPrecondition, requestIDField, "request %s is %s, expected PENDING", q.RequestId, q.State)
+	}
+	return nil
+}
+
+func (e *execution) requireApprover(q storedRequest) *apierror.Error {
+	if !e.isApprover(e.caller, q) {
+		return apierror.New(apierror.PermissionDenied, "%s is not an approver of entitlement %q", grant.Quote(e.caller.GetSubject()), q.EntitlementName)
+	}
+	return nil
+}
+
+type approveRequestOperation struct{ reviewOperation }
+
+func (o approveRequestOperation) execute(e *execution) *apierror.Error {
+	q, refusal := o.findTarget(e)
+	if refusal != nil {
+		return refusal
+	}
+	if q.Requester == e.caller.GetSubject() {
+		return apierror.New(apierror.PermissionDenied, "%s cannot approve its own request", grant.Quote(q.Requester))
+	}
+	if refusal := cmp.Or(checkPending(q), e.requireApprover(q)); refusal != nil {
+		return refusal
+	}
+	source, _ := e.summary.entitlements.findEntitlement(q.EntitlementId)
+	e.dropVoidApprovals(q)
+	if refusal := cmp.Or(e.checkEntitlementActive(source), e.checkApprovable(q)); refusal != nil {
+		return refusal
+	}
+
+	q.Approvals = append(q.Approvals, e.newReview(o.Reason))
+	q.stored.ApproverSerials = append(q.stored.ApproverSerials, e.caller.GetCertificateSerial())
+	e.change.Kind = pb.Change_REQUEST_APPROVED
+	if len(q.Approvals) >= int(q.RequiredApprovals) {
+		e.deleteKey(newListingKey(q.getBucket(), pendingListing, q.id))
+		e.grantRequest(q, source)
+	}
+	e.finishRequestWrite(q)
+	return nil
+}
+
+// dropVoidApprovals removes the approvals of suspended subjects and of revoked certificates.
+func (e *execution) dropVoidApprovals(q storedRequest) {
+	access := e.summary.Access
+	for position := len(q.Approvals) - 1; position >= 0; position-- {
+		if access.isSuspended(q.Approvals[position].Subject) || access.isCertificateRevoked(q.stored.ApproverSerials[position]) {
+			q.Approvals = slices.Delete(q.Approvals, position, position+1)
+			q.stored.ApproverSerials = slices.Delete(q.stored.ApproverSerials, position, position+1)
+		}
+	}
+}
+
+func (e *execution) checkApprovable(q storedRequest) *apierror.Error {
+	newRefusal := func(format string, arguments ...any) *apierror.Error {
+		return apierror.NewForField(apierror.FailedPrecondition, requestIDField, format, arguments...)
+	}
+	switch deadline := clock.FromProto(q.ApprovalDeadline); {
+	case deadline <= e.interval.Latest:
+		return newRefusal("the approval_deadline %s of request %s may have passed", formatTime(deadline), q.RequestId)
+	case q.isApprovedBy(e.caller.GetSubject()):
+		return newRefusal("%s has already approved request %s", grant.Quote(e.caller.GetSubject()), q.RequestId)
+	case e.summary.Access.isCertificateRevoked(q.stored.RequesterSerial):
+		return newRefusal("request %s was made with the certificate %s, which is revoked", q.RequestId, q.stored.RequesterSerial)
+	}
+	return nil
+}
+
+type denyRequestOperation struct{ reviewOperation }
+
+func (o denyRequestOperation) execute(e *execution) *apierror.Error {
+	q, refusal := o.findTarget(e)
+	if refusal != nil {
+		return refusal
+	}
+	if refusal = checkPending(q); !e.summary.Access.HasRole(e.caller, RoleAdmin) {
+		refusal = cmp.Or(refusal, e.requireApprover(q))
+	}
+	if refusal != nil {
+		return refusal
+	}
+	e.closeRequest(q, pb.AccessRequest_DENIED, o.Reason)
+	e.change.Kind = pb.Change_REQUEST_DENIED
+	e.finishRequestWrite(q)
+	return nil
+}
+
+type cancelRequestOperation struct{ reviewOperation }
+
+// execute succeeds in every state, so a cancellation that loses the race with
+// the last approval still ends the access.
+func (o cancelRequestOperation) execute(e *execution) *apierror.Error {
+	q, refusal := o.findTarget(e)
+	if refusal == nil && q.Requester != e.caller.GetSubject() {
+		refusal = e.summary.Access.requireRole(e.caller, RoleAdmin, "cancel the request of another subject")
+	}
+	if refusal != nil {
+		return refusal
+	}
+	switch q.State {
+	case pb.AccessRequest_PENDING:
+		e.closeRequest(q, pb.AccessRequest_CANCELED, o.Reason)
+		e.change.Kind = pb.Change_REQUEST_CANCELED
+	case pb.AccessRequest_ACTIVE:
+		// A grant exists for an hour after its expiry, so that of an active request does.
+		released, _ := e.findGrant(q.getGrantID())
+		e.revokeGrant(released)
+		q.State, q.Closure = pb.AccessRequest_RELEASED, e.newReview(o.Reason)
+	}
+	e.finishRequestWrite(q)
+	return nil
+}

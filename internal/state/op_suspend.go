@@ -1,0 +1,52 @@
+package state
+
+import (
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/grant"
+)
+
+// suspensionOperation is what suspending and reinstating have in common.
+type suspensionOperation struct{ *pb.SuspensionRequest }
+
+func (o suspensionOperation) validate() *apierror.Error {
+	return grant.ValidateSubject("subject", o.GetSubject())
+}
+
+type suspendSubjectOperation struct{ suspensionOperation }
+
+// execute revokes the subject's grants for good, so checks need not know about suspensions.
+func (o suspendSubjectOperation) execute(e *execution) *apierror.Error {
+	if refusal := e.summary.Access.requireRole(e.caller, RoleAdmin, "suspend a subject"); refusal != nil {
+		return refusal
+	}
+	if refusal := e.summary.Access.checkNotLastAdmin(o.Subject); refusal != nil {
+		return refusal
+	}
+	if refusal := (revokeSubjectOperation{&pb.RevokeSubjectRequest{Subject: o.Subject}}).execute(e); refusal != nil {
+		return refusal
+	}
+	for _, q := range e.listPendingRequests(o.Subject) {
+		e.closeRequest(q, pb.AccessRequest_REVOKED, o.Reason)
+		e.put(newRequestKey(q.id), q.stored)
+	}
+	e.getMutableAccess().suspendedSubjects[o.Subject] = struct{}{}
+	e.putKey(newSuspensionKey(o.Subject))
+	e.change.Kind = pb.Change_SUBJECT_SUSPENDED
+	return nil
+}
+
+type reinstateSubjectOperation struct{ suspensionOperation }
+
+func (o reinstateSubjectOperation) execute(e *execution) *apierror.Error {
+	if refusal := e.summary.Access.requireRole(e.caller, RoleAdmin, "reinstate a subject"); refusal != nil {
+		return refusal
+	}
+	if !e.summary.Access.isSuspended(o.Subject) {
+		return apierror.NewForField(apierror.FailedPrecondition, "subject", "%s is not suspended", grant.Quote(o.Subject))
+	}
+	delete(e.getMutableAccess().suspendedSubjects, o.Subject)
+	e.deleteKey(newSuspensionKey(o.Subject))
+	e.change.Kind = pb.Change_SUBJECT_REINSTATED
+	return nil
+}

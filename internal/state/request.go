@@ -1,0 +1,187 @@
+package state
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/clock"
+	"polaris.example/grantd/internal/grant"
+	"polaris.example/grantd/internal/wire"
+)
+
+const requestIDField = "request_id"
+
+// pendingListing has the requests that no write has granted or closed.
+var pendingListing = newListing(listingByPending, "")
+
+// storedRequest is an access request whose state is current as of a view.
+type storedRequest struct {
+	id grant.ID
+	*pb.AccessRequest
+	// stored contains AccessRequest.
+	stored *wire.StoredRequest
+}
+
+// getBucket returns the bucket of the latest end that the request's grant can have.
+func (q storedRequest) getBucket() bucket {
+	latestStart := clock.FromProto(cmp.Or(q.ApprovalDeadline, q.CreatedAt))
+	return chooseBucket(clock.FromProto(q.CreatedAt), latestStart.Add(q.Ttl.AsDuration()))
+}
+
+// getGrantID returns the zero ID until the request is granted.
+func (q storedRequest) getGrantID() grant.ID {
+	id, _ := grantIDKind.parseID(q.GrantId)
+	return id
+}
+
+func (q storedRequest) isApprovedBy(subject string) bool {
+	return slices.ContainsFunc(q.Approvals, func(approval *pb.Review) bool { return approval.Subject == subject })
+}
+
+func (q storedRequest) toChange(kind pb.Change_Kind) *pb.Change {
+	return &pb.Change{
+		Kind: kind, Subject: q.Requester, Resource: q.Resource, Actions: q.Actions,
+		EntitlementId: q.EntitlementId, RequestId: q.RequestId, BreakGlass: q.BreakGlass,
+	}
+}
+
+func parseRequestID(field, text string) (grant.ID, *apierror.Error) {
+	id, isValid := requestIDKind.parseID(text)
+	if !isValid {
+		return id, apierror.NewInvalid(field, "%s is not a request ID such as r_00000000002a0000c0ffee42", grant.Quote(text))
+	}
+	return id, nil
+}
+
+// findRequest decides existence by the floor, whether or not reclamation has run.
+func (v *view) findRequest(id grant.ID) (storedRequest, bool) {
+	stored := &wire.StoredRequest{}
+	if !v.get(newRequestKey(id), stored) {
+		return storedRequest{}, false
+	}
+	q := storedRequest{id, stored.GetRequest(), stored}
+	if clock.FromProto(cmp.Or(q.ExpiresAt, q.ApprovalDeadline)) <= v.summary.Floor.Add(-grant.RetryWindow) {
+		return storedRequest{}, false
+	}
+	q.State = v.resolveState(q)
+	return q, true
+}
+
+// resolveState applies the endings that no write stores in the request: time, and revocations.
+func (v *view) resolveState(q storedRequest) pb.AccessRequest_State {
+	isPending, isActive := q.State == pb.AccessRequest_PENDING, q.State == pb.AccessRequest_ACTIVE
+	_, hasEntitlement := v.summary.entitlements.findEntitlement(q.EntitlementId)
+	switch {
+	case isPending && !hasEntitlement, isActive && v.getRevokedIndex(q.getGrantID()) != 0:
+		return pb.AccessRequest_REVOKED
+	case isPending && clock.FromProto(q.ApprovalDeadline) <= v.summary.Floor:
+		return pb.AccessRequest_TIMED_OUT
+	case isActive && clock.FromProto(q.ExpiresAt) <= v.summary.Floor:
+		return pb.AccessRequest_EXPIRED
+	default:
+		return q.State
+	}
+}
+
+func (v *view) isApprover(caller *wire.Caller, q storedRequest) bool {
+	source, _ := v.summary.entitlements.findEntitlement(q.EntitlementId)
+	return includesCaller(source.GetApprovers(), caller)
+}
+
+// findVisibleRequest gives a caller that is not an auditor the same refusal for
+// a missing request as for one that it may not see.
+func (v *view) findVisibleRequest(caller *wire.Caller, text string) (storedRequest, *apierror.Error) {
+	id, failure := parseRequestID(requestIDField, text)
+	if failure != nil {
+		return storedRequest{}, failure
+	}
+	q, exists := v.findRequest(id)
+	subject, isAuditor := caller.GetSubject(), v.summary.Access.HasRole(caller, RoleAuditor)
+	switch {
+	case exists && (isAuditor || q.Requester == subject || q.isApprovedBy(subject) || v.isApprover(caller, q)):
+		return q, nil
+	case isAuditor:
+		failure = apierror.NewForField(apierror.NotFound, requestIDField, "request %s does not exist, or ended more than %s ago", text, grant.RetryWindow)
+	default:
+		failure = apierror.NewForField(apierror.PermissionDenied, requestIDField,
+			"request %s does not exist, or %s is neither its requester nor an approver", text, grant.Quote(subject))
+	}
+	return storedRequest{}, failure
+}
+
+// listPendingRequests returns at most maxPendingRequestCount requests, oldest first.
+func (v *view) listPendingRequests(subject string) []storedRequest {
+	var candidates wire.StoredPendingRequests
+	v.get(newPendingRequestsKey(subject), &candidates)
+	var pending []storedRequest
+	for _, key := range candidates.RequestKeys {
+		if q, exists := v.findRequest(grant.IDFromKey(key)); exists && q.State == pb.AccessRequest_PENDING {
+			pending = append(pending, q)
+		}
+	}
+	return pending
+}
+
+// GetRequest returns one access request.
+func (r *Reader) GetRequest(caller *wire.Caller, request *pb.GetRequestRequest) (*pb.GetRequestResponse, error) {
+	found, refusal := r.findVisibleRequest(caller, request.GetRequestId())
+	if err := r.finishQuery(r.summary.Index, refusal); err != nil {
+		return nil, err
+	}
+	return &pb.GetRequestResponse{Request: found.AccessRequest}, nil
+}
+
+// ListRequests returns one page of access requests in creation order.
+func (r *Reader) ListRequests(caller *wire.Caller, request *pb.ListRequestsRequest) (*pb.ListRequestsResponse, error) {
+	pageSize, refusal := resolvePageSize(request.GetPageSize())
+	var after grant.ID
+	if refusal == nil && request.GetPageToken() != "" {
+		after, refusal = parseRequestID("page_token", request.GetPageToken())
+	}
+	if request.GetScope() == pb.ListRequestsRequest_ALL {
+		refusal = cmp.Or(refusal, r.summary.Access.requireRole(caller, RoleAuditor, "list all requests"))
+	}
+	if refusal != nil {
+		return nil, r.finishQuery(0, refusal)
+	}
+
+	candidates, isInScope := r.selectRequests(caller, request.GetScope(), after)
+	response := &pb.ListRequestsResponse{}
+	examinedCount, pageBytes := 0, 0
+	for id := range candidates {
+		q, exists := r.findRequest(id)
+		isMatch := exists && isInScope(q)
+		if examinedCount == maxExaminedGrants || isMatch && (len(response.Requests) == pageSize || pageBytes >= maxPageBytes) {
+			response.NextPageToken = requestIDKind.formatID(after)
+			break
+		}
+		if isMatch {
+			response.Requests = append(response.Requests, q.AccessRequest)
+			pageBytes += q.SizeVT()
+		}
+		after = id
+		examinedCount++
+	}
+	return response, r.finishQuery(r.summary.Index, nil)
+}
+
+// selectRequests returns a superset of the IDs above after that are in scope, and the exact test.
+func (r *Reader) selectRequests(caller *wire.Caller, scope pb.ListRequestsRequest_Scope, after grant.ID) (iter.Seq[grant.ID], func(storedRequest) bool) {
+	subject, floor := caller.GetSubject(), r.summary.Floor
+	switch scope {
+	case pb.ListRequestsRequest_APPROVABLE:
+		return r.walkListedIDs(pendingListing, getLastEndedBucket(floor), after), func(q storedRequest) bool {
+			return q.State == pb.AccessRequest_PENDING && q.Requester != subject && !q.isApprovedBy(subject) && r.isApprover(caller, q)
+		}
+	case pb.ListRequestsRequest_ALL:
+		return func(yield func(grant.ID) bool) {
+			r.scan(getKeyAfter(newRequestKey(after)), []byte{prefixRequest + 1}, func(key, _ []byte) bool { return yield(parseTrailingID(key)) })
+		}, func(storedRequest) bool { return true }
+	default:
+		ended := getLastEndedBucket(floor.Add(-grant.RetryWindow))
+		return r.walkListedIDs(newListing(listingByRequester, subject), ended, after), func(q storedRequest) bool { return q.Requester == subject }
+	}
+}

@@ -1,0 +1,136 @@
+package state
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/binary"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/clock"
+	"polaris.example/grantd/internal/grant"
+	"polaris.example/grantd/internal/wire"
+)
+
+const (
+	// maxExpiryCount bounds the expiries in one result of ReadChanges.
+	maxExpiryCount = 2000
+	cursorLength   = 3*8 + grant.KeyLength
+)
+
+// Cursor is a position in the audit log and one in the order of expiries. Both
+// are replicated, so a cursor is valid on every replica.
+type Cursor struct {
+	historyID uint64
+	// sequence is the last audit record that has been read.
+	sequence uint64
+	// The expiries whose keys are below that of expiryTime and expiryID have been read.
+	expiryTime clock.Time
+	expiryID   grant.ID
+}
+
+// ParseCursor is the inverse of String.
+func ParseCursor(text string) (Cursor, *apierror.Error) {
+	data, err := base64.RawURLEncoding.DecodeString(text)
+	if err != nil || len(data) != cursorLength {
+		return Cursor{}, apierror.NewInvalid("cursor", "%s is not the cursor of a watch response", grant.Quote(text))
+	}
+	return Cursor{
+		historyID: binary.BigEndian.Uint64(data), sequence: binary.BigEndian.Uint64(data[8:]),
+		expiryTime: clock.Time(binary.BigEndian.Uint64(data[16:])), expiryID: grant.IDFromKey(data[24:]),
+	}, nil
+}
+
+// String returns the cursor's form in the API.
+func (c Cursor) String() string {
+	var data []byte
+	for _, value := range []uint64{c.historyID, c.sequence, uint64(c.expiryTime)} {
+		data = binary.BigEndian.AppendUint64(data, value)
+	}
+	return base64.RawURLEncoding.EncodeToString(c.expiryID.AppendKey(data))
+}
+
+// GetExpiredBefore returns a time before which every expiry has been read.
+func (c Cursor) GetExpiredBefore() clock.Time { return c.expiryTime }
+
+// HasReached reports whether nothing remains to be read between c and limit.
+func (c Cursor) HasReached(limit Cursor) bool {
+	return c.historyID == limit.historyID && c.sequence >= limit.sequence && bytes.Compare(c.toExpiryKey(), limit.toExpiryKey()) >= 0
+}
+
+func (c Cursor) toExpiryKey() []byte { return newExpiryKey(c.expiryTime, c.expiryID) }
+
+// GetEndCursor returns the cursor after every change and expiry as of s.
+func (s *Summary) GetEndCursor() Cursor {
+	return Cursor{historyID: s.historyID, sequence: s.audit.lastSequence, expiryTime: s.Floor + 1}
+}
+
+// AuthorizeWatch accepts a caller that may receive every change.
+func (a *Access) AuthorizeWatch(caller *wire.Caller) *apierror.Error {
+	if a.HasRole(caller, RoleAuditor) {
+		return nil
+	}
+	return a.requireRole(caller, RoleChecker, "watch changes")
+}
+
+// ReadChanges returns a bounded number of the events from cursor toward limit,
+// and the cursor after them. limit must not be beyond the Reader's end cursor.
+// Changes precede expiries, so no grant expires before it is created. The result
+// is shared between watchers: the caller authorizes each with AuthorizeWatch.
+func (r *Reader) ReadChanges(cursor, limit Cursor) ([]*pb.WatchEvent, Cursor, error) {
+	if refusal := r.checkCursor(cursor); refusal != nil {
+		return nil, cursor, r.finishQuery(0, refusal)
+	}
+	records, refusal := r.readAuditRecords(cursor.sequence+1, limit.sequence)
+	if refusal != nil {
+		return nil, cursor, r.finishQuery(0, refusal)
+	}
+	var events []*pb.WatchEvent
+	for _, record := range records {
+		for _, call := range record.Calls {
+			for _, event := range call.Events {
+				if event.GetChange().GetKind() != pb.Change_KIND_UNSPECIFIED {
+					events = append(events, &pb.WatchEvent{Index: record.Index, Change: event.Change})
+				}
+			}
+		}
+		cursor.sequence = record.Sequence
+	}
+	if cursor.sequence < limit.sequence {
+		return events, cursor, r.finishQuery(records[len(records)-1].Index, nil)
+	}
+	if !cursor.HasReached(limit) {
+		events, cursor = r.appendExpiries(events, cursor, limit)
+	}
+	return events, cursor, r.finishQuery(r.summary.Index, nil)
+}
+
+func (r *Reader) checkCursor(cursor Cursor) *apierror.Error {
+	switch end := r.summary.GetEndCursor(); {
+	case cursor.historyID != end.historyID:
+		return apierror.New(apierror.HistoryChanged, "the cursor is from another cluster or from before a recovery with data loss; check all open access again and watch without a cursor")
+	case !end.HasReached(cursor):
+		return apierror.NewInvalid("cursor", "%s is ahead of the cluster", grant.Quote(cursor.String()))
+	case cursor.expiryTime <= r.summary.Floor.Add(-grant.RetryWindow):
+		return apierror.New(apierror.CursorExpired, "the cursor is at %s, more than %s before the cluster's time %s; check all open access again and watch without a cursor",
+			formatTime(cursor.expiryTime), grant.RetryWindow, formatTime(r.summary.Floor))
+	}
+	return nil
+}
+
+// appendExpiries includes revoked grants, so the events do not depend on when they are read.
+func (r *Reader) appendExpiries(events []*pb.WatchEvent, cursor, limit Cursor) ([]*pb.WatchEvent, Cursor) {
+	lower, expiryCount := cursor.toExpiryKey(), 0
+	cursor.expiryTime, cursor.expiryID = limit.expiryTime, limit.expiryID
+	r.scan(lower, limit.toExpiryKey(), func(key, _ []byte) bool {
+		if expiryCount++; expiryCount > maxExpiryCount {
+			cursor.expiryTime, cursor.expiryID = parseExpiryTime(key), parseTrailingID(key)
+			return false
+		}
+		if expired, exists := r.findGrant(parseTrailingID(key)); exists {
+			events = append(events, &pb.WatchEvent{Change: expired.toChange(pb.Change_GRANT_EXPIRED)})
+		}
+		return true
+	})
+	return events, cursor
+}
