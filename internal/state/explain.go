@@ -48,14 +48,15 @@ func (r *Reader) ExplainCheck(caller *wire.Caller, request *pb.CheckRequest, int
 
 	decision := r.index.Decide(query, grant.Horizon{Index: r.summary.Index, Floor: r.summary.Floor}, interval)
 	candidates, isTruncated := r.findCandidates(query, interval, decision.GrantID)
-	response := &pb.ExplainResponse{Decision: NewCheckResponse(decision, r.summary.Index, interval), Truncated: isTruncated}
+	response := &pb.ExplainResponse{Truncated: isTruncated}
 	for _, c := range candidates {
 		response.Candidates = append(response.Candidates,
 			&pb.ExplainedGrant{Chain: r.getVisibleChain(caller, c.storedGrant), Reason: c.reason, Explanation: c.explanation})
 	}
-	if err := r.finishQuery(r.summary.Index, nil); err != nil {
+	if err := r.finishQuery(max(decision.ChangedIndex, r.summary.dataLoss.suspensionChangedIndex), nil); err != nil {
 		return nil, err
 	}
+	response.Decision = NewCheckResponse(decision, r.GetChangedIndex(), interval)
 	return response, nil
 }
 
@@ -100,7 +101,7 @@ func (r *Reader) judgeCandidate(g storedGrant, action string, interval clock.Int
 	newCandidate := func(reason pb.Reason, format string, arguments ...any) candidate {
 		return candidate{g, reason, fmt.Sprintf(format, arguments...)}
 	}
-	period, revokedIndex := g.getValidity(), r.getRevokedIndex(g.id)
+	period, revokedIndex := g.getValidity(), r.observeGrant(g)
 	switch {
 	case !grant.CoversActions(g.Actions, []string{action}):
 		return newCandidate(pb.Reason_NO_GRANT, "its actions do not include %s", grant.Quote(action))
@@ -123,7 +124,7 @@ func (r *Reader) getVisibleChain(caller *wire.Caller, g storedGrant) []*pb.Grant
 	var chain []*pb.Grant
 	visibleLength := 1
 	for link := range r.walkChain(g) {
-		chain = append(chain, link.toProto(r.getRevokedIndex(link.id)))
+		chain = append(chain, link.toProto(r.observeGrant(link)))
 		if r.isAuditor(caller) || link.Subject == caller.GetSubject() {
 			visibleLength = len(chain)
 		}

@@ -43,25 +43,27 @@ func (r *Reader) ListGrants(caller *wire.Caller, request *pb.ListGrantsRequest) 
 		return nil, r.finishQuery(0, refusal)
 	}
 
-	response := &pb.ListGrantsResponse{Index: r.summary.Index}
+	response := &pb.ListGrantsResponse{}
 	examinedCount, pageBytes := 0, 0
 	for g := range r.walkCandidates(filter, after) {
-		isMatch := r.matchesFilter(g, filter)
+		// A candidate that does not match counts too: its revocation may be why, and it may become the page token.
+		revokedIndex, isMatch := r.observeGrant(g), r.matchesFilter(g, filter)
 		if examinedCount == maxExaminedGrants || isMatch && (len(response.Grants) == pageSize || pageBytes >= maxPageBytes) {
 			response.NextPageToken = after.String()
 			break
 		}
 		if isMatch {
-			listed := g.toProto(r.getRevokedIndex(g.id))
+			listed := g.toProto(revokedIndex)
 			response.Grants = append(response.Grants, listed)
 			pageBytes += listed.SizeVT()
 		}
 		after = g.id
 		examinedCount++
 	}
-	if err := r.finishQuery(r.summary.Index, nil); err != nil {
+	if err := r.finishQuery(filter.parent.GetIndex(), nil); err != nil {
 		return nil, err
 	}
+	response.Index = r.GetChangedIndex()
 	return response, nil
 }
 

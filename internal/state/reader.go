@@ -61,6 +61,14 @@ func (r *Reader) finishQuery(changedIndex uint64, refusal *apierror.Error) error
 	return nil
 }
 
+// observeGrant returns the index that revoked g, or 0, and records that the answer depends on g.
+// Expiry needs no release: the floor of any committed entry is in the past.
+func (r *Reader) observeGrant(g storedGrant) uint64 {
+	revokedIndex := r.getRevokedIndex(g.id)
+	r.changedIndex = max(r.changedIndex, g.id.GetIndex(), revokedIndex)
+	return revokedIndex
+}
+
 func (r *Reader) isAuditor(caller *wire.Caller) bool {
 	return r.summary.Access.HasRole(caller, RoleAuditor)
 }
@@ -78,8 +86,8 @@ func (r *Reader) GetGrant(caller *wire.Caller, request *pb.GetGrantRequest) (*pb
 	if refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}
-	revokedIndex := r.getRevokedIndex(found.id)
-	if err := r.finishQuery(max(found.id.GetIndex(), revokedIndex), nil); err != nil {
+	revokedIndex := r.observeGrant(found)
+	if err := r.finishQuery(0, nil); err != nil {
 		return nil, err
 	}
 	return &pb.GetGrantResponse{Grant: found.toProto(revokedIndex), Index: r.changedIndex}, nil

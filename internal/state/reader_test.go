@@ -80,13 +80,35 @@ func TestReaderIsASnapshot(t *testing.T) {
 
 	listed, err := before.ListGrants(newCaller("alice"), &pb.ListGrantsRequest{})
 	requireNoError(t, err)
-	requireSameMessage(t, listed, &pb.ListGrantsResponse{Grants: []*pb.Grant{target}, Index: revokedIndex - 1})
+	requireSameMessage(t, listed, &pb.ListGrantsResponse{Grants: []*pb.Grant{target}, Index: target.CreatedIndex})
 
 	after, request := f.newReader(), &pb.GetGrantRequest{GrantId: target.GrantId}
 	requireReason(t, getError(after.GetGrant(newCaller("alice"), request)), succeeded)
 	requireEqual(t, "changed index of a get", after.GetChangedIndex(), revokedIndex)
 	requireReason(t, getError(after.GetGrant(newCaller("bob"), request)), apierror.PermissionDenied)
 	requireEqual(t, "changed index after a refusal", after.GetChangedIndex(), revokedIndex+1)
+}
+
+func TestListAndExplainDependOnlyOnTheirOwnGrants(t *testing.T) {
+	f := newFixture(t)
+	alice, _, carol := f.issueChain()
+	expectChangedIndex := func(expectedForList, expectedForExplain uint64) {
+		t.Helper()
+		f.issueGrant("unrelated", time.Hour)
+		lister, explainer := f.newReader(), f.newReader()
+		listed, err := lister.ListGrants(newCaller("admin"), &pb.ListGrantsRequest{Subject: "carol"})
+		requireNoError(t, err)
+		requireEqual(t, "indexes of a list", [2]uint64{lister.GetChangedIndex(), listed.Index}, [2]uint64{expectedForList, expectedForList})
+		explained, err := explainer.ExplainCheck(newCaller("admin"), &pb.CheckRequest{Subject: "carol", Action: "other", Resource: "docs/a"}, f.getInterval())
+		requireNoError(t, err)
+		requireEqual(t, "indexes of an explanation", [2]uint64{explainer.GetChangedIndex(), explained.Decision.Index}, [2]uint64{expectedForExplain, expectedForExplain})
+	}
+	expectChangedIndex(carol.CreatedIndex, carol.CreatedIndex)
+	// The list is now empty, but only because of this revocation.
+	revokedIndex := f.applyWrites("admin", f.newRevoke(carol))[0].Index
+	expectChangedIndex(revokedIndex, revokedIndex)
+	// Only the explanation shows the ancestors.
+	expectChangedIndex(revokedIndex, f.applyWrites("admin", f.newRevoke(alice))[0].Index)
 }
 
 func TestListGrantsFilters(t *testing.T) {
