@@ -144,7 +144,7 @@ func (m *Machine) followCoordinator(local Local, probe *wire.RecoveryProbe, rece
 		}
 		m.resetCandidate(candidate{raftID: m.drawID(), attempt: probe.Attempt})
 		if local.RaftID != 0 {
-			m.effects.Retire()
+			m.effects.Retire("cold-start")
 		}
 	case m.candidate.offers == nil:
 		if slices.ContainsFunc(probe.Offers, isOwn) {

@@ -64,8 +64,8 @@ type Effects interface {
 	SendProbe(node string, probe *wire.RecoveryProbe)
 	// AddLearner asks the local leader to propose raftID as a learner of node.
 	AddLearner(node string, raftID uint64)
-	// Retire stops Raft and the leases, and erases the Raft ID from the disk.
-	Retire()
+	// Retire stops Raft and the leases, and erases the Raft ID from the disk. cause is for the log.
+	Retire(cause string)
 	// RaiseTerm stores term and condition.
 	RaiseTerm(term uint64, condition wire.DiskCondition)
 	// Found appends the cold start entry at term, commits the whole log, and starts Raft as raftID.
@@ -243,7 +243,7 @@ func (m *Machine) advanceRejoin(local Local) {
 	switch {
 	case local.RaftID != 0:
 		if leader != nil && isSuperseded(local, leader.Membership) {
-			m.effects.Retire()
+			m.effects.Retire("superseded")
 		}
 	case m.fetchIfAdmitted(local):
 	case leader != nil && (m.candidate.raftID == 0 || m.candidate.attempt != 0):

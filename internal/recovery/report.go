@@ -24,6 +24,14 @@ type Report struct {
 // NoAction is the OperatorAction of a wait that ends by itself.
 const NoAction = "None: this completes automatically."
 
+// GetCandidatePurpose names the protocol that the candidate ID was drawn for.
+func (m *Machine) GetCandidatePurpose() string {
+	if m.candidate.attempt != 0 {
+		return "cold-start"
+	}
+	return "rejoin"
+}
+
 // GetReport describes a replica that is not current, or is current without a leader.
 func (m *Machine) GetReport(local Local) Report {
 	voters := listVoters(local.Nodes)

@@ -20,6 +20,12 @@ const (
 	placementDelay = 3000 / millisecondsPerTick
 	// placementMargin is the least gain that is worth a handover.
 	placementMargin = 10 * time.Millisecond
+
+	// unreachableCost is added to a leader cost for each voter that would not
+	// receive the log. It outweighs any round trip.
+	unreachableCost = time.Minute
+	// unfitCost is the leader cost of a replica that lacks a majority or trails the log.
+	unfitCost = time.Hour
 )
 
 func (n *Node) isReachable(peer *peerState) bool {
@@ -34,7 +40,8 @@ func (p *peerState) observeRequest(now ticks, request *wire.LeaseRequest) {
 }
 
 // observeRoundTrip tracks the path's delay without its queueing: the estimate falls at once and rises slowly.
-func (p *peerState) observeRoundTrip(sample time.Duration) {
+func (p *peerState) observeRoundTrip(now ticks, sample time.Duration) {
+	p.repliedAt = now
 	if p.roundTrip == 0 || sample < p.roundTrip {
 		p.roundTrip = sample
 	} else {
@@ -52,15 +59,15 @@ func (t *tenure) getLeaderCost() time.Duration {
 			continue
 		}
 		voterCount++
-		if peer := t.getPeer(node.Name); node.Name != t.config.Node && t.isReachable(peer) && peer.roundTrip > 0 {
+		if peer := t.getPeer(node.Name); peer.repliedAt != 0 && t.tick-peer.repliedAt <= reachableTimeout {
 			roundTrips = append(roundTrips, peer.roundTrip)
 		}
 	}
-	if len(roundTrips) <= voterCount/2 {
-		return 0
+	if len(roundTrips) <= voterCount/2 || !t.hasQuorum() {
+		return unfitCost
 	}
 	slices.Sort(roundTrips)
-	return roundTrips[voterCount/2] + roundTrips[len(roundTrips)-1]
+	return roundTrips[voterCount/2] + roundTrips[len(roundTrips)-1] + time.Duration(voterCount-len(roundTrips))*unreachableCost
 }
 
 // observeLeadership follows a change of Raft's term, role or leader.
@@ -92,12 +99,29 @@ func (t *tenure) considerHandover() {
 		s.clockValidAt = t.tick
 	}
 	successor, cost := t.findSuccessor()
-	if successor == raft.None || cost == 0 || cost+placementMargin >= t.getLeaderCost() {
+	if successor == raft.None || cost+placementMargin >= t.getLeaderCost() {
 		s.wellPlacedAt = t.tick
 	}
-	if successor != raft.None && (t.stopping || t.tick-s.clockValidAt >= clocklessTimeout || t.tick-s.wellPlacedAt >= placementDelay) {
+	if cause := t.getHandoverCause(); cause != "" && successor != raft.None {
+		t.logger.Info("handing over the leadership", "successor", t.findNodeName(successor), "cause", cause)
 		s.wellPlacedAt = t.tick
 		t.consensus.raft.TransferLeader(successor)
+	}
+}
+
+// getHandoverCause returns "" if this leader should keep leading.
+func (t *tenure) getHandoverCause() string {
+	switch s := t.sequencer; {
+	case t.stopping:
+		return "stop"
+	case t.tick-s.clockValidAt >= clocklessTimeout:
+		return "clock"
+	case t.tick-s.wellPlacedAt < placementDelay:
+		return ""
+	case !t.hasQuorum():
+		return "lag"
+	default:
+		return "placement"
 	}
 }
 

@@ -119,7 +119,7 @@ func (t *tenure) handleLeaseReply(from sender, reply *wire.LeaseReply) {
 	}
 	if from.Node != t.config.Node {
 		now := t.environment.ReadClocks()
-		t.getPeer(from.Node).observeRoundTrip(now.MaxElapsedSince(sentAt))
+		t.getPeer(from.Node).observeRoundTrip(t.tick, now.MaxElapsedSince(sentAt))
 		t.tracker.ObserveRemote(from.Node, reply.Evidence, reply.Round, sentAt, now)
 		t.estimate = nil
 	}

@@ -104,8 +104,10 @@ type peerState struct {
 	appliedIndex uint64
 	// clockValidAt is when the node last reported a decision interval; 0 if its latest report had none.
 	clockValidAt ticks
-	roundTrip    time.Duration
-	leaderCost   time.Duration
+	// repliedAt is when the node last answered a lease round, which takes both directions of the link.
+	repliedAt  ticks
+	roundTrip  time.Duration
+	leaderCost time.Duration
 }
 
 // NewNode returns a Node that has begun to verify its disk.

@@ -96,6 +96,8 @@ func (n *Node) verifyDisk(mark []byte) {
 	if verdict != recovery.Current {
 		metadata.RaftID = 0
 		n.logger.Info("no disk mark proves the disk current; waiting for a new Raft ID", "condition", metadata.Condition.String())
+	} else {
+		n.logger.Info("the disk mark proves the disk current; resuming")
 	}
 	if verdict == recovery.RolledBack && metadata.Condition != wire.DiskCondition_DISK_EMPTY {
 		metadata.Condition = wire.DiskCondition_DISK_OLD
@@ -135,8 +137,8 @@ func (e recoveryEffects) SendProbe(node string, probe *wire.RecoveryProbe) {
 
 func (e recoveryEffects) AddLearner(node string, raftID uint64) { e.tenure.admitLearner(node, raftID) }
 
-func (e recoveryEffects) Retire() {
-	e.logger.Info("retired the Raft ID", "raft_id", membership.FormatRaftID(e.tenure.raftID))
+func (e recoveryEffects) Retire(cause string) {
+	e.logger.Info("retired the Raft ID", "raft_id", membership.FormatRaftID(e.tenure.raftID), "cause", cause)
 	e.tenure.returnLeases()
 	e.runDiskAction(func() error {
 		metadata := e.disk.GetMetadata()

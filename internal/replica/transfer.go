@@ -28,6 +28,10 @@ func (t *tenure) catchUp(compactedIndex uint64) {
 // fetchTransfer downloads the history of source beside the local data, then installs it under raftID.
 func (n *Node) fetchTransfer(source string, raftID, minIndex uint64) {
 	request := &wire.TransferRequest{AppliedIndex: n.summary.Index, AppliedHash: n.summary.Hash[:], RaftId: raftID, MinIndex: minIndex}
+	cause := "catch-up"
+	if n.tenure == nil {
+		cause = n.recovery.GetCandidatePurpose()
+	}
 	n.diskWork.fetching = true
 	n.environment.Run(func() func() {
 		transfer, err := n.downloadTransfer(source, request)
@@ -37,7 +41,8 @@ func (n *Node) fetchTransfer(source string, raftID, minIndex uint64) {
 				n.logger.Warn("transfer failed", "source", source, "error", err)
 				return
 			}
-			n.logger.Info("received a transfer", "source", source, "index", transfer.Index)
+			n.logger.Info("received a transfer", "source", source, "index", transfer.Index,
+				"cause", cause, "content", transfer.GetContent())
 			n.diskWork.catchUpCount = 0
 			n.runDiskAction(func() error { return n.installTransfer(transfer, raftID) })
 		}

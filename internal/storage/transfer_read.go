@@ -31,6 +31,14 @@ type Transfer struct {
 	records []record
 }
 
+// GetContent returns "image" or "entries", for a log line. Call it before Install or Discard.
+func (t *Transfer) GetContent() string {
+	if t.image != nil {
+		return "image"
+	}
+	return "entries"
+}
+
 // Discard releases the transfer. It does nothing after Install or Discard.
 func (t *Transfer) Discard() {
 	if t.image != nil {

@@ -360,7 +360,7 @@ type LeaseRequest struct {
 	Progress       *Progress `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
 	// The holder has a decision interval, so it could sequence writes as the leader.
 	ClockValid bool `protobuf:"varint,4,opt,name=clock_valid,json=clockValid,proto3" json:"clock_valid,omitempty"`
-	// The holder's estimate of the time to replicate a write if it were the leader; 0 if unknown.
+	// The holder's estimate of the time to replicate a write if it were the leader, plus penalties.
 	LeaderCostNanos int64 `protobuf:"varint,5,opt,name=leader_cost_nanos,json=leaderCostNanos,proto3" json:"leader_cost_nanos,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
