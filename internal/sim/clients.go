@@ -21,7 +21,9 @@ import (
 const (
 	// callTimeout is longer than the replica's own timeouts.
 	callTimeout = 8 * time.Second
-	streamCount = 2
+	// maxCheckWait is the production timeout of a check that waits for a round or a release.
+	maxCheckWait = 3 * time.Second
+	streamCount  = 2
 )
 
 // checkMode is how a client sends a check.
@@ -126,13 +128,20 @@ func (cl *clients) check(m *machine, query grant.Query, mode checkMode, done fun
 				batch.Stamp, stamp = p.node.ObserveCaller(&p.streams[stream], stamp), 0
 			}
 			decided := cl.attemptCheck(p, batch)
+			if !decided {
+				cl.countWait(p, batch, mode)
+			}
 			if decided && p.isAlive() {
 				reply()
 			}
 			return decided
 		}})
 	}
+	mustAnswer := m.mustAnswer
 	cl.startCall(m, handle, func(extent history.Call, replied bool) {
+		if wait := time.Duration(extent.End - extent.Start); mustAnswer && m.mustAnswer && wait > maxCheckWait {
+			c.fail("a check at the healthy %s waited %v, expected at most %v", m.name, wait, maxCheckWait)
+		}
 		result := batch.Checks[0]
 		if !replied {
 			result.Err = errTimeout
@@ -140,6 +149,19 @@ func (cl *clients) check(m *machine, query grant.Query, mode checkMode, done fun
 		cl.recordCheck(extent, result)
 		done(result)
 	})
+}
+
+// countWait counts why an attempt left its check undecided.
+func (cl *clients) countWait(p *process, batch *replica.CheckBatch, mode checkMode) {
+	c := cl.cluster
+	switch view := p.node.GetView(); {
+	case batch.Wait.IsOver(view):
+		c.counts["path: check repeated at once"]++
+	case !batch.Wait.NeedsRound(view):
+		c.counts["path: check waits for a release"]++
+	case mode == modeUnary && !c.options.MayFreeze && !c.options.DisableLeases:
+		c.counts["path: check falls back to a quorum round"]++
+	}
 }
 
 // attemptCheck runs one attempt, perhaps with a pause between two of its

@@ -5,7 +5,8 @@
 // A run has a fault phase, judged for safety by package history and by
 // invariants that need true time, and a healed phase, judged for liveness:
 // every node must serve again, and then any three must, so that refusing
-// everything fails.
+// everything fails. Some runs confine their faults to two voters and repair
+// nothing before they require the other three to serve.
 //
 // Raft draws its election jitter from crypto/rand, so a run replays exactly
 // only under testing/cryptotest.SetGlobalRandom.
@@ -64,12 +65,15 @@ type cluster struct {
 	network                 network
 	clients                 clients
 	activeFaultCount        int
+	repairsCancelled        bool
 
 	history *history.History
 	// appliedHashes is the history that the first replica to apply each index saw.
 	appliedHashes map[uint64][32]byte
-	failures      []error
-	counts        Counts
+	// usedRaftIDs holds every Raft ID that a disk mark has named.
+	usedRaftIDs map[uint64]bool
+	failures    []error
+	counts      Counts
 }
 
 // newCluster returns a cluster of freshly initialized machines that are booting.
@@ -79,6 +83,7 @@ func newCluster(options Options) *cluster {
 		random:        rand.New(rand.NewPCG(options.Seed, 0)),
 		history:       history.New(history.Options{}),
 		appliedHashes: map[uint64][32]byte{},
+		usedRaftIDs:   map[uint64]bool{},
 		counts:        Counts{},
 	}
 	c.network, c.clients = newNetwork(c), newClients(c)
@@ -144,12 +149,21 @@ func (c *cluster) verifyApplied(name string, view *replica.View) {
 	c.appliedHashes[summary.Index] = summary.Hash
 }
 
+// verifyMark checks that a machine never returns to a Raft ID that it gave up.
+func (c *cluster) verifyMark(m *machine, raftID uint64) {
+	if raftID != 0 && raftID != m.markedRaftID && c.usedRaftIDs[raftID] {
+		c.fail("%s resumed under the retired Raft ID %x", m.name, raftID)
+	}
+	m.markedRaftID, c.usedRaftIDs[raftID] = raftID, true
+}
+
 // judge returns every failure of the run.
 func (c *cluster) judge() error {
 	return errors.Join(errors.Join(c.failures...), c.history.Judge().Err())
 }
 
-// logRecorder turns a replica's log messages into counts, which show the recovery paths that a run reached.
+// logRecorder turns a replica's log messages into counts, which show the recovery
+// paths that a run reached. The attributes "cause" and "content" split a count.
 type logRecorder struct {
 	cluster *cluster
 	node    string
@@ -162,11 +176,15 @@ func (r logRecorder) WithAttrs([]slog.Attr) slog.Handler { return r }
 func (r logRecorder) WithGroup(string) slog.Handler      { return r }
 
 func (r logRecorder) Handle(_ context.Context, record slog.Record) error {
-	details := []any{r.node}
+	name, details := "replica: "+record.Message, []any{r.node}
 	record.Attrs(func(attribute slog.Attr) bool {
-		details = append(details, attribute)
+		if attribute.Key == "cause" || attribute.Key == "content" {
+			name += " " + attribute.String()
+		} else {
+			details = append(details, attribute)
+		}
 		return true
 	})
-	r.cluster.record("replica: "+record.Message, details...)
+	r.cluster.record(name, details...)
 	return nil
 }

@@ -22,24 +22,38 @@ type fault struct {
 	inject func(m *machine) (repair func())
 }
 
-var faults = []fault{
+// clusterFaults affect more than one node.
+var clusterFaults = []fault{
+	{"kill all", func(m *machine) func() { return restartAll(m.cluster, (*machine).startProcess) }},
+	{"reboot all", func(m *machine) func() { return restartAll(m.cluster, (*machine).boot) }},
+	{"partition", func(m *machine) func() { return partitionNetwork(m, 2, false) }},
+	{"one-way partition", func(m *machine) func() { return partitionNetwork(m, 1+m.cluster.random.IntN(4), true) }},
+	{"broken link", func(m *machine) func() { return breakLink(m, m.cluster.machines) }},
+	{"unreliable network", degradeNetwork},
+}
+
+// nodeFaults make only their target faulty, so any of them may last forever on two voters.
+var nodeFaults = []fault{
 	{"kill", func(m *machine) func() { m.killProcess(); return m.startProcess }},
 	{"graceful stop", stopGracefully},
 	{"pause", pauseProcess},
 	{"reboot", func(m *machine) func() { m.killProcess(); m.restartWitness(); return m.startProcess }},
 	{"witness restart", func(m *machine) func() { m.restartWitness(); return func() {} }},
-	{"kill all", func(m *machine) func() { return restartAll(m.cluster, (*machine).startProcess) }},
-	{"reboot all", func(m *machine) func() { return restartAll(m.cluster, (*machine).boot) }},
 
 	{"isolate", func(m *machine) func() { return partitionNetwork(m, 1, false) }},
-	{"partition", func(m *machine) func() { return partitionNetwork(m, 2, false) }},
-	{"one-way partition", func(m *machine) func() { return partitionNetwork(m, 1+m.cluster.random.IntN(4), true) }},
-	{"broken link", breakLink},
-	{"unreliable network", degradeNetwork},
+	{"outbound partition", func(m *machine) func() { return partitionNetwork(m, 1, true) }},
+	{"inbound partition", func(m *machine) func() {
+		m.cluster.network.block(m.cluster.machines, []*machine{m})
+		return m.cluster.network.heal
+	}},
 
 	{"slow disk", withProcess(func(p *process) func() {
 		p.slowDisk = p.cluster.drawDuration(0, 1500*time.Millisecond)
 		return func() { p.slowDisk = 0 }
+	})},
+	{"hung disk", withProcess(func(p *process) func() {
+		p.minTaskDelay = time.Hour
+		return func() { p.killProcess(); p.startProcess() }
 	})},
 	{"failing disk", withProcess(func(p *process) func() {
 		p.volume.FailWritesAfter(p.cluster.random.IntN(20), errInjected)
@@ -135,9 +149,10 @@ func partitionNetwork(m *machine, count int, oneWay bool) func() {
 	return m.cluster.network.heal
 }
 
-func breakLink(m *machine) func() {
-	ends, _ := splitMachines(m, 2)
-	m.cluster.network.partition(ends[:1], ends[1:])
+// breakLink separates m from one other machine of candidates.
+func breakLink(m *machine, candidates []*machine) func() {
+	others := slices.DeleteFunc(slices.Clone(candidates), func(other *machine) bool { return other == m })
+	m.cluster.network.partition([]*machine{m}, []*machine{drawElement(m.cluster, others)})
 	return m.cluster.network.heal
 }
 

@@ -23,6 +23,10 @@ type machine struct {
 	diskLost bool
 	// clockFaulty is true while a timebase or the witness is faulty, and until its evidence has died.
 	clockFaulty bool
+	// mustAnswer is true once this machine and two other voters stay healthy for the rest of the run.
+	mustAnswer bool
+	// markedRaftID is the Raft ID in the machine's latest disk mark, even if a reboot erased the mark.
+	markedRaftID uint64
 
 	hostClock clock.LinearClock
 	witness   witnessState
@@ -115,3 +119,5 @@ func (m *machine) getStatus() *pb.GetStatusResponse {
 }
 
 func (m *machine) isReady() bool { return m.getStatus().GetReady() }
+
+func (m *machine) isLeader() bool { return m.getStatus().GetLeader() == m.name }

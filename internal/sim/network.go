@@ -17,6 +17,8 @@ type network struct {
 	faultRate float64
 	// lastArrival keeps the messages of a link in order, apart from faults.
 	lastArrival map[link]time.Duration
+	// intercept, if set, sees each message first, and reports whether it takes the message off the network.
+	intercept func(path link, envelope *wire.Envelope) bool
 }
 
 func newNetwork(c *cluster) network {
@@ -39,7 +41,10 @@ func getDelay(from, to string) time.Duration {
 
 func (n *network) send(from, to string, envelope *wire.Envelope) {
 	c, path := n.cluster, link{from, to}
-	if n.blocked[path] || n.drawFault() {
+	if envelope.GetLeaseReturn() != nil {
+		c.counts["path: lease return"]++
+	}
+	if n.intercept != nil && n.intercept(path, envelope) || n.blocked[path] || n.drawFault() {
 		return
 	}
 	deliver := func() {

@@ -136,7 +136,8 @@ func (p *process) observeView() {
 	if view == p.checkedView {
 		return
 	}
-	if p.checkedView == nil || view.GetSummary() != p.checkedView.GetSummary() {
+	// A lost disk may hold any history, as long as its replica does not become current with it.
+	if !p.diskLost && (p.checkedView == nil || view.GetSummary() != p.checkedView.GetSummary()) {
 		p.cluster.verifyApplied(p.name, view)
 	}
 	p.checkedView = view
@@ -235,7 +236,9 @@ func (p *process) WriteMark(mark []byte) {
 		return
 	}
 	p.mark, p.witness.mark = mark, mark
-	if binary.BigEndian.Uint64(mark) != 0 {
+	raftID := binary.BigEndian.Uint64(mark)
+	p.cluster.verifyMark(p.machine, raftID)
+	if raftID != 0 {
 		// The mark names a Raft ID, so the replica has proved its disk current or replaced its history.
 		p.diskLost = false
 	}

@@ -84,8 +84,8 @@ func TestRestoreCannotResurrectARevokedGrant(t *testing.T) {
 	}
 }
 
-// The revoke is on three disks. One is rebooted and starts to rejoin; the other
-// two are then lost, so the rebooted disk has the last copy.
+// One of the three disks that have the revoke is rebooted and starts to rejoin.
+// Two other disks are then lost, and every machine reboots.
 func TestInterruptedRejoinKeepsTheLastCopy(t *testing.T) {
 	for delay := time.Duration(0); delay < 900*time.Millisecond; delay += 60 * time.Millisecond {
 		t.Run(delay.String(), func(t *testing.T) {
@@ -187,4 +187,19 @@ func TestThreeLostDisksNeedAnOperator(t *testing.T) {
 	if !s.machines[0].getStatus().GrantsSuspended {
 		t.Error("grants are not suspended after the accepted loss")
 	}
+}
+
+// The first restore forks the disk's history. The second returns to the abandoned fork, which has more syncs.
+func TestDiskFromAnotherForkCannotResume(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1})
+	c1 := s.getMachine("c1")
+	target := s.requireGrant(c1, time.Hour)
+	c1.backUpDisk()
+	for _, backup := range c1.backups {
+		c1.replaceDisk(backup)
+		c1.startProcess()
+		s.requireReady(s.machines...)
+		s.requireRevoke(c1, target)
+	}
+	s.expectReasonAt(s.machines, pb.Reason_REVOKED)
 }

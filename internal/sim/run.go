@@ -10,7 +10,6 @@ import (
 	"polaris.example/grantd/internal/apierror"
 	"polaris.example/grantd/internal/grant"
 	"polaris.example/grantd/internal/replica"
-	"polaris.example/grantd/internal/witness"
 )
 
 const (
@@ -20,6 +19,8 @@ const (
 	recoveryTimeout = 15 * time.Second
 	// failoverTimeout covers the expiry of leases and evidence, and a few split votes.
 	failoverTimeout = 4 * time.Second
+	// placementTimeout covers a handover by a leader that cannot reach every voter.
+	placementTimeout = 7 * time.Second
 )
 
 // Run simulates the cluster, workload and faults that seed selects, and returns every violation.
@@ -33,15 +34,22 @@ func Run(seed uint64, trace io.Writer) (Counts, error) {
 		RetainLog:         shape.IntN(4) == 0,
 		Trace:             trace,
 	})
+	isConfined := c.drawChance(0.2)
 	// Some runs inject faults into the first boot.
-	if !c.drawChance(0.1) {
+	if isConfined || !c.drawChance(0.1) {
 		c.waitUntilReady(c.machines)
 	}
 	load := startWorkload(c)
-	c.runFaultPhase()
-	if c.waitUntilReady(c.machines) {
-		healthy := c.breakTwoVoters()
-		c.runFor(failoverTimeout)
+	var victims []int
+	if isConfined {
+		victims = c.runConfinedPhase()
+	} else if c.runFaultPhase(); c.waitUntilReady(c.machines) {
+		// The evidence of the last repaired witness must be dead, and the last swap released.
+		c.runFor(evidenceLifetime)
+		victims = c.drawVictims()
+	}
+	if victims != nil {
+		healthy := c.breakVoters(victims)
 		c.verifyService(healthy)
 		load.finish(healthy[0])
 	}
@@ -50,19 +58,24 @@ func Run(seed uint64, trace io.Writer) (Counts, error) {
 	return c.counts, c.judge()
 }
 
-// runFaultPhase injects faults from a random subset of the kinds, so that rare
-// combinations are frequent in some runs, and returns once all are repaired.
-func (c *cluster) runFaultPhase() {
+// injectFaults injects faults from a random subset of kinds, so that rare combinations are frequent in some runs.
+func (c *cluster) injectFaults(kinds []fault, drawTarget func() *machine) {
 	share := drawElement(c, []float64{0.15, 0.3, 1})
-	enabled := slices.DeleteFunc(slices.Clone(faults), func(fault) bool { return !c.drawChance(share) })
+	enabled := slices.DeleteFunc(slices.Clone(kinds), func(fault) bool { return !c.drawChance(share) })
 	meanGap := drawElement(c, []time.Duration{150 * time.Millisecond, 500 * time.Millisecond, 1200 * time.Millisecond})
 	c.clients.pauseRate = drawElement(c, []float64{0, 0.002})
-	for end := c.now + faultPhaseDuration; c.now < end; c.runFor(c.drawDuration(0, 2*meanGap)) {
+	for end := c.now + faultPhaseDuration; c.now < end; {
+		c.runFor(c.drawDuration(0, 2*meanGap))
 		if len(enabled) > 0 {
-			c.injectFault(drawElement(c, enabled), c.drawTarget())
+			c.injectFault(drawElement(c, enabled), drawTarget())
 		}
 	}
 	c.clients.pauseRate = 0
+}
+
+// runFaultPhase injects faults anywhere, and returns once all are repaired.
+func (c *cluster) runFaultPhase() {
+	c.injectFaults(slices.Concat(nodeFaults, clusterFaults), c.drawTarget)
 	c.runUntil(maxFaultDuration, func() bool { return c.activeFaultCount == 0 })
 	// Some repairs complete over the following second.
 	c.runFor(time.Second)
@@ -71,11 +84,32 @@ func (c *cluster) runFaultPhase() {
 	}
 }
 
+// runConfinedPhase injects faults into two voters only, and leaves the last
+// ones unrepaired, also in the middle of a rejoin. It returns the two indexes.
+func (c *cluster) runConfinedPhase() []int {
+	victims := c.drawVictims()
+	c.injectFaults(nodeFaults, func() *machine { return c.machines[drawElement(c, victims)] })
+	c.repairsCancelled = true
+	if c.activeFaultCount > 0 {
+		c.record("path: service required without any repair")
+	}
+	return victims
+}
+
+// drawVictims returns the indexes of two voters. It prefers the leader.
+func (c *cluster) drawVictims() []int {
+	indexes := c.random.Perm(voterCount)
+	if leader := slices.IndexFunc(c.machines, (*machine).isLeader); leader >= 0 && c.drawChance(0.5) {
+		position := slices.Index(indexes, leader)
+		indexes[0], indexes[position] = leader, indexes[0]
+	}
+	return indexes[:maxFaultyCount]
+}
+
 // drawTarget prefers the leader and recovering replicas, where faults do the most harm.
 func (c *cluster) drawTarget() *machine {
 	for _, m := range c.machines {
-		status := m.getStatus()
-		if status != nil && (status.Leader == m.name || !status.Ready) && c.drawChance(0.2) {
+		if m.process != nil && (m.isLeader() || !m.isReady()) && c.drawChance(0.2) {
 			return m
 		}
 	}
@@ -91,6 +125,9 @@ func (c *cluster) injectFault(kind fault, m *machine) {
 	c.activeFaultCount++
 	duration := c.drawDuration(0, drawElement(c, []time.Duration{maxFaultDuration / 20, maxFaultDuration / 3, maxFaultDuration}))
 	c.schedule(duration, func() {
+		if c.repairsCancelled {
+			return
+		}
 		if c.options.Trace != nil {
 			c.record("repair: "+kind.name, m.name)
 		}
@@ -113,30 +150,25 @@ func (c *cluster) waitUntilReady(machines []*machine) bool {
 	return false
 }
 
-// breakTwoVoters makes two voters faulty for good, and returns the other machines.
-func (c *cluster) breakTwoVoters() []*machine {
-	// The evidence of the last repaired witness must be dead, and the last swap released.
-	c.runFor(evidenceLifetime)
-	healthy := slices.Clone(c.machines)
-	for index := range maxFaultyCount {
-		m := healthy[c.random.IntN(voterCount-index)]
-		healthy = slices.DeleteFunc(healthy, func(other *machine) bool { return other == m })
-		kind := c.random.IntN(5)
-		c.record("permanent fault", m.name, kind)
-		switch kind {
-		case 0:
-			m.killProcess()
-		case 1:
-			m.process.paused = true
-		case 2:
-			c.network.partition([]*machine{m}, c.machines)
-		case 3:
-			m.clockFaulty = true
-			m.setWitnessFault(witness.Fault{Offset: drawOffset(c)})
-		default:
-			m.setWitnessFault(witness.Fault{Mode: witness.ModeSilent})
+// breakVoters gives each of victims one more fault, which is never repaired. It
+// returns the other machines once they have had the time to fail over.
+func (c *cluster) breakVoters(victims []int) (healthy []*machine) {
+	for index, m := range c.machines {
+		if !slices.Contains(victims, index) {
+			healthy, m.mustAnswer = append(healthy, m), true
 		}
 	}
+	timeout := failoverTimeout
+	kinds := append(slices.Clip(nodeFaults), fault{"broken link", func(m *machine) func() {
+		timeout = placementTimeout
+		return breakLink(m, c.machines[:voterCount])
+	}})
+	for _, index := range victims {
+		if kind := drawElement(c, kinds); kind.inject(c.machines[index]) != nil {
+			c.record("permanent fault: "+kind.name, c.machines[index].name)
+		}
+	}
+	c.runFor(timeout)
 	return healthy
 }
 
@@ -182,6 +214,7 @@ func (c *cluster) checkAndWait(m *machine, query grant.Query, mode checkMode) (r
 func (c *cluster) waitForCalls() {
 	c.runFor(300 * time.Millisecond)
 	for _, m := range c.listAllMachines() {
+		m.mustAnswer = false
 		m.killProcess()
 	}
 	c.runUntil(2*callTimeout, func() bool { return c.clients.pendingCount == 0 })

@@ -110,6 +110,8 @@ func (s scenario) streamChecks(machines []*machine, duration time.Duration, veri
 
 func ignoreCheck(*machine, replica.Check) {}
 
+func ignoreResult(replica.Check) {}
+
 func ignoreWrite(*pb.WriteResult, *apierror.Error) {}
 
 func (s scenario) expectUndecided(m *machine, check replica.Check) {

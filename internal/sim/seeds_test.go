@@ -7,48 +7,124 @@ import (
 	"io"
 	"maps"
 	"os"
+	"os/exec"
+	"runtime"
+	"runtime/debug"
 	"slices"
+	"strconv"
+	"strings"
+	"sync"
 	"testing"
 	"testing/cryptotest"
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
-	seedCount = flag.Uint64("seed-count", 20, "number of seeds of TestSeeds")
-	traceRuns = flag.Bool("trace", false, "print the faults and the replicas' logs")
+	firstSeed    = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
+	seedCount    = flag.Uint64("seed-count", 20, "number of seeds of TestSeeds")
+	processCount = flag.Int("process-count", 1, "number of processes that share the seeds of TestSeeds; 0 selects one per core")
+	traceRuns    = flag.Bool("trace", false, "print the faults and the replicas' logs")
+)
+
+const (
+	// countPrefix starts the output lines that hold a count, followed by a tab and its name.
+	countPrefix = "count\t"
+	// shardSize is the number of seeds that one child process runs.
+	shardSize = 10
 )
 
 func runSeed(t *testing.T, seed uint64, trace io.Writer) Counts {
 	t.Helper()
 	cryptotest.SetGlobalRandom(t, seed)
+	report := func(failure any) {
+		t.Errorf("seed %d failed; replay it with -first-seed %d -seed-count 1 -trace:\n%v", seed, seed, failure)
+	}
 	defer func() {
 		if failure := recover(); failure != nil {
-			panic(fmt.Sprintf("seed %d: %v", seed, failure))
+			report(fmt.Sprintf("panic: %v\n%s", failure, debug.Stack()))
 		}
 	}()
 	counts, err := Run(seed, trace)
 	if err != nil {
-		t.Errorf("seed %d failed; replay it with -first-seed %d -seed-count 1 -trace:\n%v", seed, seed, err)
+		report(err)
 	}
 	return counts
 }
 
-// TestSeeds prints, with -v, how often each fault, recovery path and answer occurred.
-func TestSeeds(t *testing.T) {
+func runSeeds(t *testing.T, first, count uint64) Counts {
 	var trace io.Writer
 	if *traceRuns {
 		trace = os.Stdout
 	}
-	totals := Counts{"seeds": int(*seedCount)}
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		for name, count := range runSeed(t, seed, trace) {
-			totals[name] += count
+	totals := Counts{"seeds": int(count)}
+	for seed := first; seed < first+count; seed++ {
+		for name, occurrenceCount := range runSeed(t, seed, trace) {
+			totals[name] += occurrenceCount
 		}
 	}
+	return totals
+}
+
+// runShards runs the seeds in child processes, one per core if workerCount is 0.
+// Goroutines cannot share the work, because each seed replaces the global crypto/rand.
+func runShards(t *testing.T, first, count uint64, workerCount int) Counts {
+	if workerCount == 0 {
+		workerCount = runtime.GOMAXPROCS(0)
+	}
+	executable, err := os.Executable()
+	if err != nil {
+		t.Fatal(err)
+	}
+	totals, slots := Counts{}, make(chan struct{}, workerCount)
+	var mutex sync.Mutex
+	var shards sync.WaitGroup
+	for start := first; start < first+count; start += shardSize {
+		slots <- struct{}{}
+		shards.Go(func() {
+			defer func() { <-slots }()
+			command := exec.CommandContext(t.Context(), executable, "-test.run=^TestSeeds$", "-test.v", "-test.timeout=10m",
+				fmt.Sprint("-first-seed=", start), fmt.Sprint("-seed-count=", min(shardSize, first+count-start)))
+			command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400")
+			output, err := command.CombinedOutput()
+			mutex.Lock()
+			defer mutex.Unlock()
+			if rest := mergeCounts(totals, string(output)); err != nil {
+				t.Errorf("the shard from seed %d: %v\n%s", start, err, rest)
+			}
+		})
+	}
+	shards.Wait()
+	return totals
+}
+
+// mergeCounts adds the counts in output to totals, and returns the other lines.
+func mergeCounts(totals Counts, output string) string {
+	var rest strings.Builder
+	for line := range strings.Lines(output) {
+		fields, isCount := strings.CutPrefix(line, countPrefix)
+		number, name, _ := strings.Cut(fields, "\t")
+		if count, err := strconv.Atoi(number); isCount && err == nil {
+			totals[strings.TrimSpace(name)] += count
+		} else {
+			rest.WriteString(line)
+		}
+	}
+	return rest.String()
+}
+
+func printCounts(totals Counts) {
 	if testing.Verbose() {
 		for _, name := range slices.Sorted(maps.Keys(totals)) {
-			fmt.Printf("count\t%d\t%s\n", totals[name], name)
+			fmt.Printf("%s%d\t%s\n", countPrefix, totals[name], name)
 		}
+	}
+}
+
+// TestSeeds prints, with -v, how often each fault, recovery path and answer occurred.
+func TestSeeds(t *testing.T) {
+	if *processCount == 1 {
+		printCounts(runSeeds(t, *firstSeed, *seedCount))
+	} else {
+		printCounts(runShards(t, *firstSeed, *seedCount, *processCount))
 	}
 }
 

@@ -1,0 +1,154 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/wire"
+)
+
+// These scenarios aim at one rule of package lease each. The history judges them.
+
+// revokeBehindPartition isolates holder while its lease runs, revokes target
+// through the leader, and checks at both for as long as the lease could last.
+func (s scenario) revokeBehindPartition(holder *machine, target *pb.Grant) {
+	leader := s.getLeader()
+	s.network.partition([]*machine{holder}, s.machines)
+	s.streamChecks([]*machine{holder, leader}, 1500*time.Millisecond, ignoreCheck, modeUnary)
+	s.requireRevoke(leader, target)
+	s.runFor(1500 * time.Millisecond)
+	s.expectReasonAt([]*machine{leader}, pb.Reason_REVOKED)
+}
+
+func restartProcesses(machines ...*machine) {
+	for _, m := range machines {
+		m.killProcess()
+		m.startProcess()
+	}
+}
+
+func TestRevokeIsInvisibleWhileAnIsolatedHolderHasALease(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1})
+	s.revokeBehindPartition(s.getMachine("a1"), s.requireGrant(s.getLeader(), time.Hour))
+}
+
+func TestRestartedGrantorsHonorForgottenLeases(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1})
+	holder, leader := s.getMachine("a1"), s.getLeader()
+	target := s.requireGrant(leader, time.Hour)
+	// By then the revoke is in the grantors' logs.
+	s.schedule(60*time.Millisecond, func() { restartProcesses(s.getOthers(holder, leader)...) })
+	s.revokeBehindPartition(holder, target)
+}
+
+func TestDelayedReturnCancelsNoLaterLease(t *testing.T) {
+	for name, causeReturn := range map[string]func(scenario, *machine){
+		"same process": func(_ scenario, m *machine) { m.restartWitness() },
+		// The new process numbers its rounds from 1, below the round in the return.
+		"previous process": func(s scenario, m *machine) { s.schedule(200*time.Millisecond, stopGracefully(m)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, Options{Seed: 1})
+			holder, target := s.getMachine("a1"), s.requireGrant(s.getLeader(), time.Hour)
+			var deliveries []func()
+			s.network.intercept = func(path link, envelope *wire.Envelope) bool {
+				if envelope.GetLeaseReturn() == nil {
+					return false
+				}
+				grantor := s.getMachine(path.to).process
+				deliveries = append(deliveries, func() { grantor.post(func() { grantor.node.Receive(path.from, envelope) }) })
+				return true
+			}
+			causeReturn(s, holder)
+			s.runFor(2 * time.Second)
+			if len(deliveries) < voterCount-1 {
+				t.Fatalf("intercepted %d lease returns, expected %d", len(deliveries), voterCount-1)
+			}
+			for _, deliver := range deliveries {
+				// By then the holder's last requests have arrived.
+				s.schedule(45*time.Millisecond, deliver)
+			}
+			s.revokeBehindPartition(holder, target)
+		})
+	}
+}
+
+// The holder exchanges lease messages and clock evidence, but receives no entries.
+func TestHolderWithoutTheLogAnswersNothingStale(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1})
+	holder, leader := s.getMachine("a1"), s.getLeader()
+	target := s.requireGrant(leader, time.Hour)
+	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
+		return path.to == holder.name && envelope.GetRaft() != nil
+	}
+	s.requireRevoke(leader, target)
+	s.streamChecks([]*machine{holder}, 3*time.Second, ignoreCheck)
+	s.runFor(time.Second)
+	// These grantors forget what they have cleared.
+	restartProcesses(s.getOthers(holder, leader)...)
+	s.runFor(2 * time.Second)
+}
+
+// A paused replica counts no ticks, so only its clocks and its rounds can tell it that it is behind.
+func TestPausedReplicaAnswersNothingStale(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		options  Options
+		isLeader bool
+		hostRate float64
+	}{
+		"leader":            {isLeader: true, hostRate: 1},
+		"frozen host clock": {hostRate: 0},
+		"without leases":    {options: Options{DisableLeases: true}, hostRate: 1},
+	} {
+		// The pause starts at each phase of a lease round.
+		for phase := time.Duration(0); phase < 50*time.Millisecond; phase += 10 * time.Millisecond {
+			t.Run(fmt.Sprint(name, "/", phase), func(t *testing.T) {
+				s := newScenario(t, testCase.options)
+				writer, paused := s.getMachine("a1"), s.getLeader()
+				if !testCase.isLeader {
+					paused = s.getOthers(s.getMachine("a1"), s.getMachine("a2"), paused)[0]
+				}
+				target := s.requireGrant(writer, time.Hour)
+				s.runFor(100*time.Millisecond + phase)
+				paused.process.paused = true
+				paused.setHostRate(testCase.hostRate)
+				s.network.partition([]*machine{paused}, s.machines)
+				s.requireRevoke(writer, target)
+				// These calls run before the replica's next tick.
+				s.runFor(time.Millisecond)
+				backlog := paused.process.backlog
+				paused.process.paused, paused.process.backlog = false, nil
+				s.clients.readGrant(paused, target.GrantId, func(bool) {})
+				for mode := range checkModeCount {
+					s.clients.check(paused, productionQuery, mode, ignoreResult)
+				}
+				s.runFor(time.Millisecond)
+				paused.process.backlog = backlog
+				paused.process.resume()
+				s.runFor(time.Second)
+			})
+		}
+	}
+}
+
+// The checks arrive at a replica that lacks the revoke, and it catches up while they are paused or wait.
+func TestCheckAnswersFromTheStateThatItsRoundProved(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			s := newScenario(t, Options{Seed: seed, DisableLeases: true})
+			lagging, leader := s.getMachine("c1"), s.getLeader()
+			target := s.requireGrant(leader, time.Hour)
+			s.runFor(100 * time.Millisecond)
+			s.network.partition([]*machine{lagging}, s.machines)
+			s.requireRevoke(leader, target)
+			s.network.heal()
+			s.clients.pauseRate = 1
+			s.streamChecks([]*machine{lagging}, 50*time.Millisecond, ignoreCheck)
+			s.runFor(time.Millisecond)
+			s.clients.pauseRate = 0
+			s.runFor(time.Second)
+		})
+	}
+}
