@@ -16,6 +16,9 @@ const (
 	roundTripResolution = 4 * time.Millisecond
 	// unmeasuredCost stands in for the round trip to a replica that has never answered.
 	unmeasuredCost = 100 * time.Millisecond
+	// undialedCost is the stall that justifies a new connection. Were it short, one
+	// pause of a replica would make all of its clients start handshakes at once.
+	undialedCost = 750 * time.Millisecond
 	// refusalCost makes a replica that refuses checks the last resort.
 	refusalCost = time.Hour
 )

@@ -12,7 +12,8 @@ const (
 	// slowCallDelay is longer than a write takes from the farthest site.
 	slowCallDelay = 300 * time.Millisecond
 	// failedStallDuration is the stall after which a replica counts as failed. It does
-	// no work, so moving its requests adds no load and needs no budget.
+	// no work, so moving its requests adds no load and needs no budget. If the next
+	// replica stalls too, overload is as likely as failure, and the budget applies.
 	failedStallDuration = 100 * time.Millisecond
 )
 
@@ -39,15 +40,16 @@ var (
 // which has waited for current, or nil if none should yet. It charges the budget.
 func (c *Client) selectHedgeTarget(policy hedgePolicy, current *replica, excluded []*replica, now, waited time.Duration) *replica {
 	target := c.router.selectReplica(now, excluded)
-	if target == nil {
+	stall := current.getStall(now)
+	if target == nil || !target.isDialed() && !current.isRefusing() && stall < undialedCost {
 		return nil
 	}
-	stall := current.getStall(now)
 	isSuspect := stall > policy.minStall || current.isRefusing()
 	isDue := waited >= policy.slowDelay ||
 		isSuspect && !target.isRefusing() ||
 		policy.isHedgedNearby && target.getCost(now) <= offSiteCost
-	if isDue && (policy.isBudgetExempt || stall >= failedStallDuration || c.hedgeBudget.withdraw(now)) {
+	isMoved := stall >= failedStallDuration && (len(excluded) == 1 || !target.isDialed())
+	if isDue && (policy.isBudgetExempt || isMoved || c.hedgeBudget.withdraw(now)) {
 		return target
 	}
 	return nil

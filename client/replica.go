@@ -71,6 +71,13 @@ func newDialOptions(config Config) []grpc.DialOption {
 
 func (r *replica) isDialed() bool { return r.stream.Load() != nil }
 
+func (r *replica) getCost(now time.Duration) time.Duration {
+	if !r.isDialed() {
+		return undialedCost
+	}
+	return r.health.getCost(now)
+}
+
 // dial starts connecting, once. The caller holds router.mutex.
 func (r *replica) dial() {
 	if r.isDialed() {
