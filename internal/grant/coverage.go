@@ -28,6 +28,17 @@ func CoversResource(parent, child string) bool {
 	return hasRoot && (rest == "" || rest[0] == '/')
 }
 
+// ListCoveringPatterns returns every pattern that covers a valid path.
+func ListCoveringPatterns(path string) []string {
+	patterns := []string{path, path + subtreeSuffix, AllResources}
+	for end := range len(path) {
+		if path[end] == '/' {
+			patterns = append(patterns, path[:end]+subtreeSuffix)
+		}
+	}
+	return patterns
+}
+
 // CoversActions reports whether parent covers every action in child. Only "*" covers "*".
 func CoversActions(parent, child []string) bool {
 	if slices.Contains(parent, AllActions) {

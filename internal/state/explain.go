@@ -78,12 +78,9 @@ func NewCheckResponse(decision grant.Decision, index uint64, interval clock.Inte
 // findCandidates puts the deciding grant first, even if the search ends before reaching it.
 func (r *Reader) findCandidates(query grant.Query, interval clock.Interval, deciding grant.ID) (candidates []candidate, isTruncated bool) {
 	filter := grantFilter{subject: query.Subject, includeInactive: true}
-	examinedCount := 0
-	for g := range r.walkCandidates(filter, grant.ID{}) {
-		if examinedCount++; examinedCount > maxExaminedGrants {
-			isTruncated = true
-			break
-		}
+	ids := r.collectCandidateIDs(query)
+	isTruncated = len(ids) > maxExaminedGrants
+	for g := range r.walkGrants(slices.Values(ids)) {
 		if g.id != deciding && r.matchesFilter(g, filter) && grant.CoversResource(g.Resource, query.Resource) {
 			candidates = append(candidates, r.judgeCandidate(g, query.Action, interval))
 		}
@@ -95,6 +92,27 @@ func (r *Reader) findCandidates(query grant.Query, interval clock.Interval, deci
 		candidates = slices.Insert(candidates, 0, r.judgeCandidate(g, query.Action, interval))
 	}
 	return candidates[:min(len(candidates), maxCandidateCount)], isTruncated || len(candidates) > maxCandidateCount
+}
+
+// collectCandidateIDs returns the subject's grants, or the grants on the patterns that
+// cover the path if those are fewer. Both are cut off just above maxExaminedGrants.
+func (r *Reader) collectCandidateIDs(query grant.Query) []grant.ID {
+	buckets := r.listSearchedBuckets(true)
+	bySubject := newListing(listingBySubject, query.Subject)
+	var byResource []listing
+	for _, pattern := range grant.ListCoveringPatterns(query.Resource) {
+		byResource = append(byResource, newListing(listingByResource, pattern))
+	}
+	var ids []grant.ID
+	for _, limit := range []int{shortListingLength, maxExaminedGrants} {
+		if ids = r.collectListedIDs(buckets, grant.ID{}, limit+1, bySubject); len(ids) <= limit {
+			break
+		}
+		if covering := r.collectListedIDs(buckets, grant.ID{}, limit+1, byResource...); len(covering) <= limit {
+			return covering
+		}
+	}
+	return ids
 }
 
 func (r *Reader) judgeCandidate(g storedGrant, action string, interval clock.Interval) candidate {

@@ -19,8 +19,6 @@ const (
 	maxExaminedGrants = 10_000
 	// maxPageBytes keeps a page of the largest grants below gRPC's default message limit.
 	maxPageBytes = 3 << 20
-	// mergeLength is the number of IDs read from each bucket at a time.
-	mergeLength = 256
 )
 
 // grantFilter is a validated and authorized ListGrantsRequest. Zero fields match everything.
@@ -126,21 +124,25 @@ func (r *Reader) matchesFilter(g storedGrant, filter grantFilter) bool {
 // over the resource, as in authorizeFilter: a page token is the ID of a
 // candidate, so the caller must be allowed to see each one.
 func (r *Reader) walkCandidates(filter grantFilter, after grant.ID) iter.Seq[storedGrant] {
-	oldestExpiry := r.summary.Floor
-	if filter.includeInactive {
-		oldestExpiry = oldestExpiry.Add(-grant.RetryWindow)
-	}
-	ended := getLastEndedBucket(oldestExpiry)
-	switch {
-	case !filter.parent.IsZero():
-		return r.walkListing(newListing(listingByParent, filter.parent.String()), ended, after)
-	case filter.subject != "":
-		return r.walkListing(newListing(listingBySubject, filter.subject), ended, after)
-	case filter.resource != "":
-		return r.walkListing(newListing(listingByResource, filter.resource), ended, after)
-	default:
+	if filter.parent.IsZero() && filter.subject == "" && filter.resource == "" {
 		return r.walkAllGrants(after)
 	}
+	buckets := r.listSearchedBuckets(filter.includeInactive)
+	byResource := newListing(listingByResource, filter.resource)
+	switch {
+	case !filter.parent.IsZero():
+		return r.walkGrants(r.mergeListing(buckets, newListing(listingByParent, filter.parent.String()), after))
+	case filter.subject == "":
+		return r.walkGrants(r.mergeListing(buckets, byResource, after))
+	case filter.resource != "":
+		// A short resource listing saves walking a large subject. Other subjects' grants are not yielded.
+		if ids := r.collectListedIDs(buckets, after, shortListingLength+1, byResource); len(ids) <= shortListingLength {
+			return func(yield func(storedGrant) bool) {
+				r.walkGrants(slices.Values(ids))(func(g storedGrant) bool { return g.Subject != filter.subject || yield(g) })
+			}
+		}
+	}
+	return r.walkGrants(r.mergeListing(buckets, newListing(listingBySubject, filter.subject), after))
 }
 
 func (r *Reader) walkAllGrants(after grant.ID) iter.Seq[storedGrant] {
@@ -149,38 +151,5 @@ func (r *Reader) walkAllGrants(after grant.ID) iter.Seq[storedGrant] {
 			g := storedGrant{parseTrailingID(key), &wire.StoredGrant{}}
 			return r.decode(key, value, g.StoredGrant) && yield(g)
 		})
-	}
-}
-
-func (r *Reader) walkListing(l listing, ended bucket, after grant.ID) iter.Seq[storedGrant] {
-	return func(yield func(storedGrant) bool) {
-		for id := range r.walkListedIDs(l, ended, after) {
-			g := storedGrant{id, &wire.StoredGrant{}}
-			if r.get(newGrantKey(id), g.StoredGrant) && !yield(g) {
-				return
-			}
-		}
-	}
-}
-
-// walkListedIDs merges the buckets above ended.
-func (r *Reader) walkListedIDs(l listing, ended bucket, after grant.ID) iter.Seq[grant.ID] {
-	return func(yield func(grant.ID) bool) {
-		buckets := r.listBuckets(ended)
-		for {
-			var ids []grant.ID
-			for _, b := range buckets {
-				ids = r.appendListedIDs(ids, b, l, after, mergeLength)
-			}
-			slices.SortFunc(ids, grant.ID.Compare)
-			for _, after = range ids[:min(len(ids), mergeLength)] {
-				if !yield(after) {
-					return
-				}
-			}
-			if len(ids) < mergeLength {
-				return
-			}
-		}
 	}
 }

@@ -171,6 +171,34 @@ func TestQueriesExamineABoundedNumberOfGrants(t *testing.T) {
 	requireSameMessage(t, explained.Candidates[0].Chain[0], live)
 }
 
+func TestQueriesOfALargeSubjectUseTheResourceListing(t *testing.T) {
+	f := newFixture(t)
+	newGrantOn := func(subject, resource string) *pb.Write {
+		write := f.newGrant(subject, time.Hour)
+		write.GetGrant().Resource = resource
+		return write
+	}
+	var writes []*pb.Write
+	for range maxExaminedGrants + 1 {
+		writes = append(writes, newGrantOn("alice", "other/**"))
+	}
+	for _, resource := range []string{"**", "docs/**", "docs/a", "docs/a/**", "docs", "docs/a/b"} {
+		writes = append(writes, newGrantOn("alice", resource), newGrantOn("bob", resource))
+	}
+	f.applyWrites("admin", writes...)
+
+	explained := f.explainCheck("alice", "alice")
+	requireEqual(t, "truncated", explained.Truncated, false)
+	var covering []string
+	for _, c := range explained.Candidates {
+		covering = append(covering, c.Chain[0].Subject+" "+c.Chain[0].Resource)
+	}
+	requireEqual(t, "candidates", strings.Join(slices.Sorted(slices.Values(covering)), ","), "alice **,alice docs/**,alice docs/a,alice docs/a/**")
+	grants, pageCount := f.listAllGrants("alice", &pb.ListGrantsRequest{Resource: "docs/a"})
+	requireEqual(t, "page count", pageCount, 1)
+	requireEqual(t, "listed subjects", joinSubjects(grants), "alice")
+}
+
 func (f *fixture) explainCheck(caller, subject string) *pb.ExplainResponse {
 	f.Helper()
 	response, err := f.newReader().ExplainCheck(newCaller(caller), &pb.CheckRequest{Subject: subject, Action: "read", Resource: "docs/a"}, f.getInterval())

@@ -173,7 +173,7 @@ func (r *Reader) selectRequests(caller *wire.Caller, scope pb.ListRequestsReques
 	subject, floor := caller.GetSubject(), r.summary.Floor
 	switch scope {
 	case pb.ListRequestsRequest_APPROVABLE:
-		return r.walkListedIDs(pendingListing, getLastEndedBucket(floor), after), func(q storedRequest) bool {
+		return r.mergeListing(r.listBuckets(getLastEndedBucket(floor)), pendingListing, after), func(q storedRequest) bool {
 			return q.State == pb.AccessRequest_PENDING && q.Requester != subject && !q.isApprovedBy(subject) && r.isApprover(caller, q)
 		}
 	case pb.ListRequestsRequest_ALL:
@@ -182,6 +182,6 @@ func (r *Reader) selectRequests(caller *wire.Caller, scope pb.ListRequestsReques
 		}, func(storedRequest) bool { return true }
 	default:
 		ended := getLastEndedBucket(floor.Add(-grant.RetryWindow))
-		return r.walkListedIDs(newListing(listingByRequester, subject), ended, after), func(q storedRequest) bool { return q.Requester == subject }
+		return r.mergeListing(r.listBuckets(ended), newListing(listingByRequester, subject), after), func(q storedRequest) bool { return q.Requester == subject }
 	}
 }

@@ -1,0 +1,91 @@
+package state
+
+import (
+	"iter"
+	"slices"
+
+	"polaris.example/grantd/internal/grant"
+	"polaris.example/grantd/internal/wire"
+)
+
+const (
+	// mergeLength is the number of IDs read from one bucket at a time.
+	mergeLength = 64
+	// shortListingLength is the number of grants that cost about as much to read as choosing a shorter listing does.
+	shortListingLength = 256
+)
+
+// listSearchedBuckets returns the buckets that can hold a grant that has not expired or, with includeInactive, that is retained.
+func (v *view) listSearchedBuckets(includeInactive bool) []bucket {
+	oldestExpiry := v.summary.Floor
+	if includeInactive {
+		oldestExpiry = oldestExpiry.Add(-grant.RetryWindow)
+	}
+	return v.listBuckets(getLastEndedBucket(oldestExpiry))
+}
+
+// collectListedIDs returns the listings' IDs above after, in order. If there are more than limit, it returns any limit of them.
+func (v *view) collectListedIDs(buckets []bucket, after grant.ID, limit int, listings ...listing) []grant.ID {
+	var ids []grant.ID
+	for _, l := range listings {
+		for _, b := range buckets {
+			if len(ids) < limit {
+				ids = v.appendListedIDs(ids, b, l, after, limit-len(ids))
+			}
+		}
+	}
+	slices.SortFunc(ids, grant.ID.Compare)
+	return ids
+}
+
+// bucketCursor is a position in one bucket of a listing.
+type bucketCursor struct {
+	bucket bucket
+	// pending is never empty. It ends with the last ID that was read.
+	pending []grant.ID
+	isLast  bool
+}
+
+// mergeListing yields a listing's IDs above after, in order, and reads each entry once.
+func (v *view) mergeListing(buckets []bucket, l listing, after grant.ID) iter.Seq[grant.ID] {
+	return func(yield func(grant.ID) bool) {
+		// cursors is sorted by first pending ID, descending.
+		var cursors []bucketCursor
+		insertCursor := func(c bucketCursor) {
+			if len(c.pending) > 0 {
+				position, _ := slices.BinarySearchFunc(cursors, c.pending[0], func(other bucketCursor, id grant.ID) int { return id.Compare(other.pending[0]) })
+				cursors = slices.Insert(cursors, position, c)
+			}
+		}
+		readCursor := func(b bucket, after grant.ID) bucketCursor {
+			ids := v.appendListedIDs(nil, b, l, after, mergeLength)
+			return bucketCursor{b, ids, len(ids) < mergeLength}
+		}
+		for _, b := range buckets {
+			insertCursor(readCursor(b, after))
+		}
+		for len(cursors) > 0 {
+			c := cursors[len(cursors)-1]
+			id := c.pending[0]
+			if !yield(id) {
+				return
+			}
+			if cursors, c.pending = cursors[:len(cursors)-1], c.pending[1:]; len(c.pending) == 0 && !c.isLast {
+				c = readCursor(c.bucket, id)
+			}
+			insertCursor(c)
+		}
+	}
+}
+
+// walkGrants skips the IDs whose grants have been reclaimed.
+func (v *view) walkGrants(ids iter.Seq[grant.ID]) iter.Seq[storedGrant] {
+	return func(yield func(storedGrant) bool) {
+		for id := range ids {
+			g := storedGrant{id, &wire.StoredGrant{}}
+			if v.get(newGrantKey(id), g.StoredGrant) && !yield(g) {
+				return
+			}
+		}
+	}
+}
