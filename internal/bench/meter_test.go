@@ -47,6 +47,9 @@ func TestMeterClassifiesChecks(t *testing.T) {
 	if site.Checks.P99 > 1.02 || !math.IsInf(float64(site.Checks.P999), 1) || !math.IsInf(float64(site.WorstSecondP99), 1) {
 		t.Errorf("checks %+v with worst second %v, expected infinite p99.9 and worst second only", site.Checks, site.WorstSecondP99)
 	}
+	if l := site.NoDeadline; l.Count != 2000 || l.FailedCount != 0 || l.P999 < 200 || l.Max > 204 || site.Series[1].NoDeadlineP99 != l.Max {
+		t.Errorf("checks without the deadline %+v, expected the late ones at 200 ms", l)
+	}
 	if site.Contended.Count != 1 || site.Contended.FailedCount != 0 {
 		t.Errorf("contended checks %+v, expected one that is exempt from checkDeadline", site.Contended)
 	}
