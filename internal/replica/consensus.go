@@ -36,11 +36,14 @@ type consensus struct {
 type raftStorage struct {
 	*storage.Disk
 	confState *raftpb.ConfState
+	// appliedIndex can exceed the stored commit index, which is saved only together with entries.
+	appliedIndex uint64
 }
 
 func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	metadata := s.GetMetadata()
-	return &raftpb.HardState{Term: new(metadata.Term), Vote: new(metadata.Vote), Commit: new(metadata.Commit)}, s.confState, nil
+	commitIndex := max(metadata.Commit, s.appliedIndex)
+	return &raftpb.HardState{Term: new(metadata.Term), Vote: new(metadata.Vote), Commit: new(commitIndex)}, s.confState, nil
 }
 
 // Snapshot names the compaction point and carries no data. A follower that
@@ -57,7 +60,7 @@ func (t *tenure) startConsensus() {
 		ID:                       t.raftID,
 		ElectionTick:             int(electionTimeout),
 		HeartbeatTick:            int(heartbeatInterval),
-		Storage:                  raftStorage{Disk: t.disk, confState: membership.GetConfState(t.membership)},
+		Storage:                  raftStorage{Disk: t.disk, confState: membership.GetConfState(t.membership), appliedIndex: t.summary.Index},
 		Applied:                  t.summary.Index,
 		AsyncStorageWrites:       true,
 		MaxSizePerMsg:            maxAppendMessageSize,
@@ -76,7 +79,7 @@ func (t *tenure) startConsensus() {
 		return
 	}
 	metadata := t.disk.GetMetadata()
-	t.consensus = &consensus{raft: rawNode, term: metadata.Term, appends: appendQueue{metadata: metadata}}
+	t.consensus = &consensus{raft: rawNode, leaderHeardAt: t.tick, term: metadata.Term, appends: appendQueue{metadata: metadata}}
 }
 
 func (t *tenure) stopConsensus() { t.consensus, t.sequencer = nil, nil }

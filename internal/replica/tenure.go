@@ -132,6 +132,7 @@ func (t *tenure) advanceTimers() {
 		t.consensus.raft.Tick()
 	}
 	t.tickLeases()
+	t.catchUpWithoutLeader()
 	if t.isLeader() {
 		t.considerHandover()
 		t.advanceMembership()

@@ -3,25 +3,42 @@ package replica
 import (
 	"errors"
 
+	"polaris.example/grantd/internal/membership"
 	"polaris.example/grantd/internal/recovery"
 	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/wire"
 )
 
-// catchUp handles a leader's notice that its log starts after compactedIndex.
-func (t *tenure) catchUp(compactedIndex uint64) {
-	if t.diskWork.fetching || compactedIndex <= t.summary.Index {
+// catchUp fetches the history through minIndex from the nearest voter that has applied it.
+func (t *tenure) catchUp(minIndex uint64) {
+	if t.diskWork.fetching || minIndex <= t.summary.Index {
 		return
 	}
 	var sources []string
 	for _, node := range recovery.SortByProximity(t.nodes, t.config.Node) {
-		if peer := t.getPeer(node.Name); t.isReachable(peer) && peer.appliedIndex >= compactedIndex {
+		if peer := t.getPeer(node.Name); t.isReachable(peer) && peer.appliedIndex >= minIndex {
 			sources = append(sources, node.Name)
 		}
 	}
 	if len(sources) > 0 {
-		t.fetchTransfer(sources[t.diskWork.catchUpCount%len(sources)], t.raftID, compactedIndex)
+		t.fetchTransfer(sources[t.diskWork.catchUpCount%len(sources)], t.raftID, minIndex)
 		t.diskWork.catchUpCount++
+	}
+}
+
+// leaderlessInterval is how often a replica in a joint membership without a leader asks a peer for its history.
+const leaderlessInterval = 1000 / millisecondsPerTick
+
+// catchUpWithoutLeader ends a deadlock of Raft's apply-time membership changes.
+// If only the new voter knows that the leave is committed, the others lack a
+// majority of the outgoing half, and they deny it their votes if their logs are longer.
+func (t *tenure) catchUpWithoutLeader() {
+	if t.consensus == nil || t.isLeader() || !membership.IsJoint(t.membership) {
+		return
+	}
+	// A fetch postpones a cold start, so failing ones must leave gaps.
+	if elapsed := t.tick - t.consensus.leaderHeardAt; elapsed > 0 && elapsed%leaderlessInterval == 0 {
+		t.catchUp(t.summary.Index + 1)
 	}
 }
 
@@ -64,7 +81,8 @@ func (n *Node) installTransfer(transfer *storage.Transfer, raftID uint64) error 
 	if metadata.RaftID == raftID && n.hasEntry(transfer.Index, transfer.Term) {
 		// Raft got here first. The entries after that one were acknowledged and must stay.
 		transfer.Discard()
-		return nil
+		metadata.Commit = max(metadata.Commit, transfer.Index)
+		return n.saveAndMark(metadata, nil)
 	}
 	// A leader of a term before the source's may lack the transferred entries, so it must be refused.
 	if transfer.SourceTerm > metadata.Term || metadata.RaftID != raftID {
