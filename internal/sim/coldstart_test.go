@@ -74,9 +74,7 @@ func TestColdStartEndsAJointMembershipWithoutAMajority(t *testing.T) {
 	s.requireRevoke(s.machines[0], s.requireGrant(s.machines[0], time.Hour))
 	leader := s.getLeader()
 	s.getMachine("c1").boot()
-	s.requireCondition("a joint membership", func() bool {
-		return membership.IsJoint(s.getMachine("a2").process.node.GetView().GetSummary().Membership)
-	})
+	s.requireCondition("a joint membership", func() bool { return membership.IsJoint(s.getMachine("a2").getMembership()) })
 	leader.boot()
 	s.getMachine("a1").boot()
 	s.runFor(time.Second)

@@ -6,8 +6,11 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/clock"
@@ -241,6 +244,21 @@ func (p *process) WriteMark(mark []byte) {
 	if raftID != 0 {
 		// The mark names a Raft ID, so the replica has proved its disk current or replaced its history.
 		p.diskLost = false
+		p.verifyLastEntry()
+	}
+}
+
+// verifyLastEntry holds the floor in the newest entry against true time. A
+// leader syncs an entry at once, whereas by its commit a small lie has become true.
+func (p *process) verifyLastEntry() {
+	lastIndex, _ := p.disk.LastIndex()
+	entries, err := p.disk.Entries(lastIndex, lastIndex+1, math.MaxUint64)
+	record := &wire.LogEntry{}
+	if err != nil || entries[0].GetType() != raftpb.EntryNormal || record.UnmarshalVT(entries[0].Data) != nil {
+		return
+	}
+	if lead := clock.Time(record.GetClock().GetEarliestUnixNanos()).Sub(p.cluster.getTrueTime()); lead > 0 {
+		p.cluster.fail("the floor in entry %d of %s is %v ahead of true time", lastIndex, p.name, lead)
 	}
 }
 

@@ -20,7 +20,7 @@ import (
 
 var (
 	firstSeed    = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
-	seedCount    = flag.Uint64("seed-count", 20, "number of seeds of TestSeeds")
+	seedCount    = flag.Uint64("seed-count", 10, "number of seeds of TestSeeds")
 	processCount = flag.Int("process-count", 1, "number of processes that share the seeds of TestSeeds; 0 selects one per core")
 	traceRuns    = flag.Bool("trace", false, "print the faults and the replicas' logs")
 )

@@ -1,0 +1,139 @@
+//go:build integration
+
+package mutants
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var surveySeedCount = flag.Int("survey-seed-count", 0, "also report which of this many seeds first catches each mutant that has a scenario")
+
+const (
+	moduleRoot = "../.."
+	// maxSeedCount bounds the search for a mutant without a scenario. Any change
+	// to the protocol changes what a seed does, so no single seed is named.
+	maxSeedCount = 200
+)
+
+// edit replaces the only occurrence of pattern in the file at path, relative to internal/.
+type edit struct{ path, pattern, replacement string }
+
+type mutant struct {
+	name  string
+	edits []edit
+	// scenario is the test of internal/sim that must fail. If it is empty, one of the first maxSeedCount seeds must.
+	scenario string
+	// expectedFailure is a regular expression. A failure for another reason does not count.
+	expectedFailure string
+}
+
+func TestSimulatorCatchesMutant(t *testing.T) {
+	for _, m := range slices.Concat(leaseMutants, checkMutants, clockMutants, recoveryMutants, regressionMutants) {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			executable, expected := buildSimulator(t, m.edits), regexp.MustCompile(m.expectedFailure)
+			if m.scenario == "" {
+				if !searchSeeds(t, executable, expected, maxSeedCount) {
+					t.Errorf("no seed failed with %q", expected)
+				}
+				return
+			}
+			output := runSimulator(t, executable, "-test.run=^"+m.scenario+"$")
+			if !expected.MatchString(output) {
+				t.Fatalf("%s did not fail with %q; the output of its failure, if any:\n%.3000s", m.scenario, expected, output)
+			}
+			t.Logf("caught by %s: %s", m.scenario, expected.FindString(output))
+			if *surveySeedCount > 0 {
+				searchSeeds(t, executable, expected, *surveySeedCount)
+			}
+		})
+	}
+}
+
+// searchSeeds reports whether one of the first seedCount seeds fails as expected.
+func searchSeeds(t *testing.T, executable string, expected *regexp.Regexp, seedCount int) bool {
+	otherFailureCount := 0
+	for seed := 1; seed <= seedCount; seed++ {
+		output := runSimulator(t, executable, "-test.run=^TestSeeds$", "-seed-count=1", fmt.Sprint("-first-seed=", seed))
+		if expected.MatchString(output) {
+			t.Logf("caught by seed %d: %s", seed, expected.FindString(output))
+			return true
+		}
+		if output != "" {
+			otherFailureCount++
+		}
+	}
+	t.Logf("missed by %d seeds, of which %d failed for another reason", seedCount, otherFailureCount)
+	return false
+}
+
+// runSimulator returns the output of a run that failed, or "" if it passed.
+func runSimulator(t *testing.T, executable string, arguments ...string) string {
+	command := exec.CommandContext(t.Context(), executable, append(arguments, "-test.timeout=2m")...)
+	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400")
+	output, err := command.CombinedOutput()
+	if err == nil {
+		return ""
+	}
+	if _, hasExited := errors.AsType[*exec.ExitError](err); !hasExited {
+		t.Fatal(err)
+	}
+	return string(output)
+}
+
+// buildSimulator returns the path of the test binary of internal/sim with edits applied.
+func buildSimulator(t *testing.T, edits []edit) string {
+	directory := t.TempDir()
+	overlay, err := json.Marshal(map[string]any{"Replace": writeEditedFiles(t, directory, edits)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	overlayPath, executable := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "sim.test")
+	writeFile(t, overlayPath, string(overlay))
+	command := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-ldflags=-s", "-overlay", overlayPath, "-o", executable, "./internal/sim")
+	command.Dir = moduleRoot
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("the mutant does not compile: %v\n%s", err, output)
+	}
+	return executable
+}
+
+// writeEditedFiles returns the path of each edited copy in directory, by the absolute path of its original.
+func writeEditedFiles(t *testing.T, directory string, edits []edit) map[string]string {
+	copies := map[string]string{}
+	for _, e := range edits {
+		originalPath, err := filepath.Abs(filepath.Join(moduleRoot, "internal", e.path))
+		if err != nil {
+			t.Fatal(err)
+		}
+		sourcePath, isEdited := copies[originalPath]
+		if !isEdited {
+			sourcePath, copies[originalPath] = originalPath, filepath.Join(directory, fmt.Sprint(len(copies), ".go"))
+		}
+		source, err := os.ReadFile(sourcePath)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if count := strings.Count(string(source), e.pattern); count != 1 {
+			t.Fatalf("internal/%s contains %q %d times, expected once; update the mutant", e.path, e.pattern, count)
+		}
+		writeFile(t, copies[originalPath], strings.Replace(string(source), e.pattern, e.replacement, 1))
+	}
+	return copies
+}
+
+func writeFile(t *testing.T, path, content string) {
+	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+		t.Fatal(err)
+	}
+}

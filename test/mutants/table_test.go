@@ -1,0 +1,320 @@
+//go:build integration
+
+package mutants
+
+const (
+	revokedGrantAllowed = `wrong allow: the (revocation was visible before the check started|grant was revoked at the check's index)`
+	validGrantDenied    = `wrong refusal: a matching grant gives ALLOWED`
+	healthyNodeRefuses  = `a (check at|write through the healthy) \w+ .*NO_QUORUM`
+	intervalMissesTime  = `interval (that misses|does not contain) true time`
+)
+
+var leaseMutants = []mutant{
+	{
+		// The equivalent of Raft's ReadOnlyLeaseBased: the lease lasts until the leader's ticks depose it.
+		name: "leader trusts its leadership",
+		edits: []edit{{"replica/view.go", "= t.holder.GetLease(t.quorum)", `= t.holder.GetLease(t.quorum)
+			if t.isLeader() {
+				view.leaseRound, view.leaseSentAt = view.confirmedRound, clock.Reading{Host: 1 << 62, Counter: 1 << 62}
+			}`}},
+		scenario:        "TestPausedReplicaAnswersNothingStale",
+		expectedFailure: revokedGrantAllowed + `|lost write: a revocation that had taken effect is missing`,
+	},
+	{
+		name:            "no release wait",
+		edits:           []edit{{"lease/grantor.go", "index = min(index, lease.appliedIndex)", ""}},
+		scenario:        "TestRevokeIsInvisibleWhileAnIsolatedHolderHasALease",
+		expectedFailure: revokedGrantAllowed,
+	},
+	{
+		name: "only the acknowledgement waits for the release",
+		edits: []edit{
+			{"replica/check.go", "check.Decision.ChangedIndex <= view.releasedIndex", "true"},
+			{"replica/check.go", "decisions[position], view.releasedIndex", "decisions[position], max(view.releasedIndex, decisions[position].ChangedIndex)"},
+		},
+		scenario:        "TestRevokeIsInvisibleWhileAnIsolatedHolderHasALease",
+		expectedFailure: revokedGrantAllowed,
+	},
+	{
+		name:            "no restart wait",
+		edits:           []edit{{"lease/grantor.go", "now >= g.clearFrom", "true"}},
+		scenario:        "TestRestartedGrantorsHonorForgottenLeases",
+		expectedFailure: revokedGrantAllowed,
+	},
+	{
+		name:            "restarted grantor reports its last index as cleared",
+		edits:           []edit{{"lease/grantor.go", "restartBarrier: lastIndex,", "restartBarrier: lastIndex, clearedIndex: lastIndex,"}},
+		scenario:        "TestRestartedGrantorsHonorForgottenLeases",
+		expectedFailure: revokedGrantAllowed,
+	},
+	{
+		name:            "no barrier",
+		edits:           []edit{{"lease/grantor.go", "max(g.clearedIndex, g.restartBarrier)", "g.restartBarrier"}},
+		scenario:        "TestHolderWithoutTheLogAnswersNothingStale",
+		expectedFailure: revokedGrantAllowed,
+	},
+	{
+		name:            "no restart barrier",
+		edits:           []edit{{"lease/grantor.go", "max(g.clearedIndex, g.restartBarrier)", "g.clearedIndex"}},
+		scenario:        "TestHolderWithoutTheLogAnswersNothingStale",
+		expectedFailure: revokedGrantAllowed,
+	},
+	{
+		name:            "lease return without a round",
+		edits:           []edit{{"lease/grantor.go", " && lease.round <= round", ""}},
+		scenario:        "TestDelayedReturnCancelsNoLaterLease",
+		expectedFailure: revokedGrantAllowed,
+	},
+	{
+		name:            "no incarnation key",
+		edits:           []edit{{"replica/tenure.go", "holderIncarnation: n.random.Uint64()", "holderIncarnation: 1"}},
+		scenario:        "TestDelayedReturnCancelsNoLaterLease",
+		expectedFailure: revokedGrantAllowed,
+	},
+}
+
+var checkMutants = []mutant{
+	{
+		name:            "round sent before the check counts",
+		edits:           []edit{{"replica/check.go", "a.firstRound = view.sentRound + 1", "a.firstRound = view.sentRound"}},
+		scenario:        "TestPausedReplicaAnswersNothingStale",
+		expectedFailure: revokedGrantAllowed,
+	},
+	{
+		name: "check waits for the index applied at its arrival",
+		edits: []edit{{"replica/check.go", "batch.Wait.round = batch.arrival.firstRound", `batch.Wait.round = batch.arrival.firstRound
+			check.readIndex = cmp.Or(check.readIndex, view.summary.Index)`}, {
+			"replica/check.go", "evaluateGroup(view, view.releasedIndex, before", "evaluateGroup(view, check.readIndex, before",
+		}},
+		scenario:        "TestCheckAnswersFromTheStateThatItsRoundProved",
+		expectedFailure: revokedGrantAllowed,
+	},
+	{
+		name: "barriers compared with a later index than the grants",
+		edits: []edit{{"replica/check.go", "result := proof{byRound:", `view = n.GetView()
+			result := proof{byRound:`}},
+		scenario:        "TestCheckAnswersFromTheStateThatItsRoundProved",
+		expectedFailure: revokedGrantAllowed,
+	},
+	{
+		name:            "no second clock read",
+		edits:           []edit{{"replica/check.go", "after := n.getProof(view, batch)", "after := before"}},
+		expectedFailure: intervalMissesTime,
+	},
+	{
+		name: "some valid grants denied",
+		edits: []edit{{"replica/check.go", "check.Decided, check.Interval = true, after.interval", `check.Decided, check.Interval = true, after.interval
+			if check.Decision.Reason == pb.Reason_ALLOWED && check.Index%100 == 0 {
+				check.Decision = grant.Decision{Reason: pb.Reason_NO_GRANT}
+			}`}},
+		expectedFailure: validGrantDenied,
+	},
+	{
+		// The replica still reports that it is ready.
+		name: "every check refused",
+		edits: []edit{{"replica/check.go", "batch.arrival.observe(view)", `if view != nil {
+				return batch.Fail(errNoQuorum)
+			}`}},
+		expectedFailure: healthyNodeRefuses,
+	},
+	{
+		name: "needless VALIDITY_UNCERTAIN",
+		edits: []edit{{"replica/check.go", "check.Decided, check.Interval = true, after.interval", `check.Decided, check.Interval = true, after.interval
+			if check.Decision.Reason == pb.Reason_EXPIRED && after.interval.Earliest.Sub(check.Decision.ExpiresAt) < 100*time.Millisecond {
+				check.Decision.Reason = pb.Reason_VALIDITY_UNCERTAIN
+			}`}},
+		expectedFailure: `needless VALIDITY_UNCERTAIN`,
+	},
+}
+
+var clockMutants = []mutant{
+	{
+		name:            "floor from the local witness alone",
+		edits:           []edit{{"clock/record.go", "int64(interval.Earliest)", "int64(t.local.latest.advanceTo(now).getInterval().Earliest)"}},
+		expectedFailure: `the floor .*ahead of true time`,
+	},
+	{
+		name:            "smaller elapsed time everywhere",
+		edits:           []edit{{"clock/reading.go", "addDrift(max(host, counter))", "addDrift(min(host, counter))"}},
+		scenario:        "TestIsolatedReplicaWithOneBadTimebaseNeverAllowsARevokedGrant",
+		expectedFailure: intervalMissesTime,
+	},
+	{
+		name:            "smaller elapsed time for a held lease",
+		edits:           []edit{{"replica/view.go", "now.MaxElapsedSince(v.leaseSentAt)", "now.MinElapsedSince(v.leaseSentAt)"}},
+		scenario:        "TestPausedReplicaAnswersNothingStale",
+		expectedFailure: revokedGrantAllowed + `|lost write: a revocation that had taken effect is missing`,
+	},
+	{
+		name:            "caller timebase ignored",
+		edits:           []edit{{"clock/caller.go", "return max(0, excess), found", "return 0, found"}},
+		scenario:        "TestUnnoticedFreeze",
+		expectedFailure: revokedGrantAllowed,
+	},
+	{
+		name: "clock read before queueing",
+		edits: []edit{
+			{"replica/sequencer.go", "type sequencer struct {", "type sequencer struct {\nrecord *wire.ClockRecord"},
+			{"replica/sequencer.go", "s.admitted[key] = struct{}{}", `s.admitted[key] = struct{}{}
+				if s.record == nil {
+					s.record, _ = t.tracker.NewRecord(t.environment.ReadClocks(), t.summary.Floor)
+				}`},
+			{"replica/sequencer.go", "if !t.timebases.IsDead() {", `if s.record != nil {
+					entry.Clock, failure, s.record = s.record, nil, nil
+				} else if !t.timebases.IsDead() {`},
+		},
+		scenario:        "TestWriteHeldBeforeTheSequencerIsRefusedWithoutNewEvidence",
+		expectedFailure: `returned error <nil>, expected one of \[CLOCK_EVIDENCE_STALE`,
+	},
+	{
+		name: "witness sequence checked at apply",
+		edits: []edit{
+			{"state/machine.go", "type Summary struct {", "type Summary struct {\nevidence []*wire.Evidence"},
+			{"state/apply.go", "t.summary.Floor = max(t.summary.Floor, interval.Earliest)", `for _, previous := range t.summary.evidence {
+					for _, next := range data.Clock.Evidence {
+						if next.Observation.BootId == previous.Observation.BootId && next.Observation.Sequence < previous.Observation.Sequence {
+							return clock.Interval{}, apierror.New(apierror.ClockRolledBack, "the sequence decreased")
+						}
+					}
+				}
+				t.summary.evidence = data.Clock.Evidence
+				t.summary.Floor = max(t.summary.Floor, interval.Earliest)`},
+		},
+		scenario:        "TestWritesSucceedAcrossALeaderChange",
+		expectedFailure: `a write across the leader change failed: \w+`,
+	},
+}
+
+var recoveryMutants = []mutant{
+	{
+		name: "restored disk keeps its Raft ID",
+		edits: []edit{{"recovery/mark.go", "previousToken Token) Verdict {", `previousToken Token) Verdict {
+			if raftID != 0 {
+				return Current
+			}`}},
+		scenario:        "TestRestoredVoterFormsNoMajority",
+		expectedFailure: revokedGrantAllowed,
+	},
+	{
+		name: "founding Raft IDs written by init",
+		edits: []edit{{"replica/recover.go", "verdict := recovery.JudgeDisk(", `var founders []*wire.Member
+			for position, node := range n.config.Nodes[:5] {
+				founders = append(founders, &wire.Member{RaftId: uint64(position + 1), Node: node.Name, Role: wire.Member_VOTER})
+			}
+			for _, founder := range founders {
+				if founder.Node == n.config.Node && metadata.Condition == wire.DiskCondition_DISK_INITIALIZED {
+					recoveryEffects{n}.Found(founder.RaftId, 1, founders, false)
+					return
+				}
+			}
+			verdict := recovery.JudgeDisk(`}},
+		scenario:        "TestRestoredVoterFormsNoMajority",
+		expectedFailure: revokedGrantAllowed + `|` + validGrantDenied,
+	},
+	{
+		// A crash can separate a sync from its mark, so the disk's count may be the higher one.
+		name: "counter as the disk mark",
+		edits: []edit{
+			{"storage/disk.go", "io.ReadFull(d.options.Random, metadata.Token[:])", "incrementToken(&metadata.Token)"},
+			{"storage/disk.go", "// Compact flushes the state once", `func incrementToken(token *[16]byte) (int, error) {
+					for position := len(token) - 1; ; position-- {
+						if token[position]++; token[position] != 0 {
+							return len(token), nil
+						}
+					}
+				}
+				//`},
+			{"recovery/mark.go", "!bytes.Equal(markedToken, token[:]) && !bytes.Equal(markedToken, previousToken[:])", "bytes.Compare(token[:], markedToken) < 0"},
+			{"recovery/mark.go", " || binary.BigEndian.Uint64(mark) != raftID", ""},
+		},
+		scenario:        "TestDiskFromAnotherForkCannotResume",
+		expectedFailure: `resumed under the retired Raft ID`,
+	},
+	{
+		name: "prefix confirmed by term and index",
+		edits: []edit{
+			{"storage/transfer_write.go", " && base.hash == requested.hash", ""},
+			{"storage/transfer_read.go", "kept != t.getPosition(keptIndex)", "kept.term != t.getPosition(keptIndex).term"},
+		},
+		scenario:        "TestRejoinDiscardsAForeignHistory",
+		expectedFailure: `wrong allow: no write explains the named grant`,
+	},
+	{
+		// Open finds the disk empty for as long as the newer log store exists.
+		name: "local data discarded before the transfer is durable",
+		edits: []edit{
+			{"storage/disk.go", "type Disk struct {", "type Disk struct {\nemptyLogName string"},
+			{"storage/transfer_read.go", "(*Transfer, error) {", `(*Transfer, error) {
+				if d.emptyLogName == "" {
+					d.emptyLogName = d.newStoreName(logPrefix)
+					if store, err := d.volume.Open(d.emptyLogName, kv.ProfileLog); err == nil {
+						store.Close()
+					}
+				}`},
+			{"storage/transfer_read.go", "if previous != d.state.Load() {", `d.volume.Remove(d.emptyLogName)
+				d.emptyLogName = ""
+				if previous != d.state.Load() {`},
+			{"storage/transfer_read.go", `"io"`, `"io"; "polaris.example/grantd/internal/kv"`},
+		},
+		scenario:        "TestInterruptedColdStartKeepsEveryCopy",
+		expectedFailure: `the disks of .* are old or empty`,
+	},
+	{
+		name: "cold start winner restarts as the sole voter",
+		edits: []edit{
+			{"recovery/coldstart.go", "getFoundingTerm(offers), members,", `getFoundingTerm(offers),
+				slices.DeleteFunc(members, func(member *wire.Member) bool { return member.Node != m.node }),`},
+			{"replica/reconfigure.go", "case voter != nil &&", `case voter == nil && recovery.FindNode(t.nodes, member.Node).Voter && t.isCaughtUp(member.RaftId):
+					t.proposeChange(membership.AddVoter(t.membership, member))
+				case voter != nil &&`},
+			{"membership/change.go", "// RemoveLearner drops", `func AddVoter(current *wire.Membership, learner *wire.Member) Change {
+					return newChange(current, func(member *wire.Member) wire.Member_Role {
+						if member == learner {
+							return wire.Member_VOTER
+						}
+						return member.Role
+					}, newStep(raftpb.ConfChangeAddNode, learner.RaftId))
+				}
+				//`},
+		},
+		scenario:        "TestIsolatedFounderDecidesNothing",
+		expectedFailure: revokedGrantAllowed,
+	},
+	{
+		name: "cold start only with fewer than three current voters",
+		edits: []edit{{"recovery/coldstart.go", "anyCurrent := false", `anyCurrent := false
+			if len(slices.DeleteFunc(slices.Clone(statuses), func(status *wire.RecoveryStatus) bool { return !status.Current })) >= 3 {
+				return false
+			}`}},
+		scenario:        "TestColdStartEndsAJointMembershipWithoutAMajority",
+		expectedFailure: `is not ready: .*waiting for the current voters to elect a leader`,
+	},
+}
+
+// regressionMutants restore bugs that this code had.
+var regressionMutants = []mutant{
+	{
+		name:            "Raft restarts from the stored commit index",
+		edits:           []edit{{"replica/consensus.go", "max(metadata.Commit, s.appliedIndex)", "metadata.Commit"}},
+		scenario:        "TestTransferThatRaftOvertakesIsDiscarded",
+		expectedFailure: `panic: applied\(\d+\) is out of range`,
+	},
+	{
+		name:            "no catch-up without a leader",
+		edits:           []edit{{"replica/tenure.go", "t.catchUpWithoutLeader()", ""}},
+		scenario:        "TestElectionSucceedsWhenOnlyTheNewVoterHasLeftTheJointMembership",
+		expectedFailure: healthyNodeRefuses,
+	},
+	{
+		name:            "leader cost ignores unreachable voters",
+		edits:           []edit{{"replica/leadership.go", "unreachableCost = time.Minute", "unreachableCost = 0"}},
+		scenario:        "TestLeaderReachesEveryVoter",
+		expectedFailure: healthyNodeRefuses,
+	},
+	{
+		name:            "leader cost ignores the replica's own lag",
+		edits:           []edit{{"replica/leadership.go", " || !t.hasQuorum() {", " {"}},
+		scenario:        "TestLeaderWithAHungDiskHandsOver",
+		expectedFailure: `is not ready: RECOVERING, rejoining`,
+	},
+}
