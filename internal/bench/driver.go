@@ -210,7 +210,8 @@ func (d *Driver) runLoadAtRate(ctx context.Context, checkRate float64) *Measurem
 // and reads those that the load created or revoked and a sample of the others.
 func (d *Driver) ReadBack(ctx context.Context) error {
 	for batch := range slices.Chunk(d.unresolved, loadBatchSize) {
-		if err := d.executeUntilResolved(ctx, d.sites[0], batch); err != nil {
+		// A write that never took effect is refused once its operation ID is five minutes old.
+		if err := d.executeUntilResolved(ctx, d.sites[0], batch); err != nil && apierror.From(err).Reason != apierror.OperationIDSkewed {
 			return fmt.Errorf("resolve writes with unknown outcomes: %w", err)
 		}
 	}
