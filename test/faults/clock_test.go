@@ -9,6 +9,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/test/harness"
 )
 
 const maxClockUncertainty = 500 * time.Millisecond
@@ -149,9 +150,9 @@ func TestIsolatedReplicaWithOneBadTimebaseNeverAllowsARevokedGrant(t *testing.T)
 				others := listOtherVoters(node)
 				target := s.requireGrant(node)
 				s.requireReason(target, pb.Reason_ALLOWED, node)
-				// The partition comes first, so that the node cannot return its leases when it detects the fault.
-				s.isolate(node)
 				s.inject("%s %s", fault, node)
+				// This call bypasses the CLI, to cut the node off before it detects the fault and returns its leases.
+				harness.RequireNoError(s.t, s.cluster.Partition(s.t.Context(), []string{node}, others, false))
 				s.requireWrite(others[0], newRevoke(target))
 				s.requireUndecided(target, node)
 				s.requireService(others...)

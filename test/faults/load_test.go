@@ -84,7 +84,7 @@ func startLoad(t *testing.T, cluster *devcluster.Cluster, r *recorder, options s
 	if options.quorumOnly {
 		paths = []checkPath{unaryQuorumPath, streamQuorumPath}
 	}
-	for _, node := range voters {
+	for _, node := range cluster.ListNodeNames() {
 		l.workers.Go(func() { l.recordFloors(ctx, cluster, node) })
 		for _, path := range paths {
 			l.workers.Go(func() { l.probeNode(ctx, node, path) })

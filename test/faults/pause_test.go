@@ -12,6 +12,7 @@ import (
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/apierror"
 	"polaris.example/grantd/internal/deployment"
+	"polaris.example/grantd/internal/devcluster"
 	"polaris.example/grantd/internal/history"
 	"polaris.example/grantd/internal/witness"
 	"polaris.example/grantd/test/harness"
@@ -24,7 +25,7 @@ func TestUnobservedFreezeGivesNoStaleAnswer(t *testing.T) {
 		options scenarioOptions
 		paths   []checkPath
 	}{
-		"may-freeze":         {scenarioOptions{mayFreeze: true}, checkPaths},
+		"may-freeze":         {scenarioOptions{cluster: devcluster.Options{MayFreeze: true}}, checkPaths},
 		"CONSISTENCY_QUORUM": {scenarioOptions{quorumOnly: true}, []checkPath{unaryQuorumPath, streamQuorumPath}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"polaris.example/grantd/internal/devcluster"
 )
 
 var (
@@ -62,7 +64,11 @@ func runEachSeed(t *testing.T, test func(*scenario, *rand.Rand)) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			runScenario(t, scenarioOptions{mayFreeze: seed%3 == 0}, func(s *scenario) {
+			options := devcluster.Options{MayFreeze: seed%3 == 0, DisableLeases: seed%5 == 0}
+			if seed%2 == 0 {
+				options.RoundTrips = devcluster.DefaultRoundTrips
+			}
+			runScenario(t, scenarioOptions{cluster: options}, func(s *scenario) {
 				s.injectEach("backup-disk", voters...)
 				test(s, rand.New(rand.NewPCG(seed, 0)))
 			})

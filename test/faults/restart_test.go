@@ -31,6 +31,24 @@ func TestRollingRebootReplacesEveryRaftID(t *testing.T) {
 	})
 }
 
+// The node stays current, under a membership of which no other voter is left.
+func TestVoterReturnsAfterAllOthersChangedTheirRaftIDs(t *testing.T) {
+	t.Parallel()
+	for fault, repair := range map[string]string{"kill": "start", "pause": "resume"} {
+		t.Run(fault, func(t *testing.T) {
+			runScenario(t, scenarioOptions{}, func(s *scenario) {
+				others := listOtherVoters("c1")
+				s.inject("%s c1", fault)
+				for _, node := range others {
+					s.inject("reboot %s", node)
+					s.requireService(others...)
+				}
+				s.inject("%s c1", repair)
+			})
+		})
+	}
+}
+
 func TestLossOfAnySiteStopsNoOther(t *testing.T) {
 	t.Parallel()
 	for fault, repair := range map[string]string{"kill": "start", "pause": "resume"} {

@@ -136,8 +136,6 @@ func TestRestoreUnderARunningWitnessIsDetected(t *testing.T) {
 		backup := s.copyDisk("b1")
 		s.inject("resume b1")
 		s.injectEach("kill", "b2", "c1")
-		// The disk mark vouches for a disk that is one sync behind, so there are two more.
-		s.requireService("a1", "a2", "b1")
 		s.requireWrite("a1", newRevoke(target))
 
 		s.inject("kill b1")

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"runtime"
@@ -30,7 +31,8 @@ var (
 
 // scenarioOptions configures a scenario. The zero value is a default cluster under the default load.
 type scenarioOptions struct {
-	mayFreeze bool
+	// The default of cluster.RoundTrips is harness.ShortRoundTrips.
+	cluster devcluster.Options
 	// quorumOnly sends every check of the load with CONSISTENCY_QUORUM.
 	quorumOnly bool
 }
@@ -53,12 +55,13 @@ func runScenario(t *testing.T, options scenarioOptions, test func(*scenario)) {
 	clusterSlots <- struct{}{}
 	t.Cleanup(func() { <-clusterSlots })
 
-	cluster := harness.StartCluster(t, devcluster.Options{RoundTrips: harness.ShortRoundTrips, MayFreeze: options.mayFreeze})
+	options.cluster.RoundTrips = cmp.Or(options.cluster.RoundTrips, harness.ShortRoundTrips)
+	cluster := harness.StartCluster(t, options.cluster)
 	s := &scenario{recorder: newRecorder(t, cluster), t: t, cluster: cluster}
 	s.load = startLoad(t, cluster, s.recorder, options)
 	s.live, s.revoked = s.requireGrant(voters[0]), s.requireGrant(voters[0])
 	s.requireWrite(voters[0], newRevoke(s.revoked))
-	s.requireService(voters...)
+	s.requireService(s.cluster.ListNodeNames()...)
 	test(s)
 	if s.load != nil {
 		s.judgeLoad()
@@ -68,7 +71,7 @@ func runScenario(t *testing.T, options scenarioOptions, test func(*scenario)) {
 // judgeLoad requires service from all nodes, then stops the load and judges the history.
 func (s *scenario) judgeLoad() {
 	s.t.Helper()
-	s.requireService(voters...)
+	s.requireService(s.cluster.ListNodeNames()...)
 	s.load.stopAndJudge(s.t)
 	s.load = nil
 }
