@@ -179,20 +179,16 @@ func (d *Driver) addUnresolved(writes []*plannedWrite) {
 	d.unresolved = append(d.unresolved, writes...)
 }
 
-// executeUntilResolved retries, under their operation IDs, writes with unknown outcomes and a batch that
-// found the queue full, up to maxAttemptCount times.
+// executeUntilResolved retries writes with unknown outcomes under their operation IDs, up to maxAttemptCount times.
 func (d *Driver) executeUntilResolved(ctx context.Context, site *siteClients, writes []*plannedWrite) error {
 	for attempt := 1; ; attempt++ {
 		unresolved, cause := d.executeWrites(ctx, site, writes)
 		if cause == nil {
 			return nil
 		}
-		isOverloaded := cause.Reason == apierror.Overloaded
-		if !isOverloaded && !history.IsOutcomeUnknown(cause) || attempt == maxAttemptCount || !sleepFor(ctx, retryDelay) {
+		if !history.IsOutcomeUnknown(cause) || attempt == maxAttemptCount || !sleepFor(ctx, retryDelay) {
 			return cause
 		}
-		if !isOverloaded {
-			writes = unresolved
-		}
+		writes = unresolved
 	}
 }
