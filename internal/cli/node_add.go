@@ -1,16 +1,13 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 
 	"github.com/spf13/cobra"
 
-	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/deployment"
 )
 
@@ -24,46 +21,32 @@ func newNodeAddCommand() *cobra.Command {
 itself once it runs. If the cluster could not be reached, repeat the command.`,
 		Example: "  grantd node add r1 --site east --host 10.0.1.3 --directory prod",
 	}
-	var name, site, address string
-	command.Flags().StringVar(&name, "name", "", "the `name` of the check replica")
 	// This takes the place of the connection flag, which accepts only existing sites.
-	command.Flags().StringVar(&site, "site", "", "the `name` of its site, which may be new")
-	command.Flags().StringVar(&address, "host", "", fmt.Sprintf("its `HOST[:PORT]`; it uses three ports from PORT (default %d)", deployment.DefaultPort))
+	site := command.Flags().String("site", "", "the `name` of its site, which may be new")
+	address := addHostFlag(command)
 	requireFlags(command, "site", "host")
-	bindOperands(command, "name")
-	return newClientCommand(command, func(ctx context.Context, s *session) error {
-		spec, err := deployment.NewNodeSpec(name, site, address)
-		if err != nil {
-			return err
-		}
-		status, err := s.client.GetStatus(ctx)
+	return newNodeChangeCommand(command, func(ctx context.Context, change *nodeChange) error {
+		spec, err := deployment.NewNodeSpec(change.name, *site, *address)
 		if err != nil {
 			return err
 		}
 		// PutNode would replace the keys of the existing node.
-		if slices.ContainsFunc(status.GetNodes(), func(node *pb.NodeStatus) bool { return node.GetNode().GetName() == name }) {
-			return fmt.Errorf("the cluster already has a node %q", name)
+		if _, err := change.findNode(); err == nil {
+			return fmt.Errorf("the cluster already has a node %q", change.name)
 		}
-		files := deployment.Deployment(cmp.Or(command.Flag("directory").Value.String(), implicitDirectory))
-		addError := files.AddCheckReplica(spec)
+		addError := change.files.AddCheckReplica(spec)
 		if addError != nil && !errors.Is(addError, fs.ErrExist) {
 			return addError
 		}
-		entry, err := files.LoadNodeEntry(name)
+		entry, err := change.files.LoadNodeEntry(change.name)
 		if err != nil {
 			return err
 		}
 		// An existing directory is used only if an earlier attempt of this command wrote it.
-		if entry.Site != site || entry.GRPCAddress != spec.GetEndpoints().GRPCAddress {
+		if entry.Site != *site || entry.GRPCAddress != spec.GetEndpoints().GRPCAddress {
 			return addError
 		}
-		result, err := s.client.PutNode(ctx, &pb.PutNodeRequest{Node: entry.ToProto()})
-		if err != nil {
-			return err
-		}
-		return s.printResult(result, func(t *table) {
-			t.addRow(fmt.Sprintf("Added %s. Copy %s to %s.", name, files.GetNodeDirectory(name), spec.Host))
-			t.addRow(nodeStartInstructions)
-		})
+		return change.putNode(ctx, entry.ToProto(),
+			fmt.Sprintf("Added %s. Copy %s to %s.", change.name, change.files.GetNodeDirectory(change.name), spec.Host), nodeStartInstructions)
 	})
 }

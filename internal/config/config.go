@@ -125,6 +125,15 @@ func (c *Config) GetNodes() []*pb.Node {
 	return nodes
 }
 
+// NewNode converts a node of the API. During a rotation it takes the newer key.
+func NewNode(node *pb.Node) Node {
+	return Node{
+		Name: node.Name, Site: node.Site, Voter: node.Voter,
+		PeerAddress: node.PeerAddress, GRPCAddress: node.GrpcAddress, HTTPURL: node.HttpUrl,
+		PeerKey: node.PeerKeys[len(node.PeerKeys)-1], WitnessKey: node.WitnessKeys[len(node.WitnessKeys)-1],
+	}
+}
+
 // ToProto returns the node in the form of the API.
 func (n Node) ToProto() *pb.Node {
 	return &pb.Node{

@@ -108,7 +108,11 @@ func (d Deployment) writeCluster(nodes []generatedNode) error {
 	}
 	description := config.Description{CAFile: caCertFileName, Admin: getCredentialFiles(adminPrefix)}
 	for _, node := range nodes {
-		if err := d.writeNode(authority, node); err != nil {
+		directory := d.GetNodeDirectory(node.spec.Name)
+		if err := writeNode(directory, authority, node); err != nil {
+			return err
+		}
+		if err := initializeDisk(directory, node); err != nil {
 			return err
 		}
 		description.Nodes = append(description.Nodes, node.spec.GetEndpoints())
@@ -119,8 +123,8 @@ func (d Deployment) writeCluster(nodes []generatedNode) error {
 // AddCheckReplica writes the directory of a check replica, with an empty data
 // directory. The cluster admits it once its entry has been passed to PutNode.
 func (d Deployment) AddCheckReplica(spec NodeSpec) error {
-	var base config.Config
-	if err := config.ReadJSON(d.joinPath(templateFileName), &base); err != nil {
+	base, err := d.loadTemplate()
+	if err != nil {
 		return err
 	}
 	nodes, err := generateNodes(base, []NodeSpec{spec}, false)
@@ -131,7 +135,7 @@ func (d Deployment) AddCheckReplica(spec NodeSpec) error {
 	if err != nil {
 		return err
 	}
-	return d.writeNode(authority, nodes[0])
+	return writeNode(d.GetNodeDirectory(spec.Name), authority, nodes[0])
 }
 
 // LoadNodeEntry returns how a node's configuration describes that node.
@@ -180,6 +184,11 @@ func (d Deployment) GetConfigPath(name string) string {
 
 func (d Deployment) joinPath(elements ...string) string {
 	return filepath.Join(string(d), filepath.Join(elements...))
+}
+
+func (d Deployment) loadTemplate() (base config.Config, err error) {
+	err = config.ReadJSON(d.joinPath(templateFileName), &base)
+	return base, err
 }
 
 func (d Deployment) loadAuthority() (*pki.Authority, error) {

@@ -21,7 +21,12 @@ import (
 )
 
 const (
-	configFileName = "config.json"
+	configFileName     = "config.json"
+	dataDirectoryName  = "data"
+	peerKeyFileName    = "peer.key"
+	witnessKeyFileName = "witness.key"
+	serverCertFileName = "server.crt"
+	serverKeyFileName  = "server.key"
 
 	// DefaultPort is the gRPC port. HTTPS and the peer transport take the next two.
 	DefaultPort = 7400
@@ -58,13 +63,16 @@ func (s NodeSpec) GetEndpoints() config.NodeEndpoints {
 	return config.NodeEndpoints{Name: s.Name, Site: s.Site, GRPCAddress: s.getAddress(s.GRPCPort), HTTPURL: "https://" + s.getAddress(s.HTTPPort)}
 }
 
+// GetPeerAddress returns the address that other nodes dial.
+func (s NodeSpec) GetPeerAddress() string { return s.getAddress(s.PeerPort) }
+
 // SetAddresses writes the node's addresses into a configuration: into its
 // element of Nodes, and as the listen addresses if the configuration is its own.
 func (s NodeSpec) SetAddresses(nodeConfig *config.Config) {
 	endpoints := s.GetEndpoints()
 	for index := range nodeConfig.Nodes {
 		if entry := &nodeConfig.Nodes[index]; entry.Name == s.Name {
-			entry.GRPCAddress, entry.HTTPURL, entry.PeerAddress = endpoints.GRPCAddress, endpoints.HTTPURL, s.getAddress(s.PeerPort)
+			entry.GRPCAddress, entry.HTTPURL, entry.PeerAddress = endpoints.GRPCAddress, endpoints.HTTPURL, s.GetPeerAddress()
 		}
 	}
 	if nodeConfig.Node == s.Name {
@@ -88,16 +96,15 @@ func (s NodeSpec) getListenAddress(port int) string {
 // generatedNode is a valid node that has not been written yet.
 type generatedNode struct {
 	spec                NodeSpec
-	isVoter             bool
 	config              config.Config
 	peerKey, witnessKey ed25519.PrivateKey
 }
 
 // generateNodes creates keys and a configuration for each of specs, as new members of the cluster of base.
 func generateNodes(base config.Config, specs []NodeSpec, isVoter bool) ([]generatedNode, error) {
-	base.DataDirectory, base.WitnessSocket = "data", "witness.sock"
-	base.WitnessKeyFile, base.PeerKeyFile = "witness.key", "peer.key"
-	base.CAFile, base.ServerCertFile, base.ServerKeyFile = caCertFileName, "server.crt", "server.key"
+	base.DataDirectory, base.WitnessSocket = dataDirectoryName, "witness.sock"
+	base.WitnessKeyFile, base.PeerKeyFile = witnessKeyFileName, peerKeyFileName
+	base.CAFile, base.ServerCertFile, base.ServerKeyFile = caCertFileName, serverCertFileName, serverKeyFileName
 	base.PeerAddressOverrides = nil
 	base.Nodes = slices.Clone(base.Nodes)
 
@@ -111,7 +118,7 @@ func generateNodes(base config.Config, specs []NodeSpec, isVoter bool) ([]genera
 		base.Node = spec.Name
 		base.Nodes = append(base.Nodes, config.Node{Name: spec.Name, Site: spec.Site, Voter: isVoter, PeerKey: peerPublicKey, WitnessKey: witnessPublicKey})
 		spec.SetAddresses(&base)
-		nodes[index] = generatedNode{spec: spec, isVoter: isVoter, config: base, peerKey: peerKey, witnessKey: witnessKey}
+		nodes[index] = generatedNode{spec: spec, config: base, peerKey: peerKey, witnessKey: witnessKey}
 	}
 	for index := range nodes {
 		nodes[index].config.Nodes = base.Nodes
@@ -120,36 +127,45 @@ func generateNodes(base config.Config, specs []NodeSpec, isVoter bool) ([]genera
 	return nodes, base.Validate()
 }
 
-// writeNode creates the node's directory, or nothing.
-func (d Deployment) writeNode(authority *pki.Authority, node generatedNode) (err error) {
-	directory := d.GetNodeDirectory(node.spec.Name)
+// createDirectory creates directory and calls writeFiles. It leaves nothing behind if that fails.
+func createDirectory(directory string, writeFiles func() error) error {
 	if err := checkAbsent(directory); err != nil {
 		return err
 	}
-	defer func() {
-		if err != nil {
-			err = errors.Join(err, os.RemoveAll(directory))
-		}
-	}()
-	dataDirectory := filepath.Join(directory, node.config.DataDirectory)
-	if err := os.MkdirAll(dataDirectory, 0o700); err != nil {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	server, err := authority.IssueServer(node.spec.Host)
+	if err := writeFiles(); err != nil {
+		return errors.Join(err, os.RemoveAll(directory))
+	}
+	return nil
+}
+
+// writeNode creates the node's directory with an empty data directory, or nothing.
+func writeNode(directory string, authority *pki.Authority, node generatedNode) error {
+	return createDirectory(directory, func() error {
+		return errors.Join(
+			os.Mkdir(filepath.Join(directory, dataDirectoryName), 0o700),
+			writeServerCertificate(directory, authority, node.spec.Host),
+			pki.WriteCertificate(filepath.Join(directory, caCertFileName), authority.Certificate),
+			pki.WriteKey(filepath.Join(directory, peerKeyFileName), node.peerKey),
+			pki.WriteKey(filepath.Join(directory, witnessKeyFileName), node.witnessKey),
+			config.WriteJSON(filepath.Join(directory, configFileName), node.config),
+		)
+	})
+}
+
+func writeServerCertificate(directory string, authority *pki.Authority, host string) error {
+	server, err := authority.IssueServer(host)
 	if err != nil {
 		return err
 	}
-	err = errors.Join(
-		server.Write(filepath.Join(directory, node.config.ServerCertFile), filepath.Join(directory, node.config.ServerKeyFile)),
-		pki.WriteCertificate(filepath.Join(directory, node.config.CAFile), authority.Certificate),
-		pki.WriteKey(filepath.Join(directory, node.config.PeerKeyFile), node.peerKey),
-		pki.WriteKey(filepath.Join(directory, node.config.WitnessKeyFile), node.witnessKey),
-		config.WriteJSON(d.GetConfigPath(node.spec.Name), node.config),
-	)
-	if err != nil || !node.isVoter {
-		return err
-	}
-	volume, err := pebblekv.OpenVolume(dataDirectory, pebblekv.Options{Logger: slog.New(slog.DiscardHandler)})
+	return server.Write(filepath.Join(directory, serverCertFileName), filepath.Join(directory, serverKeyFileName))
+}
+
+// initializeDisk makes the data directory in directory that of a founding voter.
+func initializeDisk(directory string, node generatedNode) error {
+	volume, err := pebblekv.OpenVolume(filepath.Join(directory, dataDirectoryName), pebblekv.Options{Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return err
 	}

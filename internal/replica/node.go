@@ -3,7 +3,6 @@ package replica
 import (
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -73,6 +72,8 @@ type Node struct {
 	summary *state.Summary
 	nodes   []*pb.Node
 	peers   map[string]*peerState
+	// peerDirectory is the newest directory in a recovery status. nodes is the newer of it and the stored one.
+	peerDirectory directory
 
 	recovery *recovery.Machine
 	// tenure is nil unless the replica is current.
@@ -140,17 +141,7 @@ func (n *Node) adoptDiskState() {
 
 func (n *Node) setSummary(summary *state.Summary) {
 	n.summary = summary
-	nodes := summary.Nodes
-	// The directory on a disk that is known to be old may name retired keys and addresses.
-	if len(nodes) == 0 || (n.tenure == nil && n.disk.GetMetadata().Condition != wire.DiskCondition_DISK_INTACT) {
-		nodes = n.config.Nodes
-	}
-	if !slices.Equal(nodes, n.nodes) {
-		n.nodes = nodes
-		n.tracker.SetNodes(nodes)
-		n.environment.SetNodes(nodes)
-		n.estimate = nil
-	}
+	n.updateNodes()
 }
 
 // Tick advances every timer by TickInterval.
@@ -210,9 +201,11 @@ func (n *Node) Receive(from string, envelope *wire.Envelope) {
 	case *wire.Envelope_RecoveryProbe:
 		if n.started {
 			status := n.recovery.HandleProbe(n.getRecoveryInput(), from, envelope.FromIncarnation, body.RecoveryProbe)
+			n.attachDirectory(status)
 			n.send(from, &wire.Envelope{Body: &wire.Envelope_RecoveryStatus{RecoveryStatus: status}})
 		}
 	case *wire.Envelope_RecoveryStatus:
+		n.observeDirectory(body.RecoveryStatus)
 		n.recovery.HandleStatus(from, body.RecoveryStatus)
 	default:
 		// Raft ignores the addressee of a message, so identities are fenced here.

@@ -79,6 +79,10 @@ func (n *Node) completeDiskAction(err error) {
 		return
 	}
 	n.diskWork.acting, n.started = false, true
+	// A cold start with data loss can lower the index, so a peer's directory must not outlive the recovery.
+	if n.disk.GetMetadata().RaftID != 0 {
+		n.peerDirectory = directory{}
+	}
 	n.adoptDiskState()
 	switch {
 	case n.tenure != nil:

@@ -9,6 +9,7 @@ package wire
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	grantdv1 "polaris.example/grantd/api/grantdv1"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -807,7 +808,10 @@ type RecoveryStatus struct {
 	Offer     *Offer `protobuf:"bytes,11,opt,name=offer,proto3" json:"offer,omitempty"`
 	Committed bool   `protobuf:"varint,12,opt,name=committed,proto3" json:"committed,omitempty"`
 	// An operator told this node to accept data loss.
-	LossAccepted  bool `protobuf:"varint,13,opt,name=loss_accepted,json=lossAccepted,proto3" json:"loss_accepted,omitempty"`
+	LossAccepted bool `protobuf:"varint,13,opt,name=loss_accepted,json=lossAccepted,proto3" json:"loss_accepted,omitempty"`
+	// The nodes in the sender's state and its applied index; unset if its disk is old or empty.
+	Nodes         []*grantdv1.Node `protobuf:"bytes,14,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	NodesIndex    uint64           `protobuf:"varint,15,opt,name=nodes_index,json=nodesIndex,proto3" json:"nodes_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -933,6 +937,20 @@ func (x *RecoveryStatus) GetLossAccepted() bool {
 	return false
 }
 
+func (x *RecoveryStatus) GetNodes() []*grantdv1.Node {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *RecoveryStatus) GetNodesIndex() uint64 {
+	if x != nil {
+		return x.NodesIndex
+	}
+	return 0
+}
+
 // TransferRequest asks a replica for its applied history.
 type TransferRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1009,7 +1027,7 @@ var File_grantd_wire_v1_peer_proto protoreflect.FileDescriptor
 
 const file_grantd_wire_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19grantd/wire/v1/peer.proto\x12\x0egrantd.wire.v1\x1a\x1agrantd/wire/v1/clock.proto\x1a\x18grantd/wire/v1/log.proto\"\xaa\x05\n" +
+	"\x19grantd/wire/v1/peer.proto\x12\x0egrantd.wire.v1\x1a\x17grantd/v1/cluster.proto\x1a\x1agrantd/wire/v1/clock.proto\x1a\x18grantd/wire/v1/log.proto\"\xaa\x05\n" +
 	"\bEnvelope\x12 \n" +
 	"\ffrom_raft_id\x18\x01 \x01(\x06R\n" +
 	"fromRaftId\x12)\n" +
@@ -1067,7 +1085,7 @@ const file_grantd_wire_v1_peer_proto_rawDesc = "" +
 	"joinRaftId\x12\x18\n" +
 	"\aattempt\x18\x04 \x01(\x06R\aattempt\x12-\n" +
 	"\x06offers\x18\x05 \x03(\v2\x15.grantd.wire.v1.OfferR\x06offers\x12\x18\n" +
-	"\adecided\x18\x06 \x01(\bR\adecided\"\xe8\x03\n" +
+	"\adecided\x18\x06 \x01(\bR\adecided\"\xb0\x04\n" +
 	"\x0eRecoveryStatus\x12-\n" +
 	"\x12prober_incarnation\x18\x01 \x01(\x06R\x11proberIncarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1c\n" +
@@ -1085,7 +1103,10 @@ const file_grantd_wire_v1_peer_proto_rawDesc = "" +
 	" \x01(\x06R\aattempt\x12+\n" +
 	"\x05offer\x18\v \x01(\v2\x15.grantd.wire.v1.OfferR\x05offer\x12\x1c\n" +
 	"\tcommitted\x18\f \x01(\bR\tcommitted\x12#\n" +
-	"\rloss_accepted\x18\r \x01(\bR\flossAccepted\"\x8f\x01\n" +
+	"\rloss_accepted\x18\r \x01(\bR\flossAccepted\x12%\n" +
+	"\x05nodes\x18\x0e \x03(\v2\x0f.grantd.v1.NodeR\x05nodes\x12\x1f\n" +
+	"\vnodes_index\x18\x0f \x01(\x04R\n" +
+	"nodesIndex\"\x8f\x01\n" +
 	"\x0fTransferRequest\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12!\n" +
 	"\fapplied_hash\x18\x02 \x01(\fR\vappliedHash\x12\x17\n" +
@@ -1127,6 +1148,7 @@ var file_grantd_wire_v1_peer_proto_goTypes = []any{
 	(*Proposal)(nil),        // 11: grantd.wire.v1.Proposal
 	(*Evidence)(nil),        // 12: grantd.wire.v1.Evidence
 	(*Membership)(nil),      // 13: grantd.wire.v1.Membership
+	(*grantdv1.Node)(nil),   // 14: grantd.v1.Node
 }
 var file_grantd_wire_v1_peer_proto_depIdxs = []int32{
 	3,  // 0: grantd.wire.v1.Envelope.lease_request:type_name -> grantd.wire.v1.LeaseRequest
@@ -1145,11 +1167,12 @@ var file_grantd_wire_v1_peer_proto_depIdxs = []int32{
 	13, // 13: grantd.wire.v1.RecoveryStatus.membership:type_name -> grantd.wire.v1.Membership
 	0,  // 14: grantd.wire.v1.RecoveryStatus.condition:type_name -> grantd.wire.v1.DiskCondition
 	7,  // 15: grantd.wire.v1.RecoveryStatus.offer:type_name -> grantd.wire.v1.Offer
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	14, // 16: grantd.wire.v1.RecoveryStatus.nodes:type_name -> grantd.v1.Node
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_grantd_wire_v1_peer_proto_init() }

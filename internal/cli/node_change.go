@@ -1,0 +1,126 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/deployment"
+	"polaris.example/grantd/internal/recovery"
+)
+
+// nodeChange is one command's change of the cluster's nodes. It keeps the
+// files of the deployment directory, if there is one, equal to the cluster's.
+type nodeChange struct {
+	*session
+	name   string
+	files  deployment.Deployment
+	status *pb.GetStatusResponse
+	nodes  []*pb.Node
+}
+
+// newNodeChangeCommand gives command the operand NAME and makes it call run. Call it after defining the command's own flags.
+func newNodeChangeCommand(command *cobra.Command, run func(context.Context, *nodeChange) error) *cobra.Command {
+	name := command.Flags().String("name", "", "the `name` of the node")
+	bindOperands(command, "name")
+	return newClientCommand(command, func(ctx context.Context, s *session) error {
+		change, err := beginNodeChange(ctx, s, command, *name)
+		if err != nil {
+			return err
+		}
+		return run(ctx, change)
+	})
+}
+
+func beginNodeChange(ctx context.Context, s *session, command *cobra.Command, name string) (*nodeChange, error) {
+	status, err := s.client.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// Any other replica may list retired keys, which PutNode would admit again.
+	if status.GetPhase() != recovery.PhaseServing {
+		return nil, fmt.Errorf("node %q is in phase %q, so its list of nodes may be outdated: repeat the command, or select another with --node", status.GetNode(), status.GetPhase())
+	}
+	directory := cmp.Or(command.Flag("directory").Value.String(), implicitDirectory)
+	change := &nodeChange{session: s, name: name, files: deployment.Deployment(directory), status: status}
+	for _, node := range status.GetNodes() {
+		change.nodes = append(change.nodes, node.GetNode())
+	}
+	return change, change.recordNodes()
+}
+
+func (c *nodeChange) recordNodes() error {
+	if !c.files.HasTemplate() {
+		return nil
+	}
+	return c.files.RecordNodes(c.status.GetClusterId(), c.nodes)
+}
+
+// findNode returns a copy of the named node's entry.
+func (c *nodeChange) findNode() (*pb.Node, error) {
+	node := recovery.FindNode(c.nodes, c.name)
+	if node == nil {
+		return nil, fmt.Errorf("the cluster has no node %q", c.name)
+	}
+	return proto.CloneOf(node), nil
+}
+
+// requireMajorityWithout refuses a change that disconnects a voter unless the
+// other reachable voters are a majority, which its rejoin needs.
+func (c *nodeChange) requireMajorityWithout(node *pb.Node) error {
+	var reachable, unreachable []string
+	for _, other := range c.status.GetNodes() {
+		switch name := other.GetNode().GetName(); {
+		case !other.GetNode().GetVoter() || name == node.GetName():
+		case other.GetReachable():
+			reachable = append(reachable, name)
+		default:
+			unreachable = append(unreachable, name)
+		}
+	}
+	if node.GetVoter() && len(reachable) <= len(unreachable)+1 {
+		return fmt.Errorf("voters %q are unreachable, so the cluster would have no majority without %q", unreachable, node.GetName())
+	}
+	return nil
+}
+
+// putNode replicates node's entry, and prints instructions if that succeeds.
+func (c *nodeChange) putNode(ctx context.Context, node *pb.Node, instructions ...string) error {
+	result, err := c.client.PutNode(ctx, &pb.PutNodeRequest{Node: node})
+	if err != nil {
+		return err
+	}
+	if index := slices.Index(c.nodes, recovery.FindNode(c.nodes, c.name)); index >= 0 {
+		c.nodes[index] = node
+	} else {
+		c.nodes = append(c.nodes, node)
+	}
+	return c.reportResult(result, instructions...)
+}
+
+func (c *nodeChange) reportResult(result *pb.WriteResult, instructions ...string) error {
+	if err := c.recordNodes(); err != nil {
+		return fmt.Errorf("the cluster made the change, but its directory was not updated: %w", err)
+	}
+	return c.printResult(result, func(t *table) {
+		for _, line := range instructions {
+			t.addRow(line)
+		}
+	})
+}
+
+func addHostFlag(command *cobra.Command) *string {
+	return command.Flags().String("host", "", fmt.Sprintf("the machine's `HOST[:PORT]`; it uses three ports from PORT (default %d)", deployment.DefaultPort))
+}
+
+func addOutputFlag(command *cobra.Command) *string {
+	outputDirectory := command.Flags().String("output", "", "the `directory` to create for the node's new files")
+	registerCompletion(command, "output", cobra.FixedCompletions(nil, cobra.ShellCompDirectiveFilterDirs))
+	requireFlags(command, "output")
+	return outputDirectory
+}

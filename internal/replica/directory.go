@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"slices"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/wire"
+)
+
+// directory is the list of nodes, with their addresses and keys, as of a log index.
+//
+// A replica that missed a change of address or key cannot reach the leader that it
+// would learn the change from. So recovery statuses carry the sender's directory,
+// and one known voter is enough to find the rest.
+type directory struct {
+	nodes []*pb.Node
+	// index is 0 for the configuration's nodes.
+	index uint64
+}
+
+// getStoredDirectory returns the directory that this replica knows without its peers.
+func (n *Node) getStoredDirectory() directory {
+	// The directory on a disk that is known to be old may name retired keys and addresses.
+	if len(n.summary.Nodes) == 0 || (n.tenure == nil && n.disk.GetMetadata().Condition != wire.DiskCondition_DISK_INTACT) {
+		return directory{nodes: n.config.Nodes}
+	}
+	return directory{nodes: n.summary.Nodes, index: n.summary.Index}
+}
+
+// attachDirectory adds the stored directory to status, unless it is only the configuration's.
+func (n *Node) attachDirectory(status *wire.RecoveryStatus) {
+	if stored := n.getStoredDirectory(); stored.index > 0 {
+		status.Nodes, status.NodesIndex = stored.nodes, stored.index
+	}
+}
+
+// observeDirectory adopts the directory in status if it is the newest so far. A current
+// replica trusts only another: after a data loss, a higher index can be of the lost history.
+func (n *Node) observeDirectory(status *wire.RecoveryStatus) {
+	if status.ProberIncarnation == n.incarnation && status.NodesIndex > n.peerDirectory.index && (status.Current || n.tenure == nil) {
+		n.peerDirectory = directory{nodes: status.Nodes, index: status.NodesIndex}
+		n.updateNodes()
+	}
+}
+
+// updateNodes passes the newest known directory to the clock tracker and the transport.
+func (n *Node) updateNodes() {
+	newest := n.getStoredDirectory()
+	if n.peerDirectory.index > newest.index {
+		newest = n.peerDirectory
+	}
+	if !slices.Equal(newest.nodes, n.nodes) {
+		n.nodes = newest.nodes
+		n.tracker.SetNodes(n.nodes)
+		n.environment.SetNodes(n.nodes)
+		n.estimate = nil
+	}
+}
