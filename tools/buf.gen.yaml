@@ -13,3 +13,6 @@ plugins:
     opt:
       - module=polaris.example/grantd
       - features=marshal+unmarshal+size
+  - local: [go, run, ./protoc-gen-openapi]
+    out: ..
+    strategy: all

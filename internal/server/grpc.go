@@ -93,6 +93,12 @@ func (s *Server) reportGRPCError(err *apierror.Error) error {
 	return err
 }
 
+// ErrorEncoder is implemented by an added service whose unary methods report every
+// failure in a response message, including a refusal of the caller or of overload.
+type ErrorEncoder interface {
+	EncodeError(err *apierror.Error) (response any)
+}
+
 // RegisterService adds a gRPC service, such as an adapter. Its handlers run only
 // for authenticated callers, which GetCaller returns. Call it before Serve.
 func (s *Server) RegisterService(description *grpc.ServiceDesc, implementation any) {
@@ -109,6 +115,9 @@ func (s *Server) RegisterService(description *grpc.ServiceDesc, implementation a
 				response, err = original.Handler(service, ctx, receive, nil)
 				return err
 			})
+			if encoder, isEncoder := service.(ErrorEncoder); isEncoder && err != nil {
+				return encoder.EncodeError(apierror.From(err)), nil
+			}
 			return response, err
 		}
 		wrapped.Methods = append(wrapped.Methods, unary)

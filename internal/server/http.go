@@ -10,10 +10,13 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/go-json-experiment/json"
 
 	"polaris.example/grantd/internal/apierror"
 	"polaris.example/grantd/internal/grant"
@@ -24,6 +27,11 @@ const (
 	// transferTimeout limits reading a request, and separately deciding and writing its response.
 	transferTimeout = time.Minute
 	idleTimeout     = 10 * time.Minute
+
+	// AnySegment, as the last segment of a route's path, matches any one segment.
+	AnySegment = "*"
+	// requestIDHeader is copied to the response, as AuthZEN requires of errors too.
+	requestIDHeader = "X-Request-Id"
 )
 
 // Header values that every JSON response shares.
@@ -105,10 +113,19 @@ func (s *Server) routeRequest(writer http.ResponseWriter, request *http.Request)
 	if httpMethod == http.MethodHead {
 		httpMethod = http.MethodGet
 	}
+	if requestID := request.Header[requestIDHeader]; requestID != nil {
+		writer.Header()[requestIDHeader] = requestID
+	}
 	handlers := s.routes[request.URL.Path]
+	if handlers == nil {
+		directory, _ := path.Split(request.URL.Path)
+		handlers = s.routes[directory+AnySegment]
+	}
 	var err *apierror.Error
 	var statusCode int
 	switch handler := handlers[httpMethod]; {
+	case handlers == nil && s.pages.matchesPath(request.URL.Path):
+		s.pages.handler.ServeHTTP(writer, request)
 	case handlers == nil:
 		err = apierror.NewForField(apierror.NotFound, "path", "%s is not a path of this API", grant.Quote(request.URL.Path))
 	case handler == nil:
@@ -181,6 +198,15 @@ func writeError(writer http.ResponseWriter, statusCode int, err *apierror.Error)
 		body, _ = codec.JSON{}.Append(nil, apierror.New(err.Reason, "%q", err.Message).ToProto()) // Quoting yields valid UTF-8.
 	}
 	writeJSON(writer, statusCode, body)
+}
+
+// WriteJSON sends value as the successful response of an added route.
+func WriteJSON(writer http.ResponseWriter, value any) error {
+	body, err := json.Marshal(value, json.Deterministic(true))
+	if err == nil {
+		writeJSON(writer, http.StatusOK, body)
+	}
+	return err
 }
 
 func writeJSON(writer http.ResponseWriter, statusCode int, body []byte) {

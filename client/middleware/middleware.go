@@ -1,0 +1,70 @@
+// Package middleware guards net/http handlers and gRPC services with grantd checks.
+//
+// The application authenticates its user and maps a request to a query. The
+// handler runs only after a decided allow; nothing is cached.
+//
+//	Outcome                                  HTTP  gRPC
+//	The mapping returns ErrUnauthenticated   401   UNAUTHENTICATED
+//	A denial, or no valid query              403   PERMISSION_DENIED
+//	grantd cannot decide                     503   UNAVAILABLE
+//
+// The user learns only the reason. To log the cause, wrap the [Checker].
+package middleware
+
+import (
+	"context"
+	"errors"
+
+	"google.golang.org/grpc/codes"
+
+	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/adapter/mapping"
+)
+
+// ErrUnauthenticated is what a mapping function returns for a request without a valid identity.
+var ErrUnauthenticated = errors.New("the request is not authenticated")
+
+// Checker decides queries. [*client.Client] implements it.
+type Checker interface {
+	Check(ctx context.Context, query client.Query) (client.Decision, error)
+}
+
+type decisionKey struct{}
+
+// GetDecision returns the allow that admitted the request to which ctx belongs.
+func GetDecision(ctx context.Context) (decision client.Decision, found bool) {
+	decision, found = ctx.Value(decisionKey{}).(client.Decision)
+	return decision, found
+}
+
+// JoinResource appends each name to the trusted path prefix as exactly one segment.
+// Use it for text from a request: a name such as "a/b", ".." or "**" is escaped.
+func JoinResource(prefix string, names ...string) string {
+	return mapping.JoinResource(prefix, names...)
+}
+
+// authorizeQuery takes the results of a mapping function. It returns either a
+// context with the allow, or the refusal to send to the user.
+func authorizeQuery(ctx context.Context, checker Checker, query client.Query, mappingError error) (context.Context, *client.Error) {
+	if errors.Is(mappingError, ErrUnauthenticated) {
+		return nil, newRefusal(codes.Unauthenticated, client.ReasonUnauthenticated)
+	} else if mappingError != nil {
+		return nil, newRefusal(codes.PermissionDenied, client.ReasonInvalidArgument)
+	}
+	decision, err := checker.Check(ctx, query)
+	switch failure := client.AsError(err); {
+	case failure == nil && decision.Allowed:
+		return context.WithValue(ctx, decisionKey{}, decision), nil
+	case failure == nil:
+		return nil, newRefusal(codes.PermissionDenied, decision.Reason.String())
+	case failure.Code == codes.InvalidArgument:
+		return nil, newRefusal(codes.PermissionDenied, failure.Reason)
+	default:
+		// This includes a refusal of the service's own credentials, which is not the user's fault.
+		return nil, newRefusal(codes.Unavailable, failure.Reason)
+	}
+}
+
+func newRefusal(code codes.Code, reason string) *client.Error {
+	return &client.Error{Code: code, Reason: reason, Message: "grantd: " + reason}
+}
