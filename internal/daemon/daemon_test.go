@@ -134,7 +134,7 @@ func TestFaultFileAndSocketSetHostClock(t *testing.T) {
 }
 
 func TestComputeGCPercent(t *testing.T) {
-	for liveBytes, expected := range map[uint64]int{0: maxGCPercent, 64 << 20: 200, 256 << 20: 50, 8 << 30: minGCPercent} {
+	for liveBytes, expected := range map[uint64]int{0: maxGCPercent, 64 << 20: 300, 256 << 20: 75, 8 << 30: minGCPercent} {
 		if percent := computeGCPercent(liveBytes); percent != expected {
 			t.Errorf("computeGCPercent(%d) = %d, expected %d", liveBytes, percent, expected)
 		}

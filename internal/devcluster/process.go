@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -89,9 +88,6 @@ func (p *process) start() error {
 	command := exec.Command(p.arguments[0], p.arguments[1:]...)
 	command.Stdout, command.Stderr = logFile, logFile
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	if p.coreCount > 0 {
-		command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(p.coreCount))
-	}
 
 	next := &execution{command: command, exited: make(chan struct{})}
 	started := make(chan error)

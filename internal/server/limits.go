@@ -1,8 +1,6 @@
 package server
 
 import (
-	"runtime"
-
 	"polaris.example/grantd/internal/apierror"
 	"polaris.example/grantd/internal/server/admission"
 	"polaris.example/grantd/internal/wire"
@@ -33,6 +31,7 @@ const (
 	// waiting batches of grants never keep out a batch of revocations.
 	maxWaitingWrites = 100_000
 	maxWaitingReads  = 1024
+	maxWatchers      = 4096
 
 	// typicalCheckBytes converts the size of a request that is not decoded yet into items.
 	typicalCheckBytes = 64
@@ -44,6 +43,7 @@ var (
 	errTooManyWaitingChecks = newOverloadedError("checks waiting for other replicas")
 	errTooManyWrites        = newOverloadedError("writes in progress")
 	errTooManyRevocations   = newOverloadedError("revocations in progress")
+	errTooManyWatchers      = newOverloadedError("watchers")
 	errTooManyReads         = newOverloadedError("reads in progress")
 )
 
@@ -53,18 +53,18 @@ func newOverloadedError(resource string) *apierror.Error {
 
 // limits holds the bounds that several methods share.
 type limits struct {
-	processors                                *admission.Gate
-	waitingChecks, writes, revocations, reads *limit
+	processors                                          *admission.Gate
+	waitingChecks, writes, revocations, reads, watchers *limit
 }
 
-func newLimits() limits {
-	processorCount := runtime.GOMAXPROCS(0)
+func newLimits(processorCount int) limits {
 	return limits{
 		processors:    admission.NewGate(processorCount, processorCount*maxQueuedChecksPerProcessor),
 		waitingChecks: newLimit(maxWaitingChecks, errTooManyWaitingChecks),
 		writes:        newLimit(maxWaitingWrites, errTooManyWrites),
 		revocations:   newLimit(maxWaitingWrites, errTooManyRevocations),
 		reads:         newLimit(maxWaitingReads, errTooManyReads),
+		watchers:      newLimit(maxWatchers, errTooManyWatchers),
 	}
 }
 

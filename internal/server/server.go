@@ -10,11 +10,13 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +27,7 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/audit"
 )
 
 const (
@@ -41,11 +44,17 @@ var errShuttingDown = apierror.New(apierror.ShuttingDown, "the replica is shutti
 // Options configures a Server.
 type Options struct {
 	Backend Backend
+	// CoreCount is how many requests may use a processor at once. The default is GOMAXPROCS.
+	CoreCount int
 	// CAFile holds the authorities that issue client certificates, and CertFile
 	// and KeyFile the server's certificate. All are PEM and are reloaded when they change.
 	CAFile, CertFile, KeyFile string
 	// VerifyToken, if set, identifies callers that send a bearer token.
 	VerifyToken TokenVerifier
+	// DecisionLog, if set, receives every check. The caller runs it.
+	DecisionLog *audit.DecisionLog
+	// DataDirectory is the directory whose file system the status describes.
+	DataDirectory string
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -58,14 +67,24 @@ type Server struct {
 	trust       *trustStore
 	limits      limits
 	metrics     *metrics
+	watches     watchHub
+	// decisions is nil unless checks are logged.
+	decisions *audit.DecisionLog
 
 	grpcServer *grpc.Server
 	health     *health.Server
 	// routes maps a URL path to its handlers by HTTP method. It does not change once Serve runs.
 	routes      map[string]map[string]routeHandler
+	pages       pageRoutes
 	crossOrigin http.CrossOriginProtection
+	// methodsByName is keyed by a method's name without its service.
+	methodsByName map[string]*method
 
 	isDraining atomic.Bool
+
+	dataDirectory string
+	// loggedReadiness belongs to updateHealth.
+	loggedReadiness string
 }
 
 // New loads the TLS files and returns a Server that is ready to Serve.
@@ -79,14 +98,16 @@ func New(options Options) (*Server, error) {
 		verifyToken: options.VerifyToken,
 		logger:      options.Logger,
 		trust:       trust,
-		limits:      newLimits(),
-		metrics:     newMetrics(options.Backend),
+		limits:      newLimits(cmp.Or(options.CoreCount, runtime.GOMAXPROCS(0))),
+		decisions:   options.DecisionLog,
 		health:      health.NewServer(),
 		routes:      map[string]map[string]routeHandler{},
 	}
+	s.dataDirectory, s.metrics = options.DataDirectory, newMetrics(s.getStatus)
 	if s.logger == nil {
 		s.logger = slog.Default()
 	}
+	s.registerAuditMetrics()
 	s.grpcServer = s.newGRPCServer()
 	s.registerAPI()
 	s.registerOperationalServices()
@@ -172,7 +193,9 @@ func (s *Server) getReadiness() *apierror.Error {
 
 func (s *Server) updateHealth() {
 	status := healthpb.HealthCheckResponse_SERVING
-	if s.getReadiness() != nil {
+	failure := s.getReadiness()
+	s.logReadiness(failure)
+	if failure != nil {
 		status = healthpb.HealthCheckResponse_NOT_SERVING
 	}
 	s.health.SetServingStatus("", status)
