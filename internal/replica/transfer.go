@@ -78,15 +78,15 @@ func (n *Node) downloadTransfer(source string, request *wire.TransferRequest) (*
 // installTransfer runs as a disk action.
 func (n *Node) installTransfer(transfer *storage.Transfer, raftID uint64) error {
 	metadata := n.disk.GetMetadata()
+	// A leader of a term before the source's may lack the transferred entries, so it must be refused.
+	if transfer.SourceTerm > metadata.Term || metadata.RaftID != raftID {
+		metadata.Term, metadata.Vote = max(metadata.Term, transfer.SourceTerm), 0
+	}
 	if metadata.RaftID == raftID && n.hasEntry(transfer.Index, transfer.Term) {
 		// Raft got here first. The entries after that one were acknowledged and must stay.
 		transfer.Discard()
 		metadata.Commit = max(metadata.Commit, transfer.Index)
 		return n.saveAndMark(metadata, nil)
-	}
-	// A leader of a term before the source's may lack the transferred entries, so it must be refused.
-	if transfer.SourceTerm > metadata.Term || metadata.RaftID != raftID {
-		metadata.Term, metadata.Vote = max(metadata.Term, transfer.SourceTerm), 0
 	}
 	metadata.RaftID, metadata.Condition = raftID, wire.DiskCondition_DISK_INTACT
 	saved, err := n.disk.Install(transfer, metadata)
