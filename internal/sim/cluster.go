@@ -13,6 +13,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -26,6 +27,7 @@ import (
 	"polaris.example/grantd/internal/clock"
 	"polaris.example/grantd/internal/history"
 	"polaris.example/grantd/internal/replica"
+	"polaris.example/grantd/internal/wire"
 )
 
 const (
@@ -70,6 +72,8 @@ type cluster struct {
 	history *history.History
 	// appliedHashes is the history that the first replica to apply each index saw.
 	appliedHashes map[uint64][32]byte
+	// admissionIndexes holds the index of the first membership that was seen to contain each Raft ID.
+	admissionIndexes map[uint64]uint64
 	// usedRaftIDs holds every Raft ID that a disk mark has named.
 	usedRaftIDs map[uint64]bool
 	failures    []error
@@ -79,12 +83,13 @@ type cluster struct {
 // newCluster returns a cluster of freshly initialized machines that are booting.
 func newCluster(options Options) *cluster {
 	c := &cluster{
-		options:       options,
-		random:        rand.New(rand.NewPCG(options.Seed, 0)),
-		history:       history.New(history.Options{}),
-		appliedHashes: map[uint64][32]byte{},
-		usedRaftIDs:   map[uint64]bool{},
-		counts:        Counts{},
+		options:          options,
+		random:           rand.New(rand.NewPCG(options.Seed, 0)),
+		history:          history.New(history.Options{}),
+		appliedHashes:    map[uint64][32]byte{},
+		admissionIndexes: map[uint64]uint64{},
+		usedRaftIDs:      map[uint64]bool{},
+		counts:           Counts{},
 	}
 	c.network, c.clients = newNetwork(c), newClients(c)
 	for index, name := range nodeNames[:voterCount+options.CheckReplicaCount] {
@@ -138,15 +143,24 @@ func (c *cluster) verifyApplied(name string, view *replica.View) {
 	if summary.Floor > c.getTrueTime() {
 		c.fail("the floor of %s is %v ahead of true time", name, summary.Floor.Sub(c.getTrueTime()))
 	}
-	// A cold start's entry is applied before any other disk has it, and may be
-	// lost unreleased with that disk. The hash of the next entry covers it.
-	if summary.Index == summary.Membership.Index {
-		return
-	}
 	if hash, found := c.appliedHashes[summary.Index]; found && hash != summary.Hash {
 		c.fail("%s applied another history at index %d", name, summary.Index)
 	}
-	c.appliedHashes[summary.Index] = summary.Hash
+	// A cold start's entry is applied before any other disk has it, and may be lost unreleased
+	// with that disk. So it must not replace an applied entry, but another may replace it.
+	if isFounding := c.observeMembership(summary.Membership); !isFounding || summary.Index != summary.Membership.Index {
+		c.appliedHashes[summary.Index] = summary.Hash
+	}
+}
+
+// observeMembership reports whether a cold start created membership, which is the case if all of its Raft IDs are new in it.
+func (c *cluster) observeMembership(membership *wire.Membership) (isFounding bool) {
+	isFounding = true
+	for _, member := range membership.Members {
+		c.admissionIndexes[member.RaftId] = cmp.Or(c.admissionIndexes[member.RaftId], membership.Index)
+		isFounding = isFounding && c.admissionIndexes[member.RaftId] == membership.Index
+	}
+	return isFounding
 }
 
 // verifyMark checks that a machine never returns to a Raft ID that it gave up.
