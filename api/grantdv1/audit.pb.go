@@ -363,7 +363,10 @@ type AuditColdStart struct {
 	// Acknowledged writes, and their records, may be missing before this record.
 	DataLoss bool `protobuf:"varint,1,opt,name=data_loss,json=dataLoss,proto3" json:"data_loss,omitempty"`
 	// The admins that the first cold start appoints.
-	Admins        []string `protobuf:"bytes,2,rep,name=admins,proto3" json:"admins,omitempty"`
+	Admins []string `protobuf:"bytes,2,rep,name=admins,proto3" json:"admins,omitempty"`
+	// The state was restored from a backup. admins then has the subject of the recovery
+	// certificate, and this is the one kind of record whose time_floor can be lower than the last.
+	Restored      bool `protobuf:"varint,3,opt,name=restored,proto3" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -410,6 +413,13 @@ func (x *AuditColdStart) GetAdmins() []string {
 		return x.Admins
 	}
 	return nil
+}
+
+func (x *AuditColdStart) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
 }
 
 // AuditCall is the writes of one call.
@@ -1310,10 +1320,11 @@ const file_grantd_v1_audit_proto_rawDesc = "" +
 	"\tsignature\x18\t \x01(\fR\tsignature\x12\"\n" +
 	"\rmin_age_nanos\x18\n" +
 	" \x01(\x03R\vminAgeNanos\x12\"\n" +
-	"\rmax_age_nanos\x18\v \x01(\x03R\vmaxAgeNanos\"E\n" +
+	"\rmax_age_nanos\x18\v \x01(\x03R\vmaxAgeNanos\"a\n" +
 	"\x0eAuditColdStart\x12\x1b\n" +
 	"\tdata_loss\x18\x01 \x01(\bR\bdataLoss\x12\x16\n" +
-	"\x06admins\x18\x02 \x03(\tR\x06admins\"j\n" +
+	"\x06admins\x18\x02 \x03(\tR\x06admins\x12\x1a\n" +
+	"\brestored\x18\x03 \x01(\bR\brestored\"j\n" +
 	"\tAuditCall\x12.\n" +
 	"\x06caller\x18\x01 \x01(\v2\x16.grantd.v1.AuditCallerR\x06caller\x12-\n" +
 	"\x06events\x18\x02 \x03(\v2\x15.grantd.v1.AuditEventR\x06events\"n\n" +

@@ -372,8 +372,22 @@ type GetStatusResponse struct {
 	// Checks decided since the process started, by read path.
 	LeaseCheckCount  uint64 `protobuf:"varint,20,opt,name=lease_check_count,json=leaseCheckCount,proto3" json:"lease_check_count,omitempty"`
 	QuorumCheckCount uint64 `protobuf:"varint,21,opt,name=quorum_check_count,json=quorumCheckCount,proto3" json:"quorum_check_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The last log index that the replica knows to be committed.
+	CommitIndex uint64 `protobuf:"varint,30,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// The version of the replica's program.
+	Version string `protobuf:"bytes,31,opt,name=version,proto3" json:"version,omitempty"`
+	// The file system of the data directory.
+	DiskSizeBytes              uint64                 `protobuf:"varint,32,opt,name=disk_size_bytes,json=diskSizeBytes,proto3" json:"disk_size_bytes,omitempty"`
+	DiskAvailableBytes         uint64                 `protobuf:"varint,33,opt,name=disk_available_bytes,json=diskAvailableBytes,proto3" json:"disk_available_bytes,omitempty"`
+	ServerCertificateExpiresAt *timestamppb.Timestamp `protobuf:"bytes,34,opt,name=server_certificate_expires_at,json=serverCertificateExpiresAt,proto3" json:"server_certificate_expires_at,omitempty"`
+	// The latest expiry among the authorities that the replica trusts.
+	CaCertificateExpiresAt *timestamppb.Timestamp `protobuf:"bytes,35,opt,name=ca_certificate_expires_at,json=caCertificateExpiresAt,proto3" json:"ca_certificate_expires_at,omitempty"`
+	// True while the host's monotonic clock stands still, so that leases rely on the witness alone.
+	HostClockStopped bool `protobuf:"varint,36,opt,name=host_clock_stopped,json=hostClockStopped,proto3" json:"host_clock_stopped,omitempty"`
+	// True from a restore until AcceptGrants: only the recovery certificate is accepted.
+	Quarantined   bool `protobuf:"varint,37,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -553,6 +567,62 @@ func (x *GetStatusResponse) GetQuorumCheckCount() uint64 {
 	return 0
 }
 
+func (x *GetStatusResponse) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *GetStatusResponse) GetDiskSizeBytes() uint64 {
+	if x != nil {
+		return x.DiskSizeBytes
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetDiskAvailableBytes() uint64 {
+	if x != nil {
+		return x.DiskAvailableBytes
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetServerCertificateExpiresAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ServerCertificateExpiresAt
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetCaCertificateExpiresAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CaCertificateExpiresAt
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetHostClockStopped() bool {
+	if x != nil {
+		return x.HostClockStopped
+	}
+	return false
+}
+
+func (x *GetStatusResponse) GetQuarantined() bool {
+	if x != nil {
+		return x.Quarantined
+	}
+	return false
+}
+
 // NodeStatus is what the answering replica knows about one node.
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -655,7 +725,7 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\x17\n" +
 	"\x15AcceptDataLossRequest\"\x18\n" +
 	"\x16AcceptDataLossResponse\"\x12\n" +
-	"\x10GetStatusRequest\"\x8c\x06\n" +
+	"\x10GetStatusRequest\"\xa9\t\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1d\n" +
@@ -682,7 +752,15 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x10grants_suspended\x18\x12 \x01(\bR\x0fgrantsSuspended\x12+\n" +
 	"\x05nodes\x18\x13 \x03(\v2\x15.grantd.v1.NodeStatusR\x05nodes\x12*\n" +
 	"\x11lease_check_count\x18\x14 \x01(\x04R\x0fleaseCheckCount\x12,\n" +
-	"\x12quorum_check_count\x18\x15 \x01(\x04R\x10quorumCheckCount\"\xc6\x01\n" +
+	"\x12quorum_check_count\x18\x15 \x01(\x04R\x10quorumCheckCount\x12!\n" +
+	"\fcommit_index\x18\x1e \x01(\x04R\vcommitIndex\x12\x18\n" +
+	"\aversion\x18\x1f \x01(\tR\aversion\x12&\n" +
+	"\x0fdisk_size_bytes\x18  \x01(\x04R\rdiskSizeBytes\x120\n" +
+	"\x14disk_available_bytes\x18! \x01(\x04R\x12diskAvailableBytes\x12]\n" +
+	"\x1dserver_certificate_expires_at\x18\" \x01(\v2\x1a.google.protobuf.TimestampR\x1aserverCertificateExpiresAt\x12U\n" +
+	"\x19ca_certificate_expires_at\x18# \x01(\v2\x1a.google.protobuf.TimestampR\x16caCertificateExpiresAt\x12,\n" +
+	"\x12host_clock_stopped\x18$ \x01(\bR\x10hostClockStopped\x12 \n" +
+	"\vquarantined\x18% \x01(\bR\vquarantined\"\xc6\x01\n" +
 	"\n" +
 	"NodeStatus\x12#\n" +
 	"\x04node\x18\x01 \x01(\v2\x0f.grantd.v1.NodeR\x04node\x12\x1c\n" +
@@ -726,13 +804,15 @@ var file_grantd_v1_cluster_proto_depIdxs = []int32{
 	10, // 3: grantd.v1.GetStatusResponse.interval:type_name -> grantd.v1.Interval
 	11, // 4: grantd.v1.GetStatusResponse.lease_remaining:type_name -> google.protobuf.Duration
 	7,  // 5: grantd.v1.GetStatusResponse.nodes:type_name -> grantd.v1.NodeStatus
-	0,  // 6: grantd.v1.NodeStatus.node:type_name -> grantd.v1.Node
-	10, // 7: grantd.v1.NodeStatus.interval:type_name -> grantd.v1.Interval
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	8,  // 6: grantd.v1.GetStatusResponse.server_certificate_expires_at:type_name -> google.protobuf.Timestamp
+	8,  // 7: grantd.v1.GetStatusResponse.ca_certificate_expires_at:type_name -> google.protobuf.Timestamp
+	0,  // 8: grantd.v1.NodeStatus.node:type_name -> grantd.v1.Node
+	10, // 9: grantd.v1.NodeStatus.interval:type_name -> grantd.v1.Interval
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_cluster_proto_init() }

@@ -104,7 +104,7 @@ func (v *Verifier) verifyLink(record *pb.AuditRecord) error {
 			record.GetPreviousHash(), last.GetHash())
 	case record.GetIndex() <= last.GetIndex():
 		return fmt.Errorf("has the index %d, expected more than %d", record.GetIndex(), last.GetIndex())
-	case clock.FromProto(record.GetTimeFloor()) < clock.FromProto(last.GetTimeFloor()):
+	case clock.FromProto(record.GetTimeFloor()) < clock.FromProto(last.GetTimeFloor()) && !record.GetColdStart().GetRestored():
 		return fmt.Errorf("has the time_floor %s, expected at least %s", clock.FromProto(record.GetTimeFloor()), clock.FromProto(last.GetTimeFloor()))
 	}
 	return nil

@@ -43,3 +43,15 @@ var (
 	errUncertain = apierror.New(apierror.ClockUncertain,
 		"the decision interval is wider than max_clock_uncertainty")
 )
+
+// IsStepMessage reports whether message is that of a refusal because the local
+// witness stepped. It ends when the witness steps back or the replica restarts.
+func IsStepMessage(message string) bool {
+	return message == errSteppedBack.Message || message == errSteppedForward.Message
+}
+
+// IsBelowFloorMessage reports whether message is that of a refusal because the evidence ends before the floor.
+func IsBelowFloorMessage(message string) bool { return message == errBelowFloor.Message }
+
+// IsQuorumMissingMessage reports whether message is that of a refusal for the lack of other voters' evidence.
+func IsQuorumMissingMessage(message string) bool { return message == errQuorumMissing.Message }

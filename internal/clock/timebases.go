@@ -55,3 +55,6 @@ func (t *Timebases) Advance(now Reading) time.Duration {
 func (t *Timebases) IsDead() bool {
 	return t.hostStillCount == deadTickCount && t.counterStillCount == deadTickCount
 }
+
+// IsHostDead reports whether the host's clock is dead.
+func (t *Timebases) IsHostDead() bool { return t.hostStillCount == deadTickCount }

@@ -33,6 +33,9 @@ func (n *Node) GetStatus() *pb.GetStatusResponse {
 		GrantsSuspended:  n.summary.GrantsSuspended,
 		LeaseCheckCount:  n.checkCounts.lease.Load(),
 		QuorumCheckCount: n.checkCounts.quorum.Load(),
+		CommitIndex:      n.disk.GetMetadata().Commit,
+		HostClockStopped: n.timebases.IsHostDead(),
+		Quarantined:      n.summary.Access.IsQuarantined(),
 	}
 	if !status.Ready {
 		status.Error = view.getFailure().ToProto()

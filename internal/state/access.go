@@ -60,6 +60,8 @@ type Access struct {
 	// The role maps have no empty sets. At least one subject that is not suspended is an admin.
 	rolesBySubject, rolesByGroup      map[string]roleSet
 	revokedSerials, suspendedSubjects map[string]struct{}
+	// recoverySerial, unless empty, is the only certificate that is accepted. See Restore.
+	recoverySerial string
 }
 
 func (a *Access) isSuspended(subject string) bool {
@@ -88,6 +90,9 @@ func (a *Access) Authenticate(caller *wire.Caller, interval clock.Interval) *api
 func (a *Access) AuthenticateByFloor(caller *wire.Caller, floor clock.Time) *apierror.Error {
 	if caller.GetSubject() == "" {
 		return apierror.New(apierror.Unauthenticated, "the credential names no subject")
+	}
+	if a.IsQuarantined() && caller.GetCertificateSerial() != a.recoverySerial {
+		return errQuarantined
 	}
 	if a.isSuspended(caller.GetSubject()) {
 		return apierror.New(apierror.Unauthenticated, "%s is suspended until an admin reinstates it", grant.Quote(caller.GetSubject()))
@@ -136,6 +141,7 @@ func (v *view) loadAccess() *Access {
 	return &Access{
 		rolesBySubject: v.loadRoles(prefixRole), rolesByGroup: v.loadRoles(prefixGroupRole),
 		revokedSerials: v.loadKeySet(prefixRevokedCertificate), suspendedSubjects: v.loadKeySet(prefixSuspension),
+		recoverySerial: v.loadRecoverySerial(),
 	}
 }
 
@@ -170,6 +176,7 @@ func (t *transaction) getMutableAccess() *Access {
 		t.summary.Access = &Access{
 			rolesBySubject: maps.Clone(shared.rolesBySubject), rolesByGroup: maps.Clone(shared.rolesByGroup),
 			revokedSerials: maps.Clone(shared.revokedSerials), suspendedSubjects: maps.Clone(shared.suspendedSubjects),
+			recoverySerial: shared.recoverySerial,
 		}
 		t.ownsAccess = true
 	}

@@ -152,7 +152,7 @@ func (e *execution) appendAuditRecord(data *wire.LogEntry, isFirstStart bool) {
 		}
 	}
 	if coldStart := data.GetColdStart(); coldStart != nil {
-		record.ColdStart = &pb.AuditColdStart{DataLoss: coldStart.GetDataLoss()}
+		record.ColdStart = &pb.AuditColdStart{DataLoss: coldStart.GetDataLoss(), Restored: len(coldStart.GetMembers()) == 0}
 		if isFirstStart {
 			record.ColdStart.Admins = coldStart.GetAdmins()
 		}

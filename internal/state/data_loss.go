@@ -77,6 +77,7 @@ func (acceptGrantsOperation) execute(e *execution) *apierror.Error {
 	}
 	if e.summary.GrantsSuspended {
 		e.suspendGrantsBefore(0)
+		e.endQuarantine()
 		e.change.Kind = pb.Change_GRANTS_ACCEPTED
 	}
 	return nil

@@ -24,6 +24,7 @@ import (
 //	m m                                wire.Membership
 //	m n                                wire.StoredNodes
 //	m p                                wire.StoredProgress
+//	m r                                wire.Caller: the recovery certificate of a restore
 //	o operation ID(16) caller          wire.StoredOutcome
 //	p subject                          wire.StoredPendingRequests
 //	r request ID                       wire.StoredRequest

@@ -1,0 +1,25 @@
+package replica
+
+import (
+	"context"
+	"io"
+
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/clock"
+	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/wire"
+)
+
+// ReadAsAdmin returns once caller is known to be an admin, the replica has applied
+// every write that was acknowledged before the call, and all that it had applied is released.
+func (r *Replica) ReadAsAdmin(ctx context.Context, caller *wire.Caller) error {
+	return r.Read(ctx, caller, func(reader *state.Reader, _ clock.Interval) error {
+		if !reader.GetSummary().Access.HasRole(caller, state.RoleAdmin) {
+			return apierror.New(apierror.PermissionDenied, "a backup requires the admin role")
+		}
+		return nil
+	})
+}
+
+// WriteImage writes the applied state as a transfer. It stalls nothing.
+func (r *Replica) WriteImage(writer io.Writer) error { return r.disk.WriteImage(writer) }

@@ -1,0 +1,201 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/clock"
+	"polaris.example/grantd/internal/grant"
+	"polaris.example/grantd/internal/wire"
+)
+
+// recoveryKey holds the wire.Caller of the recovery certificate while the cluster is quarantined.
+var recoveryKey = []byte{prefixMetadata, 'r'}
+
+var (
+	errQuarantined = apierror.New(apierror.Recovering,
+		"the cluster was restored from a backup, and accepts only the recovery certificate until its holder accepts the grants")
+	errRestored = errors.New("the state was restored and must be opened again")
+)
+
+// Restore turns the state of a backup into the first state of a new cluster.
+// journal/disaster-recovery.md has the reasoning.
+type Restore struct {
+	// Nodes replaces the node directory, which may name keys that were retired since.
+	Nodes []*pb.Node
+	// Admin becomes an admin, and its certificate the only credential until
+	// AcceptGrants. Any other may have lost its validity or its roles since the backup.
+	Admin *wire.Caller
+	// LastCorrectTime, if nonzero, is a time before the clocks ran ahead. It becomes the floor.
+	LastCorrectTime clock.Time
+}
+
+// IsQuarantined reports whether only the recovery certificate of a restore is accepted.
+func (a *Access) IsQuarantined() bool { return a.recoverySerial != "" }
+
+func (v *view) loadRecoverySerial() string {
+	var admin wire.Caller
+	v.get(recoveryKey, &admin)
+	return admin.CertificateSerial
+}
+
+func (t *transaction) endQuarantine() {
+	if t.summary.Access.IsQuarantined() {
+		t.getMutableAccess().recoverySerial = ""
+		t.deleteKey(recoveryKey)
+	}
+}
+
+// Restore applies restore as the next entry, with the given hash, and returns the
+// number of grants that it ended. It is not replicated: other replicas copy the
+// result. Afterwards the Machine applies nothing more, because its index is stale.
+func (m *Machine) Restore(restore Restore, hash [32]byte) (endedGrantCount int, err error) {
+	summary := *m.GetSummary()
+	if err := restore.validate(&summary); err != nil {
+		return 0, err
+	}
+	m.failure = errRestored
+	summary.Index, summary.Hash = summary.Index+1, hash
+	e := &execution{caller: restore.Admin, clockFailure: errQuarantined, transaction: &transaction{
+		view:  view{reader: m.store, index: m.index, summary: &summary, uncommitted: map[string][]byte{}},
+		batch: m.store.NewBatch(),
+	}}
+	e.cancelRequests()
+	if restore.LastCorrectTime != 0 {
+		endedGrantCount = e.lowerFloor(restore.LastCorrectTime)
+	}
+	entry := &wire.LogEntry{ColdStart: &wire.ColdStart{DataLoss: true, Admins: []string{restore.Admin.GetSubject()}}}
+	e.applyColdStart(entry.ColdStart)
+	e.setNodes(restore.Nodes)
+	e.addRole(principal{name: restore.Admin.GetSubject()}, RoleAdmin)
+	e.getMutableAccess().recoverySerial = restore.Admin.GetCertificateSerial()
+	e.put(recoveryKey, restore.Admin)
+	e.appendAuditRecord(entry, true)
+	e.put(progressKey, summary.encodeProgress())
+	return endedGrantCount, m.commit(e.transaction)
+}
+
+func (r Restore) validate(summary *Summary) error {
+	floor := summary.Floor
+	switch {
+	case summary.Membership.GetIndex() == 0:
+		return errors.New("the state is that of a cluster that never started")
+	case r.Admin.GetCertificateSerial() == "":
+		return errors.New("the recovery credential is not a certificate")
+	case r.LastCorrectTime < 0 || r.LastCorrectTime != 0 && r.LastCorrectTime >= floor:
+		return fmt.Errorf("the last correct time is %s, expected a time before the backup's floor, %s", formatTime(r.LastCorrectTime), formatTime(floor))
+	case r.LastCorrectTime != 0:
+		floor = r.LastCorrectTime
+	}
+	access := *summary.Access
+	access.recoverySerial = ""
+	if failure := access.AuthenticateByFloor(r.Admin, floor); failure != nil {
+		return fmt.Errorf("the restored cluster would refuse the recovery certificate: %s", failure.Message)
+	}
+	return nil
+}
+
+// cancelRequests closes the pending requests, each of which may have been granted
+// and revoked since. It deletes those that no longer exist, which a lower floor would show again.
+func (e *execution) cancelRequests() {
+	for _, id := range e.listIDs(prefixRequest) {
+		q, exists := e.findRequest(id)
+		switch {
+		case !exists:
+			e.deleteKey(newRequestKey(id))
+		case q.State == pb.AccessRequest_PENDING:
+			e.closeRequest(q, pb.AccessRequest_CANCELED, "the cluster was restored from a backup")
+			fallthrough
+		case q.State != pb.AccessRequest_ACTIVE:
+			// This stores an end that the floor alone implied.
+			e.put(newRequestKey(id), q.stored)
+		}
+	}
+}
+
+func (v *view) listIDs(prefix byte) (ids []grant.ID) {
+	v.scanPrefix([]byte{prefix}, func(key, _ []byte) bool {
+		ids = append(ids, parseTrailingID(key))
+		return true
+	})
+	return ids
+}
+
+// lowerFloor first stores everything that the old floor only implied.
+func (e *execution) lowerFloor(floor clock.Time) (endedGrantCount int) {
+	endedGrantCount = e.endGrantsAfter(floor)
+	e.rewindAudit(floor)
+	e.summary.Floor = floor
+	e.summary.dataLoss.latestTime = min(e.summary.dataLoss.latestTime, floor)
+	return endedGrantCount
+}
+
+// endGrantsAfter ends the grants that have expired by the old floor, and those
+// that started between floor and it. The latter include every grant whose
+// validity was counted from a wrong time, which would otherwise recur in the future.
+func (e *execution) endGrantsAfter(floor clock.Time) (endedCount int) {
+	oldFloor := e.summary.Floor
+	e.scanPrefix([]byte{prefixGrant}, func(key, value []byte) bool {
+		g := storedGrant{parseTrailingID(key), &wire.StoredGrant{}}
+		if !e.decode(key, value, g.StoredGrant) {
+			return false
+		}
+		period := g.getValidity()
+		hasEnded := period.expiresAt <= oldFloor || floor < period.notBefore && period.notBefore <= oldFloor
+		switch {
+		case !e.isRetained(g):
+			// Its parent, or the mark that revoked its subject, may already be reclaimed.
+			e.deleteKey(slices.Clone(key))
+		case hasEnded && g.RevokedIndex == 0:
+			g.RevokedIndex = e.summary.Index
+			e.put(slices.Clone(key), g.StoredGrant)
+		default:
+			return true
+		}
+		if period.expiresAt > floor {
+			endedCount++
+		}
+		return true
+	})
+	return endedCount
+}
+
+// rewindAudit keeps the floors in the audit log's keys ascending; the records are
+// unchanged. Each operation in a record after floor keeps an outcome, because the
+// lower watermark admits its ID again.
+func (e *execution) rewindAudit(floor clock.Time) {
+	e.summary.audit.minFloor = 0
+	e.scanPrefix([]byte{prefixAudit}, func(key, value []byte) bool {
+		position, record := parseAuditKey(key), &pb.AuditRecord{}
+		if position.floor <= floor {
+			return true
+		}
+		position.floor = floor
+		e.deleteKey(slices.Clone(key))
+		e.addChange(change{key: position.toKey(), value: bytes.Clone(value)})
+		isDecoded := e.decode(key, value, record)
+		for _, call := range record.GetCalls() {
+			for _, event := range call.GetEvents() {
+				e.closeOperation(call.GetCaller().GetSubject(), event.GetWrite())
+			}
+		}
+		return isDecoded
+	})
+}
+
+// closeOperation makes every retry of write fail.
+func (e *execution) closeOperation(caller string, write *pb.Write) {
+	op, _ := newOperation(write)
+	id, failure := validateOperation(op)
+	if failure != nil {
+		return
+	}
+	outcome := newFailedOutcome(apierror.NewForField(apierror.RetryWindowClosed, operationIDField,
+		"it was used before the cluster's time was corrected; the operation will not run again"))
+	outcome.RequestHash = e.hashRequest(write, op)
+	e.put(newOutcomeKey(id, caller), outcome)
+}
