@@ -160,25 +160,36 @@ func (c *cluster) newClient(members ...string) (*clientv3.Client, error) {
 	return clientv3.New(config)
 }
 
-// callMember repeats call on a new connection to member until it succeeds or ctx ends.
-func (c *cluster) callMember(ctx context.Context, member string, call func(context.Context, *clientv3.Client) error) error {
+// retryUntilDone repeats attempt until it succeeds or ctx ends.
+func retryUntilDone(ctx context.Context, timeout time.Duration, attempt func(context.Context) error) error {
 	for {
-		connection, err := c.newClient(member)
-		if err == nil {
-			attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
-			err = call(attemptContext, connection)
-			cancel()
-			_ = connection.Close() // It reports the cancellation of the client's own context.
-		}
+		attemptContext, cancel := context.WithTimeout(ctx, timeout)
+		err := attempt(attemptContext)
+		cancel()
 		if err == nil {
 			return nil
 		}
 		select {
 		case <-ctx.Done():
-			return fmt.Errorf("call member %s: %w", member, err)
+			return err
 		case <-time.After(retryDelay):
 		}
 	}
+}
+
+// callMember retries call on a new connection each time, which avoids gRPC's reconnection backoff.
+func (c *cluster) callMember(ctx context.Context, member string, call func(context.Context, *clientv3.Client) error) error {
+	return retryUntilDone(ctx, attemptTimeout, func(ctx context.Context) error {
+		connection, err := c.newClient(member)
+		if err == nil {
+			defer connection.Close()
+			err = call(ctx, connection)
+		}
+		if err != nil {
+			return fmt.Errorf("call member %s: %w", member, err)
+		}
+		return nil
+	})
 }
 
 // findLeader waits until every member serves linearizable reads, and returns the leader and the ID of each member.
@@ -218,7 +229,7 @@ func (c *cluster) restoreLeader(ctx context.Context) error {
 	})
 }
 
-// killLeader is a bench.Fault. The repair leaves the leadership where the election put it, because a transfer fails reads too.
+// killLeader is a bench.Fault. The repair moves the leadership back, so that reads return to their best latency.
 func (c *cluster) killLeader(ctx context.Context) ([]string, func(context.Context) error, error) {
 	leader, _, err := c.findLeader(ctx)
 	if err != nil {
@@ -229,7 +240,6 @@ func (c *cluster) killLeader(ctx context.Context) ([]string, func(context.Contex
 		if err := c.startMember(leader); err != nil {
 			return err
 		}
-		_, _, err := c.findLeader(ctx)
-		return err
+		return c.restoreLeader(ctx)
 	}, nil
 }

@@ -18,6 +18,8 @@ const (
 	// checkTimeout is that of grantd's SDK.
 	checkTimeout   = 3 * time.Second
 	connectTimeout = 30 * time.Second
+	// writeAttemptTimeout ends the wait for a proposal that went to a dead leader, which etcd reports only after several seconds.
+	writeAttemptTimeout = time.Second
 )
 
 func listMembers(site string) (members []string) {
@@ -96,7 +98,7 @@ func (s *siteClient) sendCheck(query client.Query) (client.Decision, error) {
 	return decideCheck(query, response, time.Now())
 }
 
-// Write sends a single write as a put or a delete, and a batch as one transaction.
+// Write sends a single write as a put or a delete, which it retries as grantd's SDK does, and a batch as one transaction.
 func (s *siteClient) Write(ctx context.Context, writes []*pb.Write) (results []*pb.WriteResult, err error) {
 	operations := make([]clientv3.Op, len(writes))
 	for i, write := range writes {
@@ -106,11 +108,15 @@ func (s *siteClient) Write(ctx context.Context, writes []*pb.Write) (results []*
 		}
 		results = append(results, result)
 	}
-	operation := operations[0]
 	if len(operations) > 1 {
-		operation = clientv3.OpTxn(nil, operations, nil)
+		_, err = s.connection.Do(ctx, clientv3.OpTxn(nil, operations, nil))
+	} else {
+		err = retryUntilDone(ctx, writeAttemptTimeout, func(ctx context.Context) error {
+			_, err := s.connection.Do(ctx, operations[0])
+			return err
+		})
 	}
-	if _, err := s.connection.Do(ctx, operation); err != nil {
+	if err != nil {
 		return nil, apierror.New(apierror.OutcomeUnknown, "%v", err)
 	}
 	return results, nil

@@ -142,15 +142,20 @@ func formatNumber(value float64) string {
 func savePanels(panels []*plot.Plot, path string) error {
 	image := vgimg.NewWith(vgimg.UseWH(imageWidth, panelHeight*vg.Length(len(panels))), vgimg.UseDPI(dotsPerInch))
 	rows := make([][]*plot.Plot, len(panels))
+	// The Y labels are drawn separately, because on a logarithmic axis the library reserves space for them above the panel.
+	yLabels := make([]string, len(panels))
 	for i, panel := range panels {
-		rows[i] = []*plot.Plot{panel}
+		rows[i], yLabels[i], panel.Y.Label.Text = []*plot.Plot{panel}, panel.Y.Label.Text, ""
 	}
-	tiles := draw.Tiles{Rows: len(rows), Cols: 1, PadTop: margin, PadBottom: margin, PadLeft: margin, PadRight: legendWidth, PadY: margin}
+	tiles := draw.Tiles{Rows: len(rows), Cols: 1, PadTop: margin, PadBottom: margin, PadLeft: 3 * margin, PadRight: legendWidth, PadY: margin}
 	for i, row := range plot.Align(rows, tiles, draw.New(image)) {
 		legend := panels[i].Legend
 		panels[i].Legend = plot.NewLegend()
 		panels[i].Draw(row[0])
 		data := panels[i].DataCanvas(row[0])
+		style := panels[i].Y.Label.TextStyle
+		style.Rotation, style.XAlign, style.YAlign = math.Pi/2, draw.XCenter, draw.YTop
+		data.FillText(style, vg.Point{X: margin, Y: data.Center().Y}, yLabels[i])
 		data.Min.X, data.Max.X = imageWidth-legendWidth+margin, imageWidth
 		legend.Draw(data)
 	}
