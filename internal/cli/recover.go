@@ -11,8 +11,9 @@ import (
 )
 
 func newRecoverCommand() *cobra.Command {
-	return newGroupCommand("recover", "Recover a cluster that has lost three or more disks",
+	return newGroupCommand("recover", "Recover a cluster that has lost three or more disks, or was restored",
 		newAcceptDataLossCommand(),
+		newReplayAuditCommand(),
 		newAcceptGrantsCommand(),
 	)
 }
@@ -48,8 +49,9 @@ func newAcceptGrantsCommand() *cobra.Command {
 		Short: "Reinstate the grants that a recovery with data loss suspended",
 		Long: `Reinstate the grants that a recovery with data loss suspended.
 
-Repeat any revokes that may have been lost first: this command makes every
-surviving grant that is not revoked or expired allow again.`,
+Repeat any revokes that may have been lost first ("grantd recover replay-audit"):
+this command makes every surviving grant that is not revoked or expired allow
+again. After a restore it also readmits every other credential, with its roles.`,
 	}
 	request := &pb.AcceptGrantsRequest{}
 	addReasonFlag(command, &request.Reason)

@@ -30,12 +30,12 @@ type metrics struct {
 	callDurations  *prometheus.HistogramVec
 }
 
-func newMetrics(backend Backend) *metrics {
+func newMetrics(getStatus func() *pb.GetStatusResponse) *metrics {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(
 		collectors.NewGoCollector(collectors.WithGoCollectorRuntimeMetrics(collectors.MetricsScheduler)),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-		statusCollector{backend},
+		statusCollector{getStatus},
 	)
 	factory := promauto.With(registry)
 	m := &metrics{

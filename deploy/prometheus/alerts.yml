@@ -1,0 +1,100 @@
+# `grantd doctor` names the cause of most alerts, and docs/runbook.md has the procedures.
+# alerts_test.yml has a test of each rule.
+groups:
+  - name: grantd
+    rules:
+      - alert: GrantdUnavailable
+        expr: (sum by (job) (grantd_ready) or 0 * count by (job) (up{job=~"grantd.*"})) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No replica of {{ $labels.job }} can decide checks, or none can be scraped."
+      - alert: GrantdNoLeader
+        expr: max by (job) (grantd_is_leader) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.job }} has no leader, so writes and revocations fail."
+      - alert: GrantdGrantsSuspended
+        expr: max by (job) (grantd_grants_suspended) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.job }} recovered with data loss, and its grants are suspended."
+      - alert: GrantdNoFaultTolerance
+        expr: count by (job) (max by (job, node) (grantd_node_has_clock_evidence and grantd_node_is_voter == 1) == 1) == 3
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Only three voters of {{ $labels.job }} are reachable and have a clock. One more fault stops it."
+      - alert: GrantdClusterTimeWrong
+        expr: max by (job) (abs(grantd_time_floor_seconds - timestamp(grantd_time_floor_seconds)) and grantd_is_leader == 1) > 10
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The time floor of {{ $labels.job }} is more than 10 s from Prometheus's clock."
+      - alert: GrantdReplicaDown
+        expr: up{job=~"grantd.*"} == 0
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot be scraped."
+      - alert: GrantdReplicaNotReady
+        expr: max by (job, instance) (grantd_ready) == 0
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses checks."
+      - alert: GrantdLeaseLost
+        expr: grantd_lease_remaining_seconds == 0 and grantd_ready == 1 and on (job) max by (job) (grantd_lease_remaining_seconds) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has no lease, so each of its checks takes a quorum round."
+      - alert: GrantdClockUncertain
+        expr: grantd_clock_uncertainty_seconds > 0.25
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The decision interval of {{ $labels.instance }} is wider than 250 ms, half of the default limit."
+      - alert: GrantdHostClockStopped
+        expr: grantd_host_clock_stopped == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The monotonic clock of {{ $labels.instance }} stands still."
+      - alert: GrantdApplyLag
+        expr: grantd_commit_index - grantd_applied_index > 100
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has more than 100 committed entries to apply."
+      - alert: GrantdReleaseLag
+        expr: grantd_applied_index - grantd_released_index > 100 and grantd_ready == 1
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has applied more than 100 entries that are not released, so writes wait."
+      - alert: GrantdLeaderChanges
+        expr: max by (job) (changes(grantd_term[15m])) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} held more than three elections in 15 minutes."
+      - alert: GrantdOverloaded
+        expr: rate(grantd_errors_total{reason="OVERLOADED"}[5m]) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses calls as overloaded."
+      - alert: GrantdDiskLow
+        expr: grantd_disk_available_bytes / grantd_disk_size_bytes < 0.15
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has less than 15% of its disk available."
+      - alert: GrantdCertificateExpiring
+        expr: grantd_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires within 30 days."

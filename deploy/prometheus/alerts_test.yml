@@ -1,0 +1,223 @@
+# promtool test rules alerts_test.yml
+# Each case is healthy for ten minutes, and has its fault afterwards.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: GrantdUnavailable, one ready replica suffices
+    interval: 1m
+    input_series:
+      - {series: 'up{job="grantd",instance="a1"}', values: 1x30}
+      - {series: 'grantd_ready{job="grantd",instance="a1"}', values: 1x9 0x20}
+      - {series: 'grantd_ready{job="grantd",instance="a2"}', values: 0x30}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: GrantdUnavailable}
+      - eval_time: 20m
+        alertname: GrantdUnavailable
+        exp_alerts:
+          - exp_labels: {severity: critical, job: grantd}
+            exp_annotations: {summary: "No replica of grantd can decide checks, or none can be scraped."}
+  - name: GrantdUnavailable, no replica can be scraped
+    interval: 1m
+    input_series:
+      - {series: 'up{job="grantd",instance="a1"}', values: 1x9 0x20}
+      - {series: 'grantd_ready{job="grantd",instance="a1"}', values: 1x9 stale}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: GrantdUnavailable}
+      - eval_time: 20m
+        alertname: GrantdUnavailable
+        exp_alerts:
+          - exp_labels: {severity: critical, job: grantd}
+            exp_annotations: {summary: "No replica of grantd can decide checks, or none can be scraped."}
+  - name: GrantdNoLeader
+    interval: 1m
+    input_series:
+      - {series: 'grantd_is_leader{job="grantd",instance="a1"}', values: 1x9 0x20}
+      - {series: 'grantd_is_leader{job="grantd",instance="a2"}', values: 0x30}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: GrantdNoLeader}
+      - eval_time: 20m
+        alertname: GrantdNoLeader
+        exp_alerts:
+          - exp_labels: {severity: critical, job: grantd}
+            exp_annotations: {summary: "grantd has no leader, so writes and revocations fail."}
+  - name: GrantdGrantsSuspended
+    interval: 1m
+    input_series:
+      - {series: 'grantd_grants_suspended{job="grantd",instance="a1"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: GrantdGrantsSuspended}
+      - eval_time: 20m
+        alertname: GrantdGrantsSuspended
+        exp_alerts:
+          - exp_labels: {severity: critical, job: grantd}
+            exp_annotations: {summary: "grantd recovered with data loss, and its grants are suspended."}
+  - name: GrantdNoFaultTolerance, a check replica does not count
+    interval: 1m
+    input_series:
+      - {series: 'grantd_node_has_clock_evidence{job="grantd",instance="a1",node="a1"}', values: 1x30}
+      - {series: 'grantd_node_has_clock_evidence{job="grantd",instance="a1",node="a2"}', values: 1x30}
+      - {series: 'grantd_node_has_clock_evidence{job="grantd",instance="a1",node="b1"}', values: 1x30}
+      - {series: 'grantd_node_has_clock_evidence{job="grantd",instance="a1",node="b2"}', values: 1x9 0x20}
+      - {series: 'grantd_node_has_clock_evidence{job="grantd",instance="a1",node="c1"}', values: 1x9 0x20}
+      - {series: 'grantd_node_has_clock_evidence{job="grantd",instance="a1",node="r1"}', values: 1x30}
+      - {series: 'grantd_node_is_voter{job="grantd",instance="a1",node="a1"}', values: 1x30}
+      - {series: 'grantd_node_is_voter{job="grantd",instance="a1",node="a2"}', values: 1x30}
+      - {series: 'grantd_node_is_voter{job="grantd",instance="a1",node="b1"}', values: 1x30}
+      - {series: 'grantd_node_is_voter{job="grantd",instance="a1",node="b2"}', values: 1x30}
+      - {series: 'grantd_node_is_voter{job="grantd",instance="a1",node="c1"}', values: 1x30}
+      - {series: 'grantd_node_is_voter{job="grantd",instance="a1",node="r1"}', values: 0x30}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: GrantdNoFaultTolerance}
+      - eval_time: 20m
+        alertname: GrantdNoFaultTolerance
+        exp_alerts:
+          - exp_labels: {severity: critical, job: grantd}
+            exp_annotations: {summary: "Only three voters of grantd are reachable and have a clock. One more fault stops it."}
+  - name: GrantdClusterTimeWrong, the floor of a follower does not count
+    interval: 1m
+    input_series:
+      - {series: 'grantd_is_leader{job="grantd",instance="a1"}', values: 1x30}
+      - {series: 'grantd_time_floor_seconds{job="grantd",instance="a1"}', values: 0+60x9 4200+60x20}
+      - {series: 'grantd_is_leader{job="grantd",instance="a2"}', values: 0x30}
+      - {series: 'grantd_time_floor_seconds{job="grantd",instance="a2"}', values: 0x30}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: GrantdClusterTimeWrong}
+      - eval_time: 20m
+        alertname: GrantdClusterTimeWrong
+        exp_alerts:
+          - exp_labels: {severity: critical, job: grantd}
+            exp_annotations: {summary: "The time floor of grantd is more than 10 s from Prometheus's clock."}
+  - name: GrantdReplicaDown, other jobs do not count
+    interval: 1m
+    input_series:
+      - {series: 'up{job="grantd",instance="a1"}', values: 1x9 0x20}
+      - {series: 'up{job="other",instance="a1"}', values: 0x30}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: GrantdReplicaDown}
+      - eval_time: 20m
+        alertname: GrantdReplicaDown
+        exp_alerts:
+          - exp_labels: {severity: warning, job: grantd, instance: a1}
+            exp_annotations: {summary: "a1 cannot be scraped."}
+  - name: GrantdReplicaNotReady
+    interval: 1m
+    input_series:
+      - {series: 'grantd_ready{job="grantd",instance="a1"}', values: 1x9 0x20}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: GrantdReplicaNotReady}
+      - eval_time: 20m
+        alertname: GrantdReplicaNotReady
+        exp_alerts:
+          - exp_labels: {severity: warning, job: grantd, instance: a1}
+            exp_annotations: {summary: "a1 refuses checks."}
+  - name: GrantdLeaseLost, a cluster without leases does not count
+    interval: 1m
+    input_series:
+      - {series: 'grantd_ready{job="grantd",instance="a1"}', values: 1x30}
+      - {series: 'grantd_lease_remaining_seconds{job="grantd",instance="a1"}', values: 0.3x9 0x20}
+      - {series: 'grantd_lease_remaining_seconds{job="grantd",instance="a2"}', values: 0.3x30}
+      - {series: 'grantd_ready{job="grantd-quorum",instance="a1"}', values: 1x30}
+      - {series: 'grantd_lease_remaining_seconds{job="grantd-quorum",instance="a1"}', values: 0x30}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: GrantdLeaseLost}
+      - eval_time: 20m
+        alertname: GrantdLeaseLost
+        exp_alerts:
+          - exp_labels: {severity: warning, job: grantd, instance: a1}
+            exp_annotations: {summary: "a1 has no lease, so each of its checks takes a quorum round."}
+  - name: GrantdClockUncertain
+    interval: 1m
+    input_series:
+      - {series: 'grantd_clock_uncertainty_seconds{job="grantd",instance="a1"}', values: 0.08x9 0.3x20}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: GrantdClockUncertain}
+      - eval_time: 20m
+        alertname: GrantdClockUncertain
+        exp_alerts:
+          - exp_labels: {severity: warning, job: grantd, instance: a1}
+            exp_annotations: {summary: "The decision interval of a1 is wider than 250 ms, half of the default limit."}
+  - name: GrantdHostClockStopped
+    interval: 1m
+    input_series:
+      - {series: 'grantd_host_clock_stopped{job="grantd",instance="a1"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: GrantdHostClockStopped}
+      - eval_time: 20m
+        alertname: GrantdHostClockStopped
+        exp_alerts:
+          - exp_labels: {severity: warning, job: grantd, instance: a1}
+            exp_annotations: {summary: "The monotonic clock of a1 stands still."}
+  - name: GrantdApplyLag
+    interval: 1m
+    input_series:
+      - {series: 'grantd_commit_index{job="grantd",instance="a1"}', values: 1010x9 2000x20}
+      - {series: 'grantd_applied_index{job="grantd",instance="a1"}', values: 1000x30}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: GrantdApplyLag}
+      - eval_time: 20m
+        alertname: GrantdApplyLag
+        exp_alerts:
+          - exp_labels: {severity: warning, job: grantd, instance: a1}
+            exp_annotations: {summary: "a1 has more than 100 committed entries to apply."}
+  - name: GrantdReleaseLag, a recovering replica does not count
+    interval: 1m
+    input_series:
+      - {series: 'grantd_ready{job="grantd",instance="a1"}', values: 1x30}
+      - {series: 'grantd_applied_index{job="grantd",instance="a1"}', values: 1010x9 2000x20}
+      - {series: 'grantd_released_index{job="grantd",instance="a1"}', values: 1000x30}
+      - {series: 'grantd_ready{job="grantd",instance="a2"}', values: 0x30}
+      - {series: 'grantd_applied_index{job="grantd",instance="a2"}', values: 1000x30}
+      - {series: 'grantd_released_index{job="grantd",instance="a2"}', values: 0x30}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: GrantdReleaseLag}
+      - eval_time: 20m
+        alertname: GrantdReleaseLag
+        exp_alerts:
+          - exp_labels: {severity: warning, job: grantd, instance: a1}
+            exp_annotations: {summary: "a1 has applied more than 100 entries that are not released, so writes wait."}
+  - name: GrantdLeaderChanges
+    interval: 1m
+    input_series:
+      - {series: 'grantd_term{job="grantd",instance="a1"}', values: 1x4 2x4 3+1x20}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: GrantdLeaderChanges}
+      - eval_time: 20m
+        alertname: GrantdLeaderChanges
+        exp_alerts:
+          - exp_labels: {severity: warning, job: grantd}
+            exp_annotations: {summary: "grantd held more than three elections in 15 minutes."}
+  - name: GrantdOverloaded
+    interval: 1m
+    input_series:
+      - {series: 'grantd_errors_total{job="grantd",instance="a1",reason="OVERLOADED"}', values: 0x9 0+600x20}
+      - {series: 'grantd_errors_total{job="grantd",instance="a1",reason="PERMISSION_DENIED"}', values: 0+600x30}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: GrantdOverloaded}
+      - eval_time: 20m
+        alertname: GrantdOverloaded
+        exp_alerts:
+          - exp_labels: {severity: warning, job: grantd, instance: a1, reason: OVERLOADED}
+            exp_annotations: {summary: "a1 refuses calls as overloaded."}
+  - name: GrantdDiskLow
+    interval: 1m
+    input_series:
+      - {series: 'grantd_disk_available_bytes{job="grantd",instance="a1"}', values: 50x9 10x20}
+      - {series: 'grantd_disk_size_bytes{job="grantd",instance="a1"}', values: 100x30}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: GrantdDiskLow}
+      - eval_time: 20m
+        alertname: GrantdDiskLow
+        exp_alerts:
+          - exp_labels: {severity: warning, job: grantd, instance: a1}
+            exp_annotations: {summary: "a1 has less than 15% of its disk available."}
+  - name: GrantdCertificateExpiring
+    interval: 1m
+    input_series:
+      - {series: 'grantd_certificate_expiry_timestamp_seconds{job="grantd",instance="a1",certificate="server"}', values: 2592600x30}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: GrantdCertificateExpiring}
+      - eval_time: 20m
+        alertname: GrantdCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: warning, job: grantd, instance: a1, certificate: server}
+            exp_annotations: {summary: "The server certificate of a1 expires within 30 days."}

@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/doctor"
+)
+
+func newDoctorCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "doctor",
+		Short: "Name the root cause of each problem, and the next step",
+		Long: `Ask every node for its status, and name the root cause of each problem and the next step.
+
+The command changes nothing. It exits with 0 if it finds no problem, and with 1 otherwise.`,
+	}
+	bindOperands(command)
+	return newClientCommand(command, func(ctx context.Context, s *session) error {
+		reports := s.collectStatuses(ctx, s.targets)
+		var observations []doctor.Observation
+		for _, report := range append(reports, s.collectStatuses(ctx, listUnaskedNodes(reports))...) {
+			observation := doctor.Observation{Node: report.getName(), Status: report.status}
+			if report.err != nil {
+				observation.Err = client.AsError(report.err)
+			}
+			observations = append(observations, observation)
+		}
+		input := doctor.Input{Observations: observations, Now: time.Now()}
+		if certificates := s.config.TLSConfig.Certificates; len(certificates) > 0 {
+			input.CredentialExpiresAt = certificates[0].Leaf.NotAfter
+		}
+		diagnosis := doctor.Diagnose(input)
+		if err := s.printValue(diagnosis, func(t *table) { t.addDiagnosis(diagnosis) }); err != nil || len(diagnosis.Findings) == 0 {
+			return err
+		}
+		return exitError(exitRefused)
+	})
+}
+
+func (t *table) addDiagnosis(diagnosis doctor.Diagnosis) {
+	summary := fmt.Sprintf("%d of %d nodes can decide checks.", diagnosis.ReadyCount, diagnosis.NodeCount)
+	if len(diagnosis.Findings) == 0 {
+		summary += " No problem found."
+	}
+	t.addRow(summary)
+	for _, finding := range diagnosis.Findings {
+		t.addRow()
+		t.addRow(strings.ToUpper(string(finding.Severity)), strings.TrimSuffix(fmt.Sprintf("%s: %s", finding.Code, strings.Join(finding.Nodes, ", ")), ": "))
+		t.addRow("Cause", finding.Cause)
+		t.addRow("Next step", finding.NextStep)
+	}
+}
