@@ -37,6 +37,16 @@ func TestTwoLyingWitnessesStopNothing(t *testing.T) {
 	}
 }
 
+// A lie below the width of the quorum interval is never detected, so the leader keeps sequencing.
+func TestSmallLieOfTheLeadersWitnessCannotMoveTheFloor(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1})
+	for offset := 5 * time.Millisecond; offset <= 20*time.Millisecond; offset += 5 * time.Millisecond {
+		s.getLeader().setWitnessFault(witness.Fault{Offset: offset})
+		s.runFor(300 * time.Millisecond)
+	}
+	s.verifyService(s.machines)
+}
+
 func TestIsolatedReplicaWithOneBadTimebaseNeverAllowsARevokedGrant(t *testing.T) {
 	for name, damage := range map[string]func(*machine){
 		"frozen witness":    func(m *machine) { m.setWitnessFault(witness.Fault{Mode: witness.ModeFrozen}) },

@@ -36,7 +36,8 @@ func TestIsolatedFounderDecidesNothing(t *testing.T) {
 	s.network.partition([]*machine{founder}, s.machines)
 	s.runFor(2 * time.Second)
 	// If the founder acknowledged this revoke, it is lost with the disk.
-	s.writeAndWait(founder, newRevokeWrite(s.newOperationID(), target.GrantId))
+	s.clients.write(founder, adminSubject, newRevokeWrite(s.newOperationID(), target.GrantId), ignoreWrite)
+	s.runFor(time.Second)
 	founder.replaceDisk(memorykv.NewVolume())
 	founder.boot()
 	s.network.heal()
@@ -93,7 +94,7 @@ func TestRestoredVoterFormsNoMajority(t *testing.T) {
 			s.network.partition(uninformed, s.getOthers(uninformed...))
 			s.requireRevoke(a1, target)
 
-			isolated := append(uninformed, restored)
+			isolated := append([]*machine{restored}, uninformed...)
 			s.network.heal()
 			s.network.partition(isolated, s.getOthers(isolated...))
 			restored.replaceDisk(restored.backups[backupIndex])

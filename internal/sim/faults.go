@@ -30,6 +30,8 @@ var clusterFaults = []fault{
 	{"one-way partition", func(m *machine) func() { return partitionNetwork(m, 1+m.cluster.random.IntN(4), true) }},
 	{"broken link", func(m *machine) func() { return breakLink(m, m.cluster.machines) }},
 	{"unreliable network", degradeNetwork},
+	{"restore behind a partition", restoreBehindPartition},
+	{"restarts around an isolated holder", restartAroundHolder},
 }
 
 // nodeFaults make only their target faulty, so any of them may last forever on two voters.
@@ -63,8 +65,7 @@ var nodeFaults = []fault{
 		p.crashBeforeMark = true
 		return func() { p.crashBeforeMark = false; p.startProcess() }
 	})},
-	{"backup", func(m *machine) func() { m.backUpDisk(); return func() {} }},
-	{"restore", withDiskLoss(func(m *machine) { m.replaceDisk(drawElement(m.cluster, m.backups)) })},
+	{"restore", withDiskLoss((*machine).restoreDisk)},
 	{"wipe", withDiskLoss(func(m *machine) { m.replaceDisk(memorykv.NewVolume()) })},
 	{"corruption", withDiskLoss((*machine).corruptDisk)},
 	{"stale process", replaceMachine},
@@ -125,7 +126,7 @@ func restartAll(c *cluster, start func(*machine)) func() {
 	}
 	return func() {
 		for _, m := range c.machines {
-			c.schedule(c.drawDuration(0, time.Second), func() {
+			c.scheduleFaultStep(c.drawDuration(0, time.Second), func() {
 				if slices.Contains(c.machines, m) {
 					start(m)
 				}
@@ -190,6 +191,41 @@ func withDiskLoss(damage func(*machine)) func(*machine) func() {
 		}
 		return m.startProcess
 	}
+}
+
+// restoreBehindPartition cuts off two machines. A second later, when they have
+// missed released writes, a third joins their side with an old disk.
+func restoreBehindPartition(m *machine) func() {
+	c := m.cluster
+	inside, outside := splitMachines(m, 3)
+	c.network.partition(inside[1:], append(outside, m))
+	return func() {
+		c.scheduleFaultStep(time.Second, func() {
+			c.network.heal()
+			c.network.partition(inside, outside)
+			if slices.Contains(c.machines, m) && canAffect(m, hasLostDisk) {
+				m.restoreDisk()
+				m.boot()
+			}
+			c.scheduleFaultStep(c.drawDuration(0, maxFaultDuration), c.network.heal)
+		})
+	}
+}
+
+// restartAroundHolder isolates m, and restarts some of its grantors while its lease still runs.
+func restartAroundHolder(m *machine) func() {
+	c := m.cluster
+	for _, other := range c.machines {
+		if other != m && !other.isLeader() {
+			c.scheduleFaultStep(c.drawDuration(0, 200*time.Millisecond), func() {
+				if slices.Contains(c.machines, other) {
+					other.killProcess()
+					other.startProcess()
+				}
+			})
+		}
+	}
+	return partitionNetwork(m, 1, false)
 }
 
 // replaceMachine starts the node empty on a new machine while the old one keeps running.

@@ -101,6 +101,8 @@ func (m *machine) replaceDisk(volume *memorykv.Volume) {
 	m.volume, m.diskLost = volume.Clone().Crash(m.cluster.random), true
 }
 
+func (m *machine) restoreDisk() { m.replaceDisk(drawElement(m.cluster, m.backups)) }
+
 // corruptDisk kills the replica and damages one of its stores.
 func (m *machine) corruptDisk() {
 	m.killProcess()

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -53,7 +54,7 @@ func TestRestoreCannotResurrectARevokedGrant(t *testing.T) {
 			revoke := newRevokeWrite(s.newOperationID(), target.GrantId)
 			original := s.requireWrite(a1, revoke)
 
-			isolated := append(uninformed, restored...)
+			isolated := slices.Concat(uninformed, restored)
 			s.network.heal()
 			s.network.partition(isolated, s.getOthers(isolated...))
 			for _, m := range restored {

@@ -66,6 +66,7 @@ func (c *cluster) injectFaults(kinds []fault, drawTarget func() *machine) {
 	c.clients.pauseRate = drawElement(c, []float64{0, 0.002})
 	for end := c.now + faultPhaseDuration; c.now < end; {
 		c.runFor(c.drawDuration(0, 2*meanGap))
+		c.drawMachine().backUpDisk()
 		if len(enabled) > 0 {
 			c.injectFault(drawElement(c, enabled), drawTarget())
 		}
@@ -76,8 +77,8 @@ func (c *cluster) injectFaults(kinds []fault, drawTarget func() *machine) {
 // runFaultPhase injects faults anywhere, and returns once all are repaired.
 func (c *cluster) runFaultPhase() {
 	c.injectFaults(slices.Concat(nodeFaults, clusterFaults), c.drawTarget)
-	c.runUntil(maxFaultDuration, func() bool { return c.activeFaultCount == 0 })
-	// Some repairs complete over the following second.
+	c.runUntil(3*maxFaultDuration, func() bool { return c.activeFaultCount == 0 })
+	// Some clock repairs complete over the following second.
 	c.runFor(time.Second)
 	for _, m := range c.machines {
 		m.startProcess()
@@ -122,17 +123,23 @@ func (c *cluster) injectFault(kind fault, m *machine) {
 		return
 	}
 	c.record("fault: "+kind.name, m.name)
-	c.activeFaultCount++
 	duration := c.drawDuration(0, drawElement(c, []time.Duration{maxFaultDuration / 20, maxFaultDuration / 3, maxFaultDuration}))
-	c.schedule(duration, func() {
-		if c.repairsCancelled {
-			return
-		}
+	c.scheduleFaultStep(duration, func() {
 		if c.options.Trace != nil {
 			c.record("repair: "+kind.name, m.name)
 		}
 		repair()
-		c.activeFaultCount--
+	})
+}
+
+// scheduleFaultStep schedules a repair or a later step of a fault. The fault is active until then.
+func (c *cluster) scheduleFaultStep(delay time.Duration, step func()) {
+	c.activeFaultCount++
+	c.schedule(delay, func() {
+		if !c.repairsCancelled {
+			step()
+			c.activeFaultCount--
+		}
 	})
 }
 

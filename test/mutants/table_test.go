@@ -131,6 +131,7 @@ var clockMutants = []mutant{
 	{
 		name:            "floor from the local witness alone",
 		edits:           []edit{{"clock/record.go", "int64(interval.Earliest)", "int64(t.local.latest.advanceTo(now).getInterval().Earliest)"}},
+		scenario:        "TestSmallLieOfTheLeadersWitnessCannotMoveTheFloor",
 		expectedFailure: `the floor .*ahead of true time`,
 	},
 	{
@@ -294,8 +295,11 @@ var recoveryMutants = []mutant{
 // regressionMutants restore bugs that this code had.
 var regressionMutants = []mutant{
 	{
-		name:            "Raft restarts from the stored commit index",
-		edits:           []edit{{"replica/consensus.go", "max(metadata.Commit, s.appliedIndex)", "metadata.Commit"}},
+		name: "Raft restarts from the stored commit index",
+		edits: []edit{
+			{"replica/consensus.go", "max(metadata.Commit, s.appliedIndex)", "metadata.Commit"},
+			{"replica/transfer.go", "metadata.Commit = max(metadata.Commit, transfer.Index)", ""},
+		},
 		scenario:        "TestTransferThatRaftOvertakesIsDiscarded",
 		expectedFailure: `panic: applied\(\d+\) is out of range`,
 	},
