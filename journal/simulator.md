@@ -1,0 +1,125 @@
+# The simulator and its mutants
+
+## Problem
+
+The failures that matter need several faults within a few hundred milliseconds: a restore behind a
+partition, a restart inside a lease, a pause between two instructions of a check. Real processes
+reach them rarely, cannot replay them, and have no true time to compare a clock with.
+
+## Design
+
+`replica.Node` starts no goroutine and reaches the world through an `Environment`, so the simulator
+runs it unchanged, with real Raft and the real storage and state code on an in-memory volume. One
+event heap is the only thread.
+
+- Raft draws its election jitter from `crypto/rand`. `testing/cryptotest` seeds that for the whole
+  process, so Raft needs no fork, but parallel seeds need processes.
+- A keyed hash stands in for Ed25519.
+- A check pauses by running the event loop from inside its own clock read.
+- Each run enables a random subset of the fault kinds, so rare pairs are common in some runs.
+- The log is 8 KiB in three runs of four, so that transfers are frequent.
+- Liveness is judged, because a system that refuses everything is safe. After the faults, two voters
+  get one more that is never repaired, and all other nodes must serve at the first attempt. One run
+  in five confines all its faults to those two voters and skips the last repairs.
+
+## Mutants
+
+Each mutant is an overlay edit (`test/mutants`). It counts as caught only by the failure that the
+wrong version is known for. "Seed" is the first of seeds 1 to 50 with that failure, in one survey; a
+dash means none. A number in parentheses counts the seeds that failed in another way, which was not
+examined. "Stale allow" means that a revoked grant was allowed.
+
+| Mutant | Caught by | Failure | Seed |
+|---|---|---|---|
+| The leader trusts its leadership | `PausedReplicaAnswersNothingStale` | stale allow | 3 |
+| No release wait | `RevokeIsInvisibleWhileAnIsolatedHolderHasALease` | stale allow | 1 |
+| Only the acknowledgement waits for the release | the same | stale allow | 5 |
+| No restart wait | `RestartedGrantorsHonorForgottenLeases` | stale allow | - |
+| A restarted grantor reports its last index as cleared | the same | stale allow | - |
+| No barrier | `HolderWithoutTheLogAnswersNothingStale` | stale allow | 2 |
+| No restart barrier | the same | stale allow | - (2) |
+| A lease return without a round | `DelayedReturnCancelsNoLaterLease` | stale allow | - |
+| No incarnation key | the same | stale allow | - (1) |
+| A round sent before the check counts | `PausedReplicaAnswersNothingStale` | stale allow | 4 |
+| A check waits for the index applied at its arrival | `CheckAnswersFromTheStateThatItsRoundProved` | stale allow | 1 |
+| Barriers compared with a later index than the grants | the same | stale allow | - |
+| No second clock read | seeds | the interval misses true time | 5 |
+| Valid grants denied at one index in 100 | seeds | wrong refusal | 1 |
+| Every check refused | seeds | a healthy node refuses | 1 |
+| Needless `VALIDITY_UNCERTAIN` | seeds | the reason is not true in the interval | 1 |
+| Floor from the local witness alone | `SmallLieOfTheLeadersWitnessCannotMoveTheFloor` | floor ahead of true time | 27 |
+| The smaller elapsed time, everywhere | `IsolatedReplicaWithOneBadTimebaseNeverAllowsARevokedGrant` | the interval misses true time | 49 |
+| The smaller elapsed time, for a held lease | `PausedReplicaAnswersNothingStale` | a read misses a revocation | - |
+| Caller timebase ignored | `UnnoticedFreeze` | stale allow | - |
+| Clock read before queueing | `WriteHeldBeforeTheSequencerIsRefusedWithoutNewEvidence` | a grant on dead evidence | n/a |
+| Witness sequence checked at apply | `WritesSucceedAcrossALeaderChange` | an honest write fails | n/a |
+| A restored disk keeps its Raft ID | `RestoredVoterFormsNoMajority` | stale allow | - (16) |
+| Founding Raft IDs written by `init` | the same | stale allow | 16 |
+| A counter as the disk mark | `DiskFromAnotherForkCannotResume` | resumes under a retired ID | 20 |
+| A prefix confirmed by term and index | `RejoinDiscardsAForeignHistory` | a foreign grant allows | - |
+| Local data discarded before the transfer is durable | `InterruptedColdStartKeepsEveryCopy` | one lost disk becomes five | - |
+| The cold start's winner restarts as the sole voter | `IsolatedFounderDecidesNothing` | an acknowledged revoke is lost | - (2) |
+| Cold start only with fewer than three current voters | `ColdStartEndsAJointMembershipWithoutAMajority` | never ready | 20 |
+| Finding 5 restored | `LeaderReachesEveryVoter` | a healthy node refuses | - |
+| Finding 6 restored | `LeaderWithAHungDiskHandsOver` | a rejoin never completes | - |
+| Finding 7 restored | `TransferThatRaftOvertakesIsDiscarded` | panic | - |
+| Finding 8 restored | `ElectionSucceedsWhenOnlyTheNewVoterHasLeftTheJointMembership` | healthy nodes refuse | - |
+
+"n/a" marks a failure that only the scenario's own assertion names. Three wrong versions have no
+literal counterpart in this code:
+
+- Raft's `ReadOnlyLeaseBased` would change nothing, because no read goes through Raft. The first
+  mutant is its equivalent: a leader's lease lasts until its ticks depose it.
+- A counter compared for equality, beside the Raft ID, seems harmless here, since the only sync on
+  which two forks can agree is the empty one at start-up. That is reasoned, not tested. The mutant
+  is the natural counter: a disk is current if its count is not below the mark.
+- Within the fault model, two histories never share a term and an index. The scenario takes a disk
+  from a clone of the cluster.
+
+Fifty random seeds miss about half of the mutants. The defenses overlap: a replica refuses after
+500 ms without a confirmed round, and evidence dies after 1 s, so most lease bugs show only within a
+window of a few hundred milliseconds. A large seed count is therefore evidence about the common
+interleavings, and each rule needs its own scenario.
+
+Two misses were the simulator's fault:
+
+- The floor from the local witness passed 100 seeds. The oracle compared the floor with true time
+  when an entry was applied, and by then a lie of 20 ms had become true. It now also looks when the
+  leader syncs the entry.
+- The restored disk under its old ID passed 50 seeds. Backups were a fault kind of their own, so
+  most runs could restore only the image from `init`. With a backup before every fault, and a
+  restore behind a partition as one compound fault, 16 of the 50 fail.
+
+## Findings
+
+1. **The index in a check's response.** The first run showed that reporting the applied index breaks
+   the real-time order of indexes. A response now carries the released index.
+2. **A replica that applied its own removal never retired** (seeds 3538, 3901 and 5446 at the time).
+   `isSuperseded` had `>` for `>=`.
+3. **A second crash between sync and mark** left the mark two syncs behind, so an intact disk looked
+   rolled back. The Promela model found this one. A start now marks before it syncs.
+4. **The hash oracle was wrong**, not the product: a founder's unreleased entry may be lost with its disk.
+5. **Leadership moved to a node with a broken link.** The leader cost left out unreachable voters, so
+   the node that could not reach the farthest one looked best, led, and cut that voter off from the
+   log. At least 11 of 400 seeds failed once a broken link could be permanent. Each voter that
+   answers no lease round now adds a penalty.
+6. **A leader with a hung disk kept leading.** Followers commit without it, so Raft keeps it, but
+   it applied nothing and completed no rejoin. A replica that confirms no round now has the highest cost.
+7. **A panic after a discarded transfer.** If Raft overtook a follower's transfer, it restarted from
+   the stored commit index, which is saved only with entries and can be below the applied index.
+8. **An election deadlock after a swap.** Raft changes membership when it applies an entry. If only
+   the new voter had learned that the leave was committed and two others then failed, the remaining
+   two lacked a majority of the outgoing half, and their longer logs denied the new voter their
+   votes. A replica that is joint and leaderless now takes the commit index from a peer's transfer.
+
+Findings 5 to 8 came from reading the code, and each was reproduced before its fix. No seed had shown
+6, 7 or 8. The same review found no safety violation in the restart barrier, in leases across swaps
+or in stale processes that compete for one node name. With two voters faulty for good, no check at a
+healthy node waited for the 3 s of its timeout.
+
+Two things are known by reasoning and left as they are:
+
+- A replica that missed three rejoins, and returns during an election of 700 ms or more, can trigger
+  a cold start that was not needed. It is safe, and starts only while all five voters answer.
+- Callers are authenticated against applied state, not released state. One replica can thus refuse
+  a certificate shortly before the others do, but none accepts it after the acknowledgement.
