@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// Process is a grantd command that runs in the background, at most until the test ends.
+// Process is a command that runs in the background, at most until the test ends.
 type Process struct {
 	command *exec.Cmd
 	logPath string
@@ -21,11 +21,17 @@ type Process struct {
 // StartProcess starts grantd with arguments in workingDirectory.
 func StartProcess(t testing.TB, workingDirectory string, arguments ...string) *Process {
 	t.Helper()
+	return StartProgram(t, GetExecutable(t), workingDirectory, arguments...)
+}
+
+// StartProgram is StartProcess for another program, which is looked up in PATH.
+func StartProgram(t testing.TB, program, workingDirectory string, arguments ...string) *Process {
+	t.Helper()
 	RequireNoError(t, stopIdleSharedCluster())
 	logFile, err := os.Create(filepath.Join(t.TempDir(), "output.log"))
 	RequireNoError(t, err)
 	defer logFile.Close()
-	command := exec.Command(GetExecutable(t), arguments...)
+	command := exec.Command(program, arguments...)
 	command.Dir, command.Stdout, command.Stderr = workingDirectory, logFile, logFile
 	// A test binary that panics or times out runs no cleanup functions.
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
@@ -42,7 +48,7 @@ func StartProcess(t testing.TB, workingDirectory string, arguments ...string) *P
 			t.Error(err)
 		}
 		if t.Failed() {
-			t.Logf("grantd %s in %s:\n%s", strings.Join(arguments, " "), workingDirectory, process.GetOutput(t))
+			t.Logf("%s %s in %s:\n%s", filepath.Base(program), strings.Join(arguments, " "), workingDirectory, process.GetOutput(t))
 		}
 	})
 	return process

@@ -1,0 +1,159 @@
+package adapters
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"polaris.example/grantd/internal/devcluster"
+	"polaris.example/grantd/test/harness"
+)
+
+const (
+	evaluationPath  = "/access/v1/evaluation"
+	evaluationsPath = "/access/v1/evaluations"
+
+	readAction  = `"action":{"name":"read"}`
+	writeAction = `"action":{"name":"write"}`
+)
+
+func formatEntity(member, entityType, id string) string {
+	return fmt.Sprintf(`%q:{"type":%q,"id":%q}`, member, entityType, id)
+}
+
+func formatObject(members ...string) string { return "{" + strings.Join(members, ",") + "}" }
+
+func formatItems(items ...string) string { return `"evaluations":[` + strings.Join(items, ",") + "]" }
+
+// requireDecisions expects "true" or "false" for a single decision, or a list such as "[true false]".
+func (f *fixture) requireDecisions(path, body, expected string) httpResult {
+	f.t.Helper()
+	result := f.requirePost(path, body, http.StatusOK)
+	requireEqual(f.t, "Content-Type", result.header.Get("Content-Type"), "application/json")
+	var response struct {
+		Decision    any
+		Evaluations []struct{ Decision any }
+	}
+	harness.RequireNoError(f.t, json.Unmarshal([]byte(result.body), &response))
+	actual := response.Decision
+	if actual == nil {
+		var decisions []any
+		for _, item := range response.Evaluations {
+			decisions = append(decisions, item.Decision)
+		}
+		actual = decisions
+	}
+	requireEqual(f.t, body, fmt.Sprint(actual), expected)
+	return result
+}
+
+func TestAuthZENEvaluation(t *testing.T) {
+	f := newSharedFixture(t)
+	grantID := f.grantAccess("invoice/7", "read")
+	subject, resource := formatEntity("subject", "user", f.user), formatEntity("resource", "invoice", "7")
+	allowed := formatObject(subject, readAction, resource)
+	// Without items, the batch endpoint must behave as the single one.
+	for _, path := range []string{evaluationPath, evaluationsPath} {
+		for body, expected := range map[string]string{
+			allowed:            "true",
+			"\uFEFF" + allowed: "true",
+			formatObject(subject, writeAction, resource):                                         "false",
+			formatObject(formatEntity("subject", "robot", f.user), readAction, resource):         "false",
+			formatObject(subject, readAction, resource, formatItems()):                           "true",
+			formatObject(subject, readAction, resource, `"context":{"time":"1999-01-01T00:00"}`): "true",
+			formatObject(subject, `"action":{"name":"read","properties":{"a":[1]}}`, resource):   "true",
+			formatObject(subject, writeAction, resource, `"Action":{"name":"read"}`, `"new":1`):  "false",
+		} {
+			f.requireDecisions(path, body, expected)
+		}
+		for _, body := range []string{
+			"", "{", "null", "[]", allowed + allowed,
+			formatObject(readAction, resource), formatObject(subject, resource), formatObject(subject, readAction),
+			formatObject(`"subject":{"type":"user"}`, readAction, resource), formatObject(`"subject":{"id":"a"}`, readAction, resource),
+			formatObject(subject, readAction, `"resource":{"type":"invoice"}`), formatObject(subject, readAction, `"resource":{"id":"7"}`),
+			formatObject(subject, `"action":{}`, resource), formatObject(subject, `"action":{"name":"*"}`, resource),
+			formatObject(`"subject":"a"`, readAction, resource), formatObject(subject, `"action":{"name":1}`, resource),
+			formatObject(subject, writeAction, readAction, resource), formatObject(subject, "\"action\":{\"name\":\"\xff\"}", resource),
+			formatObject(subject, readAction, resource, `"context":`+strings.Repeat("[", 100_000)),
+			allowed + strings.Repeat(" ", 1<<20),
+		} {
+			f.requirePost(path, body, http.StatusBadRequest)
+		}
+		for contentType, expected := range map[string]int{"text/plain": 400, "": 400, "Application/JSON; charset=utf-8": 200} {
+			requireStatus(t, contentType, expected, func() httpResult {
+				return sendRequest(t, f.httpClient, http.MethodPost, f.node.HTTPURL, path, allowed, "Content-Type", contentType)
+			})
+		}
+	}
+	requireSubstring(t, f.requireDecisions(evaluationPath, allowed, "true").body, `"reason":"ALLOWED","grant_id":"`+grantID)
+	f.revokeGrant(grantID)
+	requireSubstring(t, f.requireDecisions(evaluationPath, allowed, "false").body, `"reason":"REVOKED"`)
+}
+
+func TestAuthZENIdentifiersStayInTheirSegment(t *testing.T) {
+	f := newSharedFixture(t)
+	name := f.user
+	f.user += ":1"
+	f.grantAccess("team/public/**", "read")
+	f.grantAccess("file/a%2Fb", "read")
+	subject := formatEntity("subject", "user", f.user)
+	for entity, expected := range map[[2]string]string{
+		{"team", "public"}: "true", {"team/public", "x"}: "true", {"file", "a/b"}: "true",
+		{"team", "public/x"}: "false", {"team", "publi%63"}: "false", {"team", "**"}: "false", {"team", ".."}: "false", {"file", "a%2Fb"}: "false",
+	} {
+		f.requireDecisions(evaluationPath, formatObject(subject, readAction, formatEntity("resource", entity[0], entity[1])), expected)
+	}
+	f.requireDecisions(evaluationPath, formatObject(formatEntity("subject", "user:"+name, "1"), readAction, formatEntity("resource", "team", "public")), "false")
+}
+
+func TestAuthZENEvaluations(t *testing.T) {
+	f := newSharedFixture(t)
+	f.grantAccess("invoice/7", "read")
+	subject, resource := formatEntity("subject", "user", f.user), formatEntity("resource", "invoice", "7")
+	defaults := strings.Join([]string{subject, readAction, resource, `"context":{"a":1}`}, ",")
+	allow, deny, incomplete := `{"context":{"b":2}}`, formatObject(writeAction), `{"resource":{"id":"7"}}`
+	formatBatch := func(semantic string, items ...string) string {
+		return formatObject(defaults, fmt.Sprintf(`"options":{"evaluations_semantic":%q}`, semantic), formatItems(items...))
+	}
+	for body, expected := range map[string]string{
+		formatObject(defaults, formatItems(deny, allow, formatObject(formatEntity("resource", "invoice", "8")))): "[false true false]",
+		formatObject(formatItems(formatObject(defaults), formatObject(subject, writeAction, resource))):          "[true false]",
+		formatObject(subject, readAction, formatItems("{}", formatObject(resource))):                             "[false true]",
+		formatBatch("execute_all", allow, incomplete, deny, allow):                                               "[true false false true]",
+		formatBatch("deny_on_first_deny", allow, deny, allow):                                                    "[true false]",
+		formatBatch("deny_on_first_deny", incomplete, allow):                                                     "[false]",
+		formatBatch("deny_on_first_deny", allow, allow):                                                          "[true true]",
+		formatBatch("permit_on_first_permit", deny, incomplete, allow, deny):                                     "[false false true]",
+	} {
+		f.requireDecisions(evaluationsPath, body, expected)
+	}
+	requireSubstring(t, f.requireDecisions(evaluationsPath, formatBatch("execute_all", incomplete), "[false]").body, `"error":{"status":400,"message":"resource:`)
+	f.requirePost(evaluationsPath, formatBatch("first", allow), http.StatusBadRequest)
+
+	maxItems := strings.Repeat("{},", 9_999) + "{}"
+	requireEqual(t, "allows", strings.Count(f.requirePost(evaluationsPath, formatBatch("", maxItems), http.StatusOK).body, `"decision":true`), 10_000)
+	requireSubstring(t, f.requirePost(evaluationsPath, formatBatch("", maxItems, "{}"), http.StatusBadRequest).body, "LIMIT_EXCEEDED")
+}
+
+func TestAuthZENAuthenticatesAndEchoesRequestID(t *testing.T) {
+	f := newSharedFixture(t)
+	body := formatObject(formatEntity("subject", "user", f.user), readAction, formatEntity("resource", "invoice", "7"))
+	for expected, credentials := range map[int]devcluster.Credentials{200: f.credentials, 401: {}, 403: f.issueCredentials("service:no-role")} {
+		f.httpClient = f.newHTTPClient(credentials)
+		result := requireStatus(t, credentials.CertFile, expected, func() httpResult { return f.postJSON(evaluationPath, body, "X-Request-ID", "r-1") })
+		requireEqual(t, "X-Request-ID", result.header.Get("X-Request-ID"), "r-1")
+	}
+}
+
+func TestAuthZENDiscovery(t *testing.T) {
+	f := newSharedFixture(t)
+	result := sendRequest(t, f.httpClient, http.MethodGet, f.node.HTTPURL, "/.well-known/authzen-configuration", "")
+	requireEqual(t, "Content-Type", result.header.Get("Content-Type"), "application/json")
+	var metadata map[string]string
+	harness.RequireNoError(t, json.Unmarshal([]byte(result.body), &metadata))
+	requireEqual(t, "identifier", metadata["policy_decision_point"], f.node.HTTPURL)
+	requireEqual(t, "evaluation", metadata["access_evaluation_endpoint"], f.node.HTTPURL+evaluationPath)
+	requireEqual(t, "evaluations", metadata["access_evaluations_endpoint"], f.node.HTTPURL+evaluationsPath)
+}

@@ -1,0 +1,121 @@
+package adapters
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/health"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/reflection"
+	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
+	"google.golang.org/grpc/status"
+
+	"polaris.example/grantd/client"
+	"polaris.example/grantd/client/middleware"
+	"polaris.example/grantd/internal/devcluster"
+	"polaris.example/grantd/test/harness"
+)
+
+// newGuardedHandler returns a client of a handler that answers with the ID of the admitting grant.
+func (f *fixture) newGuardedHandler(credentials devcluster.Credentials) sendAsUser {
+	guard := middleware.NewHTTPMiddleware(f.newSDKClient(f.node, credentials), middleware.NewPathMapping("wiki", func(request *http.Request) string {
+		if user := request.Header.Get("X-User"); user != "" {
+			return "user:" + user
+		}
+		return ""
+	}))
+	handler := guard(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		decision, _ := middleware.GetDecision(request.Context())
+		_, _ = io.WriteString(writer, decision.GrantID)
+	}))
+	return func(user, method, target string) httpResult {
+		request, recorder := httptest.NewRequest(method, target, nil), httptest.NewRecorder()
+		request.Header.Set("X-User", user)
+		handler.ServeHTTP(recorder, request)
+		return httpResult{statusCode: recorder.Code, body: recorder.Body.String()}
+	}
+}
+
+// dialGuardedServer serves health and reflection, which together have unary, server-streaming and bidirectional methods.
+func (f *fixture) dialGuardedServer() (*grpc.ClientConn, *health.Server) {
+	mapCall := func(ctx context.Context, fullMethod string, _ any) (client.Query, error) {
+		users := metadata.ValueFromIncomingContext(ctx, "user")
+		if len(users) != 1 {
+			return client.Query{}, middleware.ErrUnauthenticated
+		}
+		return client.Query{Subject: "user:" + users[0], Action: "call", Resource: "rpc" + fullMethod}, nil
+	}
+	sdk, err := f.cluster.NewClient(f.node.Site, f.credentials)
+	harness.RequireNoError(f.t, err)
+	f.t.Cleanup(func() { _ = sdk.Close() })
+	server := grpc.NewServer(
+		grpc.UnaryInterceptor(middleware.NewUnaryInterceptor(sdk, mapCall)),
+		grpc.StreamInterceptor(middleware.NewStreamInterceptor(sdk, mapCall)),
+	)
+	healthServer := health.NewServer()
+	healthpb.RegisterHealthServer(server, healthServer)
+	reflection.Register(server)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	harness.RequireNoError(f.t, err)
+	go func() { _ = server.Serve(listener) }()
+	f.t.Cleanup(server.Stop)
+	connection, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	harness.RequireNoError(f.t, err)
+	f.t.Cleanup(func() { _ = connection.Close() })
+	return connection, healthServer
+}
+
+func TestHTTPMiddleware(t *testing.T) {
+	f := newSharedFixture(t)
+	send := f.newGuardedHandler(f.credentials)
+	f.requireHTTPEnforcement(send)
+
+	grantID := f.grantAccess("**", "*")
+	requireEqual(t, "grant ID", requireStatus(t, "allow", http.StatusOK, func() httpResult { return send(f.user, http.MethodGet, "/a") }).body, grantID)
+	requireStatus(t, "a method that is no valid action", http.StatusForbidden, func() httpResult { return send(f.user, "*", "/a") })
+	result := f.newGuardedHandler(f.issueCredentials("service:no-role"))(f.user, http.MethodGet, "/a")
+	requireEqual(t, "status for a service that may not check", result.statusCode, http.StatusServiceUnavailable)
+}
+
+func getCode[T any](_ T, err error) codes.Code { return status.Code(err) }
+
+func TestGRPCInterceptors(t *testing.T) {
+	f := newSharedFixture(t)
+	connection, healthServer := f.dialGuardedServer()
+	stub, request := healthpb.NewHealthClient(connection), &healthpb.HealthCheckRequest{}
+	ctx := metadata.AppendToOutgoingContext(harness.NewContext(t), "user", f.user)
+	openWatch := func() healthpb.Health_WatchClient {
+		stream, err := stub.Watch(ctx, request)
+		harness.RequireNoError(t, err)
+		return stream
+	}
+	requireEqual(t, "anonymous call", getCode(stub.Check(harness.NewContext(t), request)), codes.Unauthenticated)
+	requireEqual(t, "call without a grant", getCode(stub.Check(ctx, request)), codes.PermissionDenied)
+	requireEqual(t, "stream without a grant", getCode(openWatch().Recv()), codes.PermissionDenied)
+
+	grantID := f.grantAccess("rpc/**", "call")
+	requireEqual(t, "call with a grant", getCode(stub.Check(ctx, request)), codes.OK)
+	watch := openWatch()
+	requireEqual(t, "stream with a grant", getCode(watch.Recv()), codes.OK)
+	exchange, err := reflectionpb.NewServerReflectionClient(connection).ServerReflectionInfo(ctx)
+	harness.RequireNoError(t, err)
+	harness.RequireNoError(t, exchange.Send(&reflectionpb.ServerReflectionRequest{MessageRequest: &reflectionpb.ServerReflectionRequest_ListServices{}}))
+	requireEqual(t, "received message with a grant", getCode(exchange.Recv()), codes.OK)
+
+	f.revokeGrant(grantID)
+	requireEqual(t, "call after the revocation", getCode(stub.Check(ctx, request)), codes.PermissionDenied)
+	// If the handler saw this empty request, it would fail with INVALID_ARGUMENT.
+	harness.RequireNoError(t, exchange.Send(&reflectionpb.ServerReflectionRequest{}))
+	requireEqual(t, "received message after the revocation", getCode(exchange.Recv()), codes.PermissionDenied)
+	healthServer.Shutdown()
+	// The health service reports any failure to send as CANCELLED.
+	requireEqual(t, "sent message after the revocation", getCode(watch.Recv()), codes.Canceled)
+}
