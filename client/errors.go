@@ -53,6 +53,8 @@ const (
 	ReasonFailedPrecondition = apierror.FailedPrecondition
 	ReasonAlreadyImported    = apierror.AlreadyImported
 	ReasonSubjectRevoked     = apierror.SubjectRevoked
+	ReasonCursorExpired      = apierror.CursorExpired
+	ReasonHistoryChanged     = apierror.HistoryChanged
 	ReasonInternal           = apierror.Internal
 )
 

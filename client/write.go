@@ -192,6 +192,24 @@ func getOperationIDField(write *pb.Write) *string {
 		return &write.GetPutNode().OperationId
 	case write.GetRemoveNode() != nil:
 		return &write.GetRemoveNode().OperationId
+	case write.GetSuspendSubject() != nil:
+		return &write.GetSuspendSubject().OperationId
+	case write.GetReinstateSubject() != nil:
+		return &write.GetReinstateSubject().OperationId
+	case write.GetCreateEntitlement() != nil:
+		return &write.GetCreateEntitlement().OperationId
+	case write.GetRevokeEntitlement() != nil:
+		return &write.GetRevokeEntitlement().OperationId
+	case write.GetRequestAccess() != nil:
+		return &write.GetRequestAccess().OperationId
+	case write.GetApproveRequest() != nil:
+		return &write.GetApproveRequest().OperationId
+	case write.GetDenyRequest() != nil:
+		return &write.GetDenyRequest().OperationId
+	case write.GetCancelRequest() != nil:
+		return &write.GetCancelRequest().OperationId
+	case write.GetSetAuditRetention() != nil:
+		return &write.GetSetAuditRetention().OperationId
 	default:
 		return nil
 	}

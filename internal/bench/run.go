@@ -32,6 +32,8 @@ type Options struct {
 	ClockError time.Duration
 	// StartAt, if set, delays the warm-up until that wall time, so that several load machines measure the same period.
 	StartAt time.Time
+	// WatcherCount watches are open during the measurement.
+	WatcherCount int
 	// HistoryFile, if set, receives the history.
 	HistoryFile string
 	// Progress receives the progress bar and one line per phase.
@@ -54,6 +56,7 @@ type Result struct {
 	Faults        []FaultRecord      `json:"faults,omitempty"`
 	SkippedFaults []string           `json:"skipped_faults,omitempty"`
 	Saturation    []SaturationResult `json:"saturation,omitempty"`
+	Watch         *WatchResult       `json:"watch,omitempty"`
 	Operations    []OperationLatency `json:"operations,omitempty"`
 }
 
@@ -92,14 +95,16 @@ func Run(ctx context.Context, target Target, options Options) (*Result, error) {
 	var tuner sync.WaitGroup
 	tunerContext, stopTuner := context.WithCancel(ctx)
 	tuner.Go(func() { spaceCollections(tunerContext) })
-	switch w.Name {
-	case Saturation:
-		err = measureSaturation(ctx, driver, options.Progress, result)
-	case Operations:
-		err = measureOperations(ctx, driver, &options, result)
-	default:
-		err = measureLoad(ctx, driver, &options, result)
-	}
+	err = runWithWatchers(ctx, target, &options, result, func() error {
+		switch w.Name {
+		case Saturation:
+			return measureSaturation(ctx, driver, options.Progress, result)
+		case Operations:
+			return measureOperations(ctx, driver, &options, result)
+		default:
+			return measureLoad(ctx, driver, &options, result)
+		}
+	})
 	stopTuner()
 	tuner.Wait()
 	if result.Measurement == nil || ctx.Err() != nil {

@@ -43,6 +43,9 @@ func (r *Result) WriteText(output io.Writer) error {
 	for _, reason := range slices.Sorted(maps.Keys(r.FailureCounts)) {
 		fmt.Fprintf(w, "failed: %d × %s\n", r.FailureCounts[reason], reason)
 	}
+	if r.Watch != nil {
+		fmt.Fprintf(w, "watch: %d watchers received %d events; %d failed\n", r.Watch.WatcherCount, r.Watch.EventCount, r.Watch.FailedCount)
+	}
 	lateness := r.Generator.Lateness
 	fmt.Fprintf(w, "generator: lateness p50 %.3f ms, p99 %.3f ms, p99.9 %.3f ms; %.1f cores busy; %d garbage collections\n",
 		lateness.P50, lateness.P99, lateness.P999, r.Generator.CoreCount, r.Generator.GCCount)

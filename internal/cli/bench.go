@@ -79,6 +79,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&values.options.TargetName, "target", bench.TargetGrantd, "grantd, or noop for the same transports without a replica")
 
 	flags.StringVar((*string)(&overrides.Interface), "interface", "", "sdk (stream), grpc (unary), json or batch (default: sdk, and all for saturation)")
+	flags.IntVar(&values.options.WatcherCount, "watchers", 0, "keep `N` watches open, spread over the replicas")
 	flags.StringVar(&values.consistency, "consistency", "default", "default or quorum")
 
 	flags.StringVar(&values.setup.Directory, "directory", "", "use the running cluster that `D`/cluster.json describes")

@@ -14,6 +14,7 @@ import (
 func newCertificateIssueCommand() *cobra.Command {
 	var (
 		directory, subject, pathPrefix string
+		groups                         []string
 		lifetime                       = durationValue(deployment.DefaultCertificateLifetime)
 	)
 	command := &cobra.Command{
@@ -22,7 +23,7 @@ func newCertificateIssueCommand() *cobra.Command {
 		Example: "  grantd certificate issue --directory prod --subject service:billing --output billing",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			credentials, err := deployment.Deployment(directory).IssueCredentials(subject, time.Duration(lifetime), pathPrefix)
+			credentials, err := deployment.Deployment(directory).IssueCredentials(subject, time.Duration(lifetime), pathPrefix, groups...)
 			if err != nil {
 				return err
 			}
@@ -34,8 +35,13 @@ func newCertificateIssueCommand() *cobra.Command {
 	flags.StringVar(&subject, "subject", "", "the `subject` that the certificate authenticates")
 	flags.StringVar(&pathPrefix, "output", "", "write `PREFIX`.crt and PREFIX.key")
 	flags.Var(&lifetime, "ttl", "the lifetime of the certificate, such as 12h or 30d")
+	addGroupFlag(command, &groups)
 	requireFlags(command, "directory", "subject", "output")
 	return command
+}
+
+func addGroupFlag(command *cobra.Command, groups *[]string) {
+	command.Flags().StringArrayVar(groups, "group", nil, "a `group` of the subject, written as an Organization; repeatable")
 }
 
 func printCredentials(output io.Writer, credentials config.Credentials) error {

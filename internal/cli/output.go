@@ -119,6 +119,8 @@ func (t *table) addGrantFields(grant *pb.Grant) {
 	t.addField("Not before", formatTimestamp(grant.GetNotBefore()))
 	t.addField("Expires at", formatTimestamp(grant.GetExpiresAt()))
 	t.addField("Parent", grant.GetParentGrantId())
+	t.addField("Entitlement", grant.GetEntitlementId())
+	t.addField("Request", grant.GetRequestId())
 	t.addField("Delegation depth", fmt.Sprint(grant.GetDelegationDepth()))
 	t.addField("Issuer", grant.GetIssuer())
 	t.addField("Reason", grant.GetReason())

@@ -17,8 +17,8 @@ var completeRole = cobra.FixedCompletions([]string{
 
 func newRoleCommand() *cobra.Command {
 	return newGroupCommand("role", "Manage the admin, checker and auditor roles",
-		newRoleChangeCommand("add SUBJECT ROLE", "Give a role to a subject", (*client.Client).AddRole),
-		newRoleChangeCommand("remove SUBJECT ROLE", "Take a role from a subject", (*client.Client).RemoveRole),
+		newRoleChangeCommand("add (SUBJECT | --group GROUP) ROLE", "Give a role to a subject or a group", (*client.Client).AddRole),
+		newRoleChangeCommand("remove (SUBJECT | --group GROUP) ROLE", "Take a role from a subject or a group", (*client.Client).RemoveRole),
 		newRoleListCommand(),
 	)
 }
@@ -27,9 +27,19 @@ func newRoleChangeCommand(use, summary string, change func(*client.Client, conte
 	command := &cobra.Command{Use: use, Short: summary}
 	request := &pb.RoleRequest{}
 	command.Flags().StringVar(&request.Subject, "subject", "", "the `subject`")
+	command.Flags().StringVar(&request.Group, "group", "", "the `group`, in place of a subject")
 	command.Flags().StringVar(&request.Role, "role", "", "the `role`: admin, checker or auditor")
 	registerCompletion(command, "role", completeRole)
+	bindOperands(command, "role")
+	parseGroupOperands := command.Args
 	bindOperands(command, "subject", "role")
+	parseSubjectOperands := command.Args
+	command.Args = func(command *cobra.Command, arguments []string) error {
+		if command.Flags().Changed("group") {
+			return parseGroupOperands(command, arguments)
+		}
+		return parseSubjectOperands(command, arguments)
+	}
 	return newWriteCommand(command, &request.OperationId, func(ctx context.Context, c *client.Client) (*pb.WriteResult, error) {
 		return change(c, ctx, request)
 	})
@@ -46,9 +56,9 @@ func newRoleListCommand() *cobra.Command {
 			return err
 		}
 		return s.printResult(response, func(t *table) {
-			t.addRow("SUBJECT", "ROLE")
+			t.addRow("SUBJECT", "ROLE", "GROUP")
 			for _, binding := range response.GetBindings() {
-				t.addRow(binding.GetSubject(), binding.GetRole())
+				t.addRow(binding.GetSubject(), binding.GetRole(), binding.GetGroup())
 			}
 		})
 	})

@@ -13,24 +13,37 @@ import (
 
 // newWriteCommand makes command run one write, whose operation_id field is operationID.
 func newWriteCommand(command *cobra.Command, operationID *string, write func(context.Context, *client.Client) (*pb.WriteResult, error)) *cobra.Command {
-	command.Flags().StringVar(operationID, "operation-id", "", "`UUIDv7` of the write, to retry it safely; default a new one")
+	addOperationIDFlag(command, operationID)
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
 		result, err := write(ctx, s.client)
 		if err != nil {
-			if client.AsError(err).Reason == client.ReasonOutcomeUnknown {
-				return fmt.Errorf("%w\nRepeat the command with --operation-id %s", err, *operationID)
-			}
-			return err
+			return addRetryHint(err, *operationID)
 		}
 		return s.printResult(result, func(t *table) {
-			if result.GetGrant() != nil {
+			switch {
+			case result.GetRequest() != nil:
+				t.addRequestFields(result.GetRequest())
+			case result.GetEntitlement() != nil:
+				t.addEntitlementFields(result.GetEntitlement())
+			case result.GetGrant() != nil:
 				t.addGrantFields(result.GetGrant())
-			} else {
+			default:
 				t.addField("Applied at index", formatIndex(result.GetIndex()))
 			}
 			t.addField("Operation ID", *operationID)
 		})
 	})
+}
+
+func addOperationIDFlag(command *cobra.Command, operationID *string) {
+	command.Flags().StringVar(operationID, "operation-id", "", "`UUIDv7` of the write, to retry it safely; default a new one")
+}
+
+func addRetryHint(err error, operationID string) error {
+	if client.AsError(err).Reason == client.ReasonOutcomeUnknown {
+		return fmt.Errorf("%w\nRepeat the command with --operation-id %s", err, operationID)
+	}
+	return err
 }
 
 func addReasonFlag(command *cobra.Command, reason *string) {

@@ -11,6 +11,7 @@
 package deployment
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -149,15 +150,19 @@ func (d Deployment) LoadNodeEntry(name string) (config.Node, error) {
 }
 
 // IssueCredentials writes a client certificate for subject to pathPrefix.crt and its key to pathPrefix.key.
-func (d Deployment) IssueCredentials(subject string, lifetime time.Duration, pathPrefix string) (config.Credentials, error) {
-	if err := grant.ValidateSubject("subject", subject); err != nil {
-		return config.Credentials{}, err
+func (d Deployment) IssueCredentials(subject string, lifetime time.Duration, pathPrefix string, groups ...string) (config.Credentials, error) {
+	failure := grant.ValidateSubject("subject", subject)
+	for _, group := range groups {
+		failure = cmp.Or(failure, grant.ValidateSubject("group", group))
+	}
+	if failure != nil {
+		return config.Credentials{}, failure
 	}
 	authority, err := d.loadAuthority()
 	if err != nil {
 		return config.Credentials{}, err
 	}
-	pair, err := authority.IssueClient(subject, lifetime)
+	pair, err := authority.IssueClient(subject, lifetime, groups...)
 	if err != nil {
 		return config.Credentials{}, err
 	}

@@ -98,9 +98,9 @@ func (c *Cluster) ListNodeNames() []string {
 }
 
 // IssueCredentials issues a new client certificate for subject.
-func (c *Cluster) IssueCredentials(subject string) (Credentials, error) {
+func (c *Cluster) IssueCredentials(subject string, groups ...string) (Credentials, error) {
 	files := deployment.Deployment(c.Directory)
-	return files.IssueCredentials(subject, deployment.DefaultCertificateLifetime, filepath.Join(files.GetClientsDirectory(), rand.Text()))
+	return files.IssueCredentials(subject, deployment.DefaultCertificateLifetime, filepath.Join(files.GetClientsDirectory(), rand.Text()), groups...)
 }
 
 // GetClientConfig returns the SDK configuration of a client at site, which reaches the other sites through the delay.

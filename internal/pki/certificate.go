@@ -90,12 +90,12 @@ func (a *Authority) IssueServer(hosts ...string) (KeyPair, error) {
 // IssueClient issues a certificate that authenticates subject for lifetime, or
 // until the authority expires if that is sooner. The subject is the Common Name,
 // and also the URI SAN if it is a SPIFFE ID.
-func (a *Authority) IssueClient(subject string, lifetime time.Duration) (KeyPair, error) {
+func (a *Authority) IssueClient(subject string, lifetime time.Duration, groups ...string) (KeyPair, error) {
 	if lifetime <= 0 {
 		return KeyPair{}, fmt.Errorf("the certificate lifetime is %s, expected a positive duration", lifetime)
 	}
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: subject},
+		Subject:     pkix.Name{CommonName: subject, Organization: groups},
 		NotAfter:    time.Now().Add(min(lifetime, time.Until(a.Certificate.NotAfter))),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},

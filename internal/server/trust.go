@@ -149,7 +149,14 @@ func newCaller(chains [][]*x509.Certificate) (*wire.Caller, *apierror.Error) {
 	if err := grant.ValidateSubject("client certificate subject", subject); err != nil {
 		return nil, apierror.New(apierror.Unauthenticated, "%s", err.Message)
 	}
-	caller := &wire.Caller{Subject: subject, CertificateSerial: leaf.SerialNumber.Text(16)}
+	// As in Kubernetes, each Organization of the certificate's subject is a group.
+	groups := leaf.Subject.Organization
+	for _, group := range groups {
+		if err := grant.ValidateSubject("client certificate organization", group); err != nil {
+			return nil, apierror.New(apierror.Unauthenticated, "%s", err.Message)
+		}
+	}
+	caller := &wire.Caller{Subject: subject, Groups: groups, CertificateSerial: leaf.SerialNumber.Text(16)}
 	for index, chain := range chains {
 		notBefore, notAfter := clock.FromTime(leaf.NotBefore), clock.FromTime(leaf.NotAfter)
 		for _, issuer := range chain[1:] {

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"encoding/binary"
 
@@ -74,11 +75,11 @@ func (a *Access) AuthorizeWatch(caller *wire.Caller) *apierror.Error {
 }
 
 // ReadChanges returns a bounded number of the events from cursor toward limit,
-// and the cursor after them. limit must not be beyond the Reader's end cursor.
+// and the cursor after them. Neither may be beyond the Reader's end cursor.
 // Changes precede expiries, so no grant expires before it is created. The result
 // is shared between watchers: the caller authorizes each with AuthorizeWatch.
 func (r *Reader) ReadChanges(cursor, limit Cursor) ([]*pb.WatchEvent, Cursor, error) {
-	if refusal := r.checkCursor(cursor); refusal != nil {
+	if refusal := cmp.Or(r.checkCursor(cursor), r.checkCursor(limit)); refusal != nil {
 		return nil, cursor, r.finishQuery(0, refusal)
 	}
 	records, refusal := r.readAuditRecords(cursor.sequence+1, limit.sequence)

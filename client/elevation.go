@@ -1,0 +1,109 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/apierror"
+)
+
+// decisionPollInterval is how often WaitForDecision reads a pending request.
+const decisionPollInterval = 250 * time.Millisecond
+
+// WhoAmI returns the subject, groups and roles that the cluster attributes to the caller.
+func (c *Client) WhoAmI(ctx context.Context) (*pb.WhoAmIResponse, error) {
+	return callEachOnce[pb.WhoAmIResponse](ctx, c, pb.ElevationService_WhoAmI_FullMethodName, &pb.WhoAmIRequest{})
+}
+
+// WaitForDecision returns an access request once it is no longer pending, and
+// waits through outages until ctx ends. If its state is ACTIVE, checks allow on every replica.
+func (c *Client) WaitForDecision(ctx context.Context, requestID string) (*pb.AccessRequest, error) {
+	for {
+		response, err := c.GetRequest(ctx, &pb.GetRequestRequest{RequestId: requestID})
+		if err != nil && !isFailoverError(AsError(err)) {
+			return nil, err
+		}
+		if err == nil && response.GetRequest().GetState() != pb.AccessRequest_PENDING {
+			return response.GetRequest(), nil
+		}
+		if !sleep(ctx, addJitter(decisionPollInterval)) {
+			return nil, wrapContextError(ctx, apierror.New(apierror.OutcomeUnknown, "request %s had no decision when the wait ended", requestID))
+		}
+	}
+}
+
+// SuspendSubject ends a subject's grants and requests, and makes the cluster refuse its credentials.
+func (c *Client) SuspendSubject(ctx context.Context, request *pb.SuspensionRequest) (*pb.WriteResult, error) {
+	return c.write(ctx, pb.AdminService_SuspendSubject_FullMethodName, request, &request.OperationId, revocationHedging)
+}
+
+// ReinstateSubject ends a suspension. It revives no grant or request.
+func (c *Client) ReinstateSubject(ctx context.Context, request *pb.SuspensionRequest) (*pb.WriteResult, error) {
+	return c.write(ctx, pb.AdminService_ReinstateSubject_FullMethodName, request, &request.OperationId, callHedging)
+}
+
+// CreateEntitlement defines who may request which access.
+func (c *Client) CreateEntitlement(ctx context.Context, request *pb.CreateEntitlementRequest) (*pb.WriteResult, error) {
+	return c.write(ctx, pb.ElevationService_CreateEntitlement_FullMethodName, request, &request.OperationId, callHedging)
+}
+
+// RevokeEntitlement ends an entitlement, its pending requests and its grants.
+func (c *Client) RevokeEntitlement(ctx context.Context, request *pb.RevokeEntitlementRequest) (*pb.WriteResult, error) {
+	return c.write(ctx, pb.ElevationService_RevokeEntitlement_FullMethodName, request, &request.OperationId, revocationHedging)
+}
+
+// RequestAccess requests access for the caller. If no approval is required, the result has the grant.
+func (c *Client) RequestAccess(ctx context.Context, request *pb.RequestAccessRequest) (*pb.WriteResult, error) {
+	return c.write(ctx, pb.ElevationService_RequestAccess_FullMethodName, request, &request.OperationId, callHedging)
+}
+
+// ApproveRequest approves another subject's request. The result of the last approval has the grant.
+func (c *Client) ApproveRequest(ctx context.Context, request *pb.ReviewRequest) (*pb.WriteResult, error) {
+	return c.write(ctx, pb.ElevationService_ApproveRequest_FullMethodName, request, &request.OperationId, callHedging)
+}
+
+// DenyRequest denies a pending request.
+func (c *Client) DenyRequest(ctx context.Context, request *pb.ReviewRequest) (*pb.WriteResult, error) {
+	return c.write(ctx, pb.ElevationService_DenyRequest_FullMethodName, request, &request.OperationId, revocationHedging)
+}
+
+// CancelRequest withdraws a pending request, or releases the grant of an active one.
+func (c *Client) CancelRequest(ctx context.Context, request *pb.ReviewRequest) (*pb.WriteResult, error) {
+	return c.write(ctx, pb.ElevationService_CancelRequest_FullMethodName, request, &request.OperationId, revocationHedging)
+}
+
+// SetAuditRetention sets how much of the audit log the cluster keeps.
+func (c *Client) SetAuditRetention(ctx context.Context, request *pb.SetAuditRetentionRequest) (*pb.WriteResult, error) {
+	return c.write(ctx, pb.AuditService_SetAuditRetention_FullMethodName, request, &request.OperationId, callHedging)
+}
+
+// ListSuspendedSubjects lists suspended subjects.
+func (c *Client) ListSuspendedSubjects(ctx context.Context, request *pb.ListSuspendedSubjectsRequest) (*pb.ListSuspendedSubjectsResponse, error) {
+	return callEachOnce[pb.ListSuspendedSubjectsResponse](ctx, c, pb.AdminService_ListSuspendedSubjects_FullMethodName, request)
+}
+
+// ListEntitlements returns one page of entitlements.
+func (c *Client) ListEntitlements(ctx context.Context, request *pb.ListEntitlementsRequest) (*pb.ListEntitlementsResponse, error) {
+	return callEachOnce[pb.ListEntitlementsResponse](ctx, c, pb.ElevationService_ListEntitlements_FullMethodName, request)
+}
+
+// GetRequest returns one access request.
+func (c *Client) GetRequest(ctx context.Context, request *pb.GetRequestRequest) (*pb.GetRequestResponse, error) {
+	return callEachOnce[pb.GetRequestResponse](ctx, c, pb.ElevationService_GetRequest_FullMethodName, request)
+}
+
+// ListRequests returns one page of access requests.
+func (c *Client) ListRequests(ctx context.Context, request *pb.ListRequestsRequest) (*pb.ListRequestsResponse, error) {
+	return callEachOnce[pb.ListRequestsResponse](ctx, c, pb.ElevationService_ListRequests_FullMethodName, request)
+}
+
+// QueryAudit returns one page of audit events, newest first.
+func (c *Client) QueryAudit(ctx context.Context, request *pb.QueryAuditRequest) (*pb.QueryAuditResponse, error) {
+	return callEachOnce[pb.QueryAuditResponse](ctx, c, pb.AuditService_QueryAudit_FullMethodName, request)
+}
+
+// ExportAudit returns one page of audit records, oldest first.
+func (c *Client) ExportAudit(ctx context.Context, request *pb.ExportAuditRequest) (*pb.ExportAuditResponse, error) {
+	return callEachOnce[pb.ExportAuditResponse](ctx, c, pb.AuditService_ExportAudit_FullMethodName, request)
+}

@@ -1,0 +1,105 @@
+package cli
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/base64"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"polaris.example/grantd/internal/audit"
+	"polaris.example/grantd/internal/config"
+)
+
+type auditVerifyFlags struct {
+	configFiles, witnessKeys []string
+	lastHash                 []byte
+	isChainOnly              bool
+}
+
+func newAuditVerifyCommand() *cobra.Command {
+	var f auditVerifyFlags
+	command := &cobra.Command{
+		Use:   "verify FILE...",
+		Short: "Verify an export offline: the hash chain and the witnesses' signatures",
+		Long: "Verify an export offline. The files must be consecutive; \"-\" is standard input. The exit status is 1 if it is not intact.\n" +
+			"Only --last-hash, from \"grantd audit status\", shows that the end is not cut off and that the chain was not recomputed.",
+		Example: "  grantd audit verify audit.jsonl --config a1/config.json --last-hash 9f2c...",
+		Args:    cobra.MinimumNArgs(1),
+		RunE:    func(command *cobra.Command, paths []string) error { return f.verifyFiles(command, paths) },
+	}
+	flags := command.Flags()
+	flags.StringArrayVar(&f.configFiles, "config", nil, "a node's configuration `file`, for the witness keys in it; repeatable")
+	flags.StringArrayVar(&f.witnessKeys, "witness-key", nil, "a witness's public key as `NODE=BASE64`; repeatable")
+	flags.BytesHexVar(&f.lastHash, "last-hash", nil, "the `hash` that the last record must have")
+	flags.BoolVar(&f.isChainOnly, "chain-only", false, "do not verify signatures")
+	command.MarkFlagsOneRequired("config", "witness-key", "chain-only")
+	command.MarkFlagsMutuallyExclusive("config", "chain-only")
+	command.MarkFlagsMutuallyExclusive("witness-key", "chain-only")
+	return command
+}
+
+func (f *auditVerifyFlags) loadWitnessKeys() (map[string][][]byte, error) {
+	keys := map[string][][]byte{}
+	for _, path := range f.configFiles {
+		settings, err := config.Load(path)
+		if err != nil {
+			return nil, err
+		}
+		for _, node := range settings.Nodes {
+			keys[node.Name] = append(keys[node.Name], node.WitnessKey)
+		}
+	}
+	for _, text := range f.witnessKeys {
+		node, encoded, _ := strings.Cut(text, "=")
+		key, err := base64.StdEncoding.DecodeString(encoded)
+		if err != nil || len(key) != ed25519.PublicKeySize {
+			return nil, fmt.Errorf("--witness-key %q: expected a node name, \"=\" and %d bytes in base64", text, ed25519.PublicKeySize)
+		}
+		keys[node] = append(keys[node], key)
+	}
+	return keys, nil
+}
+
+func (f *auditVerifyFlags) verifyFiles(command *cobra.Command, paths []string) (err error) {
+	var verifier audit.Verifier
+	if verifier.WitnessKeys, err = f.loadWitnessKeys(); err != nil {
+		return err
+	}
+	reportViolation := func(violation error) error {
+		command.PrintErrln(escapeText("not intact: " + violation.Error()))
+		return exitError(exitRefused)
+	}
+	for _, path := range paths {
+		input := io.NopCloser(command.InOrStdin())
+		if path != "-" {
+			if input, err = os.Open(path); err != nil {
+				return err
+			}
+		}
+		if err := errors.Join(verifier.VerifyExport(input), input.Close()); err != nil {
+			return reportViolation(fmt.Errorf("%s: %w", path, err))
+		}
+	}
+	report := verifier.GetReport()
+	if report.RecordCount == 0 {
+		return reportViolation(errors.New("there are no records"))
+	}
+	if command.Flags().Changed("last-hash") && !bytes.Equal(report.LastHash, f.lastHash) {
+		return reportViolation(fmt.Errorf("the last record, %d, has the hash %x, expected %x", report.LastSequence, report.LastHash, f.lastHash))
+	}
+	t := printer{output: command.OutOrStdout()}.newTable()
+	t.addField("Intact records", fmt.Sprintf("%d to %d, with %d events", report.FirstSequence, report.LastSequence, report.EventCount))
+	t.addField("Previous hash", hex.EncodeToString(report.PreviousHash))
+	t.addField("Last hash", hex.EncodeToString(report.LastHash))
+	t.addField("Verified signatures", fmt.Sprint(report.SignatureCount))
+	t.addField("Records without a clock", fmt.Sprint(report.ClocklessRecordCount))
+	t.addField("Recoveries with data loss", fmt.Sprint(report.DataLossCount))
+	return t.flush()
+}
