@@ -153,6 +153,7 @@ func (c *checker) visitRevocations(g *grant, visit func(*operation, indexRange))
 			visit(op, indexRange{op.effect.first, never})
 		}
 	}
+	c.elevation.visitElevationRevocations(g, visit)
 	created := g.creation.effect
 	for _, op := range c.subjectRevokes[g.subject] {
 		switch {

@@ -25,6 +25,7 @@ type checker struct {
 	orphanRevokes []*operation
 	// observedRevocations holds the lowest index at which a response showed a grant revoked.
 	observedRevocations map[*grant]observation
+	elevation           elevationModel
 	// inferenceMutex guards what parallel scans learn about writes with unknown outcomes.
 	inferenceMutex sync.Mutex
 }
@@ -47,11 +48,13 @@ func (h *History) Judge() *Report {
 	c.readOperations()
 	c.judgeFloors()
 	c.buildFrontier()
+	c.indexElevation()
 	c.indexOperations()
 	c.inferGrants()
 	c.resolveRevocations()
 	c.inferRevocations()
 	c.judgeOperations()
+	c.judgeElevation()
 	c.judgeReads()
 	c.scanChecks(c.judgeCheck)
 	return &c.report

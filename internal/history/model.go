@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/audit"
 )
 
 const (
@@ -57,6 +58,7 @@ type operation struct {
 	requestHash, resultHash uint64
 	effect                  indexRange
 	grant                   *grant // for grantOperation
+	elevation               *elevationWrite
 	// variant is the next operation that has the same caller and ID but another request.
 	variant *operation
 }
@@ -83,6 +85,8 @@ type grant struct {
 	// revoked includes revocations of the subject and of ancestors. revoker proves revoked.last.
 	revoked indexRange
 	revoker describer
+	// These are set if the grant came from an access request.
+	entitlementID, requestID string
 	// sameKey is the next grant with this subject and resource.
 	sameKey *grant
 }
@@ -172,6 +176,10 @@ func (o *operation) describe() Event {
 		text = fmt.Sprintf("revoke subject %q", o.target)
 	default:
 		text = "write"
+		if o.elevation != nil {
+			text, _ = audit.DescribeWrite(o.elevation.request)
+			text += fmt.Sprintf(" by %q", o.caller)
+		}
 	}
 	text += fmt.Sprintf(" (operation %s): ", o.id)
 	if o.outcome == succeeded {

@@ -16,6 +16,7 @@ type Kind string
 const (
 	LostWrite           Kind = "P1 lost write"
 	WrongWriteResult    Kind = "P1 wrong write result"
+	WrongElevation      Kind = "P1 authority that was not given"
 	WrongRead           Kind = "P1 wrong read"
 	WriteOrder          Kind = "P2 write out of order"
 	WrongAllow          Kind = "P2/P3 wrong allow"

@@ -84,6 +84,9 @@ func newOperation(write *Write) *operation {
 		op.kind, op.id, op.target = revokeSubjectOperation, request.RevokeSubject.GetOperationId(), request.RevokeSubject.GetSubject()
 	default:
 		op.id = getOperationID(write.Request)
+		if isElevationWrite(write.Request) {
+			op.elevation = &elevationWrite{write.Request, write.Result}
+		}
 	}
 	return op
 }

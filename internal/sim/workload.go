@@ -27,6 +27,8 @@ type operation struct {
 	// query is a check whose answer the write may change.
 	query   grant.Query
 	decided bool
+	// onSuccess, if set, receives the first acknowledgement.
+	onSuccess func(*pb.WriteResult)
 }
 
 // workload issues random calls until it is stopped.
@@ -51,6 +53,7 @@ func startWorkload(c *cluster) *workload {
 			c.clients.readGrant(w.drawMachine(), w.drawRecentGrant().GrantId, func(bool) {})
 		}
 	})
+	w.startElevation()
 	return w
 }
 
@@ -68,7 +71,7 @@ func (c *cluster) listAllMachines() []*machine { return slices.Concat(c.machines
 func (c *cluster) drawMachine() *machine { return drawElement(c, c.listAllMachines()) }
 
 func (w *workload) drawRecentGrant() *pb.Grant {
-	return drawElement(w.cluster, w.grants[max(0, len(w.grants)-8):])
+	return drawRecent(w.cluster, w.grants, 8)
 }
 
 func (w *workload) check(m *machine, query grant.Query) {
@@ -127,6 +130,9 @@ func (w *workload) send(next *operation, m *machine) {
 			return
 		}
 		next.decided = true
+		if result != nil && next.onSuccess != nil {
+			next.onSuccess(result)
+		}
 		if result.GetGrant() != nil {
 			w.grants = append(w.grants, result.Grant)
 		}
