@@ -61,8 +61,8 @@ func attemptResurrection(s *scenario, restoreVerb string, restored ...string) {
 	s.requireRetry(revokeWrite, revokeResult, voters...)
 	s.requireReason(target, pb.Reason_REVOKED, voters...)
 
-	// By the clocks that were rolled back, this ID would be new.
-	closedWrite := newGrant(target.GetSubject(), time.Hour)
+	// By the clocks that were rolled back, this ID would be new, and its grant would still be valid now.
+	closedWrite := newGrant(target.GetSubject(), 3*time.Hour)
 	closedWrite.GetGrant().OperationId = newOperationIDAt(time.Now().Add(-2 * time.Hour))
 	s.requireRejection(restored[0], closedWrite, apierror.RetryWindowClosed)
 }

@@ -1,0 +1,70 @@
+# The independent check of the promises
+
+The simulator runs the production cores, but not the sockets, Pebble, the witness page, the server or the SDK.
+`test/faults` checks the promises on real processes. It was written separately from the code that it tests, from
+the list of promises that is now `docs/guarantees.md`.
+
+## Design
+
+| Question | Options | Choice |
+|---|---|---|
+| Which clients? | The benchmark's driver alone; or also probes that stay on one node | Both. The SDK leaves a faulty node quickly, and that node is the one whose answers matter. |
+| What does Porcupine see? | Every attempt of a write, with unknown outcomes open forever; or one operation per operation ID | One operation. Each hot key has one writer that retries until it succeeds, so the model's state is the one response that a check must get. It uses no log index, on which the history checker relies. |
+| How is a revoke put on exactly three disks? | Partition the other two; or kill them | Kill. `heal` ends all partitions at once, so moving a node to the other side would reconnect everything for a moment. |
+| How is a disk filled without privileges? | A small file system needs a mount | `prlimit` with `RLIMIT_FSIZE` on the running replica. Its next write fails with `EFBIG`. |
+| How are both timebases frozen? | `host-clock` on a paused replica applies only after it resumes | Freeze the host clock, pause the replica, then freeze the witness. |
+| How many clusters at once? | One per core is the default of `go test` | One per three cores. |
+
+## Results
+
+The first complete run had 124 scenarios, and judged 578,971 checks and 224,226 writes with the history checker and
+251,030 operations with Porcupine. It found no violation and no failure to recover. It took under 5.5 minutes on 12 cores
+that other jobs also used. The quick subset took 32 s on two such cores. Nine scenarios also passed under the race
+detector at a load average of about 100.
+
+A suite that passes at once proves little, so eight wrong versions were built with `go test -overlay`:
+
+| Wrong version | Test that failed | Reported by |
+|---|---|---|
+| A restored disk keeps its Raft ID | `RestoreCannotResurrect…`, `RestoreUnderARunningWitness…` | The scenario's assertion |
+| The cold start takes the first offer, not the best log | `ColdStartKeepsTheLastCopy…` | The scenario's assertion |
+| Release does not wait for holders | `IsolatedSite…` | The scenario's assertion |
+| The caller timebase is ignored | `UnobservedFreeze…` | The assertion, the history checker and Porcupine |
+| `CONSISTENCY_QUORUM` uses the lease | `UnobservedFreeze…` | The assertion, the history checker and Porcupine |
+| `may-freeze` is ignored | `UnobservedFreeze…` | The assertion and the history checker |
+| Elapsed time from the witness counter alone | `IsolatedReplicaWithOneBadTimebase…` | The history checker |
+| Elapsed time from the host clock alone | At first none | See below |
+
+The last one survived. The test cut the node off and then started a CLI process to slow its clock, so on a busy machine the
+lease could end first. With the fault first and the partition immediately after it, the history checker reports the
+version, but with one violation in one of two scenarios, so this test is a weak detector of it.
+
+## Findings
+
+1. **Three or more restored disks are not detected.** The deployment page said that the cluster waits for an operator when
+   three or more disks are old. That holds only while the witnesses still have their disk marks, and a restore usually
+   includes a reboot. With all five restored on a dev cluster, the cold start ran by itself and a revoked grant allowed
+   again. No protocol can tell this from a reboot of all five without state outside the nodes. The page now warns of it.
+2. **Nothing reads a VM generation ID.** The replica returns its leases when its witness takes a new boot, but a witness
+   that resumes from a memory image keeps its boot. The docs put memory images outside the model.
+3. **The simulator compared too few applied hashes.** It skipped every summary that ended in a membership entry, because
+   a cold start's entry can be lost after its founder applied it. That reason covers neither the entries of a rejoin,
+   which Raft commits, nor a cold start that overwrites an applied entry. Now every summary is compared, and only that of
+   a cold start's entry is not remembered. 120 seeds passed with the stricter rule.
+4. **Parsers without a fuzz target:** the SDK's stream decoder, durations, batch files, operation IDs, serial numbers, stored
+   log entries, node addresses, the configuration and watch cursors. Each has one now. Five seconds of fuzzing each found nothing.
+
+## Reviews of the oracles
+
+- `recoverDiskFailure` in the simulator turns a panic into the end of the process only if the panic's value wraps the
+  injected error. After a failed write, `Disk.Entries` returns that error and Raft panics, which in production also ends the
+  process without an acknowledgement. Every other panic still fails the run, so no correct test is stricter.
+- One commit made the history checker accept unreleased indexes in check responses. Compared with the version before it,
+  the checker now has the same rules and one more, `isReasonPossible`. Its rewritten search for an outranking grant
+  reports the same cases.
+
+## Not covered on processes
+
+Power loss, a failed `fsync` as distinct from a failed write, a backup that is really two hours old, and a pause between two
+given instructions. The simulator and the tests of `internal/kv/pebblekv` cover them. The mass expiry has 20,000 grants, and
+no test measures latency during it.
