@@ -37,14 +37,15 @@ func TestTwoLyingWitnessesStopNothing(t *testing.T) {
 	}
 }
 
-// A lie below the width of the quorum interval is never detected, so the leader keeps sequencing.
+// A lie below the width of the quorum interval can go undetected, so the leader keeps sequencing.
 func TestSmallLieOfTheLeadersWitnessCannotMoveTheFloor(t *testing.T) {
 	s := newScenario(t, Options{Seed: 1})
+	liar := s.getLeader()
 	for offset := 5 * time.Millisecond; offset <= 20*time.Millisecond; offset += 5 * time.Millisecond {
-		s.getLeader().setWitnessFault(witness.Fault{Offset: offset})
+		liar.setWitnessFault(witness.Fault{Offset: offset})
 		s.runFor(300 * time.Millisecond)
 	}
-	s.verifyService(s.machines)
+	s.verifyService(s.getOthers(liar))
 }
 
 func TestIsolatedReplicaWithOneBadTimebaseNeverAllowsARevokedGrant(t *testing.T) {

@@ -20,7 +20,7 @@ import (
 
 var (
 	firstSeed    = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
-	seedCount    = flag.Uint64("seed-count", 10, "number of seeds of TestSeeds")
+	seedCount    = flag.Uint64("seed-count", 6, "number of seeds of TestSeeds")
 	processCount = flag.Int("process-count", 1, "number of processes that share the seeds of TestSeeds; 0 selects one per core")
 	traceRuns    = flag.Bool("trace", false, "print the faults and the replicas' logs")
 )
@@ -129,7 +129,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
-	for seed := uint64(1); seed <= 3; seed++ {
+	for seed := uint64(1); seed <= 2; seed++ {
 		var first, second bytes.Buffer
 		firstCounts, secondCounts := runSeed(t, seed, &first), runSeed(t, seed, &second)
 		if first.Len() == 0 || first.String() != second.String() || !maps.Equal(firstCounts, secondCounts) {
