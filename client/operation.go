@@ -14,9 +14,10 @@ const maxCorrectionCount = 2
 
 // NewOperationID returns a new UUIDv7. Writes mint their own, so it is needed only
 // to store an ID before the write, for a retry after the caller itself has crashed.
-func NewOperationID() string { return newOperationIDAt(time.Now()) }
+func NewOperationID() string { return NewOperationIDAt(time.Now()) }
 
-func newOperationIDAt(now time.Time) string {
+// NewOperationIDAt is [NewOperationID] for a caller that has a better clock than the host's.
+func NewOperationIDAt(now time.Time) string {
 	id := uuid.New()
 	// RFC 9562: 48 bits of Unix milliseconds, the version, and random bits with the variant.
 	randomBits := binary.BigEndian.Uint64(id[:]) & 0x0fff
@@ -30,7 +31,7 @@ func (c *Client) mintOperationID() string {
 	if epoch := c.clusterEpoch.Load(); epoch != 0 {
 		now = epoch + int64(readClock())
 	}
-	return newOperationIDAt(time.Unix(0, max(now, c.minOperationTime.Load())))
+	return NewOperationIDAt(time.Unix(0, max(now, c.minOperationTime.Load())))
 }
 
 // operation tracks what the client knows about one write across its attempts.

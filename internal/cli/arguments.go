@@ -3,8 +3,6 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"math"
-	"strconv"
 	"strings"
 	"time"
 
@@ -12,6 +10,8 @@ import (
 	"github.com/spf13/pflag"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"polaris.example/grantd/internal/duration"
 )
 
 // bindOperands makes the named flags required, and lets positional arguments stand
@@ -65,27 +65,7 @@ func disableFileCompletion(command *cobra.Command) {
 	})
 }
 
-const day = 24 * time.Hour
-
-// parseDuration parses a positive Go duration with an optional leading count of days.
-func parseDuration(text string) (time.Duration, error) {
-	errInvalid := errors.New("expected a positive duration such as 90s, 15m, 1h30m or 7d")
-	days, rest, hasDays := strings.Cut(text, "d")
-	if !hasDays {
-		days, rest = "0", text
-	} else if rest == "" {
-		rest = "0"
-	}
-	dayCount, daysErr := strconv.ParseUint(days, 10, 16)
-	remainder, restErr := time.ParseDuration(rest)
-	whole := time.Duration(dayCount) * day
-	if daysErr != nil || restErr != nil || remainder < 0 || remainder > math.MaxInt64-whole || whole+remainder == 0 {
-		return 0, errInvalid
-	}
-	return whole + remainder, nil
-}
-
-// durationValue is a flag in the syntax of parseDuration; zero if unset.
+// durationValue is a flag in the syntax of duration.Parse; zero if unset.
 type durationValue time.Duration
 
 func (d *durationValue) Type() string { return "duration" }
@@ -98,8 +78,8 @@ func (d *durationValue) String() string {
 }
 
 func (d *durationValue) Set(text string) error {
-	duration, err := parseDuration(text)
-	*d = durationValue(duration)
+	parsed, err := duration.Parse(text)
+	*d = durationValue(parsed)
 	return err
 }
 

@@ -267,14 +267,3 @@ func TestBatchCommand(t *testing.T) {
 	requireCommand(t, "", []string{"batch", path}, 0, "\n"+strconv.Itoa(batchCallWriteCount+1)+" ")
 	requireCommand(t, "", []string{"batch", path, "--node", "b1", "--timeout", "50ms"}, 1, "UNREACHABLE", "NOT_SENT")
 }
-
-func TestParseDuration(t *testing.T) {
-	for text, expected := range map[string]time.Duration{
-		"15m": 15 * time.Minute, "900s": 15 * time.Minute, "7d": 7 * day, "1d1.5h": day + 90*time.Minute,
-		"": 0, "0": 0, "15": 0, "-1h": 0, "d": 0, "1d-1h": 0, "1h1d": 0, "65535d2562047h": 0, "99999999d": 0,
-	} {
-		if duration, err := parseDuration(text); duration != expected || (err != nil) != (expected == 0) {
-			t.Errorf("%q: got %v and error %v, expected %v", text, duration, err, expected)
-		}
-	}
-}

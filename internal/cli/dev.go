@@ -123,6 +123,11 @@ func printDevCluster(output io.Writer, cluster *devcluster.Cluster) error {
 		fmt.Fprintf(columns, "%s\t%s\t%s\t%s\n", node.Name, node.Site, node.GRPCAddress, node.HTTPURL)
 	}
 	fmt.Fprintf(columns, "\nThe cluster is ready. Its addresses and credentials are in %s.\n", deployment.Deployment(cluster.Directory).GetDescriptionPath())
+	consoleURL, err := cluster.GetConsoleURL(devcluster.Voters[0])
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(columns, "Console: %s\n", consoleURL)
 	return columns.Flush()
 }
 
@@ -139,12 +144,13 @@ func newDevDownCommand() *cobra.Command {
 
 func newDevCredentialsCommand() *cobra.Command {
 	var subject string
+	var groups []string
 	command := &cobra.Command{
 		Use:   "credentials --subject SUBJECT",
 		Short: "Issue a client certificate and print the names of its files as JSON",
 		Args:  cobra.NoArgs,
 		RunE: runOnDevCluster(func(command *cobra.Command, cluster *devcluster.Cluster, _ []string) error {
-			credentials, err := cluster.IssueCredentials(subject)
+			credentials, err := cluster.IssueCredentials(subject, groups...)
 			if err != nil {
 				return err
 			}
@@ -152,6 +158,7 @@ func newDevCredentialsCommand() *cobra.Command {
 		}),
 	}
 	command.Flags().StringVar(&subject, "subject", "", "the `subject` that the certificate authenticates")
+	addGroupFlag(command, &groups)
 	requireFlags(command, "subject")
 	return command
 }

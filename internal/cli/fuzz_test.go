@@ -6,21 +6,6 @@ import (
 	"testing"
 )
 
-func FuzzParseDuration(f *testing.F) {
-	for _, seed := range []string{"90s", "7d", "1d12h", "65535d2562047h", "-1s", "d"} {
-		f.Add(seed)
-	}
-	f.Fuzz(func(t *testing.T, text string) {
-		duration, err := parseDuration(text)
-		if err != nil {
-			return
-		}
-		if reparsed, err := parseDuration(duration.String()); duration <= 0 || err != nil || reparsed != duration {
-			t.Fatalf("%q parses as %v, which parses as %v, %v", text, duration, reparsed, err)
-		}
-	})
-}
-
 func FuzzReadWrites(f *testing.F) {
 	f.Add(byteOrderMark + `{"revoke": {"grant_id": "x"}}` + "\r\n\n" + `{"grant": {"subject": "user:a", "ttl": "60s"}}`)
 	f.Add("{}\n")

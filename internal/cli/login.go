@@ -126,7 +126,9 @@ signed in, unless they are given --cert-file or --token-file.`,
 		if options.Settings, err = login.FetchSettings(ctx, tlsConfig, httpURLs); err != nil {
 			return err
 		}
-		options.ShowURL = func(pageURL, userCode string) { showSignInURL(command.ErrOrStderr(), pageURL, userCode, isBrowserDisabled) }
+		options.ShowURL = func(pageURL, userCode string) {
+			showSignInURL(command.ErrOrStderr(), pageURL, userCode, isBrowserDisabled)
+		}
 		var identity string
 		options.CheckToken = func(idToken string) (err error) {
 			identity, err = target.describeIdentity(ctx, idToken)
@@ -161,8 +163,11 @@ func (t loginTarget) describeIdentity(ctx context.Context, idToken string) (stri
 		return "", err
 	}
 	defer s.client.Close()
-	status, err := s.client.GetStatus(ctx)
-	return strings.Clone(status.GetNode()), err
+	identity, err := s.client.WhoAmI(ctx)
+	if len(identity.GetGroups()) == 0 {
+		return identity.GetSubject(), err
+	}
+	return fmt.Sprintf("%s (groups: %s)", identity.GetSubject(), strings.Join(identity.GetGroups(), ", ")), nil
 }
 
 func newLogoutCommand() *cobra.Command {

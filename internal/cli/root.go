@@ -13,16 +13,22 @@ func NewRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	addCommandGroup(root, "Permissions:",
-		newGrantCommand(), newDelegateCommand(), newRevokeCommand(), newRevokeSubjectCommand(), newBatchCommand(),
+		newGrantCommand(), newDelegateCommand(), newRevokeCommand(), newRevokeSubjectCommand(), newBatchCommand(), newImportCommand(),
 		newCheckCommand(), newExplainCommand(), newGetCommand(), newListCommand(), newOperationIDCommand(),
 	)
 	addCommandGroup(root, "Sign-in:", newLoginCommand(), newLogoutCommand(), newTokenCommand())
+	addCommandGroup(root, "Elevated access:",
+		newWhoAmICommand(), newEntitlementCommand(), newRequestCommand(), newRequestsCommand(),
+		newApproveCommand(), newDenyCommand(), newCancelCommand(), newAuditCommand(), newWatchCommand(),
+	)
 	addCommandGroup(root, "Administration:",
+		newSuspendSubjectCommand(), newReinstateSubjectCommand(), newListSuspendedCommand(),
 		newStatusCommand(), newRoleCommand(), newCertificateCommand(), newNodeCommand(), newRecoverCommand(),
+		newDoctorCommand(), newBackupCommand(),
 	)
 	root.AddCommand(
 		newServeCommand(), newWitnessCommand(),
-		newInitCommand(), newDevCommand(), newDemoCommand(), newBenchCommand(),
+		newInitCommand(), newKubernetesConfigCommand(), newDevCommand(), newDemoCommand(), newBenchCommand(), newVersionCommand(),
 	)
 	return root
 }

@@ -29,6 +29,9 @@ func newServeCommand() *cobra.Command {
 	flags.StringVar(&options.FaultSocket, "fault-socket", "", "accept host clock faults on the Unix socket at `PATH` (for tests only)")
 	flags.StringVar(&options.FaultFile, "fault-file", "", "start with the host clock fault in `FILE`, if it exists")
 	flags.StringVar(&options.ProfileSocket, "pprof-socket", "", "serve /debug/pprof/ on the Unix socket at `PATH`")
+	flags.StringVar(&options.DevConsole.Listen, "dev-console", "", "serve the dev console at this loopback `ADDRESS`")
+	flags.StringVar(&options.DevConsole.KeyFile, "dev-console-key-file", "", "the `FILE` with the dev console's key")
+	flags.Lookup("dev-console").Hidden, flags.Lookup("dev-console-key-file").Hidden = true, true
 	return command
 }
 

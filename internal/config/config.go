@@ -62,8 +62,17 @@ type Config struct {
 	// instead of that node's peer address.
 	PeerAddressOverrides map[string]string `json:"peer_address_overrides,omitempty"`
 
+	// DecisionLogFile, if set, receives one JSON line for each check that this replica
+	// answers, which shows who used a grant. It is off by default because 8,000
+	// checks/s write about 2 MB/s that someone must rotate. Turn it on where every
+	// access must be on record. journal/audit.md has its cost.
+	DecisionLogFile string `json:"decision_log_file,omitempty"`
+
 	// OIDC, if set, lets callers authenticate with a bearer token.
 	OIDC *OIDC `json:"oidc,omitempty"`
+
+	// DevConsole comes from flags that only `grantd dev up` passes. No file can set it.
+	DevConsole DevConsole `json:"-"`
 
 	// Admins and Nodes seed the replicated state at the cluster's first boot.
 	// After it, the API changes them.
@@ -97,6 +106,7 @@ func Load(path string) (*Config, error) {
 	for _, field := range config.listPathFields() {
 		resolvePath(filepath.Dir(path), field.value)
 	}
+	resolvePath(filepath.Dir(path), &config.DecisionLogFile)
 	if settings := config.OIDC; settings != nil {
 		node, _ := config.FindNode(config.Node)
 		settings.SetDefaults()

@@ -31,6 +31,7 @@ type NodeEndpoints struct {
 	// The remaining fields are set only in a dev cluster. The maps are keyed by
 	// the client's site, and their addresses add the delay from that site.
 	DataDirectory     string            `json:"data_directory,omitempty"`
+	ConsoleAddress    string            `json:"console_address,omitempty"`
 	GRPCAddressBySite map[string]string `json:"grpc_address_by_site,omitempty"`
 	HTTPURLBySite     map[string]string `json:"http_url_by_site,omitempty"`
 }

@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"time"
 
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/backup"
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/hostclock"
 	"polaris.example/grantd/internal/kv/pebblekv"
@@ -22,6 +24,8 @@ import (
 	"polaris.example/grantd/internal/pki"
 	"polaris.example/grantd/internal/replica"
 	"polaris.example/grantd/internal/server"
+	"polaris.example/grantd/internal/storage"
+	"polaris.example/grantd/internal/version"
 	"polaris.example/grantd/internal/witness"
 )
 
@@ -34,6 +38,8 @@ type ReplicaOptions struct {
 	FaultFile string
 	// ProfileSocket, if set, is a Unix socket that serves /debug/pprof/.
 	ProfileSocket string
+	// DevConsole is set only by `grantd dev up`.
+	DevConsole config.DevConsole
 	// LogOutput receives one JSON object per line.
 	LogOutput io.Writer
 }
@@ -78,12 +84,14 @@ func RunReplica(ctx context.Context, options ReplicaOptions) (err error) {
 	if err != nil {
 		return err
 	}
+	settings.DevConsole = options.DevConsole
 	logger := newLogger(options.LogOutput, "replica", settings.Node)
+	logger.Info("starting", "version", version.Get(), "cluster_id", settings.ClusterID)
 	peerKey, err := pki.LoadEd25519Key(settings.PeerKeyFile)
 	if err != nil {
 		return err
 	}
-	go TuneGarbageCollector(ctx)
+	TuneRuntime(ctx)
 
 	// The volume's lock comes first: it shows that sockets at this node's paths are stale.
 	volume, err := pebblekv.OpenVolume(settings.DataDirectory, pebblekv.Options{Logger: logger})
@@ -144,14 +152,23 @@ func serveReplica(ctx context.Context, backend *replica.Replica, settings *confi
 // until ctx ends. It listens only now that backend exists, so that clients of a
 // starting replica are refused at once and fail over.
 func ServeAPI(ctx context.Context, backend server.Backend, settings *config.Config, logger *slog.Logger) error {
-	api, err := server.New(server.Options{
-		Backend: backend, Logger: logger,
+	decisions, stopDecisionLog, err := startDecisionLog(settings.DecisionLogFile, logger)
+	if err != nil {
+		return err
+	}
+	defer stopDecisionLog()
+	api, err := newServerWithConsole(ctx, settings, server.Options{
+		DecisionLog: decisions, CoreCount: coreCount,
+		Backend: backend, Logger: logger, DataDirectory: settings.DataDirectory,
 		CAFile: settings.CAFile, CertFile: settings.ServerCertFile, KeyFile: settings.ServerKeyFile,
 	})
 	if err != nil {
 		return err
 	}
 	registerAdapters(api)
+	if source, hasState := backend.(backup.Source); hasState {
+		api.RegisterService(&pb.BackupService_ServiceDesc, &backup.Service{Source: source, Identity: storage.Identity{ClusterID: settings.ClusterID, Node: settings.Node}})
+	}
 	grpcListener, err := net.Listen("tcp", settings.GRPCListen)
 	if err != nil {
 		return fmt.Errorf("grpc_listen: %w", err)

@@ -24,6 +24,9 @@ func writeClusterFiles(directory string, options Options, links *network) error 
 			return err
 		}
 	}
+	if err := createConsoleKey(directory); err != nil {
+		return err
+	}
 	description, err := config.LoadDescription(files.GetDescriptionPath())
 	if err != nil {
 		return err

@@ -79,7 +79,12 @@ func (n *network) startPeerProxies(target deployment.NodeSpec, options Options) 
 }
 
 func (n *network) startClientProxies(target deployment.NodeSpec, options Options) error {
+	consolePort, err := n.ports.reservePort(target.Name + " console")
+	if err != nil {
+		return err
+	}
 	endpoints := target.GetEndpoints()
+	endpoints.ConsoleAddress = getLoopbackAddress(consolePort)
 	endpoints.GRPCAddressBySite = map[string]string{target.Site: endpoints.GRPCAddress}
 	endpoints.HTTPURLBySite = map[string]string{target.Site: endpoints.HTTPURL}
 	for _, site := range Sites {

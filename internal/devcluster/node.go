@@ -30,7 +30,7 @@ type supervisedNode struct {
 	pendingHostClockFault *hostclock.Fault
 }
 
-func newSupervisedNode(directory, name string, index int, options Options) (*supervisedNode, error) {
+func newSupervisedNode(directory, name, consoleAddress string, index int, options Options) (*supervisedNode, error) {
 	configPath := deployment.Deployment(".").GetConfigPath(name)
 	nodeConfig, err := config.Load(configPath)
 	if err != nil {
@@ -48,6 +48,7 @@ func newSupervisedNode(directory, name string, index int, options Options) (*sup
 	n.replica.arguments = []string{
 		executable, "serve", "--config", configPath, "--fault-socket", n.faultSocket, "--fault-file", n.hostClockFaultPath,
 		"--pprof-socket", filepath.Join(runDirectory, name+".pprof.sock"),
+		"--dev-console", consoleAddress, "--dev-console-key-file", consoleKeyFileName,
 	}
 	n.witness.arguments = []string{executable, "witness", "--config", configPath, "--allow-faults", "--fault-file", n.witnessFaultPath}
 	for role, child := range map[string]*process{"replica": &n.replica, "witness": &n.witness} {

@@ -54,7 +54,8 @@ func (r *record) setTokens(tokens *oauth2.Token) error {
 	if claims.IssuedAt == nil || claims.Expiry == nil {
 		return errors.New(`the identity provider's ID token lacks the claim "iat" or "exp"`)
 	}
-	lifetime := claims.Expiry.Time().Sub(claims.IssuedAt.Time())
+	// iat is in whole seconds, so the token can be a second old on arrival.
+	lifetime := claims.Expiry.Time().Sub(claims.IssuedAt.Time()) - time.Second
 	r.IDToken, r.ExpiresAt = idToken, time.Now().Add(lifetime).Round(0)
 	r.RefreshAt = r.ExpiresAt.Add(-min(maxRefreshMargin, lifetime/2))
 	return nil

@@ -67,6 +67,6 @@ func (s *Server) completeChecks(ctx context.Context, batch *replica.CheckBatch, 
 			return err
 		}
 	}
-	s.metrics.countChecks(batch.Checks)
+	s.recordChecks(batch)
 	return nil
 }

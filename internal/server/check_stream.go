@@ -114,7 +114,7 @@ func (cs *checkStream) handleMessage(ctx context.Context, data []byte) *apierror
 		cs.startWaiter(ctx, c)
 	}
 	if len(c.batch.Checks) > 0 {
-		cs.server.metrics.countChecks(c.batch.Checks)
+		cs.server.recordChecks(&c.batch)
 		cs.sendResults(c)
 	}
 	cs.duration.Observe(time.Since(start).Seconds())
@@ -151,7 +151,7 @@ func (cs *checkStream) startWaiter(ctx context.Context, c *call) {
 	cs.waiters.Go(func() {
 		defer permit.Release()
 		cs.server.backend.FinishChecks(ctx, &waiting.batch)
-		cs.server.metrics.countChecks(waiting.batch.Checks)
+		cs.server.recordChecks(&waiting.batch)
 		cs.sendResults(waiting)
 	})
 }

@@ -23,7 +23,7 @@ import (
 const maxPooledBytes = 4 << 20
 
 var (
-	apiServices  = []*grpc.ServiceDesc{&pb.PermissionService_ServiceDesc, &pb.AdminService_ServiceDesc}
+	apiServices  = []*grpc.ServiceDesc{&pb.PermissionService_ServiceDesc, &pb.AdminService_ServiceDesc, &pb.ElevationService_ServiceDesc, &pb.AuditService_ServiceDesc}
 	wordBoundary = regexp.MustCompile(`([a-z0-9])([A-Z])`)
 	callPool     = sync.Pool{New: func() any { return &call{} }}
 )
@@ -70,11 +70,13 @@ func (c *call) releaseBuffers() {
 
 // registerAPI adds every method of apiServices to both transports.
 func (s *Server) registerAPI() {
+	s.methodsByName = map[string]*method{}
 	for _, generated := range apiServices {
 		description := grpc.ServiceDesc{ServiceName: generated.ServiceName, Metadata: generated.Metadata}
 		for _, generatedMethod := range generated.Methods {
 			name := generatedMethod.MethodName
 			m := s.newMethod(generatedMethod)
+			s.methodsByName[name] = m
 			description.Methods = append(description.Methods, grpc.MethodDesc{MethodName: name, Handler: s.newGRPCHandler(m)})
 			s.addRoute(http.MethodPost, getMethodPath(name), s.newJSONHandler(m))
 			if name == "GetStatus" {
@@ -82,8 +84,12 @@ func (s *Server) registerAPI() {
 			}
 		}
 		for _, stream := range generated.Streams {
-			if stream.StreamName == "CheckStream" {
+			switch stream.StreamName {
+			case "CheckStream":
 				stream.Handler = s.newCheckStreamHandler()
+			case "Watch":
+				stream.Handler = s.serveGRPCWatch
+				s.addRoute(http.MethodPost, getMethodPath(stream.StreamName), s.serveJSONWatch)
 			}
 			description.Streams = append(description.Streams, stream)
 		}

@@ -21,6 +21,8 @@ var errNoInterval = apierror.New(apierror.ClockEvidenceMissing, "the replica had
 type service struct {
 	pb.UnimplementedPermissionServiceServer
 	pb.UnimplementedAdminServiceServer
+	pb.UnimplementedElevationServiceServer
+	pb.UnimplementedAuditServiceServer
 	server *Server
 }
 
@@ -125,7 +127,7 @@ func (s *service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.Ge
 	if err := s.server.authenticateByFloor(GetCaller(ctx)); err != nil {
 		return nil, err
 	}
-	return s.server.backend.GetStatus(), nil
+	return s.server.getStatus(), nil
 }
 
 func (s *service) AcceptDataLoss(ctx context.Context, _ *pb.AcceptDataLossRequest) (*pb.AcceptDataLossResponse, error) {

@@ -1,0 +1,40 @@
+package client_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/oauth2"
+
+	"polaris.example/grantd/client"
+)
+
+func TestNewTokenReplacesTheStreamWithoutFailingChecks(t *testing.T) {
+	cluster := newFakeCluster(t)
+	a1 := cluster.addReplica("a1")
+	path := filepath.Join(t.TempDir(), "token")
+	requireNoError(t, os.WriteFile(path, []byte("first\n"), 0o600))
+	cluster.config.GetToken = client.UseTokenFile(path)
+	sdk := cluster.newReadyClient()
+
+	requireNoError(t, os.WriteFile(path+".new", []byte("second\n"), 0o600))
+	requireNoError(t, os.Rename(path+".new", path))
+	waitUntil(t, "a stream presents the new token", func() bool {
+		getAnsweringReplica(t, sdk)
+		return a1.authorization.Load() == "Bearer second"
+	})
+	getAnsweringReplica(t, sdk)
+	if count := a1.streamCount.Load(); count != 2 {
+		t.Errorf("opened %d streams, expected 2", count)
+	}
+}
+
+func TestTokenSourcePrefersTheIDToken(t *testing.T) {
+	token := &oauth2.Token{AccessToken: "access"}
+	for expected, issued := range map[string]*oauth2.Token{"access": token, "id": token.WithExtra(map[string]any{"id_token": "id"})} {
+		if actual, err := client.UseTokenSource(oauth2.StaticTokenSource(issued))(t.Context()); actual != expected {
+			t.Errorf("got %q and %v, expected %q", actual, err, expected)
+		}
+	}
+}

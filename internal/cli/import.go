@@ -1,0 +1,230 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/importer"
+)
+
+// importCallTimeout is the default --timeout. It outlasts a failover or a write stall.
+const importCallTimeout = time.Minute
+
+// importRun is one execution of `grantd import`.
+type importRun struct {
+	command                                *cobra.Command
+	connection                             *connectionFlags
+	isDryRun, skipsInvalid, prints, isJSON bool
+	timeZone, dateOrder                    string
+	maxErrorCount                          int
+
+	importer   importer.Importer
+	errorCount int
+	bar        *progressbar.ProgressBar
+}
+
+func newImportCommand() *cobra.Command {
+	run := &importRun{command: &cobra.Command{
+		Use:   "import FILE",
+		Short: "Load existing grants from CSV or JSON Lines",
+		Long: `Load existing grants from CSV or JSON Lines. FILE is "-" for standard input.
+
+The columns are subject, resource, actions and expires_at, and optionally
+not_before, ttl, delegation_depth and reason. Nothing is sent unless every row is
+valid. Rows that have expired are skipped.
+
+To resume after an interruption, run the same command again, at any time and on any
+machine. It creates no duplicate, and revives nothing that was revoked since.
+
+The exit code is 0 on success, 1 if any row is invalid or refused, and 2 for any other error.`,
+		Example: "  grantd import grants.csv --dry-run --print\n  grantd import grants.csv --time-zone Europe/Berlin --date-order dmy",
+		Args:    cobra.ExactArgs(1),
+	}}
+	flags := run.command.Flags()
+	flags.SortFlags = false
+	flags.BoolVar(&run.isDryRun, "dry-run", false, "validate the rows without contacting a cluster")
+	flags.BoolVar(&run.prints, "print", false, "with --dry-run, print each grant as it is understood, as JSON Lines")
+	flags.BoolVar(&run.skipsInvalid, "skip-invalid", false, "import the valid rows even if others are invalid")
+	flags.StringVar(&run.timeZone, "time-zone", "", "the `zone` of times that name none, such as UTC or Europe/Berlin")
+	flags.StringVar(&run.dateOrder, "date-order", "", "the `order` of a date such as 01/02/2030: dmy or mdy")
+	flags.StringArrayVar(&run.importer.Format.IgnoredColumns, "ignore-column", nil, "ignore the column with this `name`; repeatable")
+	flags.BoolVar(&run.importer.IncludeRevokedSubjects, "include-revoked-subjects", false, "also import new rows for subjects that were revoked after an import began")
+	flags.IntVar(&run.maxErrorCount, "max-errors", 100, "print at most this `count` of row errors; 0 prints all")
+	flags.BoolVar(&run.isJSON, "json", false, "print the summary as JSON")
+	run.connection = addConnectionFlags(run.command)
+	run.connection.timeout = durationValue(importCallTimeout)
+	flags.Lookup("timeout").DefValue = importCallTimeout.String()
+	run.command.RunE = func(command *cobra.Command, arguments []string) error {
+		if err := run.applyFlags(); err != nil {
+			return err
+		}
+		file, err := openSeekable(arguments[0], command.InOrStdin())
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
+		defer stop()
+		return run.importFile(ctx, file)
+	}
+	return run.command
+}
+
+func (r *importRun) applyFlags() (err error) {
+	format := &r.importer.Format
+	if format.DateOrder = importer.DateOrder(r.dateOrder); r.dateOrder != "" && format.DateOrder != importer.DayFirst && format.DateOrder != importer.MonthFirst {
+		return fmt.Errorf("--date-order is %q, expected %q or %q", r.dateOrder, importer.DayFirst, importer.MonthFirst)
+	}
+	if r.timeZone != "" {
+		// "Local" would give a row another meaning on another machine.
+		if format.Location, err = time.LoadLocation(r.timeZone); err != nil || format.Location == time.Local {
+			return fmt.Errorf("--time-zone is %q, expected a name such as UTC or Europe/Berlin", r.timeZone)
+		}
+	}
+	if r.prints && !r.isDryRun {
+		return errors.New("--print requires --dry-run")
+	}
+	r.importer.ReportError = r.reportRowError
+	r.importer.ReportProgress = func(rowCount int) { _ = r.bar.Add(rowCount) } // The bar is cosmetic.
+	return nil
+}
+
+// openSeekable returns a file that can be read twice. It copies a pipe to an unlinked temporary file.
+func openSeekable(path string, input io.Reader) (*os.File, error) {
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			return file, nil
+		}
+		defer file.Close()
+		input = file
+	}
+	spool, err := os.CreateTemp("", "grantd-import-")
+	if err != nil {
+		return nil, err
+	}
+	if err = os.Remove(spool.Name()); err == nil {
+		_, err = io.Copy(spool, input)
+	}
+	if err != nil {
+		return nil, errors.Join(err, spool.Close())
+	}
+	return spool, nil
+}
+
+func (r *importRun) importFile(ctx context.Context, file *os.File) error {
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	var s *session
+	r.importer.Now = time.Now()
+	if !r.isDryRun {
+		if s, err = r.connection.openSession(printer{}); err != nil {
+			return err
+		}
+		defer s.client.Close()
+		status, err := s.client.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		r.importer.Now = status.GetTimeFloor().AsTime()
+	}
+	if err := r.validateRows(ctx, io.NewSectionReader(file, 0, info.Size())); err != nil {
+		return err
+	}
+	validated := r.importer.GetSummary()
+	isSending := !r.isDryRun && (validated.InvalidCount == 0 || r.skipsInvalid)
+	if isSending {
+		r.startBar("importing", int64(validated.UnsentCount), progressbar.OptionShowIts(), progressbar.OptionSetItsString("rows"), progressbar.OptionShowCount())
+		if err = r.importer.Send(ctx, io.NewSectionReader(file, 0, info.Size()), s.client); err != nil {
+			err = fmt.Errorf("%w\nthe import is incomplete; run the same command again to resume it", err)
+		}
+		_ = r.bar.Clear()
+	} else if !r.isDryRun {
+		fmt.Fprintln(r.command.ErrOrStderr(), "Nothing was imported. Correct the rows, or give --skip-invalid.")
+	}
+	if err = errors.Join(err, r.printSummary(isSending)); err == nil && r.errorCount > 0 {
+		return exitError(exitRefused)
+	}
+	return err
+}
+
+func (r *importRun) validateRows(ctx context.Context, input *io.SectionReader) error {
+	r.startBar("validating", input.Size(), progressbar.OptionShowBytes(true))
+	output := bufio.NewWriter(r.command.OutOrStdout())
+	progress := progressbar.NewReader(input, r.bar)
+	err := r.importer.Validate(ctx, &progress, func(request *pb.GrantRequest) error {
+		if !r.prints {
+			return nil
+		}
+		// Without the fields that are unset, the output is itself a valid input.
+		encoded, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(request)
+		if err != nil {
+			return err
+		}
+		return json.NewEncoder(output).Encode(json.RawMessage(encoded))
+	})
+	_ = r.bar.Clear()
+	return errors.Join(err, output.Flush())
+}
+
+// startBar replaces the progress bar. It is visible only on a terminal.
+func (r *importRun) startBar(description string, total int64, options ...progressbar.Option) {
+	file, isFile := r.command.ErrOrStderr().(*os.File)
+	r.bar = progressbar.NewOptions64(max(total, 1), append(options,
+		progressbar.OptionSetDescription(description), progressbar.OptionSetWriter(r.command.ErrOrStderr()),
+		progressbar.OptionSetVisibility(isFile && term.IsTerminal(int(file.Fd())) && !r.prints),
+		progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionClearOnFinish(), progressbar.OptionSetWidth(20))...)
+}
+
+func (r *importRun) reportRowError(line int, err error) {
+	r.errorCount++
+	if r.maxErrorCount <= 0 || r.errorCount <= r.maxErrorCount {
+		_ = r.bar.Clear()
+		fmt.Fprintf(r.command.ErrOrStderr(), "line %d: %s\n", line, escapeText(err.Error()))
+	} else if r.errorCount == r.maxErrorCount+1 {
+		fmt.Fprintln(r.command.ErrOrStderr(), "More errors follow; --max-errors 0 prints all.")
+	}
+}
+
+func (r *importRun) printSummary(isSending bool) error {
+	summary, output := r.importer.GetSummary(), r.command.OutOrStdout()
+	if r.prints {
+		output = r.command.ErrOrStderr()
+	}
+	if r.isJSON {
+		return json.NewEncoder(output).Encode(summary)
+	}
+	t := printer{output: output}.newTable()
+	t.addRow("Rows", strconv.Itoa(summary.RowCount))
+	t.addRow("Invalid", strconv.Itoa(summary.InvalidCount))
+	t.addRow("Expired", strconv.Itoa(summary.ExpiredCount))
+	if isSending {
+		t.addRow("Created", strconv.Itoa(summary.CreatedCount))
+		t.addRow("Already imported", strconv.Itoa(summary.AlreadyImportedCount))
+		t.addRow("Refused", strconv.Itoa(summary.RefusedCount))
+	}
+	if !isSending || summary.UnsentCount > 0 {
+		t.addRow("Left to import", strconv.Itoa(summary.UnsentCount))
+	}
+	return t.flush()
+}

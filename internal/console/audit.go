@@ -1,0 +1,46 @@
+package console
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/apierror"
+)
+
+// formTimeLayout is the value of a datetime-local input.
+const formTimeLayout = "2006-01-02T15:04"
+
+func showAudit(p *page) error {
+	matches, err := p.queryAudit()
+	return p.renderResult("audit", matches, err)
+}
+
+func (p *page) queryAudit() (matches list[*pb.AuditMatch], err error) {
+	query := &pb.QueryAuditRequest{Subject: p.GetField("subject"), Resource: p.GetField("resource"), BreakGlassOnly: p.GetField("break_glass") != ""}
+	if query.StartTime, err = p.parseTimeField("start_time"); err != nil {
+		return matches, err
+	}
+	if query.EndTime, err = p.parseTimeField("end_time"); err != nil {
+		return matches, err
+	}
+	return fetchList(p.GetField("page_token"), pageSize, func(pageToken string, pageSize uint32) ([]*pb.AuditMatch, string, error) {
+		query.PageToken, query.PageSize = pageToken, pageSize
+		response, err := p.audit.QueryAudit(p.request.Context(), query)
+		return response.GetMatches(), response.GetNextPageToken(), err
+	})
+}
+
+// parseTimeField reads a time in UTC, and returns nil for an empty field.
+func (p *page) parseTimeField(name string) (*timestamppb.Timestamp, error) {
+	text := p.GetField(name)
+	if text == "" {
+		return nil, nil
+	}
+	instant, err := time.Parse(formTimeLayout, text)
+	if err != nil {
+		return nil, apierror.NewInvalid(name, "%.64q is not a time such as %s", text, formTimeLayout)
+	}
+	return timestamppb.New(instant), nil
+}

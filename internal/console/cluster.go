@@ -1,0 +1,123 @@
+package console
+
+import (
+	"fmt"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+)
+
+const (
+	// minBarPercent keeps a narrow interval visible.
+	minBarPercent = 0.6
+	// maxAxisHalfWidth keeps one wrong clock from shrinking the other bars to nothing.
+	maxAxisHalfWidth = time.Second
+)
+
+// bar is an interval on the clock axis, in percent of the axis.
+type bar struct {
+	Left, Width float64
+	// Label gives the midpoint's offset from the axis origin, and the uncertainty.
+	Label string
+	// IsDisjoint is true if the interval misses the decision interval.
+	IsDisjoint bool
+}
+
+// nodeRow is what the serving replica knows about one node.
+type nodeRow struct {
+	*pb.NodeStatus
+	IsLeader bool
+	// Clock is nil without live evidence.
+	Clock *bar
+	// Lag is the number of log entries behind the most advanced node.
+	Lag uint64
+}
+
+type clusterView struct {
+	// Decision is nil while the replica has no decision interval.
+	Decision       *bar
+	AxisHalfWidth  time.Duration
+	Nodes          []nodeRow
+	ReachableCount int
+}
+
+func showCluster(p *page) error { return p.renderResult("cluster", newClusterView(p.Status), nil) }
+
+// axis maps times around origin to percentages.
+type axis struct {
+	origin    time.Time
+	halfWidth time.Duration
+}
+
+func getMidpoint(interval *pb.Interval) (midpoint time.Time, uncertainty time.Duration) {
+	earliest := interval.GetEarliest().AsTime()
+	uncertainty = interval.GetLatest().AsTime().Sub(earliest) / 2
+	return earliest.Add(uncertainty), uncertainty
+}
+
+// newAxis centers on the first interval, and doubles its width until all fit, so that the scale rarely changes.
+func newAxis(intervals []*pb.Interval) axis {
+	result := axis{halfWidth: maxAxisHalfWidth / 200}
+	for index, interval := range intervals {
+		midpoint, uncertainty := getMidpoint(interval)
+		if index == 0 {
+			result.origin = midpoint
+		}
+		offset := min(midpoint.Sub(result.origin).Abs(), maxAxisHalfWidth)
+		for result.halfWidth < maxAxisHalfWidth && result.halfWidth < offset+uncertainty {
+			result.halfWidth = min(2*result.halfWidth, maxAxisHalfWidth)
+		}
+	}
+	return result
+}
+
+// newBar returns nil for a nil interval, and puts one that is off the axis at its edge.
+func (a axis) newBar(interval, decision *pb.Interval) *bar {
+	if interval == nil {
+		return nil
+	}
+	toPercent := func(instant time.Time) float64 {
+		return min(max(50+50*instant.Sub(a.origin).Seconds()/a.halfWidth.Seconds(), 0), 100)
+	}
+	earliest, latest := interval.GetEarliest().AsTime(), interval.GetLatest().AsTime()
+	midpoint, uncertainty := getMidpoint(interval)
+	left := min(toPercent(earliest), 100-minBarPercent)
+	return &bar{
+		Left: left, Width: max(toPercent(latest)-left, minBarPercent),
+		Label:      fmt.Sprintf("%+.1f ± %.1f ms", midpoint.Sub(a.origin).Seconds()*1000, uncertainty.Seconds()*1000),
+		IsDisjoint: decision != nil && (latest.Before(decision.GetEarliest().AsTime()) || earliest.After(decision.GetLatest().AsTime())),
+	}
+}
+
+func newClusterView(status *pb.GetStatusResponse) clusterView {
+	var intervals []*pb.Interval
+	if status.GetInterval() != nil {
+		intervals = append(intervals, status.GetInterval())
+	}
+	getAppliedIndex := func(node *pb.NodeStatus) uint64 {
+		if node.GetNode().GetName() == status.GetNode() {
+			return status.GetAppliedIndex()
+		}
+		return node.GetAppliedIndex()
+	}
+	var highestIndex uint64
+	for _, node := range status.GetNodes() {
+		highestIndex = max(highestIndex, getAppliedIndex(node))
+		if node.GetInterval() != nil {
+			intervals = append(intervals, node.GetInterval())
+		}
+	}
+	clockAxis := newAxis(intervals)
+	view := clusterView{Decision: clockAxis.newBar(status.GetInterval(), nil), AxisHalfWidth: clockAxis.halfWidth}
+	for _, node := range status.GetNodes() {
+		name := node.GetNode().GetName()
+		view.Nodes = append(view.Nodes, nodeRow{
+			NodeStatus: node, IsLeader: name == status.GetLeader(),
+			Clock: clockAxis.newBar(node.GetInterval(), status.GetInterval()), Lag: highestIndex - getAppliedIndex(node),
+		})
+		if node.GetReachable() {
+			view.ReachableCount++
+		}
+	}
+	return view
+}

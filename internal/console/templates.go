@@ -1,0 +1,84 @@
+package console
+
+import (
+	"fmt"
+	"html/template"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "polaris.example/grantd/api/grantdv1"
+)
+
+var pageNames = []string{"access", "approvals", "audit", "cluster", "error", "explain", "grants", "request", "sign_in", "tree"}
+
+// getTemplates parses on first use, because every command of the binary links this package.
+var getTemplates = sync.OnceValue(func() map[string]*template.Template {
+	functions := template.FuncMap{
+		"escapeInvisible": escapeInvisible, "formatDuration": formatDuration, "formatTime": formatTime, "formatName": formatName,
+		"join": strings.Join, "bind": func(p *page, item any) binding { return binding{p, item} },
+	}
+	templatesByName := map[string]*template.Template{}
+	for _, name := range pageNames {
+		templatesByName[name] = template.Must(template.New("layout.html").Funcs(functions).
+			ParseFS(files, "templates/layout.html", "templates/parts.html", "templates/"+name+".html"))
+	}
+	return templatesByName
+})
+
+// binding passes the page and one item to a nested template.
+type binding struct {
+	Page *page
+	Item any
+}
+
+// escapeInvisible quotes a name with invisible or direction-changing characters, which could pass for another name.
+func escapeInvisible(name string) string {
+	if strings.ContainsFunc(name, func(character rune) bool { return !strconv.IsPrint(character) }) {
+		return strconv.Quote(name)
+	}
+	return name
+}
+
+// formatDuration omits trailing zero units, in a form that duration.Parse accepts.
+func formatDuration(value *durationpb.Duration) string {
+	text := value.AsDuration().String()
+	for _, suffix := range []string{"m0s", "h0m"} {
+		if strings.HasSuffix(text, suffix) {
+			text = text[:len(text)-2]
+		}
+	}
+	return text
+}
+
+func formatTime(timestamp *timestamppb.Timestamp) string {
+	return timestamp.AsTime().Format(time.DateTime)
+}
+
+// formatName turns an identifier such as NOT_YET_VALID into words.
+func formatName(identifier any) string {
+	return strings.ToLower(strings.ReplaceAll(fmt.Sprint(identifier), "_", " "))
+}
+
+// GetGrantState returns a state as of p.Now, which is also a class in the style sheet.
+func (p *page) GetGrantState(g *pb.Grant) string {
+	switch {
+	case g.GetRevokedIndex() != 0:
+		return "revoked"
+	case !g.GetExpiresAt().AsTime().After(p.Now):
+		return "expired"
+	case g.GetNotBefore().AsTime().After(p.Now):
+		return "scheduled"
+	default:
+		return "active"
+	}
+}
+
+// IsRevocable reports whether g has not ended. The API decides whether the caller may revoke it.
+func (p *page) IsRevocable(g *pb.Grant) bool {
+	return g.GetRevokedIndex() == 0 && g.GetExpiresAt().AsTime().After(p.Now)
+}

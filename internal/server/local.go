@@ -1,0 +1,77 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"path"
+	"strings"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/server/codec"
+	"polaris.example/grantd/internal/wire"
+)
+
+// pageRoutes is a tree of paths whose handler identifies callers by itself.
+type pageRoutes struct {
+	// prefix ends in a slash.
+	prefix  string
+	handler http.Handler
+}
+
+func (r pageRoutes) matchesPath(urlPath string) bool {
+	return r.handler != nil && (urlPath == "/" || strings.HasPrefix(urlPath+"/", r.prefix))
+}
+
+// HandlePages passes "/" and the paths under prefix to handler, without
+// authentication. Call it at most once, before Serve.
+func (s *Server) HandlePages(prefix string, handler http.Handler) {
+	s.pages = pageRoutes{prefix: prefix, handler: handler}
+}
+
+// PublishJSON serves value to anonymous callers. Call it before Serve.
+func (s *Server) PublishJSON(urlPath string, value any) error {
+	body, err := json.Marshal(value)
+	s.addRoute(http.MethodGet, urlPath, func(writer http.ResponseWriter, _ *http.Request) *apierror.Error {
+		writeJSON(writer, http.StatusOK, body)
+		return nil
+	})
+	return err
+}
+
+// NewLocalConnection returns a connection for generated clients that calls the API's
+// unary methods in this process as caller, with the limits and checks of a remote call.
+func (s *Server) NewLocalConnection(caller *wire.Caller) grpc.ClientConnInterface {
+	return localConnection{server: s, caller: caller}
+}
+
+type localConnection struct {
+	server *Server
+	caller *wire.Caller
+}
+
+func (l localConnection) Invoke(ctx context.Context, fullMethodName string, request, response any, _ ...grpc.CallOption) error {
+	m := l.server.methodsByName[path.Base(fullMethodName)]
+	if m == nil {
+		return apierror.New(apierror.NotFound, "%s is not a method of this API", fullMethodName)
+	}
+	c := newCall(l.caller, codec.Protobuf{})
+	defer c.releaseBuffers()
+	failure := m.invoke(ctx, c, func() *apierror.Error {
+		var err error
+		c.body, err = c.format.Append(c.body, request.(proto.Message))
+		c.request = c.body
+		return apierror.From(err)
+	})
+	if failure != nil {
+		return l.server.reportGRPCError(failure)
+	}
+	return proto.Unmarshal(c.response, response.(proto.Message))
+}
+
+func (localConnection) NewStream(_ context.Context, _ *grpc.StreamDesc, fullMethodName string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
+	return nil, apierror.New(apierror.NotFound, "a local connection cannot open the stream %s", fullMethodName)
+}
