@@ -43,6 +43,8 @@ type Config struct {
 	// GetToken, if set, supplies a bearer token. It is called for each call and about
 	// once a second, so it must cache; see [UseTokenSource] and [UseTokenFile].
 	GetToken func(ctx context.Context) (string, error)
+	// Dial, if set, opens the connection to an endpoint's address in place of TCP.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
 
 	// DisableDiscovery restricts the client to Endpoints. Set it if the addresses
 	// that the replicas advertise are not the ones that this caller must dial.

@@ -66,6 +66,9 @@ func newDialOptions(config Config) []grpc.DialOption {
 	if config.GetToken != nil {
 		options = append(options, grpc.WithPerRPCCredentials(tokenCredentials(config.GetToken)))
 	}
+	if config.Dial != nil {
+		options = append(options, grpc.WithContextDialer(config.Dial))
+	}
 	return options
 }
 

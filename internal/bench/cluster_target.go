@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/apierror"
 	"polaris.example/grantd/internal/config"
+	"polaris.example/grantd/internal/delayproxy"
 )
 
 const connectTimeout = 30 * time.Second
@@ -26,6 +28,9 @@ type ClusterOptions struct {
 	// KeepRemoteStandby keeps connections to the other sites open, for runs with faults.
 	// Unary checks then go through the SDK, which fails over, instead of a generated client.
 	KeepRemoteStandby bool
+	// GetRoundTrip, if set, returns the delay that the SDK's connections add between two
+	// sites. They then bypass the dev cluster's proxies, which the replicas depend on.
+	GetRoundTrip func(firstSite, secondSite string) time.Duration
 	// GetPID, if set, returns the local process of a node, whose CPU time and memory are then reported.
 	GetPID func(node string) (int, error)
 }
@@ -59,7 +64,7 @@ func NewClusterTarget(options ClusterOptions) (*ClusterTarget, error) {
 		if i := slices.IndexFunc(t.sites, func(site Site) bool { return site.Name == node.Site }); i >= 0 {
 			t.sites[i].ReplicaCount++
 		} else if options.Site == "" || options.Site == node.Site {
-			t.sites = append(t.sites, Site{node.Site, 1})
+			t.sites = append(t.sites, Site{Name: node.Site, ReplicaCount: 1})
 		}
 		statusClient, err := client.New(client.Config{Endpoints: []client.Endpoint{{Address: node.GRPCAddress}}, TLSConfig: tlsConfig, DisableDiscovery: true})
 		if err != nil {
@@ -67,10 +72,23 @@ func NewClusterTarget(options ClusterOptions) (*ClusterTarget, error) {
 		}
 		t.statusClients = append(t.statusClients, statusClient)
 	}
+	for i := range t.sites {
+		if options.KeepRemoteStandby {
+			t.sites[i].StandbyCount = countSites(description.Nodes) - 1
+		}
+	}
 	if len(t.sites) == 0 {
 		return nil, errors.Join(fmt.Errorf("the cluster has no node at site %q", options.Site), t.Close())
 	}
 	return t, nil
+}
+
+func countSites(nodes []config.NodeEndpoints) int {
+	sites := map[string]bool{}
+	for _, node := range nodes {
+		sites[node.Site] = true
+	}
+	return len(sites)
 }
 
 // Close closes the connections that SampleServers uses.
@@ -92,8 +110,17 @@ func (t *ClusterTarget) connectClient(ctx context.Context, site string, isUnary 
 		Site: site, TLSConfig: t.tlsConfig, DisableDiscovery: true, DisableRemoteStandby: !t.options.KeepRemoteStandby,
 		UnaryChecks: isUnary, CheckTimeout: checkTimeout,
 	}
+	roundTrips := map[string]time.Duration{}
 	for _, node := range t.options.Description.Nodes {
-		settings.Endpoints = append(settings.Endpoints, client.Endpoint{Address: node.GetGRPCAddress(site), Site: node.Site})
+		address := node.GetGRPCAddress(site)
+		if t.options.GetRoundTrip != nil {
+			address = node.GRPCAddress
+			roundTrips[address] = t.options.GetRoundTrip(site, node.Site)
+		}
+		settings.Endpoints = append(settings.Endpoints, client.Endpoint{Address: address, Site: node.Site})
+	}
+	settings.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		return delayproxy.DialWithDelay(ctx, address, roundTrips[address])
 	}
 	sdk, err := client.New(settings)
 	if err != nil {

@@ -35,7 +35,7 @@ func newFakeTarget() *fakeTarget {
 	return &fakeTarget{bySubject: map[string][]*pb.Grant{}, byID: map[string]*pb.Grant{}, outcomes: map[string]*pb.WriteResult{}}
 }
 
-func (f *fakeTarget) GetSites() []Site                                  { return []Site{{"a", 2}, {"b", 1}} }
+func (f *fakeTarget) GetSites() []Site                                  { return []Site{{"a", 2, 0}, {"b", 1, 0}} }
 func (f *fakeTarget) GetCaller() string                                 { return "admin" }
 func (f *fakeTarget) SampleServers(context.Context) []ServerSample      { return nil }
 func (f *fakeTarget) NewWriter(context.Context, string) (Writer, error) { return f, nil }

@@ -117,13 +117,13 @@ func runOnCluster(ctx context.Context, setup Setup, options Options) (*Result, e
 		return nil, err
 	}
 	clusterOptions := ClusterOptions{Description: *description, Site: setup.Site, KeepRemoteStandby: setup.KeepRemoteStandby || options.Workload.Name == Failover}
-	switch _, err := devcluster.LoadOptions(setup.Directory); {
+	switch devOptions, err := devcluster.LoadOptions(setup.Directory); {
 	case err == nil:
 		cluster, err := devcluster.Open(setup.Directory)
 		if err != nil {
 			return nil, err
 		}
-		clusterOptions.GetPID = cluster.GetReplicaPID
+		clusterOptions.GetPID, clusterOptions.GetRoundTrip = cluster.GetReplicaPID, devOptions.GetRoundTrip
 		if options.Workload.Name == Failover {
 			options.Faults = NewFailoverFaults(cluster)
 		}

@@ -29,6 +29,8 @@ const (
 type Site struct {
 	Name         string
 	ReplicaCount int
+	// StandbyCount is how many connections each client keeps to other sites.
+	StandbyCount int
 }
 
 // Target is a system under load.

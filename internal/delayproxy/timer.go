@@ -33,6 +33,11 @@ func sleepUntil(ctx context.Context, deadline time.Time) bool {
 			return true
 		}
 	}
+	return sleepCoarselyUntil(ctx, deadline)
+}
+
+// sleepCoarselyUntil is sleepUntil on a Go timer, which is precise only in a busy process.
+func sleepCoarselyUntil(ctx context.Context, deadline time.Time) bool {
 	select {
 	case <-ctx.Done():
 		return false
