@@ -37,6 +37,20 @@ var operationTests = []struct {
 	{"accept grants", func(f *fixture, _ *pb.Grant) *pb.Write { return f.newAcceptGrants() }, []string{"admin"}, true, false},
 	{"put node", func(f *fixture, _ *pb.Grant) *pb.Write { return f.newPutNode(newNode("d1", false, 9)) }, []string{"admin"}, false, false},
 	{"remove node", func(f *fixture, _ *pb.Grant) *pb.Write { return f.newRemoveNode("c9") }, []string{"admin"}, false, false},
+	{"suspend", func(f *fixture, _ *pb.Grant) *pb.Write { return f.newSuspension("bob") }, []string{"admin"}, false, true},
+	{"reinstate", func(f *fixture, _ *pb.Grant) *pb.Write {
+		f.expectWrite("admin", f.newSuspension("x"), succeeded)
+		return f.newReinstatement("x")
+	}, []string{"admin"}, true, false},
+	{"create entitlement", func(f *fixture, _ *pb.Grant) *pb.Write { return f.newEntitlement("docs", 1) }, []string{"admin"}, true, false},
+	{"revoke entitlement", func(f *fixture, _ *pb.Grant) *pb.Write {
+		return f.newRevokeEntitlement(f.requestAccess(1).EntitlementId)
+	}, []string{"admin"}, false, true},
+	{"request", func(f *fixture, _ *pb.Grant) *pb.Write { return f.newRequest(f.requestAccess(1).EntitlementId) }, []string{"alice", "bob"}, true, false},
+	{"approve", func(f *fixture, _ *pb.Grant) *pb.Write { return f.newApproval(f.requestAccess(1)) }, []string{"bob", "carol"}, true, false},
+	{"deny", func(f *fixture, _ *pb.Grant) *pb.Write { return f.newDenial(f.requestAccess(1)) }, []string{"admin", "alice", "bob", "carol"}, false, true},
+	{"cancel", func(f *fixture, _ *pb.Grant) *pb.Write { return f.newCancellation(f.requestAccess(1)) }, []string{"admin", "alice"}, false, true},
+	{"set audit retention", func(f *fixture, _ *pb.Grant) *pb.Write { return f.newAuditRetention(time.Hour, 0) }, []string{"admin"}, true, false},
 }
 
 func TestOperationTestsCoverEveryOperation(t *testing.T) {
@@ -49,8 +63,9 @@ func TestWritesAreAuthorized(t *testing.T) {
 			t.Run(test.name+" by "+caller, func(t *testing.T) {
 				f := newFixture(t)
 				_, bob, _ := f.issueChain()
+				write := test.newWrite(f, bob)
 				before := f.describeState()
-				if result := f.expectWrite(caller, test.newWrite(f, bob), getExpectedReason(caller, test.permitted)); result.Error != nil {
+				if result := f.expectWrite(caller, write, getExpectedReason(caller, test.permitted)); result.Error != nil {
 					requireEqual(t, "state after a refusal", f.describeState(), before)
 				}
 			})

@@ -38,12 +38,16 @@ type auditChain struct {
 	// decrease, so a longer retention revives no record that a replica has deleted.
 	minOffset uint64
 	minFloor  clock.Time
+	// firstFloor is the first floor above 0. The records before it, such as that
+	// of the first cold start, have no time of their own and age from then.
+	firstFloor clock.Time
 }
 
 func (c *auditChain) encode() *wire.StoredAuditChain {
 	return &wire.StoredAuditChain{
 		LastSequence: c.lastSequence, LastHash: c.lastHash, TotalBytes: c.totalBytes,
 		MaxAgeNanos: int64(c.maxAge), MaxBytes: c.maxBytes, MinOffset: c.minOffset, MinFloorUnixNanos: int64(c.minFloor),
+		FirstFloorUnixNanos: int64(c.firstFloor),
 	}
 }
 
@@ -51,13 +55,15 @@ func decodeAuditChain(stored *wire.StoredAuditChain) auditChain {
 	return auditChain{
 		lastSequence: stored.GetLastSequence(), lastHash: stored.GetLastHash(), totalBytes: stored.GetTotalBytes(),
 		maxAge: cmp.Or(time.Duration(stored.GetMaxAgeNanos()), defaultAuditAge), maxBytes: cmp.Or(stored.GetMaxBytes(), defaultAuditBytes),
-		minOffset: stored.GetMinOffset(), minFloor: clock.Time(stored.GetMinFloorUnixNanos()),
+		minOffset: stored.GetMinOffset(), minFloor: clock.Time(stored.GetMinFloorUnixNanos()), firstFloor: clock.Time(stored.GetFirstFloorUnixNanos()),
 	}
 }
 
 func (c *auditChain) advanceRetention(floor clock.Time) {
 	c.minOffset = max(c.minOffset, c.totalBytes-min(c.totalBytes, c.maxBytes))
-	c.minFloor = max(c.minFloor, floor.Add(-c.maxAge))
+	if c.firstFloor = cmp.Or(c.firstFloor, floor); floor.Add(-c.maxAge) > c.firstFloor {
+		c.minFloor = max(c.minFloor, floor.Add(-c.maxAge))
+	}
 }
 
 func (c *auditChain) isRetained(position auditPosition) bool {

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -61,8 +63,9 @@ func (f *fixture) describeState() string {
 	summary := f.machine.GetSummary()
 	fmt.Fprintln(&description, summary.Membership, summary.Nodes, *summary.Access, summary.accessChangedIndex, summary.dataLoss)
 	grants, _ := f.listAllGrants("auditor", &pb.ListGrantsRequest{IncludeInactive: true})
-	fmt.Fprintln(&description, grants)
+	fmt.Fprintln(&description, grants, slices.Sorted(maps.Keys(summary.entitlements.byName)), f.listRequests("auditor", pb.ListRequestsRequest_ALL))
 	for _, subject := range allCallers {
+		fmt.Fprintln(&description, f.listRequests(subject, pb.ListRequestsRequest_SCOPE_UNSPECIFIED), f.listRequests(subject, pb.ListRequestsRequest_APPROVABLE))
 		grants, _ = f.listAllGrants(subject, &pb.ListGrantsRequest{Subject: subject, IncludeInactive: true})
 		decision := f.decideCheck(subject, "docs/a")
 		fmt.Fprintln(&description, joinSubjects(grants), decision.Reason, decision.GrantID)
@@ -91,12 +94,14 @@ func recordRandomHistory(t *testing.T, seed uint64) []recordedEntry {
 	f := newFixture(t)
 	f.random = rand.New(rand.NewPCG(seed, 0))
 	grants := []*pb.Grant{{Subject: "alice", GrantId: "g_00000000002a0000c0ffee42"}}
+	requests := []*pb.AccessRequest{{RequestId: "r_00000000002a0000c0ffee42"}}
 	var proposals []*wire.Proposal
 	chooseRecent := func(count int) int { return count - 1 - f.random.IntN(min(count, 1<<f.random.IntN(8))) }
 	newProposal := func() *wire.Proposal {
 		subject, target := allCallers[3+f.random.IntN(4)], grants[chooseRecent(len(grants))]
 		caller, write := "admin", f.newGrant(subject, time.Minute<<f.random.IntN(9))
-		switch choice := f.random.IntN(40); {
+		request, name := requests[chooseRecent(len(requests))], fmt.Sprint("docs", f.random.IntN(3))
+		switch choice := f.random.IntN(70); {
 		case choice < 12:
 			caller, write = target.Subject, f.newDelegation(target, subject)
 		case choice < 16:
@@ -111,6 +116,23 @@ func recordRandomHistory(t *testing.T, seed uint64) []recordedEntry {
 			write = f.newRemoveRole(subject, "auditor")
 		case choice == 25:
 			write = f.newAcceptGrants()
+		case choice < 40:
+		case choice < 44:
+			write = f.newEntitlement(name, uint32(f.random.IntN(3)))
+		case choice == 44:
+			write = f.newRevokeEntitlement(name)
+		case choice == 45:
+			write = f.newSuspension(subject)
+		case choice < 49:
+			write = f.newReinstatement(subject)
+		case choice < 58:
+			caller, write = subject, f.newRequest(name)
+		case choice < 66:
+			caller, write = subject, f.newApproval(request)
+		case choice < 68:
+			write = f.newDenial(request)
+		default:
+			write = f.newCancellation(request)
 		}
 		return &wire.Proposal{Caller: newCaller(caller), Writes: []*pb.Write{write}}
 	}
@@ -133,6 +155,9 @@ func recordRandomHistory(t *testing.T, seed uint64) []recordedEntry {
 		for _, result := range applied.Results {
 			if created := result.Writes[0].Grant; created != nil {
 				grants = append(grants, created)
+			}
+			if request := result.Writes[0].Request; request != nil {
+				requests = append(requests, request)
 			}
 		}
 		entry := Entry{Index: applied.Summary.Index, Term: applied.Summary.Term, Hash: applied.Summary.Hash, Data: data}

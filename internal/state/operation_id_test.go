@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/apierror"
 	"polaris.example/grantd/internal/clock"
@@ -115,10 +117,13 @@ func TestClockFailureRecordsNothing(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			f := newFixture(t)
 			_, bob, _ := f.issueChain()
+			write, expected := test.newWrite(f, bob), succeeded
 			// The floor stands still while true time, and so the ID, moves on.
 			f.clockFailure = apierror.ClockDisagreement
 			f.advanceTime(30 * time.Minute)
-			write, expected := test.newWrite(f, bob), succeeded
+			message := write.ProtoReflect()
+			request := message.Get(message.WhichOneof(message.Descriptor().Oneofs().Get(0))).Message()
+			request.Set(request.Descriptor().Fields().ByName(operationIDField), protoreflect.ValueOfString(f.newID()))
 			if test.needsClock {
 				expected = apierror.ClockDisagreement
 			}

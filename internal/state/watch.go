@@ -108,6 +108,9 @@ func (r *Reader) ReadChanges(cursor, limit Cursor) ([]*pb.WatchEvent, Cursor, er
 
 func (r *Reader) checkCursor(cursor Cursor) *apierror.Error {
 	switch end := r.summary.GetEndCursor(); {
+	case r.summary.Floor == 0:
+		// A cursor at this floor would expire with the first tick.
+		return apierror.New(apierror.ClockEvidenceMissing, "the cluster has not committed a time yet")
 	case cursor.historyID != end.historyID:
 		return apierror.New(apierror.HistoryChanged, "the cursor is from another cluster or from before a recovery with data loss; check all open access again and watch without a cursor")
 	case !end.HasReached(cursor):

@@ -164,8 +164,10 @@ type StoredAuditChain struct {
 	// Records are dropped if they start below min_offset or their floor is below min_floor.
 	MinOffset         uint64 `protobuf:"varint,6,opt,name=min_offset,json=minOffset,proto3" json:"min_offset,omitempty"`
 	MinFloorUnixNanos int64  `protobuf:"fixed64,7,opt,name=min_floor_unix_nanos,json=minFloorUnixNanos,proto3" json:"min_floor_unix_nanos,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The first floor above 0.
+	FirstFloorUnixNanos int64 `protobuf:"fixed64,8,opt,name=first_floor_unix_nanos,json=firstFloorUnixNanos,proto3" json:"first_floor_unix_nanos,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *StoredAuditChain) Reset() {
@@ -243,6 +245,13 @@ func (x *StoredAuditChain) GetMinOffset() uint64 {
 func (x *StoredAuditChain) GetMinFloorUnixNanos() int64 {
 	if x != nil {
 		return x.MinFloorUnixNanos
+	}
+	return 0
+}
+
+func (x *StoredAuditChain) GetFirstFloorUnixNanos() int64 {
+	if x != nil {
+		return x.FirstFloorUnixNanos
 	}
 	return 0
 }
@@ -711,7 +720,7 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\x05audit\x18\n" +
 	" \x01(\v2 .grantd.wire.v1.StoredAuditChainR\x05audit\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\v \x01(\x06R\thistoryId\"\x86\x02\n" +
+	"history_id\x18\v \x01(\x06R\thistoryId\"\xbb\x02\n" +
 	"\x10StoredAuditChain\x12#\n" +
 	"\rlast_sequence\x18\x01 \x01(\x04R\flastSequence\x12\x1b\n" +
 	"\tlast_hash\x18\x02 \x01(\fR\blastHash\x12\x1f\n" +
@@ -721,7 +730,8 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\tmax_bytes\x18\x05 \x01(\x04R\bmaxBytes\x12\x1d\n" +
 	"\n" +
 	"min_offset\x18\x06 \x01(\x04R\tminOffset\x12/\n" +
-	"\x14min_floor_unix_nanos\x18\a \x01(\x10R\x11minFloorUnixNanos\"4\n" +
+	"\x14min_floor_unix_nanos\x18\a \x01(\x10R\x11minFloorUnixNanos\x123\n" +
+	"\x16first_floor_unix_nanos\x18\b \x01(\x10R\x13firstFloorUnixNanos\"4\n" +
 	"\vStoredNodes\x12%\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x0f.grantd.v1.NodeR\x05nodes\"\xa4\x03\n" +
 	"\vStoredGrant\x12\x18\n" +

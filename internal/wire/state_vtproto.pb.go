@@ -154,6 +154,12 @@ func (m *StoredAuditChain) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstFloorUnixNanos != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FirstFloorUnixNanos))
+		i--
+		dAtA[i] = 0x41
+	}
 	if m.MinFloorUnixNanos != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MinFloorUnixNanos))
@@ -707,6 +713,9 @@ func (m *StoredAuditChain) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinOffset))
 	}
 	if m.MinFloorUnixNanos != 0 {
+		n += 9
+	}
+	if m.FirstFloorUnixNanos != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -1335,6 +1344,16 @@ func (m *StoredAuditChain) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.MinFloorUnixNanos = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstFloorUnixNanos", wireType)
+			}
+			m.FirstFloorUnixNanos = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FirstFloorUnixNanos = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

@@ -1,0 +1,321 @@
+package test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+	"google.golang.org/protobuf/types/dynamicpb"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/devcluster"
+	"polaris.example/grantd/test/harness"
+)
+
+// The callers of TestEveryCallAgainstEveryRole. owner holds the grant and makes the
+// request that the calls name, and approver may approve it. suspended and revoked
+// have the admin role. impostor's subject is the name of a group that has it.
+const (
+	roleAdmin      = "admin"
+	roleGroupAdmin = "group-admin"
+	roleAuditor    = "auditor"
+	roleChecker    = "checker"
+	roleOwner      = "owner"
+	roleApprover   = "approver"
+	rolePlain      = "plain"
+	roleImpostor   = "impostor"
+	roleSuspended  = "suspended"
+	roleRevoked    = "revoked"
+	roleAnonymous  = "anonymous"
+)
+
+var (
+	admins          = []string{roleAdmin, roleGroupAdmin}
+	authenticated   = withAdmins(roleAuditor, roleChecker, roleOwner, roleApprover, rolePlain, roleImpostor)
+	unauthenticated = []string{roleSuspended, roleRevoked, roleAnonymous}
+	wordBoundary    = regexp.MustCompile(`([a-z0-9])([A-Z])`)
+)
+
+func withAdmins(roles ...string) []string { return slices.Concat(admins, roles) }
+
+// authorizationFixture has a subject for each role, and the objects that the calls name.
+type authorizationFixture struct {
+	t                      *testing.T
+	admin, owner           *client.Client
+	credentials            map[string]devcluster.Credentials
+	grantID, entitlementID string
+}
+
+func getRoleSubject(role string) string { return "authorization:" + role }
+
+func requireValue[Value any](value Value, err error) func(testing.TB) Value {
+	return func(t testing.TB) Value {
+		t.Helper()
+		harness.RequireNoError(t, err)
+		return value
+	}
+}
+
+func connectClient(t *testing.T, cluster *devcluster.Cluster, credentials devcluster.Credentials) *client.Client {
+	sdk := requireValue(cluster.NewClient("a", credentials))(t)
+	t.Cleanup(func() { _ = sdk.Close() })
+	return sdk
+}
+
+func newAuthorizationFixture(t *testing.T, cluster *devcluster.Cluster) *authorizationFixture {
+	ctx, adminGroup := harness.NewContext(t), getRoleSubject(roleImpostor)
+	f := &authorizationFixture{t: t, admin: connectClient(t, cluster, cluster.Admin), credentials: map[string]devcluster.Credentials{roleAnonymous: {}}}
+	for _, role := range append(slices.Clone(authenticated), roleSuspended, roleRevoked) {
+		f.credentials[role] = issueCredentials(t, cluster, getRoleSubject(role))
+	}
+	f.credentials[roleGroupAdmin] = requireValue(cluster.IssueCredentials(getRoleSubject(roleGroupAdmin), "other", adminGroup))(t)
+	f.owner = connectClient(t, cluster, f.credentials[roleOwner])
+	requireValue(f.admin.AddRole(ctx, &pb.RoleRequest{Group: adminGroup, Role: "admin"}))(t)
+	for holder, role := range map[string]string{roleAdmin: "admin", roleSuspended: "admin", roleRevoked: "admin", roleAuditor: "auditor", roleChecker: "checker"} {
+		requireValue(f.admin.AddRole(ctx, &pb.RoleRequest{Subject: getRoleSubject(holder), Role: role}))(t)
+	}
+	serial := requireValue(connectClient(t, cluster, f.credentials[roleRevoked]).WhoAmI(ctx))(t).GetCertificateSerial()
+	requireValue(f.admin.RevokeCertificate(ctx, &pb.RevokeCertificateRequest{SerialNumber: serial}))(t)
+	requireValue(f.admin.SuspendSubject(ctx, &pb.SuspensionRequest{Subject: getRoleSubject(roleSuspended)}))(t)
+	f.grantID = requireValue(f.admin.Grant(ctx, newOwnerGrant()))(t).GetGrant().GetGrantId()
+	f.entitlementID = requireValue(f.admin.CreateEntitlement(ctx, newOwnerEntitlement()))(t).GetEntitlement().GetEntitlementId()
+	return f
+}
+
+func newOwnerGrant() *pb.GrantRequest {
+	return &pb.GrantRequest{Subject: getRoleSubject(roleOwner), Resource: "authorization/**", Actions: []string{"read"}, Ttl: durationpb.New(time.Hour), DelegationDepth: 1}
+}
+
+// newOwnerEntitlement lists the owner as an approver too, which must not let it approve itself.
+func newOwnerEntitlement() *pb.CreateEntitlementRequest {
+	return &pb.CreateEntitlementRequest{Entitlement: &pb.Entitlement{
+		Name: "authorization-" + client.NewOperationID(), Resource: "authorization/**", Actions: []string{"write"}, RequiredApprovals: 1,
+		Requesters: &pb.Principals{Subjects: []string{getRoleSubject(roleOwner)}},
+		Approvers:  &pb.Principals{Subjects: []string{getRoleSubject(roleApprover), getRoleSubject(roleOwner)}},
+	}}
+}
+
+func (f *authorizationFixture) newAccessRequest() *pb.RequestAccessRequest {
+	return &pb.RequestAccessRequest{Entitlement: f.entitlementID, Justification: "test"}
+}
+
+func (f *authorizationFixture) newReview() *pb.ReviewRequest {
+	result := requireValue(f.owner.RequestAccess(harness.NewContext(f.t), f.newAccessRequest()))(f.t)
+	return &pb.ReviewRequest{RequestId: result.GetRequest().GetRequestId()}
+}
+
+// authorizationCase is one call. Roles that are not permitted must get PERMISSION_DENIED.
+type authorizationCase struct {
+	method    string
+	request   proto.Message
+	permitted []string
+}
+
+func (f *authorizationFixture) listCases() []authorizationCase {
+	owner, other := getRoleSubject(roleOwner), getRoleSubject("other")
+	check := &pb.CheckRequest{Subject: owner, Action: "read", Resource: "authorization/a"}
+	batchedGrant := newOwnerGrant()
+	batchedGrant.OperationId = client.NewOperationID()
+	visible := f.newReview()
+	return []authorizationCase{
+		{"Grant", newOwnerGrant(), admins},
+		{"BatchWrite", &pb.BatchWriteRequest{Writes: []*pb.Write{{Operation: &pb.Write_Grant{Grant: batchedGrant}}}}, admins},
+		{"Delegate", &pb.DelegateRequest{ParentGrantId: f.grantID, Subject: other, Resource: "authorization/a", Actions: []string{"read"}}, []string{roleOwner}},
+		{"Check", check, withAdmins(roleChecker, roleOwner)},
+		{"BatchCheck", &pb.BatchCheckRequest{Checks: []*pb.CheckRequest{check}}, withAdmins(roleChecker, roleOwner)},
+		{"CheckStream", &pb.CheckStreamRequest{FirstId: 1, Checks: []*pb.CheckRequest{check}}, withAdmins(roleChecker, roleOwner)},
+		{"Explain", check, withAdmins(roleAuditor, roleChecker, roleOwner)},
+		{"GetGrant", &pb.GetGrantRequest{GrantId: f.grantID}, withAdmins(roleAuditor, roleOwner)},
+		{"ListGrants", &pb.ListGrantsRequest{Subject: owner}, withAdmins(roleAuditor, roleOwner)},
+		{"ListGrants", &pb.ListGrantsRequest{ParentGrantId: f.grantID}, withAdmins(roleAuditor, roleOwner)},
+		{"Revoke", &pb.RevokeRequest{GrantId: f.grantID}, withAdmins(roleOwner)},
+		{"RevokeSubject", &pb.RevokeSubjectRequest{Subject: owner}, withAdmins(roleOwner)},
+
+		{"AddRole", &pb.RoleRequest{Subject: other, Role: "checker"}, admins},
+		{"AddRole", &pb.RoleRequest{Group: "authorization-other", Role: "checker"}, admins},
+		{"RemoveRole", &pb.RoleRequest{Subject: other, Role: "checker"}, admins},
+		{"ListRoles", &pb.ListRolesRequest{}, withAdmins(roleAuditor)},
+		{"RevokeCertificate", &pb.RevokeCertificateRequest{SerialNumber: "1"}, admins},
+		{"ListRevokedCertificates", &pb.ListRevokedCertificatesRequest{}, withAdmins(roleAuditor)},
+		{"SuspendSubject", &pb.SuspensionRequest{Subject: other}, admins},
+		{"ReinstateSubject", &pb.SuspensionRequest{Subject: other}, admins},
+		{"ListSuspendedSubjects", &pb.ListSuspendedSubjectsRequest{}, withAdmins(roleAuditor)},
+		{"GetStatus", &pb.GetStatusRequest{}, authenticated},
+		// An admin is refused for the node's voter flag, so the shared cluster does not change.
+		{"PutNode", &pb.PutNodeRequest{Node: &pb.Node{
+			Name: "z1", Site: "z", Voter: true, PeerAddress: "127.0.0.1:1", GrpcAddress: "127.0.0.1:1", PeerKeys: [][]byte{make([]byte, 32)}, WitnessKeys: [][]byte{make([]byte, 32)},
+		}}, admins},
+		{"RemoveNode", &pb.RemoveNodeRequest{Name: "z1"}, admins},
+		{"AcceptDataLoss", &pb.AcceptDataLossRequest{}, admins},
+		{"AcceptGrants", &pb.AcceptGrantsRequest{}, admins},
+		{"CreateBackup", &pb.CreateBackupRequest{}, admins},
+
+		{"WhoAmI", &pb.WhoAmIRequest{}, authenticated},
+		{"CreateEntitlement", newOwnerEntitlement(), admins},
+		{"ListEntitlements", &pb.ListEntitlementsRequest{}, authenticated},
+		{"RequestAccess", f.newAccessRequest(), []string{roleOwner}},
+		{"GetRequest", &pb.GetRequestRequest{RequestId: visible.RequestId}, withAdmins(roleAuditor, roleOwner, roleApprover)},
+		{"ListRequests", &pb.ListRequestsRequest{}, authenticated},
+		{"ListRequests", &pb.ListRequestsRequest{Scope: pb.ListRequestsRequest_ALL}, withAdmins(roleAuditor)},
+		{"ApproveRequest", f.newReview(), []string{roleApprover}},
+		{"DenyRequest", f.newReview(), withAdmins(roleApprover, roleOwner)},
+		{"CancelRequest", f.newReview(), withAdmins(roleOwner)},
+		{"RevokeEntitlement", &pb.RevokeEntitlementRequest{Entitlement: f.entitlementID}, admins},
+
+		{"QueryAudit", &pb.QueryAuditRequest{Subject: owner}, withAdmins(roleAuditor, roleOwner)},
+		{"ExportAudit", &pb.ExportAuditRequest{}, withAdmins(roleAuditor)},
+		{"SetAuditRetention", &pb.SetAuditRetentionRequest{Retention: &pb.AuditRetention{MaxAge: durationpb.New(24 * time.Hour)}}, admins},
+		{"Watch", &pb.WatchRequest{}, withAdmins(roleAuditor, roleChecker)},
+	}
+}
+
+// listMethods returns every method of every service in the API's package.
+func listMethods() map[string]protoreflect.MethodDescriptor {
+	methods := map[string]protoreflect.MethodDescriptor{}
+	protoregistry.GlobalFiles.RangeFilesByPackage("grantd.v1", func(file protoreflect.FileDescriptor) bool {
+		for i := range file.Services().Len() {
+			service := file.Services().Get(i)
+			for j := range service.Methods().Len() {
+				methods[string(service.Methods().Get(j).Name())] = service.Methods().Get(j)
+			}
+		}
+		return true
+	})
+	return methods
+}
+
+// callGRPC returns the error of the call, or of the first item of its first response.
+func callGRPC(ctx context.Context, connection *grpc.ClientConn, method protoreflect.MethodDescriptor, request proto.Message) *apierror.Error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	description := &grpc.StreamDesc{ClientStreams: method.IsStreamingClient(), ServerStreams: method.IsStreamingServer()}
+	stream, err := connection.NewStream(ctx, description, "/"+string(method.Parent().FullName())+"/"+string(method.Name()))
+	if err != nil {
+		return apierror.From(err)
+	}
+	if err := stream.SendMsg(request); err != nil && !errors.Is(err, io.EOF) {
+		return apierror.From(err)
+	}
+	response := dynamicpb.NewMessage(method.Output())
+	if err := stream.RecvMsg(response); err != nil {
+		return apierror.From(err)
+	}
+	return findItemError(response)
+}
+
+func findItemError(response protoreflect.Message) *apierror.Error {
+	field := response.Descriptor().Fields().ByName("results")
+	if field == nil || field.Message().Fields().ByName("error") == nil {
+		return nil
+	}
+	item, errorField := response.Get(field).List().Get(0).Message(), field.Message().Fields().ByName("error")
+	if !item.Has(errorField) {
+		return nil
+	}
+	failure := &pb.Error{}
+	proto.Merge(failure, item.Get(errorField).Message().Interface())
+	return apierror.FromProto(failure)
+}
+
+func callJSON(ctx context.Context, connection *harness.JSONClient, method protoreflect.MethodDescriptor, request proto.Message) *apierror.Error {
+	path := "/v1/" + strings.ToLower(wordBoundary.ReplaceAllString(string(method.Name()), "$1-$2"))
+	statusCode, body, err := connection.Send(ctx, http.MethodPost, path, protojson.Format(request))
+	if err == nil && statusCode != http.StatusOK {
+		return harness.DecodeError(body)
+	}
+	response := dynamicpb.NewMessage(method.Output())
+	if err = errors.Join(err, protojson.Unmarshal(body, response)); err != nil {
+		return apierror.From(err)
+	}
+	return findItemError(response)
+}
+
+// expectAuthorization accepts from a permitted caller the refusals that an earlier call of the same case causes.
+func expectAuthorization(t *testing.T, test authorizationCase, role, transport string, call func(request proto.Message) *apierror.Error) {
+	request := proto.Clone(test.request)
+	if field := request.ProtoReflect().Descriptor().Fields().ByName("operation_id"); field != nil {
+		request.ProtoReflect().Set(field, protoreflect.ValueOfString(client.NewOperationID()))
+	}
+	var reason string
+	harness.WaitUntil(t, func() error {
+		failure := call(request)
+		if reason = ""; failure == nil {
+			return nil
+		} else if reason = failure.Reason; failure.IsRetryable() {
+			return failure
+		}
+		return nil
+	})
+	expected := []string{apierror.PermissionDenied}
+	if slices.Contains(unauthenticated, role) {
+		expected = []string{apierror.Unauthenticated}
+	} else if slices.Contains(test.permitted, role) {
+		expected = []string{"", apierror.FailedPrecondition, apierror.NotFound}
+	}
+	if !slices.Contains(expected, reason) {
+		t.Errorf("%s(%v) by %s over %s: reason %q, expected one of %q", test.method, test.request, role, transport, reason, expected)
+	}
+}
+
+func TestEveryCallAgainstEveryRole(t *testing.T) {
+	cluster := harness.GetSharedCluster(t)
+	f, ctx, methods := newAuthorizationFixture(t, cluster), harness.NewContext(t), listMethods()
+	cases := f.listCases()
+	for name := range methods {
+		if !slices.ContainsFunc(cases, func(test authorizationCase) bool { return test.method == name }) {
+			t.Errorf("the method %s has no case", name)
+		}
+	}
+	grpcConnections, jsonConnections := map[string]*grpc.ClientConn{}, map[string]*harness.JSONClient{}
+	for role, credentials := range f.credentials {
+		grpcConnections[role], jsonConnections[role] = harness.DialGRPC(t, cluster, "a1", credentials), harness.NewJSONClient(t, cluster, "b1", credentials)
+	}
+	for _, test := range cases {
+		method := methods[test.method]
+		runCallers := func(roles []string) {
+			t.Run(test.method, func(t *testing.T) {
+				for _, role := range roles {
+					t.Run(role, func(t *testing.T) {
+						t.Parallel()
+						expectAuthorization(t, test, role, "gRPC", func(request proto.Message) *apierror.Error {
+							return callGRPC(ctx, grpcConnections[role], method, request)
+						})
+						// The JSON form of Watch is tested with the watch, and the other streams have none.
+						if !method.IsStreamingServer() {
+							expectAuthorization(t, test, role, "JSON", func(request proto.Message) *apierror.Error {
+								return callJSON(ctx, jsonConnections[role], method, request)
+							})
+						}
+					})
+				}
+			})
+		}
+		// The refused callers go first, while the call would still have an effect.
+		runCallers(slices.DeleteFunc(slices.Concat(authenticated, unauthenticated), func(role string) bool { return slices.Contains(test.permitted, role) }))
+		runCallers(test.permitted)
+	}
+
+	// No refused call took effect: only the permitted callers appear in the audit log with a success.
+	for _, role := range []string{roleAuditor, roleChecker, rolePlain, roleImpostor, roleSuspended, roleRevoked} {
+		events := requireValue(f.admin.QueryAudit(ctx, &pb.QueryAuditRequest{Subject: getRoleSubject(role), PageSize: 1000}))(t)
+		for _, match := range events.GetMatches() {
+			if match.GetCaller().GetSubject() == getRoleSubject(role) && match.GetEvent().GetErrorReason() == "" {
+				t.Errorf("%s changed the state: %v", role, match)
+			}
+		}
+	}
+}
