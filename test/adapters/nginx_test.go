@@ -29,8 +29,8 @@ func (f *fixture) startNginx(t *testing.T, backup devcluster.Node, applicationUR
 	directory, address := t.TempDir(), findFreeAddress(t)
 	writeFile(t, directory, "site.conf", strings.NewReplacer(
 		"127.0.0.1:8080", address,
-		"grantd-1.example:7443", strings.TrimPrefix(f.node.HTTPURL, "https://"),
-		"grantd-2.example:7443", strings.TrimPrefix(backup.HTTPURL, "https://"),
+		"grantd-1.example:7401", strings.TrimPrefix(f.node.HTTPURL, "https://"),
+		"grantd-2.example:7401", strings.TrimPrefix(backup.HTTPURL, "https://"),
 		"http://wiki.example:8000", applicationURL,
 		"/etc/nginx/grantd/users", writeFile(t, directory, "users", f.user+":{PLAIN}password\nother:{PLAIN}password\n"),
 		"/etc/nginx/grantd/ca.crt", f.cluster.CAFile,

@@ -134,6 +134,12 @@ func TestEnvoy(t *testing.T) {
 		{"a field of a later Envoy", http.StatusOK, func(a *authpb.AttributeContext) {
 			a.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, 9999, protowire.VarintType), 1))
 		}},
+		{"a path that is not UTF-8", http.StatusForbidden, func(a *authpb.AttributeContext) {
+			// The Go encoder refuses such a string, so the field is given as raw bytes.
+			message := a.Request.Http.ProtoReflect()
+			tag := protowire.AppendTag(nil, message.Descriptor().Fields().ByName("path").Number(), protowire.BytesType)
+			message.SetUnknown(protowire.AppendString(tag, "/\xff"))
+		}},
 		{"no principal", http.StatusUnauthorized, func(a *authpb.AttributeContext) { delete(a.ContextExtensions, "subject_header") }},
 		{"repeated header", http.StatusUnauthorized, func(a *authpb.AttributeContext) { a.Request.Http.Headers["x-user"] += ",b" }},
 		{"no resource prefix", http.StatusServiceUnavailable, func(a *authpb.AttributeContext) { a.ContextExtensions = nil }},

@@ -28,11 +28,11 @@ func TestMapResource(t *testing.T) {
 func TestWriteFilesRefusesInvalidSettings(t *testing.T) {
 	for _, configuration := range []Configuration{
 		{Cluster: "prod"},
-		{Cluster: "a/b", URLs: []string{"https://a1:7443"}},
-		{Cluster: "..", URLs: []string{"https://a1:7443"}},
-		{Cluster: "prod", URLs: []string{"http://a1:7443"}},
-		{Cluster: "prod", URLs: []string{"https://a1:7443/v1"}},
-		{Cluster: "prod", URLs: []string{"a1:7443"}},
+		{Cluster: "a/b", URLs: []string{"https://a1:7401"}},
+		{Cluster: "..", URLs: []string{"https://a1:7401"}},
+		{Cluster: "prod", URLs: []string{"http://a1:7401"}},
+		{Cluster: "prod", URLs: []string{"https://a1:7401/v1"}},
+		{Cluster: "prod", URLs: []string{"a1:7401"}},
 	} {
 		if _, err := configuration.WriteFiles(t.TempDir()); err == nil {
 			t.Errorf("%+v was accepted", configuration)

@@ -9,8 +9,11 @@ import (
 	corepb "github.com/envoyproxy/go-control-plane/envoy/config/core/v3"
 	authpb "github.com/envoyproxy/go-control-plane/envoy/service/auth/v3"
 	typepb "github.com/envoyproxy/go-control-plane/envoy/type/v3"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"polaris.example/grantd/internal/apierror"
 	"polaris.example/grantd/internal/server"
@@ -18,15 +21,34 @@ import (
 
 // envoyService answers every call with a successful RPC. A failed RPC, a timeout
 // or an error_response would admit the request under failure_mode_allow.
-type envoyService struct {
-	authpb.UnimplementedAuthorizationServer
-	api *server.Server
-}
+type envoyService struct{ api *server.Server }
 
 var _ server.ErrorEncoder = (*envoyService)(nil)
 
-// Check implements envoy.service.auth.v3.Authorization.
-func (s *envoyService) Check(ctx context.Context, request *authpb.CheckRequest) (*authpb.CheckResponse, error) {
+// registerEnvoyService replaces the generated handler. gRPC itself fails a call whose
+// message it cannot decode, and a proxied client could cause that with text that is
+// not UTF-8. The message is therefore received as the unknown fields of an empty one.
+func registerEnvoyService(api *server.Server) {
+	service, description := &envoyService{api}, authpb.Authorization_ServiceDesc
+	description.HandlerType = (*server.ErrorEncoder)(nil)
+	description.Methods = []grpc.MethodDesc{{
+		MethodName: "Check",
+		Handler: func(_ any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+			var message emptypb.Empty
+			if err := receive(&message); err != nil {
+				return nil, err
+			}
+			return service.answerCheck(ctx, message.ProtoReflect().GetUnknown())
+		},
+	}}
+	api.RegisterService(&description, service)
+}
+
+func (s *envoyService) answerCheck(ctx context.Context, encodedRequest []byte) (*authpb.CheckResponse, error) {
+	request := &authpb.CheckRequest{}
+	if err := proto.Unmarshal(encodedRequest, request); err != nil {
+		return newDenialResponse(verdict{statusCode: http.StatusForbidden, reason: apierror.InvalidArgument}, status.New(codes.InvalidArgument, err.Error())), nil
+	}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		// The last quarter of Envoy's timeout is for the denial to reach it.
 		var cancel context.CancelFunc
@@ -44,7 +66,7 @@ func (s *envoyService) Check(ctx context.Context, request *authpb.CheckRequest) 
 	}
 }
 
-// EncodeError turns a failure into an explicit denial, whether it arose in Check
+// EncodeError turns a failure into an explicit denial, whether it arose in answerCheck
 // or before it. None is the proxied client's fault, so the status is always 503.
 func (*envoyService) EncodeError(err *apierror.Error) any {
 	return newDenialResponse(verdict{statusCode: http.StatusServiceUnavailable, reason: err.Reason}, status.New(codes.Unavailable, err.Error()))

@@ -10,8 +10,6 @@ import (
 	"context"
 	"net/http"
 
-	authpb "github.com/envoyproxy/go-control-plane/envoy/service/auth/v3"
-
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/adapter"
 	"polaris.example/grantd/internal/adapter/mapping"
@@ -51,7 +49,7 @@ type verdict struct {
 // Register adds the forward-auth route and the ext_authz service to api.
 func Register(api *server.Server) {
 	api.HandleHTTP(http.MethodGet, forwardAuthPath, forwardAuthHandler{api}.serveSubrequest)
-	authpb.RegisterAuthorizationServer(api, &envoyService{api: api})
+	registerEnvoyService(api)
 }
 
 // decideRequest returns a verdict for whatever the proxied client can cause, and an

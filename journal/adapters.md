@@ -1,0 +1,82 @@
+# Mapping other systems' requests onto checks
+
+## Problem
+
+An enforcement point sends text that its own users wrote: object IDs, URL paths, Kubernetes names. That text must not select
+another resource. And each protocol has a way to turn "cannot decide", or an old answer, into an allow.
+
+## Names and paths
+
+The options were compared by counterexample, not by measurement.
+
+| Option | Result |
+|---|---|
+| Join with `/` and rely on the check's validation | It refuses `..`, but the ID `public/x` lands inside a grant on `team/public/**`, and the Kubernetes name `web/exec` equals a subresource. |
+| Refuse names with `/` | Safe, but such objects could never be granted. |
+| `url.PathEscape` | Leaves `..` alone, and makes spaces and non-ASCII names unreadable in grants. |
+| **Escape only `%`, `/`, `*`, dot segments and non-text** | Injective, and ordinary names are unchanged. |
+| Normalize URL paths | Needs the application's rules. `/public/..;/private` is below `/public` for one server and is `/private` for another. |
+| **Refuse ambiguous URL paths** | Right for each of those rules. An application with `%2F` in its paths needs its own mapping. |
+
+One fuzz target inverts the escaping, and one compares accepted paths with decoding and `path.Clean`. Short runs (21,000 and
+42,000 inputs) found nothing.
+
+The Host header is not part of the resource. The client chooses it, and a proxy's default virtual host accepts any, so a grant on
+one application would open another. The prefix comes from the proxy's configuration instead.
+
+AuthZEN and Kubernetes bodies are decoded with the JSON v2 library. `encoding/json` matches names without case and keeps the last
+duplicate, so an unknown member `"Action"` would replace `"action"`.
+
+## Kubernetes
+
+- **The cache.** Against kube-apiserver 1.34.3 with `authorizedTTL: 0s`, kubectl still read a config map after the revocation
+  was acknowledged. With `cacheAuthorizedRequests: false`, the first request after each of five revocations was forbidden. The
+  first case stays as a control test, which shows that the second can fail.
+- **No opinion, not `denied: true`.** A denial would end the chain after one call, but it would lock out the whole cluster if an
+  operator put the webhook before RBAC.
+- **Failover.** A kubeconfig has one URL. Instead of requiring a load balancer, the generator writes one authorizer for each
+  replica. With the first replica's witness killed, kubectl succeeded through the second. With both killed it got an internal
+  error. The cost is that a refused request visits every listed replica.
+
+## Envoy
+
+A failed RPC admits the request under `failure_mode_allow`, so the adapter must not produce one. There were three sources:
+
+1. The check's own error. The handler can convert that.
+2. Authentication and admission, which run before the handler. `server.ErrorEncoder` converts those.
+3. Decoding. Wrong guess: that a decoding error returns to the handler, where the second conversion covers it. grpc-go sends
+   the status from inside `RecvMsg`. A test with the byte 0xff in the path got `INTERNAL`, and a proxied client chooses the path.
+   The adapter now receives an empty message and decodes its unknown fields itself.
+
+A search of Debian 12 and conda-forge found no Envoy package, so only the generated client has called the adapter.
+Envoy's generated types add 0.97 MB of symbols to a 53 MB binary and 0.75 ms to its start. A private copy of the few messages would
+save that, but nothing would check it against the real schema.
+
+## AuthZEN
+
+The 22 JSON requests of the certification scenario's Basic Core and Batch Core sections were sent once to a dev cluster with the
+scenario's fixture. All had the expected status and decisions. The official conformance suite was not run.
+
+## OpenAPI
+
+Building the document at run time from the linked descriptors cannot go stale, but those descriptors have no comments. A protoc
+plugin sees them and runs with the other generators. A test compares the served document with the descriptors and the routes.
+
+## Cost
+
+`BenchmarkAdapters` sends one allowed request at a time over loopback; the interfaces take turns. Three runs of 3,000 requests
+each, on 12 cores of an AMD EPYC VM with a load average near 120 from other work. The Envoy row predates the decoding change.
+
+| Interface | p50, µs | p99, ms |
+|---|---|---|
+| `/v1/check` | 362, 350, 295 | 4.1, 4.0, 3.7 |
+| AuthZEN evaluation | 355, 342, 280 | 4.0, 4.0, 3.5 |
+| Kubernetes webhook | 356, 351, 281 | 3.9, 4.1, 3.7 |
+| Forward-auth | 305, 302, 237 | 3.8, 3.8, 3.4 |
+| Unary gRPC `Check` | 340, 329, 263 | 4.1, 3.8, 3.7 |
+| Envoy | 484, 463, 369 | 4.9, 5.2, 4.9 |
+| HTTP middleware | 327, 319, 266 | 3.9, 3.7, 3.8 |
+
+The HTTP adapters are no slower than `/v1/check`, and the tails are the machine's scheduling delay. Envoy is 106 to 144 µs above a
+unary `Check`. That includes the client, which builds a larger message and sends a deadline; the split was not measured.
+Nothing was optimized.
