@@ -1,0 +1,200 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/audit"
+	"polaris.example/grantd/internal/clock"
+	"polaris.example/grantd/internal/kv"
+	"polaris.example/grantd/internal/kv/memorykv"
+	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/wire"
+)
+
+// machineBackend reads from a real state machine, whose writes are released at once. "admin" is its admin.
+type machineBackend struct {
+	NoopBackend
+	t       *testing.T
+	machine *state.Machine
+	// now belongs to the test's goroutine.
+	now clock.Time
+	// watcherReadCount counts the reads that are not those of the feed.
+	watcherReadCount atomic.Int32
+	readFailure      atomic.Pointer[apierror.Error]
+}
+
+func startWatchFixture(t *testing.T) (*fixture, *machineBackend) {
+	store := require(memorykv.NewVolume().Open("state", kv.ProfileState))
+	backend := &machineBackend{t: t, machine: require(state.Open(store, state.Options{})), now: clock.FromTime(time.Now())}
+	require(backend.machine.Apply([]state.Entry{{Index: 1, Data: &wire.LogEntry{ColdStart: &wire.ColdStart{Admins: []string{"admin"}}}}}))
+	backend.applyWrites()
+	return startFixture(t, func(s *Server) { s.backend = backend }), backend
+}
+
+func (b *machineBackend) GetSummary() *state.Summary { return b.machine.GetSummary() }
+
+func (b *machineBackend) Read(_ context.Context, caller *wire.Caller, query func(*state.Reader, clock.Interval) error) error {
+	if caller != feedCaller {
+		b.watcherReadCount.Add(1)
+	}
+	reader := require(b.machine.NewReader())
+	defer reader.Close()
+	summary := reader.GetSummary()
+	if failure := b.readFailure.Load(); failure != nil {
+		return failure
+	} else if failure := summary.Access.AuthenticateByFloor(caller, summary.Floor); failure != nil {
+		return failure
+	}
+	return query(reader, clock.Interval{Earliest: summary.Floor, Latest: summary.Floor})
+}
+
+func (b *machineBackend) applyWrites(writes ...*pb.Write) {
+	entry := &wire.LogEntry{
+		Clock:     &wire.ClockRecord{EarliestUnixNanos: int64(b.now), LatestUnixNanos: int64(b.now), Evidence: []*wire.Evidence{{Observation: &wire.Observation{}}}},
+		Proposals: []*wire.Proposal{{Caller: &wire.Caller{Subject: "admin", NotAfterUnixNanos: math.MaxInt64}, Writes: writes}},
+	}
+	for _, result := range require(b.machine.Apply([]state.Entry{{Index: b.GetSummary().Index + 1, Data: entry}})).Results[0].Writes {
+		if result.Error != nil {
+			b.t.Fatal(result.Error)
+		}
+	}
+}
+
+func newOperationID() string { return require(uuid.NewV7()).String() }
+
+func newSubjectRevocation(subject string) *pb.Write {
+	return &pb.Write{Operation: &pb.Write_RevokeSubject{RevokeSubject: &pb.RevokeSubjectRequest{OperationId: newOperationID(), Subject: subject}}}
+}
+
+// startWatch returns after the first response.
+func startWatch(t *testing.T, c *testClient) pb.AuditService_WatchClient {
+	stream := require(pb.NewAuditServiceClient(c.connection).Watch(t.Context(), &pb.WatchRequest{}))
+	require(stream.Recv())
+	return stream
+}
+
+func receiveSubjects(stream pb.AuditService_WatchClient, count int) (subjects []string) {
+	for len(subjects) < count {
+		for _, event := range require(stream.Recv()).GetEvents() {
+			subjects = append(subjects, event.GetChange().GetSubject())
+		}
+	}
+	return subjects
+}
+
+func TestBlockedWatcherDelaysNobodyAndMissesNothing(t *testing.T) {
+	const roundCount, writeCount = feedPageCount + 8, 200
+	f, backend := startWatchFixture(t)
+	// The first stream is not read, so flow control blocks its sender after a few rounds.
+	blocked, prompt := startWatch(t, f.newClient("admin")), startWatch(t, f.newClient("admin"))
+	var expected []string
+	for range roundCount {
+		var writes []*pb.Write
+		for range writeCount {
+			expected = append(expected, fmt.Sprintf("%0500d", len(expected)))
+			writes = append(writes, newSubjectRevocation(expected[len(expected)-1]))
+		}
+		backend.applyWrites(writes...)
+		receiveSubjects(prompt, writeCount)
+	}
+	if actual := receiveSubjects(blocked, len(expected)); strings.Join(actual, " ") != strings.Join(expected, " ") {
+		t.Errorf("the blocked watcher received %d events, which differ from the %d changes", len(actual), len(expected))
+	}
+}
+
+func TestCurrentWatchersShareTheReadsOfTheFeed(t *testing.T) {
+	f, backend := startWatchFixture(t)
+	connection := f.newClient("admin")
+	var streams []pb.AuditService_WatchClient
+	for range 100 {
+		streams = append(streams, startWatch(t, connection))
+	}
+	runRound := func() {
+		backend.now++
+		backend.applyWrites(newSubjectRevocation("alice"))
+		var receivers sync.WaitGroup
+		for _, stream := range streams {
+			receivers.Go(func() { receiveSubjects(stream, 1) })
+		}
+		receivers.Wait()
+	}
+	runRound()
+	readCount := backend.watcherReadCount.Load()
+	for range 3 {
+		runRound()
+	}
+	if actual := backend.watcherReadCount.Load(); actual != readCount {
+		t.Errorf("watchers read the state %d times after they had caught up", actual-readCount)
+	}
+}
+
+func TestWatchEndsWithoutFurtherEvents(t *testing.T) {
+	newRole := func() *pb.RoleRequest {
+		return &pb.RoleRequest{OperationId: newOperationID(), Subject: "gateway", Role: "checker"}
+	}
+	for name, test := range map[string]struct {
+		end      func(*machineBackend, *pb.WhoAmIResponse)
+		expected string
+	}{
+		"expired credential": {func(b *machineBackend, identity *pb.WhoAmIResponse) {
+			b.now = clock.FromProto(identity.CredentialExpiresAt)
+			b.applyWrites()
+		}, apierror.Unauthenticated},
+		"revoked certificate": {func(b *machineBackend, identity *pb.WhoAmIResponse) {
+			request := &pb.RevokeCertificateRequest{OperationId: newOperationID(), SerialNumber: identity.CertificateSerial}
+			b.applyWrites(&pb.Write{Operation: &pb.Write_RevokeCertificate{RevokeCertificate: request}}, newSubjectRevocation("hidden"))
+		}, apierror.Unauthenticated},
+		"removed role": {func(b *machineBackend, _ *pb.WhoAmIResponse) {
+			b.applyWrites(&pb.Write{Operation: &pb.Write_RemoveRole{RemoveRole: newRole()}}, newSubjectRevocation("hidden"))
+		}, apierror.PermissionDenied},
+		"lost quorum": {func(b *machineBackend, _ *pb.WhoAmIResponse) { b.readFailure.Store(errNoQuorum) }, apierror.NoQuorum},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, backend := startWatchFixture(t)
+			backend.applyWrites(&pb.Write{Operation: &pb.Write_AddRole{AddRole: newRole()}})
+			gateway := f.newClient("gateway")
+			stream := startWatch(t, gateway)
+			test.end(backend, require(pb.NewElevationServiceClient(gateway.connection).WhoAmI(t.Context(), &pb.WhoAmIRequest{})))
+			response, err := stream.Recv()
+			for err == nil && len(response.GetEvents()) == 0 {
+				response, err = stream.Recv()
+			}
+			requireReason(t, err, test.expected)
+		})
+	}
+}
+
+func TestDecisionLogReceivesChecks(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "decisions.jsonl")
+	decisions := require(audit.OpenDecisionLog(path, slog.New(slog.DiscardHandler)))
+	connection := startFixture(t, func(s *Server) { s.decisions = decisions }).newClient("gateway")
+	require(connection.Check(t.Context(), newCheckRequest("allowed/a")))
+	stream := require(connection.CheckStream(t.Context()))
+	if err := stream.Send(&pb.CheckStreamRequest{FirstId: 1, Checks: []*pb.CheckRequest{newCheckRequest("failing/b")}}); err != nil {
+		t.Fatal(err)
+	}
+	require(stream.Recv())
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	decisions.Run(ctx)
+	for _, expected := range []string{`"caller":"gateway","subject":"user:a","action":"read","resource":"allowed/a","reason":"ALLOWED"`, `"failing/b","reason":"NO_QUORUM"`} {
+		if content := string(require(os.ReadFile(path))); !strings.Contains(content, expected) {
+			t.Errorf("the log is %s, expected it to contain %s", content, expected)
+		}
+	}
+}
