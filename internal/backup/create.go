@@ -75,10 +75,13 @@ func WriteOffline(writer io.Writer, configPath string) error {
 	if err != nil {
 		return err
 	}
-	identity := storage.Identity{ClusterID: settings.ClusterID, Node: settings.Node}
-	return useDisk(settings.DataDirectory, identity, true, func(disk *storage.Disk) error {
+	return writeDirectory(writer, settings.DataDirectory, storage.Identity{ClusterID: settings.ClusterID, Node: settings.Node})
+}
+
+func writeDirectory(writer io.Writer, directory string, identity storage.Identity) error {
+	return useDisk(directory, identity, true, func(disk *storage.Disk) error {
 		if lastIndex, _ := disk.LastIndex(); lastIndex == 0 {
-			return fmt.Errorf("data directory %s has no history, or is corrupt", settings.DataDirectory)
+			return fmt.Errorf("data directory %s has no history, or is corrupt", directory)
 		}
 		return writeBackup(writer, identity, true, func(writer io.Writer) error {
 			return errors.Join(disk.WriteImage(writer), disk.WriteLogTail(writer))

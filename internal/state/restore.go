@@ -147,7 +147,7 @@ func (e *execution) endGrantsAfter(floor clock.Time) (endedCount int) {
 		period := g.getValidity()
 		hasEnded := period.expiresAt <= oldFloor || floor < period.notBefore && period.notBefore <= oldFloor
 		switch {
-		case !e.isRetained(g):
+		case period.expiresAt <= oldFloor.Add(-grant.RetryWindow):
 			// Its parent, or the mark that revoked its subject, may already be reclaimed.
 			e.deleteKey(slices.Clone(key))
 		case hasEnded && g.RevokedIndex == 0:
