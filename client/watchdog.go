@@ -147,13 +147,11 @@ func (s *checkStream) inspect(now time.Duration) (hedges []hedge) {
 	isNewStall := s.replica.stalledSince.Swap(int64(stallStart)) == 0 && stallStart != 0
 
 	overdueDelay := s.getOverdueDelay()
-	// What is overdue is revisited less often as it ages.
-	getRevisitTime := func(queuedAt time.Duration) time.Duration { return now + max(overdueDelay, (now-queuedAt)/8) }
 	needsHeartbeat := now >= s.getNextHeartbeatTime()
 	next, oldest := now+heartbeatInterval, now
 	for _, m := range s.messages {
 		if now >= m.inspectAt || isNewStall {
-			m.inspectAt = getRevisitTime(m.queuedAt)
+			m.inspectAt = getRevisitTime(now, m.queuedAt, overdueDelay)
 			hedges = s.inspectMessage(m, now, hedges)
 			needsHeartbeat = needsHeartbeat || s.lastResultAt <= now-overdueDelay
 		}
@@ -163,7 +161,9 @@ func (s *checkStream) inspect(now time.Duration) (hedges []hedge) {
 		s.queueHeartbeat(now)
 	}
 	if s.heartbeatQueuedAt != 0 {
-		next, oldest = min(next, getRevisitTime(s.heartbeatQueuedAt)), min(oldest, s.heartbeatQueuedAt)
+		if oldest = min(oldest, s.heartbeatQueuedAt); stallStart == 0 {
+			next = min(next, max(now, s.heartbeatQueuedAt, s.lastResultAt)+overdueDelay)
+		}
 	} else {
 		next = min(next, s.getNextHeartbeatTime())
 	}
@@ -174,8 +174,24 @@ func (s *checkStream) inspect(now time.Duration) (hedges []hedge) {
 	return hedges
 }
 
-// inspectMessage appends the checks of m that are to be hedged or timed out.
+// getRevisitTime doubles the age at which an overdue check is inspected, apart from the
+// ages at which the hedge policy changes. Go runs timers ahead of network reads, so
+// frequent inspections in a busy process would delay the answers that they wait for.
+func getRevisitTime(now, queuedAt, overdueDelay time.Duration) time.Duration {
+	next := now + max(overdueDelay, now-queuedAt)
+	for _, age := range [...]time.Duration{failedStallDuration + overdueDelay, slowCheckDelay, undialedCost + overdueDelay} {
+		if queuedAt+age > now {
+			next = min(next, queuedAt+age)
+		}
+	}
+	return next
+}
+
+// inspectMessage appends the checks of m that are to be hedged or timed out. Once
+// all are hedged, it postpones the next inspection to their deadline.
 func (s *checkStream) inspectMessage(m *message, now time.Duration, hedges []hedge) []hedge {
+	revisitTime := m.inspectAt
+	m.inspectAt = now + heartbeatInterval
 	for i := range m.checks {
 		check := &m.checks[i]
 		if check.callback == nil || check.shareAttempts(s.replica).isFinished.Load() {
@@ -190,6 +206,8 @@ func (s *checkStream) inspectMessage(m *message, now time.Duration, hedges []hed
 			if target := s.replica.client.reserveHedge(check, s.replica, now, now-m.queuedAt); target != nil {
 				hedges = append(hedges, hedge{check: *check, target: target})
 				check.isHedged = true
+			} else {
+				m.inspectAt = min(m.inspectAt, revisitTime)
 			}
 		}
 	}

@@ -74,6 +74,7 @@ func (r CoreRange) PinProcess() error {
 			}
 		}
 	}
-	runtime.GOMAXPROCS(r.Count)
+	// Go polls the network only when a processor is idle, so a busy process needs spare ones.
+	runtime.GOMAXPROCS(2 * r.Count)
 	return nil
 }
