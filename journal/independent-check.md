@@ -20,7 +20,8 @@ the list of promises that is now `docs/guarantees.md`.
 The first complete run had 124 scenarios, and judged 578,971 checks and 224,226 writes with the history checker and
 251,030 operations with Porcupine. It found no violation and no failure to recover. It took under 5.5 minutes on 12 cores
 that other jobs also used. The quick subset took 32 s on two such cores. Nine scenarios also passed under the race
-detector at a load average of about 100.
+detector at a load average of about 100. Two later runs of the final 125 scenarios on newer code, with seeds 1 to 6
+and 7 to 12, also passed, in 5 min 51 s and 6 min 9 s on the same cores.
 
 A suite that passes at once proves little, so eight wrong versions were built with `go test -overlay`:
 
