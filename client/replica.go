@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -15,8 +16,10 @@ import (
 )
 
 const (
-	minReconnectDelay = 50 * time.Millisecond
-	maxReconnectDelay = time.Second
+	// The delays are long and widely spread, because all clients of a replica lose
+	// it at once, and their handshakes compete with the checks that failed over.
+	minReconnectDelay = 200 * time.Millisecond
+	maxReconnectDelay = 2 * time.Second
 	// connectionTimeout bounds a handshake, and the wait for a TCP or HTTP/2 acknowledgement.
 	connectionTimeout = 5 * time.Second
 	// keepaliveInterval is the lowest that grpc-go accepts. Heartbeats are more
@@ -58,7 +61,7 @@ func newDialOptions(config Config) []grpc.DialOption {
 		grpc.WithStaticConnWindowSize(flowControlWindow),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: connectionTimeout}),
 		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: minReconnectDelay, Multiplier: 1.6, Jitter: 0.3, MaxDelay: maxReconnectDelay},
+			Backoff:           backoff.Config{BaseDelay: minReconnectDelay, Multiplier: 1.6, Jitter: 0.7, MaxDelay: maxReconnectDelay},
 			MinConnectTimeout: connectionTimeout,
 		}),
 		grpc.WithIdleTimeout(0),
@@ -126,10 +129,10 @@ func (r *replica) runStreams() {
 }
 
 // setRefusal records whether the replica can decide checks, and replaces it as a
-// standby when it stops doing so.
+// standby soon after it stops doing so.
 func (r *replica) setRefusal(refusal *Error) {
 	if previous := r.refusal.Swap(refusal); previous == nil && refusal != nil {
-		r.client.router.connect()
+		time.AfterFunc(rand.N(maxReconnectDelay), r.client.router.connect)
 	}
 }
 

@@ -28,6 +28,7 @@ type consensus struct {
 	// leaderHeardAt is when the last Raft message from the leader arrived.
 	leaderHeardAt ticks
 	term          uint64
+	campaign      plannedCampaign
 	appends       appendQueue
 	applies       applyQueue
 }

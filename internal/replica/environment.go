@@ -36,7 +36,6 @@ const (
 
 	roundInterval      = 50 / millisecondsPerTick
 	heartbeatInterval  = 50 / millisecondsPerTick
-	electionTimeout    = 400 / millisecondsPerTick
 	recoveryInterval   = 100 / millisecondsPerTick
 	compactionInterval = 1000 / millisecondsPerTick
 )

@@ -44,7 +44,7 @@ func (n *Node) getRecoveryInput() recovery.Local {
 		leaderID, _ := n.tenure.getLeader()
 		local.RaftID, local.Leader = n.tenure.raftID, n.tenure.isLeader()
 		// A learner never campaigns, so Raft remembers its leader forever.
-		local.HasLeader = leaderID != 0 && (local.Leader || n.tick-n.tenure.consensus.leaderHeardAt <= electionTimeout)
+		local.HasLeader = leaderID != 0 && (local.Leader || n.tick-n.tenure.consensus.leaderHeardAt <= leaderTimeout)
 	}
 	return local
 }

@@ -131,6 +131,7 @@ func (t *tenure) advanceTimers() {
 	if t.consensus != nil {
 		t.consensus.raft.Tick()
 	}
+	t.advanceElection()
 	t.tickLeases()
 	t.catchUpWithoutLeader()
 	if t.isLeader() {
