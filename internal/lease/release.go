@@ -6,6 +6,8 @@ import "polaris.example/grantd/internal/membership"
 type Release struct {
 	clearedIndexes membership.Values
 	releasedIndex  uint64
+	// reportedIndex is the highest index that another replica knew to be released.
+	reportedIndex uint64
 }
 
 // ObserveCleared records that the voter with raftID has cleared index.
@@ -16,10 +18,14 @@ func (r *Release) ObserveCleared(raftID, index uint64) {
 	r.clearedIndexes[raftID] = max(r.clearedIndexes[raftID], index)
 }
 
+// ObserveReleased records that AdvanceReleased has returned index at another replica.
+func (r *Release) ObserveReleased(index uint64) { r.reportedIndex = max(r.reportedIndex, index) }
+
 // AdvanceReleased returns the highest index known to be released. quorum is the
 // membership as of appliedIndex; it says nothing about later entries, so the
 // result is at most appliedIndex.
 func (r *Release) AdvanceReleased(quorum membership.Quorum, appliedIndex uint64) uint64 {
+	r.releasedIndex = max(r.releasedIndex, min(r.reportedIndex, appliedIndex))
 	r.releasedIndex = max(r.releasedIndex, min(quorum.GetMajorityValue(r.clearedIndexes), appliedIndex))
 	return r.releasedIndex
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"polaris.example/grantd/internal/frame"
@@ -18,6 +19,8 @@ type connection struct {
 	// Set by the handshake.
 	node string
 	key  []byte
+	// wroteMessage makes the next heartbeat unnecessary.
+	wroteMessage atomic.Bool
 	// served is closed when an inbound connection's handler has returned.
 	served chan struct{}
 }
@@ -53,7 +56,12 @@ func (c *connection) explainError(err error) error {
 
 // writeHeartbeats writes empty frames for as long as the connection lasts.
 func (c *connection) writeHeartbeats() {
-	sendHeartbeats(c.ctx, func() error { return frame.Write(c, nil) })
+	sendHeartbeats(c.ctx, func() error {
+		if c.wroteMessage.Swap(false) {
+			return nil
+		}
+		return frame.Write(c, nil)
+	})
 }
 
 // sendHeartbeats calls send every heartbeatInterval until it fails or ctx ends.

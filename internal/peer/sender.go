@@ -132,6 +132,7 @@ func (t *Transport) writeQueue(c *connection, q *queue) (err error) {
 			if _, err := c.Write(buffer); err != nil {
 				return err
 			}
+			c.wroteMessage.Store(true)
 			clear(batch)
 			buffer = releaseLargeBuffer(buffer)
 			continue

@@ -24,6 +24,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -94,6 +95,9 @@ type remote struct {
 	address string
 	keys    [][]byte
 
+	// connectsVoters is false if this node or the remote one is a check replica.
+	connectsVoters atomic.Bool
+
 	control, replication *queue
 	dialLog, acceptLog   rate.Sometimes
 }
@@ -132,6 +136,7 @@ func (t *Transport) SetNodes(nodes []*pb.Node) {
 	if t.closed {
 		return
 	}
+	isCheckReplica := slices.ContainsFunc(nodes, func(node *pb.Node) bool { return node.Name == t.options.Node && !node.Voter })
 	remotes := make(map[string]*remote, len(nodes))
 	for _, node := range nodes {
 		r := cmp.Or(remotes[node.Name], t.remotes[node.Name])
@@ -139,6 +144,7 @@ func (t *Transport) SetNodes(nodes []*pb.Node) {
 			r = t.startRemote(node.Name)
 		}
 		r.address, r.keys = cmp.Or(t.options.AddressOverrides[node.Name], node.PeerAddress), node.PeerKeys
+		r.connectsVoters.Store(node.Voter && !isCheckReplica)
 		remotes[node.Name] = r
 	}
 	for name, r := range t.remotes {
@@ -185,13 +191,16 @@ func (t *Transport) Send(to string, envelope *wire.Envelope) {
 	}
 	selected, other := r.control, r.replication
 	switch envelope.Body.(type) {
-	case *wire.Envelope_Raft, *wire.Envelope_Proposal:
+	case *wire.Envelope_Raft, *wire.Envelope_Proposal, *wire.Envelope_RelayRequest, *wire.Envelope_RelayedAppend:
 		selected, other = other, selected
 	}
 	now := time.Now()
 	// Followers exchange only lease messages. Their replication channel stays
 	// connected too, so that an election does not begin with a handshake.
-	other.markUsed(now)
+	// A check replica takes no part in one.
+	if r.connectsVoters.Load() {
+		other.markUsed(now)
+	}
 	if size := envelope.SizeVT(); !selected.push(message{envelope, size, now}) {
 		r.dialLog.Do(func() {
 			t.options.Logger.Warn("dropping peer messages: send queue is full", "peer", to, "message_size", size, "limit", selected.maxSize)

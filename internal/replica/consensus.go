@@ -31,6 +31,10 @@ type consensus struct {
 	campaign      plannedCampaign
 	appends       appendQueue
 	applies       applyQueue
+	// relayed is empty outside processReady.
+	relayed []relayedAppend
+	// acknowledgement is a check replica's newest unsent one, or nil.
+	acknowledgement *raftpb.Message
 }
 
 // raftStorage presents the disk to Raft.
@@ -115,19 +119,26 @@ func (t *tenure) sendRaftMessage(message *raftpb.Message) {
 		return
 	}
 	node := t.findNodeName(message.GetTo())
-	if node == "" {
+	if node == "" || t.queueForRelay(node, message) || t.deferAcknowledgement(message) {
 		return
 	}
-	encoded, err := proto.Marshal(message)
-	if err != nil {
-		t.environment.Halt(fmt.Errorf("encode Raft message %s: %w", message.GetType(), err))
-		return
-	}
-	t.sendTo(node, message.GetTo(), &wire.Envelope{Body: &wire.Envelope_Raft{Raft: encoded}})
+	t.sendRaftEnvelope(node, message)
 	if message.GetType() == raftpb.MsgSnap {
 		// Raft resumes probing, and repeats the message until the follower has caught up.
 		t.consensus.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
 	}
+}
+
+func (t *tenure) sendRaftEnvelope(node string, message *raftpb.Message) {
+	t.sendTo(node, message.GetTo(), &wire.Envelope{Body: &wire.Envelope_Raft{Raft: t.encodeRaftMessage(message)}})
+}
+
+func (t *tenure) encodeRaftMessage(message *raftpb.Message) []byte {
+	encoded, err := proto.Marshal(message)
+	if err != nil {
+		t.environment.Halt(fmt.Errorf("encode Raft message %s: %w", message.GetType(), err))
+	}
+	return encoded
 }
 
 // processReady carries out Raft's output until it has none.
@@ -156,5 +167,6 @@ func (t *tenure) processReady() {
 		}
 		t.startAppend()
 	}
+	t.sendRelayedAppends()
 	t.startApply()
 }

@@ -34,6 +34,7 @@ func (n *Node) isReachable(peer *peerState) bool {
 
 func (p *peerState) observeRequest(now ticks, request *wire.LeaseRequest) {
 	p.clockValidAt, p.leaderCost = 0, time.Duration(request.LeaderCostNanos)
+	p.relayRaftID = request.RelayRaftId
 	if request.ClockValid {
 		p.clockValidAt = now
 	}

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"polaris.example/grantd/internal/apierror"
 	"polaris.example/grantd/internal/lease"
 	"polaris.example/grantd/internal/membership"
@@ -17,8 +19,12 @@ type leasingState struct {
 	// confirmedRound last rose at confirmedAt; 0 if it never did.
 	confirmedRound uint64
 	confirmedAt    ticks
-	// The indexes in the latest progress message to voters, and to the other members.
-	reportedApplied, reportedCleared, reportedClearedToLearners uint64
+	// The indexes in the latest progress message to voters, and to check replicas.
+	reportedApplied, reportedCleared, reportedReleased uint64
+	// forwarded holds the progress that the next message to voters passes on, one element per node.
+	forwarded []*wire.ForwardedProgress
+	// reportedAt is the lease clock at a check replica's latest progress message.
+	reportedAt time.Duration
 }
 
 func (t *tenure) hasQuorum() bool {
@@ -31,13 +37,9 @@ func (t *tenure) tickLeases() {
 	}
 	if t.tick%roundInterval == 0 {
 		t.sendRound()
+		t.sendDeferredAcknowledgement()
 	}
-	// Only writes that arrive at a check replica wait for this, and the number
-	// of check replicas must not multiply a voter's messages per entry.
-	if t.leasing.clearedIndex > t.leasing.reportedClearedToLearners {
-		t.leasing.reportedClearedToLearners = t.leasing.clearedIndex
-		t.broadcastProgress(false)
-	}
+	t.reportToCheckReplicas()
 }
 
 var errTimebasesDead = apierror.New(apierror.ClockEvidenceStale, "the host clock and the witness counter have both stopped")
@@ -75,6 +77,7 @@ func (t *tenure) sendRound() {
 		Progress:        t.getProgress(),
 		ClockValid:      clockValid,
 		LeaderCostNanos: int64(t.getLeaderCost()),
+		RelayRaftId:     t.selectRelay(),
 	}}
 	for _, member := range t.membership.Members {
 		if member.Role != wire.Member_LEARNER {
@@ -147,6 +150,7 @@ func (t *tenure) handleProgress(from sender, progress *wire.Progress) {
 	if progress.GetClearedIndex() > 0 {
 		t.release.ObserveCleared(from.raftID, progress.GetClearedIndex())
 	}
+	t.handleRelayedProgress(from, progress)
 }
 
 // advanceRelease recomputes the indexes and the round that follow from the cores' inputs.
@@ -166,18 +170,27 @@ func (t *tenure) advanceRelease() {
 
 // reportProgress tells the voters of a changed index, and reports whether there was one.
 func (t *tenure) reportProgress() bool {
-	if t.summary.Index == t.leasing.reportedApplied && t.leasing.clearedIndex == t.leasing.reportedCleared {
+	if t.summary.Index == t.leasing.reportedApplied && t.leasing.clearedIndex == t.leasing.reportedCleared && len(t.leasing.forwarded) == 0 {
 		return false
 	}
+	if t.deferProgress() {
+		// The cooldown starts, and its end brings the next attempt.
+		return true
+	}
 	t.leasing.reportedApplied, t.leasing.reportedCleared = t.summary.Index, t.leasing.clearedIndex
-	t.broadcastProgress(true)
+	progress, relayRaftID := t.getProgress(), t.selectRelay()
+	progress.ForwardingRequested = relayRaftID != 0
+	progress.Forwarded, t.leasing.forwarded = t.leasing.forwarded, nil
+	t.sendProgress(progress, func(member *wire.Member) bool {
+		return member.Role != wire.Member_LEARNER && (relayRaftID == 0 || member.RaftId == relayRaftID)
+	})
 	return true
 }
 
-func (t *tenure) broadcastProgress(toVoters bool) {
-	body := &wire.Envelope_Progress{Progress: t.getProgress()}
+func (t *tenure) sendProgress(progress *wire.Progress, isRecipient func(*wire.Member) bool) {
+	body := &wire.Envelope_Progress{Progress: progress}
 	for _, member := range t.membership.Members {
-		if member.RaftId != t.raftID && (member.Role != wire.Member_LEARNER) == toVoters {
+		if member.RaftId != t.raftID && isRecipient(member) {
 			t.sendTo(member.Node, member.RaftId, &wire.Envelope{Body: body})
 		}
 	}

@@ -109,6 +109,8 @@ type peerState struct {
 	repliedAt  ticks
 	roundTrip  time.Duration
 	leaderCost time.Duration
+	// relayRaftID is the voter through which the node asks for appends, or 0.
+	relayRaftID uint64
 }
 
 // NewNode returns a Node that has begun to verify its disk.

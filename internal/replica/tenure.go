@@ -106,6 +106,10 @@ func (t *tenure) receive(from string, envelope *wire.Envelope) {
 	switch body := envelope.Body.(type) {
 	case *wire.Envelope_Raft:
 		t.handleRaftMessage(sender, body.Raft)
+	case *wire.Envelope_RelayRequest:
+		t.handleRelayRequest(body.RelayRequest)
+	case *wire.Envelope_RelayedAppend:
+		t.handleRelayedAppend(sender, body.RelayedAppend)
 	case *wire.Envelope_LeaseRequest:
 		t.handleLeaseRequest(sender, body.LeaseRequest)
 	case *wire.Envelope_LeaseReply:

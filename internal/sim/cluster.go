@@ -38,7 +38,7 @@ const (
 	startTime = clock.Time(1_893_456_000 * time.Second)
 )
 
-var nodeNames = []string{"a1", "a2", "b1", "b2", "c1", "a3", "c2"}
+var nodeNames = []string{"a1", "a2", "b1", "b2", "c1", "a3", "c2", "a4", "a5"}
 
 // Options selects the cluster of a run.
 type Options struct {

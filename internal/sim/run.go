@@ -30,7 +30,7 @@ func Run(seed uint64, trace io.Writer) (Counts, error) {
 		Seed:              seed,
 		MayFreeze:         shape.IntN(3) == 0,
 		DisableLeases:     shape.IntN(20) == 0,
-		CheckReplicaCount: max(0, shape.IntN(6)-3),
+		CheckReplicaCount: max(0, shape.IntN(7)-3),
 		RetainLog:         shape.IntN(4) == 0,
 		Trace:             trace,
 	})

@@ -98,6 +98,8 @@ type Envelope struct {
 	//	*Envelope_ProposalRefusal
 	//	*Envelope_RecoveryProbe
 	//	*Envelope_RecoveryStatus
+	//	*Envelope_RelayRequest
+	//	*Envelope_RelayedAppend
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -242,6 +244,24 @@ func (x *Envelope) GetRecoveryStatus() *RecoveryStatus {
 	return nil
 }
 
+func (x *Envelope) GetRelayRequest() *RelayRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_RelayRequest); ok {
+			return x.RelayRequest
+		}
+	}
+	return nil
+}
+
+func (x *Envelope) GetRelayedAppend() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_RelayedAppend); ok {
+			return x.RelayedAppend
+		}
+	}
+	return nil
+}
+
 type isEnvelope_Body interface {
 	isEnvelope_Body()
 }
@@ -283,6 +303,15 @@ type Envelope_RecoveryStatus struct {
 	RecoveryStatus *RecoveryStatus `protobuf:"bytes,12,opt,name=recovery_status,json=recoveryStatus,proto3,oneof"`
 }
 
+type Envelope_RelayRequest struct {
+	RelayRequest *RelayRequest `protobuf:"bytes,13,opt,name=relay_request,json=relayRequest,proto3,oneof"`
+}
+
+type Envelope_RelayedAppend struct {
+	// The append of a RelayRequest, from the relay to one check replica.
+	RelayedAppend []byte `protobuf:"bytes,14,opt,name=relayed_append,json=relayedAppend,proto3,oneof"`
+}
+
 func (*Envelope_Raft) isEnvelope_Body() {}
 
 func (*Envelope_LeaseRequest) isEnvelope_Body() {}
@@ -301,17 +330,81 @@ func (*Envelope_RecoveryProbe) isEnvelope_Body() {}
 
 func (*Envelope_RecoveryStatus) isEnvelope_Body() {}
 
+func (*Envelope_RelayRequest) isEnvelope_Body() {}
+
+func (*Envelope_RelayedAppend) isEnvelope_Body() {}
+
+// RelayRequest asks a voter to forward the leader's append to check replicas in its site.
+type RelayRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded raftpb.Message. Each recipient replaces the addressee.
+	Append        []byte   `protobuf:"bytes,1,opt,name=append,proto3" json:"append,omitempty"`
+	RaftIds       []uint64 `protobuf:"fixed64,2,rep,packed,name=raft_ids,json=raftIds,proto3" json:"raft_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayRequest) Reset() {
+	*x = RelayRequest{}
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayRequest) ProtoMessage() {}
+
+func (x *RelayRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
+func (*RelayRequest) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RelayRequest) GetAppend() []byte {
+	if x != nil {
+		return x.Append
+	}
+	return nil
+}
+
+func (x *RelayRequest) GetRaftIds() []uint64 {
+	if x != nil {
+		return x.RaftIds
+	}
+	return nil
+}
+
 type Progress struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AppliedIndex  uint64                 `protobuf:"varint,1,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	ClearedIndex  uint64                 `protobuf:"varint,2,opt,name=cleared_index,json=clearedIndex,proto3" json:"cleared_index,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	AppliedIndex uint64                 `protobuf:"varint,1,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	ClearedIndex uint64                 `protobuf:"varint,2,opt,name=cleared_index,json=clearedIndex,proto3" json:"cleared_index,omitempty"`
+	// From a voter to a check replica.
+	ReleasedIndex uint64 `protobuf:"varint,3,opt,name=released_index,json=releasedIndex,proto3" json:"released_index,omitempty"`
+	// From a check replica to its relay: pass applied_index on to the other voters.
+	ForwardingRequested bool `protobuf:"varint,4,opt,name=forwarding_requested,json=forwardingRequested,proto3" json:"forwarding_requested,omitempty"`
+	// From a relay to the other voters.
+	Forwarded     []*ForwardedProgress `protobuf:"bytes,5,rep,name=forwarded,proto3" json:"forwarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[1]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -323,7 +416,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[1]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -336,7 +429,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{1}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Progress) GetAppliedIndex() uint64 {
@@ -353,6 +446,88 @@ func (x *Progress) GetClearedIndex() uint64 {
 	return 0
 }
 
+func (x *Progress) GetReleasedIndex() uint64 {
+	if x != nil {
+		return x.ReleasedIndex
+	}
+	return 0
+}
+
+func (x *Progress) GetForwardingRequested() bool {
+	if x != nil {
+		return x.ForwardingRequested
+	}
+	return false
+}
+
+func (x *Progress) GetForwarded() []*ForwardedProgress {
+	if x != nil {
+		return x.Forwarded
+	}
+	return nil
+}
+
+// ForwardedProgress is the applied index of one incarnation of a check replica.
+type ForwardedProgress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	AppliedIndex  uint64                 `protobuf:"varint,3,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForwardedProgress) Reset() {
+	*x = ForwardedProgress{}
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardedProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardedProgress) ProtoMessage() {}
+
+func (x *ForwardedProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardedProgress.ProtoReflect.Descriptor instead.
+func (*ForwardedProgress) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ForwardedProgress) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *ForwardedProgress) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *ForwardedProgress) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
 type LeaseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Round uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
@@ -363,13 +538,15 @@ type LeaseRequest struct {
 	ClockValid bool `protobuf:"varint,4,opt,name=clock_valid,json=clockValid,proto3" json:"clock_valid,omitempty"`
 	// The holder's estimate of the time to replicate a write if it were the leader, plus penalties.
 	LeaderCostNanos int64 `protobuf:"varint,5,opt,name=leader_cost_nanos,json=leaderCostNanos,proto3" json:"leader_cost_nanos,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The voter through which a check replica asks for the leader's appends; 0 for none.
+	RelayRaftId   uint64 `protobuf:"fixed64,6,opt,name=relay_raft_id,json=relayRaftId,proto3" json:"relay_raft_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[2]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +558,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[2]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +571,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{2}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LeaseRequest) GetRound() uint64 {
@@ -432,6 +609,13 @@ func (x *LeaseRequest) GetLeaderCostNanos() int64 {
 	return 0
 }
 
+func (x *LeaseRequest) GetRelayRaftId() uint64 {
+	if x != nil {
+		return x.RelayRaftId
+	}
+	return 0
+}
+
 type LeaseReply struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	HolderIncarnation uint64                 `protobuf:"fixed64,1,opt,name=holder_incarnation,json=holderIncarnation,proto3" json:"holder_incarnation,omitempty"`
@@ -446,7 +630,7 @@ type LeaseReply struct {
 
 func (x *LeaseReply) Reset() {
 	*x = LeaseReply{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[3]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +642,7 @@ func (x *LeaseReply) String() string {
 func (*LeaseReply) ProtoMessage() {}
 
 func (x *LeaseReply) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[3]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +655,7 @@ func (x *LeaseReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReply.ProtoReflect.Descriptor instead.
 func (*LeaseReply) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{3}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LeaseReply) GetHolderIncarnation() uint64 {
@@ -526,7 +710,7 @@ type LeaseReturn struct {
 
 func (x *LeaseReturn) Reset() {
 	*x = LeaseReturn{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[4]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +722,7 @@ func (x *LeaseReturn) String() string {
 func (*LeaseReturn) ProtoMessage() {}
 
 func (x *LeaseReturn) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[4]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +735,7 @@ func (x *LeaseReturn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReturn.ProtoReflect.Descriptor instead.
 func (*LeaseReturn) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LeaseReturn) GetRound() uint64 {
@@ -572,7 +756,7 @@ type ProposalRefusal struct {
 
 func (x *ProposalRefusal) Reset() {
 	*x = ProposalRefusal{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[5]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +768,7 @@ func (x *ProposalRefusal) String() string {
 func (*ProposalRefusal) ProtoMessage() {}
 
 func (x *ProposalRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[5]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +781,7 @@ func (x *ProposalRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposalRefusal.ProtoReflect.Descriptor instead.
 func (*ProposalRefusal) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ProposalRefusal) GetOriginIncarnation() uint64 {
@@ -629,7 +813,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[6]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +825,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[6]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +838,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Offer) GetNode() string {
@@ -719,7 +903,7 @@ type RecoveryProbe struct {
 
 func (x *RecoveryProbe) Reset() {
 	*x = RecoveryProbe{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[7]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +915,7 @@ func (x *RecoveryProbe) String() string {
 func (*RecoveryProbe) ProtoMessage() {}
 
 func (x *RecoveryProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[7]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +928,7 @@ func (x *RecoveryProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryProbe.ProtoReflect.Descriptor instead.
 func (*RecoveryProbe) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecoveryProbe) GetSequence() uint64 {
@@ -818,7 +1002,7 @@ type RecoveryStatus struct {
 
 func (x *RecoveryStatus) Reset() {
 	*x = RecoveryStatus{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[8]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +1014,7 @@ func (x *RecoveryStatus) String() string {
 func (*RecoveryStatus) ProtoMessage() {}
 
 func (x *RecoveryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[8]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +1027,7 @@ func (x *RecoveryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStatus.ProtoReflect.Descriptor instead.
 func (*RecoveryStatus) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecoveryStatus) GetProberIncarnation() uint64 {
@@ -967,7 +1151,7 @@ type TransferRequest struct {
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[9]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1163,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[9]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1176,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TransferRequest) GetAppliedIndex() uint64 {
@@ -1027,7 +1211,7 @@ var File_grantd_wire_v1_peer_proto protoreflect.FileDescriptor
 
 const file_grantd_wire_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19grantd/wire/v1/peer.proto\x12\x0egrantd.wire.v1\x1a\x17grantd/v1/cluster.proto\x1a\x1agrantd/wire/v1/clock.proto\x1a\x18grantd/wire/v1/log.proto\"\xaa\x05\n" +
+	"\x19grantd/wire/v1/peer.proto\x12\x0egrantd.wire.v1\x1a\x17grantd/v1/cluster.proto\x1a\x1agrantd/wire/v1/clock.proto\x1a\x18grantd/wire/v1/log.proto\"\x98\x06\n" +
 	"\bEnvelope\x12 \n" +
 	"\ffrom_raft_id\x18\x01 \x01(\x06R\n" +
 	"fromRaftId\x12)\n" +
@@ -1044,18 +1228,31 @@ const file_grantd_wire_v1_peer_proto_rawDesc = "" +
 	"\x10proposal_refusal\x18\n" +
 	" \x01(\v2\x1f.grantd.wire.v1.ProposalRefusalH\x00R\x0fproposalRefusal\x12F\n" +
 	"\x0erecovery_probe\x18\v \x01(\v2\x1d.grantd.wire.v1.RecoveryProbeH\x00R\rrecoveryProbe\x12I\n" +
-	"\x0frecovery_status\x18\f \x01(\v2\x1e.grantd.wire.v1.RecoveryStatusH\x00R\x0erecoveryStatusB\x06\n" +
-	"\x04body\"T\n" +
+	"\x0frecovery_status\x18\f \x01(\v2\x1e.grantd.wire.v1.RecoveryStatusH\x00R\x0erecoveryStatus\x12C\n" +
+	"\rrelay_request\x18\r \x01(\v2\x1c.grantd.wire.v1.RelayRequestH\x00R\frelayRequest\x12'\n" +
+	"\x0erelayed_append\x18\x0e \x01(\fH\x00R\rrelayedAppendB\x06\n" +
+	"\x04body\"A\n" +
+	"\fRelayRequest\x12\x16\n" +
+	"\x06append\x18\x01 \x01(\fR\x06append\x12\x19\n" +
+	"\braft_ids\x18\x02 \x03(\x06R\araftIds\"\xef\x01\n" +
 	"\bProgress\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12#\n" +
-	"\rcleared_index\x18\x02 \x01(\x04R\fclearedIndex\"\xd0\x01\n" +
+	"\rcleared_index\x18\x02 \x01(\x04R\fclearedIndex\x12%\n" +
+	"\x0ereleased_index\x18\x03 \x01(\x04R\rreleasedIndex\x121\n" +
+	"\x14forwarding_requested\x18\x04 \x01(\bR\x13forwardingRequested\x12?\n" +
+	"\tforwarded\x18\x05 \x03(\v2!.grantd.wire.v1.ForwardedProgressR\tforwarded\"n\n" +
+	"\x11ForwardedProgress\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12#\n" +
+	"\rapplied_index\x18\x03 \x01(\x04R\fappliedIndex\"\xf4\x01\n" +
 	"\fLeaseRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12'\n" +
 	"\x0flease_requested\x18\x02 \x01(\bR\x0eleaseRequested\x124\n" +
 	"\bprogress\x18\x03 \x01(\v2\x18.grantd.wire.v1.ProgressR\bprogress\x12\x1f\n" +
 	"\vclock_valid\x18\x04 \x01(\bR\n" +
 	"clockValid\x12*\n" +
-	"\x11leader_cost_nanos\x18\x05 \x01(\x03R\x0fleaderCostNanos\"\xfc\x01\n" +
+	"\x11leader_cost_nanos\x18\x05 \x01(\x03R\x0fleaderCostNanos\x12\"\n" +
+	"\rrelay_raft_id\x18\x06 \x01(\x06R\vrelayRaftId\"\xfc\x01\n" +
 	"\n" +
 	"LeaseReply\x12-\n" +
 	"\x12holder_incarnation\x18\x01 \x01(\x06R\x11holderIncarnation\x12\x14\n" +
@@ -1132,47 +1329,51 @@ func file_grantd_wire_v1_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_grantd_wire_v1_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_grantd_wire_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_grantd_wire_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_grantd_wire_v1_peer_proto_goTypes = []any{
-	(DiskCondition)(0),      // 0: grantd.wire.v1.DiskCondition
-	(*Envelope)(nil),        // 1: grantd.wire.v1.Envelope
-	(*Progress)(nil),        // 2: grantd.wire.v1.Progress
-	(*LeaseRequest)(nil),    // 3: grantd.wire.v1.LeaseRequest
-	(*LeaseReply)(nil),      // 4: grantd.wire.v1.LeaseReply
-	(*LeaseReturn)(nil),     // 5: grantd.wire.v1.LeaseReturn
-	(*ProposalRefusal)(nil), // 6: grantd.wire.v1.ProposalRefusal
-	(*Offer)(nil),           // 7: grantd.wire.v1.Offer
-	(*RecoveryProbe)(nil),   // 8: grantd.wire.v1.RecoveryProbe
-	(*RecoveryStatus)(nil),  // 9: grantd.wire.v1.RecoveryStatus
-	(*TransferRequest)(nil), // 10: grantd.wire.v1.TransferRequest
-	(*Proposal)(nil),        // 11: grantd.wire.v1.Proposal
-	(*Evidence)(nil),        // 12: grantd.wire.v1.Evidence
-	(*Membership)(nil),      // 13: grantd.wire.v1.Membership
-	(*grantdv1.Node)(nil),   // 14: grantd.v1.Node
+	(DiskCondition)(0),        // 0: grantd.wire.v1.DiskCondition
+	(*Envelope)(nil),          // 1: grantd.wire.v1.Envelope
+	(*RelayRequest)(nil),      // 2: grantd.wire.v1.RelayRequest
+	(*Progress)(nil),          // 3: grantd.wire.v1.Progress
+	(*ForwardedProgress)(nil), // 4: grantd.wire.v1.ForwardedProgress
+	(*LeaseRequest)(nil),      // 5: grantd.wire.v1.LeaseRequest
+	(*LeaseReply)(nil),        // 6: grantd.wire.v1.LeaseReply
+	(*LeaseReturn)(nil),       // 7: grantd.wire.v1.LeaseReturn
+	(*ProposalRefusal)(nil),   // 8: grantd.wire.v1.ProposalRefusal
+	(*Offer)(nil),             // 9: grantd.wire.v1.Offer
+	(*RecoveryProbe)(nil),     // 10: grantd.wire.v1.RecoveryProbe
+	(*RecoveryStatus)(nil),    // 11: grantd.wire.v1.RecoveryStatus
+	(*TransferRequest)(nil),   // 12: grantd.wire.v1.TransferRequest
+	(*Proposal)(nil),          // 13: grantd.wire.v1.Proposal
+	(*Evidence)(nil),          // 14: grantd.wire.v1.Evidence
+	(*Membership)(nil),        // 15: grantd.wire.v1.Membership
+	(*grantdv1.Node)(nil),     // 16: grantd.v1.Node
 }
 var file_grantd_wire_v1_peer_proto_depIdxs = []int32{
-	3,  // 0: grantd.wire.v1.Envelope.lease_request:type_name -> grantd.wire.v1.LeaseRequest
-	4,  // 1: grantd.wire.v1.Envelope.lease_reply:type_name -> grantd.wire.v1.LeaseReply
-	5,  // 2: grantd.wire.v1.Envelope.lease_return:type_name -> grantd.wire.v1.LeaseReturn
-	2,  // 3: grantd.wire.v1.Envelope.progress:type_name -> grantd.wire.v1.Progress
-	11, // 4: grantd.wire.v1.Envelope.proposal:type_name -> grantd.wire.v1.Proposal
-	6,  // 5: grantd.wire.v1.Envelope.proposal_refusal:type_name -> grantd.wire.v1.ProposalRefusal
-	8,  // 6: grantd.wire.v1.Envelope.recovery_probe:type_name -> grantd.wire.v1.RecoveryProbe
-	9,  // 7: grantd.wire.v1.Envelope.recovery_status:type_name -> grantd.wire.v1.RecoveryStatus
-	2,  // 8: grantd.wire.v1.LeaseRequest.progress:type_name -> grantd.wire.v1.Progress
-	2,  // 9: grantd.wire.v1.LeaseReply.progress:type_name -> grantd.wire.v1.Progress
-	12, // 10: grantd.wire.v1.LeaseReply.evidence:type_name -> grantd.wire.v1.Evidence
-	0,  // 11: grantd.wire.v1.Offer.condition:type_name -> grantd.wire.v1.DiskCondition
-	7,  // 12: grantd.wire.v1.RecoveryProbe.offers:type_name -> grantd.wire.v1.Offer
-	13, // 13: grantd.wire.v1.RecoveryStatus.membership:type_name -> grantd.wire.v1.Membership
-	0,  // 14: grantd.wire.v1.RecoveryStatus.condition:type_name -> grantd.wire.v1.DiskCondition
-	7,  // 15: grantd.wire.v1.RecoveryStatus.offer:type_name -> grantd.wire.v1.Offer
-	14, // 16: grantd.wire.v1.RecoveryStatus.nodes:type_name -> grantd.v1.Node
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	5,  // 0: grantd.wire.v1.Envelope.lease_request:type_name -> grantd.wire.v1.LeaseRequest
+	6,  // 1: grantd.wire.v1.Envelope.lease_reply:type_name -> grantd.wire.v1.LeaseReply
+	7,  // 2: grantd.wire.v1.Envelope.lease_return:type_name -> grantd.wire.v1.LeaseReturn
+	3,  // 3: grantd.wire.v1.Envelope.progress:type_name -> grantd.wire.v1.Progress
+	13, // 4: grantd.wire.v1.Envelope.proposal:type_name -> grantd.wire.v1.Proposal
+	8,  // 5: grantd.wire.v1.Envelope.proposal_refusal:type_name -> grantd.wire.v1.ProposalRefusal
+	10, // 6: grantd.wire.v1.Envelope.recovery_probe:type_name -> grantd.wire.v1.RecoveryProbe
+	11, // 7: grantd.wire.v1.Envelope.recovery_status:type_name -> grantd.wire.v1.RecoveryStatus
+	2,  // 8: grantd.wire.v1.Envelope.relay_request:type_name -> grantd.wire.v1.RelayRequest
+	4,  // 9: grantd.wire.v1.Progress.forwarded:type_name -> grantd.wire.v1.ForwardedProgress
+	3,  // 10: grantd.wire.v1.LeaseRequest.progress:type_name -> grantd.wire.v1.Progress
+	3,  // 11: grantd.wire.v1.LeaseReply.progress:type_name -> grantd.wire.v1.Progress
+	14, // 12: grantd.wire.v1.LeaseReply.evidence:type_name -> grantd.wire.v1.Evidence
+	0,  // 13: grantd.wire.v1.Offer.condition:type_name -> grantd.wire.v1.DiskCondition
+	9,  // 14: grantd.wire.v1.RecoveryProbe.offers:type_name -> grantd.wire.v1.Offer
+	15, // 15: grantd.wire.v1.RecoveryStatus.membership:type_name -> grantd.wire.v1.Membership
+	0,  // 16: grantd.wire.v1.RecoveryStatus.condition:type_name -> grantd.wire.v1.DiskCondition
+	9,  // 17: grantd.wire.v1.RecoveryStatus.offer:type_name -> grantd.wire.v1.Offer
+	16, // 18: grantd.wire.v1.RecoveryStatus.nodes:type_name -> grantd.v1.Node
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_grantd_wire_v1_peer_proto_init() }
@@ -1192,6 +1393,8 @@ func file_grantd_wire_v1_peer_proto_init() {
 		(*Envelope_ProposalRefusal)(nil),
 		(*Envelope_RecoveryProbe)(nil),
 		(*Envelope_RecoveryStatus)(nil),
+		(*Envelope_RelayRequest)(nil),
+		(*Envelope_RelayedAppend)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1199,7 +1402,7 @@ func file_grantd_wire_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_wire_v1_peer_proto_rawDesc), len(file_grantd_wire_v1_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
