@@ -1,0 +1,253 @@
+package storage_test
+
+import (
+	"encoding/binary"
+	"flag"
+	"fmt"
+	"io/fs"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/daemon"
+	"polaris.example/grantd/internal/kv/pebblekv"
+	"polaris.example/grantd/internal/storage"
+	"polaris.example/grantd/internal/wire"
+)
+
+var churnDirectory = flag.String("churn-directory", "", "data directory that BenchmarkChurn creates and keeps, and that BenchmarkRestart opens")
+
+const (
+	churnEntryInterval  = 20 * time.Millisecond
+	churnWritesPerEntry = 8
+	// churnGrantRate is how many of the 400 writes a second create a grant.
+	churnGrantRate = 332
+	churnPeriod    = 10 * time.Minute
+	// The storm issues stormWritesPerEntry more grants in each entry of one minute: 201,000 in all.
+	stormStart          = 3 * time.Hour
+	stormLifetime       = 15 * time.Minute
+	stormWritesPerEntry = 67
+	recentGrantCount    = 1 << 16
+)
+
+var churnLifetimes = []struct {
+	share    float64
+	lifetime time.Duration
+}{{0.7, 15 * time.Minute}, {0.2, time.Hour}, {0.094, 12 * time.Hour}, {0.006, 7 * 24 * time.Hour}}
+
+// churnDriver writes to a disk in simulated time, as the only replica of a cluster would.
+type churnDriver struct {
+	*testing.B
+	disk   *storage.Disk
+	random *rand.Rand
+	now    time.Time
+	// recentGrants is a ring of the newest root grants, the targets of delegations and revokes.
+	recentGrants []*pb.Grant
+	grantCount   int
+	previous     *wire.Proposal
+}
+
+func (d *churnDriver) newOperationID() string {
+	var id uuid.UUID
+	binary.BigEndian.PutUint64(id[:], uint64(d.now.UnixMilli())<<16|0x7000)
+	binary.BigEndian.PutUint64(id[8:], d.random.Uint64()>>2|1<<63)
+	return id.String()
+}
+
+func (d *churnDriver) drawSubject() string {
+	return fmt.Sprintf("user:%d@polaris.example", d.random.IntN(128_000))
+}
+
+func (d *churnDriver) drawLifetime() time.Duration {
+	remainder := d.random.Float64()
+	for _, class := range churnLifetimes {
+		if remainder -= class.share; remainder < 0 {
+			return class.lifetime
+		}
+	}
+	return churnLifetimes[0].lifetime
+}
+
+func newProposal(subject string, write *pb.Write) *wire.Proposal {
+	return &wire.Proposal{Caller: &wire.Caller{Subject: subject, NotAfterUnixNanos: math.MaxInt64}, Writes: []*pb.Write{write}}
+}
+
+func (d *churnDriver) newGrant(lifetime time.Duration) *wire.Proposal {
+	return newProposal("admin", &pb.Write{Operation: &pb.Write_Grant{Grant: &pb.GrantRequest{
+		OperationId: d.newOperationID(), Subject: d.drawSubject(), Actions: []string{"read", "write"}[:1+d.random.IntN(2)],
+		Resource: fmt.Sprintf("projects/%d/datasets/%d", d.random.IntN(1e4), d.random.IntN(1e3)), Ttl: durationpb.New(lifetime), DelegationDepth: 1,
+	}}})
+}
+
+// drawWrite returns 78% grants, 8% delegations (some of revoked or expired parents), 9% revokes and 5% retries.
+func (d *churnDriver) drawWrite() *wire.Proposal {
+	target := d.recentGrants[d.random.IntN(recentGrantCount)]
+	switch kind := d.random.IntN(10_000); {
+	case kind < 7800:
+		d.previous = d.newGrant(d.drawLifetime())
+		return d.previous
+	case kind < 8600:
+		return newProposal(target.Subject, &pb.Write{Operation: &pb.Write_Delegate{Delegate: &pb.DelegateRequest{
+			OperationId: d.newOperationID(), ParentGrantId: target.GrantId, Subject: d.drawSubject(), Resource: target.Resource, Actions: target.Actions,
+		}}})
+	case kind < 9495:
+		request := &pb.RevokeRequest{OperationId: d.newOperationID(), GrantId: target.GrantId}
+		return newProposal("admin", &pb.Write{Operation: &pb.Write_Revoke{Revoke: request}})
+	case kind < 9500:
+		request := &pb.RevokeSubjectRequest{OperationId: d.newOperationID(), Subject: target.Subject}
+		return newProposal("admin", &pb.Write{Operation: &pb.Write_RevokeSubject{RevokeSubject: request}})
+	default:
+		return d.previous
+	}
+}
+
+// commitWrites saves and applies one entry, compacts once a second, and returns the duration of Apply.
+func (d *churnDriver) commitWrites(writes []*wire.Proposal) time.Duration {
+	d.now = d.now.Add(churnEntryInterval)
+	nanos := d.now.UnixNano()
+	record := &wire.LogEntry{Proposals: writes, Clock: &wire.ClockRecord{EarliestUnixNanos: nanos, LatestUnixNanos: nanos}}
+	for range 5 {
+		signature := make([]byte, 0, 64)
+		for len(signature) < cap(signature) {
+			signature = binary.BigEndian.AppendUint64(signature, d.random.Uint64())
+		}
+		observation := &wire.Observation{EarliestUnixNanos: nanos, LatestUnixNanos: nanos, Signature: signature}
+		record.Clock.Evidence = append(record.Clock.Evidence, &wire.Evidence{Observation: observation})
+	}
+	index := d.disk.GetMachine().GetSummary().Index + 1
+	entries := []*raftpb.Entry{newEntry(index, 1, encodeLogEntry(record))}
+	_, err := d.disk.Save(storage.Metadata{Term: 1, Commit: index}, entries, false)
+	requireNoError(d, err)
+	start := time.Now()
+	applied, err := d.disk.Apply(entries)
+	latency := time.Since(start)
+	requireNoError(d, err)
+	for position, result := range applied.Results {
+		if writes[position].Writes[0].GetGrant() != nil {
+			requireEqual(d, "error of a grant", result.Writes[0].Error.GetMessage(), "")
+			d.recentGrants[d.grantCount%recentGrantCount] = result.Writes[0].Grant
+			d.grantCount++
+		}
+	}
+	if d.now.Nanosecond() == 0 {
+		requireNoError(d, d.disk.Compact())
+	}
+	return latency
+}
+
+// loadLiveGrants issues the 3M grants that are live in the steady state, each with the remainder of its lifetime.
+func (d *churnDriver) loadLiveGrants() {
+	const writesPerEntry = 1000
+	for _, class := range churnLifetimes {
+		for range int(churnGrantRate * class.share * class.lifetime.Seconds() / writesPerEntry) {
+			writes := make([]*wire.Proposal, writesPerEntry)
+			for position := range writes {
+				writes[position] = d.newGrant(time.Second + time.Duration(d.random.Int64N(int64(class.lifetime))))
+			}
+			d.commitWrites(writes)
+			d.previous = writes[0]
+		}
+	}
+}
+
+// runPeriod returns the sorted Apply latencies of one period that starts at elapsed.
+func (d *churnDriver) runPeriod(elapsed time.Duration) (latencies []time.Duration) {
+	for end := elapsed + churnPeriod; elapsed < end; elapsed += churnEntryInterval {
+		var writes []*wire.Proposal
+		for range churnWritesPerEntry {
+			writes = append(writes, d.drawWrite())
+		}
+		if elapsed >= stormStart && elapsed < stormStart+time.Minute {
+			for range stormWritesPerEntry {
+				writes = append(writes, d.newGrant(stormLifetime))
+			}
+		}
+		latencies = append(latencies, d.commitWrites(writes))
+	}
+	slices.Sort(latencies)
+	return latencies
+}
+
+func readResidentMiB(b *testing.B) int {
+	text, err := os.ReadFile("/proc/self/statm")
+	requireNoError(b, err)
+	var mappedPageCount, residentPageCount int
+	_, err = fmt.Sscan(string(text), &mappedPageCount, &residentPageCount)
+	requireNoError(b, err)
+	return residentPageCount * os.Getpagesize() >> 20
+}
+
+// measureDirectoryMiB skips the files that a compaction deletes meanwhile.
+func measureDirectoryMiB(directory string) (size int64) {
+	_ = filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil {
+			size += info.Size()
+		}
+		return nil
+	})
+	return size >> 20
+}
+
+// openChurnDisk opens directory with the runtime settings of a replica.
+func openChurnDisk(b *testing.B, directory string) *storage.Disk {
+	daemon.TuneRuntime(b.Context())
+	volume, err := pebblekv.OpenVolume(directory, pebblekv.Options{})
+	requireNoError(b, err)
+	disk := openDisk(b, volume, storage.Options{})
+	b.Cleanup(func() {
+		requireNoError(b, disk.Close())
+		requireNoError(b, volume.Close())
+	})
+	return disk
+}
+
+// BenchmarkChurn loads 3M grants, then runs b.N periods of 10 simulated minutes
+// at 400 writes a second and prints a row for each. Use -benchtime=36x for six
+// hours. It needs Linux. journal/churn.md has results.
+func BenchmarkChurn(b *testing.B) {
+	directory := *churnDirectory
+	if directory == "" {
+		directory = b.TempDir()
+	}
+	d := &churnDriver{
+		B: b, disk: openChurnDisk(b, directory), random: rand.New(rand.NewPCG(1, 1)),
+		now: time.Unix(1_800_000_000, 0), recentGrants: make([]*pb.Grant, recentGrantCount),
+	}
+	commitEntries(b, d.disk, newFoundingEntry())
+	d.loadLiveGrants()
+	fmt.Println("minute\tretained_grants\trss_mib\tdisk_mib\tapply_p50_µs\tapply_p99_µs\tapply_p99.9_µs\tapply_max_µs")
+	for elapsed := time.Duration(0); b.Loop(); elapsed += churnPeriod {
+		latencies := d.runPeriod(elapsed)
+		fmt.Printf("%.0f\t%d\t%d\t%d", (elapsed + churnPeriod).Minutes(),
+			d.disk.GetMachine().GetIndex().GetGrantCount(), readResidentMiB(b), measureDirectoryMiB(directory))
+		for _, quantile := range []float64{0.5, 0.99, 0.999, 1} {
+			fmt.Printf("\t%d", latencies[int(quantile*float64(len(latencies)-1))].Microseconds())
+		}
+		fmt.Println()
+	}
+}
+
+// BenchmarkRestart opens the directory that BenchmarkChurn kept, and replays its
+// log. There is a log to replay if that process was killed. Use -benchtime=1x.
+func BenchmarkRestart(b *testing.B) {
+	if *churnDirectory == "" {
+		b.Skip("-churn-directory is not set")
+	}
+	disk := openChurnDisk(b, *churnDirectory)
+	openDuration := b.Elapsed()
+	_, err := disk.ApplyCommitted()
+	requireNoError(b, err)
+	b.ReportMetric(openDuration.Seconds(), "open-s")
+	b.ReportMetric((b.Elapsed() - openDuration).Seconds(), "replay-s")
+	b.ReportMetric(float64(disk.GetMachine().GetIndex().GetGrantCount()), "grants")
+	b.ReportMetric(float64(readResidentMiB(b)), "rss-MiB")
+}
