@@ -1,0 +1,92 @@
+# Disaster recovery
+
+## Problem
+
+A backup is a state that lacks every later revocation. Putting it back must not make anything usable again that was revoked, must
+not let an operation run twice, and must not let a surviving old disk into the result. Separately, three wrong clocks can commit a
+floor in the future, after which every honest clock looks rolled back.
+
+The options below were compared by reasoning, except where a test or a measurement is named.
+
+## What a backup is
+
+| Option | Verdict |
+|---|---|
+| A logical dump from a `state.Reader` | Independent of Pebble's format, but a second encoding to freeze, and the dump would run inside a read, which has a 3 s limit. |
+| The image that a rejoin transfers | Chosen. It is already rate-limited, verified block by block, and exercised by every restore test. |
+
+The image can be ahead of the released index. The service therefore does a linearizable read before it and another after it, and only
+then sends the digest. A file whose second read failed has no digest and cannot be restored.
+
+An offline backup also carries the log after the image. The commit index is saved without a sync, so after a crash an acknowledged
+revoke can lie beyond it. With the whole log, five offline backups give the cold start what five disks would.
+
+## Keeping old disks out
+
+Marking the restored disks as old is not enough: a surviving disk has the more recent log and wins the cold start, and three
+survivors elect a leader and admit the restored nodes as learners. The restore takes a new cluster ID instead, which the disk manifest and the
+peer handshake already check. It must differ from the configuration's ID as well as the backup's, or a second restore of one backup could
+reuse the ID of the first. The configuration is written last, so an interrupted restore leaves a disk that its own node refuses.
+
+Generating a whole new deployment would do the same, and would void every certificate. It was rejected because every client
+would need a new certificate during the outage. It still works for an operator who wants it: the restore takes the nodes from `config.json`.
+
+## Roles and certificates
+
+The cold start's data-loss path suspends grants only. An admin who was removed after the backup could end that suspension.
+
+| Option | Verdict |
+|---|---|
+| Keep only the admins in `config.json` | A stolen, revoked certificate of such an admin works again. |
+| Accept only credentials issued after the restore | Certificates are backdated by an hour, and a removed admin gets a new token at any time. |
+| Trust whoever calls `accept-data-loss` | That caller is authenticated by the old state. |
+| Accept one certificate, named on the node's disk by the restore | Chosen. It rests on access to the machines, which the backup cannot make stale. |
+
+It costs one string comparison for each authentication. Prometheus is locked out too, so the cluster pages as unavailable until
+`accept-grants`, which it is. A cold start with data loss but without a restore has no such certificate, and still suspends only grants.
+
+Pending requests are canceled. One may have been approved and its grant revoked since, and no replayed revocation names the request.
+
+## Replay
+
+Only revocations are repeated. Repeating grants would need their old IDs and times, and an error would add authority. The export is
+compared with the cluster's own audit log record by record, so the replay needs no stored position, and also works after a cold start with data
+loss. Review found that the first version took any first differing record with an equal `previous_hash` for the point of loss. Record 1 of every
+cluster has an empty one, so another cluster's export passed. The cluster's record there must now be a data loss.
+
+The replay does not accept the grants by itself, because only a person can tell whether the export reaches the disaster.
+
+## Lowering the floor
+
+| Option | Verdict |
+|---|---|
+| Wait for true time | Right for minutes, and the runbook says so. |
+| A log entry that lowers the floor | Reclamation runs behind the floor at a different pace on each replica, so they would diverge. With a floor years ahead no certificate authenticates to propose it. |
+| Lower it and drop all grants | Safe, but loses every long-lived grant. |
+| Rewrite the state offline, as part of a restore | Chosen. |
+
+The rewritten state gets a random hash, so no replica shares a prefix with another and all copy the winner's image. That makes the
+rewrite's determinism irrelevant. With 1,000,000 grants (249 MB) the five nodes were ready 19 s after their start, four transfers included.
+
+The floor implies four things that had to be stored before lowering it:
+
+- **Expiry.** A grant that expired by the wrong floor is revoked. One that is past its retention is deleted, because its parent or the
+  mark that revoked its subject may be gone.
+- **Validity counted from the wrong time.** It would recur when true time gets there. The present time does not separate these grants
+  from the others: after three hours of a one-hour error, two thirds of them have a `not_before` in the past. Hence `--last-correct-time`.
+- **The retry watermark.** Closing all IDs up to the wrong floor would refuse every write until then. The audit log names each
+  operation of the wrong period, so each gets a stored refusal instead. An operation whose record is no longer retained is not covered.
+- **The order of the audit log**, whose keys hold the floor for binary search. The keys are rewritten and the records are not.
+
+The first version used `isRetained` to find deletable grants. That function is also false for the hidden anchor of an entitlement, so
+the rewrite deleted every anchor. The unit test expected 3 ended grants and counted 4. It now also requests access after the rewrite.
+
+## doctor and the runbook
+
+Printing each node's error names symptoms: with three dead witnesses, two healthy nodes report missing evidence. The rules run from
+causes to symptoms, and the test requires the exact list of findings for each of 28 cases on real processes, so an extra finding fails it too.
+A floor in the future and clocks that all stepped back give the same error; only the operator's own clock tells them apart.
+
+The runbook's test extracts the shell blocks from the page and runs them, so the page cannot drift from the program. The witness's unit
+cannot use `ProtectClock=`, which blocks the `adjtimex` call that reads the error bound. A trace of both processes' start-up, with the simulated
+source, showed no system call outside `@system-service`.

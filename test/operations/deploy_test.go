@@ -1,0 +1,73 @@
+//go:build integration
+
+package operations
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"polaris.example/grantd/test/harness"
+)
+
+// scriptTimeout covers a build without a cache.
+const scriptTimeout = 10 * time.Minute
+
+// runScript runs script with bash in directory, requires its success, and returns its output.
+func runScript(t *testing.T, directory, script string, environment ...string) string {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(context.Background(), scriptTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, "bash", "-euo", "pipefail", "-c", script)
+	command.Dir, command.Env, command.WaitDelay = directory, append(os.Environ(), environment...), time.Second
+	output, err := command.CombinedOutput()
+	if err != nil {
+		t.Fatalf("in %s:\n%s\n%v\n%s", directory, script, err, output)
+	}
+	return string(output)
+}
+
+func TestAlertRules(t *testing.T) {
+	directory := filepath.Join(repositoryRoot, "deploy/prometheus")
+	runScript(t, directory, "promtool check config --syntax-only prometheus.yml; promtool check rules --lint-fatal alerts.yml; promtool test rules alerts_test.yml")
+	tests, docs := readFile(t, filepath.Join(directory, "alerts_test.yml")), readFile(t, filepath.Join(repositoryRoot, "docs/operations.md"))
+	for _, match := range regexp.MustCompile(`- alert: (\w+)`).FindAllStringSubmatch(readFile(t, filepath.Join(directory, "alerts.yml")), -1) {
+		if !strings.Contains(tests, "alertname: "+match[1]+"\n") || !strings.Contains(docs, "`"+match[1]+"`") {
+			t.Errorf("alert %s needs a test and a row in docs/operations.md", match[1])
+		}
+	}
+}
+
+func TestDashboardQueriesAreValidPromQL(t *testing.T) {
+	directory, rules := t.TempDir(), "groups:\n- name: dashboard\n  rules:\n"
+	for index, query := range listDashboardQueries(t) {
+		rules += fmt.Sprintf("  - {record: query_%d, expr: %q}\n", index, strings.ReplaceAll(query, "$__rate_interval", "1m"))
+	}
+	harness.RequireNoError(t, os.WriteFile(filepath.Join(directory, "rules.yml"), []byte(rules), 0o600))
+	runScript(t, directory, "promtool check rules rules.yml")
+}
+
+func TestSystemdUnits(t *testing.T) {
+	directory := t.TempDir()
+	for _, name := range []string{"grantd.service", "grantd-witness.service"} {
+		unit := readFile(t, filepath.Join(repositoryRoot, "deploy/systemd", name))
+		// These are the settings through which a stop or a restart of one unit reaches another.
+		if setting := regexp.MustCompile(`(?m)^(Requires|Requisite|BindsTo|PartOf|Conflicts|PropagatesStopTo|StopPropagatedFrom|StopWhenUnneeded)=`).FindString(unit); setting != "" {
+			t.Errorf("%s has %s, which couples the replica and the witness", name, setting)
+		}
+		// verify requires the program to exist.
+		unit = strings.ReplaceAll(unit, "/usr/local/bin/grantd", harness.GetExecutable(t))
+		harness.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), []byte(unit), 0o644))
+	}
+	if warnings := runScript(t, directory, "systemd-analyze verify ./*.service"); strings.Contains(warnings, "grantd") {
+		t.Errorf("systemd-analyze verify: %s", warnings)
+	}
+	// The threshold is an exposure of 2.0 on systemd's scale from 0 to 10.
+	runScript(t, directory, "systemd-analyze security --offline=true --threshold=20 ./*.service")
+}

@@ -1,0 +1,46 @@
+//go:build integration
+
+package operations
+
+import (
+	"debug/elf"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"polaris.example/grantd/test/harness"
+)
+
+// TestRelease builds the last commit. Changes that are not committed have no effect on it.
+func TestRelease(t *testing.T) {
+	root, err := filepath.Abs(repositoryRoot)
+	harness.RequireNoError(t, err)
+	directory := t.TempDir()
+	runScript(t, directory, `git clone --quiet "file://$ROOT" first; git clone --quiet "file://$PWD/first" nested/second; mkdir empty`, "ROOT="+root)
+
+	t.Run("two builds are identical", func(t *testing.T) {
+		// The second build has its own cache, so it reuses nothing of the first.
+		runScript(t, directory, `
+			first/scripts/release first-output
+			(umask 077; TZ=Asia/Tokyo GOCACHE=$PWD/cache nested/second/scripts/release second-output)
+			cmp first-output/*.tar.gz second-output/*.tar.gz`)
+	})
+	t.Run("the archive runs the demo", func(t *testing.T) {
+		runScript(t, directory, `(cd first-output; sha256sum --check ./*.sha256); mkdir package; tar -xf first-output/*.tar.gz -C package --strip-components=1`)
+		binary, err := elf.Open(filepath.Join(directory, "package/grantd"))
+		harness.RequireNoError(t, err)
+		defer binary.Close()
+		if binary.Section(".interp") != nil {
+			t.Error("the binary is linked dynamically")
+		}
+		expected := strings.TrimSpace(runScript(t, directory, "git -C first describe --tags --always"))
+		if output := runScript(t, directory, "package/grantd version --json"); !strings.Contains(output, `"version":"`+expected+`"`) {
+			t.Errorf("grantd version printed %s, expected version %s", output, expected)
+		}
+		runScript(t, filepath.Join(directory, "empty"), "env -i ../package/grantd demo")
+	})
+	t.Run("an installation from the git URL runs the demo", func(t *testing.T) {
+		runScript(t, directory, `GOBIN=$PWD/installed go install -C first ./cmd/grantd; rm -rf first nested`)
+		runScript(t, filepath.Join(directory, "empty"), "env -i ../installed/grantd demo")
+	})
+}
