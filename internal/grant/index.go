@@ -57,6 +57,19 @@ func NewIndex() *Index {
 	return x
 }
 
+// Size counts the entries of an index's large tables.
+type Size struct{ GrantCount, ChainCount uint64 }
+
+// GetSize returns the argument for Reserve that fits the present content.
+func (x *Index) GetSize() Size { return Size{uint64(x.grants.entryCount), uint64(x.chains.entryCount)} }
+
+// Reserve spares an index the growth of its tables up to size. It must precede
+// every other call. A wrong size costs time or memory, and changes no result.
+func (x *Index) Reserve(size Size) {
+	x.grants.reserveBuckets(size.GrantCount)
+	x.chains.reserveBuckets(size.ChainCount)
+}
+
 // GetGrantCount returns the number of stored grants, including ended ones not yet reclaimed.
 func (x *Index) GetGrantCount() int { return int(x.grantCount.Load()) }
 

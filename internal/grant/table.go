@@ -46,6 +46,20 @@ func (t *table) initializeTable(blocks *arena, getHash func(reference) uint64) {
 	t.bucketCount.Store(1 << firstSegmentBits)
 }
 
+// reserveBuckets gives an empty table without readers the size at which it holds entryCount entries.
+func (t *table) reserveBuckets(entryCount uint64) {
+	bucketCount := uint32(min(entryCount/entriesPerBucket, 1<<bucketHashBits))
+	for first := uint32(1 << firstSegmentBits); first < bucketCount; first *= 2 {
+		t.addSegment(first)
+	}
+	t.bucketCount.Store(max(bucketCount, t.bucketCount.Load()))
+}
+
+// addSegment allocates the segment that starts at bucket number first, a power of two.
+func (t *table) addSegment(first uint32) {
+	t.segments[bits.Len32(first>>firstSegmentBits)] = t.arena.memory.allocateRegion(int(first) * cacheLineBytes)
+}
+
 func getTag(hash uint64) uint8 { return max(uint8(hash>>56), 1) }
 
 // matchBytes returns a bit for each byte of word that equals tag.
@@ -184,7 +198,7 @@ func (t *table) splitBucket() {
 	number := t.bucketCount.Load()
 	splitBit := uint32(1) << (bits.Len32(number) - 1)
 	if number == splitBit {
-		t.segments[bits.Len32(number>>firstSegmentBits)] = t.arena.memory.allocateRegion(int(number) * cacheLineBytes)
+		t.addSegment(number)
 	}
 	source, target := t.getBucket(number-splitBit), t.getBucket(number)
 	type position struct {

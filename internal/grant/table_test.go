@@ -50,3 +50,26 @@ func TestEqualHashIsNotAMatch(t *testing.T) {
 		}
 	}
 }
+
+func TestReservedTableHoldsAnyNumberOfEntries(t *testing.T) {
+	const entryCount = 1000
+	for _, reservedCount := range []uint64{0, 14, 21, 28, 448, 500, entryCount, 5 * entryCount} {
+		var entries table
+		getHash := func(entry reference) uint64 { return uint64(entry) * goldenRatio }
+		blocks := arena{memory: &memory{}}
+		blocks.allocateBlock(wordBytes)
+		entries.initializeTable(&blocks, getHash)
+		entries.reserveBuckets(reservedCount)
+		if capacity := uint64(entries.bucketCount.Load()+1) * entriesPerBucket; capacity <= reservedCount {
+			t.Fatalf("the table holds fewer than %d entries, expected %d", capacity, reservedCount)
+		}
+		for entry := reference(1); entry <= entryCount; entry++ {
+			entries.insertEntry(getHash(entry), entry)
+		}
+		for expected := reference(1); expected <= entryCount; expected++ {
+			if found := entries.findEntry(getHash(expected), func(entry reference) bool { return entry == expected }); found != expected {
+				t.Fatalf("with %d reserved entries, findEntry returned %d, expected %d", reservedCount, found, expected)
+			}
+		}
+	}
+}

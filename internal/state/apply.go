@@ -61,7 +61,7 @@ func (m *Machine) Apply(entries []Entry) (Applied, error) {
 		}
 		results = t.applyEntry(entry, m.options.Incarnation, results)
 	}
-	t.put(progressKey, summary.encodeProgress())
+	t.putProgress()
 
 	if err := m.commit(t); err != nil {
 		m.failure = fmt.Errorf("apply after index %d: %w", m.GetSummary().Index, err)

@@ -1,7 +1,7 @@
 // Package state is the replicated state machine. Every replica applies the same
-// log entries and must reach the same results, so nothing here reads a clock or
-// starts a goroutine: time arrives inside the entries, and all I/O goes through
-// a kv.Store.
+// log entries and must reach the same results, so nothing here reads a clock:
+// time arrives inside the entries, and all I/O goes through a kv.Store on the
+// caller's goroutine.
 //
 // The store is the source of truth. The check index and the Summary are derived
 // from it by Open and maintained by Apply. What exists is defined by the time
@@ -25,10 +25,6 @@ import (
 	"polaris.example/grantd/internal/kv"
 	"polaris.example/grantd/internal/wire"
 )
-
-// loadBatchLength is the number of grants that Open adds to the check index at
-// a time, which lets the index overlap their cache misses.
-const loadBatchLength = 256
 
 // Options tunes a Machine. No option changes the replicated state, and the zero
 // value is the production setting.
@@ -118,6 +114,13 @@ func (s *Summary) encodeProgress() *wire.StoredProgress {
 	}
 }
 
+// putProgress stores the summary, and the size of the check index for the next Open.
+func (t *transaction) putProgress() {
+	progress, size := t.summary.encodeProgress(), t.index.GetSize()
+	progress.GrantCountHint, progress.ChainCountHint = size.GrantCount, size.ChainCount
+	t.put(progressKey, progress)
+}
+
 func (v *view) loadSummary() *Summary {
 	var progress wire.StoredProgress
 	var directory wire.StoredNodes
@@ -146,33 +149,4 @@ func (v *view) loadSummary() *Summary {
 	}
 	copy(summary.Hash[:], progress.Hash)
 	return summary
-}
-
-// loadCheckIndex skips reclaimable grants, some of whose parents may already be
-// deleted. The parent of any other grant is present: it expires no earlier.
-func (v *view) loadCheckIndex() {
-	reclaimTime := getReclaimTime(v.summary.Floor)
-	records := make([]grant.Record, 0, loadBatchLength)
-	var stored wire.StoredGrant
-	v.scanPrefix([]byte{prefixGrant}, func(key, value []byte) bool {
-		// The element that this grant will overwrite lends its actions array.
-		stored = wire.StoredGrant{Actions: records[:len(records)+1][len(records)].Actions[:0]}
-		if v.decode(key, value, &stored) && clock.Time(stored.ExpiresAtUnixNanos) > reclaimTime {
-			records = append(records, storedGrant{parseTrailingID(key), &stored}.toRecord())
-		}
-		if len(records) == loadBatchLength {
-			v.index.AddBatch(records)
-			records = records[:0]
-		}
-		return true
-	})
-	v.index.AddBatch(records)
-	v.scanPrefix([]byte{prefixSubjectRevocation}, func(key, value []byte) bool {
-		var revocation wire.StoredSubjectRevocation
-		if v.decode(key, value, &revocation) {
-			v.index.RevokeSubject(revocation.Subject, revocation.Index, parseTrailingID(key))
-		}
-		return true
-	})
-	v.summary.dataLoss.publishSuspension(v.index)
 }

@@ -75,7 +75,7 @@ func (m *Machine) Restore(restore Restore, hash [32]byte) (endedGrantCount int, 
 	e.getMutableAccess().recoverySerial = restore.Admin.GetCertificateSerial()
 	e.put(recoveryKey, restore.Admin)
 	e.appendAuditRecord(entry, true)
-	e.put(progressKey, summary.encodeProgress())
+	e.putProgress()
 	return endedGrantCount, m.commit(e.transaction)
 }
 

@@ -40,9 +40,13 @@ type StoredProgress struct {
 	DataLossTimePending bool              `protobuf:"varint,9,opt,name=data_loss_time_pending,json=dataLossTimePending,proto3" json:"data_loss_time_pending,omitempty"`
 	Audit               *StoredAuditChain `protobuf:"bytes,10,opt,name=audit,proto3" json:"audit,omitempty"`
 	// Changes with the first cold start and with each one that loses data.
-	HistoryId     uint64 `protobuf:"fixed64,11,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HistoryId uint64 `protobuf:"fixed64,11,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// The size of the writer's check index, or 0. It only speeds up the next
+	// start, and differs between replicas with the pace of reclamation.
+	GrantCountHint uint64 `protobuf:"varint,12,opt,name=grant_count_hint,json=grantCountHint,proto3" json:"grant_count_hint,omitempty"`
+	ChainCountHint uint64 `protobuf:"varint,13,opt,name=chain_count_hint,json=chainCountHint,proto3" json:"chain_count_hint,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoredProgress) Reset() {
@@ -148,6 +152,20 @@ func (x *StoredProgress) GetAudit() *StoredAuditChain {
 func (x *StoredProgress) GetHistoryId() uint64 {
 	if x != nil {
 		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *StoredProgress) GetGrantCountHint() uint64 {
+	if x != nil {
+		return x.GrantCountHint
+	}
+	return 0
+}
+
+func (x *StoredProgress) GetChainCountHint() uint64 {
+	if x != nil {
+		return x.ChainCountHint
 	}
 	return 0
 }
@@ -706,7 +724,7 @@ var File_grantd_wire_v1_state_proto protoreflect.FileDescriptor
 
 const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1agrantd/wire/v1/state.proto\x12\x0egrantd.wire.v1\x1a\x17grantd/v1/cluster.proto\x1a\x19grantd/v1/elevation.proto\x1a\x15grantd/v1/model.proto\x1a\x15grantd/v1/write.proto\"\xd7\x03\n" +
+	"\x1agrantd/wire/v1/state.proto\x12\x0egrantd.wire.v1\x1a\x17grantd/v1/cluster.proto\x1a\x19grantd/v1/elevation.proto\x1a\x15grantd/v1/model.proto\x1a\x15grantd/v1/write.proto\"\xab\x04\n" +
 	"\x0eStoredProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -720,7 +738,9 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\x05audit\x18\n" +
 	" \x01(\v2 .grantd.wire.v1.StoredAuditChainR\x05audit\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\v \x01(\x06R\thistoryId\"\xbb\x02\n" +
+	"history_id\x18\v \x01(\x06R\thistoryId\x12(\n" +
+	"\x10grant_count_hint\x18\f \x01(\x04R\x0egrantCountHint\x12(\n" +
+	"\x10chain_count_hint\x18\r \x01(\x04R\x0echainCountHint\"\xbb\x02\n" +
 	"\x10StoredAuditChain\x12#\n" +
 	"\rlast_sequence\x18\x01 \x01(\x04R\flastSequence\x12\x1b\n" +
 	"\tlast_hash\x18\x02 \x01(\fR\blastHash\x12\x1f\n" +

@@ -51,6 +51,16 @@ func (m *StoredProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChainCountHint != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChainCountHint))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.GrantCountHint != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GrantCountHint))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.HistoryId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryId))
@@ -683,6 +693,12 @@ func (m *StoredProgress) SizeVT() (n int) {
 	if m.HistoryId != 0 {
 		n += 9
 	}
+	if m.GrantCountHint != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GrantCountHint))
+	}
+	if m.ChainCountHint != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChainCountHint))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1155,6 +1171,44 @@ func (m *StoredProgress) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrantCountHint", wireType)
+			}
+			m.GrantCountHint = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GrantCountHint |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChainCountHint", wireType)
+			}
+			m.ChainCountHint = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChainCountHint |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
