@@ -74,14 +74,34 @@ func (e *execution) admitImport(request *pb.GrantRequest) *apierror.Error {
 		refusal.Metadata = map[string]string{grantIDField: id.String()}
 		return refusal
 	}
-	if !options.IncludeRevokedSubjects && e.getHorizon(newRevokedSubjectKey(request.Subject)) > e.summary.Floor {
+	imports := e.getImports()
+	if imports.hasMarks && !options.IncludeRevokedSubjects && e.getHorizon(newRevokedSubjectKey(request.Subject)) > e.summary.Floor {
 		return apierror.NewForField(apierror.SubjectRevoked, "subject", "the grants of %s were revoked after an import began", grant.Quote(request.Subject))
 	}
 	e.put(key, &wire.StoredImport{GrantKey: e.newGrantID().AppendKey(nil)})
-	if horizon := max(clock.FromProto(options.LastExpiresAt), clock.FromProto(request.ExpiresAt)); horizon > e.getHorizon(importHorizonKey) {
+	if horizon := max(clock.FromProto(options.LastExpiresAt), clock.FromProto(request.ExpiresAt)); horizon > imports.horizon {
+		imports.horizon = horizon
 		e.put(importHorizonKey, &wire.StoredImportHorizon{UnixNanos: int64(horizon)})
 	}
 	return nil
+}
+
+// importCache saves two of the three reads of each imported row.
+type importCache struct {
+	horizon clock.Time
+	// hasMarks is false only if no subject has a mark.
+	hasMarks bool
+}
+
+func (t *transaction) getImports() *importCache {
+	if t.imports == nil {
+		t.imports = &importCache{horizon: t.getHorizon(importHorizonKey)}
+		t.scanPrefix([]byte{prefixRevokedSubject}, func(_, _ []byte) bool {
+			t.imports.hasMarks = true
+			return false
+		})
+	}
+	return t.imports
 }
 
 // getHorizon returns 0 if key is absent.
@@ -93,8 +113,9 @@ func (v *view) getHorizon(key []byte) clock.Time {
 
 // markRevokedSubject keeps unfinished imports from giving grants to subject.
 func (e *execution) markRevokedSubject(subject string) {
-	if horizon := e.getHorizon(importHorizonKey); horizon > e.summary.Floor {
-		e.put(newRevokedSubjectKey(subject), &wire.StoredImportHorizon{UnixNanos: int64(horizon)})
+	if imports := e.getImports(); imports.horizon > e.summary.Floor {
+		imports.hasMarks = true
+		e.put(newRevokedSubjectKey(subject), &wire.StoredImportHorizon{UnixNanos: int64(imports.horizon)})
 	}
 }
 
@@ -103,7 +124,7 @@ func (t *transaction) deleteImportKeys() {
 	reclaimTime := getReclaimTime(t.summary.Floor)
 	t.deleteOccupiedRange([]byte{prefixImport}, newImportPrefix(reclaimTime))
 	// No mark is later than the horizon.
-	if t.getHorizon(importHorizonKey) <= reclaimTime {
+	if t.getImports().horizon <= reclaimTime {
 		t.deleteOccupiedRange([]byte{prefixRevokedSubject}, []byte{prefixRevokedSubject + 1})
 	}
 }

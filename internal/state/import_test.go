@@ -74,8 +74,8 @@ func TestResumedImportDoesNotUndoASubjectRevocation(t *testing.T) {
 	f := newFixture(t)
 	f.expectWrite("admin", f.newRevokeSubject("carol"), succeeded)
 	// The import is interrupted after a row that expires long before the others.
-	f.expectWrite("admin", f.newImport("alice", time.Hour), succeeded)
-	f.expectWrite("admin", f.newRevokeSubject("bob"), succeeded)
+	results := f.applyWrites("admin", f.newImport("alice", time.Hour), f.newRevokeSubject("bob"), f.newImport("bob", time.Hour))
+	requireReason(t, apierror.FromProto(results[2].Error), apierror.SubjectRevoked)
 	f.skipDays(3)
 
 	f.expectWrite("admin", f.newImport("carol", importLifetime), succeeded)

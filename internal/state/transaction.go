@@ -15,6 +15,8 @@ type transaction struct {
 	batch     kv.Batch
 	changes   []change
 	recentIDs *recentIDFilter
+	// imports is nil until getImports.
+	imports *importCache
 	// Each is true once that part of summary is a copy that may be modified.
 	ownsAccess, ownsEntitlements bool
 }
