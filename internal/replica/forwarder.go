@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/grpc/codes"
+
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/apierror"
 	"polaris.example/grantd/internal/state"
@@ -158,17 +160,17 @@ func (n *Node) recordResults(results []state.Result) {
 			}
 			write.missingCount--
 			if *slot = outcome; write.sendCount > 1 && isUnrecorded(outcome) {
-				// Another copy may be sequenced later, and succeed.
+				// Another copy may be sequenced later, or lie in a history that a transfer skipped, and succeed.
 				*slot = &pb.WriteResult{Error: errOutcomeUnknown.ToProto()}
 			}
 		}
 	}
 }
 
-// isUnrecorded reports whether a later attempt with the same operation ID can have another outcome.
+// isUnrecorded reports whether another attempt with the same operation ID can have another outcome.
 func isUnrecorded(result *pb.WriteResult) bool {
 	failure := apierror.FromProto(result.Error)
-	return failure != nil && (failure.IsRetryable() || failure.Reason == apierror.OperationIDSkewed)
+	return failure != nil && (failure.IsRetryable() || failure.Reason == apierror.OperationIDSkewed || failure.Code == codes.Unauthenticated)
 }
 
 // acknowledgeWrites completes the writes whose results are all released.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -106,6 +107,7 @@ func (t *tenure) considerHandover() {
 	if cause := t.getHandoverCause(); cause != "" && successor != raft.None {
 		t.logger.Info("handing over the leadership", "successor", t.findNodeName(successor), "cause", cause)
 		s.wellPlacedAt = t.tick
+		s.handoverCounts[successor]++
 		t.consensus.raft.TransferLeader(successor)
 	}
 }
@@ -132,7 +134,10 @@ func (t *tenure) findSuccessor() (raftID uint64, cost time.Duration) {
 		peer := t.getPeer(member.Node)
 		eligible := member.Role == wire.Member_VOTER && member.RaftId != t.raftID && member.RaftId == peer.raftID &&
 			peer.clockValidAt != 0 && t.tick-peer.clockValidAt <= successorTimeout
-		if eligible && (raftID == raft.None || peer.leaderCost < cost) && t.isCaughtUp(member.RaftId) {
+		// A handover stops the log, so a voter with a hung disk keeps looking caught up. Those that failed to take over go last.
+		counts := t.sequencer.handoverCounts
+		isBetter := cmp.Or(cmp.Compare(counts[member.RaftId], counts[raftID]), cmp.Compare(peer.leaderCost, cost)) < 0
+		if eligible && (raftID == raft.None || isBetter) && t.isCaughtUp(member.RaftId) {
 			raftID, cost = member.RaftId, peer.leaderCost
 		}
 	}

@@ -33,6 +33,8 @@ type sequencer struct {
 
 	// The last ticks at which an entry carried a clock, the clock was valid, and no voter was better placed.
 	sequencedAt, clockValidAt, wellPlacedAt ticks
+	// handoverCounts holds the attempts by the successor's Raft ID. One that succeeds ends this term.
+	handoverCounts map[uint64]int
 	// changedMembership is the base of the membership change proposed at changedAt.
 	changedMembership *wire.Membership
 	changedAt         ticks
@@ -49,7 +51,7 @@ type windowEntry struct {
 }
 
 func newSequencer(now ticks) *sequencer {
-	return &sequencer{admitted: map[proposalKey]struct{}{}, clockValidAt: now, wellPlacedAt: now}
+	return &sequencer{admitted: map[proposalKey]struct{}{}, handoverCounts: map[uint64]int{}, clockValidAt: now, wellPlacedAt: now}
 }
 
 func (t *tenure) handleProposal(from sender, proposal *wire.Proposal) {

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/apierror"
 	"polaris.example/grantd/internal/grant"
+	"polaris.example/grantd/internal/witness"
 )
 
 // measureWrite returns the simulated time from a write's first attempt to its acknowledgement.
@@ -110,4 +112,42 @@ func TestHotKeyCannotStarveChecks(t *testing.T) {
 		}
 	}
 	s.runFor(time.Second)
+}
+
+func TestLeaderWithoutAClockSkipsASuccessorWithAHungDisk(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1})
+	leader := s.getLeader()
+	neighbor := s.getOthers(append(s.getMachines("a1", "a2", "c1"), leader)...)[0]
+	neighbor.process.minTaskDelay = time.Hour
+	// The neighbor misses an entry, which its lease keeps from being released.
+	s.runFor(100 * time.Millisecond)
+	leader.setWitnessFault(witness.Fault{Uncertainty: time.Second})
+	s.runFor(3 * time.Second)
+	if successor := s.getLeader(); successor == leader || successor == neighbor {
+		t.Errorf("the leader is %s, expected a voter with a clock and a working disk", successor.name)
+	}
+}
+
+func TestResentWriteOfASuspendedCallerIsNotReportedAsRefused(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1})
+	origin, leader := s.getMachine("a1"), s.getLeader()
+	const subject = "user:carol"
+	var failure *apierror.Error
+	request := &pb.RevokeSubjectRequest{OperationId: s.newOperationID(), Subject: subject}
+	s.clients.write(origin, subject, &pb.Write{Operation: &pb.Write_RevokeSubject{RevokeSubject: request}},
+		func(_ *pb.WriteResult, err *apierror.Error) { failure = err })
+	// The write takes effect, and the origin learns of it only from an image, which holds no results.
+	s.network.block(s.getOthers(origin), []*machine{origin})
+	s.runFor(200 * time.Millisecond)
+	for range 100 {
+		s.clients.write(leader, adminSubject, newGrantWrite(s.newOperationID(), productionQuery, time.Hour), ignoreWrite)
+	}
+	suspension := &pb.SuspensionRequest{OperationId: s.newOperationID(), Subject: subject}
+	s.requireWrite(leader, &pb.Write{Operation: &pb.Write_SuspendSubject{SuspendSubject: suspension}})
+	s.runFor(time.Second)
+	s.network.heal()
+	s.runFor(3 * time.Second)
+	if failure == nil || failure.Reason != apierror.OutcomeUnknown {
+		t.Errorf("the write ended with error %v, expected %s", failure, apierror.OutcomeUnknown)
+	}
 }
