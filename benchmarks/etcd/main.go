@@ -65,7 +65,7 @@ func runBenchmark(ctx context.Context, s settings, setup bench.Setup, options be
 		return nil, fmt.Errorf("--consistency %q is unknown: expected %s or %s", s.Consistency, linearizable, serializable)
 	case !slices.Contains(devcluster.Voters, s.Leader):
 		return nil, fmt.Errorf("--leader %q is unknown: expected one of %q", s.Leader, devcluster.Voters)
-	case workload.Name == bench.Saturation || workload.Name == bench.Operations:
+	case workload.HasSaturationSearch() || workload.Name == bench.Operations:
 		return nil, fmt.Errorf("workload %s is specific to grantd: vary --check-rate to find etcd's capacity", workload.Name)
 	}
 	if err := workload.Validate(); err != nil {

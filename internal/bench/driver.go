@@ -174,8 +174,12 @@ func (d *Driver) RunLoad(ctx context.Context) (*Measurement, error) {
 }
 
 func (d *Driver) runLoadAtRate(ctx context.Context, checkRate float64) *Measurement {
+	return d.runLoadForDuration(ctx, checkRate, d.workload.WarmUp, d.workload.Duration)
+}
+
+func (d *Driver) runLoadForDuration(ctx context.Context, checkRate float64, warmUp, duration time.Duration) *Measurement {
 	w := &d.workload
-	window := newWindow(d.clock.getTime()+history.Time(pacerLeadTime), w.WarmUp, w.Duration)
+	window := newWindow(d.clock.getTime()+history.Time(pacerLeadTime), warmUp, duration)
 	var meters []*siteMeter
 	var pacers sync.WaitGroup
 	for _, site := range d.sites {

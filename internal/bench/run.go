@@ -56,6 +56,7 @@ type Result struct {
 	Faults        []FaultRecord      `json:"faults,omitempty"`
 	SkippedFaults []string           `json:"skipped_faults,omitempty"`
 	Saturation    []SaturationResult `json:"saturation,omitempty"`
+	Overload      *OverloadResult    `json:"overload,omitempty"`
 	Watch         *WatchResult       `json:"watch,omitempty"`
 	Operations    []OperationLatency `json:"operations,omitempty"`
 }
@@ -99,6 +100,8 @@ func Run(ctx context.Context, target Target, options Options) (*Result, error) {
 		switch w.Name {
 		case Saturation:
 			return measureSaturation(ctx, driver, options.Progress, result)
+		case Overload:
+			return measureOverload(ctx, driver, options.Progress, result)
 		case Operations:
 			return measureOperations(ctx, driver, &options, result)
 		default:

@@ -76,7 +76,7 @@ func RunBuiltIn(ctx context.Context, setup Setup, options Options) (result *Resu
 
 func runOnNoop(ctx context.Context, setup Setup, options Options) (*Result, error) {
 	nodes := devcluster.Voters
-	if options.Workload.Name == Saturation {
+	if options.Workload.HasSaturationSearch() {
 		nodes = nodes[:1]
 	}
 	target, err := startNoopTarget(ctx, setup.Directory, nodes, CoreRange{setup.FirstCore, len(nodes) * setup.CoresPerReplica})
@@ -132,7 +132,7 @@ func runOnCluster(ctx context.Context, setup Setup, options Options) (*Result, e
 	case options.Workload.Name == Failover:
 		return nil, fmt.Errorf("workload %s injects faults and needs a dev cluster, which %s is not", Failover, setup.Directory)
 	}
-	if options.Workload.Name == Saturation {
+	if options.Workload.HasSaturationSearch() {
 		first := max(0, slices.IndexFunc(description.Nodes, func(node config.NodeEndpoints) bool { return node.Site == setup.Site }))
 		clusterOptions.Description.Nodes = description.Nodes[first : first+1]
 	}

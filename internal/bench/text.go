@@ -36,6 +36,9 @@ func (r *Result) WriteText(output io.Writer) error {
 	for _, found := range r.Saturation {
 		fmt.Fprintf(w, "%s\t%.0f\n", found.Interface, found.ChecksPerSecond)
 	}
+	if r.Overload != nil {
+		r.Overload.writeTable(w)
+	}
 	r.writeFaults(w)
 	r.writeOperations(w)
 

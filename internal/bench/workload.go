@@ -42,11 +42,12 @@ const (
 	Failover   = "failover"
 	Polaris10x = "polaris-10x"
 	Saturation = "saturation"
+	Overload   = "overload"
 	Operations = "operations"
 )
 
 // WorkloadNames lists the arguments of NewWorkload.
-var WorkloadNames = []string{Polaris, Storm, Failover, Polaris10x, Saturation, Operations}
+var WorkloadNames = []string{Polaris, Storm, Failover, Polaris10x, Saturation, Overload, Operations}
 
 const (
 	// maxGrantCount keeps grant numbers within 32 bits.
@@ -76,6 +77,8 @@ func NewWorkload(name string) (Workload, error) {
 	case Saturation:
 		// An empty Interface selects all, and CheckRate is that of the first step.
 		w.Duration, w.WarmUp, w.Interface, w.CheckRate, w.ConnectionCount = 2*time.Second, 500*time.Millisecond, "", 10_000, 16
+	case Overload:
+		w.Duration, w.WarmUp, w.CheckRate, w.ConnectionCount = 2*time.Second, 500*time.Millisecond, 10_000, 16
 	case Operations:
 		// The rates are those of the background load, whose writes keep some log entries unreleased at all times.
 		w.CheckRate, w.ConnectionCount = 1000, 16
@@ -109,10 +112,13 @@ func (w *Workload) Validate() error {
 	return nil
 }
 
+// HasSaturationSearch reports whether the workload loads a single replica in steps of rising rate.
+func (w *Workload) HasSaturationSearch() bool { return w.Name == Saturation || w.Name == Overload }
+
 // getCapacity bounds the number of grants that a run creates, with slack for Poisson noise.
 func (w *Workload) getCapacity() int {
 	seconds := (w.WarmUp + w.Duration).Seconds()
-	if w.Name == Saturation {
+	if w.HasSaturationSearch() {
 		seconds *= maxStepCount * float64(len(saturationInterfaces))
 	}
 	return w.GrantCount + int(1.1*(w.WriteRate*seconds+w.StormRate*w.getStormWindow().Seconds())) + 1000
