@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -146,7 +147,8 @@ func (r *importRun) importFile(ctx context.Context, file *os.File) error {
 		if err != nil {
 			return err
 		}
-		r.importer.Now = status.GetTimeFloor().AsTime()
+		// The floor of a new cluster is 0 until its first write.
+		r.importer.Now = cmp.Or(status.GetInterval().GetEarliest(), status.GetTimeFloor()).AsTime()
 	}
 	if err := r.validateRows(ctx, io.NewSectionReader(file, 0, info.Size())); err != nil {
 		return err

@@ -24,8 +24,9 @@ import (
 const (
 	// ClientID is a public client for the browser flow on loopback and for the device flow.
 	ClientID = "grantd-cli"
-	// ConsoleClientID is a confidential client with ConsoleClientSecret.
-	ConsoleClientID     = "grantd-console"
+	// ConsoleClientID is a confidential client.
+	ConsoleClientID = "grantd-console"
+	// ConsoleClientSecret is its secret.
 	ConsoleClientSecret = "console-secret"
 	// Password is the password of every account.
 	Password = "test-password"

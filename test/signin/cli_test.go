@@ -36,16 +36,16 @@ func (f *fixture) testCommandWorkflow(t *testing.T) {
 
 	requestID := findMatch(t, `"request_id":"(\w+)"`, requester.runCommand(0, nil, "request", "orders-database", "incident 4711", "--json"))
 	requireText(t, requester.runCommand(2, nil, "approve", requestID), "PERMISSION_DENIED")
-	f.requireReasonAtEachSite(t, alice, "NO_GRANT")
+	f.requireReasonAtEachSite(t, "NO_GRANT")
 	grantID := findMatch(t, `"grant_id":"(\w+)"`, approver.runCommand(0, nil, "approve", requestID, "--json"))
-	f.requireReasonAtEachSite(t, alice, "ALLOWED")
+	f.requireReasonAtEachSite(t, "ALLOWED")
 	requester.runCommand(0, nil, "check", alice, "read", "prod/db/orders/1", "--node", "a1")
 	requester.runCommand(0, nil, "revoke", grantID)
-	f.requireReasonAtEachSite(t, alice, "REVOKED")
+	f.requireReasonAtEachSite(t, "REVOKED")
 
 	requestID = findMatch(t, `"request_id":"(\w+)"`, requester.runCommand(0, nil, "request", "orders-database", "one query", "--ttl", "1s", "--json"))
 	approver.runCommand(0, nil, "approve", requestID)
-	f.waitUntilExpired(t, alice)
+	f.waitUntilExpired(t)
 	requireText(t, f.runAsAdmin(t, "audit", "list", "--subject", alice, "--json"), "incident 4711", "one query", bob, "GRANT_CREATED", "GRANT_REVOKED", "PERMISSION_DENIED")
 
 	f.runAsAdmin(t, "suspend-subject", alice)

@@ -44,14 +44,14 @@ func TestRequestApproveRevokeAndExpireInChromium(t *testing.T) {
 
 	requester.requestAccess("orders-database", "10m", markup)
 	requester.waitForText("#requests", "pending", markup)
-	f.requireReasonAtEachSite(t, alice, "NO_GRANT")
+	f.requireReasonAtEachSite(t, "NO_GRANT")
 
 	// Neither page is reloaded: the request, and then the grant, arrive by live update.
 	approver.waitForText(".review", alice, markup, "10m")
 	approver.runSteps(chromedp.SendKeys(chromedp.CSS("input[name=reason]"), "Enter must not decide\r"))
 	approver.clickAndLoad(".review .primary")
 	approver.waitForText(".notice", "approved")
-	f.requireReasonAtEachSite(t, alice, "ALLOWED")
+	f.requireReasonAtEachSite(t, "ALLOWED")
 	requester.waitForText("#grants", "prod/db/orders/**")
 	remaining := findMatch(t, `^(\d+:\d\d)$`, requester.getText("#grants time"))
 	harness.WaitUntil(t, func() error {
@@ -63,7 +63,7 @@ func TestRequestApproveRevokeAndExpireInChromium(t *testing.T) {
 
 	requester.clickAndLoad("#grants button")
 	requester.waitForText(".notice", "revoked")
-	f.requireReasonAtEachSite(t, alice, "REVOKED")
+	f.requireReasonAtEachSite(t, "REVOKED")
 	requester.clickAndLoad(`nav a[href$="/explain"]`)
 	requester.typeText("action", "read")
 	requester.typeText("resource", "prod/db/orders/1")
@@ -78,7 +78,7 @@ func TestRequestApproveRevokeAndExpireInChromium(t *testing.T) {
 	requester.requestAccess("orders-database", "2s", "one query")
 	approver.waitForText(".review", "one query")
 	approver.clickAndLoad(".review .primary")
-	f.waitUntilExpired(t, alice)
+	f.waitUntilExpired(t)
 	requester.waitForText("#requests", "expired")
 	requester.waitForText("#grants", "no access")
 
@@ -164,6 +164,9 @@ func TestDevConsoleInChromium(t *testing.T) {
 	b.waitForText("#live", "Ready", "5 of 5", "leader", "held")
 	b.saveScreenshot("console-cluster")
 	harness.RequireNoError(t, f.cluster.SetWitnessFault(t.Context(), "b2", witness.Fault{Offset: 150 * time.Millisecond}))
+	// The node rejects a witness whose time jumps. After a reboot it has no earlier time to compare with.
+	b.waitForText("#live", "no evidence")
+	harness.RequireNoError(t, f.cluster.Reboot(t.Context(), "b2"))
 	b.runSteps(chromedp.WaitReady(chromedp.CSS(".interval.disjoint")))
 	b.saveScreenshot("cluster-wrong-clock")
 	// The page needs no quorum.

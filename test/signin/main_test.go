@@ -71,22 +71,22 @@ func (f *fixture) runAsAdmin(t *testing.T, arguments ...string) string {
 	return harness.RequireCommand(t, append(arguments, "--directory", f.cluster.Directory)...)
 }
 
-// requireReasonAtEachSite checks once at each site whether subject may read the orders.
-func (f *fixture) requireReasonAtEachSite(t *testing.T, subject, expected string) {
+// requireReasonAtEachSite checks once at each site whether alice may read the orders.
+func (f *fixture) requireReasonAtEachSite(t *testing.T, expected string) {
 	t.Helper()
 	for _, node := range []string{"a1", "b1", "c1"} {
-		result := harness.RunCommand(t, "check", subject, "read", "prod/db/orders/1", "--node", node, "--json", "--directory", f.cluster.Directory)
+		result := harness.RunCommand(t, "check", alice, "read", "prod/db/orders/1", "--node", node, "--json", "--directory", f.cluster.Directory)
 		requireText(t, result.Stdout+result.Stderr, fmt.Sprintf(`"reason":%q`, expected))
 	}
 }
 
-// waitUntilExpired also waits until the expiry is certain at each site.
-func (f *fixture) waitUntilExpired(t *testing.T, subject string) {
+// waitUntilExpired waits until each node is certain that alice's grant has expired.
+func (f *fixture) waitUntilExpired(t *testing.T) {
 	for _, node := range f.cluster.Nodes {
 		sdk, err := f.cluster.NewNodeClient(node.Name, f.cluster.Admin)
 		harness.RequireNoError(t, err)
 		harness.WaitUntil(t, func() error {
-			decision, err := sdk.Check(t.Context(), client.Query{Subject: subject, Action: "read", Resource: "prod/db/orders/1"})
+			decision, err := sdk.Check(t.Context(), client.Query{Subject: alice, Action: "read", Resource: "prod/db/orders/1"})
 			if err == nil && decision.Reason.String() != "EXPIRED" {
 				return fmt.Errorf("node %s answers %s", node.Name, decision.Reason)
 			}
