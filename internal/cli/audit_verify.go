@@ -32,7 +32,7 @@ func newAuditVerifyCommand() *cobra.Command {
 			"Only --last-hash, from \"grantd audit status\", shows that the end is not cut off and that the chain was not recomputed.",
 		Example: "  grantd audit verify audit.jsonl --config a1/config.json --last-hash 9f2c...",
 		Args:    cobra.MinimumNArgs(1),
-		RunE:    func(command *cobra.Command, paths []string) error { return f.verifyFiles(command, paths) },
+		RunE:    f.verifyFiles,
 	}
 	flags := command.Flags()
 	flags.StringArrayVar(&f.configFiles, "config", nil, "a node's configuration `file`, for the witness keys in it; repeatable")
