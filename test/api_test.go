@@ -156,7 +156,7 @@ func TestCallerWithoutARoleReachesOnlyItsOwnGrants(t *testing.T) {
 	})
 }
 
-func TestOnlyProbesAreAnonymous(t *testing.T) {
+func TestOnlyProbesAndDiscoveryAreAnonymous(t *testing.T) {
 	cluster := harness.GetSharedCluster(t)
 	for _, kind := range []harness.Interface{harness.JSON, harness.GRPC} {
 		anonymous := harness.NewCaller(t, kind, cluster, "a1", devcluster.Credentials{})
@@ -167,6 +167,7 @@ func TestOnlyProbesAreAnonymous(t *testing.T) {
 	anonymous := harness.NewJSONClient(t, cluster, "a1", devcluster.Credentials{})
 	for path, expected := range map[string]int{
 		"/healthz": http.StatusOK, "/readyz": http.StatusOK, "/v1/status": http.StatusUnauthorized, "/metrics": http.StatusUnauthorized,
+		"/.well-known/authzen-configuration": http.StatusOK,
 	} {
 		if statusCode, body := sendUntilDecided(t, anonymous, http.MethodGet, path, ""); statusCode != expected {
 			t.Errorf("GET %s returned %d %s, expected %d", path, statusCode, body, expected)

@@ -37,9 +37,11 @@ func newServerWithConsole(ctx context.Context, settings *config.Config, options 
 	}
 	api.HandlePages(console.Path, console.New(api.NewLocalConnection, signIn))
 	if provider := settings.OIDC; provider != nil {
-		err = api.PublishJSON(oidc.SettingsPath, oidc.Settings{Issuer: provider.Issuer, ClientID: provider.ClientID, Scopes: provider.Scopes})
+		api.HandleDiscovery(oidc.SettingsPath, func(*http.Request) any {
+			return oidc.Settings{Issuer: provider.Issuer, ClientID: provider.ClientID, Scopes: provider.Scopes}
+		})
 	}
-	if err == nil && settings.DevConsole.Listen != "" {
+	if settings.DevConsole.Listen != "" {
 		err = startDevConsole(ctx, api, settings, options.Logger)
 	}
 	return api, err

@@ -27,6 +27,9 @@ const (
 	// transferTimeout limits reading a request, and separately deciding and writing its response.
 	transferTimeout = time.Minute
 	idleTimeout     = 10 * time.Minute
+	// discardTimeout and maxDiscardedBytes limit reading the body of a request that is already refused.
+	discardTimeout    = 5 * time.Second
+	maxDiscardedBytes = 4 * maxBatchRequestBytes
 
 	// AnySegment, as the last segment of a route's path, matches any one segment.
 	AnySegment = "*"
@@ -82,6 +85,13 @@ func (s *Server) HandleHTTP(httpMethod, path string, handler func(http.ResponseW
 			request.Body = http.MaxBytesReader(writer, request.Body, maxRequestBytes)
 			return handler(writer, request)
 		})
+	})
+}
+
+// HandleDiscovery adds a GET route that serves the JSON of getDocument to anonymous callers. Call it before Serve.
+func (s *Server) HandleDiscovery(path string, getDocument func(*http.Request) any) {
+	s.addRoute(http.MethodGet, path, func(writer http.ResponseWriter, request *http.Request) *apierror.Error {
+		return apierror.From(WriteJSON(writer, getDocument(request)))
 	})
 }
 
@@ -141,7 +151,22 @@ func (s *Server) routeRequest(writer http.ResponseWriter, request *http.Request)
 	}
 	if err != nil {
 		s.metrics.countErrors(err.Reason, 1)
-		writeError(writer, cmp.Or(statusCode, err.GetHTTPStatus()), err)
+		refuseRequest(writer, request, cmp.Or(statusCode, err.GetHTTPStatus()), err)
+	}
+}
+
+// refuseRequest sends err at once, and then discards the rest of an HTTP/1 body. Many
+// clients read no response until they have sent the whole body, and would report a
+// connection that net/http closed on unread data instead of err.
+func refuseRequest(writer http.ResponseWriter, request *http.Request, statusCode int, err *apierror.Error) {
+	controller := http.NewResponseController(writer)
+	mustDiscard := request.ProtoMajor == 1 && request.ContentLength != 0 && controller.EnableFullDuplex() == nil
+	writeError(writer, statusCode, err)
+	if !mustDiscard || errors.Join(controller.Flush(), controller.SetReadDeadline(time.Now().Add(discardTimeout))) != nil {
+		return
+	}
+	if _, readError := io.CopyN(io.Discard, request.Body, maxDiscardedBytes); !errors.Is(readError, io.EOF) {
+		panic(http.ErrAbortHandler) // Closes the connection, so that the rest is not parsed as a request.
 	}
 }
 

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"encoding/json"
 	"net/http"
 	"path"
 	"strings"
@@ -30,16 +29,6 @@ func (r pageRoutes) matchesPath(urlPath string) bool {
 // authentication. Call it at most once, before Serve.
 func (s *Server) HandlePages(prefix string, handler http.Handler) {
 	s.pages = pageRoutes{prefix: prefix, handler: handler}
-}
-
-// PublishJSON serves value to anonymous callers. Call it before Serve.
-func (s *Server) PublishJSON(urlPath string, value any) error {
-	body, err := json.Marshal(value)
-	s.addRoute(http.MethodGet, urlPath, func(writer http.ResponseWriter, _ *http.Request) *apierror.Error {
-		writeJSON(writer, http.StatusOK, body)
-		return nil
-	})
-	return err
 }
 
 // NewLocalConnection returns a connection for generated clients that calls the API's

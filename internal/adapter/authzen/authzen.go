@@ -58,18 +58,18 @@ func Register(api *server.Server) {
 	h := handler{api}
 	api.HandleHTTP(http.MethodPost, evaluationPath, h.serveEvaluation)
 	api.HandleHTTP(http.MethodPost, evaluationsPath, h.serveEvaluations)
-	api.HandleHTTP(http.MethodGet, discoveryPath, serveDiscovery)
+	api.HandleDiscovery(discoveryPath, getMetadata)
 }
 
-// serveDiscovery uses the request's host, because a client must discard
+// getMetadata uses the request's host, because a client must discard
 // metadata whose identifier differs from the URL at which it was retrieved.
-func serveDiscovery(writer http.ResponseWriter, request *http.Request) error {
+func getMetadata(request *http.Request) any {
 	baseURL := "https://" + request.Host
-	return server.WriteJSON(writer, map[string]string{
+	return map[string]string{
 		"policy_decision_point":       baseURL,
 		"access_evaluation_endpoint":  baseURL + evaluationPath,
 		"access_evaluations_endpoint": baseURL + evaluationsPath,
-	})
+	}
 }
 
 func (h handler) serveEvaluation(writer http.ResponseWriter, request *http.Request) error {
