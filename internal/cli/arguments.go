@@ -65,6 +65,39 @@ func disableFileCompletion(command *cobra.Command) {
 	})
 }
 
+// addActionsFlag adds --action, which can also be spelled --actions like the API's field.
+func addActionsFlag(command *cobra.Command, actions *[]string, usage string) {
+	flags := command.Flags()
+	flags.StringSliceVar(actions, "action", nil, usage)
+	flag := flags.Lookup("action")
+	flag.Value = actionsValue{flag.Value, actions}
+	flag.DefValue = ""
+	flags.SetNormalizeFunc(func(_ *pflag.FlagSet, name string) pflag.NormalizedName {
+		if name == "actions" {
+			return "action"
+		}
+		return pflag.NormalizedName(name)
+	})
+}
+
+// actionsValue refuses "read, write", which would otherwise grant the action " write".
+type actionsValue struct {
+	pflag.Value
+	actions *[]string
+}
+
+func (a actionsValue) Set(text string) error {
+	if err := a.Value.Set(text); err != nil {
+		return err
+	}
+	for _, action := range *a.actions {
+		if action != strings.TrimSpace(action) {
+			return fmt.Errorf("the action %q starts or ends with a space; separate actions with commas only", action)
+		}
+	}
+	return nil
+}
+
 // durationValue is a flag in the syntax of duration.Parse; zero if unset.
 type durationValue time.Duration
 

@@ -191,6 +191,7 @@ func TestClientCommandExitCodes(t *testing.T) {
 		{"grant alice read a", 2, "--ttl"},
 		{"grant alice read a --ttl 15", 2, "such as 90s"},
 		{"grant alice read a --expires-at 2030-01-02", 2, "a zone"},
+		{"grant --subject alice --actions read,write --resource a --ttl 1m", 0, "Operation ID"},
 		{"role", 2, "subcommand"},
 		{"role ad", 2, "unknown command"},
 		{"status", 0, "a1: waiting for: b1\nb1: UNREACHABLE"},
@@ -221,6 +222,23 @@ func TestWriteCommandsBuildRequests(t *testing.T) {
 			t.Errorf("%s: sent %v, expected %v", commandLine, request, expected)
 		}
 	}
+}
+
+func TestActionWithSurroundingSpaceIsRefused(t *testing.T) {
+	startFakeAPI(t)
+	for _, arguments := range [][]string{
+		{"grant", "alice", "read, write", "a", "--ttl", "1m"},
+		{"entitlement", "create", "e", "read, write", "a"},
+		{"request", "e", "incident", "--action", "read, write"},
+	} {
+		requireCommand(t, "", arguments, 2, `" write" starts or ends with a space`)
+	}
+}
+
+func TestDevCommandsUseTheDirectoryOfClientCommands(t *testing.T) {
+	t.Setenv("GRANTD_DIRECTORY", filepath.Join(t.TempDir(), "from-variable"))
+	requireCommand(t, "", []string{"dev", "fault", "heal"}, 2, "from-variable holds no dev cluster")
+	requireCommand(t, "", []string{"dev", "fault", "heal", "--directory", "from-flag"}, 2, "from-flag holds no dev cluster")
 }
 
 func TestUnknownOutcomeNamesTheOperationID(t *testing.T) {

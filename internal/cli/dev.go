@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -20,11 +21,18 @@ import (
 func newDevCommand() *cobra.Command {
 	command := newGroupCommand("dev", "Run a five-node cluster on this machine and inject faults",
 		newDevUpCommand(), newDevDownCommand(), newDevCredentialsCommand(), newDevFaultCommand(), newDevSuperviseCommand())
-	command.PersistentFlags().String("directory", implicitDirectory, "the cluster's `directory`")
+	command.PersistentFlags().String("directory", implicitDirectory, "the cluster's `directory` [$GRANTD_DIRECTORY]")
 	return command
 }
 
-func getDevDirectory(command *cobra.Command) string { return command.Flag("directory").Value.String() }
+// getDevDirectory selects the same cluster as a client command does.
+func getDevDirectory(command *cobra.Command) string {
+	flag := command.Flag("directory")
+	if flag.Changed {
+		return flag.Value.String()
+	}
+	return cmp.Or(os.Getenv(getEnvironmentName(flag)), flag.DefValue)
+}
 
 // runOnDevCluster returns a cobra RunE function that opens the cluster of --directory.
 func runOnDevCluster(run func(command *cobra.Command, cluster *devcluster.Cluster, arguments []string) error) func(*cobra.Command, []string) error {

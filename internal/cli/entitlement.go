@@ -29,7 +29,7 @@ func newEntitlementCreateCommand() *cobra.Command {
 	request, flags := &pb.CreateEntitlementRequest{Entitlement: definition}, command.Flags()
 	var maxTTL, approvalTimeout durationValue
 	flags.StringVar(&definition.Name, "name", "", "the `name` by which it is requested")
-	flags.StringSliceVar(&definition.Actions, "action", nil, "comma-separated `actions`, or * for all; repeatable")
+	addActionsFlag(command, &definition.Actions, "comma-separated `actions`, or * for all; repeatable")
 	flags.StringVar(&definition.Resource, "resource", "", "an exact `path`, a/b/** for a subtree, or ** for everything")
 	flags.StringArrayVar(&definition.Requesters.Subjects, "requester", nil, "a `subject` that may request it; repeatable")
 	flags.StringArrayVar(&definition.Requesters.Groups, "requester-group", nil, "a `group` whose members may request it; repeatable")

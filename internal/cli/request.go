@@ -23,7 +23,7 @@ func newRequestCommand() *cobra.Command {
 	var ttl durationValue
 	addEntitlementFlag(command, &request.Entitlement)
 	flags.StringVar(&request.Justification, "justification", "", "`text` for the approvers and the audit log")
-	flags.StringSliceVar(&request.Actions, "action", nil, "comma-separated `actions`; repeatable")
+	addActionsFlag(command, &request.Actions, "comma-separated `actions`; repeatable")
 	flags.StringVar(&request.Resource, "resource", "", "a path or `pattern` within the entitlement's")
 	flags.Var(&ttl, "ttl", "lifetime of the grant, from the last approval")
 	shouldWait := flags.Bool("wait", false, "block until the access works or the request ends")

@@ -62,7 +62,7 @@ type grantFlags struct {
 func addGrantFlags(command *cobra.Command) *grantFlags {
 	f, flags := &grantFlags{}, command.Flags()
 	flags.StringVar(&f.subject, "subject", "", "the `subject` that receives the grant")
-	flags.StringSliceVar(&f.actions, "action", nil, "comma-separated `actions`, or * for all; repeatable")
+	addActionsFlag(command, &f.actions, "comma-separated `actions`, or * for all; repeatable")
 	flags.StringVar(&f.resource, "resource", "", "an exact `path`, a/b/** for a subtree, or ** for everything")
 	flags.Var(&f.ttl, "ttl", "lifetime, such as 15m or 7d")
 	flags.Var(&f.expiresAt, "expires-at", "end of the validity, in RFC 3339")
