@@ -70,7 +70,7 @@ func (r *runbook) runOnMachine(directory, script, node string) string {
 		fmt.Sprintf("PATH=%s/bin:%s/test/operations/testdata/bin:%s", directory, r.root, os.Getenv("PATH")))
 }
 
-func (r *runbook) runOnAdmin(script string) string { return r.runOnMachine(r.directory, script, "") }
+func (r *runbook) runOnAdmin(script string) { r.runOnMachine(r.directory, script, "") }
 
 func (r *runbook) runOnNodes(script string, nodes ...string) {
 	for _, name := range nodes {
