@@ -67,6 +67,10 @@ If it is running, its missing processes are started.`,
 			if err != nil {
 				return err
 			}
+			for _, fault := range devcluster.ListClockFaults(options.Directory) {
+				command.PrintErrf("An injected fault can keep %s from becoming ready; `grantd dev fault %s %[1]s --directory %[3]q` clears it.\n",
+					fault.Node, fault.Verb, options.Directory)
+			}
 			ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
 			defer stop()
 			cluster, err := devcluster.Up(ctx, options)

@@ -41,8 +41,8 @@ func newSupervisedNode(directory, name, consoleAddress string, index int, option
 		backupPath:         filepath.Join(backupDirectory, name),
 		witnessSocket:      nodeConfig.WitnessSocket,
 		faultSocket:        filepath.Join(runDirectory, name+".fault.sock"),
-		witnessFaultPath:   filepath.Join(faultDirectory, name+".witness.json"),
-		hostClockFaultPath: filepath.Join(faultDirectory, name+".host-clock.json"),
+		witnessFaultPath:   filepath.Join(faultDirectory, name+witnessFaultSuffix),
+		hostClockFaultPath: filepath.Join(faultDirectory, name+hostClockFaultSuffix),
 	}
 	executable := filepath.Join(directory, executablePath)
 	n.replica.arguments = []string{

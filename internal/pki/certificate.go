@@ -68,7 +68,7 @@ func LoadAuthority(certFile, keyFile string) (*Authority, error) {
 }
 
 // IssueServer issues a certificate for ServerName and for hosts, each a DNS name
-// or an IP address. It expires with the authority.
+// or an IP address. A loopback address adds "localhost". It expires with the authority.
 func (a *Authority) IssueServer(hosts ...string) (KeyPair, error) {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: ServerName},
@@ -80,6 +80,9 @@ func (a *Authority) IssueServer(hosts ...string) (KeyPair, error) {
 	for _, host := range hosts {
 		if address := net.ParseIP(host); address != nil {
 			template.IPAddresses = append(template.IPAddresses, address)
+			if address.IsLoopback() {
+				template.DNSNames = append(template.DNSNames, "localhost")
+			}
 		} else {
 			template.DNSNames = append(template.DNSNames, host)
 		}

@@ -36,7 +36,7 @@ func TestServerCertificateCoversItsHostsOnly(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for host, isValid := range map[string]bool{ServerName: true, "a1.polaris.example": true, "127.0.0.1": true, "a2.polaris.example": false} {
+	for host, isValid := range map[string]bool{ServerName: true, "a1.polaris.example": true, "127.0.0.1": true, "localhost": true, "a2.polaris.example": false} {
 		_, err := pair.Certificate.Verify(x509.VerifyOptions{Roots: roots, DNSName: host, CurrentTime: time.Now().Add(-backdating / 2)})
 		if (err == nil) != isValid {
 			t.Errorf("verify for %s: %v, expected valid = %t", host, err, isValid)
