@@ -39,7 +39,7 @@ func sealChain(records []*pb.AuditRecord) []*pb.AuditRecord {
 	return records
 }
 
-func formatExport(t *testing.T, records []*pb.AuditRecord) string {
+func formatExport(t testing.TB, records []*pb.AuditRecord) string {
 	var export bytes.Buffer
 	for _, record := range records {
 		if err := WriteRecord(&export, record); err != nil {
