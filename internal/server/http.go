@@ -31,7 +31,7 @@ const (
 	discardTimeout    = 5 * time.Second
 	maxDiscardedBytes = 4 * maxBatchRequestBytes
 
-	// AnySegment, as the last segment of a route's path, matches any one segment.
+	// AnySegment matches any one segment if it is the last segment of a route's path.
 	AnySegment = "*"
 	// requestIDHeader is copied to the response, as AuthZEN requires of errors too.
 	requestIDHeader = "X-Request-Id"

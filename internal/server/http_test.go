@@ -29,7 +29,10 @@ func TestRefusalReachesAClientThatSendsItsWholeBodyFirst(t *testing.T) {
 	}
 	requireRefusal := func() {
 		t.Helper()
-		response := require(http.ReadResponse(responses, nil))
+		response, err := http.ReadResponse(responses, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
 		defer response.Body.Close()
 		if failure := parseErrorBody(t, string(require(io.ReadAll(response.Body)))); failure.Reason != apierror.LimitExceeded {
 			t.Fatalf("got %v, expected %s", failure, apierror.LimitExceeded)
