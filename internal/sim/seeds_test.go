@@ -22,7 +22,7 @@ var (
 	firstSeed    = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
 	seedCount    = flag.Uint64("seed-count", 6, "number of seeds of TestSeeds")
 	processCount = flag.Int("process-count", 1, "number of processes that share the seeds of TestSeeds; 0 selects one per core")
-	traceRuns    = flag.Bool("trace", false, "print the faults and the replicas' logs")
+	traceRuns    = flag.Bool("print-trace", false, "print the faults and the replicas' logs")
 )
 
 const (
@@ -36,7 +36,7 @@ func runSeed(t *testing.T, seed uint64, trace io.Writer) Counts {
 	t.Helper()
 	cryptotest.SetGlobalRandom(t, seed)
 	report := func(failure any) {
-		t.Errorf("seed %d failed; replay it with -first-seed %d -seed-count 1 -trace:\n%v", seed, seed, failure)
+		t.Errorf("seed %d failed; replay it with -first-seed %d -seed-count 1 -print-trace:\n%v", seed, seed, failure)
 	}
 	defer func() {
 		if failure := recover(); failure != nil {
