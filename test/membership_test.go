@@ -187,10 +187,11 @@ func TestMembershipChangesOnline(t *testing.T) {
 	harness.RequireNoError(t, err)
 	defer sdk.Close()
 	harness.WaitUntil(t, func() error {
-		if status, err := sdk.GetStatus(t.Context()); status.GetNode() != "r1" {
-			return fmt.Errorf("node %q answered the client at site d (error %v), expected r1", status.GetNode(), err)
+		status, err := sdk.GetStatus(t.Context())
+		if err == nil && status.GetNode() != "r1" {
+			return fmt.Errorf("node %q answered the client at site d, expected r1", status.GetNode())
 		}
-		return nil
+		return err
 	})
 	d.requireCommand("node", "remove", "r1")
 	d.waitUntilRefused(checkReplica)

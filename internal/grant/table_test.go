@@ -63,10 +63,13 @@ func TestReservedTableHoldsAnyNumberOfEntries(t *testing.T) {
 		if capacity := uint64(entries.bucketCount.Load()+1) * entriesPerBucket; capacity <= reservedCount {
 			t.Fatalf("the table holds fewer than %d entries, expected %d", capacity, reservedCount)
 		}
-		for entry := reference(1); entry <= entryCount; entry++ {
-			entries.insertEntry(getHash(entry), entry)
+		// A split computes the address of each entry, so the entries must be blocks of the arena.
+		inserted := make([]reference, entryCount)
+		for index := range inserted {
+			inserted[index] = blocks.allocateBlock(wordBytes)
+			entries.insertEntry(getHash(inserted[index]), inserted[index])
 		}
-		for expected := reference(1); expected <= entryCount; expected++ {
+		for _, expected := range inserted {
 			if found := entries.findEntry(getHash(expected), func(entry reference) bool { return entry == expected }); found != expected {
 				t.Fatalf("with %d reserved entries, findEntry returned %d, expected %d", reservedCount, found, expected)
 			}

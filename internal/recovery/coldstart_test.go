@@ -47,8 +47,9 @@ func newTestCluster(disks ...Local) testCluster {
 	return cluster
 }
 
-func (c testCluster) runTicks(count int) {
-	for range count {
+func (c testCluster) runTicks() {
+	const tickCount = 60
+	for range tickCount {
 		for _, name := range voterNames {
 			if voter := c[name]; !voter.down {
 				voter.machine.Tick(voter.local)
@@ -97,7 +98,7 @@ func newDisk(condition wire.DiskCondition, lastTerm, lastIndex uint64) Local {
 
 func TestColdStartFoundsFromTheMostUpToDateLog(t *testing.T) {
 	cluster := newTestCluster(newDisk(intact, 3, 90), newDisk(empty, 0, 0), newDisk(intact, 4, 50), newDisk(intact, 4, 51), newDisk(old, 1, 5))
-	cluster.runTicks(60)
+	cluster.runTicks()
 	if founders := cluster.listFounders(); founders != "b2" || cluster["b2"].dataLoss {
 		t.Fatalf("founders = %q with dataLoss = %v, expected b2 without loss", founders, cluster["b2"].dataLoss)
 	}
@@ -115,7 +116,7 @@ func TestColdStartNeedsEveryVoter(t *testing.T) {
 	disk := newDisk(intact, 1, 10)
 	cluster := newTestCluster(disk, disk, disk, disk, disk)
 	cluster["c1"].down = true
-	cluster.runTicks(60)
+	cluster.runTicks()
 	report := cluster["b1"].machine.GetReport(cluster["b1"].local)
 	if cluster.listFounders() != "" || !strings.Contains(report.WaitingFor, "no answer from c1") {
 		t.Fatalf("founders = %q, report = %+v, expected a wait for c1", cluster.listFounders(), report)
@@ -126,7 +127,7 @@ func TestFirstBootNeedsInitializedDisks(t *testing.T) {
 	for condition, expected := range map[wire.DiskCondition]string{initialized: "a1", empty: ""} {
 		disk := newDisk(condition, 0, 0)
 		cluster := newTestCluster(disk, disk, disk, disk, disk)
-		cluster.runTicks(60)
+		cluster.runTicks()
 		if founders := cluster.listFounders(); founders != expected {
 			t.Errorf("five %s disks: founders = %q, expected %q", condition, founders, expected)
 		}
@@ -139,7 +140,7 @@ func TestColdStartWithThreeLostDisksNeedsConsent(t *testing.T) {
 	if operator.machine.AcceptLoss(operator.local) {
 		t.Fatal("AcceptLoss succeeded before any loss was known")
 	}
-	cluster.runTicks(60)
+	cluster.runTicks()
 	report := operator.machine.GetReport(operator.local)
 	if cluster.listFounders() != "" || !strings.Contains(report.WaitingFor, "a1, a2, b1 are old or empty") {
 		t.Fatalf("founders = %q, report = %+v, expected a wait for an operator", cluster.listFounders(), report)
@@ -147,7 +148,7 @@ func TestColdStartWithThreeLostDisksNeedsConsent(t *testing.T) {
 	if !operator.machine.AcceptLoss(operator.local) {
 		t.Fatal("AcceptLoss failed")
 	}
-	cluster.runTicks(60)
+	cluster.runTicks()
 	if cluster.listFounders() != "b2" || !cluster["b2"].dataLoss {
 		t.Fatalf("founders = %q, expected b2 with data loss", cluster.listFounders())
 	}
@@ -164,7 +165,7 @@ func TestThreeCurrentVotersInAStuckJointMembershipStartCold(t *testing.T) {
 	for name, raftID := range map[string]uint64{"a1": 6, "a2": 2, "b1": 3} {
 		cluster[name].local.RaftID, cluster[name].local.Membership = raftID, joint
 	}
-	cluster.runTicks(60)
+	cluster.runTicks()
 	if founders := cluster.listFounders(); founders != "a1" {
 		t.Fatalf("founders = %q, expected a1", founders)
 	}

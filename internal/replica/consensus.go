@@ -149,7 +149,7 @@ func (t *tenure) processReady() {
 	}
 	for c.raft.HasReady() {
 		ready := c.raft.Ready()
-		if ready.SoftState != nil || ready.HardState.GetTerm() > c.term {
+		if ready.SoftState != nil || ready.GetTerm() > c.term {
 			t.observeLeadership()
 		}
 		if t.isLeader() && len(ready.Entries) > 0 {
