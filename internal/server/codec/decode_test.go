@@ -77,7 +77,7 @@ func TestDecodeErrorNamesFieldAndValue(t *testing.T) {
 		{JSON{}, &pb.BatchWriteRequest{}, strings.Repeat("[", 100), "body", "nesting limit"},
 		{JSON{}, &pb.BatchWriteRequest{}, `{"writes":[{"grant":{"actions":[` + strings.Repeat(`"",`, maxValueCount+1), "body", "800000 values"},
 		{Protobuf{}, &pb.GrantRequest{}, "\x0a\x05a", "body", "malformed protobuf"},
-		{Protobuf{}, &pb.GrantRequest{}, "\x78\x01", "body", "unknown field number 15"},
+		{Protobuf{}, &pb.GrantRequest{}, "\xc0\x3e\x01", "body", "unknown field number 1000"},
 		{Protobuf{}, &pb.BatchCheckRequest{}, string(appendBytesField([]byte("\x0a\x00"), 1, invalidCheck)), "checks[1].resource", `"a\xff"`},
 		{Protobuf{}, &pb.BatchWriteRequest{}, strings.Repeat("\x0a\x00", MaxBatchItems+1), "writes", "10000"},
 	} {
