@@ -25,6 +25,7 @@ import (
 	"google.golang.org/grpc"
 
 	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/wait"
 )
 
 // Client calls a grantd cluster. Create it with [New].
@@ -90,7 +91,7 @@ func (c *Client) WaitUntilReady(ctx context.Context) error {
 		if !isFailoverError(err) {
 			return err
 		}
-		if !sleep(ctx, delay) {
+		if wait.Sleep(ctx, delay) != nil {
 			return wrapContextError(ctx, err)
 		}
 	}
@@ -100,16 +101,6 @@ var clockOrigin = time.Now()
 
 // readClock returns the process's monotonic time. It is never 0, which means "unset".
 func readClock() time.Duration { return time.Since(clockOrigin) + 1 }
-
-// sleep waits for duration and returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
 
 func newTimeoutError(elapsed time.Duration) *Error {
 	return apierror.New(apierror.Unreachable, "no replica answered within %v", elapsed.Round(time.Millisecond))

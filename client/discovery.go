@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"polaris.example/grantd/internal/wait"
 )
 
 const (
@@ -27,7 +29,7 @@ func (c *Client) runDiscovery() {
 			c.router.setEndpoints(endpoints)
 			interval = discoveryInterval
 		}
-		if !sleep(c.lifetime, addJitter(interval)) {
+		if wait.Sleep(c.lifetime, addJitter(interval)) != nil {
 			return
 		}
 	}

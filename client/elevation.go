@@ -6,6 +6,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/wait"
 )
 
 // decisionPollInterval is how often WaitForDecision reads a pending request.
@@ -27,7 +28,7 @@ func (c *Client) WaitForDecision(ctx context.Context, requestID string) (*pb.Acc
 		if err == nil && response.GetRequest().GetState() != pb.AccessRequest_PENDING {
 			return response.GetRequest(), nil
 		}
-		if !sleep(ctx, addJitter(decisionPollInterval)) {
+		if wait.Sleep(ctx, addJitter(decisionPollInterval)) != nil {
 			return nil, wrapContextError(ctx, apierror.New(apierror.OutcomeUnknown, "request %s had no decision when the wait ended", requestID))
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/wait"
 )
 
 const (
@@ -115,7 +116,7 @@ func (r *replica) runStreams() {
 		if readClock()-openedAt > maxReconnectDelay {
 			delay = 0
 		}
-		if !sleep(r.lifetime, addJitter(delay)) {
+		if wait.Sleep(r.lifetime, addJitter(delay)) != nil {
 			return
 		}
 		delay = min(max(2*delay, minReconnectDelay), maxReconnectDelay)

@@ -8,6 +8,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/wait"
 )
 
 // watchSilenceTimeout exceeds the time after which a replica reports that it cannot read.
@@ -32,7 +33,7 @@ func (c *Client) Watch(ctx context.Context, cursor string) iter.Seq2[*pb.WatchRe
 			target := c.router.selectReplica(readClock(), tried)
 			if target == nil {
 				tried, target = nil, c.router.selectReplica(readClock(), nil)
-				sleep(ctx, addJitter(maxRetryDelay))
+				_ = wait.Sleep(ctx, addJitter(maxRetryDelay))
 			}
 			err := c.streamChanges(ctx, target, request, func(response *pb.WatchResponse) bool {
 				isStopped = !yield(response, nil)

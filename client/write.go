@@ -7,6 +7,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/wait"
 )
 
 // batchWriteDelayPerItem postpones the hedge of a batch by its expected service time.
@@ -105,7 +106,7 @@ func (c *Client) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) 
 			return nil, wrapContextError(ctx, getBatchError(outcome))
 		}
 		remaining = c.recordBatchOutcome(remaining, outcome)
-		if len(remaining) == 0 || !sleep(ctx, addJitter(delay)) {
+		if len(remaining) == 0 || wait.Sleep(ctx, addJitter(delay)) != nil {
 			return response, nil
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/apierror"
 	"polaris.example/grantd/internal/history"
+	"polaris.example/grantd/internal/wait"
 )
 
 const (
@@ -266,18 +267,8 @@ func (d *Driver) readBackGrant(ctx context.Context, site *siteClients, checker C
 
 func retryCall(ctx context.Context, call func() error) error {
 	for attempt := 1; ; attempt++ {
-		if err := errors.Join(ctx.Err(), call()); err == nil || attempt == maxAttemptCount || !sleepFor(ctx, retryDelay) {
+		if err := errors.Join(ctx.Err(), call()); err == nil || attempt == maxAttemptCount || wait.Sleep(ctx, retryDelay) != nil {
 			return err
 		}
-	}
-}
-
-// sleepFor returns false if ctx ends first.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"polaris.example/grantd/internal/devcluster"
+	"polaris.example/grantd/internal/wait"
 	"polaris.example/grantd/internal/witness"
 )
 
@@ -37,7 +38,7 @@ func runFaults(ctx context.Context, faults []Fault, start time.Time, duration ti
 	slot := duration / time.Duration(len(faults))
 	holdTime := slot * 2 / 5
 	for i, fault := range faults {
-		if !sleepFor(ctx, time.Until(start.Add(slot*time.Duration(i)+slot/5))) {
+		if wait.Sleep(ctx, time.Until(start.Add(slot*time.Duration(i)+slot/5))) != nil {
 			return records, skipped, ctx.Err()
 		}
 		if time.Since(start)+holdTime > duration {
@@ -49,7 +50,7 @@ func runFaults(ctx context.Context, faults []Fault, start time.Time, duration ti
 		if err != nil {
 			return records, skipped, fmt.Errorf("inject fault %q: %w", fault.Name, err)
 		}
-		sleepFor(ctx, holdTime)
+		_ = wait.Sleep(ctx, holdTime)
 		record.Nodes, record.RepairSecond = nodes, time.Since(start).Seconds()
 		// An interrupted run must not leave the cluster faulty.
 		repairContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), recoveryTimeout)

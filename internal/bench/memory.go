@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"polaris.example/grantd/internal/wait"
 )
 
 const (
@@ -34,7 +36,7 @@ func spaceCollections(ctx context.Context) {
 			debug.SetGCPercent(int(min(max(100*growthBytes/liveBytes, minGCPercent), 1<<20)))
 			previous = liveBytes
 		}
-		if !sleepFor(ctx, 100*time.Millisecond) {
+		if wait.Sleep(ctx, 100*time.Millisecond) != nil {
 			return
 		}
 	}

@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
+
+	"polaris.example/grantd/internal/wait"
 )
 
 // readsPerRound is how often a round repeats a read, which is far quicker than a write.
@@ -58,7 +60,7 @@ func measureOperations(ctx context.Context, driver *Driver, options *Options, re
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return measureLoad(ctx, driver, options, result) })
 	group.Go(func() error {
-		sleepFor(ctx, driver.workload.WarmUp)
+		_ = wait.Sleep(ctx, driver.workload.WarmUp)
 		return runOperationRounds(ctx, cells, time.Now().Add(driver.workload.Duration))
 	})
 	err = group.Wait()

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/term"
 
 	"polaris.example/grantd/internal/history"
+	"polaris.example/grantd/internal/wait"
 )
 
 // Options configures Run.
@@ -145,7 +146,7 @@ func measureLoad(ctx context.Context, driver *Driver, options *Options, result *
 	runtime.GC()
 	if delay := time.Until(options.StartAt); delay < 0 && !options.StartAt.IsZero() {
 		fmt.Fprintf(options.Progress, "starting %s after the start time\n", -delay.Round(time.Second))
-	} else if !sleepFor(ctx, delay) {
+	} else if wait.Sleep(ctx, delay) != nil {
 		return ctx.Err()
 	}
 	fmt.Fprintf(options.Progress, "sending %.0f checks/s and %.0f writes/s for %s\n", w.CheckRate, w.WriteRate, w.Duration)

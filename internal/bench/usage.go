@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"polaris.example/grantd/internal/history"
+	"polaris.example/grantd/internal/wait"
 )
 
 // statusTimeout keeps a paused server from delaying the samples of the others by more than a part of a second.
@@ -55,7 +56,7 @@ func (d *Driver) sampleUsage(ctx context.Context, w window) usage {
 	previous := map[string]*ServerSample{}
 	for second := range w.getSecondCount() + 1 {
 		due := min(w.start+history.Time(second)*history.Time(time.Second), w.end)
-		if !sleepFor(ctx, time.Duration(due-d.clock.getTime())) {
+		if wait.Sleep(ctx, time.Duration(due-d.clock.getTime())) != nil {
 			break
 		}
 		generatorCPUTime := SampleProcess(os.Getpid()).CPUTime

@@ -14,6 +14,7 @@ import (
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/apierror"
 	"polaris.example/grantd/internal/history"
+	"polaris.example/grantd/internal/wait"
 )
 
 const (
@@ -186,7 +187,7 @@ func (d *Driver) executeUntilResolved(ctx context.Context, site *siteClients, wr
 		if cause == nil {
 			return nil
 		}
-		if !history.IsOutcomeUnknown(cause) || attempt == maxAttemptCount || !sleepFor(ctx, retryDelay) {
+		if !history.IsOutcomeUnknown(cause) || attempt == maxAttemptCount || wait.Sleep(ctx, retryDelay) != nil {
 			return cause
 		}
 		writes = unresolved

@@ -14,6 +14,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"polaris.example/grantd/internal/wait"
 )
 
 // acceptRetryDelay follows a failed accept, such as one at the file descriptor limit.
@@ -99,10 +101,7 @@ func (p *Proxy) acceptConnections(ctx context.Context) {
 	for ctx.Err() == nil {
 		connection, err := p.listener.Accept()
 		if err != nil {
-			select {
-			case <-ctx.Done():
-			case <-time.After(acceptRetryDelay):
-			}
+			_ = wait.Sleep(ctx, acceptRetryDelay)
 			continue
 		}
 		p.workers.Go(func() { p.forwardConnection(ctx, connection) })

@@ -14,6 +14,7 @@ import (
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/apierror"
 	"polaris.example/grantd/internal/devcluster"
+	"polaris.example/grantd/internal/wait"
 )
 
 const (
@@ -116,7 +117,7 @@ func (t *tour) runChecks(ctx context.Context, query client.Query, expected pb.Re
 		t.runStep("site "+site, describeCheck(query), func() (string, error) {
 			decision, err := t.adminBySite[site].Check(ctx, query)
 			// "Cannot decide" is not an answer. The printed latency includes any retries.
-			for err != nil && apierror.From(err).IsRetryable() && sleep(ctx, pollInterval) == nil {
+			for err != nil && apierror.From(err).IsRetryable() && wait.Sleep(ctx, pollInterval) == nil {
 				decision, err = t.adminBySite[site].Check(ctx, query)
 			}
 			if err == nil && decision.Reason != expected {
@@ -133,13 +134,4 @@ func describeCheck(query client.Query) string {
 		description += " (quorum)"
 	}
 	return description
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
-	}
 }

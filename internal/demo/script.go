@@ -12,6 +12,7 @@ import (
 	"polaris.example/grantd/internal/apierror"
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/devcluster"
+	"polaris.example/grantd/internal/wait"
 	"polaris.example/grantd/internal/witness"
 )
 
@@ -103,7 +104,7 @@ func (t *tour) showExpiry(ctx context.Context) {
 	t.printHeading("Expire", "Expiry is judged by signed time from several witnesses, never by the host's clock.")
 	t.grantQuery(ctx, bobReads, shortTTL)
 	t.runChecks(ctx, bobReads, pb.Reason_ALLOWED, "b")
-	t.runStep("", "wait for the expiry", func() (string, error) { return "", sleep(ctx, shortTTL+config.DefaultMaxClockUncertainty) })
+	t.runStep("", "wait for the expiry", func() (string, error) { return "", wait.Sleep(ctx, shortTTL+config.DefaultMaxClockUncertainty) })
 	t.runChecks(ctx, bobReads, pb.Reason_EXPIRED, devcluster.Sites...)
 }
 
@@ -139,7 +140,7 @@ func (t *tour) showLyingClock(ctx context.Context) {
 			if err != nil || status.GetError().GetReason() == apierror.ClockRolledBack {
 				return "detected", err
 			}
-			if err := sleep(ctx, pollInterval); err != nil {
+			if err := wait.Sleep(ctx, pollInterval); err != nil {
 				return "", err
 			}
 		}

@@ -32,6 +32,7 @@ import (
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/deployment"
+	"polaris.example/grantd/internal/wait"
 )
 
 const (
@@ -219,10 +220,8 @@ func pollUntilDone(ctx context.Context, poll func() (isDone bool, err error)) er
 		if ctx.Err() == nil {
 			lastError = err
 		}
-		select {
-		case <-ctx.Done():
-			return errors.Join(lastError, ctx.Err())
-		case <-time.After(pollInterval):
+		if err := wait.Sleep(ctx, pollInterval); err != nil {
+			return errors.Join(lastError, err)
 		}
 	}
 }

@@ -14,6 +14,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"polaris.example/grantd/internal/wait"
 )
 
 const (
@@ -95,14 +97,9 @@ func Supervise(ctx context.Context, directory string) error {
 // closeWhenDone closes listener when ctx ends or the cluster directory is deleted.
 func (s *supervisor) closeWhenDone(ctx context.Context, listener net.Listener) {
 	defer listener.Close()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(directoryPollInterval):
-			if _, err := os.Stat(lockPath); errors.Is(err, fs.ErrNotExist) {
-				s.shutDown()
-			}
+	for wait.Sleep(ctx, directoryPollInterval) == nil {
+		if _, err := os.Stat(lockPath); errors.Is(err, fs.ErrNotExist) {
+			s.shutDown()
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"polaris.example/grantd/internal/clock"
 	"polaris.example/grantd/internal/hostclock"
+	"polaris.example/grantd/internal/wait"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -100,7 +101,7 @@ func (c *Client) Run(ctx context.Context, deliver func(clock.Poll)) {
 			return
 		}
 		c.logger.Warn("lost the connection to the witness", "error", err)
-		if sleep(ctx, redialInterval) != nil {
+		if wait.Sleep(ctx, redialInterval) != nil {
 			return
 		}
 	}
@@ -124,18 +125,9 @@ func (c *Client) waitForWitness(ctx context.Context, failIfLocked bool) (*connec
 			c.stopCounter()
 			c.logger.Info("waiting for the witness", "socket", c.socketPath, "error", err)
 		}
-		if cause := sleep(ctx, redialInterval); cause != nil {
+		if cause := wait.Sleep(ctx, redialInterval); cause != nil {
 			return nil, 0, fmt.Errorf("wait for the witness: %w (last error: %w)", cause, err)
 		}
-	}
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
 	}
 }
 
@@ -204,7 +196,7 @@ func (c *Client) pollWitness(ctx context.Context, witness *connection, bootID ui
 		if poll.Observation != nil {
 			deliver(poll)
 		}
-		if err := sleep(ctx, PollInterval); err != nil {
+		if err := wait.Sleep(ctx, PollInterval); err != nil {
 			return err
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"polaris.example/grantd/internal/bench"
 	"polaris.example/grantd/internal/devcluster"
 	"polaris.example/grantd/internal/history"
+	"polaris.example/grantd/internal/wait"
 	"polaris.example/grantd/test/harness"
 )
 
@@ -95,18 +96,8 @@ func startLoad(t *testing.T, cluster *devcluster.Cluster, r *recorder, options s
 
 func getHotSubject(key int) string { return fmt.Sprint("user:hot-", key) }
 
-// sleepFor returns false if ctx ends first.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}
-
 func (l *load) probeNode(ctx context.Context, node string, path checkPath) {
-	for count := 0; sleepFor(ctx, probeInterval); count++ {
+	for count := 0; wait.Sleep(ctx, probeInterval) == nil; count++ {
 		key := count % hotKeyCount
 		if check := l.sendCheck(ctx, node, path, getHotSubject(key)); check.Failure == "" {
 			l.mutex.Lock()
@@ -125,7 +116,7 @@ func (l *load) writeHotKey(ctx context.Context, key int) {
 	random := rand.New(rand.NewPCG(uint64(key), 0))
 	// liveGrant is nil before a grant and set before a revoke.
 	var liveGrant *pb.Grant
-	for sleepFor(ctx, writeInterval) {
+	for wait.Sleep(ctx, writeInterval) == nil {
 		write, kind := newGrant(getHotSubject(key), time.Hour), grantKind
 		if liveGrant != nil {
 			write, kind = newRevoke(liveGrant), revokeKind
@@ -158,7 +149,7 @@ func (l *load) retryWrite(ctx context.Context, write *pb.Write, random *rand.Ran
 		case !history.IsOutcomeUnknown(failure):
 			l.addFailure(fmt.Errorf("write {%v}: %w", write, failure))
 			return nil
-		case !sleepFor(ctx, probeInterval):
+		case wait.Sleep(ctx, probeInterval) != nil:
 			return nil
 		}
 	}
@@ -166,7 +157,7 @@ func (l *load) retryWrite(ctx context.Context, write *pb.Write, random *rand.Ran
 
 // recordFloors skips a node that is not ready, whose applied entries a cold start may still replace.
 func (l *load) recordFloors(ctx context.Context, cluster *devcluster.Cluster, node string) {
-	for sleepFor(ctx, floorInterval) {
+	for wait.Sleep(ctx, floorInterval) == nil {
 		if status, err := cluster.GetStatus(ctx, node); err == nil && status.GetReady() {
 			l.history.RecordFloor(history.Floor{
 				ObservedAt: l.getTime(), Index: status.GetAppliedIndex(), Floor: history.Time(status.GetTimeFloor().AsTime().UnixNano()),
