@@ -6,10 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"os/signal"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -142,7 +139,7 @@ func (f *benchFlags) runBenchmark(command *cobra.Command) (err error) {
 		f.setup.CoresPerReplica = 8
 	}
 	f.options.Progress = command.ErrOrStderr()
-	ctx, stopSignals := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
+	ctx, stopSignals := withStopSignals(command)
 	defer stopSignals()
 	result, err := f.run(ctx, f.setup, f.options)
 	if result == nil {
@@ -199,7 +196,7 @@ func newBenchServeNoopCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			ctx, stopSignals := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
+			ctx, stopSignals := withStopSignals(command)
 			defer stopSignals()
 			return bench.ServeNoopNode(ctx, settings)
 		},

@@ -7,11 +7,9 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"os/signal"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -203,7 +201,7 @@ func newClientCommand(command *cobra.Command, run func(context.Context, *session
 		}
 		defer s.client.Close()
 		// An interrupted write then reports its operation ID.
-		ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
+		ctx, stop := withStopSignals(command)
 		defer stop()
 		context.AfterFunc(ctx, stop)
 		err = run(ctx, s)

@@ -1,10 +1,6 @@
 package cli
 
 import (
-	"os"
-	"os/signal"
-	"syscall"
-
 	"github.com/spf13/cobra"
 
 	"polaris.example/grantd/internal/demo"
@@ -16,7 +12,7 @@ func newDemoCommand() *cobra.Command {
 		Short: "Start a temporary cluster and show grants, checks, revokes and failures",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
+			ctx, stop := withStopSignals(command)
 			defer stop()
 			return demo.Run(ctx, command.OutOrStdout())
 		},

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/signal"
-	"syscall"
 	"text/tabwriter"
 	"time"
 
@@ -71,7 +69,7 @@ If it is running, its missing processes are started.`,
 				command.PrintErrf("An injected fault can keep %s from becoming ready; `grantd dev fault %s %[1]s --directory %[3]q` clears it.\n",
 					fault.Node, fault.Verb, options.Directory)
 			}
-			ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
+			ctx, stop := withStopSignals(command)
 			defer stop()
 			cluster, err := devcluster.Up(ctx, options)
 			if err != nil {
@@ -183,7 +181,7 @@ func newDevSuperviseCommand() *cobra.Command {
 		Hidden: true,
 		Args:   cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
+			ctx, stop := withStopSignals(command)
 			defer stop()
 			ctx, cancel := context.WithCancel(ctx)
 			defer cancel()

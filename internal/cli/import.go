@@ -9,9 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/signal"
 	"strconv"
-	"syscall"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
@@ -79,7 +77,7 @@ The exit code is 0 on success, 1 if any row is invalid or refused, and 2 for any
 			return err
 		}
 		defer file.Close()
-		ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
+		ctx, stop := withStopSignals(command)
 		defer stop()
 		return run.importFile(ctx, file)
 	}

@@ -6,11 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"os/signal"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/pkg/browser"
@@ -77,7 +74,7 @@ func newLoginStoreCommand(command *cobra.Command, run func(context.Context, logi
 		if target.store, err = login.OpenStore(target.caFile); err != nil {
 			return err
 		}
-		ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
+		ctx, stop := withStopSignals(command)
 		defer stop()
 		return run(ctx, target)
 	}

@@ -1,10 +1,14 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"os/signal"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 )
@@ -45,6 +49,11 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 		fmt.Fprintln(stderr, escapeText(strings.ReplaceAll(line, "\t", "  ")))
 	}
 	return exitFailed
+}
+
+// withStopSignals returns a child of the command's context that SIGINT or SIGTERM ends.
+func withStopSignals(command *cobra.Command) (context.Context, context.CancelFunc) {
+	return signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
 }
 
 func addUsageHint(command *cobra.Command, err error) error {
