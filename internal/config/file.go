@@ -2,10 +2,12 @@ package config
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 )
@@ -34,16 +36,29 @@ func ReadJSON(path string, value any) error {
 	return nil
 }
 
-// WriteJSON replaces the file at path with value. A concurrent reader sees the old or the new content.
-func WriteJSON(path string, value any) error {
+// WriteJSON replaces the file at path with value, with mode 0644. A concurrent
+// reader sees the old or the new content, and so does one after a power loss.
+func WriteJSON(path string, value any) error { return replaceJSON(path, value, 0o644) }
+
+// WritePrivateJSON is WriteJSON with mode 0600.
+func WritePrivateJSON(path string, value any) error { return replaceJSON(path, value, 0o600) }
+
+func replaceJSON(path string, value any, mode fs.FileMode) error {
 	data, err := json.MarshalIndent(value, "", "  ")
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(path+".tmp", append(data, '\n'), 0o644); err != nil {
+	temporaryPath := path + ".tmp-" + rand.Text()
+	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	if err != nil {
 		return err
 	}
-	return os.Rename(path+".tmp", path)
+	defer os.Remove(temporaryPath)
+	_, err = file.Write(append(data, '\n'))
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(temporaryPath, path)
 }
 
 // resolvePath makes a relative, non-empty path relative to directory. It stays

@@ -2,7 +2,6 @@ package login
 
 import (
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -46,9 +45,6 @@ func OpenStore(caFile string) (*Store, error) {
 	return &Store{path: filepath.Join(directory, "grantd", fmt.Sprintf("login-%x.json", digest[:16]))}, nil
 }
 
-// GetPath returns the path of the login file.
-func (s *Store) GetPath() string { return s.path }
-
 // HasLogin is false only if the file is known to be absent.
 func (s *Store) HasLogin() bool {
 	_, err := os.Stat(s.path)
@@ -65,18 +61,7 @@ func (s *Store) loadRecord() (*record, error) {
 	return stored, nil
 }
 
-// saveRecord replaces the file atomically. os.CreateTemp gives it mode 0600.
-func (s *Store) saveRecord(stored *record) error {
-	file, err := os.CreateTemp(filepath.Dir(s.path), ".login-")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	if err := errors.Join(json.NewEncoder(file).Encode(stored), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return os.Rename(file.Name(), s.path)
-}
+func (s *Store) saveRecord(stored *record) error { return config.WritePrivateJSON(s.path, stored) }
 
 // withLock excludes other processes while change runs. A provider that rotates
 // refresh tokens ends the session if two of them redeem the same one.
