@@ -12,6 +12,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/testutil"
 )
 
 func TestCheckReturnsDecisions(t *testing.T) {
@@ -20,13 +21,13 @@ func TestCheckReturnsDecisions(t *testing.T) {
 		sdk := cluster.newClient()
 
 		allow, err := sdk.Check(t.Context(), aliceQuery)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		if !allow.Allowed || allow.Reason != client.Allowed || allow.GrantID != "a1 reports/q1" || allow.Index != 7 ||
 			allow.Latest.Sub(allow.Earliest) != 1 || allow.ExpiresAt.Sub(allow.Latest) != time.Hour {
 			t.Errorf("unexpected allow %+v", allow)
 		}
 		denial, err := sdk.Check(t.Context(), client.Query{Subject: "user:mallory", Action: "read", Resource: "a"})
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		if denial.Allowed || denial.Reason != client.NoGrant || !denial.ExpiresAt.IsZero() {
 			t.Errorf("unexpected denial %+v", denial)
 		}
@@ -39,7 +40,7 @@ func TestBatchCheckKeepsOrder(t *testing.T) {
 	cluster := newFakeCluster(t)
 	cluster.addReplica("a1")
 	decisions, err := cluster.newClient().BatchCheck(t.Context(), []client.Query{{Subject: "user:mallory", Resource: "a"}, aliceQuery})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if len(decisions) != 2 || decisions[0].Allowed || !decisions[1].Allowed {
 		t.Errorf("got %+v, expected a denial and an allow", decisions)
 	}
@@ -104,7 +105,7 @@ func TestStreamProtocol(t *testing.T) {
 	}
 	const initialHeartbeatCount = 3
 	heartbeatCount := max(a1.heartbeatCount.Load(), initialHeartbeatCount)
-	waitUntil(t, "the idle stream sends a heartbeat", func() bool { return a1.heartbeatCount.Load() > heartbeatCount })
+	testutil.WaitUntil(t, testTimeout, "the idle stream sends a heartbeat", func() bool { return a1.heartbeatCount.Load() > heartbeatCount })
 }
 
 func TestLateAllowIsAskedAgain(t *testing.T) {
@@ -119,7 +120,7 @@ func TestLateAllowIsAskedAgain(t *testing.T) {
 			time.Sleep(20 * time.Millisecond)
 		}
 		decision, err := cluster.newClient().Check(t.Context(), aliceQuery)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		if decision.Allowed || decision.Reason != client.Expired {
 			t.Errorf("got %+v, expected EXPIRED", decision)
 		}

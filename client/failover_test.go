@@ -10,6 +10,7 @@ import (
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/apierror"
 	"polaris.example/grantd/internal/delayproxy"
+	"polaris.example/grantd/internal/testutil"
 )
 
 var errNoQuorum = apierror.New(apierror.NoQuorum, "no quorum")
@@ -44,7 +45,7 @@ func TestFailoverAndReturn(t *testing.T) {
 
 				fault.inject(a1)
 				submitChecks(t, sdk, 100)()
-				waitUntil(t, "a2 answers", func() bool { return getAnsweringReplica(t, sdk) == "a2" })
+				testutil.WaitUntil(t, testTimeout, "a2 answers", func() bool { return getAnsweringReplica(t, sdk) == "a2" })
 				fault.inject(a2)
 				for range 20 {
 					if name := getAnsweringReplica(t, sdk); name != "b1" {
@@ -52,7 +53,7 @@ func TestFailoverAndReturn(t *testing.T) {
 					}
 				}
 				fault.repair(a1)
-				waitUntil(t, "a1 answers again", func() bool { return getAnsweringReplica(t, sdk) == "a1" })
+				testutil.WaitUntil(t, testTimeout, "a1 answers again", func() bool { return getAnsweringReplica(t, sdk) == "a1" })
 			})
 		})
 	}
@@ -62,7 +63,7 @@ func TestNearestSiteIsUsedWhileItsLinkWorks(t *testing.T) {
 	cluster := newFakeCluster(t)
 	addDelayedReplica := func(name string, roundTrip time.Duration) *delayproxy.Proxy {
 		proxy, err := delayproxy.Listen("127.0.0.1:0", cluster.addReplica(name).address, roundTrip)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		t.Cleanup(func() { proxy.Close() })
 		cluster.config.Endpoints[len(cluster.config.Endpoints)-1].Address = proxy.GetAddress()
 		return proxy
@@ -71,13 +72,13 @@ func TestNearestSiteIsUsedWhileItsLinkWorks(t *testing.T) {
 	nearLink := addDelayedReplica("b1", 10*time.Millisecond)
 	sdk := cluster.newReadyClient()
 
-	waitUntil(t, "b1 answers", func() bool { return getAnsweringReplica(t, sdk) == "b1" })
+	testutil.WaitUntil(t, testTimeout, "b1 answers", func() bool { return getAnsweringReplica(t, sdk) == "b1" })
 	nearLink.SetBlocked(true)
 	if name := getAnsweringReplica(t, sdk); name != "c1" {
 		t.Fatalf("%s answered over a blocked link", name)
 	}
 	nearLink.SetBlocked(false)
-	waitUntil(t, "b1 answers again", func() bool { return getAnsweringReplica(t, sdk) == "b1" })
+	testutil.WaitUntil(t, testTimeout, "b1 answers again", func() bool { return getAnsweringReplica(t, sdk) == "b1" })
 }
 
 func TestReplicaThatAnswersOnlyHeartbeatsIsAvoided(t *testing.T) {
@@ -86,7 +87,7 @@ func TestReplicaThatAnswersOnlyHeartbeatsIsAvoided(t *testing.T) {
 	cluster.addReplica("a2")
 	sdk := cluster.newReadyClient()
 	a1.dropsChecks.Store(true)
-	waitUntil(t, "50 consecutive checks avoid a1", func() bool {
+	testutil.WaitUntil(t, testTimeout, "50 consecutive checks avoid a1", func() bool {
 		checkCount := a1.checkCount.Load()
 		submitChecks(t, sdk, 50)()
 		return a1.checkCount.Load() == checkCount
@@ -101,7 +102,7 @@ func TestWaitingCheckDoesNotDivertOthers(t *testing.T) {
 	sdk := cluster.newReadyClient()
 	results := make(chan string, 1)
 	sdk.CheckAsync(client.Query{Subject: "user:alice", Action: "read", Resource: "held"}, func(decision client.Decision, _ error) { results <- decision.GrantID })
-	waitUntil(t, "the waiting check is hedged", func() bool { return b1.checkCount.Load() == 1 })
+	testutil.WaitUntil(t, testTimeout, "the waiting check is hedged", func() bool { return b1.checkCount.Load() == 1 })
 
 	if name := getAnsweringReplica(t, sdk); name != "a1" || b1.checkCount.Load() > 1 {
 		t.Errorf("%s answered and b1 got %d checks, expected a1 and only the hedge", name, b1.checkCount.Load())
@@ -151,7 +152,7 @@ func TestOverloadedReplicaIsThrottledLocally(t *testing.T) {
 	a1 := cluster.addReplica("a1")
 	a1.refusal.Store(apierror.New(apierror.Overloaded, "full"))
 	sdk := cluster.newClient()
-	waitUntil(t, "a check is refused without reaching a1", func() bool {
+	testutil.WaitUntil(t, testTimeout, "a check is refused without reaching a1", func() bool {
 		const checkCount = 1000
 		expectedCount := a1.checkCount.Load() + checkCount
 		var answered sync.WaitGroup
@@ -189,7 +190,7 @@ func TestDiscoveryFindsTheOwnSite(t *testing.T) {
 	b1.nodes = []*pb.NodeStatus{{Node: &pb.Node{Site: "a", GrpcAddress: a1.address}}, {Node: &pb.Node{Site: "b", GrpcAddress: b1.address}}}
 	cluster.config.Endpoints, cluster.config.DisableDiscovery = []client.Endpoint{{Address: b1.address}}, false
 	sdk := cluster.newClient()
-	waitUntil(t, "a1 answers", func() bool { return getAnsweringReplica(t, sdk) == "a1" })
+	testutil.WaitUntil(t, testTimeout, "a1 answers", func() bool { return getAnsweringReplica(t, sdk) == "a1" })
 }
 
 func TestNoCheckFailsUnderRandomFaults(t *testing.T) {

@@ -21,6 +21,7 @@ import (
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/apierror"
 	"polaris.example/grantd/internal/pki"
+	"polaris.example/grantd/internal/testutil"
 )
 
 // testTimeout only ends a test that would otherwise hang.
@@ -42,13 +43,13 @@ func newFakeCluster(t testing.TB) *fakeCluster {
 		Site: "a", DisableDiscovery: true, CheckTimeout: testTimeout, CallTimeout: testTimeout,
 	}
 	authority, err := pki.NewAuthority("test")
-	requireNoError(t, err)
-	requireNoError(t, pki.WriteCertificate(config.CAFile, authority.Certificate))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, pki.WriteCertificate(config.CAFile, authority.Certificate))
 	caller, err := authority.IssueClient("user:alice", time.Hour)
-	requireNoError(t, err)
-	requireNoError(t, caller.Write(config.CertFile, config.KeyFile))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, caller.Write(config.CertFile, config.KeyFile))
 	server, err := authority.IssueServer()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	roots := x509.NewCertPool()
 	roots.AddCert(authority.Certificate)
 	return &fakeCluster{t: t, config: config, serverTLS: &tls.Config{
@@ -69,7 +70,7 @@ func (c *fakeCluster) addReplica(name string) *fakeReplica {
 
 func (c *fakeCluster) newClient() *client.Client {
 	sdk, err := client.New(c.config)
-	requireNoError(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	c.t.Cleanup(func() { sdk.Close() })
 	return sdk
 }
@@ -78,7 +79,7 @@ func (c *fakeCluster) newReadyClient() *client.Client {
 	sdk := c.newClient()
 	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
 	defer cancel()
-	requireNoError(c.t, sdk.WaitUntilReady(ctx))
+	testutil.RequireNoError(c.t, sdk.WaitUntilReady(ctx))
 	return sdk
 }
 
@@ -109,7 +110,7 @@ type fakeReplica struct {
 
 func (r *fakeReplica) start() {
 	listener, err := net.Listen("tcp", r.address)
-	requireNoError(r.cluster.t, err)
+	testutil.RequireNoError(r.cluster.t, err)
 	r.address = listener.Addr().String()
 	server := grpc.NewServer(grpc.Creds(credentials.NewTLS(r.cluster.serverTLS)), grpc.WaitForHandlers(true))
 	pb.RegisterPermissionServiceServer(server, r)
@@ -245,13 +246,6 @@ func (r *fakeReplica) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetS
 	return &pb.GetStatusResponse{Node: r.name, Nodes: r.nodes}, nil
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func requireReason(t testing.TB, err error, expected string) {
 	t.Helper()
 	if err == nil || client.AsError(err).Reason != expected {
@@ -259,20 +253,11 @@ func requireReason(t testing.TB, err error, expected string) {
 	}
 }
 
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
-
 // getAnsweringReplica runs a check that must allow, and returns the replica that answered it.
 func getAnsweringReplica(t testing.TB, sdk *client.Client) string {
 	t.Helper()
 	decision, err := sdk.Check(t.Context(), aliceQuery)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	name, _, _ := strings.Cut(decision.GrantID, " ")
 	return name
 }

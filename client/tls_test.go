@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/testutil"
 )
 
 func TestServerCertificateIsVerifiedWithoutTheWallClock(t *testing.T) {
@@ -14,7 +15,7 @@ func TestServerCertificateIsVerifiedWithoutTheWallClock(t *testing.T) {
 	cluster.addReplica("a1")
 	var err error
 	cluster.config.TLSConfig, err = client.NewTLSConfig(cluster.config.CAFile, cluster.config.CertFile, cluster.config.KeyFile)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	cluster.config.TLSConfig.Time = func() time.Time { return time.Unix(0, 0) }
 	getAnsweringReplica(t, cluster.newClient())
 }
@@ -27,7 +28,7 @@ func TestUntrustedServerIsRefused(t *testing.T) {
 	// A caller's certificate has the right CA, but neither the name nor the key usage.
 	impostor := newFakeCluster(t)
 	callerTLS, err := client.NewTLSConfig(impostor.config.CAFile, impostor.config.CertFile, impostor.config.KeyFile)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	impostor.serverTLS.Certificates = callerTLS.Certificates
 	impostor.addReplica("a1")
 

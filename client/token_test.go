@@ -8,19 +8,20 @@ import (
 	"golang.org/x/oauth2"
 
 	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/testutil"
 )
 
 func TestNewTokenReplacesTheStreamWithoutFailingChecks(t *testing.T) {
 	cluster := newFakeCluster(t)
 	a1 := cluster.addReplica("a1")
 	path := filepath.Join(t.TempDir(), "token")
-	requireNoError(t, os.WriteFile(path, []byte("first\n"), 0o600))
+	testutil.RequireNoError(t, os.WriteFile(path, []byte("first\n"), 0o600))
 	cluster.config.GetToken = client.UseTokenFile(path)
 	sdk := cluster.newReadyClient()
 
-	requireNoError(t, os.WriteFile(path+".new", []byte("second\n"), 0o600))
-	requireNoError(t, os.Rename(path+".new", path))
-	waitUntil(t, "a stream presents the new token", func() bool {
+	testutil.RequireNoError(t, os.WriteFile(path+".new", []byte("second\n"), 0o600))
+	testutil.RequireNoError(t, os.Rename(path+".new", path))
+	testutil.WaitUntil(t, testTimeout, "a stream presents the new token", func() bool {
 		getAnsweringReplica(t, sdk)
 		return a1.authorization.Load() == "Bearer second"
 	})

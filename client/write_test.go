@@ -12,6 +12,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/testutil"
 )
 
 var errOutcomeUnknown = apierror.New(apierror.OutcomeUnknown, "timed out")
@@ -92,7 +93,7 @@ func TestWriteRetries(t *testing.T) {
 			request := &pb.RevokeRequest{OperationId: test.callerID, GrantId: "g"}
 			_, err := cluster.newReadyClient().Revoke(t.Context(), request)
 			if test.expectedReason == "" {
-				requireNoError(t, err)
+				testutil.RequireNoError(t, err)
 			} else {
 				requireReason(t, err, test.expectedReason)
 			}
@@ -130,7 +131,7 @@ func TestWriteLeavesASilentReplica(t *testing.T) {
 	a1.isPaused.Store(true)
 	request := &pb.RevokeRequest{GrantId: "g"}
 	_, err := sdk.Revoke(t.Context(), request)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if ids := slices.Compact(append(silent.listDistinctIDs(), others.listDistinctIDs()...)); !slices.Equal(ids, []string{request.GetOperationId()}) {
 		t.Errorf("sent IDs %v, expected only %s", ids, request.GetOperationId())
 	}
@@ -170,7 +171,7 @@ func TestBatchWriteRetriesOnlyRetryableItems(t *testing.T) {
 		request.Writes = append(request.Writes, &pb.Write{Operation: &pb.Write_Revoke{Revoke: &pb.RevokeRequest{GrantId: item.name}}})
 	}
 	response, err := cluster.newClient().BatchWrite(t.Context(), request)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for i, item := range expected {
 		ids := idsByGrant[item.name]
 		if result := response.GetResults()[i]; result.GetError().GetReason() != item.reason ||

@@ -18,14 +18,8 @@ import (
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/deployment"
 	"polaris.example/grantd/internal/hostclock"
+	"polaris.example/grantd/internal/testutil"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // createNode writes a deployment and returns the configuration file of a node
 // that listens on free loopback ports. Its peers are at a port that accepts nothing.
@@ -34,23 +28,23 @@ func createNode(t *testing.T) string {
 	spec := deployment.Spec{HostClock: config.HostClockContinuous, WitnessSource: config.WitnessSourceSimulated, Admin: deployment.DefaultAdmin}
 	for index, site := range []string{"a", "a", "b", "b", "c"} {
 		node, err := deployment.NewNodeSpec(fmt.Sprint("node", index), site, fmt.Sprintf("127.0.0.1:%d", 7400+10*index))
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		spec.Voters = append(spec.Voters, node)
 	}
-	requireNoError(t, deployment.Deployment("cluster").Create(spec))
+	testutil.RequireNoError(t, deployment.Deployment("cluster").Create(spec))
 
 	silentListener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { silentListener.Close() })
 	path := deployment.Deployment("cluster").GetConfigPath("node0")
 	var settings config.Config
-	requireNoError(t, config.ReadJSON(path, &settings))
+	testutil.RequireNoError(t, config.ReadJSON(path, &settings))
 	settings.PeerListen, settings.GRPCListen, settings.HTTPListen = "127.0.0.1:0", "127.0.0.1:0", "127.0.0.1:0"
 	settings.PeerAddressOverrides = map[string]string{}
 	for _, node := range settings.Nodes[1:] {
 		settings.PeerAddressOverrides[node.Name] = silentListener.Addr().String()
 	}
-	requireNoError(t, config.WriteJSON(path, &settings))
+	testutil.RequireNoError(t, config.WriteJSON(path, &settings))
 	return path
 }
 
@@ -82,15 +76,15 @@ func TestLoneNodeServesStatusAndStopsCleanly(t *testing.T) {
 	}
 
 	description, err := config.LoadDescription(deployment.Deployment("cluster").GetDescriptionPath())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	tlsConfig, err := client.NewTLSConfig(description.CAFile, description.Admin.CertFile, description.Admin.KeyFile)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}}
 	for path, expected := range map[string]string{"/v1/status": `"node":"node0"`, "/readyz": `"code":"UNAVAILABLE"`, "/metrics": "grantd_ready 0"} {
 		response, err := httpClient.Get("https://" + address + path)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		body, err := io.ReadAll(response.Body)
-		requireNoError(t, errors.Join(err, response.Body.Close()))
+		testutil.RequireNoError(t, errors.Join(err, response.Body.Close()))
 		if !strings.Contains(string(body), expected) {
 			t.Errorf("%s = %s, expected it to contain %s", path, body, expected)
 		}
@@ -100,21 +94,21 @@ func TestLoneNodeServesStatusAndStopsCleanly(t *testing.T) {
 		t.Error("a second replica ran on the same data directory")
 	}
 	cancel()
-	requireNoError(t, errors.Join(<-exits, <-exits))
+	testutil.RequireNoError(t, errors.Join(<-exits, <-exits))
 }
 
 func TestFaultFileAndSocketSetHostClock(t *testing.T) {
 	t.Chdir(t.TempDir())
 	options := ReplicaOptions{FaultSocket: "fault.sock", FaultFile: "fault.json"}
-	requireNoError(t, config.WriteJSON(options.FaultFile, hostclock.Fault{Offset: 48 * time.Hour, Rate: 1}))
+	testutil.RequireNoError(t, config.WriteJSON(options.FaultFile, hostclock.Fault{Offset: 48 * time.Hour, Rate: 1}))
 	stale, err := net.ListenUnix("unix", &net.UnixAddr{Name: options.FaultSocket})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	stale.SetUnlinkOnClose(false)
-	requireNoError(t, stale.Close())
+	testutil.RequireNoError(t, stale.Close())
 
 	hostClock := hostclock.New()
 	closeSockets, err := openLocalSockets(options, hostClock, slog.New(slog.DiscardHandler))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer closeSockets()
 	requireOffset := func(expected time.Duration) {
 		t.Helper()
@@ -123,7 +117,7 @@ func TestFaultFileAndSocketSetHostClock(t *testing.T) {
 		}
 	}
 	requireOffset(48 * time.Hour)
-	requireNoError(t, SetHostClockFault(t.Context(), options.FaultSocket, hostclock.Fault{Offset: -2 * time.Hour, Rate: 1}))
+	testutil.RequireNoError(t, SetHostClockFault(t.Context(), options.FaultSocket, hostclock.Fault{Offset: -2 * time.Hour, Rate: 1}))
 	requireOffset(-2 * time.Hour)
 	if err := SetHostClockFault(t.Context(), options.FaultSocket, hostclock.Fault{Rate: -1}); err == nil {
 		t.Error("a negative rate was accepted")

@@ -15,6 +15,7 @@ import (
 	"polaris.example/grantd/internal/kv"
 	"polaris.example/grantd/internal/kv/memorykv"
 	"polaris.example/grantd/internal/kv/pebblekv"
+	"polaris.example/grantd/internal/testutil"
 )
 
 // fixture is a volume and a way to get what a power loss would leave of it.
@@ -31,8 +32,8 @@ func runOnEachVolume(t *testing.T, test func(*testing.T, fixture)) {
 	t.Run("pebblekv", func(t *testing.T) {
 		openVolume := func(fs vfs.FS) kv.Volume {
 			volume, err := pebblekv.OpenVolume("/node/data", pebblekv.Options{FS: fs})
-			requireNoError(t, err)
-			t.Cleanup(func() { requireNoError(t, volume.Close()) })
+			testutil.RequireNoError(t, err)
+			t.Cleanup(func() { testutil.RequireNoError(t, volume.Close()) })
 			return volume
 		}
 		fs := vfs.NewCrashableMem()
@@ -40,18 +41,11 @@ func runOnEachVolume(t *testing.T, test func(*testing.T, fixture)) {
 	})
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openStore(t *testing.T, volume kv.Volume, name string, profile kv.Profile) kv.Store {
 	t.Helper()
 	store, err := volume.Open(name, profile)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, store.Close()) })
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { testutil.RequireNoError(t, store.Close()) })
 	return store
 }
 
@@ -65,7 +59,7 @@ func requireStores(t *testing.T, volume kv.Volume, expected ...string) {
 func readContents(t *testing.T, reader kv.Reader) map[string]string {
 	t.Helper()
 	contents := map[string]string{}
-	requireNoError(t, reader.Scan(nil, nil, func(key, value []byte) bool {
+	testutil.RequireNoError(t, reader.Scan(nil, nil, func(key, value []byte) bool {
 		contents[string(key)] = string(value)
 		return true
 	}))
@@ -102,7 +96,7 @@ func commitRandomBatch(t *testing.T, random *rand.Rand, store kv.Store, model ma
 		}
 	}
 	requireContents(t, store, model)
-	requireNoError(t, batch.Commit(sync))
+	testutil.RequireNoError(t, batch.Commit(sync))
 	return next
 }
 
@@ -113,7 +107,7 @@ func TestReadsMatchModel(t *testing.T) {
 		for step := range 300 {
 			model = commitRandomBatch(t, random, store, model, false)
 			if step%50 == 0 {
-				requireNoError(t, store.Flush())
+				testutil.RequireNoError(t, store.Flush())
 			}
 			lower, upper, limit := drawKey(random), drawKey(random), 1+random.IntN(20)
 			value, found, err := store.Get([]byte(lower))
@@ -123,7 +117,7 @@ func TestReadsMatchModel(t *testing.T) {
 			expected := slices.DeleteFunc(slices.Sorted(maps.Keys(model)), func(key string) bool { return key < lower || key >= upper })
 			for _, scan := range []func(lower, upper []byte, visit func(key, value []byte) bool) error{store.Scan, store.ScanReverse} {
 				var keys []string
-				requireNoError(t, scan([]byte(lower), []byte(upper), func(key, _ []byte) bool {
+				testutil.RequireNoError(t, scan([]byte(lower), []byte(upper), func(key, _ []byte) bool {
 					keys = append(keys, string(key))
 					return len(keys) < limit
 				}))
@@ -145,7 +139,7 @@ func TestCrashRetainsPrefixWithAllDurableBatches(t *testing.T) {
 				durable := random.IntN(4) == 0
 				model := commitRandomBatch(t, random, store, candidates[len(candidates)-1], durable && profile == kv.ProfileLog)
 				if durable && profile == kv.ProfileState {
-					requireNoError(t, store.Flush())
+					testutil.RequireNoError(t, store.Flush())
 				}
 				if durable {
 					candidates = nil
@@ -156,7 +150,7 @@ func TestCrashRetainsPrefixWithAllDurableBatches(t *testing.T) {
 				if !slices.ContainsFunc(candidates, func(candidate map[string]string) bool { return maps.Equal(candidate, actual) }) {
 					t.Fatalf("contents after the crash are %v, expected one of %v", actual, candidates)
 				}
-				requireNoError(t, restarted.Close())
+				testutil.RequireNoError(t, restarted.Close())
 			}
 		})
 	}
@@ -167,17 +161,17 @@ func TestSnapshotOutlivesCloseAndRemove(t *testing.T) {
 		random, store := rand.New(rand.NewPCG(3, 3)), openStore(t, volume, "a", kv.ProfileState)
 		model := commitRandomBatch(t, random, store, commitRandomBatch(t, random, store, nil, false), false)
 		snapshot, err := store.NewSnapshot()
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		commitRandomBatch(t, random, store, model, false)
-		requireNoError(t, store.Flush())
+		testutil.RequireNoError(t, store.Flush())
 		if _, err := volume.Open("a", kv.ProfileState); err == nil || volume.Remove("a") == nil {
 			t.Fatal("an open store was opened again or removed")
 		}
 		if err := store.NewBatch().Commit(true); !errors.Is(err, kv.ErrSyncUnsupported) {
 			t.Fatalf("synced commit returned %v", err)
 		}
-		requireNoError(t, store.Close())
-		requireNoError(t, volume.Remove("a"))
+		testutil.RequireNoError(t, store.Close())
+		testutil.RequireNoError(t, volume.Remove("a"))
 		requireStores(t, volume)
 		_, snapshotErr := store.NewSnapshot()
 		_, _, getErr := store.Get([]byte("00"))
@@ -187,7 +181,7 @@ func TestSnapshotOutlivesCloseAndRemove(t *testing.T) {
 			}
 		}
 		requireContents(t, snapshot, model)
-		requireNoError(t, snapshot.Close())
+		testutil.RequireNoError(t, snapshot.Close())
 		requireContents(t, openStore(t, volume, "a", kv.ProfileState), nil)
 	})
 }
@@ -200,7 +194,7 @@ func TestImportIsDurableAndAtomic(t *testing.T) {
 			model = commitRandomBatch(t, random, store, model, false)
 		}
 		var buffer bytes.Buffer
-		requireNoError(t, store.Export(&buffer))
+		testutil.RequireNoError(t, store.Export(&buffer))
 		image := buffer.Bytes()
 		for offset := len(image) - 1; offset >= 0; offset -= 1 + len(image)/100 {
 			damaged := bytes.Clone(image)
@@ -215,7 +209,7 @@ func TestImportIsDurableAndAtomic(t *testing.T) {
 		requireStores(t, volume, "a")
 
 		buffer.WriteString("next")
-		requireNoError(t, volume.Import("b", &buffer))
+		testutil.RequireNoError(t, volume.Import("b", &buffer))
 		if buffer.String() != "next" {
 			t.Fatalf("import left %q unread", buffer.String())
 		}

@@ -12,15 +12,9 @@ import (
 	"time"
 
 	"polaris.example/grantd/internal/oidc"
+	"polaris.example/grantd/internal/testutil"
 	"polaris.example/grantd/test/oidcprovider"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func newOptions(t *testing.T, provider *oidcprovider.Provider) Options {
 	settings := provider.NewSettings()
@@ -31,10 +25,10 @@ func newOptions(t *testing.T, provider *oidcprovider.Provider) Options {
 			// A callback with another state must not end the flow.
 			parsed, _ := url.Parse(pageURL)
 			response, err := http.Get(parsed.Query().Get("redirect_uri") + "?state=other&code=x")
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			response.Body.Close()
 			response, err = provider.CompleteBrowserFlow(http.DefaultClient, pageURL, "alice")
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			response.Body.Close()
 		},
 	}
@@ -42,16 +36,16 @@ func newOptions(t *testing.T, provider *oidcprovider.Provider) Options {
 
 func signIn(t *testing.T) (*oidcprovider.Provider, *Store) {
 	provider, store := oidcprovider.Start(t), &Store{path: filepath.Join(t.TempDir(), "grantd", "login.json")}
-	requireNoError(t, store.SignIn(t.Context(), newOptions(t, provider)))
+	testutil.RequireNoError(t, store.SignIn(t.Context(), newOptions(t, provider)))
 	return provider, store
 }
 
 // makeRefreshDue returns the record as it was.
 func makeRefreshDue(t *testing.T, store *Store, remaining time.Duration) *record {
 	stored, err := store.loadRecord()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	stored.RefreshAt, stored.ExpiresAt = time.Time{}, time.Now().Add(remaining)
-	requireNoError(t, store.saveRecord(stored))
+	testutil.RequireNoError(t, store.saveRecord(stored))
 	return stored
 }
 
@@ -66,9 +60,9 @@ func TestStoreIsPrivateAndSpecificToOneCluster(t *testing.T) {
 	paths := map[string]bool{}
 	for _, certificate := range []string{"first", "second", "first"} {
 		caFile := filepath.Join(t.TempDir(), "ca.crt")
-		requireNoError(t, os.WriteFile(caFile, []byte(certificate), 0o600))
+		testutil.RequireNoError(t, os.WriteFile(caFile, []byte(certificate), 0o600))
 		opened, err := OpenStore(caFile)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		paths[opened.path] = true
 	}
 	if len(paths) != 2 {
@@ -111,7 +105,7 @@ func TestSignOutRevokesTheRefreshToken(t *testing.T) {
 	_, store := signIn(t)
 	stored := makeRefreshDue(t, store, 0)
 	warning, err := store.SignOut(t.Context())
-	requireNoError(t, errors.Join(warning, err))
+	testutil.RequireNoError(t, errors.Join(warning, err))
 	if store.HasLogin() || stored.refreshTokens(t.Context()) == nil {
 		t.Error("the sign-in is still usable")
 	}

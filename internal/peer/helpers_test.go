@@ -13,27 +13,12 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/testutil"
 	"polaris.example/grantd/internal/wire"
 )
 
 // testTimeout only ends a test that would otherwise hang.
 const testTimeout = 20 * time.Second
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for start := time.Now(); !condition(); time.Sleep(2 * time.Millisecond) {
-		if time.Since(start) > testTimeout {
-			t.Fatalf("timeout waiting until %s", description)
-		}
-	}
-}
 
 type logBuffer struct {
 	mutex  sync.Mutex
@@ -76,9 +61,9 @@ func startNode(t testing.TB, name string, edits ...func(*Options)) *testNode {
 	}
 	var err error
 	node.Transport, err = New(options)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(func() {
-		requireNoError(t, node.Close())
+		testutil.RequireNoError(t, node.Close())
 		if t.Failed() {
 			t.Logf("log of node %s:\n%s", name, &node.log.buffer)
 		}
@@ -120,7 +105,7 @@ func (n *testNode) receive(t testing.TB) *wire.Envelope {
 // sendUntilReceived repeats a message from a to b, and returns the other sequence numbers that arrive first.
 func sendUntilReceived(t testing.TB, a, b *testNode, envelope *wire.Envelope) (others []uint64) {
 	t.Helper()
-	waitUntil(t, "the message arrives", func() bool {
+	testutil.WaitUntil(t, testTimeout, "the message arrives", func() bool {
 		a.Send("b", envelope)
 		for len(b.received) > 0 {
 			sequence := (<-b.received).FromIncarnation
@@ -143,7 +128,7 @@ type blackHoleProxy struct {
 
 func startProxy(t testing.TB, target string) *blackHoleProxy {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	proxy := &blackHoleProxy{Listener: listener}
 	go func() {

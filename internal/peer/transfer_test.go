@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"polaris.example/grantd/internal/frame"
+	"polaris.example/grantd/internal/testutil"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -23,8 +24,8 @@ func openTestTransfer(ctx context.Context, t *testing.T, serve func(io.Writer, *
 	a := startNode(t, "a", routeThrough(proxy))
 	introduceNodes(a, b)
 	reader, err := a.OpenTransfer(ctx, "b", &wire.TransferRequest{MinIndex: 5})
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, reader.Close()) })
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { testutil.RequireNoError(t, reader.Close()) })
 	return reader, proxy
 }
 
@@ -91,7 +92,7 @@ func TestTransferWithOnlyHeartbeatsTimesOut(t *testing.T) {
 func encodeFrames(t testing.TB, payloads ...[]byte) []byte {
 	var buffer bytes.Buffer
 	for _, payload := range payloads {
-		requireNoError(t, frame.Write(&buffer, payload))
+		testutil.RequireNoError(t, frame.Write(&buffer, payload))
 	}
 	return buffer.Bytes()
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/testutil"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -24,7 +25,7 @@ func TestMessagesArriveInOrderAndCloseDeliversQueue(t *testing.T) {
 	for sequence := range uint64(500) {
 		a.Send("b", newRaftMessage(sequence+1, bytes.Repeat([]byte{byte(sequence)}, int(sequence))))
 	}
-	requireNoError(t, a.Close())
+	testutil.RequireNoError(t, a.Close())
 	for sequence := uint64(0); sequence < 500; {
 		envelope := b.receive(t)
 		if envelope.FromIncarnation == 0 {
@@ -69,7 +70,7 @@ func TestBackPressureAffectsOnlyItsChannel(t *testing.T) {
 	a := startNode(t, "a")
 	introduceNodes(a, b)
 	a.Send("b", newRaftMessage(0, []byte{0}))
-	waitUntil(t, "Deliver blocks", func() bool { return len(raftMessages) == 1 })
+	testutil.WaitUntil(t, testTimeout, "Deliver blocks", func() bool { return len(raftMessages) == 1 })
 	data := make([]byte, 128<<10)
 	for sequence := range uint64(128) {
 		a.Send("b", newRaftMessage(sequence+1, data))
@@ -77,7 +78,7 @@ func TestBackPressureAffectsOnlyItsChannel(t *testing.T) {
 	sendUntilReceived(t, a, b, newControlMessage(1))
 	time.Sleep(maxMessageAge + readTimeout)
 	close(unblock)
-	waitUntil(t, "every Raft message arrives", func() bool { return len(raftMessages) == 129 })
+	testutil.WaitUntil(t, testTimeout, "every Raft message arrives", func() bool { return len(raftMessages) == 129 })
 }
 
 func TestSilentPartitionIsRepairedWithoutStaleMessages(t *testing.T) {
@@ -93,7 +94,7 @@ func TestSilentPartitionIsRepairedWithoutStaleMessages(t *testing.T) {
 			sendUntilReceived(t, a, b, newRaftMessage(4, nil))
 			proxy.dropsRequests.Store(drops[0])
 			proxy.dropsReplies.Store(drops[1])
-			waitUntil(t, "both channels are lost", func() bool { return a.log.countMatches("lost connection") == 2 })
+			testutil.WaitUntil(t, testTimeout, "both channels are lost", func() bool { return a.log.countMatches("lost connection") == 2 })
 			a.Send("b", newControlMessage(2))
 			time.Sleep(maxMessageAge)
 			proxy.dropsRequests.Store(false)
@@ -113,7 +114,7 @@ func TestRestartedNodeIsRedialed(t *testing.T) {
 	introduceNodes(a, b)
 	sendUntilReceived(t, a, b, newControlMessage(1))
 	restarted := startNode(t, "b")
-	requireNoError(t, b.Close())
+	testutil.RequireNoError(t, b.Close())
 	introduceNodes(a, restarted)
 	sendUntilReceived(t, a, restarted, newControlMessage(2))
 }
@@ -132,7 +133,7 @@ func TestMismatchIsRefusedAndLoggedOnce(t *testing.T) {
 			a, b := startNode(t, "a", edits[0]), startNode(t, "b", edits[1])
 			introduceNodes(a, b)
 			a.Send("b", newControlMessage(1))
-			waitUntil(t, "the mismatch is logged", func() bool { return a.log.countMatches(expected) > 0 })
+			testutil.WaitUntil(t, testTimeout, "the mismatch is logged", func() bool { return a.log.countMatches(expected) > 0 })
 			time.Sleep(3 * dialInterval)
 			if len(b.received) > 0 || a.log.countMatches("WARN") != 1 || b.log.countMatches("WARN") > 1 {
 				t.Fatalf("%d messages arrived, with %d and %d warnings", len(b.received), a.log.countMatches("WARN"), b.log.countMatches("WARN"))
@@ -146,7 +147,7 @@ func TestOtherFormatVersionIsRefused(t *testing.T) {
 	a, b := startNode(t, "a"), startNode(t, "b")
 	introduceNodes(a, b)
 	socket, err := net.Dial("tcp", b.GetAddress())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	err = a.sendHello(a.newConnection(tls.Client(socket, a.newTLSConfig())),
 		&wire.Hello{FormatVersion: 2, ClusterId: "cluster", FromNode: "a", ToNode: "b", Channel: wire.Hello_CONTROL})
 	if err == nil || !strings.Contains(err.Error(), "format version is 2, expected 1") {
@@ -162,7 +163,7 @@ func TestSetNodesClosesConnectionsOfRemovedKey(t *testing.T) {
 	rotated := describeNode("a", a)
 	rotated.PeerKeys = describeNode("new", a).PeerKeys
 	b.SetNodes([]*pb.Node{rotated})
-	waitUntil(t, "the old key is refused", func() bool {
+	testutil.WaitUntil(t, testTimeout, "the old key is refused", func() bool {
 		a.Send("b", newControlMessage(2))
 		return b.log.countMatches("refused peer connection") > 0 && a.log.countMatches("lost connection") > 0
 	})
@@ -212,7 +213,7 @@ func TestReadAfterPauseDiscardsBacklog(t *testing.T) {
 func FuzzReadEnvelopes(f *testing.F) {
 	envelope := newRaftMessage(1, []byte("data"))
 	stream, err := appendFrames(nil, []message{{envelope: envelope, size: envelope.SizeVT()}, {}})
-	requireNoError(f, err)
+	testutil.RequireNoError(f, err)
 	f.Add(stream)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		for _, stream := range [][]byte{data, encodeFrames(t, data)} {

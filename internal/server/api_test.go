@@ -17,6 +17,7 @@ import (
 	"polaris.example/grantd/internal/apierror"
 	"polaris.example/grantd/internal/replica"
 	"polaris.example/grantd/internal/server/codec"
+	"polaris.example/grantd/internal/testutil"
 )
 
 func newGrantRequest(resource, reason string) *pb.GrantRequest {
@@ -152,7 +153,7 @@ func TestGrantBacklogShedsOnlyThatCallersGrants(t *testing.T) {
 			outcomes <- err
 		}()
 	}
-	waitUntil(t, "the grants wait", func() bool { return f.backend.waiterCount.Load() == admittedCount })
+	testutil.WaitUntil(t, testTimeout, "the grants wait", func() bool { return f.backend.waiterCount.Load() == admittedCount })
 	_, err := noisy.Grant(t.Context(), newGrantRequest("a", ""))
 	requireReason(t, err, apierror.Overloaded)
 
@@ -185,7 +186,7 @@ func TestProbesFollowReadiness(t *testing.T) {
 	if statusCode, _ := client.sendHTTP(http.MethodHead, "/healthz", nil); statusCode != http.StatusOK {
 		t.Errorf("/healthz = %d", statusCode)
 	}
-	waitUntil(t, "health is NOT_SERVING", func() bool { return getHealth() == healthpb.HealthCheckResponse_NOT_SERVING })
+	testutil.WaitUntil(t, testTimeout, "health is NOT_SERVING", func() bool { return getHealth() == healthpb.HealthCheckResponse_NOT_SERVING })
 }
 
 func TestMetricsCountOutcomes(t *testing.T) {

@@ -22,6 +22,7 @@ import (
 
 	"polaris.example/grantd/internal/apierror"
 	"polaris.example/grantd/internal/pki"
+	"polaris.example/grantd/internal/testutil"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -158,7 +159,7 @@ func TestRotationAppliesToOpenConnections(t *testing.T) {
 	oldCertificate := f.server.trust.certificate.Load()
 	f.authority = require(pki.NewAuthority("next"))
 	f.writeTLSFiles(f.authority)
-	waitUntil(t, "the files are reloaded", func() bool { return f.server.trust.certificate.Load() != oldCertificate })
+	testutil.WaitUntil(t, testTimeout, "the files are reloaded", func() bool { return f.server.trust.certificate.Load() != oldCertificate })
 	require(f.newClient("service:new").Check(t.Context(), newCheckRequest("allowed/x")))
 	stream.sendChecks(2, "allowed/x")
 	_, err := stream.Recv()

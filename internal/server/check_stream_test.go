@@ -17,6 +17,7 @@ import (
 	"polaris.example/grantd/internal/apierror"
 	"polaris.example/grantd/internal/server/admission"
 	"polaris.example/grantd/internal/server/codec"
+	"polaris.example/grantd/internal/testutil"
 )
 
 type testStream struct {
@@ -133,7 +134,7 @@ func TestStoppingServerEndsStreams(t *testing.T) {
 	f := startFixture(t)
 	stream := openStream(t, f.newClient("service:a"))
 	stream.sendChecks(1, "waiting/x")
-	waitUntil(t, "the check waits", func() bool { return f.backend.waiterCount.Load() == 1 })
+	testutil.WaitUntil(t, testTimeout, "the check waits", func() bool { return f.backend.waiterCount.Load() == 1 })
 	f.stopServer()
 	if _, err := stream.Recv(); err == nil || !apierror.From(err).IsRetryable() {
 		t.Errorf("error = %v, expected UNAVAILABLE", err)

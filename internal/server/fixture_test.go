@@ -30,6 +30,8 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
+const testTimeout = 30 * time.Second
+
 const (
 	testOperationID = "01890a5d-ac96-774b-bcce-b302099a8057"
 	plainCheck      = `{"subject":"user:a","action":"read","resource":"allowed/x"}`
@@ -247,15 +249,6 @@ func requireReason(t *testing.T, err error, expected string) {
 	t.Helper()
 	if err == nil || apierror.From(err).Reason != expected {
 		t.Fatalf("error = %v, expected reason %s", err, expected)
-	}
-}
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !condition(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 
 	"polaris.example/grantd/internal/clock"
 	"polaris.example/grantd/internal/hostclock"
+	"polaris.example/grantd/internal/testutil"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -98,15 +99,6 @@ func isCounterRunning(client *Client) bool {
 	return client.ReadClocks().Counter != before.Counter
 }
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
-
 func TestObservationIsSignedAndCurrent(t *testing.T) {
 	options := newOptions(t)
 	startWitness(t, options)
@@ -157,7 +149,7 @@ func TestClientFollowsWitnessRestart(t *testing.T) {
 	first := waitForPoll(acceptAnyPoll)
 
 	stopWitness()
-	waitUntil(t, "the counter stops", func() bool { return !isCounterRunning(client) })
+	testutil.WaitUntil(t, testTimeout, "the counter stops", func() bool { return !isCounterRunning(client) })
 	client.WriteMark([]byte("written while detached"))
 	time.Sleep(50 * time.Millisecond)
 	stopped := client.ReadClocks()

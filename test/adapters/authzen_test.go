@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"polaris.example/grantd/internal/devcluster"
+	"polaris.example/grantd/internal/testutil"
 	"polaris.example/grantd/test/harness"
 )
 
@@ -31,7 +32,7 @@ func formatItems(items ...string) string { return `"evaluations":[` + strings.Jo
 func (f *fixture) requireDecisions(path, body, expected string) httpResult {
 	f.t.Helper()
 	result := f.requirePost(path, body, http.StatusOK)
-	requireEqual(f.t, "Content-Type", result.header.Get("Content-Type"), "application/json")
+	testutil.RequireEqual(f.t, "Content-Type", result.header.Get("Content-Type"), "application/json")
 	var response struct {
 		Decision    any
 		Evaluations []struct{ Decision any }
@@ -45,7 +46,7 @@ func (f *fixture) requireDecisions(path, body, expected string) httpResult {
 		}
 		actual = decisions
 	}
-	requireEqual(f.t, body, fmt.Sprint(actual), expected)
+	testutil.RequireEqual(f.t, body, fmt.Sprint(actual), expected)
 	return result
 }
 
@@ -133,7 +134,7 @@ func TestAuthZENEvaluations(t *testing.T) {
 	f.requirePost(evaluationsPath, formatBatch("first", allow), http.StatusBadRequest)
 
 	maxItems := strings.Repeat("{},", 9_999) + "{}"
-	requireEqual(t, "allows", strings.Count(f.requirePost(evaluationsPath, formatBatch("", maxItems), http.StatusOK).body, `"decision":true`), 10_000)
+	testutil.RequireEqual(t, "allows", strings.Count(f.requirePost(evaluationsPath, formatBatch("", maxItems), http.StatusOK).body, `"decision":true`), 10_000)
 	requireSubstring(t, f.requirePost(evaluationsPath, formatBatch("", maxItems, "{}"), http.StatusBadRequest).body, "LIMIT_EXCEEDED")
 }
 
@@ -143,17 +144,17 @@ func TestAuthZENAuthenticatesAndEchoesRequestID(t *testing.T) {
 	for expected, credentials := range map[int]devcluster.Credentials{200: f.credentials, 401: {}, 403: f.issueCredentials("service:no-role")} {
 		f.httpClient = f.newHTTPClient(credentials)
 		result := requireStatus(t, credentials.CertFile, expected, func() httpResult { return f.postJSON(evaluationPath, body, "X-Request-ID", "r-1") })
-		requireEqual(t, "X-Request-ID", result.header.Get("X-Request-ID"), "r-1")
+		testutil.RequireEqual(t, "X-Request-ID", result.header.Get("X-Request-ID"), "r-1")
 	}
 }
 
 func TestAuthZENDiscovery(t *testing.T) {
 	f := newSharedFixture(t)
 	result := sendRequest(t, f.httpClient, http.MethodGet, f.node.HTTPURL, "/.well-known/authzen-configuration", "")
-	requireEqual(t, "Content-Type", result.header.Get("Content-Type"), "application/json")
+	testutil.RequireEqual(t, "Content-Type", result.header.Get("Content-Type"), "application/json")
 	var metadata map[string]string
 	harness.RequireNoError(t, json.Unmarshal([]byte(result.body), &metadata))
-	requireEqual(t, "identifier", metadata["policy_decision_point"], f.node.HTTPURL)
-	requireEqual(t, "evaluation", metadata["access_evaluation_endpoint"], f.node.HTTPURL+evaluationPath)
-	requireEqual(t, "evaluations", metadata["access_evaluations_endpoint"], f.node.HTTPURL+evaluationsPath)
+	testutil.RequireEqual(t, "identifier", metadata["policy_decision_point"], f.node.HTTPURL)
+	testutil.RequireEqual(t, "evaluation", metadata["access_evaluation_endpoint"], f.node.HTTPURL+evaluationPath)
+	testutil.RequireEqual(t, "evaluations", metadata["access_evaluations_endpoint"], f.node.HTTPURL+evaluationsPath)
 }

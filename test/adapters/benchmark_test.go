@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/testutil"
 	"polaris.example/grantd/test/harness"
 )
 
@@ -41,7 +42,7 @@ func BenchmarkAdapters(b *testing.B) {
 			start := time.Now()
 			result := send()
 			latencies[name] = append(latencies[name], time.Since(start))
-			requireEqual(b, name, result.statusCode, http.StatusOK)
+			testutil.RequireEqual(b, name, result.statusCode, http.StatusOK)
 		}
 	}
 	for name, samples := range latencies {

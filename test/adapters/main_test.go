@@ -131,13 +131,6 @@ func (f *fixture) requirePost(path, body string, expectedStatus int) httpResult 
 	return requireStatus(f.t, body, expectedStatus, func() httpResult { return f.postJSON(path, body) })
 }
 
-func requireEqual[T comparable](t testing.TB, description string, actual, expected T) {
-	t.Helper()
-	if actual != expected {
-		t.Fatalf("%s: got %v; expected %v", description, actual, expected)
-	}
-}
-
 func requireSubstring(t testing.TB, text, expected string) {
 	t.Helper()
 	if !strings.Contains(text, expected) {

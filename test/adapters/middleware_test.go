@@ -21,6 +21,7 @@ import (
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/client/middleware"
 	"polaris.example/grantd/internal/devcluster"
+	"polaris.example/grantd/internal/testutil"
 	"polaris.example/grantd/test/harness"
 )
 
@@ -79,10 +80,10 @@ func TestHTTPMiddleware(t *testing.T) {
 	f.requireHTTPEnforcement(send)
 
 	grantID := f.grantAccess("**", "*")
-	requireEqual(t, "grant ID", requireStatus(t, "allow", http.StatusOK, func() httpResult { return send(f.user, http.MethodGet, "/a") }).body, grantID)
+	testutil.RequireEqual(t, "grant ID", requireStatus(t, "allow", http.StatusOK, func() httpResult { return send(f.user, http.MethodGet, "/a") }).body, grantID)
 	requireStatus(t, "a method that is no valid action", http.StatusForbidden, func() httpResult { return send(f.user, "*", "/a") })
 	result := f.newGuardedHandler(f.issueCredentials("service:no-role"))(f.user, http.MethodGet, "/a")
-	requireEqual(t, "status for a service that may not check", result.statusCode, http.StatusServiceUnavailable)
+	testutil.RequireEqual(t, "status for a service that may not check", result.statusCode, http.StatusServiceUnavailable)
 }
 
 func getCode[T any](_ T, err error) codes.Code { return status.Code(err) }
@@ -97,25 +98,25 @@ func TestGRPCInterceptors(t *testing.T) {
 		harness.RequireNoError(t, err)
 		return stream
 	}
-	requireEqual(t, "anonymous call", getCode(stub.Check(harness.NewContext(t), request)), codes.Unauthenticated)
-	requireEqual(t, "call without a grant", getCode(stub.Check(ctx, request)), codes.PermissionDenied)
-	requireEqual(t, "stream without a grant", getCode(openWatch().Recv()), codes.PermissionDenied)
+	testutil.RequireEqual(t, "anonymous call", getCode(stub.Check(harness.NewContext(t), request)), codes.Unauthenticated)
+	testutil.RequireEqual(t, "call without a grant", getCode(stub.Check(ctx, request)), codes.PermissionDenied)
+	testutil.RequireEqual(t, "stream without a grant", getCode(openWatch().Recv()), codes.PermissionDenied)
 
 	grantID := f.grantAccess("rpc/**", "call")
-	requireEqual(t, "call with a grant", getCode(stub.Check(ctx, request)), codes.OK)
+	testutil.RequireEqual(t, "call with a grant", getCode(stub.Check(ctx, request)), codes.OK)
 	watch := openWatch()
-	requireEqual(t, "stream with a grant", getCode(watch.Recv()), codes.OK)
+	testutil.RequireEqual(t, "stream with a grant", getCode(watch.Recv()), codes.OK)
 	exchange, err := reflectionpb.NewServerReflectionClient(connection).ServerReflectionInfo(ctx)
 	harness.RequireNoError(t, err)
 	harness.RequireNoError(t, exchange.Send(&reflectionpb.ServerReflectionRequest{MessageRequest: &reflectionpb.ServerReflectionRequest_ListServices{}}))
-	requireEqual(t, "received message with a grant", getCode(exchange.Recv()), codes.OK)
+	testutil.RequireEqual(t, "received message with a grant", getCode(exchange.Recv()), codes.OK)
 
 	f.revokeGrant(grantID)
-	requireEqual(t, "call after the revocation", getCode(stub.Check(ctx, request)), codes.PermissionDenied)
+	testutil.RequireEqual(t, "call after the revocation", getCode(stub.Check(ctx, request)), codes.PermissionDenied)
 	// If the handler saw this empty request, it would fail with INVALID_ARGUMENT.
 	harness.RequireNoError(t, exchange.Send(&reflectionpb.ServerReflectionRequest{}))
-	requireEqual(t, "received message after the revocation", getCode(exchange.Recv()), codes.PermissionDenied)
+	testutil.RequireEqual(t, "received message after the revocation", getCode(exchange.Recv()), codes.PermissionDenied)
 	healthServer.Shutdown()
 	// The health service reports any failure to send as CANCELLED.
-	requireEqual(t, "sent message after the revocation", getCode(watch.Recv()), codes.Canceled)
+	testutil.RequireEqual(t, "sent message after the revocation", getCode(watch.Recv()), codes.Canceled)
 }

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"polaris.example/grantd/internal/devcluster"
+	"polaris.example/grantd/internal/testutil"
 	"polaris.example/grantd/test/harness"
 )
 
@@ -67,14 +68,14 @@ func TestNginx(t *testing.T) {
 	})
 
 	grantID := f.grantAccess("wiki/**", http.MethodGet, http.MethodPut)
-	requireEqual(t, "another user", sendWithPassword("other", "password", http.MethodGet, "/a").statusCode, http.StatusForbidden)
-	requireEqual(t, "a wrong password", sendWithPassword(f.user, "wrong", http.MethodGet, "/a").statusCode, http.StatusUnauthorized)
-	requireEqual(t, "the forwarded grant ID", sendWithPassword(f.user, "password", http.MethodPut, "/a").body, grantID)
+	testutil.RequireEqual(t, "another user", sendWithPassword("other", "password", http.MethodGet, "/a").statusCode, http.StatusForbidden)
+	testutil.RequireEqual(t, "a wrong password", sendWithPassword(f.user, "wrong", http.MethodGet, "/a").statusCode, http.StatusUnauthorized)
+	testutil.RequireEqual(t, "the forwarded grant ID", sendWithPassword(f.user, "password", http.MethodPut, "/a").body, grantID)
 
 	for index, node := range []devcluster.Node{f.node, backup} {
 		harness.RequireNoError(t, f.cluster.KillWitness(harness.NewContext(t), node.Name))
 		f.waitUntilUndecided(node)
 		expected := []int{http.StatusOK, http.StatusInternalServerError}[index]
-		requireEqual(t, "status once "+node.Name+" cannot decide", sendWithPassword(f.user, "password", http.MethodGet, "/a").statusCode, expected)
+		testutil.RequireEqual(t, "status once "+node.Name+" cannot decide", sendWithPassword(f.user, "password", http.MethodGet, "/a").statusCode, expected)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
 
+	"polaris.example/grantd/internal/testutil"
 	"polaris.example/grantd/test/harness"
 )
 
@@ -46,12 +47,12 @@ func TestOpenAPIDocumentMatchesSchemaAndRoutes(t *testing.T) {
 				for _, field := range listDescriptors(message.Fields()) {
 					fields = append(fields, field.TextName())
 				}
-				requireEqual(t, "fields of "+string(message.Name())+hint, joinSorted(slices.Collect(maps.Keys(schema.Properties))), joinSorted(fields))
+				testutil.RequireEqual(t, "fields of "+string(message.Name())+hint, joinSorted(slices.Collect(maps.Keys(schema.Properties))), joinSorted(fields))
 			}
 		}
 		return true
 	})
-	requireEqual(t, "methods"+hint, joinSorted(documented), joinSorted(declared))
+	testutil.RequireEqual(t, "methods"+hint, joinSorted(documented), joinSorted(declared))
 }
 
 func listDescriptors[T any](list interface {

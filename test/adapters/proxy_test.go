@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"polaris.example/grantd/internal/devcluster"
+	"polaris.example/grantd/internal/testutil"
 	"polaris.example/grantd/test/harness"
 )
 
@@ -54,7 +55,7 @@ func TestForwardAuth(t *testing.T) {
 
 	grantID := f.grantAccess("**", "*")
 	result := requireStatus(t, "allow", http.StatusOK, func() httpResult { return f.sendForwardAuth(f.user, http.MethodGet, "/a") })
-	requireEqual(t, "grant ID", result.header.Get("Grantd-Grant-Id"), grantID)
+	testutil.RequireEqual(t, "grant ID", result.header.Get("Grantd-Grant-Id"), grantID)
 	for _, test := range []struct {
 		target         string
 		repeatedHeader []string
@@ -147,10 +148,10 @@ func TestEnvoy(t *testing.T) {
 		attributes := newEnvoyAttributes(f.user, http.MethodGet, "/a")
 		test.modify(attributes)
 		result := requireStatus(t, test.name, test.expected, func() httpResult { return envoy.sendAttributes(attributes) })
-		requireEqual(t, test.name+": the grant ID is forwarded", result.body == grantID, test.expected == http.StatusOK)
+		testutil.RequireEqual(t, test.name+": the grant ID is forwarded", result.body == grantID, test.expected == http.StatusOK)
 	}
 	for _, credentials := range []devcluster.Credentials{{}, f.issueCredentials("service:no-role")} {
 		result := f.newEnvoyClient(credentials).sendAsUser(f.user, http.MethodGet, "/a")
-		requireEqual(t, "status for a proxy that may not check", result.statusCode, http.StatusServiceUnavailable)
+		testutil.RequireEqual(t, "status for a proxy that may not check", result.statusCode, http.StatusServiceUnavailable)
 	}
 }

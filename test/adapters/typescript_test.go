@@ -7,6 +7,7 @@ import (
 	"os"
 	"testing"
 
+	"polaris.example/grantd/internal/testutil"
 	"polaris.example/grantd/test/harness"
 )
 
@@ -23,6 +24,6 @@ func TestGeneratedTypeScriptClient(t *testing.T) {
 	for resource, expected := range map[string]string{"reports/q1": "true ALLOWED " + grantID + " string\n", "payroll": "false NO_GRANT  string\n"} {
 		output := requireProgram(t, directory, "node", "check.js",
 			f.node.HTTPURL, f.cluster.CAFile, f.credentials.CertFile, f.credentials.KeyFile, "user:"+f.user, "read", resource)
-		requireEqual(t, resource, output, expected)
+		testutil.RequireEqual(t, resource, output, expected)
 	}
 }

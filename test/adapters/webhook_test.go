@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"polaris.example/grantd/internal/testutil"
 )
 
 const (
@@ -33,7 +35,7 @@ func TestKubernetesWebhook(t *testing.T) {
 	} {
 		body := f.requirePost(webhookPath, f.formatReview(attributes), http.StatusOK).body
 		requireSubstring(t, body, fmt.Sprintf(`{"apiVersion":"authorization.k8s.io/v1","kind":"SubjectAccessReview","status":{"allowed":%t,`, isAllowed))
-		requireEqual(t, "the response overrides other authorizers", strings.Contains(body, `"denied"`), false)
+		testutil.RequireEqual(t, "the response overrides other authorizers", strings.Contains(body, `"denied"`), false)
 	}
 	review := f.formatReview(getPodSpec)
 	requireSubstring(t, f.requirePost("/v1/kubernetes/staging", review, http.StatusOK).body, "NO_GRANT for get on kubernetes/staging/namespaces/shop/pods/web")

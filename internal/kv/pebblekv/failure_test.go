@@ -19,22 +19,16 @@ import (
 
 	"polaris.example/grantd/internal/frame"
 	"polaris.example/grantd/internal/kv"
+	"polaris.example/grantd/internal/testutil"
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func openTestStore(t *testing.T, directory string, options Options, profile kv.Profile) (*Volume, kv.Store) {
 	t.Helper()
 	volume, err := OpenVolume(directory, options)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, volume.Close()) })
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { testutil.RequireNoError(t, volume.Close()) })
 	store, err := volume.Open("a", profile)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return volume, store
 }
 
@@ -95,10 +89,10 @@ func TestDeviceFailureIsNeverAcknowledged(t *testing.T) {
 func findLargestFile(t *testing.T, directory, pattern string) (path string, contents []byte) {
 	t.Helper()
 	candidates, err := filepath.Glob(filepath.Join(directory, "a", pattern))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for _, candidate := range candidates {
 		data, err := os.ReadFile(candidate)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		if len(data) >= len(contents) {
 			path, contents = candidate, data
 		}
@@ -110,7 +104,7 @@ func flipBit(t *testing.T, directory, pattern string) {
 	t.Helper()
 	path, contents := findLargestFile(t, directory, pattern)
 	contents[len(contents)/2] ^= 1
-	requireNoError(t, os.WriteFile(path, contents, 0o600))
+	testutil.RequireNoError(t, os.WriteFile(path, contents, 0o600))
 }
 
 // createFilledStore returns a volume whose closed store "a" holds 64 durable values.
@@ -118,12 +112,12 @@ func createFilledStore(t *testing.T, profile kv.Profile) (*Volume, string) {
 	directory := t.TempDir()
 	volume, store := openTestStore(t, directory, Options{}, profile)
 	for key := range 64 {
-		requireNoError(t, commitValue(store, key, profile == kv.ProfileLog))
+		testutil.RequireNoError(t, commitValue(store, key, profile == kv.ProfileLog))
 	}
 	if profile == kv.ProfileState {
-		requireNoError(t, store.Flush())
+		testutil.RequireNoError(t, store.Flush())
 	}
-	requireNoError(t, store.Close())
+	testutil.RequireNoError(t, store.Close())
 	return volume, directory
 }
 
@@ -145,7 +139,7 @@ func TestOpenDetectsMissingFile(t *testing.T) {
 		t.Run(pattern, func(t *testing.T) {
 			volume, directory := createFilledStore(t, kv.ProfileState)
 			path, _ := findLargestFile(t, directory, pattern)
-			requireNoError(t, os.Remove(path))
+			testutil.RequireNoError(t, os.Remove(path))
 			requireCorrupt(t, volume, kv.ProfileState)
 		})
 	}
@@ -160,11 +154,11 @@ func TestCorruptionFoundByReadIsPersistent(t *testing.T) {
 			volume, directory := createFilledStore(t, kv.ProfileState)
 			flipBit(t, directory, "*.sst")
 			store, err := volume.Open("a", kv.ProfileState)
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			if readErr, commitErr := read(store), commitValue(store, 0, false); !errors.Is(readErr, kv.ErrCorrupt) || !errors.Is(commitErr, kv.ErrCorrupt) {
 				t.Fatalf("read returned %v and commit %v, expected kv.ErrCorrupt", readErr, commitErr)
 			}
-			requireNoError(t, store.Close())
+			testutil.RequireNoError(t, store.Close())
 			requireCorrupt(t, volume, kv.ProfileState)
 		})
 	}
@@ -173,18 +167,18 @@ func TestCorruptionFoundByReadIsPersistent(t *testing.T) {
 func TestOpenVolumeLocksDirectoryAndRemovesTemporaryFiles(t *testing.T) {
 	directory := t.TempDir()
 	leftover := filepath.Join(directory, temporaryPrefix+"9")
-	requireNoError(t, os.Mkdir(leftover, 0o700))
+	testutil.RequireNoError(t, os.Mkdir(leftover, 0o700))
 	volume, store := openTestStore(t, directory, Options{}, kv.ProfileLog)
 	if _, err := os.Stat(leftover); !errors.Is(err, os.ErrNotExist) {
 		t.Fatalf("Stat of the temporary directory returned %v", err)
 	}
-	requireNoError(t, volume.Close())
+	testutil.RequireNoError(t, volume.Close())
 	if _, err := OpenVolume(directory, Options{}); err == nil {
 		t.Fatal("the directory was unlocked while a store was open")
 	}
-	requireNoError(t, store.Close())
+	testutil.RequireNoError(t, store.Close())
 	_, store = openTestStore(t, directory, Options{}, kv.ProfileLog)
-	requireNoError(t, store.Close())
+	testutil.RequireNoError(t, store.Close())
 }
 
 // FuzzImport checks that an image writes only to its store, and nothing if it is refused.
@@ -195,11 +189,11 @@ func FuzzImport(f *testing.F) {
 	f.Fuzz(func(t *testing.T, name string, contents, prefix []byte) {
 		image := bytes.NewBuffer(bytes.Clone(prefix))
 		for _, payload := range [][]byte{[]byte(name), contents, nil, nil} {
-			requireNoError(t, frame.Write(image, payload))
+			testutil.RequireNoError(t, frame.Write(image, payload))
 		}
 		fs := vfs.NewMem()
 		volume, err := OpenVolume("/data", Options{FS: fs})
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		expected := []string{lockFileName}
 		if volume.Import("a", image) == nil {
 			expected = append(expected, "a")
