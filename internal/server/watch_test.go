@@ -167,7 +167,8 @@ func TestWatchEndsWithoutFurtherEvents(t *testing.T) {
 			t.Parallel()
 			f, backend := startWatchFixture(t)
 			backend.applyWrites(&pb.Write{Operation: &pb.Write_AddRole{AddRole: newRole()}})
-			gateway := f.newClient("gateway")
+			// The credential expires before the cursor does, so only one reason applies.
+			gateway := f.newClientWithChain(require(f.authority.IssueClient("gateway", 30*time.Minute)))
 			stream := startWatch(t, gateway)
 			test.end(backend, require(pb.NewElevationServiceClient(gateway.connection).WhoAmI(t.Context(), &pb.WhoAmIRequest{})))
 			response, err := stream.Recv()
