@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -24,7 +25,7 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
-var churnDirectory = flag.String("churn-directory", "", "data directory that BenchmarkChurn creates and keeps, and that BenchmarkRestart opens")
+var churnDirectory = flag.String("churn-directory", "", "data directory that BenchmarkChurn creates and keeps, and that BenchmarkRestart and BenchmarkRestore open")
 
 const (
 	churnEntryInterval  = 20 * time.Millisecond
@@ -177,6 +178,28 @@ func (d *churnDriver) runPeriod(elapsed time.Duration) (latencies []time.Duratio
 	return latencies
 }
 
+func readUsage(b *testing.B) (usage syscall.Rusage) {
+	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return usage
+}
+
+func readCPUTime(b *testing.B) time.Duration {
+	usage := readUsage(b)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// waitUntilIdle lets Pebble's compactions finish, for at most the real duration
+// of a period. Otherwise simulated time outruns them, and the disk appears to leak.
+func waitUntilIdle(b *testing.B) {
+	const sampleInterval = 500 * time.Millisecond
+	for range churnPeriod / sampleInterval {
+		start := readCPUTime(b)
+		if time.Sleep(sampleInterval); readCPUTime(b)-start < sampleInterval/50 {
+			return
+		}
+	}
+}
+
 func readResidentMiB(b *testing.B) int {
 	text, err := os.ReadFile("/proc/self/statm")
 	requireNoError(b, err)
@@ -224,30 +247,17 @@ func BenchmarkChurn(b *testing.B) {
 	}
 	commitEntries(b, d.disk, newFoundingEntry())
 	d.loadLiveGrants()
-	fmt.Println("minute\tretained_grants\trss_mib\tdisk_mib\tapply_p50_µs\tapply_p99_µs\tapply_p99.9_µs\tapply_max_µs")
+	waitUntilIdle(b)
+	fmt.Println("minute\tretained_grants\trss_mib\tdisk_mib\tcpu_s\tapply_p50_µs\tapply_p99_µs\tapply_p99.9_µs\tapply_max_µs")
 	for elapsed := time.Duration(0); b.Loop(); elapsed += churnPeriod {
-		latencies := d.runPeriod(elapsed)
-		fmt.Printf("%.0f\t%d\t%d\t%d", (elapsed + churnPeriod).Minutes(),
-			d.disk.GetMachine().GetIndex().GetGrantCount(), readResidentMiB(b), measureDirectoryMiB(directory))
+		startCPUTime := readCPUTime(b)
+		latencies, residentMiB := d.runPeriod(elapsed), readResidentMiB(b)
+		waitUntilIdle(b)
+		fmt.Printf("%.0f\t%d\t%d\t%d\t%.1f", (elapsed + churnPeriod).Minutes(), d.disk.GetMachine().GetIndex().GetGrantCount(),
+			residentMiB, measureDirectoryMiB(directory), (readCPUTime(b) - startCPUTime).Seconds())
 		for _, quantile := range []float64{0.5, 0.99, 0.999, 1} {
 			fmt.Printf("\t%d", latencies[int(quantile*float64(len(latencies)-1))].Microseconds())
 		}
 		fmt.Println()
 	}
-}
-
-// BenchmarkRestart opens the directory that BenchmarkChurn kept, and replays its
-// log. There is a log to replay if that process was killed. Use -benchtime=1x.
-func BenchmarkRestart(b *testing.B) {
-	if *churnDirectory == "" {
-		b.Skip("-churn-directory is not set")
-	}
-	disk := openChurnDisk(b, *churnDirectory)
-	openDuration := b.Elapsed()
-	_, err := disk.ApplyCommitted()
-	requireNoError(b, err)
-	b.ReportMetric(openDuration.Seconds(), "open-s")
-	b.ReportMetric((b.Elapsed() - openDuration).Seconds(), "replay-s")
-	b.ReportMetric(float64(disk.GetMachine().GetIndex().GetGrantCount()), "grants")
-	b.ReportMetric(float64(readResidentMiB(b)), "rss-MiB")
 }
