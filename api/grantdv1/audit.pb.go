@@ -109,7 +109,8 @@ func (Change_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_grantd_v1_audit_proto_rawDescGZIP(), []int{6, 0}
 }
 
-// AuditRecord is what one log entry changed, and one line of an export.
+// AuditRecord is what one log entry changed, and one line of an export. An entry with
+// both security events and routine events has one record for each run of either kind.
 type AuditRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Counts the records from 1, without gaps.
@@ -127,6 +128,10 @@ type AuditRecord struct {
 	ColdStart *AuditColdStart `protobuf:"bytes,8,opt,name=cold_start,json=coldStart,proto3" json:"cold_start,omitempty"`
 	// The Raft members after the entry, as "node=role", if it changed them.
 	Members []string `protobuf:"bytes,9,rep,name=members,proto3" json:"members,omitempty"`
+	// The record has only security events, and outlives the routine records around it.
+	Security bool `protobuf:"varint,10,opt,name=security,proto3" json:"security,omitempty"`
+	// The hash of the last security record before this one. It links the records that remain.
+	PreviousSecurityHash []byte `protobuf:"bytes,11,opt,name=previous_security_hash,json=previousSecurityHash,proto3" json:"previous_security_hash,omitempty"`
 	// SHA-256 of the record's protobuf encoding without this field.
 	Hash          []byte `protobuf:"bytes,15,opt,name=hash,proto3" json:"hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -222,6 +227,20 @@ func (x *AuditRecord) GetColdStart() *AuditColdStart {
 func (x *AuditRecord) GetMembers() []string {
 	if x != nil {
 		return x.Members
+	}
+	return nil
+}
+
+func (x *AuditRecord) GetSecurity() bool {
+	if x != nil {
+		return x.Security
+	}
+	return false
+}
+
+func (x *AuditRecord) GetPreviousSecurityHash() []byte {
+	if x != nil {
+		return x.PreviousSecurityHash
 	}
 	return nil
 }
@@ -747,8 +766,10 @@ type QueryAuditRequest struct {
 	EndTime        *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
 	BreakGlassOnly bool                   `protobuf:"varint,5,opt,name=break_glass_only,json=breakGlassOnly,proto3" json:"break_glass_only,omitempty"`
 	// Default 100, at most 1,000.
-	PageSize      uint32 `protobuf:"varint,6,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	PageToken     string `protobuf:"bytes,7,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageSize  uint32 `protobuf:"varint,6,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken string `protobuf:"bytes,7,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Reads only the records within the security retention, which is much faster.
+	SecurityOnly  bool `protobuf:"varint,8,opt,name=security_only,json=securityOnly,proto3" json:"security_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -830,6 +851,13 @@ func (x *QueryAuditRequest) GetPageToken() string {
 		return x.PageToken
 	}
 	return ""
+}
+
+func (x *QueryAuditRequest) GetSecurityOnly() bool {
+	if x != nil {
+		return x.SecurityOnly
+	}
+	return false
 }
 
 type QueryAuditResponse struct {
@@ -990,8 +1018,11 @@ func (x *AuditMatch) GetEvent() *AuditEvent {
 
 type ExportAuditRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 0 starts at the oldest retained record. A record that is no longer retained gets CURSOR_EXPIRED.
+	// 0 starts at the oldest retained record, and implies allow_gaps.
 	StartSequence uint64 `protobuf:"varint,1,opt,name=start_sequence,json=startSequence,proto3" json:"start_sequence,omitempty"`
+	// Skips the records that are no longer retained. Without it, a start_sequence
+	// below first_sequence gets CURSOR_EXPIRED.
+	AllowGaps     bool `protobuf:"varint,2,opt,name=allow_gaps,json=allowGaps,proto3" json:"allow_gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1033,18 +1064,30 @@ func (x *ExportAuditRequest) GetStartSequence() uint64 {
 	return 0
 }
 
+func (x *ExportAuditRequest) GetAllowGaps() bool {
+	if x != nil {
+		return x.AllowGaps
+	}
+	return false
+}
+
 type ExportAuditResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Consecutive records, about 1 MiB of them. Empty if start_sequence is past the last.
+	// About 1 MiB of records; empty after the last. Those below first_sequence are
+	// security records, and the others are consecutive.
 	Records []*AuditRecord `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
-	// The retained part of the chain, and the hash of its last record.
+	// The part of the chain that is retained completely, and the hash of its last record.
 	FirstSequence uint64          `protobuf:"varint,2,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
 	LastSequence  uint64          `protobuf:"varint,3,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
 	LastHash      []byte          `protobuf:"bytes,4,opt,name=last_hash,json=lastHash,proto3" json:"last_hash,omitempty"`
 	RetainedBytes uint64          `protobuf:"varint,5,opt,name=retained_bytes,json=retainedBytes,proto3" json:"retained_bytes,omitempty"`
 	Retention     *AuditRetention `protobuf:"bytes,6,opt,name=retention,proto3" json:"retention,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The oldest record within the security retention, or last_sequence + 1 if there is none.
+	FirstSecuritySequence uint64 `protobuf:"varint,7,opt,name=first_security_sequence,json=firstSecuritySequence,proto3" json:"first_security_sequence,omitempty"`
+	LastSecurityHash      []byte `protobuf:"bytes,8,opt,name=last_security_hash,json=lastSecurityHash,proto3" json:"last_security_hash,omitempty"`
+	RetainedSecurityBytes uint64 `protobuf:"varint,9,opt,name=retained_security_bytes,json=retainedSecurityBytes,proto3" json:"retained_security_bytes,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ExportAuditResponse) Reset() {
@@ -1117,6 +1160,27 @@ func (x *ExportAuditResponse) GetRetention() *AuditRetention {
 		return x.Retention
 	}
 	return nil
+}
+
+func (x *ExportAuditResponse) GetFirstSecuritySequence() uint64 {
+	if x != nil {
+		return x.FirstSecuritySequence
+	}
+	return 0
+}
+
+func (x *ExportAuditResponse) GetLastSecurityHash() []byte {
+	if x != nil {
+		return x.LastSecurityHash
+	}
+	return nil
+}
+
+func (x *ExportAuditResponse) GetRetainedSecurityBytes() uint64 {
+	if x != nil {
+		return x.RetainedSecurityBytes
+	}
+	return 0
 }
 
 type WatchRequest struct {
@@ -1293,7 +1357,7 @@ var File_grantd_v1_audit_proto protoreflect.FileDescriptor
 
 const file_grantd_v1_audit_proto_rawDesc = "" +
 	"\n" +
-	"\x15grantd/v1/audit.proto\x12\tgrantd.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15grantd/v1/model.proto\x1a\x15grantd/v1/write.proto\"\x9a\x03\n" +
+	"\x15grantd/v1/audit.proto\x12\tgrantd.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15grantd/v1/model.proto\x1a\x15grantd/v1/write.proto\"\xec\x03\n" +
 	"\vAuditRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12#\n" +
 	"\rprevious_hash\x18\x02 \x01(\fR\fpreviousHash\x12\x14\n" +
@@ -1305,7 +1369,10 @@ const file_grantd_v1_audit_proto_rawDesc = "" +
 	"\x05calls\x18\a \x03(\v2\x14.grantd.v1.AuditCallR\x05calls\x128\n" +
 	"\n" +
 	"cold_start\x18\b \x01(\v2\x19.grantd.v1.AuditColdStartR\tcoldStart\x12\x18\n" +
-	"\amembers\x18\t \x03(\tR\amembers\x12\x12\n" +
+	"\amembers\x18\t \x03(\tR\amembers\x12\x1a\n" +
+	"\bsecurity\x18\n" +
+	" \x01(\bR\bsecurity\x124\n" +
+	"\x16previous_security_hash\x18\v \x01(\fR\x14previousSecurityHash\x12\x12\n" +
 	"\x04hash\x18\x0f \x01(\fR\x04hash\"\xf4\x02\n" +
 	"\rClockEvidence\x12\x1d\n" +
 	"\n" +
@@ -1369,7 +1436,7 @@ const file_grantd_v1_audit_proto_rawDesc = "" +
 	"\x12\x12\n" +
 	"\x0eREQUEST_DENIED\x10\v\x12\x14\n" +
 	"\x10REQUEST_CANCELED\x10\f\x12\x13\n" +
-	"\x0fGRANTS_ACCEPTED\x10\r\"\xa1\x02\n" +
+	"\x0fGRANTS_ACCEPTED\x10\r\"\xc6\x02\n" +
 	"\x11QueryAuditRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x129\n" +
@@ -1379,7 +1446,8 @@ const file_grantd_v1_audit_proto_rawDesc = "" +
 	"\x10break_glass_only\x18\x05 \x01(\bR\x0ebreakGlassOnly\x12\x1b\n" +
 	"\tpage_size\x18\x06 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\a \x01(\tR\tpageToken\"m\n" +
+	"page_token\x18\a \x01(\tR\tpageToken\x12#\n" +
+	"\rsecurity_only\x18\b \x01(\bR\fsecurityOnly\"m\n" +
 	"\x12QueryAuditResponse\x12/\n" +
 	"\amatches\x18\x01 \x03(\v2\x15.grantd.v1.AuditMatchR\amatches\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xbd\x02\n" +
@@ -1393,16 +1461,21 @@ const file_grantd_v1_audit_proto_rawDesc = "" +
 	"\toperation\x18\x05 \x01(\tR\toperation\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12.\n" +
 	"\x06caller\x18\a \x01(\v2\x16.grantd.v1.AuditCallerR\x06caller\x12+\n" +
-	"\x05event\x18\b \x01(\v2\x15.grantd.v1.AuditEventR\x05event\";\n" +
+	"\x05event\x18\b \x01(\v2\x15.grantd.v1.AuditEventR\x05event\"Z\n" +
 	"\x12ExportAuditRequest\x12%\n" +
-	"\x0estart_sequence\x18\x01 \x01(\x04R\rstartSequence\"\x90\x02\n" +
+	"\x0estart_sequence\x18\x01 \x01(\x04R\rstartSequence\x12\x1d\n" +
+	"\n" +
+	"allow_gaps\x18\x02 \x01(\bR\tallowGaps\"\xae\x03\n" +
 	"\x13ExportAuditResponse\x120\n" +
 	"\arecords\x18\x01 \x03(\v2\x16.grantd.v1.AuditRecordR\arecords\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12#\n" +
 	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\x12\x1b\n" +
 	"\tlast_hash\x18\x04 \x01(\fR\blastHash\x12%\n" +
 	"\x0eretained_bytes\x18\x05 \x01(\x04R\rretainedBytes\x127\n" +
-	"\tretention\x18\x06 \x01(\v2\x19.grantd.v1.AuditRetentionR\tretention\"&\n" +
+	"\tretention\x18\x06 \x01(\v2\x19.grantd.v1.AuditRetentionR\tretention\x126\n" +
+	"\x17first_security_sequence\x18\a \x01(\x04R\x15firstSecuritySequence\x12,\n" +
+	"\x12last_security_hash\x18\b \x01(\fR\x10lastSecurityHash\x126\n" +
+	"\x17retained_security_bytes\x18\t \x01(\x04R\x15retainedSecurityBytes\"&\n" +
 	"\fWatchRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\"\xc1\x01\n" +
 	"\rWatchResponse\x12-\n" +

@@ -569,13 +569,16 @@ func (x *SuspensionRequest) GetReason() string {
 	return ""
 }
 
-// AuditRetention bounds the audit log. A record is dropped once it exceeds either bound.
+// AuditRetention bounds the audit log. A routine record is dropped once it exceeds either
+// of the first two bounds, and a security record once it also exceeds either of the others.
 type AuditRetention struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MaxAge        *durationpb.Duration   `protobuf:"bytes,1,opt,name=max_age,json=maxAge,proto3" json:"max_age,omitempty"`
-	MaxBytes      uint64                 `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	MaxAge           *durationpb.Duration   `protobuf:"bytes,1,opt,name=max_age,json=maxAge,proto3" json:"max_age,omitempty"`
+	MaxBytes         uint64                 `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	SecurityMaxAge   *durationpb.Duration   `protobuf:"bytes,3,opt,name=security_max_age,json=securityMaxAge,proto3" json:"security_max_age,omitempty"`
+	SecurityMaxBytes uint64                 `protobuf:"varint,4,opt,name=security_max_bytes,json=securityMaxBytes,proto3" json:"security_max_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AuditRetention) Reset() {
@@ -618,6 +621,20 @@ func (x *AuditRetention) GetMaxAge() *durationpb.Duration {
 func (x *AuditRetention) GetMaxBytes() uint64 {
 	if x != nil {
 		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *AuditRetention) GetSecurityMaxAge() *durationpb.Duration {
+	if x != nil {
+		return x.SecurityMaxAge
+	}
+	return nil
+}
+
+func (x *AuditRetention) GetSecurityMaxBytes() uint64 {
+	if x != nil {
+		return x.SecurityMaxBytes
 	}
 	return 0
 }
@@ -1380,10 +1397,12 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\x11SuspensionRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"a\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xd4\x01\n" +
 	"\x0eAuditRetention\x122\n" +
 	"\amax_age\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x06maxAge\x12\x1b\n" +
-	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\"\x8e\x01\n" +
+	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\x12C\n" +
+	"\x10security_max_age\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x0esecurityMaxAge\x12,\n" +
+	"\x12security_max_bytes\x18\x04 \x01(\x04R\x10securityMaxBytes\"\x8e\x01\n" +
 	"\x18SetAuditRetentionRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x127\n" +
 	"\tretention\x18\x02 \x01(\v2\x19.grantd.v1.AuditRetentionR\tretention\x12\x16\n" +
@@ -1485,38 +1504,39 @@ var file_grantd_v1_write_proto_depIdxs = []int32{
 	16, // 6: grantd.v1.DelegateRequest.expires_at:type_name -> google.protobuf.Timestamp
 	16, // 7: grantd.v1.DelegateRequest.not_before:type_name -> google.protobuf.Timestamp
 	15, // 8: grantd.v1.AuditRetention.max_age:type_name -> google.protobuf.Duration
-	7,  // 9: grantd.v1.SetAuditRetentionRequest.retention:type_name -> grantd.v1.AuditRetention
-	0,  // 10: grantd.v1.Write.grant:type_name -> grantd.v1.GrantRequest
-	2,  // 11: grantd.v1.Write.delegate:type_name -> grantd.v1.DelegateRequest
-	3,  // 12: grantd.v1.Write.revoke:type_name -> grantd.v1.RevokeRequest
-	4,  // 13: grantd.v1.Write.revoke_subject:type_name -> grantd.v1.RevokeSubjectRequest
-	5,  // 14: grantd.v1.Write.add_role:type_name -> grantd.v1.RoleRequest
-	5,  // 15: grantd.v1.Write.remove_role:type_name -> grantd.v1.RoleRequest
-	9,  // 16: grantd.v1.Write.revoke_certificate:type_name -> grantd.v1.RevokeCertificateRequest
-	10, // 17: grantd.v1.Write.accept_grants:type_name -> grantd.v1.AcceptGrantsRequest
-	17, // 18: grantd.v1.Write.put_node:type_name -> grantd.v1.PutNodeRequest
-	18, // 19: grantd.v1.Write.remove_node:type_name -> grantd.v1.RemoveNodeRequest
-	6,  // 20: grantd.v1.Write.suspend_subject:type_name -> grantd.v1.SuspensionRequest
-	6,  // 21: grantd.v1.Write.reinstate_subject:type_name -> grantd.v1.SuspensionRequest
-	19, // 22: grantd.v1.Write.create_entitlement:type_name -> grantd.v1.CreateEntitlementRequest
-	20, // 23: grantd.v1.Write.revoke_entitlement:type_name -> grantd.v1.RevokeEntitlementRequest
-	21, // 24: grantd.v1.Write.request_access:type_name -> grantd.v1.RequestAccessRequest
-	22, // 25: grantd.v1.Write.approve_request:type_name -> grantd.v1.ReviewRequest
-	22, // 26: grantd.v1.Write.deny_request:type_name -> grantd.v1.ReviewRequest
-	22, // 27: grantd.v1.Write.cancel_request:type_name -> grantd.v1.ReviewRequest
-	8,  // 28: grantd.v1.Write.set_audit_retention:type_name -> grantd.v1.SetAuditRetentionRequest
-	23, // 29: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
-	16, // 30: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
-	24, // 31: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
-	25, // 32: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
-	26, // 33: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
-	11, // 34: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
-	12, // 35: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	15, // 9: grantd.v1.AuditRetention.security_max_age:type_name -> google.protobuf.Duration
+	7,  // 10: grantd.v1.SetAuditRetentionRequest.retention:type_name -> grantd.v1.AuditRetention
+	0,  // 11: grantd.v1.Write.grant:type_name -> grantd.v1.GrantRequest
+	2,  // 12: grantd.v1.Write.delegate:type_name -> grantd.v1.DelegateRequest
+	3,  // 13: grantd.v1.Write.revoke:type_name -> grantd.v1.RevokeRequest
+	4,  // 14: grantd.v1.Write.revoke_subject:type_name -> grantd.v1.RevokeSubjectRequest
+	5,  // 15: grantd.v1.Write.add_role:type_name -> grantd.v1.RoleRequest
+	5,  // 16: grantd.v1.Write.remove_role:type_name -> grantd.v1.RoleRequest
+	9,  // 17: grantd.v1.Write.revoke_certificate:type_name -> grantd.v1.RevokeCertificateRequest
+	10, // 18: grantd.v1.Write.accept_grants:type_name -> grantd.v1.AcceptGrantsRequest
+	17, // 19: grantd.v1.Write.put_node:type_name -> grantd.v1.PutNodeRequest
+	18, // 20: grantd.v1.Write.remove_node:type_name -> grantd.v1.RemoveNodeRequest
+	6,  // 21: grantd.v1.Write.suspend_subject:type_name -> grantd.v1.SuspensionRequest
+	6,  // 22: grantd.v1.Write.reinstate_subject:type_name -> grantd.v1.SuspensionRequest
+	19, // 23: grantd.v1.Write.create_entitlement:type_name -> grantd.v1.CreateEntitlementRequest
+	20, // 24: grantd.v1.Write.revoke_entitlement:type_name -> grantd.v1.RevokeEntitlementRequest
+	21, // 25: grantd.v1.Write.request_access:type_name -> grantd.v1.RequestAccessRequest
+	22, // 26: grantd.v1.Write.approve_request:type_name -> grantd.v1.ReviewRequest
+	22, // 27: grantd.v1.Write.deny_request:type_name -> grantd.v1.ReviewRequest
+	22, // 28: grantd.v1.Write.cancel_request:type_name -> grantd.v1.ReviewRequest
+	8,  // 29: grantd.v1.Write.set_audit_retention:type_name -> grantd.v1.SetAuditRetentionRequest
+	23, // 30: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
+	16, // 31: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
+	24, // 32: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
+	25, // 33: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
+	26, // 34: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
+	11, // 35: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
+	12, // 36: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_write_proto_init() }

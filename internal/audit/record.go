@@ -5,32 +5,26 @@
 // The chain has no secret. It shows that an export is complete and unchanged up
 // to a hash that the verifier trusts, such as one read from the cluster. Witness
 // signatures show that the recorded times were attested; they do not cover the writes.
+//
+// Security records outlive routine ones. Every record therefore also has the hash
+// of the last security record before it, and an export may start with security
+// records alone. From its first routine record on, it must be complete.
 package audit
 
 import (
 	"crypto/sha256"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/wire"
 )
 
-// hashField is the number of AuditRecord.hash, the record's last field.
-const hashField protowire.Number = 15
-
-// SealRecord sets record.Hash and returns the record's encoding. A record has no
-// map fields, so the encoding is the same on every replica.
-func SealRecord(record *pb.AuditRecord) ([]byte, error) {
+// SealRecord sets record.Hash. A record has no map fields, so its encoding is the same on every replica.
+func SealRecord(record *pb.AuditRecord) error {
 	record.Hash = nil
-	size := record.SizeVT()
-	encoded := make([]byte, size, size+protowire.SizeTag(hashField)+protowire.SizeBytes(sha256.Size))
-	if _, err := record.MarshalToSizedBufferVT(encoded); err != nil {
-		return nil, err
-	}
+	encoded, err := record.MarshalVT()
 	hash := sha256.Sum256(encoded)
 	record.Hash = hash[:]
-	return protowire.AppendBytes(protowire.AppendTag(encoded, hashField, protowire.BytesType), record.Hash), nil
+	return err
 }
 
 // NewEvidence returns the exported form of evidence.

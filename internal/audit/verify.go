@@ -12,14 +12,17 @@ import (
 	"polaris.example/grantd/internal/clock"
 )
 
-// Verifier checks consecutive records. The zero value checks only the hash chain.
+// Verifier checks the records of an export in order. The zero value checks only the hash chain.
 type Verifier struct {
 	// WitnessKeys, unless empty, has every accepted public key by node name, and
 	// enables the verification of clock evidence.
 	WitnessKeys map[string][][]byte
+	// RequiresComplete refuses a gap even between the security records at the start.
+	RequiresComplete bool
 
-	report Report
-	last   *pb.AuditRecord
+	report           Report
+	hasRoutineRecord bool
+	last             *pb.AuditRecord
 	// verified has the last verified observation of each node, which later records often repeat.
 	verified map[string][]byte
 }
@@ -27,6 +30,8 @@ type Verifier struct {
 // Report summarizes the records that a Verifier has accepted.
 type Report struct {
 	FirstSequence, LastSequence uint64
+	// CompleteSequence is the first record after the last gap. All before it are security records.
+	CompleteSequence uint64
 	// PreviousHash links the first record to an earlier export.
 	PreviousHash, LastHash                  []byte
 	RecordCount, EventCount, SignatureCount int
@@ -65,6 +70,10 @@ func (v *Verifier) AddRecord(record *pb.AuditRecord) error {
 	if v.last == nil {
 		r.FirstSequence, r.PreviousHash = record.GetSequence(), record.GetPreviousHash()
 	}
+	if v.last == nil || record.GetSequence() != r.LastSequence+1 {
+		r.CompleteSequence = record.GetSequence()
+	}
+	v.hasRoutineRecord = v.hasRoutineRecord || !record.GetSecurity()
 	v.last, r.LastSequence, r.LastHash = record, record.GetSequence(), record.GetHash()
 	r.RecordCount++
 	for _, call := range record.GetCalls() {
@@ -81,7 +90,7 @@ func (v *Verifier) AddRecord(record *pb.AuditRecord) error {
 
 func verifyHash(record *pb.AuditRecord) error {
 	stated := record.GetHash()
-	_, err := SealRecord(record)
+	err := SealRecord(record)
 	computed := record.GetHash()
 	record.Hash = stated
 	if err == nil && !bytes.Equal(stated, computed) {
@@ -92,18 +101,25 @@ func verifyHash(record *pb.AuditRecord) error {
 
 func (v *Verifier) verifyLink(record *pb.AuditRecord) error {
 	last := v.last
+	followsGap, securityHash := record.GetSequence() > last.GetSequence()+1, last.GetPreviousSecurityHash()
+	if last.GetSecurity() {
+		securityHash = last.GetHash()
+	}
 	switch {
 	case last == nil:
 		return nil
-	case record.GetSequence() > last.GetSequence()+1:
+	case followsGap && (v.hasRoutineRecord || v.RequiresComplete):
 		return fmt.Errorf("follows record %d: the records between them are missing or out of order", last.GetSequence())
 	case record.GetSequence() <= last.GetSequence():
 		return fmt.Errorf("follows record %d: it is repeated or out of order", last.GetSequence())
-	case !bytes.Equal(record.GetPreviousHash(), last.GetHash()):
+	case !followsGap && !bytes.Equal(record.GetPreviousHash(), last.GetHash()):
 		return fmt.Errorf("has the previous_hash %x, expected %x: the record before it was replaced, or the cluster lost data between them",
 			record.GetPreviousHash(), last.GetHash())
-	case record.GetIndex() <= last.GetIndex():
-		return fmt.Errorf("has the index %d, expected more than %d", record.GetIndex(), last.GetIndex())
+	case !bytes.Equal(record.GetPreviousSecurityHash(), securityHash):
+		return fmt.Errorf("has the previous_security_hash %x, expected %x: a security record before it is missing, replaced or out of order",
+			record.GetPreviousSecurityHash(), securityHash)
+	case record.GetIndex() < last.GetIndex():
+		return fmt.Errorf("has the index %d, expected at least %d", record.GetIndex(), last.GetIndex())
 	case clock.FromProto(record.GetTimeFloor()) < clock.FromProto(last.GetTimeFloor()) && !record.GetColdStart().GetRestored():
 		return fmt.Errorf("has the time_floor %s, expected at least %s", clock.FromProto(record.GetTimeFloor()), clock.FromProto(last.GetTimeFloor()))
 	}

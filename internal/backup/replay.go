@@ -87,6 +87,8 @@ func collectRevocations(ctx context.Context, present *history, export io.Reader,
 				continue
 			}
 		}
+		// Security records alone lack the revocations of ordinary grants.
+		verifier.RequiresComplete = true
 		report.LostRecordCount++
 		revocations = appendRevocations(revocations, record)
 	}
@@ -131,16 +133,13 @@ type history struct {
 }
 
 // findRecord returns nil for a sequence after the last. For a record that is no
-// longer retained it returns the oldest that is.
+// longer retained it returns the next that is.
 func (h *history) findRecord(ctx context.Context, sequence uint64) (*pb.AuditRecord, error) {
 	for len(h.page) > 0 && h.page[0].GetSequence() < sequence {
 		h.page = h.page[1:]
 	}
 	if len(h.page) == 0 {
-		response, err := h.cluster.ExportAudit(ctx, &pb.ExportAuditRequest{StartSequence: sequence})
-		if err != nil && apierror.From(err).Reason == apierror.CursorExpired {
-			response, err = h.cluster.ExportAudit(ctx, &pb.ExportAuditRequest{})
-		}
+		response, err := h.cluster.ExportAudit(ctx, &pb.ExportAuditRequest{StartSequence: sequence, AllowGaps: true})
 		if h.page = response.GetRecords(); len(h.page) == 0 {
 			return nil, err
 		}
@@ -160,7 +159,7 @@ func (h *history) isFirstLost(ctx context.Context, record *pb.AuditRecord) (bool
 		return true, nil
 	default:
 		return false, fmt.Errorf("record %d of the export does not continue the cluster's audit log: "+
-			"the export is of another cluster, or starts after the backup; prepend the earlier exports", record.GetSequence())
+			"the export is of another cluster, or is not complete from the backup on; prepend the earlier exports", record.GetSequence())
 	}
 }
 

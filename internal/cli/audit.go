@@ -32,6 +32,7 @@ func newAuditListCommand() *cobra.Command {
 	flags.Var(&start, "start", "only events at or after this RFC 3339 time")
 	flags.Var(&end, "end", "only events before this RFC 3339 time")
 	flags.BoolVar(&request.BreakGlassOnly, "break-glass", false, "only break-glass events")
+	flags.BoolVar(&request.SecurityOnly, "security", false, "only elevations and administrative changes, without searching the routine records")
 	limit := flags.Uint32("limit", 100, "the highest `count` of events")
 	bindOperands(command)
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
@@ -93,6 +94,7 @@ func newAuditExportCommand() *cobra.Command {
 func (s *session) exportRecords(ctx context.Context, request *pb.ExportAuditRequest, shouldFollow bool) error {
 	var verifier audit.Verifier
 	var lastSequence uint64
+	request.AllowGaps = request.StartSequence == 0
 	output := bufio.NewWriter(s.output)
 	for {
 		page, err := s.client.ExportAudit(ctx, request)
@@ -110,6 +112,10 @@ func (s *session) exportRecords(ctx context.Context, request *pb.ExportAuditRequ
 				return err
 			}
 			request.StartSequence = record.GetSequence() + 1
+		}
+		if err == nil && request.AllowGaps && (len(page.GetRecords()) == 0 || request.StartSequence >= page.GetFirstSequence()) {
+			// The older security records have been exported. From here on no record may be skipped.
+			request.AllowGaps, request.StartSequence = false, max(request.StartSequence, page.GetFirstSequence())
 		}
 		lastSequence = cmp.Or(lastSequence, page.GetLastSequence())
 		if err := output.Flush(); err != nil || !shouldFollow && (len(page.GetRecords()) == 0 || request.StartSequence > lastSequence) {
@@ -135,25 +141,39 @@ func newAuditStatusCommand() *cobra.Command {
 			return err
 		}
 		return s.printResult(status, func(t *table) {
-			t.addField("Records", fmt.Sprintf("%d to %d", status.GetFirstSequence(), status.GetLastSequence()))
+			retention := status.GetRetention()
+			t.addField("All records", fmt.Sprintf("%d to %d", status.GetFirstSequence(), status.GetLastSequence()))
 			t.addField("Last hash", hex.EncodeToString(status.GetLastHash()))
-			t.addField("Size", fmt.Sprintf("%.1f of %d MiB", float64(status.GetRetainedBytes())/(1<<20), status.GetRetention().GetMaxBytes()>>20))
-			t.addField("Max age", status.GetRetention().GetMaxAge().AsDuration().String())
+			t.addField("Size", formatAuditSize(status.GetRetainedBytes(), retention.GetMaxBytes()))
+			t.addField("Max age", retention.GetMaxAge().AsDuration().String())
+			t.addField("Security records", fmt.Sprintf("from %d", status.GetFirstSecuritySequence()))
+			t.addField("Last security hash", hex.EncodeToString(status.GetLastSecurityHash()))
+			t.addField("Security size", formatAuditSize(status.GetRetainedSecurityBytes(), retention.GetSecurityMaxBytes()))
+			t.addField("Security max age", retention.GetSecurityMaxAge().AsDuration().String())
 		})
 	})
+}
+
+func formatAuditSize(retainedBytes, maxBytes uint64) string {
+	return fmt.Sprintf("%.1f of %d MiB", float64(retainedBytes)/(1<<20), maxBytes>>20)
 }
 
 func newAuditRetentionCommand() *cobra.Command {
 	command := &cobra.Command{Use: "set-retention", Short: "Set how much of the audit log the cluster keeps"}
 	request := &pb.SetAuditRetentionRequest{}
-	var maxAge durationValue
-	command.Flags().Var(&maxAge, "max-age", "drop older records, such as 90d")
-	maxMebibytes := command.Flags().Uint32("max-mib", 0, "drop the oldest records beyond this `size`")
-	command.MarkFlagsOneRequired("max-age", "max-mib")
+	var maxAge, securityMaxAge durationValue
+	command.Flags().Var(&maxAge, "max-age", "drop older routine records, such as 90d")
+	maxMebibytes := command.Flags().Uint32("max-mib", 0, "drop the oldest routine records beyond this `size`")
+	command.Flags().Var(&securityMaxAge, "security-max-age", "drop older security records, such as 365d")
+	securityMaxMebibytes := command.Flags().Uint32("security-max-mib", 0, "drop the oldest security records beyond this `size`")
+	command.MarkFlagsOneRequired("max-age", "max-mib", "security-max-age", "security-max-mib")
 	addReasonFlag(command, &request.Reason)
 	bindOperands(command)
 	return newWriteCommand(command, &request.OperationId, func(ctx context.Context, c *client.Client) (*pb.WriteResult, error) {
-		request.Retention = &pb.AuditRetention{MaxAge: maxAge.toProto(), MaxBytes: uint64(*maxMebibytes) << 20}
+		request.Retention = &pb.AuditRetention{
+			MaxAge: maxAge.toProto(), MaxBytes: uint64(*maxMebibytes) << 20,
+			SecurityMaxAge: securityMaxAge.toProto(), SecurityMaxBytes: uint64(*securityMaxMebibytes) << 20,
+		}
 		return c.SetAuditRetention(ctx, request)
 	})
 }

@@ -18,9 +18,9 @@ import (
 )
 
 type auditVerifyFlags struct {
-	configFiles, witnessKeys []string
-	lastHash                 []byte
-	isChainOnly              bool
+	configFiles, witnessKeys      []string
+	lastHash                      []byte
+	isChainOnly, requiresComplete bool
 }
 
 func newAuditVerifyCommand() *cobra.Command {
@@ -39,6 +39,7 @@ func newAuditVerifyCommand() *cobra.Command {
 	flags.StringArrayVar(&f.witnessKeys, "witness-key", nil, "a witness's public key as `NODE=BASE64`; repeatable")
 	flags.BytesHexVar(&f.lastHash, "last-hash", nil, "the `hash` that the last record must have")
 	flags.BoolVar(&f.isChainOnly, "chain-only", false, "do not verify signatures")
+	flags.BoolVar(&f.requiresComplete, "complete", false, "refuse an export that starts with security records alone")
 	command.MarkFlagsOneRequired("config", "witness-key", "chain-only")
 	command.MarkFlagsMutuallyExclusive("config", "chain-only")
 	command.MarkFlagsMutuallyExclusive("witness-key", "chain-only")
@@ -68,7 +69,7 @@ func (f *auditVerifyFlags) loadWitnessKeys() (map[string][][]byte, error) {
 }
 
 func (f *auditVerifyFlags) verifyFiles(command *cobra.Command, paths []string) (err error) {
-	var verifier audit.Verifier
+	verifier := audit.Verifier{RequiresComplete: f.requiresComplete}
 	if verifier.WitnessKeys, err = f.loadWitnessKeys(); err != nil {
 		return err
 	}
@@ -96,6 +97,9 @@ func (f *auditVerifyFlags) verifyFiles(command *cobra.Command, paths []string) (
 	}
 	t := printer{output: command.OutOrStdout()}.newTable()
 	t.addField("Intact records", fmt.Sprintf("%d to %d, with %d events", report.FirstSequence, report.LastSequence, report.EventCount))
+	if report.CompleteSequence != report.FirstSequence {
+		t.addField("Only security records", fmt.Sprintf("before %d", report.CompleteSequence))
+	}
 	t.addField("Previous hash", hex.EncodeToString(report.PreviousHash))
 	t.addField("Last hash", hex.EncodeToString(report.LastHash))
 	t.addField("Verified signatures", fmt.Sprint(report.SignatureCount))

@@ -19,6 +19,7 @@ func showAudit(p *page) error {
 
 func (p *page) queryAudit() (matches list[*pb.AuditMatch], err error) {
 	query := &pb.QueryAuditRequest{Subject: p.GetField("subject"), Resource: p.GetField("resource"), BreakGlassOnly: p.GetField("break_glass") != ""}
+	query.SecurityOnly = p.GetField("security") != ""
 	if query.StartTime, err = p.parseTimeField("start_time"); err != nil {
 		return matches, err
 	}

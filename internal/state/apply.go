@@ -110,6 +110,7 @@ func (t *transaction) applyEntry(entry Entry, incarnation uint64, results []Resu
 	}
 	e := &execution{transaction: t}
 	e.interval, e.clockFailure = t.advanceFloor(entry.Data)
+	e.auditMembers(entry.Data.GetColdStart(), isFirstStart)
 
 	for _, proposal := range entry.Data.GetProposals() {
 		isAwaited := incarnation == 0 || incarnation == proposal.GetOriginIncarnation()
@@ -126,7 +127,7 @@ func (t *transaction) applyEntry(entry Entry, incarnation uint64, results []Resu
 			results = append(results, result)
 		}
 	}
-	e.appendAuditRecord(entry.Data, isFirstStart)
+	e.appendAuditRecords(entry.Data.GetClock().GetEvidence())
 	return results
 }
 
@@ -162,9 +163,11 @@ type execution struct {
 	// change is audited, also after a refusal. The operation completes it, but
 	// only with what the caller may see, and sets its kind if it succeeds.
 	change *pb.Change
-	// calls is the entry's audit record so far. call is that of the current proposal, or nil.
-	calls []*pb.AuditCall
-	call  *pb.AuditCall
+	// isSecurityEvent keeps the write in the security window if it succeeds. The operation may set it.
+	isSecurityEvent bool
+	// records are the entry's so far. call is the current proposal's in the last of them, or nil.
+	records []*pb.AuditRecord
+	call    *pb.AuditCall
 }
 
 // applyWrite returns the recorded outcome of write, executing it if there is
@@ -188,7 +191,7 @@ func (e *execution) applyWrite(write *pb.Write) *wire.StoredOutcome {
 	}
 
 	e.outcome = &wire.StoredOutcome{Index: e.summary.Index, FloorUnixNanos: int64(e.summary.Floor)}
-	e.change = newChange(op)
+	e.change, e.isSecurityEvent = newChange(op), isSecurityOperation(op)
 	if refusal := op.execute(e); refusal != nil {
 		e.outcome = newFailedOutcome(refusal)
 	}

@@ -21,6 +21,8 @@ const (
 	maxSearchedBytes = 16 << 20
 	// maxDecodedBytes ends a page of a query, an export or a watch.
 	maxDecodedBytes = 1 << 20
+	// observationBytes is about what a reference to an observation adds to an exported record.
+	observationBytes = 160
 
 	auditTokenFormat = "%d-%d"
 )
@@ -32,9 +34,19 @@ type auditFilter struct {
 	// isRestricted is true for a caller that is not an auditor. subject is then its own.
 	isRestricted bool
 	pageSize     int
-	// The query reads records from start down to firstSequence.
-	firstSequence uint64
-	start         eventPosition
+	// The query reads records from start downward, in each of ranges in turn.
+	ranges []recordRange
+	start  eventPosition
+}
+
+// recordRange is the records of one window from the sequence first to last.
+type recordRange struct {
+	prefix      byte
+	first, last uint64
+}
+
+func (s recordRange) getKeyBounds() (lower, upper []byte) {
+	return newSequencePrefix(s.prefix, s.first), newSequencePrefix(s.prefix, s.last+1)
 }
 
 // eventPosition selects the last record to read, and how many of its events.
@@ -60,15 +72,22 @@ func (r *Reader) newAuditFilter(caller *wire.Caller, request *pb.QueryAuditReque
 		return filter, failure
 	}
 
-	filter.firstSequence = r.findAuditSequence(clock.FromProto(request.GetStartTime()))
+	chain := &r.summary.audit
 	filter.start = eventPosition{r.summary.audit.lastSequence, math.MaxInt}
 	if token := request.GetPageToken(); token != "" {
 		if _, err := fmt.Sscanf(token, auditTokenFormat, &filter.start.sequence, &filter.start.eventCount); err != nil || filter.start.sequence > r.summary.audit.lastSequence {
 			return filter, apierror.NewInvalid("page_token", "%s is not a next_page_token", grant.Quote(token))
 		}
 	} else if request.GetEndTime() != nil {
-		filter.start.sequence = r.findAuditSequence(clock.FromProto(request.GetEndTime())) - 1
+		end := clock.FromProto(request.GetEndTime())
+		filter.start.sequence = min(r.findFirstRecord(&chain.complete, end).sequence, r.findFirstRecord(&chain.security, end).sequence) - 1
 	}
+	start, last := clock.FromProto(request.GetStartTime()), filter.start.sequence
+	if !request.GetSecurityOnly() {
+		first := r.findFirstRecord(&chain.complete, start).sequence
+		filter.ranges, last = []recordRange{{prefixAudit, first, last}}, min(last, first-1)
+	}
+	filter.ranges = append(filter.ranges, recordRange{prefixSecurityAudit, r.findFirstRecord(&chain.security, start).sequence, last})
 	return filter, nil
 }
 
@@ -97,20 +116,26 @@ func (r *Reader) QueryAudit(caller *wire.Caller, request *pb.QueryAuditRequest) 
 		}
 		if len(response.Matches) < filter.pageSize && searchedBytes < maxSearchedBytes && decodedBytes < maxDecodedBytes {
 			searchedBytes += len(value)
-			record := &pb.AuditRecord{}
-			if !bytes.Contains(value, subject) || !r.decode(key, value, record) {
-				return r.err == nil
+			if !bytes.Contains(value, subject) {
+				return true
+			}
+			stored, isDecoded := r.decodeRecord(key, value)
+			if !isDecoded {
+				return false
 			}
 			decodedBytes += len(value)
-			if next.eventCount = filter.appendMatches(response, record, next.eventCount); next.eventCount == 0 {
+			if next.eventCount = filter.appendMatches(response, stored.Record, next.eventCount); next.eventCount == 0 {
 				return true
 			}
 		}
 		response.NextPageToken = fmt.Sprintf(auditTokenFormat, next.sequence, next.eventCount)
 		return false
 	}
-	if filter.firstSequence <= filter.start.sequence {
-		r.setError(r.reader.ScanReverse(newAuditPrefix(filter.firstSequence), newAuditPrefix(filter.start.sequence+1), visitRecord))
+	for _, records := range filter.ranges {
+		if records.first <= records.last && response.NextPageToken == "" {
+			lower, upper := records.getKeyBounds()
+			r.setError(r.reader.ScanReverse(lower, upper, visitRecord))
+		}
 	}
 	// Records never change, so the page waits only for the release of its newest.
 	var newestIndex uint64
@@ -154,39 +179,62 @@ func (r *Reader) ExportAudit(caller *wire.Caller, request *pb.ExportAuditRequest
 	if refusal := r.summary.Access.requireRole(caller, RoleAuditor, "export the audit log"); refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}
-	chain := r.summary.audit
+	chain := &r.summary.audit
+	first, firstSecurity := r.findFirstRecord(&chain.complete, 0), r.findFirstRecord(&chain.security, 0)
 	response := &pb.ExportAuditResponse{
-		FirstSequence: r.findAuditSequence(0), LastSequence: chain.lastSequence, LastHash: chain.lastHash, Retention: chain.getRetention(),
+		FirstSequence: first.sequence, LastSequence: chain.lastSequence, LastHash: chain.lastHash, RetainedBytes: chain.complete.totalBytes - first.offset,
+		FirstSecuritySequence: firstSecurity.sequence, LastSecurityHash: chain.lastSecurityHash, RetainedSecurityBytes: chain.security.totalBytes - firstSecurity.offset,
+		Retention: chain.getRetention(),
 	}
-	if first, isRetained := r.findAuditPosition(response.FirstSequence); isRetained {
-		response.RetainedBytes = chain.totalBytes - first.offset
+	start := request.GetStartSequence()
+	if start != 0 && start < first.sequence && !request.GetAllowGaps() {
+		return nil, r.finishQuery(r.summary.Index, newEvictedError(start, first.sequence))
 	}
-	var refusal *apierror.Error
-	response.Records, refusal = r.readAuditRecords(cmp.Or(request.GetStartSequence(), response.FirstSequence), chain.lastSequence)
-	if err := r.finishQuery(r.summary.Index, refusal); err != nil {
+	response.Records = r.completeRecords(r.readRecords(
+		recordRange{prefixSecurityAudit, max(start, firstSecurity.sequence), first.sequence - 1},
+		recordRange{prefixAudit, max(start, first.sequence), chain.lastSequence},
+	))
+	if err := r.finishQuery(r.summary.Index, nil); err != nil {
 		return nil, err
 	}
 	return response, nil
 }
 
-// readAuditRecords returns consecutive records from first, up to last or maxDecodedBytes.
-func (r *Reader) readAuditRecords(first, last uint64) ([]*pb.AuditRecord, *apierror.Error) {
+func newEvictedError(sequence, firstSequence uint64) *apierror.Error {
+	return apierror.New(apierror.CursorExpired,
+		"the audit log is no longer complete from record %d; the oldest retained record after which none is missing is %d", sequence, firstSequence)
+}
+
+// readRecords returns the stored records of each range in turn, up to maxDecodedBytes.
+func (r *Reader) readRecords(ranges ...recordRange) (records []*wire.StoredAuditRecord) {
+	decodedBytes := 0
+	for _, next := range ranges {
+		if next.first > next.last || decodedBytes >= maxDecodedBytes {
+			continue
+		}
+		lower, upper := next.getKeyBounds()
+		r.scan(lower, upper, func(key, value []byte) bool {
+			stored, isDecoded := r.decodeRecord(key, value)
+			records = append(records, stored)
+			decodedBytes += len(value) + len(stored.Evidence)*observationBytes
+			return isDecoded && decodedBytes < maxDecodedBytes
+		})
+	}
+	return records
+}
+
+// readConsecutiveRecords returns records from first, up to last or maxDecodedBytes.
+func (r *Reader) readConsecutiveRecords(first, last uint64) ([]*wire.StoredAuditRecord, *apierror.Error) {
 	if first > last {
 		return nil, nil
 	}
-	var records []*pb.AuditRecord
-	decodedBytes := 0
-	r.scan(newAuditPrefix(first), newAuditPrefix(last+1), func(key, value []byte) bool {
-		position, record := parseAuditKey(key), &pb.AuditRecord{}
-		if position.sequence != first+uint64(len(records)) || !r.summary.audit.isRetained(position) || !r.decode(key, value, record) {
-			return false
-		}
-		records = append(records, record)
-		decodedBytes += len(value)
-		return decodedBytes < maxDecodedBytes
+	window, isRetained := &r.summary.audit.complete, false
+	r.scanPrefix(newSequencePrefix(prefixAudit, first), func(key, _ []byte) bool {
+		isRetained = window.isRetained(parseAuditKey(key))
+		return false
 	})
-	if len(records) == 0 {
-		return nil, apierror.New(apierror.CursorExpired, "audit record %d is no longer retained; the oldest retained record is %d", first, r.findAuditSequence(0))
+	if !isRetained {
+		return nil, newEvictedError(first, r.findFirstRecord(window, 0).sequence)
 	}
-	return records, nil
+	return r.readRecords(recordRange{prefixAudit, first, last}), nil
 }

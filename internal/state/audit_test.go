@@ -126,7 +126,7 @@ func TestAuditRetentionBoundsAgeAndSize(t *testing.T) {
 	requireReason(t, failure, apierror.CursorExpired, "oldest retained")
 
 	f.advanceTime(2*time.Hour + 1)
-	requireEqual(t, "events after max_age", f.queryAudit("auditor", &pb.QueryAuditRequest{}), "")
+	requireEqual(t, "grants after max_age", f.queryAudit("auditor", &pb.QueryAuditRequest{Subject: "alice"}), "")
 	f.advanceTime(time.Second)
 	requireEqual(t, "record count", f.countKeys(prefixAudit), 0)
 }

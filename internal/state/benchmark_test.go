@@ -1,13 +1,18 @@
 package state
 
 import (
+	"bytes"
+	"crypto/sha256"
+	"crypto/sha512"
 	"fmt"
 	"log/slog"
 	"testing"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/clock"
 	"polaris.example/grantd/internal/kv/pebblekv"
+	"polaris.example/grantd/internal/wire"
 )
 
 const (
@@ -54,6 +59,9 @@ func BenchmarkLoad(b *testing.B) {
 	b.ReportMetric(float64(f.loadGrants(b.N))/float64(b.N), "apply-ns/grant")
 	requireNoError(b, f.store.Flush())
 	b.StopTimer()
+	var image bytes.Buffer
+	requireNoError(b, f.store.Export(&image))
+	b.ReportMetric(float64(image.Len())/(1<<20), "image-MiB")
 
 	reportLatency := func(unit string, repeatCount int, run func()) {
 		start := time.Now()
@@ -77,4 +85,38 @@ func BenchmarkLoad(b *testing.B) {
 		f.expectWrite("admin", f.newRevoke(targets[0]), succeeded)
 		targets = targets[1:]
 	})
+}
+
+// newEvidence returns that of five witnesses, each of which signs an observation every 100 ms.
+func newEvidence(now clock.Time) (evidence []*wire.Evidence) {
+	const pollInterval = clock.Time(100 * time.Millisecond)
+	for number := range 5 {
+		age := (now + clock.Time(number)*pollInterval/5) % pollInterval
+		signedAt := int64(now - age)
+		signature := sha512.Sum512(fmt.Append(nil, number, signedAt))
+		nonce := sha256.Sum256(signature[:])
+		evidence = append(evidence, &wire.Evidence{MinAgeNanos: int64(age), MaxAgeNanos: int64(age) + 1e6, Observation: &wire.Observation{
+			ClusterId: "polaris-0123456789abcdef", Node: fmt.Sprint("a", number), BootId: 1, Sequence: uint64(signedAt) / 1e8 % 1e6, Nonce: nonce[:16],
+			EarliestUnixNanos: signedAt, LatestUnixNanos: signedAt + 1e6, CounterNanos: signedAt % 1e15, Signature: signature[:],
+		}})
+	}
+	return evidence
+}
+
+// applyWithEvidence applies an entry whose clock record has a realistic size.
+func (f *fixture) applyWithEvidence(subject string, writes ...*pb.Write) []*pb.WriteResult {
+	entry := f.newEntry(newCaller(subject), writes...)
+	entry.Clock.Evidence = newEvidence(f.now)
+	return f.apply(entry).Results[0].Writes
+}
+
+// BenchmarkSingleWrites applies 400 grants a second of cluster time, each in an entry of its own.
+func BenchmarkSingleWrites(b *testing.B) {
+	f := newPebbleFixture(b)
+	for b.Loop() {
+		f.now = f.now.Add(2500 * time.Microsecond)
+		f.applyWithEvidence("admin", f.newGrant(fmt.Sprintf("user:%d@polaris.example", f.random.IntN(benchmarkSubjectCount)), time.Hour))
+	}
+	status, _ := f.exportAudit(0)
+	b.ReportMetric(float64(status.RetainedBytes)/float64(status.LastSequence-status.FirstSequence+1), "audit-B/record")
 }

@@ -267,18 +267,18 @@ func TestRevokeOfAnEntitlementStoresAConstantAndIsReclaimed(t *testing.T) {
 	request := f.requestAccess(0)
 	f.expectWrite("admin", f.newEntitlement("pending", 1), succeeded)
 	f.expectWrite("bob", f.newRequest("pending"), succeeded)
-	for range 200 {
+	for range requestBurstCount {
 		f.expectWrite("bob", f.newRequest("docs"), succeeded)
 	}
 	anchor := &pb.Grant{GrantId: "g" + strings.TrimPrefix(request.EntitlementId, "e")}
 	f.expectWrite("admin", f.newRevoke(anchor), apierror.GrantNotFound)
 	grants, _ := f.listAllGrants("auditor", &pb.ListGrantsRequest{IncludeInactive: true})
-	requireEqual(t, "grant count", len(grants), 201)
+	requireEqual(t, "grant count", len(grants), requestBurstCount+1)
 
 	counter := &countingStore{Store: f.store}
 	f.machine.store = counter
 	f.expectWrite("admin", f.newRevokeEntitlement(request.EntitlementId), succeeded)
-	requireEqual(t, "changes (entitlement, anchor, listing, outcome, audit record, progress)", counter.changeCount, 6)
+	requireEqual(t, "changes (entitlement, anchor, listing, outcome, two audit records, progress)", counter.changeCount, 7)
 	f.expectCheck("bob", "docs/a", pb.Reason_REVOKED)
 	f.expectWrite("admin", f.newRevokeEntitlement("pending"), succeeded)
 

@@ -20,13 +20,16 @@ import (
 //	e name                             pb.Entitlement
 //	g grant ID                         wire.StoredGrant
 //	i, j, m i                          see import.go
-//	l sequence floor offset            pb.AuditRecord
+//	k sequence floor offset            wire.StoredAuditRecord: the security window
+//	l sequence floor offset            wire.StoredAuditRecord: the complete window
 //	m m                                wire.Membership
 //	m n                                wire.StoredNodes
 //	m p                                wire.StoredProgress
 //	m r                                wire.Caller: the recovery certificate of a restore
+//	n sequence position                wire.Observation: the evidence of l records
 //	o operation ID(16) caller          wire.StoredOutcome
 //	p subject                          wire.StoredPendingRequests
+//	q subject                          wire.StoredRequestQuota
 //	r request ID                       wire.StoredRequest
 //	s subject                          empty: a suspended subject
 //	v bucket grant ID                  wire.StoredSubjectRevocation
@@ -44,10 +47,13 @@ const (
 	prefixGroupRole          = 'd'
 	prefixEntitlement        = 'e'
 	prefixGrant              = 'g'
+	prefixSecurityAudit      = 'k'
 	prefixAudit              = 'l'
 	prefixMetadata           = 'm'
+	prefixObservation        = 'n'
 	prefixOutcome            = 'o'
 	prefixPendingRequests    = 'p'
+	prefixRequestQuota       = 'q'
 	prefixRequest            = 'r'
 	prefixSuspension         = 's'
 	prefixSubjectRevocation  = 'v'

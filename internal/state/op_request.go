@@ -44,7 +44,8 @@ func (o requestAccessOperation) execute(e *execution) *apierror.Error {
 	}
 	q := o.newRequest(e, source)
 	e.change = q.toChange(pb.Change_KIND_UNSPECIFIED)
-	if refusal := cmp.Or(e.checkEntitlementActive(source), checkWithinEntitlement(q, source)); refusal != nil {
+	quota, quotaRefusal := e.takeRequestToken(q)
+	if refusal := cmp.Or(e.checkEntitlementActive(source), checkWithinEntitlement(q, source), quotaRefusal); refusal != nil {
 		return refusal
 	}
 	if source.RequiredApprovals == 0 {
@@ -52,6 +53,7 @@ func (o requestAccessOperation) execute(e *execution) *apierror.Error {
 	} else if refusal := e.enqueueRequest(q, source); refusal != nil {
 		return refusal
 	}
+	e.put(newRequestQuotaKey(q.Requester), quota)
 	e.putKey(newListingKey(q.getBucket(), newListing(listingByRequester, q.Requester), q.id))
 	e.finishRequestWrite(q)
 	return nil
@@ -253,7 +255,7 @@ func (o cancelRequestOperation) execute(e *execution) *apierror.Error {
 	switch q.State {
 	case pb.AccessRequest_PENDING:
 		e.closeRequest(q, pb.AccessRequest_CANCELED, o.Reason)
-		e.change.Kind = pb.Change_REQUEST_CANCELED
+		e.change.Kind, e.isSecurityEvent = pb.Change_REQUEST_CANCELED, true
 	case pb.AccessRequest_ACTIVE:
 		// A grant exists for an hour after its expiry, so that of an active request does.
 		released, _ := e.findGrant(q.getGrantID())

@@ -33,6 +33,7 @@ func (e *execution) revokeGrant(target storedGrant) {
 	e.change = target.toChange(pb.Change_GRANT_REVOKED)
 	e.change.Cascades = target.DelegationDepth > 0
 	if e.getRevokedIndex(target.id) == 0 {
+		e.isSecurityEvent = len(target.RequestKey) > 0
 		target.RevokedIndex = e.summary.Index
 		e.put(newGrantKey(target.id), target.StoredGrant)
 		e.index.Revoke(target.id, e.summary.Index)

@@ -29,9 +29,9 @@ type reclaimer struct {
 	// deletedOutcomesEnd is the end of the last range delete. Starting the next
 	// one there keeps range tombstones from overlapping.
 	deletedOutcomesEnd operationID
-	// Likewise for expiries and audit records. deletedAuditOffset is the chain's minOffset at that time.
-	deletedExpiriesEnd                  clock.Time
-	deletedAuditEnd, deletedAuditOffset uint64
+	// Likewise for expiries and audit records.
+	deletedExpiriesEnd           clock.Time
+	completeAudit, securityAudit auditDeletion
 	// cursor is the next listing key of a partly processed bucket, or nil.
 	cursor []byte
 }
@@ -41,10 +41,7 @@ func (r *reclaimer) reclaim(t *transaction, budget int) {
 	floor := t.summary.Floor
 	t.index.Reclaim(floor, budget)
 	t.recentIDs.advance(floor)
-	// A bulk load can write the whole retention between two sweeps.
-	if chain := t.summary.audit; chain.minOffset > r.deletedAuditOffset+chain.maxBytes/8 {
-		r.deleteAuditRecords(t)
-	}
+	r.deleteAuditRecords(t, false)
 	if floor < r.nextSweep {
 		return
 	}
@@ -52,7 +49,7 @@ func (r *reclaimer) reclaim(t *transaction, budget int) {
 	if end := getReclaimTime(floor); end >= r.deletedExpiriesEnd.Add(sweepPeriod) {
 		t.batch.DeleteRange(newExpiryKey(r.deletedExpiriesEnd, grant.ID{}), newExpiryKey(end, grant.ID{}))
 		r.deletedExpiriesEnd = end
-		r.deleteAuditRecords(t)
+		r.deleteAuditRecords(t, true)
 	}
 	reclaimable := getLastEndedBucket(getReclaimTime(floor))
 	if !r.deleteGrants(t, reclaimable, budget) && !t.reviewSubjectRevocation(reclaimable) {
@@ -70,19 +67,20 @@ func (r *reclaimer) deleteOutcomes(t *transaction) {
 	}
 }
 
-func (r *reclaimer) deleteAuditRecords(t *transaction) {
-	r.deletedAuditOffset = t.summary.audit.minOffset
-	if end := t.findAuditSequence(0); end > max(r.deletedAuditEnd, 1) {
-		t.batch.DeleteRange(newAuditPrefix(r.deletedAuditEnd), newAuditPrefix(end))
-		r.deletedAuditEnd = end
-	}
+func (r *reclaimer) deleteAuditRecords(t *transaction, isSweep bool) {
+	r.completeAudit.deleteRecords(t, &t.summary.audit.complete, isSweep)
+	r.securityAudit.deleteRecords(t, &t.summary.audit.security, isSweep)
 }
 
-// deleteRequest also deletes its requester's list of pending requests, if none is pending.
+// deleteRequest also deletes its requester's list of pending requests, if none is pending, and a full quota.
 func (t *transaction) deleteRequest(id grant.ID) {
 	var stored wire.StoredRequest
-	if t.get(newRequestKey(id), &stored) && len(t.listPendingRequests(stored.GetRequest().GetRequester())) == 0 {
-		t.deleteKey(newPendingRequestsKey(stored.GetRequest().GetRequester()))
+	if t.get(newRequestKey(id), &stored) {
+		requester := stored.GetRequest().GetRequester()
+		if len(t.listPendingRequests(requester)) == 0 {
+			t.deleteKey(newPendingRequestsKey(requester))
+		}
+		t.deleteFullRequestQuota(requester)
 	}
 	t.deleteKey(newRequestKey(id))
 }

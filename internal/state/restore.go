@@ -74,7 +74,8 @@ func (m *Machine) Restore(restore Restore, hash [32]byte) (endedGrantCount int, 
 	e.addRole(principal{name: restore.Admin.GetSubject()}, RoleAdmin)
 	e.getMutableAccess().recoverySerial = restore.Admin.GetCertificateSerial()
 	e.put(recoveryKey, restore.Admin)
-	e.appendAuditRecord(entry, true)
+	e.auditMembers(entry.ColdStart, true)
+	e.appendAuditRecords(nil)
 	e.putProgress()
 	return endedGrantCount, m.commit(e.transaction)
 }
@@ -128,7 +129,8 @@ func (v *view) listIDs(prefix byte) (ids []grant.ID) {
 // lowerFloor first stores everything that the old floor only implied.
 func (e *execution) lowerFloor(floor clock.Time) (endedGrantCount int) {
 	endedGrantCount = e.endGrantsAfter(floor)
-	e.rewindAudit(floor)
+	e.rewindAudit(&e.summary.audit.complete, floor)
+	e.rewindAudit(&e.summary.audit.security, floor)
 	e.summary.Floor = floor
 	e.summary.dataLoss.latestTime = min(e.summary.dataLoss.latestTime, floor)
 	return endedGrantCount
@@ -167,18 +169,18 @@ func (e *execution) endGrantsAfter(floor clock.Time) (endedCount int) {
 // rewindAudit keeps the floors in the audit log's keys ascending; the records are
 // unchanged. Each operation in a record after floor keeps an outcome, because the
 // lower watermark admits its ID again.
-func (e *execution) rewindAudit(floor clock.Time) {
-	e.summary.audit.minFloor = 0
-	e.scanPrefix([]byte{prefixAudit}, func(key, value []byte) bool {
-		position, record := parseAuditKey(key), &pb.AuditRecord{}
+func (e *execution) rewindAudit(w *auditWindow, floor clock.Time) {
+	w.minFloor = 0
+	e.scanPrefix([]byte{w.prefix}, func(key, value []byte) bool {
+		position := parseAuditKey(key)
 		if position.floor <= floor {
 			return true
 		}
 		position.floor = floor
 		e.deleteKey(slices.Clone(key))
-		e.addChange(change{key: position.toKey(), value: bytes.Clone(value)})
-		isDecoded := e.decode(key, value, record)
-		for _, call := range record.GetCalls() {
+		e.addChange(change{key: position.toKey(w.prefix), value: bytes.Clone(value)})
+		stored, isDecoded := e.decodeRecord(key, value)
+		for _, call := range stored.Record.GetCalls() {
 			for _, event := range call.GetEvents() {
 				e.closeOperation(call.GetCaller().GetSubject(), event.GetWrite())
 			}

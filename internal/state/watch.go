@@ -82,12 +82,13 @@ func (r *Reader) ReadChanges(cursor, limit Cursor) ([]*pb.WatchEvent, Cursor, er
 	if refusal := cmp.Or(r.checkCursor(cursor), r.checkCursor(limit)); refusal != nil {
 		return nil, cursor, r.finishQuery(0, refusal)
 	}
-	records, refusal := r.readAuditRecords(cursor.sequence+1, limit.sequence)
+	records, refusal := r.readConsecutiveRecords(cursor.sequence+1, limit.sequence)
 	if refusal != nil {
 		return nil, cursor, r.finishQuery(0, refusal)
 	}
 	var events []*pb.WatchEvent
-	for _, record := range records {
+	for _, stored := range records {
+		record := stored.Record
 		for _, call := range record.Calls {
 			for _, event := range call.Events {
 				if event.GetChange().GetKind() != pb.Change_KIND_UNSPECIFIED {
@@ -98,7 +99,7 @@ func (r *Reader) ReadChanges(cursor, limit Cursor) ([]*pb.WatchEvent, Cursor, er
 		cursor.sequence = record.Sequence
 	}
 	if cursor.sequence < limit.sequence {
-		return events, cursor, r.finishQuery(records[len(records)-1].Index, nil)
+		return events, cursor, r.finishQuery(records[len(records)-1].Record.Index, nil)
 	}
 	if !cursor.HasReached(limit) {
 		events, cursor = r.appendExpiries(events, cursor, limit)

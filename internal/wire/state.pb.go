@@ -172,20 +172,18 @@ func (x *StoredProgress) GetChainCountHint() uint64 {
 
 // StoredAuditChain is the position and the bounds of the audit log.
 type StoredAuditChain struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	LastSequence uint64                 `protobuf:"varint,1,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
-	LastHash     []byte                 `protobuf:"bytes,2,opt,name=last_hash,json=lastHash,proto3" json:"last_hash,omitempty"`
-	// The size of all records ever appended.
-	TotalBytes  uint64 `protobuf:"varint,3,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
-	MaxAgeNanos int64  `protobuf:"varint,4,opt,name=max_age_nanos,json=maxAgeNanos,proto3" json:"max_age_nanos,omitempty"`
-	MaxBytes    uint64 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	// Records are dropped if they start below min_offset or their floor is below min_floor.
-	MinOffset         uint64 `protobuf:"varint,6,opt,name=min_offset,json=minOffset,proto3" json:"min_offset,omitempty"`
-	MinFloorUnixNanos int64  `protobuf:"fixed64,7,opt,name=min_floor_unix_nanos,json=minFloorUnixNanos,proto3" json:"min_floor_unix_nanos,omitempty"`
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	LastSequence     uint64                 `protobuf:"varint,1,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	LastHash         []byte                 `protobuf:"bytes,2,opt,name=last_hash,json=lastHash,proto3" json:"last_hash,omitempty"`
+	LastSecurityHash []byte                 `protobuf:"bytes,3,opt,name=last_security_hash,json=lastSecurityHash,proto3" json:"last_security_hash,omitempty"`
+	Complete         *StoredAuditWindow     `protobuf:"bytes,4,opt,name=complete,proto3" json:"complete,omitempty"`
+	Security         *StoredAuditWindow     `protobuf:"bytes,5,opt,name=security,proto3" json:"security,omitempty"`
 	// The first floor above 0.
-	FirstFloorUnixNanos int64 `protobuf:"fixed64,8,opt,name=first_floor_unix_nanos,json=firstFloorUnixNanos,proto3" json:"first_floor_unix_nanos,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	FirstFloorUnixNanos int64 `protobuf:"fixed64,6,opt,name=first_floor_unix_nanos,json=firstFloorUnixNanos,proto3" json:"first_floor_unix_nanos,omitempty"`
+	// The observations of the last record.
+	RecentObservations []*StoredRecentObservation `protobuf:"bytes,7,rep,name=recent_observations,json=recentObservations,proto3" json:"recent_observations,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StoredAuditChain) Reset() {
@@ -232,44 +230,304 @@ func (x *StoredAuditChain) GetLastHash() []byte {
 	return nil
 }
 
-func (x *StoredAuditChain) GetTotalBytes() uint64 {
+func (x *StoredAuditChain) GetLastSecurityHash() []byte {
+	if x != nil {
+		return x.LastSecurityHash
+	}
+	return nil
+}
+
+func (x *StoredAuditChain) GetComplete() *StoredAuditWindow {
+	if x != nil {
+		return x.Complete
+	}
+	return nil
+}
+
+func (x *StoredAuditChain) GetSecurity() *StoredAuditWindow {
+	if x != nil {
+		return x.Security
+	}
+	return nil
+}
+
+func (x *StoredAuditChain) GetFirstFloorUnixNanos() int64 {
+	if x != nil {
+		return x.FirstFloorUnixNanos
+	}
+	return 0
+}
+
+func (x *StoredAuditChain) GetRecentObservations() []*StoredRecentObservation {
+	if x != nil {
+		return x.RecentObservations
+	}
+	return nil
+}
+
+// StoredAuditWindow is the retention of one series of records.
+type StoredAuditWindow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The size of all records ever appended.
+	TotalBytes  uint64 `protobuf:"varint,1,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	MaxAgeNanos int64  `protobuf:"varint,2,opt,name=max_age_nanos,json=maxAgeNanos,proto3" json:"max_age_nanos,omitempty"`
+	MaxBytes    uint64 `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// Records are dropped if they start below min_offset or their floor is below min_floor.
+	MinOffset         uint64 `protobuf:"varint,4,opt,name=min_offset,json=minOffset,proto3" json:"min_offset,omitempty"`
+	MinFloorUnixNanos int64  `protobuf:"fixed64,5,opt,name=min_floor_unix_nanos,json=minFloorUnixNanos,proto3" json:"min_floor_unix_nanos,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *StoredAuditWindow) Reset() {
+	*x = StoredAuditWindow{}
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredAuditWindow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredAuditWindow) ProtoMessage() {}
+
+func (x *StoredAuditWindow) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredAuditWindow.ProtoReflect.Descriptor instead.
+func (*StoredAuditWindow) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StoredAuditWindow) GetTotalBytes() uint64 {
 	if x != nil {
 		return x.TotalBytes
 	}
 	return 0
 }
 
-func (x *StoredAuditChain) GetMaxAgeNanos() int64 {
+func (x *StoredAuditWindow) GetMaxAgeNanos() int64 {
 	if x != nil {
 		return x.MaxAgeNanos
 	}
 	return 0
 }
 
-func (x *StoredAuditChain) GetMaxBytes() uint64 {
+func (x *StoredAuditWindow) GetMaxBytes() uint64 {
 	if x != nil {
 		return x.MaxBytes
 	}
 	return 0
 }
 
-func (x *StoredAuditChain) GetMinOffset() uint64 {
+func (x *StoredAuditWindow) GetMinOffset() uint64 {
 	if x != nil {
 		return x.MinOffset
 	}
 	return 0
 }
 
-func (x *StoredAuditChain) GetMinFloorUnixNanos() int64 {
+func (x *StoredAuditWindow) GetMinFloorUnixNanos() int64 {
 	if x != nil {
 		return x.MinFloorUnixNanos
 	}
 	return 0
 }
 
-func (x *StoredAuditChain) GetFirstFloorUnixNanos() int64 {
+// StoredRecentObservation lets the next record refer to an observation that is already stored.
+type StoredRecentObservation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first 16 bytes of the SHA-256 of its encoding.
+	Digest []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Its key: the record that stored it, and its position in that record's evidence.
+	Sequence      uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Position      uint32 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredRecentObservation) Reset() {
+	*x = StoredRecentObservation{}
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredRecentObservation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredRecentObservation) ProtoMessage() {}
+
+func (x *StoredRecentObservation) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[3]
 	if x != nil {
-		return x.FirstFloorUnixNanos
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredRecentObservation.ProtoReflect.Descriptor instead.
+func (*StoredRecentObservation) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StoredRecentObservation) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *StoredRecentObservation) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *StoredRecentObservation) GetPosition() uint32 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+// StoredAuditRecord is a record without what can be derived.
+type StoredAuditRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It has no hash, and the change of a new grant omits the fields that equal the write's.
+	Record *grantdv1.AuditRecord `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	// Replaces record.evidence, except in the security window.
+	Evidence      []*StoredEvidenceReference `protobuf:"bytes,2,rep,name=evidence,proto3" json:"evidence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredAuditRecord) Reset() {
+	*x = StoredAuditRecord{}
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredAuditRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredAuditRecord) ProtoMessage() {}
+
+func (x *StoredAuditRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredAuditRecord.ProtoReflect.Descriptor instead.
+func (*StoredAuditRecord) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StoredAuditRecord) GetRecord() *grantdv1.AuditRecord {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *StoredAuditRecord) GetEvidence() []*StoredEvidenceReference {
+	if x != nil {
+		return x.Evidence
+	}
+	return nil
+}
+
+// StoredEvidenceReference is evidence whose observation has a key of its own.
+type StoredEvidenceReference struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The record's sequence minus that in the observation's key.
+	Distance      uint32 `protobuf:"varint,1,opt,name=distance,proto3" json:"distance,omitempty"`
+	Position      uint32 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	MinAgeNanos   int64  `protobuf:"varint,3,opt,name=min_age_nanos,json=minAgeNanos,proto3" json:"min_age_nanos,omitempty"`
+	MaxAgeNanos   int64  `protobuf:"varint,4,opt,name=max_age_nanos,json=maxAgeNanos,proto3" json:"max_age_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredEvidenceReference) Reset() {
+	*x = StoredEvidenceReference{}
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredEvidenceReference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredEvidenceReference) ProtoMessage() {}
+
+func (x *StoredEvidenceReference) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredEvidenceReference.ProtoReflect.Descriptor instead.
+func (*StoredEvidenceReference) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *StoredEvidenceReference) GetDistance() uint32 {
+	if x != nil {
+		return x.Distance
+	}
+	return 0
+}
+
+func (x *StoredEvidenceReference) GetPosition() uint32 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *StoredEvidenceReference) GetMinAgeNanos() int64 {
+	if x != nil {
+		return x.MinAgeNanos
+	}
+	return 0
+}
+
+func (x *StoredEvidenceReference) GetMaxAgeNanos() int64 {
+	if x != nil {
+		return x.MaxAgeNanos
 	}
 	return 0
 }
@@ -284,7 +542,7 @@ type StoredNodes struct {
 
 func (x *StoredNodes) Reset() {
 	*x = StoredNodes{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[2]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +554,7 @@ func (x *StoredNodes) String() string {
 func (*StoredNodes) ProtoMessage() {}
 
 func (x *StoredNodes) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[2]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +567,7 @@ func (x *StoredNodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredNodes.ProtoReflect.Descriptor instead.
 func (*StoredNodes) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{2}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoredNodes) GetNodes() []*grantdv1.Node {
@@ -343,7 +601,7 @@ type StoredGrant struct {
 
 func (x *StoredGrant) Reset() {
 	*x = StoredGrant{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[3]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +613,7 @@ func (x *StoredGrant) String() string {
 func (*StoredGrant) ProtoMessage() {}
 
 func (x *StoredGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[3]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +626,7 @@ func (x *StoredGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredGrant.ProtoReflect.Descriptor instead.
 func (*StoredGrant) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{3}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoredGrant) GetSubject() string {
@@ -468,7 +726,7 @@ type StoredRequest struct {
 
 func (x *StoredRequest) Reset() {
 	*x = StoredRequest{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[4]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +738,7 @@ func (x *StoredRequest) String() string {
 func (*StoredRequest) ProtoMessage() {}
 
 func (x *StoredRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[4]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +751,7 @@ func (x *StoredRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRequest.ProtoReflect.Descriptor instead.
 func (*StoredRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{4}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoredRequest) GetRequest() *grantdv1.AccessRequest {
@@ -527,7 +785,7 @@ type StoredPendingRequests struct {
 
 func (x *StoredPendingRequests) Reset() {
 	*x = StoredPendingRequests{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[5]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +797,7 @@ func (x *StoredPendingRequests) String() string {
 func (*StoredPendingRequests) ProtoMessage() {}
 
 func (x *StoredPendingRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[5]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +810,7 @@ func (x *StoredPendingRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPendingRequests.ProtoReflect.Descriptor instead.
 func (*StoredPendingRequests) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{5}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoredPendingRequests) GetRequestKeys() [][]byte {
@@ -560,6 +818,59 @@ func (x *StoredPendingRequests) GetRequestKeys() [][]byte {
 		return x.RequestKeys
 	}
 	return nil
+}
+
+// StoredRequestQuota has the times at which a subject's two quotas of requests are full again.
+type StoredRequestQuota struct {
+	state                       protoimpl.MessageState `protogen:"open.v1"`
+	RefilledUnixNanos           int64                  `protobuf:"fixed64,1,opt,name=refilled_unix_nanos,json=refilledUnixNanos,proto3" json:"refilled_unix_nanos,omitempty"`
+	BreakGlassRefilledUnixNanos int64                  `protobuf:"fixed64,2,opt,name=break_glass_refilled_unix_nanos,json=breakGlassRefilledUnixNanos,proto3" json:"break_glass_refilled_unix_nanos,omitempty"`
+	unknownFields               protoimpl.UnknownFields
+	sizeCache                   protoimpl.SizeCache
+}
+
+func (x *StoredRequestQuota) Reset() {
+	*x = StoredRequestQuota{}
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredRequestQuota) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredRequestQuota) ProtoMessage() {}
+
+func (x *StoredRequestQuota) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredRequestQuota.ProtoReflect.Descriptor instead.
+func (*StoredRequestQuota) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StoredRequestQuota) GetRefilledUnixNanos() int64 {
+	if x != nil {
+		return x.RefilledUnixNanos
+	}
+	return 0
+}
+
+func (x *StoredRequestQuota) GetBreakGlassRefilledUnixNanos() int64 {
+	if x != nil {
+		return x.BreakGlassRefilledUnixNanos
+	}
+	return 0
 }
 
 // StoredSubjectRevocation revokes the grants that a subject had at a log index.
@@ -573,7 +884,7 @@ type StoredSubjectRevocation struct {
 
 func (x *StoredSubjectRevocation) Reset() {
 	*x = StoredSubjectRevocation{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[6]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +896,7 @@ func (x *StoredSubjectRevocation) String() string {
 func (*StoredSubjectRevocation) ProtoMessage() {}
 
 func (x *StoredSubjectRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[6]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +909,7 @@ func (x *StoredSubjectRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSubjectRevocation.ProtoReflect.Descriptor instead.
 func (*StoredSubjectRevocation) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{6}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoredSubjectRevocation) GetSubject() string {
@@ -636,7 +947,7 @@ type StoredOutcome struct {
 
 func (x *StoredOutcome) Reset() {
 	*x = StoredOutcome{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[7]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +959,7 @@ func (x *StoredOutcome) String() string {
 func (*StoredOutcome) ProtoMessage() {}
 
 func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[7]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +972,7 @@ func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredOutcome.ProtoReflect.Descriptor instead.
 func (*StoredOutcome) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{7}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StoredOutcome) GetRequestHash() []byte {
@@ -724,7 +1035,7 @@ var File_grantd_wire_v1_state_proto protoreflect.FileDescriptor
 
 const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1agrantd/wire/v1/state.proto\x12\x0egrantd.wire.v1\x1a\x17grantd/v1/cluster.proto\x1a\x19grantd/v1/elevation.proto\x1a\x15grantd/v1/model.proto\x1a\x15grantd/v1/write.proto\"\xab\x04\n" +
+	"\x1agrantd/wire/v1/state.proto\x12\x0egrantd.wire.v1\x1a\x15grantd/v1/audit.proto\x1a\x17grantd/v1/cluster.proto\x1a\x19grantd/v1/elevation.proto\x1a\x15grantd/v1/model.proto\x1a\x15grantd/v1/write.proto\"\xab\x04\n" +
 	"\x0eStoredProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -740,18 +1051,35 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"history_id\x18\v \x01(\x06R\thistoryId\x12(\n" +
 	"\x10grant_count_hint\x18\f \x01(\x04R\x0egrantCountHint\x12(\n" +
-	"\x10chain_count_hint\x18\r \x01(\x04R\x0echainCountHint\"\xbb\x02\n" +
+	"\x10chain_count_hint\x18\r \x01(\x04R\x0echainCountHint\"\x8f\x03\n" +
 	"\x10StoredAuditChain\x12#\n" +
 	"\rlast_sequence\x18\x01 \x01(\x04R\flastSequence\x12\x1b\n" +
-	"\tlast_hash\x18\x02 \x01(\fR\blastHash\x12\x1f\n" +
-	"\vtotal_bytes\x18\x03 \x01(\x04R\n" +
+	"\tlast_hash\x18\x02 \x01(\fR\blastHash\x12,\n" +
+	"\x12last_security_hash\x18\x03 \x01(\fR\x10lastSecurityHash\x12=\n" +
+	"\bcomplete\x18\x04 \x01(\v2!.grantd.wire.v1.StoredAuditWindowR\bcomplete\x12=\n" +
+	"\bsecurity\x18\x05 \x01(\v2!.grantd.wire.v1.StoredAuditWindowR\bsecurity\x123\n" +
+	"\x16first_floor_unix_nanos\x18\x06 \x01(\x10R\x13firstFloorUnixNanos\x12X\n" +
+	"\x13recent_observations\x18\a \x03(\v2'.grantd.wire.v1.StoredRecentObservationR\x12recentObservations\"\xc5\x01\n" +
+	"\x11StoredAuditWindow\x12\x1f\n" +
+	"\vtotal_bytes\x18\x01 \x01(\x04R\n" +
 	"totalBytes\x12\"\n" +
-	"\rmax_age_nanos\x18\x04 \x01(\x03R\vmaxAgeNanos\x12\x1b\n" +
-	"\tmax_bytes\x18\x05 \x01(\x04R\bmaxBytes\x12\x1d\n" +
+	"\rmax_age_nanos\x18\x02 \x01(\x03R\vmaxAgeNanos\x12\x1b\n" +
+	"\tmax_bytes\x18\x03 \x01(\x04R\bmaxBytes\x12\x1d\n" +
 	"\n" +
-	"min_offset\x18\x06 \x01(\x04R\tminOffset\x12/\n" +
-	"\x14min_floor_unix_nanos\x18\a \x01(\x10R\x11minFloorUnixNanos\x123\n" +
-	"\x16first_floor_unix_nanos\x18\b \x01(\x10R\x13firstFloorUnixNanos\"4\n" +
+	"min_offset\x18\x04 \x01(\x04R\tminOffset\x12/\n" +
+	"\x14min_floor_unix_nanos\x18\x05 \x01(\x10R\x11minFloorUnixNanos\"i\n" +
+	"\x17StoredRecentObservation\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\rR\bposition\"\x88\x01\n" +
+	"\x11StoredAuditRecord\x12.\n" +
+	"\x06record\x18\x01 \x01(\v2\x16.grantd.v1.AuditRecordR\x06record\x12C\n" +
+	"\bevidence\x18\x02 \x03(\v2'.grantd.wire.v1.StoredEvidenceReferenceR\bevidence\"\x99\x01\n" +
+	"\x17StoredEvidenceReference\x12\x1a\n" +
+	"\bdistance\x18\x01 \x01(\rR\bdistance\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\rR\bposition\x12\"\n" +
+	"\rmin_age_nanos\x18\x03 \x01(\x03R\vminAgeNanos\x12\"\n" +
+	"\rmax_age_nanos\x18\x04 \x01(\x03R\vmaxAgeNanos\"4\n" +
 	"\vStoredNodes\x12%\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x0f.grantd.v1.NodeR\x05nodes\"\xa4\x03\n" +
 	"\vStoredGrant\x12\x18\n" +
@@ -776,7 +1104,10 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\x10requester_serial\x18\x02 \x01(\tR\x0frequesterSerial\x12)\n" +
 	"\x10approver_serials\x18\x03 \x03(\tR\x0fapproverSerials\":\n" +
 	"\x15StoredPendingRequests\x12!\n" +
-	"\frequest_keys\x18\x01 \x03(\fR\vrequestKeys\"I\n" +
+	"\frequest_keys\x18\x01 \x03(\fR\vrequestKeys\"\x8a\x01\n" +
+	"\x12StoredRequestQuota\x12.\n" +
+	"\x13refilled_unix_nanos\x18\x01 \x01(\x10R\x11refilledUnixNanos\x12D\n" +
+	"\x1fbreak_glass_refilled_unix_nanos\x18\x02 \x01(\x10R\x1bbreakGlassRefilledUnixNanos\"I\n" +
 	"\x17StoredSubjectRevocation\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xd4\x02\n" +
@@ -802,32 +1133,43 @@ func file_grantd_wire_v1_state_proto_rawDescGZIP() []byte {
 	return file_grantd_wire_v1_state_proto_rawDescData
 }
 
-var file_grantd_wire_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_grantd_wire_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_grantd_wire_v1_state_proto_goTypes = []any{
 	(*StoredProgress)(nil),          // 0: grantd.wire.v1.StoredProgress
 	(*StoredAuditChain)(nil),        // 1: grantd.wire.v1.StoredAuditChain
-	(*StoredNodes)(nil),             // 2: grantd.wire.v1.StoredNodes
-	(*StoredGrant)(nil),             // 3: grantd.wire.v1.StoredGrant
-	(*StoredRequest)(nil),           // 4: grantd.wire.v1.StoredRequest
-	(*StoredPendingRequests)(nil),   // 5: grantd.wire.v1.StoredPendingRequests
-	(*StoredSubjectRevocation)(nil), // 6: grantd.wire.v1.StoredSubjectRevocation
-	(*StoredOutcome)(nil),           // 7: grantd.wire.v1.StoredOutcome
-	(*grantdv1.Node)(nil),           // 8: grantd.v1.Node
-	(*grantdv1.AccessRequest)(nil),  // 9: grantd.v1.AccessRequest
-	(*grantdv1.Error)(nil),          // 10: grantd.v1.Error
-	(*grantdv1.WriteResult)(nil),    // 11: grantd.v1.WriteResult
+	(*StoredAuditWindow)(nil),       // 2: grantd.wire.v1.StoredAuditWindow
+	(*StoredRecentObservation)(nil), // 3: grantd.wire.v1.StoredRecentObservation
+	(*StoredAuditRecord)(nil),       // 4: grantd.wire.v1.StoredAuditRecord
+	(*StoredEvidenceReference)(nil), // 5: grantd.wire.v1.StoredEvidenceReference
+	(*StoredNodes)(nil),             // 6: grantd.wire.v1.StoredNodes
+	(*StoredGrant)(nil),             // 7: grantd.wire.v1.StoredGrant
+	(*StoredRequest)(nil),           // 8: grantd.wire.v1.StoredRequest
+	(*StoredPendingRequests)(nil),   // 9: grantd.wire.v1.StoredPendingRequests
+	(*StoredRequestQuota)(nil),      // 10: grantd.wire.v1.StoredRequestQuota
+	(*StoredSubjectRevocation)(nil), // 11: grantd.wire.v1.StoredSubjectRevocation
+	(*StoredOutcome)(nil),           // 12: grantd.wire.v1.StoredOutcome
+	(*grantdv1.AuditRecord)(nil),    // 13: grantd.v1.AuditRecord
+	(*grantdv1.Node)(nil),           // 14: grantd.v1.Node
+	(*grantdv1.AccessRequest)(nil),  // 15: grantd.v1.AccessRequest
+	(*grantdv1.Error)(nil),          // 16: grantd.v1.Error
+	(*grantdv1.WriteResult)(nil),    // 17: grantd.v1.WriteResult
 }
 var file_grantd_wire_v1_state_proto_depIdxs = []int32{
 	1,  // 0: grantd.wire.v1.StoredProgress.audit:type_name -> grantd.wire.v1.StoredAuditChain
-	8,  // 1: grantd.wire.v1.StoredNodes.nodes:type_name -> grantd.v1.Node
-	9,  // 2: grantd.wire.v1.StoredRequest.request:type_name -> grantd.v1.AccessRequest
-	10, // 3: grantd.wire.v1.StoredOutcome.error:type_name -> grantd.v1.Error
-	11, // 4: grantd.wire.v1.StoredOutcome.result:type_name -> grantd.v1.WriteResult
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	2,  // 1: grantd.wire.v1.StoredAuditChain.complete:type_name -> grantd.wire.v1.StoredAuditWindow
+	2,  // 2: grantd.wire.v1.StoredAuditChain.security:type_name -> grantd.wire.v1.StoredAuditWindow
+	3,  // 3: grantd.wire.v1.StoredAuditChain.recent_observations:type_name -> grantd.wire.v1.StoredRecentObservation
+	13, // 4: grantd.wire.v1.StoredAuditRecord.record:type_name -> grantd.v1.AuditRecord
+	5,  // 5: grantd.wire.v1.StoredAuditRecord.evidence:type_name -> grantd.wire.v1.StoredEvidenceReference
+	14, // 6: grantd.wire.v1.StoredNodes.nodes:type_name -> grantd.v1.Node
+	15, // 7: grantd.wire.v1.StoredRequest.request:type_name -> grantd.v1.AccessRequest
+	16, // 8: grantd.wire.v1.StoredOutcome.error:type_name -> grantd.v1.Error
+	17, // 9: grantd.wire.v1.StoredOutcome.result:type_name -> grantd.v1.WriteResult
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_grantd_wire_v1_state_proto_init() }
@@ -841,7 +1183,7 @@ func file_grantd_wire_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_wire_v1_state_proto_rawDesc), len(file_grantd_wire_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,140 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/audit"
+	"polaris.example/grantd/internal/kv"
+	"polaris.example/grantd/internal/wire"
+)
+
+const (
+	// maxObservationDistance is how many records back a record may refer to an
+	// observation, and so how long an observation outlives the record that stored it.
+	maxObservationDistance = 256
+	digestLength           = 16
+)
+
+func newObservationKey(sequence uint64, position uint32) []byte {
+	return binary.BigEndian.AppendUint32(newSequencePrefix(prefixObservation, sequence), position)
+}
+
+// storeRecord adds a sealed record to its windows, and strips it in doing so.
+func (t *transaction) storeRecord(record *pb.AuditRecord, evidence []*wire.Evidence) {
+	chain := &t.summary.audit
+	record.Hash = nil
+	visitNewGrants(record, func(change *pb.Change, request grantRequest) {
+		if change.Subject == request.GetSubject() && change.Resource == request.GetResource() {
+			change.Subject, change.Resource = "", ""
+		}
+		if slices.Equal(change.Actions, request.GetActions()) {
+			change.Actions = nil
+		}
+	})
+	if record.Security {
+		t.putRecord(&chain.security, &wire.StoredAuditRecord{Record: record})
+	}
+	record.Evidence = nil
+	t.putRecord(&chain.complete, &wire.StoredAuditRecord{Record: record, Evidence: t.storeObservations(record.Sequence, evidence)})
+}
+
+// visitNewGrants calls visit for each successful grant and delegation. Their changes
+// always have a subject, a resource and actions, so an empty field marks an omitted one.
+func visitNewGrants(record *pb.AuditRecord, visit func(*pb.Change, grantRequest)) {
+	for _, call := range record.GetCalls() {
+		for _, event := range call.Events {
+			switch write := event.Write; {
+			case event.Change.GetKind() != pb.Change_GRANT_CREATED:
+			case write.GetGrant() != nil:
+				visit(event.Change, write.GetGrant())
+			case write.GetDelegate() != nil:
+				visit(event.Change, write.GetDelegate())
+			}
+		}
+	}
+}
+
+func (t *transaction) putRecord(w *auditWindow, stored *wire.StoredAuditRecord) {
+	encoded, err := stored.MarshalVT()
+	t.setError(err)
+	t.addChange(change{key: auditPosition{stored.Record.Sequence, t.summary.Floor, w.totalBytes}.toKey(w.prefix), value: encoded})
+	w.totalBytes += uint64(len(encoded))
+}
+
+// storeObservations stores those that the previous record did not have. A witness
+// signs ten a second, so under load most records add none.
+func (t *transaction) storeObservations(sequence uint64, evidence []*wire.Evidence) (references []*wire.StoredEvidenceReference) {
+	chain := &t.summary.audit
+	previous := chain.recentObservations
+	chain.recentObservations = make([]*wire.StoredRecentObservation, len(evidence))
+	for position, element := range evidence {
+		encoded, err := element.GetObservation().MarshalVT()
+		t.setError(err)
+		digest := sha256.Sum256(encoded)
+		var recent *wire.StoredRecentObservation
+		for _, candidate := range previous {
+			if bytes.Equal(candidate.Digest, digest[:digestLength]) && sequence-candidate.Sequence <= maxObservationDistance {
+				recent = candidate
+			}
+		}
+		if recent == nil {
+			recent = &wire.StoredRecentObservation{Digest: bytes.Clone(digest[:digestLength]), Sequence: sequence, Position: uint32(position)}
+			t.addChange(change{key: newObservationKey(sequence, recent.Position), value: encoded})
+			chain.complete.totalBytes += uint64(len(encoded))
+		}
+		chain.recentObservations[position] = recent
+		references = append(references, &wire.StoredEvidenceReference{
+			Distance: uint32(sequence - recent.Sequence), Position: recent.Position, MinAgeNanos: element.GetMinAgeNanos(), MaxAgeNanos: element.GetMaxAgeNanos(),
+		})
+	}
+	return references
+}
+
+// deleteObservations follows the deletion of the records from start up to end.
+func (t *transaction) deleteObservations(start, end uint64) {
+	if end > maxObservationDistance {
+		t.batch.DeleteRange(newObservationKey(start-min(start, maxObservationDistance), 0), newObservationKey(end-maxObservationDistance, 0))
+	}
+}
+
+// decodeRecord restores the record's events, which is enough for a query or a watch.
+func (v *view) decodeRecord(key, value []byte) (stored *wire.StoredAuditRecord, isDecoded bool) {
+	stored = &wire.StoredAuditRecord{Record: &pb.AuditRecord{}}
+	isDecoded = v.decode(key, value, stored)
+	visitNewGrants(stored.Record, func(change *pb.Change, request grantRequest) {
+		change.Subject, change.Resource = cmp.Or(change.Subject, request.GetSubject()), cmp.Or(change.Resource, request.GetResource())
+		if len(change.Actions) == 0 {
+			change.Actions = request.GetActions()
+		}
+	})
+	return stored, isDecoded
+}
+
+// completeRecords restores the evidence and the hashes of decoded records.
+func (v *view) completeRecords(storedRecords []*wire.StoredAuditRecord) (records []*pb.AuditRecord) {
+	observations := map[string]*wire.Observation{}
+	for _, stored := range storedRecords {
+		record := stored.Record
+		for _, reference := range stored.Evidence {
+			key := newObservationKey(record.Sequence-uint64(reference.Distance), reference.Position)
+			observation := observations[string(key)]
+			if observation == nil {
+				if observation = (&wire.Observation{}); !v.get(key, observation) {
+					v.setError(fmt.Errorf("%w: audit record %d refers to the missing key %q", kv.ErrCorrupt, record.Sequence, key))
+				}
+				observations[string(key)] = observation
+			}
+			evidence := &wire.Evidence{Observation: observation, MinAgeNanos: reference.MinAgeNanos, MaxAgeNanos: reference.MaxAgeNanos}
+			record.Evidence = append(record.Evidence, audit.NewEvidence(evidence))
+		}
+		v.setError(audit.SealRecord(record))
+		records = append(records, record)
+	}
+	return records
+}

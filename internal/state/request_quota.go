@@ -1,0 +1,52 @@
+package state
+
+import (
+	"time"
+
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/clock"
+	"polaris.example/grantd/internal/grant"
+	"polaris.example/grantd/internal/wire"
+)
+
+// The quota is a token bucket on the floor. A request and the reviews that follow
+// are the only security events that a caller without the admin role can cause, so
+// the quota bounds its share of the audit log's security window. Break-glass has
+// a bucket of its own, which ordinary requests cannot empty.
+const (
+	requestBurstCount     = 60
+	requestRefillInterval = 10 * time.Minute
+	requestRefillDuration = requestBurstCount * requestRefillInterval
+)
+
+func newRequestQuotaKey(subject string) []byte { return []byte(string(prefixRequestQuota) + subject) }
+
+// takeRequestToken returns the requester's quota after q. The caller stores it if q succeeds.
+func (v *view) takeRequestToken(q storedRequest) (*wire.StoredRequestQuota, *apierror.Error) {
+	quota, floor := &wire.StoredRequestQuota{}, v.summary.Floor
+	v.get(newRequestQuotaKey(q.Requester), quota)
+	field := &quota.RefilledUnixNanos
+	if q.BreakGlass {
+		field = &quota.BreakGlassRefilledUnixNanos
+	}
+	refilledAt, limit := max(clock.Time(*field), floor), floor.Add(requestRefillDuration)
+	if refilledAt > limit {
+		// A restore has lowered the floor.
+		refilledAt = floor
+	}
+	if refilledAt = refilledAt.Add(requestRefillInterval); refilledAt > limit {
+		return nil, apierror.NewForField(apierror.LimitExceeded, entitlementField,
+			"%s has used its quota of %d requests plus one every %s; the next is accepted at %s",
+			grant.Quote(q.Requester), requestBurstCount, requestRefillInterval, formatTime(refilledAt.Add(-requestRefillDuration)))
+	}
+	*field = int64(refilledAt)
+	return quota, nil
+}
+
+// deleteFullRequestQuota changes no result, because an absent quota is full.
+func (t *transaction) deleteFullRequestQuota(subject string) {
+	var quota wire.StoredRequestQuota
+	if t.get(newRequestQuotaKey(subject), &quota) && clock.Time(max(quota.RefilledUnixNanos, quota.BreakGlassRefilledUnixNanos)) <= t.summary.Floor {
+		t.deleteKey(newRequestQuotaKey(subject))
+	}
+}
