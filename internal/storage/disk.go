@@ -43,6 +43,10 @@ type Options struct {
 	// TailSize is how much flushed log Compact retains for replicas that lag or
 	// have just installed an image. The default is 64 MiB.
 	TailSize uint64
+	// TailSizePerGrant raises TailSize for a large state, whose image takes longer to
+	// install. A tail that does not outlast that makes the receiver start again, without
+	// end. The default is 16 if TailSize has its default, and otherwise 0.
+	TailSizePerGrant uint64
 	// CacheSize is how much of the newest log stays in memory. The default is 16 MiB.
 	CacheSize uint64
 }
@@ -55,7 +59,9 @@ func (o *Options) setDefaults() {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}
 	o.FlushSize = cmp.Or(o.FlushSize, 8<<20)
-	o.TailSize = cmp.Or(o.TailSize, 64<<20)
+	if o.TailSize == 0 {
+		o.TailSize, o.TailSizePerGrant = 64<<20, cmp.Or(o.TailSizePerGrant, 16)
+	}
 	o.CacheSize = cmp.Or(o.CacheSize, 16<<20)
 }
 
@@ -193,12 +199,13 @@ func (d *Disk) Compact() error {
 		return d.recordFailure(fmt.Errorf("flush state: %w", err))
 	}
 	d.flushedIndex = appliedIndex
+	grantCount := uint64(d.GetMachine().GetIndex().GetGrantCount())
 
 	d.rewriteMutex.Lock()
 	defer d.rewriteMutex.Unlock()
 	d.mutex.Lock()
 	oldBase := d.index.base
-	d.index.dropPrefix(d.flushedIndex, d.options.TailSize)
+	d.index.dropPrefix(d.flushedIndex, max(d.options.TailSize, d.options.TailSizePerGrant*grantCount))
 	base := d.index.base
 	d.mutex.Unlock()
 	if base == oldBase {
