@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"google.golang.org/grpc/codes"
 
@@ -87,7 +88,12 @@ func selectError(previous, latest *Error) *Error {
 
 // wrapContextError returns err, which also matches ctx.Err() if ctx has ended.
 func wrapContextError(ctx context.Context, err *Error) error {
-	if cause := ctx.Err(); cause != nil {
+	cause := ctx.Err()
+	// A replica can enforce the deadline before the context's own timer has fired.
+	if deadline, hasDeadline := ctx.Deadline(); cause == nil && hasDeadline && !time.Now().Before(deadline) {
+		cause = context.DeadlineExceeded
+	}
+	if cause != nil {
 		return fmt.Errorf("%w (%w)", err, cause)
 	}
 	return err
