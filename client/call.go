@@ -58,9 +58,9 @@ type invocation[Response any] struct {
 	isRetryDue bool
 }
 
-// invoke sends a call to the best replica, and to further ones on errors and
+// invokeCall sends a call to the best replica, and to further ones on errors and
 // silence. It returns the first conclusive answer after all attempts have stopped.
-func invoke[Response any](ctx context.Context, c *Client, request call) callOutcome[Response] {
+func invokeCall[Response any](ctx context.Context, c *Client, request call) callOutcome[Response] {
 	ctx, cancel := context.WithCancel(ctx)
 	v := &invocation[Response]{call: request, client: c, ctx: ctx, outcomes: make(chan callOutcome[Response]), retryDelay: minRetryDelay}
 	v.timer = time.NewTimer(time.Hour)

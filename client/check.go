@@ -121,7 +121,7 @@ func decideByCall[Response any](ctx context.Context, c *Client, policy hedgePoli
 	ctx, cancel := context.WithTimeout(ctx, c.config.CheckTimeout)
 	defer cancel()
 	for {
-		outcome := invoke[Response](ctx, c, call{method: method, request: request, hedging: policy, isCheck: true})
+		outcome := invokeCall[Response](ctx, c, call{method: method, request: request, hedging: policy, isCheck: true})
 		if outcome.err != nil {
 			return nil, wrapContextError(ctx, outcome.err)
 		}

@@ -75,7 +75,7 @@ func (c *Client) AcceptDataLoss(ctx context.Context) error {
 func callEachOnce[Response any](ctx context.Context, c *Client, method string, request any) (*Response, error) {
 	ctx, cancel := c.applyCallTimeout(ctx)
 	defer cancel()
-	outcome := invoke[Response](ctx, c, call{method: method, request: request, hedging: callHedging})
+	outcome := invokeCall[Response](ctx, c, call{method: method, request: request, hedging: callHedging})
 	if outcome.err != nil {
 		return nil, wrapContextError(ctx, outcome.err)
 	}

@@ -276,7 +276,7 @@ func (s *checkStream) removeAnswered(response *streamResponse, answered []answer
 	}
 	s.lastResultAt = now
 	s.replica.stalledSince.Store(0)
-	s.relaxWatchdog(now)
+	s.postponeWatchdog(now)
 	return answered
 }
 

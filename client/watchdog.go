@@ -48,8 +48,8 @@ func (s *checkStream) advanceWatchdog(now, deadline time.Duration) {
 	}
 }
 
-// relaxWatchdog postpones the watchdog to the next heartbeat if nothing is unanswered.
-func (s *checkStream) relaxWatchdog(now time.Duration) {
+// postponeWatchdog postpones the watchdog to the next heartbeat if nothing is unanswered.
+func (s *checkStream) postponeWatchdog(now time.Duration) {
 	if len(s.messages) == 0 && s.heartbeatQueuedAt == 0 {
 		s.setWatchdog(now, s.getNextHeartbeatTime())
 	}
@@ -88,7 +88,7 @@ func (s *checkStream) receiveHeartbeat(response *streamResponse) {
 		s.answeredHeartbeatCount++
 	}
 	s.replica.stalledSince.Store(int64(s.findStallStart(now)))
-	s.relaxWatchdog(now)
+	s.postponeWatchdog(now)
 }
 
 // findStallStart returns since when the replica has been stalled, or 0.

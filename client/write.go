@@ -72,7 +72,7 @@ func (c *Client) write(ctx context.Context, method string, request any, operatio
 	defer cancel()
 	o := c.newOperation(operationID)
 	for {
-		outcome := invoke[pb.WriteResult](ctx, c, call{method: method, request: request, hedging: hedging, isRepeated: true})
+		outcome := invokeCall[pb.WriteResult](ctx, c, call{method: method, request: request, hedging: hedging, isRepeated: true})
 		if outcome.err == nil {
 			return outcome.response, nil
 		}
@@ -127,7 +127,7 @@ func (c *Client) sendBatch(ctx context.Context, items []batchItem) callOutcome[p
 	}
 	hedging := callHedging
 	hedging.slowDelay += time.Duration(len(items)) * batchWriteDelayPerItem
-	outcome := invoke[pb.BatchWriteResponse](ctx, c, call{
+	outcome := invokeCall[pb.BatchWriteResponse](ctx, c, call{
 		method: pb.PermissionService_BatchWrite_FullMethodName, request: request, hedging: hedging, isRepeated: true,
 	})
 	if resultCount := len(outcome.response.GetResults()); outcome.err == nil && resultCount != len(items) {

@@ -23,8 +23,8 @@ witnesses with 2 ms intervals, and one-way delays drawn uniformly from 5 to 40 m
 | Option | Result |
 |---|---|
 | The host's wall clock, or the local witness alone | Rejected by reasoning: one fault allows after expiry, or ruins the floor. |
-| Marzullo's narrowest intersection | Rejected by reasoning: two liars that overlap the edge of an honest interval select that edge. |
-| Second-highest lower and second-lowest upper bound | Median width 27 ms, but 21 of 40 seeds with two liars fail. |
+| Marzullo's narrowest intersection | Rejected by reasoning: two falsetickers that overlap the edge of an honest interval select that edge. |
+| Second-highest lower and second-lowest upper bound | Median width 27 ms, but 21 of 40 seeds with two falsetickers fail. |
 | **Third-highest and third-lowest, in a hull with the local interval** | Median 42 ms, maximum 82 ms. All 40 seeds pass. |
 
 The width is mostly the round trip, because a remote age is known only to within it. Evidence
@@ -55,14 +55,14 @@ than 750 ms whenever the rest suffices.
 
 ## Rejecting a witness, and readmitting it
 
-With at most two liars no continuity test is needed. Without one, however, a one-hour step of all
+With at most two falsetickers no continuity test is needed. Without one, however, a one-hour step of all
 five witnesses, as a bad upstream server would cause, moves the floor an hour ahead for good.
 
 The first plan compared each observation with the witness's previous one, and readmitted the
 witness once it agreed with that again or with two other nodes. It can lock out an honest witness.
 Let two witnesses lie from their first observation while two nodes are down. Once repaired, they
 disagree with their own past and find only one other node, so the cluster stays unavailable with
-just two faults. `TestLiarsFromTheStartRecoverWithOnlyThreeVoters` shows it.
+just two faults. `TestFalsetickersFromTheStartRecoverWithOnlyThreeVoters` shows it.
 
 The reference is now the last valid decision interval, advanced by the elapsed time. It contains
 true time, so it never excludes an honest witness. Confirmation by two other voters remains for a

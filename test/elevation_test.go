@@ -109,9 +109,9 @@ func TestRequestApproveUseEndAndAudit(t *testing.T) {
 		expectEverywhere(pb.Reason_REVOKED)
 	}
 
-	brief := requester.requireRequest("request", "emergency", "outage 1", "--ttl", "200ms").GetRequestId()
+	expiringRequestID := requester.requireRequest("request", "emergency", "outage 1", "--ttl", "200ms").GetRequestId()
 	harness.WaitUntil(t, func() error {
-		if output := requester.requireOutput("requests", "get", brief); !strings.Contains(output, "EXPIRED") {
+		if output := requester.requireOutput("requests", "get", expiringRequestID); !strings.Contains(output, "EXPIRED") {
 			return fmt.Errorf("the request has not expired:\n%s", output)
 		}
 		return nil

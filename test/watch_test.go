@@ -48,8 +48,8 @@ func TestWatchResumesOnAnotherReplicaWithoutGapOrDuplicate(t *testing.T) {
 	harness.RequireNoError(t, cluster.Kill(ctx, "c1"))
 	requireValue(admin.Revoke(ctx, &pb.RevokeRequest{GrantId: first}))(t)
 	expected = append(expected, "GRANT_REVOKED "+first)
-	brief := issueGrant(300 * time.Millisecond)
-	expected = append(expected, "GRANT_EXPIRED "+brief)
+	expiringGrantID := issueGrant(300 * time.Millisecond)
+	expected = append(expected, "GRANT_EXPIRED "+expiringGrantID)
 	if receiveExpected(); !slices.Equal(actual, expected) {
 		t.Errorf("events = %q, expected %q", actual, expected)
 	}

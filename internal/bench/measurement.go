@@ -106,11 +106,11 @@ func newMeasurement(meters []*siteMeter, used usage, elapsed time.Duration) *Mea
 		total.quorumCheckCount += servers.quorumCheckCount
 		total.peakResidentBytes = max(total.peakResidentBytes, servers.peakResidentBytes)
 	}
-	m.ChecksPerSecond = divide(float64(m.CheckCount-m.FailedCheckCount), m.DurationSeconds)
-	m.WritesPerSecond = divide(float64(writeCount-m.FailedWriteCount), m.DurationSeconds)
-	m.DeniedShare, m.ContendedShare = divide(deniedCount, m.CheckCount), divide(contendedCount, m.CheckCount)
+	m.ChecksPerSecond = computeRatio(float64(m.CheckCount-m.FailedCheckCount), m.DurationSeconds)
+	m.WritesPerSecond = computeRatio(float64(writeCount-m.FailedWriteCount), m.DurationSeconds)
+	m.DeniedShare, m.ContendedShare = computeRatio(deniedCount, m.CheckCount), computeRatio(contendedCount, m.CheckCount)
 	m.ServerUsage = total.summarize(m.CheckCount)
-	m.Generator = GeneratorUsage{lateness.summarize(), divide(used.generatorCPUTime.Seconds(), m.DurationSeconds), used.generatorGCCount}
+	m.Generator = GeneratorUsage{lateness.summarize(), computeRatio(used.generatorCPUTime.Seconds(), m.DurationSeconds), used.generatorGCCount}
 	return m
 }
 
@@ -139,7 +139,7 @@ func newSiteMeasurement(meter *siteMeter, servers *siteUsage) SiteMeasurement {
 		checks := second.checks.summarize()
 		site.WorstSecondP99 = max(site.WorstSecondP99, checks.P99)
 		site.Series = append(site.Series, SecondMeasurement{
-			i, checks.Count, checks.FailedCount, checks.P50, checks.P99, second.revokes.summarize().Max, divide(servers.residentBytes[i], mebibyte),
+			i, checks.Count, checks.FailedCount, checks.P50, checks.P99, second.revokes.summarize().Max, computeRatio(servers.residentBytes[i], mebibyte),
 			second.summarizeWithoutDeadline().P99,
 		})
 	}
@@ -151,14 +151,14 @@ func newSiteMeasurement(meter *siteMeter, servers *siteUsage) SiteMeasurement {
 
 func (u *siteUsage) summarize(checkCount uint64) ServerUsage {
 	return ServerUsage{
-		LeaseShare:  divide(u.leaseCheckCount, u.leaseCheckCount+u.quorumCheckCount),
-		CPUPerCheck: divide(uint64(u.cpuTime.Microseconds()), checkCount),
-		PeakRSS:     divide(u.peakResidentBytes, mebibyte),
+		LeaseShare:  computeRatio(u.leaseCheckCount, u.leaseCheckCount+u.quorumCheckCount),
+		CPUPerCheck: computeRatio(uint64(u.cpuTime.Microseconds()), checkCount),
+		PeakRSS:     computeRatio(u.peakResidentBytes, mebibyte),
 	}
 }
 
 // divide returns 0 for a zero divisor, because JSON has no NaN.
-func divide[T uint64 | float64](dividend, divisor T) float64 {
+func computeRatio[T uint64 | float64](dividend, divisor T) float64 {
 	if divisor == 0 {
 		return 0
 	}

@@ -22,9 +22,9 @@ const (
 	minGCPercent = 40
 )
 
-// spaceCollections makes garbage collections rare until ctx ends. With thousands of
+// reduceGCFrequency makes garbage collections rare until ctx ends. With thousands of
 // connections one collection delays checks by tens of milliseconds (journal/load-generator.md).
-func spaceCollections(ctx context.Context) {
+func reduceGCFrequency(ctx context.Context) {
 	defer debug.SetGCPercent(debug.SetGCPercent(100))
 	growthBytes := min(getMemoryLimit()/heapGrowthDivisor, maxHeapGrowthBytes)
 	// GOGC is relative to the live heap and the stacks.

@@ -48,7 +48,7 @@ func (r *OverloadResult) writeTable(w io.Writer) {
 	fmt.Fprintln(w, "\nPHASE\tOFFERED/S\tANSWERED/S\tOF CAPACITY\tFAILED\tLEASE PATH\tWORST 1 S P99 MS\tSLOWEST REVOKE MS\tLATENESS P99 MS")
 	names := []string{"overload", "recovery"}
 	for i, m := range []*Measurement{r.Peak, r.Recovery} {
-		fmt.Fprintf(w, "%s\t%.0f\t%.0f\t%.0f%%\t%d\t%.2f%%\t%.1f\t%.0f\t%.1f\n", names[i], divide(float64(m.CheckCount), m.DurationSeconds), m.ChecksPerSecond,
+		fmt.Fprintf(w, "%s\t%.0f\t%.0f\t%.0f%%\t%d\t%.2f%%\t%.1f\t%.0f\t%.1f\n", names[i], computeRatio(float64(m.CheckCount), m.DurationSeconds), m.ChecksPerSecond,
 			100*m.ChecksPerSecond/r.Capacity, m.FailedCheckCount, 100*m.LeaseShare, m.WorstSecondP99, m.RevokeMax, m.Generator.Lateness.P99)
 	}
 }

@@ -96,7 +96,7 @@ func Run(ctx context.Context, target Target, options Options) (*Result, error) {
 
 	var tuner sync.WaitGroup
 	tunerContext, stopTuner := context.WithCancel(ctx)
-	tuner.Go(func() { spaceCollections(tunerContext) })
+	tuner.Go(func() { reduceGCFrequency(tunerContext) })
 	err = runWithWatchers(ctx, target, &options, result, func() error {
 		switch w.Name {
 		case Saturation:

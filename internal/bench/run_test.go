@@ -23,7 +23,7 @@ func newTestOptions(t *testing.T, name string) Options {
 	return Options{Workload: workload, ClockError: 50 * time.Millisecond, Progress: io.Discard}
 }
 
-func mustRun(t *testing.T, target Target, options Options) *Result {
+func requireRun(t *testing.T, target Target, options Options) *Result {
 	t.Helper()
 	result, err := Run(t.Context(), target, options)
 	if err != nil {
@@ -36,7 +36,7 @@ func TestCorrectTargetPassesWithLostResponses(t *testing.T) {
 	target, options := newFakeTarget(), newTestOptions(t, Polaris)
 	target.dropsResponses = true
 	options.HistoryFile = filepath.Join(t.TempDir(), "history")
-	result := mustRun(t, target, options)
+	result := requireRun(t, target, options)
 	if result.ViolationCount != 0 || result.UnknownWriteCount != 0 || result.FailedWriteCount == 0 {
 		t.Errorf("%d violations, %d unresolved and %d failed writes, expected only failed writes\n%s",
 			result.ViolationCount, result.UnknownWriteCount, result.FailedWriteCount, strings.Join(result.Violations, "\n"))
@@ -60,7 +60,7 @@ func TestCorrectTargetPassesWithLostResponses(t *testing.T) {
 func TestIgnoredRevokesAreViolations(t *testing.T) {
 	target := newFakeTarget()
 	target.ignoresRevokes = true
-	result := mustRun(t, target, newTestOptions(t, Polaris))
+	result := requireRun(t, target, newTestOptions(t, Polaris))
 	var text strings.Builder
 	if err := result.WriteText(&text); err != nil || result.ViolationCount == 0 || !strings.Contains(text.String(), "wrong allow") {
 		t.Errorf("error %v and %d violations, expected a wrong allow in:\n%s", err, result.ViolationCount, text.String())
@@ -70,7 +70,7 @@ func TestIgnoredRevokesAreViolations(t *testing.T) {
 func TestStormGrantsExpireDuringTheRun(t *testing.T) {
 	target, options := newFakeTarget(), newTestOptions(t, Storm)
 	options.Workload.WriteRate = 0
-	if result := mustRun(t, target, options); result.ViolationCount != 0 {
+	if result := requireRun(t, target, options); result.ViolationCount != 0 {
 		t.Error(strings.Join(result.Violations, "\n"))
 	}
 	stormCount := len(target.byID) - options.Workload.GrantCount
@@ -88,7 +88,7 @@ func TestStormGrantsExpireDuringTheRun(t *testing.T) {
 func TestRefusedChecksHaveInfiniteLatencyInJSON(t *testing.T) {
 	target, options := newFakeTarget(), newTestOptions(t, Polaris)
 	target.refusesChecks, options.SkipVerdict = true, true
-	data, err := json.Marshal(mustRun(t, target, options))
+	data, err := json.Marshal(requireRun(t, target, options))
 	if err != nil {
 		t.Fatal(err)
 	}

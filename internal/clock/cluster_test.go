@@ -148,7 +148,7 @@ func (c *testCluster) updateEstimate(node *testNode) {
 	node.estimate = node.tracker.GetEstimate(c.readClocks(node), c.floor)
 }
 
-// appendRecord lets node act as the leader, liar or not, and asserts that the floor stays true.
+// appendRecord lets node act as the leader, falseticker or not, and asserts that the floor stays true.
 func (c *testCluster) appendRecord(node *testNode) {
 	record, err := node.tracker.NewRecord(c.readClocks(node), c.floor)
 	if err != nil {

@@ -33,10 +33,10 @@ var (
 	errBelowFloor = apierror.New(apierror.ClockRolledBack,
 		"the clock evidence ends before the committed time floor")
 	errSteppedBack = apierror.New(apierror.ClockRolledBack,
-		"the local witness stepped back from the last decision interval, and no %d other voters confirm it", liarCount)
+		"the local witness stepped back from the last decision interval, and no %d other voters confirm it", maxFalsetickerCount)
 
 	errSteppedForward = apierror.New(apierror.ClockDisagreement,
-		"the local witness stepped ahead of the last decision interval, and no %d other voters confirm it", liarCount)
+		"the local witness stepped ahead of the last decision interval, and no %d other voters confirm it", maxFalsetickerCount)
 	errDisagreement = apierror.New(apierror.ClockDisagreement,
 		"the local witness's interval is disjoint from the quorum interval")
 

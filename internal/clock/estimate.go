@@ -76,7 +76,7 @@ func (t *Tracker) GetEstimate(now Reading, floor Time) *Estimate {
 		return &result
 	}
 	widthLimit := addSaturating(result.hull.GetWidth(), widthTolerance)
-	for count := liarCount; count < len(votes); count++ {
+	for count := maxFalsetickerCount; count < len(votes); count++ {
 		if votes[count].origin.round == votes[count-1].origin.round {
 			continue
 		}

@@ -26,17 +26,17 @@ func drawFault(random *rand.Rand) witness.Fault {
 	}
 }
 
-func TestTwoLiarsNeitherMisleadNorStopHonestNodes(t *testing.T) {
+func TestTwoFalsetickersNeitherMisleadNorStopHonestNodes(t *testing.T) {
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			c := newTestCluster(t, seed)
 			order := c.random.Perm(voterCount)
-			liars := []*testNode{c.nodes[order[0]], c.nodes[order[1]]}
-			honest := slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return slices.Contains(liars, node) })
+			falsetickers := []*testNode{c.nodes[order[0]], c.nodes[order[1]]}
+			honest := slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return slices.Contains(falsetickers, node) })
 			checkNodes := func() {
-				for _, liar := range liars {
-					if !liar.isDown {
-						_, _ = c.getInterval(liar)
+				for _, falseticker := range falsetickers {
+					if !falseticker.isDown {
+						_, _ = c.getInterval(falseticker)
 					}
 				}
 				if c.elapsed > 300*time.Millisecond {
@@ -45,18 +45,18 @@ func TestTwoLiarsNeitherMisleadNorStopHonestNodes(t *testing.T) {
 			}
 			for range 6 {
 				shared := drawFault(c.random)
-				for _, liar := range liars {
+				for _, falseticker := range falsetickers {
 					if c.random.IntN(4) == 0 {
-						c.restartWitness(liar)
+						c.restartWitness(falseticker)
 					}
-					liar.isDown = c.random.IntN(6) == 0
-					c.setFault(liar, selectOne(c.random, shared, drawFault(c.random)))
+					falseticker.isDown = c.random.IntN(6) == 0
+					c.setFault(falseticker, selectOne(c.random, shared, drawFault(c.random)))
 				}
 				c.runFor(time.Duration(1+c.random.IntN(15))*100*time.Millisecond, checkNodes)
 			}
-			for _, liar := range liars {
-				liar.isDown = false
-				c.setFault(liar, witness.Fault{})
+			for _, falseticker := range falsetickers {
+				falseticker.isDown = false
+				c.setFault(falseticker, witness.Fault{})
 			}
 			c.runFor(300*time.Millisecond, checkNodes)
 			c.requireReason("", c.nodes...)
@@ -121,7 +121,7 @@ func TestEachFaultHasItsReasonAndEnds(t *testing.T) {
 	}
 }
 
-func TestLiarsFromTheStartRecoverWithOnlyThreeVoters(t *testing.T) {
+func TestFalsetickersFromTheStartRecoverWithOnlyThreeVoters(t *testing.T) {
 	c := newTestCluster(t, 1)
 	c.nodes[3].isDown, c.nodes[4].isDown = true, true
 	for _, fault := range []witness.Fault{{Offset: time.Hour}, {}} {
@@ -166,12 +166,12 @@ func TestStepOfAllWitnessesDoesNotMoveFloor(t *testing.T) {
 func TestNewRoundExposesUnnoticedFreeze(t *testing.T) {
 	for seed := range uint64(60) {
 		c := newTestCluster(t, seed)
-		frozen, liar := selectOne(c.random, c.nodes[0], c.nodes[voterCount]), c.nodes[1]
+		frozen, falseticker := selectOne(c.random, c.nodes[0], c.nodes[voterCount]), c.nodes[1]
 		c.runFor(500*time.Millisecond+time.Duration(c.random.IntN(20))*stepDuration, nil)
 		duration := selectOne(c.random, 100*time.Millisecond, 300*time.Millisecond, 3*time.Second)
 		c.freezeNode(frozen, duration)
-		// The liar agrees with the frozen node, and the frozen node has applied nothing new.
-		c.setFault(liar, witness.Fault{Offset: -duration})
+		// The falseticker agrees with the frozen node, and the frozen node has applied nothing new.
+		c.setFault(falseticker, witness.Fault{Offset: -duration})
 		arrivalRound, provenCount := frozen.round, 0
 		c.runFor(500*time.Millisecond, func() {
 			interval, err := frozen.tracker.GetEstimate(c.readClocks(frozen), 0).GetInterval(c.readClocks(frozen), 0, 0)

@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// liarCount is the number of witnesses that may sign wrong time.
-	liarCount = 2
+	// maxFalsetickerCount is the number of witnesses that may sign wrong time.
+	maxFalsetickerCount = 2
 	// quorumSize is the smallest number of witnesses that includes an honest one.
-	quorumSize = liarCount + 1
+	quorumSize = maxFalsetickerCount + 1
 
 	// DefaultMaxUncertainty is the default of TrackerConfig.MaxUncertainty.
 	DefaultMaxUncertainty = 500 * time.Millisecond
@@ -184,7 +184,7 @@ func (t *Tracker) recordAnswer(observation *wire.Observation) *apierror.Error {
 }
 
 // checkContinuity rejects a local interval that stepped away from the reference, unless
-// enough other voters confirm it. With two liars the quorum interval makes this test
+// enough other voters confirm it. With two falsetickers the quorum interval makes this test
 // redundant. It protects the floor from a step of many witnesses at once, such as a bad
 // upstream time server causes.
 func (t *Tracker) checkContinuity(interval Interval, now Reading) *apierror.Error {
@@ -204,7 +204,7 @@ func (t *Tracker) checkContinuity(interval Interval, now Reading) *apierror.Erro
 		}
 	}
 	switch {
-	case confirmationCount >= liarCount:
+	case confirmationCount >= maxFalsetickerCount:
 		return nil
 	case interval.Latest < expected.Earliest:
 		return errSteppedBack

@@ -213,16 +213,16 @@ func FuzzRemoteEvidence(f *testing.F) {
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		c, node := newServingCluster(t)
 		now := c.readClocks(node)
-		for _, liar := range c.nodes[1:3] {
+		for _, falseticker := range c.nodes[1:3] {
 			evidence := &wire.Evidence{}
 			if evidence.UnmarshalVT(encoded) != nil {
 				return
 			}
 			if observation := evidence.GetObservation(); observation != nil {
-				observation.ClusterId, observation.Node = "test", liar.name
-				observation.Signature = signWithHash([]byte(liar.name), clock.EncodeSignedFields(observation))
+				observation.ClusterId, observation.Node = "test", falseticker.name
+				observation.Signature = signWithHash([]byte(falseticker.name), clock.EncodeSignedFields(observation))
 			}
-			node.tracker.ObserveRemote(liar.name, evidence, node.round+1, now, now)
+			node.tracker.ObserveRemote(falseticker.name, evidence, node.round+1, now, now)
 		}
 		c.updateEstimate(node)
 		c.requireReason("", node)

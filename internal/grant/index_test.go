@@ -17,8 +17,8 @@ func stripChangedIndex(decision Decision) Decision {
 	return decision
 }
 
-// compareWithTwin checks a random query and a random grant's revoked index at a lagging horizon.
-func compareWithTwin(t *testing.T, x *Index, h *history) {
+// compareWithModel checks a random query and a random grant's revoked index at a lagging horizon.
+func compareWithModel(t *testing.T, x *Index, h *history) {
 	t.Helper()
 	query := h.drawQuery()
 	at, interval := h.drawView(h.getLastIndex() - min(h.getLastIndex(), h.random.Uint64N(3)))
@@ -43,7 +43,7 @@ func compareWithTwin(t *testing.T, x *Index, h *history) {
 	}
 }
 
-func TestIndexAgreesWithTwin(t *testing.T) {
+func TestIndexAgreesWithModel(t *testing.T) {
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -53,8 +53,8 @@ func TestIndexAgreesWithTwin(t *testing.T) {
 				if entry%400 == 0 {
 					x = h.loadIndex()
 				}
-				compareWithTwin(t, x, h)
-				compareWithTwin(t, x, h)
+				compareWithModel(t, x, h)
+				compareWithModel(t, x, h)
 			}
 			x.Reclaim(startTime.Add(1000*time.Hour), 1<<20)
 			if x.GetGrantCount()+x.grants.entryCount+x.chains.entryCount+x.names.entryCount != 0 {
@@ -64,9 +64,9 @@ func TestIndexAgreesWithTwin(t *testing.T) {
 	}
 }
 
-// TestReadersAgreeWithTwinDuringWrites runs readers against a writer that splits
+// TestReadersAgreeWithModelDuringWrites runs readers against a writer that splits
 // buckets, reclaims grants and reuses their blocks.
-func TestReadersAgreeWithTwinDuringWrites(t *testing.T) {
+func TestReadersAgreeWithModelDuringWrites(t *testing.T) {
 	const readerCount = 3
 	type expectation struct {
 		queries   []Query

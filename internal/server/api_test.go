@@ -107,13 +107,13 @@ func TestGRPCChecks(t *testing.T) {
 	f := startFixture(t)
 	client := f.newClient("service:a")
 	close(f.backend.resumeWaiters)
-	response := require(client.Check(t.Context(), newCheckRequest("waiting/x")))
+	response := requireValue(client.Check(t.Context(), newCheckRequest("waiting/x")))
 	if !response.GetAllowed() || response.GetGrantId() != testGrantID.String() || response.GetIndex() != 11 {
 		t.Errorf("Check = %v", response)
 	}
 
 	request := &pb.BatchCheckRequest{Checks: []*pb.CheckRequest{newCheckRequest("waiting/x"), newCheckRequest("other")}}
-	results := require(client.BatchCheck(t.Context(), request)).GetResults()
+	results := requireValue(client.BatchCheck(t.Context(), request)).GetResults()
 	if len(results) != 2 || !results[0].GetAllowed() || results[1].GetReason() != pb.Reason_NO_GRANT || results[1].GetIndex() != 10 {
 		t.Errorf("BatchCheck = %v", results)
 	}
@@ -129,7 +129,7 @@ func TestGRPCChecks(t *testing.T) {
 
 func TestWriteFailures(t *testing.T) {
 	client := startFixture(t).newClient("service:a")
-	results := require(client.BatchWrite(t.Context(), &pb.BatchWriteRequest{Writes: []*pb.Write{
+	results := requireValue(client.BatchWrite(t.Context(), &pb.BatchWriteRequest{Writes: []*pb.Write{
 		newGrantWrite("a//b", ""), newGrantWrite("a", ""), {}, newGrantWrite("a", "failing"), newGrantWrite("a", ""),
 	}})).GetResults()
 	expectedReasons := []string{apierror.InvalidArgument, "", apierror.InvalidArgument, apierror.OperationIDReused, ""}
@@ -157,9 +157,9 @@ func TestGrantBacklogShedsOnlyThatCallersGrants(t *testing.T) {
 	_, err := noisy.Grant(t.Context(), newGrantRequest("a", ""))
 	requireReason(t, err, apierror.Overloaded)
 
-	require(noisy.Revoke(t.Context(), &pb.RevokeRequest{OperationId: testOperationID, GrantId: testGrantID.String()}))
-	require(pb.NewAdminServiceClient(noisy.connection).GetStatus(t.Context(), &pb.GetStatusRequest{}))
-	require(f.newClient("service:quiet").Grant(t.Context(), newGrantRequest("a", "")))
+	requireValue(noisy.Revoke(t.Context(), &pb.RevokeRequest{OperationId: testOperationID, GrantId: testGrantID.String()}))
+	requireValue(pb.NewAdminServiceClient(noisy.connection).GetStatus(t.Context(), &pb.GetStatusRequest{}))
+	requireValue(f.newClient("service:quiet").Grant(t.Context(), newGrantRequest("a", "")))
 
 	close(f.backend.resumeWaiters)
 	for range admittedCount {
@@ -167,14 +167,14 @@ func TestGrantBacklogShedsOnlyThatCallersGrants(t *testing.T) {
 			t.Error(err)
 		}
 	}
-	require(noisy.Grant(t.Context(), newGrantRequest("a", "")))
+	requireValue(noisy.Grant(t.Context(), newGrantRequest("a", "")))
 }
 
 func TestProbesFollowReadiness(t *testing.T) {
 	f := startFixture(t)
 	client := f.newClientWithChain()
 	getHealth := func() healthpb.HealthCheckResponse_ServingStatus {
-		return require(healthpb.NewHealthClient(client.connection).Check(t.Context(), &healthpb.HealthCheckRequest{})).GetStatus()
+		return requireValue(healthpb.NewHealthClient(client.connection).Check(t.Context(), &healthpb.HealthCheckRequest{})).GetStatus()
 	}
 	if statusCode, _ := client.sendHTTP(http.MethodGet, "/readyz", nil); statusCode != http.StatusOK || getHealth() != healthpb.HealthCheckResponse_SERVING {
 		t.Fatalf("ready replica: /readyz = %d, health = %v", statusCode, getHealth())
@@ -193,7 +193,7 @@ func TestMetricsCountOutcomes(t *testing.T) {
 	client := startFixture(t).newClient("service:a")
 	client.postJSON("/v1/batch-check", `{"checks":[`+plainCheck+","+plainCheck+`]}`)
 	_, _ = client.Check(t.Context(), newCheckRequest("failing/x"))
-	require(client.Grant(t.Context(), newGrantRequest("a", "")))
+	requireValue(client.Grant(t.Context(), newGrantRequest("a", "")))
 	_, body := client.sendHTTP(http.MethodGet, "/metrics", nil)
 	for _, line := range []string{
 		`grantd_checks_total{reason="ALLOWED"} 2`, `grantd_errors_total{reason="NO_QUORUM"} 1`, `grantd_writes_total{operation="grant"} 1`,

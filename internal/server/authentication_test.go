@@ -36,8 +36,8 @@ func issueCertificate(issuer pki.KeyPair, template x509.Certificate, firstYear, 
 	if issuer.Key == nil {
 		issuer = pki.KeyPair{Certificate: &template, Key: key}
 	}
-	encoded := require(x509.CreateCertificate(rand.Reader, &template, issuer.Certificate, publicKey, issuer.Key))
-	return pki.KeyPair{Certificate: require(x509.ParseCertificate(encoded)), Key: key}
+	encoded := requireValue(x509.CreateCertificate(rand.Reader, &template, issuer.Certificate, publicKey, issuer.Key))
+	return pki.KeyPair{Certificate: requireValue(x509.ParseCertificate(encoded)), Key: key}
 }
 
 func newTemplate(commonName string, isCA bool) x509.Certificate {
@@ -45,7 +45,7 @@ func newTemplate(commonName string, isCA bool) x509.Certificate {
 }
 
 func listServices(t *testing.T, client *testClient) (string, error) {
-	stream := require(reflectionpb.NewServerReflectionClient(client.connection).ServerReflectionInfo(t.Context()))
+	stream := requireValue(reflectionpb.NewServerReflectionClient(client.connection).ServerReflectionInfo(t.Context()))
 	_ = stream.Send(&reflectionpb.ServerReflectionRequest{MessageRequest: &reflectionpb.ServerReflectionRequest_ListServices{}})
 	response, err := stream.Recv()
 	_ = stream.CloseSend()
@@ -56,8 +56,8 @@ func TestUntrustedCallersGetUnauthenticated(t *testing.T) {
 	f := startFixture(t)
 	for name, client := range map[string]*testClient{
 		"no certificate":     f.newClientWithChain(),
-		"other authority":    f.newClientWithChain(require(require(pki.NewAuthority("test")).IssueClient("admin", time.Hour))),
-		"server certificate": f.newClientWithChain(require(f.authority.IssueServer())),
+		"other authority":    f.newClientWithChain(requireValue(requireValue(pki.NewAuthority("test")).IssueClient("admin", time.Hour))),
+		"server certificate": f.newClientWithChain(requireValue(f.authority.IssueServer())),
 		"no subject":         f.newClientWithChain(issueCertificate(f.authority.KeyPair, newTemplate("", false), 2000, 2200)),
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -80,7 +80,7 @@ func TestUntrustedCallersGetUnauthenticated(t *testing.T) {
 
 func TestChainValidityIsReportedAndNotJudgedByWallClock(t *testing.T) {
 	spiffeTemplate := newTemplate("ignored", false)
-	spiffeTemplate.URIs = []*url.URL{require(url.Parse("spiffe://polaris.example/billing"))}
+	spiffeTemplate.URIs = []*url.URL{requireValue(url.Parse("spiffe://polaris.example/billing"))}
 	for _, test := range []struct {
 		name, subject                           string
 		template                                x509.Certificate
@@ -100,7 +100,7 @@ func TestChainValidityIsReportedAndNotJudgedByWallClock(t *testing.T) {
 				if err := pki.WriteCertificate(s.trust.caFile, root.Certificate); err != nil {
 					t.Fatal(err)
 				}
-				require(s.trust.reloadFiles())
+				requireValue(s.trust.reloadFiles())
 			})
 			client := f.newClientWithChain(leaf, intermediate)
 			expected := &wire.Caller{Subject: test.subject, CertificateSerial: "abc", NotBeforeUnixNanos: test.notBefore, NotAfterUnixNanos: test.notAfter}
@@ -108,9 +108,9 @@ func TestChainValidityIsReportedAndNotJudgedByWallClock(t *testing.T) {
 			if actual := f.backend.lastCaller.Swap(nil); !proto.Equal(actual, expected) {
 				t.Errorf("JSON caller = %v, expected %v", actual, expected)
 			}
-			require(client.Check(t.Context(), newCheckRequest("allowed/x")))
+			requireValue(client.Check(t.Context(), newCheckRequest("allowed/x")))
 			first := f.backend.lastCaller.Load()
-			require(client.Check(t.Context(), newCheckRequest("allowed/x")))
+			requireValue(client.Check(t.Context(), newCheckRequest("allowed/x")))
 			if !proto.Equal(first, expected) || f.backend.lastCaller.Load() != first {
 				t.Errorf("gRPC caller = %v, expected %v computed once", first, expected)
 			}
@@ -157,10 +157,10 @@ func TestRotationAppliesToOpenConnections(t *testing.T) {
 	stream.requireResults("1 ALLOWED")
 
 	oldCertificate := f.server.trust.certificate.Load()
-	f.authority = require(pki.NewAuthority("next"))
+	f.authority = requireValue(pki.NewAuthority("next"))
 	f.writeTLSFiles(f.authority)
 	testutil.WaitUntil(t, testTimeout, "the files are reloaded", func() bool { return f.server.trust.certificate.Load() != oldCertificate })
-	require(f.newClient("service:new").Check(t.Context(), newCheckRequest("allowed/x")))
+	requireValue(f.newClient("service:new").Check(t.Context(), newCheckRequest("allowed/x")))
 	stream.sendChecks(2, "allowed/x")
 	_, err := stream.Recv()
 	requireReason(t, err, apierror.Unauthenticated)
@@ -169,9 +169,9 @@ func TestRotationAppliesToOpenConnections(t *testing.T) {
 func TestInvalidTLSFileKeepsLoadedVersion(t *testing.T) {
 	options := startFixture(t).options
 	for _, path := range []string{options.KeyFile, options.CAFile} {
-		store := require(newTrustStore(options.CAFile, options.CertFile, options.KeyFile))
-		certificate, authorities := require(store.newTLSConfig().GetCertificate(&tls.ClientHelloInfo{})), store.authorities.Load()
-		original := require(os.ReadFile(path))
+		store := requireValue(newTrustStore(options.CAFile, options.CertFile, options.KeyFile))
+		certificate, authorities := requireValue(store.newTLSConfig().GetCertificate(&tls.ClientHelloInfo{})), store.authorities.Load()
+		original := requireValue(os.ReadFile(path))
 		if err := os.WriteFile(path, original[:len(original)/2], 0o600); err != nil {
 			t.Fatal(err)
 		}

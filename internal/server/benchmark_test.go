@@ -29,7 +29,7 @@ func newMessageHandler(t testing.TB, checkCount int) func() {
 	for index := range checkCount {
 		request.Checks = append(request.Checks, newCheckRequest(fmt.Sprintf("allowed/projects/%d/databases/main", index)))
 	}
-	data, ctx := require(request.MarshalVT()), t.Context()
+	data, ctx := requireValue(request.MarshalVT()), t.Context()
 	return func() {
 		if err := stream.handleMessage(ctx, data); err != nil {
 			t.Fatal(err)

@@ -26,7 +26,7 @@ type testStream struct {
 }
 
 func openStream(t *testing.T, client *testClient) testStream {
-	return testStream{require(client.CheckStream(t.Context())), t}
+	return testStream{requireValue(client.CheckStream(t.Context())), t}
 }
 
 func (s testStream) sendChecks(firstID uint64, resources ...string) {
@@ -43,7 +43,7 @@ func (s testStream) sendChecks(firstID uint64, resources ...string) {
 // requireResults receives one response, whose results must be expected in the form "ID REASON".
 func (s testStream) requireResults(expected ...string) *pb.CheckStreamResponse {
 	s.t.Helper()
-	response := require(s.Recv())
+	response := requireValue(s.Recv())
 	var actual []string
 	for _, result := range response.GetResults() {
 		actual = append(actual, fmt.Sprint(result.GetId(), " ", cmp.Or(result.GetError().GetReason(), result.GetReason().String())))
@@ -162,5 +162,5 @@ func TestUnaryFloodStopsAtBusyProcessorsAndResumes(t *testing.T) {
 	}
 	gate.Leave()
 	requireReason(t, blockedError, "DEADLINE_EXCEEDED")
-	require(client.Check(t.Context(), newCheckRequest("allowed/x")))
+	requireValue(client.Check(t.Context(), newCheckRequest("allowed/x")))
 }

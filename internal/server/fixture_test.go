@@ -136,7 +136,7 @@ type fixture struct {
 	stopServer func()
 }
 
-func require[Value any](value Value, err error) Value {
+func requireValue[Value any](value Value, err error) Value {
 	if err != nil {
 		panic(err)
 	}
@@ -146,17 +146,17 @@ func require[Value any](value Value, err error) Value {
 // startFixture calls each of configure before the server accepts connections.
 func startFixture(t testing.TB, configure ...func(*Server)) *fixture {
 	directory := t.TempDir()
-	f := &fixture{t: t, backend: &fakeBackend{resumeWaiters: make(chan struct{})}, authority: require(pki.NewAuthority("test"))}
+	f := &fixture{t: t, backend: &fakeBackend{resumeWaiters: make(chan struct{})}, authority: requireValue(pki.NewAuthority("test"))}
 	f.options = Options{
 		Backend: f.backend, Logger: slog.New(slog.DiscardHandler), CAFile: filepath.Join(directory, "ca.pem"),
 		CertFile: filepath.Join(directory, "server.pem"), KeyFile: filepath.Join(directory, "server.key"),
 	}
 	f.writeTLSFiles(f.authority)
-	f.server = require(New(f.options))
+	f.server = requireValue(New(f.options))
 	for _, change := range configure {
 		change(f.server)
 	}
-	grpcListener, httpListener := require(net.Listen("tcp", "127.0.0.1:0")), require(net.Listen("tcp", "127.0.0.1:0"))
+	grpcListener, httpListener := requireValue(net.Listen("tcp", "127.0.0.1:0")), requireValue(net.Listen("tcp", "127.0.0.1:0"))
 	f.grpcAddress, f.httpURL = grpcListener.Addr().String(), "https://"+httpListener.Addr().String()
 	ctx, cancel := context.WithCancel(context.Background())
 	serveErrors := make(chan error)
@@ -178,7 +178,7 @@ func (f *fixture) writeTLSFiles(authority *pki.Authority) {
 	if err := pki.WriteCertificate(f.options.CAFile, authority.Certificate); err != nil {
 		f.t.Fatal(err)
 	}
-	if err := require(authority.IssueServer()).Write(f.options.CertFile, f.options.KeyFile); err != nil {
+	if err := requireValue(authority.IssueServer()).Write(f.options.CertFile, f.options.KeyFile); err != nil {
 		f.t.Fatal(err)
 	}
 }
@@ -193,7 +193,7 @@ type testClient struct {
 }
 
 func (f *fixture) newClient(subject string) *testClient {
-	return f.newClientWithChain(require(f.authority.IssueClient(subject, time.Hour)))
+	return f.newClientWithChain(requireValue(f.authority.IssueClient(subject, time.Hour)))
 }
 
 // newClientWithChain presents chain, leaf first. Without one, the client is anonymous.
@@ -207,7 +207,7 @@ func (f *fixture) newClientWithChain(chain ...pki.KeyPair) *testClient {
 		}
 		config.Certificates = []tls.Certificate{certificate}
 	}
-	connection := require(grpc.NewClient(f.grpcAddress, grpc.WithNoProxy(), grpc.WithTransportCredentials(credentials.NewTLS(config))))
+	connection := requireValue(grpc.NewClient(f.grpcAddress, grpc.WithNoProxy(), grpc.WithTransportCredentials(credentials.NewTLS(config))))
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: config, MaxIdleConnsPerHost: 256}}
 	f.t.Cleanup(func() {
 		_ = connection.Close()
@@ -219,7 +219,7 @@ func (f *fixture) newClientWithChain(chain ...pki.KeyPair) *testClient {
 // sendHTTP returns the status code and the body. headers alternate names and values.
 func (c *testClient) sendHTTP(method, path string, body io.Reader, headers ...string) (int, string) {
 	c.t.Helper()
-	request := require(http.NewRequest(method, c.httpURL+path, body))
+	request := requireValue(http.NewRequest(method, c.httpURL+path, body))
 	for index := 0; index < len(headers); index += 2 {
 		request.Header.Set(headers[index], headers[index+1])
 	}
@@ -228,7 +228,7 @@ func (c *testClient) sendHTTP(method, path string, body io.Reader, headers ...st
 		c.t.Fatal(err)
 	}
 	defer response.Body.Close()
-	return response.StatusCode, string(require(io.ReadAll(response.Body)))
+	return response.StatusCode, string(requireValue(io.ReadAll(response.Body)))
 }
 
 func (c *testClient) postJSON(path, body string, headers ...string) (int, string) {

@@ -17,7 +17,7 @@ import (
 func TestRefusalReachesAClientThatSendsItsWholeBodyFirst(t *testing.T) {
 	f := startFixture(t)
 	config := f.newClient("alice").httpClient.Transport.(*http.Transport).TLSClientConfig
-	connection := require(tls.Dial("tcp", strings.TrimPrefix(f.httpURL, "https://"), config))
+	connection := requireValue(tls.Dial("tcp", strings.TrimPrefix(f.httpURL, "https://"), config))
 	defer connection.Close()
 	_ = connection.SetDeadline(time.Now().Add(time.Minute))
 	responses := bufio.NewReader(connection)
@@ -34,7 +34,7 @@ func TestRefusalReachesAClientThatSendsItsWholeBodyFirst(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer response.Body.Close()
-		if failure := parseErrorBody(t, string(require(io.ReadAll(response.Body)))); failure.Reason != apierror.LimitExceeded {
+		if failure := parseErrorBody(t, string(requireValue(io.ReadAll(response.Body)))); failure.Reason != apierror.LimitExceeded {
 			t.Fatalf("got %v, expected %s", failure, apierror.LimitExceeded)
 		}
 	}

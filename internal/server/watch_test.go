@@ -38,9 +38,9 @@ type machineBackend struct {
 }
 
 func startWatchFixture(t *testing.T) (*fixture, *machineBackend) {
-	store := require(memorykv.NewVolume().Open("state", kv.ProfileState))
-	backend := &machineBackend{t: t, machine: require(state.Open(store, state.Options{})), now: clock.FromTime(time.Now())}
-	require(backend.machine.Apply([]state.Entry{{Index: 1, Data: &wire.LogEntry{ColdStart: &wire.ColdStart{Admins: []string{"admin"}}}}}))
+	store := requireValue(memorykv.NewVolume().Open("state", kv.ProfileState))
+	backend := &machineBackend{t: t, machine: requireValue(state.Open(store, state.Options{})), now: clock.FromTime(time.Now())}
+	requireValue(backend.machine.Apply([]state.Entry{{Index: 1, Data: &wire.LogEntry{ColdStart: &wire.ColdStart{Admins: []string{"admin"}}}}}))
 	backend.applyWrites()
 	return startFixture(t, func(s *Server) { s.backend = backend }), backend
 }
@@ -51,7 +51,7 @@ func (b *machineBackend) Read(_ context.Context, caller *wire.Caller, query func
 	if caller != feedCaller {
 		b.watcherReadCount.Add(1)
 	}
-	reader := require(b.machine.NewReader())
+	reader := requireValue(b.machine.NewReader())
 	defer reader.Close()
 	summary := reader.GetSummary()
 	if failure := b.readFailure.Load(); failure != nil {
@@ -67,14 +67,14 @@ func (b *machineBackend) applyWrites(writes ...*pb.Write) {
 		Clock:     &wire.ClockRecord{EarliestUnixNanos: int64(b.now), LatestUnixNanos: int64(b.now), Evidence: []*wire.Evidence{{Observation: &wire.Observation{}}}},
 		Proposals: []*wire.Proposal{{Caller: &wire.Caller{Subject: "admin", NotAfterUnixNanos: math.MaxInt64}, Writes: writes}},
 	}
-	for _, result := range require(b.machine.Apply([]state.Entry{{Index: b.GetSummary().Index + 1, Data: entry}})).Results[0].Writes {
+	for _, result := range requireValue(b.machine.Apply([]state.Entry{{Index: b.GetSummary().Index + 1, Data: entry}})).Results[0].Writes {
 		if result.Error != nil {
 			b.t.Fatal(result.Error)
 		}
 	}
 }
 
-func newOperationID() string { return require(uuid.NewV7()).String() }
+func newOperationID() string { return requireValue(uuid.NewV7()).String() }
 
 func newSubjectRevocation(subject string) *pb.Write {
 	return &pb.Write{Operation: &pb.Write_RevokeSubject{RevokeSubject: &pb.RevokeSubjectRequest{OperationId: newOperationID(), Subject: subject}}}
@@ -82,14 +82,14 @@ func newSubjectRevocation(subject string) *pb.Write {
 
 // startWatch returns after the first response.
 func startWatch(t *testing.T, c *testClient) pb.AuditService_WatchClient {
-	stream := require(pb.NewAuditServiceClient(c.connection).Watch(t.Context(), &pb.WatchRequest{}))
-	require(stream.Recv())
+	stream := requireValue(pb.NewAuditServiceClient(c.connection).Watch(t.Context(), &pb.WatchRequest{}))
+	requireValue(stream.Recv())
 	return stream
 }
 
 func receiveSubjects(stream pb.AuditService_WatchClient, count int) (subjects []string) {
 	for len(subjects) < count {
-		for _, event := range require(stream.Recv()).GetEvents() {
+		for _, event := range requireValue(stream.Recv()).GetEvents() {
 			subjects = append(subjects, event.GetChange().GetSubject())
 		}
 	}
@@ -168,9 +168,9 @@ func TestWatchEndsWithoutFurtherEvents(t *testing.T) {
 			f, backend := startWatchFixture(t)
 			backend.applyWrites(&pb.Write{Operation: &pb.Write_AddRole{AddRole: newRole()}})
 			// The credential expires before the cursor does, so only one reason applies.
-			gateway := f.newClientWithChain(require(f.authority.IssueClient("gateway", 30*time.Minute)))
+			gateway := f.newClientWithChain(requireValue(f.authority.IssueClient("gateway", 30*time.Minute)))
 			stream := startWatch(t, gateway)
-			test.end(backend, require(pb.NewElevationServiceClient(gateway.connection).WhoAmI(t.Context(), &pb.WhoAmIRequest{})))
+			test.end(backend, requireValue(pb.NewElevationServiceClient(gateway.connection).WhoAmI(t.Context(), &pb.WhoAmIRequest{})))
 			response, err := stream.Recv()
 			for err == nil && len(response.GetEvents()) == 0 {
 				response, err = stream.Recv()
@@ -182,19 +182,19 @@ func TestWatchEndsWithoutFurtherEvents(t *testing.T) {
 
 func TestDecisionLogReceivesChecks(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "decisions.jsonl")
-	decisions := require(audit.OpenDecisionLog(path, slog.New(slog.DiscardHandler)))
+	decisions := requireValue(audit.OpenDecisionLog(path, slog.New(slog.DiscardHandler)))
 	connection := startFixture(t, func(s *Server) { s.decisions = decisions }).newClient("gateway")
-	require(connection.Check(t.Context(), newCheckRequest("allowed/a")))
-	stream := require(connection.CheckStream(t.Context()))
+	requireValue(connection.Check(t.Context(), newCheckRequest("allowed/a")))
+	stream := requireValue(connection.CheckStream(t.Context()))
 	if err := stream.Send(&pb.CheckStreamRequest{FirstId: 1, Checks: []*pb.CheckRequest{newCheckRequest("failing/b")}}); err != nil {
 		t.Fatal(err)
 	}
-	require(stream.Recv())
+	requireValue(stream.Recv())
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	decisions.Run(ctx)
 	for _, expected := range []string{`"caller":"gateway","subject":"user:a","action":"read","resource":"allowed/a","reason":"ALLOWED"`, `"failing/b","reason":"NO_QUORUM"`} {
-		if content := string(require(os.ReadFile(path))); !strings.Contains(content, expected) {
+		if content := string(requireValue(os.ReadFile(path))); !strings.Contains(content, expected) {
 			t.Errorf("the log is %s, expected it to contain %s", content, expected)
 		}
 	}

@@ -18,14 +18,14 @@ func TestTwoLyingWitnessesStopNothing(t *testing.T) {
 			for _, offsets := range [][2]time.Duration{{time.Hour, time.Hour}, {-time.Hour, -time.Hour}, {time.Hour, -time.Hour}} {
 				t.Run(fmt.Sprint(nodeNames[first], nodeNames[second], offsets), func(t *testing.T) {
 					s := newScenario(t, Options{Seed: 1})
-					liars := []*machine{s.machines[first], s.machines[second]}
-					honest := s.getOthers(liars...)
+					falsetickers := []*machine{s.machines[first], s.machines[second]}
+					honest := s.getOthers(falsetickers...)
 					s.requireGrant(honest[0], 2*time.Second)
-					for index, m := range liars {
+					for index, m := range falsetickers {
 						m.setWitnessFault(witness.Fault{Offset: offsets[index]})
 					}
 					s.streamChecks(honest, 1500*time.Millisecond, s.expectAllowed)
-					s.streamChecks(liars, 2500*time.Millisecond, ignoreCheck)
+					s.streamChecks(falsetickers, 2500*time.Millisecond, ignoreCheck)
 					s.runFor(2500 * time.Millisecond)
 					s.expectReasonAt(honest, pb.Reason_EXPIRED)
 					s.verifyService(honest)
@@ -40,12 +40,12 @@ func TestTwoLyingWitnessesStopNothing(t *testing.T) {
 // A lie below the width of the quorum interval can go undetected, so the leader keeps sequencing.
 func TestSmallLieOfTheLeadersWitnessCannotMoveTheFloor(t *testing.T) {
 	s := newScenario(t, Options{Seed: 1})
-	liar := s.getLeader()
+	falseticker := s.getLeader()
 	for offset := 5 * time.Millisecond; offset <= 20*time.Millisecond; offset += 5 * time.Millisecond {
-		liar.setWitnessFault(witness.Fault{Offset: offset})
+		falseticker.setWitnessFault(witness.Fault{Offset: offset})
 		s.runFor(300 * time.Millisecond)
 	}
-	s.verifyService(s.getOthers(liar))
+	s.verifyService(s.getOthers(falseticker))
 }
 
 func TestIsolatedReplicaWithOneBadTimebaseNeverAllowsARevokedGrant(t *testing.T) {

@@ -40,16 +40,16 @@ func Run(seed uint64, trace io.Writer) (Counts, error) {
 		c.waitUntilReady(c.machines)
 	}
 	load := startWorkload(c)
-	var victims []int
+	var faultyIndexes []int
 	if isConfined {
-		victims = c.runConfinedPhase()
+		faultyIndexes = c.runConfinedPhase()
 	} else if c.runFaultPhase(); c.waitUntilReady(c.machines) {
 		// The evidence of the last repaired witness must be dead, and the last swap released.
 		c.runFor(evidenceLifetime)
-		victims = c.drawVictims()
+		faultyIndexes = c.drawFaultyVoters()
 	}
-	if victims != nil {
-		healthy := c.breakVoters(victims)
+	if faultyIndexes != nil {
+		healthy := c.breakVoters(faultyIndexes)
 		c.verifyService(healthy)
 		load.finish(healthy[0])
 	}
@@ -88,17 +88,17 @@ func (c *cluster) runFaultPhase() {
 // runConfinedPhase injects faults into two voters only, and leaves the last
 // ones unrepaired, also in the middle of a rejoin. It returns the two indexes.
 func (c *cluster) runConfinedPhase() []int {
-	victims := c.drawVictims()
-	c.injectFaults(nodeFaults, func() *machine { return c.machines[drawElement(c, victims)] })
+	faultyIndexes := c.drawFaultyVoters()
+	c.injectFaults(nodeFaults, func() *machine { return c.machines[drawElement(c, faultyIndexes)] })
 	c.repairsCancelled = true
 	if c.activeFaultCount > 0 {
 		c.record("path: service required without any repair")
 	}
-	return victims
+	return faultyIndexes
 }
 
-// drawVictims returns the indexes of two voters. It prefers the leader.
-func (c *cluster) drawVictims() []int {
+// drawFaultyVoters returns the indexes of two voters. It prefers the leader.
+func (c *cluster) drawFaultyVoters() []int {
 	indexes := c.random.Perm(voterCount)
 	if leader := slices.IndexFunc(c.machines, (*machine).isLeader); leader >= 0 && c.drawChance(0.5) {
 		position := slices.Index(indexes, leader)
@@ -157,11 +157,11 @@ func (c *cluster) waitUntilReady(machines []*machine) bool {
 	return false
 }
 
-// breakVoters gives each of victims one more fault, which is never repaired. It
+// breakVoters gives each of faultyIndexes one more fault, which is never repaired. It
 // returns the other machines once they have had the time to fail over.
-func (c *cluster) breakVoters(victims []int) (healthy []*machine) {
+func (c *cluster) breakVoters(faultyIndexes []int) (healthy []*machine) {
 	for index, m := range c.machines {
-		if !slices.Contains(victims, index) {
+		if !slices.Contains(faultyIndexes, index) {
 			healthy, m.mustAnswer = append(healthy, m), true
 		}
 	}
@@ -170,7 +170,7 @@ func (c *cluster) breakVoters(victims []int) (healthy []*machine) {
 		timeout = placementTimeout
 		return breakLink(m, c.machines[:voterCount])
 	}})
-	for _, index := range victims {
+	for _, index := range faultyIndexes {
 		if kind := drawElement(c, kinds); kind.inject(c.machines[index]) != nil {
 			c.record("permanent fault: "+kind.name, c.machines[index].name)
 		}

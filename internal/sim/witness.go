@@ -26,8 +26,8 @@ type witnessState struct {
 	uptime clock.LinearClock
 }
 
-// sign stands in for Ed25519, which would dominate the cost of a run.
-func sign(key, message []byte) []byte {
+// signMessage stands in for Ed25519, which would dominate the cost of a run.
+func signMessage(key, message []byte) []byte {
 	digest := xxhash.New()
 	_, _ = digest.Write(key)
 	_, _ = digest.Write(message)
@@ -35,7 +35,7 @@ func sign(key, message []byte) []byte {
 }
 
 func verifySignature(key, message, signature []byte) bool {
-	return bytes.Equal(sign(key, message), signature)
+	return bytes.Equal(signMessage(key, message), signature)
 }
 
 func (m *machine) getUptime() time.Duration { return m.witness.uptime.GetValue(m.cluster.now) }
@@ -58,7 +58,7 @@ func (m *machine) restartWitness() {
 	w.bootID, w.mark = m.cluster.random.Uint64(), nil
 	w.device = witness.NewDevice(witness.DeviceConfig{
 		ClusterID: clusterID, Node: m.name, BootID: w.bootID,
-		Sign: func(message []byte) []byte { return sign(m.node.WitnessKeys[0], message) },
+		Sign: func(message []byte) []byte { return signMessage(m.node.WitnessKeys[0], message) },
 	}, m.getUptime())
 	m.setWitnessFault(w.fault)
 	if p := m.process; p != nil {

@@ -103,19 +103,19 @@ func TestTwoLyingWitnessesStopNoOtherNode(t *testing.T) {
 	for _, offsets := range [][2]string{{"1h", "1h"}, {"-1h", "-1h"}, {"1h", "-1h"}} {
 		t.Run(strings.Join(offsets[:], " and "), func(t *testing.T) {
 			runOnLeaderAndFollower(t, scenarioOptions{}, func(s *scenario, node string) {
-				liars := []string{node, listOtherVoters(node, s.getLeader())[0]}
-				honest := listOtherVoters(liars...)
-				for index, liar := range liars {
-					s.inject("witness --offset=%s %s", offsets[index], liar)
+				falsetickers := []string{node, listOtherVoters(node, s.getLeader())[0]}
+				honest := listOtherVoters(falsetickers...)
+				for index, falseticker := range falsetickers {
+					s.inject("witness --offset=%s %s", offsets[index], falseticker)
 				}
-				// After the reboot, the liars have no earlier interval that contradicts them.
+				// After the reboot, the falsetickers have no earlier interval that contradicts them.
 				for _, verb := range []string{"start", "reboot"} {
-					s.injectEach(verb, liars...)
+					s.injectEach(verb, falsetickers...)
 					s.requireService(honest...)
 					s.requireExpiry(honest...)
-					s.requireUndecidedChecks(s.live, liars...)
+					s.requireUndecidedChecks(s.live, falsetickers...)
 				}
-				s.injectEach("witness", liars...)
+				s.injectEach("witness", falsetickers...)
 			})
 		})
 	}

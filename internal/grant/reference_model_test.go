@@ -14,26 +14,26 @@ const startTime = clock.Time(1_800_000_000 * int64(time.Second))
 
 func newTestID(index uint64, position int) ID { return NewID(index, position, [16]byte{byte(index)}) }
 
-type twinGrant struct {
+type modelGrant struct {
 	Record
-	parent *twinGrant
+	parent *modelGrant
 	// cascadedIndex is the lowest index that revoked the grant, its subject or an ancestor.
 	cascadedIndex uint64
 }
 
-type twinSuspension struct {
+type modelSuspension struct {
 	through ID
 	index   uint64
 }
 
-// twin is the specification of Index: a list that forgets nothing, cascades
+// model is the specification of Index: a list that forgets nothing, cascades
 // revocations when they are written, and is scanned in full by every check.
-type twin struct {
-	grants      []*twinGrant
-	suspensions []twinSuspension
+type model struct {
+	grants      []*modelGrant
+	suspensions []modelSuspension
 }
 
-func (m *twin) revokeWhere(index uint64, isTarget func(*twinGrant) bool) {
+func (m *model) revokeWhere(index uint64, isTarget func(*modelGrant) bool) {
 	for _, grant := range m.grants {
 		if grant.cascadedIndex == 0 && (isTarget(grant) || grant.parent != nil && grant.parent.cascadedIndex != 0) {
 			grant.cascadedIndex = index
@@ -41,7 +41,7 @@ func (m *twin) revokeWhere(index uint64, isTarget func(*twinGrant) bool) {
 	}
 }
 
-func (m *twin) decideQuery(query Query, at Horizon, interval clock.Interval) Decision {
+func (m *model) decideQuery(query Query, at Horizon, interval clock.Interval) Decision {
 	var suspendedThrough ID
 	for _, setting := range m.suspensions {
 		if setting.index <= at.Index {
@@ -68,9 +68,9 @@ func (m *twin) decideQuery(query Query, at Horizon, interval clock.Interval) Dec
 	return best
 }
 
-// history generates random log entries and applies them to a twin.
+// history generates random log entries and applies them to a model.
 type history struct {
-	twin
+	model
 	random *rand.Rand
 	// floors[i] is the time floor at log index i.
 	floors       []clock.Time
@@ -123,7 +123,7 @@ func (h *history) drawView(index uint64) (Horizon, clock.Interval) {
 }
 
 // drawRecentGrant returns one of the latest grants, or nil if that one no longer exists.
-func (h *history) drawRecentGrant(floor clock.Time) *twinGrant {
+func (h *history) drawRecentGrant(floor clock.Time) *modelGrant {
 	if len(h.grants) == 0 {
 		return nil
 	}
@@ -136,7 +136,7 @@ func (h *history) drawRecentGrant(floor clock.Time) *twinGrant {
 
 func (h *history) addGrant(id ID, floor clock.Time) Record {
 	query := h.drawQuery()
-	grant := &twinGrant{Record: Record{ID: id, Subject: query.Subject, NotBefore: floor}}
+	grant := &modelGrant{Record: Record{ID: id, Subject: query.Subject, NotBefore: floor}}
 	grant.Resource = pickOne(h.random, query.Resource, query.Resource, query.Resource, query.Resource+"/**", query.Resource+"/**", "**")
 	grant.Actions = []string{query.Action, h.drawQuery().Action, pickOne(h.random, "*", "n0", "n1")}[:1+h.random.IntN(3)]
 	if h.random.IntN(100) < h.futurePercent {
@@ -162,18 +162,18 @@ func (h *history) appendEntry() (writes []func(*Index)) {
 		switch choice := h.random.IntN(1000); {
 		case choice < 3:
 			through := pickOne(h.random, id, ID{})
-			h.suspensions = append(h.suspensions, twinSuspension{through, index})
+			h.suspensions = append(h.suspensions, modelSuspension{through, index})
 			writes = append(writes, func(x *Index) { x.SetSuspension(through, index) })
 		case choice < 2*h.revokePercent:
 			subject := h.drawQuery().Subject
-			h.revokeWhere(index, func(grant *twinGrant) bool { return grant.Subject == subject })
+			h.revokeWhere(index, func(grant *modelGrant) bool { return grant.Subject == subject })
 			mark := func(x *Index) { x.RevokeSubject(subject, index, id) }
 			h.subjectMarks, writes = append(h.subjectMarks, mark), append(writes, mark)
 		case choice < 10*h.revokePercent && target != nil:
 			if target.RevokedIndex == 0 {
 				target.RevokedIndex = index
 			}
-			h.revokeWhere(index, func(grant *twinGrant) bool { return grant == target })
+			h.revokeWhere(index, func(grant *modelGrant) bool { return grant == target })
 			writes = append(writes, func(x *Index) { x.Revoke(target.ID, index) })
 		default:
 			record := h.addGrant(id, floor)
