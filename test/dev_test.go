@@ -10,6 +10,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -266,4 +267,20 @@ func TestDemoSucceedsAndCleansUp(t *testing.T) {
 	if ids := harness.ListClusterProcesses(t, temporaryDirectory); err != nil || len(entries) > 0 || len(ids) > 0 {
 		t.Errorf("the demo left the files %v (%v) and the processes %v", entries, err, ids)
 	}
+}
+
+func TestConcurrentDevUpsShareOneSupervisor(t *testing.T) {
+	directory := newDevDirectory(t)
+	var launchers sync.WaitGroup
+	for range 4 {
+		launchers.Go(func() {
+			options := devcluster.Options{Directory: string(directory), Detach: true, RoundTrips: harness.ShortRoundTrips}
+			if _, err := devcluster.Up(t.Context(), options); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	launchers.Wait()
+	directory.requireCommand(t, "down")
+	directory.waitUntilProcessCount(t, 0)
 }

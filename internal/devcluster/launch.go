@@ -35,11 +35,7 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 	if err := saveOptions(ctx, directory, options); err != nil {
 		return nil, err
 	}
-	_, err = callSupervisor(ctx, directory, request{Verb: verbUp})
-	isLaunched := errors.Is(err, ErrNotRunning)
-	if isLaunched {
-		err = launchSupervisor(ctx, directory, options)
-	}
+	isLaunched, err := startNodes(ctx, directory, options)
 	if err != nil {
 		return nil, err
 	}
@@ -91,6 +87,20 @@ func saveOptions(ctx context.Context, directory string, options Options) error {
 		}
 	}
 	return config.WriteJSON(filepath.Join(directory, settingsFileName), options)
+}
+
+// startNodes launches a supervisor unless one is running. Concurrent calls take turns,
+// because a second supervisor would wait for the first one's lock and outlive Down.
+func startNodes(ctx context.Context, directory string, options Options) (isLaunched bool, err error) {
+	descriptor, err := lockFile(ctx, filepath.Join(directory, launchLockPath))
+	if err != nil {
+		return false, err
+	}
+	defer func() { err = errors.Join(err, unlockFile(descriptor)) }()
+	if _, err := callSupervisor(ctx, directory, request{Verb: verbUp}); !errors.Is(err, ErrNotRunning) {
+		return false, err
+	}
+	return true, launchSupervisor(ctx, directory, options)
 }
 
 // launchSupervisor starts `grantd dev supervise` and returns once it has started the nodes.
@@ -148,20 +158,23 @@ func Down(ctx context.Context, directory string) error {
 
 // waitForSupervisorExit waits for the lock that the supervisor holds until its process ends.
 func waitForSupervisorExit(ctx context.Context, directory string) error {
-	descriptor, err := lockDirectory(ctx, directory)
+	descriptor, err := lockFile(ctx, filepath.Join(directory, lockPath))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	if err != nil {
 		return err
 	}
+	return unlockFile(descriptor)
+}
+
+func unlockFile(descriptor int) error {
 	return errors.Join(syscall.Flock(descriptor, syscall.LOCK_UN), syscall.Close(descriptor))
 }
 
-// lockDirectory waits for the supervisor's lock. It returns a bare descriptor,
+// lockFile waits for an exclusive lock on path. It returns a bare descriptor,
 // because the garbage collector would close an unreferenced os.File.
-func lockDirectory(ctx context.Context, directory string) (descriptor int, err error) {
-	path := filepath.Join(directory, lockPath)
+func lockFile(ctx context.Context, path string) (descriptor int, err error) {
 	if descriptor, err = syscall.Open(path, syscall.O_RDWR|syscall.O_CREAT|syscall.O_CLOEXEC, 0o600); err != nil {
 		return 0, fmt.Errorf("open %s: %w", path, err)
 	}
@@ -170,7 +183,7 @@ func lockDirectory(ctx context.Context, directory string) (descriptor int, err e
 		return !errors.Is(err, syscall.EWOULDBLOCK), err
 	})
 	if err != nil {
-		return 0, errors.Join(fmt.Errorf("lock %s, which a running supervisor holds: %w", path, err), syscall.Close(descriptor))
+		return 0, errors.Join(fmt.Errorf("lock %s, which another process holds: %w", path, err), syscall.Close(descriptor))
 	}
 	return descriptor, nil
 }

@@ -20,6 +20,7 @@ const (
 
 	controlSocketName = "control.sock"
 	lockPath          = runDirectory + "/supervisor.lock"
+	launchLockPath    = runDirectory + "/launch.lock"
 	portsPath         = runDirectory + "/ports.json"
 	executablePath    = runDirectory + "/grantd"
 	supervisorLogPath = logDirectory + "/supervisor.log"

@@ -50,7 +50,7 @@ func Supervise(ctx context.Context, directory string) error {
 	lockCtx, cancelLock := context.WithTimeout(ctx, lockTimeout)
 	defer cancelLock()
 	// The lock is never released: the end of the process does that, which Down waits for.
-	if _, err := lockDirectory(lockCtx, "."); err != nil {
+	if _, err := lockFile(lockCtx, lockPath); err != nil {
 		return err
 	}
 	options, err := LoadOptions(".")
