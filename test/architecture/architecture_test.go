@@ -1,0 +1,165 @@
+// Package architecture checks the source tree against the rules in docs/architecture.md.
+package architecture
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"maps"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"polaris.example/grantd/internal/testutil"
+)
+
+const (
+	repositoryRoot = "../.."
+	modulePrefix   = "polaris.example/grantd/"
+)
+
+var cores = []string{"internal/clock", "internal/grant", "internal/lease", "internal/membership", "internal/recovery"}
+
+// layers lists directories from the top down. A package is in the layer of its nearest
+// listed directory, and imports only from that layer and those below it.
+var layers = [][]string{
+	// Nothing else imports this layer, so it is not in the binary.
+	{"test", "internal/sim", "internal/testutil", "internal/kv/memorykv"},
+	{"cmd", "internal/cli"},
+	{"internal/bench", "internal/history", "internal/demo", "internal/devcluster", "internal/delayproxy",
+		"internal/deployment", "internal/doctor", "internal/importer", "internal/login"},
+	{"internal/daemon"},
+	{"client", "internal/adapter", "internal/backup", "internal/console"},
+	{"internal/server", "internal/oidc", "internal/config", "internal/pki"},
+	{"internal/replica"},
+	{"internal/peer", "internal/witness", "internal/hostclock", "internal/kv/pebblekv"},
+	{"internal/storage", "internal/state", "internal/audit"},
+	cores,
+	{"api", "internal/wire", "internal/apierror", "internal/kv", "internal/frame", "internal/duration", "internal/version", "internal/wait"},
+}
+
+// pureNamesByImport lists the packages, with those below them, that reach I/O, a clock or
+// global randomness, and the only names in them that deterministic code may use.
+var pureNamesByImport = map[string][]string{
+	"os": nil, "syscall": nil, "log": nil, "context": nil, "crypto/rand": nil, "google.golang.org/grpc": nil,
+	modulePrefix + "internal/wait": nil,
+
+	"net":       {"SplitHostPort"},
+	"math/rand": {"Rand"},
+	"time":      {"Time", "Unix", "RFC3339Nano", "Duration", "Nanosecond", "Microsecond", "Millisecond", "Second", "Minute", "Hour"},
+	// The check index allocates anonymous memory outside the Go heap.
+	"golang.org/x/sys": {"Mmap", "Munmap", "Madvise", "PROT_READ", "PROT_WRITE", "MAP_PRIVATE", "MAP_ANON", "MADV_HUGEPAGE"},
+
+	"google.golang.org/protobuf/types/known/timestamppb": {"Timestamp", "New"},
+}
+
+// parsePackages returns the module's files other than tests, for all build tags, by directory.
+func parsePackages(t *testing.T) map[string][]*ast.File {
+	filesByPackage := map[string][]*ast.File{}
+	for _, root := range []string{"api", "client", "cmd", "internal", "test"} {
+		testutil.RequireNoError(t, filepath.WalkDir(path.Join(repositoryRoot, root), func(name string, _ fs.DirEntry, err error) error {
+			if err != nil || path.Ext(name) != ".go" || strings.HasSuffix(name, "_test.go") || strings.Contains(name, "/testdata/") {
+				return err
+			}
+			file, err := parser.ParseFile(token.NewFileSet(), name, nil, parser.ParseComments)
+			directory := strings.TrimPrefix(path.Dir(name), repositoryRoot+"/")
+			filesByPackage[directory] = append(filesByPackage[directory], file)
+			return err
+		}))
+	}
+	return filesByPackage
+}
+
+func getImportPath(spec *ast.ImportSpec) string { return strings.Trim(spec.Path.Value, `"`) }
+
+// listModuleImports returns the directories of the module's packages that files import.
+func listModuleImports(files []*ast.File) []string {
+	directories := map[string]bool{}
+	for _, file := range files {
+		for _, spec := range file.Imports {
+			if directory, found := strings.CutPrefix(getImportPath(spec), modulePrefix); found {
+				directories[directory] = true
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(directories))
+}
+
+func getLayerIndex(t *testing.T, directory string) int {
+	for parent := directory; parent != "."; parent = path.Dir(parent) {
+		if index := slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, parent) }); index >= 0 {
+			return index
+		}
+	}
+	t.Fatalf("%s is in no layer; add it to layers and to docs/architecture.md", directory)
+	return 0
+}
+
+func TestImportsPointDown(t *testing.T) {
+	for directory, files := range parsePackages(t) {
+		layerIndex := getLayerIndex(t, directory)
+		for _, imported := range listModuleImports(files) {
+			if getLayerIndex(t, imported) < layerIndex {
+				t.Errorf("%s imports %s, which is in a higher layer", directory, imported)
+			}
+		}
+	}
+}
+
+func TestCoresAndStateUseNoIOOrClock(t *testing.T) {
+	filesByPackage := parsePackages(t)
+	for _, directory := range append([]string{"internal/state"}, cores...) {
+		for _, file := range filesByPackage[directory] {
+			for _, name := range listImpureNames(file) {
+				t.Errorf("%s uses %s, which the simulator cannot replay", directory, name)
+			}
+		}
+	}
+}
+
+// listImpureNames returns the qualified names in file that pureNamesByImport forbids.
+func listImpureNames(file *ast.File) (names []string) {
+	pureNamesByQualifier := map[string][]string{}
+	for _, spec := range file.Imports {
+		qualifier := path.Base(strings.TrimSuffix(getImportPath(spec), "/v2"))
+		if spec.Name != nil {
+			qualifier = spec.Name.Name
+		}
+		for prefix, pureNames := range pureNamesByImport {
+			if strings.HasPrefix(getImportPath(spec)+"/", prefix+"/") {
+				pureNamesByQualifier[qualifier] = pureNames
+			}
+		}
+	}
+	for node := range ast.Preorder(file) {
+		if selector, isSelector := node.(*ast.SelectorExpr); isSelector {
+			if qualifier, isIdentifier := selector.X.(*ast.Ident); isIdentifier {
+				if pureNames, found := pureNamesByQualifier[qualifier.Name]; found && !slices.Contains(pureNames, selector.Sel.Name) {
+					names = append(names, qualifier.Name+"."+selector.Sel.Name)
+				}
+			}
+		}
+	}
+	return names
+}
+
+// A checker that shared the product's decision code would share its bugs.
+func TestHistoryCheckerImportsNoDecisionCode(t *testing.T) {
+	for _, imported := range listModuleImports(parsePackages(t)["internal/history"]) {
+		if imported == "internal/grant" || imported == "internal/state" {
+			t.Errorf("internal/history imports %s", imported)
+		}
+	}
+}
+
+func TestEveryPackageHasAComment(t *testing.T) {
+	for directory, files := range parsePackages(t) {
+		isGenerated := !slices.ContainsFunc(files, func(file *ast.File) bool { return !ast.IsGenerated(file) })
+		if !isGenerated && !slices.ContainsFunc(files, func(file *ast.File) bool { return file.Doc != nil }) {
+			t.Errorf("%s has no package comment", directory)
+		}
+	}
+}
