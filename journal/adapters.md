@@ -80,3 +80,7 @@ each, on 12 cores of an AMD EPYC VM with a load average near 120 from other work
 The HTTP adapters are no slower than `/v1/check`, and the tails are the machine's scheduling delay. Envoy is 106 to 144 µs above a
 unary `Check`. That includes the client, which builds a larger message and sends a deadline; the split was not measured.
 Nothing was optimized.
+
+```sh
+go test ./test/adapters -run '^$' -bench Adapters -benchtime 3000x -count 3
+```

@@ -29,6 +29,7 @@ All on a dev cluster that shared 12 cores with other work, at a load average nea
 | Repeated | 0 | 1,000,000 | 49 s |
 
 The 16,000 rows that were in flight had taken effect without an answer. Every replica ended with exactly 1,000,000 grants.
+At a load average of 43, 150,000 further rows took under 10 s. A dry run of 1,000,000 rows takes 2 s as CSV, 3 s as JSON Lines, and 9 s if no time is in RFC 3339 form.
 
 The first version read three keys per row: the content key, the subject's mark and the horizon. In a follower's profile with a million grants, the import's bookkeeping was 62% and 65% of the apply time in two runs, and the last two reads alone 26% and 29%. Each transaction now reads the horizon once, and skips the marks if there are none. Those reads left the profile, and the bookkeeping was 54% in one run. What remains is the read of the content key. Throughput varied too much with the other load to compare: 10 s created 72,000 grants in one run of the first version, and all 150,000 in another.
 

@@ -123,3 +123,7 @@ Two things are known by reasoning and left as they are:
   a cold start that was not needed. It is safe, and starts only while all five voters answer.
 - Callers are authenticated against applied state, not released state. One replica can thus refuse
   a certificate shortly before the others do, but none accepts it after the acknowledgement.
+
+## Cost
+
+A seed takes about 0.3 to 0.5 s of one AMD EPYC core.

@@ -122,3 +122,14 @@ twice the largest delay in that test.
 ## Not done
 
 The witness does not watch for a VM generation ID. Resuming a memory image is outside the fault model.
+
+## The kernel source under chrony
+
+Measured on virtual machines, with `deploy/chrony.conf`.
+
+| Event | Effect |
+|---|---|
+| A time server 3 ms away | The kernel's bound is 2 to 5 ms. At 42 ms it is 24 ms. |
+| A node boots | Its witness signs about 3 s after chrony starts. |
+| A node's clock is stepped by hours | Its witness signs nothing until chrony has stepped it back, within 20 s. Clients fail over. |
+| All time servers are lost | Intervals widen by 1 ms each second. After 7 minutes checks and grants are refused; revokes need no clock. Nodes are ready 20 s after a server returns. |

@@ -1,0 +1,34 @@
+# Design journal
+
+Each entry is the history of one decision: the problem, the options with their measurements, the wrong guesses and the choice.
+Its figures are from the time of writing. The current ones are in [docs/performance.md](../docs/performance.md).
+
+| Area | Entry | Question |
+|---|---|---|
+| Protocol | [read-path](read-path.md) | How can a check be local and still linearizable? |
+|  | [time-model](time-model.md) | How is the time bounded when two of five witnesses are wrong? |
+|  | [recovery](recovery.md) | How does a replica know that its disk was restored? |
+|  | [disaster-recovery](disaster-recovery.md) | How is a backup restored, or the floor lowered, without reviving access? |
+|  | [operation-ids](operation-ids.md) | How can outcomes be forgotten without running a write twice? |
+| Speed | [check-latency](check-latency.md) | Where does the latency of a check go? |
+|  | [check-index](check-index.md) | How does one writer share millions of grants with lock-free readers? |
+|  | [revoke-latency](revoke-latency.md) | Which part of a revoke's latency can be avoided? |
+|  | [failover](failover.md) | What made a short stall at peak load last, and elections slow? |
+|  | [sdk-failover](sdk-failover.md) | How does the SDK batch checks and leave a silent replica? |
+|  | [server-transport](server-transport.md) | What do gRPC and JSON cost, and how is overload shed? |
+|  | [state-layout](state-layout.md) | How are grants laid out so that apply is fast? |
+|  | [storage](storage.md) | How are the log, the state and transfers stored and sent? |
+|  | [operation-latency](operation-latency.md) | Which of the other calls were slow, and why? |
+| Features | [elevation](elevation.md) | How does one write end all the grants of an entitlement? |
+|  | [audit](audit.md) | How is every write recorded and streamed without slowing checks? |
+|  | [sign-in](sign-in.md) | How are tokens verified without the wall clock? |
+|  | [console](console.md) | How does the console work without authority or state of its own? |
+|  | [import](import.md) | How does an interrupted import resume without duplicates? |
+|  | [adapters](adapters.md) | How do other systems' requests map safely onto checks? |
+| Verification | [models](models.md) | What did model checking find? |
+|  | [simulator](simulator.md) | What does the simulator cover, and can it fail? |
+|  | [history-checker](history-checker.md) | How is every answer of a long run judged? |
+|  | [independent-check](independent-check.md) | Do the promises hold on real processes? |
+| Measurement | [load-generator](load-generator.md) | How does the generator stay out of the latency that it measures? |
+|  | [delay-proxy](delay-proxy.md) | How are delay and partitions simulated without root? |
+|  | [etcd-comparison](etcd-comparison.md) | How is the comparison with etcd kept fair? |
