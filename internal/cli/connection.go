@@ -10,13 +10,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/config"
+	"polaris.example/grantd/internal/login"
 )
 
 // implicitDirectory is used if it exists and --directory is not given.
@@ -139,76 +139,29 @@ func (f *connectionFlags) selectTargets(description *config.Description) ([]targ
 	return targets, nil
 }
 
-// session is what a client command works with.
-type session struct {
-	printer
-	client  *client.Client
-	targets []target
-	// isSingleNode is true with --node.
-	isSingleNode bool
-	config       client.Config
-}
-
-func (f *connectionFlags) openSession(output printer) (*session, error) {
-	description, err := f.loadDescription()
-	if err != nil {
-		return nil, err
-	}
-	s := &session{printer: output, isSingleNode: f.node != ""}
-	if s.targets, err = f.selectTargets(description); err != nil {
-		return nil, err
-	}
-	caFile := cmp.Or(f.caFile, description.CAFile)
-	if caFile == "" {
-		return nil, errors.New("--ca-file is required without --directory")
-	}
-	credentials, getToken, err := f.selectCredentials(description, caFile)
-	if err != nil {
-		return nil, err
-	}
-	timeout := time.Duration(f.timeout)
-	// A process that makes one call gains nothing from discovery or standby connections.
-	s.config = client.Config{Site: f.site, DisableDiscovery: true, DisableRemoteStandby: true, CallTimeout: timeout, GetToken: getToken}
-	if f.set.Changed("timeout") {
-		s.config.CheckTimeout = timeout
-	}
-	if s.config.TLSConfig, err = client.NewTLSConfig(caFile, credentials.CertFile, credentials.KeyFile); err != nil {
-		return nil, err
-	}
-	s.client, err = s.newClient(s.targets...)
-	return s, err
-}
-
-func (s *session) newClient(targets ...target) (*client.Client, error) {
-	clientConfig := s.config
-	for _, selected := range targets {
-		clientConfig.Endpoints = append(clientConfig.Endpoints, selected.Endpoint)
-	}
-	return client.New(clientConfig)
-}
-
-// newClientCommand adds the connection flags and --json to command, and makes it
-// call run with an open session. Call it after defining the command's own flags.
-func newClientCommand(command *cobra.Command, run func(context.Context, *session) error) *cobra.Command {
-	command.Flags().SortFlags = false
-	isJSON := command.Flags().Bool("json", false, "print the API's JSON")
-	flags := addConnectionFlags(command)
-	disableFileCompletion(command)
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		s, err := flags.openSession(printer{output: command.OutOrStdout(), isJSON: *isJSON})
-		if err != nil {
-			return err
+// selectCredentials returns a certificate or a token source. A credential that is
+// named or stored, even an incomplete or expired one, never falls back to the admin's.
+func (f *connectionFlags) selectCredentials(description *config.Description, caFile string) (config.Credentials, func(context.Context) (string, error), error) {
+	credentials := config.Credentials{CertFile: f.certFile, KeyFile: f.keyFile}
+	hasCertificate := f.set.Changed("cert-file") || f.set.Changed("key-file")
+	switch {
+	case f.getToken != nil:
+		return config.Credentials{}, f.getToken, nil
+	case hasCertificate && f.set.Changed("token-file"):
+		return credentials, nil, errors.New("--token-file and --cert-file exclude each other")
+	case f.set.Changed("token-file"):
+		return credentials, client.UseTokenFile(f.tokenFile), nil
+	case !hasCertificate:
+		// Without a home directory there is no login, and NewTLSConfig reports an unreadable caFile.
+		if store, err := login.OpenStore(caFile); err == nil && store.HasLogin() {
+			return credentials, store.NewTokenSource(), nil
 		}
-		defer s.client.Close()
-		// An interrupted write then reports its operation ID.
-		ctx, stop := withStopSignals(command)
-		defer stop()
-		context.AfterFunc(ctx, stop)
-		err = run(ctx, s)
-		if apiError, found := errors.AsType[*client.Error](err); found && s.isJSON {
-			return errors.Join(err, s.printJSON(apiError.ToProto()))
+		if credentials = description.Admin; credentials == (config.Credentials{}) {
+			return credentials, nil, errors.New(`no credentials: run "grantd login", or give both --cert-file and --key-file`)
 		}
-		return err
 	}
-	return command
+	if credentials.CertFile == "" || credentials.KeyFile == "" {
+		return credentials, nil, fmt.Errorf("both --cert-file and --key-file are required, got %q and %q", credentials.CertFile, credentials.KeyFile)
+	}
+	return credentials, nil, nil
 }

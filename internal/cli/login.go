@@ -21,33 +21,6 @@ import (
 // signInTimeout is how long a person may take to sign in.
 const signInTimeout = 10 * time.Minute
 
-// selectCredentials returns a certificate or a token source. A credential that is
-// named or stored, even an incomplete or expired one, never falls back to the admin's.
-func (f *connectionFlags) selectCredentials(description *config.Description, caFile string) (config.Credentials, func(context.Context) (string, error), error) {
-	credentials := config.Credentials{CertFile: f.certFile, KeyFile: f.keyFile}
-	hasCertificate := f.set.Changed("cert-file") || f.set.Changed("key-file")
-	switch {
-	case f.getToken != nil:
-		return config.Credentials{}, f.getToken, nil
-	case hasCertificate && f.set.Changed("token-file"):
-		return credentials, nil, errors.New("--token-file and --cert-file exclude each other")
-	case f.set.Changed("token-file"):
-		return credentials, client.UseTokenFile(f.tokenFile), nil
-	case !hasCertificate:
-		// Without a home directory there is no login, and NewTLSConfig reports an unreadable caFile.
-		if store, err := login.OpenStore(caFile); err == nil && store.HasLogin() {
-			return credentials, store.NewTokenSource(), nil
-		}
-		if credentials = description.Admin; credentials == (config.Credentials{}) {
-			return credentials, nil, errors.New(`no credentials: run "grantd login", or give both --cert-file and --key-file`)
-		}
-	}
-	if credentials.CertFile == "" || credentials.KeyFile == "" {
-		return credentials, nil, fmt.Errorf("both --cert-file and --key-file are required, got %q and %q", credentials.CertFile, credentials.KeyFile)
-	}
-	return credentials, nil, nil
-}
-
 // loginTarget is the cluster that a login command applies to.
 type loginTarget struct {
 	flags       *connectionFlags

@@ -1,0 +1,86 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"polaris.example/grantd/client"
+)
+
+// session is what a client command works with.
+type session struct {
+	printer
+	client  *client.Client
+	targets []target
+	// isSingleNode is true with --node.
+	isSingleNode bool
+	config       client.Config
+}
+
+func (f *connectionFlags) openSession(output printer) (*session, error) {
+	description, err := f.loadDescription()
+	if err != nil {
+		return nil, err
+	}
+	s := &session{printer: output, isSingleNode: f.node != ""}
+	if s.targets, err = f.selectTargets(description); err != nil {
+		return nil, err
+	}
+	caFile := cmp.Or(f.caFile, description.CAFile)
+	if caFile == "" {
+		return nil, errors.New("--ca-file is required without --directory")
+	}
+	credentials, getToken, err := f.selectCredentials(description, caFile)
+	if err != nil {
+		return nil, err
+	}
+	timeout := time.Duration(f.timeout)
+	// A process that makes one call gains nothing from discovery or standby connections.
+	s.config = client.Config{Site: f.site, DisableDiscovery: true, DisableRemoteStandby: true, CallTimeout: timeout, GetToken: getToken}
+	if f.set.Changed("timeout") {
+		s.config.CheckTimeout = timeout
+	}
+	if s.config.TLSConfig, err = client.NewTLSConfig(caFile, credentials.CertFile, credentials.KeyFile); err != nil {
+		return nil, err
+	}
+	s.client, err = s.newClient(s.targets...)
+	return s, err
+}
+
+func (s *session) newClient(targets ...target) (*client.Client, error) {
+	clientConfig := s.config
+	for _, selected := range targets {
+		clientConfig.Endpoints = append(clientConfig.Endpoints, selected.Endpoint)
+	}
+	return client.New(clientConfig)
+}
+
+// newClientCommand adds the connection flags and --json to command, and makes it
+// call run with an open session. Call it after defining the command's own flags.
+func newClientCommand(command *cobra.Command, run func(context.Context, *session) error) *cobra.Command {
+	command.Flags().SortFlags = false
+	isJSON := command.Flags().Bool("json", false, "print the API's JSON")
+	flags := addConnectionFlags(command)
+	disableFileCompletion(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		s, err := flags.openSession(printer{output: command.OutOrStdout(), isJSON: *isJSON})
+		if err != nil {
+			return err
+		}
+		defer s.client.Close()
+		// An interrupted write then reports its operation ID.
+		ctx, stop := withStopSignals(command)
+		defer stop()
+		context.AfterFunc(ctx, stop)
+		err = run(ctx, s)
+		if apiError, found := errors.AsType[*client.Error](err); found && s.isJSON {
+			return errors.Join(err, s.printJSON(apiError.ToProto()))
+		}
+		return err
+	}
+	return command
+}
