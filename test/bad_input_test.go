@@ -74,8 +74,8 @@ func TestInvalidGrantIsRefusedByNameAndChangesNothing(t *testing.T) {
 		{func(r *pb.GrantRequest) { r.Actions = listActions(65) }, apierror.LimitExceeded, []string{"actions", "65", "64"}},
 		{func(r *pb.GrantRequest) { r.DelegationDepth = 33 }, apierror.LimitExceeded, []string{"delegation_depth", "33", "32"}},
 		{func(r *pb.GrantRequest) { r.OperationId = "retry-1" }, apierror.OperationIDInvalid, []string{"operation_id", "retry-1"}},
-		{func(r *pb.GrantRequest) { r.OperationId = newOperationIDAt(time.Hour) }, apierror.OperationIDSkewed, []string{"operation_id"}},
-		{func(r *pb.GrantRequest) { r.OperationId = newOperationIDAt(-2 * time.Hour) }, apierror.RetryWindowClosed, []string{"operation_id"}},
+		{func(r *pb.GrantRequest) { r.OperationId = harness.NewOperationIDAt(time.Now().Add(time.Hour)) }, apierror.OperationIDSkewed, []string{"operation_id"}},
+		{func(r *pb.GrantRequest) { r.OperationId = harness.NewOperationIDAt(time.Now().Add(-2 * time.Hour)) }, apierror.RetryWindowClosed, []string{"operation_id"}},
 	}
 	runOnEachInterface(t, func(t *testing.T, kind harness.Interface) {
 		admin := harness.NewCaller(t, kind, cluster, "b2", cluster.Admin)
@@ -92,12 +92,6 @@ func TestInvalidGrantIsRefusedByNameAndChangesNothing(t *testing.T) {
 		expectRefusal(t, admin.Call(&pb.RevokeRequest{GrantId: "grant-7"}, &pb.WriteResult{}), apierror.InvalidArgument, "grant_id", "grant-7")
 		expectNoGrants(t, cluster, &pb.ListGrantsRequest{Subject: check.GetSubject()})
 	})
-}
-
-// newOperationIDAt returns a UUIDv7 whose timestamp is offset from the present.
-func newOperationIDAt(offset time.Duration) string {
-	milliseconds := time.Now().Add(offset).UnixMilli()
-	return fmt.Sprintf("%08x-%04x", milliseconds>>16, milliseconds&0xffff) + client.NewOperationID()[len("00000000-0000"):]
 }
 
 func TestGrantAtEveryLimitIsAccepted(t *testing.T) {

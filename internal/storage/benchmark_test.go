@@ -16,14 +16,15 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/kv/pebblekv"
 	"polaris.example/grantd/internal/storage"
+	"polaris.example/grantd/internal/testutil"
 	"polaris.example/grantd/internal/wire"
 )
 
 func openPebbleVolume(t testing.TB) *pebblekv.Volume {
 	t.Helper()
 	volume, err := pebblekv.OpenVolume(t.TempDir(), pebblekv.Options{})
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, volume.Close()) })
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { testutil.RequireNoError(t, volume.Close()) })
 	return volume
 }
 
@@ -36,7 +37,7 @@ func BenchmarkSave(b *testing.B) {
 			b.SetBytes(int64(size))
 			for index := uint64(1); b.Loop(); index++ {
 				_, err := disk.Save(storage.Metadata{Term: 1}, []*raftpb.Entry{newEntry(index, 1, data)}, true)
-				requireNoError(b, err)
+				testutil.RequireNoError(b, err)
 			}
 		})
 	}
@@ -92,10 +93,10 @@ func BenchmarkLoad(b *testing.B) {
 		maxLatency = max(maxLatency, time.Since(start))
 	}
 	close(stop)
-	requireNoError(b, <-compacted)
-	requireEqual(b, "grant count", disk.GetMachine().GetIndex().GetGrantCount(), b.N*grantsPerEntry)
+	testutil.RequireNoError(b, <-compacted)
+	testutil.RequireEqual(b, "grant count", disk.GetMachine().GetIndex().GetGrantCount(), b.N*grantsPerEntry)
 	var usage syscall.Rusage
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	testutil.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	b.ReportMetric(float64(b.N*grantsPerEntry)/b.Elapsed().Seconds(), "grants/s")
 	b.ReportMetric(float64(usage.Utime.Nano()+usage.Stime.Nano())/1e9, "cpu-s")
 	b.ReportMetric(float64(usage.Maxrss)/1024, "max-rss-MiB")
@@ -108,12 +109,12 @@ func BenchmarkLoad(b *testing.B) {
 	}()
 	start := time.Now()
 	imageSize, err := io.Copy(io.Discard, reader)
-	requireNoError(b, err)
+	testutil.RequireNoError(b, err)
 	b.ReportMetric(float64(imageSize)/1e6, "image-MB")
 	b.ReportMetric(time.Since(start).Seconds(), "export-s")
-	requireNoError(b, disk.Close())
+	testutil.RequireNoError(b, disk.Close())
 	start = time.Now()
 	disk = openDisk(b, volume, storage.Options{})
 	b.ReportMetric(time.Since(start).Seconds(), "open-s")
-	requireNoError(b, disk.Close())
+	testutil.RequireNoError(b, disk.Close())
 }

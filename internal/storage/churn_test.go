@@ -22,6 +22,7 @@ import (
 	"polaris.example/grantd/internal/daemon"
 	"polaris.example/grantd/internal/kv/pebblekv"
 	"polaris.example/grantd/internal/storage"
+	"polaris.example/grantd/internal/testutil"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -127,20 +128,20 @@ func (d *churnDriver) commitWrites(writes []*wire.Proposal) time.Duration {
 	index := d.disk.GetMachine().GetSummary().Index + 1
 	entries := []*raftpb.Entry{newEntry(index, 1, encodeLogEntry(record))}
 	_, err := d.disk.Save(storage.Metadata{Term: 1, Commit: index}, entries, false)
-	requireNoError(d, err)
+	testutil.RequireNoError(d, err)
 	start := time.Now()
 	applied, err := d.disk.Apply(entries)
 	latency := time.Since(start)
-	requireNoError(d, err)
+	testutil.RequireNoError(d, err)
 	for position, result := range applied.Results {
 		if writes[position].Writes[0].GetGrant() != nil {
-			requireEqual(d, "error of a grant", result.Writes[0].Error.GetMessage(), "")
+			testutil.RequireEqual(d, "error of a grant", result.Writes[0].Error.GetMessage(), "")
 			d.recentGrants[d.grantCount%recentGrantCount] = result.Writes[0].Grant
 			d.grantCount++
 		}
 	}
 	if d.now.Nanosecond() == 0 {
-		requireNoError(d, d.disk.Compact())
+		testutil.RequireNoError(d, d.disk.Compact())
 	}
 	return latency
 }
@@ -179,7 +180,7 @@ func (d *churnDriver) runPeriod(elapsed time.Duration) (latencies []time.Duratio
 }
 
 func readUsage(b *testing.B) (usage syscall.Rusage) {
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	testutil.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return usage
 }
 
@@ -202,10 +203,10 @@ func waitUntilIdle(b *testing.B) {
 
 func readResidentMiB(b *testing.B) int {
 	text, err := os.ReadFile("/proc/self/statm")
-	requireNoError(b, err)
+	testutil.RequireNoError(b, err)
 	var mappedPageCount, residentPageCount int
 	_, err = fmt.Sscan(string(text), &mappedPageCount, &residentPageCount)
-	requireNoError(b, err)
+	testutil.RequireNoError(b, err)
 	return residentPageCount * os.Getpagesize() >> 20
 }
 
@@ -224,11 +225,11 @@ func measureDirectoryMiB(directory string) (size int64) {
 func openChurnDisk(b *testing.B, directory string) *storage.Disk {
 	daemon.TuneRuntime(b.Context())
 	volume, err := pebblekv.OpenVolume(directory, pebblekv.Options{})
-	requireNoError(b, err)
+	testutil.RequireNoError(b, err)
 	disk := openDisk(b, volume, storage.Options{})
 	b.Cleanup(func() {
-		requireNoError(b, disk.Close())
-		requireNoError(b, volume.Close())
+		testutil.RequireNoError(b, disk.Close())
+		testutil.RequireNoError(b, volume.Close())
 	})
 	return disk
 }

@@ -8,6 +8,7 @@ import (
 
 	"polaris.example/grantd/internal/kv/memorykv"
 	"polaris.example/grantd/internal/storage"
+	"polaris.example/grantd/internal/testutil"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -61,13 +62,13 @@ func TestCrashAtEveryWrite(t *testing.T) {
 		for seed := range uint64(16) {
 			restarted := volume.Clone().Crash(rand.New(rand.NewPCG(seed, 0)))
 			reopened := openDisk(t, restarted, smallOptions)
-			requireEqual(t, "log", summarizeLog(reopened), expected)
+			testutil.RequireEqual(t, "log", summarizeLog(reopened), expected)
 			summary, err := reopened.ApplyCommitted()
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			expectedHash, _ := reopened.GetHash(expected.metadata.Commit)
-			requireEqual(t, "applied hash", summary.Hash, expectedHash)
+			testutil.RequireEqual(t, "applied hash", summary.Hash, expectedHash)
 			if disk != nil {
-				requireEqual(t, "store count", len(strings.Fields(listStores(t, restarted))), 2)
+				testutil.RequireEqual(t, "store count", len(strings.Fields(listStores(t, restarted))), 2)
 			}
 		}
 	}
@@ -77,8 +78,8 @@ func TestOpenRaisesCommitIndexToAppliedIndex(t *testing.T) {
 	volume := memorykv.NewVolume()
 	disk, entries := createHistory(t, volume, 2, 1), newTicks(3, 6, 1)
 	_, err := disk.Save(disk.GetMetadata(), entries, true)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	_, err = disk.Apply(entries)
-	requireNoError(t, err)
-	requireEqual(t, "commit index", openDisk(t, volume.Clone(), smallOptions).GetMetadata().Commit, 6)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "commit index", openDisk(t, volume.Clone(), smallOptions).GetMetadata().Commit, 6)
 }

@@ -17,6 +17,7 @@ import (
 	"polaris.example/grantd/internal/kv"
 	"polaris.example/grantd/internal/kv/memorykv"
 	"polaris.example/grantd/internal/storage"
+	"polaris.example/grantd/internal/testutil"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -29,22 +30,22 @@ func TestLogMatchesRaftMemoryStorage(t *testing.T) {
 		firstIndex := commitIndex + 1 + random.Uint64N(lastIndex-commitIndex+1)
 		lastIndex = firstIndex + random.Uint64N(6)
 		entries := newTicks(firstIndex, lastIndex, term)
-		requireNoError(t, model.Append(entries))
+		testutil.RequireNoError(t, model.Append(entries))
 		_, err := disk.Save(storage.Metadata{Term: term, Commit: min(lastIndex, commitIndex+random.Uint64N(4))}, entries, true)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		_, err = disk.ApplyCommitted()
-		requireNoError(t, err)
-		requireNoError(t, disk.Compact())
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, disk.Compact())
 		if firstIndex, _ = disk.FirstIndex(); firstIndex > 1 {
 			_ = model.Compact(firstIndex - 1) // fails only if it is already compacted
 		}
 		if random.IntN(10) == 0 {
-			requireNoError(t, disk.Close())
+			testutil.RequireNoError(t, disk.Close())
 			disk = openDisk(t, volume, smallOptions)
 		}
-		requireEqual(t, "last index", summarizeLog(disk).lastIndex, lastIndex)
+		testutil.RequireEqual(t, "last index", summarizeLog(disk).lastIndex, lastIndex)
 		for lo := max(firstIndex, 2) - 2; lo <= lastIndex+1; lo++ {
-			requireEqual(t, "Term", fmt.Sprint(disk.Term(lo)), fmt.Sprint(model.Term(lo)))
+			testutil.RequireEqual(t, "Term", fmt.Sprint(disk.Term(lo)), fmt.Sprint(model.Term(lo)))
 			if lo > lastIndex {
 				break
 			}
@@ -69,12 +70,12 @@ func TestSaveRotatesTokensOnlyOnSync(t *testing.T) {
 	disk := openDisk(t, volume, storage.Options{})
 	first, _ := disk.Save(storage.Metadata{}, nil, true)
 	unsynced, _ := disk.Save(storage.Metadata{Token: [16]byte{1}}, nil, false)
-	requireEqual(t, "unsynced metadata", unsynced, first)
+	testutil.RequireEqual(t, "unsynced metadata", unsynced, first)
 	second, _ := disk.Save(storage.Metadata{RaftID: 3, Term: 4, Vote: 5}, nil, true)
 	if second.PreviousToken != first.Token || second.Token == first.Token {
 		t.Fatalf("metadata is %+v after %+v", second, first)
 	}
-	requireEqual(t, "metadata", openDisk(t, volume.Crash(rand.New(rand.NewPCG(1, 1))), storage.Options{}).GetMetadata(), second)
+	testutil.RequireEqual(t, "metadata", openDisk(t, volume.Crash(rand.New(rand.NewPCG(1, 1))), storage.Options{}).GetMetadata(), second)
 }
 
 func TestSaveRefusesInvalidEntries(t *testing.T) {
@@ -90,7 +91,7 @@ func TestSaveRefusesInvalidEntries(t *testing.T) {
 			t.Errorf("%s: Save succeeded", name)
 		}
 	}
-	requireEqual(t, "log", summarizeLog(disk), before)
+	testutil.RequireEqual(t, "log", summarizeLog(disk), before)
 }
 
 func TestFailedSaveIsNotVisibleAndStopsWrites(t *testing.T) {
@@ -101,7 +102,7 @@ func TestFailedSaveIsNotVisibleAndStopsWrites(t *testing.T) {
 		volume.FailWrites(fault)
 		_, err := disk.Save(storage.Metadata{Term: 2}, newTicks(6, 6, 2), true)
 		requireErrorIs(t, err, syscall.ENOSPC)
-		requireEqual(t, "log", summarizeLog(disk), before)
+		testutil.RequireEqual(t, "log", summarizeLog(disk), before)
 	}
 }
 
@@ -109,16 +110,16 @@ func TestApplyDecodesConfigurationChange(t *testing.T) {
 	disk := createHistory(t, memorykv.NewVolume(), 2, 1)
 	members := []*wire.Member{{RaftId: memberRaftID, Node: "node-1", Role: wire.Member_VOTER}, {RaftId: 8, Node: "node-2", Role: wire.Member_LEARNER}}
 	data, err := proto.Marshal(&raftpb.ConfChangeV2{Context: encodeLogEntry(&wire.LogEntry{MembershipChange: &wire.MembershipChange{PreviousIndex: 1, Members: members}})})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	change := newEntry(3, 1, data)
 	change.Type = new(raftpb.EntryConfChangeV2)
 	commitEntries(t, disk, change, newEntry(4, 2, nil))
-	requireEqual(t, "membership index", disk.GetMachine().GetSummary().Membership.Index, 3)
+	testutil.RequireEqual(t, "membership index", disk.GetMachine().GetSummary().Membership.Index, 3)
 }
 
 func TestInitializeAndIdentity(t *testing.T) {
 	volume := memorykv.NewVolume()
-	requireNoError(t, storage.Initialize(volume, testIdentity))
+	testutil.RequireNoError(t, storage.Initialize(volume, testIdentity))
 	if storage.Initialize(volume, testIdentity) == nil {
 		t.Fatal("initialized a volume with data")
 	}
@@ -130,7 +131,7 @@ func TestInitializeAndIdentity(t *testing.T) {
 			}
 		}
 	}
-	requireEqual(t, "condition", openDisk(t, volume.Clone(), storage.Options{}).GetMetadata().Condition, wire.DiskCondition_DISK_INITIALIZED)
+	testutil.RequireEqual(t, "condition", openDisk(t, volume.Clone(), storage.Options{}).GetMetadata().Condition, wire.DiskCondition_DISK_INITIALIZED)
 
 	manifest, _ := (&wire.DiskManifest{FormatVersion: 2}).MarshalVT()
 	editLogStore(t, volume, func(batch kv.Batch) { batch.Set([]byte("manifest"), manifest) })
@@ -144,22 +145,22 @@ const firstLog, firstState = "log-00000001", "state-00000002"
 func editLogStore(t *testing.T, volume kv.Volume, edit func(kv.Batch)) {
 	t.Helper()
 	store, err := volume.Open(firstLog, kv.ProfileLog)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	batch := store.NewBatch()
 	edit(batch)
-	requireNoError(t, batch.Commit(true))
-	requireNoError(t, store.Close())
+	testutil.RequireNoError(t, batch.Commit(true))
+	testutil.RequireNoError(t, store.Close())
 }
 
 func TestCorruptDiskOpensEmptyAndIsRetainedUntilInstall(t *testing.T) {
 	source, foreign := createHistory(t, memorykv.NewVolume(), 9, 1), memorykv.NewVolume()
-	requireNoError(t, createHistory(t, foreign, 5, 2).Close())
+	testutil.RequireNoError(t, createHistory(t, foreign, 5, 2).Close())
 	entryKey := []byte{'r', 0, 0, 0, 0, 0, 0, 0, 3}
 	for name, damage := range map[string]func(*memorykv.Volume){
 		"log store":     func(v *memorykv.Volume) { v.Corrupt(firstLog) },
 		"state store":   func(v *memorykv.Volume) { v.Corrupt(firstState) },
-		"missing state": func(v *memorykv.Volume) { requireNoError(t, v.Remove(firstState)) },
-		"missing log":   func(v *memorykv.Volume) { requireNoError(t, v.Remove(firstLog)) },
+		"missing state": func(v *memorykv.Volume) { testutil.RequireNoError(t, v.Remove(firstState)) },
+		"missing log":   func(v *memorykv.Volume) { testutil.RequireNoError(t, v.Remove(firstLog)) },
 		"missing entry": func(v *memorykv.Volume) { editLogStore(t, v, func(b kv.Batch) { b.Delete(entryKey) }) },
 		"altered entry": func(v *memorykv.Volume) {
 			editLogStore(t, v, func(b kv.Batch) { b.Set(entryKey, make([]byte, 50)) })
@@ -170,25 +171,25 @@ func TestCorruptDiskOpensEmptyAndIsRetainedUntilInstall(t *testing.T) {
 		"state of another history": func(v *memorykv.Volume) {
 			var image bytes.Buffer
 			store, _ := foreign.Open(firstState, kv.ProfileState)
-			requireNoError(t, store.Export(&image))
-			requireNoError(t, v.Remove(firstState))
-			requireNoError(t, v.Import(firstState, &image))
+			testutil.RequireNoError(t, store.Export(&image))
+			testutil.RequireNoError(t, v.Remove(firstState))
+			testutil.RequireNoError(t, v.Import(firstState, &image))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			volume := memorykv.NewVolume()
-			requireNoError(t, createHistory(t, volume, 5, 1).Close())
+			testutil.RequireNoError(t, createHistory(t, volume, 5, 1).Close())
 			damage(volume)
 			damagedNames := strings.Fields(listStores(t, volume))
-			requireNoError(t, openDisk(t, volume, smallOptions).Close())
+			testutil.RequireNoError(t, openDisk(t, volume, smallOptions).Close())
 			disk := openDisk(t, volume, smallOptions)
-			requireEqual(t, "log", summarizeLog(disk), logSummary{})
+			testutil.RequireEqual(t, "log", summarizeLog(disk), logSummary{})
 			names := strings.Fields(listStores(t, volume))
-			requireEqual(t, "new store count", len(slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(damagedNames, name) })), 2)
-			requireEqual(t, "store count", len(names), len(damagedNames)+2)
-			requireNoError(t, installTransfer(disk, encodeTransfer(t, source, disk)))
+			testutil.RequireEqual(t, "new store count", len(slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(damagedNames, name) })), 2)
+			testutil.RequireEqual(t, "store count", len(names), len(damagedNames)+2)
+			testutil.RequireNoError(t, installTransfer(disk, encodeTransfer(t, source, disk)))
 			requireSameState(t, disk, source)
-			requireEqual(t, "store count", len(strings.Fields(listStores(t, volume))), 2)
+			testutil.RequireEqual(t, "store count", len(strings.Fields(listStores(t, volume))), 2)
 		})
 	}
 }
@@ -201,6 +202,6 @@ func TestCorruptionAtRunTimeSupersedesTheLog(t *testing.T) {
 	requireErrorIs(t, err, kv.ErrCorrupt)
 	_, err = disk.Save(disk.GetMetadata(), nil, true)
 	requireErrorIs(t, err, kv.ErrCorrupt)
-	requireEqual(t, "stores", listStores(t, volume), firstLog+" log-00000003 "+firstState)
-	requireEqual(t, "log", summarizeLog(openDisk(t, volume.Clone(), smallOptions)), logSummary{})
+	testutil.RequireEqual(t, "stores", listStores(t, volume), firstLog+" log-00000003 "+firstState)
+	testutil.RequireEqual(t, "log", summarizeLog(openDisk(t, volume.Clone(), smallOptions)), logSummary{})
 }

@@ -14,6 +14,7 @@ import (
 	"polaris.example/grantd/internal/clock"
 	"polaris.example/grantd/internal/kv/pebblekv"
 	"polaris.example/grantd/internal/storage"
+	"polaris.example/grantd/internal/testutil"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -57,9 +58,9 @@ func runFrozenWrite(t *testing.T, disk *storage.Disk, caller string, write *pb.W
 	metadata.Commit++
 	entries := []*raftpb.Entry{newFrozenEntry(metadata.Commit, caller, write)}
 	_, err := disk.Save(metadata, entries, true)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	applied, err := disk.Apply(entries)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	result := applied.Results[0].Writes[0]
 	if result.GetError() != nil {
 		t.Fatalf("%v: %v", write, result.GetError())
@@ -73,21 +74,21 @@ func TestGenerateFrozenFixture(t *testing.T) {
 		t.Skip("needs -generate-fixture")
 	}
 	volume, err := pebblekv.OpenVolume(fmt.Sprint("testdata/format-", storage.FormatVersion), pebblekv.Options{})
-	requireNoError(t, err)
-	requireNoError(t, storage.Initialize(volume, frozenIdentity))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, storage.Initialize(volume, frozenIdentity))
 	disk, err := storage.Open(volume, storage.Options{Identity: frozenIdentity, FlushSize: 1, TailSize: 1 << 10})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	metadata := storage.Metadata{RaftID: 7, Condition: wire.DiskCondition_DISK_INTACT, Term: 1, Vote: 7, Commit: 1}
 	_, err = disk.Save(metadata, []*raftpb.Entry{newEntry(1, 1, encodeLogEntry(&wire.LogEntry{ColdStart: &wire.ColdStart{
 		Members: []*wire.Member{{RaftId: 7, Node: "a1", Role: wire.Member_VOTER}}, Admins: []string{"admin"},
 		Nodes: []*pb.Node{{Name: "a1", Site: "a", Voter: true, PeerAddress: "a1:7402", PeerKeys: [][]byte{make([]byte, 32)}}},
 	}}))}, true)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	_, err = disk.ApplyCommitted()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 
 	writeFrozenHistory(t, disk)
-	requireNoError(t, disk.Compact())
+	testutil.RequireNoError(t, disk.Compact())
 
 	// The tail has a committed entry and one that is not.
 	metadata = disk.GetMetadata()
@@ -96,9 +97,9 @@ func TestGenerateFrozenFixture(t *testing.T) {
 	_, err = disk.Save(metadata, []*raftpb.Entry{
 		newFrozenEntry(metadata.Commit, "admin", revocation), newFrozenEntry(metadata.Commit+1, "admin", newFrozenGrant(31, "uncommitted")),
 	}, true)
-	requireNoError(t, err)
-	requireNoError(t, disk.Close())
-	requireNoError(t, volume.Close())
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, disk.Close())
+	testutil.RequireNoError(t, volume.Close())
 }
 
 func writeFrozenHistory(t *testing.T, disk *storage.Disk) {

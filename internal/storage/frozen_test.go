@@ -11,6 +11,7 @@ import (
 	"polaris.example/grantd/internal/kv/pebblekv"
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/storage"
+	"polaris.example/grantd/internal/testutil"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -22,7 +23,7 @@ func expectFrozenChecks(t *testing.T, disk *storage.Disk, reasonsBySubject map[s
 	horizon, now := grant.Horizon{Index: summary.Index, Floor: summary.Floor}, clock.Interval{Earliest: summary.Floor, Latest: summary.Floor}
 	for subject, expected := range reasonsBySubject {
 		decision := disk.GetMachine().GetIndex().Decide(grant.Query{Subject: subject, Action: "read", Resource: "db/orders"}, horizon, now)
-		requireEqual(t, "check of "+subject, decision.Reason, expected)
+		testutil.RequireEqual(t, "check of "+subject, decision.Reason, expected)
 	}
 }
 
@@ -30,45 +31,45 @@ func expectFrozenChecks(t *testing.T, disk *storage.Disk, reasonsBySubject map[s
 // fix the program or add a migration: the fixture stands for the disks of users.
 func TestFormatVersion1StaysReadable(t *testing.T) {
 	directory := t.TempDir()
-	requireNoError(t, os.CopyFS(directory, os.DirFS("testdata/format-1")))
+	testutil.RequireNoError(t, os.CopyFS(directory, os.DirFS("testdata/format-1")))
 	volume, err := pebblekv.OpenVolume(directory, pebblekv.Options{})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer volume.Close()
 	disk, err := storage.Open(volume, storage.Options{Identity: frozenIdentity})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer disk.Close()
 
 	metadata := disk.GetMetadata()
 	metadata.Token, metadata.PreviousToken = [16]byte{}, [16]byte{}
-	requireEqual(t, "metadata", metadata, storage.Metadata{RaftID: 7, Condition: wire.DiskCondition_DISK_INTACT, Term: 1, Vote: 7, Commit: 19})
+	testutil.RequireEqual(t, "metadata", metadata, storage.Metadata{RaftID: 7, Condition: wire.DiskCondition_DISK_INTACT, Term: 1, Vote: 7, Commit: 19})
 	lastIndex, _ := disk.LastIndex()
-	requireEqual(t, "last index", lastIndex, 20)
-	requireEqual(t, "applied index", disk.GetMachine().GetSummary().Index, 18)
+	testutil.RequireEqual(t, "last index", lastIndex, 20)
+	testutil.RequireEqual(t, "applied index", disk.GetMachine().GetSummary().Index, 18)
 	expectFrozenChecks(t, disk, map[string]pb.Reason{"tail": pb.Reason_ALLOWED})
 
 	summary, err := disk.ApplyCommitted()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	expectFrozenChecks(t, disk, map[string]pb.Reason{
 		"alice": pb.Reason_ALLOWED, "alice-child": pb.Reason_ALLOWED, "imported": pb.Reason_ALLOWED, "approved": pb.Reason_ALLOWED,
 		"revoked": pb.Reason_REVOKED, "revoked-child": pb.Reason_REVOKED, "leaver": pb.Reason_REVOKED, "tail": pb.Reason_REVOKED,
 		"pending": pb.Reason_NO_GRANT, "uncommitted": pb.Reason_NO_GRANT,
 	})
-	requireEqual(t, "member", summary.Membership.Members[0].RaftId, 7)
-	requireEqual(t, "peer address", summary.Nodes[0].PeerAddress, "a1:7402")
+	testutil.RequireEqual(t, "member", summary.Membership.Members[0].RaftId, 7)
+	testutil.RequireEqual(t, "peer address", summary.Nodes[0].PeerAddress, "a1:7402")
 	access := summary.Access
-	requireEqual(t, "subject's role", access.HasRole(newFrozenCaller("gateway"), state.RoleChecker), true)
-	requireEqual(t, "group's role", access.HasRole(&wire.Caller{Groups: []string{"security"}}, state.RoleAuditor), true)
+	testutil.RequireEqual(t, "subject's role", access.HasRole(newFrozenCaller("gateway"), state.RoleChecker), true)
+	testutil.RequireEqual(t, "group's role", access.HasRole(&wire.Caller{Groups: []string{"security"}}, state.RoleAuditor), true)
 	stolen := newFrozenCaller("admin")
 	stolen.CertificateSerial = "bad"
 	for _, caller := range []*wire.Caller{stolen, newFrozenCaller("suspended")} {
-		requireEqual(t, "is refused", access.AuthenticateByFloor(caller, summary.Floor) != nil, true)
+		testutil.RequireEqual(t, "is refused", access.AuthenticateByFloor(caller, summary.Floor) != nil, true)
 	}
 	pendingID := verifyFrozenQueries(t, disk)
 
 	// New entries build on the stored outcomes, requests and entitlements.
 	retry := runFrozenWrite(t, disk, "admin", newFrozenGrant(1, "alice"))
-	requireEqual(t, "index of a retry", retry.Index, 2)
-	requireEqual(t, "grant of a retry", retry.Grant.GrantId, frozenAliceGrantID)
+	testutil.RequireEqual(t, "index of a retry", retry.Index, 2)
+	testutil.RequireEqual(t, "grant of a retry", retry.Grant.GrantId, frozenAliceGrantID)
 	runFrozenWrite(t, disk, "approver", &pb.Write{Operation: &pb.Write_ApproveRequest{
 		ApproveRequest: &pb.ReviewRequest{OperationId: newFrozenOperationID(40), RequestId: pendingID},
 	}})
@@ -82,26 +83,26 @@ func TestFormatVersion1StaysReadable(t *testing.T) {
 // verifyFrozenQueries reads the listings and the audit log, and returns the ID of the pending request.
 func verifyFrozenQueries(t *testing.T, disk *storage.Disk) string {
 	reader, err := disk.GetMachine().NewReader()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer reader.Close()
 	admin := newFrozenCaller("admin")
 
 	grants, err := reader.ListGrants(admin, &pb.ListGrantsRequest{Subject: "alice-child"})
-	requireNoError(t, err)
-	requireEqual(t, "listed grant count", len(grants.Grants), 1)
-	requireEqual(t, "parent", grants.Grants[0].ParentGrantId, frozenAliceGrantID)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "listed grant count", len(grants.Grants), 1)
+	testutil.RequireEqual(t, "parent", grants.Grants[0].ParentGrantId, frozenAliceGrantID)
 
 	export, err := reader.ExportAudit(admin, &pb.ExportAuditRequest{})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	var verifier audit.Verifier
 	for _, record := range export.Records {
-		requireNoError(t, verifier.AddRecord(record))
+		testutil.RequireNoError(t, verifier.AddRecord(record))
 	}
-	requireEqual(t, "audit record count", verifier.GetReport().RecordCount, 19)
+	testutil.RequireEqual(t, "audit record count", verifier.GetReport().RecordCount, 19)
 
 	requests, err := reader.ListRequests(newFrozenCaller("pending"), &pb.ListRequestsRequest{})
-	requireNoError(t, err)
-	requireEqual(t, "listed request count", len(requests.Requests), 1)
-	requireEqual(t, "request state", requests.Requests[0].State, pb.AccessRequest_PENDING)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "listed request count", len(requests.Requests), 1)
+	testutil.RequireEqual(t, "request state", requests.Requests[0].State, pb.AccessRequest_PENDING)
 	return requests.Requests[0].RequestId
 }

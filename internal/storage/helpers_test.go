@@ -11,19 +11,13 @@ import (
 
 	"polaris.example/grantd/internal/kv"
 	"polaris.example/grantd/internal/storage"
+	"polaris.example/grantd/internal/testutil"
 	"polaris.example/grantd/internal/wire"
 )
 
 const memberRaftID = 7
 
 var testIdentity = storage.Identity{ClusterID: "cluster-a", Node: "node-1"}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func requireErrorIs(t testing.TB, err, expected error) {
 	t.Helper()
@@ -32,18 +26,11 @@ func requireErrorIs(t testing.TB, err, expected error) {
 	}
 }
 
-func requireEqual[T comparable](t testing.TB, name string, actual, expected T) {
-	t.Helper()
-	if actual != expected {
-		t.Fatalf("%s is %+v, expected %+v", name, actual, expected)
-	}
-}
-
 func openDisk(t testing.TB, volume kv.Volume, options storage.Options) *storage.Disk {
 	t.Helper()
 	options.Identity = testIdentity
 	disk, err := storage.Open(volume, options)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return disk
 }
 
@@ -71,9 +58,9 @@ func commitEntries(t testing.TB, disk *storage.Disk, entries ...*raftpb.Entry) {
 	t.Helper()
 	last := entries[len(entries)-1]
 	_, err := disk.Save(storage.Metadata{Condition: wire.DiskCondition_DISK_INTACT, Term: last.GetTerm(), Commit: last.GetIndex()}, entries, true)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	_, err = disk.Apply(entries)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 }
 
 // newTicks returns the entries [firstIndex, lastIndex] of term, each of tickSize.
@@ -115,7 +102,7 @@ func summarizeLog(disk *storage.Disk) logSummary {
 func listStores(t testing.TB, volume kv.Volume) string {
 	t.Helper()
 	names, err := volume.List()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return strings.Join(names, " ")
 }
 
@@ -123,7 +110,7 @@ func encodeTransfer(t testing.TB, source, target *storage.Disk) []byte {
 	t.Helper()
 	var buffer bytes.Buffer
 	applied := target.GetMachine().GetSummary()
-	requireNoError(t, source.WriteTransfer(&buffer, &wire.TransferRequest{AppliedIndex: applied.Index, AppliedHash: applied.Hash[:], RaftId: memberRaftID}))
+	testutil.RequireNoError(t, source.WriteTransfer(&buffer, &wire.TransferRequest{AppliedIndex: applied.Index, AppliedHash: applied.Hash[:], RaftId: memberRaftID}))
 	return buffer.Bytes()
 }
 
@@ -139,7 +126,7 @@ func installTransfer(target *storage.Disk, stream []byte) error {
 func requireSameState(t testing.TB, actual, expected *storage.Disk) {
 	t.Helper()
 	summary, err := actual.ApplyCommitted()
-	requireNoError(t, err)
-	requireEqual(t, "applied hash", summary.Hash, expected.GetMachine().GetSummary().Hash)
-	requireEqual(t, "member count", len(summary.Membership.Members), 1)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "applied hash", summary.Hash, expected.GetMachine().GetSummary().Hash)
+	testutil.RequireEqual(t, "member count", len(summary.Membership.Members), 1)
 }

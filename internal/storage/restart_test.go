@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"polaris.example/grantd/internal/storage"
+	"polaris.example/grantd/internal/testutil"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -32,7 +33,7 @@ func restartDisk(b *testing.B) (disk *storage.Disk) {
 	reportDuration(b, "open-s", func() { disk = openChurnDisk(b, *churnDirectory) })
 	reportDuration(b, "replay-s", func() {
 		_, err := disk.ApplyCommitted()
-		requireNoError(b, err)
+		testutil.RequireNoError(b, err)
 	})
 	b.ReportMetric(float64(disk.GetMachine().GetIndex().GetGrantCount()), "grants")
 	return disk
@@ -49,19 +50,19 @@ func BenchmarkRestart(b *testing.B) {
 func BenchmarkRestore(b *testing.B) {
 	disk := restartDisk(b)
 	image, err := os.Create(filepath.Join(b.TempDir(), "image"))
-	requireNoError(b, err)
+	testutil.RequireNoError(b, err)
 	defer image.Close()
 	reportDuration(b, "export-s", func() {
-		requireNoError(b, disk.WriteTransfer(image, &wire.TransferRequest{AppliedHash: []byte{1}}))
+		testutil.RequireNoError(b, disk.WriteTransfer(image, &wire.TransferRequest{AppliedHash: []byte{1}}))
 	})
 	imageSize, err := image.Seek(0, io.SeekCurrent)
-	requireNoError(b, err)
+	testutil.RequireNoError(b, err)
 	b.ReportMetric(float64(imageSize)/1e6, "image-MB")
 	reportDuration(b, "install-s", func() {
 		transfer, err := disk.ReadTransfer(io.NewSectionReader(image, 0, imageSize))
-		requireNoError(b, err)
+		testutil.RequireNoError(b, err)
 		_, err = disk.Install(transfer, disk.GetMetadata())
-		requireNoError(b, err)
+		testutil.RequireNoError(b, err)
 	})
 	reportPeakMemory(b)
 }

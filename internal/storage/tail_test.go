@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"polaris.example/grantd/internal/kv/memorykv"
+	"polaris.example/grantd/internal/testutil"
 )
 
 func TestRetainedLogGrowsWithTheNumberOfGrants(t *testing.T) {
@@ -14,8 +15,8 @@ func TestRetainedLogGrowsWithTheNumberOfGrants(t *testing.T) {
 	disk := openDisk(t, memorykv.NewVolume(), options)
 	commitEntries(t, disk, newFoundingEntry(), newGrantEntry(rand.New(rand.NewPCG(1, 1)), 2, grantCount))
 	commitEntries(t, disk, newTicks(3, lastIndex, 1)...)
-	requireNoError(t, disk.Compact())
+	testutil.RequireNoError(t, disk.Compact())
 	firstIndex, err := disk.FirstIndex()
-	requireNoError(t, err)
-	requireEqual(t, "retained entry count", lastIndex-firstIndex+1, grantCount)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "retained entry count", lastIndex-firstIndex+1, grantCount)
 }

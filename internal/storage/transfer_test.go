@@ -12,6 +12,7 @@ import (
 	"polaris.example/grantd/internal/frame"
 	"polaris.example/grantd/internal/kv/memorykv"
 	"polaris.example/grantd/internal/storage"
+	"polaris.example/grantd/internal/testutil"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -30,18 +31,18 @@ func TestTransferSelectsEntriesOrImage(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			source, volume := createHistory(t, memorykv.NewVolume(), 20, 2), memorykv.NewVolume()
 			_, err := source.Save(storage.Metadata{Term: 6, Commit: 20}, newTicks(21, 22, 6), true)
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			if test.compacted {
-				requireNoError(t, source.Compact())
+				testutil.RequireNoError(t, source.Compact())
 			}
 			target := createHistory(t, volume, test.targetIndex, test.targetTerm)
 			_, err = target.Save(target.GetMetadata(), newTicks(test.targetIndex+1, 30, 3), true)
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			machine := target.GetMachine()
-			requireNoError(t, installTransfer(target, encodeTransfer(t, source, target)))
-			requireEqual(t, "image installed", target.GetMachine() != machine, test.expectsImage)
+			testutil.RequireNoError(t, installTransfer(target, encodeTransfer(t, source, target)))
+			testutil.RequireEqual(t, "image installed", target.GetMachine() != machine, test.expectsImage)
 			for _, disk := range []*storage.Disk{openDisk(t, volume.Clone(), smallOptions), target} {
-				requireEqual(t, "log", summarizeLog(disk), logSummary{
+				testutil.RequireEqual(t, "log", summarizeLog(disk), logSummary{
 					storage.Metadata{RaftID: memberRaftID, Condition: wire.DiskCondition_DISK_INTACT, Term: 6, Commit: 20},
 					20, source.GetMachine().GetSummary().Hash,
 				})
@@ -72,13 +73,13 @@ func TestInstallVerifiesEntriesAppliedDuringTransfer(t *testing.T) {
 			target := createHistory(t, memorykv.NewVolume(), 5, 1)
 			stream := encodeTransfer(t, source, target)
 			commitEntries(t, target, newTicks(6, test.lastIndex, test.term)...)
-			requireNoError(t, target.Compact())
+			testutil.RequireNoError(t, target.Compact())
 			before := summarizeLog(target)
 			requireErrorIs(t, installTransfer(target, stream), test.expected)
 			if test.expected == nil {
 				requireSameState(t, target, source)
 			} else {
-				requireEqual(t, "log", summarizeLog(target), before)
+				testutil.RequireEqual(t, "log", summarizeLog(target), before)
 			}
 		})
 	}
@@ -105,13 +106,13 @@ func TestDamagedOrDiscardedTransferLeavesNothing(t *testing.T) {
 			}
 		}
 		transfer, err := target.ReadTransfer(bytes.NewReader(stream))
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		transfer.Discard()
 		if _, err := target.Install(transfer, storage.Metadata{}); err == nil {
 			t.Fatal("installed a discarded transfer")
 		}
 	}
-	requireEqual(t, "stores", listStores(t, volume), firstLog+" "+firstState)
+	testutil.RequireEqual(t, "stores", listStores(t, volume), firstLog+" "+firstState)
 	commitEntries(t, target, newTicks(4, 4, 1)...)
 }
 
@@ -156,9 +157,9 @@ func TestTransfersRunConcurrentlyWithWritesOnPebble(t *testing.T) {
 	}
 	close(stop)
 	group.Wait()
-	requireNoError(t, pullTransfer())
+	testutil.RequireNoError(t, pullTransfer())
 	requireSameState(t, target, source)
-	requireNoError(t, errors.Join(source.Close(), target.Close()))
+	testutil.RequireNoError(t, errors.Join(source.Close(), target.Close()))
 }
 
 // FuzzReadTransfer checks that no stream leaves a disk that cannot reopen as it was left.
@@ -172,10 +173,10 @@ func FuzzReadTransfer(f *testing.F) {
 		target := createHistory(t, volume, 3, 1)
 		before := summarizeLog(target)
 		if err := installTransfer(target, mutatePayload(stream, int(offset), mask)); err != nil {
-			requireEqual(t, "log", summarizeLog(target), before)
-			requireEqual(t, "stores", listStores(t, volume), firstLog+" "+firstState)
+			testutil.RequireEqual(t, "log", summarizeLog(target), before)
+			testutil.RequireEqual(t, "stores", listStores(t, volume), firstLog+" "+firstState)
 		}
-		requireEqual(t, "reopened log", summarizeLog(openDisk(t, volume.Clone(), smallOptions)), summarizeLog(target))
+		testutil.RequireEqual(t, "reopened log", summarizeLog(openDisk(t, volume.Clone(), smallOptions)), summarizeLog(target))
 	})
 }
 

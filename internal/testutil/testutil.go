@@ -1,7 +1,8 @@
-// Package testutil has the assertions that the tests of several packages share. Only tests import it.
+// Package testutil has the assertions and utilities that the tests of several packages share. Only tests import it.
 package testutil
 
 import (
+	"os"
 	"testing"
 	"time"
 )
@@ -30,4 +31,12 @@ func WaitUntil(t testing.TB, timeout time.Duration, description string, conditio
 			t.Fatalf("timed out after %s waiting until %s", timeout, description)
 		}
 	}
+}
+
+// ReadFile returns the content of the file at path, or ends the test.
+func ReadFile(t testing.TB, path string) string {
+	t.Helper()
+	content, err := os.ReadFile(path)
+	RequireNoError(t, err)
+	return string(content)
 }

@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"polaris.example/grantd/internal/devcluster"
+	"polaris.example/grantd/internal/testutil"
 	"polaris.example/grantd/test/harness"
 )
 
@@ -134,7 +135,7 @@ func TestKubernetesAPIServer(t *testing.T) {
 func TestKubernetesZeroTTLStillCaches(t *testing.T) {
 	f := newSharedFixture(t)
 	path := f.writeKubernetesConfig(f.node)
-	configuration := strings.Replace(readFile(t, path), "cacheAuthorizedRequests: false", "authorizedTTL: 0s", 1)
+	configuration := strings.Replace(testutil.ReadFile(t, path), "cacheAuthorizedRequests: false", "authorizedTTL: 0s", 1)
 	harness.RequireNoError(t, os.WriteFile(path, []byte(configuration), 0o600))
 	s := startAPIServer(t, f.user, path)
 	grantID := f.grantAccess(configMapsResource+"/**", "get")

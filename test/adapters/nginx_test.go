@@ -37,7 +37,7 @@ func (f *fixture) startNginx(t *testing.T, backup devcluster.Node, applicationUR
 		"/etc/nginx/grantd/ca.crt", f.cluster.CAFile,
 		"/etc/nginx/grantd/checker.crt", f.credentials.CertFile,
 		"/etc/nginx/grantd/checker.key", f.credentials.KeyFile,
-	).Replace(readFile(t, "../../deploy/nginx-forward-auth.conf")))
+	).Replace(testutil.ReadFile(t, "../../deploy/nginx-forward-auth.conf")))
 	harness.StartProgram(t, "nginx", directory, "-p", directory, "-e", "stderr", "-c", writeFile(t, directory, "nginx.conf", nginxMainConfiguration))
 	harness.WaitUntil(t, func() error {
 		connection, err := net.Dial("tcp", address)

@@ -31,13 +31,6 @@ func writeFile(t *testing.T, directory, name, content string) string {
 	return path
 }
 
-func readFile(t *testing.T, path string) string {
-	t.Helper()
-	content, err := os.ReadFile(path)
-	harness.RequireNoError(t, err)
-	return string(content)
-}
-
 // runProgram returns the combined output of a program from PATH.
 func runProgram(t *testing.T, workingDirectory, program string, arguments ...string) (string, error) {
 	command := exec.CommandContext(harness.NewContext(t), program, arguments...)

@@ -1,22 +1,15 @@
 package faults
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/test/harness"
 )
-
-// newOperationIDAt returns a UUIDv7 with the given timestamp.
-func newOperationIDAt(timestamp time.Time) string {
-	milliseconds := fmt.Sprintf("%012x", timestamp.UnixMilli())
-	return milliseconds[:8] + "-" + milliseconds[8:] + client.NewOperationID()[len("00000000-0000"):]
-}
 
 // attemptResurrection commits a revoke on exactly three disks, rolls back those of restored with
 // restoreVerb, and isolates them with the two nodes that missed the revoke. Plain Raft elects a leader
@@ -63,7 +56,7 @@ func attemptResurrection(s *scenario, restoreVerb string, restored ...string) {
 
 	// By the clocks that were rolled back, this ID would be new, and its grant would still be valid now.
 	closedWrite := newGrant(target.GetSubject(), 3*time.Hour)
-	closedWrite.GetGrant().OperationId = newOperationIDAt(time.Now().Add(-2 * time.Hour))
+	closedWrite.GetGrant().OperationId = harness.NewOperationIDAt(time.Now().Add(-2 * time.Hour))
 	s.requireRejection(restored[0], closedWrite, apierror.RetryWindowClosed)
 }
 

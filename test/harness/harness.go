@@ -21,7 +21,9 @@ import (
 	"testing"
 	"time"
 
+	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/cli"
+	"polaris.example/grantd/internal/testutil"
 )
 
 const (
@@ -89,12 +91,7 @@ func RequireCommand(t testing.TB, arguments ...string) string {
 }
 
 // RequireNoError ends the test if err is not nil.
-func RequireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var RequireNoError = testutil.RequireNoError
 
 // WaitUntil polls condition until it returns nil. After Timeout it ends the test with the last error.
 func WaitUntil(t testing.TB, condition func() error) {
@@ -113,4 +110,10 @@ func NewContext(t testing.TB) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
 	t.Cleanup(cancel)
 	return ctx
+}
+
+// NewOperationIDAt returns a UUIDv7 with the given timestamp.
+func NewOperationIDAt(timestamp time.Time) string {
+	milliseconds := fmt.Sprintf("%012x", timestamp.UnixMilli())
+	return milliseconds[:8] + "-" + milliseconds[8:] + client.NewOperationID()[len("00000000-0000"):]
 }

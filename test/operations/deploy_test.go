@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"polaris.example/grantd/internal/testutil"
 	"polaris.example/grantd/test/harness"
 )
 
@@ -36,8 +37,8 @@ func runScript(t *testing.T, directory, script string, environment ...string) st
 func TestAlertRules(t *testing.T) {
 	directory := filepath.Join(repositoryRoot, "deploy/prometheus")
 	runScript(t, directory, "promtool check config --syntax-only prometheus.yml; promtool check rules --lint-fatal alerts.yml; promtool test rules alerts_test.yml")
-	tests, docs := readFile(t, filepath.Join(directory, "alerts_test.yml")), readFile(t, filepath.Join(repositoryRoot, "docs/operations.md"))
-	for _, match := range regexp.MustCompile(`- alert: (\w+)`).FindAllStringSubmatch(readFile(t, filepath.Join(directory, "alerts.yml")), -1) {
+	tests, docs := testutil.ReadFile(t, filepath.Join(directory, "alerts_test.yml")), testutil.ReadFile(t, filepath.Join(repositoryRoot, "docs/operations.md"))
+	for _, match := range regexp.MustCompile(`- alert: (\w+)`).FindAllStringSubmatch(testutil.ReadFile(t, filepath.Join(directory, "alerts.yml")), -1) {
 		if !strings.Contains(tests, "alertname: "+match[1]+"\n") || !strings.Contains(docs, "`"+match[1]+"`") {
 			t.Errorf("alert %s needs a test and a row in docs/operations.md", match[1])
 		}
@@ -56,7 +57,7 @@ func TestDashboardQueriesAreValidPromQL(t *testing.T) {
 func TestSystemdUnits(t *testing.T) {
 	directory := t.TempDir()
 	for _, name := range []string{"grantd.service", "grantd-witness.service"} {
-		unit := readFile(t, filepath.Join(repositoryRoot, "deploy/systemd", name))
+		unit := testutil.ReadFile(t, filepath.Join(repositoryRoot, "deploy/systemd", name))
 		// These are the settings through which a stop or a restart of one unit reaches another.
 		if setting := regexp.MustCompile(`(?m)^(Requires|Requisite|BindsTo|PartOf|Conflicts|PropagatesStopTo|StopPropagatedFrom|StopWhenUnneeded)=`).FindString(unit); setting != "" {
 			t.Errorf("%s has %s, which couples the replica and the witness", name, setting)

@@ -4,7 +4,6 @@ package operations
 
 import (
 	"errors"
-	"os"
 	"strings"
 	"testing"
 
@@ -14,13 +13,6 @@ import (
 const repositoryRoot = "../.."
 
 func TestMain(m *testing.M) { harness.Main(m) }
-
-func readFile(t *testing.T, path string) string {
-	t.Helper()
-	content, err := os.ReadFile(path)
-	harness.RequireNoError(t, err)
-	return string(content)
-}
 
 // expectOutput requires the exit code, and fragment in the output.
 func expectOutput(t *testing.T, exitCode int, fragment string, arguments ...string) {

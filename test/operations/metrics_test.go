@@ -11,6 +11,7 @@ import (
 
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/devcluster"
+	"polaris.example/grantd/internal/testutil"
 	"polaris.example/grantd/test/harness"
 )
 
@@ -35,7 +36,7 @@ func listDashboardQueries(t *testing.T) (queries []string) {
 	var dashboard struct {
 		Panels []struct{ Targets []struct{ Expr string } }
 	}
-	harness.RequireNoError(t, json.Unmarshal([]byte(readFile(t, filepath.Join(repositoryRoot, "deploy/grafana/dashboard.json"))), &dashboard))
+	harness.RequireNoError(t, json.Unmarshal([]byte(testutil.ReadFile(t, filepath.Join(repositoryRoot, "deploy/grafana/dashboard.json"))), &dashboard))
 	for _, panel := range dashboard.Panels {
 		for _, target := range panel.Targets {
 			queries = append(queries, target.Expr)
@@ -54,10 +55,10 @@ func TestDashboardAlertsAndDocsNameTheMetricsOfALiveReplica(t *testing.T) {
 	waitForOutput(t, "CLOCK_EVIDENCE_STALE", "check", "user:alice", "read", "db", "--node", "a1")
 	exposition += scrapeMetrics(t, cluster, cluster.Nodes[0])
 
-	docs := readFile(t, filepath.Join(repositoryRoot, "docs/operations.md"))
+	docs := testutil.ReadFile(t, filepath.Join(repositoryRoot, "docs/operations.md"))
 	for source, text := range map[string]string{
 		"the dashboard": strings.Join(listDashboardQueries(t), " "),
-		"the alerts":    readFile(t, filepath.Join(repositoryRoot, "deploy/prometheus/alerts.yml")),
+		"the alerts":    testutil.ReadFile(t, filepath.Join(repositoryRoot, "deploy/prometheus/alerts.yml")),
 		"the docs":      docs,
 	} {
 		names := metricNamePattern.FindAllString(text, -1)

@@ -13,6 +13,7 @@ import (
 
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/devcluster"
+	"polaris.example/grantd/internal/testutil"
 	"polaris.example/grantd/internal/witness"
 	"polaris.example/grantd/test/harness"
 )
@@ -34,7 +35,7 @@ func newRunbook(t *testing.T) *runbook {
 	harness.RequireNoError(t, err)
 	r := &runbook{T: t, root: root, directory: t.TempDir(), blocksByHeading: map[string][]string{}, unusedHeadings: map[string]bool{}}
 	var heading string
-	for _, match := range runbookElementPattern.FindAllStringSubmatch(readFile(t, filepath.Join(root, "docs/runbook.md")), -1) {
+	for _, match := range runbookElementPattern.FindAllStringSubmatch(testutil.ReadFile(t, filepath.Join(root, "docs/runbook.md")), -1) {
 		if match[1] != "" {
 			heading = match[1]
 		} else {
