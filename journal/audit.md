@@ -27,11 +27,49 @@ All figures are from 32-core AMD EPYC VMs. The cost of the record and that of th
 | Measure | Before | After | Conditions |
 |---|---|---|---|
 | Apply, µs a grant | 19.1, 11.5, 8.5 | 22.0, 13.2, 11.8 | `BenchmarkLoad` with 1M grants, side by side on 2 cores each, load average 90 |
-| State image at 3M grants | 386 MiB | 628 MiB | One run, right after the load, with the default retention of 256 MiB |
+| State image at 3M grants | 386 MiB | 628 MiB | One run, right after the load, with the first default retention, 256 MiB |
 | Loading 3M grants into five replicas | 77.1 s | 75.9 s | One run each on an idle VM. The later commit has other tuning too; the run took 668 and 781 CPU seconds. |
 
-The image is the real price. Its growth is bounded by the retention plus one key a grant. Not tried: storing an observation once when
-consecutive records repeat it, and leaving out of `change` what the write already says.
+The image is the real price. Its growth is bounded by the retention plus one key a grant.
+
+## Retention
+
+The first design had one budget of 256 MiB. At 1,156 bytes a record and 400 writes a second that is ten minutes, and any caller could shorten it with
+refused writes. Who elevated and who approved was gone before anybody asked.
+
+| Option | Verdict |
+|---|---|
+| A larger budget | 90 days of that load are 3.6 TB. |
+| Do not record refused writes | Routine grants evict just as well. |
+| Flag the records that contain a security event | One request in a batch of 2,000 refused writes would keep them all. |
+| Two independent chains | Two orders to merge in queries, the watch and a replay, and two hashes to trust. |
+| One chain, a record for each run of one kind of event, and a second link (chosen) | The watch and the replay keep their order. |
+
+Only the last was built. A security record is stored a second time under its own prefix, so both windows are still trimmed by range deletes. Routine
+records carry the second link too. Otherwise the security records just before the complete part could be removed unnoticed.
+
+A security event must be one that a caller cannot repeat freely. A revoke and a cancellation succeed any number of times, so only the one that ends
+an elevation counts. `revoke-subject` is routine because anyone may run it on itself. That leaves requests, which have a token bucket: a request and its
+cancellation take 2,207 bytes, so 60 plus one every 10 minutes is 27 MiB in 90 days. A flat 60 an hour would be 273 MiB. Tokens are charged by size,
+because a request can name 10 KiB of resource and actions. Break-glass has its own bucket, so that a looping script cannot lock its owner out.
+
+## Record size
+
+A witness signs ten observations a second, so consecutive records repeat them. An observation now has a key of its own, to which the next 256 records
+can refer. The digests of the last record's observations are replicated, so every replica counts the same bytes. The hash, and the fields of a new grant's
+`change` that equal the write's, are restored on reading. Security copies keep their evidence, because they outlive the observations.
+
+Side by side on 12 busy cores of the same VM:
+
+| Measure | Before | After | Conditions |
+|---|---|---|---|
+| Bytes a record | 1,156 | 400 | `BenchmarkSingleWrites`: one grant an entry, five synthetic witnesses |
+| µs an entry, with building it | 49, 32, 36 | 57, 37, 40 | The same. In a profile, finding the repeated observations takes 2.7 µs. |
+| Apply, µs a grant | 13.6 | 14.3 | `BenchmarkLoad` with 3M grants, one run |
+| State image | 651 MiB | 553 MiB | The same |
+
+Smaller records do not shrink a window that is full; they make it last longer. The image shrank because the routine default went from 256 to
+128 MiB, which now lasts 14 minutes instead of 10. A full security window adds up to 512 MiB before compression; that image was not measured.
 
 ## Watch
 

@@ -135,6 +135,9 @@ func TestRequestQuotaBoundsOneSubjectsSecurityRecords(t *testing.T) {
 	f.expectWrite("bob", f.newRequest("docs"), succeeded)
 	f.expectWrite("alice", f.newRequest("emergency"), succeeded)
 	f.advanceTime(requestRefillInterval)
+	long := f.newRequest("docs")
+	long.GetRequestAccess().Justification = strings.Repeat("x", maxReasonBytes)
+	f.expectWrite("alice", long, apierror.LimitExceeded)
 	f.expectWrite("alice", f.newRequest("docs"), succeeded)
 	f.expectWrite("alice", f.newRequest("docs"), apierror.LimitExceeded)
 	for range 10 {

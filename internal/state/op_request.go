@@ -44,7 +44,7 @@ func (o requestAccessOperation) execute(e *execution) *apierror.Error {
 	}
 	q := o.newRequest(e, source)
 	e.change = q.toChange(pb.Change_KIND_UNSPECIFIED)
-	quota, quotaRefusal := e.takeRequestToken(q)
+	quota, quotaRefusal := e.takeRequestTokens(q)
 	if refusal := cmp.Or(e.checkEntitlementActive(source), checkWithinEntitlement(q, source), quotaRefusal); refusal != nil {
 		return refusal
 	}

@@ -16,13 +16,15 @@ import (
 const (
 	requestBurstCount     = 60
 	requestRefillInterval = 10 * time.Minute
+	// A request takes one token, and one more for each requestTokenBytes of its size.
+	requestTokenBytes     = 1024
 	requestRefillDuration = requestBurstCount * requestRefillInterval
 )
 
 func newRequestQuotaKey(subject string) []byte { return []byte(string(prefixRequestQuota) + subject) }
 
-// takeRequestToken returns the requester's quota after q. The caller stores it if q succeeds.
-func (v *view) takeRequestToken(q storedRequest) (*wire.StoredRequestQuota, *apierror.Error) {
+// takeRequestTokens returns the requester's quota after q. The caller stores it if q succeeds.
+func (v *view) takeRequestTokens(q storedRequest) (*wire.StoredRequestQuota, *apierror.Error) {
 	quota, floor := &wire.StoredRequestQuota{}, v.summary.Floor
 	v.get(newRequestQuotaKey(q.Requester), quota)
 	field := &quota.RefilledUnixNanos
@@ -34,9 +36,10 @@ func (v *view) takeRequestToken(q storedRequest) (*wire.StoredRequestQuota, *api
 		// A restore has lowered the floor.
 		refilledAt = floor
 	}
-	if refilledAt = refilledAt.Add(requestRefillInterval); refilledAt > limit {
+	tokenCount := 1 + q.SizeVT()/requestTokenBytes
+	if refilledAt = refilledAt.Add(time.Duration(tokenCount) * requestRefillInterval); refilledAt > limit {
 		return nil, apierror.NewForField(apierror.LimitExceeded, entitlementField,
-			"%s has used its quota of %d requests plus one every %s; the next is accepted at %s",
+			"%s has used its quota of %d requests plus one every %s; this request is accepted from %s",
 			grant.Quote(q.Requester), requestBurstCount, requestRefillInterval, formatTime(refilledAt.Add(-requestRefillDuration)))
 	}
 	*field = int64(refilledAt)
