@@ -3,8 +3,8 @@
 //
 // Messages flow only from the dialer to the listener, so two nodes never have to
 // agree on which connection to keep. Each direction has two channels with a
-// connection and a queue each: lease, progress and recovery messages never wait
-// behind Raft appends and proposals. A transfer has its own connection.
+// connection and a queue each: lease, progress, recovery and urgent messages never wait
+// behind Raft appends and batches of writes. A transfer has its own connection.
 //
 // Delivery is at most once, and in order within a channel. Every protocol above
 // retries, so the transport prefers fresh messages to complete ones. Both ends
@@ -192,7 +192,9 @@ func (t *Transport) Send(to string, envelope *wire.Envelope) {
 	selected, other := r.control, r.replication
 	switch envelope.Body.(type) {
 	case *wire.Envelope_Raft, *wire.Envelope_Proposal, *wire.Envelope_RelayRequest, *wire.Envelope_RelayedAppend:
-		selected, other = other, selected
+		if !envelope.Urgent {
+			selected, other = other, selected
+		}
 	}
 	now := time.Now()
 	// Followers exchange only lease messages. Their replication channel stays

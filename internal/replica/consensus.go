@@ -130,7 +130,9 @@ func (t *tenure) sendRaftMessage(message *raftpb.Message) {
 }
 
 func (t *tenure) sendRaftEnvelope(node string, message *raftpb.Message) {
-	t.sendTo(node, message.GetTo(), &wire.Envelope{Body: &wire.Envelope_Raft{Raft: t.encodeRaftMessage(message)}})
+	// An acknowledgement behind a backlog of proposals would stall the commits that drain the backlog.
+	body := &wire.Envelope_Raft{Raft: t.encodeRaftMessage(message)}
+	t.sendTo(node, message.GetTo(), &wire.Envelope{Urgent: raft.IsResponseMsg(message.GetType()), Body: body})
 }
 
 func (t *tenure) encodeRaftMessage(message *raftpb.Message) []byte {

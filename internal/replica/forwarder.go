@@ -18,6 +18,10 @@ const (
 	// resendInterval is how long a write waits to be applied before it is sent
 	// to the same leader again. Operation IDs make duplicates harmless.
 	resendInterval = 750 / millisecondsPerTick
+	// A proposal of more than maxSmallWriteCount writes is a batch. Batches wait in the leader's
+	// queue for seconds in a bulk load, and each copy costs the leader its decoding.
+	maxSmallWriteCount  = 8
+	batchResendInterval = 3000 / millisecondsPerTick
 	// offsetBits is the part of a request ID that holds the offset of a write within its call.
 	offsetBits = 16
 )
@@ -102,7 +106,8 @@ func (n *Node) sendProposal(write *pendingWrite, leaderID uint64, leader string)
 	if write.missingCount > 0 {
 		write.sentAt = n.tick
 		write.sendCount++
-		n.tenure.sendTo(leader, leaderID, &wire.Envelope{Body: &wire.Envelope_Proposal{Proposal: write.proposal}})
+		isUrgent := !write.isBatch() && !slices.ContainsFunc(write.proposal.Writes, func(w *pb.Write) bool { return !state.IsRevocation(w) })
+		n.tenure.sendTo(leader, leaderID, &wire.Envelope{Urgent: isUrgent, Body: &wire.Envelope_Proposal{Proposal: write.proposal}})
 	}
 }
 
@@ -119,11 +124,20 @@ func (n *Node) expireWrites() {
 			write.fail(errNoLeader, 0)
 			return true
 		}
-		if leader != "" && write.sendCount > 0 && n.tick-write.sentAt >= resendInterval {
+		if leader != "" && write.sendCount > 0 && n.tick-write.sentAt >= write.getResendInterval() {
 			n.sendProposal(write, leaderID, leader)
 		}
 		return false
 	})
+}
+
+func (w *pendingWrite) isBatch() bool { return len(w.proposal.Writes) > maxSmallWriteCount }
+
+func (w *pendingWrite) getResendInterval() ticks {
+	if w.isBatch() {
+		return batchResendInterval
+	}
+	return resendInterval
 }
 
 // fail reports failure if no more than refusedCount copies of the write were sent, and otherwise that its outcome is unknown.
