@@ -174,7 +174,10 @@ func canAffect(m *machine, isAffected func(*machine) bool) bool {
 	return count < maxFaultyCount
 }
 
-func hasLostDisk(m *machine) bool { return m.diskLost }
+func hasLostDisk(m *machine) bool {
+	m.awaitsSwap = m.awaitsSwap && !m.isReady()
+	return m.diskLost || m.awaitsSwap
+}
 
 // withDiskLoss damages the disk. Half of the time the witness page survives, and contradicts it.
 func withDiskLoss(damage func(*machine)) func(*machine) func() {
@@ -244,7 +247,7 @@ func replaceMachine(stale *machine) func() {
 		stale.killProcess()
 		c.staleMachines = nil
 		// The stale machine may have been the current one, so its disk is lost now.
-		fresh.diskLost = fresh.diskLost || !fresh.isReady()
+		fresh.awaitsSwap = !fresh.isReady()
 	}
 }
 

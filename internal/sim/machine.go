@@ -21,6 +21,9 @@ type machine struct {
 	backups []*memorykv.Volume
 	// diskLost is true from a restore, wipe or corruption until the replica is current again.
 	diskLost bool
+	// awaitsSwap is true from the end of a stale machine until its replacement is a voter. The stale
+	// one kept acknowledging entries after the replacement's transfer, so its disk counts as lost.
+	awaitsSwap bool
 	// clockFaulty is true while a timebase or the witness is faulty, and until its evidence has died.
 	clockFaulty bool
 	// mustAnswer is true once this machine and two other voters stay healthy for the rest of the run.

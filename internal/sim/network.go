@@ -54,7 +54,8 @@ func (n *network) send(from, to string, envelope *wire.Envelope) {
 			}
 		}
 	}
-	if n.drawFault() {
+	// The forwarder reports a refusal as final if it sent one copy, because the transport delivers at most once.
+	if n.drawFault() && envelope.GetProposal() == nil {
 		c.schedule(c.drawDuration(0, 3*time.Second), deliver)
 	}
 	if n.drawFault() {

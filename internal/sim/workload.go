@@ -148,12 +148,17 @@ func (w *workload) send(next *operation, m *machine) {
 func (w *workload) finish(m *machine) {
 	w.stopped = true
 	isUndecided := func(next *operation) bool { return !next.decided }
-	for _, next := range w.operations {
-		if isUndecided(next) {
-			w.send(next, m)
+	retryUndecided := func() bool {
+		for _, next := range w.operations {
+			if isUndecided(next) {
+				w.send(next, m)
+			}
 		}
+		return w.runUntil(callTimeout, func() bool { return !slices.ContainsFunc(w.operations, isUndecided) })
 	}
-	if !w.runUntil(callTimeout, func() bool { return !slices.ContainsFunc(w.operations, isUndecided) }) {
+	// A suspended caller's write that was resent to a new leader has an unknown outcome, so it needs a second attempt.
+	term := m.getStatus().GetTerm()
+	if !retryUndecided() && (m.getStatus().GetTerm() == term || !retryUndecided()) {
 		w.fail("a retry through the healthy %s was not decided", m.name)
 	}
 	for _, created := range w.grants {
