@@ -59,7 +59,7 @@ A restart therefore has its state after 3.9 to 5.0 s. The 6 s of CPU would take 
 
 The worse runs:
 
-- At a load average of 70 to 170, Open took 7.7 to 13.2 s before and 5.0 to 9.6 s after (six runs each). The second goroutine alone
+- At a load average of 70 to 170, Open took 7.7 to 13.2 s before and 5.0 to 9.6 s after (six runs each, three of them limited by `GOMAXPROCS=2` instead of pinned). The second goroutine alone
   took 6.1 to 17.3 s and was slower than before in three of them: it needs a second core that is free.
 - With 785 MiB of compaction pending, as after a bulk load, Pebble takes one core from the start. One run each, at a load average
   near 80: 18.4 s before and 11.7 s after. That misses the target.
