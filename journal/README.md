@@ -13,6 +13,8 @@ Its figures are from the time of writing. The current ones are in [docs/performa
 | Speed | [check-latency](check-latency.md) | Where does the latency of a check go? |
 |  | [check-index](check-index.md) | How does one writer share millions of grants with lock-free readers? |
 |  | [revoke-latency](revoke-latency.md) | Which part of a revoke's latency can be avoided? |
+|  | [restart](restart.md) | Where does the time of a restart or a restore go? |
+|  | [churn](churn.md) | Do memory, disk and apply latency stay flat for hours? |
 |  | [failover](failover.md) | What made a short stall at peak load last, and elections slow? |
 |  | [sdk-failover](sdk-failover.md) | How does the SDK batch checks and leave a silent replica? |
 |  | [server-transport](server-transport.md) | What do gRPC and JSON cost, and how is overload shed? |
