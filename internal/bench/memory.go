@@ -15,29 +15,26 @@ import (
 )
 
 const (
-	// The generator's heap may grow by this fraction of memory between collections, up to maxHeapGrowthBytes.
-	heapGrowthDivisor  = 8
-	maxHeapGrowthBytes = 12 << 30
+	// The generator's heap may grow to this fraction of memory, up to maxHeapBytes, before it is collected.
+	heapDivisor  = 2
+	maxHeapBytes = 48 << 30
 	// minGCPercent applies to a large live heap, and while the history is judged.
 	minGCPercent = 40
 )
 
 // reduceGCFrequency makes garbage collections rare until ctx ends. With thousands of
-// connections one collection delays checks by tens of milliseconds (journal/load-generator.md).
+// connections one collection delays checks by up to 200 ms (journal/load-generator.md).
+// It sets a memory limit instead of GOGC, with which Go also collects every two minutes.
 func reduceGCFrequency(ctx context.Context) {
-	defer debug.SetGCPercent(debug.SetGCPercent(100))
-	growthBytes := min(getMemoryLimit()/heapGrowthDivisor, maxHeapGrowthBytes)
-	// GOGC is relative to the live heap and the stacks.
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
-	for previous := uint64(0); ; {
-		metrics.Read(samples)
-		// SetGCPercent stops the world, so it is called only after a collection.
-		if liveBytes := 1 + samples[0].Value.Uint64() + samples[1].Value.Uint64(); liveBytes != previous {
-			debug.SetGCPercent(int(min(max(100*growthBytes/liveBytes, minGCPercent), 1<<20)))
-			previous = liveBytes
-		}
-		if wait.Sleep(ctx, 100*time.Millisecond) != nil {
-			return
+	heapBytes := min(getMemoryLimit()/heapDivisor, maxHeapBytes)
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(heapBytes)))
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for wait.Sleep(ctx, 100*time.Millisecond) == nil {
+		metrics.Read(liveHeap)
+		if needed := liveHeap[0].Value.Uint64() * (100 + minGCPercent) / 100; needed > heapBytes {
+			heapBytes = needed
+			debug.SetMemoryLimit(int64(heapBytes))
 		}
 	}
 }
