@@ -45,8 +45,12 @@ func startBrowser(t *testing.T, cluster *devcluster.Cluster) *browser {
 		hash := sha256.Sum256(certificate.Leaf.RawSubjectPublicKeyInfo)
 		keyHashes = append(keyHashes, base64.StdEncoding.EncodeToString(hash[:]))
 	}
+	// A killed Chromium leaves its socket in TMPDIR. The path of t.TempDir is too long for a socket.
+	socketDirectory, err := os.MkdirTemp("", "chromium-")
+	harness.RequireNoError(t, err)
+	t.Cleanup(func() { _ = os.RemoveAll(socketDirectory) })
 	allocator, stopAllocator := chromedp.NewExecAllocator(context.Background(), append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(executable), chromedp.DisableGPU, chromedp.Flag("no-sandbox", os.Geteuid() == 0),
+		chromedp.ExecPath(executable), chromedp.Env("TMPDIR="+socketDirectory), chromedp.DisableGPU, chromedp.Flag("no-sandbox", os.Geteuid() == 0),
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.Flag("hide-scrollbars", true),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
 		chromedp.Flag("ignore-certificate-errors-spki-list", strings.Join(keyHashes, ",")))...)
