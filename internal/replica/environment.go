@@ -24,7 +24,7 @@ const (
 	// CooldownDuration is the delay between Environment.StartCooldown and
 	// Node.EndCooldown. It limits the rate of log entries, progress messages
 	// and on-demand rounds, while an idle replica still reacts at once.
-	CooldownDuration = 4 * time.Millisecond
+	CooldownDuration = 8 * time.Millisecond
 )
 
 // ticks counts calls of Node.Tick. Timeouts that only affect liveness use it,
