@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"polaris.example/grantd/internal/storage"
+	"polaris.example/grantd/internal/testutil"
 )
 
 const (
@@ -18,26 +19,19 @@ const (
 	frozenDisk   = "../storage/testdata/format-1"
 )
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func writeFrozenDisk(t *testing.T, writer io.Writer) error {
 	directory := t.TempDir()
-	requireNoError(t, os.CopyFS(directory, os.DirFS(frozenDisk)))
+	testutil.RequireNoError(t, os.CopyFS(directory, os.DirFS(frozenDisk)))
 	return writeDirectory(writer, directory, storage.Identity{ClusterID: "frozen", Node: "a1"})
 }
 
 func TestOfflineBackupIncludesTheWholeLog(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "backup")
 	_, err := CreateFile(path, func(writer io.Writer) error { return writeFrozenDisk(t, writer) })
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for _, path := range []string{path, frozenBackup} {
 		description, err := Verify(path)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		// The disk has applied index 18, commit index 19 and last index 20.
 		if description.ClusterID != "frozen" || description.Index != 20 {
 			t.Errorf("%s: %+v, expected cluster frozen at index 20", path, description)
@@ -47,7 +41,7 @@ func TestOfflineBackupIncludesTheWholeLog(t *testing.T) {
 
 func TestVerifyRefusesADamagedFile(t *testing.T) {
 	intact, err := os.ReadFile(frozenBackup)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	damaged := [][]byte{nil, []byte(signature), append(bytes.Clone(intact), 0), intact[:len(intact)-1]}
 	for offset := 0; offset < len(intact); offset += len(intact) / 8 {
 		flipped := bytes.Clone(intact)
@@ -56,7 +50,7 @@ func TestVerifyRefusesADamagedFile(t *testing.T) {
 	}
 	path := filepath.Join(t.TempDir(), "backup")
 	for index, content := range damaged {
-		requireNoError(t, os.WriteFile(path, content, 0o600))
+		testutil.RequireNoError(t, os.WriteFile(path, content, 0o600))
 		if _, err := Verify(path); err == nil || !strings.Contains(err.Error(), "truncated or damaged") && !strings.Contains(err.Error(), "not a backup") {
 			t.Errorf("case %d: error = %v, expected a refusal that names the damage", index, err)
 		}

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"polaris.example/grantd/internal/testutil"
 )
 
 // FuzzVerify gives each input a correct digest, so that it reaches the parsers behind
@@ -25,7 +27,7 @@ func FuzzVerify(f *testing.F) {
 		content := slices.Concat([]byte(signature), body)
 		digest := sha256.Sum256(content)
 		path := filepath.Join(directory, "backup")
-		requireNoError(t, os.WriteFile(path, append(content, digest[:]...), 0o600))
+		testutil.RequireNoError(t, os.WriteFile(path, append(content, digest[:]...), 0o600))
 		_, err := Verify(path)
 		if entries, _ := os.ReadDir(directory); len(entries) != 1 {
 			t.Fatalf("after the result %v the files are %v, expected only the backup", err, entries)

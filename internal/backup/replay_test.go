@@ -9,6 +9,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/audit"
+	"polaris.example/grantd/internal/testutil"
 )
 
 // restoredCluster retains only its security records.
@@ -35,7 +36,7 @@ func appendRecord(t *testing.T, chain []*pb.AuditRecord, record *pb.AuditRecord)
 			record.PreviousSecurityHash = earlier.Hash
 		}
 	}
-	requireNoError(t, audit.SealRecord(record))
+	testutil.RequireNoError(t, audit.SealRecord(record))
 	return append(slices.Clone(chain), record)
 }
 
@@ -60,7 +61,7 @@ func TestReplayAcceptsGapsOnlyBeforeTheLoss(t *testing.T) {
 	} {
 		var export bytes.Buffer
 		for _, sequence := range test.sequences {
-			requireNoError(t, audit.WriteRecord(&export, original[sequence-1]))
+			testutil.RequireNoError(t, audit.WriteRecord(&export, original[sequence-1]))
 		}
 		cluster := &restoredCluster{records: restored}
 		_, err := ReplayAudit(t.Context(), cluster, &export)

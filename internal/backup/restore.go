@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -109,5 +108,5 @@ func writeClusterID(configPath, clusterID string) error {
 	if err := config.WriteJSON(configPath, settings); err != nil {
 		return err
 	}
-	return errors.Join(syncPath(configPath), syncPath(filepath.Dir(configPath)))
+	return syncPath(filepath.Dir(configPath))
 }
