@@ -81,6 +81,19 @@ The floor implies four things that had to be stored before lowering it:
 The first version used `isRetained` to find deletable grants. That function is also false for the hidden anchor of an entitlement, so
 the rewrite deleted every anchor. The unit test expected 3 ended grants and counted 4. It now also requests access after the rewrite.
 
+## Size and duration
+
+With 1,000,000 grants from `grantd bench --directory D --grants 1000000`, on a dev cluster on 12 cores of an AMD EPYC machine that
+was busy with other work:
+
+| Step | Result |
+|---|---|
+| Size of the file, with the grants' outcomes and audit records | 249 MB |
+| `backup create`, which includes a verification (3 runs) | 6.3 to 8.1 s |
+| `backup verify` (3 runs) | 3.3 to 5.3 s |
+| `backup restore` on one voter (5 runs) | 5.4 to 6.0 s |
+| From the start of the restored voters until all five are ready (1 run) | 19 s |
+
 ## doctor and the runbook
 
 Printing each node's error names symptoms: with three dead witnesses, two healthy nodes report missing evidence. The rules run from
