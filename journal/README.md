@@ -33,6 +33,9 @@ Its figures are from the time of writing. The current ones are in [docs/performa
 |  | [simulator](simulator.md) | What does the simulator cover, and can it fail? |
 |  | [history-checker](history-checker.md) | How is every answer of a long run judged? |
 |  | [independent-check](independent-check.md) | Do the promises hold on real processes? |
+| Scale | [real-machines](real-machines.md) | What did separate machines, real clocks and power loss show? |
+|  | [check-replicas](check-replicas.md) | How do 27 more replicas avoid burdening the leader? |
+|  | [scaling-limits](scaling-limits.md) | Where does the design stop scaling? |
 | Measurement | [load-generator](load-generator.md) | How does the generator stay out of the latency that it measures? |
 |  | [delay-proxy](delay-proxy.md) | How are delay and partitions simulated without root? |
 |  | [etcd-comparison](etcd-comparison.md) | How is the comparison with etcd kept fair? |

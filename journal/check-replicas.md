@@ -46,7 +46,7 @@ In one run 38 clients loaded grants into 32 saturated machines at once, and each
 The queues to the leader were full at 65 MiB, and it spent a third of its CPU decoding proposals. Two things fed this. An origin
 sent a batch again after 750 ms, although batches wait longer than that in a bulk load. And the followers' Raft acknowledgements
 shared a queue with those batches. Now responses and small revokes use the control channel, and batches are resent after 3 s.
-The same load then finished in 20 s, three times out of three. An earlier run without the change had finished too, so this is
+The same load then finished in 14 to 21 s, three times out of three. An earlier run without the change had finished too, so this is
 weak evidence.
 
 One amplifier remains. An overloaded relay misses its 100 ms, and the leader then sends to every replica directly: 29 MB/s

@@ -8,21 +8,21 @@ local, and sets each limit below. The inputs are measured ([real-machines](real-
 
 | | Measured at 30M | Per grant | Limit |
 |---|---|---|---|
-| Memory | 5.3 to 5.7 GiB at the peak | 190 B | 170M grants in 32 GiB |
+| Memory | 5.2 to 5.6 GiB at the peak | 190 B | 170M grants in 32 GiB |
 | Memory while an image replaces a loaded state | 9.5 GiB | 340 B | 100M |
 | Disk | 5.1 to 5.9 GiB, twice that during a transfer | 200 B | |
 | Start-up | 71 to 81 s | 2.5 µs | 4M grants in 10 s; 4 minutes at 100M |
-| Rejoin | 146 s | 4.9 µs | 8 minutes at 100M |
+| Rejoin, until the image is installed | 146 to 157 s | 5 µs | 8 minutes at 100M |
 
-A rejoin must also outrun the log. At 4,000 writes/s the log grows by about 1 MB/s. The retained log is 16 B per grant and a
-rejoin takes 4.9 µs per grant, so the size of the state cancels: a rejoin succeeds below 16 B / 4.9 µs = 3.3 MB/s, about
+A rejoin must also outrun the log. At an estimated 250 B per write, 4,000 writes/s are 1 MB/s. The retained log is 16 B per grant and a
+rejoin takes 5 µs per grant, so the size of the state cancels: a rejoin succeeds below 16 B / 5 µs = 3.2 MB/s, about
 13,000 writes/s. The fixed 64 MiB that came first failed at 4,000.
 
 Next: store the check index as an image that is mapped at start-up, and let a transfer pin the log that follows it.
 
 ## Writes: one apply thread and one window
 
-Loading ran at 24,000 grants/s on 8-core machines and at 17,000 to 22,000 on 2-core ones. Apply is one thread, and the
+Loading ran at 24,000 grants/s on 8-core machines and at 9,000 to 22,000 on 2-core ones. Apply is one thread, and the
 sequencer admits 6,000 writes between sequencing and release: at 150 ms that is 40,000/s whatever the hardware. Adding machines
 adds no write capacity. With `polaris` lifetimes, 400 writes/s keep 3M grants live, so 20,000/s would keep 150M: the limits of
 writes and of memory arrive together, at about 50 times `polaris`.
