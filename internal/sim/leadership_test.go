@@ -12,22 +12,32 @@ import (
 
 // The next leader may hold older evidence of some witness than the last entry recorded.
 func TestWritesSucceedAcrossALeaderChange(t *testing.T) {
-	for phase := time.Duration(0); phase < 100*time.Millisecond; phase += 20 * time.Millisecond {
-		t.Run(phase.String(), func(t *testing.T) {
-			s := newScenario(t, Options{Seed: 1})
-			for offset := time.Duration(0); offset < time.Second; offset += 10 * time.Millisecond {
-				s.schedule(offset, func() {
-					request := newGrantWrite(s.newOperationID(), productionQuery, time.Hour)
-					s.clients.write(s.machines[0], adminSubject, request, func(_ *pb.WriteResult, failure *apierror.Error) {
-						if failure != nil {
-							s.fail("a write across the leader change failed: %v", failure)
-						}
+	for name, endLeader := range map[string]func(*machine){
+		"kill":     (*machine).killProcess,
+		"handover": func(m *machine) { stopGracefully(m) },
+	} {
+		for phase := time.Duration(0); phase < 100*time.Millisecond; phase += 20 * time.Millisecond {
+			t.Run(fmt.Sprint(name, "/", phase), func(t *testing.T) {
+				s := newScenario(t, Options{Seed: 1})
+				leader := s.getLeader()
+				// Only the old leader keeps receiving the evidence of c1.
+				far := s.getMachine("c1")
+				origins := s.getOthers(leader, far)
+				s.network.block([]*machine{far}, origins)
+				for offset := time.Duration(0); offset < time.Second; offset += 5 * time.Millisecond {
+					s.schedule(offset, func() {
+						request := newGrantWrite(s.newOperationID(), productionQuery, time.Hour)
+						s.clients.write(drawElement(s.cluster, origins), adminSubject, request, func(_ *pb.WriteResult, failure *apierror.Error) {
+							if failure != nil {
+								s.fail("a write across the leader change failed: %v", failure)
+							}
+						})
 					})
-				})
-			}
-			s.schedule(200*time.Millisecond+phase, s.getLeader().killProcess)
-			s.runFor(3 * time.Second)
-		})
+				}
+				s.schedule(200*time.Millisecond+phase, func() { endLeader(leader) })
+				s.runFor(3 * time.Second)
+			})
+		}
 	}
 }
 
