@@ -182,7 +182,8 @@ func CreateFile(path string, write func(io.Writer) error) (description Descripti
 	if description, err = Verify(file.Name()); err != nil {
 		return description, err
 	}
-	if err := os.Rename(file.Name(), path); err != nil {
+	// Unlike a rename, a link fails if a concurrent backup has taken the path.
+	if err := os.Link(file.Name(), path); err != nil {
 		return description, err
 	}
 	return description, syncPath(filepath.Dir(path))
