@@ -1,6 +1,5 @@
 // Package audit defines the audit log outside the cluster: the hash of a record,
-// the JSON Lines export and its offline verification. It also has the decision
-// log, which is local to one replica and not part of the chain.
+// the JSON Lines export and its offline verification.
 //
 // The chain has no secret. It shows that an export is complete and unchanged up
 // to a hash that the verifier trusts, such as one read from the cluster. Witness

@@ -6,15 +6,15 @@ import (
 	"log/slog"
 	"sync"
 
-	"polaris.example/grantd/internal/audit"
+	"polaris.example/grantd/internal/decisionlog"
 )
 
 // startDecisionLog returns a nil log if path is empty. stop writes the last decisions.
-func startDecisionLog(path string, logger *slog.Logger) (log *audit.DecisionLog, stop func(), err error) {
+func startDecisionLog(path string, logger *slog.Logger) (log *decisionlog.Log, stop func(), err error) {
 	if path == "" {
 		return nil, func() {}, nil
 	}
-	if log, err = audit.OpenDecisionLog(path, logger); err != nil {
+	if log, err = decisionlog.Open(path, logger); err != nil {
 		return nil, nil, fmt.Errorf("decision_log_file: %w", err)
 	}
 	ctx, cancel := context.WithCancel(context.Background())

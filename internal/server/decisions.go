@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/internal/audit"
+	"polaris.example/grantd/internal/decisionlog"
 	"polaris.example/grantd/internal/replica"
 )
 
@@ -14,9 +14,9 @@ func (s *Server) recordChecks(batch *replica.CheckBatch) {
 	if s.decisions == nil {
 		return
 	}
-	s.decisions.AddDecisions(len(batch.Checks), func(position int) audit.Decision {
+	s.decisions.AddDecisions(len(batch.Checks), func(position int) decisionlog.Decision {
 		check := &batch.Checks[position]
-		decision := audit.Decision{Caller: batch.Caller.GetSubject(), Query: check.Query}
+		decision := decisionlog.Decision{Caller: batch.Caller.GetSubject(), Query: check.Query}
 		if check.Err != nil {
 			decision.Reason = check.Err.Reason
 		} else {

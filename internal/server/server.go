@@ -27,7 +27,7 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	"polaris.example/grantd/internal/apierror"
-	"polaris.example/grantd/internal/audit"
+	"polaris.example/grantd/internal/decisionlog"
 )
 
 const (
@@ -52,7 +52,7 @@ type Options struct {
 	// VerifyToken, if set, identifies callers that send a bearer token.
 	VerifyToken TokenVerifier
 	// DecisionLog, if set, receives every check. The caller runs it.
-	DecisionLog *audit.DecisionLog
+	DecisionLog *decisionlog.Log
 	// DataDirectory is the directory whose file system the status describes.
 	DataDirectory string
 	// Logger defaults to slog.Default.
@@ -69,7 +69,7 @@ type Server struct {
 	metrics     *metrics
 	watches     watchHub
 	// decisions is nil unless checks are logged.
-	decisions *audit.DecisionLog
+	decisions *decisionlog.Log
 
 	grpcServer *grpc.Server
 	health     *health.Server

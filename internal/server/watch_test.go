@@ -17,8 +17,8 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/apierror"
-	"polaris.example/grantd/internal/audit"
 	"polaris.example/grantd/internal/clock"
+	"polaris.example/grantd/internal/decisionlog"
 	"polaris.example/grantd/internal/kv"
 	"polaris.example/grantd/internal/kv/memorykv"
 	"polaris.example/grantd/internal/state"
@@ -182,7 +182,7 @@ func TestWatchEndsWithoutFurtherEvents(t *testing.T) {
 
 func TestDecisionLogReceivesChecks(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "decisions.jsonl")
-	decisions := requireValue(audit.OpenDecisionLog(path, slog.New(slog.DiscardHandler)))
+	decisions := requireValue(decisionlog.Open(path, slog.New(slog.DiscardHandler)))
 	connection := startFixture(t, func(s *Server) { s.decisions = decisions }).newClient("gateway")
 	requireValue(connection.Check(t.Context(), newCheckRequest("allowed/a")))
 	stream := requireValue(connection.CheckStream(t.Context()))

@@ -1,4 +1,4 @@
-package audit
+package decisionlog
 
 import (
 	"context"
@@ -19,15 +19,15 @@ var testDecision = Decision{
 
 func getTestDecision(int) Decision { return testDecision }
 
-func openTestLog(t testing.TB) *DecisionLog {
-	log, err := OpenDecisionLog(filepath.Join(t.TempDir(), "decisions.jsonl"), slog.New(slog.DiscardHandler))
+func openTestLog(t testing.TB) *Log {
+	log, err := Open(filepath.Join(t.TempDir(), "decisions.jsonl"), slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}
 	return log
 }
 
-func readLines(t *testing.T, log *DecisionLog) []string {
+func readLines(t *testing.T, log *Log) []string {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	log.Run(ctx)

@@ -1,4 +1,5 @@
-package audit
+// Package decisionlog appends decided checks to a file without ever delaying them.
+package decisionlog
 
 import (
 	"bufio"
@@ -23,7 +24,7 @@ const (
 	maxBufferedTextBytes = 8 << 20
 )
 
-// Decision is one answered check. DecisionLog copies its strings.
+// Decision is one answered check. Log copies its strings.
 type Decision struct {
 	Caller string
 	Query  grant.Query
@@ -61,10 +62,10 @@ type decisionLine struct {
 	Index    uint64 `json:"index,omitempty"`
 }
 
-// DecisionLog appends decisions to a file of JSON Lines. A check only copies its
+// Log appends decisions to a file of JSON Lines. A check only copies its
 // decision into memory. If the file is too slow or fails, decisions are dropped
 // and counted, and the file gets a line with the count.
-type DecisionLog struct {
+type Log struct {
 	path   string
 	logger *slog.Logger
 	// mutex is never held during I/O.
@@ -78,17 +79,17 @@ type DecisionLog struct {
 	isFailing     bool
 }
 
-// OpenDecisionLog fails if path cannot be written. Call Run on the result.
-func OpenDecisionLog(path string, logger *slog.Logger) (*DecisionLog, error) {
-	log := &DecisionLog{path: path, logger: logger}
+// Open fails if path cannot be written. Call Run on the result.
+func Open(path string, logger *slog.Logger) (*Log, error) {
+	log := &Log{path: path, logger: logger}
 	return log, log.writeFile()
 }
 
 // GetDroppedCount returns the number of decisions that are missing from the file.
-func (l *DecisionLog) GetDroppedCount() uint64 { return l.droppedCount.Load() }
+func (l *Log) GetDroppedCount() uint64 { return l.droppedCount.Load() }
 
 // AddDecisions buffers count decisions, which getDecision returns by position.
-func (l *DecisionLog) AddDecisions(count int, getDecision func(position int) Decision) {
+func (l *Log) AddDecisions(count int, getDecision func(position int) Decision) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	buffer := &l.filling
@@ -108,7 +109,7 @@ func (l *DecisionLog) AddDecisions(count int, getDecision func(position int) Dec
 }
 
 // Run writes the buffered decisions until ctx ends, and once more after that.
-func (l *DecisionLog) Run(ctx context.Context) {
+func (l *Log) Run(ctx context.Context) {
 	ticks := time.Tick(decisionFlushInterval)
 	for isStopping := false; !isStopping; {
 		select {
@@ -120,7 +121,7 @@ func (l *DecisionLog) Run(ctx context.Context) {
 	}
 }
 
-func (l *DecisionLog) flushDecisions() {
+func (l *Log) flushDecisions() {
 	l.mutex.Lock()
 	l.draining, l.filling = l.filling, decisionBuffer{l.draining.entries[:0], l.draining.text[:0]}
 	l.mutex.Unlock()
@@ -138,7 +139,7 @@ func (l *DecisionLog) flushDecisions() {
 }
 
 // writeFile opens the file each time, so that renaming it rotates the log.
-func (l *DecisionLog) writeFile() error {
+func (l *Log) writeFile() error {
 	file, err := os.OpenFile(l.path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	if err != nil {
 		return fmt.Errorf("open the decision log: %w", err)
