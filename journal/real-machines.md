@@ -19,13 +19,14 @@ time. The no-op server showed what that leaves:
 So the 2 ms target cannot be shown there, and neither can 5,000 connections. With many connections each check is its own packet;
 with few, the SDK coalesces under load and the packet rate levels off. All later runs used one client per site (two for
 `polaris-10x`). Two-core replicas still ran near their limit: 400 writes/s alone cost a follower 4,400 packets/s.
+All runs predate the change of the interval between log entries and progress messages from 4 to 8 ms.
 
 ## chrony
 
 Three defaults are wrong for a witness. Without `rtcsync`, chrony leaves the kernel unsynchronized. Its slew rate may reach
 83,333 ppm, and slewing changes `CLOCK_BOOTTIME`, whose drift the leases bound at 500 ppm. And at its default of one poll in
-64 to 1,024 s the kernel's bound, which grows by 0.5 ms/s, would reach 512 ms. These follow from chrony's manual and the kernel;
-only the shipped file was run.
+64 to 1,024 s the kernel's bound, which grows by 0.5 ms/s, would reach 512 ms. The first was confirmed on a machine;
+the others follow from chrony's manual and the kernel.
 
 The first file stepped offsets above 50 ms. Machines booted 25 to 45 ms off, so they slewed at 200 ppm for minutes with that offset
 in their bound. The threshold is now 10 ms.
@@ -47,13 +48,15 @@ The spare cores also ran simulator seeds. 3,500 of them found two faults in the 
 for ever to a voter with a hung disk, and a resent write that had taken effect was reported as `UNAUTHENTICATED` if its caller was
 suspended meanwhile. 64,000 more found three in the simulator. One of those is worth knowing: while a replaced machine still runs
 with the same keys it keeps voting, so its disk counts as lost until the new one is a voter, not only until the transfer.
+A run of 100,000 found one more in the product: compaction followed the state machine's applied index, which can be ahead of Raft's,
+and Raft panicked when it looked for the entries between the two. Only the simulator's small log is short enough for that.
 
 ## Not fixed
 
-- A voter with a slow disk (20 operations/s) makes checks at its site late: 97 to 5,831 in 20 s. It loses its lease, and a quorum round
+- A voter with a slow disk (20 operations/s) makes checks at its site late: 40 to 5,831 in 20 s. It loses its lease, and a quorum round
   then waits for its own apply. The SDK hedges within a budget, so it keeps sending there. The replica should refuse at once instead.
 - A bulk load saturates 2-core replicas, and checks beside it are late: 249,000 of 480,000 in one minute at the site with one replica.
-  Nothing gives checks priority over apply.
+  Nothing gives checks priority over apply. Loading 3M grants took 137 to 182 s in four runs, and 336 s in one.
 - With two of five voters down at `polaris-10x`, one of the rest on a host that stole a third of its time, writes timed out and
   millions of checks were late until the load ended. That was before the fix of the collapse, and was not repeated.
 - In one rejoin the node fetched from the leader in another site, although its own site had a voter. The wait for a source in the same
