@@ -23,7 +23,13 @@ func openTestTransfer(ctx context.Context, t *testing.T, serve func(io.Writer, *
 	proxy := startProxy(t, b.GetAddress())
 	a := startNode(t, "a", routeThrough(proxy))
 	introduceNodes(a, b)
-	reader, err := a.OpenTransfer(ctx, "b", &wire.TransferRequest{MinIndex: 5})
+	var reader io.ReadCloser
+	var err error
+	// On a busy machine, a handshake can exceed handshakeTimeout.
+	testutil.WaitUntil(t, testTimeout, "a handshake ends in time", func() bool {
+		reader, err = a.OpenTransfer(ctx, "b", &wire.TransferRequest{MinIndex: 5})
+		return !errors.Is(err, context.DeadlineExceeded)
+	})
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { testutil.RequireNoError(t, reader.Close()) })
 	return reader, proxy

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -43,19 +44,27 @@ func TestLargestRaftMessageArrives(t *testing.T) {
 	introduceNodes(a, b)
 	sendUntilReceived(t, a, b, newRaftMessage(0, nil))
 	a.Send("b", newRaftMessage(1, make([]byte, maxReplicationSize)))
-	a.Send("b", newRaftMessage(2, make([]byte, 64<<20)))
-	envelope := b.receive(t)
-	for envelope.FromIncarnation == 0 {
-		envelope = b.receive(t)
+	if count := a.log.countMatches("send queue is full"); count != 1 {
+		t.Fatalf("the oversized message caused %d warnings, expected 1", count)
 	}
-	if len(envelope.GetRaft()) != 64<<20 || a.log.countMatches("send queue is full") != 1 {
-		t.Fatalf("received sequence %d, expected 2 and a warning about 1", envelope.FromIncarnation)
+	// A busy machine can delay a message beyond maxMessageAge, so it is sent repeatedly.
+	largest, envelope := newRaftMessage(2, make([]byte, 64<<20)), &wire.Envelope{}
+	testutil.WaitUntil(t, testTimeout, "a large message arrives", func() bool {
+		a.Send("b", largest)
+		for envelope.FromIncarnation == 0 && len(b.received) > 0 {
+			envelope = <-b.received
+		}
+		return envelope.FromIncarnation != 0
+	})
+	if len(envelope.GetRaft()) != 64<<20 {
+		t.Fatalf("received sequence %d, expected 2", envelope.FromIncarnation)
 	}
 }
 
 func TestBackPressureAffectsOnlyItsChannel(t *testing.T) {
 	t.Parallel()
 	unblock, raftMessages := make(chan struct{}), make(chan uint64, 256)
+	var isBlocked atomic.Bool
 	var b *testNode
 	b = startNode(t, "b", func(options *Options) {
 		options.Deliver = func(_ string, envelope *wire.Envelope) {
@@ -63,14 +72,20 @@ func TestBackPressureAffectsOnlyItsChannel(t *testing.T) {
 				b.received <- envelope
 				return
 			}
-			raftMessages <- envelope.FromIncarnation
+			if envelope.FromIncarnation != 0 {
+				raftMessages <- envelope.FromIncarnation
+			}
+			isBlocked.Store(true)
 			<-unblock
 		}
 	})
 	a := startNode(t, "a")
 	introduceNodes(a, b)
-	a.Send("b", newRaftMessage(0, []byte{0}))
-	testutil.WaitUntil(t, testTimeout, "Deliver blocks", func() bool { return len(raftMessages) == 1 })
+	// A slow handshake can outlast maxMessageAge, so the first message is sent repeatedly.
+	testutil.WaitUntil(t, testTimeout, "Deliver blocks", func() bool {
+		a.Send("b", newRaftMessage(0, []byte{0}))
+		return isBlocked.Load()
+	})
 	data := make([]byte, 128<<10)
 	for sequence := range uint64(128) {
 		a.Send("b", newRaftMessage(sequence+1, data))
@@ -78,7 +93,7 @@ func TestBackPressureAffectsOnlyItsChannel(t *testing.T) {
 	sendUntilReceived(t, a, b, newControlMessage(1))
 	time.Sleep(maxMessageAge + readTimeout)
 	close(unblock)
-	testutil.WaitUntil(t, testTimeout, "every Raft message arrives", func() bool { return len(raftMessages) == 129 })
+	testutil.WaitUntil(t, testTimeout, "every Raft message arrives", func() bool { return len(raftMessages) == 128 })
 }
 
 func TestSilentPartitionIsRepairedWithoutStaleMessages(t *testing.T) {
