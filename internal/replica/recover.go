@@ -121,8 +121,13 @@ func (n *Node) startCompaction() {
 		return
 	}
 	n.diskWork.compacting = true
+	// The state machine can be ahead of Raft, which reads the entries that it takes for unapplied before it campaigns.
+	maxIndex := n.summary.Index
+	if n.tenure != nil && n.tenure.consensus != nil {
+		maxIndex = n.tenure.consensus.raft.BasicStatus().Applied
+	}
 	n.environment.Run(func() func() {
-		err := n.disk.Compact()
+		err := n.disk.Compact(maxIndex)
 		return func() {
 			n.diskWork.compacting = false
 			if err != nil {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"syscall"
 	"testing"
@@ -80,7 +81,7 @@ func BenchmarkLoad(b *testing.B) {
 				compacted <- nil
 				return
 			case <-time.After(time.Second):
-				err = disk.Compact()
+				err = disk.Compact(math.MaxUint64)
 			}
 		}
 		compacted <- err

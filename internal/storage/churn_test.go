@@ -141,7 +141,7 @@ func (d *churnDriver) commitWrites(writes []*wire.Proposal) time.Duration {
 		}
 	}
 	if d.now.Nanosecond() == 0 {
-		testutil.RequireNoError(d, d.disk.Compact())
+		testutil.RequireNoError(d, d.disk.Compact(math.MaxUint64))
 	}
 	return latency
 }

@@ -2,6 +2,7 @@ package storage_test
 
 import (
 	"errors"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -39,7 +40,7 @@ func TestCrashAtEveryWrite(t *testing.T) {
 		_, err := disk.ApplyCommitted()
 		return err
 	}
-	compact := (*storage.Disk).Compact
+	compact := func(d *storage.Disk) error { return d.Compact(math.MaxUint64) }
 	steps := []step{
 		save(1, 12, 1, 8), apply, compact, save(13, 25, 1, 12), save(13, 22, 2, 12), apply,
 		install(continuing), apply, compact, save(21, 24, 3, 22), apply,

@@ -182,7 +182,8 @@ func (d *Disk) commitLog(batch kv.Batch, metadata Metadata, sync bool, updateInd
 
 // Compact flushes the state once Options.FlushSize of log has been applied, and
 // then drops the log that is more than Options.TailSize behind the flush.
-func (d *Disk) Compact() error {
+// It drops no entry after maxIndex.
+func (d *Disk) Compact(maxIndex uint64) error {
 	d.compactMutex.Lock()
 	defer d.compactMutex.Unlock()
 	if err := d.getFailure(); err != nil {
@@ -205,7 +206,7 @@ func (d *Disk) Compact() error {
 	defer d.rewriteMutex.Unlock()
 	d.mutex.Lock()
 	oldBase := d.index.base
-	d.index.dropPrefix(d.flushedIndex, max(d.options.TailSize, d.options.TailSizePerGrant*grantCount))
+	d.index.dropPrefix(max(oldBase.index, min(d.flushedIndex, maxIndex)), max(d.options.TailSize, d.options.TailSizePerGrant*grantCount))
 	base := d.index.base
 	d.mutex.Unlock()
 	if base == oldBase {

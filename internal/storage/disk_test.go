@@ -35,7 +35,7 @@ func TestLogMatchesRaftMemoryStorage(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		_, err = disk.ApplyCommitted()
 		testutil.RequireNoError(t, err)
-		testutil.RequireNoError(t, disk.Compact())
+		testutil.RequireNoError(t, disk.Compact(math.MaxUint64))
 		if firstIndex, _ = disk.FirstIndex(); firstIndex > 1 {
 			_ = model.Compact(firstIndex - 1) // fails only if it is already compacted
 		}

@@ -88,7 +88,7 @@ func TestGenerateFrozenFixture(t *testing.T) {
 	testutil.RequireNoError(t, err)
 
 	writeFrozenHistory(t, disk)
-	testutil.RequireNoError(t, disk.Compact())
+	testutil.RequireNoError(t, disk.Compact(math.MaxUint64))
 
 	// The tail has a committed entry and one that is not.
 	metadata = disk.GetMetadata()

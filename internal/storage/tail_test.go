@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -15,8 +16,17 @@ func TestRetainedLogGrowsWithTheNumberOfGrants(t *testing.T) {
 	disk := openDisk(t, memorykv.NewVolume(), options)
 	commitEntries(t, disk, newFoundingEntry(), newGrantEntry(rand.New(rand.NewPCG(1, 1)), 2, grantCount))
 	commitEntries(t, disk, newTicks(3, lastIndex, 1)...)
-	testutil.RequireNoError(t, disk.Compact())
+	testutil.RequireNoError(t, disk.Compact(math.MaxUint64))
 	firstIndex, err := disk.FirstIndex()
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "retained entry count", lastIndex-firstIndex+1, grantCount)
+}
+
+func TestCompactKeepsTheEntriesAfterMaxIndex(t *testing.T) {
+	const maxIndex = 10
+	disk := createHistory(t, memorykv.NewVolume(), 100, 1)
+	testutil.RequireNoError(t, disk.Compact(maxIndex))
+	if firstIndex, err := disk.FirstIndex(); err != nil || firstIndex == 1 || firstIndex > maxIndex+1 {
+		t.Fatalf("first index is %d with error %v, expected 2 to %d", firstIndex, err, maxIndex+1)
+	}
 }

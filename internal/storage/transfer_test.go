@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"math"
 	"sync"
 	"testing"
 
@@ -33,7 +34,7 @@ func TestTransferSelectsEntriesOrImage(t *testing.T) {
 			_, err := source.Save(storage.Metadata{Term: 6, Commit: 20}, newTicks(21, 22, 6), true)
 			testutil.RequireNoError(t, err)
 			if test.compacted {
-				testutil.RequireNoError(t, source.Compact())
+				testutil.RequireNoError(t, source.Compact(math.MaxUint64))
 			}
 			target := createHistory(t, volume, test.targetIndex, test.targetTerm)
 			_, err = target.Save(target.GetMetadata(), newTicks(test.targetIndex+1, 30, 3), true)
@@ -73,7 +74,7 @@ func TestInstallVerifiesEntriesAppliedDuringTransfer(t *testing.T) {
 			target := createHistory(t, memorykv.NewVolume(), 5, 1)
 			stream := encodeTransfer(t, source, target)
 			commitEntries(t, target, newTicks(6, test.lastIndex, test.term)...)
-			testutil.RequireNoError(t, target.Compact())
+			testutil.RequireNoError(t, target.Compact(math.MaxUint64))
 			before := summarizeLog(target)
 			requireErrorIs(t, installTransfer(target, stream), test.expected)
 			if test.expected == nil {
@@ -137,7 +138,7 @@ func TestTransfersRunConcurrentlyWithWritesOnPebble(t *testing.T) {
 		_, err := target.ApplyCommitted()
 		return err
 	}
-	for _, operation := range []func() error{source.Compact, target.Compact, readLog, pullTransfer} {
+	for _, operation := range []func() error{func() error { return source.Compact(math.MaxUint64) }, func() error { return target.Compact(math.MaxUint64) }, readLog, pullTransfer} {
 		group.Go(func() {
 			for {
 				if err := operation(); err != nil && !errors.Is(err, raft.ErrCompacted) {
