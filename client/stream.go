@@ -25,6 +25,11 @@ const (
 	// SendMsg cannot block it.
 	maxInlineMessageCount = 4
 	maxInlineSize         = 32 << 10
+	// A message costs a replica as much as dozens of checks. While maxInFlightMessageCount
+	// messages await their first result, the next one therefore collects checks until
+	// a result arrives, it is full, or maxCoalescingDelay has passed.
+	maxInFlightMessageCount = 2
+	maxCoalescingDelay      = 2 * time.Millisecond
 )
 
 var (
@@ -45,6 +50,10 @@ type message struct {
 	queuedAt        time.Duration
 	// inspectAt is when the watchdog next reads the checks.
 	inspectAt time.Duration
+}
+
+func (m *message) isFull() bool {
+	return len(m.checks) >= maxMessageCheckCount || len(m.payload) >= maxMessageSize
 }
 
 // checkStream is one CheckStream call. It accepts checks from its creation, sends
@@ -68,6 +77,11 @@ type checkStream struct {
 	throttle                  throttle
 	// isSending is true while a goroutine has the exclusive right to call SendMsg.
 	isSending bool
+	// highestAnsweredID shows which messages the replica has processed, because it reads them in order.
+	highestAnsweredID uint64
+	// flushTimer is not nil while a message is held back. It sets isFlushDue.
+	flushTimer *time.Timer
+	isFlushDue bool
 	// request is scratch space for encoding.
 	request pb.CheckRequest
 	header  pb.CheckStreamRequest
@@ -124,7 +138,7 @@ func (s *checkStream) submit(check *pendingCheck, now time.Duration) *Error {
 func (s *checkStream) getOpenMessage(now time.Duration) *message {
 	if s.unsentCount > 0 {
 		last := s.messages[len(s.messages)-1]
-		if len(last.checks) < maxMessageCheckCount && len(last.payload) < maxMessageSize {
+		if !last.isFull() {
 			return last
 		}
 	}
@@ -139,14 +153,14 @@ func (s *checkStream) getOpenMessage(now time.Duration) *message {
 // goroutine sends the first message and saves a goroutine wake-up. The mutex is
 // held on entry and on return, but not throughout.
 func (s *checkStream) startSending(isInline bool) {
-	if s.isSending || !s.hasUnsent() {
+	if s.isSending || !s.prepareSend() {
 		return
 	}
 	s.isSending = true
 	if isInline {
 		s.sendNext()
 	}
-	if s.isSending = s.hasUnsent(); s.isSending {
+	if s.isSending = s.prepareSend(); s.isSending {
 		go s.sendAll()
 	}
 }
@@ -155,8 +169,30 @@ func (s *checkStream) hasUnsentHeartbeat() bool {
 	return s.heartbeatQueuedAt != 0 && s.heartbeatSentAt == 0
 }
 
-func (s *checkStream) hasUnsent() bool {
-	return s.call != nil && s.failure == nil && (s.unsentCount > 0 || s.hasUnsentHeartbeat())
+// prepareSend reports whether sendNext may be called. If it holds a message back, it starts flushTimer.
+func (s *checkStream) prepareSend() bool {
+	if s.call == nil || s.failure != nil {
+		return false
+	}
+	if s.hasUnsentHeartbeat() || s.unsentCount == 0 {
+		return s.hasUnsentHeartbeat()
+	}
+	next := len(s.messages) - s.unsentCount
+	oldest := next - maxInFlightMessageCount
+	if oldest < 0 || s.messages[oldest].firstID <= s.highestAnsweredID || s.messages[next].isFull() || s.isFlushDue {
+		return true
+	}
+	if s.flushTimer == nil {
+		s.flushTimer = time.AfterFunc(maxCoalescingDelay, s.flushHeldMessage)
+	}
+	return false
+}
+
+func (s *checkStream) flushHeldMessage() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isFlushDue = true
+	s.startSending(false)
 }
 
 func (s *checkStream) sendAll() {
@@ -164,7 +200,7 @@ func (s *checkStream) sendAll() {
 		// Goroutines that are runnable now get their checks into this message.
 		runtime.Gosched()
 		s.mutex.Lock()
-		if !s.hasUnsent() {
+		if !s.prepareSend() {
 			s.isSending = false
 			s.mutex.Unlock()
 			return
@@ -188,6 +224,10 @@ func (s *checkStream) sendNext() {
 	} else {
 		m := s.messages[len(s.messages)-s.unsentCount]
 		s.unsentCount--
+		if s.flushTimer != nil {
+			s.flushTimer.Stop()
+		}
+		s.flushTimer, s.isFlushDue = nil, false
 		checkCount, s.header.FirstId = len(m.checks), m.firstID
 		withHeader := appendMessage(m.payload, &s.header)
 		m.payload = withHeader[:len(m.payload)]
@@ -264,6 +304,7 @@ func (s *checkStream) removeAnswered(response *streamResponse, answered []answer
 		}
 		answered = append(answered, answeredCheck{pendingCheck: m.checks[offset], result: result, queuedAt: m.queuedAt})
 		m.checks[offset] = pendingCheck{}
+		s.highestAnsweredID = max(s.highestAnsweredID, result.Id)
 		s.pendingCount--
 		if m.unansweredCount--; m.unansweredCount == 0 {
 			s.pendingSize -= len(m.payload)
@@ -277,6 +318,7 @@ func (s *checkStream) removeAnswered(response *streamResponse, answered []answer
 	s.lastResultAt = now
 	s.replica.stalledSince.Store(0)
 	s.postponeWatchdog(now)
+	s.startSending(false)
 	return answered
 }
 
