@@ -27,22 +27,27 @@ func (s scenario) waitForFounder() *machine {
 }
 
 func TestIsolatedFounderDecidesNothing(t *testing.T) {
-	s := newScenario(t, Options{Seed: 1})
-	target := s.requireGrant(s.machines[0], time.Hour)
-	for _, m := range s.machines {
-		m.boot()
+	// The disk is lost while the write is pending, or after its timeout.
+	for _, waitDuration := range []time.Duration{time.Second, callTimeout} {
+		t.Run(waitDuration.String(), func(t *testing.T) {
+			s := newScenario(t, Options{Seed: 1})
+			target := s.requireGrant(s.machines[0], time.Hour)
+			for _, m := range s.machines {
+				m.boot()
+			}
+			founder := s.waitForFounder()
+			s.network.partition([]*machine{founder}, s.machines)
+			s.runFor(2 * time.Second)
+			// If the founder acknowledged this revoke, it is lost with the disk.
+			s.clients.write(founder, adminSubject, newRevokeWrite(s.newOperationID(), target.GrantId), ignoreWrite)
+			s.runFor(waitDuration)
+			founder.replaceDisk(memorykv.NewVolume())
+			founder.boot()
+			s.network.heal()
+			s.requireReady(s.machines...)
+			s.expectReasonAt(s.machines, pb.Reason_ALLOWED)
+		})
 	}
-	founder := s.waitForFounder()
-	s.network.partition([]*machine{founder}, s.machines)
-	s.runFor(2 * time.Second)
-	// If the founder acknowledged this revoke, it is lost with the disk.
-	s.clients.write(founder, adminSubject, newRevokeWrite(s.newOperationID(), target.GrantId), ignoreWrite)
-	s.runFor(time.Second)
-	founder.replaceDisk(memorykv.NewVolume())
-	founder.boot()
-	s.network.heal()
-	s.requireReady(s.machines...)
-	s.expectReasonAt(s.machines, pb.Reason_ALLOWED)
 }
 
 // The four other disks are each between a download and its installation when the founder's disk is lost.

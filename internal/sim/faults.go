@@ -174,10 +174,7 @@ func canAffect(m *machine, isAffected func(*machine) bool) bool {
 	return count < maxFaultyCount
 }
 
-func hasLostDisk(m *machine) bool {
-	m.awaitsSwap = m.awaitsSwap && !m.isReady()
-	return m.diskLost || m.awaitsSwap
-}
+func hasLostDisk(m *machine) bool { return m.diskLost || m.awaitsSwap }
 
 // withDiskLoss damages the disk. Half of the time the witness page survives, and contradicts it.
 func withDiskLoss(damage func(*machine)) func(*machine) func() {

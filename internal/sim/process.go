@@ -144,6 +144,7 @@ func (p *process) observeView() {
 		p.cluster.verifyApplied(p.name, view)
 	}
 	p.checkedView = view
+	p.awaitsSwap = p.awaitsSwap && !p.isReady()
 	calls := p.calls
 	p.calls = nil
 	for _, waiting := range calls {

@@ -144,6 +144,11 @@ func (w *workload) send(next *operation, m *machine) {
 	})
 }
 
+// hasSuspension reports whether any operation of the run suspends subject.
+func (w *workload) hasSuspension(subject string) bool {
+	return slices.ContainsFunc(w.operations, func(next *operation) bool { return next.request.GetSuspendSubject().GetSubject() == subject })
+}
+
 // finish stops the load, resolves every unknown write, and reads every grant back through m.
 func (w *workload) finish(m *machine) {
 	w.stopped = true
@@ -158,7 +163,11 @@ func (w *workload) finish(m *machine) {
 	}
 	// A suspended caller's write that was resent to a new leader has an unknown outcome, so it needs a second attempt.
 	term := m.getStatus().GetTerm()
-	if !retryUndecided() && (m.getStatus().GetTerm() == term || !retryUndecided()) {
+	allowsSecondAttempt := func() bool {
+		return m.getStatus().GetTerm() != term &&
+			!slices.ContainsFunc(w.operations, func(next *operation) bool { return !next.decided && !w.hasSuspension(next.caller) })
+	}
+	if !retryUndecided() && (!allowsSecondAttempt() || !retryUndecided()) {
 		w.fail("a retry through the healthy %s was not decided", m.name)
 	}
 	for _, created := range w.grants {
