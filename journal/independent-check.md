@@ -69,3 +69,41 @@ version, but with one violation in one of two scenarios, so this test is a weak 
 Power loss, a failed `fsync` as distinct from a failed write, a backup that is really two hours old, and a pause between two
 given instructions. The simulator and the tests of `internal/kv/pebblekv` cover them. The mass expiry has 20,000 grants, and
 no test measures latency during it.
+
+## The final check
+
+The suite ran twice after the last protocol change, with new seeds and no change to a limit, timing or workload, on 12 cores that
+other jobs also used. Both runs passed all 125 scenarios.
+
+| Commit | Seeds | Checks | Writes | Porcupine operations | Duration |
+|---|---|---|---|---|---|
+| `0738535` | 9001 to 9006 | 630,436 | 234,389 | 272,619 | 322 s |
+| `dae4888`, which adds the SDK's coalescing of checks | 9007 to 9012 | 609,339 | 232,800 | 262,544 | 309 s |
+
+### Changes to fault tests since `3a5e325`
+
+| Change | Was the old test wrong? | Is the new one as strict as it can be? |
+|---|---|---|
+| `2cabd84`: a stale machine's disk counts as lost until its replacement is a voter | Yes. Seed 246973 on `cda0bac` lost that disk and two more. The loss is silent, so the guarantees and the membership page now describe it. | It was not: the flag was cleared only if a later fault found the replacement ready. Now its first ready view clears it. |
+| `2cabd84`: the network does not duplicate proposals | Yes. `internal/peer` removes a message from its queue before the write and never queues it again, and no replica forwards a proposal that it received. | Yes. Proposals are still lost, delayed, reordered and resent. |
+| `2cabd84`: a second final attempt after a leader change | Yes. The refusal of a suspended caller is not recorded, so a resent write must report an unknown outcome. | It was not: any write got the second attempt. Now only that of a caller with a suspension does. |
+| `af0d2bb`: the leader change scenario | Too weak: it missed a mutant. It still passes, so its replacement hides no failure. | Yes. Every write must still succeed, now also across a handover. |
+| `5a2a521`: more restores and restarts; the isolated founder's write gets 1 s | Too weak | It was not, for an acknowledgement after 1 s. Now the write also runs to its timeout. |
+| `262e0f5`: no service is required from the node with the faulty witness | Yes. That node is faulty. | Yes. The commit also cut the default seed count from 10 to 6, and that of the replay test from 3 to 2. |
+| `d263207`: three peer tests retry their setup | Yes. The transport may drop a message that waits 1 s for a connection. | The size and back-pressure assertions remain. |
+
+The other commits add tests or rules, rename, or share helpers. With the three stricter rules (`dae4888`), the simulator's tests,
+`test/mutants` and seeds 500001 to 501000 pass, as do the three seeds behind `2cabd84` on `cda0bac`. The run of 100,000 seeds
+was on `0738535`, before these rules.
+
+### Protocol changes
+
+Reading them found no safety defect.
+
+| Change | Why it is safe |
+|---|---|
+| Relays | Every hop is addressed to a Raft ID. Forwarded progress names the holder's incarnation. A reported released index counts only up to the applied index. Lease rounds are not relayed. |
+| Ordered campaigns | `ForgetLeader` and `Campaign` change only when an election starts, and no read relies on Raft's leader lease. |
+| Directory in recovery statuses | It comes from a pinned peer in answer to this incarnation, and a current replica takes it only from another. |
+| Compaction bound | It only retains more of the log. |
+| Urgent messages | Each uses one channel, so it is reordered but not duplicated. Raft tolerates that, and reordered proposals are concurrent writes. |
