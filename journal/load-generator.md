@@ -39,11 +39,14 @@ stacks. With 5,000 connections one traced collection took 64 ms, with 395 ms of 
 | | the same, `gcshrinkstackoff=1` | 2 | 38 |
 | | the same, `GOGC=800` (about 11 GiB) | 0 | 0.86, 1.6 |
 
-The generator now lets its heap grow by an eighth of memory, at most 12 GiB, and sets `GOGC` from
+The generator then let its heap grow by an eighth of memory, at most 12 GiB, and set `GOGC` from
 the live heap to get that. A fixed ballast or `GOGC` cannot suit both a laptop and a heap that grows
 by 3 GiB of history. Collections become rare but no cheaper: **a long unary run over 5,000
 connections still has the generator's collections in its p99.9 and its worst second.** `gc_count` and
 the lateness in the report show this, and the no-op target pays the same.
+
+`GOGC` was not enough: Go also collects every two minutes, which only a long run shows
+([check-latency.md](check-latency.md)). The generator now sets a memory limit of half the memory, at most 48 GiB, instead.
 
 ## The unary client
 

@@ -145,4 +145,5 @@ Revokes gain 45 ms and a dead follower stalls nothing, but every check takes a r
 ## Choice
 
 The protocol stays as built: confirm when applied, acknowledge at the origin, lead from the best-placed site, 400 / 800 ms, and 4 ms.
+The cooldown later became 8 ms, for the sake of checks ([check-latency.md](check-latency.md)).
 Its p99 from the worst site is 15 ms above the network's share of its steps.

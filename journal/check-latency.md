@@ -1,0 +1,70 @@
+# Check latency
+
+## The baseline
+
+The tag `baseline` is commit 0368a42, the first at which `polaris` ran at full size from start to finish. It already has
+leases and the pointer-free index; `--disable-leases` gives the quorum-only system that was planned to come first. Earlier commits collapse under 5,000 connections ([failover.md](failover.md)).
+
+Its first run, 60 s on a busy shared machine: 3M grants loaded in 85 s, check p50 0.34 ms, one-second p99 mostly 0.6 to
+4 ms, 1,074 MiB, no violation. 1% of the checks failed, all in two seconds at every site at once, most likely because I
+had just started a compiler on the measured cores.
+
+On an idle VM, 45 s at full size, alternating with commit 6d717db, which has the runtime change below:
+
+| | Check p50, ms | p99 | p99.9 | Revoke p99 | Failed checks | RSS, MiB | Load, s |
+|---|---|---|---|---|---|---|---|
+| Baseline | 0.57, 0.51, 0.58 | 9.2, 6.7, 6.5 | 38, 24, 28 | 168, 139, 154 | 0 | 1,072, 1,046, 1,058 | 94, 84, 89 |
+| 6d717db | 0.58, 0.58, 0.60 | 3.2, 3.4, 3.0 | 8.5, 17, 12 | 143, 135, 141 | 0 | 1,164, 1,162, 1,160 | 78, 80, 87 |
+
+## Where the time goes
+
+At 8,000 checks/s a replica uses about 110 µs of CPU per check, of which the decision is under a tenth. Batches average one
+check, so each pays for a read, a write and several wake-ups of a halted virtual CPU. The no-op server pays the same.
+The median is therefore at the roofline from the start, and the work is in the tail.
+
+## Garbage collection
+
+Site c showed a one-second p99 of 15 to 35 ms every 6 to 13 s. Sites a and b showed 3.7 ms at the same rate, which is the
+SDK's hedge to the sibling replica. An execution trace showed a mark phase of 38 ms: the live heap is only 50 MB, since the
+index is off the heap, but there are thousands of connection stacks. With two Go processors, a background worker held one for
+up to 4.5 ms at a time and a mark assist held the other for 8 ms.
+
+Site c, 20 s each, with collections forced to be frequent (48 MB apart); one run per row:
+
+| Variant | p99 | p99.9 | Worst one-second p99 |
+|---|---|---|---|
+| Two processors on two cores | 3.5 ms | 19.2 ms | 20.5 ms |
+| Four processors | 1.0 ms | 11.4 ms | 10.0 ms |
+| Collections started early by hand, to avoid assists | void: the whole machine stalled | | |
+| Both | 2.4 ms | 15.9 ms | 18.7 ms |
+
+Spare processors let the kernel preempt the collector for a check, which Go does only after 10 ms. Starting collections
+early gained nothing that I could see, so I dropped it. The replica now runs with two spare processors and collects every
+192 MB instead of every 128 MB. Admission still counts real cores, so under overload the spare processors are free for
+leases.
+
+## Messages between replicas
+
+At 400 writes/s a follower handled 4,400 peer packets a second, mostly progress reports, on the two cores that serve the
+checks. The simulator had shown only what a longer cooldown costs a revoke. Real processes, 30,000 grants, 12 s, alternating:
+
+| Cooldown | Check p99, ms | CPU per check, µs | Revoke p99, ms |
+|---|---|---|---|
+| 4 ms | 1.78, 1.73 | 125, 126 | 139, 133 |
+| 8 ms (chosen) | 1.23, 1.20 | 118, 116 | 143, 143 |
+
+## What only a long run showed
+
+The first 20-minute run failed 9,486 checks and had a p99.9 of 95 ms. The bad seconds were 120 s apart and hit all sites at
+once. That is the collection which Go forces every two minutes whatever `GOGC` says, here in the generator, with some 20,000
+goroutine stacks. With a memory limit instead, the generator did not collect at all, and the second run had 42 late checks
+and a p99.9 of 12 ms. The 42 fell in one second in which all three sites were slow, while the machine's other twelve
+cores ran a test suite at a load average above 100.
+
+## Still open
+
+- The p99 is 2.4 ms against a target of 2. The median second's is 1.3 ms, so it is set by the bad seconds.
+- Site c's p99.9 is 12 ms against 5 at the others, because it has no sibling to hedge to while it collects. Fewer
+  allocations per message in grpc-go and the peer transport would make collections rarer. Not tried.
+- Issuing 3,333 grants/s doubles or triples the one-second p99, as apply and Pebble compete with checks for two cores. Their
+  expiry showed no effect that I could separate from the machine's noise. Running apply at a lower priority is not tried.
