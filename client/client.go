@@ -4,9 +4,9 @@
 // each request to the nearest replica that answers, its own site's first, and
 // moves to the next on an error or on silence.
 //
-// Checks travel on one CheckStream per replica. There is no linger timer: a lone
-// check is sent by the goroutine that asked, and under load whatever is waiting
-// shares the next message. Every message carries the caller's monotonic clock,
+// Checks travel on one CheckStream per replica. A lone check is sent at once by
+// the goroutine that asked. While two messages are unanswered, further checks share
+// the next one, for at most 2 ms. Every message carries the caller's monotonic clock,
 // which lets a replica notice that its whole machine was frozen. No answer is
 // ever cached, so a revoke takes effect with its acknowledgement.
 //
