@@ -124,6 +124,48 @@ Two things are known by reasoning and left as they are:
 - Callers are authenticated against applied state, not released state. One replica can thus refuse
   a certificate shortly before the others do, but none accepts it after the acknowledgement.
 
+## 100,000 seeds
+
+Seeds 1 to 100,000 pass on commit 8b82e93, with 420,543,093 checks and 25,632,346 acknowledged writes. They took five minutes on 200 cores.
+Two earlier large runs did not pass. Three of 64,000 seeds showed errors of the simulator ([independent-check.md](independent-check.md)). Three of
+100,000 then panicked in Raft, because the log was compacted past the index that Raft knew to be applied.
+
+Faults: broken link 93,166; corruption 93,642; crash at the next sync 102,623; crash between sync and mark 58,251; failing
+disk 104,591; graceful stop 103,135; host clock rate 64,633; host clock step 64,796; hung disk 108,206; inbound partition
+125,658; isolate 125,264; kill 124,587; kill all 98,130; machine freeze 17,861; one-way partition 94,531; outbound partition
+125,132; partition 93,716; pause 99,465; pause inside a check 178,674; reboot 126,975; reboot all 97,645; restarts around an
+isolated holder 96,032; restore 93,317; restore behind a partition 96,041; slow disk 104,211; stale process 29,843; truncated
+transfer 2,168; unreliable network 94,821; wipe 91,221; witness drift 64,797; witness mode 64,480; witness offset 64,992;
+witness restart 124,551; witness uncertainty 64,697.
+
+| Recovery path | Count |
+|---|---|
+| founding the cluster from this node's log | 146,462 |
+| handing over the leadership cause=clock | 22,875 |
+| handing over the leadership cause=lag | 3,024 |
+| handing over the leadership cause=placement | 64,132 |
+| handing over the leadership cause=stop | 14,324 |
+| received a transfer cause=catch-up content=entries | 5,324 |
+| received a transfer cause=catch-up content=image | 39,924 |
+| received a transfer cause=cold-start content=entries | 548,951 |
+| received a transfer cause=cold-start content=image | 21,722 |
+| received a transfer cause=rejoin content=entries | 192,797 |
+| received a transfer cause=rejoin content=image | 144,908 |
+| retired the Raft ID cause=cold-start | 29,860 |
+| retired the Raft ID cause=superseded | 18,917 |
+| the disk is older than the disk mark | 32,062 |
+| the disk mark proves the disk current; resuming | 774,463 |
+| check falls back to a quorum round | 2,353,270 |
+| check repeated at once | 106,632 |
+| check waits for a release | 29,692,341 |
+| disk lost during cold-start | 12,372 |
+| disk lost during recovering | 59,970 |
+| disk lost during rejoining | 22,237 |
+| disk lost during starting | 141 |
+| halt after a failed write | 37,551 |
+| lease return | 2,305,765 |
+| service required without any repair | 18,720 |
+
 ## Cost
 
 A seed takes about 0.3 to 0.5 s of one AMD EPYC core.
