@@ -151,3 +151,15 @@ func TestCheckEndsWithoutAnAnswer(t *testing.T) {
 		requireReason(t, err, client.ReasonUnreachable)
 	})
 }
+
+// From the third check on, two messages are unanswered, so only the flush timer sends the next.
+func TestHeldMessageIsSentWithoutAnAnswer(t *testing.T) {
+	cluster := newFakeCluster(t)
+	a1 := cluster.addReplica("a1")
+	sdk := cluster.newReadyClient()
+	a1.dropsChecks.Store(true)
+	for sentCount := int64(1); sentCount <= 5; sentCount++ {
+		sdk.CheckAsync(aliceQuery, func(client.Decision, error) {})
+		testutil.WaitUntil(t, testTimeout, "the replica has received the check", func() bool { return a1.checkCount.Load() >= sentCount })
+	}
+}
