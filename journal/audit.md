@@ -85,6 +85,15 @@ the ordinary linearizable one, so the replica needed no change, and a replica th
 
 The watchers received about 720,000 events in each run. They cost about 1% of a replica's CPU, and the change in latency is within the spread.
 
+Audit and watchers together, against a build with the two audit calls removed from apply; 50,000 grants, 2,000 connections, 10 s, alternating:
+
+| Build | Check p50, ms | Check p99, ms | Revoke p99, ms |
+|---|---|---|---|
+| No audit, no watchers | 0.55, 0.50, 0.48 | 4.16, 2.46, 2.50 | 154, 141, 143 |
+| Audit and 100 watchers | 0.57, 0.54, 0.54 | 4.48, 2.37, 2.66 | 147, 143, 143 |
+
+The p99 is within the spread. The median is 0.02 to 0.06 ms higher in each pair.
+
 A revoke does not list the descendants that it ends, because that takes time proportional to their number. It has a `cascades` flag, on which a gateway checks its connections again.
 
 ## Decision log
