@@ -11,6 +11,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/deployment"
+	"polaris.example/grantd/internal/membership"
 	"polaris.example/grantd/internal/recovery"
 )
 
@@ -63,7 +64,7 @@ func (c *nodeChange) recordNodes() error {
 
 // findNode returns a copy of the named node's entry.
 func (c *nodeChange) findNode() (*pb.Node, error) {
-	node := recovery.FindNode(c.nodes, c.name)
+	node := membership.FindNode(c.nodes, c.name)
 	if node == nil {
 		return nil, fmt.Errorf("the cluster has no node %q", c.name)
 	}
@@ -95,7 +96,7 @@ func (c *nodeChange) putNode(ctx context.Context, node *pb.Node, instructions ..
 	if err != nil {
 		return err
 	}
-	if index := slices.Index(c.nodes, recovery.FindNode(c.nodes, c.name)); index >= 0 {
+	if index := slices.Index(c.nodes, membership.FindNode(c.nodes, c.name)); index >= 0 {
 		c.nodes[index] = node
 	} else {
 		c.nodes = append(c.nodes, node)

@@ -126,7 +126,7 @@ func isBlockedByLoss(statuses []*wire.RecoveryStatus) bool {
 // AcceptLoss lets a cold start proceed that too many lost disks block now. It
 // reports whether there is one; consent is never stored for a later loss.
 func (m *Machine) AcceptLoss(local Local) bool {
-	statuses := m.getAllStatuses(listVoters(local.Nodes))
+	statuses := m.getAllStatuses(membership.ListVoterNames(local.Nodes))
 	if statuses == nil || !needsColdStart(statuses) || len(listLostDisks(statuses)) <= maxLostDiskCount {
 		return false
 	}

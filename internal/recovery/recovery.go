@@ -151,7 +151,7 @@ func (m *Machine) Tick(local Local) {
 	if !local.Busy {
 		m.advanceRejoin(local)
 	}
-	voters := listVoters(local.Nodes)
+	voters := membership.ListVoterNames(local.Nodes)
 	if voters[0] == m.node {
 		m.coordinateColdStart(voters)
 	}
@@ -239,7 +239,7 @@ func (m *Machine) findLeader(voters []string) *wire.RecoveryStatus {
 
 // advanceRejoin takes the next step toward being a member of the running cluster.
 func (m *Machine) advanceRejoin(local Local) {
-	leader := m.findLeader(listVoters(local.Nodes))
+	leader := m.findLeader(membership.ListVoterNames(local.Nodes))
 	switch {
 	case local.RaftID != 0:
 		if leader != nil && isSuperseded(local, leader.Membership) {
@@ -265,11 +265,11 @@ func isSuperseded(local Local, leaderMembership *wire.Membership) bool {
 func (m *Machine) fetchIfAdmitted(local Local) bool {
 	var sources []string
 	sameSiteLags := false
-	for _, node := range SortByProximity(local.Nodes, m.node) {
+	for _, node := range membership.SortByProximity(local.Nodes, m.node) {
 		status := m.getFreshStatus(node.Name)
 		if membership.FindMember(status.GetMembership(), m.candidate.raftID) != nil {
 			sources = append(sources, node.Name)
-		} else if status.GetCurrent() && len(sources) == 0 && node.Site == FindNode(local.Nodes, m.node).GetSite() {
+		} else if status.GetCurrent() && len(sources) == 0 && node.Site == membership.FindNode(local.Nodes, m.node).GetSite() {
 			sameSiteLags = true
 		}
 	}

@@ -3,6 +3,8 @@ package recovery
 import (
 	"fmt"
 	"strings"
+
+	"polaris.example/grantd/internal/membership"
 )
 
 // The phases that a replica reports in its status.
@@ -34,7 +36,7 @@ func (m *Machine) GetCandidatePurpose() string {
 
 // GetReport describes a replica that is not current, or is current without a leader.
 func (m *Machine) GetReport(local Local) Report {
-	voters := listVoters(local.Nodes)
+	voters := membership.ListVoterNames(local.Nodes)
 	var silent, lost []string
 	for _, voter := range voters {
 		if m.getFreshStatus(voter) == nil {

@@ -4,7 +4,6 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"polaris.example/grantd/internal/membership"
-	"polaris.example/grantd/internal/recovery"
 )
 
 // Raft's random election timeouts collide often when an election takes two
@@ -48,7 +47,7 @@ func (t *tenure) advanceElection() {
 // in the lost leader's site come first, since they have its latest entries.
 func (t *tenure) getCampaignRank(leader string) ticks {
 	var rank ticks
-	for _, node := range recovery.SortByProximity(t.nodes, leader) {
+	for _, node := range membership.SortByProximity(t.nodes, leader) {
 		if node.Name == t.config.Node {
 			break
 		}

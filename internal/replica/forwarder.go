@@ -106,7 +106,7 @@ func (n *Node) sendProposal(write *pendingWrite, leaderID uint64, leader string)
 	if write.missingCount > 0 {
 		write.sentAt = n.tick
 		write.sendCount++
-		isUrgent := !write.isBatch() && !slices.ContainsFunc(write.proposal.Writes, func(w *pb.Write) bool { return !state.IsRevocation(w) })
+		isUrgent := !write.isBatch() && state.AreRevocations(write.proposal.Writes)
 		n.tenure.sendTo(leader, leaderID, &wire.Envelope{Urgent: isUrgent, Body: &wire.Envelope_Proposal{Proposal: write.proposal}})
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"polaris.example/grantd/internal/membership"
-	"polaris.example/grantd/internal/recovery"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -17,7 +16,7 @@ const changeRetryInterval = 300 / millisecondsPerTick
 
 // admitLearner takes the next step toward making raftID the only learner of node.
 func (t *tenure) admitLearner(node string, raftID uint64) {
-	if recovery.FindNode(t.nodes, node) == nil || membership.IsJoint(t.membership) || membership.FindMember(t.membership, raftID) != nil {
+	if membership.FindNode(t.nodes, node) == nil || membership.IsJoint(t.membership) || membership.FindMember(t.membership, raftID) != nil {
 		return
 	}
 	if previous := membership.FindNodeMember(t.membership, node, wire.Member_LEARNER); previous != nil {
@@ -42,7 +41,7 @@ func (t *tenure) advanceMembership() {
 		}
 		voter := membership.FindNodeMember(t.membership, member.Node, wire.Member_VOTER)
 		switch {
-		case recovery.FindNode(t.nodes, member.Node) == nil:
+		case membership.FindNode(t.nodes, member.Node) == nil:
 			t.proposeChange(membership.RemoveLearner(t.membership, member))
 		case voter != nil && t.isCaughtUp(member.RaftId):
 			t.proposeChange(membership.EnterSwap(t.membership, voter, member))

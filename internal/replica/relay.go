@@ -9,7 +9,6 @@ import (
 
 	"polaris.example/grantd/internal/lease"
 	"polaris.example/grantd/internal/membership"
-	"polaris.example/grantd/internal/recovery"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -52,9 +51,9 @@ func (t *tenure) selectRelay() uint64 {
 		return 0
 	}
 	leaderID, _ := t.getLeader()
-	site := recovery.FindNode(t.nodes, t.config.Node).GetSite()
+	site := membership.FindNode(t.nodes, t.config.Node).GetSite()
 	for _, member := range t.membership.Members {
-		if member.RaftId != leaderID && t.canRelay(member) && recovery.FindNode(t.nodes, member.Node).GetSite() == site {
+		if member.RaftId != leaderID && t.canRelay(member) && membership.FindNode(t.nodes, member.Node).GetSite() == site {
 			return member.RaftId
 		}
 	}

@@ -63,11 +63,9 @@ func (t *tenure) handleProposal(from sender, proposal *wire.Proposal) {
 	if _, duplicate := s.admitted[key]; duplicate {
 		return
 	}
-	lane := &s.revocations
-	for _, write := range proposal.Writes {
-		if !state.IsRevocation(write) {
-			lane = &s.ordinary
-		}
+	lane := &s.ordinary
+	if state.AreRevocations(proposal.Writes) {
+		lane = &s.revocations
 	}
 	if lane.enqueue(proposal) {
 		s.admitted[key] = struct{}{}

@@ -19,7 +19,7 @@ func (n *Node) GetStatus() *pb.GetStatusResponse {
 	report := n.getReport()
 	status := &pb.GetStatusResponse{
 		Node:             n.config.Node,
-		Site:             recovery.FindNode(n.nodes, n.config.Node).GetSite(),
+		Site:             membership.FindNode(n.nodes, n.config.Node).GetSite(),
 		ClusterId:        n.config.ClusterID,
 		Term:             n.disk.GetMetadata().Term,
 		AppliedIndex:     n.summary.Index,

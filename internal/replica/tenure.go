@@ -5,7 +5,6 @@ import (
 
 	"polaris.example/grantd/internal/lease"
 	"polaris.example/grantd/internal/membership"
-	"polaris.example/grantd/internal/recovery"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -64,7 +63,7 @@ func (t *tenure) observeApplied() {
 // is complete, or a check replica.
 func (t *tenure) isServing() bool {
 	if t.member.GetRole() == wire.Member_LEARNER {
-		node := recovery.FindNode(t.nodes, t.config.Node)
+		node := membership.FindNode(t.nodes, t.config.Node)
 		return node != nil && !node.Voter
 	}
 	return t.member.GetRole() == wire.Member_VOTER

@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"polaris.example/grantd/internal/membership"
-	"polaris.example/grantd/internal/recovery"
 	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/wire"
 )
@@ -15,7 +14,7 @@ func (t *tenure) catchUp(minIndex uint64) {
 		return
 	}
 	var sources []string
-	for _, node := range recovery.SortByProximity(t.nodes, t.config.Node) {
+	for _, node := range membership.SortByProximity(t.nodes, t.config.Node) {
 		if peer := t.getPeer(node.Name); t.isReachable(peer) && peer.appliedIndex >= minIndex {
 			sources = append(sources, node.Name)
 		}

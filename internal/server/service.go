@@ -161,19 +161,19 @@ func (s *Server) ReadState(ctx context.Context, caller *wire.Caller, query func(
 func (s *Server) RunWrites(ctx context.Context, caller *wire.Caller, writes []*pb.Write) ([]*pb.WriteResult, error) {
 	results := make([]*pb.WriteResult, len(writes))
 	validWrites := make([]*pb.Write, 0, len(writes))
-	lane := s.limits.revocations
 	for index, write := range writes {
 		if err := state.ValidateWrite(write); err != nil {
 			results[index] = &pb.WriteResult{Error: err.ToProto()}
 			continue
 		}
 		validWrites = append(validWrites, write)
-		if !state.IsRevocation(write) {
-			lane = s.limits.writes
-		}
 	}
 	if len(validWrites) == 0 {
 		return results, nil
+	}
+	lane := s.limits.writes
+	if state.AreRevocations(validWrites) {
+		lane = s.limits.revocations
 	}
 	permit, overloaded := lane.acquirePermit(caller, len(validWrites)+requestOverhead)
 	if overloaded != nil {

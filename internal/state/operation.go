@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"unicode/utf8"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -100,6 +101,11 @@ func ValidateWrite(write *pb.Write) *apierror.Error {
 func IsRevocation(write *pb.Write) bool {
 	_, class := newOperation(write)
 	return class == classRevocation
+}
+
+// AreRevocations reports whether every element of writes is a revocation.
+func AreRevocations(writes []*pb.Write) bool {
+	return !slices.ContainsFunc(writes, func(write *pb.Write) bool { return !IsRevocation(write) })
 }
 
 func validateOperation(op operation) (operationID, *apierror.Error) {

@@ -265,7 +265,7 @@ var recoveryMutants = []mutant{
 		edits: []edit{
 			{"recovery/coldstart.go", "getFoundingTerm(offers), members,", `getFoundingTerm(offers),
 				slices.DeleteFunc(members, func(member *wire.Member) bool { return member.Node != m.node }),`},
-			{"replica/reconfigure.go", "case voter != nil &&", `case voter == nil && recovery.FindNode(t.nodes, member.Node).Voter && t.isCaughtUp(member.RaftId):
+			{"replica/reconfigure.go", "case voter != nil &&", `case voter == nil && membership.FindNode(t.nodes, member.Node).Voter && t.isCaughtUp(member.RaftId):
 					t.proposeChange(membership.AddVoter(t.membership, member))
 				case voter != nil &&`},
 			{"membership/change.go", "// RemoveLearner drops", `func AddVoter(current *wire.Membership, learner *wire.Member) Change {

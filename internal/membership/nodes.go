@@ -1,4 +1,4 @@
-package recovery
+package membership
 
 import (
 	"slices"
@@ -32,8 +32,8 @@ func SortByProximity(nodes []*pb.Node, self string) []*pb.Node {
 	return append(near, far...)
 }
 
-// listVoters returns the voters' names in ascending order.
-func listVoters(nodes []*pb.Node) []string {
+// ListVoterNames returns the voters' names in ascending order.
+func ListVoterNames(nodes []*pb.Node) []string {
 	var names []string
 	for _, node := range nodes {
 		if node.Voter {
