@@ -29,6 +29,7 @@ const (
 	ReasonClockUncertain       = apierror.ClockUncertain
 	ReasonNoQuorum             = apierror.NoQuorum
 	ReasonRecovering           = apierror.Recovering
+	ReasonLagging              = apierror.Lagging
 	ReasonOverloaded           = apierror.Overloaded
 	ReasonOutcomeUnknown       = apierror.OutcomeUnknown
 	ReasonShuttingDown         = apierror.ShuttingDown

@@ -14,6 +14,7 @@ const (
 	ClockUncertain       = "CLOCK_UNCERTAIN"
 	NoQuorum             = "NO_QUORUM"
 	Recovering           = "RECOVERING"
+	Lagging              = "LAGGING"
 	Overloaded           = "OVERLOADED"
 	OutcomeUnknown       = "OUTCOME_UNKNOWN"
 	ShuttingDown         = "SHUTTING_DOWN"
@@ -56,6 +57,7 @@ var codeByReason = map[string]codes.Code{
 	ClockUncertain:       codes.Unavailable,
 	NoQuorum:             codes.Unavailable,
 	Recovering:           codes.Unavailable,
+	Lagging:              codes.Unavailable,
 	Overloaded:           codes.Unavailable,
 	OutcomeUnknown:       codes.Unavailable,
 	ShuttingDown:         codes.Unavailable,

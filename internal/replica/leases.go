@@ -19,6 +19,7 @@ type leasingState struct {
 	// confirmedRound last rose at confirmedAt; 0 if it never did.
 	confirmedRound uint64
 	confirmedAt    ticks
+	lag            applyLag
 	// The indexes in the latest progress message to voters, and to check replicas.
 	reportedApplied, reportedCleared, reportedReleased uint64
 	// forwarded holds the progress that the next message to voters passes on, one element per node.
@@ -32,6 +33,7 @@ func (t *tenure) hasQuorum() bool {
 }
 
 func (t *tenure) tickLeases() {
+	t.leasing.lag.recordSample(t.tick, t.quorum)
 	if t.getClockFailure() != nil {
 		t.returnLeases()
 	}
@@ -146,6 +148,7 @@ func (t *tenure) getProgress() *wire.Progress {
 
 func (t *tenure) handleProgress(from sender, progress *wire.Progress) {
 	t.getPeer(from.Node).appliedIndex = progress.GetAppliedIndex()
+	t.leasing.lag.observeApplied(from.raftID, progress.GetAppliedIndex())
 	t.grantor.ObserveProgress(from.HolderID, progress.GetAppliedIndex())
 	if progress.GetClearedIndex() > 0 {
 		t.release.ObserveCleared(from.raftID, progress.GetClearedIndex())

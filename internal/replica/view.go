@@ -14,6 +14,8 @@ type View struct {
 	// refusal is set while the replica can decide nothing, and clockFailure
 	// while it can decide only what needs no clock.
 	refusal, clockFailure *apierror.Error
+	// isLagging refuses checks, which another replica answers sooner. Reads and writes wait.
+	isLagging bool
 
 	machine *state.Machine
 	// summary.Index is the read index. releasedIndex <= summary.Index.
@@ -52,6 +54,7 @@ func (n *Node) publishView() {
 	default:
 		view.releasedIndex, view.confirmedRound = t.leasing.releasedIndex, t.leasing.confirmedRound
 		view.leaseRound, view.leaseSentAt = t.holder.GetLease(t.quorum)
+		view.isLagging = t.isLagging(&view)
 	}
 	if previous == nil || view != *previous {
 		n.view.Store(new(view))
@@ -60,10 +63,14 @@ func (n *Node) publishView() {
 
 // getFailure returns why no check can be decided, or nil.
 func (v *View) getFailure() *apierror.Error {
-	if v.refusal != nil {
+	switch {
+	case v.refusal != nil:
 		return v.refusal
+	case v.clockFailure == nil && v.isLagging:
+		return errLagging
+	default:
+		return v.clockFailure
 	}
-	return v.clockFailure
 }
 
 // getProvenRound returns the newest round that vouches for both the state and the clock estimate.

@@ -91,6 +91,20 @@ func TestHolderWithoutTheLogAnswersNothingStale(t *testing.T) {
 	s.runFor(2 * time.Second)
 }
 
+// The revoke waits for no lease, so the checks arrive before the replica can notice its lag. Only the barriers stop them.
+func TestBarriersStopAReplicaThatHasJustFallenBehind(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, DisableLeases: true})
+	lagging, leader := s.getMachine("a1"), s.getLeader()
+	target := s.requireGrant(leader, time.Hour)
+	s.runFor(100 * time.Millisecond)
+	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
+		return path.to == lagging.name && envelope.GetRaft() != nil
+	}
+	s.streamChecks([]*machine{lagging}, time.Second, ignoreCheck)
+	s.requireRevoke(leader, target)
+	s.runFor(time.Second)
+}
+
 // A paused replica counts no ticks, so only its clocks and its rounds can tell it that it is behind.
 func TestPausedReplicaAnswersNothingStale(t *testing.T) {
 	for name, testCase := range map[string]struct {

@@ -50,7 +50,7 @@ var leaseMutants = []mutant{
 	{
 		name:            "no barrier",
 		edits:           []edit{{"lease/grantor.go", "max(g.clearedIndex, g.restartBarrier)", "g.restartBarrier"}},
-		scenario:        "TestHolderWithoutTheLogAnswersNothingStale",
+		scenario:        "TestBarriersStopAReplicaThatHasJustFallenBehind",
 		expectedFailure: revokedGrantAllowed,
 	},
 	{
