@@ -65,7 +65,8 @@ func (c *Client) GetStatus(ctx context.Context) (*pb.GetStatusResponse, error) {
 }
 
 // AcceptDataLoss tells a replica that its cold start may proceed although three or
-// more disks are old or empty. It selects the replica as [Client.GetStatus] does.
+// more disks are old or empty. It selects the replica as [Client.GetStatus] does. The
+// client's certificate must have that replica's RecoverySubject, or be the one that a restore named.
 func (c *Client) AcceptDataLoss(ctx context.Context) error {
 	_, err := callEachOnce[pb.AcceptDataLossResponse](ctx, c, pb.AdminService_AcceptDataLoss_FullMethodName, &pb.AcceptDataLossRequest{})
 	return err

@@ -33,7 +33,7 @@ would need a new certificate during the outage. It still works for an operator w
 
 ## Roles and certificates
 
-The cold start's data-loss path suspends grants only. An admin who was removed after the backup could end that suspension.
+Suspending grants is not enough. An admin who was removed after the backup could end that suspension.
 
 | Option | Verdict |
 |---|---|
@@ -43,9 +43,43 @@ The cold start's data-loss path suspends grants only. An admin who was removed a
 | Accept one certificate, named on the node's disk by the restore | Chosen. It rests on access to the machines, which the backup cannot make stale. |
 
 It costs one string comparison for each authentication. Prometheus is locked out too, so the cluster pages as unavailable until
-`accept-grants`, which it is. A cold start with data loss but without a restore has no such certificate, and still suspends only grants.
+`accept-grants`, which it is.
 
 Pending requests are canceled. One may have been approved and its grant revoked since, and no replayed revocation names the request.
+
+## Data loss without a restore
+
+At first `accept-data-loss` suspended only grants, and the documents stated that as a limit. It was a breach under default settings:
+a removed or suspended admin, or a revoked certificate, could accept the loss and then the grants. The restore's quarantine is the
+remedy, but no offline step names a certificate here, and every credential that exists at the time of the loss may have been revoked.
+
+| Option | Verdict |
+|---|---|
+| Allow only the restore | Sound, but it stops all five nodes, changes the cluster ID, and leaves the choice of the newest disk to a person. |
+| A certificate file that the operator puts on a voter | A file left by an earlier recovery names a credential that may have been revoked since. |
+| A code that the replica writes to its disk or log | A second kind of secret. Logs are read by many. |
+| A certificate with a mark for recovery | That of an earlier recovery still has the mark. |
+| A certificate for a subject that the waiting replica chooses | Chosen. Only someone who can use the CA now can have it, and that person can already be any admin. It needs no secret, and works with any CA. |
+
+The subject is the process's incarnation and the last tick at which it had a leader, so it needs no state and differs for each loss.
+The accepted caller travels in the replica's offer, and the winner puts it into the cold start entry. It gets no stored role: it is an
+admin while the quarantine lasts, so nothing has to be removed afterwards, and no replayed revocation can lock it out.
+
+The restore's certificate is still accepted, but only by a state from which no cluster has started. An old disk from the middle of an
+earlier quarantine would otherwise have trusted that recovery's certificate again.
+
+The work found three more things:
+
+- A consent was cleared only when the replica started Raft. A survivor that consented, and then regained its leader because a current
+  disk was attached, kept the consent for a later loss. It now ends with the leaderless period.
+- A scan does not see the writes of its own transaction. The restore never had any, but replicas batch entries differently, so
+  canceling pending requests by a scan alone would have made them diverge.
+- With mixed versions, an old coordinator could pass an old consent to a new winner. That winner now founds nothing without a
+  recovery certificate, and the old consent field is reserved. Old log entries have no recovery caller, and apply as before.
+
+The alert on suspended grants was removed: a quarantined cluster refuses scrapes, so `GrantdUnavailable` fires instead.
+Lost changes of nodes are not suspended, because the nodes must connect to recover. A replaced voter stops the cold start, but a
+removed check replica or a retired key comes back until the operator repeats the change.
 
 ## Replay
 

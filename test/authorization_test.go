@@ -160,7 +160,8 @@ func (f *authorizationFixture) listCases() []authorizationCase {
 			Name: "z1", Site: "z", Voter: true, PeerAddress: "127.0.0.1:1", GrpcAddress: "127.0.0.1:1", PeerKeys: [][]byte{make([]byte, 32)}, WitnessKeys: [][]byte{make([]byte, 32)},
 		}}, admins},
 		{"RemoveNode", &pb.RemoveNodeRequest{Name: "z1"}, admins},
-		{"AcceptDataLoss", &pb.AcceptDataLossRequest{}, admins},
+		// No cold start is waiting, so no caller gets as far as the test of its certificate.
+		{"AcceptDataLoss", &pb.AcceptDataLossRequest{}, authenticated},
 		{"AcceptGrants", &pb.AcceptGrantsRequest{}, admins},
 		{"CreateBackup", &pb.CreateBackupRequest{}, admins},
 

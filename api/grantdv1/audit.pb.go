@@ -381,7 +381,7 @@ type AuditColdStart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Acknowledged writes, and their records, may be missing before this record.
 	DataLoss bool `protobuf:"varint,1,opt,name=data_loss,json=dataLoss,proto3" json:"data_loss,omitempty"`
-	// The admins that the first cold start appoints.
+	// The admins that the first cold start appoints, and after a data loss the subject of the recovery certificate.
 	Admins []string `protobuf:"bytes,2,rep,name=admins,proto3" json:"admins,omitempty"`
 	// The state was restored from a backup. admins then has the subject of the recovery
 	// certificate, and this is the one kind of record whose time_floor can be lower than the last.

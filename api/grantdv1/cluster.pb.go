@@ -384,10 +384,13 @@ type GetStatusResponse struct {
 	CaCertificateExpiresAt *timestamppb.Timestamp `protobuf:"bytes,35,opt,name=ca_certificate_expires_at,json=caCertificateExpiresAt,proto3" json:"ca_certificate_expires_at,omitempty"`
 	// True while the host's monotonic clock stands still, so that leases rely on the witness alone.
 	HostClockStopped bool `protobuf:"varint,36,opt,name=host_clock_stopped,json=hostClockStopped,proto3" json:"host_clock_stopped,omitempty"`
-	// True from a restore until AcceptGrants: only the recovery certificate is accepted.
-	Quarantined   bool `protobuf:"varint,37,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// True from a restore or a data loss until AcceptGrants: only the recovery certificate is accepted.
+	Quarantined bool `protobuf:"varint,37,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
+	// While a cold start waits for AcceptDataLoss: the subject of the certificate that
+	// this replica requires for that call. It differs for each replica and each loss.
+	RecoverySubject string `protobuf:"bytes,38,opt,name=recovery_subject,json=recoverySubject,proto3" json:"recovery_subject,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -623,6 +626,13 @@ func (x *GetStatusResponse) GetQuarantined() bool {
 	return false
 }
 
+func (x *GetStatusResponse) GetRecoverySubject() string {
+	if x != nil {
+		return x.RecoverySubject
+	}
+	return ""
+}
+
 // NodeStatus is what the answering replica knows about one node.
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -725,7 +735,7 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\x17\n" +
 	"\x15AcceptDataLossRequest\"\x18\n" +
 	"\x16AcceptDataLossResponse\"\x12\n" +
-	"\x10GetStatusRequest\"\xa9\t\n" +
+	"\x10GetStatusRequest\"\xd4\t\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1d\n" +
@@ -760,7 +770,8 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x1dserver_certificate_expires_at\x18\" \x01(\v2\x1a.google.protobuf.TimestampR\x1aserverCertificateExpiresAt\x12U\n" +
 	"\x19ca_certificate_expires_at\x18# \x01(\v2\x1a.google.protobuf.TimestampR\x16caCertificateExpiresAt\x12,\n" +
 	"\x12host_clock_stopped\x18$ \x01(\bR\x10hostClockStopped\x12 \n" +
-	"\vquarantined\x18% \x01(\bR\vquarantined\"\xc6\x01\n" +
+	"\vquarantined\x18% \x01(\bR\vquarantined\x12)\n" +
+	"\x10recovery_subject\x18& \x01(\tR\x0frecoverySubject\"\xc6\x01\n" +
 	"\n" +
 	"NodeStatus\x12#\n" +
 	"\x04node\x18\x01 \x01(\v2\x0f.grantd.v1.NodeR\x04node\x12\x1c\n" +

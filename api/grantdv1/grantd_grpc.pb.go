@@ -569,9 +569,11 @@ type AdminServiceClient interface {
 	PutNode(ctx context.Context, in *PutNodeRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// Removes a check replica.
 	RemoveNode(ctx context.Context, in *RemoveNodeRequest, opts ...grpc.CallOption) (*WriteResult, error)
-	// Lets a cold start proceed although three or more disks are old or empty.
+	// Lets a cold start proceed although three or more disks are old or empty. The caller's
+	// certificate must have the replica's recovery_subject, or be the one that a restore named.
+	// It is then the only credential that the cluster accepts, as an admin, until AcceptGrants.
 	AcceptDataLoss(ctx context.Context, in *AcceptDataLossRequest, opts ...grpc.CallOption) (*AcceptDataLossResponse, error)
-	// Reinstates the grants that a recovery with data loss suspended.
+	// Reinstates the grants and credentials that a recovery with data loss suspended.
 	AcceptGrants(ctx context.Context, in *AcceptGrantsRequest, opts ...grpc.CallOption) (*WriteResult, error)
 }
 
@@ -741,9 +743,11 @@ type AdminServiceServer interface {
 	PutNode(context.Context, *PutNodeRequest) (*WriteResult, error)
 	// Removes a check replica.
 	RemoveNode(context.Context, *RemoveNodeRequest) (*WriteResult, error)
-	// Lets a cold start proceed although three or more disks are old or empty.
+	// Lets a cold start proceed although three or more disks are old or empty. The caller's
+	// certificate must have the replica's recovery_subject, or be the one that a restore named.
+	// It is then the only credential that the cluster accepts, as an admin, until AcceptGrants.
 	AcceptDataLoss(context.Context, *AcceptDataLossRequest) (*AcceptDataLossResponse, error)
-	// Reinstates the grants that a recovery with data loss suspended.
+	// Reinstates the grants and credentials that a recovery with data loss suspended.
 	AcceptGrants(context.Context, *AcceptGrantsRequest) (*WriteResult, error)
 	mustEmbedUnimplementedAdminServiceServer()
 }

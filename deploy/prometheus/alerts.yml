@@ -15,12 +15,6 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.job }} has no leader, so writes and revocations fail."
-      - alert: GrantdGrantsSuspended
-        expr: max by (job) (grantd_grants_suspended) == 1
-        for: 1m
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $labels.job }} recovered with data loss, and its grants are suspended."
       - alert: GrantdNoFaultTolerance
         expr: count by (job) (max by (job, node) (grantd_node_has_clock_evidence and grantd_node_is_voter == 1) == 1) == 3
         for: 5m

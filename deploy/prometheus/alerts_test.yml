@@ -40,17 +40,6 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, job: grantd}
             exp_annotations: {summary: "grantd has no leader, so writes and revocations fail."}
-  - name: GrantdGrantsSuspended
-    interval: 1m
-    input_series:
-      - {series: 'grantd_grants_suspended{job="grantd",instance="a1"}', values: 0x9 1x20}
-    alert_rule_test:
-      - {eval_time: 9m, alertname: GrantdGrantsSuspended}
-      - eval_time: 20m
-        alertname: GrantdGrantsSuspended
-        exp_alerts:
-          - exp_labels: {severity: critical, job: grantd}
-            exp_annotations: {summary: "grantd recovered with data loss, and its grants are suspended."}
   - name: GrantdNoFaultTolerance, a check replica does not count
     interval: 1m
     input_series:

@@ -66,7 +66,7 @@ config.json, and needs one other voter there to be current. No restart is needed
 		Args: cobra.MinimumNArgs(1),
 	}
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
-		change, err := beginNodeChange(ctx, s, command, "")
+		change, err := beginNodeChange(ctx, s, "")
 		if err != nil {
 			return err
 		}

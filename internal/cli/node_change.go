@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -20,7 +19,6 @@ import (
 type nodeChange struct {
 	*session
 	name   string
-	files  deployment.Deployment
 	status *pb.GetStatusResponse
 	nodes  []*pb.Node
 }
@@ -30,7 +28,7 @@ func newNodeChangeCommand(command *cobra.Command, run func(context.Context, *nod
 	name := command.Flags().String("name", "", "the `name` of the node")
 	bindOperands(command, "name")
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
-		change, err := beginNodeChange(ctx, s, command, *name)
+		change, err := beginNodeChange(ctx, s, *name)
 		if err != nil {
 			return err
 		}
@@ -38,7 +36,7 @@ func newNodeChangeCommand(command *cobra.Command, run func(context.Context, *nod
 	})
 }
 
-func beginNodeChange(ctx context.Context, s *session, command *cobra.Command, name string) (*nodeChange, error) {
+func beginNodeChange(ctx context.Context, s *session, name string) (*nodeChange, error) {
 	status, err := s.client.GetStatus(ctx)
 	if err != nil {
 		return nil, err
@@ -47,8 +45,7 @@ func beginNodeChange(ctx context.Context, s *session, command *cobra.Command, na
 	if status.GetPhase() != recovery.PhaseServing {
 		return nil, fmt.Errorf("node %q is in phase %q, so its list of nodes may be outdated: repeat the command, or select another with --node", status.GetNode(), status.GetPhase())
 	}
-	directory := cmp.Or(command.Flag("directory").Value.String(), implicitDirectory)
-	change := &nodeChange{session: s, name: name, files: deployment.Deployment(directory), status: status}
+	change := &nodeChange{session: s, name: name, status: status}
 	for _, node := range status.GetNodes() {
 		change.nodes = append(change.nodes, node.GetNode())
 	}

@@ -2,12 +2,17 @@ package cli
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/deployment"
 )
 
 func newRecoverCommand() *cobra.Command {
@@ -20,38 +25,85 @@ func newRecoverCommand() *cobra.Command {
 
 func newAcceptDataLossCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "accept-data-loss",
+		Use:   "accept-data-loss [--output PREFIX]",
 		Short: "Let a cold start proceed although three or more disks are old or empty",
 		Long: `Let a cold start proceed although three or more disks are old or empty.
 
-Acknowledged writes, revokes among them, may be lost. The surviving grants stay
-suspended until "grantd recover accept-grants". The command fails unless a cold
-start is waiting for it.`,
+Acknowledged writes may be lost, revocations of grants, roles and certificates
+among them. So no existing credential can accept the loss: --output issues a
+recovery certificate with the CA key in --directory. Until "grantd recover
+accept-grants", the cluster accepts only that certificate, and allows nothing.
+
+After "grantd backup restore", use the certificate that it named, without --output.
+The command fails unless a cold start is waiting for it.`,
+		Example: "  grantd recover accept-data-loss --output recovery --directory prod",
 	}
+	pathPrefix := command.Flags().String("output", "", "write the recovery certificate to `PREFIX`.crt and PREFIX.key")
 	bindOperands(command)
-	return newClientCommand(command, func(ctx context.Context, s *session) error {
-		// One replica's consent is enough, but only those with an intact disk know
-		// the caller's role, so all are asked.
-		failures := s.callEachNode(s.targets, func(_ int, c *client.Client) error { return c.AcceptDataLoss(ctx) })
-		if !slices.Contains(failures, nil) {
-			refusalIndex := slices.IndexFunc(failures, func(err error) bool { return !client.AsError(err).IsRetryable() })
-			return failures[max(refusalIndex, 0)]
+	return newClientCommand(command, func(ctx context.Context, s *session) (err error) {
+		if *pathPrefix == "" {
+			err = s.acceptDataLoss(ctx)
+		} else {
+			err = s.acceptDataLossWithNewCertificate(ctx, *pathPrefix)
+		}
+		if err != nil {
+			return err
 		}
 		return s.printResult(&pb.AcceptDataLossResponse{}, func(t *table) {
-			t.addRow(`Data loss accepted. Follow the cold start with "grantd status".`)
+			t.addRow(`Data loss accepted. With the recovery certificate, follow the cold start with "grantd status".`)
 		})
 	})
+}
+
+// acceptDataLoss asks every replica, because one consent is enough and only one may accept the caller.
+func (s *session) acceptDataLoss(ctx context.Context) error {
+	failures := s.callEachNode(s.targets, func(_ int, c *client.Client) error { return c.AcceptDataLoss(ctx) })
+	if slices.Contains(failures, nil) {
+		return nil
+	}
+	refusalIndex := slices.IndexFunc(failures, func(err error) bool { return !client.AsError(err).IsRetryable() })
+	return failures[max(refusalIndex, 0)]
+}
+
+// acceptDataLossWithNewCertificate issues the certificate that one waiting replica requires, and presents it there.
+func (s *session) acceptDataLossWithNewCertificate(ctx context.Context, pathPrefix string) error {
+	reports := s.collectStatuses(ctx, s.targets)
+	index := slices.IndexFunc(reports, func(report statusReport) bool { return report.status.GetRecoverySubject() != "" })
+	if index < 0 {
+		return errors.New(`no node reports a cold start that waits for the acceptance of data loss; see "grantd status"`)
+	}
+	credentials, err := s.files.IssueCredentials(reports[index].status.GetRecoverySubject(), deployment.DefaultCertificateLifetime, pathPrefix)
+	if err != nil {
+		return err
+	}
+	certificate, err := tls.LoadX509KeyPair(credentials.CertFile, credentials.KeyFile)
+	if err != nil {
+		return err
+	}
+	asRecovery := *s
+	asRecovery.targets, asRecovery.config.GetToken = []target{reports[index].target}, nil
+	asRecovery.config.TLSConfig = s.config.TLSConfig.Clone()
+	asRecovery.config.TLSConfig.Certificates = []tls.Certificate{certificate}
+	if err = asRecovery.acceptDataLoss(ctx); err == nil {
+		return nil
+	}
+	switch client.AsError(err).Reason {
+	case client.ReasonFailedPrecondition, client.ReasonPermissionDenied, client.ReasonUnauthenticated:
+		return errors.Join(err, os.Remove(credentials.CertFile), os.Remove(credentials.KeyFile))
+	default:
+		return fmt.Errorf("%w\nThe loss may have been accepted, so keep %s and %s until \"grantd status\" shows otherwise", err, credentials.CertFile, credentials.KeyFile)
+	}
 }
 
 func newAcceptGrantsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "accept-grants",
-		Short: "Reinstate the grants that a recovery with data loss suspended",
-		Long: `Reinstate the grants that a recovery with data loss suspended.
+		Short: "Reinstate the grants and credentials that a recovery with data loss suspended",
+		Long: `Reinstate the grants and credentials that a recovery with data loss suspended.
 
 Repeat any revokes that may have been lost first ("grantd recover replay-audit"):
 this command makes every surviving grant that is not revoked or expired allow
-again. After a restore it also readmits every other credential, with its roles.`,
+again, and readmits every other credential with its roles.`,
 	}
 	request := &pb.AcceptGrantsRequest{}
 	addReasonFlag(command, &request.Reason)

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/deployment"
 )
 
 // session is what a client command works with.
@@ -19,6 +20,8 @@ type session struct {
 	// isSingleNode is true with --node.
 	isSingleNode bool
 	config       client.Config
+	// files is the directory of --directory, which need not be the output of init.
+	files deployment.Deployment
 }
 
 func (f *connectionFlags) openSession(output printer) (*session, error) {
@@ -26,7 +29,7 @@ func (f *connectionFlags) openSession(output printer) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &session{printer: output, isSingleNode: f.node != ""}
+	s := &session{printer: output, isSingleNode: f.node != "", files: deployment.Deployment(cmp.Or(f.directory, implicitDirectory))}
 	if s.targets, err = f.selectTargets(description); err != nil {
 		return nil, err
 	}

@@ -19,7 +19,7 @@ func (e *examination) examineFailedCalls() {
 		switch {
 		case failure == nil:
 		case failure.Reason == apierror.Recovering:
-			e.addFinding(Critical, "quarantined", node, "The node refuses this credential: "+failure.Message+".", nextStepForQuarantine+citeRunbook("Restore"))
+			e.addFinding(Critical, "quarantined", node, "The node refuses this credential: "+failure.Message+".", nextStepForQuarantine+citeRunbook("Repeat the lost revocations"))
 		case failure.Reason != apierror.Unreachable:
 			e.addFinding(e.faultSeverity, "call_refused", node, "The node refuses this command: "+failure.Error()+".",
 				"Use a valid credential. If this one is wrongly reported as expired, the cluster's time is ahead."+citeRunbook("Floor in the future"))
@@ -94,7 +94,8 @@ func (e *examination) examineSuspension() {
 		case !status.GetReady():
 		case status.GetQuarantined():
 			e.addFinding(Critical, "quarantined", status.GetNode(),
-				"The cluster was restored from a backup. It allows nothing, and accepts only the recovery certificate.", nextStepForQuarantine+citeRunbook("Restore"))
+				"The cluster was restored, or recovered with data loss. It allows nothing, and accepts only the recovery certificate.",
+				nextStepForQuarantine+citeRunbook("Repeat the lost revocations"))
 		case status.GetGrantsSuspended():
 			e.addFinding(Critical, "grants_suspended", status.GetNode(), "The cluster recovered with data loss, so all earlier grants are suspended.",
 				"Run `grantd recover replay-audit FILE`, then `grantd recover accept-grants`."+citeRunbook("Quorum loss"))

@@ -119,21 +119,6 @@ func listLostDisks(statuses []*wire.RecoveryStatus) []int {
 	return positions
 }
 
-func isBlockedByLoss(statuses []*wire.RecoveryStatus) bool {
-	return len(listLostDisks(statuses)) > maxLostDiskCount && !slices.ContainsFunc(statuses, (*wire.RecoveryStatus).GetLossAccepted)
-}
-
-// AcceptLoss lets a cold start proceed that too many lost disks block now. It
-// reports whether there is one; consent is never stored for a later loss.
-func (m *Machine) AcceptLoss(local Local) bool {
-	statuses := m.getAllStatuses(membership.ListVoterNames(local.Nodes))
-	if statuses == nil || !needsColdStart(statuses) || len(listLostDisks(statuses)) <= maxLostDiskCount {
-		return false
-	}
-	m.lossAccepted = true
-	return true
-}
-
 // followCoordinator takes this voter's next step in the attempt that probe carries.
 func (m *Machine) followCoordinator(local Local, probe *wire.RecoveryProbe, recent bool) {
 	isOwn := func(offer *wire.Offer) bool { return offer.RaftId == m.candidate.raftID }
@@ -188,11 +173,21 @@ func (m *Machine) foundCluster() {
 	offers := m.candidate.offers
 	members := make([]*wire.Member, len(offers))
 	lostCount := 0
+	var recoveryCaller *wire.Caller
 	for index, offer := range offers {
+		recoveryCaller = cmp.Or(recoveryCaller, offer.RecoveryCaller)
 		members[index] = &wire.Member{RaftId: offer.RaftId, Node: offer.Node, Role: wire.Member_VOTER}
 		if isLost(offer.Condition, hasHistory(offers)) {
 			lostCount++
 		}
 	}
-	m.effects.Found(m.candidate.raftID, getFoundingTerm(offers), members, lostCount > maxLostDiskCount)
+	switch {
+	case lostCount <= maxLostDiskCount:
+		// A current disk may have been attached since a consent.
+		recoveryCaller = nil
+	case recoveryCaller == nil:
+		// A coordinator of an earlier version proceeds without a recovery certificate.
+		return
+	}
+	m.effects.Found(m.candidate.raftID, getFoundingTerm(offers), members, recoveryCaller)
 }

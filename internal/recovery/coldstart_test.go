@@ -20,14 +20,15 @@ var voterNames = []string{"a1", "a2", "b1", "b2", "c1"}
 
 // testVoter completes every action at once, and answers probes without delay.
 type testVoter struct {
-	cluster  *testCluster
-	name     string
-	machine  *Machine
-	local    Local
-	down     bool
-	source   string
-	founded  bool
-	dataLoss bool
+	cluster *testCluster
+	name    string
+	machine *Machine
+	local   Local
+	down    bool
+	source  string
+	founded bool
+	// recoveryCaller is that of the cold start that the voter founded.
+	recoveryCaller *wire.Caller
 }
 
 type testCluster map[string]*testVoter
@@ -81,8 +82,8 @@ func (v *testVoter) RaiseTerm(term uint64, condition wire.DiskCondition) {
 	v.local.Term, v.local.Condition = term, condition
 }
 
-func (v *testVoter) Found(raftID, _ uint64, members []*wire.Member, dataLoss bool) {
-	v.founded, v.dataLoss = true, dataLoss
+func (v *testVoter) Found(raftID, _ uint64, members []*wire.Member, recoveryCaller *wire.Caller) {
+	v.founded, v.recoveryCaller = true, recoveryCaller
 	v.local.RaftID, v.local.Membership = raftID, &wire.Membership{Index: v.local.LastIndex + 1, Members: members}
 	v.machine.ObserveCurrent()
 }
@@ -99,8 +100,8 @@ func newDisk(condition wire.DiskCondition, lastTerm, lastIndex uint64) Local {
 func TestColdStartFoundsFromTheMostUpToDateLog(t *testing.T) {
 	cluster := newTestCluster(newDisk(intact, 3, 90), newDisk(empty, 0, 0), newDisk(intact, 4, 50), newDisk(intact, 4, 51), newDisk(old, 1, 5))
 	cluster.runTicks()
-	if founders := cluster.listFounders(); founders != "b2" || cluster["b2"].dataLoss {
-		t.Fatalf("founders = %q with dataLoss = %v, expected b2 without loss", founders, cluster["b2"].dataLoss)
+	if founders := cluster.listFounders(); founders != "b2" || cluster["b2"].recoveryCaller != nil {
+		t.Fatalf("founders = %q with recoveryCaller = %v, expected b2 without loss", founders, cluster["b2"].recoveryCaller)
 	}
 	for name, voter := range cluster {
 		if voter.local.RaftID == 0 || voter.local.Term != 5 {
@@ -137,20 +138,50 @@ func TestFirstBootNeedsInitializedDisks(t *testing.T) {
 func TestColdStartWithThreeLostDisksNeedsConsent(t *testing.T) {
 	cluster := newTestCluster(newDisk(initialized, 0, 0), newDisk(empty, 0, 0), newDisk(old, 1, 5), newDisk(intact, 1, 9), newDisk(intact, 1, 8))
 	operator := cluster["c1"]
-	if operator.machine.AcceptLoss(operator.local) {
-		t.Fatal("AcceptLoss succeeded before any loss was known")
+	caller := &wire.Caller{CertificateSerial: "1"}
+	if operator.machine.CanAcceptLoss(operator.local, caller) {
+		t.Fatal("CanAcceptLoss is true before any loss was known")
 	}
 	cluster.runTicks()
 	report := operator.machine.GetReport(operator.local)
 	if cluster.listFounders() != "" || !strings.Contains(report.WaitingFor, "a1, a2, b1 are old or empty") {
 		t.Fatalf("founders = %q, report = %+v, expected a wait for an operator", cluster.listFounders(), report)
 	}
-	if !operator.machine.AcceptLoss(operator.local) {
-		t.Fatal("AcceptLoss failed")
+	if !operator.machine.CanAcceptLoss(operator.local, caller) {
+		t.Fatal("CanAcceptLoss is false")
+	}
+	operator.machine.AcceptLoss(caller)
+	other := cluster["b1"]
+	other.machine.Tick(other.local)
+	for _, voter := range []*testVoter{operator, other} {
+		if voter.machine.CanAcceptLoss(voter.local, &wire.Caller{CertificateSerial: "2"}) {
+			t.Errorf("%s would accept a second recovery certificate", voter.name)
+		}
 	}
 	cluster.runTicks()
-	if cluster.listFounders() != "b2" || !cluster["b2"].dataLoss {
-		t.Fatalf("founders = %q, expected b2 with data loss", cluster.listFounders())
+	if cluster.listFounders() != "b2" || cluster["b2"].recoveryCaller != caller {
+		t.Fatalf("founders = %q with recoveryCaller = %v, expected b2 with %v", cluster.listFounders(), cluster["b2"].recoveryCaller, caller)
+	}
+}
+
+func TestConsentAndRecoverySubjectEndWhenALeaderIsFound(t *testing.T) {
+	lost := newDisk(empty, 0, 0)
+	cluster := newTestCluster(lost, lost, lost, newDisk(intact, 1, 9), newDisk(intact, 1, 8))
+	operator := cluster["c1"]
+	getSubject := func() string {
+		cluster.runTicks()
+		return operator.machine.GetReport(operator.local).RecoverySubject
+	}
+	subject := getSubject()
+	if later := getSubject(); subject == "" || later != subject {
+		t.Fatalf("the recovery subject is %q and later %q, expected one value during one loss", subject, later)
+	}
+	operator.machine.AcceptLoss(&wire.Caller{CertificateSerial: "1"})
+	withLeader := operator.local
+	withLeader.HasLeader = true
+	operator.machine.Tick(withLeader)
+	if next := getSubject(); next == "" || next == subject || cluster.listFounders() != "" {
+		t.Fatalf("the next loss has the subject %q and founders %q, expected a wait for a subject other than %q", next, cluster.listFounders(), subject)
 	}
 }
 

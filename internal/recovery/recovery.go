@@ -69,7 +69,8 @@ type Effects interface {
 	// RaiseTerm stores term and condition.
 	RaiseTerm(term uint64, condition wire.DiskCondition)
 	// Found appends the cold start entry at term, commits the whole log, and starts Raft as raftID.
-	Found(raftID, term uint64, members []*wire.Member, dataLoss bool)
+	// recoveryCaller is nil unless acknowledged writes may be lost.
+	Found(raftID, term uint64, members []*wire.Member, recoveryCaller *wire.Caller)
 	// Fetch replaces the local history by that of source, and starts Raft as
 	// raftID. If the transfer fails, nothing changes.
 	Fetch(source string, raftID uint64)
@@ -93,7 +94,8 @@ type Machine struct {
 	candidate       candidate
 	coordinator     coordinator
 	leaderlessTicks int
-	lossAccepted    bool
+	// recoveryCaller has accepted the present data loss at this replica, or is nil.
+	recoveryCaller *wire.Caller
 }
 
 // candidate is the Raft ID that a replica holds in memory. It serves one purpose, then is dropped.
@@ -129,9 +131,11 @@ func (m *Machine) drawID() uint64 { return m.random.Uint64()>>1 | 1 }
 // ObserveCurrent records that the replica has started Raft.
 func (m *Machine) ObserveCurrent() {
 	m.resetCandidate(candidate{})
-	m.coordinator = coordinator{}
-	m.leaderlessTicks = 0
-	m.lossAccepted = false
+	m.endLeaderlessPeriod()
+}
+
+func (m *Machine) endLeaderlessPeriod() {
+	m.coordinator, m.leaderlessTicks, m.recoveryCaller = coordinator{}, 0, nil
 }
 
 // Tick advances the protocols and sends probes. A current replica that has a leader sends none.
@@ -142,8 +146,7 @@ func (m *Machine) Tick(local Local) {
 	}
 	m.leaderlessTicks++
 	if local.HasLeader {
-		m.leaderlessTicks = 0
-		m.coordinator = coordinator{}
+		m.endLeaderlessPeriod()
 	}
 	if local.RaftID != 0 && m.leaderlessTicks < leaderlessThreshold {
 		return
@@ -192,12 +195,12 @@ func (m *Machine) HandleProbe(local Local, node string, incarnation uint64, prob
 
 func (m *Machine) newStatus(local Local) *wire.RecoveryStatus {
 	status := &wire.RecoveryStatus{
-		Challenge:    m.challenges[0],
-		RaftId:       m.candidate.raftID,
-		Condition:    local.Condition,
-		HasHistory:   local.LastIndex > 0,
-		Attempt:      m.candidate.attempt,
-		LossAccepted: m.lossAccepted,
+		Challenge:      m.challenges[0],
+		RaftId:         m.candidate.raftID,
+		Condition:      local.Condition,
+		HasHistory:     local.LastIndex > 0,
+		Attempt:        m.candidate.attempt,
+		RecoveryCaller: m.recoveryCaller,
 	}
 	switch {
 	case local.RaftID != 0:
@@ -205,7 +208,7 @@ func (m *Machine) newStatus(local Local) *wire.RecoveryStatus {
 	case m.candidate.attempt != 0 && !local.Busy:
 		status.Committed = m.candidate.offers != nil
 		status.Offer = &wire.Offer{
-			Node: m.node, RaftId: m.candidate.raftID, Condition: local.Condition,
+			Node: m.node, RaftId: m.candidate.raftID, Condition: local.Condition, RecoveryCaller: m.recoveryCaller,
 			Term: local.Term, LastTerm: local.LastTerm, LastIndex: local.LastIndex,
 		}
 	}

@@ -21,6 +21,8 @@ type Report struct {
 	Phase          string
 	WaitingFor     string
 	OperatorAction string
+	// RecoverySubject is set while a cold start waits for the acceptance of data loss.
+	RecoverySubject string
 }
 
 // NoAction is the OperatorAction of a wait that ends by itself.
@@ -49,25 +51,26 @@ func (m *Machine) GetReport(local Local) Report {
 	}
 	switch {
 	case m.candidate.fetchCount > 0 && local.Busy:
-		return Report{PhaseRejoining, "the transfer of the cluster's history from another replica", NoAction}
+		return Report{Phase: PhaseRejoining, WaitingFor: "the transfer of the cluster's history from another replica", OperatorAction: NoAction}
 	case m.findLeader(voters) != nil:
-		return Report{PhaseRejoining, "the leader to admit this node's new Raft ID, which needs three current voters", NoAction}
+		return Report{Phase: PhaseRejoining, WaitingFor: "the leader to admit this node's new Raft ID, which needs three current voters", OperatorAction: NoAction}
 	case len(silent) > 0:
 		names := strings.Join(silent, ", ")
 		return Report{
-			PhaseRecovering,
-			fmt.Sprintf("a leader, which needs three current voters, or a cold start, which needs all five; no answer from %s", names),
-			fmt.Sprintf("Start or reconnect %s. Replace a machine that is gone by starting its node with an empty data directory.", names),
+			Phase:          PhaseRecovering,
+			WaitingFor:     fmt.Sprintf("a leader, which needs three current voters, or a cold start, which needs all five; no answer from %s", names),
+			OperatorAction: fmt.Sprintf("Start or reconnect %s. Replace a machine that is gone by starting its node with an empty data directory.", names),
 		}
 	case !needsColdStart(statuses):
-		return Report{PhaseRecovering, "the current voters to elect a leader", "If this persists, check the network between the voters."}
+		return Report{Phase: PhaseRecovering, WaitingFor: "the current voters to elect a leader", OperatorAction: "If this persists, check the network between the voters."}
 	case isBlockedByLoss(statuses):
 		return Report{
-			PhaseColdStart,
-			fmt.Sprintf("an operator: the disks of %s are old or empty, so acknowledged writes may be missing", strings.Join(lost, ", ")),
-			"Attach a current disk of one of those nodes, or run `grantd recover accept-data-loss`, which suspends all grants until an admin accepts them.",
+			Phase:           PhaseColdStart,
+			WaitingFor:      fmt.Sprintf("an operator: the disks of %s are old or empty, so acknowledged writes may be missing", strings.Join(lost, ", ")),
+			OperatorAction:  "Attach a current disk of one of those nodes, or run `grantd recover accept-data-loss`, which suspends all grants and credentials until `grantd recover accept-grants`.",
+			RecoverySubject: m.GetRecoverySubject(),
 		}
 	default:
-		return Report{PhaseColdStart, "all five voters to agree on the most up-to-date log", NoAction}
+		return Report{Phase: PhaseColdStart, WaitingFor: "all five voters to agree on the most up-to-date log", OperatorAction: NoAction}
 	}
 }

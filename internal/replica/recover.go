@@ -163,10 +163,13 @@ func (e recoveryEffects) RaiseTerm(term uint64, condition wire.DiskCondition) {
 	e.runDiskAction(func() error { return e.saveAndMark(metadata, nil) })
 }
 
-func (e recoveryEffects) Found(raftID, term uint64, members []*wire.Member, dataLoss bool) {
+func (e recoveryEffects) Found(raftID, term uint64, members []*wire.Member, recoveryCaller *wire.Caller) {
+	dataLoss := recoveryCaller != nil
 	lastIndex, _ := e.getLogPosition()
 	e.logger.Info("founding the cluster from this node's log", "last_index", lastIndex, "term", term, "data_loss", dataLoss)
-	record := &wire.LogEntry{ColdStart: &wire.ColdStart{Members: members, Nodes: e.config.Nodes, Admins: e.config.Admins, DataLoss: dataLoss}}
+	record := &wire.LogEntry{ColdStart: &wire.ColdStart{
+		Members: members, Nodes: e.config.Nodes, Admins: e.config.Admins, DataLoss: dataLoss, RecoveryCaller: recoveryCaller,
+	}}
 	e.runDiskAction(func() error {
 		data, err := record.MarshalVT()
 		if err != nil {

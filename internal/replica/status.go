@@ -1,15 +1,12 @@
 package replica
 
 import (
-	"slices"
-
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/apierror"
 	"polaris.example/grantd/internal/membership"
 	"polaris.example/grantd/internal/recovery"
-	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -36,6 +33,7 @@ func (n *Node) GetStatus() *pb.GetStatusResponse {
 		CommitIndex:      n.disk.GetMetadata().Commit,
 		HostClockStopped: n.timebases.IsHostDead(),
 		Quarantined:      n.summary.Access.IsQuarantined(),
+		RecoverySubject:  report.RecoverySubject,
 	}
 	if !status.Ready {
 		status.Error = view.getFailure().ToProto()
@@ -83,19 +81,22 @@ func (n *Node) getReport() recovery.Report {
 	}
 }
 
-// AcceptDataLoss lets a cold start proceed although three or more disks are old or empty.
+// AcceptDataLoss lets a cold start proceed although three or more disks are old or
+// empty. No role permits it, because the removal of that role may be lost.
 func (n *Node) AcceptDataLoss(caller *wire.Caller) *apierror.Error {
-	if failure := n.summary.Access.AuthenticateByFloor(caller, n.summary.Floor); failure != nil {
+	if failure := n.summary.Access.AuthenticateForRecovery(caller, n.summary.Floor); failure != nil {
 		return failure
 	}
-	// A replica without state has no roles, so the configuration's admins stand in.
-	isFoundingAdmin := n.summary.Index == 0 && slices.Contains(n.config.Admins, caller.Subject)
-	if !isFoundingAdmin && !n.summary.Access.HasRole(caller, state.RoleAdmin) {
-		return apierror.New(apierror.PermissionDenied, "accepting data loss requires the admin role")
-	}
-	if !n.recovery.AcceptLoss(n.getRecoveryInput()) {
+	if !n.recovery.CanAcceptLoss(n.getRecoveryInput(), caller) {
 		return apierror.New(apierror.FailedPrecondition, "no cold start is waiting for the acceptance of data loss")
 	}
+	subject := n.recovery.GetRecoverySubject()
+	if (caller.Subject != subject || caller.CertificateSerial == "") && !n.summary.IsRestoredBy(caller) {
+		return apierror.New(apierror.PermissionDenied,
+			"any revocation may be lost, so accepting data loss at node %s requires a new certificate for the subject %q; "+
+				"`grantd recover accept-data-loss --output PREFIX` issues one", n.config.Node, subject)
+	}
+	n.recovery.AcceptLoss(caller)
 	n.logger.Warn("data loss accepted", "caller", caller.Subject)
 	return nil
 }

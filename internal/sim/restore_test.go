@@ -11,6 +11,7 @@ import (
 	"polaris.example/grantd/internal/apierror"
 	"polaris.example/grantd/internal/grant"
 	"polaris.example/grantd/internal/kv/memorykv"
+	"polaris.example/grantd/internal/wire"
 	"polaris.example/grantd/internal/witness"
 )
 
@@ -178,15 +179,21 @@ func TestThreeLostDisksNeedAnOperator(t *testing.T) {
 	s.runFor(2 * time.Second)
 
 	operator := s.machines[0].process
-	if failure := operator.node.AcceptDataLoss(newCaller("user:alice")); failure == nil || failure.Reason != apierror.PermissionDenied {
-		t.Fatalf("AcceptDataLoss by a non-admin returned %v, expected PERMISSION_DENIED", failure)
+	recoveryCaller := newCaller(operator.node.GetStatus().RecoverySubject)
+	token := &wire.Caller{Subject: recoveryCaller.Subject, NotAfterUnixNanos: recoveryCaller.NotAfterUnixNanos}
+	for _, caller := range []*wire.Caller{newCaller("user:alice"), newCaller(adminSubject), token, newCaller(s.machines[1].getStatus().RecoverySubject)} {
+		if failure := operator.node.AcceptDataLoss(caller); failure == nil || failure.Reason != apierror.PermissionDenied {
+			t.Fatalf("AcceptDataLoss by {%v} returned %v, expected PERMISSION_DENIED", caller, failure)
+		}
 	}
-	if failure := operator.node.AcceptDataLoss(newCaller(adminSubject)); failure != nil {
+	if failure := operator.node.AcceptDataLoss(recoveryCaller); failure != nil {
 		t.Fatal(failure)
 	}
 	s.requireReady(s.machines...)
-	if !s.machines[0].getStatus().GrantsSuspended {
-		t.Error("grants are not suspended after the accepted loss")
+	for _, m := range s.machines {
+		if status := m.getStatus(); !status.GrantsSuspended || !status.Quarantined {
+			t.Errorf("the status after the accepted loss is {%v}, expected suspended grants and a quarantine", status)
+		}
 	}
 }
 

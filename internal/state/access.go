@@ -60,7 +60,7 @@ type Access struct {
 	// The role maps have no empty sets. At least one subject that is not suspended is an admin.
 	rolesBySubject, rolesByGroup      map[string]roleSet
 	revokedSerials, suspendedSubjects map[string]struct{}
-	// recoverySerial, unless empty, is the only certificate that is accepted. See Restore.
+	// recoverySerial, unless empty, is the only certificate that is accepted. See startQuarantine.
 	recoverySerial string
 }
 
@@ -88,11 +88,16 @@ func (a *Access) Authenticate(caller *wire.Caller, interval clock.Interval) *api
 
 // AuthenticateByFloor accepts a caller unless it is suspended, or its credential is revoked or ended at or before floor.
 func (a *Access) AuthenticateByFloor(caller *wire.Caller, floor clock.Time) *apierror.Error {
+	if a.IsQuarantined() && !a.isRecoveryCaller(caller) {
+		return errQuarantined
+	}
+	return a.AuthenticateForRecovery(caller, floor)
+}
+
+// AuthenticateForRecovery is AuthenticateByFloor for a certificate that is to start a quarantine, and so replaces any present one.
+func (a *Access) AuthenticateForRecovery(caller *wire.Caller, floor clock.Time) *apierror.Error {
 	if caller.GetSubject() == "" {
 		return apierror.New(apierror.Unauthenticated, "the credential names no subject")
-	}
-	if a.IsQuarantined() && caller.GetCertificateSerial() != a.recoverySerial {
-		return errQuarantined
 	}
 	if a.isSuspended(caller.GetSubject()) {
 		return apierror.New(apierror.Unauthenticated, "%s is suspended until an admin reinstates it", grant.Quote(caller.GetSubject()))
@@ -107,10 +112,10 @@ func (a *Access) AuthenticateByFloor(caller *wire.Caller, floor clock.Time) *api
 	return nil
 }
 
-// HasRole reports whether caller or one of its groups has role, or RoleAdmin.
+// HasRole reports whether caller or one of its groups has role, or RoleAdmin. The recovery certificate has every role.
 func (a *Access) HasRole(caller *wire.Caller, role Role) bool {
 	sufficient := roleSet(1<<role | 1<<RoleAdmin)
-	return a.rolesBySubject[caller.GetSubject()]&sufficient != 0 ||
+	return a.rolesBySubject[caller.GetSubject()]&sufficient != 0 || a.isRecoveryCaller(caller) ||
 		slices.ContainsFunc(caller.GetGroups(), func(group string) bool { return a.rolesByGroup[group]&sufficient != 0 })
 }
 

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -76,6 +77,9 @@ func (e *execution) auditMembers(coldStart *wire.ColdStart, isFirstStart bool) {
 		record.ColdStart = &pb.AuditColdStart{DataLoss: coldStart.GetDataLoss(), Restored: len(coldStart.GetMembers()) == 0}
 		if isFirstStart {
 			record.ColdStart.Admins = coldStart.GetAdmins()
+		}
+		if caller := coldStart.GetRecoveryCaller(); caller != nil {
+			record.ColdStart.Admins = append(slices.Clip(record.ColdStart.Admins), caller.GetSubject())
 		}
 	}
 	for _, member := range e.summary.Membership.GetMembers() {

@@ -38,6 +38,9 @@ func (t *transaction) applyColdStart(coldStart *wire.ColdStart) {
 	if coldStart.GetDataLoss() {
 		t.recordDataLoss()
 	}
+	if caller := coldStart.GetRecoveryCaller(); caller != nil {
+		t.startQuarantine(caller)
+	}
 }
 
 func (t *transaction) setMembers(members []*wire.Member) {

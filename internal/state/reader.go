@@ -125,6 +125,9 @@ func (r *Reader) WhoAmI(caller *wire.Caller, _ *pb.WhoAmIRequest) (*pb.WhoAmIRes
 	for _, group := range caller.GetGroups() {
 		roles |= r.summary.Access.rolesByGroup[group]
 	}
+	if r.summary.Access.isRecoveryCaller(caller) {
+		roles |= 1 << RoleAdmin
+	}
 	return &pb.WhoAmIResponse{
 		Subject: caller.GetSubject(), Groups: caller.GetGroups(), Roles: roles.listNames(), CertificateSerial: caller.GetCertificateSerial(),
 		CredentialExpiresAt: clock.Time(caller.GetNotAfterUnixNanos()).ToProto(), TimeFloor: r.summary.Floor.ToProto(),

@@ -13,14 +13,7 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
-// recoveryKey holds the wire.Caller of the recovery certificate while the cluster is quarantined.
-var recoveryKey = []byte{prefixMetadata, 'r'}
-
-var (
-	errQuarantined = apierror.New(apierror.Recovering,
-		"the cluster was restored from a backup, and accepts only the recovery certificate until its holder accepts the grants")
-	errRestored = errors.New("the state was restored and must be opened again")
-)
+var errRestored = errors.New("the state was restored and must be opened again")
 
 // Restore turns the state of a backup into the first state of a new cluster.
 // journal/disaster-recovery.md has the reasoning.
@@ -34,20 +27,10 @@ type Restore struct {
 	LastCorrectTime clock.Time
 }
 
-// IsQuarantined reports whether only the recovery certificate of a restore is accepted.
-func (a *Access) IsQuarantined() bool { return a.recoverySerial != "" }
-
-func (v *view) loadRecoverySerial() string {
-	var admin wire.Caller
-	v.get(recoveryKey, &admin)
-	return admin.CertificateSerial
-}
-
-func (t *transaction) endQuarantine() {
-	if t.summary.Access.IsQuarantined() {
-		t.getMutableAccess().recoverySerial = ""
-		t.deleteKey(recoveryKey)
-	}
+// IsRestoredBy reports whether the state is that of a restore which named the
+// certificate of caller, and no cluster has started from it.
+func (s *Summary) IsRestoredBy(caller *wire.Caller) bool {
+	return len(s.Membership.GetMembers()) == 0 && s.Access.isRecoveryCaller(caller)
 }
 
 // Restore applies restore as the next entry, with the given hash, and returns the
@@ -64,7 +47,7 @@ func (m *Machine) Restore(restore Restore, hash [32]byte) (endedGrantCount int, 
 		view:  view{reader: m.store, index: m.index, summary: &summary, uncommitted: map[string][]byte{}},
 		batch: m.store.NewBatch(),
 	}}
-	e.cancelRequests()
+	e.startQuarantine(restore.Admin)
 	if restore.LastCorrectTime != 0 {
 		endedGrantCount = e.lowerFloor(restore.LastCorrectTime)
 	}
@@ -72,8 +55,6 @@ func (m *Machine) Restore(restore Restore, hash [32]byte) (endedGrantCount int, 
 	e.applyColdStart(entry.ColdStart)
 	e.setNodes(restore.Nodes)
 	e.addRole(principal{name: restore.Admin.GetSubject()}, RoleAdmin)
-	e.getMutableAccess().recoverySerial = restore.Admin.GetCertificateSerial()
-	e.put(recoveryKey, restore.Admin)
 	e.auditMembers(entry.ColdStart, true)
 	e.appendAuditRecords(nil)
 	e.putProgress()
@@ -92,42 +73,27 @@ func (r Restore) validate(summary *Summary) error {
 	case r.LastCorrectTime != 0:
 		floor = r.LastCorrectTime
 	}
-	access := *summary.Access
-	access.recoverySerial = ""
-	if failure := access.AuthenticateByFloor(r.Admin, floor); failure != nil {
+	if failure := summary.Access.AuthenticateForRecovery(r.Admin, floor); failure != nil {
 		return fmt.Errorf("the restored cluster would refuse the recovery certificate: %s", failure.Message)
 	}
 	return nil
 }
 
-// cancelRequests closes the pending requests, each of which may have been granted
-// and revoked since. It deletes those that no longer exist, which a lower floor would show again.
-func (e *execution) cancelRequests() {
-	for _, id := range e.listIDs(prefixRequest) {
-		q, exists := e.findRequest(id)
-		switch {
-		case !exists:
+// storeRequestEnds stores the ends that the floor alone implies. It deletes the
+// requests that no longer exist, which a lower floor would show again.
+func (e *execution) storeRequestEnds() {
+	for _, id := range e.listRequestIDs() {
+		if q, exists := e.findRequest(id); !exists {
 			e.deleteKey(newRequestKey(id))
-		case q.State == pb.AccessRequest_PENDING:
-			e.closeRequest(q, pb.AccessRequest_CANCELED, "the cluster was restored from a backup")
-			fallthrough
-		case q.State != pb.AccessRequest_ACTIVE:
-			// This stores an end that the floor alone implied.
+		} else if q.State != pb.AccessRequest_ACTIVE {
 			e.put(newRequestKey(id), q.stored)
 		}
 	}
 }
 
-func (v *view) listIDs(prefix byte) (ids []grant.ID) {
-	v.scanPrefix([]byte{prefix}, func(key, _ []byte) bool {
-		ids = append(ids, parseTrailingID(key))
-		return true
-	})
-	return ids
-}
-
 // lowerFloor first stores everything that the old floor only implied.
 func (e *execution) lowerFloor(floor clock.Time) (endedGrantCount int) {
+	e.storeRequestEnds()
 	endedGrantCount = e.endGrantsAfter(floor)
 	e.rewindAudit(&e.summary.audit.complete, floor)
 	e.rewindAudit(&e.summary.audit.security, floor)

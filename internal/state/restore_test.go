@@ -22,9 +22,8 @@ func (f *fixture) restore(lastCorrectTime clock.Time) (endedGrantCount int) {
 	endedGrantCount, err := f.machine.Restore(restore, [32]byte{0xff})
 	requireNoError(f, err)
 	f.reopen(Options{})
-	coldStart := newFirstEntry()
-	coldStart.ColdStart.DataLoss = true
-	f.apply(coldStart)
+	requireEqual(f, "IsRestoredBy", f.machine.GetSummary().IsRestoredBy(recoveryCaller), true)
+	f.apply(newDataLossEntry())
 	f.advanceTime(0)
 	// New operation IDs are admitted again after this.
 	f.advanceTime(maxSkew + time.Second)

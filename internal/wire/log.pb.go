@@ -484,9 +484,12 @@ type ColdStart struct {
 	Nodes  []*grantdv1.Node `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Admins []string         `protobuf:"bytes,3,rep,name=admins,proto3" json:"admins,omitempty"`
 	// Acknowledged writes may be missing: close all retry windows and suspend all grants.
-	DataLoss      bool `protobuf:"varint,4,opt,name=data_loss,json=dataLoss,proto3" json:"data_loss,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DataLoss bool `protobuf:"varint,4,opt,name=data_loss,json=dataLoss,proto3" json:"data_loss,omitempty"`
+	// With data_loss: the only credential that is accepted until AcceptGrants.
+	// Entries of earlier versions have none.
+	RecoveryCaller *Caller `protobuf:"bytes,5,opt,name=recovery_caller,json=recoveryCaller,proto3" json:"recovery_caller,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ColdStart) Reset() {
@@ -547,6 +550,13 @@ func (x *ColdStart) GetDataLoss() bool {
 	return false
 }
 
+func (x *ColdStart) GetRecoveryCaller() *Caller {
+	if x != nil {
+		return x.RecoveryCaller
+	}
+	return nil
+}
+
 var File_grantd_wire_v1_log_proto protoreflect.FileDescriptor
 
 const file_grantd_wire_v1_log_proto_rawDesc = "" +
@@ -587,12 +597,13 @@ const file_grantd_wire_v1_log_proto_rawDesc = "" +
 	"\aLEAVING\x10\x04\"k\n" +
 	"\x10MembershipChange\x12%\n" +
 	"\x0eprevious_index\x18\x01 \x01(\x04R\rpreviousIndex\x120\n" +
-	"\amembers\x18\x02 \x03(\v2\x16.grantd.wire.v1.MemberR\amembers\"\x99\x01\n" +
+	"\amembers\x18\x02 \x03(\v2\x16.grantd.wire.v1.MemberR\amembers\"\xda\x01\n" +
 	"\tColdStart\x120\n" +
 	"\amembers\x18\x01 \x03(\v2\x16.grantd.wire.v1.MemberR\amembers\x12%\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x0f.grantd.v1.NodeR\x05nodes\x12\x16\n" +
 	"\x06admins\x18\x03 \x03(\tR\x06admins\x12\x1b\n" +
-	"\tdata_loss\x18\x04 \x01(\bR\bdataLossB&Z$polaris.example/grantd/internal/wireb\x06proto3"
+	"\tdata_loss\x18\x04 \x01(\bR\bdataLoss\x12?\n" +
+	"\x0frecovery_caller\x18\x05 \x01(\v2\x16.grantd.wire.v1.CallerR\x0erecoveryCallerB&Z$polaris.example/grantd/internal/wireb\x06proto3"
 
 var (
 	file_grantd_wire_v1_log_proto_rawDescOnce sync.Once
@@ -633,11 +644,12 @@ var file_grantd_wire_v1_log_proto_depIdxs = []int32{
 	5,  // 8: grantd.wire.v1.MembershipChange.members:type_name -> grantd.wire.v1.Member
 	5,  // 9: grantd.wire.v1.ColdStart.members:type_name -> grantd.wire.v1.Member
 	10, // 10: grantd.wire.v1.ColdStart.nodes:type_name -> grantd.v1.Node
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	3,  // 11: grantd.wire.v1.ColdStart.recovery_caller:type_name -> grantd.wire.v1.Caller
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_grantd_wire_v1_log_proto_init() }

@@ -809,15 +809,17 @@ func (x *ProposalRefusal) GetRequestId() uint64 {
 
 // Offer is one node's contribution to a cold start.
 type Offer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	RaftId        uint64                 `protobuf:"fixed64,2,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
-	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	LastTerm      uint64                 `protobuf:"varint,4,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex     uint64                 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	Condition     DiskCondition          `protobuf:"varint,6,opt,name=condition,proto3,enum=grantd.wire.v1.DiskCondition" json:"condition,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Node      string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	RaftId    uint64                 `protobuf:"fixed64,2,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
+	Term      uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	LastTerm  uint64                 `protobuf:"varint,4,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64                 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	Condition DiskCondition          `protobuf:"varint,6,opt,name=condition,proto3,enum=grantd.wire.v1.DiskCondition" json:"condition,omitempty"`
+	// As in RecoveryStatus.
+	RecoveryCaller *Caller `protobuf:"bytes,7,opt,name=recovery_caller,json=recoveryCaller,proto3" json:"recovery_caller,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Offer) Reset() {
@@ -890,6 +892,13 @@ func (x *Offer) GetCondition() DiskCondition {
 		return x.Condition
 	}
 	return DiskCondition_DISK_EMPTY
+}
+
+func (x *Offer) GetRecoveryCaller() *Caller {
+	if x != nil {
+		return x.RecoveryCaller
+	}
+	return nil
 }
 
 // RecoveryProbe asks for a RecoveryStatus, and can carry a request.
@@ -1000,8 +1009,8 @@ type RecoveryStatus struct {
 	Attempt   uint64 `protobuf:"fixed64,10,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Offer     *Offer `protobuf:"bytes,11,opt,name=offer,proto3" json:"offer,omitempty"`
 	Committed bool   `protobuf:"varint,12,opt,name=committed,proto3" json:"committed,omitempty"`
-	// An operator told this node to accept data loss.
-	LossAccepted bool `protobuf:"varint,13,opt,name=loss_accepted,json=lossAccepted,proto3" json:"loss_accepted,omitempty"`
+	// The recovery certificate with which an operator told this node to accept data loss.
+	RecoveryCaller *Caller `protobuf:"bytes,16,opt,name=recovery_caller,json=recoveryCaller,proto3" json:"recovery_caller,omitempty"`
 	// The nodes in the sender's state and its applied index; unset if its disk is old or empty.
 	Nodes         []*grantdv1.Node `protobuf:"bytes,14,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	NodesIndex    uint64           `protobuf:"varint,15,opt,name=nodes_index,json=nodesIndex,proto3" json:"nodes_index,omitempty"`
@@ -1123,11 +1132,11 @@ func (x *RecoveryStatus) GetCommitted() bool {
 	return false
 }
 
-func (x *RecoveryStatus) GetLossAccepted() bool {
+func (x *RecoveryStatus) GetRecoveryCaller() *Caller {
 	if x != nil {
-		return x.LossAccepted
+		return x.RecoveryCaller
 	}
-	return false
+	return nil
 }
 
 func (x *RecoveryStatus) GetNodes() []*grantdv1.Node {
@@ -1276,7 +1285,7 @@ const file_grantd_wire_v1_peer_proto_rawDesc = "" +
 	"\x0fProposalRefusal\x12-\n" +
 	"\x12origin_incarnation\x18\x01 \x01(\x06R\x11originIncarnation\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\x04R\trequestId\"\xc1\x01\n" +
+	"request_id\x18\x02 \x01(\x04R\trequestId\"\x82\x02\n" +
 	"\x05Offer\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x06R\x06raftId\x12\x12\n" +
@@ -1284,7 +1293,8 @@ const file_grantd_wire_v1_peer_proto_rawDesc = "" +
 	"\tlast_term\x18\x04 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12;\n" +
-	"\tcondition\x18\x06 \x01(\x0e2\x1d.grantd.wire.v1.DiskConditionR\tcondition\"\xce\x01\n" +
+	"\tcondition\x18\x06 \x01(\x0e2\x1d.grantd.wire.v1.DiskConditionR\tcondition\x12?\n" +
+	"\x0frecovery_caller\x18\a \x01(\v2\x16.grantd.wire.v1.CallerR\x0erecoveryCaller\"\xce\x01\n" +
 	"\rRecoveryProbe\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1c\n" +
 	"\tchallenge\x18\x02 \x01(\x06R\tchallenge\x12 \n" +
@@ -1292,7 +1302,7 @@ const file_grantd_wire_v1_peer_proto_rawDesc = "" +
 	"joinRaftId\x12\x18\n" +
 	"\aattempt\x18\x04 \x01(\x06R\aattempt\x12-\n" +
 	"\x06offers\x18\x05 \x03(\v2\x15.grantd.wire.v1.OfferR\x06offers\x12\x18\n" +
-	"\adecided\x18\x06 \x01(\bR\adecided\"\xb0\x04\n" +
+	"\adecided\x18\x06 \x01(\bR\adecided\"\xd2\x04\n" +
 	"\x0eRecoveryStatus\x12-\n" +
 	"\x12prober_incarnation\x18\x01 \x01(\x06R\x11proberIncarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1c\n" +
@@ -1309,11 +1319,11 @@ const file_grantd_wire_v1_peer_proto_rawDesc = "" +
 	"\aattempt\x18\n" +
 	" \x01(\x06R\aattempt\x12+\n" +
 	"\x05offer\x18\v \x01(\v2\x15.grantd.wire.v1.OfferR\x05offer\x12\x1c\n" +
-	"\tcommitted\x18\f \x01(\bR\tcommitted\x12#\n" +
-	"\rloss_accepted\x18\r \x01(\bR\flossAccepted\x12%\n" +
+	"\tcommitted\x18\f \x01(\bR\tcommitted\x12?\n" +
+	"\x0frecovery_caller\x18\x10 \x01(\v2\x16.grantd.wire.v1.CallerR\x0erecoveryCaller\x12%\n" +
 	"\x05nodes\x18\x0e \x03(\v2\x0f.grantd.v1.NodeR\x05nodes\x12\x1f\n" +
 	"\vnodes_index\x18\x0f \x01(\x04R\n" +
-	"nodesIndex\"\x8f\x01\n" +
+	"nodesIndexJ\x04\b\r\x10\x0e\"\x8f\x01\n" +
 	"\x0fTransferRequest\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12!\n" +
 	"\fapplied_hash\x18\x02 \x01(\fR\vappliedHash\x12\x17\n" +
@@ -1356,8 +1366,9 @@ var file_grantd_wire_v1_peer_proto_goTypes = []any{
 	(*TransferRequest)(nil),   // 12: grantd.wire.v1.TransferRequest
 	(*Proposal)(nil),          // 13: grantd.wire.v1.Proposal
 	(*Evidence)(nil),          // 14: grantd.wire.v1.Evidence
-	(*Membership)(nil),        // 15: grantd.wire.v1.Membership
-	(*grantdv1.Node)(nil),     // 16: grantd.v1.Node
+	(*Caller)(nil),            // 15: grantd.wire.v1.Caller
+	(*Membership)(nil),        // 16: grantd.wire.v1.Membership
+	(*grantdv1.Node)(nil),     // 17: grantd.v1.Node
 }
 var file_grantd_wire_v1_peer_proto_depIdxs = []int32{
 	5,  // 0: grantd.wire.v1.Envelope.lease_request:type_name -> grantd.wire.v1.LeaseRequest
@@ -1374,16 +1385,18 @@ var file_grantd_wire_v1_peer_proto_depIdxs = []int32{
 	3,  // 11: grantd.wire.v1.LeaseReply.progress:type_name -> grantd.wire.v1.Progress
 	14, // 12: grantd.wire.v1.LeaseReply.evidence:type_name -> grantd.wire.v1.Evidence
 	0,  // 13: grantd.wire.v1.Offer.condition:type_name -> grantd.wire.v1.DiskCondition
-	9,  // 14: grantd.wire.v1.RecoveryProbe.offers:type_name -> grantd.wire.v1.Offer
-	15, // 15: grantd.wire.v1.RecoveryStatus.membership:type_name -> grantd.wire.v1.Membership
-	0,  // 16: grantd.wire.v1.RecoveryStatus.condition:type_name -> grantd.wire.v1.DiskCondition
-	9,  // 17: grantd.wire.v1.RecoveryStatus.offer:type_name -> grantd.wire.v1.Offer
-	16, // 18: grantd.wire.v1.RecoveryStatus.nodes:type_name -> grantd.v1.Node
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	15, // 14: grantd.wire.v1.Offer.recovery_caller:type_name -> grantd.wire.v1.Caller
+	9,  // 15: grantd.wire.v1.RecoveryProbe.offers:type_name -> grantd.wire.v1.Offer
+	16, // 16: grantd.wire.v1.RecoveryStatus.membership:type_name -> grantd.wire.v1.Membership
+	0,  // 17: grantd.wire.v1.RecoveryStatus.condition:type_name -> grantd.wire.v1.DiskCondition
+	9,  // 18: grantd.wire.v1.RecoveryStatus.offer:type_name -> grantd.wire.v1.Offer
+	15, // 19: grantd.wire.v1.RecoveryStatus.recovery_caller:type_name -> grantd.wire.v1.Caller
+	17, // 20: grantd.wire.v1.RecoveryStatus.nodes:type_name -> grantd.v1.Node
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_grantd_wire_v1_peer_proto_init() }

@@ -185,17 +185,25 @@ func TestThreeLostDisksNeedAnOperator(t *testing.T) {
 				return nil
 			})
 		}
-		requireCommand("recover", "accept-data-loss")
-		for _, suspended := range []*pb.Grant{target, s.live} {
-			s.requireReason(suspended, pb.Reason_REVOKED, voters...)
+		prefix := filepath.Join(t.TempDir(), "recovery")
+		asRecovery := []string{"--cert-file", prefix + ".crt", "--key-file", prefix + ".key"}
+		requireCommand("recover", "accept-data-loss", "--output", prefix)
+		for _, node := range voters {
+			requireCommand(append([]string{"role", "list", "--node", node}, asRecovery...)...)
+			for subject, reason := range map[string]string{target.GetSubject(): "REVOKED", s.live.GetSubject(): "REVOKED", lostGrant.GetSubject(): "NO_GRANT"} {
+				result := s.runClientCommand(append([]string{"check", subject, action, resource, "--node", node, "--json"}, asRecovery...)...)
+				if result.ExitCode != 1 || !strings.Contains(result.Stdout, reason) {
+					t.Fatalf("the check of %s at %s returned %+v, expected %s", subject, node, result, reason)
+				}
+			}
 		}
-		s.waitForStatus("a1", "suspended grants", (*pb.GetStatusResponse).GetGrantsSuspended)
-		s.requireRejection("a1", lostWrite, apierror.RetryWindowClosed)
-		s.requireReason(lostGrant, pb.Reason_NO_GRANT, voters...)
+		s.requireUndecidedChecks(target, voters...)
 
 		// The operator repeats the lost revoke, and reinstates the rest.
-		requireCommand("revoke", target.GetGrantId())
-		requireCommand("recover", "accept-grants")
+		requireCommand(append([]string{"revoke", target.GetGrantId()}, asRecovery...)...)
+		requireCommand(append([]string{"recover", "accept-grants"}, asRecovery...)...)
+		s.requireRejection("a1", lostWrite, apierror.RetryWindowClosed)
+		s.requireReason(lostGrant, pb.Reason_NO_GRANT, voters...)
 		s.requireReason(s.live, pb.Reason_ALLOWED, voters...)
 		s.requireReason(target, pb.Reason_REVOKED, voters...)
 		s.requireReason(s.revoked, pb.Reason_REVOKED, voters...)

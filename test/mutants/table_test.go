@@ -204,7 +204,7 @@ var recoveryMutants = []mutant{
 			}
 			for _, founder := range founders {
 				if founder.Node == n.config.Node && metadata.Condition == wire.DiskCondition_DISK_INITIALIZED {
-					recoveryEffects{n}.Found(founder.RaftId, 1, founders, false)
+					recoveryEffects{n}.Found(founder.RaftId, 1, founders, nil)
 					return
 				}
 			}

@@ -49,6 +49,7 @@ func runSteps(t *testing.T, directory, steps string) {
 func TestDoctorNamesTheRootCauseOfEachFault(t *testing.T) {
 	cluster := harness.StartCluster(t, devcluster.Options{RoundTrips: harness.ShortRoundTrips})
 	t.Setenv("GRANTD_DIRECTORY", cluster.Directory)
+	t.Chdir(t.TempDir())
 	forEachVoter := func(format string) (steps string) {
 		for _, name := range devcluster.Voters {
 			steps += fmt.Sprintf(format+";", name)
@@ -82,7 +83,7 @@ func TestDoctorNamesTheRootCauseOfEachFault(t *testing.T) {
 		{"host-clock a2 --rate 8", "clock_uncertain a2", "host-clock a2"},
 		{"backup-disk a1; restore-disk a1; wipe-disk b1", "", "heal"},
 		{forEachVoter("pause %s") + "wipe-disk a1; wipe-disk a2; wipe-disk b1; resume b2; resume c1", "data_loss" + allVoters, ""},
-		{"grantd recover accept-data-loss", "grants_suspended" + allVoters, "grantd recover accept-grants"},
+		{"grantd recover accept-data-loss --output recovery", "quarantined" + allVoters, "grantd recover accept-grants --cert-file recovery.crt --key-file recovery.key"},
 		{forEachVoter("witness %s --offset 1h"), "witnesses_stepped" + allVoters, ""},
 		{forEachVoter("stop %s") + forEachVoter("start %s"), "cluster_time_wrong" + allVoters, ""},
 		{"grantd revoke-subject user:nobody;" + forEachVoter("witness %s"), "floor_in_future" + allVoters, ""},

@@ -162,14 +162,16 @@ func TestRunbook(t *testing.T) {
 	r.runOnNodes("systemctl stop grantd; rm -r data", "b1", "b2", "c1")
 	r.runOnNodes("systemctl start grantd", devcluster.Voters...)
 	waitForFindings(t, "data_loss a1,a2,b1,b2,c1")
-	r.runSection("Accept a data loss")
+	for _, heading := range []string{"Accept a data loss", "Repeat the lost revocations", "Resume service"} {
+		r.runSection(heading)
+	}
 	r.expectChecks(map[string]string{"user:kept": "ALLOWED", "user:first": "REVOKED"})
 
 	r.runOnAdmin("grantd backup create grantd.backup; grantd revoke-subject user:second; grantd audit export > audit.jsonl")
 	r.runOnNodes("systemctl stop grantd; rm -r data", "a1", "b1", "c1")
 	r.runSection("Prepare")
 	r.runOnNodes("cp ../../../{cluster-id,recovery.crt,grantd.backup} .", devcluster.Voters...)
-	for _, heading := range []string{"Restore each voter", "Start the restored cluster", "Repeat the lost revocations", "Resume service"} {
+	for _, heading := range []string{"Restore each voter", "Start the restored cluster", "Repeat the lost revocations", "Resume service", "Complete the restore"} {
 		r.runSection(heading)
 	}
 	r.expectChecks(map[string]string{"user:kept": "ALLOWED", "user:first": "REVOKED", "user:second": "REVOKED", "user:third": "ALLOWED"})
@@ -196,7 +198,7 @@ func (r *runbook) recoverFromFloorInFuture() {
 
 	r.runSection("Prepare")
 	r.runOnNodes("cp ../../../{cluster-id,recovery.crt,last-correct-time} .", devcluster.Voters...)
-	for _, heading := range []string{"Lower the floor", "Start the restored cluster", "Resume service"} {
+	for _, heading := range []string{"Lower the floor", "Start the restored cluster", "Resume service", "Complete the restore"} {
 		r.runSection(heading)
 	}
 	issueGrant(r.T, "user:new", "--ttl", "15m")

@@ -1,0 +1,64 @@
+package state
+
+import (
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/grant"
+	"polaris.example/grantd/internal/wire"
+)
+
+// recoveryKey holds the wire.Caller of the recovery certificate while the cluster is quarantined.
+var recoveryKey = []byte{prefixMetadata, 'r'}
+
+var errQuarantined = apierror.New(apierror.Recovering,
+	"the cluster may have lost revocations, and accepts only the recovery certificate until its holder accepts the grants")
+
+// IsQuarantined reports whether only the recovery certificate is accepted.
+func (a *Access) IsQuarantined() bool { return a.recoverySerial != "" }
+
+func (a *Access) isRecoveryCaller(caller *wire.Caller) bool {
+	return a.IsQuarantined() && caller.GetCertificateSerial() == a.recoverySerial
+}
+
+func (v *view) loadRecoverySerial() string {
+	var caller wire.Caller
+	v.get(recoveryKey, &caller)
+	return caller.CertificateSerial
+}
+
+// startQuarantine makes the certificate of caller the only credential, and an admin,
+// until AcceptGrants: any other may have lost its validity or its roles in the missing
+// history. It cancels the pending requests, each of which may have been granted and revoked there.
+func (t *transaction) startQuarantine(caller *wire.Caller) {
+	t.getMutableAccess().recoverySerial = caller.GetCertificateSerial()
+	t.put(recoveryKey, caller)
+	e := &execution{transaction: t, caller: caller, clockFailure: errQuarantined}
+	for _, id := range t.listRequestIDs() {
+		if q, exists := t.findRequest(id); exists && q.State == pb.AccessRequest_PENDING {
+			e.closeRequest(q, pb.AccessRequest_CANCELED, "the cluster recovered with data loss")
+			t.put(newRequestKey(id), q.stored)
+		}
+	}
+}
+
+func (t *transaction) endQuarantine() {
+	if t.summary.Access.IsQuarantined() {
+		t.getMutableAccess().recoverySerial = ""
+		t.deleteKey(recoveryKey)
+	}
+}
+
+// listRequestIDs includes the requests of this transaction, which a scan does not see,
+// because replicas divide the log into transactions differently. An ID can occur twice.
+func (t *transaction) listRequestIDs() (ids []grant.ID) {
+	t.scanPrefix([]byte{prefixRequest}, func(key, _ []byte) bool {
+		ids = append(ids, parseTrailingID(key))
+		return true
+	})
+	for _, c := range t.changes {
+		if c.key[0] == prefixRequest {
+			ids = append(ids, parseTrailingID(c.key))
+		}
+	}
+	return ids
+}
