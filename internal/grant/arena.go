@@ -2,6 +2,7 @@ package grant
 
 import (
 	"math/bits"
+	"sync"
 	"sync/atomic"
 	"unsafe"
 )
@@ -29,10 +30,11 @@ type arena struct {
 	chunks atomic.Pointer[[]unsafe.Pointer]
 	_      [cacheLineBytes - 8]byte
 
-	// The remaining fields belong to the writer.
+	// The remaining fields belong to the writer. mutex guards them during a load, which has several.
+	mutex      sync.Mutex
 	memory     *memory
 	chunkBytes int
-	unused     block // The rest of the newest chunk.
+	unused     block // The rest of the writer's chunk.
 	// freeLists[n] is a free block of n words, whose first word refers to the next.
 	freeLists []reference
 	// retired blocks were unlinked in this epoch, draining ones in an earlier one.
@@ -53,6 +55,8 @@ func getSizeClass(size int) uint32 {
 
 // allocateBlock returns size zeroed bytes.
 func (a *arena) allocateBlock(size int) reference {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	wordCount := getSizeClass(size)
 	if int(wordCount) < len(a.freeLists) && a.freeLists[wordCount] != 0 {
 		start := a.freeLists[wordCount]
@@ -62,14 +66,29 @@ func (a *arena) allocateBlock(size int) reference {
 		return start
 	}
 	if a.unused.wordCount < wordCount {
-		a.addChunk()
+		a.unused = a.addChunk()
 	}
-	start := a.unused.start
-	a.unused = block{start + reference(wordCount), a.unused.wordCount - wordCount}
+	return a.unused.takeWords(wordCount)
+}
+
+// allocatePrivateBlock returns size zeroed bytes from unused, the rest of a chunk that belongs to the caller.
+func (a *arena) allocatePrivateBlock(unused *block, size int) reference {
+	wordCount := getSizeClass(size)
+	if unused.wordCount < wordCount {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		*unused = a.addChunk()
+	}
+	return unused.takeWords(wordCount)
+}
+
+func (b *block) takeWords(wordCount uint32) reference {
+	start := b.start
+	*b = block{start + reference(wordCount), b.wordCount - wordCount}
 	return start
 }
 
-func (a *arena) addChunk() {
+func (a *arena) addChunk() block {
 	var chunks []unsafe.Pointer
 	if current := a.chunks.Load(); current != nil {
 		chunks = *current
@@ -79,13 +98,16 @@ func (a *arena) addChunk() {
 	}
 	a.chunkBytes = min(max(2*a.chunkBytes, firstChunkBytes), maxChunkBytes)
 	// The first word is skipped, so that no block has the nil reference.
-	a.unused = block{reference(len(chunks))<<chunkBits + 1, uint32(a.chunkBytes/wordBytes) - 1}
+	added := block{reference(len(chunks))<<chunkBits + 1, uint32(a.chunkBytes/wordBytes) - 1}
 	chunks = append(chunks, a.memory.allocateRegion(a.chunkBytes))
 	a.chunks.Store(&chunks)
+	return added
 }
 
 // retireBlock schedules an unlinked block for reuse. Its content stays intact until then.
 func (a *arena) retireBlock(start reference, size int) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	a.retired = append(a.retired, block{start, getSizeClass(size)})
 }
 

@@ -86,6 +86,12 @@ func (g *storedGrant) getRootBytes() []byte {
 	return unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(g), rootOffset)), g.rootLength)
 }
 
+// getRoot returns a string that is valid for as long as the grant's block.
+func (g *storedGrant) getRoot() string {
+	root := g.getRootBytes()
+	return unsafe.String(unsafe.SliceData(root), len(root))
+}
+
 // hasPattern reports whether the grant has the subject and resource of key.
 func (g *storedGrant) hasPattern(key *chainKey) bool {
 	return g.subject == key.subject && g.isSubtree == key.isSubtree && string(g.getRootBytes()) == key.root
@@ -166,11 +172,10 @@ func (x *Index) removeLink(ref reference) {
 
 func (x *Index) getChainKey(member *link) chainKey {
 	grant := member.getGrant()
-	root := grant.getRootBytes()
 	key := chainKey{
 		subject:   grant.subject,
 		isSubtree: grant.isSubtree,
-		root:      unsafe.String(unsafe.SliceData(root), len(root)),
+		root:      grant.getRoot(),
 		action:    x.getName(member.action).getText(),
 	}
 	key.hash = hashChain(x.hashText(x.getName(key.subject).getText()), x.hashText(key.root), x.hashText(key.action), key.isSubtree)

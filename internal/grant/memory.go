@@ -2,6 +2,7 @@ package grant
 
 import (
 	"fmt"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -13,6 +14,7 @@ const hugePageBytes = 2 << 20
 // the Go heap, so that a small index is cheap. Large ones are mapped outside it,
 // where they do not count toward the collector's heap target and can use huge pages.
 type memory struct {
+	mutex    sync.Mutex
 	mappings [][]byte
 }
 
@@ -27,7 +29,9 @@ func (m *memory) allocateRegion(size int) unsafe.Pointer {
 		// Out of memory, which is fatal on the Go heap as well.
 		panic(fmt.Sprintf("grant: mapping %d bytes for the check index: %v", size, err))
 	}
+	m.mutex.Lock()
 	m.mappings = append(m.mappings, mapping)
+	m.mutex.Unlock()
 	padding := int(-uintptr(unsafe.Pointer(&mapping[0])) % hugePageBytes)
 	adviseHugePages(mapping[padding : padding+size])
 	return unsafe.Pointer(&mapping[padding])

@@ -191,13 +191,19 @@ func (h *history) loadIndex() *Index {
 		records = append(records, grant.Record)
 	}
 	var writes []func(*Index)
-	for batch := range slices.Chunk(records, 1+h.random.IntN(40)) {
-		writes = append(writes, func(x *Index) { x.AddBatch(batch) })
+	x := NewIndex()
+	batch := x.NewBatch()
+	for group := range slices.Chunk(records, 1+h.random.IntN(40)) {
+		writes = append(writes, func(x *Index) {
+			for position := range group {
+				batch.Append(&group[position])
+			}
+			x.AddBatch(batch, func() {})
+		})
 	}
 	for _, position := range h.random.Perm(len(h.subjectMarks)) {
 		writes = slices.Insert(writes, pickOne(h.random, 0, len(writes), h.random.IntN(len(writes))), h.subjectMarks[position])
 	}
-	x := NewIndex()
 	applyWrites(x, writes)
 	for _, setting := range h.suspensions {
 		x.SetSuspension(setting.through, setting.index)

@@ -100,7 +100,7 @@ func (x *Index) retainSubjectMark(grant *storedGrant) {
 // descendants, as revoked from index on.
 func (x *Index) RevokeSubject(subject string, index uint64, through ID) {
 	ref := x.acquireName(subject, x.hashText(subject))
-	x.markedSubjects = append(x.markedSubjects, ref)
+	x.heldNames = append(x.heldNames, ref)
 	holder := x.getName(ref)
 	mark := subjectMark{through.sequence, index, holder.unmarkedUntil}
 	if through.sequence >= x.lastSequence {

@@ -38,6 +38,7 @@ type table struct {
 	// The remaining fields belong to the writer.
 	entryCount int
 	getHash    func(reference) uint64 // Only the low bucketHashBits are used.
+	_          [cacheLineBytes]byte   // During a load, the next table has another writer.
 }
 
 func (t *table) initializeTable(blocks *arena, getHash func(reference) uint64) {

@@ -218,3 +218,22 @@ func TestImportIsDurableAndAtomic(t *testing.T) {
 		requireContents(t, openStore(t, restarted, "b", kv.ProfileState), model)
 	})
 }
+
+func TestEstimateSizeIsProportionalToTheRange(t *testing.T) {
+	runOnEachVolume(t, func(t *testing.T, volume fixture) {
+		const keyCount, valueSize = 100, 20_000
+		store, random := openStore(t, volume, "a", kv.ProfileState), rand.NewChaCha8([32]byte{})
+		batch, value := store.NewBatch(), make([]byte, valueSize)
+		for key := range byte(keyCount) {
+			_, _ = random.Read(value)
+			batch.Set([]byte{key}, value)
+		}
+		testutil.RequireNoError(t, errors.Join(batch.Commit(false), store.Flush()))
+		for _, upper := range []byte{keyCount / 4, keyCount} {
+			size, err := store.EstimateSize([]byte{0}, []byte{upper})
+			if expected := uint64(upper) * valueSize; err != nil || size < expected*9/10 || size > expected*11/10 {
+				t.Fatalf("size below key %d is %d with error %v, expected about %d", upper, size, err, expected)
+			}
+		}
+	})
+}

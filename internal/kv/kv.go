@@ -54,6 +54,9 @@ type Store interface {
 	NewBatch() Batch
 	// NewSnapshot fails once the store is closed.
 	NewSnapshot() (Snapshot, error)
+	// EstimateSize returns roughly the stored bytes of the keys from lower to upper,
+	// where lower <= upper. It may ignore the batches that are not flushed.
+	EstimateSize(lower, upper []byte) (uint64, error)
 	// Flush makes every committed batch durable.
 	Flush() error
 	// Export streams a checksummed image that holds at least every batch

@@ -134,6 +134,11 @@ func newGrantKey(id grant.ID) []byte {
 	return id.AppendKey(append(make([]byte, 0, 1+grant.KeyLength), prefixGrant))
 }
 
+// newFirstGrantKey returns a key between the grants created before index and the others.
+func newFirstGrantKey(index uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{prefixGrant}, index*(grant.MaxPosition+1))
+}
+
 // newSubjectRevocationKey files a revocation for reexamination once b is reclaimable.
 func newSubjectRevocationKey(b bucket, through grant.ID) []byte {
 	return through.AppendKey(newBucketPrefix(prefixSubjectRevocation, b))

@@ -1,26 +1,29 @@
 package state
 
 import (
+	"runtime"
 	"sync"
 
-	"polaris.example/grantd/internal/clock"
 	"polaris.example/grantd/internal/grant"
+	"polaris.example/grantd/internal/kv"
 	"polaris.example/grantd/internal/wire"
 )
 
 const (
-	// loadBatchLength is the number of grants that Open adds to the check index at a time.
-	loadBatchLength = 1024
-	// loadBatchCount bounds how far the scan runs ahead of the index.
-	loadBatchCount = 16
+	// loadRangeSize is the stored size of the grants that one goroutine scans at a time.
+	loadRangeSize = 512 << 10
+	// maxLoadBatchBytes bounds a goroutine's memory if its range is larger than estimated.
+	maxLoadBatchBytes = 4 << 20
+	// maxLoaderCount goroutines scan faster than one can add to the index.
+	maxLoaderCount = 8
 )
 
 // loadCheckIndex builds the check index from the store.
-func (v *view) loadCheckIndex() {
+func (v *view) loadCheckIndex(store kv.Store) {
 	var progress wire.StoredProgress
 	v.get(progressKey, &progress)
 	v.index.Reserve(grant.Size{GrantCount: progress.GrantCountHint, ChainCount: progress.ChainCountHint})
-	v.loadGrants()
+	v.loadGrants(store)
 	v.scanPrefix([]byte{prefixSubjectRevocation}, func(key, value []byte) bool {
 		var revocation wire.StoredSubjectRevocation
 		if v.decode(key, value, &revocation) {
@@ -31,43 +34,86 @@ func (v *view) loadCheckIndex() {
 	v.summary.dataLoss.publishSuspension(v.index)
 }
 
-// loadGrants scans and decodes on the caller's goroutine, while a second one adds
-// the grants to the index in the same order. Scheduling therefore affects no
-// result. journal/restart.md has the measurements.
-//
-// It skips reclaimable grants, some of whose parents may already be deleted. The
-// parent of any other grant is present: it expires no earlier.
-func (v *view) loadGrants() {
-	filled, drained := make(chan []grant.Record, loadBatchCount), make(chan []grant.Record, loadBatchCount)
-	for range loadBatchCount {
-		drained <- nil
-	}
-	var builder sync.WaitGroup
-	builder.Go(func() {
-		for records := range filled {
-			v.index.AddBatch(records)
-			drained <- records[:0]
-		}
-	})
-	defer builder.Wait()
-	defer close(filled)
+// loadRange is the grants with keys in [lower, upper).
+type loadRange struct {
+	lower, upper []byte
+	// The range may enter the index once admitted is closed, and then closes nextAdmitted.
+	admitted, nextAdmitted chan struct{}
+}
 
-	reclaimTime, records := getReclaimTime(v.summary.Floor), <-drained
-	var stored wire.StoredGrant
-	v.scanPrefix([]byte{prefixGrant}, func(key, value []byte) bool {
-		stored = wire.StoredGrant{}
-		if len(records) < cap(records) {
-			// The element that this grant will overwrite lends its actions array.
-			stored.Actions = records[:len(records)+1][len(records)].Actions[:0]
+// loadGrants scans and decodes ranges of grants on all cores. The ranges enter
+// the index in order, so scheduling affects no result.
+// journal/restart.md has the measurements.
+func (v *view) loadGrants(store kv.Store) {
+	ranges := make(chan loadRange)
+	loaders := make([]view, min(runtime.GOMAXPROCS(0), maxLoaderCount))
+	var group sync.WaitGroup
+	for number := range loaders {
+		loaders[number] = *v
+		group.Go(func() {
+			batch := v.index.NewBatch()
+			for r := range ranges {
+				loaders[number].loadRange(r, batch)
+			}
+		})
+	}
+	last := loadRange{upper: []byte{prefixGrant}, nextAdmitted: make(chan struct{})}
+	close(last.nextAdmitted)
+	v.splitGrants(store, func(upper []byte) {
+		last = loadRange{lower: last.upper, upper: upper, admitted: last.nextAdmitted, nextAdmitted: make(chan struct{})}
+		ranges <- last
+	})
+	close(ranges)
+	group.Wait()
+	for _, loader := range loaders {
+		v.setError(loader.err)
+	}
+}
+
+// splitGrants calls visit with the ascending ends of ranges of at most about
+// loadRangeSize that cover all grants. It bisects by log index.
+func (v *view) splitGrants(store kv.Store, visit func(upper []byte)) {
+	// Every estimate starts at the first grant, so that a difference of two has no
+	// share of the partly covered blocks, of which each level of the store has two.
+	estimateSizeBelow := func(key []byte) uint64 {
+		size, err := store.EstimateSize([]byte{prefixGrant}, key)
+		v.setError(err)
+		return size
+	}
+	var splitRange func(lowerIndex, upperIndex, lowerSize, upperSize uint64)
+	splitRange = func(lowerIndex, upperIndex, lowerSize, upperSize uint64) {
+		if upperSize <= lowerSize+loadRangeSize || upperIndex-lowerIndex < 2 {
+			return
 		}
-		if v.decode(key, value, &stored) && clock.Time(stored.ExpiresAtUnixNanos) > reclaimTime {
-			records = append(records, storedGrant{parseTrailingID(key), &stored}.toRecord())
+		middleIndex := (lowerIndex + upperIndex) / 2
+		middle := newFirstGrantKey(middleIndex)
+		middleSize := estimateSizeBelow(middle)
+		splitRange(lowerIndex, middleIndex, lowerSize, middleSize)
+		visit(middle)
+		splitRange(middleIndex, upperIndex, middleSize, upperSize)
+	}
+	end := []byte{prefixGrant + 1}
+	splitRange(0, v.summary.Index+1, 0, estimateSizeBelow(end))
+	visit(end)
+}
+
+// loadRange skips reclaimable grants, some of whose parents may already be deleted.
+// The parent of any other grant is present: it expires no earlier.
+func (v *view) loadRange(r loadRange, batch *grant.Batch) {
+	reclaimTime := getReclaimTime(v.summary.Floor)
+	var record grant.Record
+	v.scan(r.lower, r.upper, func(key, value []byte) bool {
+		if err := decodeGrantRecord(&record, key, value); err != nil {
+			v.setDecodingError(key, err)
+		} else if record.ExpiresAt > reclaimTime {
+			batch.Append(&record)
 		}
-		if len(records) == loadBatchLength {
-			filled <- records
-			records = <-drained
+		if batch.GetHeapBytes() >= maxLoadBatchBytes {
+			<-r.admitted
+			v.index.AddBatch(batch, func() {})
 		}
 		return true
 	})
-	filled <- records
+	<-r.admitted
+	v.index.AddBatch(batch, func() { close(r.nextAdmitted) })
 }

@@ -1,34 +1,105 @@
 package state
 
 import (
+	"errors"
 	"fmt"
+	"reflect"
+	"strings"
 	"testing"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/grant"
+	"polaris.example/grantd/internal/kv"
+	"polaris.example/grantd/internal/wire"
 )
 
-// Open reuses each batch and its actions arrays, which must not leak from one grant to another.
-func TestOpenLoadsMoreGrantsThanItsBatchesHold(t *testing.T) {
-	const grantCount = (loadBatchCount + 2) * loadBatchLength
-	f := newFixture(t)
-	isReadable := func(number int) bool { return number%3 == 0 }
-	writes := make([]*pb.Write, grantCount)
-	for number := range writes {
-		if writes[number] = f.newGrant(fmt.Sprint("user:", number), time.Hour); !isReadable(number) {
-			writes[number].GetGrant().Actions = []string{"write"}
-		}
-	}
-	f.applyWrites("admin", writes...)
-	expectedSize := f.machine.GetIndex().GetSize()
+// estimatingStore multiplies the size estimates of a store.
+type estimatingStore struct {
+	kv.Store
+	factor uint64
+}
 
-	f.reopen(Options{})
-	requireEqual(t, "index size", f.machine.GetIndex().GetSize(), expectedSize)
-	for number := range grantCount {
-		expected := pb.Reason_NO_GRANT
-		if isReadable(number) {
-			expected = pb.Reason_ALLOWED
+func (s estimatingStore) EstimateSize(lower, upper []byte) (uint64, error) {
+	size, err := s.Store.EstimateSize(lower, upper)
+	return size * s.factor, err
+}
+
+// Each entry renews a key of the earlier ones and is followed by a delegation,
+// so the decisions depend on the order in which the ranges enter the index.
+func TestOpenGivesTheSameDecisionsForAnySizeEstimate(t *testing.T) {
+	const entryCount, subjectCount = 40, 200
+	// These subjects exceed maxLoadBatchBytes if all grants are in one range.
+	getSubject := func(number int) string { return fmt.Sprint(strings.Repeat("s", 500), number) }
+	f := newFixture(t)
+	for entry := range entryCount {
+		writes := make([]*pb.Write, subjectCount)
+		for number := range writes {
+			writes[number] = f.newGrant(getSubject(number), time.Hour)
+			request := writes[number].GetGrant()
+			request.Actions, request.DelegationDepth = []string{"admin", "read", "write"}[f.random.IntN(3):], 1
 		}
-		f.expectCheck(fmt.Sprint("user:", number), "docs/a", expected)
+		parent := f.applyWrites("admin", writes...)[entry].Grant
+		delegation := f.newDelegation(parent, getSubject(subjectCount+entry))
+		delegation.GetDelegate().Actions = parent.Actions
+		f.expectWrite(parent.Subject, delegation, succeeded)
+		if entry%3 == 0 {
+			f.expectWrite("admin", f.newRevoke(parent), succeeded)
+		}
 	}
+	decideAll := func() (decisions []grant.Decision) {
+		for number := range subjectCount + entryCount {
+			decisions = append(decisions, f.decideCheck(getSubject(number), "docs/a"))
+		}
+		return decisions
+	}
+	store, expectedSize, expected := f.store, f.machine.GetIndex().GetSize(), decideAll()
+	for _, factor := range []uint64{0, 1, 1000} {
+		f.store = estimatingStore{store, factor}
+		f.reopen(Options{})
+		requireEqual(t, "index size", f.machine.GetIndex().GetSize(), expectedSize)
+		for number, decision := range decideAll() {
+			requireEqual(t, fmt.Sprintf("decision %d with factor %d", number, factor), decision, expected[number])
+		}
+	}
+}
+
+func TestOpenReportsAGrantThatDoesNotDecode(t *testing.T) {
+	f := newFixture(t)
+	batch := f.store.NewBatch()
+	batch.Set(newGrantKey(grant.NewID(1, 1, [16]byte{})), []byte{byte(subjectTag), 5, 'a'})
+	requireNoError(t, batch.Commit(false))
+	if _, err := Open(f.store, Options{}); !errors.Is(err, kv.ErrCorrupt) {
+		t.Fatalf("Open returned %v, expected kv.ErrCorrupt", err)
+	}
+}
+
+func FuzzDecodeGrantRecord(f *testing.F) {
+	id := grant.NewID(7, 1, [16]byte{})
+	value, err := (&wire.StoredGrant{
+		Subject: "alice", Resource: "docs/**", Actions: []string{"read", "write"}, NotBeforeUnixNanos: -1, ExpiresAtUnixNanos: 2,
+		ParentKey: grant.NewID(3, 1, [16]byte{}).AppendKey(nil), DelegationDepth: 4, Issuer: "bob", Reason: "test", RevokedIndex: 300,
+		RequestKey: id.AppendKey(nil), BreakGlass: true,
+	}).MarshalVT()
+	requireNoError(f, err)
+	for length := range len(value) + 1 {
+		f.Add(value[:length])
+	}
+	f.Fuzz(func(t *testing.T, value []byte) {
+		var actual grant.Record
+		var stored wire.StoredGrant
+		_ = decodeGrantRecord(&actual, newGrantKey(id), value) // It must not panic.
+		if stored.UnmarshalVT(value) != nil {
+			return
+		}
+		// Only what the generated encoder writes is ever stored.
+		stored.ProtoReflect().SetUnknown(nil)
+		value, err := stored.MarshalVT()
+		requireNoError(t, err)
+		actual = grant.Record{}
+		requireNoError(t, decodeGrantRecord(&actual, newGrantKey(id), value))
+		if expected := (storedGrant{id, &stored}).toRecord(); !reflect.DeepEqual(actual, expected) {
+			t.Fatalf("record = %+v, expected %+v", actual, expected)
+		}
+	})
 }

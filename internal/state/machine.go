@@ -1,7 +1,7 @@
 // Package state is the replicated state machine. Every replica applies the same
 // log entries and must reach the same results, so nothing here reads a clock:
-// time arrives inside the entries, and all I/O goes through a kv.Store on the
-// caller's goroutine.
+// time arrives inside the entries, and all I/O goes through a kv.Store. Only
+// Open uses other goroutines than the caller's.
 //
 // The store is the source of truth. The check index and the Summary are derived
 // from it by Open and maintained by Apply. What exists is defined by the time
@@ -83,7 +83,7 @@ func Open(store kv.Store, options Options) (*Machine, error) {
 	options.ReclaimBudget = cmp.Or(options.ReclaimBudget, defaultReclaimBudget)
 	source := &view{reader: store, index: grant.NewIndex()}
 	source.summary = source.loadSummary()
-	source.loadCheckIndex()
+	source.loadCheckIndex(store)
 	machine := &Machine{store: store, options: options, index: source.index, recentIDs: source.loadRecentIDs()}
 	if source.err != nil {
 		return nil, fmt.Errorf("open state: %w", source.err)

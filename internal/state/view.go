@@ -48,10 +48,14 @@ func (v *view) get(key []byte, target message) bool {
 
 func (v *view) decode(key, value []byte, target message) bool {
 	if err := target.UnmarshalVT(value); err != nil {
-		v.setError(fmt.Errorf("%w: value of key %q: %w", kv.ErrCorrupt, key, err))
+		v.setDecodingError(key, err)
 		return false
 	}
 	return true
+}
+
+func (v *view) setDecodingError(key []byte, err error) {
+	v.setError(fmt.Errorf("%w: value of key %q: %w", kv.ErrCorrupt, key, err))
 }
 
 func (v *view) scan(lower, upper []byte, visit func(key, value []byte) bool) {

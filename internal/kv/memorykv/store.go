@@ -71,6 +71,14 @@ func (s *store) ScanReverse(lower, upper []byte, visit func(key, value []byte) b
 	return view.ScanReverse(lower, upper, visit)
 }
 
+func (s *store) EstimateSize(lower, upper []byte) (size uint64, err error) {
+	err = s.Scan(lower, upper, func(key, value []byte) bool {
+		size += uint64(len(key) + len(value))
+		return true
+	})
+	return size, err
+}
+
 func (s *store) NewSnapshot() (kv.Snapshot, error) {
 	view, err := s.freezeTree()
 	if err != nil {

@@ -90,6 +90,14 @@ func (s *store) ScanReverse(lower, upper []byte, visit func(key, value []byte) b
 	return s.runOperation(func() error { return scanRange(s.db, lower, upper, true, visit) })
 }
 
+func (s *store) EstimateSize(lower, upper []byte) (size uint64, err error) {
+	err = s.runOperation(func() (err error) {
+		size, err = s.db.EstimateDiskUsage(lower, upper)
+		return err
+	})
+	return size, err
+}
+
 func (s *store) Flush() error { return s.runOperation(s.db.Flush) }
 
 func (s *store) NewSnapshot() (kv.Snapshot, error) {
