@@ -71,7 +71,7 @@ func (Consistency) EnumDescriptor() ([]byte, []int) {
 	return file_grantd_v1_check_proto_rawDescGZIP(), []int{0}
 }
 
-// Reason explains a decided check.
+// Reason explains the result of a check.
 type Reason int32
 
 const (
@@ -83,6 +83,8 @@ const (
 	Reason_NOT_YET_VALID      Reason = 5
 	// The clock interval straddles not_before or expires_at.
 	Reason_VALIDITY_UNCERTAIN Reason = 6
+	// Not decided yet; ask again. Only a batch with allow_pending returns it.
+	Reason_PENDING Reason = 7
 )
 
 // Enum value maps for Reason.
@@ -95,6 +97,7 @@ var (
 		4: "EXPIRED",
 		5: "NOT_YET_VALID",
 		6: "VALIDITY_UNCERTAIN",
+		7: "PENDING",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED": 0,
@@ -104,6 +107,7 @@ var (
 		"EXPIRED":            4,
 		"NOT_YET_VALID":      5,
 		"VALIDITY_UNCERTAIN": 6,
+		"PENDING":            7,
 	}
 )
 
@@ -292,8 +296,11 @@ func (x *CheckResponse) GetInterval() *Interval {
 }
 
 type BatchCheckRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Checks        []*CheckRequest        `protobuf:"bytes,1,rep,name=checks,proto3" json:"checks,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Checks []*CheckRequest        `protobuf:"bytes,1,rep,name=checks,proto3" json:"checks,omitempty"`
+	// If some checks must wait and others need not, answer at once, with the
+	// reason PENDING for the former. At least one check is always decided.
+	AllowPending  bool `protobuf:"varint,2,opt,name=allow_pending,json=allowPending,proto3" json:"allow_pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -333,6 +340,13 @@ func (x *BatchCheckRequest) GetChecks() []*CheckRequest {
 		return x.Checks
 	}
 	return nil
+}
+
+func (x *BatchCheckRequest) GetAllowPending() bool {
+	if x != nil {
+		return x.AllowPending
+	}
+	return false
 }
 
 type BatchCheckResponse struct {
@@ -450,8 +464,11 @@ type CheckStreamResponse struct {
 	Index             uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	EarliestUnixNanos int64                  `protobuf:"fixed64,3,opt,name=earliest_unix_nanos,json=earliestUnixNanos,proto3" json:"earliest_unix_nanos,omitempty"`
 	LatestUnixNanos   int64                  `protobuf:"fixed64,4,opt,name=latest_unix_nanos,json=latestUnixNanos,proto3" json:"latest_unix_nanos,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The replica waited for no other replica, so any latency beyond the round
+	// trip was queueing. A client should send less while that persists.
+	Immediate     bool `protobuf:"varint,5,opt,name=immediate,proto3" json:"immediate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckStreamResponse) Reset() {
@@ -510,6 +527,13 @@ func (x *CheckStreamResponse) GetLatestUnixNanos() int64 {
 		return x.LatestUnixNanos
 	}
 	return 0
+}
+
+func (x *CheckStreamResponse) GetImmediate() bool {
+	if x != nil {
+		return x.Immediate
+	}
+	return false
 }
 
 type CheckStreamResult struct {
@@ -731,20 +755,22 @@ const file_grantd_v1_check_proto_rawDesc = "" +
 	"\n" +
 	"expires_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12/\n" +
-	"\binterval\x18\x06 \x01(\v2\x13.grantd.v1.IntervalR\binterval\"D\n" +
+	"\binterval\x18\x06 \x01(\v2\x13.grantd.v1.IntervalR\binterval\"i\n" +
 	"\x11BatchCheckRequest\x12/\n" +
-	"\x06checks\x18\x01 \x03(\v2\x17.grantd.v1.CheckRequestR\x06checks\"H\n" +
+	"\x06checks\x18\x01 \x03(\v2\x17.grantd.v1.CheckRequestR\x06checks\x12#\n" +
+	"\rallow_pending\x18\x02 \x01(\bR\fallowPending\"H\n" +
 	"\x12BatchCheckResponse\x122\n" +
 	"\aresults\x18\x01 \x03(\v2\x18.grantd.v1.CheckResponseR\aresults\"\x83\x01\n" +
 	"\x12CheckStreamRequest\x12\x19\n" +
 	"\bfirst_id\x18\x01 \x01(\x04R\afirstId\x12/\n" +
 	"\x06checks\x18\x02 \x03(\v2\x17.grantd.v1.CheckRequestR\x06checks\x12!\n" +
-	"\fcaller_nanos\x18\x03 \x01(\x03R\vcallerNanos\"\xbf\x01\n" +
+	"\fcaller_nanos\x18\x03 \x01(\x03R\vcallerNanos\"\xdd\x01\n" +
 	"\x13CheckStreamResponse\x126\n" +
 	"\aresults\x18\x01 \x03(\v2\x1c.grantd.v1.CheckStreamResultR\aresults\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12.\n" +
 	"\x13earliest_unix_nanos\x18\x03 \x01(\x10R\x11earliestUnixNanos\x12*\n" +
-	"\x11latest_unix_nanos\x18\x04 \x01(\x10R\x0flatestUnixNanos\"\xc4\x01\n" +
+	"\x11latest_unix_nanos\x18\x04 \x01(\x10R\x0flatestUnixNanos\x12\x1c\n" +
+	"\timmediate\x18\x05 \x01(\bR\timmediate\"\xc4\x01\n" +
 	"\x11CheckStreamResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x11.grantd.v1.ReasonR\x06reason\x12\x19\n" +
@@ -763,7 +789,7 @@ const file_grantd_v1_check_proto_rawDesc = "" +
 	"\vexplanation\x18\x03 \x01(\tR\vexplanation*B\n" +
 	"\vConsistency\x12\x1b\n" +
 	"\x17CONSISTENCY_UNSPECIFIED\x10\x00\x12\x16\n" +
-	"\x12CONSISTENCY_QUORUM\x10\x01*\x80\x01\n" +
+	"\x12CONSISTENCY_QUORUM\x10\x01*\x8d\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aALLOWED\x10\x01\x12\f\n" +
@@ -771,7 +797,8 @@ const file_grantd_v1_check_proto_rawDesc = "" +
 	"\aREVOKED\x10\x03\x12\v\n" +
 	"\aEXPIRED\x10\x04\x12\x11\n" +
 	"\rNOT_YET_VALID\x10\x05\x12\x16\n" +
-	"\x12VALIDITY_UNCERTAIN\x10\x06B%Z#polaris.example/grantd/api/grantdv1b\x06proto3"
+	"\x12VALIDITY_UNCERTAIN\x10\x06\x12\v\n" +
+	"\aPENDING\x10\aB%Z#polaris.example/grantd/api/grantdv1b\x06proto3"
 
 var (
 	file_grantd_v1_check_proto_rawDescOnce sync.Once

@@ -2,8 +2,11 @@ package server
 
 import (
 	"context"
+	"slices"
 
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/grant"
 	"polaris.example/grantd/internal/replica"
 	"polaris.example/grantd/internal/wire"
 )
@@ -20,22 +23,40 @@ func (s *Server) handleCheck(ctx context.Context, c *call) (err *apierror.Error)
 	return nil
 }
 
-func (s *Server) handleBatchCheck(ctx context.Context, c *call) (err *apierror.Error) {
+func (s *Server) handleBatchCheck(ctx context.Context, c *call) *apierror.Error {
 	if !s.limits.processors.Enter(c.caller.GetSubject(), len(c.request)/typicalCheckBytes+requestOverhead) {
 		return errTooManyQueuedChecks
 	}
-	c.batch.Caller = c.caller
-	c.batch.Checks, err = c.format.DecodeBatchCheck(c.request, c.batch.Checks)
+	request, err := c.format.DecodeBatchCheck(c.request, c.batch.Checks)
+	c.batch.Caller, c.batch.Checks = c.caller, request.Checks
 	isDone := err == nil && s.backend.TryChecks(&c.batch)
 	s.limits.processors.Leave()
 	if err != nil {
 		return err
 	}
+	isDone = isDone || request.AllowPending && markPending(c.batch.Checks)
 	if err := s.completeChecks(ctx, &c.batch, isDone); err != nil {
 		return err
 	}
 	c.response = c.format.AppendBatchCheck(c.response, c.batch.Checks)
 	return nil
+}
+
+// markPending gives the undecided checks the reason PENDING, and reports whether it
+// did. It does not if all are undecided, so a client that repeats them makes progress.
+func markPending(checks []replica.Check) bool {
+	position := slices.IndexFunc(checks, func(check replica.Check) bool { return check.Decided })
+	if position < 0 {
+		return false
+	}
+	decided := &checks[position]
+	for index := range checks {
+		// An undecided check can hold a decision that is not released, so nothing of it may remain.
+		if check := &checks[index]; !check.Decided {
+			*check = replica.Check{Query: check.Query, Decided: true, Decision: grant.Decision{Reason: pb.Reason_PENDING}, Index: decided.Index, Interval: decided.Interval}
+		}
+	}
+	return true
 }
 
 // DecideChecks decides checks for an adapter, under the limits and metrics of

@@ -115,6 +115,7 @@ func (cs *checkStream) handleMessage(ctx context.Context, data []byte) *apierror
 	}
 	if len(c.batch.Checks) > 0 {
 		cs.server.recordChecks(&c.batch)
+		c.isImmediate = true
 		cs.sendResults(c)
 	}
 	cs.duration.Observe(time.Since(start).Seconds())
@@ -183,6 +184,9 @@ func (cs *checkStream) sendResults(c *call) {
 	for ids, checks := c.ids, c.batch.Checks; ; {
 		var count int
 		c.response, count = codec.AppendStreamResponse(c.response[:0], ids, checks)
+		if c.isImmediate {
+			c.response = codec.MarkImmediate(c.response)
+		}
 		cs.sendMessage(c.response)
 		if ids, checks = ids[count:], checks[count:]; len(checks) == 0 {
 			return

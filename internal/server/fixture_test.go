@@ -62,7 +62,8 @@ func (b *fakeBackend) TryChecks(batch *replica.CheckBatch) bool {
 		switch check := &batch.Checks[index]; {
 		case check.Decided:
 		case strings.HasPrefix(check.Query.Resource, "waiting/"):
-			isDone = false
+			// As at a replica, a waiting check holds a decision that must not be shown yet.
+			check.Decision, isDone = grant.Decision{Reason: pb.Reason_ALLOWED, GrantID: testGrantID}, false
 		default:
 			decideCheck(check, 10)
 		}

@@ -93,8 +93,8 @@ func TestDecodeErrorNamesFieldAndValue(t *testing.T) {
 func TestBatchCheckItemLimit(t *testing.T) {
 	for _, format := range []Format{JSON{}, Protobuf{}} {
 		data := encodeMessage(t, format, &pb.BatchCheckRequest{Checks: newCheckRequests(MaxBatchItems)})
-		if checks, err := format.DecodeBatchCheck(data, nil); err != nil || len(checks) != MaxBatchItems {
-			t.Errorf("%T at the limit: %d checks, error %v", format, len(checks), err)
+		if request, err := format.DecodeBatchCheck(data, nil); err != nil || len(request.Checks) != MaxBatchItems {
+			t.Errorf("%T at the limit: %d checks, error %v", format, len(request.Checks), err)
 		}
 		if err := format.Decode(data, &pb.BatchCheckRequest{}); err != nil {
 			t.Errorf("%T at the limit: %v", format, err)
@@ -120,10 +120,10 @@ func compareCheckDecoders(t *testing.T, format Format, data []byte) {
 		requireFieldError(t, err)
 	}
 
-	expectedChecks, expectedError := decodeBatchCheckMessage(format, data, []replica.Check{})
-	checks, err = format.DecodeBatchCheck(data, []replica.Check{})
-	if !reflect.DeepEqual(err, expectedError) || !reflect.DeepEqual(checks, expectedChecks) {
-		t.Fatalf("DecodeBatchCheck = %+v, %v; expected %+v, %v", checks, err, expectedChecks, expectedError)
+	expectedBatch, expectedError := decodeBatchCheckMessage(format, data, []replica.Check{})
+	batch, err := format.DecodeBatchCheck(data, []replica.Check{})
+	if !reflect.DeepEqual(err, expectedError) || !reflect.DeepEqual(batch, expectedBatch) {
+		t.Fatalf("DecodeBatchCheck = %+v, %v; expected %+v, %v", batch, err, expectedBatch, expectedError)
 	}
 	if err != nil {
 		requireFieldError(t, err)
@@ -139,6 +139,8 @@ func FuzzJSONCheckDecoders(f *testing.F) {
 		`{"subject":"s","action":"r","resource":"a",}`,
 		"{\"subject\":\"s\t\",\"action\":\"r\",\"resource\":\"\xff\"}",
 		`{"checks":[` + plainCheck + `,` + plainCheck + `]}`, `{"checks":[` + plainCheck + `,]}`, `{"checks":[]}`, `{"checks":[{},null]}`,
+		`{"checks":[` + plainCheck + `], "allow_pending": true}`, `{"allowPending":false,"checks":[` + plainCheck + `]}`,
+		`{"allow_pending":true,"allowPending":true}`, `{"allow_pending":truefalse}`, `{"allow_pending" true}`,
 	} {
 		f.Add([]byte(seed))
 	}
@@ -151,6 +153,8 @@ func FuzzProtobufCheckDecoders(f *testing.F) {
 	f.Add(append(appendBytesField(nil, 1, []byte("\xff")), check...))
 	f.Add(append(bytes.Clone(check), tagRequestConsistency, 7))
 	f.Add(appendBytesField(appendBytesField(nil, 1, check), 1, check))
+	f.Add(append(appendBytesField(nil, 1, check), tagBatchAllowPending, 1))
+	f.Add([]byte{tagBatchAllowPending, 1, tagBatchAllowPending, 0})
 	f.Add(appendBytesField(nil, 1, check[:len(check)-3]))
 	f.Fuzz(func(t *testing.T, data []byte) { compareCheckDecoders(t, Protobuf{}, data) })
 }

@@ -46,11 +46,17 @@ type Format interface {
 	// DecodeCheck decodes and validates a CheckRequest.
 	DecodeCheck(data []byte, checks []replica.Check) ([]replica.Check, *apierror.Error)
 	// DecodeBatchCheck decodes a BatchCheckRequest and validates all of its checks.
-	DecodeBatchCheck(data []byte, checks []replica.Check) ([]replica.Check, *apierror.Error)
+	DecodeBatchCheck(data []byte, checks []replica.Check) (BatchRequest, *apierror.Error)
 	// AppendCheck appends the CheckResponse of a check that has a decision.
 	AppendCheck(buffer []byte, check *replica.Check) []byte
 	// AppendBatchCheck appends the BatchCheckResponse of checks that all have a decision.
 	AppendBatchCheck(buffer []byte, checks []replica.Check) []byte
+}
+
+// BatchRequest is a decoded BatchCheckRequest.
+type BatchRequest struct {
+	Checks       []replica.Check
+	AllowPending bool
 }
 
 // NewCheck converts and validates request. An invalid check is decided with an error.
@@ -78,19 +84,19 @@ func decodeCheckMessage(format Format, data []byte) replica.Check {
 }
 
 // decodeBatchCheckMessage is the library path for a BatchCheckRequest.
-func decodeBatchCheckMessage(format Format, data []byte, checks []replica.Check) ([]replica.Check, *apierror.Error) {
+func decodeBatchCheckMessage(format Format, data []byte, checks []replica.Check) (BatchRequest, *apierror.Error) {
 	request := &pb.BatchCheckRequest{}
 	if err := format.Decode(data, request); err != nil {
-		return checks, err
+		return BatchRequest{Checks: checks}, err
 	}
 	for index, item := range request.GetChecks() {
 		check := NewCheck(item)
 		if check.Err != nil {
-			return checks, prefixField(formatItemPath("checks", index), check.Err)
+			return BatchRequest{Checks: checks}, prefixField(formatItemPath("checks", index), check.Err)
 		}
 		checks = append(checks, check)
 	}
-	return checks, nil
+	return BatchRequest{Checks: checks, AllowPending: request.GetAllowPending()}, nil
 }
 
 // prefixField returns a copy of the field error err, with its field nested in parent.

@@ -23,37 +23,57 @@ func (j JSON) DecodeCheck(data []byte, checks []replica.Check) ([]replica.Check,
 }
 
 // DecodeBatchCheck implements Format.
-func (j JSON) DecodeBatchCheck(data []byte, checks []replica.Check) ([]replica.Check, *apierror.Error) {
-	scanner := jsonScanner{rest: aliasString(data)}
-	extended, isPlain := scanner.scanBatchCheck(checks)
-	if !isPlain || !scanner.isAtEnd() {
-		return decodeBatchCheckMessage(j, data, extended[:len(checks)])
+func (j JSON) DecodeBatchCheck(data []byte, checks []replica.Check) (BatchRequest, *apierror.Error) {
+	scanner, request := jsonScanner{rest: aliasString(data)}, BatchRequest{Checks: checks}
+	if !scanner.scanBatchCheck(&request) || !scanner.isAtEnd() {
+		return decodeBatchCheckMessage(j, data, request.Checks[:len(checks)])
 	}
-	return extended, nil
+	return request, nil
 }
 
 // jsonScanner reads the plain form of a check request: valid checks whose
 // values are strings without escape sequences. It reports false for anything else.
 type jsonScanner struct{ rest string }
 
-func (s *jsonScanner) scanBatchCheck(checks []replica.Check) ([]replica.Check, bool) {
+func (s *jsonScanner) scanBatchCheck(request *BatchRequest) bool {
 	if !s.skipByte('{') {
-		return checks, false
+		return false
 	}
-	if name, found := s.scanString(); !found || name != "checks" || !s.skipByte(':') || !s.skipByte('[') {
-		return checks, false
+	var hasChecks, hasAllowPending bool
+	for hasMore := true; hasMore; hasMore = s.skipByte(',') {
+		name, _ := s.scanString()
+		isPlain := s.skipByte(':')
+		switch {
+		case name == "checks" && !hasChecks:
+			hasChecks, isPlain = true, isPlain && s.scanChecks(request)
+		case (name == "allow_pending" || name == "allowPending") && !hasAllowPending:
+			request.AllowPending = s.skipLiteral("true")
+			hasAllowPending, isPlain = true, isPlain && (request.AllowPending || s.skipLiteral("false"))
+		default:
+			isPlain = false
+		}
+		if !isPlain {
+			return false
+		}
+	}
+	return s.skipByte('}')
+}
+
+func (s *jsonScanner) scanChecks(request *BatchRequest) bool {
+	if !s.skipByte('[') {
+		return false
 	}
 	for range MaxBatchItems {
 		check, isPlain := s.scanCheck()
 		if !isPlain {
 			break
 		}
-		checks = append(checks, check)
+		request.Checks = append(request.Checks, check)
 		if !s.skipByte(',') {
-			return checks, s.skipByte(']') && s.skipByte('}')
+			return s.skipByte(']')
 		}
 	}
-	return checks, false
+	return false
 }
 
 func (s *jsonScanner) scanCheck() (replica.Check, bool) {
@@ -114,6 +134,14 @@ func (s *jsonScanner) skipByte(expected byte) bool {
 	}
 	s.rest = s.rest[1:]
 	return true
+}
+
+// skipLiteral consumes white space, and then expected if it is next.
+func (s *jsonScanner) skipLiteral(expected string) (found bool) {
+	if !s.isAtEnd() {
+		s.rest, found = strings.CutPrefix(s.rest, expected)
+	}
+	return found
 }
 
 // isAtEnd consumes white space and reports whether nothing follows it.

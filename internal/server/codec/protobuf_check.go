@@ -32,7 +32,8 @@ const (
 	tagResponseIndex     = 5<<3 | typeVarint
 	tagResponseInterval  = 6<<3 | typeBytes
 
-	tagBatchItem = 1<<3 | typeBytes
+	tagBatchItem         = 1<<3 | typeBytes
+	tagBatchAllowPending = 2<<3 | typeVarint
 
 	tagIntervalEarliest = 1<<3 | typeBytes
 	tagIntervalLatest   = 2<<3 | typeBytes
@@ -47,9 +48,13 @@ func (Protobuf) DecodeCheck(data []byte, checks []replica.Check) ([]replica.Chec
 }
 
 // DecodeBatchCheck implements Format.
-func (p Protobuf) DecodeBatchCheck(data []byte, checks []replica.Check) ([]replica.Check, *apierror.Error) {
-	start := len(checks)
+func (p Protobuf) DecodeBatchCheck(data []byte, checks []replica.Check) (BatchRequest, *apierror.Error) {
+	start, allowPending := len(checks), false
 	for rest := data; len(rest) > 0; {
+		if len(rest) >= 2 && rest[0] == tagBatchAllowPending && rest[1] == 1 && !allowPending {
+			rest, allowPending = rest[2:], true
+			continue
+		}
 		item, length := protowire.ConsumeBytes(rest[1:])
 		if rest[0] != tagBatchItem || length < 0 || len(checks)-start == MaxBatchItems {
 			return decodeBatchCheckMessage(p, data, checks[:start])
@@ -60,7 +65,7 @@ func (p Protobuf) DecodeBatchCheck(data []byte, checks []replica.Check) ([]repli
 		}
 		rest = rest[1+length:]
 	}
-	return checks, nil
+	return BatchRequest{Checks: checks, AllowPending: allowPending}, nil
 }
 
 // decodeProtobufCheck returns the check in data, decided with an error if it is invalid.
