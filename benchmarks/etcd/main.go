@@ -66,7 +66,7 @@ func runBenchmark(ctx context.Context, s settings, setup bench.Setup, options be
 	case !slices.Contains(devcluster.Voters, s.Leader):
 		return nil, fmt.Errorf("--leader %q is unknown: expected one of %q", s.Leader, devcluster.Voters)
 	case workload.HasSaturationSearch() || workload.Name == bench.Operations:
-		return nil, fmt.Errorf("workload %s is specific to grantd: vary --check-rate to find etcd's capacity", workload.Name)
+		return nil, fmt.Errorf("workload %s is specific to grantd: use %s to find etcd's capacity", workload.Name, bench.Curve)
 	}
 	if err := workload.Validate(); err != nil {
 		return nil, err

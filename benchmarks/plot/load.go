@@ -20,15 +20,17 @@ type loadPoint struct {
 // listLoadPoints uses the latency without the deadline, so that a system that answers after 200 ms keeps its curve.
 func listLoadPoints(results []*bench.Result) (points []loadPoint) {
 	for _, result := range results {
-		if len(result.Saturation) == 0 {
+		steps := result.Curve
+		for _, search := range result.Saturation {
+			if search.Interface == result.Interface {
+				steps = search.Steps
+			}
+		}
+		if len(steps) == 0 {
 			points = append(points, loadPoint{max(float64(result.CheckCount)/result.DurationSeconds, 1), result.NoDeadlineP50, result.NoDeadlineP99})
 		}
-		for _, search := range result.Saturation {
-			for _, step := range search.Steps {
-				if search.Interface == result.Interface {
-					points = append(points, loadPoint{step.OfferedRate, step.CheckP50, step.CheckP99})
-				}
-			}
+		for _, step := range steps {
+			points = append(points, loadPoint{step.OfferedRate, step.CheckP50, step.CheckP99})
 		}
 	}
 	slices.SortStableFunc(points, func(a, b loadPoint) int { return cmp.Compare(a.rate, b.rate) })

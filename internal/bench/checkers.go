@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"sync"
 	"sync/atomic"
 
 	"google.golang.org/grpc"
@@ -24,21 +23,19 @@ const (
 	// maxJSONConnections is per checker and replica. HTTP/1.1 opens one beyond the first only when calls overlap.
 	maxJSONConnections = 4
 	// A fixed flow-control window stops grpc-go from sending a ping with each response.
-	windowSize       = 1 << 20
-	maxBatchSize     = 1000
-	batchWorkerCount = 2
+	windowSize = 1 << 20
 )
 
-// unaryChecker is a generated gRPC client that takes its site's replicas in turn, without failover or hedging.
-type unaryChecker struct {
+// plainClient is a generated gRPC client that takes its site's replicas in turn, without retries, failover or hedging.
+type plainClient struct {
 	connections []*grpc.ClientConn
 	callCount   atomic.Uint64
 }
 
-func connectUnaryChecker(ctx context.Context, addresses []string, tlsConfig *tls.Config) (Checker, error) {
+func connectPlainClient(ctx context.Context, addresses []string, tlsConfig *tls.Config) (*plainClient, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	c := &unaryChecker{}
+	c := &plainClient{}
 	for _, address := range addresses {
 		connection, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)), grpc.WithNoProxy(),
 			grpc.WithStaticStreamWindowSize(windowSize), grpc.WithStaticConnWindowSize(windowSize), grpc.WithDisableRetry())
@@ -53,17 +50,29 @@ func connectUnaryChecker(ctx context.Context, addresses []string, tlsConfig *tls
 	return c, nil
 }
 
-func (c *unaryChecker) CheckAsync(query client.Query, done func(client.Decision, error)) {
+func (c *plainClient) selectService() pb.PermissionServiceClient {
+	return pb.NewPermissionServiceClient(c.connections[c.callCount.Add(1)%uint64(len(c.connections))])
+}
+
+func (c *plainClient) CheckAsync(query client.Query, done func(client.Decision, error)) {
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), checkTimeout)
 		defer cancel()
-		connection := c.connections[c.callCount.Add(1)%uint64(len(c.connections))]
-		response, err := pb.NewPermissionServiceClient(connection).Check(ctx, toCheckRequest(query))
+		response, err := c.selectService().Check(ctx, toCheckRequest(query))
 		done(toDecision(response), err)
 	}()
 }
 
-func (c *unaryChecker) Close() (err error) {
+func (c *plainClient) Write(ctx context.Context, writes []*pb.Write) ([]*pb.WriteResult, error) {
+	response, err := c.selectService().BatchWrite(ctx, &pb.BatchWriteRequest{Writes: writes})
+	return response.GetResults(), err
+}
+
+func (c *plainClient) GetGrant(ctx context.Context, request *pb.GetGrantRequest) (*pb.GetGrantResponse, error) {
+	return c.selectService().GetGrant(ctx, request)
+}
+
+func (c *plainClient) Close() (err error) {
 	for _, connection := range c.connections {
 		err = errors.Join(err, connection.Close())
 	}
@@ -150,75 +159,4 @@ func (c *jsonChecker) sendRequest(ctx context.Context, method, url string, body 
 	defer response.Body.Close()
 	responseBody, err = io.ReadAll(response.Body)
 	return response.StatusCode, responseBody, err
-}
-
-// batchChecker sends whatever checks are waiting as one BatchCheck call, with no linger timer.
-type batchChecker struct {
-	sdk     *client.Client
-	queue   chan queuedCheck
-	workers sync.WaitGroup
-}
-
-type queuedCheck struct {
-	query client.Query
-	done  func(client.Decision, error)
-}
-
-var errBatchQueueFull = apierror.New(generatorLimit, "the queue of the batch checker is full")
-
-func newBatchChecker(sdk *client.Client) *batchChecker {
-	c := &batchChecker{sdk: sdk, queue: make(chan queuedCheck, batchWorkerCount*maxBatchSize)}
-	for range batchWorkerCount {
-		c.workers.Go(c.sendBatches)
-	}
-	return c
-}
-
-func (c *batchChecker) CheckAsync(query client.Query, done func(client.Decision, error)) {
-	select {
-	case c.queue <- queuedCheck{query, done}:
-	default:
-		done(client.Decision{}, errBatchQueueFull)
-	}
-}
-
-func (c *batchChecker) Close() error {
-	close(c.queue)
-	c.workers.Wait()
-	return c.sdk.Close()
-}
-
-func (c *batchChecker) sendBatches() {
-	var batch []queuedCheck
-	for first := range c.queue {
-		batch = c.appendWaiting(append(batch[:0], first))
-		queries := make([]client.Query, len(batch))
-		for i := range batch {
-			queries[i] = batch[i].query
-		}
-		ctx, cancel := context.WithTimeout(context.Background(), checkTimeout)
-		decisions, err := c.sdk.BatchCheck(ctx, queries)
-		cancel()
-		if err != nil {
-			decisions = make([]client.Decision, len(batch))
-		}
-		for i := range batch {
-			batch[i].done(decisions[i], err)
-		}
-	}
-}
-
-func (c *batchChecker) appendWaiting(batch []queuedCheck) []queuedCheck {
-	for len(batch) < maxBatchSize {
-		select {
-		case next, isOpen := <-c.queue:
-			if !isOpen {
-				return batch
-			}
-			batch = append(batch, next)
-		default:
-			return batch
-		}
-	}
-	return batch
 }

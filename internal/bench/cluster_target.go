@@ -33,6 +33,8 @@ type ClusterOptions struct {
 	GetRoundTrip func(firstSite, secondSite string) time.Duration
 	// GetPID, if set, returns the local process of a node, whose CPU time and memory are then reported.
 	GetPID func(node string) (int, error)
+	// IssueCredentials, if set, creates a client certificate for a further caller.
+	IssueCredentials func(subject string) (config.Credentials, error)
 }
 
 // ClusterTarget is a running grantd cluster.
@@ -134,29 +136,29 @@ func (t *ClusterTarget) connectClient(ctx context.Context, site string, isUnary 
 	return sdk, nil
 }
 
-// NewChecker implements Target.
-func (t *ClusterTarget) NewChecker(ctx context.Context, site string, transport Interface) (Checker, error) {
-	var urls, addresses []string
+func (t *ClusterTarget) listAddresses(site string) (grpcAddresses, httpURLs []string) {
 	for _, node := range t.options.Description.Nodes {
 		if node.Site == site {
-			urls, addresses = append(urls, node.HTTPURL), append(addresses, node.GRPCAddress)
+			grpcAddresses, httpURLs = append(grpcAddresses, node.GRPCAddress), append(httpURLs, node.HTTPURL)
 		}
 	}
+	return grpcAddresses, httpURLs
+}
+
+// NewChecker implements Target.
+func (t *ClusterTarget) NewChecker(ctx context.Context, site string, transport Interface) (Checker, error) {
+	addresses, urls := t.listAddresses(site)
 	switch {
 	case transport == InterfaceJSON:
 		return connectJSONChecker(ctx, urls, t.tlsConfig)
-	case transport == InterfaceGRPC && !t.options.KeepRemoteStandby:
-		return connectUnaryChecker(ctx, addresses, t.tlsConfig)
+	case transport == InterfaceSDK || transport == InterfaceGRPC && t.options.KeepRemoteStandby:
+		return t.connectClient(ctx, site, transport == InterfaceGRPC)
 	}
-	sdk, err := t.connectClient(ctx, site, transport != InterfaceSDK)
-	switch {
-	case err != nil:
-		return nil, err
-	case transport == InterfaceBatch:
-		return newBatchChecker(sdk), nil
-	default:
-		return sdk, nil
+	plain, err := connectPlainClient(ctx, addresses, t.tlsConfig)
+	if transport == InterfaceBatch {
+		return &batchChecker{plainClient: plain}, err
 	}
+	return plain, err
 }
 
 // NewWriter implements Target.

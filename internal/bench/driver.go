@@ -175,17 +175,18 @@ func (d *Driver) RunLoad(ctx context.Context) (*Measurement, error) {
 }
 
 func (d *Driver) runLoadAtRate(ctx context.Context, checkRate float64) *Measurement {
-	return d.runLoadForDuration(ctx, checkRate, d.workload.WarmUp, d.workload.Duration)
+	window := newWindow(d.clock.getTime()+history.Time(pacerLeadTime), d.workload.WarmUp, d.workload.Duration)
+	return d.startLoad(ctx, window, checkRate, nil)()
 }
 
-func (d *Driver) runLoadForDuration(ctx context.Context, checkRate float64, warmUp, duration time.Duration) *Measurement {
+// startLoad starts the traffic of window. Its checks also go to phase, unless that is nil.
+func (d *Driver) startLoad(ctx context.Context, window window, checkRate float64, phase *phaseMeter) (waitForMeasurement func() *Measurement) {
 	w := &d.workload
-	window := newWindow(d.clock.getTime()+history.Time(pacerLeadTime), warmUp, duration)
 	var meters []*siteMeter
 	var pacers sync.WaitGroup
 	for _, site := range d.sites {
 		meter := newSiteMeter(site.Name, window)
-		meters = append(meters, meter)
+		meters, meter.phase = append(meters, meter), phase
 		pacerCount := math.Ceil(checkRate * site.share / maxPacerRate)
 		for range int(pacerCount) {
 			random := d.newRandom()
@@ -203,12 +204,18 @@ func (d *Driver) runLoadForDuration(ctx context.Context, checkRate float64, warm
 			d.sendWrites(ctx, site, meter, start, start+history.Time(w.getStormWindow()), w.StormRate*site.share, stormRandom, plan)
 		})
 	}
-	usage := d.sampleUsage(ctx, window)
-	elapsed := time.Duration(min(d.clock.getTime(), window.end) - window.start)
-	pacers.Wait()
-	measurement := newMeasurement(meters, usage, elapsed)
-	measurement.StartTime = time.Unix(0, int64(window.start)).UTC()
-	return measurement
+	var used usage
+	var elapsed time.Duration
+	pacers.Go(func() {
+		used = d.sampleUsage(ctx, window)
+		elapsed = time.Duration(min(d.clock.getTime(), window.end) - window.start)
+	})
+	return func() *Measurement {
+		pacers.Wait()
+		measurement := newMeasurement(meters, used, elapsed)
+		measurement.StartTime = time.Unix(0, int64(window.start)).UTC()
+		return measurement
+	}
 }
 
 // ReadBack resolves the writes whose outcome is unknown, checks every grant once,

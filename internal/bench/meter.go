@@ -35,6 +35,8 @@ type siteMeter struct {
 	contended, lateness histogram
 	grants, retries     histogram
 	deniedCount         atomic.Uint64
+	// phase is nil outside the workload Overload.
+	phase *phaseMeter
 
 	failureMutex sync.Mutex
 	failures     map[string]uint64
@@ -76,6 +78,9 @@ func (m *siteMeter) addLateness(scheduled, sent history.Time) {
 func (m *siteMeter) addCheck(scheduled history.Time, latency time.Duration, failure string, isAllowed, isContended bool) {
 	if scheduled < m.start {
 		return
+	}
+	if m.phase != nil {
+		m.phase.addCall(scheduled, latency, failure)
 	}
 	if failure == "" && !isAllowed {
 		m.deniedCount.Add(1)

@@ -33,6 +33,8 @@ type Options struct {
 	ClockError time.Duration
 	// StartAt, if set, delays the warm-up until that wall time, so that several load machines measure the same period.
 	StartAt time.Time
+	// SettleTime passes without load after the grants are loaded, so that the servers finish the work which that left.
+	SettleTime time.Duration
 	// WatcherCount watches are open during the measurement.
 	WatcherCount int
 	// HistoryFile, if set, receives the history.
@@ -41,7 +43,8 @@ type Options struct {
 	Progress io.Writer
 }
 
-// Result is the report of one run. For saturation, Measurement is the best step of the fastest interface.
+// Result is the report of one run. For saturation, Measurement is the best step of the fastest interface;
+// for a curve, its first step; and for overload, the Caller of the last flood.
 type Result struct {
 	Workload        string    `json:"workload"`
 	Target          string    `json:"target"`
@@ -57,7 +60,8 @@ type Result struct {
 	Faults        []FaultRecord      `json:"faults,omitempty"`
 	SkippedFaults []string           `json:"skipped_faults,omitempty"`
 	Saturation    []SaturationResult `json:"saturation,omitempty"`
-	Overload      *OverloadResult    `json:"overload,omitempty"`
+	Curve         []LoadStep         `json:"curve,omitempty"`
+	Overload      []OverloadResult   `json:"overload,omitempty"`
 	Watch         *WatchResult       `json:"watch,omitempty"`
 	Operations    []OperationLatency `json:"operations,omitempty"`
 }
@@ -93,6 +97,9 @@ func Run(ctx context.Context, target Target, options Options) (*Result, error) {
 	}
 	result.LoadSeconds = time.Since(loadStart).Seconds()
 	fmt.Fprintf(options.Progress, "\nloaded %d grants in %.1f s\n", w.GrantCount, result.LoadSeconds)
+	if err := wait.Sleep(ctx, options.SettleTime); err != nil {
+		return nil, err
+	}
 
 	var tuner sync.WaitGroup
 	tunerContext, stopTuner := context.WithCancel(ctx)
@@ -101,6 +108,8 @@ func Run(ctx context.Context, target Target, options Options) (*Result, error) {
 		switch w.Name {
 		case Saturation:
 			return measureSaturation(ctx, driver, options.Progress, result)
+		case Curve:
+			return measureCurve(ctx, driver, options.Progress, result)
 		case Overload:
 			return measureOverload(ctx, driver, options.Progress, result)
 		case Operations:
@@ -160,29 +169,6 @@ func measureLoad(ctx context.Context, driver *Driver, options *Options, result *
 	}
 	result.Measurement = driver.runLoadAtRate(ctx, w.CheckRate)
 	return injector.Wait()
-}
-
-func measureSaturation(ctx context.Context, driver *Driver, progress io.Writer, result *Result) error {
-	transports := saturationInterfaces
-	if result.Interface != "" {
-		transports = []Interface{result.Interface}
-	}
-	for _, transport := range transports {
-		if err := driver.Connect(ctx, transport); err != nil {
-			return err
-		}
-		found := searchSaturation(ctx, transport, driver.workload.CheckRate, func(rate float64) *Measurement {
-			runtime.GC()
-			m := driver.runLoadAtRate(ctx, rate)
-			fmt.Fprintf(progress, "%s at %.0f checks/s: p99 %.2f ms\n", transport, rate, m.CheckP99)
-			return m
-		})
-		result.Saturation = append(result.Saturation, found)
-		if result.Measurement == nil || found.ChecksPerSecond > result.ChecksPerSecond {
-			result.Measurement, result.Interface = found.best, transport
-		}
-	}
-	return nil
 }
 
 // JudgeHistory runs the checker.

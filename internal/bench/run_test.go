@@ -122,7 +122,7 @@ func TestInterruptedFaultIsRepaired(t *testing.T) {
 func TestSaturationSearchToleratesOneStall(t *testing.T) {
 	const capacity = 123_000
 	stepCount := 0
-	found := searchSaturation(t.Context(), InterfaceSDK, 10_000, func(rate float64) *Measurement {
+	found := searchSaturation(t.Context(), InterfaceSDK, 10_000, saturationP99, func(rate float64) *Measurement {
 		if stepCount++; rate > capacity || stepCount == 2 {
 			return &Measurement{CheckP99: Milliseconds(math.Inf(1))}
 		}

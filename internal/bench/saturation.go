@@ -2,7 +2,10 @@ package bench
 
 import (
 	"context"
+	"fmt"
+	"io"
 	"math"
+	"runtime"
 )
 
 const (
@@ -16,38 +19,56 @@ var saturationInterfaces = []Interface{InterfaceGRPC, InterfaceJSON, InterfaceSD
 
 // SaturationResult is the highest check rate of one interface with p99 under 10 ms.
 type SaturationResult struct {
-	Interface       Interface        `json:"interface"`
-	ChecksPerSecond float64          `json:"checks_per_second"`
-	Steps           []SaturationStep `json:"steps"`
+	Interface       Interface  `json:"interface"`
+	ChecksPerSecond float64    `json:"checks_per_second"`
+	Steps           []LoadStep `json:"steps"`
 	// best is the highest passing step, or the first step if none passed.
 	best *Measurement
 }
 
-// SaturationStep is one point of the curve of latency against load.
-type SaturationStep struct {
-	OfferedRate      float64      `json:"offered_rate"`
-	ChecksPerSecond  float64      `json:"checks_per_second"`
-	CheckP50         Milliseconds `json:"check_p50_ms"`
-	CheckP99         Milliseconds `json:"check_p99_ms"`
-	FailedCheckCount uint64       `json:"failed_check_count"`
-	CPUPerCheck      float64      `json:"cpu_per_check_us"`
-	// LatenessP99 near CheckP99 means that the generator, not the server, was saturated.
-	LatenessP99 Milliseconds `json:"generator_lateness_p99_ms"`
+func measureSaturation(ctx context.Context, driver *Driver, progress io.Writer, result *Result) error {
+	for _, transport := range driver.workload.listInterfaces() {
+		found, err := driver.findSaturation(ctx, transport, saturationP99, progress)
+		if err != nil {
+			return err
+		}
+		result.Saturation = append(result.Saturation, found)
+		if result.Measurement == nil || found.ChecksPerSecond > result.ChecksPerSecond {
+			result.Measurement, result.Interface = found.best, transport
+		}
+	}
+	return nil
+}
+
+// findSaturation leaves the checkers of transport connected.
+func (d *Driver) findSaturation(ctx context.Context, transport Interface, maxP99 Milliseconds, progress io.Writer) (SaturationResult, error) {
+	if err := d.Connect(ctx, transport); err != nil {
+		return SaturationResult{}, err
+	}
+	measure := func(rate float64) *Measurement { return d.measureStep(ctx, transport, rate, progress) }
+	return searchSaturation(ctx, transport, d.workload.CheckRate, maxP99, measure), nil
+}
+
+func (d *Driver) measureStep(ctx context.Context, transport Interface, rate float64, progress io.Writer) *Measurement {
+	runtime.GC()
+	m := d.runLoadAtRate(ctx, rate)
+	fmt.Fprintf(progress, "%s at %.0f checks/s: p99 %.2f ms\n", transport, rate, m.NoDeadlineP99)
+	return m
 }
 
 // searchSaturation doubles the rate until a step fails, then bisects. One stall
 // fails a short step, so a rate counts as too high only if it fails twice.
-func searchSaturation(ctx context.Context, transport Interface, rate float64, measure func(rate float64) *Measurement) SaturationResult {
+func searchSaturation(ctx context.Context, transport Interface, rate float64, maxP99 Milliseconds, measure func(rate float64) *Measurement) SaturationResult {
 	result := SaturationResult{Interface: transport}
 	passingRate, failingRate, suspectRate := 0.0, math.Inf(1), 0.0
 	for len(result.Steps) < maxStepCount && failingRate > passingRate*saturationPrecision && ctx.Err() == nil {
 		m := measure(rate)
-		result.Steps = append(result.Steps, SaturationStep{rate, m.ChecksPerSecond, m.CheckP50, m.CheckP99, m.FailedCheckCount, m.CPUPerCheck, m.Generator.Lateness.P99})
+		result.Steps = append(result.Steps, newLoadStep(rate, m))
 		if result.best == nil {
 			result.best = m
 		}
 		switch {
-		case m.CheckP99 < saturationP99:
+		case m.CheckP99 < maxP99:
 			passingRate, result.ChecksPerSecond, result.best = rate, m.ChecksPerSecond, m
 		case suspectRate != rate:
 			suspectRate = rate

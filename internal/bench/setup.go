@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"polaris.example/grantd/internal/config"
+	"polaris.example/grantd/internal/deployment"
 	"polaris.example/grantd/internal/devcluster"
 )
 
@@ -124,6 +126,10 @@ func runOnCluster(ctx context.Context, setup Setup, options Options) (*Result, e
 			return nil, err
 		}
 		clusterOptions.GetPID, clusterOptions.GetRoundTrip = cluster.GetReplicaPID, devOptions.GetRoundTrip
+		clusterOptions.IssueCredentials = func(subject string) (config.Credentials, error) {
+			dev := deployment.Deployment(setup.Directory)
+			return dev.IssueCredentials(subject, maxDuration, filepath.Join(dev.GetClientsDirectory(), "bench-"+rand.Text()))
+		}
 		if options.Workload.Name == Failover {
 			options.Faults = NewFailoverFaults(cluster)
 		}

@@ -36,9 +36,8 @@ func (r *Result) WriteText(output io.Writer) error {
 	for _, found := range r.Saturation {
 		fmt.Fprintf(w, "%s\t%.0f\n", found.Interface, found.ChecksPerSecond)
 	}
-	if r.Overload != nil {
-		r.Overload.writeTable(w)
-	}
+	r.writeCurve(w)
+	r.writeOverload(w)
 	r.writeFaults(w)
 	r.writeOperations(w)
 

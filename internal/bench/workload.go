@@ -18,7 +18,7 @@ type Workload struct {
 	// GrantCount is the number of live grants at the start.
 	GrantCount int
 	Lifetimes  []Lifetime
-	// Duration is the measured time, which follows WarmUp. For saturation it is that of one step.
+	// Duration is the measured time, which follows WarmUp. In a workload with steps it is that of one step.
 	Duration, WarmUp time.Duration
 	// CheckRate and WriteRate are per second, over all sites.
 	CheckRate, WriteRate float64
@@ -42,12 +42,13 @@ const (
 	Failover   = "failover"
 	Polaris10x = "polaris-10x"
 	Saturation = "saturation"
+	Curve      = "curve"
 	Overload   = "overload"
 	Operations = "operations"
 )
 
 // WorkloadNames lists the arguments of NewWorkload.
-var WorkloadNames = []string{Polaris, Storm, Failover, Polaris10x, Saturation, Overload, Operations}
+var WorkloadNames = []string{Polaris, Storm, Failover, Polaris10x, Saturation, Curve, Overload, Operations}
 
 const (
 	// maxGrantCount keeps grant numbers within 32 bits.
@@ -74,11 +75,11 @@ func NewWorkload(name string) (Workload, error) {
 		w.Duration = 5 * time.Minute
 	case Polaris10x:
 		w.GrantCount, w.CheckRate, w.WriteRate = 30_000_000, 400_000, 4000
-	case Saturation:
+	case Saturation, Overload:
 		// An empty Interface selects all, and CheckRate is that of the first step.
 		w.Duration, w.WarmUp, w.Interface, w.CheckRate, w.ConnectionCount = 2*time.Second, 500*time.Millisecond, "", 10_000, 16
-	case Overload:
-		w.Duration, w.WarmUp, w.CheckRate, w.ConnectionCount = 2*time.Second, 500*time.Millisecond, 10_000, 16
+	case Curve:
+		w.Duration, w.CheckRate, w.ConnectionCount = 10*time.Second, 5000, 50
 	case Operations:
 		// The rates are those of the background load, whose writes keep some log entries unreleased at all times.
 		w.CheckRate, w.ConnectionCount = 1000, 16
@@ -105,7 +106,7 @@ func (w *Workload) Validate() error {
 	switch w.Interface {
 	case InterfaceSDK, InterfaceGRPC, InterfaceJSON, InterfaceBatch:
 	default:
-		if w.Interface != "" || w.Name != Saturation {
+		if w.Interface != "" || !w.HasSaturationSearch() {
 			return fmt.Errorf("interface %q is unknown: expected sdk, grpc, json or batch", w.Interface)
 		}
 	}
@@ -115,13 +116,27 @@ func (w *Workload) Validate() error {
 // HasSaturationSearch reports whether the workload loads a single replica in steps of rising rate.
 func (w *Workload) HasSaturationSearch() bool { return w.Name == Saturation || w.Name == Overload }
 
+func (w *Workload) listInterfaces() []Interface {
+	if w.Interface == "" {
+		return saturationInterfaces
+	}
+	return []Interface{w.Interface}
+}
+
 // getCapacity bounds the number of grants that a run creates, with slack for Poisson noise.
 func (w *Workload) getCapacity() int {
 	seconds := (w.WarmUp + w.Duration).Seconds()
-	if w.HasSaturationSearch() {
+	extraCount := w.StormRate * w.getStormWindow().Seconds()
+	switch w.Name {
+	case Curve:
+		seconds *= curveStepCount
+	case Saturation:
 		seconds *= maxStepCount * float64(len(saturationInterfaces))
+	case Overload:
+		seconds *= (maxStepCount + 2*overloadStepCount) * float64(len(saturationInterfaces)+1)
+		extraCount = (overloadFactor + recoveryFactor) * maxWriteCapacity * overloadStepCount * w.Duration.Seconds()
 	}
-	return w.GrantCount + int(1.1*(w.WriteRate*seconds+w.StormRate*w.getStormWindow().Seconds())) + 1000
+	return w.GrantCount + int(1.1*(w.WriteRate*seconds+extraCount)) + 1000
 }
 
 // getStormWindow is one minute, or less in a short run.

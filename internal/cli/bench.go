@@ -48,10 +48,11 @@ func (f *benchFlags) addSharedFlags(command *cobra.Command) {
 	flags.StringVar(&f.workloadName, "workload", bench.Polaris, "one of "+strings.Join(bench.WorkloadNames, ", "))
 	flags.BoolVar(&f.isJSON, "json", false, "print one JSON object, with a series per second")
 	flags.IntVar(&overrides.GrantCount, "grants", 0, "the number of live grants (default: the workload's)")
-	flags.DurationVar(&overrides.Duration, "duration", 0, "the measured time, or that of one saturation step (default: the workload's)")
+	flags.DurationVar(&overrides.Duration, "duration", 0, "the measured time, or that of one step (default: the workload's)")
 	flags.Float64Var(&overrides.CheckRate, "check-rate", 0, "checks per second over all sites (default: the workload's)")
 	flags.Float64Var(&overrides.WriteRate, "write-rate", 0, "writes per second over all sites (default: the workload's)")
 	flags.IntVar(&overrides.ConnectionCount, "connections", 0, "connections for checks over all sites (default: the workload's, scaled down with --grants)")
+	flags.DurationVar(&f.options.SettleTime, "settle", 0, "the idle time between loading the grants and the measurement")
 	flags.Uint64Var(&overrides.Seed, "seed", 1, "the seed of the data and the arrivals")
 	flags.DurationSliceVar(&f.roundTrips, "rtt", devcluster.DefaultRoundTrips[:], "the round trips between sites, as `A-B,B-C,A-C`")
 	flags.IntVar(&f.setup.FirstCore, "first-core", 0, "the first CPU to use: replicas, then the delay proxy, then the load")
@@ -75,7 +76,7 @@ func newBenchCommand() *cobra.Command {
 	flags, overrides := command.Flags(), &values.overrides
 	flags.StringVar(&values.options.TargetName, "target", bench.TargetGrantd, "grantd, or noop for the same transports without a replica")
 
-	flags.StringVar((*string)(&overrides.Interface), "interface", "", "sdk (stream), grpc (unary), json or batch (default: sdk, and all for saturation)")
+	flags.StringVar((*string)(&overrides.Interface), "interface", "", "sdk (stream), grpc (unary), json or batch (default: sdk, and all for saturation and overload)")
 	flags.IntVar(&values.options.WatcherCount, "watchers", 0, "keep `N` watches open, spread over the replicas")
 	flags.StringVar(&values.consistency, "consistency", "default", "default or quorum")
 
