@@ -39,8 +39,9 @@ const (
 	challengeLifetime = 10
 	// leaderlessThreshold is how long a current replica waits for an election before it probes.
 	leaderlessThreshold = 5
-	// sameSiteTimeout is how long a fetch waits for a source in the replica's own site.
-	sameSiteTimeout = 3
+	// sameSiteTimeout is how long a fetch waits for a source in the replica's own site. That
+	// source learns of the admission after the leader does, and a busy one applies it late.
+	sameSiteTimeout = 20
 )
 
 // Local is the state of this replica at the time of a call.

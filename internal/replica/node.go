@@ -67,7 +67,7 @@ type Node struct {
 	witnessBootID uint64
 
 	// machine and summary are the applied state that this thread knows of. The
-	// machine itself may be ahead.
+	// machine itself may be ahead. It is nil while an image is installed.
 	machine *state.Machine
 	summary *state.Summary
 	nodes   []*pb.Node

@@ -83,6 +83,9 @@ func (n *Node) completeDiskAction(err error) {
 	if n.disk.GetMetadata().RaftID != 0 {
 		n.peerDirectory = directory{}
 	}
+	if n.disk.GetMachine().GetSummary().Index > n.summary.Index {
+		n.diskWork.catchUpCount = 0
+	}
 	n.adoptDiskState()
 	switch {
 	case n.tenure != nil:

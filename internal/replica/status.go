@@ -26,7 +26,7 @@ func (n *Node) GetStatus() *pb.GetStatusResponse {
 		WaitingFor:       report.WaitingFor,
 		OperatorAction:   report.OperatorAction,
 		LeaseRemaining:   durationpb.New(max(0, view.getLeaseRemaining(now))),
-		GrantCount:       uint64(n.machine.GetIndex().GetGrantCount()),
+		GrantCount:       uint64(n.disk.GetMachine().GetGrantCount()),
 		GrantsSuspended:  n.summary.GrantsSuspended,
 		LeaseCheckCount:  n.checkCounts.lease.Load(),
 		QuorumCheckCount: n.checkCounts.quorum.Load(),

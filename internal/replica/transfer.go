@@ -59,7 +59,9 @@ func (n *Node) fetchTransfer(source string, raftID, minIndex uint64) {
 			}
 			n.logger.Info("received a transfer", "source", source, "index", transfer.Index,
 				"cause", cause, "content", transfer.GetContent())
-			n.diskWork.catchUpCount = 0
+			if transfer.IsImage() {
+				n.machine = nil // Releases the check index for the new one.
+			}
 			n.runDiskAction(func() error { return n.installTransfer(transfer, raftID) })
 		}
 	})
@@ -89,8 +91,9 @@ func (n *Node) installTransfer(transfer *storage.Transfer, raftID uint64) error 
 	}
 	metadata.RaftID, metadata.Condition = raftID, wire.DiskCondition_DISK_INTACT
 	saved, err := n.disk.Install(transfer, metadata)
-	if errors.Is(err, storage.ErrTransferMismatch) {
+	if errors.Is(err, storage.ErrTransferMismatch) || errors.Is(err, storage.ErrImageUnusable) {
 		// The disk is unchanged, and the need for a transfer brings another.
+		n.logger.Warn("transfer was not installed", "error", err)
 		return nil
 	}
 	if err == nil {

@@ -31,6 +31,7 @@ type View struct {
 
 var (
 	errRecovering = apierror.New(apierror.Recovering, "this replica has not proved its disk current; its status says what it waits for")
+	errInstalling = apierror.New(apierror.Recovering, "this replica fell behind the log, and is installing an image of the state")
 	errStopping   = apierror.New(apierror.Recovering, "this replica is shutting down")
 	errNoQuorum   = apierror.New(apierror.NoQuorum, "no majority of voters has confirmed that this replica is current")
 )
@@ -49,6 +50,8 @@ func (n *Node) publishView() {
 		view.refusal = errStopping
 	case t == nil || !t.isServing():
 		view.refusal = errRecovering
+	case n.machine == nil:
+		view.refusal = errInstalling
 	case !t.hasQuorum():
 		view.refusal = errNoQuorum
 	default:

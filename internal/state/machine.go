@@ -15,6 +15,7 @@ package state
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -92,11 +93,33 @@ func Open(store kv.Store, options Options) (*Machine, error) {
 	return machine, nil
 }
 
+// errNoIndex is the failure of a Machine from OpenSummary.
+var errNoIndex = errors.New("the check index is not loaded")
+
+// OpenSummary is Open without the check index, which takes most of the time and
+// the memory. GetIndex returns nil, and Apply and NewReader fail.
+func OpenSummary(store kv.Store) (*Machine, error) {
+	source, machine := &view{reader: store}, &Machine{failure: errNoIndex}
+	machine.summary.Store(source.loadSummary())
+	if source.err != nil {
+		return nil, fmt.Errorf("open state: %w", source.err)
+	}
+	return machine, nil
+}
+
 // GetSummary returns the summary of the last successful Apply.
 func (m *Machine) GetSummary() *Summary { return m.summary.Load() }
 
 // GetIndex returns the check index, which is at or ahead of GetSummary.
 func (m *Machine) GetIndex() *grant.Index { return m.index }
+
+// GetGrantCount returns the number of grants in the check index, or 0 without one.
+func (m *Machine) GetGrantCount() int {
+	if m.index == nil {
+		return 0
+	}
+	return m.index.GetGrantCount()
+}
 
 func (s *Summary) encodeProgress() *wire.StoredProgress {
 	return &wire.StoredProgress{

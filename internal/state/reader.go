@@ -23,6 +23,9 @@ type Reader struct {
 
 // NewReader returns a Reader of the last applied state. The caller must close it.
 func (m *Machine) NewReader() (*Reader, error) {
+	if m.index == nil {
+		return nil, errNoIndex
+	}
 	m.commitMutex.Lock()
 	defer m.commitMutex.Unlock()
 	snapshot, err := m.store.NewSnapshot()

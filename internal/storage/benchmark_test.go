@@ -95,7 +95,7 @@ func BenchmarkLoad(b *testing.B) {
 	}
 	close(stop)
 	testutil.RequireNoError(b, <-compacted)
-	testutil.RequireEqual(b, "grant count", disk.GetMachine().GetIndex().GetGrantCount(), b.N*grantsPerEntry)
+	testutil.RequireEqual(b, "grant count", disk.GetMachine().GetGrantCount(), b.N*grantsPerEntry)
 	var usage syscall.Rusage
 	testutil.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	b.ReportMetric(float64(b.N*grantsPerEntry)/b.Elapsed().Seconds(), "grants/s")

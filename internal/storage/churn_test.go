@@ -254,7 +254,7 @@ func BenchmarkChurn(b *testing.B) {
 		startCPUTime := readCPUTime(b)
 		latencies, residentMiB := d.runPeriod(elapsed), readResidentMiB(b)
 		waitUntilIdle(b)
-		fmt.Printf("%.0f\t%d\t%d\t%d\t%.1f", (elapsed + churnPeriod).Minutes(), d.disk.GetMachine().GetIndex().GetGrantCount(),
+		fmt.Printf("%.0f\t%d\t%d\t%d\t%.1f", (elapsed + churnPeriod).Minutes(), d.disk.GetMachine().GetGrantCount(),
 			residentMiB, measureDirectoryMiB(directory), (readCPUTime(b) - startCPUTime).Seconds())
 		for _, quantile := range []float64{0.5, 0.99, 0.999, 1} {
 			fmt.Printf("\t%d", latencies[int(quantile*float64(len(latencies)-1))].Microseconds())

@@ -200,7 +200,7 @@ func (d *Disk) Compact(maxIndex uint64) error {
 		return d.recordFailure(fmt.Errorf("flush state: %w", err))
 	}
 	d.flushedIndex = appliedIndex
-	grantCount := uint64(d.GetMachine().GetIndex().GetGrantCount())
+	grantCount := uint64(d.GetMachine().GetGrantCount())
 
 	d.rewriteMutex.Lock()
 	defer d.rewriteMutex.Unlock()

@@ -114,7 +114,7 @@ func (d *Disk) loadStores() (err error) {
 	if !slices.Contains(names, manifest.StateStore) {
 		return fmt.Errorf("%w: state store %q is missing", kv.ErrCorrupt, manifest.StateStore)
 	}
-	loaded, err := d.openState(manifest.StateStore)
+	loaded, err := d.openState(manifest.StateStore, d.loadMachine)
 	if err != nil {
 		return err
 	}
@@ -166,12 +166,16 @@ func (d *Disk) loadLog() error {
 	return err
 }
 
-func (d *Disk) openState(name string) (*stateStore, error) {
+func (d *Disk) loadMachine(store kv.Store) (*state.Machine, error) {
+	return state.Open(store, d.options.State)
+}
+
+func (d *Disk) openState(name string, openMachine func(kv.Store) (*state.Machine, error)) (*stateStore, error) {
 	store, err := d.volume.Open(name, kv.ProfileState)
 	if err != nil {
 		return nil, err
 	}
-	machine, err := state.Open(store, d.options.State)
+	machine, err := openMachine(store)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("load store %q: %w", name, err), store.Close())
 	}

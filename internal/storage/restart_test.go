@@ -4,12 +4,12 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
 
 	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/testutil"
-	"polaris.example/grantd/internal/wire"
 )
 
 // The benchmarks here use the directory that BenchmarkChurn kept. Run each by
@@ -25,6 +25,12 @@ func reportPeakMemory(b *testing.B) {
 	b.ReportMetric(float64(readUsage(b).Maxrss)/1024, "max-rss-MiB")
 }
 
+func readAllocatedBytes() uint64 {
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	return statistics.TotalAlloc
+}
+
 // restartDisk has a log to replay if the process that wrote the directory was killed.
 func restartDisk(b *testing.B) (disk *storage.Disk) {
 	if *churnDirectory == "" {
@@ -35,7 +41,7 @@ func restartDisk(b *testing.B) (disk *storage.Disk) {
 		_, err := disk.ApplyCommitted()
 		testutil.RequireNoError(b, err)
 	})
-	b.ReportMetric(float64(disk.GetMachine().GetIndex().GetGrantCount()), "grants")
+	b.ReportMetric(float64(disk.GetMachine().GetGrantCount()), "grants")
 	return disk
 }
 
@@ -52,9 +58,10 @@ func BenchmarkRestore(b *testing.B) {
 	image, err := os.Create(filepath.Join(b.TempDir(), "image"))
 	testutil.RequireNoError(b, err)
 	defer image.Close()
-	reportDuration(b, "export-s", func() {
-		testutil.RequireNoError(b, disk.WriteTransfer(image, &wire.TransferRequest{AppliedHash: []byte{1}}))
-	})
+	startCPUTime, startBytes := readCPUTime(b), readAllocatedBytes()
+	reportDuration(b, "export-s", func() { testutil.RequireNoError(b, disk.WriteImage(image)) })
+	b.ReportMetric((readCPUTime(b) - startCPUTime).Seconds(), "export-cpu-s")
+	b.ReportMetric(float64(readAllocatedBytes()-startBytes)/1e6, "export-allocated-MB")
 	imageSize, err := image.Seek(0, io.SeekCurrent)
 	testutil.RequireNoError(b, err)
 	b.ReportMetric(float64(imageSize)/1e6, "image-MB")

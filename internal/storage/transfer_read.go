@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"polaris.example/grantd/internal/frame"
+	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -16,7 +17,7 @@ var ErrTransferMismatch = errors.New("transfer does not continue the applied his
 // maxTransferMessageSize bounds a transfer's header and trailer.
 const maxTransferMessageSize = 1 << 10
 
-// Transfer is a complete and verified history that is ready for Install. It is
+// Transfer is a complete history that is ready for Install. It is
 // not safe for concurrent use.
 type Transfer struct {
 	// Index and Term are those of the last entry of the history.
@@ -31,9 +32,12 @@ type Transfer struct {
 	records []record
 }
 
+// IsImage reports whether Install will replace the state machine. Call it before Install or Discard.
+func (t *Transfer) IsImage() bool { return t.image != nil }
+
 // GetContent returns "image" or "entries", for a log line. Call it before Install or Discard.
 func (t *Transfer) GetContent() string {
-	if t.image != nil {
+	if t.IsImage() {
 		return "image"
 	}
 	return "entries"
@@ -55,8 +59,8 @@ func (t *Transfer) getPosition(index uint64) position {
 	return t.records[index-t.base.index-1].position
 }
 
-// ReadTransfer reads what WriteTransfer wrote. An image goes to a new store, whose
-// check index is built here. Current data is untouched, and an error leaves nothing behind.
+// ReadTransfer reads what WriteTransfer wrote. An image goes to a new store.
+// Current data is untouched, and an error leaves nothing behind.
 func (d *Disk) ReadTransfer(reader io.Reader) (*Transfer, error) {
 	header := &wire.TransferHeader{}
 	if err := readTransferMessage(reader, header); err != nil {
@@ -118,10 +122,9 @@ func (t *Transfer) readImage(reader io.Reader, trailer *wire.TransferTrailer) er
 	if err := t.disk.volume.Import(name, reader); err != nil {
 		return err
 	}
-	// The trailer comes first so that the source does not wait for the index to be built.
 	err := readTransferMessage(reader, trailer)
 	if err == nil {
-		t.image, err = t.disk.openState(name)
+		t.image, err = t.disk.openState(name, state.OpenSummary)
 	}
 	if err != nil {
 		return errors.Join(err, t.disk.volume.Remove(name))
@@ -135,7 +138,9 @@ func (t *Transfer) readImage(reader io.Reader, trailer *wire.TransferTrailer) er
 // are dropped. Term is at least t.SourceTerm, and Vote is cleared if that raised
 // it. The caller then calls ApplyCommitted.
 //
-// No Save or Apply may be running. Install consumes t, also if it fails.
+// No Save or Apply may be running. Install consumes t, also if it fails. An image
+// replaces the result of GetMachine either way, and the caller should hold no
+// reference to the old one, whose memory is then free for the new one.
 func (d *Disk) Install(t *Transfer, metadata Metadata) (Metadata, error) {
 	if t.disk != d {
 		return Metadata{}, errors.New("transfer was already consumed, or was read by another disk")
@@ -147,10 +152,14 @@ func (d *Disk) Install(t *Transfer, metadata Metadata) (Metadata, error) {
 	if metadata.Term < t.SourceTerm {
 		metadata.Term, metadata.Vote = t.SourceTerm, 0
 	}
-	install, previous := d.installEntries, d.state.Load()
+	install := d.installEntries
 	if t.image != nil {
+		if err := d.loadImage(t.image); err != nil {
+			return Metadata{}, err
+		}
 		install = d.installImage
 	}
+	previous := d.state.Load()
 	d.rewriteMutex.Lock()
 	metadata, err := install(t, metadata)
 	d.rewriteMutex.Unlock()

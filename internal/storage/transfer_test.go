@@ -5,12 +5,14 @@ import (
 	"errors"
 	"io"
 	"math"
+	"math/rand/v2"
 	"sync"
 	"testing"
 
 	"go.etcd.io/raft/v3"
 
 	"polaris.example/grantd/internal/frame"
+	"polaris.example/grantd/internal/kv"
 	"polaris.example/grantd/internal/kv/memorykv"
 	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/testutil"
@@ -115,6 +117,27 @@ func TestDamagedOrDiscardedTransferLeavesNothing(t *testing.T) {
 	}
 	testutil.RequireEqual(t, "stores", listStores(t, volume), firstLog+" "+firstState)
 	commitEntries(t, target, newTicks(4, 4, 1)...)
+}
+
+func TestUnusableImageLeavesTheOldStateUsable(t *testing.T) {
+	sourceVolume, volume := memorykv.NewVolume(), memorykv.NewVolume()
+	testutil.RequireNoError(t, createHistory(t, sourceVolume, 6, 2).Close())
+	store, err := sourceVolume.Open(firstState, kv.ProfileState)
+	testutil.RequireNoError(t, err)
+	batch := store.NewBatch()
+	batch.Set([]byte("g-undecodable"), []byte{0xff})
+	var stream bytes.Buffer
+	header, _ := (&wire.TransferHeader{FormatVersion: storage.FormatVersion}).MarshalVT()
+	testutil.RequireNoError(t, errors.Join(batch.Commit(false), frame.Write(&stream, header), store.Export(&stream), frame.Write(&stream, nil)))
+
+	target := createHistory(t, volume, 3, 1)
+	commitEntries(t, target, newGrantEntry(rand.New(rand.NewPCG(1, 1)), 4, 10))
+	before := summarizeLog(target)
+	requireErrorIs(t, installTransfer(target, stream.Bytes()), storage.ErrImageUnusable)
+	testutil.RequireEqual(t, "log", summarizeLog(target), before)
+	testutil.RequireEqual(t, "stores", listStores(t, volume), firstLog+" "+firstState)
+	testutil.RequireEqual(t, "grant count", target.GetMachine().GetGrantCount(), 10)
+	commitEntries(t, target, newTicks(5, 5, 1)...)
 }
 
 func TestTransfersRunConcurrentlyWithWritesOnPebble(t *testing.T) {

@@ -35,7 +35,7 @@ func (d *Disk) WriteTransfer(writer io.Writer, request *wire.TransferRequest) er
 		return err
 	}
 	header := &wire.TransferHeader{FormatVersion: FormatVersion}
-	imageSize := minImageSize + imageSizePerGrant*uint64(current.machine.GetIndex().GetGrantCount())
+	imageSize := minImageSize + imageSizePerGrant*uint64(current.machine.GetGrantCount())
 	base, sendsEntries := d.findTransferBase(request, summary, min(imageSize, maxTransferLogSize))
 	if sendsEntries {
 		header.Base, header.EntryCount = base.toProto(), summary.Index-base.index

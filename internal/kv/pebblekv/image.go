@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"polaris.example/grantd/internal/frame"
@@ -54,51 +53,35 @@ func (s *store) writeImage(writer io.Writer, directory string) error {
 	slices.Sort(names)
 	buffer := make([]byte, imageChunkSize)
 	for _, name := range names {
-		path := v.options.FS.PathJoin(directory, name)
-		if strings.HasSuffix(name, ".sst") {
-			if err := s.verifyTable(path); err != nil {
-				return fmt.Errorf("verify table %s: %w", name, err)
-			}
-		}
 		if err := frame.Write(writer, []byte(name)); err != nil {
 			return err
 		}
-		if err := v.writeFile(writer, path, buffer); err != nil {
-			return err
+		if err := s.writeFile(writer, v.options.FS.PathJoin(directory, name), buffer); err != nil {
+			return fmt.Errorf("export file %s: %w", name, err)
 		}
 	}
 	return frame.Write(writer, nil)
 }
 
-// verifyTable checks every block. Without it, a transfer would copy one disk's
-// undetected corruption to others, with valid frame checksums.
-func (s *store) verifyTable(path string) error {
-	file, err := s.volume.options.FS.Open(path)
-	if err != nil {
-		return err
-	}
-	readable, err := sstable.NewSimpleReadable(file)
-	if err != nil {
-		return errors.Join(err, file.Close())
-	}
-	options := s.newPebbleOptions()
-	options.EnsureDefaults()
-	table, err := sstable.NewReader(context.Background(), readable, options.MakeReaderOptions())
-	if err != nil {
-		return errors.Join(err, readable.Close())
-	}
-	return errors.Join(table.ValidateBlockChecksums(), table.Close())
-}
-
-func (v *Volume) writeFile(writer io.Writer, path string, buffer []byte) error {
+func (s *store) writeFile(writer io.Writer, path string, buffer []byte) error {
+	v := s.volume
 	file, err := v.options.FS.Open(path, vfs.SequentialReadsOption)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
+	var verifier tableVerifier
+	if strings.HasSuffix(path, ".sst") {
+		if verifier, err = s.newTableVerifier(path); err != nil {
+			return err
+		}
+	}
 	for {
 		size, err := file.Read(buffer)
 		if err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		if err := verifier.verifyChunk(buffer[:size]); err != nil {
 			return err
 		}
 		if err := v.exportLimiter.WaitN(context.Background(), size); err != nil {

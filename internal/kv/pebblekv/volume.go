@@ -19,6 +19,7 @@ import (
 	"log/slog"
 	"os"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -47,7 +48,7 @@ type Options struct {
 	Logger *slog.Logger
 	// FS replaces the operating system's file system, to inject faults.
 	FS vfs.FS
-	// ExportBytesPerSecond limits all exports together. The default is 100 MB/s.
+	// ExportBytesPerSecond limits all exports together. The default is 50 MB/s for each core, of at least two.
 	ExportBytesPerSecond int
 	// OnFatal is called when the disk has failed; the default exits with status 1.
 	// If it returns, the goroutine that met the failure blocks forever.
@@ -81,7 +82,7 @@ func OpenVolume(directory string, options Options) (*Volume, error) {
 	}
 	v := &Volume{
 		directory: directory, options: options, stores: map[string]*store{},
-		exportLimiter: rate.NewLimiter(rate.Limit(cmp.Or(options.ExportBytesPerSecond, 100e6)), imageChunkSize),
+		exportLimiter: rate.NewLimiter(rate.Limit(cmp.Or(options.ExportBytesPerSecond, 50e6*max(runtime.NumCPU(), 2))), imageChunkSize),
 	}
 	err := v.createDirectory(directory)
 	if err != nil {
