@@ -69,8 +69,19 @@ func (d *testDeployment) restartReplica(name string) {
 func (d *testDeployment) changeNode(arguments ...string) string {
 	d.Helper()
 	outputDirectory := filepath.Join(d.TempDir(), "output")
-	d.requireCommand(slices.Concat([]string{"node"}, arguments, []string{"--output", outputDirectory})...)
+	d.requireRetriedChange(append(arguments, "--output", outputDirectory)...)
 	return outputDirectory
+}
+
+// requireRetriedChange runs a node command, and requires that a retry of its operation ID returns the same result.
+func (d *testDeployment) requireRetriedChange(arguments ...string) {
+	d.Helper()
+	arguments = slices.Concat([]string{"node"}, arguments)
+	output := d.requireCommand(arguments...)
+	words := strings.Fields(output)
+	if retried := d.requireCommand(append(arguments, "--operation-id", words[len(words)-1])...); retried != output {
+		d.Fatalf("the retry of %q printed %q, expected %q", arguments, retried, output)
+	}
 }
 
 func (d *testDeployment) installFiles(name, sourceDirectory string) {
@@ -133,7 +144,7 @@ func (d *testDeployment) rotateKeys(name string) {
 	d.waitUntilAllowed(name)
 	d.restartReplica(name)
 	d.waitUntilAllowed(name)
-	d.requireCommand("node", "retire-keys", name)
+	d.requireRetriedChange("retire-keys", name)
 	d.waitUntilAllowed(name)
 	if actual := d.getStatus(name).GetRaftId(); actual != raftID {
 		d.Errorf("node %s has Raft ID %s after the rotation, expected %s: it rejoined", name, actual, raftID)
@@ -145,7 +156,9 @@ func TestMembershipChangesOnline(t *testing.T) {
 
 	t.Log("replace a voter whose old machine keeps running")
 	oldAddress := d.loadDescription().Nodes[0].GRPCAddress
-	d.startMachine("a1", d.changeNode("replace", "a1", "--host", reserveHost(t)))
+	replacement := d.changeNode("replace", "a1", "--host", reserveHost(t))
+	expectCommandFailure(t, "refusing to overwrite", "node", "replace", "a1", "--output", replacement, "--operation-id", client.NewOperationID(), "--directory", d.directory)
+	d.startMachine("a1", replacement)
 	d.waitUntilAllowed(devcluster.Voters...)
 	d.waitUntilRefused(oldAddress)
 
@@ -177,7 +190,7 @@ func TestMembershipChangesOnline(t *testing.T) {
 	t.Log("add a check replica, which a client discovers, and remove it")
 	checkReplica := reserveHost(t)
 	description := d.loadDescription()
-	d.requireCommand("node", "add", "r1", "--site", "d", "--host", checkReplica)
+	d.requireRetriedChange("add", "r1", "--site", "d", "--host", checkReplica)
 	d.startMachine("r1", filepath.Join(d.directory, "nodes", "r1"))
 	d.waitUntilAllowed("r1")
 	sdk, err := client.New(client.Config{
@@ -193,7 +206,8 @@ func TestMembershipChangesOnline(t *testing.T) {
 		}
 		return err
 	})
-	d.requireCommand("node", "remove", "r1")
+	d.requireRetriedChange("remove", "r1")
+	expectCommandFailure(t, "NOT_FOUND", "node", "remove", "r1", "--directory", d.directory)
 	d.waitUntilRefused(checkReplica)
 
 	t.Log("refuse to disconnect a third voter")

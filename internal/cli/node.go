@@ -46,9 +46,10 @@ func newNodeListCommand() *cobra.Command {
 func newNodeRemoveCommand() *cobra.Command {
 	command := &cobra.Command{Use: "remove NAME", Short: "Remove a check replica"}
 	return newNodeChangeCommand(command, func(ctx context.Context, change *nodeChange) error {
-		result, err := change.client.RemoveNode(ctx, &pb.RemoveNodeRequest{Name: change.name})
-		if err != nil {
-			return err
+		request := &pb.RemoveNodeRequest{OperationId: change.operationID, Name: change.name}
+		result, err := change.client.RemoveNode(ctx, request)
+		if change.operationID = request.GetOperationId(); err != nil {
+			return addRetryHint(err, change.operationID)
 		}
 		change.nodes = slices.DeleteFunc(change.nodes, func(node *pb.Node) bool { return node.GetName() == change.name })
 		return change.reportResult(result, fmt.Sprintf("Removed %s. Stop its processes and delete its directory.", change.name))

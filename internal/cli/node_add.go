@@ -7,6 +7,7 @@ import (
 	"io/fs"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	"polaris.example/grantd/internal/deployment"
 )
@@ -30,9 +31,14 @@ itself once it runs. If the cluster could not be reached, repeat the command.`,
 		if err != nil {
 			return err
 		}
-		// PutNode would replace the keys of the existing node.
-		if _, err := change.findNode(); err == nil {
-			return fmt.Errorf("the cluster already has a node %q", change.name)
+		instructions := []string{fmt.Sprintf("Added %s. Copy %s to %s.", change.name, change.files.GetNodeDirectory(change.name), spec.Host), nodeStartInstructions}
+		// PutNode would replace the keys of an existing node, unless this retries the command that added it.
+		if existing, err := change.findNode(); err == nil {
+			entry, err := change.files.LoadNodeEntry(change.name)
+			if err != nil || change.operationID == "" || !proto.Equal(existing, entry.ToProto()) {
+				return fmt.Errorf("the cluster already has a node %q", change.name)
+			}
+			return change.putNode(ctx, existing, instructions...)
 		}
 		addError := change.files.AddCheckReplica(spec)
 		if addError != nil && !errors.Is(addError, fs.ErrExist) {
@@ -46,7 +52,6 @@ itself once it runs. If the cluster could not be reached, repeat the command.`,
 		if entry.Site != *site || entry.GRPCAddress != spec.GetEndpoints().GRPCAddress {
 			return addError
 		}
-		return change.putNode(ctx, entry.ToProto(),
-			fmt.Sprintf("Added %s. Copy %s to %s.", change.name, change.files.GetNodeDirectory(change.name), spec.Host), nodeStartInstructions)
+		return change.putNode(ctx, entry.ToProto(), instructions...)
 	})
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -21,17 +22,23 @@ type nodeChange struct {
 	name   string
 	status *pb.GetStatusResponse
 	nodes  []*pb.Node
+	// operationID is that of --operation-id, or empty.
+	operationID string
 }
 
-// newNodeChangeCommand gives command the operand NAME and makes it call run. Call it after defining the command's own flags.
+// newNodeChangeCommand gives command the operand NAME and --operation-id, and makes it call run.
+// Call it after defining the command's own flags.
 func newNodeChangeCommand(command *cobra.Command, run func(context.Context, *nodeChange) error) *cobra.Command {
 	name := command.Flags().String("name", "", "the `name` of the node")
+	var operationID string
+	addOperationIDFlag(command, &operationID)
 	bindOperands(command, "name")
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
 		change, err := beginNodeChange(ctx, s, *name)
 		if err != nil {
 			return err
 		}
+		change.operationID = operationID
 		return run(ctx, change)
 	})
 }
@@ -89,9 +96,10 @@ func (c *nodeChange) requireMajorityWithout(node *pb.Node) error {
 
 // putNode replicates node's entry, and prints instructions if that succeeds.
 func (c *nodeChange) putNode(ctx context.Context, node *pb.Node, instructions ...string) error {
-	result, err := c.client.PutNode(ctx, &pb.PutNodeRequest{Node: node})
-	if err != nil {
-		return err
+	request := &pb.PutNodeRequest{OperationId: c.operationID, Node: node}
+	result, err := c.client.PutNode(ctx, request)
+	if c.operationID = request.GetOperationId(); err != nil {
+		return addRetryHint(err, c.operationID)
 	}
 	if index := slices.Index(c.nodes, membership.FindNode(c.nodes, c.name)); index >= 0 {
 		c.nodes[index] = node
@@ -99,6 +107,27 @@ func (c *nodeChange) putNode(ctx context.Context, node *pb.Node, instructions ..
 		c.nodes = append(c.nodes, node)
 	}
 	return c.reportResult(result, instructions...)
+}
+
+// putNodeWithFiles is putNode for the entry that writeFiles returns after it has created
+// outputDirectory. A retry of the same operation ID repeats the request that is
+// saved there instead, because other keys would make it another request.
+func (c *nodeChange) putNodeWithFiles(ctx context.Context, outputDirectory string, writeFiles func() (*pb.Node, error), instructions ...string) error {
+	node, err := deployment.LoadSavedNode(outputDirectory, c.operationID, c.name)
+	if err == nil && node == nil {
+		if node, err = writeFiles(); err == nil {
+			err = deployment.SaveNode(outputDirectory, c.operationID, node)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	hasOperationID := c.operationID != ""
+	if err = c.putNode(ctx, node, instructions...); !hasOperationID {
+		// The SDK has chosen one.
+		err = errors.Join(err, deployment.SaveNode(outputDirectory, c.operationID, node))
+	}
+	return err
 }
 
 func (c *nodeChange) reportResult(result *pb.WriteResult, instructions ...string) error {
@@ -109,6 +138,7 @@ func (c *nodeChange) reportResult(result *pb.WriteResult, instructions ...string
 		for _, line := range instructions {
 			t.addRow(line)
 		}
+		t.addField("Operation ID", c.operationID)
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/deployment"
 )
 
@@ -17,8 +18,8 @@ func newNodeReplaceCommand() *cobra.Command {
 		Long: `Give a node's name to a new machine, with new keys.
 
 The cluster refuses the old machine's keys at once. The new machine fetches the
-state by itself. Without --host it has the old address. If the command fails,
-repeat it with another --output.`,
+state by itself. Without --host it has the old address. If the outcome is
+unknown, repeat the command with the same --output and its --operation-id.`,
 		Example: "  grantd node replace b2 --host 10.0.2.9 --output b2 --directory prod",
 	}
 	address, outputDirectory := addHostFlag(command), addOutputFlag(command)
@@ -31,10 +32,9 @@ repeat it with another --output.`,
 		if err := cmp.Or(err, change.requireMajorityWithout(node)); err != nil {
 			return err
 		}
-		if node, err = change.files.WriteReplacement(spec, *outputDirectory); err != nil {
-			return err
-		}
-		return change.putNode(ctx, node, fmt.Sprintf("Replaced %s. Copy %s to %s.", change.name, *outputDirectory, spec.Host), nodeStartInstructions)
+		writeFiles := func() (*pb.Node, error) { return change.files.WriteReplacement(spec, *outputDirectory) }
+		return change.putNodeWithFiles(ctx, *outputDirectory, writeFiles,
+			fmt.Sprintf("Replaced %s. Copy %s to %s.", change.name, *outputDirectory, spec.Host), nodeStartInstructions)
 	})
 }
 
@@ -59,12 +59,10 @@ receives a server certificate for the new host.`,
 		if err := cmp.Or(err, change.requireMajorityWithout(node)); err != nil {
 			return err
 		}
-		if err := change.files.WriteMove(spec, *outputDirectory); err != nil {
-			return err
-		}
 		endpoints := spec.GetEndpoints()
 		node.GrpcAddress, node.HttpUrl, node.PeerAddress = endpoints.GRPCAddress, endpoints.HTTPURL, spec.GetPeerAddress()
-		return change.putNode(ctx, node,
+		writeFiles := func() (*pb.Node, error) { return node, change.files.WriteMove(spec, *outputDirectory) }
+		return change.putNodeWithFiles(ctx, *outputDirectory, writeFiles,
 			fmt.Sprintf("Moved %s. Copy the files in %s over those in its directory.", change.name, *outputDirectory),
 			"If its ports changed, set grpc_listen, http_listen and peer_listen in its config.json and restart `grantd serve`.")
 	})

@@ -36,15 +36,15 @@ that may be stolen, use "node replace", which refuses the old ones at once.`,
 			return err
 		}
 		needsRestart := rotation.PeerKey || rotation.WitnessKey
-		if needsRestart && isRotating(node) {
-			return fmt.Errorf("node %q has an unfinished rotation: install its keys and run \"node retire-keys\", or run \"node replace\" if they are lost", change.name)
-		}
 		host, _, err := net.SplitHostPort(node.GetGrpcAddress())
 		if err != nil {
 			return err
 		}
-		if err := change.files.WriteRotation(node, host, rotation, *outputDirectory); err != nil {
-			return err
+		writeFiles := func() (*pb.Node, error) {
+			if needsRestart && isRotating(node) {
+				return nil, fmt.Errorf("node %q has an unfinished rotation: install its keys and run \"node retire-keys\", or run \"node replace\" if they are lost", change.name)
+			}
+			return node, change.files.WriteRotation(node, host, rotation, *outputDirectory)
 		}
 		instructions := []string{fmt.Sprintf("Copy the files in %s over those in the directory of %s.", *outputDirectory, change.name)}
 		if needsRestart {
@@ -52,7 +52,7 @@ that may be stolen, use "node replace", which refuses the old ones at once.`,
 				"Restart `grantd witness`, wait for /readyz, and restart `grantd serve`.",
 				fmt.Sprintf("Then run `grantd node retire-keys %s`.", change.name))
 		}
-		return change.putNode(ctx, node, instructions...)
+		return change.putNodeWithFiles(ctx, *outputDirectory, writeFiles, instructions...)
 	})
 }
 
