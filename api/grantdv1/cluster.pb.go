@@ -389,8 +389,10 @@ type GetStatusResponse struct {
 	// While a cold start waits for AcceptDataLoss: the subject of the certificate that
 	// this replica requires for that call. It differs for each replica and each loss.
 	RecoverySubject string `protobuf:"bytes,38,opt,name=recovery_subject,json=recoverySubject,proto3" json:"recovery_subject,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The certificates in the replica's CA file.
+	Authorities   []*AuthorityStatus `protobuf:"bytes,39,rep,name=authorities,proto3" json:"authorities,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -633,6 +635,94 @@ func (x *GetStatusResponse) GetRecoverySubject() string {
 	return ""
 }
 
+func (x *GetStatusResponse) GetAuthorities() []*AuthorityStatus {
+	if x != nil {
+		return x.Authorities
+	}
+	return nil
+}
+
+// AuthorityStatus is one replica's use of a certificate authority.
+type AuthorityStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The SHA-256 of the certificate, in lowercase hexadecimal.
+	Fingerprint             string                 `protobuf:"bytes,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	ExpiresAt               *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	IssuedServerCertificate bool                   `protobuf:"varint,3,opt,name=issued_server_certificate,json=issuedServerCertificate,proto3" json:"issued_server_certificate,omitempty"`
+	// The subject of a certificate of this authority that was used in the last second with
+	// any such call. It is empty if there was none, or the caller of GetStatus is not an admin.
+	LastCaller string `protobuf:"bytes,4,opt,name=last_caller,json=lastCaller,proto3" json:"last_caller,omitempty"`
+	// The time since that second, or since the process loaded the authority.
+	IdleDuration  *durationpb.Duration `protobuf:"bytes,5,opt,name=idle_duration,json=idleDuration,proto3" json:"idle_duration,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuthorityStatus) Reset() {
+	*x = AuthorityStatus{}
+	mi := &file_grantd_v1_cluster_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuthorityStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuthorityStatus) ProtoMessage() {}
+
+func (x *AuthorityStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_cluster_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuthorityStatus.ProtoReflect.Descriptor instead.
+func (*AuthorityStatus) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AuthorityStatus) GetFingerprint() string {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return ""
+}
+
+func (x *AuthorityStatus) GetExpiresAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return nil
+}
+
+func (x *AuthorityStatus) GetIssuedServerCertificate() bool {
+	if x != nil {
+		return x.IssuedServerCertificate
+	}
+	return false
+}
+
+func (x *AuthorityStatus) GetLastCaller() string {
+	if x != nil {
+		return x.LastCaller
+	}
+	return ""
+}
+
+func (x *AuthorityStatus) GetIdleDuration() *durationpb.Duration {
+	if x != nil {
+		return x.IdleDuration
+	}
+	return nil
+}
+
 // NodeStatus is what the answering replica knows about one node.
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -650,7 +740,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_grantd_v1_cluster_proto_msgTypes[7]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +752,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_cluster_proto_msgTypes[7]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +765,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -735,7 +825,8 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\x17\n" +
 	"\x15AcceptDataLossRequest\"\x18\n" +
 	"\x16AcceptDataLossResponse\"\x12\n" +
-	"\x10GetStatusRequest\"\xd4\t\n" +
+	"\x10GetStatusRequest\"\x92\n" +
+	"\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1d\n" +
@@ -771,7 +862,16 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x19ca_certificate_expires_at\x18# \x01(\v2\x1a.google.protobuf.TimestampR\x16caCertificateExpiresAt\x12,\n" +
 	"\x12host_clock_stopped\x18$ \x01(\bR\x10hostClockStopped\x12 \n" +
 	"\vquarantined\x18% \x01(\bR\vquarantined\x12)\n" +
-	"\x10recovery_subject\x18& \x01(\tR\x0frecoverySubject\"\xc6\x01\n" +
+	"\x10recovery_subject\x18& \x01(\tR\x0frecoverySubject\x12<\n" +
+	"\vauthorities\x18' \x03(\v2\x1a.grantd.v1.AuthorityStatusR\vauthorities\"\x8b\x02\n" +
+	"\x0fAuthorityStatus\x12 \n" +
+	"\vfingerprint\x18\x01 \x01(\tR\vfingerprint\x129\n" +
+	"\n" +
+	"expires_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12:\n" +
+	"\x19issued_server_certificate\x18\x03 \x01(\bR\x17issuedServerCertificate\x12\x1f\n" +
+	"\vlast_caller\x18\x04 \x01(\tR\n" +
+	"lastCaller\x12>\n" +
+	"\ridle_duration\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\fidleDuration\"\xc6\x01\n" +
 	"\n" +
 	"NodeStatus\x12#\n" +
 	"\x04node\x18\x01 \x01(\v2\x0f.grantd.v1.NodeR\x04node\x12\x1c\n" +
@@ -793,7 +893,7 @@ func file_grantd_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_grantd_v1_cluster_proto_rawDescData
 }
 
-var file_grantd_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_grantd_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_grantd_v1_cluster_proto_goTypes = []any{
 	(*Node)(nil),                   // 0: grantd.v1.Node
 	(*PutNodeRequest)(nil),         // 1: grantd.v1.PutNodeRequest
@@ -802,28 +902,32 @@ var file_grantd_v1_cluster_proto_goTypes = []any{
 	(*AcceptDataLossResponse)(nil), // 4: grantd.v1.AcceptDataLossResponse
 	(*GetStatusRequest)(nil),       // 5: grantd.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),      // 6: grantd.v1.GetStatusResponse
-	(*NodeStatus)(nil),             // 7: grantd.v1.NodeStatus
-	(*timestamppb.Timestamp)(nil),  // 8: google.protobuf.Timestamp
-	(*Error)(nil),                  // 9: grantd.v1.Error
-	(*Interval)(nil),               // 10: grantd.v1.Interval
-	(*durationpb.Duration)(nil),    // 11: google.protobuf.Duration
+	(*AuthorityStatus)(nil),        // 7: grantd.v1.AuthorityStatus
+	(*NodeStatus)(nil),             // 8: grantd.v1.NodeStatus
+	(*timestamppb.Timestamp)(nil),  // 9: google.protobuf.Timestamp
+	(*Error)(nil),                  // 10: grantd.v1.Error
+	(*Interval)(nil),               // 11: grantd.v1.Interval
+	(*durationpb.Duration)(nil),    // 12: google.protobuf.Duration
 }
 var file_grantd_v1_cluster_proto_depIdxs = []int32{
 	0,  // 0: grantd.v1.PutNodeRequest.node:type_name -> grantd.v1.Node
-	8,  // 1: grantd.v1.GetStatusResponse.time_floor:type_name -> google.protobuf.Timestamp
-	9,  // 2: grantd.v1.GetStatusResponse.error:type_name -> grantd.v1.Error
-	10, // 3: grantd.v1.GetStatusResponse.interval:type_name -> grantd.v1.Interval
-	11, // 4: grantd.v1.GetStatusResponse.lease_remaining:type_name -> google.protobuf.Duration
-	7,  // 5: grantd.v1.GetStatusResponse.nodes:type_name -> grantd.v1.NodeStatus
-	8,  // 6: grantd.v1.GetStatusResponse.server_certificate_expires_at:type_name -> google.protobuf.Timestamp
-	8,  // 7: grantd.v1.GetStatusResponse.ca_certificate_expires_at:type_name -> google.protobuf.Timestamp
-	0,  // 8: grantd.v1.NodeStatus.node:type_name -> grantd.v1.Node
-	10, // 9: grantd.v1.NodeStatus.interval:type_name -> grantd.v1.Interval
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 1: grantd.v1.GetStatusResponse.time_floor:type_name -> google.protobuf.Timestamp
+	10, // 2: grantd.v1.GetStatusResponse.error:type_name -> grantd.v1.Error
+	11, // 3: grantd.v1.GetStatusResponse.interval:type_name -> grantd.v1.Interval
+	12, // 4: grantd.v1.GetStatusResponse.lease_remaining:type_name -> google.protobuf.Duration
+	8,  // 5: grantd.v1.GetStatusResponse.nodes:type_name -> grantd.v1.NodeStatus
+	9,  // 6: grantd.v1.GetStatusResponse.server_certificate_expires_at:type_name -> google.protobuf.Timestamp
+	9,  // 7: grantd.v1.GetStatusResponse.ca_certificate_expires_at:type_name -> google.protobuf.Timestamp
+	7,  // 8: grantd.v1.GetStatusResponse.authorities:type_name -> grantd.v1.AuthorityStatus
+	9,  // 9: grantd.v1.AuthorityStatus.expires_at:type_name -> google.protobuf.Timestamp
+	12, // 10: grantd.v1.AuthorityStatus.idle_duration:type_name -> google.protobuf.Duration
+	0,  // 11: grantd.v1.NodeStatus.node:type_name -> grantd.v1.Node
+	11, // 12: grantd.v1.NodeStatus.interval:type_name -> grantd.v1.Interval
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_cluster_proto_init() }
@@ -838,7 +942,7 @@ func file_grantd_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_v1_cluster_proto_rawDesc), len(file_grantd_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

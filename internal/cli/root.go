@@ -23,7 +23,7 @@ func NewRootCommand() *cobra.Command {
 	)
 	addCommandGroup(root, "Administration:",
 		newSuspendSubjectCommand(), newReinstateSubjectCommand(), newListSuspendedCommand(),
-		newStatusCommand(), newRoleCommand(), newCertificateCommand(), newNodeCommand(), newRecoverCommand(),
+		newStatusCommand(), newRoleCommand(), newCertificateCommand(), newAuthorityCommand(), newNodeCommand(), newRecoverCommand(),
 		newDoctorCommand(), newBackupCommand(),
 	)
 	root.AddCommand(

@@ -36,8 +36,7 @@ func ReadJSON(path string, value any) error {
 	return nil
 }
 
-// WriteJSON replaces the file at path with value, with mode 0644. A concurrent
-// reader sees the old or the new content, and so does one after a power loss.
+// WriteJSON is ReplaceFile with the JSON of value and mode 0644.
 func WriteJSON(path string, value any) error { return replaceJSON(path, value, 0o644) }
 
 // WritePrivateJSON is WriteJSON with mode 0600.
@@ -48,13 +47,18 @@ func replaceJSON(path string, value any, mode fs.FileMode) error {
 	if err != nil {
 		return err
 	}
+	return ReplaceFile(path, append(data, '\n'), mode)
+}
+
+// ReplaceFile writes data to path. A concurrent reader sees the old or the new content, and so does one after a power loss.
+func ReplaceFile(path string, data []byte, mode fs.FileMode) error {
 	temporaryPath := path + ".tmp-" + rand.Text()
 	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return err
 	}
 	defer os.Remove(temporaryPath)
-	_, err = file.Write(append(data, '\n'))
+	_, err = file.Write(data)
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}

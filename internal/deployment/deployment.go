@@ -1,6 +1,8 @@
 // Package deployment writes the files of a cluster. `init` and `dev` share it.
 //
 //	ca.key, ca.crt    the certificate authority; no node needs the key
+//	ca-next.key       during a rotation: the authority that is trusted but does not issue yet
+//	ca-previous.key   during a rotation: the authority that is trusted but no longer issues
 //	cluster.json      the description that clients connect by
 //	template.json     the settings and public keys that a new node starts from
 //	clients/          the first admin's certificate and key
@@ -110,7 +112,7 @@ func (d Deployment) writeCluster(nodes []generatedNode) error {
 	description := config.Description{CAFile: caCertFileName, Admin: getCredentialFiles(adminPrefix)}
 	for _, node := range nodes {
 		directory := d.GetNodeDirectory(node.spec.Name)
-		if err := writeNode(directory, authority, node); err != nil {
+		if err := d.writeNode(directory, node); err != nil {
 			return err
 		}
 		if err := initializeDisk(directory, node); err != nil {
@@ -132,11 +134,7 @@ func (d Deployment) AddCheckReplica(spec NodeSpec) error {
 	if err != nil {
 		return err
 	}
-	authority, err := d.loadAuthority()
-	if err != nil {
-		return err
-	}
-	return writeNode(d.GetNodeDirectory(spec.Name), authority, nodes[0])
+	return d.writeNode(d.GetNodeDirectory(spec.Name), nodes[0])
 }
 
 // LoadNodeEntry returns how a node's configuration describes that node.
@@ -176,6 +174,9 @@ func (d Deployment) IssueCredentials(subject string, lifetime time.Duration, pat
 // GetDescriptionPath returns the path of cluster.json.
 func (d Deployment) GetDescriptionPath() string { return d.joinPath(config.DescriptionFileName) }
 
+// GetCAPath returns the path of the file with the authorities that nodes and clients are to trust.
+func (d Deployment) GetCAPath() string { return d.joinPath(caCertFileName) }
+
 // GetClientsDirectory returns the directory that holds client certificates.
 func (d Deployment) GetClientsDirectory() string { return d.joinPath(clientsDirectoryName) }
 
@@ -197,7 +198,7 @@ func (d Deployment) loadTemplate() (base config.Config, err error) {
 }
 
 func (d Deployment) loadAuthority() (*pki.Authority, error) {
-	return pki.LoadAuthority(d.joinPath(caCertFileName), d.joinPath(caKeyFileName))
+	return pki.LoadAuthority(d.GetCAPath(), d.joinPath(caKeyFileName))
 }
 
 func getCredentialFiles(pathPrefix string) config.Credentials {

@@ -75,12 +75,8 @@ func (d Deployment) WriteReplacement(spec NodeSpec, outputDirectory string) (*pb
 	if err != nil {
 		return nil, err
 	}
-	authority, err := d.loadAuthority()
-	if err != nil {
-		return nil, err
-	}
 	entry, _ := nodes[0].config.FindNode(spec.Name)
-	return entry.ToProto(), writeNode(outputDirectory, authority, nodes[0])
+	return entry.ToProto(), d.writeNode(outputDirectory, nodes[0])
 }
 
 // WriteMove writes to outputDirectory a server certificate for the new address of

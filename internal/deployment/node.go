@@ -1,6 +1,7 @@
 package deployment
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -142,12 +143,17 @@ func createDirectory(directory string, writeFiles func() error) error {
 }
 
 // writeNode creates the node's directory with an empty data directory, or nothing.
-func writeNode(directory string, authority *pki.Authority, node generatedNode) error {
+func (d Deployment) writeNode(directory string, node generatedNode) error {
+	authority, authorityError := d.loadAuthority()
+	trusted, trustedError := pki.LoadCertificates(d.GetCAPath())
+	if err := cmp.Or(authorityError, trustedError); err != nil {
+		return err
+	}
 	return createDirectory(directory, func() error {
 		return errors.Join(
 			os.Mkdir(filepath.Join(directory, dataDirectoryName), 0o700),
 			writeServerCertificate(directory, authority, node.spec.Host),
-			pki.WriteCertificate(filepath.Join(directory, caCertFileName), authority.Certificate),
+			pki.WriteCertificate(filepath.Join(directory, caCertFileName), trusted...),
 			pki.WriteKey(filepath.Join(directory, peerKeyFileName), node.peerKey),
 			pki.WriteKey(filepath.Join(directory, witnessKeyFileName), node.witnessKey),
 			config.WriteJSON(filepath.Join(directory, configFileName), node.config),

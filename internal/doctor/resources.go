@@ -23,7 +23,7 @@ func (e *examination) examineResources() {
 				"Free space or grow the file system. A replica exits when its disk is full, and a transfer needs room for a second copy of the state.")
 		}
 		e.examineCertificate(node, "The server certificate", status.GetServerCertificateExpiresAt().AsTime(), "Replace server.crt and server.key. The replica reloads them.")
-		e.examineCertificate(node, "The CA certificate", status.GetCaCertificateExpiresAt().AsTime(), "Add a new authority to ca.crt, and issue new certificates with it.")
+		e.examineCertificate(node, "The CA certificate", status.GetCaCertificateExpiresAt().AsTime(), "Replace it, starting with `grantd authority rotate`.")
 		if hasMixedVersions {
 			e.addFinding(Warning, "mixed_versions", node, fmt.Sprintf("These nodes run version %s, and others do not.", status.GetVersion()),
 				"Finish the upgrade."+citeRunbook("Rolling upgrade"))

@@ -32,6 +32,9 @@ const (
 	backdating = time.Hour
 )
 
+// ErrNoAuthority reports that a key is not that of any authority in a file.
+var ErrNoAuthority = errors.New("the key is not that of a certificate authority in the file")
+
 // KeyPair is a certificate and its private key.
 type KeyPair struct {
 	Certificate *x509.Certificate
@@ -54,17 +57,21 @@ func NewAuthority(commonName string) (*Authority, error) {
 	return &Authority{pair}, err
 }
 
-// LoadAuthority reads a certificate authority from PEM files.
+// LoadAuthority reads the key in keyFile, and its certificate among those in certFile.
 func LoadAuthority(certFile, keyFile string) (*Authority, error) {
-	pair, err := tls.LoadX509KeyPair(certFile, keyFile)
-	if err != nil {
-		return nil, fmt.Errorf("load the certificate authority from %s and %s: %w", certFile, keyFile, err)
+	certificates, certError := LoadCertificates(certFile)
+	encodedKey, keyError := os.ReadFile(keyFile)
+	err := errors.Join(certError, keyError)
+	if err == nil {
+		err = ErrNoAuthority
+		for _, certificate := range certificates {
+			pair, pairError := tls.X509KeyPair(EncodeCertificates(certificate), encodedKey)
+			if key, isSigner := pair.PrivateKey.(crypto.Signer); pairError == nil && isSigner && certificate.IsCA {
+				return &Authority{KeyPair{Certificate: certificate, Key: key}}, nil
+			}
+		}
 	}
-	key, isSigner := pair.PrivateKey.(crypto.Signer)
-	if !isSigner || !pair.Leaf.IsCA {
-		return nil, fmt.Errorf("%s is not a certificate authority", certFile)
-	}
-	return &Authority{KeyPair{Certificate: pair.Leaf, Key: key}}, nil
+	return nil, fmt.Errorf("load the certificate authority from %s and %s: %w", certFile, keyFile, err)
 }
 
 // IssueServer issues a certificate for ServerName and for hosts, each a DNS name

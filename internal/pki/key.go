@@ -37,18 +37,19 @@ func WriteKey(path string, key crypto.Signer) error {
 	if err != nil {
 		return err
 	}
-	return createPEMFile(path, 0o600, &pem.Block{Type: "PRIVATE KEY", Bytes: encoded})
+	return createPEMFile(path, 0o600, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encoded}))
 }
 
 // WriteCertificate creates a PEM file. It fails if path exists.
-func WriteCertificate(path string, certificate *x509.Certificate) error {
-	return createPEMFile(path, 0o644, &pem.Block{Type: "CERTIFICATE", Bytes: certificate.Raw})
+func WriteCertificate(path string, certificates ...*x509.Certificate) error {
+	return createPEMFile(path, 0o644, EncodeCertificates(certificates...))
 }
 
-func createPEMFile(path string, mode os.FileMode, block *pem.Block) error {
+func createPEMFile(path string, mode os.FileMode, content []byte) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return err
 	}
-	return errors.Join(pem.Encode(file, block), file.Sync(), file.Close())
+	_, err = file.Write(content)
+	return errors.Join(err, file.Sync(), file.Close())
 }

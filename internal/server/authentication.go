@@ -22,7 +22,9 @@ type connection struct{ identity atomic.Pointer[identity] }
 type identity struct {
 	authorities *authorities
 	caller      *wire.Caller
-	err         *apierror.Error
+	// usage is that of the caller's authority. It is set if err is nil.
+	usage *authorityUsage
+	err   *apierror.Error
 }
 
 // callCredentials is what a call presents, on either transport.
@@ -48,9 +50,12 @@ func (s *Server) identifyCaller(ctx context.Context, credentials callCredentials
 	current := s.trust.authorities.Load()
 	cached := credentials.connection.identity.Load()
 	if cached == nil || cached.authorities != current {
-		cached = &identity{authorities: current}
-		cached.caller, cached.err = current.verifyChain(credentials.chain)
+		caller, authority, err := current.verifyChain(credentials.chain)
+		cached = &identity{authorities: current, caller: caller, usage: current.findUsage(authority), err: err}
 		credentials.connection.identity.Store(cached)
+	}
+	if cached.err == nil {
+		cached.usage.recordCall(cached.caller)
 	}
 	return cached.caller, cached.err
 }

@@ -23,7 +23,7 @@ func (discardingStream) SendMsg(message any) error {
 func newMessageHandler(t testing.TB, checkCount int) func() {
 	server := startFixture(t).server
 	credentials := callCredentials{connection: &connection{}}
-	credentials.connection.identity.Store(&identity{authorities: server.trust.authorities.Load(), caller: &wire.Caller{Subject: "service:a"}})
+	credentials.connection.identity.Store(&identity{authorities: server.trust.authorities.Load(), usage: newAuthorityUsage(), caller: &wire.Caller{Subject: "service:a"}})
 	stream := &checkStream{server: server, stream: discardingStream{}, credentials: credentials, duration: server.metrics.callDurations.WithLabelValues("CheckStream")}
 	request := &pb.CheckStreamRequest{FirstId: 1}
 	for index := range checkCount {

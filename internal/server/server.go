@@ -154,6 +154,7 @@ func (s *Server) runMaintenance(ctx context.Context) {
 		case <-healthTicks:
 			s.updateHealth()
 		case <-reloadTicks:
+			s.trust.authorities.Load().endSample()
 			if isChanged, err := s.trust.reloadFiles(); err != nil {
 				s.logger.Warn("keeping the loaded TLS files", "error", err)
 			} else if isChanged {

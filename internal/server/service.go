@@ -127,7 +127,9 @@ func (s *service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.Ge
 	if err := s.server.authenticateByFloor(GetCaller(ctx)); err != nil {
 		return nil, err
 	}
-	return s.server.getStatus(), nil
+	status := s.server.getStatus()
+	status.Authorities = s.server.trust.listAuthorities(s.server.backend.GetSummary().Access.HasRole(GetCaller(ctx), state.RoleAdmin))
+	return status, nil
 }
 
 func (s *service) AcceptDataLoss(ctx context.Context, _ *pb.AcceptDataLossRequest) (*pb.AcceptDataLossResponse, error) {

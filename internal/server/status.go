@@ -1,9 +1,9 @@
 package server
 
 import (
+	"cmp"
 	"crypto/x509"
 	"fmt"
-	"os"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -11,6 +11,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/pki"
 	"polaris.example/grantd/internal/version"
 	"polaris.example/grantd/internal/wire"
 )
@@ -49,17 +50,12 @@ func (s *Server) logReadiness(failure *apierror.Error) {
 
 // LoadCaller returns the caller that a Server with caFile would take the certificate chain in certFile for.
 func LoadCaller(caFile, certFile string) (*wire.Caller, error) {
-	var files [2]*authorities
-	for index, path := range []string{caFile, certFile} {
-		content, err := os.ReadFile(path)
-		if err != nil {
-			return nil, err
-		}
-		if files[index], err = parseAuthorities(content); err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
+	trusted, trustedError := pki.LoadCertificates(caFile)
+	chain, chainError := pki.LoadCertificates(certFile)
+	if err := cmp.Or(trustedError, chainError); err != nil {
+		return nil, err
 	}
-	caller, failure := files[0].verifyChain(files[1].certificates)
+	caller, _, failure := newAuthorities(trusted, nil).verifyChain(chain)
 	if failure != nil {
 		return nil, fmt.Errorf("%s: %s", certFile, failure.Message)
 	}

@@ -5,8 +5,6 @@ import (
 	"cmp"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -16,6 +14,7 @@ import (
 	"polaris.example/grantd/internal/apierror"
 	"polaris.example/grantd/internal/clock"
 	"polaris.example/grantd/internal/grant"
+	"polaris.example/grantd/internal/pki"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -38,6 +37,8 @@ type authorities struct {
 	content      []byte
 	pool         *x509.CertPool
 	certificates []*x509.Certificate
+	// usages is parallel to certificates.
+	usages []*authorityUsage
 }
 
 func newTrustStore(caFile, certFile, keyFile string) (*trustStore, error) {
@@ -60,11 +61,13 @@ func (t *trustStore) reloadFiles() (isChanged bool, err error) {
 	}
 	t.contents = contents
 	if loaded := t.authorities.Load(); loaded == nil || !bytes.Equal(loaded.content, contents[0]) {
-		parsed, err := parseAuthorities(contents[0])
+		certificates, err := pki.ParseCertificates(contents[0])
 		if err != nil {
 			return false, fmt.Errorf("CA file %s: %w", t.caFile, err)
 		}
-		t.authorities.Store(parsed)
+		next := newAuthorities(certificates, loaded)
+		next.content = contents[0]
+		t.authorities.Store(next)
 	}
 	certificate, err := tls.X509KeyPair(contents[1], contents[2])
 	if err != nil {
@@ -74,20 +77,14 @@ func (t *trustStore) reloadFiles() (isChanged bool, err error) {
 	return true, nil
 }
 
-func parseAuthorities(content []byte) (*authorities, error) {
-	result := &authorities{content: content, pool: x509.NewCertPool()}
-	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
-		certificate, err := x509.ParseCertificate(block.Bytes)
-		if err != nil {
-			return nil, err
-		}
+// newAuthorities continues the usage of each certificate that previous, which may be nil, has too.
+func newAuthorities(certificates []*x509.Certificate, previous *authorities) *authorities {
+	result := &authorities{pool: x509.NewCertPool(), certificates: certificates}
+	for _, certificate := range certificates {
 		result.pool.AddCert(certificate)
-		result.certificates = append(result.certificates, certificate)
+		result.usages = append(result.usages, cmp.Or(previous.findUsage(certificate), newAuthorityUsage()))
 	}
-	if len(result.certificates) == 0 {
-		return nil, errors.New("no PEM certificate found")
-	}
-	return result, nil
+	return result
 }
 
 // newTLSConfig returns a configuration in which the wall clock decides nothing.
@@ -103,14 +100,14 @@ func (t *trustStore) newTLSConfig() *tls.Config {
 	}
 }
 
-// verifyChain returns the caller that chain identifies. The caller's validity is
-// the period in which the whole chain is valid; the Backend compares it with cluster time.
-func (a *authorities) verifyChain(chain []*x509.Certificate) (*wire.Caller, *apierror.Error) {
+// verifyChain returns the caller that chain identifies, and its authority. The caller's validity
+// is the period in which the whole chain is valid; the Backend compares it with cluster time.
+func (a *authorities) verifyChain(chain []*x509.Certificate) (*wire.Caller, *x509.Certificate, *apierror.Error) {
 	if len(chain) == 0 {
-		return nil, apierror.New(apierror.Unauthenticated, "the request has no client certificate")
+		return nil, nil, apierror.New(apierror.Unauthenticated, "the request has no client certificate")
 	}
 	if len(chain) > maxChainLength {
-		return nil, apierror.New(apierror.Unauthenticated,
+		return nil, nil, apierror.New(apierror.Unauthenticated,
 			"the client presented %d certificates; the limit is %d", len(chain), maxChainLength)
 	}
 	leaf := chain[0]
@@ -132,11 +129,12 @@ func (a *authorities) verifyChain(chain []*x509.Certificate) (*wire.Caller, *api
 		options.CurrentTime = candidate.NotBefore.Add(time.Nanosecond)
 		verifiedChains, err := leaf.Verify(options)
 		if err == nil {
-			return newCaller(verifiedChains)
+			caller, failure := newCaller(verifiedChains)
+			return caller, verifiedChains[0][len(verifiedChains[0])-1], failure
 		}
 		failure = cmp.Or(failure, err)
 	}
-	return nil, apierror.New(apierror.Unauthenticated, "the client certificate is not trusted: %q", failure)
+	return nil, nil, apierror.New(apierror.Unauthenticated, "the client certificate is not trusted: %q", failure)
 }
 
 // newCaller uses the chain that stays valid longest, as when the CA file holds an authority and its renewal.

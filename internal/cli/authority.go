@@ -1,0 +1,124 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	pb "polaris.example/grantd/api/grantdv1"
+)
+
+// defaultMinIdleDuration covers a caller that runs every hour.
+const defaultMinIdleDuration = 2 * time.Hour
+
+func newAuthorityCommand() *cobra.Command {
+	return newGroupCommand("authority", "Rotate the certificate authority",
+		newAuthorityListCommand(), newAuthorityRotateCommand(), newAuthorityActivateCommand(), newAuthorityRetireCommand())
+}
+
+func newAuthorityListCommand() *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "List the authorities that each node trusts, and their last use"}
+	bindOperands(command)
+	return newClientCommand(command, func(ctx context.Context, s *session) (err error) {
+		var states map[string]string
+		if s.files.HasTemplate() {
+			if states, err = s.files.GetAuthorityStates(); err != nil {
+				return err
+			}
+		}
+		statuses, unanswered := s.collectEveryStatus(ctx)
+		t := s.newTable()
+		if !s.isJSON {
+			t.addRow("NODE", "AUTHORITY", "STATE", "EXPIRES", "SERVER CERTIFICATE", "IDLE", "LAST CALLER")
+		}
+		for _, status := range statuses {
+			if s.isJSON {
+				err = errors.Join(err, s.printJSON(&pb.GetStatusResponse{Node: status.GetNode(), Authorities: status.GetAuthorities()}))
+				continue
+			}
+			for _, authority := range status.GetAuthorities() {
+				t.addRow(status.GetNode(), fmt.Sprintf("%.16s", authority.GetFingerprint()), states[authority.GetFingerprint()],
+					authority.GetExpiresAt().AsTime().Format(time.DateOnly), formatBool(authority.GetIssuedServerCertificate()),
+					authority.GetIdleDuration().AsDuration().Truncate(time.Second).String(), authority.GetLastCaller())
+			}
+		}
+		return errors.Join(err, t.flush(), unanswered)
+	})
+}
+
+func newAuthorityRotateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "rotate",
+		Short: "Create the next authority, and add it to ca.crt",
+		Long: `Create the next authority, and add it to ca.crt.
+
+The present authority issues until "authority activate", and is trusted until
+"authority retire". docs/membership.md has the whole procedure.`,
+	}
+	return newAuthorityStepCommand(command, func(_ context.Context, s *session) error { return s.files.BeginAuthorityRotation() },
+		"Copy %s over ca.crt on every node, and run `grantd authority activate`.")
+}
+
+func newAuthorityActivateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "activate",
+		Short: "Issue with the next authority from now on",
+		Long: `Issue with the next authority from now on, and renew the directory's admin certificate.
+
+It changes nothing unless every node answers and trusts that authority.`,
+	}
+	return newAuthorityStepCommand(command, func(ctx context.Context, s *session) error {
+		statuses, err := s.collectEveryStatus(ctx)
+		if err != nil {
+			return err
+		}
+		return s.files.ActivateAuthority(statuses)
+	}, "Give every client %s and a new certificate. Then run `grantd node rotate NAME --keys tls` for each node, and `grantd authority retire`.")
+}
+
+func newAuthorityRetireCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "retire",
+		Short: "Remove the previous authority from ca.crt, and delete its key",
+		Long: `Remove the previous authority from ca.crt, and delete its key.
+
+It changes nothing unless every node answers, has a server certificate of another
+authority, and has seen no certificate of the previous one for --min-idle.`,
+	}
+	minIdleDuration := command.Flags().Duration("min-idle", defaultMinIdleDuration, "how long the previous authority must have been unused; 0s if its key was stolen")
+	return newAuthorityStepCommand(command, func(ctx context.Context, s *session) error {
+		statuses, err := s.collectEveryStatus(ctx)
+		if err != nil {
+			return err
+		}
+		return s.files.RetireAuthority(statuses, *minIdleDuration)
+	}, "Copy %s over ca.crt on every node and client. Each refuses the previous authority only from then on.")
+}
+
+// newAuthorityStepCommand makes command call run, and then print instructions, whose verb takes the path of ca.crt.
+func newAuthorityStepCommand(command *cobra.Command, run func(context.Context, *session) error, instructions string) *cobra.Command {
+	bindOperands(command)
+	return newClientCommand(command, func(ctx context.Context, s *session) error {
+		if err := run(ctx, s); err != nil {
+			return err
+		}
+		result := map[string]string{"ca_file": s.files.GetCAPath()}
+		return s.printValue(result, func(t *table) { t.addRow(fmt.Sprintf(instructions, s.files.GetCAPath())) })
+	})
+}
+
+// collectEveryStatus returns the status of each node that answers, and an error that names the others.
+func (s *session) collectEveryStatus(ctx context.Context) (statuses []*pb.GetStatusResponse, err error) {
+	reports := s.collectStatuses(ctx, s.targets)
+	for _, report := range append(reports, s.collectStatuses(ctx, listUnaskedNodes(reports))...) {
+		if report.err != nil {
+			err = errors.Join(err, fmt.Errorf("node %q gives no status: %w", report.getName(), report.err))
+		} else {
+			statuses = append(statuses, report.status)
+		}
+	}
+	return statuses, err
+}

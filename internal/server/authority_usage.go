@@ -1,0 +1,77 @@
+package server
+
+import (
+	"bytes"
+	"crypto/x509"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/pki"
+	"polaris.example/grantd/internal/wire"
+)
+
+// authorityUsage samples the calls that rely on one authority, so that an operator
+// can tell whether its removal would refuse a caller. Only the first call after
+// each endSample writes to it or reads a clock.
+type authorityUsage struct {
+	isSampled atomic.Bool
+	last      atomic.Pointer[usageSample]
+}
+
+type usageSample struct {
+	subject string
+	time    time.Time
+}
+
+func newAuthorityUsage() *authorityUsage {
+	usage := &authorityUsage{}
+	usage.last.Store(&usageSample{time: time.Now()})
+	return usage
+}
+
+func (u *authorityUsage) recordCall(caller *wire.Caller) {
+	if !u.isSampled.Load() {
+		u.isSampled.Store(true)
+		u.last.Store(&usageSample{caller.GetSubject(), time.Now()})
+	}
+}
+
+// endSample makes the next call of each authority its last caller.
+func (a *authorities) endSample() {
+	for _, usage := range a.usages {
+		usage.isSampled.Store(false)
+	}
+}
+
+// findUsage returns nil if a is nil or lacks certificate.
+func (a *authorities) findUsage(certificate *x509.Certificate) *authorityUsage {
+	if a != nil {
+		if index := slices.IndexFunc(a.certificates, certificate.Equal); index >= 0 {
+			return a.usages[index]
+		}
+	}
+	return nil
+}
+
+// listAuthorities omits the last callers unless showsCallers is true.
+func (t *trustStore) listAuthorities(showsCallers bool) (statuses []*pb.AuthorityStatus) {
+	current, leaf := t.authorities.Load(), t.certificate.Load().Leaf
+	for index, certificate := range current.certificates {
+		last := current.usages[index].last.Load()
+		status := &pb.AuthorityStatus{
+			Fingerprint: pki.GetFingerprint(certificate), ExpiresAt: timestamppb.New(certificate.NotAfter),
+			IssuedServerCertificate: bytes.Equal(leaf.RawIssuer, certificate.RawSubject) && bytes.Equal(leaf.AuthorityKeyId, certificate.SubjectKeyId),
+			IdleDuration:            durationpb.New(time.Since(last.time)),
+		}
+		if showsCallers {
+			status.LastCaller = last.subject
+		}
+		statuses = append(statuses, status)
+	}
+	return statuses
+}
