@@ -21,9 +21,14 @@ import (
 func SealRecord(record *pb.AuditRecord) error {
 	record.Hash = nil
 	encoded, err := record.MarshalVT()
-	hash := sha256.Sum256(encoded)
-	record.Hash = hash[:]
+	record.Hash = HashRecord(encoded)
 	return err
+}
+
+// HashRecord returns the hash of a record, given its encoding without one.
+func HashRecord(encoded []byte) []byte {
+	hash := sha256.Sum256(encoded)
+	return hash[:]
 }
 
 // NewEvidence returns the exported form of evidence.

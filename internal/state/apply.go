@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/apierror"
@@ -41,22 +42,14 @@ func (m *Machine) Apply(entries []Entry) (Applied, error) {
 	if m.failure != nil {
 		return Applied{}, m.failure
 	}
-	summary := *m.GetSummary()
-	writeCount := countWrites(entries)
-	t := &transaction{
-		// The capacities fit delegations: two values, three listing entries and an expiry each.
-		view:      view{reader: m.store, index: m.index, summary: &summary, uncommitted: make(map[string][]byte, 2*writeCount)},
-		batch:     m.store.NewBatch(),
-		changes:   make([]change, 0, 6*writeCount+len(entries)+1),
-		recentIDs: m.recentIDs,
-	}
+	t := m.newTransaction()
 	// Reclamation scans the store, so it runs while nothing is uncommitted.
-	m.reclaimer.reclaim(t, m.options.ReclaimBudget+writeCount)
+	m.reclaimer.reclaim(t, m.options.ReclaimBudget+countWrites(entries))
 
 	var results []Result
 	for _, entry := range entries {
-		if entry.Index != summary.Index+1 {
-			t.setError(fmt.Errorf("entry has index %d, expected %d", entry.Index, summary.Index+1))
+		if entry.Index != t.summary.Index+1 {
+			t.setError(fmt.Errorf("entry has index %d, expected %d", entry.Index, t.summary.Index+1))
 			break
 		}
 		results = t.applyEntry(entry, m.options.Incarnation, results)
@@ -67,7 +60,7 @@ func (m *Machine) Apply(entries []Entry) (Applied, error) {
 		m.failure = fmt.Errorf("apply after index %d: %w", m.GetSummary().Index, err)
 		return Applied{}, m.failure
 	}
-	return Applied{Summary: &summary, Results: results}, nil
+	return Applied{Summary: t.summary, Results: results}, nil
 }
 
 func countWrites(entries []Entry) int {
@@ -115,6 +108,9 @@ func (t *transaction) applyEntry(entry Entry, incarnation uint64, results []Resu
 	for _, proposal := range entry.Data.GetProposals() {
 		isAwaited := incarnation == 0 || incarnation == proposal.GetOriginIncarnation()
 		result := Result{OriginIncarnation: proposal.GetOriginIncarnation(), RequestID: proposal.GetRequestId(), Index: entry.Index}
+		if isAwaited {
+			result.Writes = slices.Grow(result.Writes, len(proposal.GetWrites()))
+		}
 		e.caller, e.call = proposal.GetCaller(), nil
 		for _, write := range proposal.GetWrites() {
 			e.position++
@@ -172,6 +168,7 @@ type execution struct {
 
 // applyWrite returns the recorded outcome of write, executing it if there is
 // none. A failure before the execution records nothing and leaves the ID unused.
+// The outcome is valid until the next call.
 func (e *execution) applyWrite(write *pb.Write) *wire.StoredOutcome {
 	op, class := newOperation(write)
 	var failure *apierror.Error
@@ -182,23 +179,25 @@ func (e *execution) applyWrite(write *pb.Write) *wire.StoredOutcome {
 		return newFailedOutcome(failure)
 	}
 
-	key, requestHash := newOutcomeKey(e.id, e.caller.GetSubject()), e.hashRequest(write, op)
-	if recorded := e.findOutcome(key, requestHash); recorded != nil {
+	requestHash := e.hashRequest(write, op)
+	if recorded := e.findOutcome(requestHash); recorded != nil {
 		return recorded
 	}
 	if failure = e.admitOperation(class); failure != nil {
 		return newFailedOutcome(failure)
 	}
 
-	e.outcome = &wire.StoredOutcome{Index: e.summary.Index, FloorUnixNanos: int64(e.summary.Floor)}
-	e.change, e.isSecurityEvent = newChange(op), isSecurityOperation(op)
+	e.currentOutcome = wire.StoredOutcome{Index: e.summary.Index, FloorUnixNanos: int64(e.summary.Floor)}
+	audited := &e.writes.allocate(1)[0]
+	e.outcome, e.change, e.isSecurityEvent = &e.currentOutcome, &audited.change, isSecurityOperation(op)
+	describeOperation(e.change, op)
 	if refusal := op.execute(e); refusal != nil {
 		e.outcome = newFailedOutcome(refusal)
 	}
 	e.outcome.RequestHash = requestHash
-	e.put(key, e.outcome)
+	e.put(newOutcomeKey(e.id, e.caller.GetSubject()), e.outcome)
 	e.recentIDs.add(e.id)
-	e.auditWrite(write)
+	e.auditWrite(&audited.event, write)
 	return e.outcome
 }
 

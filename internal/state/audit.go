@@ -42,16 +42,14 @@ func decodeAuditChain(stored *wire.StoredAuditChain) auditChain {
 	}
 }
 
-// newChange returns what can be audited about op whether or not it is permitted.
-func newChange(op operation) *pb.Change {
-	change := &pb.Change{}
+// describeOperation sets what can be audited about op whether or not it is permitted.
+func describeOperation(change *pb.Change, op operation) {
 	if named, hasSubject := op.(interface{ GetSubject() string }); hasSubject {
 		change.Subject = named.GetSubject()
 	}
 	if named, hasResource := op.(interface{ GetResource() string }); hasResource {
 		change.Resource = named.GetResource()
 	}
-	return change
 }
 
 // isSecurityOperation reports whether every success of op is a security event. Such
@@ -90,7 +88,7 @@ func (e *execution) auditMembers(coldStart *wire.ColdStart, isFirstStart bool) {
 
 // auditWrite adds the write that has just been executed to the entry's records. The two kinds
 // of event share no record, or a batch could fill the security window with routine writes.
-func (e *execution) auditWrite(write *pb.Write) {
+func (e *execution) auditWrite(event *pb.AuditEvent, write *pb.Write) {
 	refusal := e.outcome.GetError()
 	if refusal != nil {
 		// The ID of a refused request names nothing.
@@ -103,13 +101,14 @@ func (e *execution) auditWrite(write *pb.Write) {
 		e.records, e.call = append(e.records, &pb.AuditRecord{Security: e.isSecurityEvent}), nil
 	}
 	if e.call == nil {
-		e.call = &pb.AuditCall{Caller: &pb.AuditCaller{
-			Subject: e.caller.GetSubject(), Groups: e.caller.GetGroups(), CertificateSerial: e.caller.GetCertificateSerial(),
-		}}
+		audited := &e.calls.allocate(1)[0]
+		audited.caller = pb.AuditCaller{Subject: e.caller.GetSubject(), Groups: e.caller.GetGroups(), CertificateSerial: e.caller.GetCertificateSerial()}
+		audited.call.Caller, e.call = &audited.caller, &audited.call
 		record := e.records[len(e.records)-1]
 		record.Calls = append(record.Calls, e.call)
 	}
-	e.call.Events = append(e.call.Events, &pb.AuditEvent{Write: write, ErrorReason: refusal.GetReason(), ErrorMessage: refusal.GetMessage(), Change: e.change})
+	*event = pb.AuditEvent{Write: write, ErrorReason: refusal.GetReason(), ErrorMessage: refusal.GetMessage(), Change: e.change}
+	e.call.Events = append(e.call.Events, event)
 }
 
 // appendAuditRecords ends an entry.
@@ -127,7 +126,7 @@ func (e *execution) appendAuditRecords(evidence []*wire.Evidence) {
 		for _, element := range evidence {
 			record.Evidence = append(record.Evidence, audit.NewEvidence(element))
 		}
-		e.setError(audit.SealRecord(record))
+		record.Hash = audit.HashRecord(e.encode(record))
 		chain.lastSequence, chain.lastHash = record.Sequence, record.Hash
 		if record.Security {
 			chain.lastSecurityHash = record.Hash

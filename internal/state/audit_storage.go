@@ -61,9 +61,8 @@ func visitNewGrants(record *pb.AuditRecord, visit func(*pb.Change, grantRequest)
 }
 
 func (t *transaction) putRecord(w *auditWindow, stored *wire.StoredAuditRecord) {
-	encoded, err := stored.MarshalVT()
-	t.setError(err)
-	t.addChange(change{key: auditPosition{stored.Record.Sequence, t.summary.Floor, w.totalBytes}.toKey(w.prefix), value: encoded})
+	encoded := t.encode(stored)
+	t.addChange(auditPosition{stored.Record.Sequence, t.summary.Floor, w.totalBytes}.toKey(w.prefix), encoded)
 	w.totalBytes += uint64(len(encoded))
 }
 
@@ -74,8 +73,7 @@ func (t *transaction) storeObservations(sequence uint64, evidence []*wire.Eviden
 	previous := chain.recentObservations
 	chain.recentObservations = make([]*wire.StoredRecentObservation, len(evidence))
 	for position, element := range evidence {
-		encoded, err := element.GetObservation().MarshalVT()
-		t.setError(err)
+		encoded := t.encode(element.GetObservation())
 		digest := sha256.Sum256(encoded)
 		var recent *wire.StoredRecentObservation
 		for _, candidate := range previous {
@@ -85,7 +83,7 @@ func (t *transaction) storeObservations(sequence uint64, evidence []*wire.Eviden
 		}
 		if recent == nil {
 			recent = &wire.StoredRecentObservation{Digest: bytes.Clone(digest[:digestLength]), Sequence: sequence, Position: uint32(position)}
-			t.addChange(change{key: newObservationKey(sequence, recent.Position), value: encoded})
+			t.addChange(newObservationKey(sequence, recent.Position), encoded)
 			chain.complete.totalBytes += uint64(len(encoded))
 		}
 		chain.recentObservations[position] = recent

@@ -148,7 +148,7 @@ func newSubjectRevocationKey(b bucket, through grant.ID) []byte {
 func parseTrailingID(key []byte) grant.ID { return grant.IDFromKey(key[len(key)-grant.KeyLength:]) }
 
 func newOutcomeKey(id operationID, caller string) []byte {
-	key := make([]byte, 0, 1+len(id)+len(caller))
+	key := make([]byte, 0, 96) // A constant capacity can be on the stack.
 	return append(append(append(key, prefixOutcome), id[:]...), caller...)
 }
 

@@ -73,6 +73,7 @@ type Machine struct {
 
 	// The remaining fields belong to the goroutine that calls Apply.
 	recentIDs *recentIDFilter
+	workspace *workspace
 	reclaimer reclaimer
 	// failure is permanent, because memory may be ahead of the store after a failed Apply.
 	failure error
@@ -85,7 +86,7 @@ func Open(store kv.Store, options Options) (*Machine, error) {
 	source := &view{reader: store, index: grant.NewIndex()}
 	source.summary = source.loadSummary()
 	source.loadCheckIndex(store)
-	machine := &Machine{store: store, options: options, index: source.index, recentIDs: source.loadRecentIDs()}
+	machine := &Machine{store: store, options: options, index: source.index, recentIDs: source.loadRecentIDs(), workspace: newWorkspace()}
 	if source.err != nil {
 		return nil, fmt.Errorf("open state: %w", source.err)
 	}

@@ -40,9 +40,9 @@ func validateGrantRequest(request grantRequest) *apierror.Error {
 	)
 }
 
-// newStoredGrant derives a grant from its request and its outcome alone.
-func newStoredGrant(request grantRequest, parent grant.ID, outcome *wire.StoredOutcome, id operationID, issuer string) storedGrant {
-	stored := &wire.StoredGrant{
+// deriveGrant overwrites stored with the grant that follows from a request and its outcome alone.
+func deriveGrant(stored *wire.StoredGrant, request grantRequest, parent grant.ID, outcome *wire.StoredOutcome, id operationID, issuer string) storedGrant {
+	*stored = wire.StoredGrant{
 		Subject:            request.GetSubject(),
 		Resource:           request.GetResource(),
 		Actions:            grant.CanonicalizeActions(request.GetActions()),
@@ -64,12 +64,12 @@ func (e *execution) createGrant(request grantRequest, parent grant.ID, period va
 	e.outcome.Position = uint32(e.position)
 	e.outcome.NotBeforeOffsetNanos = int64(period.notBefore.Sub(floor))
 	e.outcome.ExpiresAtOffsetNanos = int64(period.expiresAt.Sub(floor))
-	e.storeGrant(newStoredGrant(request, parent, e.outcome, e.id, e.caller.GetSubject()))
+	e.storeGrant(deriveGrant(&e.currentGrant, request, parent, e.outcome, e.id, e.caller.GetSubject()))
 }
 
 func (e *execution) storeGrant(created storedGrant) {
 	e.put(newGrantKey(created.id), created.StoredGrant)
-	e.change = created.toChange(pb.Change_GRANT_CREATED)
+	created.fillChange(e.change, pb.Change_GRANT_CREATED)
 	expiresAt := created.getValidity().expiresAt
 	b := chooseBucket(e.summary.Floor, expiresAt)
 	e.putKey(newListingKey(b, newListing(listingBySubject, created.Subject), created.id))
@@ -116,7 +116,7 @@ func (o grantOperation) execute(e *execution) *apierror.Error {
 }
 
 func (o grantOperation) describeResult(result *pb.WriteResult, outcome *wire.StoredOutcome, id operationID, caller string) {
-	result.Grant = newStoredGrant(o, grant.ID{}, outcome, id, caller).toProto(0)
+	result.Grant = deriveGrant(&wire.StoredGrant{}, o, grant.ID{}, outcome, id, caller).toProto(0)
 }
 
 type delegateOperation struct{ *pb.DelegateRequest }
@@ -146,7 +146,7 @@ func (o delegateOperation) execute(e *execution) *apierror.Error {
 
 func (o delegateOperation) describeResult(result *pb.WriteResult, outcome *wire.StoredOutcome, id operationID, caller string) {
 	parent, _ := parseGrantID(parentField, o.ParentGrantId)
-	result.Grant = newStoredGrant(o, parent, outcome, id, caller).toProto(0)
+	result.Grant = deriveGrant(&wire.StoredGrant{}, o, parent, outcome, id, caller).toProto(0)
 }
 
 // checkParentActive accepts a parent that is not yet valid, since its child starts no earlier.

@@ -30,7 +30,7 @@ func (o revokeOperation) execute(e *execution) *apierror.Error {
 }
 
 func (e *execution) revokeGrant(target storedGrant) {
-	e.change = target.toChange(pb.Change_GRANT_REVOKED)
+	target.fillChange(e.change, pb.Change_GRANT_REVOKED)
 	e.change.Cascades = target.DelegationDepth > 0
 	if e.getRevokedIndex(target.id) == 0 {
 		e.isSecurityEvent = len(target.RequestKey) > 0

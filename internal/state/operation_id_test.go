@@ -14,7 +14,7 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
-func encodeMessage(t testing.TB, value message) string {
+func encodeMessage(t testing.TB, value interface{ MarshalVT() ([]byte, error) }) string {
 	t.Helper()
 	encoded, err := value.MarshalVT()
 	requireNoError(t, err)

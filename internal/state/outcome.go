@@ -28,22 +28,21 @@ func newFailedOutcome(failure *apierror.Error) *wire.StoredOutcome {
 // hashRequest ignores the letter case of the operation ID. A Write has no map
 // fields, so its encoding is deterministic.
 func (e *execution) hashRequest(write *pb.Write, op operation) []byte {
-	encoded, err := write.MarshalVT()
-	e.setError(err)
+	encoded := e.encode(write)
 	if id, lowercaseID := op.GetOperationId(), strings.ToLower(op.GetOperationId()); id != lowercaseID {
 		encoded = bytes.Replace(encoded, []byte(id), []byte(lowercaseID), 1)
 	}
 	hash := sha256.Sum256(encoded)
-	return hash[:requestHashLength]
+	return e.copyBytes(hash[:requestHashLength])
 }
 
 // findOutcome returns nil if the caller has not used the current operation ID.
-func (e *execution) findOutcome(key, requestHash []byte) *wire.StoredOutcome {
+func (e *execution) findOutcome(requestHash []byte) *wire.StoredOutcome {
 	if !e.recentIDs.mayContain(e.id) {
 		return nil
 	}
 	recorded := &wire.StoredOutcome{}
-	if !e.get(key, recorded) {
+	if !e.get(newOutcomeKey(e.id, e.caller.GetSubject()), recorded) {
 		return nil
 	}
 	if !bytes.Equal(recorded.RequestHash, requestHash) {

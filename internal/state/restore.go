@@ -37,16 +37,12 @@ func (s *Summary) IsRestoredBy(caller *wire.Caller) bool {
 // number of grants that it ended. It is not replicated: other replicas copy the
 // result. Afterwards the Machine applies nothing more, because its index is stale.
 func (m *Machine) Restore(restore Restore, hash [32]byte) (endedGrantCount int, err error) {
-	summary := *m.GetSummary()
-	if err := restore.validate(&summary); err != nil {
+	if err := restore.validate(m.GetSummary()); err != nil {
 		return 0, err
 	}
 	m.failure = errRestored
-	summary.Index, summary.Hash = summary.Index+1, hash
-	e := &execution{caller: restore.Admin, clockFailure: errQuarantined, transaction: &transaction{
-		view:  view{reader: m.store, index: m.index, summary: &summary, uncommitted: map[string][]byte{}},
-		batch: m.store.NewBatch(),
-	}}
+	e := &execution{caller: restore.Admin, clockFailure: errQuarantined, transaction: m.newTransaction()}
+	e.summary.Index, e.summary.Hash = e.summary.Index+1, hash
 	e.startQuarantine(restore.Admin)
 	if restore.LastCorrectTime != 0 {
 		endedGrantCount = e.lowerFloor(restore.LastCorrectTime)
@@ -117,7 +113,7 @@ func (e *execution) endGrantsAfter(floor clock.Time) (endedCount int) {
 		switch {
 		case period.expiresAt <= oldFloor.Add(-grant.RetryWindow):
 			// Its parent, or the mark that revoked its subject, may already be reclaimed.
-			e.deleteKey(slices.Clone(key))
+			e.deleteKey(key)
 		case hasEnded && g.RevokedIndex == 0:
 			g.RevokedIndex = e.summary.Index
 			e.put(slices.Clone(key), g.StoredGrant)
@@ -143,8 +139,8 @@ func (e *execution) rewindAudit(w *auditWindow, floor clock.Time) {
 			return true
 		}
 		position.floor = floor
-		e.deleteKey(slices.Clone(key))
-		e.addChange(change{key: position.toKey(w.prefix), value: bytes.Clone(value)})
+		e.deleteKey(key)
+		e.addChange(position.toKey(w.prefix), bytes.Clone(value))
 		stored, isDecoded := e.decodeRecord(key, value)
 		for _, call := range stored.Record.GetCalls() {
 			for _, event := range call.GetEvents() {

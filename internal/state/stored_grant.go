@@ -44,8 +44,9 @@ func (g storedGrant) getOrigin() (entitlementID, requestID string) {
 	return entitlementIDKind.formatID(parseOptionalID(g.ParentKey)), requestIDKind.formatID(parseOptionalID(g.RequestKey))
 }
 
-func (g storedGrant) toChange(kind pb.Change_Kind) *pb.Change {
-	change := &pb.Change{
+// fillChange overwrites change and returns it.
+func (g storedGrant) fillChange(change *pb.Change, kind pb.Change_Kind) *pb.Change {
+	*change = pb.Change{
 		Kind: kind, Subject: g.Subject, Resource: g.Resource, Actions: g.Actions, GrantId: g.id.String(),
 		ParentGrantId: g.getParentID().String(), ExpiresAt: g.getValidity().expiresAt.ToProto(), BreakGlass: g.BreakGlass,
 	}

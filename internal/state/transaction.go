@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"unsafe"
 
 	"polaris.example/grantd/internal/kv"
 )
@@ -11,9 +12,9 @@ import (
 // transaction is the changes of one Apply. Its summary is private until the commit.
 type transaction struct {
 	view
+	*workspace
 	// batch receives range deletes directly, so they precede every element of changes.
 	batch     kv.Batch
-	changes   []change
 	recentIDs *recentIDFilter
 	// imports is nil until getImports.
 	imports *importCache
@@ -29,23 +30,39 @@ type change struct {
 	isDelete bool
 }
 
+// newTransaction returns a transaction on a copy of the summary. It invalidates the previous one.
+func (m *Machine) newTransaction() *transaction {
+	m.workspace.reset()
+	return &transaction{
+		view:      view{reader: m.store, index: m.index, summary: new(*m.GetSummary()), uncommitted: m.workspace.values},
+		workspace: m.workspace, batch: m.store.NewBatch(), recentIDs: m.recentIDs,
+	}
+}
+
+// encode returns bytes that are valid until the transaction ends.
+func (t *transaction) encode(value message) []byte {
+	encoded := t.bytes.allocate(value.SizeVT())
+	_, err := value.MarshalToSizedBufferVT(encoded)
+	t.setError(err)
+	return encoded
+}
+
 // put stores a value that later writes of the same transaction can get.
 func (t *transaction) put(key []byte, value message) {
-	encoded, err := value.MarshalVT()
-	t.setError(err)
-	t.uncommitted[string(key)] = encoded
-	t.addChange(change{key: key, value: encoded})
+	added := t.addChange(key, t.encode(value))
+	t.uncommitted[unsafe.String(unsafe.SliceData(added.key), len(added.key))] = added.value
 }
 
 // putKey stores a key without a value. Such keys are only read by scans.
-func (t *transaction) putKey(key []byte) { t.addChange(change{key: key}) }
+func (t *transaction) putKey(key []byte) { t.addChange(key, nil) }
 
 // deleteKey is not visible to get before the commit.
-func (t *transaction) deleteKey(key []byte) { t.addChange(change{key: key, isDelete: true}) }
+func (t *transaction) deleteKey(key []byte) { t.addChange(key, nil).isDelete = true }
 
-func (t *transaction) addChange(c change) {
-	c.sequence = int32(len(t.changes))
-	t.changes = append(t.changes, c)
+// addChange copies key, so that the caller can build it on the stack, and retains value.
+func (t *transaction) addChange(key, value []byte) *change {
+	t.changes = append(t.changes, change{key: t.copyBytes(key), value: value, sequence: int32(len(t.changes))})
+	return &t.changes[len(t.changes)-1]
 }
 
 // fillBatch adds the changes in key order. Pebble's memtable searches for a key

@@ -9,7 +9,8 @@ import (
 
 // message is a stored value.
 type message interface {
-	MarshalVT() ([]byte, error)
+	SizeVT() int
+	MarshalToSizedBufferVT(buffer []byte) (int, error)
 	UnmarshalVT(data []byte) error
 }
 

@@ -133,7 +133,7 @@ func (r *Reader) appendExpiries(events []*pb.WatchEvent, cursor, limit Cursor) (
 			return false
 		}
 		if expired, exists := r.findGrant(parseTrailingID(key)); exists {
-			events = append(events, &pb.WatchEvent{Change: expired.toChange(pb.Change_GRANT_EXPIRED)})
+			events = append(events, &pb.WatchEvent{Change: expired.fillChange(&pb.Change{}, pb.Change_GRANT_EXPIRED)})
 		}
 		return true
 	})

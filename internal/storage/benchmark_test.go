@@ -6,7 +6,6 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
-	"syscall"
 	"testing"
 	"time"
 
@@ -15,7 +14,9 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/daemon"
 	"polaris.example/grantd/internal/kv/pebblekv"
+	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/testutil"
 	"polaris.example/grantd/internal/wire"
@@ -54,7 +55,7 @@ func newGrantEntry(random *rand.Rand, index uint64, grantCount int) *raftpb.Entr
 		binary.BigEndian.PutUint64(id[8:], random.Uint64()>>2|1<<63)
 		proposal.Writes = append(proposal.Writes, &pb.Write{Operation: &pb.Write_Grant{Grant: &pb.GrantRequest{
 			OperationId: id.String(), Subject: fmt.Sprintf("user:%d", random.IntN(1e6)), Actions: []string{"read"},
-			Resource: fmt.Sprintf("projects/%d/files/%d", random.IntN(1e4), random.IntN(1e6)), Ttl: durationpb.New(time.Hour),
+			Resource: fmt.Sprintf("projects/%d/files/%d", random.IntN(1e4), random.IntN(1e6)), Ttl: durationpb.New(time.Minute + time.Duration(random.Int64N(int64(12*time.Hour)))),
 		}}})
 	}
 	nanos := now.UnixNano()
@@ -65,12 +66,14 @@ func newGrantEntry(random *rand.Rand, index uint64, grantCount int) *raftpb.Entr
 	}))
 }
 
-// BenchmarkLoad saves and applies b.N entries of 1,000 grants on Pebble, compacting
-// once a second, then exports the state and reopens the disk. Use -benchtime=3000x for 3M grants.
+// BenchmarkLoad saves and applies b.N entries of 1,000 grants on Pebble as a follower does,
+// compacting once a second, then exports the state and reopens the disk. Its costs exclude
+// generating the entries, and include the compactions left at the end. Use -benchtime=3000x for 3M grants.
 func BenchmarkLoad(b *testing.B) {
 	const grantsPerEntry = 1000
+	daemon.TuneRuntime(b.Context())
 	volume := openPebbleVolume(b)
-	disk := openDisk(b, volume, storage.Options{})
+	disk := openDisk(b, volume, storage.Options{State: state.Options{Incarnation: 1}})
 	commitEntries(b, disk, newFoundingEntry())
 	stop, compacted := make(chan struct{}), make(chan error, 1)
 	go func() {
@@ -87,19 +90,23 @@ func BenchmarkLoad(b *testing.B) {
 		compacted <- err
 	}()
 	random := rand.New(rand.NewPCG(1, 1))
-	var maxLatency time.Duration
+	startCPUTime, startBytes := readCPUTime(b), readAllocatedBytes()
+	newGrantEntry(random, 2, grantsPerEntry)
+	generatorBytes := float64(readAllocatedBytes()-startBytes) / grantsPerEntry
+	var maxLatency, commitTime time.Duration
 	for index := uint64(2); b.Loop(); index++ {
 		entry, start := newGrantEntry(random, index, grantsPerEntry), time.Now()
 		commitEntries(b, disk, entry)
-		maxLatency = max(maxLatency, time.Since(start))
+		maxLatency, commitTime = max(maxLatency, time.Since(start)), commitTime+time.Since(start)
 	}
+	waitUntilIdle(b)
 	close(stop)
 	testutil.RequireNoError(b, <-compacted)
 	testutil.RequireEqual(b, "grant count", disk.GetMachine().GetGrantCount(), b.N*grantsPerEntry)
-	var usage syscall.Rusage
-	testutil.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	b.ReportMetric(float64(b.N*grantsPerEntry)/b.Elapsed().Seconds(), "grants/s")
-	b.ReportMetric(float64(usage.Utime.Nano()+usage.Stime.Nano())/1e9, "cpu-s")
+	grantCount, generatorTime, usage := float64(b.N*grantsPerEntry), b.Elapsed()-commitTime, readUsage(b)
+	b.ReportMetric(grantCount/commitTime.Seconds(), "grants/s")
+	b.ReportMetric(float64((readCPUTime(b)-startCPUTime-generatorTime).Microseconds())/grantCount, "cpu-µs/grant")
+	b.ReportMetric(float64(readAllocatedBytes()-startBytes)/grantCount-generatorBytes, "allocated-B/grant")
 	b.ReportMetric(float64(usage.Maxrss)/1024, "max-rss-MiB")
 	b.ReportMetric(float64(usage.Oublock)*512/1e6, "written-MB")
 	b.ReportMetric(maxLatency.Seconds()*1e3, "max-entry-ms")

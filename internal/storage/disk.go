@@ -93,6 +93,8 @@ type Disk struct {
 	lastGeneration atomic.Uint64
 	failure        atomic.Pointer[error]
 	abandonOnce    sync.Once
+	// entryBuffer belongs to the goroutine that calls Save or Install.
+	entryBuffer []byte
 
 	// The locks are listed in the order of acquisition.
 
@@ -151,7 +153,7 @@ func (d *Disk) Save(metadata Metadata, entries []*raftpb.Entry, sync bool) (Meta
 		defer d.rewriteMutex.Unlock()
 		deleteEntries(batch, previousIndex+1, lastIndex)
 	}
-	putEntries(batch, records)
+	d.putEntries(batch, records)
 	return d.commitLog(batch, metadata, sync, func() { d.index.replaceSuffix(previousIndex, records) })
 }
 

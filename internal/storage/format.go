@@ -172,11 +172,10 @@ func decodeEntry(previous position, encoded []byte) (record, error) {
 	return decoded, nil
 }
 
-func putEntries(batch kv.Batch, records []record) {
-	var buffer []byte
+func (d *Disk) putEntries(batch kv.Batch, records []record) {
 	for _, source := range records {
-		buffer = appendEntry(buffer[:0], source)
-		batch.Set(encodeEntryKey(source.index), buffer)
+		d.entryBuffer = appendEntry(d.entryBuffer[:0], source)
+		batch.Set(encodeEntryKey(source.index), d.entryBuffer)
 	}
 }
 

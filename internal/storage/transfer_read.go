@@ -203,7 +203,7 @@ func (d *Disk) installEntries(t *Transfer, metadata Metadata) (Metadata, error) 
 	records := t.records[keptIndex-t.base.index:]
 	batch := d.log.NewBatch()
 	deleteEntries(batch, keptIndex+1, d.index.getLastIndex())
-	putEntries(batch, records)
+	d.putEntries(batch, records)
 	putMessage(batch, manifestKey, d.newManifest(d.state.Load().name, false))
 	return d.commitLog(batch, metadata, true, func() { d.index.replaceSuffix(keptIndex, records) })
 }

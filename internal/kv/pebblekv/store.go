@@ -170,7 +170,12 @@ type batch struct {
 	changes *pebble.Batch
 }
 
-func (s *store) NewBatch() kv.Batch { return &batch{store: s, changes: s.db.NewBatch()} }
+// maxReusedBatchSize holds a full batch of applied writes. Pebble would reuse only a buffer of up to 1 MiB.
+const maxReusedBatchSize = 8 << 20
+
+func (s *store) NewBatch() kv.Batch {
+	return &batch{store: s, changes: s.db.NewBatch(pebble.WithMaxRetainedSizeBytes(maxReusedBatchSize))}
+}
 
 func (b *batch) Set(key, value []byte) { _ = b.changes.Set(key, value, nil) }
 func (b *batch) Delete(key []byte)     { _ = b.changes.Delete(key, nil) }
