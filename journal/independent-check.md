@@ -47,7 +47,7 @@ version, but with one violation in one of two scenarios, so this test is a weak 
    includes a reboot. With all five restored on a dev cluster, the cold start ran by itself and a revoked grant allowed
    again. No protocol can tell this from a reboot of all five without state outside the nodes. The page now warns of it.
 2. **Nothing reads a VM generation ID.** The replica returns its leases when its witness takes a new boot, but a witness
-   that resumes from a memory image keeps its boot. The docs put memory images outside the model.
+   that resumes from a memory image keeps its boot. The docs put memory images outside the model. [A guard](memory-images.md) came later.
 3. **The simulator compared too few applied hashes.** It skipped every summary that ended in a membership entry, because
    a cold start's entry can be lost after its founder applied it. That reason covers neither the entries of a rejoin,
    which Raft commits, nor a cold start that overwrites an applied entry. Now every summary is compared, and only that of

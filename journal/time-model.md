@@ -119,10 +119,6 @@ two survives. In 100 seeds with freezes of up to an hour, the lease's age plus t
 was never below its true age. Two rounds after a freeze, the unobserved time was back within 40 ms,
 twice the largest delay in that test.
 
-## Not done
-
-The witness does not watch for a VM generation ID. Resuming a memory image is outside the fault model.
-
 ## The kernel source under chrony
 
 Measured on virtual machines, with `deploy/chrony.conf`.

@@ -68,6 +68,12 @@ type Config struct {
 	// access must be on record. journal/audit.md has its cost.
 	DecisionLogFile string `json:"decision_log_file,omitempty"`
 
+	// VMClockFile, if set, is the VMClock device, such as /dev/vmclock0. Both processes then
+	// exit when the virtual machine resumes from a snapshot, which makes that as safe as a
+	// reboot. It is off by default because few hypervisors have the device's generation
+	// counter. Turn it on wherever one has. journal/memory-images.md has the reasoning.
+	VMClockFile string `json:"vmclock_file,omitempty"`
+
 	// OIDC, if set, lets callers authenticate with a bearer token.
 	OIDC *OIDC `json:"oidc,omitempty"`
 
@@ -107,6 +113,7 @@ func Load(path string) (*Config, error) {
 		resolvePath(filepath.Dir(path), field.value)
 	}
 	resolvePath(filepath.Dir(path), &config.DecisionLogFile)
+	resolvePath(filepath.Dir(path), &config.VMClockFile)
 	if settings := config.OIDC; settings != nil {
 		node, _ := config.FindNode(config.Node)
 		settings.SetDefaults()

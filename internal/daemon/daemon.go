@@ -67,11 +67,16 @@ func RunWitness(ctx context.Context, options WitnessOptions) error {
 	if err != nil {
 		return err
 	}
+	logger := newLogger(options.LogOutput, "witness", settings.Node)
+	generation, err := openGenerationGuard(settings, logger)
+	if err != nil {
+		return err
+	}
 	return witness.Run(ctx, witness.Options{
 		ClusterID: settings.ClusterID, Node: settings.Node, Key: key,
 		SocketPath: settings.WitnessSocket, Source: settings.WitnessSource,
 		AllowFaults: options.AllowFaults, FaultFile: options.FaultFile,
-		Logger: newLogger(options.LogOutput, "witness", settings.Node),
+		Generation: generation, Logger: logger,
 	})
 }
 
@@ -91,6 +96,10 @@ func RunReplica(ctx context.Context, options ReplicaOptions) (err error) {
 	if err != nil {
 		return err
 	}
+	generation, err := openGenerationGuard(settings, logger)
+	if err != nil {
+		return err
+	}
 	TuneRuntime(ctx)
 
 	// The volume's lock comes first: it shows that sockets at this node's paths are stale.
@@ -107,7 +116,7 @@ func RunReplica(ctx context.Context, options ReplicaOptions) (err error) {
 	}
 	defer closeSockets()
 
-	witnessClient := witness.NewClient(settings.WitnessSocket, hostClock, logger)
+	witnessClient := witness.NewClient(settings.WitnessSocket, hostClock, generation, logger)
 	defer witnessClient.Close()
 	backend, err := replica.Start(replica.Options{
 		Config: replica.Config{
@@ -181,6 +190,22 @@ func ServeAPI(ctx context.Context, backend server.Backend, settings *config.Conf
 	defer httpListener.Close()
 	logger.Info("listening", "grpc_address", grpcListener.Addr().String(), "http_address", httpListener.Addr().String())
 	return api.Serve(ctx, grpcListener, httpListener)
+}
+
+// openGenerationGuard returns nil without vmclock_file. The guard exits at once, because
+// a graceful stop would send messages. The next start of both processes is a reboot.
+func openGenerationGuard(settings *config.Config, logger *slog.Logger) (*hostclock.GenerationGuard, error) {
+	if settings.VMClockFile == "" {
+		return nil, nil
+	}
+	guard, err := hostclock.OpenGenerationGuard(settings.VMClockFile, func() {
+		logger.Error("the machine resumed from a snapshot; exiting")
+		os.Exit(1)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("vmclock_file: %w", err)
+	}
+	return guard, nil
 }
 
 // withStopSignals returns a context that the first SIGTERM or SIGINT ends. A second one ends the process.

@@ -168,6 +168,7 @@ func (e processEnvironment) Halt(err error)            { e.cancel(err) }
 func (e processEnvironment) WriteMark(mark []byte)     { e.witness.WriteMark(mark) }
 
 func (e processEnvironment) Send(node string, envelope *wire.Envelope) {
+	e.witness.CheckGeneration()
 	e.transport.Send(node, envelope)
 }
 

@@ -47,6 +47,7 @@ func (v *counterView) getValue(monotonic time.Duration) time.Duration {
 type Client struct {
 	socketPath string
 	host       *hostclock.Clock
+	generation *hostclock.GenerationGuard
 	logger     *slog.Logger
 	counter    atomic.Pointer[counterView]
 
@@ -60,9 +61,9 @@ type Client struct {
 	isClosed bool
 }
 
-// NewClient returns a Client that is not attached.
-func NewClient(socketPath string, host *hostclock.Clock, logger *slog.Logger) *Client {
-	result := &Client{socketPath: socketPath, host: host, logger: cmp.Or(logger, slog.Default())}
+// NewClient returns a Client that is not attached. generation may be nil.
+func NewClient(socketPath string, host *hostclock.Clock, generation *hostclock.GenerationGuard, logger *slog.Logger) *Client {
+	result := &Client{socketPath: socketPath, host: host, generation: generation, logger: cmp.Or(logger, slog.Default())}
 	result.counter.Store(&counterView{})
 	return result
 }
@@ -71,8 +72,13 @@ func NewClient(socketPath string, host *hostclock.Clock, logger *slog.Logger) *C
 func (c *Client) ReadClocks() clock.Reading {
 	counter := c.counter.Load()
 	bootTime, monotonic := c.host.ReadClocks()
+	// Every answer to a check or a read depends on a reading that follows its arrival.
+	c.CheckGeneration()
 	return clock.Reading{Host: bootTime, Counter: counter.getValue(monotonic)}
 }
+
+// CheckGeneration ends the process if its memory was restored from a snapshot. The replica calls it before each message.
+func (c *Client) CheckGeneration() { c.generation.CheckGeneration() }
 
 // Attach waits for the witness, locks its page, and returns the stored mark, or nil if it
 // is blank. It returns ErrLocked if another Client holds the page.
@@ -142,6 +148,8 @@ func (c *Client) attachPage(witness *connection) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
+	// A restored replica must not hand its mark to a witness that started after the restore.
+	c.CheckGeneration()
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -39,7 +39,9 @@ type Options struct {
 	AllowFaults bool
 	// FaultFile holds the JSON Fault to start with. An empty path or a missing file means no fault.
 	FaultFile string
-	Logger    *slog.Logger
+	// Generation may be nil.
+	Generation *hostclock.GenerationGuard
+	Logger     *slog.Logger
 }
 
 type server struct {
@@ -47,6 +49,7 @@ type server struct {
 	logger      *slog.Logger
 	readTime    timeSource
 	pageFile    *os.File
+	generation  *hostclock.GenerationGuard
 
 	// mutex guards the fields below.
 	mutex  sync.Mutex
@@ -112,6 +115,7 @@ func newServer(options Options) (*server, error) {
 		logger:      cmp.Or(options.Logger, slog.Default()),
 		readTime:    readTime,
 		pageFile:    pageFile,
+		generation:  options.Generation,
 		page:        sharedPage,
 		device: NewDevice(DeviceConfig{
 			ClusterID: options.ClusterID,
@@ -187,6 +191,8 @@ func (s *server) serveConnection(ctx context.Context, socket *net.UnixConn) erro
 		if err != nil {
 			return err
 		}
+		// The page of a restored witness holds the mark of an old disk.
+		s.generation.CheckGeneration()
 		if _, _, err := socket.WriteMsgUnix(packet, control, nil); err != nil {
 			return err
 		}

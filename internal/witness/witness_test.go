@@ -53,7 +53,7 @@ func startWitness(t *testing.T, options Options) (stop func()) {
 }
 
 func attachClient(t *testing.T, options Options) (*Client, []byte, error) {
-	client := NewClient(options.SocketPath, hostclock.New(), testLogger)
+	client := NewClient(options.SocketPath, hostclock.New(), nil, testLogger)
 	t.Cleanup(client.Close)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
@@ -171,7 +171,7 @@ func TestLateAttachReplacesStoredMark(t *testing.T) {
 	previous.WriteMark([]byte("outdated"))
 	previous.Close()
 
-	client := NewClient(options.SocketPath, hostclock.New(), testLogger)
+	client := NewClient(options.SocketPath, hostclock.New(), nil, testLogger)
 	client.WriteMark([]byte("written before attaching"))
 	startPolling(t, client)(acceptAnyPoll)
 	client.Close()
@@ -285,7 +285,7 @@ func TestRefusals(t *testing.T) {
 func TestAttachEndsWithContext(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
-	_, err := NewClient(newOptions(t).SocketPath, hostclock.New(), testLogger).Attach(ctx)
+	_, err := NewClient(newOptions(t).SocketPath, hostclock.New(), nil, testLogger).Attach(ctx)
 	if !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("Attach without a witness = %v, expected context.DeadlineExceeded", err)
 	}
@@ -360,7 +360,7 @@ func BenchmarkReadClocks(b *testing.B) {
 		b.Fatal(err)
 	}
 	defer file.Close()
-	client := NewClient("", hostclock.New(), testLogger)
+	client := NewClient("", hostclock.New(), nil, testLogger)
 	client.switchCounter(sharedPage)
 	for b.Loop() {
 		client.ReadClocks()
