@@ -48,7 +48,7 @@ A failed RPC admits the request under `failure_mode_allow`, so the adapter must 
    the status from inside `RecvMsg`. A test with the byte 0xff in the path got `INTERNAL`, and a proxied client chooses the path.
    The adapter now receives an empty message and decodes its unknown fields itself.
 
-A search of Debian 12 and conda-forge found no Envoy package, so only the generated client has called the adapter.
+Two searches of Debian 12 and conda-forge found no Envoy package, so only the generated client has called the adapter. They found no Grafana either.
 Envoy's generated types add 0.97 MB of symbols to a 53 MB binary and 0.75 ms to its start. A private copy of the few messages would
 save that, but nothing would check it against the real schema.
 

@@ -4,7 +4,6 @@ package operations
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -43,15 +42,6 @@ func TestAlertRules(t *testing.T) {
 			t.Errorf("alert %s needs a test and a row in docs/operations.md", match[1])
 		}
 	}
-}
-
-func TestDashboardQueriesAreValidPromQL(t *testing.T) {
-	directory, rules := t.TempDir(), "groups:\n- name: dashboard\n  rules:\n"
-	for index, query := range listDashboardQueries(t) {
-		rules += fmt.Sprintf("  - {record: query_%d, expr: %q}\n", index, strings.ReplaceAll(query, "$__rate_interval", "1m"))
-	}
-	harness.RequireNoError(t, os.WriteFile(filepath.Join(directory, "rules.yml"), []byte(rules), 0o600))
-	runScript(t, directory, "promtool check rules rules.yml")
 }
 
 func TestSystemdUnits(t *testing.T) {

@@ -2,6 +2,7 @@ package operations
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"path/filepath"
@@ -32,15 +33,15 @@ func scrapeMetrics(t *testing.T, cluster *devcluster.Cluster, node devcluster.No
 	return string(body)
 }
 
-func listDashboardQueries(t *testing.T) (queries []string) {
+type dashboardQuery struct{ Expr, LegendFormat string }
+
+func listDashboardQueries(t *testing.T) (queries []dashboardQuery) {
 	var dashboard struct {
-		Panels []struct{ Targets []struct{ Expr string } }
+		Panels []struct{ Targets []dashboardQuery }
 	}
 	harness.RequireNoError(t, json.Unmarshal([]byte(testutil.ReadFile(t, filepath.Join(repositoryRoot, "deploy/grafana/dashboard.json"))), &dashboard))
 	for _, panel := range dashboard.Panels {
-		for _, target := range panel.Targets {
-			queries = append(queries, target.Expr)
-		}
+		queries = append(queries, panel.Targets...)
 	}
 	return queries
 }
@@ -57,7 +58,7 @@ func TestDashboardAlertsAndDocsNameTheMetricsOfALiveReplica(t *testing.T) {
 
 	docs := testutil.ReadFile(t, filepath.Join(repositoryRoot, "docs/operations.md"))
 	for source, text := range map[string]string{
-		"the dashboard": strings.Join(listDashboardQueries(t), " "),
+		"the dashboard": fmt.Sprint(listDashboardQueries(t)),
 		"the alerts":    testutil.ReadFile(t, filepath.Join(repositoryRoot, "deploy/prometheus/alerts.yml")),
 		"the docs":      docs,
 	} {
