@@ -20,6 +20,10 @@ Spin 6.5.2, exhaustive search, on a shared 32-core AMD EPYC virtual machine unde
 | leases | 3 voters, 1 entry, 2 rounds, quorum rounds with no timing assumption | 512,776 |
 | leases | 5 voters, 1 entry, 1 round, 1 grantor restart | 443,411 |
 | leases | 3 voters, 2 entries, 2 rounds (run once: 146 s, `MEMORY_MIB=12000`) | 46,865,606 |
+| voterswap | 3 voters, 2 swaps | 128,918 |
+| voterswap | 5 voters, 1 swap | 345,886 |
+| voterswap | 3 voters, 1 swap, a quorum round | 25,745 |
+| voterswap | A quorum round with 5 voters; with 2 swaps (each run once: 10 s) | 1,882,405; 1,364,833 |
 | diskmark | 5 syncs, 2 backups, 2 Raft IDs; any number of crashes, restores and witness restarts | 2,295,479 |
 | coldstart | 3 nodes, 2 attempts, 1 election, 1 write, 1 restore or wipe | 1,774,723 |
 | coldstart | 3 nodes, 2 attempts, 2 elections, 2 writes, 1 wipe | 2,511,980 |
@@ -39,7 +43,7 @@ the present token before it syncs.
 
 ## Mutants
 
-Spin finds a violation in all 19. The last column is the number of states searched before it did.
+Spin finds a violation in all 21. The last column is the number of states searched before it did.
 
 | Mutant | Why it is wrong | States |
 |---|---|---|
@@ -54,6 +58,8 @@ Spin finds a violation in all 19. The last column is the number of states search
 | `NO_RESTART_BARRIER` | A restarted grantor's barrier is below what it cleared before. | 41,411 |
 | `NO_INCARNATION_KEY` | A restarted holder is credited with its predecessor's progress. | 10,061 |
 | `RETURN_WITHOUT_ROUND` | A late return ends a newer lease that is still in use. | 6,088,247 |
+| `LEAVE_BEFORE_RELEASE` | A holder still counts an old majority that shares no voter with the new one that releases. | 9,794 |
+| `JOINT_COUNTS_OLD_HALF` | The same, for a holder that has applied the joint membership. | 4,139 |
 | `COUNTER_TOKEN` | Two forks of a disk reach the same count. | 14,027 |
 | `SEND_BEFORE_MARK` | The old mark vouches for a disk that lacks a sent promise. | 1,361 |
 | `SYNC_BEFORE_REMARK` | The flaw above. | 1,906 |
@@ -85,7 +91,13 @@ the clocks, and leaving out replies without a lease that no check can count.
 Breadth-first search would give shorter counterexamples, but Spin refuses it for models with
 `hidden` variables.
 
+## The voter swap
+
+The lease model is near its memory limit, so the swap has its own, with one bit for each reply and no rounds. It found no flaw. Its five cases
+add 11 s of work. Compiling the exhaustive cases with `-O2` pays for that: the longest lease case went from 25 to 17 s. Run once,
+side by side on a busier machine than above, `spec/run` took 124 s before both changes and 119 s after.
+
 ## Gaps
 
-No model covers a voter swap under leases, or any liveness property other than the bound on a
+No model combines a voter swap with restarts, or covers any liveness property other than the bound on a
 check's wait and the mark's behavior under crashes. Nothing checks mechanically that a model matches the code.
