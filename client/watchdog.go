@@ -50,7 +50,7 @@ func (s *checkStream) advanceWatchdog(now, deadline time.Duration) {
 
 // postponeWatchdog postpones the watchdog to the next heartbeat if nothing is unanswered.
 func (s *checkStream) postponeWatchdog(now time.Duration) {
-	if len(s.messages) == 0 && s.heartbeatQueuedAt == 0 {
+	if len(s.messages) == 0 && s.heartbeatQueuedAt == 0 && s.watchdogDeadline != 0 {
 		s.setWatchdog(now, s.getNextHeartbeatTime())
 	}
 }
@@ -123,10 +123,25 @@ type hedge struct {
 	target *replica
 }
 
+// startWatchdog begins a run unless another is in progress, and reports whether a request is unanswered.
+func (s *checkStream) startWatchdog() (isStarted, hasUnanswered bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isStarted = s.watchdogDeadline != 0
+	s.watchdogDeadline = 0
+	return isStarted, len(s.messages) > 0 || s.heartbeatQueuedAt != 0
+}
+
 func (s *checkStream) runWatchdog() {
-	now := readClock()
+	isStarted, hasUnanswered := s.startWatchdog()
+	if !isStarted {
+		return
+	}
+	if hasUnanswered {
+		waitForLocalBacklog()
+	}
 	client := s.replica.client
-	hedges := s.inspect(now)
+	hedges := s.inspect(readClock())
 	for i := range hedges {
 		if h := &hedges[i]; h.target != nil {
 			client.startAttempt(&h.check, h.target, readClock())
