@@ -61,6 +61,9 @@ type invocation[Response any] struct {
 // invokeCall sends a call to the best replica, and to further ones on errors and
 // silence. It returns the first conclusive answer after all attempts have stopped.
 func invokeCall[Response any](ctx context.Context, c *Client, request call) callOutcome[Response] {
+	if request.isCheck || request.isRepeated {
+		c.router.requireCallConnections()
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	v := &invocation[Response]{call: request, client: c, ctx: ctx, outcomes: make(chan callOutcome[Response]), retryDelay: minRetryDelay}
 	v.timer = time.NewTimer(time.Hour)

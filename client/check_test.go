@@ -16,7 +16,7 @@ import (
 )
 
 func TestCheckReturnsDecisions(t *testing.T) {
-	runForBothTransports(t, func(t *testing.T, cluster *fakeCluster) {
+	runForEachTransport(t, func(t *testing.T, cluster *fakeCluster) {
 		cluster.addReplica("a1")
 		sdk := cluster.newClient()
 
@@ -109,7 +109,7 @@ func TestStreamProtocol(t *testing.T) {
 }
 
 func TestLateAllowIsAskedAgain(t *testing.T) {
-	runForBothTransports(t, func(t *testing.T, cluster *fakeCluster) {
+	runForEachTransport(t, func(t *testing.T, cluster *fakeCluster) {
 		a1 := cluster.addReplica("a1")
 		a1.editResult = func(result *pb.CheckStreamResult) {
 			if a1.checkCount.Load() > 1 {
@@ -128,7 +128,7 @@ func TestLateAllowIsAskedAgain(t *testing.T) {
 }
 
 func TestCheckEndsWithoutAnAnswer(t *testing.T) {
-	runForBothTransports(t, func(t *testing.T, cluster *fakeCluster) {
+	runForEachTransport(t, func(t *testing.T, cluster *fakeCluster) {
 		cluster.addReplica("a1").isPaused.Store(true)
 		sdk := cluster.newClient()
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)

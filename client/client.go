@@ -4,9 +4,9 @@
 // each request to the nearest replica that answers, its own site's first, and
 // moves to the next on an error or on silence.
 //
-// Checks travel on one CheckStream per replica. A lone check is sent at once by
-// the goroutine that asked. While two messages are unanswered, further checks share
-// the next one, for at most 2 ms. Every message carries the caller's monotonic clock,
+// Checks travel on one stream per replica. The goroutine that asks writes its check to
+// the socket, and never waits for others to accumulate. Only while two messages are
+// unanswered do further checks share the next one. Every message carries the caller's monotonic clock,
 // which lets a replica notice that its whole machine was frozen. No answer is
 // ever cached, so a revoke takes effect with its acknowledgement.
 //
@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 
 	"polaris.example/grantd/internal/apierror"
 	"polaris.example/grantd/internal/wait"
@@ -32,8 +33,10 @@ import (
 type Client struct {
 	config      Config
 	dialOptions []grpc.DialOption
-	router      router
-	hedgeBudget hedgeBudget
+	// directCredentials perform the handshake of a direct stream.
+	directCredentials credentials.TransportCredentials
+	router            router
+	hedgeBudget       hedgeBudget
 	// clusterEpoch is the cluster's Unix time in nanoseconds at readClock() == 0.
 	// It is 0 until the cluster reports that the host's wall clock is wrong.
 	clusterEpoch atomic.Int64
@@ -54,7 +57,7 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{config: config, dialOptions: newDialOptions(config)}
+	c := &Client{config: config, dialOptions: newDialOptions(config), directCredentials: newDirectCredentials(config)}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.router.client = c
 	c.router.needsStandbys.Store(!config.DisableRemoteStandby)

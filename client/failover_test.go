@@ -38,7 +38,7 @@ func TestOwnSiteSharesTheLoad(t *testing.T) {
 func TestFailoverAndReturn(t *testing.T) {
 	for _, fault := range faults {
 		t.Run(fault.name, func(t *testing.T) {
-			runForBothTransports(t, func(t *testing.T, cluster *fakeCluster) {
+			runForEachTransport(t, func(t *testing.T, cluster *fakeCluster) {
 				a1, a2 := cluster.addReplica("a1"), cluster.addReplica("a2")
 				cluster.addReplica("b1")
 				sdk := cluster.newReadyClient()
@@ -114,7 +114,7 @@ func TestWaitingCheckDoesNotDivertOthers(t *testing.T) {
 }
 
 func TestRefusalOfEveryReplicaIsReported(t *testing.T) {
-	runForBothTransports(t, func(t *testing.T, cluster *fakeCluster) {
+	runForEachTransport(t, func(t *testing.T, cluster *fakeCluster) {
 		replicas := []*fakeReplica{cluster.addReplica("a1"), cluster.addReplica("a2"), cluster.addReplica("b1")}
 		cluster.addReplica("c1").stop()
 		sdk := cluster.newReadyClient()

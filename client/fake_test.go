@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"net"
 	"path/filepath"
 	"strings"
@@ -20,6 +21,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/directstream"
 	"polaris.example/grantd/internal/pki"
 	"polaris.example/grantd/internal/testutil"
 )
@@ -34,6 +36,8 @@ type fakeCluster struct {
 	t         testing.TB
 	serverTLS *tls.Config
 	config    client.Config
+	// isGRPCOnly makes the replicas decline direct streams, as a proxy that terminates TLS does.
+	isGRPCOnly bool
 }
 
 func newFakeCluster(t testing.TB) *fakeCluster {
@@ -91,6 +95,8 @@ type fakeReplica struct {
 	cluster       *fakeCluster
 	name, address string
 	server        *grpc.Server
+	// stopDirectStreams closes the connections that server has handed over.
+	stopDirectStreams context.CancelFunc
 
 	// onMessage sees every stream message, and editResult every result before it is sent.
 	onMessage  func(*pb.CheckStreamRequest)
@@ -105,6 +111,7 @@ type fakeReplica struct {
 	isPaused, dropsChecks                                 atomic.Bool
 	refusal                                               atomic.Pointer[apierror.Error]
 	authorization                                         atomic.Value
+	directStreamCount, callConnectionCount                atomic.Int64
 	streamCount, messageCount, heartbeatCount, checkCount atomic.Int64
 }
 
@@ -112,14 +119,69 @@ func (r *fakeReplica) start() {
 	listener, err := net.Listen("tcp", r.address)
 	testutil.RequireNoError(r.cluster.t, err)
 	r.address = listener.Addr().String()
-	server := grpc.NewServer(grpc.Creds(credentials.NewTLS(r.cluster.serverTLS)), grpc.WaitForHandlers(true))
+	tlsConfig := r.cluster.serverTLS.Clone()
+	if !r.cluster.isGRPCOnly {
+		tlsConfig.NextProtos = []string{directstream.Protocol}
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	r.stopDirectStreams = cancel
+	server := grpc.NewServer(grpc.Creds(fakeCredentials{credentials.NewTLS(tlsConfig), ctx, r}), grpc.WaitForHandlers(true))
 	pb.RegisterPermissionServiceServer(server, r)
 	pb.RegisterAdminServiceServer(server, r)
 	r.server = server
 	go func() { _ = server.Serve(listener) }()
 }
 
-func (r *fakeReplica) stop() { r.server.Stop() }
+func (r *fakeReplica) stop() {
+	r.stopDirectStreams()
+	r.server.Stop()
+}
+
+// fakeCredentials serves a direct stream in the handshake, which grpc.Server.Stop waits for.
+type fakeCredentials struct {
+	credentials.TransportCredentials
+	ctx     context.Context
+	replica *fakeReplica
+}
+
+func (c fakeCredentials) ServerHandshake(socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	connection, info, err := c.TransportCredentials.ServerHandshake(socket)
+	if err != nil {
+		return nil, nil, err
+	}
+	if info.(credentials.TLSInfo).State.NegotiatedProtocol != directstream.Protocol {
+		c.replica.callConnectionCount.Add(1)
+		return connection, info, nil
+	}
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	stream := fakeDirectStream{directstream.New(connection)}
+	authorization, err := stream.ReceiveMessage(1 << 20)
+	if err == nil {
+		c.replica.directStreamCount.Add(1)
+		err = c.replica.serveStream(ctx, stream, string(authorization))
+	}
+	return nil, nil, err
+}
+
+type fakeStream interface {
+	Send(*pb.CheckStreamResponse) error
+	Recv() (*pb.CheckStreamRequest, error)
+}
+
+type fakeDirectStream struct{ *directstream.Stream }
+
+func (s fakeDirectStream) Send(response *pb.CheckStreamResponse) error {
+	message, err := response.MarshalVT()
+	return errors.Join(err, s.SendMessage(message))
+}
+
+func (s fakeDirectStream) Recv() (*pb.CheckStreamRequest, error) {
+	message, err := s.ReceiveMessage(1 << 20)
+	request := &pb.CheckStreamRequest{}
+	return request, errors.Join(err, request.UnmarshalVT(message))
+}
 
 func (r *fakeReplica) waitWhilePaused(ctx context.Context) error {
 	for r.isPaused.Load() && ctx.Err() == nil {
@@ -145,8 +207,12 @@ func (r *fakeReplica) decide(id uint64, check *pb.CheckRequest, now time.Time) *
 }
 
 func (r *fakeReplica) CheckStream(stream pb.PermissionService_CheckStreamServer) error {
+	return r.serveStream(stream.Context(), stream, strings.Join(metadata.ValueFromIncomingContext(stream.Context(), "authorization"), ","))
+}
+
+func (r *fakeReplica) serveStream(ctx context.Context, stream fakeStream, authorization string) error {
 	r.streamCount.Add(1)
-	r.authorization.Store(strings.Join(metadata.ValueFromIncomingContext(stream.Context(), "authorization"), ","))
+	r.authorization.Store(authorization)
 	var sendMutex sync.Mutex
 	send := func(now time.Time, results ...*pb.CheckStreamResult) {
 		sendMutex.Lock()
@@ -158,7 +224,7 @@ func (r *fakeReplica) CheckStream(stream pb.PermissionService_CheckStreamServer)
 		if err != nil {
 			return err
 		}
-		if err := r.waitWhilePaused(stream.Context()); err != nil {
+		if err := r.waitWhilePaused(ctx); err != nil {
 			return err
 		}
 		if r.onMessage != nil {
@@ -187,7 +253,7 @@ func (r *fakeReplica) CheckStream(stream pb.PermissionService_CheckStreamServer)
 				select {
 				case <-r.heldResult:
 					send(now, result)
-				case <-stream.Context().Done():
+				case <-ctx.Done():
 				}
 			}()
 		}
@@ -262,12 +328,12 @@ func getAnsweringReplica(t testing.TB, sdk *client.Client) string {
 	return name
 }
 
-// runForBothTransports runs test with streamed and with unary checks.
-func runForBothTransports(t *testing.T, test func(*testing.T, *fakeCluster)) {
-	for name, isUnary := range map[string]bool{"stream": false, "unary": true} {
+// runForEachTransport runs test with checks on a direct stream, on a gRPC stream and in unary calls.
+func runForEachTransport(t *testing.T, test func(*testing.T, *fakeCluster)) {
+	for _, name := range []string{"direct", "grpc", "unary"} {
 		t.Run(name, func(t *testing.T) {
 			cluster := newFakeCluster(t)
-			cluster.config.UnaryChecks = isUnary
+			cluster.isGRPCOnly, cluster.config.UnaryChecks = name == "grpc", name == "unary"
 			test(t, cluster)
 		})
 	}

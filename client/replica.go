@@ -32,7 +32,7 @@ const (
 	maxResponseSize = 256 << 20
 )
 
-// replica is the connection to one endpoint.
+// replica is the connections to one endpoint.
 type replica struct {
 	health
 	client  *Client
@@ -104,11 +104,19 @@ func (r *replica) dial() {
 	r.client.goroutines.Go(r.runStreams)
 }
 
+// connectForCalls starts opening the gRPC connection, if it is needed and idle.
+func (r *replica) connectForCalls() {
+	if r.client.router.needsCallConnections.Load() && r.isDialed() && r.connection != nil {
+		r.connection.Connect()
+	}
+}
+
 // runStreams keeps a stream open for the replica's lifetime.
 func (r *replica) runStreams() {
 	defer r.connection.Close()
 	var delay time.Duration
 	for {
+		r.connectForCalls()
 		openedAt := readClock()
 		if r.runCurrentStream() {
 			continue

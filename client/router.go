@@ -23,6 +23,9 @@ type router struct {
 	replicas atomic.Pointer[[]*replica]
 	// needsStandbys is true if one replica of every other site is kept connected.
 	needsStandbys atomic.Bool
+	// needsCallConnections is true if each dialed replica's gRPC connection is kept open
+	// beside its direct stream, so that a unary call fails over without a handshake.
+	needsCallConnections atomic.Bool
 	// mutex serializes changes to replicas, their sites and their connections.
 	mutex sync.Mutex
 }
@@ -62,6 +65,15 @@ func (r *router) getStream(target *replica) *checkStream {
 		}
 	}
 	return target.stream.Load()
+}
+
+// requireCallConnections sets needsCallConnections.
+func (r *router) requireCallConnections() {
+	if !r.needsCallConnections.Load() && !r.needsCallConnections.Swap(true) {
+		for _, member := range *r.replicas.Load() {
+			member.connectForCalls()
+		}
+	}
 }
 
 // connect dials every replica of the own site and, if standbys are needed, one in

@@ -10,9 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/mem"
-
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/apierror"
 )
@@ -21,10 +18,10 @@ const (
 	maxMessageCheckCount = 1024
 	maxMessageSize       = 128 << 10
 	// maxInlineMessageCount is the most unanswered messages at which the submitting
-	// goroutine sends by itself. They fit in grpc-go's write quota of 64 KiB, so
-	// SendMsg cannot block it.
+	// goroutine sends by itself. They fit in a socket's initial send buffer and in
+	// grpc-go's write quota, so a paused replica cannot block it.
 	maxInlineMessageCount = 4
-	maxInlineSize         = 32 << 10
+	maxInlineSize         = 8 << 10
 	// A message costs a replica as much as dozens of checks. While maxInFlightMessageCount
 	// messages await their first result, the next one therefore collects checks until
 	// a result arrives, it is full, or maxCoalescingDelay has passed.
@@ -33,9 +30,8 @@ const (
 )
 
 var (
-	checkStreamDescription = grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
-	errQueueFull           = apierror.New(apierror.Overloaded, "too many checks are waiting for one replica")
-	messagePool            = sync.Pool{New: func() any { return new(message) }}
+	errQueueFull = apierror.New(apierror.Overloaded, "too many checks are waiting for one replica")
+	messagePool  = sync.Pool{New: func() any { return new(message) }}
 )
 
 // message is one CheckStreamRequest, from its first check to its last result.
@@ -56,16 +52,16 @@ func (m *message) isFull() bool {
 	return len(m.checks) >= maxMessageCheckCount || len(m.payload) >= maxMessageSize
 }
 
-// checkStream is one CheckStream call. It accepts checks from its creation, sends
-// them once the call is open, and fails those that remain when the call ends.
+// checkStream is one stream to a replica. It accepts checks from its creation, sends
+// them once its transport is open, and fails those that remain when that ends.
 type checkStream struct {
 	replica *replica
 	ctx     context.Context
 	cancel  context.CancelFunc
 
 	mutex sync.Mutex
-	// call is nil until the stream is open.
-	call grpc.ClientStream
+	// transport is nil until the stream is open.
+	transport streamTransport
 	// failure is set once the stream is closed.
 	failure *Error
 	// messages have unanswered checks and ascend by firstID. The last unsentCount are not sent yet.
@@ -75,8 +71,9 @@ type checkStream struct {
 	pendingCount, pendingSize int
 	nextID                    uint64
 	throttle                  throttle
-	// isSending is true while a goroutine has the exclusive right to call SendMsg.
-	isSending bool
+	// isSending is true while a goroutine has the exclusive right to call sendMessage and to use sendBuffer.
+	isSending  bool
+	sendBuffer []byte
 	// highestAnsweredID shows which messages the replica has processed, because it reads them in order.
 	highestAnsweredID uint64
 	// flushTimer is not nil while a message is held back. It sets isFlushDue.
@@ -92,7 +89,8 @@ type checkStream struct {
 	answeredHeartbeatCount             int
 	lastSentAt, lastResultAt           time.Duration
 	watchdog                           *time.Timer
-	watchdogDeadline                   time.Duration
+	// watchdogDeadline is 0 while the watchdog runs, which then sets the next one itself.
+	watchdogDeadline time.Duration
 }
 
 func newCheckStream(r *replica) *checkStream {
@@ -171,7 +169,7 @@ func (s *checkStream) hasUnsentHeartbeat() bool {
 
 // prepareSend reports whether sendNext may be called. If it holds a message back, it starts flushTimer.
 func (s *checkStream) prepareSend() bool {
-	if s.call == nil || s.failure != nil {
+	if s.transport == nil || s.failure != nil {
 		return false
 	}
 	if s.hasUnsentHeartbeat() || s.unsentCount == 0 {
@@ -216,11 +214,10 @@ func (s *checkStream) sendNext() {
 	now := readClock()
 	s.lastSentAt = now
 	s.header.FirstId, s.header.CallerNanos = 0, int64(now)
-	var encoded mem.Buffer
+	s.sendBuffer = s.sendBuffer[:0]
 	checkCount := 0
 	if s.hasUnsentHeartbeat() {
 		s.heartbeatSentAt = now
-		encoded = mem.SliceBuffer(appendMessage(nil, &s.header))
 	} else {
 		m := s.messages[len(s.messages)-s.unsentCount]
 		s.unsentCount--
@@ -229,26 +226,24 @@ func (s *checkStream) sendNext() {
 		}
 		s.flushTimer, s.isFlushDue = nil, false
 		checkCount, s.header.FirstId = len(m.checks), m.firstID
-		withHeader := appendMessage(m.payload, &s.header)
-		m.payload = withHeader[:len(m.payload)]
-		encoded = mem.Copy(withHeader, mem.DefaultBufferPool())
+		s.sendBuffer = append(s.sendBuffer, m.payload...)
 	}
+	s.sendBuffer = appendMessage(s.sendBuffer, &s.header)
 	s.mutex.Unlock()
-	// If the stream is broken, RecvMsg returns the cause.
-	_ = s.call.SendMsg(encoded)
+	s.transport.sendMessage(s.sendBuffer)
 	s.replica.client.hedgeBudget.countRequests(now, checkCount)
 	s.mutex.Lock()
 }
 
 // run opens the stream and delivers its results until it ends.
 func (s *checkStream) run() {
-	call, err := s.replica.connection.NewStream(s.ctx, &checkStreamDescription, pb.PermissionService_CheckStream_FullMethodName)
+	transport, err := s.replica.openTransport(s.ctx)
 	if err == nil {
 		s.mutex.Lock()
-		s.call = call
+		s.transport = transport
 		s.startSending(true)
 		s.mutex.Unlock()
-		err = s.receiveAll(call)
+		err = s.receiveAll()
 	}
 	if errors.Is(err, io.EOF) {
 		err = apierror.New(apierror.Unreachable, "the replica ended the stream")
@@ -263,11 +258,11 @@ type answeredCheck struct {
 	queuedAt time.Duration
 }
 
-func (s *checkStream) receiveAll(call grpc.ClientStream) error {
+func (s *checkStream) receiveAll() error {
 	var response streamResponse
 	var answered []answeredCheck
 	for {
-		if err := call.RecvMsg(&response); err != nil {
+		if err := s.transport.receiveResponse(&response); err != nil {
 			return err
 		}
 		if response.isHeartbeatAnswer() {

@@ -68,11 +68,20 @@ func verifyServer(roots *x509.CertPool, chain []*x509.Certificate) error {
 type tokenCredentials func(ctx context.Context) (string, error)
 
 func (getToken tokenCredentials) GetRequestMetadata(ctx context.Context, _ ...string) (map[string]string, error) {
+	authorization, err := getToken.getAuthorization(ctx)
+	return map[string]string{"authorization": authorization}, err
+}
+
+// getAuthorization returns the value of the Authorization header, which is empty if getToken is nil.
+func (getToken tokenCredentials) getAuthorization(ctx context.Context) (string, error) {
+	if getToken == nil {
+		return "", nil
+	}
 	token, err := getToken(ctx)
 	if err != nil {
-		return nil, apierror.New(apierror.Unauthenticated, "GetToken: %v", err)
+		return "", apierror.New(apierror.Unauthenticated, "GetToken: %v", err)
 	}
-	return map[string]string{"authorization": "Bearer " + token}, nil
+	return "Bearer " + token, nil
 }
 
 func (tokenCredentials) RequireTransportSecurity() bool { return true }

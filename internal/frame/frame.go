@@ -27,14 +27,10 @@ var ErrInvalid = errors.New("invalid frame")
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
-func computeChecksum(header, payload []byte) uint32 {
-	return crc32.Update(crc32.Checksum(header[:4], castagnoliTable), castagnoliTable, payload)
-}
-
 // PutHeader stores the header of payload in the first HeaderSize bytes of header.
 func PutHeader(header, payload []byte) {
 	binary.BigEndian.PutUint32(header, uint32(len(payload)))
-	binary.BigEndian.PutUint32(header[4:], computeChecksum(header, payload))
+	binary.BigEndian.PutUint32(header[4:], crc32.Update(crc32.Checksum(header[:4], castagnoliTable), castagnoliTable, payload))
 }
 
 // Write writes payload as one frame.
@@ -51,11 +47,13 @@ func Write(writer io.Writer, payload []byte) error {
 // Read returns the payload of the next frame, in buffer if it fits. Every stream
 // marks its own end, so the end of reader is always io.ErrUnexpectedEOF.
 func Read(reader io.Reader, buffer []byte, maxSize int) ([]byte, error) {
-	var header [HeaderSize]byte
-	if err := readFull(reader, header[:]); err != nil {
+	// Reading into a local array would allocate it.
+	buffer = slices.Grow(buffer[:0], HeaderSize)[:HeaderSize]
+	if err := readFull(reader, buffer); err != nil {
 		return nil, err
 	}
-	size := int(binary.BigEndian.Uint32(header[:]))
+	size, checksum := int(binary.BigEndian.Uint32(buffer)), binary.BigEndian.Uint32(buffer[4:])
+	sizeChecksum := crc32.Checksum(buffer[:4], castagnoliTable)
 	if size > maxSize {
 		return nil, fmt.Errorf("%w: size %d exceeds the limit of %d bytes", ErrInvalid, size, maxSize)
 	}
@@ -67,7 +65,7 @@ func Read(reader io.Reader, buffer []byte, maxSize int) ([]byte, error) {
 			return nil, err
 		}
 	}
-	if computeChecksum(header[:], payload) != binary.BigEndian.Uint32(header[4:]) {
+	if crc32.Update(sizeChecksum, castagnoliTable, payload) != checksum {
 		return nil, fmt.Errorf("%w: checksum mismatch in a payload of %d bytes", ErrInvalid, size)
 	}
 	return payload, nil

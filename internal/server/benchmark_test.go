@@ -4,27 +4,21 @@ import (
 	"fmt"
 	"testing"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/mem"
-
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/wire"
 )
 
-// discardingStream stands in for gRPC, so that only the server's own work remains.
-type discardingStream struct{ grpc.ServerStream }
+// discardingTransport leaves only the server's own work.
+type discardingTransport struct{ streamTransport }
 
-func (discardingStream) SendMsg(message any) error {
-	message.(mem.Buffer).Free()
-	return nil
-}
+func (discardingTransport) sendMessage([]byte) {}
 
 // newMessageHandler returns a function that handles one stream message of checkCount checks.
 func newMessageHandler(t testing.TB, checkCount int) func() {
 	server := startFixture(t).server
 	credentials := callCredentials{connection: &connection{}}
 	credentials.connection.identity.Store(&identity{authorities: server.trust.authorities.Load(), usage: newAuthorityUsage(), caller: &wire.Caller{Subject: "service:a"}})
-	stream := &checkStream{server: server, stream: discardingStream{}, credentials: credentials, duration: server.metrics.callDurations.WithLabelValues("CheckStream")}
+	stream := server.newCheckStream(discardingTransport{}, credentials)
 	request := &pb.CheckStreamRequest{FirstId: 1}
 	for index := range checkCount {
 		request.Checks = append(request.Checks, newCheckRequest(fmt.Sprintf("allowed/projects/%d/databases/main", index)))

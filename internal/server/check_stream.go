@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/mem"
 
 	"polaris.example/grantd/internal/apierror"
 	"polaris.example/grantd/internal/clock"
@@ -21,60 +19,62 @@ import (
 // errShedMessage has no text, because a refusal repeats it for each check.
 var errShedMessage = apierror.New(apierror.Overloaded, "")
 
-// checkStream serves one CheckStream call. Its receive goroutine decides and
+// streamTransport carries the messages of one check stream.
+type streamTransport interface {
+	// receiveMessage returns a message that is valid until the next call, or io.EOF
+	// if the client has sent its last one and awaits the remaining results.
+	receiveMessage() ([]byte, error)
+	// sendMessage blocks while the client does not read. receiveMessage reports a failure.
+	sendMessage(message []byte)
+}
+
+// checkStream serves one CheckStream call or direct stream. Its receive goroutine decides and
 // answers the checks that need no wait. The rest of a message moves to a
 // goroutine of its own, so it delays no other check.
 type checkStream struct {
 	server      *Server
-	stream      grpc.ServerStream
+	transport   streamTransport
 	credentials callCredentials
 	duration    prometheus.Observer
 
-	// timebase and message belong to the receive goroutine.
+	// timebase belongs to the receive goroutine.
 	timebase clock.CallerTimebase
-	message  mem.Buffer
 
 	sendMutex sync.Mutex
 	// waiters counts the goroutines that may still send.
 	waiters sync.WaitGroup
 }
 
-func (s *Server) newCheckStreamHandler() grpc.StreamHandler {
-	streams := newLimit(maxCallsPerMethod, errTooManyCalls)
-	duration := s.metrics.callDurations.WithLabelValues("CheckStream")
-	return func(_ any, stream grpc.ServerStream) error {
-		handler := &checkStream{server: s, stream: stream, credentials: s.getGRPCCredentials(stream.Context()), duration: duration}
-		return s.reportGRPCError(handler.receiveMessages(streams))
-	}
-}
-
-func (cs *checkStream) receiveMessages(streams *limit) *apierror.Error {
-	ctx := cs.stream.Context()
-	caller, err := cs.server.identifyCaller(ctx, cs.credentials)
+// serveCheckStream answers the messages of transport until the client or an error ends the stream.
+func (s *Server) serveCheckStream(ctx context.Context, transport streamTransport, credentials callCredentials) *apierror.Error {
+	caller, err := s.identifyCaller(ctx, credentials)
 	if err != nil {
 		return err
 	}
-	permit, err := streams.acquirePermit(caller, 1)
+	permit, err := s.limits.checkStreams.acquirePermit(caller, 1)
 	if err != nil {
 		return err
 	}
 	defer permit.Release()
+	cs := s.newCheckStream(transport, credentials)
 	defer cs.waiters.Wait()
 
-	for !cs.server.isDraining.Load() {
-		if err := cs.stream.RecvMsg(&cs.message); errors.Is(err, io.EOF) {
+	for !s.isDraining.Load() {
+		message, err := transport.receiveMessage()
+		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return apierror.From(err)
 		}
-		err := cs.handleMessage(ctx, cs.message.ReadOnlyData())
-		cs.message.Free()
-		cs.message = nil
-		if err != nil {
+		if err := cs.handleMessage(ctx, message); err != nil {
 			return err
 		}
 	}
 	return errShuttingDown
+}
+
+func (s *Server) newCheckStream(transport streamTransport, credentials callCredentials) *checkStream {
+	return &checkStream{server: s, transport: transport, credentials: credentials, duration: s.metrics.callDurations.WithLabelValues("CheckStream")}
 }
 
 // handleMessage answers one CheckStreamRequest. An error ends the stream.
@@ -198,6 +198,5 @@ func (cs *checkStream) sendResults(c *call) {
 func (cs *checkStream) sendMessage(data []byte) {
 	cs.sendMutex.Lock()
 	defer cs.sendMutex.Unlock()
-	// After a failure gRPC has ended the stream, which RecvMsg reports.
-	_ = cs.stream.SendMsg(mem.Copy(data, mem.DefaultBufferPool()))
+	cs.transport.sendMessage(data)
 }

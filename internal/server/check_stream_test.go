@@ -20,8 +20,14 @@ import (
 	"polaris.example/grantd/internal/testutil"
 )
 
+// clientStream is the client's side of either transport.
+type clientStream interface {
+	Send(*pb.CheckStreamRequest) error
+	Recv() (*pb.CheckStreamResponse, error)
+}
+
 type testStream struct {
-	grpc.BidiStreamingClient[pb.CheckStreamRequest, pb.CheckStreamResponse]
+	clientStream
 	t *testing.T
 }
 
@@ -65,7 +71,7 @@ func TestWaitingCheckDelaysNoOther(t *testing.T) {
 		stream.sendChecks(6, padding+"x")
 		stream.requireResults("6 NO_GRANT")
 	}
-	if err := stream.CloseSend(); err != nil {
+	if err := stream.clientStream.(grpc.ClientStream).CloseSend(); err != nil {
 		t.Fatal(err)
 	}
 	close(f.backend.resumeWaiters)

@@ -191,6 +191,7 @@ type testClient struct {
 	connection *grpc.ClientConn
 	httpClient *http.Client
 	httpURL    string
+	tlsConfig  *tls.Config
 }
 
 func (f *fixture) newClient(subject string) *testClient {
@@ -214,7 +215,7 @@ func (f *fixture) newClientWithChain(chain ...pki.KeyPair) *testClient {
 		_ = connection.Close()
 		httpClient.CloseIdleConnections()
 	})
-	return &testClient{pb.NewPermissionServiceClient(connection), f.t, connection, httpClient, f.httpURL}
+	return &testClient{pb.NewPermissionServiceClient(connection), f.t, connection, httpClient, f.httpURL, config}
 }
 
 // sendHTTP returns the status code and the body. headers alternate names and values.

@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/mem"
@@ -33,7 +32,7 @@ const (
 
 func (s *Server) newGRPCServer() *grpc.Server {
 	return grpc.NewServer(
-		grpc.Creds(connectionCredentials{credentials.NewTLS(s.trust.newTLSConfig()), s.limits.processors}),
+		grpc.Creds(s.newConnectionCredentials()),
 		grpc.ForceServerCodecV2(grpcCodec{}),
 		grpc.NumStreamWorkers(uint32(streamWorkersPerProcessor*runtime.GOMAXPROCS(0))),
 		grpc.StaticStreamWindowSize(streamWindowBytes),

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/grpc/credentials"
 
+	"polaris.example/grantd/internal/directstream"
 	"polaris.example/grantd/internal/server/admission"
 )
 
@@ -17,9 +18,16 @@ const (
 )
 
 // connectionCredentials is TLS whose connections cache their identity and are paced.
+// It takes the connections of direct streams away from gRPC.
 type connectionCredentials struct {
 	credentials.TransportCredentials
-	processors *admission.Gate
+	server *Server
+}
+
+func (s *Server) newConnectionCredentials() connectionCredentials {
+	config := s.trust.newTLSConfig()
+	config.NextProtos = []string{directstream.Protocol, "h2"}
+	return connectionCredentials{credentials.NewTLS(config), s}
 }
 
 type connectionInfo struct {
@@ -33,7 +41,11 @@ func (c connectionCredentials) ServerHandshake(rawConnection net.Conn) (net.Conn
 		return nil, nil, err
 	}
 	info := &connectionInfo{TLSInfo: tlsInfo.(credentials.TLSInfo)}
-	return &pacedConnection{Conn: tlsConnection, processors: c.processors, state: &info.connection}, info, nil
+	if info.State.NegotiatedProtocol == directstream.Protocol {
+		c.server.startDirectStream(tlsConnection, rawConnection, callCredentials{connection: &info.connection, chain: info.State.PeerCertificates})
+		return nil, nil, credentials.ErrConnDispatched
+	}
+	return &pacedConnection{Conn: tlsConnection, processors: c.server.limits.processors, state: &info.connection}, info, nil
 }
 
 // pacedConnection makes gRPC's reader take turns at the processor Gate.

@@ -53,8 +53,8 @@ func newOverloadedError(resource string) *apierror.Error {
 
 // limits holds the bounds that several methods share.
 type limits struct {
-	processors                                          *admission.Gate
-	waitingChecks, writes, revocations, reads, watchers *limit
+	processors                                                        *admission.Gate
+	waitingChecks, writes, revocations, reads, watchers, checkStreams *limit
 }
 
 func newLimits(processorCount int) limits {
@@ -65,6 +65,7 @@ func newLimits(processorCount int) limits {
 		revocations:   newLimit(maxWaitingWrites, errTooManyRevocations),
 		reads:         newLimit(maxWaitingReads, errTooManyReads),
 		watchers:      newLimit(maxWatchers, errTooManyWatchers),
+		checkStreams:  newLimit(maxCallsPerMethod, errTooManyCalls),
 	}
 }
 

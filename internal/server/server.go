@@ -71,8 +71,9 @@ type Server struct {
 	// decisions is nil unless checks are logged.
 	decisions *decisionlog.Log
 
-	grpcServer *grpc.Server
-	health     *health.Server
+	grpcServer    *grpc.Server
+	health        *health.Server
+	directStreams directStreams
 	// routes maps a URL path to its handlers by HTTP method. It does not change once Serve runs.
 	routes      map[string]map[string]routeHandler
 	pages       pageRoutes
@@ -107,6 +108,7 @@ func New(options Options) (*Server, error) {
 	if s.logger == nil {
 		s.logger = slog.Default()
 	}
+	s.directStreams.lifetime, s.directStreams.cancel = context.WithCancel(context.Background())
 	s.registerAuditMetrics()
 	s.grpcServer = s.newGRPCServer()
 	s.registerAPI()
@@ -173,6 +175,7 @@ func (s *Server) drainConnections(httpServer *http.Server) {
 	go func() {
 		defer close(grpcStopped)
 		s.grpcServer.GracefulStop()
+		s.directStreams.handlers.Wait()
 	}()
 	if httpServer.Shutdown(ctx) != nil {
 		_ = httpServer.Close() // The listener is already closed, and nothing else can fail.
@@ -181,6 +184,7 @@ func (s *Server) drainConnections(httpServer *http.Server) {
 	case <-grpcStopped:
 	case <-ctx.Done():
 		s.grpcServer.Stop()
+		s.directStreams.cancel()
 	}
 }
 

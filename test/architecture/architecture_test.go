@@ -38,7 +38,7 @@ var layers = [][]string{
 	{"internal/peer", "internal/witness", "internal/hostclock", "internal/kv/pebblekv", "internal/decisionlog"},
 	{"internal/storage", "internal/state", "internal/audit"},
 	cores,
-	{"api", "internal/wire", "internal/apierror", "internal/kv", "internal/frame", "internal/duration", "internal/version", "internal/wait"},
+	{"api", "internal/wire", "internal/apierror", "internal/kv", "internal/frame", "internal/directstream", "internal/duration", "internal/version", "internal/wait"},
 }
 
 // pureNamesByImport lists the packages, with those below them, that reach I/O, a clock or

@@ -1,0 +1,107 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"net/url"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/mem"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/directstream"
+)
+
+// streamTransport carries the messages of one checkStream until its context ends.
+type streamTransport interface {
+	// sendMessage does not retain message. receiveResponse reports a failure.
+	sendMessage(message []byte)
+	receiveResponse(response *streamResponse) error
+}
+
+// openTransport opens a direct stream, or calls CheckStream where only gRPC reaches the replica.
+func (r *replica) openTransport(ctx context.Context) (streamTransport, error) {
+	if config := &r.client.config; !config.UnaryChecks && (config.Dial != nil || !isProxied(r.address)) {
+		if transport, err := r.openDirectTransport(ctx); transport != nil || err != nil {
+			return transport, err
+		}
+	}
+	description := grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
+	call, err := r.connection.NewStream(ctx, &description, pb.PermissionService_CheckStream_FullMethodName)
+	return grpcTransport{call}, err
+}
+
+// isProxied reports whether gRPC would reach address through the proxy in HTTPS_PROXY.
+func isProxied(address string) bool {
+	proxy, err := http.ProxyFromEnvironment(&http.Request{URL: &url.URL{Scheme: "https", Host: address}})
+	return proxy != nil || err != nil
+}
+
+type grpcTransport struct{ call grpc.ClientStream }
+
+func (t grpcTransport) sendMessage(message []byte) {
+	_ = t.call.SendMsg(mem.Copy(message, mem.DefaultBufferPool()))
+}
+
+func (t grpcTransport) receiveResponse(response *streamResponse) error {
+	return t.call.RecvMsg(response)
+}
+
+func newDirectCredentials(config Config) credentials.TransportCredentials {
+	tlsConfig := config.TLSConfig.Clone()
+	tlsConfig.NextProtos = []string{directstream.Protocol, "h2"}
+	return credentials.NewTLS(tlsConfig)
+}
+
+// openDirectTransport returns nil if the endpoint selects HTTP/2, as a proxy that terminates TLS does.
+func (r *replica) openDirectTransport(ctx context.Context) (streamTransport, error) {
+	handshakeContext, cancel := context.WithTimeout(ctx, connectionTimeout)
+	defer cancel()
+	authorization, err := tokenCredentials(r.client.config.GetToken).getAuthorization(handshakeContext)
+	if err != nil {
+		return nil, err
+	}
+	socket, err := r.client.dialSocket(handshakeContext, r.address)
+	if err != nil {
+		return nil, apierror.New(apierror.Unreachable, "%v", err)
+	}
+	// Closing the TLS connection instead could block on sending its alert.
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	connection, info, err := r.client.directCredentials.ClientHandshake(handshakeContext, r.address, socket)
+	if err != nil {
+		return nil, apierror.New(apierror.Unreachable, "TLS handshake: %v", err)
+	}
+	if info.(credentials.TLSInfo).State.NegotiatedProtocol != directstream.Protocol {
+		_ = socket.Close()
+		return nil, nil
+	}
+	transport := directTransport{directstream.New(connection)}
+	transport.sendMessage([]byte(authorization))
+	return transport, nil
+}
+
+func (c *Client) dialSocket(ctx context.Context, address string) (net.Conn, error) {
+	if c.config.Dial != nil {
+		return c.config.Dial(ctx, address)
+	}
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}
+
+type directTransport struct{ stream *directstream.Stream }
+
+func (t directTransport) sendMessage(message []byte) { _ = t.stream.SendMessage(message) }
+
+func (t directTransport) receiveResponse(response *streamResponse) error {
+	message, err := t.stream.ReceiveMessage(maxResponseSize)
+	if err == nil {
+		return response.UnmarshalVT(message)
+	}
+	if refusal, isRefusal := errors.AsType[*Error](err); isRefusal {
+		return refusal
+	}
+	return apierror.New(apierror.Unreachable, "%v", err)
+}

@@ -1,0 +1,124 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"strings"
+	"testing"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/directstream"
+	"polaris.example/grantd/internal/server/codec"
+	"polaris.example/grantd/internal/testutil"
+	"polaris.example/grantd/internal/wire"
+)
+
+type directClientStream struct {
+	*directstream.Stream
+	connection *tls.Conn
+}
+
+func (s directClientStream) Send(request *pb.CheckStreamRequest) error {
+	return s.SendMessage(requireValue(request.MarshalVT()))
+}
+
+func (s directClientStream) Recv() (*pb.CheckStreamResponse, error) {
+	message, err := s.ReceiveMessage(maxBatchRequestBytes)
+	response := &pb.CheckStreamResponse{}
+	return response, errors.Join(err, response.UnmarshalVT(message))
+}
+
+func openDirectStream(t *testing.T, client *testClient, authorization string) (testStream, *tls.Conn) {
+	config := client.tlsConfig.Clone()
+	config.NextProtos = []string{directstream.Protocol}
+	connection := requireValue(tls.Dial("tcp", client.connection.Target(), config))
+	t.Cleanup(func() { _ = connection.Close() })
+	stream := directClientStream{directstream.New(connection), connection}
+	testutil.RequireNoError(t, stream.SendMessage([]byte(authorization)))
+	return testStream{stream, t}, connection
+}
+
+func TestDirectStreamAnswersAroundAWaitingCheck(t *testing.T) {
+	f := startFixture(t)
+	stream, _ := openDirectStream(t, f.newClient("service:a"), "")
+	stream.sendChecks(1, "allowed/x", "waiting/x", "a//b")
+	stream.requireResults("1 ALLOWED", "3 INVALID_ARGUMENT")
+	// This message overwrites the buffer in which the waiting check arrived.
+	stream.sendChecks(4, "otherxx/x", "otherxx/x")
+	stream.requireResults("4 NO_GRANT", "5 NO_GRANT")
+	close(f.backend.resumeWaiters)
+	stream.requireResults("2 ALLOWED")
+}
+
+func TestDirectStreamAuthenticatesItsCaller(t *testing.T) {
+	f := startFixture(t, func(s *Server) {
+		s.verifyToken = func(_ context.Context, token string) (*wire.Caller, *apierror.Error) {
+			if token != "valid" {
+				return nil, apierror.New(apierror.Unauthenticated, "the token is invalid")
+			}
+			return &wire.Caller{Subject: "user:alice"}, nil
+		}
+	})
+	for authorization, expected := range map[string]string{
+		"":                                    apierror.Unauthenticated,
+		"Bearer forged":                       apierror.Unauthenticated,
+		strings.Repeat("x", maxHeaderBytes+1): apierror.InvalidArgument,
+	} {
+		stream, _ := openDirectStream(t, f.newClientWithChain(), authorization)
+		stream.sendChecks(1, "allowed/x")
+		_, err := stream.Recv()
+		requireReason(t, err, expected)
+	}
+	stream, _ := openDirectStream(t, f.newClientWithChain(), "Bearer valid")
+	stream.sendChecks(1, "allowed/x")
+	stream.requireResults("1 ALLOWED")
+}
+
+func TestInvalidInputEndsDirectStreamWithItsCause(t *testing.T) {
+	client := startFixture(t).newClient("service:a")
+	stream, _ := openDirectStream(t, client, "")
+	stream.sendChecks(1, make([]string, codec.MaxBatchItems+1)...)
+	_, err := stream.Recv()
+	requireReason(t, err, apierror.LimitExceeded)
+
+	stream, connection := openDirectStream(t, client, "")
+	requireValue(io.WriteString(connection, "GET / HTTP/1.1\r\n\r\n"))
+	_, err = stream.Recv()
+	requireReason(t, err, apierror.InvalidArgument)
+}
+
+func TestClosedDirectStreamReleasesItsPermit(t *testing.T) {
+	f := startFixture(t, func(s *Server) { s.limits.checkStreams = newLimit(2, errTooManyCalls) })
+	client := f.newClient("service:a")
+	isAdmitted := func() bool {
+		stream, connection := openDirectStream(t, client, "")
+		defer connection.Close()
+		stream.sendChecks(1)
+		_, err := stream.Recv()
+		return err == nil
+	}
+	stream, connection := openDirectStream(t, client, "")
+	stream.sendChecks(1, "waiting/x")
+	testutil.WaitUntil(t, testTimeout, "the check waits", func() bool { return f.backend.waiterCount.Load() == 1 })
+	if isAdmitted() {
+		t.Fatal("a second stream of the caller was admitted, expected OVERLOADED")
+	}
+	testutil.RequireNoError(t, connection.Close())
+	testutil.WaitUntil(t, testTimeout, "a new stream is admitted", isAdmitted)
+}
+
+func TestStoppingServerEndsDirectStreams(t *testing.T) {
+	f := startFixture(t)
+	stream, _ := openDirectStream(t, f.newClient("service:a"), "")
+	stream.sendChecks(1, "waiting/x")
+	testutil.WaitUntil(t, testTimeout, "the check waits", func() bool { return f.backend.waiterCount.Load() == 1 })
+	f.stopServer()
+	// The check's result may precede the end.
+	_, _ = stream.Recv()
+	if _, err := stream.Recv(); !errors.Is(err, io.ErrUnexpectedEOF) {
+		t.Errorf("error = %v, expected the end of the connection", err)
+	}
+}
