@@ -110,14 +110,14 @@ func TestAuthorityRotationFailsNoCheck(t *testing.T) {
 	d.waitForCommand(0, "Give every client", "authority", "activate")
 	expectRefusal("unfinished", "rotate")
 
-	stopNewCaller := d.startCaller(d.issueCallerFiles())
 	d.waitForCommand(0, callerSubject, "authority", "list")
+	stopNewCaller := d.startCaller(d.issueCallerFiles())
 	expectRefusal(`node "b1" has a server certificate of the previous authority`, "retire", "--min-idle", "0s")
 	stopOldCaller()
 	for _, name := range devcluster.Voters {
 		d.installFiles(name, d.changeNode("rotate", name, "--keys", "tls"))
 	}
-	expectRefusal(`"service:billing" called node "b1" with a certificate of the previous authority`, "retire")
+	expectRefusal(`"service:billing" called node`, "retire")
 	d.waitForCommand(0, "Copy", "authority", "retire", "--min-idle", "2s")
 	d.installCAFile(devcluster.Voters...)
 

@@ -63,7 +63,7 @@ func callPrometheus(address string, parameters url.Values, result any) error {
 		Data          any
 	}{Data: result}
 	if err := json.NewDecoder(response.Body).Decode(&body); err != nil || body.Status != "success" {
-		return fmt.Errorf("%s: %s", response.Status, errors.Join(err, errors.New(body.Error)))
+		return fmt.Errorf("%s: %w", response.Status, errors.Join(err, errors.New(body.Error)))
 	}
 	return nil
 }
@@ -78,7 +78,7 @@ func checkQueryHasData(prometheusURL string, query dashboardQuery) error {
 	}
 	expression := strings.NewReplacer("$job", "grantd", "$__rate_interval", "1m").Replace(query.Expr)
 	if err := callPrometheus(prometheusURL+"/api/v1/query", url.Values{"query": {expression}}, &data); err != nil || len(data.Result) == 0 {
-		return fmt.Errorf("%s has no series (error: %v)", expression, err)
+		return errors.Join(fmt.Errorf("%s has no series", expression), err)
 	}
 	for _, series := range data.Result {
 		lacksLabel := func(match []string) bool { return series.Metric[match[1]] == "" }

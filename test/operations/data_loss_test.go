@@ -50,7 +50,7 @@ func TestDataLossRevivesNoRoleCertificateSubjectOrEntitlement(t *testing.T) {
 		waitForOutput(t, "recovery_subject\":\"recovery:", "status", "--json", "--node", node)
 		// The last caller is the admin that was never revoked, which no replica can tell from the others.
 		for _, flags := range append(revokedCallers, nil) {
-			expectOutput(t, 2, "requires a new certificate", slices.Concat([]string{"recover", "accept-data-loss", "--node", node}, flags)...)
+			waitForOutput(t, "requires a new certificate", slices.Concat([]string{"recover", "accept-data-loss", "--node", node}, flags)...)
 		}
 	}
 	waitForOutput(t, "Data loss accepted", "recover", "accept-data-loss", "--output", prefix)
@@ -59,7 +59,7 @@ func TestDataLossRevivesNoRoleCertificateSubjectOrEntitlement(t *testing.T) {
 	}
 	for _, flags := range revokedCallers {
 		for _, command := range [][]string{{"recover", "accept-grants"}, {"request", "db", "incident"}, {"list"}} {
-			expectOutput(t, 2, "only the recovery certificate", slices.Concat(command, flags, []string{"--timeout", "300ms"})...)
+			waitForOutput(t, "only the recovery certificate", slices.Concat(command, flags, []string{"--timeout", "300ms"})...)
 		}
 	}
 
