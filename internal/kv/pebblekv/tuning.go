@@ -40,11 +40,21 @@ func (s *store) newPebbleOptions() *pebble.Options {
 	options.DisableWAL = true
 	options.CacheSize = 128 << 20 // memtables are charged to the cache
 	options.MemTableSize = 32 << 20
-	options.L0CompactionThreshold = 8
+	options.L0CompactionThreshold = 16 // twice the number of flushes that one compaction merges
+	options.Experimental.SpanPolicyFunc = splitAtFirstByte
 	options.LBaseMaxBytes = 256 << 20
 	options.TargetFileSizes[0] = 8 << 20
 	options.Levels[0].BlockSize = 16 << 10 // deeper levels inherit these settings
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	return options
+}
+
+// splitAtFirstByte ends a table where the first byte of the keys changes. A prefix that is only
+// appended to then overlaps no older table, and is not rewritten with those that have random inserts.
+func splitAtFirstByte(startKey []byte) (policy pebble.SpanPolicy, endKey []byte, err error) {
+	if len(startKey) > 0 && startKey[0] < 0xff {
+		endKey = []byte{startKey[0] + 1}
+	}
+	return policy, endKey, nil
 }
