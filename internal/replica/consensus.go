@@ -155,7 +155,7 @@ func (t *tenure) processReady() {
 			t.observeLeadership()
 		}
 		if t.isLeader() && len(ready.Entries) > 0 {
-			t.sequencer.observeAppended(getLastEntry(ready.Entries).GetIndex())
+			t.sequencer.window.observeAppended(getLastEntry(ready.Entries).GetIndex())
 		}
 		for _, message := range ready.Messages {
 			switch message.GetTo() {

@@ -17,9 +17,6 @@ const (
 
 	// maxEntryWeight bounds one lane's share of a log entry, and so the time to apply it.
 	maxEntryWeight = 1000
-	// maxWindowWeight bounds the ordinary writes between the sequencer and their
-	// release. It is all that a revoke can wait behind. Revocations may use as much again.
-	maxWindowWeight = 6000
 )
 
 // sequencer is the serial decision point of writes. It exists for one term as leader.
@@ -27,9 +24,7 @@ type sequencer struct {
 	revocations, ordinary writeLane
 	// admitted holds the proposals that are queued or in the window, to drop duplicates.
 	admitted map[proposalKey]struct{}
-	// window holds the entries that are sequenced and not released, in log order.
-	window       []windowEntry
-	windowWeight int
+	window   writeWindow
 
 	// The last ticks at which an entry carried a clock, the clock was valid, and no voter was better placed.
 	sequencedAt, clockValidAt, wellPlacedAt ticks
@@ -41,14 +36,6 @@ type sequencer struct {
 }
 
 type proposalKey struct{ originIncarnation, requestID uint64 }
-
-type windowEntry struct {
-	// index is 0 until Raft has reported it.
-	index  uint64
-	weight int
-	// completed lists the proposals whose last write is in this entry.
-	completed []proposalKey
-}
 
 func newSequencer(now ticks) *sequencer {
 	return &sequencer{admitted: map[proposalKey]struct{}{}, handoverCounts: map[uint64]int{}, clockValidAt: now, wellPlacedAt: now}
@@ -75,31 +62,13 @@ func (t *tenure) handleProposal(from sender, proposal *wire.Proposal) {
 	t.sendTo(from.Node, from.raftID, &wire.Envelope{Body: &wire.Envelope_ProposalRefusal{ProposalRefusal: refusal}})
 }
 
-// trimWindow forgets the entries that are released.
-func (s *sequencer) trimWindow(releasedIndex uint64) {
-	for len(s.window) > 0 && s.window[0].index != 0 && s.window[0].index <= releasedIndex {
-		s.windowWeight -= s.window[0].weight
-		for _, key := range s.window[0].completed {
-			delete(s.admitted, key)
-		}
-		s.window = s.window[1:]
-	}
-}
-
-// observeAppended records that Raft's log, with every proposed entry, ends at lastIndex.
-func (s *sequencer) observeAppended(lastIndex uint64) {
-	if len(s.window) > 0 && s.window[len(s.window)-1].index == 0 {
-		s.window[len(s.window)-1].index = lastIndex
-	}
-}
-
 // sequenceWrites appends at most one entry, and reports whether it did. It
 // reads the clock after all queueing, immediately before the append.
 func (t *tenure) sequenceWrites() bool {
 	s := t.sequencer
-	s.trimWindow(t.leasing.releasedIndex)
-	hasRevocations := s.revocations.weight > 0 && s.windowWeight < 2*maxWindowWeight
-	hasOrdinary := s.ordinary.weight > 0 && s.windowWeight < maxWindowWeight
+	s.window.trim(t.tick, t.leasing.releasedIndex, s.admitted)
+	hasRevocations := s.revocations.weight > 0 && s.window.weight < 2*maxWindowWeight
+	hasOrdinary := s.ordinary.weight > 0 && s.window.weight < s.window.getLimit()
 	tickDue := t.tick-s.sequencedAt >= tickEntryInterval
 	if !hasRevocations && !hasOrdinary && !tickDue || t.consensus.raft.BasicStatus().LeadTransferee != raft.None {
 		return false
@@ -138,7 +107,6 @@ func (t *tenure) sequenceWrites() bool {
 		t.sequencer = newSequencer(t.tick)
 		return false
 	}
-	s.window = append(s.window, slot)
-	s.windowWeight += slot.weight
+	s.window.add(t.tick, slot)
 	return true
 }
