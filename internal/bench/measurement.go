@@ -95,9 +95,7 @@ func newMeasurement(meters []*siteMeter, used usage, elapsed time.Duration) *Mea
 			writeCount += writes.Count
 			m.FailedWriteCount += writes.FailedCount
 		}
-		for reason, count := range meter.failures {
-			m.FailureCounts[reason] += count
-		}
+		meter.addFailureCounts(m.FailureCounts)
 		deniedCount += meter.deniedCount.Load()
 		contendedCount += site.Contended.Count
 		lateness.addHistogram(&meter.lateness)

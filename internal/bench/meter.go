@@ -38,9 +38,11 @@ type siteMeter struct {
 	// phase is nil outside the workload Overload.
 	phase *phaseMeter
 
-	failureMutex sync.Mutex
-	failures     map[string]uint64
+	// failureCounts maps a failureKey to an *atomic.Uint64. A lock would stall the pacers when most calls fail.
+	failureCounts sync.Map
 }
+
+type failureKey struct{ call, reason string }
 
 type secondMeter struct {
 	checks, revokes histogram
@@ -59,7 +61,7 @@ func (s *secondMeter) summarizeWithoutDeadline() Latency {
 
 func newSiteMeter(name string, w window) *siteMeter {
 	return &siteMeter{
-		window: w, name: name, failures: map[string]uint64{},
+		window: w, name: name,
 		seconds: make([]secondMeter, w.getSecondCount()),
 		slots:   make([]atomic.Uint32, (w.end-w.start)/outageResolution+1),
 	}
@@ -117,9 +119,19 @@ func (m *siteMeter) addFailure(call, reason string) {
 	if reason == "" {
 		return
 	}
-	m.failureMutex.Lock()
-	defer m.failureMutex.Unlock()
-	m.failures[call+" "+reason]++
+	count, found := m.failureCounts.Load(failureKey{call, reason})
+	if !found {
+		count, _ = m.failureCounts.LoadOrStore(failureKey{call, reason}, new(atomic.Uint64))
+	}
+	count.(*atomic.Uint64).Add(1)
+}
+
+// addFailureCounts adds to total, which is keyed by call and reason.
+func (m *siteMeter) addFailureCounts(total map[string]uint64) {
+	for key, count := range m.failureCounts.Range {
+		failure := key.(failureKey)
+		total[failure.call+" "+failure.reason] += count.(*atomic.Uint64).Load()
+	}
 }
 
 // getLongestOutage returns the longest span from a failed check to the last one before a success.
