@@ -130,6 +130,43 @@ func TestReadsMatchModel(t *testing.T) {
 	})
 }
 
+func TestGetEachVisitsTheExistingKeys(t *testing.T) {
+	runOnEachVolume(t, func(t *testing.T, volume fixture) {
+		random, store := rand.New(rand.NewPCG(3, 3)), openStore(t, volume, "a", kv.ProfileState)
+		var model map[string]string
+		for step := range 200 {
+			model = commitRandomBatch(t, random, store, model, false)
+			if step%20 == 0 {
+				testutil.RequireNoError(t, store.Flush())
+			}
+			var keys [][]byte
+			var expected, actual []string
+			for range 30 {
+				keys = append(keys, []byte(drawKey(random)[:1+min(random.IntN(10), 1)]))
+			}
+			if step%2 == 0 {
+				slices.SortFunc(keys, bytes.Compare)
+			}
+			for _, key := range keys {
+				if value, exists := model[string(key)]; exists {
+					expected = append(expected, string(key)+"="+value)
+				}
+			}
+			snapshot, err := store.NewSnapshot()
+			testutil.RequireNoError(t, err)
+			limit := 1 + random.IntN(30)
+			testutil.RequireNoError(t, snapshot.GetEach(slices.Values(keys), func(key, value []byte) bool {
+				actual = append(actual, string(key)+"="+string(value))
+				return len(actual) < limit
+			}))
+			testutil.RequireNoError(t, snapshot.Close())
+			if !slices.Equal(actual, expected[:min(limit, len(expected))]) {
+				t.Fatalf("GetEach of %q visited %v, expected the first %d of %v", keys, actual, limit, expected)
+			}
+		}
+	})
+}
+
 func TestCrashRetainsPrefixWithAllDurableBatches(t *testing.T) {
 	for _, profile := range []kv.Profile{kv.ProfileLog, kv.ProfileState} {
 		runOnEachVolume(t, func(t *testing.T, volume fixture) {

@@ -6,6 +6,7 @@ package kv
 import (
 	"errors"
 	"io"
+	"iter"
 )
 
 // ErrCorrupt is wrapped by errors that report damaged data, as opposed to a failed device.
@@ -44,6 +45,9 @@ type Batch interface {
 // Snapshot is an immutable view of a store. It stays usable after the store's Close.
 type Snapshot interface {
 	Reader
+	// GetEach calls visit for each of keys that exists, until visit returns false. For
+	// ascending keys it is much faster than Get. The value is valid only during the call.
+	GetEach(keys iter.Seq[[]byte], visit func(key, value []byte) bool) error
 	Close() error
 }
 

@@ -18,6 +18,8 @@ import (
 const (
 	benchmarkSubjectCount = 128_000
 	benchmarkEntryLength  = 1000
+	// largeSubject holds one grant in 16.
+	largeSubject = "service:large"
 )
 
 func newPebbleFixture(b *testing.B) *fixture {
@@ -43,6 +45,9 @@ func (f *fixture) loadGrants(grantCount int) (applyTime time.Duration) {
 		for number := range writes {
 			lifetime := time.Minute + time.Duration(f.random.Int64N(int64(lifetimes[f.random.IntN(len(lifetimes))])))
 			writes[number] = f.newGrant(fmt.Sprintf("user:%d@polaris.example", f.random.IntN(benchmarkSubjectCount)), lifetime)
+			if number%16 == 0 {
+				writes[number].GetGrant().Subject = largeSubject
+			}
 			writes[number].GetGrant().Resource = fmt.Sprintf("projects/%d/datasets/%d", f.random.IntN(10_000), f.random.IntN(100))
 		}
 		start := time.Now()
@@ -80,6 +85,15 @@ func BenchmarkLoad(b *testing.B) {
 		response, err := reader.ListGrants(newCaller("auditor"), request)
 		requireNoError(b, err)
 		targets = append(targets, response.Grants...)
+	})
+	reportLatency("list-large-µs", 3, func() {
+		for request := (&pb.ListGrantsRequest{Subject: largeSubject, PageSize: maxPageSize}); ; {
+			response, err := reader.ListGrants(newCaller("auditor"), request)
+			requireNoError(b, err)
+			if request.PageToken = response.GetNextPageToken(); request.PageToken == "" {
+				return
+			}
+		}
 	})
 	reportLatency("revoke-µs", len(targets), func() {
 		f.expectWrite("admin", f.newRevoke(targets[0]), succeeded)

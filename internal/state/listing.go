@@ -79,13 +79,17 @@ func (v *view) mergeListing(buckets []bucket, l listing, after grant.ID) iter.Se
 }
 
 // walkGrants skips the IDs whose grants have been reclaimed.
-func (v *view) walkGrants(ids iter.Seq[grant.ID]) iter.Seq[storedGrant] {
-	return func(yield func(storedGrant) bool) {
-		for id := range ids {
-			g := storedGrant{id, &wire.StoredGrant{}}
-			if v.get(newGrantKey(id), g.StoredGrant) && !yield(g) {
-				return
-			}
-		}
+func (r *Reader) walkGrants(ids iter.Seq[grant.ID]) iter.Seq[storedGrant] {
+	keys := func(yield func([]byte) bool) {
+		ids(func(id grant.ID) bool { return yield(newGrantKey(id)) })
+	}
+	return func(yield func(storedGrant) bool) { r.setError(r.snapshot.GetEach(keys, r.newGrantVisitor(yield))) }
+}
+
+// newGrantVisitor returns a function that decodes a stored grant and passes it to yield.
+func (v *view) newGrantVisitor(yield func(storedGrant) bool) func(key, value []byte) bool {
+	return func(key, value []byte) bool {
+		g := storedGrant{parseTrailingID(key), &wire.StoredGrant{}}
+		return v.decode(key, value, g.StoredGrant) && yield(g)
 	}
 }

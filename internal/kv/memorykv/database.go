@@ -2,6 +2,7 @@ package memorykv
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 
 	"github.com/google/btree"
@@ -88,6 +89,15 @@ func (s snapshot) Get(key []byte) ([]byte, bool, error) {
 		return bytes.Clone(stored.value), true, nil
 	}
 	return nil, false, nil
+}
+
+func (s snapshot) GetEach(keys iter.Seq[[]byte], visit func(key, value []byte) bool) error {
+	for key := range keys {
+		if stored, found := s.tree.Get(&item{key: key}); found && !visit(key, stored.value) {
+			break
+		}
+	}
+	return nil
 }
 
 func (s snapshot) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {

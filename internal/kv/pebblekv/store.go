@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"iter"
 	"sync"
 	"sync/atomic"
 
@@ -119,6 +120,26 @@ type snapshot struct {
 func (s *snapshot) Get(key []byte) ([]byte, bool, error) {
 	value, found, err := getValue(s.view, key)
 	return value, found, s.store.convertError(err)
+}
+
+// GetEach keeps one iterator, whose open tables and blocks serve the next seek.
+func (s *snapshot) GetEach(keys iter.Seq[[]byte], visit func(key, value []byte) bool) error {
+	iterator, err := s.view.NewIter(nil)
+	if err != nil {
+		return s.store.convertError(err)
+	}
+	for key := range keys {
+		found := iterator.SeekPrefixGE(key)
+		if iterator.Error() != nil {
+			break
+		}
+		if found {
+			if value, err := iterator.ValueAndErr(); err != nil || !visit(key, value) {
+				break
+			}
+		}
+	}
+	return s.store.convertError(iterator.Close()) // returns the error of the last seek
 }
 
 func (s *snapshot) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
