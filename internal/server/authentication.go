@@ -16,7 +16,11 @@ import (
 type TokenVerifier func(ctx context.Context, token string) (*wire.Caller, *apierror.Error)
 
 // connection caches the identity of one TLS connection.
-type connection struct{ identity atomic.Pointer[identity] }
+type connection struct {
+	identity atomic.Pointer[identity]
+	// otherMethod is the latest gRPC method other than Check since the reader's last turn, or nil.
+	otherMethod atomic.Pointer[method]
+}
 
 // identity is the result of verifying a client's chain against one version of the CA file.
 type identity struct {

@@ -57,9 +57,13 @@ func (s *Server) registerOperationalServices() {
 // newGRPCHandler serves m with request and response bytes that grpcCodec passes through.
 func (s *Server) newGRPCHandler(m *method) grpc.MethodHandler {
 	return func(_ any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
-		caller, err := s.identifyCaller(ctx, s.getGRPCCredentials(ctx))
+		presented := s.getGRPCCredentials(ctx)
+		caller, err := s.identifyCaller(ctx, presented)
 		if err != nil {
 			return nil, s.reportGRPCError(err)
+		}
+		if m.name != checkMethodName {
+			presented.connection.otherMethod.Store(m)
 		}
 		c := newCall(caller, codec.Protobuf{})
 		defer c.releaseBuffers()

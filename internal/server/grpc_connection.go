@@ -9,13 +9,9 @@ import (
 	"polaris.example/grantd/internal/server/admission"
 )
 
-const (
-	// readsPerTurn is about 16 unary calls: each is two frames, and gRPC reads a
-	// frame's header and payload separately.
-	readsPerTurn = 64
-	// turnCost is the work of those calls, in checks.
-	turnCost = 256
-)
+// readsPerTurn is about 16 unary calls: each is two frames, and gRPC reads a
+// frame's header and payload separately.
+const readsPerTurn = 64
 
 // connectionCredentials is TLS whose connections cache their identity and are paced.
 // It takes the connections of direct streams away from gRPC.
@@ -67,10 +63,11 @@ func (c *pacedConnection) Read(buffer []byte) (int, error) {
 		if cached := c.state.identity.Load(); cached != nil {
 			subject = cached.caller.GetSubject()
 		}
-		// A refusal has delayed the reader, which serves the same purpose.
-		if c.processors.Enter(subject, turnCost) {
-			c.processors.Leave()
+		methodName := checkMethodName
+		if other := c.state.otherMethod.Swap(nil); other != nil {
+			methodName = other.name
 		}
+		c.processors.TakeTurn(subject, methodName)
 	}
 	return c.Conn.Read(buffer)
 }

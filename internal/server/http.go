@@ -54,6 +54,8 @@ func (s *Server) newHTTPServer() *http.Server {
 		Handler:   http.HandlerFunc(s.routeRequest),
 		TLSConfig: s.trust.newTLSConfig(),
 		ConnContext: func(ctx context.Context, _ net.Conn) context.Context {
+			// This runs in the accept loop. A handshake costs as much as dozens of calls.
+			s.limits.processors.TakeTurn("", "handshake")
 			return context.WithValue(ctx, connectionKey{}, &connection{})
 		},
 		ReadHeaderTimeout: handshakeTimeout,
@@ -179,6 +181,8 @@ func (s *Server) newJSONHandler(m *method) routeHandler {
 		if request.URL.RawQuery != "" {
 			return apierror.NewInvalid("query", "%s is not accepted; send parameters in the JSON body", grant.Quote(request.URL.RawQuery))
 		}
+		// A flood over many connections would otherwise wait in the run queues, in front of the lease renewals.
+		s.limits.processors.TakeTurn(caller.GetSubject(), m.name)
 		c := newCall(caller, codec.JSON{})
 		defer c.releaseBuffers()
 		err = m.invoke(request.Context(), c, func() *apierror.Error { return readBody(writer, request, c, m.maxRequestBytes) })

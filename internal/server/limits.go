@@ -11,7 +11,7 @@ const (
 	maxConnections = 20_000
 	// maxCallsPerConnection is the HTTP/2 limit on concurrent gRPC calls.
 	maxCallsPerConnection = 1024
-	// maxJSONCallsPerConnection is lower, because those connections are not paced.
+	// maxJSONCallsPerConnection is lower, because their readers are not paced.
 	maxJSONCallsPerConnection = 128
 	// maxCallsPerMethod is separate for each method, so that no method is shed behind another.
 	maxCallsPerMethod = 16_384

@@ -19,8 +19,11 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
-// maxPooledBytes is the largest buffer that a pooled call keeps.
-const maxPooledBytes = 4 << 20
+const (
+	// maxPooledBytes is the largest buffer that a pooled call keeps.
+	maxPooledBytes  = 4 << 20
+	checkMethodName = "Check"
+)
 
 var (
 	apiServices  = []*grpc.ServiceDesc{&pb.PermissionService_ServiceDesc, &pb.AdminService_ServiceDesc, &pb.ElevationService_ServiceDesc, &pb.AuditService_ServiceDesc}
@@ -30,6 +33,7 @@ var (
 
 // method is one unary method of the API, independent of the transport.
 type method struct {
+	name string
 	// handle reads call.request and appends to call.response.
 	handle          func(ctx context.Context, c *call) *apierror.Error
 	maxRequestBytes int
@@ -106,13 +110,14 @@ func getMethodPath(name string) string {
 
 func (s *Server) newMethod(generated grpc.MethodDesc) *method {
 	m := &method{
+		name:            generated.MethodName,
 		handle:          adaptGeneratedHandler(&service{server: s}, generated.Handler),
 		maxRequestBytes: maxRequestBytes,
 		calls:           newLimit(maxCallsPerMethod, errTooManyCalls),
 		duration:        s.metrics.callDurations.WithLabelValues(generated.MethodName),
 	}
 	switch generated.MethodName {
-	case "Check":
+	case checkMethodName:
 		m.handle, m.calls = s.handleCheck, nil
 	case "BatchCheck":
 		m.handle, m.maxRequestBytes = s.handleBatchCheck, maxBatchRequestBytes

@@ -80,3 +80,29 @@ func TestGateServesCallersInTurnAndShedsExcess(t *testing.T) {
 		}
 	})
 }
+
+func TestTurnDoesNotWaitBehindAnotherLaneOfItsCaller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate(1, 1000)
+		gate.Enter("first", 1)
+		var floodCount atomic.Int32
+		var group sync.WaitGroup
+		for range 20 {
+			group.Go(func() {
+				gate.Enter("noisy", 1)
+				floodCount.Add(1)
+				time.Sleep(time.Millisecond)
+				gate.Leave()
+			})
+		}
+		synctest.Wait()
+		group.Go(func() {
+			if gate.TakeTurn("noisy", "Revoke"); floodCount.Load() > 2 {
+				t.Errorf("the turn came after %d of 20 queued requests, expected at most 2", floodCount.Load())
+			}
+		})
+		synctest.Wait()
+		gate.Leave()
+		group.Wait()
+	})
+}

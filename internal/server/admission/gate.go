@@ -55,5 +55,16 @@ func (g *Gate) Enter(caller string, cost int) bool {
 	return true
 }
 
+// TakeTurn paces work that costs as much to refuse as to do: it returns once its
+// turn has come and everything runnable has run. Each lane of a caller has a queue of
+// its own, so a caller's revocations do not wait behind its own flood of checks.
+func (g *Gate) TakeTurn(caller, lane string) {
+	// A refusal has delayed the caller, which serves the same purpose. No subject contains the separator.
+	if g.Enter(caller+"\x00"+lane, 1) {
+		runtime.Gosched()
+		g.Leave()
+	}
+}
+
 // Leave lets the next request run.
 func (g *Gate) Leave() { <-g.running }
