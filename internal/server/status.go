@@ -26,7 +26,9 @@ func (s *Server) getStatus() *pb.GetStatusResponse {
 	status.CaCertificateExpiresAt = timestamppb.New(authority.NotAfter)
 	var fileSystem unix.Statfs_t
 	if unix.Statfs(s.dataDirectory, &fileSystem) == nil {
-		status.DiskSizeBytes, status.DiskAvailableBytes = fileSystem.Blocks*uint64(fileSystem.Bsize), fileSystem.Bavail*uint64(fileSystem.Bsize)
+		// As in df, reserved blocks count neither as used nor as available.
+		status.DiskAvailableBytes = fileSystem.Bavail * uint64(fileSystem.Bsize)
+		status.DiskSizeBytes = status.DiskAvailableBytes + (fileSystem.Blocks-fileSystem.Bfree)*uint64(fileSystem.Bsize)
 	}
 	return status
 }
