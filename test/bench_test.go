@@ -29,7 +29,7 @@ var smallLoad = []string{"--grants", "100", "--duration", "1s", "--check-rate", 
 
 func TestBenchJudgesARealCluster(t *testing.T) {
 	directory := harness.GetSharedCluster(t).Directory
-	for _, transport := range []string{"sdk", "json"} {
+	for _, transport := range []string{"sdk", "json", "batch"} {
 		historyFile := filepath.Join(t.TempDir(), "history")
 		report := runBench(t, append(smallLoad, "--directory", directory, "--interface", transport, "--history", historyFile)...)
 		if report.CheckCount == 0 || report.JudgedCheckCount < 100 || report.ViolationCount != 0 || report.CPUPerCheck == 0 {

@@ -132,3 +132,15 @@ func TestSaturationSearchToleratesOneStall(t *testing.T) {
 		t.Errorf("found %v checks/s, expected just under %d", found.ChecksPerSecond, capacity)
 	}
 }
+
+func TestCurveDoublesTheRateUntilMostChecksFail(t *testing.T) {
+	for refusesChecks, expectedStepCount := range map[bool]int{false: curveStepCount, true: 1} {
+		target, options := newFakeTarget(), newTestOptions(t, Curve)
+		target.refusesChecks, options.SkipVerdict = refusesChecks, true
+		options.Workload.Duration, options.Workload.WarmUp, options.Workload.CheckRate = 100*time.Millisecond, 0, 100
+		curve := requireRun(t, target, options).Curve
+		if len(curve) != expectedStepCount || curve[len(curve)-1].OfferedRate != float64(int(100)<<(len(curve)-1)) {
+			t.Errorf("curve = %+v, expected %d steps that double from 100", curve, expectedStepCount)
+		}
+	}
+}
