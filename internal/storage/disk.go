@@ -198,7 +198,7 @@ func (d *Disk) Compact(maxIndex uint64) error {
 	if unflushedSize < d.options.FlushSize {
 		return nil
 	}
-	if err := d.state.Load().store.Flush(); err != nil {
+	if err := d.state.Load().store.FlushPaced(); err != nil {
 		return d.recordFailure(fmt.Errorf("flush state: %w", err))
 	}
 	d.flushedIndex = appliedIndex

@@ -32,7 +32,7 @@ var fileNamePattern = regexp.MustCompile(`^(\d+\.(sst|blob|log)|(MANIFEST|OPTION
 // one flush and reading the files.
 func (s *store) Export(writer io.Writer) error {
 	return s.runOperation(func() error {
-		if err := s.db.Flush(); err != nil {
+		if err := s.pacer.runUrgently(s.db.Flush); err != nil {
 			return err
 		}
 		v := s.volume
@@ -71,7 +71,7 @@ func (s *store) writeFile(writer io.Writer, path string, buffer []byte) error {
 	}
 	defer file.Close()
 	var verifier tableVerifier
-	if strings.HasSuffix(path, ".sst") {
+	if strings.HasSuffix(path, tableSuffix) {
 		if verifier, err = s.newTableVerifier(path); err != nil {
 			return err
 		}

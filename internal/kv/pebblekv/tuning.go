@@ -17,12 +17,14 @@ const formatVersion = pebble.FormatValueSeparation
 // has the measurements.
 func (s *store) newPebbleOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:                 s.volume.options.FS,
+		FS:                 pacedFS{s.volume.options.FS, &s.pacer},
 		FormatMajorVersion: formatVersion,
 		Logger:             pebbleLogger{s},
 		EventListener: &pebble.EventListener{
 			BackgroundError: s.stopProcess,
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.markCorrupt(info.Details) },
+			WriteStallBegin: func(pebble.WriteStallBeginInfo) { s.pacer.urgentCount.Add(1) },
+			WriteStallEnd:   func() { s.pacer.urgentCount.Add(-1) },
 		},
 		CompactionConcurrencyRange: func() (int, int) { return 1, 1 },
 		// A write stall delays revocations, which is worse than slower reads.

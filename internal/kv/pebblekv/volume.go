@@ -35,6 +35,7 @@ import (
 
 const (
 	lockFileName    = "LOCK"
+	tableSuffix     = ".sst"
 	temporaryPrefix = ".temporary-"
 	// corruptFileName marks a store in which a read has found corruption. Open
 	// verifies too little to find it again.
@@ -190,7 +191,12 @@ func (s *store) openDatabase() (err error) {
 	}
 	options := s.newPebbleOptions()
 	options.ErrorIfNotExists = true
-	if s.db, err = pebble.Open(v.getPath(s.name), options); err == nil {
+	// Open waits for the flush of what it replays from the WAL.
+	err = s.pacer.runUrgently(func() (err error) {
+		s.db, err = pebble.Open(v.getPath(s.name), options)
+		return err
+	})
+	if err == nil {
 		return nil
 	}
 	// Pebble does not mark every error about its files' contents as corruption,
