@@ -29,6 +29,10 @@ const (
 	readBackSampleSize = 5000
 	// maxPacerRate is the check rate that one thread can draw and hand to a client.
 	maxPacerRate = 150_000
+	// A pacer writes to the socket itself, unless a busy client coalesces its checks. One
+	// thread keeps up with maxPacerWriteRate, and a client coalesces above minCoalescedRate.
+	maxPacerWriteRate = 6000
+	minCoalescedRate  = 100
 	// pacerLeadTime lets every pacer start before its first arrival.
 	pacerLeadTime = 50 * time.Millisecond
 
@@ -187,7 +191,7 @@ func (d *Driver) startLoad(ctx context.Context, window window, checkRate float64
 	for _, site := range d.sites {
 		meter := newSiteMeter(site.Name, window)
 		meters, meter.phase = append(meters, meter), phase
-		pacerCount := math.Ceil(checkRate * site.share / maxPacerRate)
+		pacerCount := countPacers(checkRate*site.share, len(site.checkers))
 		for range int(pacerCount) {
 			random := d.newRandom()
 			pacers.Go(func() { d.sendChecks(ctx, site, meter, checkRate*site.share/pacerCount, random) })
@@ -216,6 +220,11 @@ func (d *Driver) startLoad(ctx context.Context, window window, checkRate float64
 		measurement.StartTime = time.Unix(0, int64(window.start)).UTC()
 		return measurement
 	}
+}
+
+func countPacers(checkRate float64, checkerCount int) float64 {
+	writeRate := min(checkRate, float64(minCoalescedRate*checkerCount))
+	return math.Ceil(max(checkRate/maxPacerRate, writeRate/maxPacerWriteRate))
 }
 
 // ReadBack resolves the writes whose outcome is unknown, checks every grant once,
