@@ -52,8 +52,9 @@ func ServeNoop(ctx context.Context, directory string, grpcPort int, input io.Rea
 
 // ServeNoopNode runs a no-op server at the addresses and with the TLS files in settings, until ctx ends.
 func ServeNoopNode(ctx context.Context, settings *config.Config) error {
-	daemon.TuneRuntime(ctx)
-	return daemon.ServeAPI(ctx, server.NoopBackend{}, settings, slog.New(slog.DiscardHandler))
+	logger := slog.New(slog.DiscardHandler)
+	daemon.TuneRuntime(ctx, logger)
+	return daemon.ServeAPI(ctx, server.NoopBackend{}, settings, logger)
 }
 
 // startNoopTarget starts `grantd bench serve-noop` for each node, on equal parts of cores.

@@ -100,7 +100,7 @@ func RunReplica(ctx context.Context, options ReplicaOptions) (err error) {
 	if err != nil {
 		return err
 	}
-	TuneRuntime(ctx)
+	TuneRuntime(ctx, logger)
 
 	// The volume's lock comes first: it shows that sockets at this node's paths are stale.
 	volume, err := pebblekv.OpenVolume(settings.DataDirectory, pebblekv.Options{Logger: logger})
