@@ -12,6 +12,7 @@ Its figures are from the time of writing. The current ones are in [docs/performa
 |  | [disaster-recovery](disaster-recovery.md) | How is a backup restored, or the floor lowered, without reviving access? |
 |  | [operation-ids](operation-ids.md) | How can outcomes be forgotten without running a write twice? |
 | Speed | [check-latency](check-latency.md) | Where does the latency of a check go? |
+|  | [direct-stream](direct-stream.md) | Why do the SDK's checks bypass HTTP/2? |
 |  | [check-index](check-index.md) | How does one writer share millions of grants with lock-free readers? |
 |  | [revoke-latency](revoke-latency.md) | Which part of a revoke's latency can be avoided? |
 |  | [restart](restart.md) | Where does the time of a restart or a restore go? |

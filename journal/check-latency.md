@@ -61,10 +61,23 @@ goroutine stacks. With a memory limit instead, the generator did not collect at 
 and a p99.9 of 12 ms. The 42 fell in one second in which all three sites were slow, while the machine's other twelve
 cores ran a test suite at a load average above 100.
 
-## Still open
+## The transport
 
-- The p99 is 2.4 ms against a target of 2. The median second's is 1.3 ms, so it is set by the bad seconds.
-- Site c's p99.9 is 12 ms against 5 at the others, because it has no sibling to hedge to while it collects. Fewer
-  allocations per message in grpc-go and the peer transport would make collections rarer. Not tried.
-- Issuing 3,333 grants/s doubles or triples the one-second p99, as apply and Pebble compete with checks for two cores. Their
-  expiry showed no effect that I could separate from the machine's noise. Running apply at a lower priority is not tried.
+After these changes the p99 was 2.4 ms, and site c's p99.9 12 ms. The [direct stream](direct-stream.md) halved the first and
+removed most of the second.
+
+## The kernel's time slice
+
+With spare processors, a check that finds both cores busy waits for the kernel instead of for Go, and the kernel lets a
+compaction run for 2.8 ms. Lower priorities for background threads would need hooks in Pebble and in the collector, and a
+starved thread would hold up every stop of the world. Since Linux 6.12 a thread can instead ask for a shorter slice. An idle VM,
+200,000 grants, 14 s, alternating, all with the direct stream:
+
+| Variant | `polaris` p99, ms | p99.9 | `storm` p99 | Worst second of `storm` | CPU per check, µs |
+|---|---|---|---|---|---|
+| Two processors | 1.09, 1.07, 0.97 | 5.2, 2.6, 3.8 | | | 97, 96, 94 |
+| Four processors | 0.98, 1.07, 0.88 | 1.7, 3.6, 1.7 | 1.17, 1.17, 1.58 | 4.2, 3.8, 4.1 | 106, 107, 100 |
+| **Four, and a slice of 300 µs** | 0.99, 0.98, 0.90 | 2.0, 1.9, 1.9 | 1.00, 1.09, 1.20 | 3.8, 2.9, 3.0 | 106, 105, 103 |
+
+The slice does nothing for a quiet replica, and takes 7 to 24% off the p99 of a storm. The spare processors still pay for their
+10% of CPU.

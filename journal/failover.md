@@ -40,9 +40,31 @@ supervisor then ran out of descriptors and stopped the cluster.
 3. **Reconnection.** All clients of a killed replica replaced their standby at once, on the sibling that had just taken
    over its load, and all redialed within 50 ms. Both are now spread over 2 s.
 
-What is left: each kill costs one second with a p99 of 70 to 170 ms at every site at once, also at those that lost no
-replica, while a pause of the same replica costs 4 to 36 ms. All 1,400 clients live in one generator process, which has to tear
-down a thousand connections at that moment, so I suspect the generator. I have not profiled that second.
+After that, each kill still cost one second with a p99 of 70 to 170 ms at every site at once, also at those that lost no replica.
+
+## The client was the one that stalled
+
+On a day when the host stole more CPU time, plain `polaris` collapsed for three to five seconds at a time, against the no-op
+server too. Keeping the cores from halting removed the steal and not the collapse. Stopping the generator for 100 ms reproduced
+it every time.
+
+In the collapse, checks took 400 ms. That is 5,000 sockets at the 128 per 10 ms that Go polls when no processor is idle. The
+profile had half the usual reading, and the difference went to watchdogs, heartbeats and hedges: answers lay unread in their
+sockets, the watchdog took that for a stalled replica, and its hedges kept the processors from ever polling.
+
+100,000 grants, 5,000 connections, one stop of 100 ms:
+
+| Watchdog | Failed checks | Worst one-second p99 |
+|---|---|---|
+| As it was | 49,879 | Over 200 ms for 3 s |
+| It yields, and excuses a check that is younger than 16 times its own lateness | 79,886 | Over 200 ms for 4 s |
+| **It first passes a byte through the network poller** | 0, 0 | 125, 139 ms, for one second |
+
+My first guess, the second row, measured the wrong queue. The run queue was 10 ms long while the poller was 400 ms behind, and
+no factor relates the two. The third row measures the poller itself. `epoll` reports descriptors in the order in which they became
+ready, so when a byte written to a pipe has come back, every earlier answer has been handed to its reader. All watchdogs of a process
+share one such round trip, and none runs while answers are on time. Afterwards, runs with 30% of the CPU time stolen were slow
+but did not collapse.
 
 ## Elections
 
