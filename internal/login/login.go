@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"os"
 	"strconv"
 	"time"
 
@@ -71,7 +72,7 @@ type Options struct {
 
 // SignIn runs the browser flow or the device flow until ctx ends, and stores the tokens.
 func (s *Store) SignIn(ctx context.Context, options Options) error {
-	stored := &record{Settings: options.Settings, ProviderCAFile: options.ProviderCAFile}
+	stored := &record{Settings: options.Settings, CAFile: s.caFile, ProviderCAFile: options.ProviderCAFile}
 	connection, err := stored.connectProvider(ctx)
 	if err != nil {
 		return err
@@ -90,7 +91,13 @@ func (s *Store) SignIn(ctx context.Context, options Options) error {
 	if err := options.CheckToken(stored.IDToken); err != nil {
 		return err
 	}
-	return s.withLock(func() error { return s.saveRecord(stored) })
+	return s.withLock(func() error {
+		previous := s.findFile()
+		if err := s.saveRecord(stored); err != nil || previous == "" || previous == s.path {
+			return err
+		}
+		return os.Remove(previous)
+	})
 }
 
 // runBrowserFlow receives the provider's redirect on a loopback port, as in RFC 8252.

@@ -70,6 +70,38 @@ func TestStoreIsPrivateAndSpecificToOneCluster(t *testing.T) {
 	}
 }
 
+// A rotation of the certificate authority changes the CA file. Were the sign-in then
+// absent, commands would run as the directory's admin, and no logout could revoke it.
+func TestSignInIsRefusedButKeptAfterTheCAFileChanges(t *testing.T) {
+	t.Setenv("XDG_CONFIG_HOME", t.TempDir())
+	provider, caFile := oidcprovider.Start(t), filepath.Join(t.TempDir(), "ca.crt")
+	openWithContent := func(path, content string) *Store {
+		testutil.RequireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+		store, err := OpenStore(path)
+		testutil.RequireNoError(t, err)
+		return store
+	}
+	first := openWithContent(caFile, "old")
+	testutil.RequireNoError(t, first.SignIn(t.Context(), newOptions(t, provider)))
+	if openWithContent(caFile+".other", "other").HasLogin() {
+		t.Error("another cluster has the sign-in")
+	}
+
+	second := openWithContent(caFile, "old and new")
+	if token, err := second.NewTokenSource()(t.Context()); !second.HasLogin() || token != "" || err == nil || !strings.Contains(err.Error(), "has changed") {
+		t.Fatalf("got a login: %t and error %v, expected one whose token is refused", second.HasLogin(), err)
+	}
+	testutil.RequireNoError(t, second.SignIn(t.Context(), newOptions(t, provider)))
+	stored := makeRefreshDue(t, second, 0)
+
+	third := openWithContent(caFile, "new")
+	warning, err := third.SignOut(t.Context())
+	testutil.RequireNoError(t, errors.Join(warning, err))
+	if first.HasLogin() || third.HasLogin() || stored.refreshTokens(t.Context()) == nil {
+		t.Error("a sign-in is still usable")
+	}
+}
+
 func TestConcurrentSourcesRedeemTheRefreshTokenOnce(t *testing.T) {
 	provider, store := signIn(t)
 	provider.TokenLifetime.Store(int64(2 * time.Hour))

@@ -1,6 +1,7 @@
 package login
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 
 	"golang.org/x/oauth2"
 
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/oidc"
 )
 
@@ -119,8 +121,9 @@ func (s *Store) loadCurrentRecord(ctx context.Context) (*record, error) {
 // refresh token. A failure of that request is returned as warning.
 func (s *Store) SignOut(ctx context.Context) (warning, err error) {
 	err = s.withLock(func() error {
-		stored, loadError := s.loadRecord()
-		if err := os.Remove(s.path); err != nil {
+		path, stored := cmp.Or(s.findFile(), s.path), &record{}
+		loadError := config.ReadJSON(path, stored)
+		if err := os.Remove(path); err != nil {
 			return err
 		}
 		if loadError == nil && stored.RefreshToken != "" {
