@@ -116,7 +116,7 @@ func loadBackup(disk *storage.Disk, path string) (description Description, err e
 	summary := disk.GetMachine().GetSummary()
 	description.ClusterID, description.Node, description.ProgramVersion = header.ClusterId, header.Node, header.ProgramVersion
 	description.Index, description.TimeFloor = summary.Index, summary.Floor.ToTime().UTC()
-	description.GrantCount = disk.GetMachine().GetIndex().GetGrantCount()
+	description.GrantCount = disk.GetMachine().GetGrantCount()
 	return description, nil
 }
 

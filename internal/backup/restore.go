@@ -99,13 +99,11 @@ func (o RestoreOptions) checkBackup(backup Description) error {
 }
 
 func writeClusterID(configPath, clusterID string) error {
-	// Load would resolve the relative paths.
-	settings := config.Config{MaxClockUncertainty: config.Duration(config.DefaultMaxClockUncertainty)}
-	if err := config.ReadJSON(configPath, &settings); err != nil {
-		return err
-	}
-	settings.ClusterID = clusterID
-	if err := config.WriteJSON(configPath, settings); err != nil {
+	err := config.UpdateFile(configPath, func(settings *config.Config) error {
+		settings.ClusterID = clusterID
+		return nil
+	})
+	if err != nil {
 		return err
 	}
 	return syncPath(filepath.Dir(configPath))

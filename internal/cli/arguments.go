@@ -144,3 +144,12 @@ func (t *timeValue) Set(text string) error {
 	t.timestamp = timestamppb.New(instant)
 	return nil
 }
+
+// requireFlags marks flags of command as required. It panics if one is not defined.
+func requireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		if err := command.MarkFlagRequired(name); err != nil {
+			panic(err)
+		}
+	}
+}

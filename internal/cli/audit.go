@@ -177,32 +177,3 @@ func newAuditRetentionCommand() *cobra.Command {
 		return c.SetAuditRetention(ctx, request)
 	})
 }
-
-func newWatchCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "watch",
-		Short: "Print released changes and expiries until interrupted",
-		Long:  "Print released changes and expiries until interrupted. With --json, each line is a response with its cursor.",
-	}
-	cursor := command.Flags().String("cursor", "", "resume after the response with this `cursor`; default the present")
-	bindOperands(command)
-	return newClientCommand(command, func(ctx context.Context, s *session) error {
-		for response, err := range s.client.Watch(ctx, *cursor) {
-			if ctx.Err() != nil {
-				break
-			}
-			if err == nil {
-				err = s.printResult(response, func(t *table) {
-					for _, event := range response.GetEvents() {
-						change := event.GetChange()
-						t.addRow(formatIndex(event.GetIndex()), formatChangeKind(change), getChangeID(change), change.GetSubject(), change.GetResource())
-					}
-				})
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}

@@ -109,16 +109,3 @@ func newAuthorityStepCommand(command *cobra.Command, run func(context.Context, *
 		return s.printValue(result, func(t *table) { t.addRow(fmt.Sprintf(instructions, s.files.GetCAPath())) })
 	})
 }
-
-// collectEveryStatus returns the status of each node that answers, and an error that names the others.
-func (s *session) collectEveryStatus(ctx context.Context) (statuses []*pb.GetStatusResponse, err error) {
-	reports := s.collectStatuses(ctx, s.targets)
-	for _, report := range append(reports, s.collectStatuses(ctx, listUnaskedNodes(reports))...) {
-		if report.err != nil {
-			err = errors.Join(err, fmt.Errorf("node %q gives no status: %w", report.getName(), report.err))
-		} else {
-			statuses = append(statuses, report.status)
-		}
-	}
-	return statuses, err
-}

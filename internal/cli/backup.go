@@ -2,10 +2,8 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -110,55 +108,6 @@ The restored cluster accepts only the given certificate, and allows nothing, unt
 			t.addRow(`Restore and start all five voters, then run "grantd recover accept-data-loss" with the recovery certificate.`)
 		})
 	})
-}
-
-func newReplayAuditCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "replay-audit FILE",
-		Short: "Repeat the lost revocations from an exported audit log",
-		Long: `Repeat the revocations that an exported audit log has and the cluster has lost:
-those of grants, subjects, roles, certificates and entitlements, and suspensions.
-
-Nothing that adds authority is repeated. The command is safe to run again. It
-writes nothing unless FILE is intact and continues the cluster's own audit log.`,
-		Args: cobra.ExactArgs(1),
-	}
-	return newClientCommand(command, func(ctx context.Context, s *session) error {
-		file, err := os.Open(command.Flags().Arg(0))
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		report, err := backup.ReplayAudit(ctx, s.client, file)
-		if err != nil {
-			return fmt.Errorf("%s: %w", file.Name(), err)
-		}
-		return s.printValue(report, func(t *table) {
-			t.addField("Lost records", fmt.Sprint(report.LostRecordCount))
-			t.addField("Revocations repeated", fmt.Sprint(report.RepeatedCount))
-			t.addField("Targets that do not exist", fmt.Sprint(report.AbsentCount))
-			t.addField("Export ends at", report.EndTime.Format(time.RFC3339))
-			t.addRow()
-			t.addRow(`Repeat any later revocations, then run "grantd recover accept-grants".`)
-		})
-	})
-}
-
-// newLocalCommand adds --json to a command that needs no cluster.
-func newLocalCommand(command *cobra.Command, run func(output printer, arguments []string) error) *cobra.Command {
-	isJSON := command.Flags().Bool("json", false, "print JSON")
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return run(printer{output: command.OutOrStdout(), isJSON: *isJSON}, arguments)
-	}
-	return command
-}
-
-// printValue is printResult for a value that is not a message of the API.
-func (p printer) printValue(value any, addRows func(*table)) error {
-	if p.isJSON {
-		return json.NewEncoder(p.output).Encode(value)
-	}
-	return p.printResult(nil, addRows)
 }
 
 func (p printer) printBackup(description backup.Description) error {

@@ -13,7 +13,6 @@ import (
 
 	"polaris.example/grantd/internal/bench"
 	"polaris.example/grantd/internal/config"
-	"polaris.example/grantd/internal/devcluster"
 )
 
 // minBenchConnections is the lower limit when --grants scales the default of --connections.
@@ -54,7 +53,7 @@ func (f *benchFlags) addSharedFlags(command *cobra.Command) {
 	flags.IntVar(&overrides.ConnectionCount, "connections", 0, "connections for checks over all sites (default: the workload's, scaled down with --grants)")
 	flags.DurationVar(&f.options.SettleTime, "settle", 0, "the idle time between loading the grants and the measurement")
 	flags.Uint64Var(&overrides.Seed, "seed", 1, "the seed of the data and the arrivals")
-	flags.DurationSliceVar(&f.roundTrips, "rtt", devcluster.DefaultRoundTrips[:], "the round trips between sites, as `A-B,B-C,A-C`")
+	addRoundTripsFlag(command, &f.roundTrips)
 	flags.IntVar(&f.setup.FirstCore, "first-core", 0, "the first CPU to use: replicas, then the delay proxy, then the load")
 	flags.IntVar(&f.setup.CoresPerReplica, "replica-cores", 2, "CPUs per replica; nothing is pinned with 0 or with too few CPUs (8 for polaris-10x)")
 	flags.IntVar(&f.setup.LoadCoreCount, "load-cores", 0, "the most CPUs for the load generator (default: all that remain)")
@@ -91,7 +90,7 @@ func newBenchCommand() *cobra.Command {
 	for _, name := range []string{"rtt", "disable-leases", "first-core", "replica-cores", "load-cores"} {
 		command.MarkFlagsMutuallyExclusive("directory", name)
 	}
-	cobra.CheckErr(command.RegisterFlagCompletionFunc("workload", cobra.FixedCompletions(bench.WorkloadNames, cobra.ShellCompDirectiveNoFileComp)))
+	registerCompletion(command, "workload", cobra.FixedCompletions(bench.WorkloadNames, cobra.ShellCompDirectiveNoFileComp))
 	command.AddCommand(newBenchJudgeCommand(), newBenchServeNoopCommand())
 	return command
 }
@@ -132,10 +131,9 @@ func (f *benchFlags) runBenchmark(command *cobra.Command) (err error) {
 	if f.options.Workload, err = f.getWorkload(command); err != nil {
 		return err
 	}
-	if len(f.roundTrips) != len(f.setup.RoundTrips) {
-		return fmt.Errorf("--rtt has %d values: expected 3, as in 30ms,42ms,75ms", len(f.roundTrips))
+	if f.setup.RoundTrips, err = parseRoundTrips(f.roundTrips); err != nil {
+		return err
 	}
-	copy(f.setup.RoundTrips[:], f.roundTrips)
 	if f.workloadName == bench.Polaris10x && !command.Flags().Changed("replica-cores") {
 		f.setup.CoresPerReplica = 8
 	}

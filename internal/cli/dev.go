@@ -88,7 +88,7 @@ If it is running, its missing processes are started.`,
 	}
 	flags := command.Flags()
 	flags.BoolVar(&values.options.Detach, "detach", false, "return once all nodes are ready, and leave them running")
-	flags.DurationSliceVar(&values.roundTrips, "rtt", devcluster.DefaultRoundTrips[:], "the round trips between sites, as `A-B,B-C,A-C`")
+	addRoundTripsFlag(command, &values.roundTrips)
 	flags.StringVar(&values.hostClock, "host-clock", config.HostClockContinuous, `"continuous" or "may-freeze"`)
 	flags.BoolVar(&values.options.DisableLeases, "disable-leases", false, "make every check take a quorum round")
 	flags.IntVar(&values.options.CheckReplicas, "check-replicas", 0, "the `count` of non-voting nodes r1, r2, ...")
@@ -101,10 +101,10 @@ If it is running, its missing processes are started.`,
 func (f *devUpFlags) getOptions(command *cobra.Command) (devcluster.Options, error) {
 	options := f.options
 	options.Directory = getDevDirectory(command)
-	if len(f.roundTrips) != len(options.RoundTrips) {
-		return options, fmt.Errorf("--rtt is %v, expected three durations such as 30ms,42ms,75ms", f.roundTrips)
+	var err error
+	if options.RoundTrips, err = parseRoundTrips(f.roundTrips); err != nil {
+		return options, err
 	}
-	copy(options.RoundTrips[:], f.roundTrips)
 	if options.MayFreeze = f.hostClock == config.HostClockMayFreeze; !options.MayFreeze && f.hostClock != config.HostClockContinuous {
 		return options, fmt.Errorf("--host-clock is %q, expected %q or %q", f.hostClock, config.HostClockContinuous, config.HostClockMayFreeze)
 	}
@@ -118,6 +118,17 @@ func (f *devUpFlags) getOptions(command *cobra.Command) (devcluster.Options, err
 		keepUnlessGiven(command, "first-core", &options.FirstCore, saved.FirstCore)
 	}
 	return options, nil
+}
+
+func addRoundTripsFlag(command *cobra.Command, values *[]time.Duration) {
+	command.Flags().DurationSliceVar(values, "rtt", devcluster.DefaultRoundTrips[:], "the round trips between sites, as `A-B,B-C,A-C`")
+}
+
+func parseRoundTrips(values []time.Duration) (roundTrips [3]time.Duration, err error) {
+	if len(values) != len(roundTrips) {
+		return roundTrips, fmt.Errorf("--rtt is %v, expected three durations such as 30ms,42ms,75ms", values)
+	}
+	return [3]time.Duration(values), nil
 }
 
 func keepUnlessGiven[T any](command *cobra.Command, flagName string, option *T, saved T) {

@@ -22,9 +22,8 @@ The command changes nothing. It exits with 0 if it finds no problem, and with 1 
 	}
 	bindOperands(command)
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
-		reports := s.collectStatuses(ctx, s.targets)
 		var observations []doctor.Observation
-		for _, report := range append(reports, s.collectStatuses(ctx, listUnaskedNodes(reports))...) {
+		for _, report := range s.collectClusterStatuses(ctx) {
 			observation := doctor.Observation{Node: report.getName(), Status: report.status}
 			if report.err != nil {
 				observation.Err = client.AsError(report.err)

@@ -70,12 +70,3 @@ for virtual machines: checks that bring no caller timebase then take a quorum ro
 }
 
 const nodeStartInstructions = "In that directory, run both `grantd witness --config config.json` and `grantd serve --config config.json`."
-
-// requireFlags marks flags of command as required. It panics if one is not defined.
-func requireFlags(command *cobra.Command, names ...string) {
-	for _, name := range names {
-		if err := command.MarkFlagRequired(name); err != nil {
-			panic(err)
-		}
-	}
-}

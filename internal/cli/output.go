@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"io"
 	"strconv"
@@ -135,4 +136,12 @@ func (t *table) addGrantHeader() {
 func (t *table) addGrantRow(grant *pb.Grant) {
 	t.addRow(grant.GetGrantId(), grant.GetSubject(), strings.Join(grant.GetActions(), ","), grant.GetResource(),
 		formatTimestamp(grant.GetExpiresAt()), formatBool(grant.GetRevokedIndex() != 0), grant.GetParentGrantId())
+}
+
+// printValue is printResult for a value that is not a message of the API.
+func (p printer) printValue(value any, addRows func(*table)) error {
+	if p.isJSON {
+		return json.NewEncoder(p.output).Encode(value)
+	}
+	return p.printResult(nil, addRows)
 }

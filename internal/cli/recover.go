@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/backup"
 	"polaris.example/grantd/internal/deployment"
 )
 
@@ -110,5 +112,37 @@ again, and readmits every other credential with its roles.`,
 	bindOperands(command)
 	return newWriteCommand(command, &request.OperationId, func(ctx context.Context, c *client.Client) (*pb.WriteResult, error) {
 		return c.AcceptGrants(ctx, request)
+	})
+}
+
+func newReplayAuditCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "replay-audit FILE",
+		Short: "Repeat the lost revocations from an exported audit log",
+		Long: `Repeat the revocations that an exported audit log has and the cluster has lost:
+those of grants, subjects, roles, certificates and entitlements, and suspensions.
+
+Nothing that adds authority is repeated. The command is safe to run again. It
+writes nothing unless FILE is intact and continues the cluster's own audit log.`,
+		Args: cobra.ExactArgs(1),
+	}
+	return newClientCommand(command, func(ctx context.Context, s *session) error {
+		file, err := os.Open(command.Flags().Arg(0))
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		report, err := backup.ReplayAudit(ctx, s.client, file)
+		if err != nil {
+			return fmt.Errorf("%s: %w", file.Name(), err)
+		}
+		return s.printValue(report, func(t *table) {
+			t.addField("Lost records", fmt.Sprint(report.LostRecordCount))
+			t.addField("Revocations repeated", fmt.Sprint(report.RepeatedCount))
+			t.addField("Targets that do not exist", fmt.Sprint(report.AbsentCount))
+			t.addField("Export ends at", report.EndTime.Format(time.RFC3339))
+			t.addRow()
+			t.addRow(`Repeat any later revocations, then run "grantd recover accept-grants".`)
+		})
 	})
 }

@@ -4,8 +4,8 @@ package cli
 
 import "github.com/spf13/cobra"
 
-// NewRootCommand returns the grantd command with all of its subcommands.
-func NewRootCommand() *cobra.Command {
+// newRootCommand returns the grantd command with all of its subcommands.
+func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "grantd",
 		Short:         "Grant, delegate, revoke and check time-limited access",

@@ -28,7 +28,7 @@ func (e exitError) Error() string { return fmt.Sprintf("exit code %d", int(e)) }
 
 // Run executes a command line and returns the process exit code.
 func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	root := NewRootCommand()
+	root := newRootCommand()
 	root.SetArgs(arguments)
 	root.SetIn(stdin)
 	root.SetOut(stdout)
@@ -72,5 +72,14 @@ func newGroupCommand(name, summary string, subcommands ...*cobra.Command) *cobra
 		},
 	}
 	command.AddCommand(subcommands...)
+	return command
+}
+
+// newLocalCommand adds --json to a command that needs no cluster.
+func newLocalCommand(command *cobra.Command, run func(output printer, arguments []string) error) *cobra.Command {
+	isJSON := command.Flags().Bool("json", false, "print JSON")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return run(printer{output: command.OutOrStdout(), isJSON: *isJSON}, arguments)
+	}
 	return command
 }

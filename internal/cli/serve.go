@@ -37,6 +37,6 @@ func newServeCommand() *cobra.Command {
 
 func addConfigFlag(command *cobra.Command, target *string) {
 	command.Flags().StringVar(target, "config", "", "the node's configuration `FILE`, as written by init (required)")
-	cobra.CheckErr(command.MarkFlagRequired("config"))
+	requireFlags(command, "config")
 	cobra.CheckErr(command.MarkFlagFilename("config", "json"))
 }

@@ -1,22 +1,16 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
 )
-
-// nodeStatusTimeout keeps one silent node from delaying the table.
-const nodeStatusTimeout = time.Second
 
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -35,9 +29,11 @@ With --json, print the status of one replica: the first to answer, or --node.`,
 			}
 			return s.printJSON(status)
 		}
-		reports := s.collectStatuses(ctx, s.targets)
-		if !s.isSingleNode {
-			reports = append(reports, s.collectStatuses(ctx, listUnaskedNodes(reports))...)
+		var reports []statusReport
+		if s.isSingleNode {
+			reports = s.collectStatuses(ctx, s.targets)
+		} else {
+			reports = s.collectClusterStatuses(ctx)
 		}
 		t := s.newTable()
 		t.addStatusRows(reports)
@@ -46,63 +42,6 @@ With --json, print the status of one replica: the first to answer, or --node.`,
 		}
 		return exitError(exitFailed)
 	})
-}
-
-// statusReport is one node's status, or why there is none.
-type statusReport struct {
-	target
-	status *pb.GetStatusResponse
-	err    error
-}
-
-func (r statusReport) getName() string { return cmp.Or(r.status.GetNode(), r.name, r.Address) }
-
-func (s *session) collectStatuses(ctx context.Context, targets []target) []statusReport {
-	ctx, cancel := context.WithTimeout(ctx, min(nodeStatusTimeout, s.config.CallTimeout))
-	defer cancel()
-	reports := make([]statusReport, len(targets))
-	for i, err := range s.callEachNode(targets, func(i int, c *client.Client) (err error) {
-		reports[i].status, err = c.GetStatus(ctx)
-		return err
-	}) {
-		reports[i].target, reports[i].err = targets[i], err
-	}
-	return reports
-}
-
-// callEachNode runs call concurrently with a client for each target alone.
-func (s *session) callEachNode(targets []target, call func(index int, c *client.Client) error) []error {
-	failures := make([]error, len(targets))
-	var calls sync.WaitGroup
-	for i, selected := range targets {
-		calls.Go(func() {
-			c, err := s.newClient(selected)
-			if err == nil {
-				defer c.Close()
-				err = call(i, c)
-			}
-			failures[i] = err
-		})
-	}
-	calls.Wait()
-	return failures
-}
-
-// listUnaskedNodes returns the members that the reports name and that have no report.
-func listUnaskedNodes(reports []statusReport) (targets []target) {
-	isKnown := make(map[string]bool)
-	for _, report := range reports {
-		isKnown[report.getName()], isKnown[report.Address] = true, true
-	}
-	for _, report := range reports {
-		for _, nodeStatus := range report.status.GetNodes() {
-			if node := nodeStatus.GetNode(); !isKnown[node.GetName()] && !isKnown[node.GetGrpcAddress()] {
-				isKnown[node.GetName()] = true
-				targets = append(targets, target{node.GetName(), client.Endpoint{Address: node.GetGrpcAddress(), Site: node.GetSite()}})
-			}
-		}
-	}
-	return targets
 }
 
 func (t *table) addStatusRows(reports []statusReport) {

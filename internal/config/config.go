@@ -15,6 +15,7 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/clock"
 	"polaris.example/grantd/internal/witness"
 )
 
@@ -33,7 +34,7 @@ const (
 )
 
 // DefaultMaxClockUncertainty applies when the file has no max_clock_uncertainty.
-const DefaultMaxClockUncertainty = 500 * time.Millisecond
+const DefaultMaxClockUncertainty = clock.DefaultMaxUncertainty
 
 // Config is the configuration of one node.
 type Config struct {
@@ -122,6 +123,19 @@ func Load(path string) (*Config, error) {
 		resolvePath(filepath.Dir(path), &settings.ConsoleClientSecretFile)
 	}
 	return config, nil
+}
+
+// UpdateFile rewrites the configuration at path after update has changed it. It
+// neither validates it nor resolves its relative paths.
+func UpdateFile(path string, update func(*Config) error) error {
+	config := &Config{MaxClockUncertainty: Duration(DefaultMaxClockUncertainty)}
+	if err := ReadJSON(path, config); err != nil {
+		return err
+	}
+	if err := update(config); err != nil {
+		return err
+	}
+	return WriteJSON(path, config)
 }
 
 // FindNode returns the element of Nodes that has the given name.

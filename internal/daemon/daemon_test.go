@@ -112,7 +112,9 @@ func TestFaultFileAndSocketSetHostClock(t *testing.T) {
 	defer closeSockets()
 	requireOffset := func(expected time.Duration) {
 		t.Helper()
-		if offset := time.Until(hostClock.GetWallTime()).Round(time.Hour); offset != expected {
+		distorted, _ := hostClock.ReadClocks()
+		actual, _ := hostclock.New().ReadClocks()
+		if offset := (distorted - actual).Round(time.Hour); offset != expected {
 			t.Errorf("offset = %v, expected %v", offset, expected)
 		}
 	}

@@ -45,21 +45,19 @@ func (d Deployment) RecordNodes(clusterID string, nodes []*pb.Node) error {
 
 // RecordNodesInConfig replaces the nodes in the configuration file at path, which must belong to clusterID.
 func RecordNodesInConfig(path, clusterID string, nodes []*pb.Node) error {
-	nodeConfig := config.Config{MaxClockUncertainty: config.Duration(config.DefaultMaxClockUncertainty)}
-	if err := config.ReadJSON(path, &nodeConfig); err != nil {
-		return err
-	}
-	if nodeConfig.ClusterID != clusterID {
-		return fmt.Errorf("%s: cluster_id is %q, but the cluster's is %q", path, nodeConfig.ClusterID, clusterID)
-	}
-	nodeConfig.Nodes = nil
-	for _, node := range nodes {
-		nodeConfig.Nodes = append(nodeConfig.Nodes, config.NewNode(node))
-	}
-	if _, found := nodeConfig.FindNode(nodeConfig.Node); !found && nodeConfig.Node != "" {
-		return fmt.Errorf("%s: the cluster has no node %q", path, nodeConfig.Node)
-	}
-	return config.WriteJSON(path, nodeConfig)
+	return config.UpdateFile(path, func(nodeConfig *config.Config) error {
+		if nodeConfig.ClusterID != clusterID {
+			return fmt.Errorf("%s: cluster_id is %q, but the cluster's is %q", path, nodeConfig.ClusterID, clusterID)
+		}
+		nodeConfig.Nodes = nil
+		for _, node := range nodes {
+			nodeConfig.Nodes = append(nodeConfig.Nodes, config.NewNode(node))
+		}
+		if _, found := nodeConfig.FindNode(nodeConfig.Node); !found && nodeConfig.Node != "" {
+			return fmt.Errorf("%s: the cluster has no node %q", path, nodeConfig.Node)
+		}
+		return nil
+	})
 }
 
 // WriteReplacement writes to outputDirectory everything that a new machine needs to take

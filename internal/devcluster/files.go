@@ -45,20 +45,19 @@ func writeClusterFiles(directory string, options Options, links *network) error 
 				return err
 			}
 		}
-		var nodeConfig config.Config
-		if err := config.ReadJSON(files.GetConfigPath(spec.Name), &nodeConfig); err != nil {
-			return err
-		}
-		nodeConfig.HostClock, nodeConfig.DisableLeases = options.getHostClock(), options.DisableLeases
-		nodeConfig.PeerAddressOverrides = links.getPeerAddresses(spec.Name)
-		for _, other := range links.nodes {
-			other.SetAddresses(&nodeConfig)
-		}
-		if err := config.WriteJSON(files.GetConfigPath(spec.Name), nodeConfig); err != nil {
-			return err
-		}
 		endpoints := links.endpointsByNode[spec.Name]
-		endpoints.DataDirectory = filepath.Join(files.GetNodeDirectory(spec.Name), nodeConfig.DataDirectory)
+		err := config.UpdateFile(files.GetConfigPath(spec.Name), func(nodeConfig *config.Config) error {
+			nodeConfig.HostClock, nodeConfig.DisableLeases = options.getHostClock(), options.DisableLeases
+			nodeConfig.PeerAddressOverrides = links.getPeerAddresses(spec.Name)
+			for _, other := range links.nodes {
+				other.SetAddresses(nodeConfig)
+			}
+			endpoints.DataDirectory = filepath.Join(files.GetNodeDirectory(spec.Name), nodeConfig.DataDirectory)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
 		description.Nodes = append(description.Nodes, endpoints)
 	}
 	return config.WriteJSON(files.GetDescriptionPath(), description)

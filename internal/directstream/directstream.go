@@ -52,9 +52,7 @@ func (s *Stream) SendError(failure *apierror.Error) error {
 }
 
 func (s *Stream) sendFrame(kind byte, body []byte) error {
-	var header [frame.HeaderSize]byte
-	buffer := append(append(append(s.writeBuffer[:0], header[:]...), kind), body...)
-	frame.PutHeader(buffer, buffer[frame.HeaderSize:])
+	buffer := frame.Append(s.writeBuffer[:0], []byte{kind}, body)
 	s.writeBuffer = retainBuffer(buffer)
 	_, err := s.connection.Write(buffer)
 	return err

@@ -1,5 +1,5 @@
-// Package frame delimits and checksums byte strings in a stream. Peer messages,
-// transfers and store images all use it, so they can nest in one stream: Read
+// Package frame delimits and checksums byte strings in a stream. Peer messages, direct
+// streams, transfers and store images all use it. Frames can nest in one stream: Read
 // consumes nothing beyond its frame.
 //
 // A frame is the payload's size (4 bytes, big-endian), the CRC-32C of the size
@@ -31,6 +31,17 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 func PutHeader(header, payload []byte) {
 	binary.BigEndian.PutUint32(header, uint32(len(payload)))
 	binary.BigEndian.PutUint32(header[4:], crc32.Update(crc32.Checksum(header[:4], castagnoliTable), castagnoliTable, payload))
+}
+
+// Append appends one frame to buffer. Its payload is the concatenation of parts.
+func Append(buffer []byte, parts ...[]byte) []byte {
+	start := len(buffer)
+	buffer = append(buffer, make([]byte, HeaderSize)...)
+	for _, part := range parts {
+		buffer = append(buffer, part...)
+	}
+	PutHeader(buffer[start:], buffer[start+HeaderSize:])
+	return buffer
 }
 
 // Write writes payload as one frame.

@@ -68,21 +68,8 @@ func (c *Clock) readRealClocks() (bootTime, monotonic time.Duration) {
 	return c.bootTime.getBootTime(monotonic, time.Duration(now.UnixNano())), monotonic
 }
 
-// GetBootTime returns CLOCK_BOOTTIME as distorted by the fault.
-func (c *Clock) GetBootTime() time.Duration {
-	bootTime, _ := c.ReadClocks()
-	return bootTime
-}
-
-// GetWallTime returns the wall clock as distorted by the fault. No decision may depend on it.
-func (c *Clock) GetWallTime() time.Time {
-	current := c.view.Load()
-	realBootTime, _ := c.readRealClocks()
-	return time.Now().Add(current.offset + current.bootTime.GetDrift(realBootTime)).Round(0)
-}
-
-// SetFault replaces the fault, which must pass Validate. A change of Offset steps both clocks.
-// Drift from an earlier Rate stays in the boot time and is removed from the wall time.
+// SetFault replaces the fault, which must pass Validate. A change of Offset steps the
+// boot time. Drift from an earlier Rate stays in it.
 func (c *Clock) SetFault(fault Fault) {
 	c.faultMutex.Lock()
 	defer c.faultMutex.Unlock()

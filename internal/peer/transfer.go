@@ -150,8 +150,7 @@ func (e *transferEncoder) Write(data []byte) (int, error) {
 func (e *transferEncoder) writeFrame(frameType, body []byte) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.buffer = append(append(append(e.buffer[:0], make([]byte, frame.HeaderSize)...), frameType...), body...)
-	frame.PutHeader(e.buffer, e.buffer[frame.HeaderSize:])
+	e.buffer = frame.Append(e.buffer[:0], frameType, body)
 	if err := e.connection.SetWriteDeadline(time.Now().Add(transferStallTimeout)); err != nil {
 		return err
 	}

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"math"
-
 	"polaris.example/grantd/internal/apierror"
 	"polaris.example/grantd/internal/clock"
 	"polaris.example/grantd/internal/state"
@@ -58,7 +56,7 @@ func (r *Read) execute(view *View, now clock.Reading) error {
 	if failure == nil && view.clockFailure == nil {
 		failure = summary.Access.Authenticate(r.Caller, interval)
 	} else {
-		interval = clock.Interval{Earliest: summary.Floor, Latest: math.MaxInt64}
+		interval = clock.Interval{Earliest: summary.Floor, Latest: clock.MaxTime}
 		failure = summary.Access.AuthenticateByFloor(r.Caller, summary.Floor)
 	}
 	if failure != nil {

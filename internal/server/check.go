@@ -6,6 +6,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/decisionlog"
 	"polaris.example/grantd/internal/grant"
 	"polaris.example/grantd/internal/replica"
 	"polaris.example/grantd/internal/wire"
@@ -90,4 +91,23 @@ func (s *Server) completeChecks(ctx context.Context, batch *replica.CheckBatch, 
 	}
 	s.recordChecks(batch)
 	return nil
+}
+
+// recordChecks counts and logs the checks of batch, which are about to be answered.
+func (s *Server) recordChecks(batch *replica.CheckBatch) {
+	s.metrics.countChecks(batch.Checks)
+	if s.decisions == nil {
+		return
+	}
+	s.decisions.AddDecisions(len(batch.Checks), func(position int) decisionlog.Decision {
+		check := &batch.Checks[position]
+		decision := decisionlog.Decision{Caller: batch.Caller.GetSubject(), Query: check.Query}
+		if check.Err != nil {
+			decision.Reason = check.Err.Reason
+		} else {
+			decision.Reason, decision.GrantID = pb.Reason_name[int32(check.Decision.Reason)], check.Decision.GrantID
+			decision.Index, decision.Interval = check.Index, check.Interval
+		}
+		return decision
+	})
 }

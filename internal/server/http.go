@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -12,15 +11,11 @@ import (
 	"net/http"
 	"path"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
-	"github.com/go-json-experiment/json"
-
 	"polaris.example/grantd/internal/apierror"
 	"polaris.example/grantd/internal/grant"
-	"polaris.example/grantd/internal/server/codec"
 )
 
 const (
@@ -35,13 +30,6 @@ const (
 	AnySegment = "*"
 	// requestIDHeader is copied to the response, as AuthZEN requires of errors too.
 	requestIDHeader = "X-Request-Id"
-)
-
-// Header values that every JSON response shares.
-var (
-	jsonContentType = []string{"application/json"}
-	noSniffOption   = []string{"nosniff"}
-	noStoreControl  = []string{"no-store"}
 )
 
 // routeHandler writes a response, or returns an error before it has written anything.
@@ -172,27 +160,6 @@ func refuseRequest(writer http.ResponseWriter, request *http.Request, statusCode
 	}
 }
 
-func (s *Server) newJSONHandler(m *method) routeHandler {
-	return func(writer http.ResponseWriter, request *http.Request) *apierror.Error {
-		caller, err := s.identifyCaller(request.Context(), getHTTPCredentials(request))
-		if err != nil {
-			return err
-		}
-		if request.URL.RawQuery != "" {
-			return apierror.NewInvalid("query", "%s is not accepted; send parameters in the JSON body", grant.Quote(request.URL.RawQuery))
-		}
-		// A flood over many connections would otherwise wait in the run queues, in front of the lease renewals.
-		s.limits.processors.TakeTurn(caller.GetSubject(), m.name)
-		c := newCall(caller, codec.JSON{})
-		defer c.releaseBuffers()
-		err = m.invoke(request.Context(), c, func() *apierror.Error { return readBody(writer, request, c, m.maxRequestBytes) })
-		if err == nil {
-			writeJSON(writer, http.StatusOK, c.response)
-		}
-		return err
-	}
-}
-
 func getHTTPCredentials(request *http.Request) callCredentials {
 	return callCredentials{
 		connection:    request.Context().Value(connectionKey{}).(*connection),
@@ -201,49 +168,19 @@ func getHTTPCredentials(request *http.Request) callCredentials {
 	}
 }
 
-// readBody sets c.request. The buffer grows with the bytes that arrive, not with the declared length.
-func readBody(writer http.ResponseWriter, request *http.Request, c *call, maxBytes int) *apierror.Error {
-	if request.ContentLength > int64(maxBytes) {
-		return newRequestSizeError(maxBytes)
-	}
-	var body io.Reader = request.Body
-	if request.ContentLength < 0 {
-		body = http.MaxBytesReader(writer, request.Body, int64(maxBytes))
-	}
-	buffer := bytes.NewBuffer(c.body)
-	_, err := buffer.ReadFrom(body)
-	c.body, c.request = buffer.Bytes(), buffer.Bytes()
-	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return newRequestSizeError(maxBytes)
-	} else if err != nil {
-		return apierror.NewInvalid("body", "cannot be read: %q", err)
-	}
-	return nil
+// pageRoutes is a tree of paths whose handler identifies callers by itself.
+type pageRoutes struct {
+	// prefix ends in a slash.
+	prefix  string
+	handler http.Handler
 }
 
-func writeError(writer http.ResponseWriter, statusCode int, err *apierror.Error) {
-	body, encodingError := codec.JSON{}.Append(nil, err.ToProto())
-	if encodingError != nil {
-		body, _ = codec.JSON{}.Append(nil, apierror.New(err.Reason, "%q", err.Message).ToProto()) // Quoting yields valid UTF-8.
-	}
-	writeJSON(writer, statusCode, body)
+func (r pageRoutes) matchesPath(urlPath string) bool {
+	return r.handler != nil && (urlPath == "/" || strings.HasPrefix(urlPath+"/", r.prefix))
 }
 
-// WriteJSON sends value as the successful response of an added route.
-func WriteJSON(writer http.ResponseWriter, value any) error {
-	body, err := json.Marshal(value, json.Deterministic(true))
-	if err == nil {
-		writeJSON(writer, http.StatusOK, body)
-	}
-	return err
-}
-
-func writeJSON(writer http.ResponseWriter, statusCode int, body []byte) {
-	header := writer.Header()
-	header["Content-Type"] = jsonContentType
-	header["X-Content-Type-Options"] = noSniffOption
-	header["Cache-Control"] = noStoreControl
-	header["Content-Length"] = []string{strconv.Itoa(len(body))}
-	writer.WriteHeader(statusCode)
-	_, _ = writer.Write(body) // A failure means that the client is gone.
+// HandlePages passes "/" and the paths under prefix to handler, without
+// authentication. Call it at most once, before Serve.
+func (s *Server) HandlePages(prefix string, handler http.Handler) {
+	s.pages = pageRoutes{prefix: prefix, handler: handler}
 }

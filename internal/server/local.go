@@ -2,9 +2,7 @@ package server
 
 import (
 	"context"
-	"net/http"
 	"path"
-	"strings"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
@@ -13,23 +11,6 @@ import (
 	"polaris.example/grantd/internal/server/codec"
 	"polaris.example/grantd/internal/wire"
 )
-
-// pageRoutes is a tree of paths whose handler identifies callers by itself.
-type pageRoutes struct {
-	// prefix ends in a slash.
-	prefix  string
-	handler http.Handler
-}
-
-func (r pageRoutes) matchesPath(urlPath string) bool {
-	return r.handler != nil && (urlPath == "/" || strings.HasPrefix(urlPath+"/", r.prefix))
-}
-
-// HandlePages passes "/" and the paths under prefix to handler, without
-// authentication. Call it at most once, before Serve.
-func (s *Server) HandlePages(prefix string, handler http.Handler) {
-	s.pages = pageRoutes{prefix: prefix, handler: handler}
-}
 
 // NewLocalConnection returns a connection for generated clients that calls the API's
 // unary methods in this process as caller, with the limits and checks of a remote call.

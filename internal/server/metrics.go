@@ -104,3 +104,16 @@ func (m *metrics) countWrites(writes []*pb.Write, results []*pb.WriteResult) {
 		}
 	}
 }
+
+func (s *Server) registerAuditMetrics() {
+	s.metrics.registry.MustRegister(prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "grantd_watchers", Help: "Open watches."},
+		func() float64 { return float64(s.watches.getWatcherCount()) },
+	))
+	if s.decisions != nil {
+		s.metrics.registry.MustRegister(prometheus.NewCounterFunc(
+			prometheus.CounterOpts{Name: "grantd_decision_log_dropped_total", Help: "Checks that are missing from the decision log."},
+			func() float64 { return float64(s.decisions.GetDroppedCount()) },
+		))
+	}
+}

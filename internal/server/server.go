@@ -24,7 +24,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
-	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	"polaris.example/grantd/internal/apierror"
 	"polaris.example/grantd/internal/decisionlog"
@@ -185,26 +184,5 @@ func (s *Server) drainConnections(httpServer *http.Server) {
 	case <-ctx.Done():
 		s.grpcServer.Stop()
 		s.directStreams.cancel()
-	}
-}
-
-// getReadiness returns nil while this replica should receive checks.
-func (s *Server) getReadiness() *apierror.Error {
-	if s.isDraining.Load() {
-		return errShuttingDown
-	}
-	return s.backend.GetReadiness()
-}
-
-func (s *Server) updateHealth() {
-	status := healthpb.HealthCheckResponse_SERVING
-	failure := s.getReadiness()
-	s.logReadiness(failure)
-	if failure != nil {
-		status = healthpb.HealthCheckResponse_NOT_SERVING
-	}
-	s.health.SetServingStatus("", status)
-	for _, description := range apiServices {
-		s.health.SetServingStatus(description.ServiceName, status)
 	}
 }

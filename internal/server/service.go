@@ -3,7 +3,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"math"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/apierror"
@@ -67,7 +66,7 @@ func (s *service) AcceptGrants(ctx context.Context, request *pb.AcceptGrantsRequ
 }
 
 func (s *service) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
-	results, err := s.server.RunWrites(ctx, GetCaller(ctx), request.GetWrites())
+	results, err := s.server.runWrites(ctx, GetCaller(ctx), request.GetWrites())
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +80,7 @@ func (s *service) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest)
 
 // runWrite runs one write, whose failure is the call's error.
 func (s *service) runWrite(ctx context.Context, write *pb.Write) (*pb.WriteResult, error) {
-	results, err := s.server.RunWrites(ctx, GetCaller(ctx), []*pb.Write{write})
+	results, err := s.server.runWrites(ctx, GetCaller(ctx), []*pb.Write{write})
 	if err != nil {
 		return nil, err
 	}
@@ -97,8 +96,8 @@ func (s *service) Explain(ctx context.Context, request *pb.CheckRequest) (*pb.Ex
 	}
 	var response *pb.ExplainResponse
 	caller := GetCaller(ctx)
-	err := s.server.ReadState(ctx, caller, func(reader *state.Reader, interval clock.Interval) (err error) {
-		if interval.Latest == math.MaxInt64 {
+	err := s.server.readState(ctx, caller, func(reader *state.Reader, interval clock.Interval) (err error) {
+		if interval.Latest == clock.MaxTime {
 			return cmp.Or(s.server.backend.GetReadiness(), errNoInterval)
 		}
 		response, err = reader.ExplainCheck(caller, request, interval)
@@ -141,15 +140,15 @@ func runQuery[Request, Response any](ctx context.Context, server *Server,
 ) (Response, error) {
 	var response Response
 	caller := GetCaller(ctx)
-	err := server.ReadState(ctx, caller, func(reader *state.Reader, _ clock.Interval) (err error) {
+	err := server.readState(ctx, caller, func(reader *state.Reader, _ clock.Interval) (err error) {
 		response, err = query(reader, caller, request)
 		return err
 	})
 	return response, err
 }
 
-// ReadState runs a linearizable query under the limit on reads.
-func (s *Server) ReadState(ctx context.Context, caller *wire.Caller, query func(*state.Reader, clock.Interval) error) error {
+// readState runs a linearizable query under the limit on reads.
+func (s *Server) readState(ctx context.Context, caller *wire.Caller, query func(*state.Reader, clock.Interval) error) error {
 	permit, err := s.limits.reads.acquirePermit(caller, 1)
 	if err != nil {
 		return err
@@ -158,9 +157,9 @@ func (s *Server) ReadState(ctx context.Context, caller *wire.Caller, query func(
 	return s.backend.Read(ctx, caller, query)
 }
 
-// RunWrites returns one result for each write. An invalid write fails in its
+// runWrites returns one result for each write. An invalid write fails in its
 // result, and the others run. Writes that are all revocations have a limit of their own.
-func (s *Server) RunWrites(ctx context.Context, caller *wire.Caller, writes []*pb.Write) ([]*pb.WriteResult, error) {
+func (s *Server) runWrites(ctx context.Context, caller *wire.Caller, writes []*pb.Write) ([]*pb.WriteResult, error) {
 	results := make([]*pb.WriteResult, len(writes))
 	validWrites := make([]*pb.Write, 0, len(writes))
 	for index, write := range writes {

@@ -166,3 +166,17 @@ func newCaller(chains [][]*x509.Certificate) (*wire.Caller, *apierror.Error) {
 	}
 	return caller, nil
 }
+
+// LoadCaller returns the caller that a Server with caFile would take the certificate chain in certFile for.
+func LoadCaller(caFile, certFile string) (*wire.Caller, error) {
+	trusted, trustedError := pki.LoadCertificates(caFile)
+	chain, chainError := pki.LoadCertificates(certFile)
+	if err := cmp.Or(trustedError, chainError); err != nil {
+		return nil, err
+	}
+	caller, _, failure := newAuthorities(trusted, nil).verifyChain(chain)
+	if failure != nil {
+		return nil, fmt.Errorf("%s: %s", certFile, failure.Message)
+	}
+	return caller, nil
+}

@@ -176,7 +176,7 @@ func (w *watcher) sendStoredPage(ctx context.Context, selectLimit func(end state
 		return failure
 	}
 	var page *watchPage
-	err := w.server.ReadState(ctx, caller, func(reader *state.Reader, _ clock.Interval) error {
+	err := w.server.readState(ctx, caller, func(reader *state.Reader, _ clock.Interval) error {
 		if failure := reader.GetSummary().Access.AuthorizeWatch(caller); failure != nil {
 			return failure
 		}

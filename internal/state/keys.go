@@ -25,7 +25,7 @@ import (
 //	m m                                wire.Membership
 //	m n                                wire.StoredNodes
 //	m p                                wire.StoredProgress
-//	m r                                wire.Caller: the recovery certificate of a restore
+//	m r                                wire.Caller: the recovery certificate, during a quarantine
 //	n sequence position                wire.Observation: the evidence of l records
 //	o operation ID(16) caller          wire.StoredOutcome
 //	p subject                          wire.StoredPendingRequests

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/apierror"
@@ -116,7 +115,7 @@ func (e *execution) endGrantsAfter(floor clock.Time) (endedCount int) {
 			e.deleteKey(key)
 		case hasEnded && g.RevokedIndex == 0:
 			g.RevokedIndex = e.summary.Index
-			e.put(slices.Clone(key), g.StoredGrant)
+			e.put(key, g.StoredGrant)
 		default:
 			return true
 		}
