@@ -104,12 +104,12 @@ func (t *Tracker) combineVotes(votes []vote, now Reading, floor Time) Estimate {
 	}
 
 	result := Estimate{reading: now, localLatest: local.Latest, maxAge: localSample.maxAge, maxUncertainty: t.config.MaxUncertainty}
-	var bounds tally
+	var bounds quorumBounds
 	if t.local.isVoter {
-		bounds.add(local)
+		bounds.addInterval(local)
 	}
 	for _, remote := range votes {
-		bounds.add(remote.interval)
+		bounds.addInterval(remote.interval)
 		result.maxAge, result.round = max(result.maxAge, remote.maxAge), remote.origin.round
 	}
 	quorum, hasQuorum := bounds.getInterval()

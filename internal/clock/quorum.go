@@ -31,15 +31,15 @@ func (t *Tracker) collectVotes(now Reading, ageLimit time.Duration) []vote {
 	return t.votes
 }
 
-// tally computes the quorum interval incrementally. Adding an interval never widens it.
-type tally struct {
+// quorumBounds computes the quorum interval incrementally. Adding an interval never widens it.
+type quorumBounds struct {
 	count int
 	// The highest lower bounds in descending order, and the lowest upper bounds in
 	// ascending order. The first min(count, quorumSize) elements are set.
 	lowerBounds, upperBounds [quorumSize]Time
 }
 
-func (t *tally) add(interval Interval) {
+func (t *quorumBounds) addInterval(interval Interval) {
 	lower, upper := interval.Earliest, interval.Latest
 	for index := range min(t.count, quorumSize) {
 		t.lowerBounds[index], lower = max(t.lowerBounds[index], lower), min(t.lowerBounds[index], lower)
@@ -52,6 +52,6 @@ func (t *tally) add(interval Interval) {
 }
 
 // getInterval returns the quorum interval, or false with fewer than quorumSize intervals.
-func (t *tally) getInterval() (Interval, bool) {
+func (t *quorumBounds) getInterval() (Interval, bool) {
 	return Interval{Earliest: t.lowerBounds[quorumSize-1], Latest: t.upperBounds[quorumSize-1]}, t.count >= quorumSize
 }

@@ -11,7 +11,7 @@ const deadTickCount = 4
 type Timebases struct {
 	lastTick Reading
 	// Consecutive ticks without movement, at most deadTickCount.
-	hostStillCount, counterStillCount int
+	hostStoppedTickCount, counterStoppedTickCount int
 
 	started     bool // lastAdvance is set
 	lastAdvance Reading
@@ -20,16 +20,16 @@ type Timebases struct {
 
 // Tick records the reading at a timer tick.
 func (t *Timebases) Tick(now Reading) {
-	t.hostStillCount = countStillTicks(t.hostStillCount, now.Host == t.lastTick.Host)
-	t.counterStillCount = countStillTicks(t.counterStillCount, now.Counter == t.lastTick.Counter)
+	t.hostStoppedTickCount = countStoppedTicks(t.hostStoppedTickCount, now.Host == t.lastTick.Host)
+	t.counterStoppedTickCount = countStoppedTicks(t.counterStoppedTickCount, now.Counter == t.lastTick.Counter)
 	t.lastTick = now
 }
 
-func countStillTicks(stillCount int, isStill bool) int {
-	if !isStill {
+func countStoppedTicks(stoppedCount int, isStopped bool) int {
+	if !isStopped {
 		return 0
 	}
-	return min(stillCount+1, deadTickCount)
+	return min(stoppedCount+1, deadTickCount)
 }
 
 // Advance returns the clock's value at now. It starts at 0, never decreases, and never
@@ -42,9 +42,9 @@ func (t *Timebases) Advance(now Reading) time.Duration {
 	t.lastAdvance = now
 
 	// A timebase is live again as soon as it moves, even before the next tick.
-	if t.hostStillCount == deadTickCount && now.Host == t.lastTick.Host {
+	if t.hostStoppedTickCount == deadTickCount && now.Host == t.lastTick.Host {
 		host = counter
-	} else if t.counterStillCount == deadTickCount && now.Counter == t.lastTick.Counter {
+	} else if t.counterStoppedTickCount == deadTickCount && now.Counter == t.lastTick.Counter {
 		counter = host
 	}
 	t.total = addSaturating(t.total, min(host, counter))
@@ -53,8 +53,8 @@ func (t *Timebases) Advance(now Reading) time.Duration {
 
 // IsDead reports whether both timebases are dead, so that no lifetime can be measured.
 func (t *Timebases) IsDead() bool {
-	return t.hostStillCount == deadTickCount && t.counterStillCount == deadTickCount
+	return t.hostStoppedTickCount == deadTickCount && t.counterStoppedTickCount == deadTickCount
 }
 
 // IsHostDead reports whether the host's clock is dead.
-func (t *Timebases) IsHostDead() bool { return t.hostStillCount == deadTickCount }
+func (t *Timebases) IsHostDead() bool { return t.hostStoppedTickCount == deadTickCount }

@@ -132,7 +132,7 @@ func (c *console) requireSession(handler pageHandler) http.HandlerFunc {
 		if failure := apierror.From(err); failure != nil && failure.Reason == apierror.Unauthenticated {
 			c.showSignIn(writer, request, failure)
 		} else if failure != nil {
-			p.render(failure.GetHTTPStatus(), "error", failure)
+			p.renderTemplate(failure.GetHTTPStatus(), "error", failure)
 		}
 	}
 }
@@ -168,7 +168,7 @@ func (c *console) showSignIn(writer http.ResponseWriter, request *http.Request, 
 	if !errors.Is(cause, errSignedOut) {
 		view.Cause = apierror.From(cause).Message
 	}
-	(&page{writer: writer, request: request}).render(apierror.From(cause).GetHTTPStatus(), "sign_in", view)
+	(&page{writer: writer, request: request}).renderTemplate(apierror.From(cause).GetHTTPStatus(), "sign_in", view)
 }
 
 // sanitizeNext returns next if it is a page of the console, and the first page otherwise.

@@ -66,8 +66,8 @@ func (p *page) connectAPI(connection grpc.ClientConnInterface) (err error) {
 	return err
 }
 
-// render buffers the page, so that a failed template does not send half of it.
-func (p *page) render(statusCode int, name string, view any) {
+// renderTemplate buffers the page, so that a failed template does not send half of it.
+func (p *page) renderTemplate(statusCode int, name string, view any) {
 	p.Name, p.View = name, view
 	var body bytes.Buffer
 	if err := getTemplates()[name].Execute(&body, p); err != nil {
@@ -154,11 +154,11 @@ func (p *page) renderResult(name string, view any, err error) error {
 	p.Failure = apierror.From(err)
 	switch {
 	case p.Failure == nil:
-		p.render(http.StatusOK, name, view)
+		p.renderTemplate(http.StatusOK, name, view)
 	case p.Failure.Reason == apierror.Unauthenticated:
 		return err
 	default:
-		p.render(p.Failure.GetHTTPStatus(), name, view)
+		p.renderTemplate(p.Failure.GetHTTPStatus(), name, view)
 	}
 	return nil
 }

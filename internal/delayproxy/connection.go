@@ -29,7 +29,7 @@ func DialWithDelay(ctx context.Context, address string, roundTrip time.Duration)
 	}
 	delayed := &delayedConnection{Conn: connection, queue: newDelayQueue(roundTrip)}
 	delayed.ctx, delayed.cancel = context.WithCancel(context.Background())
-	go delayed.queue.fill(connection)
+	go delayed.queue.fillFromSource(connection)
 	return delayed, nil
 }
 
@@ -51,6 +51,6 @@ func (c *delayedConnection) Read(buffer []byte) (int, error) {
 
 func (c *delayedConnection) Close() error {
 	c.cancel()
-	c.queue.discard()
+	c.queue.discardChunks()
 	return c.Conn.Close()
 }

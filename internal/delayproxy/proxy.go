@@ -135,9 +135,9 @@ func (p *Proxy) startReading(ctx context.Context, source net.Conn) *delayQueue {
 	queue := newDelayQueue(p.delay)
 	context.AfterFunc(ctx, func() {
 		_ = source.Close()
-		queue.discard()
+		queue.discardChunks()
 	})
-	p.workers.Go(func() { queue.fill(source) })
+	p.workers.Go(func() { queue.fillFromSource(source) })
 	return queue
 }
 

@@ -48,8 +48,8 @@ func newDelayQueue(delay time.Duration) *delayQueue {
 	return queue
 }
 
-// fill queues source until it ends or fails.
-func (q *delayQueue) fill(source io.Reader) {
+// fillFromSource queues source until it ends or fails.
+func (q *delayQueue) fillFromSource(source io.Reader) {
 	defer close(q.ended)
 	slabBytes := minSlabBytes
 	var slab []byte
@@ -117,8 +117,8 @@ func (q *delayQueue) takeDueChunks() (buffers net.Buffers, isLast bool) {
 	return buffers, isLast
 }
 
-// discard wakes both goroutines for good.
-func (q *delayQueue) discard() {
+// discardChunks wakes both goroutines for good.
+func (q *delayQueue) discardChunks() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.isDiscarded = true

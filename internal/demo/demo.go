@@ -1,4 +1,4 @@
-// Package demo runs a guided tour on a temporary dev cluster. Every printed
+// Package demo runs a script on a temporary dev cluster. Every printed
 // answer and latency is real, and an unexpected answer fails the run.
 package demo
 
@@ -23,8 +23,8 @@ const (
 	pollInterval = 20 * time.Millisecond
 )
 
-// tour holds the cluster and the first failure. Once err is set, every step does nothing.
-type tour struct {
+// demoRun holds the cluster and the first failure. Once err is set, every step does nothing.
+type demoRun struct {
 	output  io.Writer
 	cluster *devcluster.Cluster
 	// adminBySite holds a client at each site, which reaches the other sites through the delay.
@@ -34,7 +34,7 @@ type tour struct {
 	err          error
 }
 
-// Run starts a cluster, prints the tour to output, and removes the cluster.
+// Run starts a cluster, prints each step to output, and removes the cluster.
 func Run(ctx context.Context, output io.Writer) error {
 	startedAt := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, runTimeout)
@@ -43,7 +43,7 @@ func Run(ctx context.Context, output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	t := &tour{output: output, adminBySite: map[string]*client.Client{}}
+	t := &demoRun{output: output, adminBySite: map[string]*client.Client{}}
 	t.runScript(ctx, directory)
 
 	for _, opened := range t.clients {
@@ -56,7 +56,7 @@ func Run(ctx context.Context, output io.Writer) error {
 	return nil
 }
 
-func (t *tour) printHeading(title, explanation string) {
+func (t *demoRun) printHeading(title, explanation string) {
 	if t.err == nil {
 		t.headingCount++
 		fmt.Fprintf(t.output, "\n%d. %s\n   %s\n", t.headingCount, title, explanation)
@@ -64,7 +64,7 @@ func (t *tour) printHeading(title, explanation string) {
 }
 
 // runStep times call, and prints one row with its answer.
-func (t *tour) runStep(actor, action string, call func() (answer string, err error)) {
+func (t *demoRun) runStep(actor, action string, call func() (answer string, err error)) {
 	if t.err != nil {
 		return
 	}
@@ -78,7 +78,7 @@ func (t *tour) runStep(actor, action string, call func() (answer string, err err
 }
 
 // connectClient calls open and waits for the connections of the client. Run closes it.
-func (t *tour) connectClient(ctx context.Context, open func() (*client.Client, error)) *client.Client {
+func (t *demoRun) connectClient(ctx context.Context, open func() (*client.Client, error)) *client.Client {
 	if t.err != nil {
 		return nil
 	}
@@ -92,7 +92,7 @@ func (t *tour) connectClient(ctx context.Context, open func() (*client.Client, e
 }
 
 // runWrite runs a write that must succeed, and returns the grant that it created, if any.
-func (t *tour) runWrite(actor, action string, write func() (*pb.WriteResult, error)) *pb.Grant {
+func (t *demoRun) runWrite(actor, action string, write func() (*pb.WriteResult, error)) *pb.Grant {
 	var result *pb.WriteResult
 	t.runStep(actor, action, func() (_ string, err error) {
 		result, err = write()
@@ -102,7 +102,7 @@ func (t *tour) runWrite(actor, action string, write func() (*pb.WriteResult, err
 }
 
 // runRefusedCall runs a call that must fail for the expected reason.
-func (t *tour) runRefusedCall(actor, action string, call func() error, expected string) {
+func (t *demoRun) runRefusedCall(actor, action string, call func() error, expected string) {
 	t.runStep(actor, action, func() (string, error) {
 		if err := call(); err == nil || apierror.From(err).Reason != expected {
 			return "", errors.Join(fmt.Errorf("expected the error %s", expected), err)
@@ -112,7 +112,7 @@ func (t *tour) runRefusedCall(actor, action string, call func() error, expected 
 }
 
 // runChecks sends query from each of sites.
-func (t *tour) runChecks(ctx context.Context, query client.Query, expected pb.Reason, sites ...string) {
+func (t *demoRun) runChecks(ctx context.Context, query client.Query, expected pb.Reason, sites ...string) {
 	for _, site := range sites {
 		t.runStep("site "+site, describeCheck(query), func() (string, error) {
 			decision, err := t.adminBySite[site].Check(ctx, query)

@@ -35,7 +35,7 @@ var (
 	carolReads  = client.Query{Subject: carol, Action: "read", Resource: "db/orders"}
 )
 
-func (t *tour) runScript(ctx context.Context, directory string) {
+func (t *demoRun) runScript(ctx context.Context, directory string) {
 	t.showStart(ctx, directory)
 	parent := t.showGrant(ctx)
 	t.showDelegation(ctx, parent)
@@ -45,7 +45,7 @@ func (t *tour) runScript(ctx context.Context, directory string) {
 	t.showLyingClock(ctx)
 }
 
-func (t *tour) showStart(ctx context.Context, directory string) {
+func (t *demoRun) showStart(ctx context.Context, directory string) {
 	roundTrips := devcluster.DefaultRoundTrips
 	t.printHeading("Start a cluster", fmt.Sprintf("Five replicas in three sites, with round trips a-b %s, b-c %s and a-c %s.", roundTrips[0], roundTrips[1], roundTrips[2]))
 	t.runStep("dev", "start 5 replicas and 5 clock witnesses", func() (_ string, err error) {
@@ -57,7 +57,7 @@ func (t *tour) showStart(ctx context.Context, directory string) {
 	}
 }
 
-func (t *tour) showGrant(ctx context.Context) *pb.Grant {
+func (t *demoRun) showGrant(ctx context.Context) *pb.Grant {
 	t.printHeading("Grant", "A write waits for the other sites. A check is answered within its own site.")
 	created := t.runWrite("admin", "grant "+alice+" read,write repo/** for 15m", func() (*pb.WriteResult, error) {
 		return t.adminBySite["a"].Grant(ctx, &pb.GrantRequest{
@@ -71,7 +71,7 @@ func (t *tour) showGrant(ctx context.Context) *pb.Grant {
 	return created
 }
 
-func (t *tour) showDelegation(ctx context.Context, parent *pb.Grant) {
+func (t *demoRun) showDelegation(ctx context.Context, parent *pb.Grant) {
 	t.printHeading("Delegate", "Alice passes on a part of her grant. She cannot pass on more than she has.")
 	holder := t.connectClient(ctx, func() (*client.Client, error) {
 		credentials, err := t.cluster.IssueCredentials(alice)
@@ -92,7 +92,7 @@ func (t *tour) showDelegation(ctx context.Context, parent *pb.Grant) {
 	t.runChecks(ctx, robotWrites, pb.Reason_NO_GRANT, "a")
 }
 
-func (t *tour) showRevoke(ctx context.Context, parent *pb.Grant) {
+func (t *demoRun) showRevoke(ctx context.Context, parent *pb.Grant) {
 	t.printHeading("Revoke", "Once the revoke is acknowledged, no site allows the grant or its descendants.")
 	t.runWrite("admin", "revoke the grant of "+alice, func() (*pb.WriteResult, error) {
 		return t.adminBySite["a"].Revoke(ctx, &pb.RevokeRequest{GrantId: parent.GetGrantId()})
@@ -100,7 +100,7 @@ func (t *tour) showRevoke(ctx context.Context, parent *pb.Grant) {
 	t.runChecks(ctx, robotReads, pb.Reason_REVOKED, "c", "b", "a")
 }
 
-func (t *tour) showExpiry(ctx context.Context) {
+func (t *demoRun) showExpiry(ctx context.Context) {
 	t.printHeading("Expire", "Expiry is judged by signed time from several witnesses, never by the host's clock.")
 	t.grantQuery(ctx, bobReads, shortTTL)
 	t.runChecks(ctx, bobReads, pb.Reason_ALLOWED, "b")
@@ -108,7 +108,7 @@ func (t *tour) showExpiry(ctx context.Context) {
 	t.runChecks(ctx, bobReads, pb.Reason_EXPIRED, devcluster.Sites...)
 }
 
-func (t *tour) showLeaderFailure(ctx context.Context) {
+func (t *demoRun) showLeaderFailure(ctx context.Context) {
 	t.printHeading("Kill the leader", "Checks do not involve the leader. A write waits for the election.")
 	var leader string
 	t.runStep("dev", "find the leader", func() (_ string, err error) {
@@ -127,7 +127,7 @@ func (t *tour) showLeaderFailure(ctx context.Context) {
 	})
 }
 
-func (t *tour) showLyingClock(ctx context.Context) {
+func (t *demoRun) showLyingClock(ctx context.Context) {
 	t.printHeading("Make a clock lie", "A node whose witness is wrong refuses to decide, and its clients fail over.")
 	direct := t.connectClient(ctx, func() (*client.Client, error) { return t.cluster.NewNodeClient(lyingNode, t.cluster.Admin) })
 	t.runStep("dev", "set the witness of "+lyingNode+" back by 2h", func() (string, error) {
@@ -160,7 +160,7 @@ func (t *tour) showLyingClock(ctx context.Context) {
 }
 
 // grantQuery issues the grant that allows exactly query.
-func (t *tour) grantQuery(ctx context.Context, query client.Query, ttl time.Duration) {
+func (t *demoRun) grantQuery(ctx context.Context, query client.Query, ttl time.Duration) {
 	t.runWrite("admin", fmt.Sprintf("grant %s %s %s for %.0fs", query.Subject, query.Action, query.Resource, ttl.Seconds()), func() (*pb.WriteResult, error) {
 		return t.adminBySite["b"].Grant(ctx, &pb.GrantRequest{Subject: query.Subject, Resource: query.Resource, Actions: []string{query.Action}, Ttl: durationpb.New(ttl)})
 	})

@@ -41,14 +41,14 @@ func (e *examination) examineWitnesses() {
 // explainClockFailure returns no code if the cause is the evidence of other nodes.
 func (e *examination) explainClockFailure(status *pb.GetStatusResponse, hasQuorumStepped bool) (code, cause, nextStep string) {
 	reason, message := status.GetError().GetReason(), status.GetError().GetMessage()
-	detail, runbook := fmt.Sprintf(" (%s: %s).", reason, message), citeRunbook("Clock loss")
+	detail, runbook := fmt.Sprintf(" (%s: %s).", reason, message), formatRunbookReference("Clock loss")
 	hasOwnEvidence := findPeer(status, status.GetNode()).GetInterval() != nil
 	switch floor := e.getHighestFloor(); {
 	case clock.IsBelowFloorMessage(message) && floor.After(e.Now):
 		return "floor_in_future",
 			fmt.Sprintf("The committed time floor, %s, is %s ahead of this machine's clock: three or more witnesses signed a time that was too late.",
 				floor.Format(time.RFC3339), floor.Sub(e.Now).Round(time.Second)),
-			"The cluster resumes by itself at that time. To resume sooner, lower the floor with a restore." + citeRunbook("Floor in the future")
+			"The cluster resumes by itself at that time. To resume sooner, lower the floor with a restore." + formatRunbookReference("Floor in the future")
 	case clock.IsStepMessage(message) && hasQuorumStepped:
 		return "witnesses_stepped",
 			"These witnesses stepped together, so the cluster refuses until they step back or the replicas restart.",
@@ -84,7 +84,7 @@ func (e *examination) examineClusterTime() {
 		if interval := status.GetInterval(); interval != nil && interval.GetEarliest().AsTime().Sub(e.Now).Abs() > maxClockDifference {
 			e.addFinding(Critical, "cluster_time_wrong", status.GetNode(),
 				fmt.Sprintf("The cluster's time is more than %s from this machine's clock. One of them is wrong.", maxClockDifference),
-				"Compare both with an independent source. If the cluster is wrong, three or more witnesses are: correct their time source."+citeRunbook("Floor in the future"))
+				"Compare both with an independent source. If the cluster is wrong, three or more witnesses are: correct their time source."+formatRunbookReference("Floor in the future"))
 		}
 		if status.GetHostClockStopped() {
 			e.addFinding(Warning, "host_clock_stopped", status.GetNode(), "The host's monotonic clock stands still, so leases rely on the witness's counter alone.",

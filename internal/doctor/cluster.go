@@ -19,10 +19,10 @@ func (e *examination) examineFailedCalls() {
 		switch {
 		case failure == nil:
 		case failure.Reason == apierror.Recovering:
-			e.addFinding(Critical, "quarantined", node, "The node refuses this credential: "+failure.Message+".", nextStepForQuarantine+citeRunbook("Repeat the lost revocations"))
+			e.addFinding(Critical, "quarantined", node, "The node refuses this credential: "+failure.Message+".", nextStepForQuarantine+formatRunbookReference("Repeat the lost revocations"))
 		case failure.Reason != apierror.Unreachable:
 			e.addFinding(e.faultSeverity, "call_refused", node, "The node refuses this command: "+failure.Error()+".",
-				"Use a valid credential. If this one is wrongly reported as expired, the cluster's time is ahead."+citeRunbook("Floor in the future"))
+				"Use a valid credential. If this one is wrongly reported as expired, the cluster's time is ahead."+formatRunbookReference("Floor in the future"))
 		case slices.ContainsFunc(e.statuses, hearsNode):
 			e.addFinding(Warning, "api_unreachable", node, "Other nodes hear from the node, but its API does not answer: "+failure.Message+".",
 				"Check the node's gRPC address and server certificate, and the network from this machine.")
@@ -31,10 +31,10 @@ func (e *examination) examineFailedCalls() {
 				"Check the addresses, the CA file and the network from this machine, then `systemctl status grantd` on the nodes.")
 		case e.ReadyCount == 0:
 			e.addFinding(Critical, "quorum_lost", node, "Neither this machine nor any node hears from these nodes, and the others cannot serve without them.",
-				"Start or reconnect them. Start a node whose disk is gone with an empty data directory."+citeRunbook("Quorum loss"))
+				"Start or reconnect them. Start a node whose disk is gone with an empty data directory."+formatRunbookReference("Quorum loss"))
 		default:
 			e.addFinding(Warning, "node_down", node, "The replica is stopped, paused or cut off: neither this machine nor any node hears from it.",
-				"Run `systemctl status grantd` and `journalctl -u grantd` on the node, and restart it. If its machine is gone, replace it."+citeRunbook("Replacement"))
+				"Run `systemctl status grantd` and `journalctl -u grantd` on the node, and restart it. If its machine is gone, replace it."+formatRunbookReference("Replacement"))
 		}
 	}
 }
@@ -44,7 +44,7 @@ func (e *examination) examineLinks() {
 	if slices.ContainsFunc(e.statuses, func(status *pb.GetStatusResponse) bool { return status.GetClusterId() != e.statuses[0].GetClusterId() }) {
 		for _, status := range e.statuses {
 			e.addFinding(Critical, "cluster_mismatch", status.GetNode(), fmt.Sprintf("These nodes belong to cluster %q, and others do not.", status.GetClusterId()),
-				"Stop the nodes of the old cluster, and restore them under the new cluster ID."+citeRunbook("Restore"))
+				"Stop the nodes of the old cluster, and restore them under the new cluster ID."+formatRunbookReference("Restore"))
 		}
 		return
 	}
@@ -77,7 +77,7 @@ func (e *examination) examineRecovery() {
 		switch {
 		case status.GetReady() || e.hasFinding(node):
 		case status.GetPhase() == recovery.PhaseColdStart && status.GetOperatorAction() != recovery.NoAction:
-			e.addFinding(Critical, "data_loss", node, "The cold start waits for "+status.GetWaitingFor()+".", status.GetOperatorAction()+citeRunbook("Quorum loss"))
+			e.addFinding(Critical, "data_loss", node, "The cold start waits for "+status.GetWaitingFor()+".", status.GetOperatorAction()+formatRunbookReference("Quorum loss"))
 		case hasCause && (e.ReadyCount == 0 || !isRejoining):
 		case status.GetPhase() != recovery.PhaseServing:
 			e.addFinding(e.faultSeverity, "recovering", node, "The node waits for "+status.GetWaitingFor()+".", status.GetOperatorAction())
@@ -95,10 +95,10 @@ func (e *examination) examineSuspension() {
 		case status.GetQuarantined():
 			e.addFinding(Critical, "quarantined", status.GetNode(),
 				"The cluster was restored, or recovered with data loss. It allows nothing, and accepts only the recovery certificate.",
-				nextStepForQuarantine+citeRunbook("Repeat the lost revocations"))
+				nextStepForQuarantine+formatRunbookReference("Repeat the lost revocations"))
 		case status.GetGrantsSuspended():
 			e.addFinding(Critical, "grants_suspended", status.GetNode(), "The cluster recovered with data loss, so all earlier grants are suspended.",
-				"Run `grantd recover replay-audit FILE`, then `grantd recover accept-grants`."+citeRunbook("Quorum loss"))
+				"Run `grantd recover replay-audit FILE`, then `grantd recover accept-grants`."+formatRunbookReference("Quorum loss"))
 		}
 	}
 }

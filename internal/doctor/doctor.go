@@ -117,4 +117,6 @@ func findPeer(status *pb.GetStatusResponse, node string) *pb.NodeStatus {
 	return nil
 }
 
-func citeRunbook(section string) string { return fmt.Sprintf(" See %q in docs/runbook.md.", section) }
+func formatRunbookReference(section string) string {
+	return fmt.Sprintf(" See %q in docs/runbook.md.", section)
+}

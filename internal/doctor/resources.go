@@ -26,7 +26,7 @@ func (e *examination) examineResources() {
 		e.examineCertificate(node, "The CA certificate", status.GetCaCertificateExpiresAt().AsTime(), "Replace it, starting with `grantd authority rotate`.")
 		if hasMixedVersions {
 			e.addFinding(Warning, "mixed_versions", node, fmt.Sprintf("These nodes run version %s, and others do not.", status.GetVersion()),
-				"Finish the upgrade."+citeRunbook("Rolling upgrade"))
+				"Finish the upgrade."+formatRunbookReference("Rolling upgrade"))
 		}
 	}
 	e.examineCertificate("", "This command's own certificate", e.CredentialExpiresAt, "Issue a new one with `grantd certificate issue`.")

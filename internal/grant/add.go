@@ -9,10 +9,10 @@ import (
 // A grant is added by filling its block (batch.go) and then passing it through
 // these stages, the last of which makes it visible to checks. Each stage has its own
 // table and its own fields to write, so during a load each can work on a different batch.
-var stages = [len(passage{})]func(x *Index, group []addition){(*Index).acquireNames, (*Index).insertIDs, (*Index).appendLinks}
+var stages = [len(stageCompletion{})]func(x *Index, group []addition){(*Index).acquireNames, (*Index).insertIDs, (*Index).appendLinks}
 
-// passage has an element for each stage, which is done once a batch has left that stage.
-type passage [3]sync.WaitGroup
+// stageCompletion has an element for each stage, which is done once a batch has left that stage.
+type stageCompletion [3]sync.WaitGroup
 
 // Add stores a valid grant, whose ID must be above all earlier ones. A grant
 // whose parent is missing is dropped: it has no authority, and since it expired
@@ -35,11 +35,11 @@ func (x *Index) Add(record Record) {
 // AddBatch loads the grants of batch as Add would, and empties it. It must precede
 // the first read. Once it has called admitNext, another goroutine may add the next batch.
 func (x *Index) AddBatch(batch *Batch, admitNext func()) {
-	previous, current := x.lastPassage, &passage{}
+	previous, current := x.lastCompletion, &stageCompletion{}
 	for number := range current {
 		current[number].Add(1)
 	}
-	x.lastPassage = current
+	x.lastCompletion = current
 	admitNext()
 	for number, runStage := range stages {
 		previous[number].Wait()

@@ -129,7 +129,7 @@ func (a *arena) recycleBlocks(readers *epochs) {
 // prefetchBlock prefetches the 129 to 192 bytes from ref on, which hold a typical block.
 func (a *arena) prefetchBlock(ref reference) {
 	address := a.getAddress(ref)
-	prefetch(address, 0)
-	prefetch(address, cacheLineBytes)
-	prefetch(address, 2*cacheLineBytes)
+	prefetchAddress(address, 0)
+	prefetchAddress(address, cacheLineBytes)
+	prefetchAddress(address, 2*cacheLineBytes)
 }

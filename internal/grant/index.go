@@ -40,14 +40,14 @@ type Index struct {
 	reclaimedBefore clock.Time
 	// heldNames hold one use each until Reclaim: the names of dropped grants, and
 	// marked subjects, because a subject's mark may be loaded before its grants.
-	heldNames   []reference
-	writerBatch Batch
-	lastPassage *passage
+	heldNames      []reference
+	writerBatch    Batch
+	lastCompletion *stageCompletion
 }
 
 // NewIndex returns an empty index.
 func NewIndex() *Index {
-	x := &Index{seed: maphash.MakeSeed(), reclaimedBefore: math.MinInt64, lastPassage: &passage{}}
+	x := &Index{seed: maphash.MakeSeed(), reclaimedBefore: math.MinInt64, lastCompletion: &stageCompletion{}}
 	x.expiries.pages = map[int64]*expiryPage{}
 	x.allActionsHash = x.hashText(AllActions)
 	x.cascadeCount.Store(1)

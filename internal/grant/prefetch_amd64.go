@@ -2,7 +2,7 @@ package grant
 
 import "unsafe"
 
-// prefetch starts loading the cache line at address+offset. It never faults.
+// prefetchAddress starts loading the cache line at address+offset. It never faults.
 //
 //go:noescape
-func prefetch(address unsafe.Pointer, offset uintptr)
+func prefetchAddress(address unsafe.Pointer, offset uintptr)

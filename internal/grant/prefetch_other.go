@@ -4,5 +4,5 @@ package grant
 
 import "unsafe"
 
-// prefetch is only a hint, which is not given on this architecture.
-func prefetch(unsafe.Pointer, uintptr) {}
+// prefetchAddress is only a hint, which is not given on this architecture.
+func prefetchAddress(unsafe.Pointer, uintptr) {}

@@ -136,7 +136,9 @@ func (t *table) findEntry(hash uint64, isMatch func(reference) bool) reference {
 	}
 }
 
-func (t *table) prefetchBucket(hash uint64) { prefetch(unsafe.Pointer(t.getHomeBucket(hash)), 0) }
+func (t *table) prefetchBucket(hash uint64) {
+	prefetchAddress(unsafe.Pointer(t.getHomeBucket(hash)), 0)
+}
 
 // prefetchEntry reads the home bucket of hash and prefetches the block that it
 // most likely leads to, or else its overflow bucket.
@@ -223,12 +225,12 @@ func (t *table) splitBucket() {
 	t.compactOverflow(source)
 
 	// Buckets split in order, and a split reads the hash of each entry in its source.
-	prefetch(unsafe.Pointer(target), cacheLineBytes)
-	prefetch(unsafe.Pointer(source), 2*cacheLineBytes)
+	prefetchAddress(unsafe.Pointer(target), cacheLineBytes)
+	prefetchAddress(unsafe.Pointer(source), 2*cacheLineBytes)
 	for b := t.getBucket((number + 1) & (splitBit - 1)); b != nil; b = t.getOverflow(b) {
 		for slot := range slotsPerBucket {
 			if entry := reference(b.entries[slot].Load()); entry != 0 {
-				prefetch(t.arena.getAddress(entry), 0)
+				prefetchAddress(t.arena.getAddress(entry), 0)
 			}
 		}
 	}

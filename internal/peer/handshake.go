@@ -34,7 +34,7 @@ func newCertificate(key ed25519.PrivateKey) (tls.Certificate, error) {
 }
 
 // newTLSConfig serves both ends. TLS proves possession of the presented key, and
-// authenticate compares that key with the pinned ones. No chain or date is verified.
+// authenticateConnection compares that key with the pinned ones. No chain or date is verified.
 func (t *Transport) newTLSConfig() *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
@@ -46,9 +46,9 @@ func (t *Transport) newTLSConfig() *tls.Config {
 	}
 }
 
-// authenticate registers c as a connection with node, if its key is pinned for
+// authenticateConnection registers c as a connection with node, if its key is pinned for
 // that node. One critical section covers both, so SetNodes cannot miss it.
-func (t *Transport) authenticate(c *connection, node string) error {
+func (t *Transport) authenticateConnection(c *connection, node string) error {
 	key, _ := c.ConnectionState().PeerCertificates[0].PublicKey.(ed25519.PublicKey)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -63,8 +63,8 @@ func (t *Transport) authenticate(c *connection, node string) error {
 	return nil
 }
 
-// dial makes one attempt to connect to r. ctx bounds only the attempt.
-func (t *Transport) dial(ctx context.Context, r *remote, channel wire.Hello_Channel, request *wire.TransferRequest) (*connection, error) {
+// dialRemote makes one attempt to connect to r. ctx bounds only the attempt.
+func (t *Transport) dialRemote(ctx context.Context, r *remote, channel wire.Hello_Channel, request *wire.TransferRequest) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	t.mutex.RLock()
@@ -91,7 +91,7 @@ func (t *Transport) sendHello(c *connection, hello *wire.Hello) error {
 	if err := c.Handshake(); err != nil {
 		return err
 	}
-	if err := t.authenticate(c, hello.ToNode); err != nil {
+	if err := t.authenticateConnection(c, hello.ToNode); err != nil {
 		return err
 	}
 	if err := writeHandshakeMessage(c, hello); err != nil {
@@ -127,7 +127,7 @@ func (t *Transport) receiveHello(c *connection) (*wire.Hello, error) {
 
 // checkHello authenticates first, so that the other refusals reveal nothing to an unknown key.
 func (t *Transport) checkHello(c *connection, hello *wire.Hello) error {
-	if err := t.authenticate(c, hello.FromNode); err != nil {
+	if err := t.authenticateConnection(c, hello.FromNode); err != nil {
 		return err
 	}
 	switch {

@@ -46,8 +46,8 @@ func (q *queue) wakeConsumer() {
 	}
 }
 
-// push reports whether the message fit.
-func (q *queue) push(added message) bool {
+// pushMessage reports whether the message fit.
+func (q *queue) pushMessage(added message) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.usedAt = added.queuedAt

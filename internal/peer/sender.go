@@ -22,7 +22,7 @@ func (t *Transport) runSender(r *remote, channel wire.Hello_Channel, q *queue) {
 		wakeup, redial := q.wakeup, (<-chan time.Time)(nil)
 		if !q.isIdle(time.Now()) {
 			wakeup, redial = nil, time.After(dialInterval)
-			if c := t.connect(r, channel, q); c != nil {
+			if c := t.connectChannel(r, channel, q); c != nil {
 				t.runConnection(r, channel, q, c)
 			}
 		}
@@ -47,9 +47,9 @@ func (t *Transport) isClosing() bool {
 	}
 }
 
-// connect starts an attempt every dialInterval and returns the first connection,
+// connectChannel starts an attempt every dialInterval and returns the first connection,
 // or nil once none is needed. handshakeTimeout bounds how many attempts overlap.
-func (t *Transport) connect(r *remote, channel wire.Hello_Channel, q *queue) *connection {
+func (t *Transport) connectChannel(r *remote, channel wire.Hello_Channel, q *queue) *connection {
 	ctx, cancel := context.WithCancel(r.ctx)
 	var attempts sync.WaitGroup
 	defer attempts.Wait()
@@ -59,7 +59,7 @@ func (t *Transport) connect(r *remote, channel wire.Hello_Channel, q *queue) *co
 	defer ticker.Stop()
 	for !q.isIdle(time.Now()) {
 		attempts.Go(func() {
-			c, err := t.dial(ctx, r, channel, nil)
+			c, err := t.dialRemote(ctx, r, channel, nil)
 			if err != nil {
 				if ctx.Err() == nil {
 					r.dialLog.Do(func() { t.options.Logger.Warn("cannot connect to peer", "peer", r.name, "error", err) })

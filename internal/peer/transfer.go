@@ -38,7 +38,7 @@ func (t *Transport) OpenTransfer(ctx context.Context, from string, request *wire
 	if r == nil {
 		return nil, fmt.Errorf("open transfer: node %q is unknown", from)
 	}
-	c, err := t.dial(ctx, r, wire.Hello_TRANSFER, request)
+	c, err := t.dialRemote(ctx, r, wire.Hello_TRANSFER, request)
 	if err != nil {
 		return nil, fmt.Errorf("open transfer from node %q: %w", from, err)
 	}

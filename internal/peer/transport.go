@@ -203,7 +203,7 @@ func (t *Transport) Send(to string, envelope *wire.Envelope) {
 	if r.connectsVoters.Load() {
 		other.markUsed(now)
 	}
-	if size := envelope.SizeVT(); !selected.push(message{envelope, size, now}) {
+	if size := envelope.SizeVT(); !selected.pushMessage(message{envelope, size, now}) {
 		r.dialLog.Do(func() {
 			t.options.Logger.Warn("dropping peer messages: send queue is full", "peer", to, "message_size", size, "limit", selected.maxSize)
 		})

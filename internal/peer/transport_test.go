@@ -196,12 +196,12 @@ func TestSetNodesClosesConnectionsOfRemovedKey(t *testing.T) {
 func TestQueueBoundsSizeAndAge(t *testing.T) {
 	q, start := newQueue(1000), time.Unix(1, 0)
 	for i, expected := range []bool{true, true, false} {
-		if q.push(message{size: 400, queuedAt: start}) != expected {
+		if q.pushMessage(message{size: 400, queuedAt: start}) != expected {
 			t.Fatalf("push %d did not return %v", i, expected)
 		}
 	}
 	later := start.Add(2 * maxMessageAge)
-	if !q.push(message{size: 1000, queuedAt: later}) || len(q.popBatch(nil, 1<<20)) != 1 || q.size != 0 {
+	if !q.pushMessage(message{size: 1000, queuedAt: later}) || len(q.popBatch(nil, 1<<20)) != 1 || q.size != 0 {
 		t.Fatal("expired messages did not make room for a new one")
 	}
 	if q.isIdle(later.Add(idleTimeout)) || !q.isIdle(later.Add(2*idleTimeout)) {

@@ -20,7 +20,7 @@ type appendQueue struct {
 	mustSync bool
 }
 
-func (q *appendQueue) add(message *raftpb.Message) {
+func (q *appendQueue) addMessage(message *raftpb.Message) {
 	if message.Term != nil {
 		q.mustSync = q.mustSync || message.GetTerm() != q.metadata.Term || message.GetVote() != q.metadata.Vote
 		q.metadata.Term, q.metadata.Vote, q.metadata.Commit = message.GetTerm(), message.GetVote(), message.GetCommit()

@@ -19,7 +19,7 @@ type applyQueue struct {
 	responses []*raftpb.Message
 }
 
-func (q *applyQueue) add(message *raftpb.Message) {
+func (q *applyQueue) addMessage(message *raftpb.Message) {
 	q.entries = append(q.entries, message.Entries...)
 	q.responses = append(q.responses, message.Responses...)
 }

@@ -54,9 +54,9 @@ func (r *Replica) retryUntilDone(ctx context.Context, wait *Wait, attempt func()
 	timeout := time.NewTimer(waitTimeout)
 	defer timeout.Stop()
 	for {
-		over := r.waiters.add(*wait, r.node)
+		over := r.waiters.addWait(*wait, r.node)
 		if wait.NeedsRound(r.node.GetView()) && r.node.RequestRound() {
-			r.step(func() {})
+			r.runEvent(func() {})
 		}
 		select {
 		case <-over:
@@ -68,7 +68,7 @@ func (r *Replica) retryUntilDone(ctx context.Context, wait *Wait, attempt func()
 		case <-ctx.Done():
 		case <-r.ctx.Done():
 		}
-		r.waiters.remove(over)
+		r.waiters.removeWait(over)
 		return false
 	}
 }
@@ -81,7 +81,7 @@ func (r *Replica) Write(ctx context.Context, caller *wire.Caller, writes []*pb.W
 		results = released
 		failures <- failure
 	}
-	if !r.step(func() { r.node.Submit(caller, writes, done) }) {
+	if !r.runEvent(func() { r.node.Submit(caller, writes, done) }) {
 		return nil, errStopping
 	}
 	select {
@@ -117,7 +117,7 @@ func (r *Replica) GetSummary() *state.Summary { return r.node.GetView().GetSumma
 // AcceptDataLoss lets a cold start proceed although three or more disks are old or empty.
 func (r *Replica) AcceptDataLoss(caller *wire.Caller) error {
 	failure := errStopping
-	r.step(func() { failure = r.node.AcceptDataLoss(caller) })
+	r.runEvent(func() { failure = r.node.AcceptDataLoss(caller) })
 	if failure != nil {
 		return failure
 	}

@@ -47,7 +47,7 @@ type CheckBatch struct {
 // arrival records which rounds were sent after a call arrived.
 type arrival struct{ firstRound uint64 }
 
-func (a *arrival) observe(view *View) {
+func (a *arrival) observeView(view *View) {
 	if a.firstRound == 0 {
 		a.firstRound = view.sentRound + 1
 	}
@@ -87,7 +87,7 @@ type proof struct {
 	failure *apierror.Error
 }
 
-func (p proof) covers(check *Check) bool { return p.byRound || p.byLease && !check.Quorum }
+func (p proof) coversCheck(check *Check) bool { return p.byRound || p.byLease && !check.Quorum }
 
 // getProof reads the clocks.
 func (n *Node) getProof(view *View, batch *CheckBatch) proof {
@@ -125,7 +125,7 @@ func (n *Node) ObserveCaller(timebase *clock.CallerTimebase, stamp int64) clock.
 // instruction therefore ends in a refusal or a new attempt.
 func (n *Node) TryChecks(batch *CheckBatch) bool {
 	view := n.GetView()
-	batch.arrival.observe(view)
+	batch.arrival.observeView(view)
 	batch.Wait = Wait{}
 	if failure := view.getFailure(); failure != nil {
 		return batch.Fail(failure)
@@ -160,7 +160,7 @@ func evaluateChecks(view *View, batch *CheckBatch, before proof) {
 		check.provisionalIndex = 0
 		switch {
 		case check.Decided:
-		case !before.covers(check):
+		case !before.coversCheck(check):
 			batch.Wait.round = batch.arrival.firstRound
 		case !anySubject && check.Query.Subject != batch.Caller.Subject:
 			check.Decided, check.Err = true, errForeignSubject
@@ -215,7 +215,7 @@ func (n *Node) confirmChecks(view *View, batch *CheckBatch, after proof) bool {
 		case check.Decided:
 		case check.provisionalIndex == 0:
 			done = false
-		case after.covers(check) && isConsistent(view, check, after.interval):
+		case after.coversCheck(check) && isConsistent(view, check, after.interval):
 			check.Decided, check.Interval = true, after.interval
 			confirmedCount++
 		default:

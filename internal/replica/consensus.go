@@ -160,9 +160,9 @@ func (t *tenure) processReady() {
 		for _, message := range ready.Messages {
 			switch message.GetTo() {
 			case raft.LocalAppendThread:
-				c.appends.add(message)
+				c.appends.addMessage(message)
 			case raft.LocalApplyThread:
-				c.applies.add(message)
+				c.applies.addMessage(message)
 			default:
 				t.sendRaftMessage(message)
 			}

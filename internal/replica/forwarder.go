@@ -121,7 +121,7 @@ func (n *Node) expireWrites() {
 	n.forwarder.pending = slices.DeleteFunc(n.forwarder.pending, func(write *pendingWrite) bool {
 		// The results of a previous tenure are not ordered against this one's released index.
 		if n.tenure == nil || n.tick-write.arrivedAt >= writeTimeout {
-			write.fail(errNoLeader, 0)
+			write.reportFailure(errNoLeader, 0)
 			return true
 		}
 		if leader != "" && write.sendCount > 0 && n.tick-write.sentAt >= write.getResendInterval() {
@@ -140,8 +140,8 @@ func (w *pendingWrite) getResendInterval() ticks {
 	return resendInterval
 }
 
-// fail reports failure if no more than refusedCount copies of the write were sent, and otherwise that its outcome is unknown.
-func (w *pendingWrite) fail(failure *apierror.Error, refusedCount int) {
+// reportFailure reports failure if no more than refusedCount copies of the write were sent, and otherwise that its outcome is unknown.
+func (w *pendingWrite) reportFailure(failure *apierror.Error, refusedCount int) {
 	if w.sendCount > refusedCount {
 		failure = errOutcomeUnknown
 	}
@@ -151,7 +151,7 @@ func (w *pendingWrite) fail(failure *apierror.Error, refusedCount int) {
 func (n *Node) handleProposalRefusal(refusal *wire.ProposalRefusal) {
 	f := &n.forwarder
 	if position, found := f.findPosition(refusal.RequestId); found && refusal.OriginIncarnation == n.incarnation {
-		f.pending[position].fail(errQueueFull, 1)
+		f.pending[position].reportFailure(errQueueFull, 1)
 		f.pending = slices.Delete(f.pending, position, position+1)
 	}
 }

@@ -204,7 +204,7 @@ func (n *Node) Receive(from string, envelope *wire.Envelope) {
 		if n.started {
 			status := n.recovery.HandleProbe(n.getRecoveryInput(), from, envelope.FromIncarnation, body.RecoveryProbe)
 			n.attachDirectory(status)
-			n.send(from, &wire.Envelope{Body: &wire.Envelope_RecoveryStatus{RecoveryStatus: status}})
+			n.queueEnvelope(from, &wire.Envelope{Body: &wire.Envelope_RecoveryStatus{RecoveryStatus: status}})
 		}
 	case *wire.Envelope_RecoveryStatus:
 		n.observeDirectory(body.RecoveryStatus)
@@ -212,12 +212,12 @@ func (n *Node) Receive(from string, envelope *wire.Envelope) {
 	default:
 		// Raft ignores the addressee of a message, so identities are fenced here.
 		if n.tenure != nil && envelope.ToRaftId == n.tenure.raftID {
-			n.tenure.receive(from, envelope)
+			n.tenure.handleEnvelope(from, envelope)
 		}
 	}
 }
 
-func (n *Node) send(node string, envelope *wire.Envelope) {
+func (n *Node) queueEnvelope(node string, envelope *wire.Envelope) {
 	n.outbox = append(n.outbox, outgoingMessage{node: node, envelope: envelope})
 }
 
@@ -228,7 +228,7 @@ func (n *Node) Flush() {
 	for pending := true; pending; {
 		n.forwardWrites()
 		if n.tenure != nil {
-			n.tenure.flush()
+			n.tenure.flushPendingWork()
 		}
 		n.startDiskAction()
 		n.publishView()

@@ -27,7 +27,7 @@ type Read struct {
 // only after completion, because it can depend on entries that are not released.
 func (n *Node) TryRead(read *Read) bool {
 	view := n.GetView()
-	read.arrival.observe(view)
+	read.arrival.observeView(view)
 	if view.refusal != nil {
 		read.Err = view.refusal
 		return true
@@ -40,12 +40,12 @@ func (n *Node) TryRead(read *Read) bool {
 			return false
 		}
 		read.executed, read.Wait = true, Wait{stateOnly: true}
-		read.Err = read.execute(view, now)
+		read.Err = read.executeQuery(view, now)
 	}
 	return view.releasedIndex >= read.Wait.index
 }
 
-func (r *Read) execute(view *View, now clock.Reading) error {
+func (r *Read) executeQuery(view *View, now clock.Reading) error {
 	reader, err := view.machine.NewReader()
 	if err != nil {
 		return apierror.New(apierror.Recovering, "the state is being replaced: %v", err)

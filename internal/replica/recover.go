@@ -144,7 +144,7 @@ func (n *Node) startCompaction() {
 type recoveryEffects struct{ *Node }
 
 func (e recoveryEffects) SendProbe(node string, probe *wire.RecoveryProbe) {
-	e.send(node, &wire.Envelope{FromIncarnation: e.incarnation, Body: &wire.Envelope_RecoveryProbe{RecoveryProbe: probe}})
+	e.queueEnvelope(node, &wire.Envelope{FromIncarnation: e.incarnation, Body: &wire.Envelope_RecoveryProbe{RecoveryProbe: probe}})
 }
 
 func (e recoveryEffects) AddLearner(node string, raftID uint64) { e.tenure.admitLearner(node, raftID) }

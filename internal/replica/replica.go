@@ -91,12 +91,12 @@ func Start(options Options) (*Replica, error) {
 	peerOptions := options.Peer
 	peerOptions.ClusterID, peerOptions.Node, peerOptions.Logger = options.ClusterID, options.Node, options.Logger
 	peerOptions.ServeTransfer = disk.WriteTransfer
-	peerOptions.Deliver = func(from string, envelope *wire.Envelope) { r.step(func() { r.node.Receive(from, envelope) }) }
+	peerOptions.Deliver = func(from string, envelope *wire.Envelope) { r.runEvent(func() { r.node.Receive(from, envelope) }) }
 	if r.transport, err = peer.New(peerOptions); err != nil {
 		r.cancel(err)
 		return nil, errors.Join(err, disk.Close())
 	}
-	r.cooldown = time.AfterFunc(CooldownDuration, func() { r.step(func() { r.node.EndCooldown() }) })
+	r.cooldown = time.AfterFunc(CooldownDuration, func() { r.runEvent(func() { r.node.EndCooldown() }) })
 	r.node = NewNode(NodeOptions{
 		Config: options.Config, Environment: processEnvironment{r}, Disk: disk,
 		Incarnation: incarnation, Mark: mark, Random: random, Verify: clock.VerifyEd25519,
@@ -104,13 +104,13 @@ func Start(options Options) (*Replica, error) {
 	r.node.Flush()
 	r.goroutines.Go(r.runTicker)
 	r.goroutines.Go(func() {
-		r.witness.Run(r.ctx, func(poll clock.Poll) { r.step(func() { r.node.ObservePoll(poll) }) })
+		r.witness.Run(r.ctx, func(poll clock.Poll) { r.runEvent(func() { r.node.ObservePoll(poll) }) })
 	})
 	return r, nil
 }
 
-// step runs event on the Node's thread. It returns false, without running it, after a halt or stop.
-func (r *Replica) step(event func()) bool {
+// runEvent runs event on the Node's thread. It returns false, without running it, after a halt or stop.
+func (r *Replica) runEvent(event func()) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.ctx.Err() != nil {
@@ -119,7 +119,7 @@ func (r *Replica) step(event func()) bool {
 	event()
 	if r.ctx.Err() == nil {
 		r.node.Flush()
-		r.waiters.wake(r.node.GetView())
+		r.waiters.wakeWaiters(r.node.GetView())
 	}
 	return true
 }
@@ -127,21 +127,21 @@ func (r *Replica) step(event func()) bool {
 func (r *Replica) runTicker() {
 	ticker := time.NewTicker(TickInterval)
 	defer ticker.Stop()
-	for r.step(r.node.Tick) {
+	for r.runEvent(r.node.Tick) {
 		<-ticker.C
 	}
 }
 
 // Stop hands over leadership, returns the leases and closes the disk.
 func (r *Replica) Stop() error {
-	r.step(r.node.BeginStop)
+	r.runEvent(r.node.BeginStop)
 	canStop := false
 	for start := time.Now(); time.Since(start) < handoverTimeout; time.Sleep(CooldownDuration) {
-		if !r.step(func() { canStop = r.node.CanStop() }) || canStop {
+		if !r.runEvent(func() { canStop = r.node.CanStop() }) || canStop {
 			break
 		}
 	}
-	r.step(func() { r.cancel(errStopped) })
+	r.runEvent(func() { r.cancel(errStopped) })
 	transportError := r.transport.Close()
 	r.goroutines.Wait()
 	return errors.Join(transportError, r.disk.Close())
@@ -173,7 +173,7 @@ func (e processEnvironment) Send(node string, envelope *wire.Envelope) {
 }
 
 func (e processEnvironment) Run(task Task) {
-	e.goroutines.Go(func() { e.step(task()) })
+	e.goroutines.Go(func() { e.runEvent(task()) })
 }
 
 func (e processEnvironment) OpenTransfer(source string, request *wire.TransferRequest) (io.ReadCloser, error) {

@@ -54,7 +54,7 @@ func (t *tenure) handleProposal(from sender, proposal *wire.Proposal) {
 	if state.AreRevocations(proposal.Writes) {
 		lane = &s.revocations
 	}
-	if lane.enqueue(proposal) {
+	if lane.enqueueProposal(proposal) {
 		s.admitted[key] = struct{}{}
 		return
 	}
@@ -66,7 +66,7 @@ func (t *tenure) handleProposal(from sender, proposal *wire.Proposal) {
 // reads the clock after all queueing, immediately before the append.
 func (t *tenure) sequenceWrites() bool {
 	s := t.sequencer
-	s.window.trim(t.tick, t.leasing.releasedIndex, s.admitted)
+	s.window.removeReleased(t.tick, t.leasing.releasedIndex, s.admitted)
 	hasRevocations := s.revocations.weight > 0 && s.window.weight < 2*maxWindowWeight
 	hasOrdinary := s.ordinary.weight > 0 && s.window.weight < s.window.getLimit()
 	tickDue := t.tick-s.sequencedAt >= tickEntryInterval
@@ -92,10 +92,10 @@ func (t *tenure) sequenceWrites() bool {
 
 	var slot windowEntry
 	if hasRevocations {
-		s.revocations.dequeue(entry, &slot)
+		s.revocations.dequeueWrites(entry, &slot)
 	}
 	if hasOrdinary {
-		s.ordinary.dequeue(entry, &slot)
+		s.ordinary.dequeueWrites(entry, &slot)
 	}
 	data, err := entry.MarshalVT()
 	if err != nil {
@@ -107,6 +107,6 @@ func (t *tenure) sequenceWrites() bool {
 		t.sequencer = newSequencer(t.tick)
 		return false
 	}
-	s.window.add(t.tick, slot)
+	s.window.addEntry(t.tick, slot)
 	return true
 }

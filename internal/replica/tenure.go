@@ -96,10 +96,10 @@ func (t *tenure) findNodeName(raftID uint64) string {
 // sendTo queues envelope for the process of node that speaks as raftID.
 func (t *tenure) sendTo(node string, raftID uint64, envelope *wire.Envelope) {
 	envelope.FromRaftId, envelope.FromIncarnation, envelope.ToRaftId = t.raftID, t.holderIncarnation, raftID
-	t.send(node, envelope)
+	t.queueEnvelope(node, envelope)
 }
 
-func (t *tenure) receive(from string, envelope *wire.Envelope) {
+func (t *tenure) handleEnvelope(from string, envelope *wire.Envelope) {
 	t.getPeer(from).raftID = envelope.FromRaftId
 	sender := sender{raftID: envelope.FromRaftId, HolderID: lease.HolderID{Node: from, Incarnation: envelope.FromIncarnation}}
 	switch body := envelope.Body.(type) {
@@ -143,7 +143,7 @@ func (t *tenure) advanceTimers() {
 	}
 }
 
-func (t *tenure) flush() {
+func (t *tenure) flushPendingWork() {
 	t.processReady()
 	t.advanceRelease()
 	if t.coolingDown {

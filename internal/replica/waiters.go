@@ -11,8 +11,8 @@ type waiterSet struct {
 	checked *View
 }
 
-// add returns a channel that is closed once wait is over.
-func (s *waiterSet) add(wait Wait, node *Node) chan struct{} {
+// addWait returns a channel that is closed once wait is over.
+func (s *waiterSet) addWait(wait Wait, node *Node) chan struct{} {
 	over := make(chan struct{})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -27,14 +27,14 @@ func (s *waiterSet) add(wait Wait, node *Node) chan struct{} {
 	return over
 }
 
-func (s *waiterSet) remove(over chan struct{}) {
+func (s *waiterSet) removeWait(over chan struct{}) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.waits, over)
 }
 
-// wake ends the waits that are over in view.
-func (s *waiterSet) wake(view *View) {
+// wakeWaiters ends the waits that are over in view.
+func (s *waiterSet) wakeWaiters(view *View) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	previous := s.checked

@@ -35,7 +35,7 @@ func (w *writeWindow) getLimit() int {
 	return min(max(w.releasedWeight, minWindowWeight), maxWindowWeight)
 }
 
-func (w *writeWindow) add(now ticks, entry windowEntry) {
+func (w *writeWindow) addEntry(now ticks, entry windowEntry) {
 	entry.sequencedAt = now
 	w.entries = append(w.entries, entry)
 	w.weight += entry.weight
@@ -48,8 +48,8 @@ func (w *writeWindow) observeAppended(lastIndex uint64) {
 	}
 }
 
-// trim removes the entries that are released, and deletes the proposals that they complete from admitted.
-func (w *writeWindow) trim(now ticks, releasedIndex uint64, admitted map[proposalKey]struct{}) {
+// removeReleased removes the entries that are released, and deletes the proposals that they complete from admitted.
+func (w *writeWindow) removeReleased(now ticks, releasedIndex uint64, admitted map[proposalKey]struct{}) {
 	for ; len(w.entries) > 0 && w.entries[0].index != 0 && w.entries[0].index <= releasedIndex; w.entries = w.entries[1:] {
 		entry := w.entries[0]
 		for _, key := range entry.completed {

@@ -20,10 +20,10 @@ func simulateWindow(weightPerTick int, baseDelay ticks) (releasedPerTick int, ma
 				releasedWeight, maxDelay = releasedWeight+entry.weight, max(maxDelay, now-entry.sequencedAt)
 			}
 		}
-		window.trim(now, releasedIndex, nil)
+		window.removeReleased(now, releasedIndex, nil)
 		for window.weight < window.getLimit() {
 			lastIndex++
-			window.add(now, windowEntry{weight: entryWeight})
+			window.addEntry(now, windowEntry{weight: entryWeight})
 			window.observeAppended(lastIndex)
 		}
 	}

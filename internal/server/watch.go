@@ -116,7 +116,7 @@ func (w *watcher) run(ctx context.Context, request *pb.WatchRequest) error {
 	defer leave()
 	for {
 		latest := source.current.Load()
-		isCurrent, err := w.catchUp(ctx, latest)
+		isCurrent, err := w.sendNextPage(ctx, latest)
 		if err != nil {
 			return err
 		}
@@ -141,8 +141,8 @@ func (w *watcher) isIdle(latest *feedState) bool {
 	return len(latest.pages) > 0 && w.cursor.HasReached(latest.pages[len(latest.pages)-1].end)
 }
 
-// catchUp sends at most one page, and reports whether the watcher must wait for the next state.
-func (w *watcher) catchUp(ctx context.Context, latest *feedState) (isCurrent bool, err error) {
+// sendNextPage sends at most one page, and reports whether the watcher must wait for the next state.
+func (w *watcher) sendNextPage(ctx context.Context, latest *feedState) (isCurrent bool, err error) {
 	switch {
 	case latest.err != nil:
 		return false, latest.err

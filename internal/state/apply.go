@@ -44,7 +44,7 @@ func (m *Machine) Apply(entries []Entry) (Applied, error) {
 	}
 	t := m.newTransaction()
 	// Reclamation scans the store, so it runs while nothing is uncommitted.
-	m.reclaimer.reclaim(t, m.options.ReclaimBudget+countWrites(entries))
+	m.reclaimer.reclaimEnded(t, m.options.ReclaimBudget+countWrites(entries))
 
 	var results []Result
 	for _, entry := range entries {
@@ -56,7 +56,7 @@ func (m *Machine) Apply(entries []Entry) (Applied, error) {
 	}
 	t.putProgress()
 
-	if err := m.commit(t); err != nil {
+	if err := m.commitTransaction(t); err != nil {
 		m.failure = fmt.Errorf("apply after index %d: %w", m.GetSummary().Index, err)
 		return Applied{}, m.failure
 	}
@@ -73,7 +73,7 @@ func countWrites(entries []Entry) int {
 	return writeCount
 }
 
-func (m *Machine) commit(t *transaction) error {
+func (m *Machine) commitTransaction(t *transaction) error {
 	if t.err != nil {
 		return t.err
 	}
@@ -188,15 +188,15 @@ func (e *execution) applyWrite(write *pb.Write) *wire.StoredOutcome {
 	}
 
 	e.currentOutcome = wire.StoredOutcome{Index: e.summary.Index, FloorUnixNanos: int64(e.summary.Floor)}
-	audited := &e.writes.allocate(1)[0]
+	audited := &e.writes.allocateElements(1)[0]
 	e.outcome, e.change, e.isSecurityEvent = &e.currentOutcome, &audited.change, isSecurityOperation(op)
 	describeOperation(e.change, op)
 	if refusal := op.execute(e); refusal != nil {
 		e.outcome = newFailedOutcome(refusal)
 	}
 	e.outcome.RequestHash = requestHash
-	e.put(newOutcomeKey(e.id, e.caller.GetSubject()), e.outcome)
-	e.recentIDs.add(e.id)
+	e.putValue(newOutcomeKey(e.id, e.caller.GetSubject()), e.outcome)
+	e.recentIDs.addID(e.id)
 	e.auditWrite(&audited.event, write)
 	return e.outcome
 }

@@ -26,9 +26,9 @@ type auditChain struct {
 	recentObservations []*wire.StoredRecentObservation
 }
 
-func (c *auditChain) encode() *wire.StoredAuditChain {
+func (c *auditChain) toStored() *wire.StoredAuditChain {
 	return &wire.StoredAuditChain{
-		LastSequence: c.lastSequence, LastHash: c.lastHash, LastSecurityHash: c.lastSecurityHash, Complete: c.complete.encode(), Security: c.security.encode(),
+		LastSequence: c.lastSequence, LastHash: c.lastHash, LastSecurityHash: c.lastSecurityHash, Complete: c.complete.toStored(), Security: c.security.toStored(),
 		FirstFloorUnixNanos: int64(c.firstFloor), RecentObservations: c.recentObservations,
 	}
 }
@@ -101,7 +101,7 @@ func (e *execution) auditWrite(event *pb.AuditEvent, write *pb.Write) {
 		e.records, e.call = append(e.records, &pb.AuditRecord{Security: e.isSecurityEvent}), nil
 	}
 	if e.call == nil {
-		audited := &e.calls.allocate(1)[0]
+		audited := &e.calls.allocateElements(1)[0]
 		audited.caller = pb.AuditCaller{Subject: e.caller.GetSubject(), Groups: e.caller.GetGroups(), CertificateSerial: e.caller.GetCertificateSerial()}
 		audited.call.Caller, e.call = &audited.caller, &audited.call
 		record := e.records[len(e.records)-1]
@@ -126,7 +126,7 @@ func (e *execution) appendAuditRecords(evidence []*wire.Evidence) {
 		for _, element := range evidence {
 			record.Evidence = append(record.Evidence, audit.NewEvidence(element))
 		}
-		record.Hash = audit.HashRecord(e.encode(record))
+		record.Hash = audit.HashRecord(e.encodeValue(record))
 		chain.lastSequence, chain.lastHash = record.Sequence, record.Hash
 		if record.Security {
 			chain.lastSecurityHash = record.Hash

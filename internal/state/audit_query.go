@@ -213,7 +213,7 @@ func (r *Reader) readRecords(ranges ...recordRange) (records []*wire.StoredAudit
 			continue
 		}
 		lower, upper := next.getKeyBounds()
-		r.scan(lower, upper, func(key, value []byte) bool {
+		r.scanRange(lower, upper, func(key, value []byte) bool {
 			stored, isDecoded := r.decodeRecord(key, value)
 			records = append(records, stored)
 			decodedBytes += len(value) + len(stored.Evidence)*observationBytes

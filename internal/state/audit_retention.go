@@ -37,7 +37,7 @@ type auditWindow struct {
 	minFloor  clock.Time
 }
 
-func (w *auditWindow) encode() *wire.StoredAuditWindow {
+func (w *auditWindow) toStored() *wire.StoredAuditWindow {
 	return &wire.StoredAuditWindow{
 		TotalBytes: w.totalBytes, MaxAgeNanos: int64(w.maxAge), MaxBytes: w.maxBytes, MinOffset: w.minOffset, MinFloorUnixNanos: int64(w.minFloor),
 	}
@@ -93,7 +93,7 @@ func (v *view) findFirstRecord(w *auditWindow, minFloor clock.Time) auditPositio
 	end := auditPosition{sequence: v.summary.audit.lastSequence + 1, offset: w.totalBytes}
 	seekRecord := func(sequence int) auditPosition {
 		position := end
-		v.scan(newSequencePrefix(w.prefix, uint64(sequence)), []byte{w.prefix + 1}, func(key, _ []byte) bool {
+		v.scanRange(newSequencePrefix(w.prefix, uint64(sequence)), []byte{w.prefix + 1}, func(key, _ []byte) bool {
 			position = parseAuditKey(key)
 			return false
 		})

@@ -61,7 +61,7 @@ func visitNewGrants(record *pb.AuditRecord, visit func(*pb.Change, grantRequest)
 }
 
 func (t *transaction) putRecord(w *auditWindow, stored *wire.StoredAuditRecord) {
-	encoded := t.encode(stored)
+	encoded := t.encodeValue(stored)
 	t.addChange(auditPosition{stored.Record.Sequence, t.summary.Floor, w.totalBytes}.toKey(w.prefix), encoded)
 	w.totalBytes += uint64(len(encoded))
 }
@@ -73,7 +73,7 @@ func (t *transaction) storeObservations(sequence uint64, evidence []*wire.Eviden
 	previous := chain.recentObservations
 	chain.recentObservations = make([]*wire.StoredRecentObservation, len(evidence))
 	for position, element := range evidence {
-		encoded := t.encode(element.GetObservation())
+		encoded := t.encodeValue(element.GetObservation())
 		digest := sha256.Sum256(encoded)
 		var recent *wire.StoredRecentObservation
 		for _, candidate := range previous {
@@ -104,7 +104,7 @@ func (t *transaction) deleteObservations(start, end uint64) {
 // decodeRecord restores the record's events, which is enough for a query or a watch.
 func (v *view) decodeRecord(key, value []byte) (stored *wire.StoredAuditRecord, isDecoded bool) {
 	stored = &wire.StoredAuditRecord{Record: &pb.AuditRecord{}}
-	isDecoded = v.decode(key, value, stored)
+	isDecoded = v.decodeValue(key, value, stored)
 	visitNewGrants(stored.Record, func(change *pb.Change, request grantRequest) {
 		change.Subject, change.Resource = cmp.Or(change.Subject, request.GetSubject()), cmp.Or(change.Resource, request.GetResource())
 		if len(change.Actions) == 0 {
@@ -123,7 +123,7 @@ func (v *view) completeRecords(storedRecords []*wire.StoredAuditRecord) (records
 			key := newObservationKey(record.Sequence-uint64(reference.Distance), reference.Position)
 			observation := observations[string(key)]
 			if observation == nil {
-				if observation = (&wire.Observation{}); !v.get(key, observation) {
+				if observation = (&wire.Observation{}); !v.getValue(key, observation) {
 					v.setError(fmt.Errorf("%w: audit record %d refers to the missing key %q", kv.ErrCorrupt, record.Sequence, key))
 				}
 				observations[string(key)] = observation

@@ -45,15 +45,15 @@ func (t *transaction) applyColdStart(coldStart *wire.ColdStart) {
 
 func (t *transaction) setMembers(members []*wire.Member) {
 	t.summary.Membership = &wire.Membership{Index: t.summary.Index, Members: members}
-	t.put(membershipKey, t.summary.Membership)
+	t.putValue(membershipKey, t.summary.Membership)
 }
 
 func (t *transaction) setNodes(nodes []*pb.Node) {
 	t.summary.Nodes = nodes
-	t.put(nodesKey, &wire.StoredNodes{Nodes: nodes})
+	t.putValue(nodesKey, &wire.StoredNodes{Nodes: nodes})
 }
 
-func findNode(nodes []*pb.Node, name string) int {
+func findNodePosition(nodes []*pb.Node, name string) int {
 	return slices.IndexFunc(nodes, func(node *pb.Node) bool { return node.GetName() == name })
 }
 
@@ -104,7 +104,7 @@ func (o putNodeOperation) execute(e *execution) *apierror.Error {
 		return refusal
 	}
 	nodes := slices.Clone(e.summary.Nodes)
-	position := findNode(nodes, o.Node.Name)
+	position := findNodePosition(nodes, o.Node.Name)
 	if isVoter := position >= 0 && nodes[position].GetVoter(); o.Node.Voter != isVoter {
 		return apierror.NewForField(apierror.FailedPrecondition, "node.voter",
 			"is %t, expected %t for node %q: the set of voters is fixed", o.Node.Voter, isVoter, o.Node.Name)
@@ -148,7 +148,7 @@ func (o removeNodeOperation) execute(e *execution) *apierror.Error {
 	if refusal := e.summary.Access.requireRole(e.caller, RoleAdmin, "remove a node"); refusal != nil {
 		return refusal
 	}
-	position := findNode(e.summary.Nodes, o.Name)
+	position := findNodePosition(e.summary.Nodes, o.Name)
 	if position < 0 {
 		return apierror.NewForField(apierror.NotFound, "name", "there is no node %q", o.Name)
 	}

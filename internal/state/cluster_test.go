@@ -62,7 +62,7 @@ func TestPutNode(t *testing.T) {
 			if test.reason == succeeded {
 				f.reopen(Options{})
 				nodes := f.machine.GetSummary().Nodes
-				requireSameMessage(t, nodes[findNode(nodes, test.node.Name)], test.node)
+				requireSameMessage(t, nodes[findNodePosition(nodes, test.node.Name)], test.node)
 			}
 		})
 	}

@@ -67,7 +67,7 @@ func (v *view) loadEntitlements() entitlementSet {
 	set := entitlementSet{byID: map[grant.ID]entitlement{}, byName: map[string]entitlement{}}
 	v.scanPrefix([]byte{prefixEntitlement}, func(key, value []byte) bool {
 		definition := &pb.Entitlement{}
-		isDecoded := v.decode(key, value, definition)
+		isDecoded := v.decodeValue(key, value, definition)
 		set.addEntitlement(definition)
 		return isDecoded
 	})

@@ -68,7 +68,7 @@ func (e *execution) admitImport(request *pb.GrantRequest) *apierror.Error {
 		return nil
 	}
 	key := newImportKey(request)
-	if stored := (&wire.StoredImport{}); e.get(key, stored) {
+	if stored := (&wire.StoredImport{}); e.getValue(key, stored) {
 		id := grant.IDFromKey(stored.GrantKey)
 		refusal := apierror.New(apierror.AlreadyImported, "it was imported as grant %s", id)
 		refusal.Metadata = map[string]string{grantIDField: id.String()}
@@ -78,10 +78,10 @@ func (e *execution) admitImport(request *pb.GrantRequest) *apierror.Error {
 	if imports.hasMarks && !options.IncludeRevokedSubjects && e.getHorizon(newRevokedSubjectKey(request.Subject)) > e.summary.Floor {
 		return apierror.NewForField(apierror.SubjectRevoked, "subject", "the grants of %s were revoked after an import began", grant.Quote(request.Subject))
 	}
-	e.put(key, &wire.StoredImport{GrantKey: e.newGrantID().AppendKey(nil)})
+	e.putValue(key, &wire.StoredImport{GrantKey: e.newGrantID().AppendKey(nil)})
 	if horizon := max(clock.FromProto(options.LastExpiresAt), clock.FromProto(request.ExpiresAt)); horizon > imports.horizon {
 		imports.horizon = horizon
-		e.put(importHorizonKey, &wire.StoredImportHorizon{UnixNanos: int64(horizon)})
+		e.putValue(importHorizonKey, &wire.StoredImportHorizon{UnixNanos: int64(horizon)})
 	}
 	return nil
 }
@@ -107,7 +107,7 @@ func (t *transaction) getImports() *importCache {
 // getHorizon returns 0 if key is absent.
 func (v *view) getHorizon(key []byte) clock.Time {
 	var stored wire.StoredImportHorizon
-	v.get(key, &stored)
+	v.getValue(key, &stored)
 	return clock.Time(stored.UnixNanos)
 }
 
@@ -115,7 +115,7 @@ func (v *view) getHorizon(key []byte) clock.Time {
 func (e *execution) markRevokedSubject(subject string) {
 	if imports := e.getImports(); imports.horizon > e.summary.Floor {
 		imports.hasMarks = true
-		e.put(newRevokedSubjectKey(subject), &wire.StoredImportHorizon{UnixNanos: int64(imports.horizon)})
+		e.putValue(newRevokedSubjectKey(subject), &wire.StoredImportHorizon{UnixNanos: int64(imports.horizon)})
 	}
 }
 
@@ -131,7 +131,7 @@ func (t *transaction) deleteImportKeys() {
 
 // deleteOccupiedRange starts at the first key in [lower, upper), so that its range tombstones do not pile up.
 func (t *transaction) deleteOccupiedRange(lower, upper []byte) {
-	t.scan(lower, upper, func(first, _ []byte) bool {
+	t.scanRange(lower, upper, func(first, _ []byte) bool {
 		t.batch.DeleteRange(first, upper)
 		return false
 	})

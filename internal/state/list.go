@@ -147,6 +147,6 @@ func (r *Reader) walkCandidates(filter grantFilter, after grant.ID) iter.Seq[sto
 
 func (r *Reader) walkAllGrants(after grant.ID) iter.Seq[storedGrant] {
 	return func(yield func(storedGrant) bool) {
-		r.scan(getKeyAfter(newGrantKey(after)), []byte{prefixGrant + 1}, r.newGrantVisitor(yield))
+		r.scanRange(getKeyAfter(newGrantKey(after)), []byte{prefixGrant + 1}, r.newGrantVisitor(yield))
 	}
 }

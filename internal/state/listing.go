@@ -90,6 +90,6 @@ func (r *Reader) walkGrants(ids iter.Seq[grant.ID]) iter.Seq[storedGrant] {
 func (v *view) newGrantVisitor(yield func(storedGrant) bool) func(key, value []byte) bool {
 	return func(key, value []byte) bool {
 		g := storedGrant{parseTrailingID(key), &wire.StoredGrant{}}
-		return v.decode(key, value, g.StoredGrant) && yield(g)
+		return v.decodeValue(key, value, g.StoredGrant) && yield(g)
 	}
 }

@@ -21,12 +21,12 @@ const (
 // loadCheckIndex builds the check index from the store.
 func (v *view) loadCheckIndex(store kv.Store) {
 	var progress wire.StoredProgress
-	v.get(progressKey, &progress)
+	v.getValue(progressKey, &progress)
 	v.index.Reserve(grant.Size{GrantCount: progress.GrantCountHint, ChainCount: progress.ChainCountHint})
 	v.loadGrants(store)
 	v.scanPrefix([]byte{prefixSubjectRevocation}, func(key, value []byte) bool {
 		var revocation wire.StoredSubjectRevocation
-		if v.decode(key, value, &revocation) {
+		if v.decodeValue(key, value, &revocation) {
 			v.index.RevokeSubject(revocation.Subject, revocation.Index, parseTrailingID(key))
 		}
 		return true
@@ -102,7 +102,7 @@ func (v *view) splitGrants(store kv.Store, visit func(upper []byte)) {
 func (v *view) loadRange(r loadRange, batch *grant.Batch) {
 	reclaimTime := getReclaimTime(v.summary.Floor)
 	var record grant.Record
-	v.scan(r.lower, r.upper, func(key, value []byte) bool {
+	v.scanRange(r.lower, r.upper, func(key, value []byte) bool {
 		if err := decodeGrantRecord(&record, key, value); err != nil {
 			v.setDecodingError(key, err)
 		} else if record.ExpiresAt > reclaimTime {

@@ -133,7 +133,7 @@ func (s *Summary) encodeProgress() *wire.StoredProgress {
 		SuspensionChangedIndex: s.dataLoss.suspensionChangedIndex,
 		DataLossUnixNanos:      int64(s.dataLoss.latestTime),
 		DataLossTimePending:    s.dataLoss.timePending,
-		Audit:                  s.audit.encode(),
+		Audit:                  s.audit.toStored(),
 		HistoryId:              s.historyID,
 	}
 }
@@ -142,16 +142,16 @@ func (s *Summary) encodeProgress() *wire.StoredProgress {
 func (t *transaction) putProgress() {
 	progress, size := t.summary.encodeProgress(), t.index.GetSize()
 	progress.GrantCountHint, progress.ChainCountHint = size.GrantCount, size.ChainCount
-	t.put(progressKey, progress)
+	t.putValue(progressKey, progress)
 }
 
 func (v *view) loadSummary() *Summary {
 	var progress wire.StoredProgress
 	var directory wire.StoredNodes
 	membership := &wire.Membership{}
-	v.get(progressKey, &progress)
-	v.get(nodesKey, &directory)
-	v.get(membershipKey, membership)
+	v.getValue(progressKey, &progress)
+	v.getValue(nodesKey, &directory)
+	v.getValue(membershipKey, membership)
 	summary := &Summary{
 		Index:              progress.Index,
 		Term:               progress.Term,

@@ -130,10 +130,10 @@ func (o createEntitlementOperation) execute(e *execution) *apierror.Error {
 	created.MaxTtl = cmp.Or(created.MaxTtl, durationpb.New(defaultMaxTTL))
 	created.ApprovalTimeout = cmp.Or(created.ApprovalTimeout, durationpb.New(defaultApprovalTimeout))
 	e.getMutableEntitlements().addEntitlement(created)
-	e.put(newEntitlementKey(created.Name), created)
+	e.putValue(newEntitlementKey(created.Name), created)
 
 	anchor := storedGrant{id, &wire.StoredGrant{Subject: anchorSubject, ExpiresAtUnixNanos: int64(maxGrantTime)}}
-	e.put(newGrantKey(id), anchor.StoredGrant)
+	e.putValue(newGrantKey(id), anchor.StoredGrant)
 	e.index.Add(anchor.toRecord())
 
 	e.outcome.Result = &pb.WriteResult{Entitlement: created}
@@ -175,7 +175,7 @@ func (o revokeEntitlementOperation) execute(e *execution) *apierror.Error {
 	// The anchor now ends with the last grant that it can have, and is reclaimed like one.
 	floor := e.summary.Floor
 	end := floor.Add(target.MaxTtl.AsDuration())
-	e.put(newGrantKey(target.id), &wire.StoredGrant{Subject: anchorSubject, ExpiresAtUnixNanos: int64(end), RevokedIndex: e.summary.Index})
+	e.putValue(newGrantKey(target.id), &wire.StoredGrant{Subject: anchorSubject, ExpiresAtUnixNanos: int64(end), RevokedIndex: e.summary.Index})
 	e.putKey(newListingKey(chooseBucket(floor, end), newListing(listingBySubject, anchorSubject), target.id))
 	e.index.Revoke(target.id, e.summary.Index)
 	e.change = newEntitlementChange(pb.Change_ENTITLEMENT_REVOKED, target.Entitlement)

@@ -68,7 +68,7 @@ func (e *execution) createGrant(request grantRequest, parent grant.ID, period va
 }
 
 func (e *execution) storeGrant(created storedGrant) {
-	e.put(newGrantKey(created.id), created.StoredGrant)
+	e.putValue(newGrantKey(created.id), created.StoredGrant)
 	created.fillChange(e.change, pb.Change_GRANT_CREATED)
 	expiresAt := created.getValidity().expiresAt
 	b := chooseBucket(e.summary.Floor, expiresAt)

@@ -53,7 +53,7 @@ func (o requestAccessOperation) execute(e *execution) *apierror.Error {
 	} else if refusal := e.enqueueRequest(q, source); refusal != nil {
 		return refusal
 	}
-	e.put(newRequestQuotaKey(q.Requester), quota)
+	e.putValue(newRequestQuotaKey(q.Requester), quota)
 	e.putKey(newListingKey(q.getBucket(), newListing(listingByRequester, q.Requester), q.id))
 	e.finishRequestWrite(q)
 	return nil
@@ -97,7 +97,7 @@ func (e *execution) enqueueRequest(q storedRequest, source entitlement) *apierro
 	for _, request := range append(pending, q) {
 		candidates.RequestKeys = append(candidates.RequestKeys, request.id.AppendKey(nil))
 	}
-	e.put(newPendingRequestsKey(q.Requester), &candidates)
+	e.putValue(newPendingRequestsKey(q.Requester), &candidates)
 	q.ApprovalDeadline = e.summary.Floor.Add(source.ApprovalTimeout.AsDuration()).ToProto()
 	e.putKey(newListingKey(q.getBucket(), pendingListing, q.id))
 	e.change.Kind = pb.Change_REQUEST_CREATED
@@ -120,7 +120,7 @@ func (e *execution) grantRequest(q storedRequest, source entitlement) {
 
 // finishRequestWrite stores q and makes it part of the write's result.
 func (e *execution) finishRequestWrite(q storedRequest) {
-	e.put(newRequestKey(q.id), q.stored)
+	e.putValue(newRequestKey(q.id), q.stored)
 	e.outcome.Result = &pb.WriteResult{Grant: e.outcome.Result.GetGrant(), Request: q.AccessRequest}
 }
 

@@ -35,7 +35,7 @@ func (e *execution) revokeGrant(target storedGrant) {
 	if e.getRevokedIndex(target.id) == 0 {
 		e.isSecurityEvent = len(target.RequestKey) > 0
 		target.RevokedIndex = e.summary.Index
-		e.put(newGrantKey(target.id), target.StoredGrant)
+		e.putValue(newGrantKey(target.id), target.StoredGrant)
 		e.index.Revoke(target.id, e.summary.Index)
 	}
 }
@@ -57,7 +57,7 @@ func (o revokeSubjectOperation) execute(e *execution) *apierror.Error {
 	e.change.Kind, e.change.Cascades = pb.Change_SUBJECT_REVOKED, true
 	through := e.newGrantID()
 	key := newSubjectRevocationKey(getLastEndedBucket(e.summary.Floor), through)
-	e.put(key, &wire.StoredSubjectRevocation{Subject: o.Subject, Index: e.summary.Index})
+	e.putValue(key, &wire.StoredSubjectRevocation{Subject: o.Subject, Index: e.summary.Index})
 	e.index.RevokeSubject(o.Subject, e.summary.Index, through)
 	return nil
 }

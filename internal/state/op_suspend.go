@@ -28,7 +28,7 @@ func (o suspendSubjectOperation) execute(e *execution) *apierror.Error {
 	}
 	for _, q := range e.listPendingRequests(o.Subject) {
 		e.closeRequest(q, pb.AccessRequest_REVOKED, o.Reason)
-		e.put(newRequestKey(q.id), q.stored)
+		e.putValue(newRequestKey(q.id), q.stored)
 	}
 	e.getMutableAccess().suspendedSubjects[o.Subject] = struct{}{}
 	e.putKey(newSuspensionKey(o.Subject))

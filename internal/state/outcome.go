@@ -28,7 +28,7 @@ func newFailedOutcome(failure *apierror.Error) *wire.StoredOutcome {
 // hashRequest ignores the letter case of the operation ID. A Write has no map
 // fields, so its encoding is deterministic.
 func (e *execution) hashRequest(write *pb.Write, op operation) []byte {
-	encoded := e.encode(write)
+	encoded := e.encodeValue(write)
 	if id, lowercaseID := op.GetOperationId(), strings.ToLower(op.GetOperationId()); id != lowercaseID {
 		encoded = bytes.Replace(encoded, []byte(id), []byte(lowercaseID), 1)
 	}
@@ -42,7 +42,7 @@ func (e *execution) findOutcome(requestHash []byte) *wire.StoredOutcome {
 		return nil
 	}
 	recorded := &wire.StoredOutcome{}
-	if !e.get(newOutcomeKey(e.id, e.caller.GetSubject()), recorded) {
+	if !e.getValue(newOutcomeKey(e.id, e.caller.GetSubject()), recorded) {
 		return nil
 	}
 	if !bytes.Equal(recorded.RequestHash, requestHash) {
@@ -79,10 +79,10 @@ type recentIDFilter struct {
 
 func (v *view) loadRecentIDs() *recentIDFilter {
 	filter := &recentIDFilter{fingerprintsBySecond: map[int64]map[uint64]struct{}{}}
-	filter.advance(v.summary.Floor)
+	filter.advanceWindow(v.summary.Floor)
 	first := getFirstOperationID(clock.Time(filter.firstSecond) * clock.Time(time.Second))
-	v.scan(newOutcomeKey(first, ""), []byte{prefixOutcome + 1}, func(key, _ []byte) bool {
-		filter.add(parseOutcomeKey(key))
+	v.scanRange(newOutcomeKey(first, ""), []byte{prefixOutcome + 1}, func(key, _ []byte) bool {
+		filter.addID(parseOutcomeKey(key))
 		return true
 	})
 	return filter
@@ -92,7 +92,7 @@ func getFilterKey(id operationID) (second int64, fingerprint uint64) {
 	return int64(id.getTime()) / int64(time.Second), binary.BigEndian.Uint64(id[:]) ^ binary.LittleEndian.Uint64(id[8:])
 }
 
-func (f *recentIDFilter) add(id operationID) {
+func (f *recentIDFilter) addID(id operationID) {
 	second, fingerprint := getFilterKey(id)
 	if second < f.firstSecond {
 		return
@@ -111,8 +111,8 @@ func (f *recentIDFilter) mayContain(id operationID) bool {
 	return found || second < f.firstSecond
 }
 
-// advance forgets the IDs that are more than recentIDWindow behind floor.
-func (f *recentIDFilter) advance(floor clock.Time) {
+// advanceWindow forgets the IDs that are more than recentIDWindow behind floor.
+func (f *recentIDFilter) advanceWindow(floor clock.Time) {
 	if second := int64(floor.Add(-recentIDWindow)) / int64(time.Second); second > f.firstSecond {
 		f.firstSecond = second
 		maps.DeleteFunc(f.fingerprintsBySecond, func(key int64, _ map[uint64]struct{}) bool { return key < second })

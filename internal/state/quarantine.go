@@ -22,7 +22,7 @@ func (a *Access) isRecoveryCaller(caller *wire.Caller) bool {
 
 func (v *view) loadRecoverySerial() string {
 	var caller wire.Caller
-	v.get(recoveryKey, &caller)
+	v.getValue(recoveryKey, &caller)
 	return caller.CertificateSerial
 }
 
@@ -31,12 +31,12 @@ func (v *view) loadRecoverySerial() string {
 // history. It cancels the pending requests, each of which may have been granted and revoked there.
 func (t *transaction) startQuarantine(caller *wire.Caller) {
 	t.getMutableAccess().recoverySerial = caller.GetCertificateSerial()
-	t.put(recoveryKey, caller)
+	t.putValue(recoveryKey, caller)
 	e := &execution{transaction: t, caller: caller, clockFailure: errQuarantined}
 	for _, id := range t.listRequestIDs() {
 		if q, exists := t.findRequest(id); exists && q.State == pb.AccessRequest_PENDING {
 			e.closeRequest(q, pb.AccessRequest_CANCELED, "the cluster recovered with data loss")
-			t.put(newRequestKey(id), q.stored)
+			t.putValue(newRequestKey(id), q.stored)
 		}
 	}
 }

@@ -24,7 +24,7 @@ func getReclaimTime(floor clock.Time) clock.Time { return floor.Add(-grant.Retry
 // position: after a restart it repeats some deletes.
 type reclaimer struct {
 	// nextSweep is the floor at which the next sweep starts. A sweep continues
-	// over as many calls of reclaim as it needs.
+	// over as many calls of reclaimEnded as it needs.
 	nextSweep clock.Time
 	// deletedOutcomesEnd is the end of the last range delete. Starting the next
 	// one there keeps range tombstones from overlapping.
@@ -36,11 +36,11 @@ type reclaimer struct {
 	cursor []byte
 }
 
-// reclaim does a bounded slice of work. Between sweeps it does not touch the store.
-func (r *reclaimer) reclaim(t *transaction, budget int) {
+// reclaimEnded does a bounded slice of work. Between sweeps it does not touch the store.
+func (r *reclaimer) reclaimEnded(t *transaction, budget int) {
 	floor := t.summary.Floor
 	t.index.Reclaim(floor, budget)
-	t.recentIDs.advance(floor)
+	t.recentIDs.advanceWindow(floor)
 	r.deleteAuditRecords(t, false)
 	if floor < r.nextSweep {
 		return
@@ -75,7 +75,7 @@ func (r *reclaimer) deleteAuditRecords(t *transaction, isSweep bool) {
 // deleteRequest also deletes its requester's list of pending requests, if none is pending, and a full quota.
 func (t *transaction) deleteRequest(id grant.ID) {
 	var stored wire.StoredRequest
-	if t.get(newRequestKey(id), &stored) {
+	if t.getValue(newRequestKey(id), &stored) {
 		requester := stored.GetRequest().GetRequester()
 		if len(t.listPendingRequests(requester)) == 0 {
 			t.deleteKey(newPendingRequestsKey(requester))
@@ -99,7 +99,7 @@ func (r *reclaimer) deleteGrants(t *transaction, reclaimable bucket, budget int)
 		lower = append(slices.Clone(bucketPrefix), byte(listingBySubject))
 	}
 	r.cursor = nil
-	t.scan(lower, upper, func(key, _ []byte) bool {
+	t.scanRange(lower, upper, func(key, _ []byte) bool {
 		if budget == 0 {
 			r.cursor = slices.Clone(key)
 			return false
@@ -124,9 +124,9 @@ func (r *reclaimer) deleteGrants(t *transaction, reclaimable bucket, budget int)
 func (t *transaction) reviewSubjectRevocation(reclaimable bucket) bool {
 	var key []byte
 	var revocation wire.StoredSubjectRevocation
-	t.scan([]byte{prefixSubjectRevocation}, newBucketPrefix(prefixSubjectRevocation, reclaimable+1), func(dueKey, value []byte) bool {
+	t.scanRange([]byte{prefixSubjectRevocation}, newBucketPrefix(prefixSubjectRevocation, reclaimable+1), func(dueKey, value []byte) bool {
 		key = slices.Clone(dueKey)
-		t.decode(key, value, &revocation)
+		t.decodeValue(key, value, &revocation)
 		return false
 	})
 	if key == nil {
@@ -136,7 +136,7 @@ func (t *transaction) reviewSubjectRevocation(reclaimable bucket) bool {
 	through, bySubject := parseTrailingID(key), newListing(listingBySubject, revocation.Subject)
 	for _, b := range slices.Backward(t.listBuckets(reclaimable)) {
 		if first := t.appendListedIDs(nil, b, bySubject, grant.ID{}, 1); len(first) > 0 && first[0].Compare(through) < 0 {
-			t.put(newSubjectRevocationKey(b, through), &revocation)
+			t.putValue(newSubjectRevocationKey(b, through), &revocation)
 			break
 		}
 	}

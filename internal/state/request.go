@@ -59,7 +59,7 @@ func parseRequestID(field, text string) (grant.ID, *apierror.Error) {
 // findRequest decides existence by the floor, whether or not reclamation has run.
 func (v *view) findRequest(id grant.ID) (storedRequest, bool) {
 	stored := &wire.StoredRequest{}
-	if !v.get(newRequestKey(id), stored) {
+	if !v.getValue(newRequestKey(id), stored) {
 		return storedRequest{}, false
 	}
 	q := storedRequest{id, stored.GetRequest(), stored}
@@ -115,7 +115,7 @@ func (v *view) findVisibleRequest(caller *wire.Caller, text string) (storedReque
 // listPendingRequests returns at most maxPendingRequestCount requests, oldest first.
 func (v *view) listPendingRequests(subject string) []storedRequest {
 	var candidates wire.StoredPendingRequests
-	v.get(newPendingRequestsKey(subject), &candidates)
+	v.getValue(newPendingRequestsKey(subject), &candidates)
 	var pending []storedRequest
 	for _, key := range candidates.RequestKeys {
 		if q, exists := v.findRequest(grant.IDFromKey(key)); exists && q.State == pb.AccessRequest_PENDING {
@@ -178,7 +178,7 @@ func (r *Reader) selectRequests(caller *wire.Caller, scope pb.ListRequestsReques
 		}
 	case pb.ListRequestsRequest_ALL:
 		return func(yield func(grant.ID) bool) {
-			r.scan(getKeyAfter(newRequestKey(after)), []byte{prefixRequest + 1}, func(key, _ []byte) bool { return yield(parseTrailingID(key)) })
+			r.scanRange(getKeyAfter(newRequestKey(after)), []byte{prefixRequest + 1}, func(key, _ []byte) bool { return yield(parseTrailingID(key)) })
 		}, func(storedRequest) bool { return true }
 	default:
 		ended := getLastEndedBucket(floor.Add(-grant.RetryWindow))

@@ -26,7 +26,7 @@ func newRequestQuotaKey(subject string) []byte { return []byte(string(prefixRequ
 // takeRequestTokens returns the requester's quota after q. The caller stores it if q succeeds.
 func (v *view) takeRequestTokens(q storedRequest) (*wire.StoredRequestQuota, *apierror.Error) {
 	quota, floor := &wire.StoredRequestQuota{}, v.summary.Floor
-	v.get(newRequestQuotaKey(q.Requester), quota)
+	v.getValue(newRequestQuotaKey(q.Requester), quota)
 	field := &quota.RefilledUnixNanos
 	if q.BreakGlass {
 		field = &quota.BreakGlassRefilledUnixNanos
@@ -49,7 +49,7 @@ func (v *view) takeRequestTokens(q storedRequest) (*wire.StoredRequestQuota, *ap
 // deleteFullRequestQuota changes no result, because an absent quota is full.
 func (t *transaction) deleteFullRequestQuota(subject string) {
 	var quota wire.StoredRequestQuota
-	if t.get(newRequestQuotaKey(subject), &quota) && clock.Time(max(quota.RefilledUnixNanos, quota.BreakGlassRefilledUnixNanos)) <= t.summary.Floor {
+	if t.getValue(newRequestQuotaKey(subject), &quota) && clock.Time(max(quota.RefilledUnixNanos, quota.BreakGlassRefilledUnixNanos)) <= t.summary.Floor {
 		t.deleteKey(newRequestQuotaKey(subject))
 	}
 }

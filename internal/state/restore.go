@@ -53,7 +53,7 @@ func (m *Machine) Restore(restore Restore, hash [32]byte) (endedGrantCount int, 
 	e.auditMembers(entry.ColdStart, true)
 	e.appendAuditRecords(nil)
 	e.putProgress()
-	return endedGrantCount, m.commit(e.transaction)
+	return endedGrantCount, m.commitTransaction(e.transaction)
 }
 
 func (r Restore) validate(summary *Summary) error {
@@ -81,7 +81,7 @@ func (e *execution) storeRequestEnds() {
 		if q, exists := e.findRequest(id); !exists {
 			e.deleteKey(newRequestKey(id))
 		} else if q.State != pb.AccessRequest_ACTIVE {
-			e.put(newRequestKey(id), q.stored)
+			e.putValue(newRequestKey(id), q.stored)
 		}
 	}
 }
@@ -104,7 +104,7 @@ func (e *execution) endGrantsAfter(floor clock.Time) (endedCount int) {
 	oldFloor := e.summary.Floor
 	e.scanPrefix([]byte{prefixGrant}, func(key, value []byte) bool {
 		g := storedGrant{parseTrailingID(key), &wire.StoredGrant{}}
-		if !e.decode(key, value, g.StoredGrant) {
+		if !e.decodeValue(key, value, g.StoredGrant) {
 			return false
 		}
 		period := g.getValidity()
@@ -115,7 +115,7 @@ func (e *execution) endGrantsAfter(floor clock.Time) (endedCount int) {
 			e.deleteKey(key)
 		case hasEnded && g.RevokedIndex == 0:
 			g.RevokedIndex = e.summary.Index
-			e.put(key, g.StoredGrant)
+			e.putValue(key, g.StoredGrant)
 		default:
 			return true
 		}
@@ -160,5 +160,5 @@ func (e *execution) closeOperation(caller string, write *pb.Write) {
 	outcome := newFailedOutcome(apierror.NewForField(apierror.RetryWindowClosed, operationIDField,
 		"it was used before the cluster's time was corrected; the operation will not run again"))
 	outcome.RequestHash = e.hashRequest(write, op)
-	e.put(newOutcomeKey(id, caller), outcome)
+	e.putValue(newOutcomeKey(id, caller), outcome)
 }

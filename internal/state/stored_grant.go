@@ -99,7 +99,7 @@ func parseGrantID(field, text string) (grant.ID, *apierror.Error) {
 // findGrant decides existence by the floor, whether or not reclamation has run.
 func (v *view) findGrant(id grant.ID) (storedGrant, bool) {
 	result := storedGrant{id, &wire.StoredGrant{}}
-	exists := !id.IsZero() && v.get(newGrantKey(id), result.StoredGrant) && v.isRetained(result)
+	exists := !id.IsZero() && v.getValue(newGrantKey(id), result.StoredGrant) && v.isRetained(result)
 	return result, exists
 }
 
@@ -167,7 +167,7 @@ func (v *view) listBuckets(ended bucket) []bucket {
 
 // findBucket returns the lowest bucket at or above lowest that has listing entries.
 func (v *view) findBucket(lowest bucket) (result bucket, found bool) {
-	v.scan(newBucketPrefix(prefixListing, lowest), []byte{prefixListing + 1}, func(key, _ []byte) bool {
+	v.scanRange(newBucketPrefix(prefixListing, lowest), []byte{prefixListing + 1}, func(key, _ []byte) bool {
 		result, found = parseBucket(key), true
 		return false
 	})
@@ -177,7 +177,7 @@ func (v *view) findBucket(lowest bucket) (result bucket, found bool) {
 // appendListedIDs appends the lowest IDs above after in one bucket of a listing, at most limit of them.
 func (v *view) appendListedIDs(ids []grant.ID, b bucket, l listing, after grant.ID, limit int) []grant.ID {
 	end := len(ids) + limit
-	v.scan(getKeyAfter(newListingKey(b, l, after)), getPrefixEnd(newListingPrefix(b, l)), func(key, _ []byte) bool {
+	v.scanRange(getKeyAfter(newListingKey(b, l, after)), getPrefixEnd(newListingPrefix(b, l)), func(key, _ []byte) bool {
 		ids = append(ids, parseTrailingID(key))
 		return len(ids) < end
 	})

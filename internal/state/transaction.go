@@ -39,24 +39,24 @@ func (m *Machine) newTransaction() *transaction {
 	}
 }
 
-// encode returns bytes that are valid until the transaction ends.
-func (t *transaction) encode(value message) []byte {
-	encoded := t.bytes.allocate(value.SizeVT())
+// encodeValue returns bytes that are valid until the transaction ends.
+func (t *transaction) encodeValue(value message) []byte {
+	encoded := t.bytes.allocateElements(value.SizeVT())
 	_, err := value.MarshalToSizedBufferVT(encoded)
 	t.setError(err)
 	return encoded
 }
 
-// put stores a value that later writes of the same transaction can get.
-func (t *transaction) put(key []byte, value message) {
-	added := t.addChange(key, t.encode(value))
+// putValue stores a value that later writes of the same transaction can get.
+func (t *transaction) putValue(key []byte, value message) {
+	added := t.addChange(key, t.encodeValue(value))
 	t.uncommitted[unsafe.String(unsafe.SliceData(added.key), len(added.key))] = added.value
 }
 
 // putKey stores a key without a value. Such keys are only read by scans.
 func (t *transaction) putKey(key []byte) { t.addChange(key, nil) }
 
-// deleteKey is not visible to get before the commit.
+// deleteKey is not visible to getValue before the commit.
 func (t *transaction) deleteKey(key []byte) { t.addChange(key, nil).isDelete = true }
 
 // addChange copies key, so that the caller can build it on the stack, and retains value.

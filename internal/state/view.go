@@ -36,18 +36,18 @@ func (v *view) setError(err error) {
 	}
 }
 
-// get decodes the value of key into target and reports whether there is one.
-func (v *view) get(key []byte, target message) bool {
+// getValue decodes the value of key into target and reports whether there is one.
+func (v *view) getValue(key []byte, target message) bool {
 	value, found := v.uncommitted[string(key)]
 	if !found {
 		var err error
 		value, found, err = v.reader.Get(key)
 		v.setError(err)
 	}
-	return found && v.decode(key, value, target)
+	return found && v.decodeValue(key, value, target)
 }
 
-func (v *view) decode(key, value []byte, target message) bool {
+func (v *view) decodeValue(key, value []byte, target message) bool {
 	if err := target.UnmarshalVT(value); err != nil {
 		v.setDecodingError(key, err)
 		return false
@@ -59,10 +59,10 @@ func (v *view) setDecodingError(key []byte, err error) {
 	v.setError(fmt.Errorf("%w: value of key %q: %w", kv.ErrCorrupt, key, err))
 }
 
-func (v *view) scan(lower, upper []byte, visit func(key, value []byte) bool) {
+func (v *view) scanRange(lower, upper []byte, visit func(key, value []byte) bool) {
 	v.setError(v.reader.Scan(lower, upper, visit))
 }
 
 func (v *view) scanPrefix(prefix []byte, visit func(key, value []byte) bool) {
-	v.scan(prefix, getPrefixEnd(prefix), visit)
+	v.scanRange(prefix, getPrefixEnd(prefix), visit)
 }

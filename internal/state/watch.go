@@ -127,7 +127,7 @@ func (r *Reader) checkCursor(cursor Cursor) *apierror.Error {
 func (r *Reader) appendExpiries(events []*pb.WatchEvent, cursor, limit Cursor) ([]*pb.WatchEvent, Cursor) {
 	lower, expiryCount := cursor.toExpiryKey(), 0
 	cursor.expiryTime, cursor.expiryID = limit.expiryTime, limit.expiryID
-	r.scan(lower, limit.toExpiryKey(), func(key, _ []byte) bool {
+	r.scanRange(lower, limit.toExpiryKey(), func(key, _ []byte) bool {
 		if expiryCount++; expiryCount > maxExpiryCount {
 			cursor.expiryTime, cursor.expiryID = parseExpiryTime(key), parseTrailingID(key)
 			return false

@@ -54,13 +54,13 @@ func (w *workspace) reset() {
 }
 
 func (w *workspace) copyBytes(source []byte) []byte {
-	return append(w.bytes.allocate(len(source))[:0], source...)
+	return append(w.bytes.allocateElements(len(source))[:0], source...)
 }
 
 // slab allocates zeroed elements from one array, which it replaces with a larger one when it is full.
 type slab[T any] struct{ elements []T }
 
-func (s *slab[T]) allocate(count int) []T {
+func (s *slab[T]) allocateElements(count int) []T {
 	if count > cap(s.elements)-len(s.elements) {
 		s.elements = make([]T, 0, 2*cap(s.elements)+count)
 	}

@@ -195,7 +195,7 @@ func (c *Client) stopCounter() {
 func (c *Client) pollWitness(ctx context.Context, witness *connection, bootID uint64, deliver func(clock.Poll)) error {
 	for c.counter.Load().page != nil { // Only Close stops the counter during this loop.
 		poll := clock.Poll{Nonce: readRandomBytes(nonceLength), BootID: bootID, SentAt: c.ReadClocks()}
-		response, _, err := witness.call(&wire.WitnessRequest{Body: &wire.WitnessRequest_Nonce{Nonce: poll.Nonce}})
+		response, _, err := witness.sendRequest(&wire.WitnessRequest{Body: &wire.WitnessRequest_Nonce{Nonce: poll.Nonce}})
 		poll.ReceivedAt, poll.Observation = c.ReadClocks(), response.GetObservation()
 		// A timeout means that either process was paused. The witness and its counter still exist.
 		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {

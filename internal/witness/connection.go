@@ -46,9 +46,9 @@ func (c *connection) close() {
 	c.socket.Close()
 }
 
-// call sends request and returns its response, with the file that accompanied it or nil.
+// sendRequest sends request and returns its response, with the file that accompanied it or nil.
 // After os.ErrDeadlineExceeded the connection remains usable.
-func (c *connection) call(request *wire.WitnessRequest) (*wire.WitnessResponse, *os.File, error) {
+func (c *connection) sendRequest(request *wire.WitnessRequest) (*wire.WitnessResponse, *os.File, error) {
 	c.lastID++
 	request.Id = c.lastID
 	packet, err := request.MarshalVT()
@@ -108,7 +108,7 @@ func (c *connection) receivePacket() (packet []byte, file *os.File, err error) {
 
 // requestPage returns the file of the witness's page.
 func (c *connection) requestPage() (*os.File, error) {
-	_, file, err := c.call(&wire.WitnessRequest{Body: &wire.WitnessRequest_Attach{Attach: true}})
+	_, file, err := c.sendRequest(&wire.WitnessRequest{Body: &wire.WitnessRequest_Attach{Attach: true}})
 	if err == nil && file == nil {
 		return nil, errors.New("the witness's response carries no page")
 	}
@@ -129,6 +129,6 @@ func SetFault(ctx context.Context, socketPath string, fault Fault) error {
 		return err
 	}
 	defer witness.close()
-	_, _, err = witness.call(&wire.WitnessRequest{Body: &wire.WitnessRequest_Fault{Fault: encoded}})
+	_, _, err = witness.sendRequest(&wire.WitnessRequest{Body: &wire.WitnessRequest_Fault{Fault: encoded}})
 	return err
 }

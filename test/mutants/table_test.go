@@ -112,7 +112,7 @@ var checkMutants = []mutant{
 	{
 		// The replica still reports that it is ready.
 		name: "every check refused",
-		edits: []edit{{"replica/check.go", "batch.arrival.observe(view)", `if view != nil {
+		edits: []edit{{"replica/check.go", "batch.arrival.observeView(view)", `if view != nil {
 				return batch.Fail(errNoQuorum)
 			}`}},
 		expectedFailure: healthyNodeRefuses,

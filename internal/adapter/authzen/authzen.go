@@ -81,7 +81,7 @@ func (h handler) serveEvaluation(writer http.ResponseWriter, request *http.Reque
 }
 
 func (h handler) answerEvaluation(ctx context.Context, writer http.ResponseWriter, body evaluation) error {
-	query, err := noDefaults.override(body).getQuery()
+	query, err := noDefaults.overrideEntities(body).getQuery()
 	if err != nil {
 		return err
 	}
@@ -121,11 +121,11 @@ func (h handler) serveEvaluations(writer http.ResponseWriter, request *http.Requ
 // decideBatch answers an invalid item in its result. If the replica cannot
 // decide, the whole call fails, so that the caller retries on another replica.
 func (h handler) decideBatch(ctx context.Context, body *batchRequest) ([]result, *apierror.Error) {
-	defaults := noDefaults.override(body.evaluation)
+	defaults := noDefaults.overrideEntities(body.evaluation)
 	results := make([]result, len(body.Evaluations))
 	checks := make([]replica.Check, 0, len(results))
 	for index, item := range body.Evaluations {
-		if query, err := defaults.override(item).getQuery(); err != nil {
+		if query, err := defaults.overrideEntities(item).getQuery(); err != nil {
 			results[index].Context.Error = itemError{Status: err.GetHTTPStatus(), Message: err.Message}
 		} else {
 			checks = append(checks, replica.Check{Query: query})

@@ -51,8 +51,8 @@ var noDefaults = mappedEvaluation{
 	resource: field{err: apierror.NewInvalid("resource", "is required")},
 }
 
-// override returns m with each entity that item has. An entity replaces its default as a whole.
-func (m mappedEvaluation) override(item evaluation) mappedEvaluation {
+// overrideEntities returns m with each entity that item has. An entity replaces its default as a whole.
+func (m mappedEvaluation) overrideEntities(item evaluation) mappedEvaluation {
 	if item.Subject != nil {
 		m.subject = mapEntity("subject", item.Subject, formatSubject)
 	}

@@ -27,7 +27,7 @@ func FuzzMapRequest(f *testing.F) {
 			return
 		}
 		for _, item := range body.Evaluations {
-			query, err := noDefaults.override(body.evaluation).override(item).getQuery()
+			query, err := noDefaults.overrideEntities(body.evaluation).overrideEntities(item).getQuery()
 			if err == nil && item.Resource != nil && strings.Count(query.Resource, "/") != strings.Count(item.Resource.Type, "/")+1 {
 				t.Fatalf("%+v became %q", *item.Resource, query.Resource)
 			}

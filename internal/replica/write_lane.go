@@ -36,8 +36,8 @@ type callerQueue struct {
 	weight int
 }
 
-// enqueue reports whether the lane had room for proposal.
-func (l *writeLane) enqueue(proposal *wire.Proposal) bool {
+// enqueueProposal reports whether the lane had room for proposal.
+func (l *writeLane) enqueueProposal(proposal *wire.Proposal) bool {
 	subject := proposal.Caller.GetSubject()
 	queue := l.queues[subject]
 	full := l.weight >= 2*maxLaneWeight || queue != nil && (queue.weight >= maxCallerWeight || l.weight >= maxLaneWeight)
@@ -61,8 +61,8 @@ func (l *writeLane) enqueue(proposal *wire.Proposal) bool {
 	return true
 }
 
-// dequeue moves about maxEntryWeight of writes into entry, and accounts for them in slot.
-func (l *writeLane) dequeue(entry *wire.LogEntry, slot *windowEntry) {
+// dequeueWrites moves about maxEntryWeight of writes into entry, and accounts for them in slot.
+func (l *writeLane) dequeueWrites(entry *wire.LogEntry, slot *windowEntry) {
 	for limit := l.weight - maxEntryWeight; len(l.turns) > 0 && l.weight > limit; {
 		queue := l.turns[0]
 		l.turns = l.turns[1:]
