@@ -81,7 +81,7 @@ func startLoad(t *testing.T, cluster *devcluster.Cluster, r *recorder, options s
 	for key := range hotKeyCount {
 		l.workers.Go(func() { l.writeHotKey(ctx, key) })
 	}
-	paths := []checkPath{unaryPath, streamPath, unaryQuorumPath}
+	paths := []checkPath{unaryPath, streamPath, unaryQuorumPath, grpcStreamPath, pendingBatchPath}
 	if options.quorumOnly {
 		paths = []checkPath{unaryQuorumPath, streamQuorumPath}
 	}

@@ -41,9 +41,13 @@ const (
 	unaryQuorumPath  checkPath = "unary quorum"
 	streamPath       checkPath = "stream"
 	streamQuorumPath checkPath = "stream quorum"
+	// grpcStreamPath is the SDK's fallback from a direct stream.
+	grpcStreamPath checkPath = "gRPC stream"
+	// pendingBatchPath is a BatchCheck with allow_pending.
+	pendingBatchPath checkPath = "pending batch"
 )
 
-var checkPaths = []checkPath{unaryPath, unaryQuorumPath, streamPath, streamQuorumPath}
+var checkPaths = []checkPath{unaryPath, unaryQuorumPath, streamPath, streamQuorumPath, grpcStreamPath, pendingBatchPath}
 
 // recorder sends calls to single nodes as the admin, and records them. Only the
 // methods that start with "require" fail the test; the others suit any goroutine.
@@ -53,13 +57,14 @@ type recorder struct {
 	// getTime is the clock of the load driver.
 	getTime     func() history.Time
 	stubsByNode map[string]pb.PermissionServiceClient
-	sdksByNode  map[string]*client.Client
+	// The clients in proxiedSDKsByNode reach their node through a proxy that terminates TLS.
+	sdksByNode, proxiedSDKsByNode map[string]*client.Client
 }
 
 func newRecorder(t *testing.T, cluster *devcluster.Cluster) *recorder {
 	r := &recorder{
 		t: t, history: history.New(history.Options{ClockError: clockError}),
-		stubsByNode: map[string]pb.PermissionServiceClient{}, sdksByNode: map[string]*client.Client{},
+		stubsByNode: map[string]pb.PermissionServiceClient{}, sdksByNode: map[string]*client.Client{}, proxiedSDKsByNode: map[string]*client.Client{},
 	}
 	tlsConfig, err := client.NewTLSConfig(cluster.CAFile, cluster.Admin.CertFile, cluster.Admin.KeyFile)
 	harness.RequireNoError(t, err)
@@ -72,14 +77,22 @@ func newRecorder(t *testing.T, cluster *devcluster.Cluster) *recorder {
 		connection, err := grpc.NewClient(node.GRPCAddress, grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)), grpc.WithConnectParams(reconnect))
 		harness.RequireNoError(t, err)
 		t.Cleanup(func() { _ = connection.Close() })
-		sdk, err := client.New(client.Config{
+		settings := client.Config{
 			Endpoints: []client.Endpoint{{Address: node.GRPCAddress}}, TLSConfig: tlsConfig, DisableDiscovery: true, CheckTimeout: callTimeout,
-		})
-		harness.RequireNoError(t, err)
-		t.Cleanup(func() { _ = sdk.Close() })
-		r.stubsByNode[node.Name], r.sdksByNode[node.Name] = pb.NewPermissionServiceClient(connection), sdk
+		}
+		r.stubsByNode[node.Name], r.sdksByNode[node.Name] = pb.NewPermissionServiceClient(connection), newSDK(t, settings)
+		settings.Dial = newTLSProxy(t, cluster, tlsConfig)
+		r.proxiedSDKsByNode[node.Name] = newSDK(t, settings)
 	}
 	return r
+}
+
+// newSDK returns a client that is closed when the test ends.
+func newSDK(t *testing.T, settings client.Config) *client.Client {
+	sdk, err := client.New(settings)
+	harness.RequireNoError(t, err)
+	t.Cleanup(func() { _ = sdk.Close() })
+	return sdk
 }
 
 func newSubject() string { return "user:" + client.NewOperationID() }
@@ -118,18 +131,43 @@ func (r *recorder) sendCheck(ctx context.Context, node string, path checkPath, s
 }
 
 func (r *recorder) decideCheck(ctx context.Context, node string, path checkPath, subject string) (client.Decision, error) {
-	if path == streamPath || path == streamQuorumPath {
-		return r.sdksByNode[node].Check(ctx, client.Query{Subject: subject, Action: action, Resource: resource, Quorum: path == streamQuorumPath})
-	}
+	query := client.Query{Subject: subject, Action: action, Resource: resource, Quorum: path == streamQuorumPath}
 	request := &pb.CheckRequest{Subject: subject, Action: action, Resource: resource}
-	if path == unaryQuorumPath {
+	switch path {
+	case streamPath, streamQuorumPath:
+		return r.sdksByNode[node].Check(ctx, query)
+	case grpcStreamPath:
+		return r.proxiedSDKsByNode[node].Check(ctx, query)
+	case pendingBatchPath:
+		return r.decideInBatch(ctx, node, request)
+	case unaryQuorumPath:
 		request.Consistency = pb.Consistency_CONSISTENCY_QUORUM
 	}
 	response, err := r.stubsByNode[node].Check(ctx, request)
+	return newDecision(response), err
+}
+
+// decideInBatch sends request beside a check that waits for no write, and then alone if it was left pending.
+func (r *recorder) decideInBatch(ctx context.Context, node string, request *pb.CheckRequest) (client.Decision, error) {
+	batch := &pb.BatchCheckRequest{AllowPending: true, Checks: []*pb.CheckRequest{request, {Subject: "user:nobody", Action: action, Resource: resource}}}
+	for ; ; batch.Checks = batch.Checks[:1] {
+		response, err := r.stubsByNode[node].BatchCheck(ctx, batch)
+		if err != nil {
+			return client.Decision{}, err
+		}
+		// Both checkers reject a PENDING result that is alone or reveals anything.
+		result := response.GetResults()[0]
+		if result.GetReason() != pb.Reason_PENDING || len(batch.Checks) == 1 || result.GetAllowed() || result.GetGrantId() != "" || result.GetExpiresAt() != nil {
+			return newDecision(result), nil
+		}
+	}
+}
+
+func newDecision(response *pb.CheckResponse) client.Decision {
 	return client.Decision{
 		Allowed: response.GetAllowed(), Reason: response.GetReason(), GrantID: response.GetGrantId(), ExpiresAt: response.GetExpiresAt().AsTime(),
 		Index: response.GetIndex(), Earliest: response.GetInterval().GetEarliest().AsTime(), Latest: response.GetInterval().GetLatest().AsTime(),
-	}, err
+	}
 }
 
 // sendWrites makes one attempt. It returns the first failure, of the call or of a write.

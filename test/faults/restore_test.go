@@ -190,6 +190,10 @@ func TestThreeLostDisksNeedAnOperator(t *testing.T) {
 		requireCommand("recover", "accept-data-loss", "--output", prefix)
 		for _, node := range voters {
 			requireCommand(append([]string{"role", "list", "--node", node}, asRecovery...)...)
+			status := s.runClientCommand(append([]string{"status", "--node", node, "--json"}, asRecovery...)...).Stdout
+			if !strings.Contains(status, `"grants_suspended":true`) || !strings.Contains(status, `"quarantined":true`) {
+				t.Fatalf("the status of %s is %s, expected suspended grants and a quarantine", node, status)
+			}
 			for subject, reason := range map[string]string{target.GetSubject(): "REVOKED", s.live.GetSubject(): "REVOKED", lostGrant.GetSubject(): "NO_GRANT"} {
 				result := s.runClientCommand(append([]string{"check", subject, action, resource, "--node", node, "--json"}, asRecovery...)...)
 				if result.ExitCode != 1 || !strings.Contains(result.Stdout, reason) {
@@ -197,7 +201,10 @@ func TestThreeLostDisksNeedAnOperator(t *testing.T) {
 				}
 			}
 		}
-		s.requireUndecidedChecks(target, voters...)
+		s.requireUndecided(target, voters...)
+		if results, failure := s.sendWrites(t.Context(), "a1", lostWrite); failure == nil {
+			t.Fatalf("the lost write ran again during the quarantine: %v", results)
+		}
 
 		// The operator repeats the lost revoke, and reinstates the rest.
 		requireCommand(append([]string{"revoke", target.GetGrantId()}, asRecovery...)...)
