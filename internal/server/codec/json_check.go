@@ -41,7 +41,7 @@ func (s *jsonScanner) scanBatchCheck(request *BatchRequest) bool {
 	}
 	var hasChecks, hasAllowPending bool
 	for hasMore := true; hasMore; hasMore = s.skipByte(',') {
-		name, _ := s.scanString()
+		name := s.scanString()
 		isPlain := s.skipByte(':')
 		switch {
 		case name == "checks" && !hasChecks:
@@ -84,7 +84,7 @@ func (s *jsonScanner) scanCheck() (replica.Check, bool) {
 	}
 	for hasMore := true; hasMore; hasMore = s.skipByte(',') {
 		var target *string
-		switch name, _ := s.scanString(); name {
+		switch name := s.scanString(); name {
 		case "subject":
 			target = &query.Subject
 		case "action":
@@ -98,7 +98,7 @@ func (s *jsonScanner) scanCheck() (replica.Check, bool) {
 		if target == nil || *target != "" || !s.skipByte(':') {
 			return replica.Check{}, false
 		}
-		if *target, _ = s.scanString(); *target == "" {
+		if *target = s.scanString(); *target == "" {
 			return replica.Check{}, false
 		}
 	}
@@ -114,17 +114,18 @@ func (s *jsonScanner) scanCheck() (replica.Check, bool) {
 	return check, check.Err == nil && s.skipByte('}')
 }
 
-func (s *jsonScanner) scanString() (string, bool) {
+// scanString returns "" if no plain string is next.
+func (s *jsonScanner) scanString() string {
 	if !s.skipByte('"') {
-		return "", false
+		return ""
 	}
 	length := strings.IndexByte(s.rest, '"')
 	if length < 0 || strings.IndexByte(s.rest[:length], '\\') >= 0 {
-		return "", false
+		return ""
 	}
 	value := s.rest[:length]
 	s.rest = s.rest[length+1:]
-	return value, true
+	return value
 }
 
 // skipByte consumes white space, and then expected if it is next.
