@@ -19,6 +19,8 @@ Its figures are from the time of writing. The current ones are in [docs/performa
 |  | [churn](churn.md) | Do memory, disk and apply latency stay flat for hours? |
 |  | [failover](failover.md) | What made a short stall at peak load last, and elections slow? |
 |  | [saturation](saturation.md) | What limits the checks per second of one replica? |
+|  | [overload](overload.md) | What happens at three times the capacity? |
+|  | [lagging-replica](lagging-replica.md) | When should a slow replica refuse checks? |
 |  | [sdk-failover](sdk-failover.md) | How does the SDK batch checks and leave a silent replica? |
 |  | [server-transport](server-transport.md) | What do gRPC and JSON cost, and how is overload shed? |
 |  | [state-layout](state-layout.md) | How are grants laid out so that apply is fast? |
