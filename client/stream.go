@@ -310,8 +310,8 @@ func (s *checkStream) removeAnswered(response *streamResponse, answered []answer
 	if len(answered) > 0 && !answered[0].query.Quorum {
 		s.replica.observeLatency(now - answered[0].queuedAt)
 	}
-	if len(answered) > 0 && response.header.Immediate {
-		s.throttle.observeResults(now, now-answered[0].queuedAt, time.Duration(s.replica.roundTrip.Load()), len(answered))
+	if len(answered) > 0 {
+		s.throttle.observeResults(now, now-answered[0].queuedAt, time.Duration(s.replica.roundTrip.Load()), len(answered), response.header.Saturated)
 	}
 	s.lastResultAt = now
 	s.replica.stalledSince.Store(0)

@@ -1,6 +1,9 @@
 package client
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// maxPendingCheckCount bounds the memory that one stream holds.
@@ -9,13 +12,10 @@ const (
 	// throttleDuration is how long a reduced limit lasts after the last reduction.
 	throttleDuration = time.Second
 
-	// A queue is standing once every result of standingInterval has queued for more
-	// than maxQueueDelay. The backlog of a burst or a pause drains sooner.
-	maxQueueDelay    = 25 * time.Millisecond
-	standingInterval = 100 * time.Millisecond
-	// throttledQueueDelay is the queue that the limit leaves. It is above
-	// maxQueueDelay, so the limit is renewed for as long as the overload lasts.
-	throttledQueueDelay = 60 * time.Millisecond
+	// maxQueueDelay is the backlog that a saturated replica is left with.
+	maxQueueDelay = 75 * time.Millisecond
+	// sampleInterval is the period over which its throughput and its delay are measured.
+	sampleInterval = 50 * time.Millisecond
 )
 
 // throttle limits the pending checks of one stream. Refusing a check costs a replica
@@ -25,14 +25,19 @@ type throttle struct {
 	reducedAt    time.Duration
 	reducedLimit int
 
-	// delayedCount results have arrived between delayedSince and lastDelayedAt, all after
-	// more than maxQueueDelay. lastDelayedAt is 0 if the latest result queued for less.
-	delayedSince, lastDelayedAt time.Duration
-	delayedCount                int
+	// The sample covers results that the replica marked as saturated. sampleStart is 0 without one.
+	sampleStart       time.Duration
+	sampleResultCount int
+	// The lowest delays beyond the round trip, in this sample and in the one before it.
+	minDelay, previousMinDelay time.Duration
+}
+
+func (t *throttle) isEngaged(now time.Duration) bool {
+	return t.reducedAt != 0 && now-t.reducedAt < throttleDuration
 }
 
 func (t *throttle) getLimit(now time.Duration) int {
-	if t.reducedAt == 0 || now-t.reducedAt >= throttleDuration {
+	if !t.isEngaged(now) {
 		return maxPendingCheckCount
 	}
 	return t.reducedLimit
@@ -50,20 +55,37 @@ func (t *throttle) observeOverload(now, queuedAt time.Duration, pendingCount int
 	}
 }
 
-// observeResults takes results for which the replica waited for no other. Behind a
-// standing queue they arrive at its capacity, from which Little's law gives the limit.
-func (t *throttle) observeResults(now, latency, roundTrip time.Duration, resultCount int) {
-	switch {
-	case latency-roundTrip <= maxQueueDelay:
+// observeResults sets the limit by Little's law while a queue grows at a saturated replica.
+// Latency alone proves no overload: a slow network raises it at an idle replica, and
+// the backlog of a burst or a pause shrinks by itself (journal/overload.md).
+func (t *throttle) observeResults(now, latency, roundTrip time.Duration, resultCount int, isSaturated bool) {
+	if !isSaturated {
 		// The limit doubles with each round trip.
-		t.lastDelayedAt, t.reducedLimit = 0, min(t.reducedLimit+resultCount, maxPendingCheckCount)
-	case t.lastDelayedAt == 0 || now-t.lastDelayedAt >= standingInterval:
-		t.delayedSince, t.lastDelayedAt, t.delayedCount = now, now, 0
-	default:
-		t.lastDelayedAt, t.delayedCount = now, t.delayedCount+resultCount
-		if elapsed := now - t.delayedSince; elapsed >= standingInterval {
-			t.reduceLimit(now, int(time.Duration(t.delayedCount)*(roundTrip+throttledQueueDelay)/elapsed))
-			t.delayedSince, t.delayedCount = now, 0
-		}
+		t.sampleStart, t.reducedLimit = 0, min(t.reducedLimit+resultCount, maxPendingCheckCount)
+		return
 	}
+	if t.sampleStart == 0 {
+		t.minDelay = math.MaxInt64
+		t.startSample(now)
+		return
+	}
+	t.sampleResultCount, t.minDelay = t.sampleResultCount+resultCount, min(t.minDelay, latency-roundTrip)
+	elapsed := now - t.sampleStart
+	if elapsed < sampleInterval {
+		return
+	}
+	limit := int(time.Duration(t.sampleResultCount) * (roundTrip + maxQueueDelay) / elapsed)
+	switch isEngaged := t.isEngaged(now); {
+	case isEngaged && t.minDelay > maxQueueDelay/2:
+		t.reduceLimit(now, (t.reducedLimit+limit)/2)
+	case isEngaged:
+		t.reducedLimit = max(t.reducedLimit, limit)
+	case t.minDelay > max(maxQueueDelay, t.previousMinDelay):
+		t.reduceLimit(now, limit)
+	}
+	t.startSample(now)
+}
+
+func (t *throttle) startSample(now time.Duration) {
+	t.sampleStart, t.sampleResultCount, t.previousMinDelay, t.minDelay = now, 0, t.minDelay, math.MaxInt64
 }

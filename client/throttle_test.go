@@ -24,53 +24,72 @@ func TestThrottleHalvesOncePerRoundTripAndExpires(t *testing.T) {
 	requireLimit(60+throttleDuration, maxPendingCheckCount)
 }
 
-// queueModel is a replica that answers capacityPerStep checks per millisecond, in order.
+// queueModel is a replica that answers capacityPerStep checks per millisecond, in order,
+// behind a network delay that the client's round trip does not include.
 type queueModel struct {
 	throttle
-	now      time.Duration
-	queuedAt []time.Duration
+	now, networkDelay, busySince time.Duration
+	queuedAt                     []time.Duration
 }
 
 const capacityPerStep = 100
 
-// offerChecks returns the counts and the longest latency of duration.
-func (m *queueModel) offerChecks(duration time.Duration, countPerStep int, isPaused bool) (answeredCount, refusedCount int, maxLatency time.Duration) {
+type queueOutcome struct {
+	answeredCount, refusedCount int
+	maxLatency                  time.Duration
+}
+
+func (m *queueModel) offerChecks(duration time.Duration, countPerStep int, isPaused bool) (outcome queueOutcome) {
 	for end := m.now + duration; m.now < end; {
 		m.now += time.Millisecond
 		for range countPerStep {
 			if len(m.queuedAt) < m.getLimit(m.now) {
 				m.queuedAt = append(m.queuedAt, m.now)
 			} else {
-				refusedCount++
+				outcome.refusedCount++
 			}
 		}
-		if count := min(len(m.queuedAt), capacityPerStep); count > 0 && !isPaused {
+		count := 0
+		for !isPaused && count < min(len(m.queuedAt), capacityPerStep) && m.queuedAt[count]+m.networkDelay <= m.now {
+			count++
+		}
+		if count < capacityPerStep {
+			m.busySince = m.now
+		}
+		if count > 0 {
 			latency := m.now - m.queuedAt[0]
-			m.observeResults(m.now, latency, 0, count)
-			m.queuedAt, answeredCount, maxLatency = m.queuedAt[count:], answeredCount+count, max(maxLatency, latency)
+			m.observeResults(m.now, latency, 0, count, m.now-m.busySince >= 100*time.Millisecond)
+			m.queuedAt = m.queuedAt[count:]
+			outcome.answeredCount, outcome.maxLatency = outcome.answeredCount+count, max(outcome.maxLatency, latency)
 		}
 	}
-	return answeredCount, refusedCount, maxLatency
+	return outcome
 }
 
-func TestThrottleBoundsAStandingQueueAndKeepsTheThroughput(t *testing.T) {
-	var model queueModel
-	model.offerChecks(time.Second, 3*capacityPerStep, false)
-	answeredCount, _, maxLatency := model.offerChecks(5*time.Second, 3*capacityPerStep, false)
-	if answeredCount != 5000*capacityPerStep || maxLatency > throttledQueueDelay {
-		t.Errorf("%d answers within %v, expected %d within %v", answeredCount, maxLatency, 5000*capacityPerStep, throttledQueueDelay)
-	}
-	if _, refusedCount, _ := model.offerChecks(time.Second, capacityPerStep/2, false); refusedCount > 0 {
-		t.Errorf("%d checks were refused after the overload, expected none", refusedCount)
+func TestThrottleBoundsAGrowingQueueAndKeepsTheThroughput(t *testing.T) {
+	for _, countPerStep := range []int{capacityPerStep * 12 / 10, 3 * capacityPerStep} {
+		var model queueModel
+		model.offerChecks(time.Second, countPerStep, false)
+		if outcome := model.offerChecks(5*time.Second, countPerStep, false); outcome.answeredCount != 5000*capacityPerStep || outcome.maxLatency > maxQueueDelay {
+			t.Errorf("at %d checks per step: %+v, expected %d answers within %v", countPerStep, outcome, 5000*capacityPerStep, maxQueueDelay)
+		}
+		if outcome := model.offerChecks(time.Second, capacityPerStep/2, false); outcome.refusedCount > 0 {
+			t.Errorf("after %d checks per step: %+v, expected no refusal", countPerStep, outcome)
+		}
 	}
 }
 
-func TestThrottleRefusesNothingAfterAPause(t *testing.T) {
-	var model queueModel
-	for range 3 {
-		_, refusedInPause, _ := model.offerChecks(300*time.Millisecond, capacityPerStep/10, true)
-		if _, refusedCount, _ := model.offerChecks(10*time.Millisecond, capacityPerStep/10, false); refusedInPause+refusedCount > 0 {
-			t.Fatalf("%d checks were refused, expected none", refusedInPause+refusedCount)
+func TestThrottleRefusesNothingBelowTheCapacity(t *testing.T) {
+	for name, disturb := range map[string]func(*queueModel){
+		"pause":        func(m *queueModel) { m.offerChecks(500*time.Millisecond, capacityPerStep/2, true) },
+		"burst":        func(m *queueModel) { m.offerChecks(time.Millisecond, 100*capacityPerStep, false) },
+		"slow network": func(m *queueModel) { m.networkDelay = 150 * time.Millisecond },
+	} {
+		var model queueModel
+		model.offerChecks(time.Second, capacityPerStep/2, false)
+		disturb(&model)
+		if outcome := model.offerChecks(3*time.Second, capacityPerStep/2, false); outcome.refusedCount > 0 {
+			t.Errorf("after a %s: %+v, expected no refusal", name, outcome)
 		}
 	}
 }

@@ -464,9 +464,9 @@ type CheckStreamResponse struct {
 	Index             uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	EarliestUnixNanos int64                  `protobuf:"fixed64,3,opt,name=earliest_unix_nanos,json=earliestUnixNanos,proto3" json:"earliest_unix_nanos,omitempty"`
 	LatestUnixNanos   int64                  `protobuf:"fixed64,4,opt,name=latest_unix_nanos,json=latestUnixNanos,proto3" json:"latest_unix_nanos,omitempty"`
-	// The replica waited for no other replica, so any latency beyond the round
-	// trip was queueing. A client should send less while that persists.
-	Immediate     bool `protobuf:"varint,5,opt,name=immediate,proto3" json:"immediate,omitempty"`
+	// The replica has been busy with this stream nearly all the time for 100 ms.
+	// If latency grows meanwhile, the client sends more than the replica can answer.
+	Saturated     bool `protobuf:"varint,5,opt,name=saturated,proto3" json:"saturated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -529,9 +529,9 @@ func (x *CheckStreamResponse) GetLatestUnixNanos() int64 {
 	return 0
 }
 
-func (x *CheckStreamResponse) GetImmediate() bool {
+func (x *CheckStreamResponse) GetSaturated() bool {
 	if x != nil {
-		return x.Immediate
+		return x.Saturated
 	}
 	return false
 }
@@ -770,7 +770,7 @@ const file_grantd_v1_check_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12.\n" +
 	"\x13earliest_unix_nanos\x18\x03 \x01(\x10R\x11earliestUnixNanos\x12*\n" +
 	"\x11latest_unix_nanos\x18\x04 \x01(\x10R\x0flatestUnixNanos\x12\x1c\n" +
-	"\timmediate\x18\x05 \x01(\bR\timmediate\"\xc4\x01\n" +
+	"\tsaturated\x18\x05 \x01(\bR\tsaturated\"\xc4\x01\n" +
 	"\x11CheckStreamResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x11.grantd.v1.ReasonR\x06reason\x12\x19\n" +

@@ -345,9 +345,9 @@ func (m *CheckStreamResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Immediate {
+	if m.Saturated {
 		i--
-		if m.Immediate {
+		if m.Saturated {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -709,7 +709,7 @@ func (m *CheckStreamResponse) SizeVT() (n int) {
 	if m.LatestUnixNanos != 0 {
 		n += 9
 	}
-	if m.Immediate {
+	if m.Saturated {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1585,7 +1585,7 @@ func (m *CheckStreamResponse) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Immediate", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Saturated", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1602,7 +1602,7 @@ func (m *CheckStreamResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Immediate = bool(v != 0)
+			m.Saturated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -13,6 +13,7 @@ import (
 	"polaris.example/grantd/internal/apierror"
 	"polaris.example/grantd/internal/clock"
 	"polaris.example/grantd/internal/replica"
+	"polaris.example/grantd/internal/server/admission"
 	"polaris.example/grantd/internal/server/codec"
 )
 
@@ -38,7 +39,8 @@ type checkStream struct {
 	duration    prometheus.Observer
 
 	// timebase belongs to the receive goroutine.
-	timebase clock.CallerTimebase
+	timebase    clock.CallerTimebase
+	utilization admission.Utilization
 
 	sendMutex sync.Mutex
 	// waiters counts the goroutines that may still send.
@@ -115,10 +117,11 @@ func (cs *checkStream) handleMessage(ctx context.Context, data []byte) *apierror
 	}
 	if len(c.batch.Checks) > 0 {
 		cs.server.recordChecks(&c.batch)
-		c.isImmediate = true
 		cs.sendResults(c)
 	}
-	cs.duration.Observe(time.Since(start).Seconds())
+	duration := time.Since(start)
+	cs.duration.Observe(duration.Seconds())
+	cs.utilization.ObserveWork(start, duration)
 	return nil
 }
 
@@ -184,8 +187,8 @@ func (cs *checkStream) sendResults(c *call) {
 	for ids, checks := c.ids, c.batch.Checks; ; {
 		var count int
 		c.response, count = codec.AppendStreamResponse(c.response[:0], ids, checks)
-		if c.isImmediate {
-			c.response = codec.MarkImmediate(c.response)
+		if cs.utilization.IsSaturated() {
+			c.response = codec.MarkSaturated(c.response)
 		}
 		cs.sendMessage(c.response)
 		if ids, checks = ids[count:], checks[count:]; len(checks) == 0 {

@@ -55,8 +55,6 @@ type call struct {
 	batch replica.CheckBatch
 	// ids holds the stream ID of each check in batch.
 	ids []uint64
-	// isImmediate is true if the checks of a stream message needed no wait.
-	isImmediate bool
 }
 
 func newCall(caller *wire.Caller, format codec.Format) *call {

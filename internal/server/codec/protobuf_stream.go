@@ -17,7 +17,7 @@ const (
 	tagStreamIndex     = 2<<3 | typeVarint
 	tagStreamEarliest  = 3<<3 | typeFixed64
 	tagStreamLatest    = 4<<3 | typeFixed64
-	tagStreamImmediate = 5<<3 | typeVarint
+	tagStreamSaturated = 5<<3 | typeVarint
 
 	tagResultID        = 1<<3 | typeVarint
 	tagResultReason    = 2<<3 | typeVarint
@@ -135,8 +135,8 @@ func AppendStreamResponse(buffer []byte, ids []uint64, checks []replica.Check) (
 	return buffer, count
 }
 
-// MarkImmediate sets the field immediate of the encoded CheckStreamResponse in response.
-func MarkImmediate(response []byte) []byte { return append(response, tagStreamImmediate, 1) }
+// MarkSaturated sets the field saturated of the encoded CheckStreamResponse in response.
+func MarkSaturated(response []byte) []byte { return append(response, tagStreamSaturated, 1) }
 
 func appendStreamResult(buffer []byte, id uint64, check *replica.Check, encodedError []byte) []byte {
 	buffer, start := beginField(buffer, tagStreamResult)
