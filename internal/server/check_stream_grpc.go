@@ -35,5 +35,5 @@ func (t *grpcTransport) receiveMessage() ([]byte, error) {
 }
 
 func (t *grpcTransport) sendMessage(message []byte) {
-	_ = t.stream.SendMsg(mem.Copy(message, mem.DefaultBufferPool()))
+	_ = t.stream.SendMsg(mem.Copy(message, messagePool))
 }

@@ -158,7 +158,7 @@ func TestUnaryFloodStopsAtBusyProcessorsAndResumes(t *testing.T) {
 	client := f.newClient("service:a")
 	gate.Enter("service:other", 1)
 	var blockedError error
-	for range readsPerTurn {
+	for range payloadsPerTurn {
 		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 		_, blockedError = client.Check(ctx, newCheckRequest("allowed/x"))
 		cancel()

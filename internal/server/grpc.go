@@ -79,7 +79,7 @@ func (s *Server) newGRPCHandler(m *method) grpc.MethodHandler {
 		if err != nil {
 			return nil, s.reportGRPCError(err)
 		}
-		return mem.Copy(c.response, mem.DefaultBufferPool()), nil
+		return mem.Copy(c.response, messagePool), nil
 	}
 }
 

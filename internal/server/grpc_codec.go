@@ -9,6 +9,18 @@ import (
 	"polaris.example/grantd/internal/server/codec"
 )
 
+// messagePool has a size for each power of two. gRPC's default pool serves anything
+// from 32 KiB to 1 MiB, which is any typical batch, by clearing a whole MiB.
+var messagePool = newMessagePool()
+
+func newMessagePool() mem.BufferPool {
+	var sizes []int
+	for size := 256; size <= maxBatchRequestBytes; size *= 2 {
+		sizes = append(sizes, size)
+	}
+	return mem.NewTieredBufferPool(sizes...)
+}
+
 // grpcCodec passes the API's messages through as a mem.Buffer, which the receiver
 // frees. The handlers decode them, because gRPC reports any error of a codec as
 // INTERNAL. The messages of other services are encoded here.
@@ -31,7 +43,7 @@ func (grpcCodec) Marshal(value any) (mem.BufferSlice, error) {
 func (grpcCodec) Unmarshal(data mem.BufferSlice, value any) error {
 	switch message := value.(type) {
 	case *mem.Buffer:
-		*message = data.MaterializeToBuffer(mem.DefaultBufferPool())
+		*message = data.MaterializeToBuffer(messagePool)
 		return nil
 	case proto.Message:
 		return codec.UnmarshalProtobuf(data.Materialize(), message)

@@ -9,9 +9,15 @@ import (
 	"polaris.example/grantd/internal/server/admission"
 )
 
-// readsPerTurn is about 16 unary calls: each is two frames, and gRPC reads a
-// frame's header and payload separately.
-const readsPerTurn = 64
+const (
+	// payloadsPerTurn is about 16 unary calls, each of which is two frames.
+	payloadsPerTurn = 32
+	// gRPC reads a frame's header and its payload separately.
+	frameHeaderBytes = 9
+	// largePayloadBytes marks a part of a batch. A batch is cheaper to refuse than to
+	// answer, so its size should not keep it from reaching its handler.
+	largePayloadBytes = 4 << 10
+)
 
 // connectionCredentials is TLS whose connections cache their identity and are paced.
 // It takes the connections of direct streams away from gRPC.
@@ -53,12 +59,16 @@ type pacedConnection struct {
 	net.Conn
 	processors *admission.Gate
 	state      *connection
-	// readCount belongs to the connection's one reader.
-	readCount int
+	// payloadCount belongs to the connection's one reader.
+	payloadCount int
 }
 
 func (c *pacedConnection) Read(buffer []byte) (int, error) {
-	if c.readCount++; c.readCount%readsPerTurn == 0 {
+	if len(buffer) != frameHeaderBytes && len(buffer) < largePayloadBytes {
+		c.payloadCount++
+	}
+	if c.payloadCount == payloadsPerTurn {
+		c.payloadCount = 0
 		var subject string
 		if cached := c.state.identity.Load(); cached != nil {
 			subject = cached.caller.GetSubject()
