@@ -26,8 +26,6 @@ Its figures are from the time of writing. The current ones are in [docs/performa
 |  | [state-layout](state-layout.md) | How are grants laid out so that apply is fast? |
 |  | [storage](storage.md) | How are the log, the state and transfers stored and sent? |
 |  | [operation-latency](operation-latency.md) | Which of the other calls were slow, and why? |
-|  | [check-replicas](check-replicas.md) | What do many check replicas cost the leader and the links between sites? |
-|  | [scaling-limits](scaling-limits.md) | Where does the design stop scaling? |
 | Features | [elevation](elevation.md) | How does one write end all the grants of an entitlement? |
 |  | [audit](audit.md) | How is every write recorded and streamed without slowing checks? |
 |  | [sign-in](sign-in.md) | How are tokens verified without the wall clock? |
@@ -40,7 +38,7 @@ Its figures are from the time of writing. The current ones are in [docs/performa
 |  | [history-checker](history-checker.md) | How is every answer of a long run judged? |
 |  | [independent-check](independent-check.md) | Do the promises hold on real processes? |
 | Scale | [real-machines](real-machines.md) | What did separate machines, real clocks and power loss show? |
-|  | [check-replicas](check-replicas.md) | How do 27 more replicas avoid burdening the leader? |
+|  | [check-replicas](check-replicas.md) | What do many check replicas cost the leader and the links between sites? |
 |  | [scaling-limits](scaling-limits.md) | Where does the design stop scaling? |
 | Measurement | [load-generator](load-generator.md) | How does the generator stay out of the latency that it measures? |
 |  | [delay-proxy](delay-proxy.md) | How are delay and partitions simulated without root? |
