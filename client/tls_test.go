@@ -26,13 +26,13 @@ func TestUntrustedServerIsRefused(t *testing.T) {
 	foreign.config.CAFile = newFakeCluster(t).config.CAFile
 
 	// A caller's certificate has the right CA, but neither the name nor the key usage.
-	impostor := newFakeCluster(t)
-	callerTLS, err := client.NewTLSConfig(impostor.config.CAFile, impostor.config.CertFile, impostor.config.KeyFile)
+	wrongUsage := newFakeCluster(t)
+	callerTLS, err := client.NewTLSConfig(wrongUsage.config.CAFile, wrongUsage.config.CertFile, wrongUsage.config.KeyFile)
 	testutil.RequireNoError(t, err)
-	impostor.serverTLS.Certificates = callerTLS.Certificates
-	impostor.addReplica("a1")
+	wrongUsage.serverTLS.Certificates = callerTLS.Certificates
+	wrongUsage.addReplica("a1")
 
-	for _, cluster := range []*fakeCluster{foreign, impostor} {
+	for _, cluster := range []*fakeCluster{foreign, wrongUsage} {
 		_, err := cluster.newClient().Check(t.Context(), aliceQuery)
 		if requireReason(t, err, client.ReasonUnreachable); !strings.Contains(err.Error(), "x509") {
 			t.Errorf("%v does not name the certificate", err)

@@ -22,14 +22,14 @@ func TestSecurityRecordsSurviveAFloodOfRefusedWrites(t *testing.T) {
 	admin.requireOutput("grant", "service:routine", "read", "db", "--ttl", "1h")
 	alice.requireOutput("request", "db", "--justification", "outage")
 
-	stranger := connectClient(t, cluster, issueCredentials(t, cluster, "user:stranger"))
+	unprivileged := connectClient(t, cluster, issueCredentials(t, cluster, "user:unprivileged"))
 	for range 8 {
 		batch := &pb.BatchWriteRequest{}
 		for range 200 {
 			request := &pb.RevokeSubjectRequest{Subject: "user:alice", Reason: strings.Repeat("x", 1024)}
 			batch.Writes = append(batch.Writes, &pb.Write{Operation: &pb.Write_RevokeSubject{RevokeSubject: request}})
 		}
-		requireValue(stranger.BatchWrite(harness.NewContext(t), batch))(t)
+		requireValue(unprivileged.BatchWrite(harness.NewContext(t), batch))(t)
 	}
 	admin.expectExit(0, "GRANT_CREATED (break-glass)", "audit", "list", "--break-glass")
 	admin.expectExit(0, "set_audit_retention", "audit", "list", "--security")

@@ -28,7 +28,7 @@ import (
 
 // The callers of TestEveryCallAgainstEveryRole. owner holds the grant and makes the
 // request that the calls name, and approver may approve it. suspended and revoked
-// have the admin role. impostor's subject is the name of a group that has it.
+// have the admin role. group-name's subject is the name of a group that has it.
 const (
 	roleAdmin      = "admin"
 	roleGroupAdmin = "group-admin"
@@ -37,7 +37,7 @@ const (
 	roleOwner      = "owner"
 	roleApprover   = "approver"
 	rolePlain      = "plain"
-	roleImpostor   = "impostor"
+	roleGroupName  = "group-name"
 	roleSuspended  = "suspended"
 	roleRevoked    = "revoked"
 	roleAnonymous  = "anonymous"
@@ -45,7 +45,7 @@ const (
 
 var (
 	admins          = []string{roleAdmin, roleGroupAdmin}
-	authenticated   = withAdmins(roleAuditor, roleChecker, roleOwner, roleApprover, rolePlain, roleImpostor)
+	authenticated   = withAdmins(roleAuditor, roleChecker, roleOwner, roleApprover, rolePlain, roleGroupName)
 	unauthenticated = []string{roleSuspended, roleRevoked, roleAnonymous}
 	wordBoundary    = regexp.MustCompile(`([a-z0-9])([A-Z])`)
 )
@@ -77,7 +77,7 @@ func connectClient(t *testing.T, cluster *devcluster.Cluster, credentials devclu
 }
 
 func newAuthorizationFixture(t *testing.T, cluster *devcluster.Cluster) *authorizationFixture {
-	ctx, adminGroup := harness.NewContext(t), getRoleSubject(roleImpostor)
+	ctx, adminGroup := harness.NewContext(t), getRoleSubject(roleGroupName)
 	f := &authorizationFixture{t: t, admin: connectClient(t, cluster, cluster.Admin), credentials: map[string]devcluster.Credentials{roleAnonymous: {}}}
 	for _, role := range append(slices.Clone(authenticated), roleSuspended, roleRevoked) {
 		f.credentials[role] = issueCredentials(t, cluster, getRoleSubject(role))
@@ -311,7 +311,7 @@ func TestEveryCallAgainstEveryRole(t *testing.T) {
 	}
 
 	// No refused call took effect: only the permitted callers appear in the audit log with a success.
-	for _, role := range []string{roleAuditor, roleChecker, rolePlain, roleImpostor, roleSuspended, roleRevoked} {
+	for _, role := range []string{roleAuditor, roleChecker, rolePlain, roleGroupName, roleSuspended, roleRevoked} {
 		events := requireValue(f.admin.QueryAudit(ctx, &pb.QueryAuditRequest{Subject: getRoleSubject(role), PageSize: 1000}))(t)
 		for _, match := range events.GetMatches() {
 			if match.GetCaller().GetSubject() == getRoleSubject(role) && match.GetEvent().GetErrorReason() == "" {

@@ -155,7 +155,7 @@ func (u *siteUsage) summarize(checkCount uint64) ServerUsage {
 	}
 }
 
-// divide returns 0 for a zero divisor, because JSON has no NaN.
+// computeRatio returns 0 for a zero divisor, because JSON has no NaN.
 func computeRatio[T uint64 | float64](dividend, divisor T) float64 {
 	if divisor == 0 {
 		return 0

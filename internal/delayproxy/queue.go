@@ -72,7 +72,7 @@ func (q *delayQueue) fillFromSource(source io.Reader) {
 	}
 }
 
-// appendChunk queues data and waits for free space. It returns false after discard.
+// appendChunk queues data and waits for free space. It returns false after discardChunks.
 func (q *delayQueue) appendChunk(data []byte) bool {
 	due := time.Now().Add(q.delay)
 	q.mutex.Lock()
@@ -86,7 +86,7 @@ func (q *delayQueue) appendChunk(data []byte) bool {
 	return !q.isDiscarded
 }
 
-// waitForChunk returns the due time of the oldest chunk, or false after discard.
+// waitForChunk returns the due time of the oldest chunk, or false after discardChunks.
 func (q *delayQueue) waitForChunk() (time.Time, bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

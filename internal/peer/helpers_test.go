@@ -91,7 +91,7 @@ func newRaftMessage(sequence uint64, data []byte) *wire.Envelope {
 	return &wire.Envelope{FromIncarnation: sequence, Body: &wire.Envelope_Raft{Raft: data}}
 }
 
-func (n *testNode) receive(t testing.TB) *wire.Envelope {
+func (n *testNode) receiveEnvelope(t testing.TB) *wire.Envelope {
 	t.Helper()
 	select {
 	case envelope := <-n.received:

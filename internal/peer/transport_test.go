@@ -28,7 +28,7 @@ func TestMessagesArriveInOrderAndCloseDeliversQueue(t *testing.T) {
 	}
 	testutil.RequireNoError(t, a.Close())
 	for sequence := uint64(0); sequence < 500; {
-		envelope := b.receive(t)
+		envelope := b.receiveEnvelope(t)
 		if envelope.FromIncarnation == 0 {
 			continue
 		}
