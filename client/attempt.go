@@ -48,14 +48,14 @@ func (p *pendingCheck) finish(decision Decision, err error) {
 	}
 }
 
-func (a *attemptSet) add(target *replica) {
+func (a *attemptSet) addReplica(target *replica) {
 	a.replicas = append(a.replicas, target)
 	a.outstandingCount++
 }
 
 func (c *Client) startAttempt(check *pendingCheck, target *replica, now time.Duration) {
 	check.isHedged = false
-	if err := c.router.getStream(target).submit(check, now); err != nil {
+	if err := c.router.getStream(target).submitCheck(check, now); err != nil {
 		c.failAttempt(check, target, err)
 	}
 }
@@ -67,7 +67,7 @@ func (c *Client) reserveHedge(check *pendingCheck, current *replica, now, waited
 	defer attempts.mutex.Unlock()
 	target := c.selectHedgeTarget(check.query.getHedgePolicy(), current, attempts.replicas, now, waited)
 	if target != nil {
-		attempts.add(target)
+		attempts.addReplica(target)
 	}
 	return target
 }
@@ -91,7 +91,7 @@ func (c *Client) failAttempt(check *pendingCheck, current *replica, err *Error) 
 		target = c.selectRetryTarget(err, attempts.replicas, now)
 	}
 	if target != nil {
-		attempts.add(target)
+		attempts.addReplica(target)
 	}
 	isLast, err := attempts.outstandingCount == 0, attempts.err
 	attempts.mutex.Unlock()
@@ -107,7 +107,7 @@ func (c *Client) failAttempt(check *pendingCheck, current *replica, err *Error) 
 // A retry after OVERLOADED or on a replica that refuses checks is charged to the budget.
 func (c *Client) selectRetryTarget(err *Error, excluded []*replica, now time.Duration) *replica {
 	target := c.router.selectReplica(now, excluded)
-	if target != nil && (err.Reason == apierror.Overloaded || target.isRefusing()) && !c.hedgeBudget.withdraw(now) {
+	if target != nil && (err.Reason == apierror.Overloaded || target.isRefusing()) && !c.hedgeBudget.admitHedge(now) {
 		return nil
 	}
 	return target

@@ -108,7 +108,7 @@ func (v *invocation[Response]) run() (result callOutcome[Response]) {
 func (v *invocation[Response]) handleFailure(outcome callOutcome[Response]) bool {
 	now := readClock()
 	// The heartbeat tells whether other requests should avoid the replica.
-	v.client.router.getStream(outcome.replica).probe()
+	v.client.router.getStream(outcome.replica).probeReplica()
 	var target *replica
 	switch {
 	case !v.isRepeated && v.isCheck:
@@ -138,7 +138,7 @@ func (v *invocation[Response]) handleTimer() {
 		target = v.client.router.selectReplica(now, v.tried)
 	} else {
 		target = v.client.selectHedgeTarget(v.hedging, v.latest, v.tried, now, waited)
-		v.client.router.getStream(v.latest).probe()
+		v.client.router.getStream(v.latest).probeReplica()
 	}
 	if target != nil {
 		v.startAttempt(target, now)

@@ -4,11 +4,11 @@
 // each request to the nearest replica that answers, its own site's first, and
 // moves to the next on an error or on silence.
 //
-// Checks travel on one stream per replica. The goroutine that asks writes its check to
-// the socket, and never waits for others to accumulate. Only while two messages are
-// unanswered do further checks share the next one. Every message carries the caller's monotonic clock,
-// which lets a replica notice that its whole machine was frozen. No answer is
-// ever cached, so a revoke takes effect with its acknowledgement.
+// Checks travel on one stream per replica. The calling goroutine writes its check
+// to the socket, and never waits for others to accumulate. Only while two messages
+// are unanswered do further checks share the next one. Every message carries the
+// caller's monotonic clock, which lets a replica notice that its whole machine was
+// frozen. No answer is ever cached, so a revoke takes effect with its acknowledgement.
 //
 // Writes are idempotent by operation ID. The client mints the ID, repeats it in
 // every attempt, and reports [ReasonOutcomeUnknown] if it cannot learn the outcome.
@@ -53,7 +53,7 @@ type Client struct {
 // New returns a client that connects in the background. It fails only for an
 // invalid configuration, never because a replica is unreachable.
 func New(config Config) (*Client, error) {
-	config, err := config.resolve()
+	config, err := config.resolveSettings()
 	if err != nil {
 		return nil, err
 	}

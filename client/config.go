@@ -68,8 +68,8 @@ type Config struct {
 	HedgeDelay time.Duration
 }
 
-// resolve validates the configuration, fills in the defaults and loads the PEM files.
-func (c Config) resolve() (Config, error) {
+// resolveSettings validates the configuration, fills in the defaults and loads the PEM files.
+func (c Config) resolveSettings() (Config, error) {
 	if len(c.Endpoints) == 0 {
 		return c, apierror.NewInvalid("Endpoints", "at least one endpoint is required")
 	}

@@ -36,47 +36,42 @@ func (c *Client) WaitForDecision(ctx context.Context, requestID string) (*pb.Acc
 
 // SuspendSubject ends a subject's grants and requests, and makes the cluster refuse its credentials.
 func (c *Client) SuspendSubject(ctx context.Context, request *pb.SuspensionRequest) (*pb.WriteResult, error) {
-	return c.write(ctx, pb.AdminService_SuspendSubject_FullMethodName, request, &request.OperationId, revocationHedging)
+	return c.runWrite(ctx, pb.AdminService_SuspendSubject_FullMethodName, request, &request.OperationId, revocationHedging)
 }
 
 // ReinstateSubject ends a suspension. It revives no grant or request.
 func (c *Client) ReinstateSubject(ctx context.Context, request *pb.SuspensionRequest) (*pb.WriteResult, error) {
-	return c.write(ctx, pb.AdminService_ReinstateSubject_FullMethodName, request, &request.OperationId, callHedging)
+	return c.runWrite(ctx, pb.AdminService_ReinstateSubject_FullMethodName, request, &request.OperationId, callHedging)
 }
 
 // CreateEntitlement defines who may request which access.
 func (c *Client) CreateEntitlement(ctx context.Context, request *pb.CreateEntitlementRequest) (*pb.WriteResult, error) {
-	return c.write(ctx, pb.ElevationService_CreateEntitlement_FullMethodName, request, &request.OperationId, callHedging)
+	return c.runWrite(ctx, pb.ElevationService_CreateEntitlement_FullMethodName, request, &request.OperationId, callHedging)
 }
 
 // RevokeEntitlement ends an entitlement, its pending requests and its grants.
 func (c *Client) RevokeEntitlement(ctx context.Context, request *pb.RevokeEntitlementRequest) (*pb.WriteResult, error) {
-	return c.write(ctx, pb.ElevationService_RevokeEntitlement_FullMethodName, request, &request.OperationId, revocationHedging)
+	return c.runWrite(ctx, pb.ElevationService_RevokeEntitlement_FullMethodName, request, &request.OperationId, revocationHedging)
 }
 
 // RequestAccess requests access for the caller. If no approval is required, the result has the grant.
 func (c *Client) RequestAccess(ctx context.Context, request *pb.RequestAccessRequest) (*pb.WriteResult, error) {
-	return c.write(ctx, pb.ElevationService_RequestAccess_FullMethodName, request, &request.OperationId, callHedging)
+	return c.runWrite(ctx, pb.ElevationService_RequestAccess_FullMethodName, request, &request.OperationId, callHedging)
 }
 
 // ApproveRequest approves another subject's request. The result of the last approval has the grant.
 func (c *Client) ApproveRequest(ctx context.Context, request *pb.ReviewRequest) (*pb.WriteResult, error) {
-	return c.write(ctx, pb.ElevationService_ApproveRequest_FullMethodName, request, &request.OperationId, callHedging)
+	return c.runWrite(ctx, pb.ElevationService_ApproveRequest_FullMethodName, request, &request.OperationId, callHedging)
 }
 
 // DenyRequest denies a pending request.
 func (c *Client) DenyRequest(ctx context.Context, request *pb.ReviewRequest) (*pb.WriteResult, error) {
-	return c.write(ctx, pb.ElevationService_DenyRequest_FullMethodName, request, &request.OperationId, revocationHedging)
+	return c.runWrite(ctx, pb.ElevationService_DenyRequest_FullMethodName, request, &request.OperationId, revocationHedging)
 }
 
 // CancelRequest withdraws a pending request, or releases the grant of an active one.
 func (c *Client) CancelRequest(ctx context.Context, request *pb.ReviewRequest) (*pb.WriteResult, error) {
-	return c.write(ctx, pb.ElevationService_CancelRequest_FullMethodName, request, &request.OperationId, revocationHedging)
-}
-
-// SetAuditRetention sets how much of the audit log the cluster keeps.
-func (c *Client) SetAuditRetention(ctx context.Context, request *pb.SetAuditRetentionRequest) (*pb.WriteResult, error) {
-	return c.write(ctx, pb.AuditService_SetAuditRetention_FullMethodName, request, &request.OperationId, callHedging)
+	return c.runWrite(ctx, pb.ElevationService_CancelRequest_FullMethodName, request, &request.OperationId, revocationHedging)
 }
 
 // ListSuspendedSubjects lists suspended subjects.
@@ -97,14 +92,4 @@ func (c *Client) GetRequest(ctx context.Context, request *pb.GetRequestRequest) 
 // ListRequests returns one page of access requests.
 func (c *Client) ListRequests(ctx context.Context, request *pb.ListRequestsRequest) (*pb.ListRequestsResponse, error) {
 	return callEachOnce[pb.ListRequestsResponse](ctx, c, pb.ElevationService_ListRequests_FullMethodName, request)
-}
-
-// QueryAudit returns one page of audit events, newest first.
-func (c *Client) QueryAudit(ctx context.Context, request *pb.QueryAuditRequest) (*pb.QueryAuditResponse, error) {
-	return callEachOnce[pb.QueryAuditResponse](ctx, c, pb.AuditService_QueryAudit_FullMethodName, request)
-}
-
-// ExportAudit returns one page of audit records, oldest first.
-func (c *Client) ExportAudit(ctx context.Context, request *pb.ExportAuditRequest) (*pb.ExportAuditResponse, error) {
-	return callEachOnce[pb.ExportAuditResponse](ctx, c, pb.AuditService_ExportAudit_FullMethodName, request)
 }

@@ -49,7 +49,7 @@ func (c *Client) selectHedgeTarget(policy hedgePolicy, current *replica, exclude
 		isSuspect && !target.isRefusing() ||
 		policy.isHedgedNearby && target.getCost(now) <= offSiteCost
 	isMoved := stall >= failedStallDuration && (len(excluded) == 1 || !target.isDialed())
-	if isDue && (policy.isBudgetExempt || isMoved || c.hedgeBudget.withdraw(now)) {
+	if isDue && (policy.isBudgetExempt || isMoved || c.hedgeBudget.admitHedge(now)) {
 		return target
 	}
 	return nil
@@ -78,8 +78,8 @@ func (b *hedgeBudget) countRequests(now time.Duration, count int) {
 	b.requestCount += count
 }
 
-// withdraw reports whether the budget admits another hedge, and counts it if so.
-func (b *hedgeBudget) withdraw(now time.Duration) bool {
+// admitHedge reports whether the budget admits another hedge, and counts it if so.
+func (b *hedgeBudget) admitHedge(now time.Duration) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.advanceWindow(now)

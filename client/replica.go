@@ -141,7 +141,7 @@ func (r *replica) runStreams() {
 // standby soon after it stops doing so.
 func (r *replica) setRefusal(refusal *Error) {
 	if previous := r.refusal.Swap(refusal); previous == nil && refusal != nil {
-		time.AfterFunc(rand.N(maxReconnectDelay), r.client.router.connect)
+		time.AfterFunc(rand.N(maxReconnectDelay), r.client.router.connectReplicas)
 	}
 }
 

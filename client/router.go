@@ -61,7 +61,7 @@ func (r *router) getStream(target *replica) *checkStream {
 		r.mutex.Unlock()
 		// The own site did not suffice, so measure which other site is nearest.
 		if r.client.config.Site != "" && !r.needsStandbys.Swap(true) {
-			r.connect()
+			r.connectReplicas()
 		}
 	}
 	return target.stream.Load()
@@ -76,9 +76,9 @@ func (r *router) requireCallConnections() {
 	}
 }
 
-// connect dials every replica of the own site and, if standbys are needed, one in
-// each site that has no working connection.
-func (r *router) connect() {
+// connectReplicas dials every replica of the own site and, if standbys are needed,
+// one in each site that has no working connection.
+func (r *router) connectReplicas() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	replicas := *r.replicas.Load()
@@ -130,7 +130,7 @@ func (r *router) setEndpoints(endpoints []Endpoint) {
 		}
 	}
 	r.mutex.Unlock()
-	r.connect()
+	r.connectReplicas()
 }
 
 // getReadiness returns nil if a replica is ready and none is in its first handshake.

@@ -55,8 +55,8 @@ func (s *checkStream) postponeWatchdog(now time.Duration) {
 	}
 }
 
-// probe sends a heartbeat unless one is unanswered.
-func (s *checkStream) probe() {
+// probeReplica sends a heartbeat unless one is unanswered.
+func (s *checkStream) probeReplica() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.failure == nil {
@@ -141,7 +141,7 @@ func (s *checkStream) runWatchdog() {
 		waitForLocalBacklog()
 	}
 	client := s.replica.client
-	hedges := s.inspect(readClock())
+	hedges := s.inspectMessages(readClock())
 	for i := range hedges {
 		if h := &hedges[i]; h.target != nil {
 			client.startAttempt(&h.check, h.target, readClock())
@@ -151,8 +151,8 @@ func (s *checkStream) runWatchdog() {
 	}
 }
 
-// inspect does the watchdog's work under the mutex and schedules its next run.
-func (s *checkStream) inspect(now time.Duration) (hedges []hedge) {
+// inspectMessages does the watchdog's work under the mutex and schedules its next run.
+func (s *checkStream) inspectMessages(now time.Duration) (hedges []hedge) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.failure != nil {

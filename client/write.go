@@ -19,55 +19,55 @@ const batchWriteDelayPerItem = 500 * time.Microsecond
 // retries with it until the outcome is known or the context ends. After an error with
 // [ReasonOutcomeUnknown], pass the same request again.
 func (c *Client) Grant(ctx context.Context, request *pb.GrantRequest) (*pb.WriteResult, error) {
-	return c.write(ctx, pb.PermissionService_Grant_FullMethodName, request, &request.OperationId, callHedging)
+	return c.runWrite(ctx, pb.PermissionService_Grant_FullMethodName, request, &request.OperationId, callHedging)
 }
 
 // Delegate passes on a subset of a grant that the caller holds.
 func (c *Client) Delegate(ctx context.Context, request *pb.DelegateRequest) (*pb.WriteResult, error) {
-	return c.write(ctx, pb.PermissionService_Delegate_FullMethodName, request, &request.OperationId, callHedging)
+	return c.runWrite(ctx, pb.PermissionService_Delegate_FullMethodName, request, &request.OperationId, callHedging)
 }
 
 // Revoke revokes a grant and its descendants. Once it succeeds, no replica allows by them.
 func (c *Client) Revoke(ctx context.Context, request *pb.RevokeRequest) (*pb.WriteResult, error) {
-	return c.write(ctx, pb.PermissionService_Revoke_FullMethodName, request, &request.OperationId, revocationHedging)
+	return c.runWrite(ctx, pb.PermissionService_Revoke_FullMethodName, request, &request.OperationId, revocationHedging)
 }
 
 // RevokeSubject revokes every existing grant of a subject, and their descendants.
 func (c *Client) RevokeSubject(ctx context.Context, request *pb.RevokeSubjectRequest) (*pb.WriteResult, error) {
-	return c.write(ctx, pb.PermissionService_RevokeSubject_FullMethodName, request, &request.OperationId, revocationHedging)
+	return c.runWrite(ctx, pb.PermissionService_RevokeSubject_FullMethodName, request, &request.OperationId, revocationHedging)
 }
 
 // AddRole gives a role to a subject.
 func (c *Client) AddRole(ctx context.Context, request *pb.RoleRequest) (*pb.WriteResult, error) {
-	return c.write(ctx, pb.AdminService_AddRole_FullMethodName, request, &request.OperationId, callHedging)
+	return c.runWrite(ctx, pb.AdminService_AddRole_FullMethodName, request, &request.OperationId, callHedging)
 }
 
 // RemoveRole takes a role from a subject.
 func (c *Client) RemoveRole(ctx context.Context, request *pb.RoleRequest) (*pb.WriteResult, error) {
-	return c.write(ctx, pb.AdminService_RemoveRole_FullMethodName, request, &request.OperationId, revocationHedging)
+	return c.runWrite(ctx, pb.AdminService_RemoveRole_FullMethodName, request, &request.OperationId, revocationHedging)
 }
 
 // RevokeCertificate makes the cluster refuse one client certificate.
 func (c *Client) RevokeCertificate(ctx context.Context, request *pb.RevokeCertificateRequest) (*pb.WriteResult, error) {
-	return c.write(ctx, pb.AdminService_RevokeCertificate_FullMethodName, request, &request.OperationId, revocationHedging)
+	return c.runWrite(ctx, pb.AdminService_RevokeCertificate_FullMethodName, request, &request.OperationId, revocationHedging)
 }
 
 // AcceptGrants reinstates the grants that a recovery with data loss suspended.
 func (c *Client) AcceptGrants(ctx context.Context, request *pb.AcceptGrantsRequest) (*pb.WriteResult, error) {
-	return c.write(ctx, pb.AdminService_AcceptGrants_FullMethodName, request, &request.OperationId, callHedging)
+	return c.runWrite(ctx, pb.AdminService_AcceptGrants_FullMethodName, request, &request.OperationId, callHedging)
 }
 
 // PutNode adds a check replica, or changes the addresses or keys of a node.
 func (c *Client) PutNode(ctx context.Context, request *pb.PutNodeRequest) (*pb.WriteResult, error) {
-	return c.write(ctx, pb.AdminService_PutNode_FullMethodName, request, &request.OperationId, callHedging)
+	return c.runWrite(ctx, pb.AdminService_PutNode_FullMethodName, request, &request.OperationId, callHedging)
 }
 
 // RemoveNode removes a check replica.
 func (c *Client) RemoveNode(ctx context.Context, request *pb.RemoveNodeRequest) (*pb.WriteResult, error) {
-	return c.write(ctx, pb.AdminService_RemoveNode_FullMethodName, request, &request.OperationId, callHedging)
+	return c.runWrite(ctx, pb.AdminService_RemoveNode_FullMethodName, request, &request.OperationId, callHedging)
 }
 
-func (c *Client) write(ctx context.Context, method string, request any, operationID *string, hedging hedgePolicy) (*pb.WriteResult, error) {
+func (c *Client) runWrite(ctx context.Context, method string, request any, operationID *string, hedging hedgePolicy) (*pb.WriteResult, error) {
 	ctx, cancel := c.applyCallTimeout(ctx)
 	defer cancel()
 	o := c.newOperation(operationID)

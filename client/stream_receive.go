@@ -1,0 +1,101 @@
+package client
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/apierror"
+)
+
+// answeredCheck is a check that has left its stream, with its result.
+type answeredCheck struct {
+	pendingCheck
+	result   *pb.CheckStreamResult
+	queuedAt time.Duration
+}
+
+func (s *checkStream) receiveAll() error {
+	var response streamResponse
+	var answered []answeredCheck
+	for {
+		if err := s.transport.receiveResponse(&response); err != nil {
+			return err
+		}
+		if response.isHeartbeatAnswer() {
+			s.receiveHeartbeat(&response)
+			continue
+		}
+		answered = s.removeAnswered(&response, answered[:0])
+		for i := range answered {
+			s.deliverResult(&answered[i], &response.header)
+		}
+		clear(answered)
+	}
+}
+
+// removeAnswered moves the checks that response answers from the stream to answered.
+func (s *checkStream) removeAnswered(response *streamResponse, answered []answeredCheck) []answeredCheck {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := readClock()
+	for i := range response.results {
+		result := &response.results[i]
+		sent := s.messages[:len(s.messages)-s.unsentCount]
+		index := sort.Search(len(sent), func(j int) bool { return sent[j].firstID > result.Id }) - 1
+		if index < 0 {
+			continue
+		}
+		m := sent[index]
+		offset := result.Id - m.firstID
+		if offset >= uint64(len(m.checks)) || m.checks[offset].callback == nil {
+			continue
+		}
+		if result.GetError().GetReason() == apierror.Overloaded {
+			s.throttle.observeOverload(now, m.queuedAt, s.pendingCount)
+		}
+		answered = append(answered, answeredCheck{pendingCheck: m.checks[offset], result: result, queuedAt: m.queuedAt})
+		m.checks[offset] = pendingCheck{}
+		s.highestAnsweredID = max(s.highestAnsweredID, result.Id)
+		s.pendingCount--
+		if m.unansweredCount--; m.unansweredCount == 0 {
+			s.pendingSize -= len(m.payload)
+			s.messages = slices.Delete(s.messages, index, index+1)
+			messagePool.Put(m)
+		}
+	}
+	if len(answered) > 0 && !answered[0].query.Quorum {
+		s.replica.observeLatency(now - answered[0].queuedAt)
+	}
+	if len(answered) > 0 {
+		s.throttle.observeResults(now, now-answered[0].queuedAt, time.Duration(s.replica.roundTrip.Load()), len(answered), response.header.Saturated)
+	}
+	s.lastResultAt = now
+	s.replica.stalledSince.Store(0)
+	s.postponeWatchdog(now)
+	s.startSending(false)
+	return answered
+}
+
+func (s *checkStream) deliverResult(answered *answeredCheck, header *pb.CheckStreamResponse) {
+	client := s.replica.client
+	if err := apierror.FromProto(answered.result.Error); err != nil {
+		if err.IsRetryable() && !s.replica.isRefusing() {
+			// The heartbeat's answer lifts the refusal if only this check was affected.
+			s.setRefusal(err)
+			s.probeReplica()
+		}
+		client.failAttempt(&answered.pendingCheck, s.replica, err)
+		return
+	}
+	decision := newStreamDecision(answered.result, header)
+	// The clock is read for each check, because the callbacks before it take time.
+	if decision.Allowed {
+		if now := readClock(); decision.mayHaveExpired(now - answered.queuedAt) {
+			client.repeatAttempt(&answered.pendingCheck, now)
+			return
+		}
+	}
+	answered.finish(decision, nil)
+}
