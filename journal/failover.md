@@ -66,6 +66,17 @@ ready, so when a byte written to a pipe has come back, every earlier answer has 
 share one such round trip, and none runs while answers are on time. Afterwards, runs with 30% of the CPU time stolen were slow
 but did not collapse.
 
+## Two gaps at the replica
+
+With that, `failover` at 5,000 connections failed no check, but three seconds exceeded a round trip plus 20 ms. All were at a
+replica that answered heartbeats and not checks, which a client with eight checks a second cannot tell from a wait for a write.
+
+- **Cut off: 104 and 72 ms.** The lease ends about 360 ms after the last reply, and the replica refused only after 500. Checks
+  in between waited for a round that could not come. It now refuses in the last tick of a lease if no round was confirmed for 250 ms.
+- **Resumed from a pause: 89 ms.** Timeouts count ticks, so the replica believed that it had a quorum, and its answer to the
+  waiting heartbeat brought all clients back before it had reconnected. It now reports that it is not ready while its
+  lease is long over by the clocks. It still accepts checks, so a client with no other replica gets a late answer and not an error.
+
 ## Elections
 
 Revokes after the loss of site b took 1.5 to 1.75 s. The three survivors need each other's votes, an election takes two

@@ -103,12 +103,12 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 	return r.node.GetStatus()
 }
 
-// GetReadiness returns nil if the replica can decide checks.
+// GetReadiness returns nil if clients should send checks here.
 func (r *Replica) GetReadiness() *apierror.Error {
 	if r.ctx.Err() != nil {
 		return errStopping
 	}
-	return r.node.GetView().getFailure()
+	return r.node.GetReadiness()
 }
 
 // GetSummary returns the applied state, which is not proved current.

@@ -2,12 +2,17 @@ package replica
 
 import (
 	"polaris.example/grantd/internal/apierror"
+	"polaris.example/grantd/internal/lease"
 	"polaris.example/grantd/internal/membership"
 )
 
 // maxApplyLag is how far a replica without a lease may trail a majority and still
 // accept checks. Each check would wait that long for its round's barriers to be applied.
 const maxApplyLag = 125 / millisecondsPerTick
+
+// maxRoundSilence is how long a replica whose lease is ending may have gone without a
+// confirmed round and still accept checks. They would otherwise wait until quorumTimeout.
+const maxRoundSilence = 250 / millisecondsPerTick
 
 var errLagging = apierror.New(apierror.Lagging, "this replica has no lease and applies the log too late; its disk, processors or link to the leader are slow")
 
@@ -34,7 +39,26 @@ func (l *applyLag) recordSample(now ticks, quorum membership.Quorum) {
 	l.dueIndex, *slot = *slot, quorum.GetMajorityValue(l.appliedIndexes)
 }
 
-// isLagging reports whether a check on view would be late. Under a lease it waits for nothing.
-func (t *tenure) isLagging(view *View) bool {
-	return t.summary.Index < t.leasing.lag.dueIndex && view.getLeaseRemaining(t.environment.ReadClocks()) <= 0
+// predictDelay returns why a check on view would be late, or nil. Under a lease it waits for nothing.
+func (t *tenure) predictDelay(view *View) *apierror.Error {
+	remaining := view.getLeaseRemaining(t.environment.ReadClocks())
+	switch {
+	case remaining <= 0 && t.summary.Index < t.leasing.lag.dueIndex:
+		return errLagging
+	// The next View may come only after the lease has ended.
+	case view.leaseRound != 0 && remaining <= TickInterval && t.tick-t.leasing.confirmedAt >= maxRoundSilence:
+		return errNoQuorum
+	default:
+		return nil
+	}
+}
+
+// GetReadiness returns nil if clients should send checks here. A process that resumes from a
+// pause still accepts them, but they would wait for it to reconnect and to catch up.
+func (n *Node) GetReadiness() *apierror.Error {
+	view := n.GetView()
+	if failure := view.getFailure(); failure != nil || view.getLeaseRemaining(n.environment.ReadClocks()) > -lease.HeldDuration {
+		return failure
+	}
+	return errNoQuorum
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"polaris.example/grantd/internal/apierror"
@@ -14,8 +15,8 @@ type View struct {
 	// refusal is set while the replica can decide nothing, and clockFailure
 	// while it can decide only what needs no clock.
 	refusal, clockFailure *apierror.Error
-	// isLagging refuses checks, which another replica answers sooner. Reads and writes wait.
-	isLagging bool
+	// delay refuses checks, which another replica would answer sooner. Reads and writes wait.
+	delay *apierror.Error
 
 	machine *state.Machine
 	// summary.Index is the read index. releasedIndex <= summary.Index.
@@ -57,7 +58,7 @@ func (n *Node) publishView() {
 	default:
 		view.releasedIndex, view.confirmedRound = t.leasing.releasedIndex, t.leasing.confirmedRound
 		view.leaseRound, view.leaseSentAt = t.holder.GetLease(t.quorum)
-		view.isLagging = t.isLagging(&view)
+		view.delay = t.predictDelay(&view)
 	}
 	if previous == nil || view != *previous {
 		n.view.Store(new(view))
@@ -66,14 +67,7 @@ func (n *Node) publishView() {
 
 // getFailure returns why no check can be decided, or nil.
 func (v *View) getFailure() *apierror.Error {
-	switch {
-	case v.refusal != nil:
-		return v.refusal
-	case v.clockFailure == nil && v.isLagging:
-		return errLagging
-	default:
-		return v.clockFailure
-	}
+	return cmp.Or(v.refusal, v.clockFailure, v.delay)
 }
 
 // getProvenRound returns the newest round that vouches for both the state and the clock estimate.

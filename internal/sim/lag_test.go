@@ -87,3 +87,37 @@ func TestNoReplicaLagsInAnElectionOrWhenAllDisksAreSlow(t *testing.T) {
 		}
 	}
 }
+
+func TestIsolatedReplicaRefusesChecksAsItsLeaseEnds(t *testing.T) {
+	for _, node := range []string{"a1", "b1", "c1"} {
+		t.Run(node, func(t *testing.T) {
+			s := newScenario(t, Options{Seed: 1})
+			isolated := s.getMachine(node)
+			s.requireGrant(isolated, time.Hour)
+			s.network.partition([]*machine{isolated}, s.getOthers(isolated))
+			s.streamChecks([]*machine{isolated}, 200*time.Millisecond, s.expectAllowed, modeUnary)
+			if outcomes := s.measureChecks(isolated, time.Second); outcomes.maxLatency > 5*time.Millisecond {
+				t.Errorf("a check waited for %v, expected an answer or a refusal at once", outcomes.maxLatency)
+			}
+			if isolated.isReady() {
+				t.Error("the isolated replica is ready")
+			}
+		})
+	}
+}
+
+func TestPausedReplicaIsNotReadyUntilItHasCaughtUp(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1})
+	paused := s.getMachine("c1").process
+	s.requireGrant(paused.machine, time.Hour)
+	paused.paused = true
+	s.runFor(3 * time.Second)
+	if paused.node.GetReadiness() == nil {
+		t.Error("the replica is ready at the end of its pause")
+	}
+	paused.resume()
+	s.runFor(3 * time.Second)
+	if failure := paused.node.GetReadiness(); failure != nil {
+		t.Errorf("readiness = %v after the pause, expected nil", failure)
+	}
+}
