@@ -79,33 +79,51 @@ func submitChecks(t *testing.T, sdk *client.Client, checkCount int) (wait func()
 }
 
 func TestStreamProtocol(t *testing.T) {
-	cluster := newFakeCluster(t)
-	a1 := cluster.addReplica("a1")
-	nextID, lastStamp := uint64(1), int64(0)
-	a1.onMessage = func(request *pb.CheckStreamRequest) {
-		if lastStamp == 0 && len(request.GetChecks()) > 0 {
-			t.Error("the first message is not a heartbeat")
+	runForEachStream(t, func(t *testing.T, cluster *fakeCluster) {
+		a1 := cluster.addReplica("a1")
+		nextID, lastStamp := uint64(1), int64(0)
+		a1.onMessage = func(request *pb.CheckStreamRequest) {
+			if lastStamp == 0 && len(request.GetChecks()) > 0 {
+				t.Error("the first message is not a heartbeat")
+			}
+			if request.GetCallerNanos() < max(lastStamp, 1) {
+				t.Errorf("caller_nanos %d follows %d", request.GetCallerNanos(), lastStamp)
+			}
+			if len(request.GetChecks()) > 0 && request.GetFirstId() != nextID {
+				t.Errorf("got first_id %d, expected %d", request.GetFirstId(), nextID)
+			}
+			nextID, lastStamp = nextID+uint64(len(request.GetChecks())), request.GetCallerNanos()
 		}
-		if request.GetCallerNanos() < max(lastStamp, 1) {
-			t.Errorf("caller_nanos %d follows %d", request.GetCallerNanos(), lastStamp)
+		// The checks are more than flow control admits, so CheckAsync must queue them without blocking.
+		const checkCount = 20_000
+		a1.isPaused.Store(true)
+		wait := submitChecks(t, cluster.newClient(), checkCount)
+		a1.isPaused.Store(false)
+		wait()
+		if messageCount := a1.messageCount.Load(); messageCount > checkCount/2 {
+			t.Errorf("%d waiting checks took %d messages", checkCount, messageCount)
 		}
-		if len(request.GetChecks()) > 0 && request.GetFirstId() != nextID {
-			t.Errorf("got first_id %d, expected %d", request.GetFirstId(), nextID)
+		const initialHeartbeatCount = 3
+		heartbeatCount := max(a1.heartbeatCount.Load(), initialHeartbeatCount)
+		testutil.WaitUntil(t, testTimeout, "the idle stream sends a heartbeat", func() bool { return a1.heartbeatCount.Load() > heartbeatCount })
+	})
+}
+
+// The checks exceed the buffers of a socket. A call that blocked on it would return only after their timeout.
+func TestCheckAsyncDoesNotBlockOnAPausedReplica(t *testing.T) {
+	runForEachStream(t, func(t *testing.T, cluster *fakeCluster) {
+		a1 := cluster.addReplica("a1")
+		sdk := cluster.newReadyClient()
+		a1.isPaused.Store(true)
+		query := client.Query{Subject: strings.Repeat("s", 4<<10), Action: "read", Resource: "a"}
+		var failureCount atomic.Int64
+		for range 5000 {
+			sdk.CheckAsync(query, func(client.Decision, error) { failureCount.Add(1) })
 		}
-		nextID, lastStamp = nextID+uint64(len(request.GetChecks())), request.GetCallerNanos()
-	}
-	// The checks are more than flow control admits, so CheckAsync must queue them without blocking.
-	const checkCount = 20_000
-	a1.isPaused.Store(true)
-	wait := submitChecks(t, cluster.newClient(), checkCount)
-	a1.isPaused.Store(false)
-	wait()
-	if messageCount := a1.messageCount.Load(); messageCount > checkCount/2 {
-		t.Errorf("%d waiting checks took %d messages", checkCount, messageCount)
-	}
-	const initialHeartbeatCount = 3
-	heartbeatCount := max(a1.heartbeatCount.Load(), initialHeartbeatCount)
-	testutil.WaitUntil(t, testTimeout, "the idle stream sends a heartbeat", func() bool { return a1.heartbeatCount.Load() > heartbeatCount })
+		if count := failureCount.Load(); count != 0 {
+			t.Errorf("%d checks ended before the last was queued, expected 0", count)
+		}
+	})
 }
 
 func TestLateAllowIsAskedAgain(t *testing.T) {

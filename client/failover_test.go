@@ -194,32 +194,33 @@ func TestDiscoveryFindsTheOwnSite(t *testing.T) {
 }
 
 func TestNoCheckFailsUnderRandomFaults(t *testing.T) {
-	cluster := newFakeCluster(t)
-	replicas := []*fakeReplica{cluster.addReplica("a1"), cluster.addReplica("a2"), cluster.addReplica("b1")}
-	cluster.addReplica("c1")
-	sdk := cluster.newReadyClient()
+	runForEachStream(t, func(t *testing.T, cluster *fakeCluster) {
+		replicas := []*fakeReplica{cluster.addReplica("a1"), cluster.addReplica("a2"), cluster.addReplica("b1")}
+		cluster.addReplica("c1")
+		sdk := cluster.newReadyClient()
 
-	done := make(chan struct{})
-	var load sync.WaitGroup
-	for range 4 {
-		load.Go(func() {
-			for {
-				select {
-				case <-done:
-					return
-				default:
-					submitChecks(t, sdk, 20)()
+		done := make(chan struct{})
+		var load sync.WaitGroup
+		for range 4 {
+			load.Go(func() {
+				for {
+					select {
+					case <-done:
+						return
+					default:
+						submitChecks(t, sdk, 20)()
+					}
 				}
-			}
-		})
-	}
-	random := rand.New(rand.NewPCG(1, 2))
-	for range 40 {
-		fault, r := faults[random.IntN(len(faults))], replicas[random.IntN(len(replicas))]
-		fault.inject(r)
-		time.Sleep(time.Duration(random.IntN(30)) * time.Millisecond)
-		fault.repair(r)
-	}
-	close(done)
-	load.Wait()
+			})
+		}
+		random := rand.New(rand.NewPCG(1, 2))
+		for range 40 {
+			fault, r := faults[random.IntN(len(faults))], replicas[random.IntN(len(replicas))]
+			fault.inject(r)
+			time.Sleep(time.Duration(random.IntN(30)) * time.Millisecond)
+			fault.repair(r)
+		}
+		close(done)
+		load.Wait()
+	})
 }

@@ -330,7 +330,15 @@ func getAnsweringReplica(t testing.TB, sdk *client.Client) string {
 
 // runForEachTransport runs test with checks on a direct stream, on a gRPC stream and in unary calls.
 func runForEachTransport(t *testing.T, test func(*testing.T, *fakeCluster)) {
-	for _, name := range []string{"direct", "grpc", "unary"} {
+	runForTransports(t, test, "direct", "grpc", "unary")
+}
+
+func runForEachStream(t *testing.T, test func(*testing.T, *fakeCluster)) {
+	runForTransports(t, test, "direct", "grpc")
+}
+
+func runForTransports(t *testing.T, test func(*testing.T, *fakeCluster), names ...string) {
+	for _, name := range names {
 		t.Run(name, func(t *testing.T) {
 			cluster := newFakeCluster(t)
 			cluster.isGRPCOnly, cluster.config.UnaryChecks = name == "grpc", name == "unary"

@@ -12,23 +12,24 @@ import (
 )
 
 func TestNewTokenReplacesTheStreamWithoutFailingChecks(t *testing.T) {
-	cluster := newFakeCluster(t)
-	a1 := cluster.addReplica("a1")
-	path := filepath.Join(t.TempDir(), "token")
-	testutil.RequireNoError(t, os.WriteFile(path, []byte("first\n"), 0o600))
-	cluster.config.GetToken = client.UseTokenFile(path)
-	sdk := cluster.newReadyClient()
+	runForEachStream(t, func(t *testing.T, cluster *fakeCluster) {
+		a1 := cluster.addReplica("a1")
+		path := filepath.Join(t.TempDir(), "token")
+		testutil.RequireNoError(t, os.WriteFile(path, []byte("first\n"), 0o600))
+		cluster.config.GetToken = client.UseTokenFile(path)
+		sdk := cluster.newReadyClient()
 
-	testutil.RequireNoError(t, os.WriteFile(path+".new", []byte("second\n"), 0o600))
-	testutil.RequireNoError(t, os.Rename(path+".new", path))
-	testutil.WaitUntil(t, testTimeout, "a stream presents the new token", func() bool {
+		testutil.RequireNoError(t, os.WriteFile(path+".new", []byte("second\n"), 0o600))
+		testutil.RequireNoError(t, os.Rename(path+".new", path))
+		testutil.WaitUntil(t, testTimeout, "a stream presents the new token", func() bool {
+			getAnsweringReplica(t, sdk)
+			return a1.authorization.Load() == "Bearer second"
+		})
 		getAnsweringReplica(t, sdk)
-		return a1.authorization.Load() == "Bearer second"
+		if count := a1.streamCount.Load(); count != 2 {
+			t.Errorf("opened %d streams, expected 2", count)
+		}
 	})
-	getAnsweringReplica(t, sdk)
-	if count := a1.streamCount.Load(); count != 2 {
-		t.Errorf("opened %d streams, expected 2", count)
-	}
 }
 
 func TestTokenSourcePrefersTheIDToken(t *testing.T) {
