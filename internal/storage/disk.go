@@ -224,10 +224,18 @@ func (d *Disk) Compact(maxIndex uint64) error {
 	return nil
 }
 
+// lockCompaction locks compactMutex without waiting seconds for the paced flush of a running Compact.
+func (d *Disk) lockCompaction() {
+	if !d.compactMutex.TryLock() {
+		_ = d.state.Load().store.Flush() // It ends the pacing. Compact reports a failure.
+		d.compactMutex.Lock()
+	}
+}
+
 // Close flushes the state, so that the next Open has nothing to replay, and
 // closes the stores. No Save, Apply or Install may be running.
 func (d *Disk) Close() error {
-	d.compactMutex.Lock()
+	d.lockCompaction()
 	defer d.compactMutex.Unlock()
 	var flushErr error
 	current := d.state.Load()
