@@ -107,3 +107,59 @@ Reading them found no safety defect.
 | Directory in recovery statuses | It comes from a pinned peer in answer to this incarnation, and a current replica takes it only from another. |
 | Compaction bound | It only retains more of the log. |
 | Urgent messages | Each uses one channel, so it is reordered but not duplicated. Raft tolerates that, and reordered proposals are concurrent writes. |
+
+## The second check: changes since `267dbd6`
+
+The first version, `267dbd6`, is the baseline. Each later change was read for a way to break a promise.
+
+| Change | Promise at risk | What tests it on processes |
+|---|---|---|
+| Direct stream | P2 with a frozen machine; `CheckAsync` never blocks | Every stream probe now uses it. A client test fills the socket of a paused replica. |
+| Its fallback to gRPC | P2 | No fault test reached `CheckStream` any more. A new probe on each node uses the SDK behind a proxy that terminates TLS. |
+| `allow_pending` | P2: an unreleased decision must stay hidden | A new probe on each node |
+| SDK throttle, backlog-aware watchdog | A | `NetworkLatencyFailsNoCheck`, and the steady callers of the upgrade test |
+| `LAGGING`, the earlier `NO_QUORUM` | A | Every scenario requires service. They only refuse, so they cannot make an answer wrong. |
+| Write window, parallel index build, list cursors | P1, P5 | `RevokingALargeTree…`, `MassExpiry…` and `CorruptDisk…`, unchanged |
+| One index during an image install | P2, A | `ReplicaBehindTheLogInstallsAnImage`. Retries of one batch fill the log in 10 s; distinct grants took 68 s on a busier machine. |
+| Reused memory in apply | Every replica has the same state | The comparison of versions below |
+| Recovery certificate | No lost revoke revives access | `ThreeLostDisks…`, `DataLossRevivesNo…` |
+| CA rotation, VM generation guard | A, P1 | Their authors' tests, read but not repeated under faults |
+
+Two wrong versions show that the new probes detect something. A pending result that keeps its grant gave 115 violations in one
+scenario. A gRPC stream that ignores the caller's clock gave a stale allow in `UnobservedFreeze…`.
+
+### Finding: the throttle refused checks at an idle cluster
+
+It took latency above the lowest round trip for a queue, and derived its limit from its own throttled rate. One client sent
+10,000 checks a second for 4 s. The table has the share that failed with `OVERLOADED`, in one run of each version.
+
+| Condition | `267dbd6` | With the defect | After `54e6bf3` |
+|---|---|---|---|
+| The round trip rises by 40 ms; by 80 ms | 0; 0 | 7%; 83% | 0; 0 |
+| Jitter of up to 60 ms; 100 ms | 0; 0 | 5%; 81% | 0; 0 |
+| All replicas pause three times for 60 ms; 90 ms | 0; 0 | 1%; 2% | 0; 0 |
+| Instead, bursts of 100,000 checks | 0 | 12% | 0 |
+
+The 125 scenarios had passed with the defect: their clients have few checks in flight, and none required that no check fails.
+
+### Compatibility with `267dbd6`
+
+| Test | Result |
+|---|---|
+| Rolling upgrade and rollback under load, with callers at three sites | No failed check, the same Raft IDs, and equal audit chains after each node |
+| Cold starts and images between mixed versions, in both directions | Pass |
+| 150 random logs of 300 entries, applied by both versions | The stores are byte-identical after each batch, and so are results and decisions. In two logs a `ChangedIndex` was higher, because the checkpoint cache hashes arena addresses; without that cache they are equal. |
+| The old end-to-end tests and eight old fault scenarios against new replicas, and the new end-to-end tests against old replicas | Pass, except for `AcceptDataLoss`, whose change is an upgrade step, and parsers that reject the new fields of a JSON status. Those are in the old tests and the old `grantd dev`. |
+| Each CLI's `status`, `doctor` and `backup create` against the other version, on a directory that the old one wrote | Pass |
+
+Nothing enforces the upgrade step for `accept-data-loss`. By the code, an old replica would apply a new founder's entry without the quarantine.
+
+### Changes to existing tests
+
+| Change | As strict as before? |
+|---|---|
+| `ThreeLostDisks…` on processes | No. It had lost the assertion on `grants_suspended`, and tried the lost write only after the quarantine. Now each node must report the suspension and the quarantine, and decide no write of another caller. |
+| `ThreeLostDisks…` in the simulator | Stricter: four refused callers, and the status of every node |
+| The SDK's fake replica | No. Tests that did not name a transport moved to the direct stream, so tokens and random faults no longer ran on gRPC. Three now run on both. |
+| The mutant "no barrier" has a new scenario | Yes, and the old scenario still runs. `LAGGING` hides a missing barrier after 125 ms, so random seeds first catch this mutant at seed 18 instead of seed 1. |
+| `requiredPaths`, other mutants | One more required path; renames |
