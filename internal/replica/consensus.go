@@ -31,8 +31,7 @@ type consensus struct {
 	campaign      plannedCampaign
 	appends       appendQueue
 	applies       applyQueue
-	// relayed is empty outside processReady.
-	relayed []relayedAppend
+	relayed       relayQueue
 	// acknowledgement is a check replica's newest unsent one, or nil.
 	acknowledgement *raftpb.Message
 }
