@@ -31,7 +31,8 @@ type consensus struct {
 	campaign      plannedCampaign
 	appends       appendQueue
 	applies       applyQueue
-	relayed       relayQueue
+	// relayed is empty outside processReady.
+	relayed []relayedAppend
 	// acknowledgement is a check replica's newest unsent one, or nil.
 	acknowledgement *raftpb.Message
 }

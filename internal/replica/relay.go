@@ -18,12 +18,9 @@ import (
 // To Raft and to the leases all this is only delay and loss of messages. Lease rounds are
 // never relayed and repeat every index. See journal/check-replicas.md.
 
-// messageIntervalPerNode spaces the relayed appends, each of which is answered by a progress
-// message, so that all check replicas together report at most 3,000 times per second.
-const messageIntervalPerNode = time.Second / 3000
-
-// maxRelayDelay bounds how long appends are held if the commit index or the lease clock stands still.
-const maxRelayDelay = 50 / millisecondsPerTick
+// progressIntervalPerNode spaces the progress messages of a check replica, so that
+// all of them together report at most 3,000 times per second.
+const progressIntervalPerNode = time.Second / 3000
 
 // relayTimeout is how recently a relay must have answered a round. It leaves time to
 // resend what a dead relay lost before its check replicas lag enough to lose their leases.
@@ -34,19 +31,6 @@ type relayedAppend struct {
 	relay   *wire.Member
 	message *raftpb.Message
 	raftIDs []uint64
-}
-
-// relayQueue holds the leader's unsent appends to check replicas.
-type relayQueue struct {
-	appends []relayedAppend
-	// The commit index, the tick and the lease clock when appends were last sent.
-	sentCommitIndex uint64
-	sentTick        ticks
-	sentAt          time.Duration
-}
-
-func (t *tenure) getCheckReplicaInterval() time.Duration {
-	return time.Duration(len(t.nodes)) * messageIntervalPerNode
 }
 
 func (t *tenure) isCheckReplica() bool {
@@ -86,9 +70,9 @@ func (t *tenure) queueForRelay(node string, message *raftpb.Message) bool {
 	if !t.canRelay(relay) {
 		return false
 	}
-	q := &t.consensus.relayed
-	for index := len(q.appends) - 1; index >= 0; index-- {
-		queued := &q.appends[index]
+	c := t.consensus
+	for index := len(c.relayed) - 1; index >= 0; index-- {
+		queued := &c.relayed[index]
 		// Joining an earlier append would reorder the recipient's messages.
 		if slices.Contains(queued.raftIDs, message.GetTo()) {
 			break
@@ -98,7 +82,7 @@ func (t *tenure) queueForRelay(node string, message *raftpb.Message) bool {
 			return true
 		}
 	}
-	q.appends = append(q.appends, relayedAppend{relay: relay, message: message, raftIDs: []uint64{message.GetTo()}})
+	c.relayed = append(c.relayed, relayedAppend{relay: relay, message: message, raftIDs: []uint64{message.GetTo()}})
 	return true
 }
 
@@ -107,45 +91,12 @@ func isSameAppend(a, b *raftpb.Message) bool {
 	return a.GetTerm() == b.GetTerm() && a.GetIndex() == b.GetIndex() && a.GetCommit() == b.GetCommit() && len(a.Entries) == len(b.Entries)
 }
 
-// mergeAppends joins each append to the preceding one for the same relay, if it continues that one.
-func mergeAppends(appends []relayedAppend) (merged []relayedAppend) {
-	lastPositions := map[*wire.Member]int{}
-	for _, next := range appends {
-		if position, found := lastPositions[next.relay]; found && merged[position].isContinuedBy(next) {
-			message := merged[position].message
-			// Raft owns the arrays of both slices.
-			message.Entries, message.Commit = slices.Concat(message.Entries, next.message.Entries), next.message.Commit
-			continue
-		}
-		lastPositions[next.relay] = len(merged)
-		merged = append(merged, next)
-	}
-	return merged
-}
-
-func (a relayedAppend) isContinuedBy(next relayedAppend) bool {
-	lastIndex := a.message.GetIndex() + uint64(len(a.message.Entries))
-	return next.message.GetTerm() == a.message.GetTerm() && next.message.GetIndex() == lastIndex && slices.Equal(next.raftIDs, a.raftIDs)
-}
-
-// sendRelayedAppends sends the queued appends once one of them raises the commit index.
-// Until then a check replica can apply nothing, so holding the entries delays no write.
-// Raft's limit on the bytes in flight to each replica bounds the queue.
 func (t *tenure) sendRelayedAppends() {
-	q := &t.consensus.relayed
-	if len(q.appends) == 0 {
-		return
-	}
-	now, commitIndex := t.getLeaseClock(), q.appends[len(q.appends)-1].message.GetCommit()
-	isDue := commitIndex > q.sentCommitIndex && now-q.sentAt >= t.getCheckReplicaInterval()
-	if !isDue && t.tick-q.sentTick < maxRelayDelay {
-		return
-	}
-	for _, queued := range mergeAppends(q.appends) {
+	for _, queued := range t.consensus.relayed {
 		request := &wire.RelayRequest{Append: t.encodeRaftMessage(queued.message), RaftIds: queued.raftIDs}
 		t.sendTo(queued.relay.Node, queued.relay.RaftId, &wire.Envelope{Body: &wire.Envelope_RelayRequest{RelayRequest: request}})
 	}
-	*q = relayQueue{sentCommitIndex: commitIndex, sentTick: t.tick, sentAt: now}
+	t.consensus.relayed = nil
 }
 
 func (t *tenure) handleRelayRequest(request *wire.RelayRequest) {
@@ -192,15 +143,13 @@ func (t *tenure) sendDeferredAcknowledgement() {
 	}
 }
 
-// deferProgress reports whether this is a check replica without a relay that has reported too
-// recently. With a relay the appends set the pace. A timer of its own would add a delay, and a
-// write waits for the longest among all replicas.
+// deferProgress reports whether this is a check replica that has reported too recently.
 func (t *tenure) deferProgress() bool {
-	if !t.isCheckReplica() || t.selectRelay() != 0 {
+	if !t.isCheckReplica() {
 		return false
 	}
 	now := t.getLeaseClock()
-	if now-t.leasing.reportedAt < t.getCheckReplicaInterval() {
+	if now-t.leasing.reportedAt < time.Duration(len(t.nodes))*progressIntervalPerNode {
 		return true
 	}
 	t.leasing.reportedAt = now

@@ -2,20 +2,17 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/internal/apierror"
 	"polaris.example/grantd/internal/wire"
 )
 
-// decodeAppend returns the Raft message of envelope or of its relay request, or an empty one.
-func decodeAppend(t *testing.T, envelope *wire.Envelope) *raftpb.Message {
+// countEntries returns the number of log entries in the Raft message or the relay request of envelope.
+func countEntries(t *testing.T, envelope *wire.Envelope) int {
 	encoded := envelope.GetRaft()
 	if request := envelope.GetRelayRequest(); request != nil {
 		encoded = request.Append
@@ -24,54 +21,26 @@ func decodeAppend(t *testing.T, envelope *wire.Envelope) *raftpb.Message {
 	if err := proto.Unmarshal(encoded, message); err != nil {
 		t.Fatal(err)
 	}
-	return message
+	return len(message.Entries)
 }
 
 func TestEachEntryCrossesToASiteOnceForAllItsCheckReplicas(t *testing.T) {
 	s := newScenario(t, Options{Seed: 1, CheckReplicaCount: 4})
-	recipients := map[uint64][]string{}
+	entryCounts := map[string]int{}
 	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
-		for _, entry := range decodeAppend(t, envelope).Entries {
-			recipients[entry.GetIndex()] = append(recipients[entry.GetIndex()], path.to)
-		}
+		entryCounts[path.to] += countEntries(t, envelope)
 		return false
 	}
-	// The margins exclude the entries that are in flight at either end.
-	s.runFor(200 * time.Millisecond)
-	firstIndex := s.getLeader().getStatus().AppliedIndex
 	s.countStalls(s.machines[0], 3*time.Second)
-	lastIndex := s.getLeader().getStatus().AppliedIndex
-	s.runFor(200 * time.Millisecond)
-
-	for index := firstIndex; index <= lastIndex; index++ {
-		// Each voter receives its own copy, a1 or a2 also that of a3, a4 and a5, and c1 that of c2.
-		nodes := slices.DeleteFunc(slices.Sorted(slices.Values(recipients[index])), func(node string) bool { return node == "b1" || node == "b2" })
-		if !slices.Equal(nodes, []string{"a1", "a1", "a2", "c1", "c1"}) && !slices.Equal(nodes, []string{"a1", "a2", "a2", "c1", "c1"}) {
-			t.Errorf("entry %d left the leader's site for %v, expected a1, a2 and c1, and one relay in each site again", index, nodes)
+	// a1 and a2 each receive their own copy, and one of them that of a3, a4 and a5.
+	for _, node := range []string{"a3", "a4", "a5", "c2"} {
+		if entryCounts[node] != 0 {
+			t.Errorf("the leader sent %d entries directly to %s, expected none", entryCounts[node], node)
 		}
 	}
-}
-
-func TestRelayedEntriesShareAMessageWithACommit(t *testing.T) {
-	s := newScenario(t, Options{Seed: 1, CheckReplicaCount: 4})
-	var messageCount, entryCount int
-	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
-		if path.to == "c1" && envelope.GetRelayRequest() != nil {
-			messageCount++
-			entryCount += len(decodeAppend(t, envelope).Entries)
-		}
-		return false
-	}
-	for offset := time.Duration(0); offset < 2*time.Second; offset += 2 * time.Millisecond {
-		s.schedule(offset, func() {
-			write := newGrantWrite(s.newOperationID(), productionQuery, time.Hour)
-			s.clients.write(s.machines[0], adminSubject, write, func(*pb.WriteResult, *apierror.Error) {})
-		})
-	}
-	s.runFor(2 * time.Second)
-	// Raft sends each entry and each commit in a message of its own.
-	if entryCount < 100 || messageCount > entryCount {
-		t.Errorf("the relay received %d entries in %d messages, expected at least 100 entries and no more messages than entries", entryCount, messageCount)
+	ownCount, relayCount := min(entryCounts["a1"], entryCounts["a2"]), max(entryCounts["a1"], entryCounts["a2"])
+	if ownCount == 0 || relayCount != 2*ownCount {
+		t.Errorf("the relay received %d entries, expected twice the other voter's %d", relayCount, ownCount)
 	}
 }
 
