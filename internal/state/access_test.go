@@ -11,7 +11,7 @@ import (
 )
 
 // allCallers has every role, every holder in issueChain, and a subject with nothing.
-var allCallers = []string{"admin", "auditor", "checker", "alice", "bob", "carol", "stranger"}
+var allCallers = []string{"admin", "auditor", "checker", "alice", "bob", "carol", "unprivileged"}
 
 func getExpectedReason(caller string, permitted []string) string {
 	if slices.Contains(permitted, caller) {

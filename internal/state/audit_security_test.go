@@ -24,7 +24,7 @@ func (f *fixture) floodAudit() {
 			writes[position].GetSuspendSubject().Reason = reason
 		}
 		f.now = f.now.Add(time.Millisecond)
-		f.applyWithEvidence("stranger", writes...)
+		f.applyWithEvidence("unprivileged", writes...)
 	}
 }
 

@@ -61,8 +61,8 @@ func TestQueryAuditFiltersAndPages(t *testing.T) {
 	f.expectWrite("admin", retried, succeeded)
 	f.advanceTime(time.Minute)
 	middle := f.now.ToProto()
-	f.expectWrite("stranger", f.newRevoke(created), apierror.PermissionDenied)
-	f.expectWrite("stranger", f.newGrant("alice", time.Hour), apierror.PermissionDenied)
+	f.expectWrite("unprivileged", f.newRevoke(created), apierror.PermissionDenied)
+	f.expectWrite("unprivileged", f.newGrant("alice", time.Hour), apierror.PermissionDenied)
 	f.expectWrite("admin", f.newRevoke(created), succeeded)
 	f.requestAccess(0)
 
@@ -79,7 +79,7 @@ func TestQueryAuditFiltersAndPages(t *testing.T) {
 		{"auditor", &pb.QueryAuditRequest{StartTime: middle, EndTime: start}, ""},
 		{"alice", &pb.QueryAuditRequest{}, "request_access:alice revoke:alice grant:alice"},
 		// The refused revoke does not reveal whose grant it named.
-		{"stranger", &pb.QueryAuditRequest{}, "grant:alice revoke:"},
+		{"unprivileged", &pb.QueryAuditRequest{}, "grant:alice revoke:"},
 	} {
 		for _, test.request.PageSize = range []uint32{1, 2, 0} {
 			requireEqual(t, fmt.Sprint("events for ", test.caller, " of ", test.request), f.queryAudit(test.caller, test.request), test.expected)
@@ -143,7 +143,7 @@ func TestReadChangesReportsEachChangeAndExpiryOnce(t *testing.T) {
 		issuedCount += len(f.applyWrites("admin", writes...))
 	}
 	alice, _, _ := f.issueChain()
-	f.expectWrite("stranger", f.newRevoke(alice), apierror.PermissionDenied)
+	f.expectWrite("unprivileged", f.newRevoke(alice), apierror.PermissionDenied)
 	f.expectWrite("admin", f.newRevoke(alice), succeeded)
 	f.advanceTime(time.Minute - 1)
 	changes, _ := f.readChanges(&cursor)

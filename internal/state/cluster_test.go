@@ -23,10 +23,10 @@ func TestMembershipChangeNeedsTheCurrentIndex(t *testing.T) {
 func TestLaterColdStartReplacesOnlyTheMembers(t *testing.T) {
 	f := newFixture(t)
 	members := []*wire.Member{{RaftId: 7, Node: "a1", Role: wire.Member_VOTER}}
-	summary := f.apply(&wire.LogEntry{ColdStart: &wire.ColdStart{Members: members, Admins: []string{"stranger"}}}).Summary
+	summary := f.apply(&wire.LogEntry{ColdStart: &wire.ColdStart{Members: members, Admins: []string{"unprivileged"}}}).Summary
 	requireSameMessage(t, summary.Membership, &wire.Membership{Index: summary.Index, Members: members})
 	requireEqual(t, "node count", len(summary.Nodes), 3)
-	requireEqual(t, "stranger is an admin", summary.Access.HasRole(newCaller("stranger"), RoleAdmin), false)
+	requireEqual(t, "the second entry appointed an admin", summary.Access.HasRole(newCaller("unprivileged"), RoleAdmin), false)
 	requireEqual(t, "GrantsSuspended", summary.GrantsSuspended, false)
 }
 

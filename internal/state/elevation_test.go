@@ -94,7 +94,7 @@ func TestRequestNeedsDistinctApproversOtherThanItsRequester(t *testing.T) {
 	original := f.expectWrite("bob", firstApproval, succeeded)
 	f.expectWrite("bob", f.newApproval(request), apierror.FailedPrecondition, "already approved")
 	f.expectCheck("alice", "docs/a", pb.Reason_NO_GRANT)
-	for subject, expected := range map[string]int{"alice": 0, "bob": 0, "carol": 1, "stranger": 0} {
+	for subject, expected := range map[string]int{"alice": 0, "bob": 0, "carol": 1, "unprivileged": 0} {
 		requireEqual(t, "approval queue of "+subject, len(f.listRequests(subject, pb.ListRequestsRequest_APPROVABLE)), expected)
 	}
 
@@ -297,7 +297,7 @@ func TestListEntitlementsShowsOnlyTheCallersOwn(t *testing.T) {
 		scope    pb.ListEntitlementsRequest_Scope
 		expected string
 	}{
-		{"auditor", 0, "abc"}, {"stranger", 0, ""}, {"carol", 0, "bc"}, {"carol", pb.ListEntitlementsRequest_REQUESTABLE, ""},
+		{"auditor", 0, "abc"}, {"unprivileged", 0, ""}, {"carol", 0, "bc"}, {"carol", pb.ListEntitlementsRequest_REQUESTABLE, ""},
 		{"alice", pb.ListEntitlementsRequest_REQUESTABLE, "abc"}, {"alice", pb.ListEntitlementsRequest_APPROVABLE, "bc"},
 	} {
 		names, request := "", &pb.ListEntitlementsRequest{Scope: test.scope, PageSize: 2}

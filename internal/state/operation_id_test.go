@@ -34,7 +34,7 @@ func (f *fixture) loseData() {
 
 func TestRetryReturnsTheOriginalBytes(t *testing.T) {
 	for _, test := range operationTests {
-		for _, caller := range []string{test.permitted[0], "stranger"} {
+		for _, caller := range []string{test.permitted[0], "unprivileged"} {
 			t.Run(test.name+" by "+caller, func(t *testing.T) {
 				f := newFixture(t)
 				alice, bob, _ := f.issueChain()
@@ -45,7 +45,7 @@ func TestRetryReturnsTheOriginalBytes(t *testing.T) {
 				f.reopen(Options{})
 				requireEqual(t, "retry after a restart", encodeMessage(t, f.applyWrites(caller, write)[0]), original)
 
-				f.applyWrites("admin", f.newRevoke(alice), f.newRevokeSubject("x"), f.newAddRole("stranger", "admin"), f.newRemoveRole("admin", "admin"))
+				f.applyWrites("admin", f.newRevoke(alice), f.newRevokeSubject("x"), f.newAddRole("unprivileged", "admin"), f.newRemoveRole("admin", "admin"))
 				f.advanceTime(grant.RetryWindow)
 				f.clockFailure = apierror.ClockEvidenceStale
 				before := f.describeState()
@@ -78,7 +78,7 @@ func TestOperationIDIsBoundToItsCallerAndRequest(t *testing.T) {
 	different.GetGrant().Reason = "another"
 	f.expectWrite("admin", different, apierror.OperationIDReused)
 	requireSameMessage(t, f.expectWrite("admin", f.newGrantWithID(strings.ToUpper(id)), succeeded), original)
-	f.expectWrite("stranger", f.newGrantWithID(id), apierror.PermissionDenied)
+	f.expectWrite("unprivileged", f.newGrantWithID(id), apierror.PermissionDenied)
 }
 
 func TestOperationIDMustBeAUUIDv7(t *testing.T) {

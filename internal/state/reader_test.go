@@ -61,8 +61,8 @@ func TestStrangerCannotTellWhetherAGrantExists(t *testing.T) {
 	f := newFixture(t)
 	target := f.issueGrant("alice", time.Minute)
 	collectRefusals := func() string {
-		results := f.applyWrites("stranger", f.newRevoke(target), f.newDelegation(target, "x"))
-		failure := getError(f.newReader().GetGrant(newCaller("stranger"), &pb.GetGrantRequest{GrantId: target.GrantId}))
+		results := f.applyWrites("unprivileged", f.newRevoke(target), f.newDelegation(target, "x"))
+		failure := getError(f.newReader().GetGrant(newCaller("unprivileged"), &pb.GetGrantRequest{GrantId: target.GrantId}))
 		return fmt.Sprint(results, failure)
 	}
 	whileExisting := collectRefusals()
@@ -129,7 +129,7 @@ func TestListGrantsFilters(t *testing.T) {
 		{"alice", &pb.ListGrantsRequest{ParentGrantId: alice.GrantId}, "bob"},
 		{"alice", &pb.ListGrantsRequest{ParentGrantId: alice.GrantId, Subject: "carol"}, ""},
 		{"bob", &pb.ListGrantsRequest{IncludeInactive: true}, "bob"},
-		{"stranger", &pb.ListGrantsRequest{Resource: "docs/a"}, ""},
+		{"unprivileged", &pb.ListGrantsRequest{Resource: "docs/a"}, ""},
 	} {
 		grants, _ := f.listAllGrants(test.caller, test.request)
 		requireEqual(t, fmt.Sprint(test.caller, " lists ", test.request), joinSubjects(grants), test.expected)
