@@ -16,6 +16,7 @@ Its figures are from the time of writing. The current ones are in [docs/performa
 |  | [check-index](check-index.md) | How does one writer share millions of grants with lock-free readers? |
 |  | [revoke-latency](revoke-latency.md) | Which part of a revoke's latency can be avoided? |
 |  | [restart](restart.md) | Where does the time of a restart or a restore go? |
+|  | [write-cost](write-cost.md) | What does an applied write cost, and how is that kept away from checks? |
 |  | [churn](churn.md) | Do memory, disk and apply latency stay flat for hours? |
 |  | [failover](failover.md) | What made a short stall at peak load last, and elections slow? |
 |  | [saturation](saturation.md) | What limits the checks per second of one replica? |

@@ -33,6 +33,18 @@ At a load average of 43, 150,000 further rows took under 10 s. A dry run of 1,00
 
 The first version read three keys per row: the content key, the subject's mark and the horizon. In a follower's profile with a million grants, the import's bookkeeping was 62% and 65% of the apply time in two runs, and the last two reads alone 26% and 29%. Each transaction now reads the horizon once, and skips the marks if there are none. Those reads left the profile, and the bookkeeping was 54% in one run. What remains is the read of the content key. Throughput varied too much with the other load to compare: 10 s created 72,000 grants in one run of the first version, and all 150,000 in another.
 
+Later runs imported 1,000,000 rows into a dev cluster with two cores for each replica, before and after [write-cost.md](write-cost.md):
+
+| Version | Created, s | Repeated, s |
+|---|---|---|
+| Before, with other work on the cores at times | 75, 72 | 59, 33 |
+| After, likewise | 55, 227, 60, 96 | 166, 46, 28, 29 |
+| After, with no other work seen on the cores | 44 | |
+
+The spread follows the other work: the write window shrinks to the pace of the slowest replica. At 44 s an import makes 22,500 rows/s, where
+plain grants made 39,000/s on the same cores. The read of the content key is 45% of apply, which explains the difference. I left it: an index of
+those keys in memory would cost every replica for as long as the grants live.
+
 ## Input
 
 `encoding/json` replaces invalid UTF-8 with U+FFFD, which would import a subject that the file does not name, so the importer uses `jsontext`.

@@ -60,7 +60,7 @@ and Raft panicked when it looked for the entries between the two. Only the simul
 - With two of five voters down at `polaris-10x`, one of the rest on a host that stole a third of its time, writes timed out and
   millions of checks were late until the load ended. That was before the fix of the collapse, and was not repeated.
 - In one rejoin the node fetched from the leader in another site, although its own site had a voter. The wait for a source in the same
-  site is 300 ms, which a busy voter can miss.
+  site was 300 ms, which a busy voter can miss. It is now 2 s ([restart](restart.md)).
 
 ## Mistakes in the method
 

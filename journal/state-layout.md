@@ -59,7 +59,7 @@ million and 9.1 s for 4.5 million. Two thirds of it were the index's cache misse
 Adding 256 at a time lets the index prefetch. Side by side at one million grants, with a load average of 57:
 2.2, 2.4 and 3.0 s before, and 1.7, 1.9 and 2.7 s after. At full size under similar load it took 4.8, 5.5 and 7.6 s for
 three million, and 9.9 s in one run with 4.5 million. That leaves too little of a 10 s restart at the larger size.
-[restart.md](restart.md) continues with a second goroutine and tables that are sized in advance.
+[restart.md](restart.md) continues with a parallel build and tables that are sized in advance.
 
 ## Reclamation changes no result
 

@@ -38,6 +38,8 @@ lookups of old keys, which this benchmark does not measure. Reopening with 3M gr
 
 A synced `Save` of 1 KiB takes 0.40 to 0.53 ms, and one of 256 KiB 1.5 to 1.7 ms. A synced one-key commit in `memorykv` takes 0.6 µs.
 
+[write-cost.md](write-cost.md) has the later changes to these settings.
+
 ## Pebble's failure behavior
 
 - If the fatal error handler returns, a commit whose sync failed reports success. The handler never returns.
