@@ -86,7 +86,7 @@ With 0.8 s for the log, this design's bound is 9 s. On two cores the bound is ha
 
 I expected linking to cost 120 ns a grant and to need no stages. It cost 620 ns, 100 of them in the map of expiry periods.
 The stages first passed a batch on by taking the next lock before releasing their own. Letting a batch leave a stage at once gained
-nothing that I could measure (13.8 and 11.1 s against 10.3 and 12.4, the only runs on idle cores). It stays, since it is no longer.
+nothing that I could measure (13.8 and 11.1 s against 10.3 and 12.4, the only runs on idle cores). It stays, since the code is about as short.
 
 The final code, alternating with the old:
 

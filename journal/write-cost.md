@@ -25,7 +25,7 @@ In a profile of `BenchmarkChurn`, apply took 114 s, compactions 101 and flushes 
 
 ## Allocations
 
-No allocation stood out: there were about 30 of 16 to 600 bytes for each grant. Nearly all of them end with the transaction, so the state
+No allocation stood out: the largest source was 9% of the bytes. Nearly all of them end with the transaction, so the state
 machine keeps a workspace for keys, encoded values and audit messages, and resets it for the next one. By itself, at 1M grants, that
 took 3,353 B to 1,082 and 35.7 µs to 32.5. Forty random histories gave the same results and audit hashes before and after.
 
