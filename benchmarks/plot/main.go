@@ -36,7 +36,7 @@ func newCommand() *cobra.Command {
 	root.AddCommand(
 		newChartCommand("load LABEL=GLOB...", "Latency against load: one point per result, or per step of a curve or a saturation search", buildLoadChart),
 		newChartCommand("time LABEL=FILE...", "Latency and failed checks per second, with the injected faults marked", buildTimeChart),
-		newChartCommand("machines COUNT=GLOB...", "Throughput and revoke latency against the number of serving machines; "+
+		newChartCommand("machines NAME:COUNT=GLOB...", "Throughput and revoke latency against the number of serving machines, one line per name; "+
 			"a count's results are those of the load machines of one run", buildMachinesChart),
 	)
 	return root

@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -49,7 +50,7 @@ func runCommand(arguments ...string) error {
 
 func TestEveryChartIsAnImage(t *testing.T) {
 	input, output := writeResult(t, newResult(1000)), filepath.Join(t.TempDir(), "chart.png")
-	for _, arguments := range [][]string{{"load", "x=" + input}, {"time", "x=" + input}, {"time", "x=" + input, "y=" + input}, {"machines", "5=" + input}} {
+	for _, arguments := range [][]string{{"load", "x=" + input}, {"time", "x=" + input}, {"time", "x=" + input, "y=" + input}, {"machines", "x:5=" + input}} {
 		if err := runCommand(append(arguments, "--output", output)...); err != nil {
 			t.Fatalf("%q: %v", arguments, err)
 		}
@@ -71,10 +72,15 @@ func TestLoadPointsUseOfferedRatesAndLateAnswers(t *testing.T) {
 	}
 }
 
-func TestMachinePointsCombineTheLoadMachines(t *testing.T) {
-	points, err := listMachinePoints([]series{{"16", []*bench.Result{newResult(150), newResult(170)}}, {"5", []*bench.Result{newResult(140)}}})
-	if expected := []machinePoint{{5, 100, 140}, {16, 200, 170}}; err != nil || !slices.Equal(points, expected) {
-		t.Errorf("points = %v and error = %v, expected %v", points, err, expected)
+func TestMachineLinesCombineTheLoadMachines(t *testing.T) {
+	lines, err := groupMachineLines([]series{
+		{"healthy:16", []*bench.Result{newResult(150), newResult(170)}},
+		{"paused:5", []*bench.Result{newResult(900)}},
+		{"healthy:5", []*bench.Result{newResult(140)}},
+	})
+	expected := []machineLine{{"healthy", []machinePoint{{5, 100, 140}, {16, 200, 170}}}, {"paused", []machinePoint{{5, 100, 900}}}}
+	if err != nil || !reflect.DeepEqual(lines, expected) {
+		t.Errorf("lines = %v and error = %v, expected %v", lines, err, expected)
 	}
 }
 
@@ -82,10 +88,10 @@ func TestBadInputIsNamed(t *testing.T) {
 	voided := newResult(1)
 	voided.ViolationCount = 2
 	for fragment, arguments := range map[string][]string{
-		"names no file":       {"load", "x=missing.json"},
-		"has no measurement":  {"load", "x=" + writeResult(t, &bench.Result{})},
-		"2 violations":        {"time", "x=" + writeResult(t, voided)},
-		"not a machine count": {"machines", "five=" + writeResult(t, newResult(1))},
+		"names no file":      {"load", "x=missing.json"},
+		"has no measurement": {"load", "x=" + writeResult(t, &bench.Result{})},
+		"2 violations":       {"time", "x=" + writeResult(t, voided)},
+		"no machine count":   {"machines", "x:five=" + writeResult(t, newResult(1))},
 	} {
 		if err := runCommand(append(arguments, "--output", filepath.Join(t.TempDir(), "chart.png"))...); err == nil || !strings.Contains(err.Error(), fragment) {
 			t.Errorf("%q: error = %v, expected %q", arguments, err, fragment)
