@@ -1,8 +1,11 @@
 package faults
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/anishathalye/porcupine"
@@ -48,6 +51,25 @@ var hotKeyModel = porcupine.Model{
 	},
 }
 
+// removeImpliedChecks removes each check during which another check of the key began and ended with
+// the same output. It can be linearized beside that one, so the verdict does not change. The search
+// is exponential in the number of concurrent checks, and all probes can wait for the same write.
+func removeImpliedChecks(operations []porcupine.Operation) (remaining []porcupine.Operation) {
+	latestFirst := slices.SortedFunc(slices.Values(operations), func(a, b porcupine.Operation) int { return cmp.Compare(b.Call, a.Call) })
+	minReturnByOutput := map[keyOutput]int64{}
+	for _, operation := range latestFirst {
+		if operation.Input.(keyInput).kind == checkKind {
+			output := operation.Output.(keyOutput)
+			if minReturn, found := minReturnByOutput[output]; found && minReturn <= operation.Return {
+				continue
+			}
+			minReturnByOutput[output] = operation.Return
+		}
+		remaining = append(remaining, operation)
+	}
+	return remaining
+}
+
 // checkLinearizability also returns an error if the search times out.
 func checkLinearizability(operations []porcupine.Operation) error {
 	var operationsByKey [hotKeyCount][]porcupine.Operation
@@ -56,7 +78,7 @@ func checkLinearizability(operations []porcupine.Operation) error {
 		operationsByKey[key] = append(operationsByKey[key], operation)
 	}
 	for key, keyOperations := range operationsByKey {
-		if result := porcupine.CheckOperationsTimeout(hotKeyModel, keyOperations, harness.Timeout); result != porcupine.Ok {
+		if result := porcupine.CheckOperationsTimeout(hotKeyModel, removeImpliedChecks(keyOperations), harness.Timeout); result != porcupine.Ok {
 			return fmt.Errorf("the Porcupine verdict on the %d operations of %s is %s", len(keyOperations), getHotSubject(key), result)
 		}
 	}
@@ -92,5 +114,31 @@ func TestHotKeyModelAcceptsOnlyLinearizableHistories(t *testing.T) {
 		if err := checkLinearizability(test.operations); (err == nil) != test.isLinearizable {
 			t.Errorf("%s: the error is %v, expected linearizable: %t", test.name, err, test.isLinearizable)
 		}
+	}
+}
+
+func TestRemovingImpliedChecksKeepsTheVerdict(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	outputs := []keyOutput{{reason: pb.Reason_NO_GRANT}, {pb.Reason_ALLOWED, "first"}, {pb.Reason_REVOKED, "first"}, {pb.Reason_ALLOWED, "second"}}
+	countByVerdict := map[bool]int{}
+	for range 3000 {
+		operations := []porcupine.Operation{
+			{Call: 10, Return: 15, Input: keyInput{kind: grantKind}, Output: keyOutput{grantID: "first"}},
+			{Call: 20, Return: 25, Input: keyInput{kind: revokeKind}, Output: keyOutput{}},
+			{Call: 30, Return: 35, Input: keyInput{kind: grantKind}, Output: keyOutput{grantID: "second"}},
+		}
+		for range 8 {
+			// The output is that of a time near the start, and so sometimes wrong.
+			start := 5 + random.Int64N(30)
+			output := outputs[(start-5+random.Int64N(10))/10]
+			operations = append(operations, porcupine.Operation{Call: start, Return: start + random.Int64N(10), Input: keyInput{}, Output: output})
+		}
+		expected := porcupine.CheckOperations(hotKeyModel, operations)
+		if countByVerdict[expected]++; (checkLinearizability(operations) == nil) != expected {
+			t.Fatalf("the verdict on %v changed, expected linearizable: %t", operations, expected)
+		}
+	}
+	if min(countByVerdict[true], countByVerdict[false]) < 300 {
+		t.Errorf("the verdict counts are %v, expected at least 300 of each", countByVerdict)
 	}
 }
