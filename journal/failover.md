@@ -94,3 +94,8 @@ One write from site c, started at the fault, in the simulator over 100 seeds (me
 
 What remains in the first two rows is the dead holder's lease of 800 ms. The third row's median is the price: a leader
 checks its quorum once per Raft timeout, which is now longer.
+
+A later run of 100,000 new seeds had two failures, both of availability. The link between the leader and one voter was broken for
+good, and another node kept rejoining. The leader's handover failed by chance, once because Raft ignores it at a successor with an
+unapplied membership change, and the next attempt came 3 s later. The voter had no log for 7.1 s, where the simulator allows 7. The
+first retry of a term now comes after 1.5 s. Later ones keep the full delay, because each attempt stops the log.

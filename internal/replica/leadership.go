@@ -19,6 +19,10 @@ const (
 	clocklessTimeout = 500 / millisecondsPerTick
 	// placementDelay is how long another voter must be better placed before it is given the leadership.
 	placementDelay = 3000 / millisecondsPerTick
+	// firstRetryDelay replaces placementDelay after a term's first handover, which can fail by chance:
+	// Raft ignores it at a successor that has not applied a membership change. Each attempt stops
+	// the log, so later ones wait for the whole delay.
+	firstRetryDelay = 1500 / millisecondsPerTick
 	// placementMargin is the least gain that is worth a handover.
 	placementMargin = 10 * time.Millisecond
 
@@ -119,13 +123,24 @@ func (t *tenure) getHandoverCause() string {
 		return "stop"
 	case t.tick-s.clockValidAt >= clocklessTimeout:
 		return "clock"
-	case t.tick-s.wellPlacedAt < placementDelay:
+	case t.tick-s.wellPlacedAt < s.getPlacementDelay():
 		return ""
 	case !t.hasQuorum():
 		return "lag"
 	default:
 		return "placement"
 	}
+}
+
+func (s *sequencer) getPlacementDelay() ticks {
+	attemptCount := 0
+	for _, count := range s.handoverCounts {
+		attemptCount += count
+	}
+	if attemptCount == 1 {
+		return firstRetryDelay
+	}
+	return placementDelay
 }
 
 // findSuccessor returns the best-placed other voter that is caught up and has a clock.
