@@ -68,8 +68,23 @@ One cluster with 3M grants, restarted with each version. Milliseconds through gR
 
 The last row is not an established gain. Later in the same run, with the cores busy again, it took 9.3 s through JSON, 7.5 s through the SDK and 22 s through the CLI.
 
+## Gap 3: a complete listing
+
+Each grant was a point read, which opens its table and index again. A page now seeks through one iterator. On an idle machine with 1M grants, of which
+the subject holds 62,000, in milliseconds through gRPC / JSON / SDK / CLI, one call each:
+
+| Reads | All pages |
+|---|---|
+| Point reads | 942 / 2,490 / 1,081 / 2,621 |
+| One iterator | 606 / 1,966 / 508 / 2,032 |
+
+That left protojson as the larger part of JSON and the CLI, so grants got an encoder without reflection. It was measured only at 3M grants, where
+three runs took 2.6 to 2.9 s / 5.0 to 5.4 s / 2.0 to 2.8 s / 4.0 to 4.9 s. Per grant that is 27 µs instead of 32 through JSON, and 23 instead of 33 through
+the CLI. Both include the benchmark's own protojson decoding.
+
 ## Remaining
 
-- A complete listing costs one point read per grant.
+- A complete listing still costs 10 to 15 µs per grant. It decompresses every block that holds one of them, and in a profile 45% went to finding
+  the expiry buckets and their cursors again for each page.
 - A large subject on a resource that is also popular is still scanned, up to 10,000 grants per call.
 - The CLI cannot stop after one page and has no batch check.

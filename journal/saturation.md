@@ -24,18 +24,33 @@ The SDK now holds the next message while two await their first result. A replica
 
 A comparison on 12 shared cores showed no gain: both variants stopped near 100,000 checks/s.
 
-## Batches: not solved
+## Batches: one check held its whole batch
 
-A batch returns when its slowest check is decided, and 0.2% of the checks aim at a write in flight. The likely cause of the gap is that such a batch blocks one of its client's two calls for tens of milliseconds. This was not confirmed by a run without writes. The stream answers each check separately.
+A batch returned when its slowest check was decided, and 0.2% of the checks aim at a write in flight. With 200,000 grants, one run each:
 
-## Overload
+| Variant | Thousands of checks/s |
+|---|---|
+| Two calls in flight per connection (above) | 144 |
+| Full batches are sent at once, whatever is in flight | 160 |
+| The same without writes | 560 |
+| With writes and `allow_pending` | 641 |
+| `allow_pending`, 4 connections instead of 16 (100,000 grants) | 1,125 |
+| The same with one call in flight instead of two, on a disturbed host | 811 |
 
-`grantd bench --workload overload --grants 100000 --replica-cores 1 --duration 1500ms`, before the change to the stream:
+So the guess was half right: the waiting checks were the cause, and the number of calls in flight was not. No client could have fixed it. A batch of
+100 holds a waiting check far more often than once in 100, so its other checks set the p99.
 
-| Capacity | Offered | Answered within 200 ms | `OVERLOADED` | Lease path | p99 in the first second at half the capacity, ms |
-|---|---|---|---|---|---|
-| 50 | 150 | 135 | 0 | 99.99% | 2.8 |
-| 56 | 169 | 166 | 0 | 99.99% | 4.4 |
-| 41 | 122 | 122 | 0 | 99.99% | 5.0 |
+| Option | Outcome |
+|---|---|
+| The generator sends the checks that it knows to be contended separately | Uses knowledge that an application lacks. Not built. |
+| Answer with the old value | Another replica may have released the write. Wrong. |
+| **The batch returns at once, with `PENDING` for the checks that must wait** | Chosen. The client repeats them in a batch that waits. |
 
-That capacity was set by the p99 and not by throughput, so three times as much showed as latency and never reached load shedding. These runs therefore say nothing about goodput while checks are refused.
+All checks still share batches. A pending check's latency covers both calls, and it counts as contended by the same rule as on every interface:
+a write to its grant was in flight. Those were 0.19 to 0.21% of the load, with a p99 of 53 to 56 ms.
+
+A client that sends whenever a call returns keeps the replica at full load with small batches, the more so the more calls it has in flight.
+At 1M grants, the final code gave 450, 838 and 778 over 16 connections, and 975, 1,049 and 1,125 over 4. The no-op server gave 2,520, 1,680 and 2,400
+over 16. Why the replica's p99 suffers more than the no-op server's from many small batches was not found.
+
+[overload](overload.md) covers what happens beyond saturation.

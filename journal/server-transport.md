@@ -104,7 +104,7 @@ reader takes a turn at the same gate after about 16 calls, and the excess stays 
 
 Pacing was expected to cost a little at normal load. It gained 30% there too, probably because fewer calls are alive at once and the stream workers suffice.
 
-JSON is not paced. An HTTP/1.1 connection carries one call at a time, and an HTTP/2 connection at most 128. A flood over thousands of JSON connections was not measured.
+JSON was paced later, once a flood over thousands of connections had been measured ([overload](overload.md)).
 
 ## Fairness
 
