@@ -166,7 +166,7 @@ Nothing enforces the upgrade step for `accept-data-loss`. By the code, an old re
 
 ### Runs
 
-All ran on 12 cores that other jobs also used. The product code of the last two is that of `45ebf59`.
+All ran on 12 cores that other jobs also used. `3455616` has the product code of `45ebf59`. `d2fbc7d` changes only when a failed handover is retried, which affects no safety rule.
 
 | Commit | Seeds | Scenarios passed | Checks | Writes | Porcupine operations | Duration |
 |---|---|---|---|---|---|---|
@@ -174,13 +174,14 @@ All ran on 12 cores that other jobs also used. The product code of the last two 
 | `ca319a7` | 11007 to 11012 | 129 of 129 | 1,159,831 | 380,879 | 616,589 | 604 s |
 | `45ebf59` | 11013 to 11018 | 127 of 129 | 1,026,902 | 371,862 | 568,040 | 508 s |
 | `3455616` | 11013 to 11018 | 129 of 129 | 1,021,258 | 370,665 | 566,069 | 404 s |
+| `d2fbc7d` | 11019 to 11024 | 129 of 129 | 1,020,010 | 370,945 | 564,033 | 404 s |
 
 In the two failures, Porcupine reached its timeout of 90 s without a verdict. The history checker found no violation in them, and
 their histories were not saved. The search is exponential in the number of concurrent checks, and the new probes had raised that
 from 15 to 25. `3455616` first removes each check that contains another with the same output, which cannot change the verdict.
-It was reviewed separately, and changes no limit, workload or seed. Of the last run's 387 histories of one key, five took over 5 s
+It was reviewed separately, and changes no limit, workload or seed. Of that commit's 387 histories of one key, five took over 5 s
 without the removal, and none took over 152 ms with it.
 
 On `45ebf59` these also passed again: the eight conditions of the throttle, 100 new random logs in both versions, the eight old
 scenarios against new replicas, and a subset of the end-to-end tests against old replicas. No check of 112,833 failed during the rolling upgrade and
-rollback. The two new probes lengthen three scenarios on two cores from 47 and 50 s to 49 and 55 s.
+rollback, nor of 110,324 on `d2fbc7d`. The two new probes lengthen three scenarios on two cores from 47 and 50 s to 49 and 55 s.
