@@ -39,6 +39,7 @@ Its figures are from the time of writing. The current ones are in [docs/performa
 |  | [history-checker](history-checker.md) | How is every answer of a long run judged? |
 |  | [independent-check](independent-check.md) | Do the promises hold on real processes? |
 | Scale | [real-machines](real-machines.md) | What did separate machines, real clocks and power loss show? |
+|  | [soak](soak.md) | Do answers, memory and disk hold through two hours of faults? |
 |  | [check-replicas](check-replicas.md) | What do many check replicas cost the leader and the links between sites? |
 |  | [scaling-limits](scaling-limits.md) | Where does the design stop scaling? |
 | Measurement | [load-generator](load-generator.md) | How does the generator stay out of the latency that it measures? |

@@ -52,10 +52,43 @@ weak evidence.
 One amplifier remains. An overloaded relay misses its 100 ms, and the leader then sends to every replica directly: 29 MB/s
 were measured during the collapse.
 
-## Result
+## Revoke latency at 32 machines
 
-[docs/scaling.md](../docs/scaling.md#check-replicas) has the figures. Throughput followed the offered load to 32 machines.
-Revoke p99 stayed within 1.25 times up to 16, and missed that at 32 (2.2 times) while the 2-core voters also answered 150,000
-checks/s each. With the check load taken off the voters it was 1.07 times.
+With every machine answering 150,000 checks/s, revoke p99 at 32 was first 2.2 times that at 5. The longer interval between entries and the
+direct stream left 1.6: 178 to 190 ms at 5, and 248 to 332 ms at 32. The median rose from 143 to about 195 ms.
+
+The check replicas' machines were half idle. The voters' had 13 to 47% of one core left and lost another 20 to 30% to steal, with twice the segments per second.
+A revoke crosses a voter about seven times. A relay's CPU profile was flat: 32% check streams, 30% peer connections, 8% apply.
+
+Each figure is one run of 25 s, at the worst site, in ms. Most were run in alternation.
+
+| Variant | Revoke p99 | Median |
+|---|---|---|
+| Unchanged | 328, 332, 319, 287, 311, 248 | 190-209 |
+| A. Hold relayed entries until the next commit, and merge them into one message | 418 | 223 |
+| A, at most every 12 ms, without the released index for check replicas | 303 | 227 |
+| A, with a site's replicas spread over both voters and a relay timeout of 200 ms | 365 | 213 |
+| B. A at most every 11 ms, and no progress timer at the check replicas (commit 9cef7f7) | 324, 324, 238, 369, 270 | 190-215 |
+| B, with rounds to voters other than the relay every 100 ms and transport heartbeats every 250 ms | 299 | 197 |
+| The same, and C | 256 | 178 |
+| C. One goroutine decides checks at a time, which leaves a core to the protocol | 270, 262 | 190-199 |
+| B and C | 236, 274; 352, 319 with C at the voters only | 188-197 |
+| A, with half the checks at the voters | 258 | 186 |
+| Unchanged, with 4-core voters | 258, 213 (162 at 5 machines) | 170 |
+
+I expected the relay's fan-out to be the load. B halves the appends that it forwards (533 messages for 249 entries before, at most 249 after, in the
+simulator), but that was under 10% of its segments: the voter that relayed nothing was nearly as busy, with lease rounds, heartbeats and
+checks. C looked like a gain in its first four runs and not in its last two, and it would cost a voter up to half its check capacity. The spread
+between equal runs is larger than any effect, so I kept none. The p99 is the worst delay among 32 shared machines, as
+[scaling-limits](scaling-limits.md) predicts. Larger voters are the one change that lowered the median.
+
+## Throughput
+
+At 500,000 checks/s offered to each machine, the voters saturate at 410,000 to 490,000. Most check replicas answer everything with a quarter
+of their CPU idle, so their limit is not measured. One load machine in four or five fell seconds behind its schedule, and its late checks count as failed at every size.
+
+At 5 machines that was one of five, which flatters the ratio: 32 machines answered 112% of linear, or 90% against the mean of the four others.
+A run with 550,000 offered gave 13.4M checks/s, a revoke p99 of 352 ms and a stall of 1.0 s. The published one, with 500,000, gave 13.1M, 520 ms and 1.9 s.
+[docs/scaling.md](../docs/scaling.md#check-replicas) has the figures.
 
 The first runs at 32 were void: loading took longer than the lead time, so the pause fell into the healthy period.

@@ -19,7 +19,86 @@ time. The no-op server showed what that leaves:
 So the 2 ms target cannot be shown there, and neither can 5,000 connections. With many connections each check is its own packet;
 with few, the SDK coalesces under load and the packet rate levels off. All later runs used one client per site (two for
 `polaris-10x`). Two-core replicas still ran near their limit: 400 writes/s alone cost a follower 4,400 packets/s.
-All runs predate the change of the interval between log entries and progress messages from 4 to 8 ms.
+Those runs predate the change of the interval between log entries and progress messages from 4 to 8 ms. They gave a p99 of 19 and 28 ms
+against the no-op server's 5, measured at different times.
+
+## Where a 2-core machine's time goes
+
+I repeated the comparison in alternation, on machines that I had selected by a test of steal time and wake-up latency: about a quarter
+were discarded. A follower at 8,000 checks/s and 400 writes/s, in percent of one core:
+
+| | No-op | grantd follower | grantd leader |
+|---|---|---|---|
+| The process | 10-23 | 45-55 | 50-70 |
+| The tunnel and the virtual machine's network helpers | 12-30 | 40-50 | 55-60 |
+| Steal | 0-32 | 0-28 | 1-33 |
+| The process's threads waiting for a core, summed | 5-31 | 75-135 | 125-280 |
+| Peer segments with data, per second and direction | | 880, an estimated 500 of them progress | 1,850 received |
+
+The leader's CPU profile is flat: system calls 21%, apply 14%, the scheduler 9%, deciding checks 6%, compaction 6%.
+The data directory was first on a loop device, whose kernel threads took another 5%; later runs used the root disk.
+
+| Attempt | Result | Kept |
+|---|---|---|
+| `TCP_QUICKACK=0` on peer connections. I assumed that every segment had an acknowledgement of its own. | Linux already acknowledges every second one: 503 against 505 segments/s | No |
+| No append that only carries a commit, if an entry is queued | About 7% fewer segments. Check p99 14.1, 12.5, 13.3 ms against 9.2, 9.5, on a host that was stealing more. Revoke p99 186, 184, 174 against 184, 164. | No |
+| Halt polling in the guest, 0.2 ms and 2 ms, against the steal at each wake-up | No-op p99 8.6 and 14.8 ms against 11.0; grantd 18.9 and 22.8 against 12.8 | No |
+
+In four alternating pairs without polling the worst site's p99 was 1.2, 1.3, 1.4 and 1.9 times the no-op server's. A fifth, the first, was 21.0 against 17.4 ms.
+
+A run of 20 minutes showed what sets the figure. The median one-second p99 of a minute followed the steal time of a machine at that site:
+
+| Site | Minutes | Steal, percent of a core | p99 |
+|---|---|---|---|
+| First | 1-8 | Replicas 1-16 | 7-12 ms; 19 in a minute with 112 at the load machine |
+| First | 9-20 | One replica 67-84 | 29-38 ms |
+| Second | All | Replicas 0-12 | 6-9 ms; 16 in a minute with 100 at the load machine |
+| Third | 1-9 | 0-3 | 5-7 ms |
+| Third | 10-20 | The replica up to 89, then the load machine 134-194 | 12-37 ms |
+
+Selecting machines does not help for long, because a host's other guests change within minutes. The SDK does not move checks from a replica
+that is slow but answers to its faster sibling; weighting by latency is not tried.
+
+## Connections
+
+One run of 18 to 30 s each, check p99 of the worst site:
+
+| Connections in all | Transport | No-op | grantd | grantd's revoke p99 |
+|---|---|---|---|---|
+| 60 | gRPC stream | 14 ms | 26 ms | 219 ms |
+| 600 | gRPC stream | 24 ms | 66 ms | 303 ms |
+| 3,000 | gRPC stream | 115 ms | 0.8% late | 549 ms |
+| 3,000 | Direct stream | 22 ms | 63 ms | 500 ms |
+| 5,000 | Direct stream | 35 ms | 3.8% late | 1.3 s |
+
+From a few hundred connections on, every check is its own packets. At 600 the no-op server's machine had 65% of a core idle and grantd's 28%.
+The direct stream moved the limit from under 3,000 connections to under 5,000. Writes get no priority over checks in a saturated kernel.
+
+## Why checks failed at 30M grants
+
+A first run with checks over all grants had lost 5% of them without a fault. A second, of 15 minutes, lost 4.6M of 359M, and this time I sampled steal every second.
+
+| Load machine | Failed checks | Cause |
+|---|---|---|
+| Three of five | 7,701 to 13,094, in one or two seconds | The generator was up to 290 ms late, at 415 s on all three. It reported two garbage collections, so most likely those, at its heap limit of 15 GB. |
+| One | 4.1M, nearly all in the first minute | Its own host stole 4.8 of 8 cores, and it ran up to 14 s behind its schedule. |
+| The one at the site with one replica | 419,000, in 48 seconds | That replica's host stole 4.0 of 8 cores in those seconds and 1.0 in the others. It lost its lease. |
+
+The replicas used 1.3 to 2.5 of their 8 cores, 6% of it for deciding checks and 40% for compaction, and their collections took 4 to 12 ms. On
+machines selected for low steal, none of 141M checks failed in six minutes. In that run one generator had ended with an error, and its
+replacement checked only 30,000 grants of its own. When one of those replicas was then killed and stayed down for three minutes, 167,000 of 76M checks failed. The load machines
+were judging their histories meanwhile, and I did not find the cause. On unselected machines a kill and a rejoin, with checks over all 30M grants, failed none of 108M.
+
+Loading takes 17 minutes: 35,000 grants/s at first, near the write window's limit, and 26,000 at the end. The slowest replica's apply thread
+is then 70 to 85% busy, a third of it in Pebble reads. Halving the work of compactions ([write-cost](write-cost.md)) did not shorten it: 1,012 s before, 1,032 and 1,020 s after.
+Parallel apply is not tried.
+
+## systemd
+
+The machines do not boot with systemd, so systemd 252 ran as the first process of a container on each of five, with the machine's kernel, network and chrony.
+The commands of [docs/operations.md](../docs/operations.md#systemd) worked unchanged. The witness read the kernel's bound under its system call filter, and the
+replica got its short time slice. After `systemctl restart`, a SIGKILL and a restart of the witness, the replica resumed by its disk mark within 1.5 s,
+and none of 45,089 checks failed.
 
 ## chrony
 
@@ -42,6 +121,9 @@ check was refused for 18 s, until chrony had stepped them back, and revokes kept
 | At 30M grants and 4,000 writes/s, a rejoin received one image after another | The image took 146 s, and the 64 MiB of retained log no longer reached back to it | The log keeps 16 B per grant. The rejoin then finished in 172 s under the same load. |
 | Check replicas multiplied the leader's traffic, and a bulk load collapsed | See [check-replicas](check-replicas.md) | Relays; acknowledgements on the control channel |
 | A node with an empty disk could not find a leader whose keys or address had changed (found by reading, while writing `node replace`) | It knew only its `config.json` | Recovery statuses carry the directory. |
+| A voter with a slow disk made up to 5,831 checks late in 20 s | It lost its lease, and each quorum round waited for its own apply | It [refuses at once](lagging-replica.md). No check failed in two repetitions, with the data on the root disk, where a sync costs a quarter as many operations. |
+| A rejoining node fetched from another site | A busy voter missed the wait of 300 ms for a source in the same site | The wait is 2 s. |
+| The SDK refused 0.1% of 150,000 checks/s at replicas that were half idle | Its throttle took one delay for a standing queue | It acts only on the replica's signal ([overload](overload.md)). Up to 0.04% still fail at 32 machines. |
 | The generator ended a run when a short delegation expired in the queue, and skipped the read-back after an outage | It took both refusals for failures | It expects them. |
 
 The spare cores also ran simulator seeds. 3,500 of them found two faults in the product: a leader without a clock offered its role
@@ -53,17 +135,18 @@ and Raft panicked when it looked for the entries between the two. Only the simul
 
 ## Not fixed
 
-- A voter with a slow disk (20 operations/s) makes checks at its site late: 40 to 5,831 in 20 s. It loses its lease, and a quorum round
-  then waits for its own apply. The SDK hedges within a budget, so it keeps sending there. The replica should refuse at once instead.
 - A bulk load saturates 2-core replicas, and checks beside it are late: 249,000 of 480,000 in one minute at the site with one replica.
   Nothing gives checks priority over apply. Loading 3M grants took 137 to 182 s in four runs, and 336 s in one.
 - With two of five voters down at `polaris-10x`, one of the rest on a host that stole a third of its time, writes timed out and
   millions of checks were late until the load ended. That was before the fix of the collapse, and was not repeated.
-- In one rejoin the node fetched from the leader in another site, although its own site had a voter. The wait for a source in the same
-  site was 300 ms, which a busy voter can miss. It is now 2 s ([restart](restart.md)).
+- With 5,000 connections the 2-core machines saturate; see [Connections](#connections).
 
 ## Mistakes in the method
 
 Load machines that start when their own grants are loaded measure one another's loading. `--start-at` exists for that, and it still
 needs a guess of the loading time: several early windows were contaminated, and are left out or marked in the figures. A generator
-with one client sustains about 150,000 checks/s on these machines; at 300,000 it fell seconds behind, so no replica was saturated.
+with one client sustains about 150,000 checks/s on these machines. With four clients and five cores it sustains 500,000, unless its host steals.
+
+Twice my scripts replaced a cluster by an empty one with the same keys while a late generator still ran. The checker reported up to 4.9M
+violations, starting at the second of the replacement. Those runs are void, and were repeated without one. A restart that followed a SIGKILL
+at once found the data directory still locked by the dying process and exited, which a service manager would have retried.

@@ -8,22 +8,23 @@ local, and sets each limit below. The inputs are measured ([real-machines](real-
 
 | | Measured at 30M | Per grant | Limit |
 |---|---|---|---|
-| Memory | 5.2 to 5.6 GiB at the peak | 190 B | 170M grants in 32 GiB |
-| Memory while an image replaces a loaded state | 9.5 GiB | 340 B | 100M |
-| Disk | 5.1 to 5.9 GiB, twice that during a transfer | 200 B | |
-| Start-up | 71 to 81 s | 2.5 µs | 4M grants in 10 s; 4 minutes at 100M |
-| Rejoin, until the image is installed | 146 to 157 s | 5 µs | 8 minutes at 100M |
+| Memory | 5.0 GiB at the peak | 180 B | 190M grants in 32 GiB |
+| Disk | 5.0 to 5.6 GiB, up to twice that during a transfer | 200 B | |
+| Start-up on 8 cores | 20 s | 0.7 µs | 15M grants in 10 s; 67 s at 100M |
+| Rejoin, until ready | 75 s | 2.5 µs | 4 minutes at 100M |
+
+Before the index was built on all cores and an image replaced it in place ([restart](restart.md)), start-up took 71 to 81 s, a rejoin 172 s, and its peak 9.5 GiB.
 
 A rejoin must also outrun the log. At an estimated 250 B per write, 4,000 writes/s are 1 MB/s. The retained log is 16 B per grant and a
-rejoin takes 5 µs per grant, so the size of the state cancels: a rejoin succeeds below 16 B / 5 µs = 3.2 MB/s, about
-13,000 writes/s. The fixed 64 MiB that came first failed at 4,000.
+rejoin takes 2.5 µs per grant, so the size of the state cancels: a rejoin succeeds below 16 B / 2.5 µs = 6.4 MB/s, about
+25,000 writes/s. The fixed 64 MiB that came first failed at 4,000.
 
 Next: store the check index as an image that is mapped at start-up, and let a transfer pin the log that follows it.
 
 ## Writes: one apply thread and one window
 
-Loading ran at 24,000 grants/s on 8-core machines and at 9,000 to 22,000 on 2-core ones. Apply is one thread, and the
-sequencer admits 6,000 writes between sequencing and release: at 150 ms that is 40,000/s whatever the hardware. Adding machines
+Loading ran at 29,000 grants/s on 8-core machines and at 9,000 to 22,000 on 2-core ones. Apply is one thread, and the
+sequencer admits at most 6,000 writes between sequencing and release: at 150 ms that is 40,000/s whatever the hardware. Adding machines
 adds no write capacity. With `polaris` lifetimes, 400 writes/s keep 3M grants live, so 20,000/s would keep 150M: the limits of
 writes and of memory arrive together, at about 50 times `polaris`.
 
@@ -38,7 +39,7 @@ relay about 400 more at 400 writes/s. At the limit of 256 nodes in three sites, 
 the test machines' tunnels carry. The log crosses to a site once for each voter and once for all check replicas.
 
 Tail. A revoke takes as long as the slowest of N holders. For its p99 to hold, each holder must keep its
-(1 - 0.01/N) quantile: p99.97 at 32 machines, and p99.996 at 256.
+(1 - 0.01/N) quantile: p99.97 at 32 machines, and p99.996 at 256. On shared 2-core machines that made it 1.6 times as long at 32 as at 5.
 
 Stalls. A holder that dies or pauses stops all writes for 0.9 s. With f such events per machine and second, a share of
 0.9 N f of the writes stall, and p99 is lost at 1%:
@@ -49,7 +50,7 @@ Stalls. A holder that dies or pauses stops all writes for 0.9 s. With f such eve
 | One a day | 960 |
 
 A graceful stop returns its leases and does not count. So on shared virtual machines the limit is a few dozen holders. At
-150,000 checks/s each, 32 answer 4.8M checks/s, 120 times `polaris`.
+the measured 410,000 checks/s each, 32 answer 13M checks/s, 330 times `polaris`.
 
 Next: run further replicas with `disable_leases`. They hold up no write, and each check costs a round trip to a majority.
 Beyond that, a relay could hold one lease for its site and grant shorter ones from it. A dead replica would then stall writes

@@ -130,6 +130,11 @@ Seeds 1 to 100,000 pass on commit 8b82e93, with 420,543,093 checks and 25,632,34
 Two earlier large runs did not pass. Three of 64,000 seeds showed errors of the simulator ([independent-check.md](independent-check.md)). Three of
 100,000 then panicked in Raft, because the log was compacted past the index that Raft knew to be applied.
 
+Seeds 1,000,000 to 1,099,999 pass on commit d2fbc7d, in seven minutes on 128 cores. On 45ebf59, seeds 1016002 and 1077793 had failed, without a wrong answer.
+In both the leader could not reach one voter, and a stale process kept the membership changing. The leader's handover failed once: Raft ignores it at a
+successor with an unapplied membership change, and in the other seed the successor was the node being replaced. The leader then waited its whole 3 s again, so the
+voter refused checks for 7.1 s, against a limit of 7. The first retry now comes after 1.5 s. The counts below are those of 8b82e93.
+
 Faults: broken link 93,166; corruption 93,642; crash at the next sync 102,623; crash between sync and mark 58,251; failing
 disk 104,591; graceful stop 103,135; host clock rate 64,633; host clock step 64,796; hung disk 108,206; inbound partition
 125,658; isolate 125,264; kill 124,587; kill all 98,130; machine freeze 17,861; one-way partition 94,531; outbound partition

@@ -1,0 +1,55 @@
+# Soak
+
+## Problem
+
+Grants and outcomes are kept for an hour after they end, so memory and disk grow for the first hour of any load. A first soak of 55 minutes could not show that they level
+off. It also lost 131,804 of 139M checks, three quarters of them at a site with one much slower machine.
+
+## Method
+
+Commit 267dbd6, built with cgo, on five 2-core machines ([real-machines](real-machines.md)) for 2 hours 4 minutes. The machines were not selected.
+
+- Four generators held 3M grants and sent 40,000 checks/s and 400 writes/s, with standby connections to the other sites. Three stayed at their sites. The fourth, with a
+  sixteenth of the load, wrote and checked at all three, so that a write at one site was checked at the others.
+- Each machine ran its part of one seeded schedule, with a fault about every minute, timed by `CLOCK_BOOTTIME` because some faults step the wall clock. A fault
+  waited until all five replicas were ready, which keeps the run within the fault model. None had to be skipped.
+- A "reboot" kills the replica and the witness, which loses the disk mark but not the page cache. Half of the empty and old disks came with one.
+- The old disk was always the copy from the start, taken while the replica was stopped by a signal.
+- At the end two machines at once lost chrony, got that copy, had their clocks set back by two hours, and marked the kernel synchronized through `adjtimex`.
+
+Each generator read all its grants back and judged its own history: 303M checks, 5.8M writes and 3.0M reads, with no violation. The largest history was 6.8 GiB and took 75 s to judge,
+after 4 minutes of reading back. The four were not merged, so the order of indexes between generators was not judged.
+
+## Results
+
+| Fault | Count | Ready after: least, median, most |
+|---|---|---|
+| Kill | 22 | 3.8, 6.4, 8.4 s |
+| Graceful stop | 17 | 4.8, 6.9, 8.9 s |
+| Reboot | 6 | 5.8, 7.9, 9.4 s |
+| Empty disk | 14 | 20, 26, 34 s |
+| Old disk | 11 | 9.5, 28, 36 s |
+| Pause of 1 to 10 s | 22 | Within 0.4 s |
+| Witness killed for 1 to 10 s | 15 | Within 0.3 s |
+| Clock stepped by 3 hours | 11 | Not measured: the probe ran before the last evidence had expired |
+
+18 of 298M checks were late, in three seconds. No write failed, and the longest revoke took 1.04 s. The median second's p99 was 7.5, 9.1 and 8.3 ms at the three sites.
+The whole run's was 12, 17 and 46 ms; the last is the site with one replica, whose clients pay 42 ms while it is down. No process exited by itself.
+
+The two restored machines refused with `RECOVERING` for about 40 s, then with `CLOCK_ROLLED_BACK` until chrony ran again. No check failed meanwhile, and the worst second's p99 was 41 ms.
+
+Samples were taken every 10 s. A range is that of the five replicas' medians, in MiB.
+
+| Minutes | RSS | Highest RSS | Disk | Highest disk |
+|---|---|---|---|---|
+| 0-20 | 1,011-1,035 | 1,190 | 686-729 | 1,222 |
+| 20-41 | 1,054-1,098 | 1,553 | 736-773 | 1,321 |
+| 41-62 | 1,100-1,143 | 1,389 | 781-801 | 1,378 |
+| 62-82 | 1,142-1,222 | 1,344 | 729-745 | 1,416 |
+| 82-103 | 1,159-1,174 | 1,573 | 732-770 | 1,358 |
+| 103-124 | 1,133-1,286 | 1,649 | 750-779 | 1,332 |
+
+The disk levels off after the first hour. RSS does too, with a step of about 120 MiB that follows a restore from an old disk and ends at the next restart. The samples
+above 1.5 GiB were taken while an image replaced a loaded state. That was fixed afterwards ([restart](restart.md)), and a later restore on such a machine peaked at 1,131 MiB.
+
+The faults restart each process about every ten minutes, so this run cannot show a slow leak in one process. [churn](churn.md) covers that for storage and state.
