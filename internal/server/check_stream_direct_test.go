@@ -116,9 +116,13 @@ func TestStoppingServerEndsDirectStreams(t *testing.T) {
 	stream.sendChecks(1, "waiting/x")
 	testutil.WaitUntil(t, testTimeout, "the check waits", func() bool { return f.backend.waiterCount.Load() == 1 })
 	f.stopServer()
-	// The check's result may precede the end.
-	_, _ = stream.Recv()
-	if _, err := stream.Recv(); !errors.Is(err, io.ErrUnexpectedEOF) {
-		t.Errorf("error = %v, expected the end of the connection", err)
+	_, err := stream.Recv()
+	if err == nil {
+		// The check's result may precede the end.
+		_, err = stream.Recv()
+	}
+	// The handler names the cause if the drain began before it waited for the next message.
+	if !errors.Is(err, io.ErrUnexpectedEOF) {
+		requireReason(t, err, apierror.ShuttingDown)
 	}
 }
