@@ -81,3 +81,18 @@ starved thread would hold up every stop of the world. Since Linux 6.12 a thread 
 
 The slice does nothing for a quiet replica, and takes 7 to 24% off the p99 of a storm. The spare processors still pay for their
 10% of CPU.
+
+## What is left
+
+At full size on an idle VM the p99 is now 0.95 to 1.1 ms, the same as the no-op server's. Over 20 minutes on a shared machine it was
+2.2 ms, and site c's p99.9 was still 12 ms, from about 50 bad seconds.
+
+A trace of c1 caught one collection. Its mark phase took 95 ms with tracing on, and the connections' goroutines did much of it, in
+assists of 3 to 10 ms that held all four processors. I had assumed that a check which allocates almost nothing would assist almost
+never. But `crypto/tls` allocates 24 bytes for each read, a goroutine's first allocation in a cycle puts it in debt, and Go makes every
+assist scan at least 64 KB. A thousand connections thus owe about the whole heap. That would also explain why starting collections
+early gained nothing. Only no allocation at all, which needs a change in `crypto/tls`, or rarer collections would help. There is
+memory for a heap growth of 320 MB instead of 192; I did not try it.
+
+In `failover` at full size, site b had one second with a p99 near 38 ms about 3.5 s after each fault of its leader, which is when the
+leadership returns to that site. I did not find the cause.
