@@ -96,3 +96,9 @@ memory for a heap growth of 320 MB instead of 192; I did not try it.
 
 In `failover` at full size, site b had one second with a p99 near 38 ms about 3.5 s after each fault of its leader, which is when the
 leadership returns to that site. I did not find the cause.
+
+Unary calls got none of this. At 40,000/s they keep the replicas 66% busy and need 13 cores in the generator. In 7 minutes the median
+second's p99 was 5 to 12 ms, and four stalls at all sites at once, two of which the generator's two collections could explain, made the
+p99 123 ms. An earlier run of 5 minutes had 8 ms, so I alternated with 267dbd6 for 10 s each: 23, 23 and 49 ms there, and 32, 89 and 54 ms
+now, with 0.4 to 8.5% of steal time. Most of the difference from 8 ms is thus the machine, but a regression is not ruled out. The time
+slice and the generator's additional pacers are the first things to test.
