@@ -77,6 +77,9 @@ replica that answered heartbeats and not checks, which a client with eight check
   waiting heartbeat brought all clients back before it had reconnected. It now reports that it is not ready while its
   lease is long over by the clocks. It still accepts checks, so a client with no other replica gets a late answer and not an error.
 
+One later run at 3M grants, on another machine, had 50 and 55 ms for the two cut-offs. Resuming c1 still cost 79 ms and resuming site b
+101 ms, so the second change has no established gain.
+
 ## Elections
 
 Revokes after the loss of site b took 1.5 to 1.75 s. The three survivors need each other's votes, an election takes two
