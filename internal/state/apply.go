@@ -208,7 +208,7 @@ func (e *execution) applyWrite(write *pb.Write) *wire.StoredOutcome {
 	if e.id, failure = validateOperation(op); failure != nil {
 		return newFailedOutcome(failure)
 	}
-	if failure = e.summary.CheckFormat(write); failure != nil && max(e.proposalFormat, Format(kind.MinFormat)) > Format1 {
+	if failure = e.summary.checkProposedFormat(write, e.proposalFormat); failure != nil {
 		return newFailedOutcome(failure)
 	}
 	if failure = cmp.Or(

@@ -31,16 +31,20 @@ func newFrozenRetirement() *pb.Write {
 	}}}
 }
 
-// writeFormat2History raises the cluster format to 2, and runs the writes that need it.
-func writeFormat2History(t *testing.T, disk *storage.Disk) {
+// raiseFrozenFormat commits and applies the entry that raises the cluster format.
+func raiseFrozenFormat(t *testing.T, disk *storage.Disk, format state.Format) {
 	metadata := disk.GetMetadata()
 	metadata.Commit++
-	raise := newEntry(metadata.Commit, 1, storage.EncodeEntryData(&wire.LogEntry{ClusterFormat: uint32(state.Format2)}))
+	raise := newEntry(metadata.Commit, 1, storage.EncodeEntryData(&wire.LogEntry{ClusterFormat: uint32(format)}))
 	_, err := disk.Save(metadata, []*raftpb.Entry{raise}, true)
 	testutil.RequireNoError(t, err)
 	_, err = disk.ApplyCommitted()
 	testutil.RequireNoError(t, err)
+}
 
+// writeFormat2History raises the cluster format to 2, and runs the writes that need it.
+func writeFormat2History(t *testing.T, disk *storage.Disk) {
+	raiseFrozenFormat(t, disk, state.Format2)
 	writeFrozenGroups(t, disk)
 	writeFrozenWorkflow(t, disk)
 	writeFrozenQuota(t, disk)

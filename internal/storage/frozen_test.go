@@ -40,6 +40,7 @@ type frozenFormat struct {
 var frozenFormats = map[state.Format]frozenFormat{
 	state.Format1: {},
 	state.Format2: {addedEntryCount: format2EntryCount, addedRecordCount: format2RecordCount, verifyAdditions: verifyFormat2State},
+	state.Format3: {addedEntryCount: format3EntryCount, addedRecordCount: format3RecordCount, verifyAdditions: verifyFormat3State},
 }
 
 // TestFrozenFixturesStayReadable must pass with every later version. If it fails,
