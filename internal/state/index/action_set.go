@@ -103,6 +103,7 @@ func findActionChange(changes []actionChange, action reference, index uint64) (c
 
 // findInActionSet reports whether a set has an action, and since which index that has been so.
 func (r *reader) findInActionSet(name, action reference) (isIncluded bool, changedIndex uint64) {
+	r.meter.countStep()
 	set := r.arena.getActionSet(name)
 	if change, isFound := findActionChange(set.changes.getElements(r.arena), action, r.horizon.Index); isFound {
 		return change.isAdded, change.index
@@ -115,6 +116,7 @@ func (r *reader) findInActionSet(name, action reference) (isIncluded bool, chang
 // findInRootGrant reports whether the root of a grant's delegation chain has an action, and since which index that has been so.
 func (r *reader) findInRootGrant(grant *storedGrant, action reference) (isIncluded bool, changedIndex uint64) {
 	for grant.parent != 0 {
+		r.meter.countStep()
 		grant = r.arena.getGrant(grant.parent)
 	}
 	addedIndex, removedIndex := uint64(math.MaxUint64), uint64(0)

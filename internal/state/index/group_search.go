@@ -143,6 +143,7 @@ func (s *groupSearch) findBestPath(subject reference, minRank rank) rank {
 func (s *groupSearch) searchEdges(member reference) (isFound bool) {
 	blocks := s.reader.arena
 	for _, next := range s.candidates.getEdges(blocks, member) {
+		s.reader.meter.countStep()
 		if s.candidates.mayBeAbove(blocks, next.group) && s.followEdge(next) {
 			if s.minRank > rankEnded {
 				return true
@@ -214,6 +215,7 @@ func (s *groupSearch) reachesGrant(group reference) bool {
 		}
 	}
 	for _, next := range blocks.getName(group).edges.getElements(blocks) {
+		s.reader.meter.countStep()
 		if s.candidates.mayBeAbove(blocks, next.group) {
 			blocks.prefetchBlock(next.memberships, cacheLineBytes)
 			if s.reachesGrant(next.group) {

@@ -106,6 +106,7 @@ func (r *reader) walkPatterns(p *probe, holder reference, visit func(patternKey)
 	}
 	templates := holderName.templates.getElements(r.arena)
 	for position := range templates {
+		r.meter.countStep()
 		if shape := templates[position].shape; shape.FitsPath(p.getPath().segmentCount) {
 			key := hasher.newPatternKey(&p.path, shape)
 			if key.classes = uint8(templates[position].classes.Load()); !visit(key) {
@@ -139,7 +140,9 @@ func (r *reader) findHolderGrant(p *probe, holder reference, keys []patternKey, 
 
 func (r *reader) scanPattern(p *probe, holder reference, key *patternKey, best *holderGrant) {
 	for _, class := range key.getClasses() {
+		r.meter.countStep()
 		r.index.chains.findEntry(p.hashChain(r.arena.getName(holder).hash, key, class), func(tree reference) bool {
+			r.meter.countStep()
 			first := r.arena.getLink(r.arena.getFirstLink(tree))
 			action := r.arena.getName(first.name).getText()
 			if getActionClass(action) != class || class == classNamed && action != p.Action ||

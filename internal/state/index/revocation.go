@@ -45,10 +45,9 @@ func (x *Index) Revoke(id model.ID, index uint64) {
 // grant, its subject, an ancestor or a membership on its path, or 0 if none did. A suspension does not count.
 func (x *Index) GetRevokedIndex(id model.ID, index uint64) uint64 {
 	defer x.readers.enterEpoch().Add(-1)
+	r := newReader(x, model.Horizon{Index: index}, model.Interval{})
 	if ref := x.grants.findID(id); ref != 0 {
-		if revokedIndex := x.resolveRevocation(x.arena.getGrant(ref)); revokedIndex != neverRevoked && revokedIndex <= index {
-			return revokedIndex
-		}
+		return r.getRevokedIndex(x.arena.getGrant(ref))
 	}
 	return 0
 }
@@ -56,7 +55,8 @@ func (x *Index) GetRevokedIndex(id model.ID, index uint64) uint64 {
 // resolveRevocation returns the lowest log index that revoked a grant, or
 // neverRevoked. It takes into account every revocation set before the call, and
 // caches the result in each grant on the way to the root.
-func (x *Index) resolveRevocation(grant *storedGrant) uint64 {
+func (r *reader) resolveRevocation(grant *storedGrant) uint64 {
+	x := r.index
 	state := grant.revocation.Load()
 	if state&stateMask == stateResolved {
 		return state &^ stateMask
@@ -68,9 +68,11 @@ func (x *Index) resolveRevocation(grant *storedGrant) uint64 {
 	}
 	isAncestryUnknown := grant.parent != 0 && state != stateClear|cascadeCount
 	if isAncestryUnknown {
-		revokedIndex = min(revokedIndex, x.resolveRevocation(x.arena.getGrant(grant.parent)))
+		r.meter.countStep()
+		revokedIndex = min(revokedIndex, r.resolveRevocation(x.arena.getGrant(grant.parent)))
 		for _, membership := range grant.getPath() {
-			revokedIndex = min(revokedIndex, x.resolveRevocation(x.arena.getGrant(membership)))
+			r.meter.countStep()
+			revokedIndex = min(revokedIndex, r.resolveRevocation(x.arena.getGrant(membership)))
 		}
 	}
 	switch {

@@ -29,10 +29,11 @@ type reader struct {
 	suspension suspension
 	// lacksVersion is set once the horizon has needed a discarded version of an action set.
 	lacksVersion bool
+	meter        stepMeter
 }
 
 func newReader(x *Index, at model.Horizon, interval model.Interval) reader {
-	return reader{x, &x.arena, at, interval, x.suspension.Load().findSetting(at.Index), false}
+	return reader{x, &x.arena, at, interval, x.suspension.Load().findSetting(at.Index), false, unlimitedMeter}
 }
 
 func (r *reader) findName(text string) reference {
@@ -41,7 +42,7 @@ func (r *reader) findName(text string) reference {
 
 // getRevokedIndex returns 0 unless a grant is revoked at the horizon.
 func (r *reader) getRevokedIndex(grant *storedGrant) uint64 {
-	if revokedIndex := r.index.resolveRevocation(grant); revokedIndex != neverRevoked && revokedIndex <= r.horizon.Index {
+	if revokedIndex := r.resolveRevocation(grant); revokedIndex != neverRevoked && revokedIndex <= r.horizon.Index {
 		return revokedIndex
 	}
 	return 0
@@ -128,6 +129,7 @@ func (r *reader) scanTree(tree reference, current *scan) {
 		current.best.keepBetter(r.rankLink(tree, current))
 		return
 	}
+	r.meter.countStep()
 	var inner scan
 	if !r.restoreScan(node, &inner) {
 		inner = scan{scanResult: scanResult{required: noConditions}}
@@ -158,6 +160,7 @@ func (r *reader) restoreScan(node *treeNode, restored *scan) bool {
 
 // rankLink returns what one link answers, and narrows current.required to the readers for which it ranks no higher.
 func (r *reader) rankLink(ref reference, current *scan) candidate {
+	r.meter.countStep()
 	member := r.arena.getLink(ref)
 	grant := member.getGrant()
 	if grant.getCreatedIndex() > r.horizon.Index {

@@ -1,0 +1,91 @@
+package index
+
+import (
+	"errors"
+	"math"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+)
+
+// StepsPerSlice is the work after which a query yields or is abandoned. A step is one probe of a
+// table, or one visit of a record, an edge or a node, and takes 5 to 100 ns. A usual query takes under 30.
+const StepsPerSlice = 1024
+
+// Budget bounds the work of DecideWithinBudget. It belongs to one goroutine.
+type Budget struct {
+	// Yield is called each time that a query has used up a slice. If it is nil or returns false, that query is
+	// abandoned. It may block, which delays only the reuse of memory, but should not outlast a check's timeout.
+	Yield func() (shouldContinue bool)
+	// StepCount rises by the steps of each call.
+	StepCount int
+}
+
+// IsOverBudget reports whether decision is that of an abandoned query. It is neither an allow nor a denial.
+func IsOverBudget(decision model.Decision) bool {
+	return decision.Reason == pb.Reason_REASON_UNSPECIFIED
+}
+
+// DecideWithinBudget is DecideBatch, except that a query which budget abandons gets the
+// zero Decision. It returns the number of those. The other queries are not affected.
+func (x *Index) DecideWithinBudget(
+	queries []model.Query, at model.Horizon, interval model.Interval, decisions []model.Decision, budget *Budget,
+) (overBudgetCount int) {
+	defer x.readers.enterEpoch().Add(-1)
+	r := newReader(x, at, interval)
+	for start := 0; start < len(queries); start += batchWidth {
+		end := min(start+batchWidth, len(queries))
+		// Interleaved queries share one slice. If that is not enough, each is repeated with its own.
+		if end-start > 1 && r.meter.runInSlices(nil, func() { r.decideQueries(queries[start:end], decisions[start:]) }) {
+			continue
+		}
+		for position := start; position < end; position++ {
+			if !r.meter.runInSlices(budget.Yield, func() { r.decideQuery(&queries[position], nil, &decisions[position]) }) {
+				decisions[position] = model.Decision{}
+				overBudgetCount++
+			}
+		}
+	}
+	budget.StepCount += r.meter.stepCount
+	return overBudgetCount
+}
+
+// stepMeter counts the steps of one reader.
+type stepMeter struct {
+	stepCount int
+	// sliceEnd is the highest stepCount of the current slice.
+	sliceEnd int
+	yield    func() bool
+}
+
+var unlimitedMeter = stepMeter{sliceEnd: math.MaxInt}
+
+// errAbandoned unwinds a search. With a panic, no caller can mistake a partial result for a complete one, or cache it.
+var errAbandoned = errors.New("index: the query is over its budget")
+
+func (m *stepMeter) countStep() {
+	m.stepCount++
+	if m.stepCount > m.sliceEnd {
+		m.endSlice()
+	}
+}
+
+//go:noinline
+func (m *stepMeter) endSlice() {
+	if m.yield == nil || !m.yield() {
+		panic(errAbandoned)
+	}
+	m.sliceEnd += StepsPerSlice
+}
+
+// runInSlices calls search, and reports whether it ran to its end.
+func (m *stepMeter) runInSlices(yield func() bool, search func()) (isComplete bool) {
+	m.sliceEnd, m.yield = m.stepCount+StepsPerSlice, yield
+	defer func() {
+		if cause := recover(); cause != nil && cause != any(errAbandoned) {
+			panic(cause)
+		}
+	}()
+	search()
+	return true
+}
