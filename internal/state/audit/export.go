@@ -4,10 +4,13 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/reflect/protopath"
+	"google.golang.org/protobuf/reflect/protorange"
 
 	pb "polaris.example/grantd/api/grantdv1"
 )
@@ -19,8 +22,23 @@ const (
 	byteOrderMark = "\xef\xbb\xbf"
 )
 
-// WriteRecord writes record as one line of an export.
+var errLaterVersion = errors.New("is from a later version of grantd; export it with that version")
+
+// checkKnownFields fails if record has a field that this version lacks. JSON would omit it, although the hash covers it.
+func checkKnownFields(record *pb.AuditRecord) error {
+	return protorange.Range(record.ProtoReflect(), func(values protopath.Values) error {
+		if values.Index(-1).Step.Kind() == protopath.UnknownAccessStep {
+			return fmt.Errorf("has an unknown field in %s, so it %w", values.Path[:values.Len()-1], errLaterVersion)
+		}
+		return nil
+	})
+}
+
+// WriteRecord writes record as one line of an export, or nothing if the line would not verify.
 func WriteRecord(writer io.Writer, record *pb.AuditRecord) error {
+	if err := checkKnownFields(record); err != nil {
+		return fmt.Errorf("record %d %w", record.GetSequence(), err)
+	}
 	encoded, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(record)
 	if err != nil {
 		return fmt.Errorf("encode record %d: %w", record.GetSequence(), err)

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -99,7 +100,8 @@ func verifyHash(record *pb.AuditRecord) error {
 	computed := record.GetHash()
 	record.Hash = stated
 	if err == nil && !bytes.Equal(stated, computed) {
-		err = fmt.Errorf("was modified: its content has the hash %x, and it states %x", computed, stated)
+		// An unknown field is encoded last, whatever its number.
+		err = cmp.Or(checkKnownFields(record), fmt.Errorf("was modified: its content has the hash %x, and it states %x", computed, stated))
 	}
 	return err
 }
