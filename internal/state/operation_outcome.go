@@ -52,7 +52,7 @@ func (l operationLog) newResult(write *pb.Write, outcome *wire.StoredOutcome) *p
 	}
 	result := &pb.WriteResult{
 		Index: outcome.Index, TimeFloor: model.Time(outcome.FloorUnixNanos).ToProto(),
-		Grant: outcome.Result.GetGrant(), Entitlement: outcome.Result.GetEntitlement(), Request: outcome.Result.GetRequest(),
+		Grant: outcome.Result.GetGrant(), Entitlement: outcome.Result.GetEntitlement(), Request: hideSuspensionReason(outcome.Result.GetRequest()),
 		Removal: outcome.Result.GetRemoval(), Membership: outcome.Result.GetMembership(),
 	}
 	op := newOperation(write)

@@ -5,6 +5,8 @@ import (
 	"iter"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
@@ -132,13 +134,31 @@ func (t requestTable) listPendingRequests(subject string) []storedRequest {
 	return pending
 }
 
+// hideSuspensionReason returns request without the reason for its requester's suspension, which is for auditors.
+func hideSuspensionReason(request *pb.AccessRequest) *pb.AccessRequest {
+	// Only a suspension gives a revoked request a closure.
+	if request.GetState() == pb.AccessRequest_REVOKED && request.GetClosure() != nil {
+		request = proto.CloneOf(request)
+		request.Closure.Reason = ""
+	}
+	return request
+}
+
+// redactRequest returns what caller may read of a request that is visible to it.
+func (r *Reader) redactRequest(caller *wire.Caller, q storedRequest) *pb.AccessRequest {
+	if r.isAuditor(caller) {
+		return q.AccessRequest
+	}
+	return hideSuspensionReason(q.AccessRequest)
+}
+
 // GetRequest returns one access request.
 func (r *Reader) GetRequest(caller *wire.Caller, request *pb.GetRequestRequest) (*pb.GetRequestResponse, error) {
 	found, refusal := r.requests.findVisibleRequest(caller, request.GetRequestId())
 	if err := r.finishQuery(r.summary.Index, refusal); err != nil {
 		return nil, err
 	}
-	return &pb.GetRequestResponse{Request: found.AccessRequest}, nil
+	return &pb.GetRequestResponse{Request: r.redactRequest(caller, found)}, nil
 }
 
 // ListRequests returns one page of access requests in creation order.
@@ -157,7 +177,8 @@ func (r *Reader) ListRequests(caller *wire.Caller, request *pb.ListRequestsReque
 
 	candidates, isInScope := r.selectRequests(caller, request.GetScope(), after)
 	for id := range candidates {
-		if q, exists := r.requests.findRequest(id); !result.addCandidate(q.AccessRequest, requestIDKind.formatID(id), exists && isInScope(q)) {
+		q, exists := r.requests.findRequest(id)
+		if !result.addCandidate(r.redactRequest(caller, q), requestIDKind.formatID(id), exists && isInScope(q)) {
 			break
 		}
 	}

@@ -252,9 +252,13 @@ func (s *search) newMatch(record *pb.AuditRecord, event searchedEvent) *pb.Audit
 		Sequence: record.Sequence, Index: record.Index, TimeFloor: record.TimeFloor, Interval: record.Interval,
 		Caller: event.caller, Event: event.AuditEvent, ByCascade: event.isByCascade,
 	}
+	match.Operation, match.Reason = audit.DescribeWrite(event.Write)
 	if s.IsRestricted && event.caller.GetSubject() != s.Subject {
 		match.Caller = &pb.AuditCaller{Subject: event.caller.GetSubject()}
+		if event.isByCascade {
+			// The write and its reason are about someone else.
+			match.Event, match.Reason = &pb.AuditEvent{Change: event.Change}, ""
+		}
 	}
-	match.Operation, match.Reason = audit.DescribeWrite(event.Write)
 	return match
 }
