@@ -1,7 +1,6 @@
 package state
 
 import (
-	"math"
 	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -11,20 +10,43 @@ import (
 
 // cascadeResolver implements auditlog.CascadeResolver.
 type cascadeResolver struct {
-	*storeReader
-	// These two are the cache of listAllIDs.
-	buckets      []bucket
-	idsByListing map[listing][]model.ID
+	*Reader
+	// idsByListing has the listings that were read, and missingListings those that a traversal asked for in vain.
+	idsByListing    map[listing][]model.ID
+	missingListings []listing
+	// recordsByID is the cache of findRecord. It has the zero value for a record that does not exist.
+	recordsByID map[model.ID]storedGrant
+	// idsByEntitlement is the cache of listElevations.
+	idsByEntitlement map[string][]model.ID
 	// These two are the cache of hasRevokedGrant.
 	subject        string
 	isRevokedIndex map[uint64]bool
 }
 
-// ResolveCascades finds the grants that the record's revocations ended without naming them or their
+func newCascadeResolver(reader *Reader) *cascadeResolver {
+	return &cascadeResolver{Reader: reader, idsByListing: map[listing][]model.ID{}, recordsByID: map[model.ID]storedGrant{}}
+}
+
+// ResolveCascades finds the grants that the records' revocations ended without naming them or their
 // subject. Apply does not, because it takes time proportional to their number. A grant stays in the
 // state for model.RetryWindow after its expiry, so the result is complete for a record younger than that.
-func (r *cascadeResolver) ResolveCascades(record *pb.AuditRecord, subject string) *wire.SegmentRecord {
-	result, floor := &wire.SegmentRecord{Record: record}, model.TimeFromProto(record.TimeFloor)
+//
+// Each round descends one level in the trees of all records, and reads that level's listings in one pass.
+func (r *cascadeResolver) ResolveCascades(records []*wire.SegmentRecord, subject string) {
+	for incomplete := slices.Clone(records); len(incomplete) > 0; r.missingListings = r.missingListings[:0] {
+		incomplete = slices.DeleteFunc(incomplete, func(record *wire.SegmentRecord) bool {
+			missingCount := len(r.missingListings)
+			r.resolveRecord(record, subject)
+			return len(r.missingListings) == missingCount
+		})
+		r.joinListings(r.idsByListing, r.missingListings)
+	}
+}
+
+// resolveRecord sets the cascades of result as far as idsByListing has their listings.
+func (r *cascadeResolver) resolveRecord(result *wire.SegmentRecord, subject string) {
+	record := result.Record
+	result.CascadeEnds = nil
 	// A batch can revoke one tree many times, or each of its subtrees.
 	isVisited, isResolved := map[model.ID]bool{}, map[[5]string]bool{}
 	var position uint32
@@ -33,7 +55,8 @@ func (r *cascadeResolver) ResolveCascades(record *pb.AuditRecord, subject string
 			change := event.Change
 			target := [5]string{change.GetSubject(), change.GetGrantId(), change.GetEntitlementId(), change.GetGroup(), change.GetMemberGroup()}
 			if isCascade(change) && !isResolved[target] {
-				isResolved[target], result.HasUnknownCascade = true, floor <= r.summary.Floor.Add(-model.RetryWindow)
+				isResolved[target] = true
+				result.HasUnknownCascade = model.TimeFromProto(record.TimeFloor) <= r.summary.Floor.Add(-model.RetryWindow)
 				if subject == "" || r.hasRevokedGrant(subject, record.Index) {
 					for _, end := range r.listCascadeEnds(change, record, isVisited) {
 						result.CascadeEnds = append(result.CascadeEnds, &wire.CascadeEnd{EventPosition: position, Change: end})
@@ -43,7 +66,6 @@ func (r *cascadeResolver) ResolveCascades(record *pb.AuditRecord, subject string
 			position++
 		}
 	}
-	return result
 }
 
 var revocationKinds = []pb.Change_Kind{
@@ -59,7 +81,9 @@ func isCascade(change *pb.Change) bool {
 func (r *cascadeResolver) hasRevokedGrant(subject string, revokedIndex uint64) bool {
 	if r.subject != subject {
 		r.subject, r.isRevokedIndex = subject, map[uint64]bool{}
-		for _, id := range r.listAllIDs(newListing(listingBySubject, subject)) {
+		held := newListing(listingBySubject, subject)
+		r.joinListings(r.idsByListing, []listing{held})
+		for _, id := range r.idsByListing[held] {
 			r.isRevokedIndex[r.grants.getRevokedIndex(id)] = true
 		}
 	}
@@ -74,7 +98,7 @@ func (r *cascadeResolver) listCascadeEnds(change *pb.Change, record *pb.AuditRec
 			continue
 		}
 		isVisited[id] = true
-		ended, exists := r.grants.findRecord(id)
+		ended, exists := r.findRecord(id)
 		if !exists || ended.getValidity().expiresAt <= model.TimeFromProto(record.TimeFloor) {
 			continue
 		}
@@ -108,28 +132,44 @@ func (r *cascadeResolver) listCascadeRoots(change *pb.Change) (roots []model.ID)
 			roots = append(roots, id)
 		}
 	case pb.Change_ENTITLEMENT_REVOKED:
-		r.scanPrefix([]byte{prefixRequest}, func(key, value []byte) bool {
-			stored := &wire.StoredRequest{}
-			if r.decodeValue(key, value, stored) && stored.GetRequest().GetEntitlementId() == change.EntitlementId {
-				roots = append(roots, storedRequest{parseTrailingID(key), stored.Request, stored}.listGrantIDs()...)
-			}
-			return true
-		})
+		return r.listElevations(change.EntitlementId)
 	}
 	return roots
 }
 
-// listAllIDs returns a slice without spare capacity, which the caller must not modify.
-func (r *cascadeResolver) listAllIDs(l listing) []model.ID {
-	if r.idsByListing == nil {
-		r.buckets, r.idsByListing = r.listings.listBuckets(0), map[listing][]model.ID{}
+// listElevations scans the requests, because the grants from format 1 are not listed under their entitlement.
+// Its result is like that of listAllIDs.
+func (r *cascadeResolver) listElevations(entitlementID string) []model.ID {
+	if r.idsByEntitlement == nil {
+		r.idsByEntitlement = map[string][]model.ID{}
+		r.scanPrefix([]byte{prefixRequest}, func(key, value []byte) bool {
+			if stored := (&wire.StoredRequest{}); r.decodeValue(key, value, stored) {
+				q := storedRequest{parseTrailingID(key), stored.Request, stored}
+				r.idsByEntitlement[q.EntitlementId] = append(r.idsByEntitlement[q.EntitlementId], q.listGrantIDs()...)
+			}
+			return true
+		})
 	}
-	ids, isCached := r.idsByListing[l]
+	return slices.Clip(r.idsByEntitlement[entitlementID])
+}
+
+func (r *cascadeResolver) findRecord(id model.ID) (storedGrant, bool) {
+	record, isCached := r.recordsByID[id]
 	if !isCached {
-		for _, b := range r.buckets {
-			ids = r.listings.appendListedIDs(ids, b, l, model.ID{}, math.MaxInt32)
+		if found, exists := r.grants.findRecord(id); exists {
+			record = found
 		}
-		r.idsByListing[l] = ids
+		r.recordsByID[id] = record
+	}
+	return record, record.StoredGrant != nil
+}
+
+// listAllIDs returns a slice without spare capacity, which the caller must not modify.
+// If l has not been read, it returns nil and adds l to missingListings.
+func (r *cascadeResolver) listAllIDs(l listing) []model.ID {
+	ids, isRead := r.idsByListing[l]
+	if !isRead {
+		r.missingListings = append(r.missingListings, l)
 	}
 	return slices.Clip(ids)
 }

@@ -10,7 +10,9 @@ import (
 
 const privateReason = "dismissed after an investigation"
 
-func disclosesReason(response fmt.Stringer) bool { return strings.Contains(response.String(), privateReason) }
+func disclosesReason(response fmt.Stringer) bool {
+	return strings.Contains(response.String(), privateReason)
+}
 
 func TestCascadeHidesTheWriteAboutAnotherSubject(t *testing.T) {
 	for _, operation := range []string{"suspend_subject", "revoke_subject", "revoke"} {

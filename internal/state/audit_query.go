@@ -16,7 +16,7 @@ func (s *Summary) GetAuditHead() auditlog.Head { return s.audit.GetHead(s.histor
 // OpenAuditLog returns a reader of the snapshot's audit log, which authorizes nothing. It is valid until r is closed.
 func (r *Reader) OpenAuditLog() *auditlog.Reader {
 	log := r.newAuditReader(r.archive)
-	log.Cascades = &cascadeResolver{storeReader: r.storeReader}
+	log.Cascades = newCascadeResolver(r)
 	return log
 }
 

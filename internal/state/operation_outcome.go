@@ -51,9 +51,13 @@ func (l operationLog) newResult(write *pb.Write, outcome *wire.StoredOutcome) *p
 		return &pb.WriteResult{Error: outcome.Error}
 	}
 	result := &pb.WriteResult{
-		Index: outcome.Index, TimeFloor: model.Time(outcome.FloorUnixNanos).ToProto(),
-		Grant: outcome.Result.GetGrant(), Entitlement: outcome.Result.GetEntitlement(), Request: hideSuspensionReason(outcome.Result.GetRequest()),
-		Removal: outcome.Result.GetRemoval(), Membership: outcome.Result.GetMembership(),
+		Index:       outcome.Index,
+		TimeFloor:   model.Time(outcome.FloorUnixNanos).ToProto(),
+		Grant:       outcome.Result.GetGrant(),
+		Entitlement: outcome.Result.GetEntitlement(),
+		Request:     hideSuspensionReason(outcome.Result.GetRequest()),
+		Removal:     outcome.Result.GetRemoval(),
+		Membership:  outcome.Result.GetMembership(),
 	}
 	op := newOperation(write)
 	if described, isDescriber := op.(describer); isDescriber {

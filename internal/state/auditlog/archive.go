@@ -117,8 +117,8 @@ func (r *Reader) GetBacklog(first uint64) (Backlog, error) {
 // ReadBacklog returns about maxBytes of stored records from first on, with their hashes and cascades.
 func (r *Reader) ReadBacklog(first uint64, maxBytes int) (records []*wire.SegmentRecord, err error) {
 	for _, record := range r.completeRecords(r.readRecords(maxBytes, recordRange{PrefixComplete, first, r.Chain.lastSequence})) {
-		records = append(records, r.Cascades.ResolveCascades(record, ""))
-		r.finishRecord()
+		records = append(records, &wire.SegmentRecord{Record: record})
 	}
+	r.Cascades.ResolveCascades(records, "")
 	return records, r.err
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 
-	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/kv"
 	"polaris.example/grantd/internal/wire"
@@ -12,8 +11,8 @@ import (
 
 // CascadeResolver finds the grants that a revocation ended without naming them or their subject.
 type CascadeResolver interface {
-	// ResolveCascades returns at least the ends of the grants of subject, or all ends if subject is empty.
-	ResolveCascades(record *pb.AuditRecord, subject string) *wire.SegmentRecord
+	// ResolveCascades sets in records at least the ends of the grants of subject, or all ends if subject is empty.
+	ResolveCascades(records []*wire.SegmentRecord, subject string)
 }
 
 // Reader reads the log as of one log index. A storage failure makes a read report

@@ -155,7 +155,7 @@ func (s *search) searchWindow(w *window, first uint64) {
 			stored, isDecoded := s.decodeRecord(key, value)
 			record := &wire.SegmentRecord{Record: stored.Record}
 			if s.Subject != "" && isDecoded {
-				record = s.Cascades.ResolveCascades(stored.Record, s.Subject)
+				s.Cascades.ResolveCascades([]*wire.SegmentRecord{record}, s.Subject)
 			}
 			isDone = isDecoded && s.searchRecord(record)
 			return isDone

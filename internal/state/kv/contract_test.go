@@ -167,6 +167,31 @@ func TestGetEachVisitsTheExistingKeys(t *testing.T) {
 	})
 }
 
+func TestSeekKeysVisitsTheFirstKeyFromEachTarget(t *testing.T) {
+	runOnEachVolume(t, func(t *testing.T, volume fixture) {
+		store := openStore(t, volume, "a", kv.ProfileState)
+		batch := store.NewBatch()
+		for _, key := range []byte("abdeikl") {
+			batch.Set([]byte{key}, nil)
+		}
+		testutil.RequireNoError(t, batch.Commit(false))
+		snapshot, err := store.NewSnapshot()
+		testutil.RequireNoError(t, err)
+		defer snapshot.Close()
+		for lastKey, expected := range map[byte]string{'i': "bdi", 'z': "bdik"} {
+			visited := ""
+			testutil.RequireNoError(t, snapshot.SeekKeys([]byte("b"), func(key []byte) []byte {
+				visited += string(key)
+				if key[0] == lastKey {
+					return nil
+				}
+				return []byte{key[0] + 2}
+			}))
+			testutil.RequireEqual(t, "visited keys", visited, expected)
+		}
+	})
+}
+
 func TestCrashRetainsPrefixWithAllDurableBatches(t *testing.T) {
 	for _, profile := range []kv.Profile{kv.ProfileLog, kv.ProfileState} {
 		runOnEachVolume(t, func(t *testing.T, volume fixture) {

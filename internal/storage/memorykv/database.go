@@ -100,6 +100,18 @@ func (s snapshot) GetEach(keys iter.Seq[[]byte], visit func(key, value []byte) b
 	return nil
 }
 
+func (s snapshot) SeekKeys(target []byte, visit func(key []byte) []byte) (err error) {
+	for target != nil && err == nil {
+		lower := target
+		target = nil
+		err = s.Scan(lower, nil, func(key, _ []byte) bool {
+			target = visit(key)
+			return false
+		})
+	}
+	return err
+}
+
 func (s snapshot) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
 	s.tree.AscendGreaterOrEqual(&item{key: lower}, func(stored *item) bool {
 		return (upper == nil || bytes.Compare(stored.key, upper) < 0) && visit(stored.key, stored.value)

@@ -142,6 +142,17 @@ func (s *snapshot) GetEach(keys iter.Seq[[]byte], visit func(key, value []byte) 
 	return s.store.convertError(iterator.Close()) // returns the error of the last seek
 }
 
+func (s *snapshot) SeekKeys(target []byte, visit func(key []byte) []byte) error {
+	iterator, err := s.view.NewIter(nil)
+	if err != nil {
+		return s.store.convertError(err)
+	}
+	for target != nil && iterator.SeekGE(target) {
+		target = visit(iterator.Key())
+	}
+	return s.store.convertError(iterator.Close()) // returns the error of the last seek
+}
+
 func (s *snapshot) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
 	return s.store.convertError(scanRange(s.view, lower, upper, false, visit))
 }
