@@ -99,6 +99,8 @@ func newBenchCommand() *cobra.Command {
 		"run only these scenarios of the workload noisy: "+strings.Join(bench.ListScenarioNames(), ", "))
 	flags.StringSliceVar(&overrides.FaultNames, "faults", nil,
 		"inject these faults in turn: failover for those of that workload, or any of "+strings.Join(bench.ListFaultNames(), ", "))
+	flags.StringVar(&overrides.FaultSite, "fault-site", "", "the site that the faults of a whole site affect (default: the leader's)")
+	flags.Float64Var(&overrides.BurstRate, "burst-rate", 0, "further checks per second in the burst of storm-outage (default: the workload's)")
 	flags.StringVar(&values.setup.Executable, "executable", "", "start the replicas from the grantd binary `FILE` (default: this one)")
 	flags.IntVar(
 		&values.options.ShardCount,
@@ -168,6 +170,8 @@ func (f *benchFlags) getWorkload(command *cobra.Command) (bench.Workload, error)
 	overrideIfGiven(command, "write-rate", &workload.WriteRate, f.overrides.WriteRate)
 	overrideIfGiven(command, "interface", &workload.Interface, f.overrides.Interface)
 	overrideIfGiven(command, "faults", &workload.FaultNames, f.overrides.FaultNames)
+	overrideIfGiven(command, "fault-site", &workload.FaultSite, f.overrides.FaultSite)
+	overrideIfGiven(command, "burst-rate", &workload.BurstRate, f.overrides.BurstRate)
 	if slices.Equal(workload.FaultNames, []string{bench.Failover}) {
 		workload.FaultNames = bench.FailoverFaultNames
 	}

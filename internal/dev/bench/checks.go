@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -133,12 +134,21 @@ func (g *checkGenerator) drawPopularGrant(now history.Time) grantNumber {
 	return n
 }
 
+// startChecks adds to pacers as many as site needs to send rate checks per second in [start, end).
+func (d *Driver) startChecks(ctx context.Context, pacers *sync.WaitGroup, site *siteLoad, start, end history.Time, rate float64) {
+	pacerCount := countPacers(rate, len(site.checkers))
+	for range int(pacerCount) {
+		random := d.newRandom()
+		pacers.Go(func() { d.sendChecks(ctx, site, start, end, rate/pacerCount, random) })
+	}
+}
+
 // sendChecks runs one pacer, and returns when all of its checks have completed.
-func (d *Driver) sendChecks(ctx context.Context, site *siteLoad, rate float64, random *rand.Rand) {
+func (d *Driver) sendChecks(ctx context.Context, site *siteLoad, start, end history.Time, rate float64, random *rand.Rand) {
 	meter := site.meter
 	generator := checkGenerator{population: d.population, workload: &d.workload, random: random}
 	var inFlightCount atomic.Int64
-	d.clock.paceArrivals(ctx, meter.warmUpStart, meter.end, rate, random, func(scheduled, now history.Time) {
+	d.clock.paceArrivals(ctx, start, end, rate, random, func(scheduled, now history.Time) {
 		meter.addLateness(scheduled, now)
 		if inFlightCount.Load() >= maxChecksInFlight {
 			meter.addCheck(scheduled, 0, generatorLimit, false, uncontendedClass)

@@ -210,22 +210,16 @@ func (d *Driver) startRecordedLoad(ctx context.Context, window window, checkRate
 	var pacers sync.WaitGroup
 	for _, site := range d.newSiteLoads(window) {
 		load.meters, site.meter.phase = append(load.meters, site.meter), phase
-		pacerCount := countPacers(checkRate*site.share, len(site.checkers))
-		for range int(pacerCount) {
-			random := d.newRandom()
-			pacers.Go(func() { d.sendChecks(ctx, site, checkRate*site.share/pacerCount, random) })
-		}
-		writeRandom, stormRandom := d.newRandom(), d.newRandom()
+		d.startChecks(ctx, &pacers, site, window.warmUpStart, window.end, checkRate*site.share)
+		writeRandom := d.newRandom()
 		pacers.Go(func() {
 			plan := func(now history.Time) *plannedWrite { return d.planWrite(now, writeRandom) }
 			d.sendWrites(ctx, site, window.warmUpStart, window.end, w.WriteRate*site.share, writeRandom, plan)
 		})
-		pacers.Go(func() {
-			// The storm starts at an eighth of the run, and its grants start to expire at five eighths.
-			start := window.start + history.Time(w.Duration/8)
-			plan := func(now history.Time) *plannedWrite { return d.planGrant(w.Duration/2, now, stormRandom) }
-			d.sendWrites(ctx, site, start, start+history.Time(w.getStormWindow()), w.StormRate*site.share, stormRandom, plan)
-		})
+		stormWrites := d.startStorm(ctx, &pacers, site)
+		if w.Name == StormOutage {
+			d.startOutageLoad(ctx, &pacers, site, stormWrites)
+		}
 	}
 	pacers.Go(func() { load.usage = d.sampleUsage(ctx, window) })
 	return func() *loadRecord {

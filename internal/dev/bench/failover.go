@@ -67,22 +67,30 @@ func runFaults(
 			skipped = append(skipped, fault.Name)
 			continue
 		}
-		record := FaultRecord{Name: fault.Name, StartSecond: time.Since(start).Seconds()}
-		nodes, repair, err := fault.Inject(ctx)
+		record, err := holdFault(ctx, fault, start, holdTime)
 		if err != nil {
-			return records, skipped, fmt.Errorf("inject fault %q: %w", fault.Name, err)
+			return records, skipped, err
 		}
-		_ = wait.Sleep(ctx, holdTime)
-		record.Nodes, record.RepairSecond = nodes, time.Since(start).Seconds()
-		// An interrupted run must not leave the cluster faulty.
-		repairContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), recoveryTimeout)
-		err = repair(repairContext)
-		cancel()
-		if err != nil {
-			return records, skipped, fmt.Errorf("recover from fault %q on %q: %w", fault.Name, nodes, err)
-		}
-		record.RecoveredSecond = time.Since(start).Seconds()
 		records = append(records, record)
 	}
 	return records, skipped, nil
+}
+
+// holdFault injects fault, and repairs it after holdTime. The times of the record count from start.
+func holdFault(ctx context.Context, fault Fault, start time.Time, holdTime time.Duration) (FaultRecord, error) {
+	record := FaultRecord{Name: fault.Name, StartSecond: time.Since(start).Seconds()}
+	nodes, repair, err := fault.Inject(ctx)
+	if err != nil {
+		return record, fmt.Errorf("inject fault %q: %w", fault.Name, err)
+	}
+	_ = wait.Sleep(ctx, holdTime)
+	record.Nodes, record.RepairSecond = nodes, time.Since(start).Seconds()
+	// An interrupted run must not leave the cluster faulty.
+	repairContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), recoveryTimeout)
+	defer cancel()
+	if err := repair(repairContext); err != nil {
+		return record, fmt.Errorf("recover from fault %q on %q: %w", fault.Name, nodes, err)
+	}
+	record.RecoveredSecond = time.Since(start).Seconds()
+	return record, nil
 }

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -13,8 +14,8 @@ import (
 
 type (
 	devCluster = devcluster.Cluster
-	// nodeSelector picks the nodes of a fault, given the current leader.
-	nodeSelector func(cluster *devCluster, leader string) []string
+	// nodeSelector picks the nodes of a fault, given the current leader and the site for a fault of a whole site.
+	nodeSelector func(cluster *devCluster, leader, site string) []string
 	faultAction  func(ctx context.Context, cluster *devCluster, nodes []string) error
 )
 
@@ -41,10 +42,10 @@ var faultKinds = map[string]struct {
 	"pause-follower":     {selectFollower, pauseNodes, resumeNodes},
 	"cut-off-follower":   {selectFollower, isolateNodes, healPartitions},
 	"power-off-follower": {selectFollower, powerOffNodes, powerOnNodes},
-	"kill-site":          {selectLeaderSite, killNodes, startNodes},
-	"pause-site":         {selectLeaderSite, pauseNodes, resumeNodes},
-	"cut-off-site":       {selectLeaderSite, isolateNodes, healPartitions},
-	"power-off-site":     {selectLeaderSite, powerOffNodes, powerOnNodes},
+	"kill-site":          {selectSite, killNodes, startNodes},
+	"pause-site":         {selectSite, pauseNodes, resumeNodes},
+	"cut-off-site":       {selectSite, isolateNodes, healPartitions},
+	"power-off-site":     {selectSite, powerOffNodes, powerOnNodes},
 	"kill-witness":       {selectLeader, killWitness, startNodes},
 	"pause-witness":      {selectFollower, setWitnessMode(witness.ModeFrozen), setWitnessMode(witness.ModeOK)},
 	"cut-off-witness":    {selectLeader, setWitnessMode(witness.ModeSilent), setWitnessMode(witness.ModeOK)},
@@ -61,7 +62,7 @@ var FailoverFaultNames = []string{
 // ListFaultNames returns the valid elements of Workload.FaultNames.
 func ListFaultNames() []string { return slices.Sorted(maps.Keys(faultKinds)) }
 
-func newClusterFaults(cluster *devCluster, names []string) (faults []Fault) {
+func newClusterFaults(cluster *devCluster, names []string, site string) (faults []Fault) {
 	for _, name := range names {
 		kind := faultKinds[name]
 		inject := func(ctx context.Context) ([]string, func(context.Context) error, error) {
@@ -69,7 +70,7 @@ func newClusterFaults(cluster *devCluster, names []string) (faults []Fault) {
 			if err != nil {
 				return nil, nil, err
 			}
-			nodes := kind.selectNodes(cluster, leader)
+			nodes := kind.selectNodes(cluster, leader, cmp.Or(site, leader[:1]))
 			return nodes, func(ctx context.Context) error {
 				if err := kind.repair(ctx, cluster, nodes); err != nil {
 					return err
@@ -82,15 +83,15 @@ func newClusterFaults(cluster *devCluster, names []string) (faults []Fault) {
 	return faults
 }
 
-func selectLeader(_ *devCluster, leader string) []string { return []string{leader} }
+func selectLeader(_ *devCluster, leader, _ string) []string { return []string{leader} }
 
-func selectFollower(_ *devCluster, leader string) []string {
+func selectFollower(_ *devCluster, leader, _ string) []string {
 	return []string{devcluster.Voters[(slices.Index(devcluster.Voters, leader)+2)%len(devcluster.Voters)]}
 }
 
-func selectLeaderSite(cluster *devCluster, leader string) (nodes []string) {
+func selectSite(cluster *devCluster, _, site string) (nodes []string) {
 	for _, node := range cluster.Nodes {
-		if node.Site == leader[:1] {
+		if node.Site == site {
 			nodes = append(nodes, node.Name)
 		}
 	}

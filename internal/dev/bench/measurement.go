@@ -19,6 +19,7 @@ type Measurement struct {
 	WorstSecondP99   Milliseconds `json:"worst_second_p99_ms"`
 	ContendedP99     Milliseconds `json:"contended_check_p99_ms"`
 	UncontendedP99   Milliseconds `json:"uncontended_check_p99_ms"`
+	UncontendedP999  Milliseconds `json:"uncontended_check_p999_ms"`
 	AfterAckP99      Milliseconds `json:"after_ack_check_p99_ms"`
 	GrantP99         Milliseconds `json:"grant_p99_ms"`
 	RevokeP99        Milliseconds `json:"revoke_p99_ms"`
@@ -134,7 +135,7 @@ func (l *loadRecord) summarize() *Measurement {
 func (m *Measurement) addSite(site SiteMeasurement) {
 	m.Sites = append(m.Sites, site)
 	m.CheckP50, m.CheckP99 = max(m.CheckP50, site.Checks.P50), max(m.CheckP99, site.Checks.P99)
-	m.CheckP999 = max(m.CheckP999, site.Checks.P999)
+	m.CheckP999, m.UncontendedP999 = max(m.CheckP999, site.Checks.P999), max(m.UncontendedP999, site.Uncontended.P999)
 	m.UncontendedP99, m.AfterAckP99 = max(m.UncontendedP99, site.Uncontended.P99), max(m.AfterAckP99, site.AfterAck.P99)
 	m.NoDeadlineP50, m.NoDeadlineP99 = max(m.NoDeadlineP50, site.NoDeadline.P50), max(m.NoDeadlineP99, site.NoDeadline.P99)
 	m.WorstSecondP99, m.LongestOutage = max(m.WorstSecondP99, site.WorstSecondP99), max(m.LongestOutage, site.LongestOutage)

@@ -36,6 +36,9 @@ func newWindow(warmUpStart history.Time, warmUp, duration time.Duration) window 
 	return window{warmUpStart, start, start + history.Time(duration)}
 }
 
+// getTime returns the time at offset from the start of the measurement.
+func (w window) getTime(offset time.Duration) history.Time { return w.start + history.Time(offset) }
+
 func (w window) isMeasured(scheduled history.Time) bool {
 	return scheduled >= w.start && scheduled < w.end
 }

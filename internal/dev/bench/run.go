@@ -67,6 +67,7 @@ type Result struct {
 	*Measurement
 	Faults        []FaultRecord      `json:"faults,omitempty"`
 	SkippedFaults []string           `json:"skipped_faults,omitempty"`
+	Outage        *OutageResult      `json:"outage,omitempty"`
 	Saturation    []SaturationResult `json:"saturation,omitempty"`
 	Curve         []LoadStep         `json:"curve,omitempty"`
 	Overload      []OverloadResult   `json:"overload,omitempty"`
@@ -210,13 +211,20 @@ func measureLoad(ctx context.Context, generator loadGenerator, options *Options,
 	if len(options.Faults) > 0 {
 		start := time.Now().Add(pacerLeadTime + w.WarmUp)
 		injector.Go(func() (err error) {
-			result.Faults, result.SkippedFaults, err = runFaults(ctx, options.Faults, start, w.Duration)
+			if w.Name == StormOutage {
+				result.Faults, err = runOutage(ctx, options.Faults[0], start, w.getOutageSchedule())
+			} else {
+				result.Faults, result.SkippedFaults, err = runFaults(ctx, options.Faults, start, w.Duration)
+			}
 			return err
 		})
 	}
 	result.Measurement = generator.runLoadAtRate(ctx, w.CheckRate)
 	err := injector.Wait()
 	attributeToFaults(result.Faults, result.Sites)
+	if w.Name == StormOutage {
+		result.Outage = summarizeOutage(w.getOutageSchedule(), result.Sites)
+	}
 	return err
 }
 

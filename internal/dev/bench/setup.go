@@ -151,7 +151,7 @@ func runOnCluster(ctx context.Context, setup Setup, options Options) (*Result, e
 			dev := deployment.Deployment(setup.Directory)
 			return dev.IssueCredentials(subject, maxDuration, filepath.Join(dev.GetClientsDirectory(), "bench-"+rand.Text()))
 		}
-		options.Faults = newClusterFaults(cluster, options.Workload.FaultNames)
+		options.Faults = newClusterFaults(cluster, options.Workload.FaultNames, options.Workload.FaultSite)
 	case !errors.Is(err, fs.ErrNotExist):
 		return nil, err
 	case len(options.Workload.FaultNames) > 0:

@@ -50,6 +50,7 @@ func (r *Result) WriteText(output io.Writer) error {
 	r.writeOverload(w)
 	r.writeNoisy(w)
 	r.writeFaults(w)
+	r.writeOutage(w)
 	r.writeOperations(w)
 
 	fmt.Fprintln(w)
@@ -66,6 +67,7 @@ func (r *Result) WriteText(output io.Writer) error {
 	lateness := r.Generator.Lateness
 	fmt.Fprintf(w, "generator: lateness p50 %.3f ms, p99 %.3f ms, p99.9 %.3f ms; %.1f cores busy; %d garbage collections\n",
 		lateness.P50, lateness.P99, lateness.P999, r.Generator.CoreCount, r.Generator.GCCount)
+	fmt.Fprintf(w, "worst site, uncontended checks: p99 %.2f ms, p99.9 %.2f ms\n", r.UncontendedP99, r.UncontendedP999)
 	fmt.Fprintf(w, "worst site: check p99 %.2f ms, revoke p99 %.1f ms; %d failed checks\n", r.CheckP99, r.RevokeP99, r.FailedCheckCount)
 	if err := w.Flush(); err != nil {
 		return err

@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"fmt"
-	"os"
 	"runtime"
 	"time"
 
@@ -33,24 +32,6 @@ type usage struct {
 	stealShare       float64
 }
 
-// SampleProcess returns the CPU time and memory of a local process, or zeros if it is gone.
-func SampleProcess(pid int) ServerSample {
-	process, err := procfs.NewProc(pid)
-	if err != nil {
-		return ServerSample{}
-	}
-	stat, statError := process.Stat()
-	status, statusError := process.NewStatus()
-	if statError != nil || statusError != nil {
-		return ServerSample{}
-	}
-	return ServerSample{
-		CPUTime:           time.Duration(stat.CPUTime() * float64(time.Second)),
-		ResidentBytes:     status.VmRSS,
-		PeakResidentBytes: status.VmHWM,
-	}
-}
-
 // sampleUsage samples the servers once a second until the window or ctx ends.
 func (d *Driver) sampleUsage(ctx context.Context, w window) usage {
 	result := usage{sites: map[string]*siteUsage{}}
@@ -67,7 +48,7 @@ func (d *Driver) sampleUsage(ctx context.Context, w window) usage {
 		if wait.Sleep(ctx, time.Duration(due-d.clock.getTime())) != nil {
 			break
 		}
-		generatorCPUTime := SampleProcess(os.Getpid()).CPUTime
+		generatorCPUTime := getOwnCPUTime()
 		if second == 0 {
 			generatorStart = generatorCPUTime
 		}

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"polaris.example/grantd/internal/dev/devcluster"
 )
 
 // Lifetime is one class of the validity that grants are issued with.
@@ -32,10 +34,14 @@ type Workload struct {
 	BusyKeyCount int
 	// FaultNames selects the faults to inject, in order, from ListFaultNames.
 	FaultNames []string
+	// FaultSite, if set, replaces the leader's site in the faults of a whole site.
+	FaultSite string
 	// ScenarioNames selects from ListScenarioNames for the workload Noisy. The default is all.
 	ScenarioNames []string
 	// StormRate is the rate of extra grants that are issued in one window and expire in a later one.
 	StormRate float64
+	// CascadeRate and BurstRate are the extra revokes of delegable grants and the extra checks, per second, of the workload StormOutage.
+	CascadeRate, BurstRate float64
 
 	Interface Interface
 	// ConnectionCount is the number of connections for checks, over all sites.
@@ -47,23 +53,26 @@ type Workload struct {
 
 // The names of the workloads.
 const (
-	Polaris    = "polaris"
-	Hot        = "hot"
-	Teams      = "teams"
-	Storm      = "storm"
-	Failover   = "failover"
-	Polaris10x = "polaris-10x"
-	Saturation = "saturation"
-	Curve      = "curve"
-	Overload   = "overload"
-	Operations = "operations"
-	Noisy      = "noisy"
+	Polaris     = "polaris"
+	Hot         = "hot"
+	Teams       = "teams"
+	Storm       = "storm"
+	StormOutage = "storm-outage"
+	Failover    = "failover"
+	Polaris10x  = "polaris-10x"
+	Saturation  = "saturation"
+	Curve       = "curve"
+	Overload    = "overload"
+	Operations  = "operations"
+	Noisy       = "noisy"
 )
 
 // WorkloadNames lists the arguments of NewWorkload.
-var WorkloadNames = []string{Polaris, Hot, Teams, Storm, Failover, Polaris10x, Saturation, Curve, Overload, Noisy, Operations}
+var WorkloadNames = []string{Polaris, Hot, Teams, Storm, StormOutage, Failover, Polaris10x, Saturation, Curve, Overload, Noisy, Operations}
 
 const (
+	stormRate = 200_000.0 / 60
+
 	// maxGrantCount keeps grant numbers within 32 bits.
 	maxGrantCount = 1 << 30
 	maxDuration   = 24 * time.Hour
@@ -87,7 +96,11 @@ func NewWorkload(name string) (Workload, error) {
 	case Teams:
 		w.GroupCount, w.WriteRate = 20_000, 420
 	case Storm:
-		w.Duration, w.StormRate = 4*time.Minute, 200_000.0/60
+		w.Duration, w.StormRate = 4*time.Minute, stormRate
+	case StormOutage:
+		w.Duration, w.StormRate = 4*time.Minute, stormRate
+		w.CheckRate, w.BurstRate = 60_000, 40_000
+		w.CascadeRate, w.FaultNames = 300, []string{"power-off-site"}
 	case Failover:
 		w.Duration, w.FaultNames = 5*time.Minute, FailoverFaultNames
 	case Polaris10x:
@@ -121,6 +134,12 @@ func (w *Workload) Validate() error {
 		return fmt.Errorf("check rate %v is out of range: expected a positive value up to %v", w.CheckRate, maxRate)
 	case !(w.WriteRate >= 0 && w.WriteRate <= maxRate) || w.getCapacity() > maxGrantCount:
 		return fmt.Errorf("write rate %v is out of range: expected 0 or more, and at most %d grants in all", w.WriteRate, maxGrantCount)
+	case !(w.BurstRate >= 0 && w.BurstRate <= maxRate) || w.BurstRate > 0 && w.Name != StormOutage:
+		return fmt.Errorf("burst rate %v is out of range: expected the workload %s and 0 to %v", w.BurstRate, StormOutage, maxRate)
+	case w.Name == StormOutage && len(w.FaultNames) != 1:
+		return fmt.Errorf("faults %q do not fit the workload %s: expected one", w.FaultNames, StormOutage)
+	case w.FaultSite != "" && !slices.Contains(devcluster.Sites, w.FaultSite):
+		return fmt.Errorf("fault site %q is unknown: expected one of %q", w.FaultSite, devcluster.Sites)
 	case w.ConnectionCount < 1:
 		return fmt.Errorf("connection count %d is out of range: expected 1 or more", w.ConnectionCount)
 	}
@@ -170,7 +189,7 @@ func (w *Workload) getShard(index, count int) Workload {
 // getCapacity bounds the number of grants that a run creates, with slack for Poisson noise.
 func (w *Workload) getCapacity() int {
 	seconds := (w.WarmUp + w.Duration).Seconds()
-	extraCount := w.StormRate * w.getStormWindow().Seconds()
+	extraCount := w.StormRate * w.getStormSchedule().length.Seconds()
 	switch w.Name {
 	case Curve:
 		seconds *= curveStepCount
@@ -184,9 +203,6 @@ func (w *Workload) getCapacity() int {
 	}
 	return w.GrantCount + int(1.1*(w.WriteRate*seconds+extraCount)) + 1000
 }
-
-// getStormWindow is one minute, or less in a short run.
-func (w *Workload) getStormWindow() time.Duration { return min(time.Minute, w.Duration/4) }
 
 func (w *Workload) drawLifetime(random *rand.Rand) time.Duration {
 	return w.drawWeightedLifetime(random, func(l Lifetime) float64 { return l.Share })

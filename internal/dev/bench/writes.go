@@ -43,12 +43,12 @@ const (
 type plannedWrite struct {
 	request *pb.Write
 	class   writeClass
-	// One of number and busyKey is set, except for a retry.
+	// One of number and busyKey is set, except for a retry and a reissued grant.
 	number  grantNumber
 	busyKey *busyKey
 	// membership is set if the write adds or removes it. number is then zero, or a grant that depends on it.
 	membership *membershipState
-	// writeCount marks the affected checks as contended from planning until finishWrite. It is nil for a retry.
+	// writeCount marks the affected checks as contended from planning until finishWrite. It may be nil.
 	writeCount *atomic.Int32
 }
 
@@ -78,6 +78,11 @@ func (d *Driver) planGrant(lifetime time.Duration, now history.Time, random *ran
 	return newPlannedWrite(p.newGrantWrite(n, lifetime, now, random), grantClass, n, &p.grants[n].writeCount)
 }
 
+func (p *population) planRevoke(n grantNumber) *plannedWrite {
+	request := &pb.RevokeRequest{OperationId: client.NewOperationID(), GrantId: p.getID(n)}
+	return newPlannedWrite(&pb.Write{Operation: &pb.Write_Revoke{Revoke: request}}, revokeClass, n, &p.grants[n].writeCount)
+}
+
 // planWrite draws the next write of the mix. It returns nil only if the population is full.
 func (d *Driver) planWrite(now history.Time, random *rand.Rand) *plannedWrite {
 	p := d.population
@@ -98,8 +103,7 @@ func (d *Driver) planWrite(now history.Time, random *rand.Rand) *plannedWrite {
 			break
 		}
 		if kind < revokeLimit || n.isParent() {
-			request := &pb.RevokeRequest{OperationId: client.NewOperationID(), GrantId: p.getID(n)}
-			return newPlannedWrite(&pb.Write{Operation: &pb.Write_Revoke{Revoke: request}}, revokeClass, n, &p.grants[n].writeCount)
+			return p.planRevoke(n)
 		}
 		request := &pb.RevokeSubjectRequest{OperationId: client.NewOperationID(), Subject: p.getSubject(n)}
 		write := &pb.Write{Operation: &pb.Write_RevokeSubject{RevokeSubject: request}}
@@ -226,9 +230,10 @@ func (d *Driver) applyResult(write *plannedWrite, result *pb.WriteResult) {
 		write.busyKey.grantID = result.GetGrant().GetGrantId()
 	case write.busyKey != nil:
 		write.busyKey.grantID = ""
+	case n == 0:
+		// A retry or a reissued grant concerns only the history.
 	case write.class == grantClass:
 		p.setIssued(n, result.GetGrant())
-	case write.class == retryClass:
 	case write.request.GetRevoke() != nil:
 		p.grants[n].isRevoked.Store(true)
 		p.recentlyRevoked.addGrant(n)
