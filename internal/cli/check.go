@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -11,10 +12,20 @@ import (
 	"polaris.example/grantd/client"
 )
 
+// addSingleActionFlag sends a list such as "get,list" as it is, because an earlier release may have stored such an action.
+func addSingleActionFlag(command *cobra.Command, action *string) {
+	command.Flags().StringVar(action, "action", "", "one `action`")
+	command.PreRun = func(command *cobra.Command, _ []string) {
+		if strings.Contains(*action, ",") {
+			command.PrintErrf("grantd: warning: %q is read as the name of one action; run the command once for each action\n", *action)
+		}
+	}
+}
+
 func addQueryFlags(command *cobra.Command) *client.Query {
 	query, flags := &client.Query{}, command.Flags()
 	flags.StringVar(&query.Subject, "subject", "", "the `subject` that acts")
-	flags.StringVar(&query.Action, "action", "", "one `action`")
+	addSingleActionFlag(command, &query.Action)
 	flags.StringVar(&query.Resource, "resource", "", "one exact `path`")
 	flags.BoolVar(&query.Quorum, "quorum", false, "confirm the answer with a quorum round instead of a lease")
 	bindOperands(command, "subject", "action", "resource")

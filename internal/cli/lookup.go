@@ -16,7 +16,7 @@ func newListSubjectsCommand() *cobra.Command {
 		Example: "  grantd list-subjects write db/orders/42",
 	}
 	request, flags := &pb.ListSubjectsRequest{PageSize: listPageSize}, command.Flags()
-	flags.StringVar(&request.Action, "action", "", "one `action`")
+	addSingleActionFlag(command, &request.Action)
 	flags.StringVar(&request.Resource, "resource", "", "one exact `path`")
 	flags.StringVar(&request.SubjectPrefix, "subject-prefix", "", "only subjects that start with this `text`")
 	bindOperands(command, "action", "resource")
@@ -33,7 +33,7 @@ func newListResourcesCommand() *cobra.Command {
 	}
 	request, flags := &pb.ListResourcesRequest{PageSize: listPageSize}, command.Flags()
 	flags.StringVar(&request.Subject, "subject", "", "the `subject` that acts")
-	flags.StringVar(&request.Action, "action", "", "one `action`")
+	addSingleActionFlag(command, &request.Action)
 	flags.StringVar(&request.Within, "within", "", "only patterns that have a path in common with this `pattern`")
 	bindOperands(command, "subject", "action")
 	return newClientCommand(command, func(ctx context.Context, s *session) error {

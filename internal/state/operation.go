@@ -126,6 +126,9 @@ func ValidateWrite(write *pb.Write) *apierror.Error {
 	if _, failure := validateOperation(op); failure != nil {
 		return failure
 	}
+	if failure := validateNewNames(write); failure != nil {
+		return failure
+	}
 	if validator, isValidator := op.(proposalValidator); isValidator {
 		return validator.validateProposal()
 	}
