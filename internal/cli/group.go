@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -55,7 +56,30 @@ func newGroupDeleteCommand() *cobra.Command {
 	addStoredGroupFlag(command, &request.Group)
 	addReasonFlag(command, &request.Reason)
 	bindOperands(command, "group")
-	return newWriteCommand(command, &request.OperationId, bindRequest((*client.Client).DeleteGroup, request))
+	return newWriteCommand(command, &request.OperationId, func(ctx context.Context, c *client.Client) (*pb.WriteResult, error) {
+		result, err := c.DeleteGroup(ctx, request)
+		if err == nil {
+			reportEntitlementsOfGroup(ctx, command, c, request.Group)
+		}
+		return result, err
+	})
+}
+
+// reportEntitlementsOfGroup names the entitlements that have lost requesters or approvers with a deleted group.
+func reportEntitlementsOfGroup(ctx context.Context, command *cobra.Command, c *client.Client, group string) {
+	for query, hasMore := (&pb.ListEntitlementsRequest{PageSize: listPageSize}), true; hasMore; hasMore = query.PageToken != "" {
+		page, err := c.ListEntitlements(ctx, query)
+		if err != nil {
+			command.PrintErrln("grantd: warning: cannot list the entitlements that name the group:", escapeText(err.Error()))
+			return
+		}
+		for _, e := range page.GetEntitlements() {
+			if slices.Contains(slices.Concat(e.GetRequesters().GetStoredGroups(), e.GetApprovers().GetStoredGroups()), group) {
+				command.PrintErrf("grantd: warning: entitlement %q names the deleted group; replace it with `grantd entitlement update`\n", e.GetName())
+			}
+		}
+		query.PageToken = page.GetNextPageToken()
+	}
 }
 
 func newGroupAdminCommand(name, summary string, method writeMethod[*pb.GroupAdminRequest]) *cobra.Command {
@@ -83,8 +107,30 @@ func newAddMemberCommand() *cobra.Command {
 	bindOperands(command, "group", "subject|member-group")
 	return newWriteCommand(command, &request.OperationId, func(ctx context.Context, c *client.Client) (*pb.WriteResult, error) {
 		request.Ttl, request.ExpiresAt, request.NotBefore = end.ttl.toProto(), end.expiresAt.timestamp, notBefore.timestamp
-		return c.AddMember(ctx, request)
+		result, err := c.AddMember(ctx, request)
+		if err == nil {
+			reportLongerMemberships(ctx, command, c, result.GetMembership())
+		}
+		return result, err
 	})
+}
+
+// reportLongerMemberships names the memberships that keep a member in its group after added has ended.
+func reportLongerMemberships(ctx context.Context, command *cobra.Command, c *client.Client, added *pb.Membership) {
+	filter := &pb.ListMembershipsRequest{Group: added.GetGroup(), Subject: added.GetSubject(), MemberGroup: added.GetMemberGroup()}
+	for other, err := range c.ListAllMemberships(ctx, filter) {
+		if err != nil {
+			command.PrintErrln("grantd: warning: cannot list the member's other memberships:", escapeText(err.Error()))
+			return
+		}
+		if other.GetExpiresAt().AsTime().After(added.GetExpiresAt().AsTime()) {
+			command.PrintErrf(
+				"grantd: warning: the member also has membership %s until %s; to shorten that, run `grantd group remove-member` first\n",
+				other.GetMembershipId(),
+				formatTimestamp(other.GetExpiresAt()),
+			)
+		}
+	}
 }
 
 func newRemoveMemberCommand() *cobra.Command {

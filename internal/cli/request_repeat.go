@@ -16,7 +16,8 @@ func newRequestsExtendCommand() *cobra.Command {
 	return newFollowUpCommand(&cobra.Command{
 		Use:   "extend REQUEST",
 		Short: "Request that running access ends later",
-		Long: "Request that running access ends --ttl after the last approval. It needs the same approvals as a new request.\n" +
+		Long: "Request that running access ends --ttl after it is granted. The entitlement's approval rule applies as to a new request,\n" +
+			"so under break-glass the extension is granted at once and flagged in the audit log.\n" +
 			"REQUEST is a request's ID, or an entitlement's name for the caller's last active request under it.",
 		Example: "  grantd requests extend orders-db --wait",
 	}, &pb.RequestAccessRequest{Extend: true})
@@ -27,6 +28,7 @@ func newRequestsRepeatCommand() *cobra.Command {
 		Use:   "repeat REQUEST",
 		Short: "Request the same access again",
 		Long: "Request the same access again. REQUEST is a request's ID, or an entitlement's name for the caller's last request under it.\n" +
+			"Repeating an extension that was not granted is an extension again, while its access runs.\n" +
 			"A request that ended more than an hour ago is read from the audit log.",
 		Example: "  grantd requests repeat orders-db --justification 'incident 4712' --wait",
 	}, &pb.RequestAccessRequest{})

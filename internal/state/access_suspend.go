@@ -62,14 +62,18 @@ func reinstateSubject(e *execution, subject string) {
 	e.change.Kind, e.isSecurityEvent = pb.Change_SUBJECT_REINSTATED, true
 }
 
+// suspensionRemainder ends the description of a suspension.
+const suspensionRemainder = "; the root grants that it issued, the members that it added, its roles and its group administration remain"
+
 func (o suspendSubjectOperation) describeRemoval(r *removalReporter, result *pb.WriteResult) *pb.Removal {
 	removal := proto.CloneOf(result.GetRemoval())
 	if removal == nil {
 		return nil
 	}
 	if r.countRevokedGrants(o.Subject, result, removal); !hasEndedAccess(removal) && removal.RequestCount == 0 {
-		return describeNoMatch("%q is suspended, but had no active grant or pending request; subjects are matched exactly", o.Subject)
+		return describeNoMatch("%q is suspended, but had no active grant or pending request; subjects are matched exactly"+
+			suspensionRemainder, o.Subject)
 	}
-	return describeMatch(removal, "suspended %q, and ended %s and %s",
+	return describeMatch(removal, "suspended %q, and ended %s and %s, and any grant that it delegated"+suspensionRemainder,
 		o.Subject, formatGrantCount(removal), formatCount(removal.RequestCount, "pending request"))
 }

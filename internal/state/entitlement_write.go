@@ -131,8 +131,8 @@ func defineEntitlement(e *execution, previous entitlement, definition *pb.Entitl
 	return created, cmp.Or(
 		refusal,
 		e.actionSets.checkNames("entitlement."+actionSetsField, created.ActionSets),
-		e.groups.checkStoredGroups("entitlement.requesters", created.Requesters),
-		e.groups.checkStoredGroups("entitlement.approvers", created.Approvers),
+		e.groups.checkStoredGroups("entitlement.requesters", created.Requesters, previous.GetRequesters()),
+		e.groups.checkStoredGroups("entitlement.approvers", created.Approvers, previous.GetApprovers()),
 	)
 }
 

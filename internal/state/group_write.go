@@ -79,7 +79,8 @@ func (o deleteGroupOperation) execute(e *execution) *apierror.Error {
 }
 
 func (o deleteGroupOperation) describeRemoval(*removalReporter, *pb.WriteResult) *pb.Removal {
-	return describeMatch(&pb.Removal{}, "deleted group %q, and ended its memberships, its grants and any grant delegated from them", o.Group)
+	return describeMatch(&pb.Removal{}, "deleted group %q, and ended its memberships, its grants, and any access "+
+		"delegated or requested through it", o.Group)
 }
 
 // groupAdminOperation is what appointing and removing an administrator have in common.

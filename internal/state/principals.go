@@ -100,12 +100,29 @@ func (t groupTable) isPrincipalAtFloor(principals *pb.Principals, caller *wire.C
 	return isMatch
 }
 
-// checkStoredGroups refuses a name that is not that of an existing group.
-func (t groupTable) checkStoredGroups(field string, principals *pb.Principals) *apierror.Error {
+// checkStoredGroups refuses a name that is not that of an existing group. A deleted group that
+// previous has may stay, so that its deletion blocks no other update of an entitlement.
+func (t groupTable) checkStoredGroups(field string, principals, previous *pb.Principals) *apierror.Error {
 	for _, group := range principals.GetStoredGroups() {
+		if t.hasFormat3() && slices.Contains(previous.GetStoredGroups(), group) {
+			continue
+		}
 		if _, refusal := t.findLiveGroup(field+".stored_groups", group); refusal != nil {
 			return refusal
 		}
 	}
 	return nil
+}
+
+// checkApproversExist refuses a request that could only time out, because the groups of its approvers were deleted.
+func (t groupTable) checkApproversExist(source *pb.Entitlement) *apierror.Error {
+	approvers := source.GetApprovers()
+	isLive := func(group string) bool { return t.getGroup(group).DeletedIndex == 0 }
+	if !t.hasFormat3() || len(approvers.GetSubjects()) >= int(source.RequiredApprovals) ||
+		len(approvers.GetGroups()) > 0 || slices.ContainsFunc(approvers.GetStoredGroups(), isLive) {
+		return nil
+	}
+	return apierror.NewForField(apierror.FailedPrecondition, entitlementField,
+		"%q has too few approvers since the deletion of the groups %q; an admin or an issuer must give it others",
+		source.Name, approvers.GetStoredGroups())
 }

@@ -81,10 +81,13 @@ func (o requestAccessOperation) execute(e *execution) *apierror.Error {
 	e.describeBundle(q.toChange(), q)
 	if o.Extend {
 		refusal = e.requestWriter.linkExtension(q, earlier, source)
+	} else if running, isRunning := e.requests.findUnextendedAccess(earlier); isRunning && e.hasFormat3() {
+		refusal = e.requestWriter.linkExtension(q, running, source)
 	}
 	quota, quotaRefusal := e.requests.takeRequestTokens(q)
 	if refusal = cmp.Or(
 		e.requests.checkEntitlementActive(source), e.requests.checkWithinEntitlement(q, source, allowed), refusal, quotaRefusal,
+		e.groups.checkApproversExist(source.Entitlement),
 	); refusal != nil {
 		return refusal
 	}
@@ -193,4 +196,17 @@ func checkWithinParts(part *pb.ResourceAccess, allowed []*pb.ResourceAccess) (re
 	}
 	return cmp.Or(refusal, apierror.NewForField(apierror.PermissionDenied, "resource",
 		"%s is not within the entitlement's %s", model.Quote(part.Resource), strings.Join(resources, " or ")))
+}
+
+// findUnextendedAccess returns the active request whose grants q asked to extend, if q was not granted.
+// A repetition of q extends those, because second grants would outlive their release.
+func (t requestTable) findUnextendedAccess(q storedRequest) (running storedRequest, isRunning bool) {
+	if q.GetExtendedRequestId() == "" || q.GrantId != "" {
+		return storedRequest{}, false
+	}
+	extended, exists := t.findExtendedRequest(q)
+	if !exists {
+		return storedRequest{}, false
+	}
+	return t.findActiveExtension(extended)
 }
