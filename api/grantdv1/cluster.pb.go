@@ -1182,8 +1182,11 @@ type NodeStatus struct {
 	Staged bool `protobuf:"varint,31,opt,name=staged,proto3" json:"staged,omitempty"`
 	// The newest cluster format that the node supports; 0 if it was not heard from.
 	SupportedFormat uint32 `protobuf:"varint,20,opt,name=supported_format,json=supportedFormat,proto3" json:"supported_format,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// True for a reachable voter that has answered none of the answering replica's lease rounds within the
+	// last second: messages arrive in one direction only, or the voter is recovering.
+	RepliesMissing bool `protobuf:"varint,40,opt,name=replies_missing,json=repliesMissing,proto3" json:"replies_missing,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1263,6 +1266,13 @@ func (x *NodeStatus) GetSupportedFormat() uint32 {
 		return x.SupportedFormat
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetRepliesMissing() bool {
+	if x != nil {
+		return x.RepliesMissing
+	}
+	return false
 }
 
 var File_grantd_v1_cluster_proto protoreflect.FileDescriptor
@@ -1367,7 +1377,7 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x0fkey_fingerprint\x18\x06 \x01(\tR\x0ekeyFingerprint\x12\x18\n" +
 	"\aretired\x18\a \x01(\bR\aretired\x12\x1a\n" +
 	"\bsubjects\x18\b \x03(\tR\bsubjects\x12\x16\n" +
-	"\x06groups\x18\t \x03(\tR\x06groups\"\x89\x02\n" +
+	"\x06groups\x18\t \x03(\tR\x06groups\"\xb2\x02\n" +
 	"\n" +
 	"NodeStatus\x12#\n" +
 	"\x04node\x18\x01 \x01(\v2\x0f.grantd.v1.NodeR\x04node\x12\x1c\n" +
@@ -1377,7 +1387,8 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"holdsLease\x12/\n" +
 	"\binterval\x18\x05 \x01(\v2\x13.grantd.v1.IntervalR\binterval\x12\x16\n" +
 	"\x06staged\x18\x1f \x01(\bR\x06staged\x12)\n" +
-	"\x10supported_format\x18\x14 \x01(\rR\x0fsupportedFormatB%Z#polaris.example/grantd/api/grantdv1b\x06proto3"
+	"\x10supported_format\x18\x14 \x01(\rR\x0fsupportedFormat\x12'\n" +
+	"\x0freplies_missing\x18( \x01(\bR\x0erepliesMissingB%Z#polaris.example/grantd/api/grantdv1b\x06proto3"
 
 var (
 	file_grantd_v1_cluster_proto_rawDescOnce sync.Once

@@ -57,6 +57,8 @@ func (n *Node) GetStatus() *pb.GetStatusResponse {
 
 			SupportedFormat: uint32(n.getSupportedFormat(node.Name)),
 		}
+		isAsked := n.member != nil && node.Voter && node.Name != n.config.Node
+		nodeStatus.RepliesMissing = isAsked && nodeStatus.Reachable && !peer.HasRoundTrip(n.tick)
 		if interval, found := n.tracker.GetNodeInterval(node.Name, now); found {
 			nodeStatus.Interval = interval.ToProto()
 		}

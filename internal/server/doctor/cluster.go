@@ -12,8 +12,11 @@ import (
 
 const nextStepForQuarantine = "With the recovery certificate, run `grantd recover replay-audit FILE`, then `grantd recover accept-grants`."
 
-var nextStepForNodeDown = "Run `systemctl status grantd` and `journalctl -u grantd` on the node, and restart it. " +
-	"If its machine is gone, replace it." + formatRunbookReference("Replacement")
+const nextStepForLinks = "Check the network and the firewall on the peer port, in both directions."
+
+// nextStepForSilentNode starts with a test, because silence does not distinguish a stopped node from a healthy one beyond a partition.
+const nextStepForSilentNode = "Run `systemctl status grantd` on each of them. If it runs and is not paused, it is cut off, so leave it " +
+	"running, and check the network and the firewall in both directions. If it has stopped, `journalctl -u grantd` shows why."
 
 func (e *examination) examineFailedCalls() {
 	for _, observation := range e.Observations {
@@ -56,7 +59,8 @@ func (e *examination) examineFailedCalls() {
 			)
 		default:
 			e.AddFinding(Warning, "node_down", node,
-				"The replica is stopped, paused or cut off: neither this machine nor any node hears from it.", nextStepForNodeDown)
+				"The replica is stopped, paused or cut off: neither this machine nor any node hears from it.",
+				nextStepForSilentNode+" Replace a node only if its machine is gone."+formatRunbookReference("Replacement"))
 		}
 	}
 }
@@ -97,8 +101,7 @@ func (e *examination) examineLinks() {
 				"partition",
 				status.GetNode(),
 				"These nodes run, but messages between them and "+strings.Join(lost, ", ")+" do not arrive.",
-				"Check the network and the firewall on the peer port, in both directions. A refused key or version is in the logs as "+
-					"\"refused peer connection\".",
+				nextStepForLinks+" A refused key or version is in the logs as \"refused peer connection\".",
 			)
 		}
 	}

@@ -6,7 +6,10 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/protocol/recovery"
 )
+
+const causeOfNoReply = "messages arrive in one direction only, or they are recovering."
 
 // LocalDiagnosis is what the status of one node shows about the cluster. ReadyCount counts only that node.
 type LocalDiagnosis struct {
@@ -14,7 +17,7 @@ type LocalDiagnosis struct {
 	VoterCount, QuorumSize int
 	// HealthyVoterCount counts the voters that are reachable and have usable clock evidence.
 	HealthyVoterCount int
-	// IsInMinority means that the node hears no quorum, and so cannot know the state of the other voters.
+	// IsInMinority means that no quorum answers the node, so it cannot know the state of the other voters.
 	IsInMinority bool
 }
 
@@ -27,30 +30,27 @@ func DiagnoseLocally(status *pb.GetStatusResponse, now time.Time) (result LocalD
 	if e.NodeCount = len(status.GetNodes()); status.GetReady() {
 		e.ReadyCount, e.faultSeverity = 1, Warning
 	}
-	var lostVoters []string
+	var lostVoters, oneWayVoters []string
 	for _, peer := range status.GetNodes() {
 		if !peer.GetNode().GetVoter() {
 			continue
 		}
-		if result.VoterCount++; !peer.GetReachable() {
+		result.VoterCount++
+		switch {
+		case !peer.GetReachable():
 			lostVoters = append(lostVoters, peer.GetNode().GetName())
-		} else if peer.GetInterval() != nil && !AreDisjoint(peer.GetInterval(), status.GetInterval()) {
+		case peer.GetRepliesMissing():
+			oneWayVoters = append(oneWayVoters, peer.GetNode().GetName())
+		case peer.GetInterval() != nil && !AreDisjoint(peer.GetInterval(), status.GetInterval()):
 			result.HealthyVoterCount++
 		}
 	}
 	result.QuorumSize = result.VoterCount/2 + 1
-	if result.IsInMinority = len(lostVoters) > max(0, result.VoterCount-result.QuorumSize); result.IsInMinority {
-		e.AddFinding(
-			Critical,
-			"in_minority",
-			status.GetNode(),
-			fmt.Sprintf(
-				"This node hears no quorum. Either it is cut off from %s, which may be serving, or they are down.",
-				strings.Join(lostVoters, ", "),
-			),
+	result.IsInMinority = len(lostVoters)+len(oneWayVoters) > max(0, result.VoterCount-result.QuorumSize)
+	if result.IsInMinority {
+		e.AddFinding(Critical, "in_minority", status.GetNode(), describeMinority(lostVoters, oneWayVoters),
 			"Open the console of one of them, or run `grantd doctor`, which asks every node. If they serve, check the network and the "+
-				"firewall of this site on the peer port. If not, start them."+formatRunbookReference("Quorum loss"),
-		)
+				"firewall of this site on the peer port, in both directions. If they are stopped, start them."+formatRunbookReference("Quorum loss"))
 	} else {
 		e.examineWitnesses()
 		for _, peer := range status.GetNodes() {
@@ -60,6 +60,17 @@ func DiagnoseLocally(status *pb.GetStatusResponse, now time.Time) (result LocalD
 	e.examineStagedNodes()
 	result.Diagnosis = e.finishDiagnosis()
 	return result
+}
+
+func describeMinority(lostVoters, oneWayVoters []string) string {
+	cause := "No quorum answers this node."
+	if len(lostVoters) > 0 {
+		cause += fmt.Sprintf(" Either it is cut off from %s, which may be serving, or they are down.", strings.Join(lostVoters, ", "))
+	}
+	if len(oneWayVoters) > 0 {
+		cause += fmt.Sprintf(" It hears from %s, which may be serving, but gets no replies: %s", strings.Join(oneWayVoters, ", "), causeOfNoReply)
+	}
+	return cause
 }
 
 // examinePeer derives from status what the peer's own status would show.
@@ -72,14 +83,18 @@ func (e *examination) examinePeer(status *pb.GetStatusResponse, peer *pb.NodeSta
 			Warning,
 			"node_down",
 			node,
-			"The replica is stopped, paused or cut off: this node does not hear from it.",
-			nextStepForNodeDown,
+			"This node does not hear from these nodes. It cannot tell whether they are stopped, paused, or healthy beyond a partition.",
+			nextStepForSilentNode+" `grantd doctor` asks every node, and so can find a partition.",
 		)
 	case !peer.GetNode().GetVoter():
+	// Clock evidence travels in replies, so without them its absence says nothing about a witness.
+	case peer.GetRepliesMissing():
+		e.AddFinding(e.faultSeverity, "partition", node, "This node hears from these nodes, but gets no replies: "+causeOfNoReply,
+			"Leave them running, and run `grantd doctor`, which shows a recovery. "+nextStepForLinks)
 	case AreDisjoint(peer.GetInterval(), status.GetInterval()):
 		e.AddFinding(Warning, "clock_wrong", node, "The witness's time contradicts the cluster's.", nextStepForTimeSource+runbook)
-	// Without its own witness, a node may be unable to date the evidence of healthy peers.
-	case peer.GetInterval() == nil && own.GetInterval() != nil:
+	// Without its own witness, a node may be unable to date the evidence of healthy peers. While it recovers, it asks for none.
+	case peer.GetInterval() == nil && own.GetInterval() != nil && status.GetPhase() == recovery.PhaseServing:
 		e.AddFinding(e.faultSeverity, "witness_silent", node,
 			"The node runs, but sends no clock evidence: its witness is stopped, or has a time that the node rejects.",
 			"Run `systemctl status grantd-witness`. "+nextStepForTimeSource+runbook)

@@ -16,7 +16,8 @@ func TestDiagnoseLocally(t *testing.T) {
 	newInterval := func(offset time.Duration) *pb.Interval {
 		return &pb.Interval{Earliest: timestamppb.New(now.Add(offset)), Latest: timestamppb.New(now.Add(offset + time.Millisecond))}
 	}
-	// Each character is a voter: healthy (h), with a wrong clock (w), without evidence (s) or unreachable (u).
+	// Each character is a voter: healthy (h), with a wrong clock (w), without evidence (s),
+	// unreachable (u), or heard without replies (o).
 	intervalsByState := map[rune]*pb.Interval{'h': newInterval(0), 'w': newInterval(time.Second)}
 	for states, expected := range map[string]string{
 		"hhhhh": "margin 2",
@@ -24,12 +25,17 @@ func TestDiagnoseLocally(t *testing.T) {
 		"hhhsh": "margin 1 witness_silent[n3]",
 		"hwwhh": "margin 0 clock_wrong[n1 n2]",
 		"hhuuu": "margin -1 in_minority[n0]",
+		"hhooo": "margin -1 in_minority[n0]",
+		"hhoou": "margin -1 in_minority[n0]",
+		"hhhho": "margin 1 partition[n4]",
 		"hhsuu": "margin -1 witness_silent[n2] node_down[n3 n4]",
 	} {
 		status := &pb.GetStatusResponse{Node: "n0", Phase: recovery.PhaseServing, Ready: states[3:] != "uu", Interval: newInterval(0)}
 		for index, state := range states {
-			status.Nodes = append(status.Nodes,
-				&pb.NodeStatus{Node: &pb.Node{Name: fmt.Sprint("n", index), Voter: true}, Reachable: state != 'u', Interval: intervalsByState[state]})
+			status.Nodes = append(status.Nodes, &pb.NodeStatus{
+				Node: &pb.Node{Name: fmt.Sprint("n", index), Voter: true}, Reachable: state != 'u', RepliesMissing: state == 'o',
+				Interval: intervalsByState[state],
+			})
 		}
 		diagnosis := DiagnoseLocally(status, now)
 		actual := fmt.Sprint("margin ", diagnosis.GetMargin())
