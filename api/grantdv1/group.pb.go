@@ -699,13 +699,18 @@ func (x *RemoveMemberRequest) GetReason() string {
 
 // ActionSetRequest replaces the actions of a set, or removes some of them.
 type ActionSetRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	OperationId   string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Actions       []string               `protobuf:"bytes,3,rep,name=actions,proto3" json:"actions,omitempty"`
-	Reason        string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	OperationId string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	Name        string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Actions     []string               `protobuf:"bytes,3,rep,name=actions,proto3" json:"actions,omitempty"`
+	Reason      string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Preconditions of PutActionSet, of which at most one may be set. They need cluster format 3.
+	// With create_only, the write is refused if the set exists.
+	CreateOnly bool `protobuf:"varint,5,opt,name=create_only,json=createOnly,proto3" json:"create_only,omitempty"`
+	// Unless 0, the write is refused if the set's changed_index is another, so that it overwrites no change that its caller has not read.
+	ExpectedChangedIndex uint64 `protobuf:"varint,6,opt,name=expected_changed_index,json=expectedChangedIndex,proto3" json:"expected_changed_index,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ActionSetRequest) Reset() {
@@ -764,6 +769,20 @@ func (x *ActionSetRequest) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *ActionSetRequest) GetCreateOnly() bool {
+	if x != nil {
+		return x.CreateOnly
+	}
+	return false
+}
+
+func (x *ActionSetRequest) GetExpectedChangedIndex() uint64 {
+	if x != nil {
+		return x.ExpectedChangedIndex
+	}
+	return 0
 }
 
 type DeleteActionSetRequest struct {
@@ -1252,12 +1271,15 @@ const file_grantd_v1_group_proto_rawDesc = "" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x18\n" +
 	"\asubject\x18\x03 \x01(\tR\asubject\x12!\n" +
 	"\fmember_group\x18\x04 \x01(\tR\vmemberGroup\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reason\"{\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\"\xd2\x01\n" +
 	"\x10ActionSetRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\aactions\x18\x03 \x03(\tR\aactions\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"g\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x1f\n" +
+	"\vcreate_only\x18\x05 \x01(\bR\n" +
+	"createOnly\x124\n" +
+	"\x16expected_changed_index\x18\x06 \x01(\x04R\x14expectedChangedIndex\"g\n" +
 	"\x16DeleteActionSetRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +

@@ -134,7 +134,11 @@ type ListGrantsRequest struct {
 	// One exact path, in place of resource. Selects the grants whose resource covers it.
 	CoveredPath string `protobuf:"bytes,8,opt,name=covered_path,json=coveredPath,proto3" json:"covered_path,omitempty"`
 	// Selects the grants that have this action: by name, through "*" or through an action set.
-	Action        string `protobuf:"bytes,9,opt,name=action,proto3" json:"action,omitempty"`
+	Action string `protobuf:"bytes,9,opt,name=action,proto3" json:"action,omitempty"`
+	// Selects the grants that refer to this action set.
+	ActionSet string `protobuf:"bytes,10,opt,name=action_set,json=actionSet,proto3" json:"action_set,omitempty"`
+	// Selects the grants that this subject issued, delegated, or gave the last approval for.
+	Issuer        string `protobuf:"bytes,11,opt,name=issuer,proto3" json:"issuer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -228,6 +232,20 @@ func (x *ListGrantsRequest) GetCoveredPath() string {
 func (x *ListGrantsRequest) GetAction() string {
 	if x != nil {
 		return x.Action
+	}
+	return ""
+}
+
+func (x *ListGrantsRequest) GetActionSet() string {
+	if x != nil {
+		return x.ActionSet
+	}
+	return ""
+}
+
+func (x *ListGrantsRequest) GetIssuer() string {
+	if x != nil {
+		return x.Issuer
 	}
 	return ""
 }
@@ -621,7 +639,7 @@ const file_grantd_v1_query_proto_rawDesc = "" +
 	"\bgrant_id\x18\x01 \x01(\tR\agrantId\"P\n" +
 	"\x10GetGrantResponse\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.grantd.v1.GrantR\x05grant\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa9\x02\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xe0\x02\n" +
 	"\x11ListGrantsRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12&\n" +
@@ -632,7 +650,11 @@ const file_grantd_v1_query_proto_rawDesc = "" +
 	"page_token\x18\x06 \x01(\tR\tpageToken\x12\x14\n" +
 	"\x05group\x18\a \x01(\tR\x05group\x12!\n" +
 	"\fcovered_path\x18\b \x01(\tR\vcoveredPath\x12\x16\n" +
-	"\x06action\x18\t \x01(\tR\x06action\"|\n" +
+	"\x06action\x18\t \x01(\tR\x06action\x12\x1d\n" +
+	"\n" +
+	"action_set\x18\n" +
+	" \x01(\tR\tactionSet\x12\x16\n" +
+	"\x06issuer\x18\v \x01(\tR\x06issuer\"|\n" +
 	"\x12ListGrantsResponse\x12(\n" +
 	"\x06grants\x18\x01 \x03(\v2\x10.grantd.v1.GrantR\x06grants\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x14\n" +

@@ -11,17 +11,30 @@ import (
 )
 
 func newActionSetCommand() *cobra.Command {
-	remove := newActionSetChangeCommand("remove-actions", "Remove actions from a set", (*client.Client).RemoveActions)
+	remove := newActionSetChangeCommand("remove-actions", "Remove actions from a set", (*client.Client).RemoveActions, &pb.ActionSetRequest{})
 	remove.Annotations = map[string]string{requiresMatchAnnotation: ""}
 	return newGroupCommand("action-set", "Manage the named sets of actions that grants refer to",
-		newActionSetChangeCommand("put", "Create a set, or replace its actions in every grant that refers to it", (*client.Client).PutActionSet),
-		remove, newActionSetDeleteCommand(), newActionSetListCommand(),
+		newActionSetChangeCommand("create", "Create a set, unless it exists", (*client.Client).PutActionSet,
+			&pb.ActionSetRequest{CreateOnly: true}),
+		newActionSetPutCommand(), remove, newActionSetDeleteCommand(), newActionSetListCommand(),
 	)
 }
 
-func newActionSetChangeCommand(name, summary string, method writeMethod[*pb.ActionSetRequest]) *cobra.Command {
-	command := &cobra.Command{Use: name + " NAME ACTIONS", Short: summary, Example: "  grantd action-set " + name + " viewer get,list"}
+func newActionSetPutCommand() *cobra.Command {
 	request := &pb.ActionSetRequest{}
+	command := newActionSetChangeCommand("put", "Create a set, or replace its actions in every grant that refers to it",
+		(*client.Client).PutActionSet, request)
+	command.Flags().Uint64Var(&request.ExpectedChangedIndex, "expected-changed-index", 0,
+		"refuse unless the set was last changed at this `index`, which list shows")
+	return command
+}
+
+func newActionSetChangeCommand(
+	name, summary string,
+	method writeMethod[*pb.ActionSetRequest],
+	request *pb.ActionSetRequest,
+) *cobra.Command {
+	command := &cobra.Command{Use: name + " NAME ACTIONS", Short: summary, Example: "  grantd action-set " + name + " viewer get,list"}
 	command.Flags().StringVar(&request.Name, "name", "", "the `name` of the set")
 	addActionsFlag(command, &request.Actions, "comma-separated `actions`; repeatable")
 	addReasonFlag(command, &request.Reason)
@@ -43,9 +56,9 @@ func newActionSetListCommand() *cobra.Command {
 	bindOperands(command)
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
 		request := &pb.ListActionSetsRequest{PageSize: listPageSize}
-		addHeader := func(t *table) { t.addRow("NAME", "ACTIONS") }
+		addHeader := func(t *table) { t.addRow("NAME", "ACTIONS", "CHANGED AT INDEX") }
 		return printItems(s.printer, "action_sets", s.client.ListAllActionSets(ctx, request), addHeader, func(t *table, set *pb.ActionSet) {
-			t.addRow(set.GetName(), strings.Join(set.GetActions(), ","))
+			t.addRow(set.GetName(), strings.Join(set.GetActions(), ","), formatIndex(set.GetChangedIndex()))
 		})
 	})
 }

@@ -37,6 +37,8 @@ func newListCommand() *cobra.Command {
 	flags.StringVar(&request.Group, "group", "", "only grants of the group with this `name`")
 	flags.StringVar(&request.Resource, "resource", "", "only grants whose resource is exactly this `pattern`")
 	flags.StringVar(&request.ParentGrantId, "parent", "", "only grants delegated from the grant with this `ID`")
+	flags.StringVar(&request.ActionSet, "action-set", "", "only grants that refer to the action set with this `name`")
+	flags.StringVar(&request.Issuer, "issued-by", "", "only grants that this `subject` issued, delegated or approved last")
 	flags.BoolVar(&request.IncludeInactive, "include-inactive", false, "also list revoked and expired grants that are still retained")
 	bindOperands(command)
 	return newClientCommand(command, func(ctx context.Context, s *session) error {

@@ -71,11 +71,15 @@ func (t actionSetTable) getSet(name string) *wire.StoredActionSet {
 	return stored
 }
 
+func newMissingSetError(field, name string) *apierror.Error {
+	return apierror.NewForField(apierror.NotFound, field, "there is no action set %s", model.Quote(name))
+}
+
 // checkNames refuses a name that is not that of an existing set.
 func (t actionSetTable) checkNames(field string, names []string) *apierror.Error {
 	for _, name := range names {
 		if stored := t.getSet(name); stored.ChangedIndex == 0 || stored.Deleted {
-			return apierror.NewForField(apierror.NotFound, field, "there is no action set %s", model.Quote(name))
+			return newMissingSetError(field, name)
 		}
 	}
 	return nil

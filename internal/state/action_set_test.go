@@ -42,3 +42,24 @@ func TestRootGrantsFollowASetAndDerivedGrantsOnlyShrink(t *testing.T) {
 	}
 	f.expectRefusal("admin", apierror.FailedPrecondition, `put_action_set {name: "viewer" actions: "read"}`)
 }
+
+func TestPreconditionsKeepASetFromBeingOverwritten(t *testing.T) {
+	f := newFixture(t)
+	const update = `put_action_set {name: %q actions: ["read", "list", "delete"] expected_changed_index: %d}`
+	createdIndex := f.runWrite("admin", `put_action_set {name: "viewer" actions: ["read", "delete"] create_only: true}`).Index
+	f.runWrite("admin", `grant {subject: "alice" resource: "docs/a" action_sets: "viewer" ttl {seconds: 900}}`)
+	changedIndex := f.runWrite("admin", `remove_actions {name: "viewer" actions: "delete"}`).Index
+	f.expectRefusal("admin", apierror.FailedPrecondition, `put_action_set {name: "viewer" actions: "write" create_only: true}`)
+	f.expectRefusal("admin", apierror.FailedPrecondition, update, "viewer", createdIndex)
+	f.expectRefusal("admin", apierror.NotFound, update, "other", changedIndex)
+	requireEqual(t, "actions after the refusals", f.listAllowedActions("alice"), "[read]")
+	f.runWrite("admin", update, "viewer", changedIndex)
+	requireEqual(t, "actions after the update", f.listAllowedActions("alice"), "[delete list read]")
+
+	for _, text := range []string{
+		`put_action_set {name: "a" actions: "b" create_only: true expected_changed_index: 1}`,
+		`remove_actions {name: "a" actions: "b" expected_changed_index: 1}`,
+	} {
+		requireReason(t, ValidateWrite(f.parseWrite("%s", text)), apierror.InvalidArgument, expectedChangedIndexField)
+	}
+}

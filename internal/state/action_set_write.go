@@ -13,6 +13,8 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
+const expectedChangedIndexField = "expected_changed_index"
+
 // actionSetOperation is what replacing and removing actions have in common.
 type actionSetOperation struct{ *pb.ActionSetRequest }
 
@@ -48,22 +50,69 @@ func omitActions(actions, omitted []string) []string {
 	return slices.DeleteFunc(slices.Clone(actions), func(action string) bool { return slices.Contains(omitted, action) })
 }
 
+// findPrecondition returns the name of a precondition that the request sets, or "".
+func (o actionSetOperation) findPrecondition() string {
+	switch {
+	case o.GetCreateOnly():
+		return "create_only"
+	case o.GetExpectedChangedIndex() != 0:
+		return expectedChangedIndexField
+	default:
+		return ""
+	}
+}
+
 type putActionSetOperation struct{ actionSetOperation }
+
+func (o putActionSetOperation) validateProposal() *apierror.Error {
+	if o.CreateOnly && o.ExpectedChangedIndex != 0 {
+		return apierror.NewInvalid(expectedChangedIndexField, "cannot be combined with create_only")
+	}
+	return nil
+}
+
+func (o putActionSetOperation) findFormat3Feature() string { return o.findPrecondition() }
+
+func (o putActionSetOperation) checkPrecondition(current *wire.StoredActionSet) *apierror.Error {
+	switch {
+	case o.CreateOnly && current.ChangedIndex != 0:
+		return apierror.NewForField(apierror.FailedPrecondition, "name", "action set %s already exists", model.Quote(o.Name))
+	case o.ExpectedChangedIndex == 0, o.ExpectedChangedIndex == current.ChangedIndex:
+		return nil
+	case current.ChangedIndex == 0:
+		return newMissingSetError("name", o.Name)
+	default:
+		return apierror.NewForField(apierror.FailedPrecondition, expectedChangedIndexField,
+			"is %d, and action set %s was changed at index %d; read it again and repeat the change",
+			o.ExpectedChangedIndex, model.Quote(o.Name), current.ChangedIndex)
+	}
+}
 
 // execute needs an admin: a new action reaches every resource on which the set is granted.
 func (o putActionSetOperation) execute(e *execution) *apierror.Error {
 	if refusal := e.summary.Access.RequireRole(e.caller, access.RoleAdmin, "change an action set"); refusal != nil {
 		return refusal
 	}
-	if e.actionSets.getSet(o.Name).Deleted {
+	current := e.actionSets.getSet(o.Name)
+	if current.Deleted {
 		return apierror.NewForField(apierror.FailedPrecondition, "name",
 			"action set %s was deleted, and a name is never used again", model.Quote(o.Name))
+	}
+	if refusal := o.checkPrecondition(current); refusal != nil && e.hasFormat3() {
+		return refusal
 	}
 	storeActionSet(e, o.Name, &wire.StoredActionSet{Actions: sortDistinct(o.Actions)})
 	return nil
 }
 
 type removeActionsOperation struct{ actionSetOperation }
+
+func (o removeActionsOperation) validateProposal() *apierror.Error {
+	if field := o.findPrecondition(); field != "" {
+		return apierror.NewInvalid(field, "is valid only in PutActionSet, because a removal has no precondition")
+	}
+	return nil
+}
 
 func (o removeActionsOperation) execute(e *execution) *apierror.Error {
 	refusal := e.summary.Access.RequireRole(e.caller, access.RoleAdmin, "change an action set")

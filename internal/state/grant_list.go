@@ -19,6 +19,8 @@ type grantFilter struct {
 	subject, resource string
 	parent            model.ID
 	includeInactive   bool
+	// actionSet and issuedBy have no listing, so they only narrow the candidates of the other fields.
+	actionSet, issuedBy string
 	// coveringPatterns has every resource of a grant that may cover coveredPath.
 	coveredPath      string
 	coveringPatterns []string
@@ -96,6 +98,7 @@ func (r *Reader) authorizeFilter(caller *wire.Caller, request *pb.ListGrantsRequ
 	filter := grantFilter{
 		subject: joinHolder(request.GetSubject(), request.GetGroup()), resource: request.GetResource(),
 		includeInactive: request.GetIncludeInactive(), coveredPath: request.GetCoveredPath(),
+		actionSet: request.GetActionSet(), issuedBy: request.GetIssuer(),
 	}
 	switch {
 	case request.GetParentGrantId() != "":
@@ -120,6 +123,8 @@ func (r *Reader) matchesFilter(g storedGrant, filter grantFilter) bool {
 	return r.grants.isRetained(g) && g.MemberOf == "" &&
 		(filter.subject == "" || g.Subject == filter.subject) &&
 		(filter.resource == "" || g.Resource == filter.resource) &&
+		(filter.actionSet == "" || slices.Contains(g.ActionSets, filter.actionSet)) &&
+		(filter.issuedBy == "" || g.Issuer == filter.issuedBy) &&
 		(filter.coveredPath == "" || g.getPattern().Covers(model.Pattern{Text: filter.coveredPath})) &&
 		(filter.parent.IsZero() || g.getParentID() == filter.parent) &&
 		(filter.includeInactive || g.getValidity().expiresAt > r.summary.Floor && r.grants.getRevokedIndex(g.id) == 0) &&
