@@ -17,7 +17,14 @@ import (
 	"polaris.example/grantd/test/harness"
 )
 
-var previousExecutable = flag.String("previous-executable", "", "the absolute path of an earlier grantd, for the rolling upgrade")
+var previousExecutable = flag.String(
+	"previous-executable",
+	"",
+	"the absolute path of the previous release's grantd, for the rolling upgrade",
+)
+
+// previousFormat is the latest cluster format of the previous release.
+const previousFormat = state.Format2
 
 // selectExecutable sets the binary of every process that starts from now on.
 func (s *scenario) selectExecutable(path string) {
@@ -97,7 +104,7 @@ func TestRollingUpgradeAndRollbackFailNoCheck(t *testing.T) {
 		}
 		// The check replica runs the previous release, so the cluster format cannot rise.
 		s.restartWithExecutable(harness.GetExecutable(t), voters...)
-		s.requireClusterFormat(state.Format1, voters...)
+		s.requireClusterFormat(previousFormat, voters...)
 		s.restartWithExecutable(*previousExecutable, voters...)
 
 		// A voter is last, so the format rises while that voter catches up.
@@ -130,6 +137,7 @@ func TestMixedVersionsRecoverLostDisks(t *testing.T) {
 			s.inject("wipe-disk a2")
 			s.requireService(voters...)
 			s.requireReason(sample[round], pb.Reason_ALLOWED, voters...)
+			s.requireClusterFormat(previousFormat, voters...)
 			s.requireSameAuditChain()
 		}
 	})
