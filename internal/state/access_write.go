@@ -2,7 +2,6 @@ package state
 
 import (
 	"cmp"
-	"math/big"
 	"strconv"
 	"strings"
 
@@ -13,9 +12,6 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/access"
 )
-
-// maxSerialNumberBytes fits the 20 octets that RFC 5280 allows, with separators.
-const maxSerialNumberBytes = 64
 
 func validateRoleRequest(request *pb.RoleRequest) *apierror.Error {
 	role, failure := access.ParseRole(request.GetRole())
@@ -84,38 +80,6 @@ func (o removeRoleOperation) execute(e *execution) *apierror.Error {
 	return nil
 }
 
-// parseSerialNumber returns the form of wire.Caller.CertificateSerial. It accepts
-// the forms that certificate tools print: either case, leading zeros, colons, "0x".
-func parseSerialNumber(text string) (string, *apierror.Error) {
-	if failure := model.ValidateText("serial_number", text, maxSerialNumberBytes); failure != nil {
-		return "", failure
-	}
-	digits := strings.ReplaceAll(strings.TrimPrefix(strings.ToLower(text), "0x"), ":", "")
-	number, isValid := new(big.Int).SetString(digits, 16)
-	if !isValid || number.Sign() < 0 {
-		return "", apierror.NewInvalid("serial_number", "%s is not a hexadecimal number", model.Quote(text))
-	}
-	return number.Text(16), nil
-}
-
-type revokeCertificateOperation struct{ *pb.RevokeCertificateRequest }
-
-func (o revokeCertificateOperation) validate() *apierror.Error {
-	_, failure := parseSerialNumber(o.GetSerialNumber())
-	return failure
-}
-
-func (o revokeCertificateOperation) execute(e *execution) *apierror.Error {
-	serialNumber, failure := parseSerialNumber(o.SerialNumber)
-	if refusal := cmp.Or(failure, e.summary.Access.RequireRole(e.caller, access.RoleAdmin, "revoke a certificate")); refusal != nil {
-		return refusal
-	}
-	e.recordRemoval(&pb.Removal{Matched: !e.summary.Access.IsCertificateRevoked(serialNumber)})
-	e.getMutableAccess().RevokeCertificate(serialNumber)
-	e.putKey(newRevokedCertificateKey(serialNumber))
-	return nil
-}
-
 func (o addRoleOperation) validateProposal() *apierror.Error {
 	return cmp.Or(model.ValidateSubjectWildcards("subject", o.GetSubject()), model.ValidateSubjectWildcards("group", o.GetGroup()))
 }
@@ -134,17 +98,4 @@ func (o removeRoleOperation) describeRemoval(_ *removalReporter, result *pb.Writ
 		return describeMatch(removal, "removed the role %s from %s", role, holder)
 	}
 	return describeNoMatch(`%s did not have the role %s; names are matched exactly, and "grantd role list" shows them`, holder, role)
-}
-
-func (o revokeCertificateOperation) describeRemoval(_ *removalReporter, result *pb.WriteResult) *pb.Removal {
-	removal := proto.CloneOf(result.GetRemoval())
-	if removal == nil {
-		return nil
-	}
-	serialNumber, _ := parseSerialNumber(o.GetSerialNumber())
-	if !removal.Matched {
-		return describeNoMatch("serial number %s was already revoked", serialNumber)
-	}
-	return describeMatch(removal, "revoked the hexadecimal serial number %s; the cluster cannot tell whether a certificate has it",
-		serialNumber)
 }

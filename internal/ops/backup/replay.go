@@ -143,6 +143,10 @@ func newRepetition(event *pb.AuditEvent) *pb.Write {
 		// Only the part that removed authority is repeated.
 		operation.PutActionSet.Actions = event.GetChange().GetRemovedActions()
 		write.Operation = &pb.Write_RemoveActions{RemoveActions: operation.PutActionSet}
+	case *pb.Write_RevokeCertificate:
+		// Earlier releases accepted a serial number of over 20 octets without the prefix.
+		request := operation.RevokeCertificate
+		request.SerialNumber = "0x" + strings.TrimPrefix(strings.ToLower(request.SerialNumber), "0x")
 	case *pb.Write_DenyRequest:
 		// Unlike a denial, a cancellation succeeds for a request that is no longer pending.
 		write.Operation = &pb.Write_CancelRequest{CancelRequest: operation.DenyRequest}

@@ -3,9 +3,12 @@ package backup
 import (
 	"bytes"
 	"context"
+	"polaris.example/grantd/internal/base/operationid"
+	"polaris.example/grantd/internal/state"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -111,5 +114,14 @@ func TestReplayRevokesTheGrantOfAReleasedExtension(t *testing.T) {
 		if len(writes) != expectedCount || expectedCount == 2 && writes[1].GetRevoke().GetGrantId() != grantID {
 			t.Errorf("writes for %s = %v, expected %d", requestID, writes, expectedCount)
 		}
+	}
+}
+
+func TestReplayRepeatsASerialNumberThatOnlyEarlierReleasesAccept(t *testing.T) {
+	request := &pb.RevokeCertificateRequest{SerialNumber: strings.Repeat("9", 64)}
+	write := newRepetition(&pb.AuditEvent{Write: &pb.Write{Operation: &pb.Write_RevokeCertificate{RevokeCertificate: request}}})
+	write.GetRevokeCertificate().OperationId = operationid.New(time.Now())
+	if failure := state.ValidateWrite(write); failure != nil {
+		t.Errorf("the repetition %v is refused: %v", write, failure)
 	}
 }
