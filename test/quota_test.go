@@ -66,6 +66,8 @@ func TestReplicasShortOfResourcesRefuseOnlyNewGrants(t *testing.T) {
 
 	restartNode("c1", math.MaxUint32, 1)
 	waitForGrant("a2", "low on a1, b1, c1")
+	admin.expectExit(1, "disk space is below its reserve", "doctor")
+	admin.expectExit(1, "memory is below its reserve", "doctor")
 	admin.requireOutput("check", "user:alice", "read", "db", "--node", "a1")
 	admin.requireOutput("revoke-subject", "user:alice", "--node", "a1")
 	admin.expectExit(1, "REVOKED", "check", "user:alice", "read", "db", "--node", "b1")

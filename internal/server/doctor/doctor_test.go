@@ -39,6 +39,9 @@ func TestDiagnoseWhatADevClusterCannotInject(t *testing.T) {
 		"warning disk_low a1":        func(_ *Input, a1 *pb.GetStatusResponse) { a1.DiskAvailableBytes = 14 },
 		"warning not_ready a1":       func(_ *Input, a1 *pb.GetStatusResponse) { a1.Ready = false },
 		"warning recovering a1":      func(_ *Input, a1 *pb.GetStatusResponse) { a1.Ready, a1.Phase = false, recovery.PhaseRejoining },
+		"critical resources_low a1": func(_ *Input, a1 *pb.GetStatusResponse) {
+			a1.DiskAvailableBytes, a1.Resources = 1, &pb.ResourceStatus{DiskLow: true}
+		},
 		"warning certificate_expiring a1": func(input *Input, a1 *pb.GetStatusResponse) {
 			a1.ServerCertificateExpiresAt = timestamppb.New(input.Now.Add(29 * 24 * time.Hour))
 			a1.CaCertificateExpiresAt = timestamppb.New(input.Now.Add(31 * 24 * time.Hour))

@@ -21,10 +21,7 @@ func (e *examination) examineResources() {
 	)
 	for _, status := range e.statuses {
 		node := status.GetNode()
-		if status.GetDiskAvailableBytes()*100 < status.GetDiskSizeBytes()*minDiskPercent {
-			e.AddFinding(Warning, "disk_low", node, fmt.Sprintf("Less than %d%% of the data directory's file system is available.", minDiskPercent),
-				"Free space or grow the file system. A replica exits when its disk is full, and a transfer needs room for a second copy of the state.")
-		}
+		e.examineReserves(status)
 		e.examineCertificate(
 			node,
 			"The server certificate",
@@ -44,6 +41,28 @@ func (e *examination) examineResources() {
 		}
 	}
 	e.examineCertificate("", "This command's own certificate", e.CredentialExpiresAt, "Issue a new one with `grantd certificate issue`.")
+}
+
+// examineReserves reports a node below a reserve as critical, like the alert GrantdResourcesLow.
+func (e *examination) examineReserves(status *pb.GetStatusResponse) {
+	const (
+		effect   = ", so these nodes refuse new grants with RESOURCES_LOW. All nodes do unless three voters are above their reserves."
+		diskStep = "Free space or grow the file system. A replica exits when its disk is full, " +
+			"and a transfer needs room for a second copy of the state."
+	)
+	node := status.GetNode()
+	reference := formatRunbookReference("Low disk space or memory")
+	switch {
+	case status.GetResources().GetDiskLow():
+		e.AddFinding(Critical, "resources_low", node, "The available disk space is below its reserve"+effect, diskStep+reference)
+	case status.GetDiskAvailableBytes()*100 < status.GetDiskSizeBytes()*minDiskPercent:
+		e.AddFinding(Warning, "disk_low", node,
+			fmt.Sprintf("Less than %d%% of the data directory's file system is available.", minDiskPercent), diskStep)
+	}
+	if status.GetResources().GetMemoryLow() {
+		e.AddFinding(Critical, "resources_low", node, "The available memory is below its reserve"+effect,
+			"Add memory or raise the cgroup's limit, or revoke the largest usage in `grantd quota list`."+reference)
+	}
 }
 
 // examineCertificate ignores an expiry that is not set.
