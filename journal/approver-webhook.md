@@ -16,7 +16,7 @@ No sender can deliver exactly once to an endpoint that does not deduplicate, as 
 lose a message instead of repeating one, and a lost break-glass alert is worse. What remains is to make the window small:
 
 - Each attempt starts with a linearizable read, so a leader that is cut off stops.
-- A new leader waits 5 s, the sum of the timeouts of a post and of its record. A leader that hands over and keeps running finishes; one that stops does not.
+- A new leader waits 5 s, at first the sum of the timeouts of a post and of its record. A leader that hands over and keeps running finishes; one that stops does not.
 - If only the record fails, only the record is retried.
 
 To see what the wait gains by itself, an endpoint took 2 s to answer, and the leader was paused for 1.2 s during each post, which caused an election:
@@ -26,7 +26,20 @@ To see what the wait gains by itself, an endpoint took 2 s to answer, and the le
 | One poll, 250 ms | 2, 2, 2 |
 | 5 s | 1, 1, 1 |
 
-Attempts are sequential, so an endpoint that hangs costs 3 s for each. Throughput was not measured, because requests arrive at the pace of people.
+## A slow endpoint
+
+The first sender made one attempt at a time, with a timeout of 3 s, chosen so that the wait above was short. That was the wrong trade: elections
+are rare, and an endpoint that takes 3.5 s is slow for every message. It received each again and again, and a break-glass message waited
+3 s for every routine one before it.
+
+| Option | Verdict |
+|---|---|
+| A timeout of 30 s, and a wait of 32 s for a new leader | No duplicate at a handover, but an election often accompanies the incident that needs break-glass. Rejected. |
+| A timeout of 30 s, and the wait stays 5 s | Chosen. One duplicate if an election meets an answer of over about 5 s. |
+| Break-glass first, still one attempt at a time | It waits for the attempt in flight, now for up to 30 s. Rejected. |
+| Four attempts in flight for each type, and `Retry-After` for each type | Chosen. The order of messages is lost, which retries had already given up. |
+
+Finding a break-glass request takes a scan of the whole queue at each poll. Throughput was not measured, because requests arrive at the pace of people.
 
 ## Text
 

@@ -3,6 +3,7 @@
 package test
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -10,11 +11,13 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/dev/devcluster"
 	"polaris.example/grantd/internal/server/config"
 	"polaris.example/grantd/test/harness"
 )
@@ -54,23 +57,19 @@ func (r *webhookReceiver) getCount(id string, status int) int {
 	return r.counts[fmt.Sprint(id, status)]
 }
 
-func TestWebhookIsDeliveredOnceAcrossAnOutageAndALeaderChange(t *testing.T) {
-	secret := "whsec_" + strings.Repeat("k", 44)
-	receiver := &webhookReceiver{
-		t:        t,
-		verifier: requireValue(standardwebhooks.NewWebhook(secret))(t),
-		status:   http.StatusOK,
-		counts:   map[string]int{},
-	}
-	endpoint := httptest.NewServer(receiver)
+var webhookSecret = "whsec_" + strings.Repeat("k", 44)
+
+// startWebhookCluster starts a cluster that posts to handler, and has the entitlements "orders" and, for break-glass, "emergency".
+func startWebhookCluster(t *testing.T, handler http.Handler) (cluster *devcluster.Cluster, waitUntilNotified func(requestID string)) {
+	endpoint := httptest.NewServer(handler)
 	t.Cleanup(endpoint.Close)
-	settings := &config.Webhook{URLFile: writeSecretFile(t, endpoint.URL), SecretFile: writeSecretFile(t, secret)}
-	cluster := startConfiguredCluster(t, func(c *config.Config) { c.Webhook = settings })
-	admin, requester := newCommandLine(t, cluster, ""), newCommandLine(t, cluster, "user:alice")
+	settings := &config.Webhook{URLFile: writeSecretFile(t, endpoint.URL), SecretFile: writeSecretFile(t, webhookSecret)}
+	cluster = startConfiguredCluster(t, func(c *config.Config) { c.Webhook = settings })
+	admin := newCommandLine(t, cluster, "")
 	admin.requireOutput("entitlement", "create", "orders", "read", "db/orders", "--requester", "user:alice", "--approver", "user:bob")
 	admin.requireOutput("entitlement", "create", "emergency", "read", "db/orders", "--requester", "user:alice", "--break-glass")
 	sdk := connectClient(t, cluster, cluster.Admin)
-	waitUntilNotified := func(id string) {
+	return cluster, func(id string) {
 		harness.WaitUntil(t, func() error {
 			if response, err := sdk.GetRequest(t.Context(), &pb.GetRequestRequest{RequestId: id}); err != nil || response.Request.NotifiedAt != nil {
 				return err
@@ -78,6 +77,50 @@ func TestWebhookIsDeliveredOnceAcrossAnOutageAndALeaderChange(t *testing.T) {
 			return fmt.Errorf("request %s has no notified_at", id)
 		})
 	}
+}
+
+func TestSlowWebhookGetsEachMessageOnceAndBreakGlassFirst(t *testing.T) {
+	var received sync.Map
+	breakGlassDelivered, releaseRoutine := context.WithCancel(t.Context())
+	defer releaseRoutine()
+	cluster, waitUntilNotified := startWebhookCluster(t, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		id := request.Header.Get(standardwebhooks.HeaderWebhookID)
+		if _, isDuplicate := received.LoadOrStore(id, true); isDuplicate {
+			t.Errorf("message %s arrived again", id)
+		}
+		time.Sleep(3500 * time.Millisecond)
+		if !strings.Contains(string(body), "request.break_glass") {
+			<-breakGlassDelivered.Done()
+		}
+	}))
+	requester := newCommandLine(t, cluster, "user:alice")
+	routineIDs := make([]string, 8)
+	for index := range routineIDs {
+		routineIDs[index] = requester.requireRequest("request", "orders", "routine").RequestId
+	}
+	harness.WaitUntil(t, func() error {
+		if _, isReceived := received.Load(routineIDs[0]); !isReceived {
+			return fmt.Errorf("message %s has not arrived", routineIDs[0])
+		}
+		return nil
+	})
+	waitUntilNotified(requester.requireRequest("request", "emergency", "outage").RequestId)
+	releaseRoutine()
+	for _, id := range routineIDs {
+		waitUntilNotified(id)
+	}
+}
+
+func TestWebhookIsDeliveredOnceAcrossAnOutageAndALeaderChange(t *testing.T) {
+	receiver := &webhookReceiver{
+		t:        t,
+		verifier: requireValue(standardwebhooks.NewWebhook(webhookSecret))(t),
+		status:   http.StatusOK,
+		counts:   map[string]int{},
+	}
+	cluster, waitUntilNotified := startWebhookCluster(t, receiver)
+	requester := newCommandLine(t, cluster, "user:alice")
 	delivered := requester.requireRequest("request", "orders", "<!channel>").RequestId
 	waitUntilNotified(delivered)
 

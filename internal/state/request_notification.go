@@ -22,17 +22,16 @@ func (w requestWriter) enqueueNotification(q storedRequest) {
 	}
 }
 
-// ListUnnotifiedRequests returns the oldest requests of the webhook's queue for which isDue accepts the ID, at most limit of them.
-// It authorizes nobody, and is not part of the API.
+// ListUnnotifiedRequests returns the oldest requests of the webhook's queue for which isDue accepts the ID: at most limit
+// with break_glass, and at most limit without. It authorizes nobody, and is not part of the API.
 func (r *Reader) ListUnnotifiedRequests(limit int, isDue func(requestID string) bool) (requests []*pb.AccessRequest, _ error) {
+	countsByBreakGlass := map[bool]int{}
 	for id := range r.listings.mergeListing(r.listings.listSearchedBuckets(true), unnotifiedListing, model.ID{}) {
-		if len(requests) == limit {
-			break
-		}
 		if !isDue(requestIDKind.formatID(id)) {
 			continue
 		}
-		if q, exists := r.requests.findRequest(id); exists && q.needsNotification() {
+		if q, exists := r.requests.findRequest(id); exists && q.needsNotification() && countsByBreakGlass[q.BreakGlass] < limit {
+			countsByBreakGlass[q.BreakGlass]++
 			requests = append(requests, q.AccessRequest)
 		}
 	}

@@ -7,12 +7,12 @@ import (
 	"log/slog"
 	"maps"
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/operationid"
-	"polaris.example/grantd/internal/base/wait"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state"
@@ -21,10 +21,15 @@ import (
 
 const (
 	pollInterval = 250 * time.Millisecond
-	// postTimeout bounds one HTTP request, and replicaTimeout one read or write.
-	postTimeout, replicaTimeout = 3 * time.Second, 2 * time.Second
-	// takeoverDelay lets the previous leader finish and record a delivery that it has started.
-	takeoverDelay                = postTimeout + replicaTimeout
+	// postTimeout bounds one HTTP request. Each timeout causes a duplicate if the endpoint is only slow.
+	postTimeout = 30 * time.Second
+	// replicaTimeout bounds one read or write.
+	replicaTimeout = 2 * time.Second
+	// takeoverDelay lets the previous leader finish and record a delivery of usual length.
+	// It is below postTimeout, because it delays break-glass messages too.
+	takeoverDelay = 5 * time.Second
+	// maxAttemptsInFlight applies to break-glass and to other messages separately, so neither waits for the other.
+	maxAttemptsInFlight          = 4
 	minRetryDelay, maxRetryDelay = time.Second, time.Minute
 )
 
@@ -48,23 +53,48 @@ type Options struct {
 
 // delivery is this node's progress with one request.
 type delivery struct {
+	requestID  string
+	limiter    *limiter
+	isInFlight bool
 	// isPosted is true once only the recording remains.
 	isPosted    bool
 	retryDelay  time.Duration
 	nextAttempt time.Time
 }
 
-// Sender delivers the queue while its node is the leader, one request at a time.
+func (d delivery) isDue(now time.Time) bool { return !d.isInFlight && now.After(d.nextAttempt) }
+
+// limiter bounds the attempts for one type of message.
+type limiter struct {
+	inFlightCount int
+	// pausedUntil follows the endpoint's Retry-After.
+	pausedUntil time.Time
+}
+
+func (l *limiter) hasCapacity() bool {
+	return l.inFlightCount < maxAttemptsInFlight && time.Now().After(l.pausedUntil)
+}
+
+// attemptResult is a delivery after one attempt.
+type attemptResult struct {
+	delivery
+	retryAfter time.Duration
+	err        error
+}
+
+// Sender delivers the queue while its node is the leader.
 type Sender struct {
-	replica  Replica
-	options  Options
-	endpoint *endpoint
-	caller   *wire.Caller
-	// unfinished is by request ID.
-	unfinished map[string]delivery
-	// pausedUntil follows the endpoint's Retry-After, which applies to all requests.
-	pausedUntil  time.Time
+	replica      Replica
+	options      Options
+	endpoint     *endpoint
+	caller       *wire.Caller
+	results      chan attemptResult
+	attempts     sync.WaitGroup
 	failureCount atomic.Int64
+
+	// Only the goroutine of Run uses these. unfinished is by request ID.
+	unfinished                        map[string]delivery
+	breakGlassLimiter, pendingLimiter limiter
 }
 
 // NewSender fails only for an invalid options.Secret.
@@ -74,7 +104,10 @@ func NewSender(replica Replica, options Options) (*Sender, error) {
 		return nil, err
 	}
 	caller := &wire.Caller{Subject: "node:" + options.Node, IsNode: true, NotAfterUnixNanos: math.MaxInt64}
-	return &Sender{replica: replica, options: options, endpoint: target, caller: caller, unfinished: map[string]delivery{}}, nil
+	return &Sender{
+		replica: replica, options: options, endpoint: target, caller: caller,
+		results: make(chan attemptResult, 2*maxAttemptsInFlight), unfinished: map[string]delivery{},
+	}, nil
 }
 
 // GetFailureCount returns the number of failed attempts since the last delivery. It is 0 unless the node is the leader.
@@ -82,66 +115,99 @@ func (s *Sender) GetFailureCount() int64 { return s.failureCount.Load() }
 
 // Run sends until ctx ends.
 func (s *Sender) Run(ctx context.Context) {
-	for leaderSince := time.Now(); ctx.Err() == nil; {
+	defer s.attempts.Wait()
+	for leaderSince := time.Now(); ; {
 		if !s.isLeader() {
 			leaderSince = time.Now()
 			s.failureCount.Store(0)
+		} else if time.Since(leaderSince) >= takeoverDelay {
+			s.startDueAttempts(ctx)
 		}
-		if time.Since(leaderSince) < takeoverDelay || time.Now().Before(s.pausedUntil) || !s.attemptNextDelivery(ctx) {
-			_ = wait.Sleep(ctx, pollInterval) // The loop's condition handles the error.
+		select {
+		case <-ctx.Done():
+			return
+		case result := <-s.results:
+			s.finishAttempt(result)
+		case <-time.After(pollInterval):
 		}
 	}
 }
 
 func (s *Sender) isLeader() bool { return s.replica.GetStatus().GetLeader() == s.options.Node }
 
-// attemptNextDelivery returns false if no request is due.
-func (s *Sender) attemptNextDelivery(ctx context.Context) bool {
-	start := time.Now()
-	due, clusterTime, err := s.readDueRequests(ctx)
-	if err != nil || !s.isLeader() {
-		return false
+func (s *Sender) getLimiter(request *pb.AccessRequest) *limiter {
+	if request.BreakGlass {
+		return &s.breakGlassLimiter
 	}
-	if len(due) == 0 {
-		// A request that was due and is not listed has left the queue.
-		maps.DeleteFunc(s.unfinished, func(_ string, d delivery) bool { return d.nextAttempt.Before(start) })
-		return false
-	}
-	id := due[0].RequestId
-	progress := s.unfinished[id]
-	if !progress.isPosted {
-		var retryAfter time.Duration
-		retryAfter, err = s.endpoint.postMessage(ctx, id, clusterTime, newMessage(due[0], s.options.ApprovalsURL))
-		progress.isPosted, s.pausedUntil = err == nil, time.Now().Add(retryAfter)
-	}
-	if progress.isPosted {
-		err = s.recordDelivery(ctx, id, clusterTime.Add(time.Since(start)))
-	}
-	if err == nil {
-		delete(s.unfinished, id)
-		s.failureCount.Store(0)
-		return true
-	}
-	progress.retryDelay = min(max(2*progress.retryDelay, minRetryDelay), maxRetryDelay)
-	progress.nextAttempt = time.Now().Add(progress.retryDelay)
-	s.unfinished[id] = progress
-	s.failureCount.Add(1)
-	s.options.Logger.Warn("webhook attempt failed", "request_id", id, "is_posted", progress.isPosted, "error", err)
-	return true
+	return &s.pendingLimiter
 }
 
-// readDueRequests returns at most one request. The read is linearizable, so a leader that is cut off sends nothing.
+func (s *Sender) startDueAttempts(ctx context.Context) {
+	due, clusterTime, err := s.readDueRequests(ctx)
+	if err != nil || !s.isLeader() {
+		return
+	}
+	for _, request := range due {
+		if !s.getLimiter(request).hasCapacity() {
+			continue
+		}
+		progress := s.unfinished[request.RequestId]
+		progress.requestID, progress.limiter = request.RequestId, s.getLimiter(request)
+		progress.isInFlight = true
+		progress.limiter.inFlightCount++
+		s.unfinished[request.RequestId] = progress
+		s.attempts.Go(func() { s.results <- s.attemptDelivery(ctx, request, progress, clusterTime) })
+	}
+}
+
+func (s *Sender) attemptDelivery(ctx context.Context, request *pb.AccessRequest, progress delivery, clusterTime time.Time) attemptResult {
+	start := time.Now()
+	result := attemptResult{delivery: progress}
+	if !result.isPosted {
+		result.retryAfter, result.err = s.endpoint.postMessage(ctx, request.RequestId, clusterTime, newMessage(request, s.options.ApprovalsURL))
+		result.isPosted = result.err == nil
+	}
+	if result.isPosted {
+		result.err = s.recordDelivery(ctx, request.RequestId, clusterTime.Add(time.Since(start)))
+	}
+	return result
+}
+
+func (s *Sender) finishAttempt(result attemptResult) {
+	result.isInFlight = false
+	result.limiter.inFlightCount--
+	if result.err == nil {
+		delete(s.unfinished, result.requestID)
+		s.failureCount.Store(0)
+		return
+	}
+	if pausedUntil := time.Now().Add(result.retryAfter); pausedUntil.After(result.limiter.pausedUntil) {
+		result.limiter.pausedUntil = pausedUntil
+	}
+	result.retryDelay = min(max(2*result.retryDelay, minRetryDelay), maxRetryDelay)
+	result.nextAttempt = time.Now().Add(result.retryDelay)
+	s.unfinished[result.requestID] = result.delivery
+	s.failureCount.Add(1)
+	s.options.Logger.Warn("webhook attempt failed", "request_id", result.requestID, "is_posted", result.isPosted, "error", result.err)
+}
+
+// readDueRequests is linearizable, so a leader that is cut off sends nothing.
 func (s *Sender) readDueRequests(ctx context.Context) (due []*pb.AccessRequest, clusterTime time.Time, err error) {
 	ctx, cancel := context.WithTimeout(ctx, replicaTimeout)
 	defer cancel()
+	now := time.Now()
 	err = s.replica.Read(ctx, s.caller, func(reader *state.Reader, interval model.Interval) (err error) {
 		if interval.Earliest == 0 {
 			return apierror.New(apierror.ClockEvidenceMissing, "the node has no time to sign")
 		}
 		clusterTime = interval.Earliest.ToTime()
-		due, err = reader.ListUnnotifiedRequests(1, func(id string) bool { return time.Now().After(s.unfinished[id].nextAttempt) })
+		due, err = reader.ListUnnotifiedRequests(maxAttemptsInFlight, func(id string) bool { return s.unfinished[id].isDue(now) })
 		return err
 	})
+	if err == nil && len(due) == 0 {
+		// A request that was due and is not listed has left the queue.
+		maps.DeleteFunc(s.unfinished, func(_ string, d delivery) bool { return d.isDue(now) })
+	}
 	return due, clusterTime, err
 }
 
