@@ -5,6 +5,9 @@ package main
 import (
 	"os"
 
+	// Supplies Mozilla's authorities to sign-in and the webhook where the system has none, as in the container image.
+	_ "golang.org/x/crypto/x509roots/fallback"
+
 	"polaris.example/grantd/internal/cli"
 )
 
