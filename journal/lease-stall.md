@@ -45,6 +45,15 @@ Each voter first forwarded every notice that it found new, and remembered one in
 while another was paused, the two notices alternated, each was new again, and each copy caused three more. The simulator counted 6,630
 messages before its test cut them off, where 24 suffice. Only a notice from a witness is forwarded now, which needs no memory to terminate.
 
+### A clock that counts ticks
+
+A grantor whose counter is frozen limits its lease clock to 25 ms for each tick. With a fast host clock it uses that budget at once, so 35 ms of grace could end after 25,
+and an agent allowed a grant after its revoke was acknowledged. Ordinary leases had a margin of two ticks for this, added where the request was decoded. The exit grace, the wait after a
+restart and a parent's own promises had none, and under `may-freeze` a limit of 800 ms cancelled it. Every deadline on that clock now comes from `Timebases.GetDeadline`.
+
+The margin is now three ticks, because a host clock that changes its rate can also use the budget left from the previous tick. It applies from the first tick at which a
+timebase has not moved, and no longer when the two disagree: a stopped counter beside a very slow host clock is no disagreement.
+
 ## On processes
 
 `hot` with 100,000 grants, three alternating runs, 330 ms leases: failed checks, and the longest revoke in ms.

@@ -12,6 +12,7 @@
  *
  * Time is discrete. The agent's clock is true time. The parent's clock stands still during any
  * ticks, as on a machine that freezes. A lease is honored for no longer than it is held.
+ * After an exit notice it is honored for one more sublease, by a clock that can gain CLOCK_LEAD.
  * A sent message is deliverable from then on, in any order, which includes every change of stream.
  */
 
@@ -33,6 +34,7 @@
 
 #define LEASE_DURATION 3
 #define SUBLEASE_DURATION 2
+#define CLOCK_LEAD 1
 #define MIN(a, b) ((a) < (b) -> (a) : (b))
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 
@@ -99,6 +101,15 @@ byte requiredIndex, loadedNumber;
 #define IS_BARRIER_APPLIED (barrierIndex <= appliedIndex)
 #endif
 
+/* Grantor.HandleExit and Timebases.GetDeadline */
+#if defined(MUTANT_NO_EXIT_GRACE)
+#define EXIT_GRACE CLOCK_LEAD
+#elif defined(MUTANT_EXIT_GRACE_WITHOUT_MARGIN)
+#define EXIT_GRACE SUBLEASE_DURATION
+#else
+#define EXIT_GRACE (SUBLEASE_DURATION + CLOCK_LEAD)
+#endif
+
 active proctype time() provided (checkState != answered) {
 end:
 	do
@@ -118,6 +129,7 @@ end:
 	}
 	:: d_step { honoredReport < REPORT -> honoredReport = REPORT }
 	:: d_step { now < honoredUntil && grantedRound <= returnedRound && MAY_RETURN -> honoredUntil = 0 }
+	:: d_step { previousHonoredUntil > now + EXIT_GRACE - CLOCK_LEAD -> previousHonoredUntil = now + EXIT_GRACE - CLOCK_LEAD }
 	:: d_step {
 		releasedIndex < ENTRIES && (now >= honoredUntil || honoredReport > releasedIndex) &&
 			(now >= previousHonoredUntil || previousReport > releasedIndex) ->

@@ -37,7 +37,8 @@ func (n *Node) startMember() {
 	m := &raftMember{node: n, raftID: n.disk.GetMetadata().RaftID, holderIncarnation: n.random.Uint64()}
 	m.leases = leaseExchange{
 		node: n, member: m, release: lease.NewRelease(),
-		holder: lease.NewHolder(n.sentRound, n.summary.Index), grantor: lease.NewGrantor(n.getLeaseClock(), n.summary.Index, lastIndex),
+		holder:  lease.NewHolder(n.sentRound, n.summary.Index),
+		grantor: lease.NewGrantor(&n.timebases, n.getLeaseClock(), n.summary.Index, lastIndex),
 	}
 	n.member, n.isDiskProved, n.gap.hasRetired = m, true, false
 	n.recovery.ObserveCurrent()

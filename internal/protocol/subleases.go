@@ -36,7 +36,7 @@ func (p *Parent) OfferSublease(isRequested bool) *sublease.Offer {
 		offer.Terms = &sublease.Terms{
 			StartedAt: now, Duration: duration, Round: view.getAnchorRound(), ReleasedIndex: view.releasedIndex, Interval: interval,
 		}
-		p.ledger.AddPromise(p.node.getLeaseClock(), view.summary.Index, offer.Terms)
+		p.ledger.AddPromise(p.node.timebases.GetDeadline(p.node.getLeaseClock(), duration), view.summary.Index, offer.Terms)
 		p.node.environment.ScheduleFlush(duration + duration/timerMarginDivisor)
 	}
 	return offer

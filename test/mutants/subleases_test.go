@@ -33,6 +33,12 @@ var subleaseMutants = []mutant{
 		expectedFailure: releasedDuringSublease,
 	},
 	{
+		name:            "exit grace without the lease clock's margin",
+		edits:           []edit{{"protocol/lease/grantor.go", "g.timebases.GetDeadline(now, lease.exitGrace)", "now+lease.exitGrace"}},
+		scenario:        "TestLeaseOutlastsItsSubleasesAtGrantorsThatCountTicks",
+		expectedFailure: releasedDuringSublease,
+	},
+	{
 		name:            "sublease outlasts the parent's lease",
 		edits:           []edit{{parentFile, "min(sublease.MaxDuration, view.getLeaseRemaining(now))", "sublease.MaxDuration"}},
 		scenario:        "TestPausedParentGrantsNoSubleaseBeyondItsLease",

@@ -9,6 +9,9 @@ import (
 const (
 	// deadTickCount is the number of consecutive ticks without movement that make a timebase dead.
 	deadTickCount = 4
+	// maxTickLead is how far the clock can gain on true time while ticks replace a dead timebase:
+	// by the unused budget of one tick, that of a late tick, and that of the next, which can follow at once.
+	maxTickLead = 3 * TickInterval
 	// Two timebases disagree if their progress over one tick differs by more than disagreementTolerance
 	// plus 1/disagreementDivisor of it. They count as disagreeing for disagreementTickCount ticks.
 	disagreementTolerance = time.Millisecond
@@ -61,7 +64,7 @@ func countStoppedTicks(stoppedCount int, isStopped bool) int {
 }
 
 // Advance returns the clock's value at now. It starts at 0, never decreases, and never
-// gains on true time while a live timebase runs at the real rate.
+// gains on true time while a live timebase runs at the real rate. A promise must end at GetDeadline.
 func (t *Timebases) Advance(now Reading) time.Duration {
 	if !t.started {
 		t.started, t.lastAdvance = true, now
@@ -78,6 +81,15 @@ func (t *Timebases) Advance(now Reading) time.Duration {
 	t.tickBudget = max(0, t.tickBudget-min(host, counter))
 	t.total = model.AddSaturating(t.total, min(host, counter))
 	return subtractDrift(t.total)
+}
+
+// GetDeadline returns a value that Advance reaches no sooner than duration of true time after it returned now.
+// A timebase that stops only later needs no margin, because the clock stands still until it counts as dead.
+func (t *Timebases) GetDeadline(now, duration time.Duration) time.Duration {
+	if t.hostStoppedTickCount > 0 || t.counterStoppedTickCount > 0 {
+		return now + duration + maxTickLead
+	}
+	return now + duration
 }
 
 // IsDead reports whether both timebases are dead, so that no lifetime can be measured.

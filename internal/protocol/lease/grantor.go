@@ -3,6 +3,8 @@ package lease
 import (
 	"slices"
 	"time"
+
+	"polaris.example/grantd/internal/protocol/clock"
 )
 
 // HolderID names one incarnation of a replica. A restarted replica has applied
@@ -42,9 +44,9 @@ type honoredLease struct {
 	lagging bool
 }
 
-// Grantor is one voter's promises. Every now is a reading of a clock that runs
-// no faster than real time (clock.Timebases.Advance).
+// Grantor is one voter's promises. Every now is a result of timebases.Advance.
 type Grantor struct {
+	timebases *clock.Timebases
 	// clearedIndex <= appliedIndex, and neither decreases.
 	clearedIndex, appliedIndex uint64
 	// restartBarrier covers whatever a previous incarnation promised. It never counts toward release.
@@ -62,11 +64,12 @@ type Grantor struct {
 }
 
 // NewGrantor returns the grantor of a replica whose log ends at lastIndex.
-func NewGrantor(now time.Duration, appliedIndex, lastIndex uint64) *Grantor {
+func NewGrantor(timebases *clock.Timebases, now time.Duration, appliedIndex, lastIndex uint64) *Grantor {
 	return &Grantor{
+		timebases:      timebases,
 		appliedIndex:   appliedIndex,
 		restartBarrier: lastIndex,
-		clearFrom:      now + MaxHonoredDuration,
+		clearFrom:      timebases.GetDeadline(now, MaxHonoredDuration),
 		exited:         map[string]uint64{},
 		leases:         map[HolderID]*honoredLease{},
 		lag:            lagMeter{advancedAt: now},
@@ -101,7 +104,8 @@ func (g *Grantor) grantLease(now time.Duration, holder HolderID, request Request
 		g.updateIncarnations()
 	}
 	lease.round = max(lease.round, request.Round)
-	lease.expiresAt, lease.exitGrace = now+request.HonoredDuration, max(lease.exitGrace, request.ExitGrace)
+	lease.expiresAt = g.timebases.GetDeadline(now, request.HonoredDuration)
+	lease.exitGrace = max(lease.exitGrace, request.ExitGrace)
 	lease.lagging = false
 	return true
 }
@@ -124,7 +128,7 @@ func (g *Grantor) HandleReturn(holder HolderID, round uint64) {
 // HandleExit shortens the lease of a holder whose process has ended, and reports whether that was unknown.
 func (g *Grantor) HandleExit(now time.Duration, holder HolderID) bool {
 	if lease := g.leases[holder]; lease != nil {
-		lease.expiresAt = min(lease.expiresAt, now+lease.exitGrace)
+		lease.expiresAt = min(lease.expiresAt, g.timebases.GetDeadline(now, lease.exitGrace))
 	}
 	isNew := g.exited[holder.Node] != holder.Incarnation
 	g.exited[holder.Node] = holder.Incarnation

@@ -35,15 +35,20 @@ type Durations struct {
 	Honored time.Duration
 }
 
-// MaxHonoredDuration is the longest that any version's grantor honors a lease.
-const MaxHonoredDuration = 800 * time.Millisecond
+const (
+	// MaxHonoredDuration is the longest that any version's holder asks a grantor to honor a lease.
+	MaxHonoredDuration = 800 * time.Millisecond
+	// The difference to MaxHonoredDuration covers the age of a caller's anchor, during which that clock may have stopped.
+	mayFreezeHeldDuration = 400 * time.Millisecond
+	// The difference is over 30 times what two correct timebases can drift apart in that time.
+	continuousHeldDuration    = 300 * time.Millisecond
+	continuousHonoredDuration = 310 * time.Millisecond
+)
 
 // GetDurations returns the durations of a holder. journal/lease-stall.md prices them.
 func GetDurations(mayFreeze bool) Durations {
 	if mayFreeze {
-		// The difference covers the age of a caller's anchor, during which that clock may have stopped.
-		return Durations{Held: 400 * time.Millisecond, Honored: MaxHonoredDuration}
+		return Durations{Held: mayFreezeHeldDuration, Honored: MaxHonoredDuration}
 	}
-	// The difference is over 30 times what two correct timebases can drift apart in that time.
-	return Durations{Held: 300 * time.Millisecond, Honored: 310 * time.Millisecond}
+	return Durations{Held: continuousHeldDuration, Honored: continuousHonoredDuration}
 }

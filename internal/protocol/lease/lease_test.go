@@ -32,7 +32,7 @@ func expectEqual[T comparable](t *testing.T, name string, actual, expected T) {
 
 // newSettledGrantor returns a grantor whose restart wait ended at time 0, with index 10 cleared.
 func newSettledGrantor() *Grantor {
-	grantor := NewGrantor(-MaxHonoredDuration, 10, 10)
+	grantor := NewGrantor(&clock.Timebases{}, -MaxHonoredDuration, 10, 10)
 	grantor.AdvanceCleared(0)
 	return grantor
 }
@@ -62,7 +62,7 @@ func TestGrantorIgnoresReturnOfOlderRound(t *testing.T) {
 }
 
 func TestRestartedGrantorWaitsAndReportsItsLogAsBarrier(t *testing.T) {
-	grantor := NewGrantor(0, 10, 30)
+	grantor := NewGrantor(&clock.Timebases{}, 0, 10, 30)
 	expectEqual(t, "cleared during the restart wait", grantor.AdvanceCleared(MaxHonoredDuration-1), 0)
 	expectEqual(t, "barrier", grantor.HandleRequest(0, holderA, Request{Round: 1}).BarrierIndex, 30)
 	grantor.ObserveTruncation(25)

@@ -22,9 +22,9 @@ type Ledger struct {
 	promises []promise
 }
 
-// AddPromise records terms, promised at now for the applied index.
-func (l *Ledger) AddPromise(now time.Duration, index uint64, terms *Terms) {
-	l.promises = append(l.promises, promise{index: index, endsAt: now + terms.Duration, latestEnd: terms.Interval.Latest})
+// AddPromise records terms, promised for the applied index until the clock reads endsAt.
+func (l *Ledger) AddPromise(endsAt time.Duration, index uint64, terms *Terms) {
+	l.promises = append(l.promises, promise{index: index, endsAt: endsAt, latestEnd: terms.Interval.Latest})
 }
 
 // DeferAction runs action once every promise made so far has ended, which may be at once.

@@ -14,10 +14,10 @@ import (
 func TestLedgerHoldsReportsAndActionsUntilEarlierPromisesEnd(t *testing.T) {
 	var ledger Ledger
 	hasRun := false
-	ledger.AddPromise(0, 7, &Terms{Duration: 35})
-	ledger.AddPromise(15, 8, &Terms{Duration: 5})
+	ledger.AddPromise(35, 7, &Terms{})
+	ledger.AddPromise(20, 8, &Terms{})
 	ledger.DeferAction(func() { hasRun = true })
-	ledger.AddPromise(30, 9, &Terms{Duration: 35})
+	ledger.AddPromise(65, 9, &Terms{})
 	for _, step := range []struct {
 		now           time.Duration
 		expectedLimit uint64
