@@ -10,6 +10,7 @@ The [glossary](../docs/glossary.md) defines the terms, Polaris among them. An en
 |  | [lease-stall](lease-stall.md) | How long must writes and racing checks wait for a failed holder? |
 |  | [revoke-latency](revoke-latency.md) | Which part of a revoke's latency can be avoided? |
 |  | [lagging-replica](lagging-replica.md) | When should a slow replica refuse checks? |
+|  | [partial-partitions](partial-partitions.md) | Which voter must lead when only some links are broken? |
 |  | [failover](failover.md) | What made a short stall at peak load last, and elections slow? |
 |  | [operation-ids](operation-ids.md) | How can outcomes be forgotten without running a write twice? |
 | Time and recovery | [time-model](time-model.md) | How is the time bounded when two of five witnesses are wrong? |

@@ -188,5 +188,5 @@ Each sweep ran on 256 cores. The 16,640 further seeds are 2,560 each with `-grou
 
 Passing the seeds that prompted a fix proved little: the next range found a second cause of the same wrong answer.
 
-Seed 1058529 is not fixed. The leader's failing disk ends its process 4.6 s after the last fault is injected. The next leader has a broken link to c1,
+Seed 1058529 was [fixed later](partial-partitions.md). The leader's failing disk ends its process 4.6 s after the last fault is injected. The next leader has a broken link to c1,
 and hands over after the usual 3 s. c1 therefore still refuses calls at the simulator's limit of 7 s. No answer is wrong.

@@ -74,15 +74,18 @@ func (l *leaseExchange) sendRound() {
 	l.node.roundRequested.Store(false)
 	clockValid := l.node.getClockFailure() == nil && !l.node.stopping
 	l.node.sentRound = l.holder.StartRound(l.node.environment.ReadClocks())
+	cluster := l.node.getElectionInput()
 	body := &wire.Envelope_LeaseRequest{LeaseRequest: &wire.LeaseRequest{
-		Round:           l.node.sentRound,
-		LeaseRequested:  clockValid && l.member.isServing() && !l.node.config.DisableLeases,
-		ExitGraceNanos:  int64(sublease.MaxDuration),
-		HonoredNanos:    int64(lease.GetDurations(l.node.config.MayFreeze).Honored),
-		Progress:        l.getProgress(),
-		ClockValid:      clockValid,
-		LeaderCostNanos: int64(l.node.getElectionInput().GetLeaderCost(l.hasQuorum())),
-		RelayRaftId:     l.member.selectRelay(),
+		Round:                    l.node.sentRound,
+		LeaseRequested:           clockValid && l.member.isServing() && !l.node.config.DisableLeases,
+		ExitGraceNanos:           int64(sublease.MaxDuration),
+		HonoredNanos:             int64(lease.GetDurations(l.node.config.MayFreeze).Honored),
+		Progress:                 l.getProgress(),
+		ClockValid:               clockValid,
+		LeaderCostNanos:          int64(cluster.GetLeaderCost(l.hasQuorum())),
+		UnlinkedVoters:           cluster.ListUnlinkedVoters(),
+		OutsideConnectedMajority: !cluster.IsInConnectedMajority(),
+		RelayRaftId:              l.member.selectRelay(),
 	}}
 	for _, member := range l.member.membership.Members {
 		if member.Role != wire.Member_LEARNER {
@@ -104,10 +107,6 @@ func (l *leaseExchange) handleLeaseRequest(from sender, request *wire.LeaseReque
 	}
 	if request.LeaseRequested && membership.FindMember(l.member.membership, from.raftID) != nil {
 		decoded.HonoredDuration = cmp.Or(time.Duration(request.HonoredNanos), lease.MaxHonoredDuration)
-	}
-	if decoded.HonoredDuration > 0 && l.node.timebases.HasDisagreement() {
-		// The lease clock may count ticks in place of a dead timebase, and a tick can follow a late one at once.
-		decoded.HonoredDuration = min(decoded.HonoredDuration+2*TickInterval, lease.MaxHonoredDuration)
 	}
 	reply := l.grantor.HandleRequest(l.node.getLeaseClock(), from.HolderID, decoded)
 	now := l.node.environment.ReadClocks()

@@ -710,8 +710,12 @@ type LeaseRequest struct {
 	HonoredNanos int64 `protobuf:"varint,7,opt,name=honored_nanos,json=honoredNanos,proto3" json:"honored_nanos,omitempty"`
 	// How long the grantor must still honor the lease after an ExitNotice.
 	ExitGraceNanos int64 `protobuf:"varint,8,opt,name=exit_grace_nanos,json=exitGraceNanos,proto3" json:"exit_grace_nanos,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The voters that have not recently answered a round of the holder.
+	UnlinkedVoters []string `protobuf:"bytes,16,rep,name=unlinked_voters,json=unlinkedVoters,proto3" json:"unlinked_voters,omitempty"`
+	// The holder belongs to no majority of voters that all have links with each other.
+	OutsideConnectedMajority bool `protobuf:"varint,17,opt,name=outside_connected_majority,json=outsideConnectedMajority,proto3" json:"outside_connected_majority,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *LeaseRequest) Reset() {
@@ -798,6 +802,20 @@ func (x *LeaseRequest) GetExitGraceNanos() int64 {
 		return x.ExitGraceNanos
 	}
 	return 0
+}
+
+func (x *LeaseRequest) GetUnlinkedVoters() []string {
+	if x != nil {
+		return x.UnlinkedVoters
+	}
+	return nil
+}
+
+func (x *LeaseRequest) GetOutsideConnectedMajority() bool {
+	if x != nil {
+		return x.OutsideConnectedMajority
+	}
+	return false
 }
 
 type LeaseReply struct {
@@ -1676,7 +1694,7 @@ const file_grantd_wire_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"ExitNotice\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\xc3\x02\n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\xaa\x03\n" +
 	"\fLeaseRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12'\n" +
 	"\x0flease_requested\x18\x02 \x01(\bR\x0eleaseRequested\x124\n" +
@@ -1686,7 +1704,9 @@ const file_grantd_wire_v1_peer_proto_rawDesc = "" +
 	"\x11leader_cost_nanos\x18\x05 \x01(\x03R\x0fleaderCostNanos\x12\"\n" +
 	"\rrelay_raft_id\x18\x06 \x01(\x06R\vrelayRaftId\x12#\n" +
 	"\rhonored_nanos\x18\a \x01(\x03R\fhonoredNanos\x12(\n" +
-	"\x10exit_grace_nanos\x18\b \x01(\x03R\x0eexitGraceNanos\"\xb2\x02\n" +
+	"\x10exit_grace_nanos\x18\b \x01(\x03R\x0eexitGraceNanos\x12'\n" +
+	"\x0funlinked_voters\x18\x10 \x03(\tR\x0eunlinkedVoters\x12<\n" +
+	"\x1aoutside_connected_majority\x18\x11 \x01(\bR\x18outsideConnectedMajority\"\xb2\x02\n" +
 	"\n" +
 	"LeaseReply\x12-\n" +
 	"\x12holder_incarnation\x18\x01 \x01(\x06R\x11holderIncarnation\x12\x14\n" +

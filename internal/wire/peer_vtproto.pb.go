@@ -631,6 +631,29 @@ func (m *LeaseRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OutsideConnectedMajority {
+		i--
+		if m.OutsideConnectedMajority {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
+	if len(m.UnlinkedVoters) > 0 {
+		for iNdEx := len(m.UnlinkedVoters) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnlinkedVoters[iNdEx])
+			copy(dAtA[i:], m.UnlinkedVoters[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnlinkedVoters[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if m.ExitGraceNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExitGraceNanos))
 		i--
@@ -1764,6 +1787,15 @@ func (m *LeaseRequest) SizeVT() (n int) {
 	}
 	if m.ExitGraceNanos != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExitGraceNanos))
+	}
+	if len(m.UnlinkedVoters) > 0 {
+		for _, s := range m.UnlinkedVoters {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.OutsideConnectedMajority {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3546,6 +3578,58 @@ func (m *LeaseRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnlinkedVoters", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnlinkedVoters = append(m.UnlinkedVoters, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutsideConnectedMajority", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OutsideConnectedMajority = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -50,6 +50,7 @@ var mutants = slices.Concat(
 	clockStepMutants,
 	freezeMutants,
 	subleaseMutants,
+	electionMutants,
 	recoveryMutants,
 	restoreMutants,
 	regressionMutants,

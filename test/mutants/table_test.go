@@ -359,13 +359,13 @@ var regressionMutants = []mutant{
 	},
 	{
 		name:            "leader cost ignores unreachable voters",
-		edits:           []edit{{"protocol/election/handover.go", "unreachableCost = time.Minute", "unreachableCost = 0"}},
+		edits:           []edit{{"protocol/election/cost.go", "unreachableCost = 6 * connectivityUnit", "unreachableCost = 0"}},
 		scenario:        "TestLeaderReachesEveryVoter",
 		expectedFailure: healthyNodeRefuses,
 	},
 	{
 		name:            "leader cost ignores the replica's own lag",
-		edits:           []edit{{"protocol/election/handover.go", " || !hasQuorum {", " {"}},
+		edits:           []edit{{"protocol/election/cost.go", " || !hasQuorum {", " {"}},
 		scenario:        "TestLeaderWithAHungDiskHandsOver",
 		expectedFailure: `is not ready: RECOVERING, rejoining`,
 	},

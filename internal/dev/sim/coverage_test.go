@@ -14,6 +14,7 @@ var requiredPaths = []string{
 	"fault: crash between sync and mark",
 	"fault: pause inside a check",
 	"fault: truncated transfer",
+	"permanent fault: partial partition",
 
 	"replica: the disk mark proves the disk current; resuming",
 	"replica: no disk mark proves the disk current; waiting for a new Raft ID",

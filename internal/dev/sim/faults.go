@@ -29,6 +29,10 @@ var clusterFaults = []fault{
 	{"partition", func(m *machine) func() { return partitionNetwork(m, 2, false) }},
 	{"one-way partition", func(m *machine) func() { return partitionNetwork(m, 1+m.cluster.random.IntN(4), true) }},
 	{"broken link", func(m *machine) func() { return breakLink(m, m.cluster.machines) }},
+	{"partial partition", func(m *machine) func() {
+		faulty, _ := splitMachines(m, maxFaultyCount)
+		return m.cluster.breakRandomLinks(faulty)
+	}},
 	{"unreliable network", degradeNetwork},
 	{"restore behind a partition", restoreBehindPartition},
 	{"restore three directories", func(m *machine) func() { return restoreMajority(m, false) }},

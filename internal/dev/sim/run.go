@@ -181,12 +181,21 @@ func (c *cluster) waitUntilReady(machines []*machine) bool {
 // breakVoters gives each of faultyIndexes one more fault, which is never repaired. It
 // returns the other machines once they have had the time to fail over.
 func (c *cluster) breakVoters(faultyIndexes []int) (healthy []*machine) {
+	var faulty []*machine
 	for index, m := range c.machines {
-		if !slices.Contains(faultyIndexes, index) {
+		if slices.Contains(faultyIndexes, index) {
+			faulty = append(faulty, m)
+		} else {
 			healthy, m.mustAnswer = append(healthy, m), true
 		}
 	}
 	timeout := failoverTimeout
+	if c.drawChance(partialPartitionShare) {
+		c.breakRandomLinks(faulty)
+		c.recordEvent("permanent fault: partial partition")
+		// Most other faults would make the links of their target irrelevant.
+		timeout, faultyIndexes = placementTimeout, faultyIndexes[:c.random.IntN(len(faultyIndexes))]
+	}
 	kinds := append(slices.Clip(nodeFaults), fault{"broken link", func(m *machine) func() {
 		timeout = placementTimeout
 		return breakLink(m, c.machines[:voterCount])

@@ -19,13 +19,14 @@ const startTick clock.Ticks = 1000
 // newCluster returns the input of self, which has just exchanged messages with liveNodes.
 func newCluster(now clock.Ticks, self string, liveNodes ...string) Cluster {
 	cluster := Cluster{Now: now, Self: self, Peers: peers.Table{}}
-	for _, name := range []string{"a1", "a2", "b1", "b2", "c1"} {
+	for _, name := range voterNames {
 		cluster.Nodes = append(cluster.Nodes, &pb.Node{Name: name, Site: name[:1], Voter: true})
 	}
+	linkCost := time.Duration(len(cluster.Nodes)-1-len(liveNodes)) * unreachableCost
 	for index, name := range liveNodes {
 		cluster.Peers[name] = &peers.Peer{
 			RaftID: uint64(index + 1), HeardAt: now, RepliedAt: now, ClockValidAt: now,
-			RoundTrip: 50 * time.Millisecond, LeaderCost: time.Duration(index+1) * time.Millisecond,
+			RoundTrip: 50 * time.Millisecond, LeaderCost: linkCost + time.Duration(index+1)*time.Millisecond,
 		}
 	}
 	return cluster

@@ -2,7 +2,6 @@ package election
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"polaris.example/grantd/internal/protocol/clock"
@@ -21,40 +20,13 @@ const (
 	// Raft ignores it at a successor that has not applied a membership change. Each attempt stops
 	// the log, so later ones wait for the whole delay.
 	firstRetryDelay = 1500 / clock.MillisecondsPerTick
-	// stalledDelay replaces placementDelay for a term's first handover if no entry was released for
-	// stallTimeout. A leader that cannot reach one voter may depend on a slow disk for its majority.
-	stalledDelay = 500 / clock.MillisecondsPerTick
+	// urgentDelay replaces placementDelay for a term's first handover if the successor is better connected, or if no
+	// entry was released for stallTimeout. It outlasts the time that the voters take to agree on a change of a link.
+	urgentDelay  = 500 / clock.MillisecondsPerTick
 	stallTimeout = 1000 / clock.MillisecondsPerTick
 	// placementMargin is the least gain that is worth a handover.
 	placementMargin = 10 * time.Millisecond
-
-	// unreachableCost is added to a leader cost for each voter that would not
-	// receive the log. It outweighs any round trip.
-	unreachableCost = time.Minute
-	// unfitCost is the leader cost of a replica that lacks a majority or trails the log.
-	unfitCost = time.Hour
 )
-
-// GetLeaderCost estimates the part of the worst write latency that depends on
-// the leader's location, were it this replica: the commit by a majority, plus
-// the trip from the farthest origin and the one to the farthest holder.
-func (c Cluster) GetLeaderCost(hasQuorum bool) time.Duration {
-	roundTrips, voterCount := []time.Duration{0}, 0
-	for _, node := range c.Nodes {
-		if !node.Voter {
-			continue
-		}
-		voterCount++
-		if peer := c.Peers.GetPeer(node.Name); peer.HasRoundTrip(c.Now) {
-			roundTrips = append(roundTrips, peer.RoundTrip)
-		}
-	}
-	if len(roundTrips) <= voterCount/2 || !hasQuorum {
-		return unfitCost
-	}
-	slices.Sort(roundTrips)
-	return roundTrips[voterCount/2] + roundTrips[len(roundTrips)-1] + time.Duration(voterCount-len(roundTrips))*unreachableCost
-}
 
 // LeaderState is the leader's own condition.
 type LeaderState struct {
@@ -94,10 +66,13 @@ func (h *Handover) SelectSuccessor(cluster Cluster, leader LeaderState) (success
 		h.releasedIndex, h.releasedAt = leader.ReleasedIndex, cluster.Now
 	}
 	successor, cost := h.findBestCandidate(cluster, leader.Candidates)
-	if successor == nil || cost+placementMargin >= cluster.GetLeaderCost(leader.HasQuorum) {
+	ownCost := cluster.GetLeaderCost(leader.HasQuorum)
+	if successor == nil || cost+placementMargin >= ownCost {
 		h.wellPlacedAt = cluster.Now
 	}
-	if cause = h.getCause(cluster.Now, leader); cause == "" || successor == nil {
+	isStalled := h.releasedIndex != 0 && cluster.Now-h.releasedAt >= stallTimeout
+	cause = h.getCause(cluster.Now, leader, isStalled || compareConnectivity(cost, ownCost) < 0)
+	if cause == "" || successor == nil {
 		return nil, ""
 	}
 	h.wellPlacedAt = cluster.Now
@@ -107,12 +82,12 @@ func (h *Handover) SelectSuccessor(cluster Cluster, leader LeaderState) (success
 }
 
 // getCause returns "" if the leader should keep leading.
-func (h *Handover) getCause(now clock.Ticks, leader LeaderState) string {
+func (h *Handover) getCause(now clock.Ticks, leader LeaderState, isUrgent bool) string {
 	delay := placementDelay
 	if h.totalAttemptCount == 1 {
 		delay = firstRetryDelay
-	} else if h.totalAttemptCount == 0 && h.releasedIndex != 0 && now-h.releasedAt >= stallTimeout {
-		delay = stalledDelay
+	} else if h.totalAttemptCount == 0 && isUrgent {
+		delay = urgentDelay
 	}
 	switch {
 	case leader.IsStopping:

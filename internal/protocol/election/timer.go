@@ -3,6 +3,8 @@
 package election
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -86,11 +88,15 @@ func (t *Timer) ObserveLeaderExit(cluster Cluster, leader Leader, leaderNode str
 	return ForgetLeader
 }
 
-// getCampaignRank counts the live voters that campaign before this one. Those
-// in the lost leader's site come first, since they have its latest entries.
+// getCampaignRank counts the live voters that campaign before this one. The best connected
+// come first, and among them those in the lost leader's site, since they have its latest entries.
 func (c Cluster) getCampaignRank(leaderNode string) clock.Ticks {
+	voters := membership.SortByProximity(c.Nodes, leaderNode)
+	slices.SortStableFunc(voters, func(a, b *pb.Node) int {
+		return compareConnectivity(c.Peers.GetPeer(a.Name).LeaderCost, c.Peers.GetPeer(b.Name).LeaderCost)
+	})
 	var rank clock.Ticks
-	for _, node := range membership.SortByProximity(c.Nodes, leaderNode) {
+	for _, node := range voters {
 		if node.Name == c.Self {
 			break
 		}

@@ -27,6 +27,9 @@ type Peer struct {
 	MaxRoundTrip  time.Duration
 	SubleaseDelay time.Duration
 	LeaderCost    time.Duration
+	// UnlinkedVoters and IsOutsideConnectedMajority describe the node's links, as in wire.LeaseRequest.
+	UnlinkedVoters             []string
+	IsOutsideConnectedMajority bool
 	// RelayRaftID is the voter through which the node asks for appends, or 0.
 	RelayRaftID uint64
 	// SupportedFormat is 0 until the first message.
@@ -65,6 +68,7 @@ func (p *Peer) HasRoundTrip(now clock.Ticks) bool {
 func (p *Peer) ObserveRequest(now clock.Ticks, request *wire.LeaseRequest) {
 	p.ClockValidAt, p.LeaderCost = 0, time.Duration(request.LeaderCostNanos)
 	p.RelayRaftID = request.RelayRaftId
+	p.UnlinkedVoters, p.IsOutsideConnectedMajority = request.UnlinkedVoters, request.OutsideConnectedMajority
 	if request.ClockValid {
 		p.ClockValidAt = now
 	}

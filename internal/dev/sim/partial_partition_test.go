@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// The leader and site a each lack one link, but only the leader's leads to a voter that must serve.
+func TestConnectedMajorityServesBesideAPartlyConnectedLeader(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1})
+	leader, far := s.getLeader(), s.getMachine("c1")
+	healthy := s.getOthers(s.getMachines("b1", "b2")...)
+	s.network.partitionMachines([]*machine{leader}, []*machine{far})
+	s.network.partitionMachines(s.getOthers(leader, far, s.getMachine("a1"), s.getMachine("a2")), healthy)
+	s.runFor(2 * time.Second)
+	s.verifyService(healthy)
+}
+
+// The other voter of the leader's site would campaign first, if it had all its links.
+func TestElectionPrefersAVoterWithAllLinks(t *testing.T) {
+	for name, endLeader := range map[string]func(*machine){"kill": (*machine).killProcess, "crash": (*machine).crashProcess} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, Options{Seed: 1})
+			leader, healthy := s.getLeader(), s.getMachines("a1", "a2", "c1")
+			s.requireGrant(leader, time.Hour)
+			s.network.partitionMachines(s.getOthers(append(healthy, leader)...), s.getMachines("c1"))
+			s.runFor(4 * time.Second)
+			endLeader(leader)
+			s.streamChecks(healthy, failoverTimeout, s.expectAllowed, modeUnary)
+			if latency := s.measureWrite(s.getMachine("c1")); latency > 600*time.Millisecond {
+				t.Errorf("the write took %v of simulated time, expected one election and no handover", latency)
+			}
+			s.runFor(failoverTimeout)
+			s.verifyService(healthy)
+		})
+	}
+}
+
+func TestConnectedMajorityServesInRandomPartialPartitions(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s := newScenario(t, Options{Seed: seed})
+			faulty, healthy := splitMachines(s.getLeader(), maxFaultyCount)
+			s.breakRandomLinks(faulty)
+			s.runFor(failoverTimeout)
+			s.verifyService(healthy)
+		})
+	}
+}

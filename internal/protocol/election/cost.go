@@ -1,0 +1,95 @@
+package election
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// A connected majority is a majority of voters that all have links with each other. Its members must
+// serve, so the leader needs a link with each. Among five voters, one always has links with the members
+// of all connected majorities, and it has the lowest leader cost. See journal/partial-partitions.md.
+const (
+	// connectivityUnit is the step of the part of a leader cost that counts links. It outweighs any round trip.
+	connectivityUnit = 10 * time.Second
+	// unreachableCost is added for each voter that would not receive the log.
+	unreachableCost = 6 * connectivityUnit
+	// outsideMajorityCost is added for each that would, but is in no connected majority.
+	outsideMajorityCost = unreachableCost - connectivityUnit
+	// unfitCost is the leader cost of a replica that lacks a majority or trails the log.
+	unfitCost = time.Hour
+)
+
+// GetLeaderCost rates this replica as the leader. Besides the penalties for missing links, it estimates the part of
+// the worst write latency that depends on the leader's location: the commit by a majority, plus
+// the trip from the farthest origin and the one to the farthest holder.
+func (c Cluster) GetLeaderCost(hasQuorum bool) time.Duration {
+	linked, unlinked := c.splitOtherVoters()
+	if len(linked) < len(unlinked) || !hasQuorum {
+		return unfitCost
+	}
+	cost := time.Duration(len(unlinked)) * unreachableCost
+	if !c.IsInConnectedMajority() {
+		cost += outsideMajorityCost
+	}
+	roundTrips := []time.Duration{0}
+	for _, name := range linked {
+		peer := c.Peers.GetPeer(name)
+		roundTrips = append(roundTrips, peer.RoundTrip)
+		if peer.IsOutsideConnectedMajority {
+			cost += outsideMajorityCost
+		}
+	}
+	slices.Sort(roundTrips)
+	voterCount := 1 + len(linked) + len(unlinked)
+	return cost + roundTrips[voterCount/2] + roundTrips[len(roundTrips)-1]
+}
+
+// compareConnectivity orders two leader costs without their round trips.
+func compareConnectivity(a, b time.Duration) int {
+	return cmp.Compare(a/connectivityUnit, b/connectivityUnit)
+}
+
+// splitOtherVoters returns the names of the other voters that have recently answered a round, and of the rest.
+func (c Cluster) splitOtherVoters() (linked, unlinked []string) {
+	linked = make([]string, 0, 4)
+	for _, node := range c.Nodes {
+		switch {
+		case !node.Voter || node.Name == c.Self:
+		case c.Peers.GetPeer(node.Name).HasRoundTrip(c.Now):
+			linked = append(linked, node.Name)
+		default:
+			unlinked = append(unlinked, node.Name)
+		}
+	}
+	return linked, unlinked
+}
+
+// ListUnlinkedVoters returns the names of the voters that have not recently answered a round.
+func (c Cluster) ListUnlinkedVoters() []string {
+	_, unlinked := c.splitOtherVoters()
+	return unlinked
+}
+
+// IsInConnectedMajority reports whether this replica belongs to a connected majority.
+func (c Cluster) IsInConnectedMajority() bool {
+	linked, unlinked := c.splitOtherVoters()
+	voterCount := 1 + len(linked) + len(unlinked)
+	return c.hasClique(linked, voterCount/2)
+}
+
+// hasClique reports whether size of the voters in names all have links with each other.
+func (c Cluster) hasClique(names []string, size int) bool {
+	if size <= 1 {
+		return len(names) >= size
+	}
+	for index, name := range names {
+		neighbors := slices.DeleteFunc(slices.Clone(names[index+1:]), func(other string) bool {
+			return slices.Contains(c.Peers.GetPeer(name).UnlinkedVoters, other) || slices.Contains(c.Peers.GetPeer(other).UnlinkedVoters, name)
+		})
+		if c.hasClique(neighbors, size-1) {
+			return true
+		}
+	}
+	return false
+}
