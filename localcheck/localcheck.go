@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"maps"
 	"sync"
+	"time"
 
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/agent/local"
@@ -76,6 +77,12 @@ func (c *Checker) Check(ctx context.Context, query client.Query) (client.Decisio
 		return decision, nil
 	}
 	return c.cluster.Check(ctx, query)
+}
+
+// ContinueSession is [client.Client.ContinueSession], for a decision of this Checker.
+func (c *Checker) ContinueSession(ctx context.Context, query client.Query, decision client.Decision, sentAt time.Time,
+) (context.Context, context.CancelFunc) {
+	return c.cluster.ContinueSession(ctx, query, decision, sentAt)
 }
 
 // TryCheck returns the local answer, if there is one. Otherwise the caller must send query to the cluster.

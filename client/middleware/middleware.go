@@ -26,19 +26,19 @@ import (
 // ErrUnauthenticated is what a mapping function returns for a request without a valid identity.
 var ErrUnauthenticated = errors.New("the request is not authenticated")
 
-// Checker decides queries. [*client.Client] implements it.
+// Checker decides queries, and ends a request in progress when its access ends. [*client.Client] and
+// the Checker of package localcheck implement it, and so does a wrapper that embeds either.
 type Checker interface {
 	Check(ctx context.Context, query client.Query) (client.Decision, error)
-}
-
-// SessionChecker is a [Checker] that can also end a request in progress. [*client.Client]
-// implements it, and so does a wrapper that embeds one.
-type SessionChecker interface {
-	Checker
 	ContinueSession(ctx context.Context, query client.Query, decision client.Decision, sentAt time.Time) (context.Context, context.CancelFunc)
 }
 
-var _ SessionChecker = (*client.Client)(nil)
+// SessionChecker is another name for [Checker].
+//
+// Deprecated: Use Checker.
+type SessionChecker = Checker
+
+var _ Checker = (*client.Client)(nil)
 
 type decisionKey struct{}
 
@@ -64,15 +64,17 @@ func startSession(ctx, parent context.Context, checker Checker, query client.Que
 	} else if mappingError != nil {
 		return nil, nil, newRefusal(codes.PermissionDenied, client.ReasonInvalidArgument)
 	}
-	sentAt, cancel := time.Now(), func() {}
+	sentAt := time.Now()
 	decision, refusal := authorizeQuery(ctx, checker, query)
 	if refusal != nil {
 		return nil, nil, refusal
 	}
-	if sessions, hasSessions := checker.(SessionChecker); hasSessions {
-		parent, cancel = sessions.ContinueSession(parent, query, decision, sentAt)
+	session, cancel := checker.ContinueSession(parent, query, decision, sentAt)
+	if refusal := findRefusal(session); refusal != nil {
+		cancel()
+		return nil, nil, refusal
 	}
-	return context.WithValue(parent, decisionKey{}, decision), cancel, nil
+	return context.WithValue(session, decisionKey{}, decision), cancel, nil
 }
 
 func authorizeQuery(ctx context.Context, checker Checker, query client.Query) (client.Decision, *client.Error) {

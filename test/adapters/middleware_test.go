@@ -105,10 +105,17 @@ func TestHTTPMiddleware(t *testing.T) {
 
 func getCode[T any](_ T, err error) codes.Code { return status.Code(err) }
 
+// sessionlessChecker never ends a session, whose end would hide a message that is not checked.
+type sessionlessChecker struct{ *client.Client }
+
+func (sessionlessChecker) ContinueSession(ctx context.Context, _ client.Query, _ client.Decision, _ time.Time,
+) (context.Context, context.CancelFunc) {
+	return context.WithCancel(ctx)
+}
+
 func TestGRPCInterceptors(t *testing.T) {
 	f := newSharedFixture(t)
-	// This checker has no sessions, whose end would hide a message that is not checked.
-	connection, healthServer := f.dialGuardedServer(struct{ middleware.Checker }{f.newSiteClient()})
+	connection, healthServer := f.dialGuardedServer(sessionlessChecker{f.newSiteClient()})
 	stub, request := healthpb.NewHealthClient(connection), &healthpb.HealthCheckRequest{}
 	ctx := metadata.AppendToOutgoingContext(harness.NewContext(t), "user", f.user)
 	openWatch := func() healthpb.Health_WatchClient {
