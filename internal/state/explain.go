@@ -38,6 +38,11 @@ type candidate struct {
 	reason, grantReason pb.Reason
 }
 
+// getExpiry returns the earliest end among the grant and its path.
+func (c candidate) getExpiry() model.Time {
+	return min(c.getValidity().expiresAt, c.membership.ExpiresAt)
+}
+
 // explainer finds and describes the grants that bear on one subject and path.
 type explainer struct {
 	*Reader
@@ -103,13 +108,21 @@ func (e *explainer) findCandidates(deciding model.ID) (candidates []candidate, i
 			candidates = append(candidates, e.evaluateCandidate(g, membership))
 		}
 	})
-	slices.SortFunc(candidates, func(a, b candidate) int {
-		return cmp.Or(slices.Index(reasonsByRelevance, a.reason)-slices.Index(reasonsByRelevance, b.reason), b.id.Compare(a.id))
-	})
+	slices.SortFunc(candidates, compareCandidates)
 	if g, exists := e.grants.findGrant(deciding); exists {
 		candidates = slices.Insert(candidates, 0, e.evaluateCandidate(g, e.findPathTo(g.Subject)))
 	}
 	return candidates[:min(len(candidates), maxCandidateCount)], !isComplete || len(candidates) > maxCandidateCount
+}
+
+// compareCandidates orders by relevance, and then newest first. Among those that allow, the one
+// that ends last is the most relevant, because a truncated list must still show how long the access lasts.
+func compareCandidates(a, b candidate) int {
+	order := slices.Index(reasonsByRelevance, a.reason) - slices.Index(reasonsByRelevance, b.reason)
+	if order == 0 && a.reason == pb.Reason_ALLOWED {
+		order = cmp.Compare(b.getExpiry(), a.getExpiry())
+	}
+	return cmp.Or(order, b.id.Compare(a.id))
 }
 
 // findPathTo takes the subject itself or a group key.
@@ -184,7 +197,7 @@ func hasEnded(reason pb.Reason) bool {
 }
 
 func (e *explainer) explainCandidate(c candidate) *pb.ExplainedGrant {
-	notBefore, expiresAt := max(c.getValidity().notBefore, c.membership.NotBefore), min(c.getValidity().expiresAt, c.membership.ExpiresAt)
+	notBefore, expiresAt := max(c.getValidity().notBefore, c.membership.NotBefore), c.getExpiry()
 	result := &pb.ExplainedGrant{
 		Chain: e.getVisibleChain(e.caller, c.storedGrant), Reason: c.reason, Path: convertPath(c.membership.Path), ExpiresAt: expiresAt.ToProto(),
 	}

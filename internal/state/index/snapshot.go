@@ -114,8 +114,28 @@ func (s *Snapshot) FindPatternAccess(subject, action string, pattern model.Patte
 }
 
 // FindMembership returns what the best path from subject to group answers by itself: NO_GRANT if there is none.
+// Among valid paths, the best is the one that ends last.
 func (s *Snapshot) FindMembership(subject, group string) Access {
-	return s.newAccess(s.reader.findPath(s.reader.findName(subject), s.reader.findName(model.GetGroupKey(group)), rankEnded))
+	r := &s.reader
+	member, target := r.findName(subject), r.findName(model.GetGroupKey(group))
+	best, path := r.findPath(member, target, rankEnded)
+	latest := r.interval.Latest
+	// Each search requires a path that outlasts the best by stride, which grows so that few of the paths are visited.
+	for stride := model.Time(0); best.Reason == pb.Reason_ALLOWED; {
+		r.interval.Latest = best.ExpiresAt + min(stride, model.MaxTime-best.ExpiresAt)
+		later, laterPath := r.findPath(member, target, rankAllowed)
+		if later.Reason == pb.Reason_ALLOWED {
+			stride += min(later.ExpiresAt-best.ExpiresAt, model.MaxTime-stride)
+			best, path = later, laterPath
+			continue
+		}
+		if stride == 0 {
+			break
+		}
+		stride = 0
+	}
+	r.interval.Latest = latest
+	return s.newAccess(best, path)
 }
 
 // FindValidGrant returns the holder and the pattern of a grant that is valid and has action.
