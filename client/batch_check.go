@@ -110,19 +110,25 @@ func (c *Client) explainEntries(ctx context.Context, entries []*batchEntry) erro
 }
 
 // findLatestAllow returns the decision of response, by the allowing candidate that expires last.
-// isComplete is false if the response can omit a later one.
-func findLatestAllow(response *pb.ExplainResponse) (decision Decision, isComplete bool) {
-	decision, isComplete = newDecision(response.GetDecision()), !response.GetTruncated()
+// isFinal is false if the access can outlast that one, by an omitted candidate or by one that starts before it ends.
+func findLatestAllow(response *pb.ExplainResponse) (decision Decision, isFinal bool) {
+	decision, isFinal = newDecision(response.GetDecision()), !response.GetTruncated()
 	for _, candidate := range response.GetCandidates() {
-		if candidate.GetReason() != Allowed || len(candidate.GetChain()) == 0 {
-			isComplete = true // The allowing candidates come first.
+		if len(candidate.GetChain()) == 0 {
 			continue
 		}
 		// A replica of the first release sends no end for the candidate, and has no memberships that could shorten it.
 		grant := candidate.GetChain()[0]
-		if expiresAt := cmp.Or(candidate.GetExpiresAt(), grant.GetExpiresAt()).AsTime(); expiresAt.After(decision.ExpiresAt) {
+		expiresAt := cmp.Or(candidate.GetExpiresAt(), grant.GetExpiresAt()).AsTime()
+		endsLater := expiresAt.After(decision.ExpiresAt)
+		switch reason := candidate.GetReason(); {
+		case reason == Allowed && endsLater:
 			decision.GrantID, decision.ExpiresAt = grant.GetGrantId(), expiresAt
+		case (reason == NotYetValid || reason == ValidityUncertain) && endsLater && grant.GetNotBefore().AsTime().Before(decision.ExpiresAt):
+			return decision, false
+		case reason != Allowed:
+			isFinal = true // The allowing candidates come first.
 		}
 	}
-	return decision, isComplete
+	return decision, isFinal
 }

@@ -9,8 +9,12 @@ import (
 	"google.golang.org/grpc/codes"
 )
 
-// monitorDelay is the age at which a session joins the monitor. A shorter one costs a timer and no request.
-const monitorDelay = 200 * time.Millisecond
+const (
+	// monitorDelay is the age at which a session joins the monitor. A shorter one costs a timer and no request.
+	monitorDelay = 200 * time.Millisecond
+	// explainDuration is the time that a running session is given to find a grant that outlasts the one that a check names.
+	explainDuration = 500 * time.Millisecond
+)
 
 // ErrDenied matches the error or cause of a session that a check denies or whose grant is about
 // to expire. [AsError] returns its Reason, which is the name of a [Reason], such as "REVOKED".
@@ -46,7 +50,10 @@ func (c *Client) StartSession(ctx context.Context, query Query) (session context
 }
 
 // ContinueSession is [Client.StartSession] for a caller that has made the first check itself.
-// sentAt is a result of [time.Now] from before that check. It does not block.
+// sentAt is a result of [time.Now] from before that check.
+//
+// It blocks only if decision expires within Config.SessionExpiryMargin plus 500 ms. It then
+// waits for one Explain call, which shows whether another grant or membership takes over.
 func (c *Client) ContinueSession(
 	ctx context.Context,
 	query Query,
@@ -60,10 +67,17 @@ func (c *Client) ContinueSession(
 		return s.ctx, func() {}
 	}
 	s.allow = allow{Decision: decision, sentAt: sentAt.Sub(clockOrigin)}
+	if s.allow.getExpiry()-readClock() < c.config.SessionExpiryMargin+explainDuration {
+		s.waitForLatestAllow()
+	}
+	remaining := s.allow.getExpiry() - readClock()
+	if remaining <= 0 {
+		s.endBeforeExpiry()
+		return s.ctx, func() {}
+	}
 	// A short request must still work in a grant's last moments.
-	remaining := max(0, s.allow.getExpiry()-readClock())
 	s.deadline = s.allow.getExpiry() - min(c.config.SessionExpiryMargin, remaining/2)
-	timer := time.AfterFunc(min(monitorDelay, remaining/16), s.run)
+	timer := time.AfterFunc(min(monitorDelay, remaining/16), s.joinMonitor)
 	return s.ctx, func() {
 		timer.Stop()
 		s.cancel(nil)
@@ -114,15 +128,14 @@ func (s *session) endBeforeExpiry() {
 	s.cancel(cause)
 }
 
-// run monitors the session until it ends.
-func (s *session) run() {
+// joinMonitor has the session monitored until it ends.
+func (s *session) joinMonitor() {
 	s.expiryTimer = time.AfterFunc(s.deadline-readClock(), s.endBeforeExpiry)
-	defer s.expiryTimer.Stop()
 	s.client.sessions.addSession(s)
-	defer s.client.sessions.removeSession(s)
-	select {
-	case <-s.ctx.Done():
-	case <-s.client.lifetime.Done():
-		s.cancel(errClosed)
-	}
+	unregister := context.AfterFunc(s.client.lifetime, func() { s.cancel(errClosed) })
+	context.AfterFunc(s.ctx, func() {
+		unregister()
+		s.client.sessions.removeSession(s)
+		s.expiryTimer.Stop()
+	})
 }

@@ -33,6 +33,8 @@ type recheckState struct {
 	impact                   model.Impact
 	checkedAt                time.Duration
 	isChecking, isExplaining bool
+	// impactClearedAt is the latest checkedAt of a check that followed a change.
+	impactClearedAt time.Duration
 	// checkError is that of the last check.
 	checkError *Error
 	// expiryCheckAt is the time of the next search for a later expiry.
@@ -66,7 +68,10 @@ func (s *session) advanceState(now, watchedAt time.Duration) {
 		s.cancel(fmt.Errorf("access is unconfirmed after the grace period of %s: %w", gracePeriod, cmp.Or(s.checkError, errUnconfirmed)))
 	case !s.isChecking && (isDue || now >= s.expiryCheckAt):
 		go s.repeatCheck(s.impact)
-		s.isChecking, s.checkedAt, s.impact = true, now, model.EndsNoAllow
+		s.isChecking, s.checkedAt = true, now
+		if s.impact != model.EndsNoAllow {
+			s.impact, s.impactClearedAt = model.EndsNoAllow, now
+		}
 	}
 }
 
@@ -94,12 +99,11 @@ func (s *session) repeatCheck(impact model.Impact) {
 		s.scheduleExpiryCheck(readClock())
 		return
 	}
-	s.allow, s.confirmedAt = allow{decision, sentAt}, sentAt
-	monitor.latestAllow = s.allow
-	// A check names the oldest allowing grant, which can be within its margin after another has
-	// taken over. Explain then has half of the remaining time to find that other grant again.
-	deadline := s.allow.getExpiry() - s.client.config.SessionExpiryMargin
-	s.setDeadline(max(deadline, min(s.deadline, (readClock()+s.allow.getExpiry())/2)))
+	s.confirmedAt = sentAt
+	monitor.latestAllow = allow{decision, sentAt}
+	// A check names the oldest allowing grant, which can be about to expire after another has
+	// taken over. The session keeps its deadline for as long as Explain may need to find that one again.
+	s.adoptAllow(monitor.latestAllow, sentAt+explainDuration)
 	needsOrigin := impact == model.EndsDelegatedAllow && decision.GrantID != s.origin.grantID
 	if !s.isExplaining && (needsOrigin || s.deadline-sentAt <= maxExpiryLead) {
 		s.isExplaining = true
@@ -107,10 +111,14 @@ func (s *session) repeatCheck(impact model.Impact) {
 	}
 }
 
-func (s *session) setDeadline(deadline time.Duration) {
-	if now := readClock(); s.ctx.Err() == nil {
-		s.deadline = deadline
-		s.expiryTimer.Reset(deadline - now)
-		s.scheduleExpiryCheck(now)
+// adoptAllow sets the deadline from the expiry of next, but does not advance it to before minDeadline.
+func (s *session) adoptAllow(next allow, minDeadline time.Duration) {
+	if s.ctx.Err() != nil {
+		return
 	}
+	now := readClock()
+	s.allow = next
+	s.deadline = max(next.getExpiry()-s.client.config.SessionExpiryMargin, min(s.deadline, minDeadline))
+	s.expiryTimer.Reset(s.deadline - now)
+	s.scheduleExpiryCheck(now)
 }

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"context"
+	"fmt"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -13,6 +15,27 @@ type origin struct {
 	delegators []string
 	// isComplete is false if the caller could not follow the chain to its root.
 	isComplete bool
+}
+
+// waitForLatestAllow replaces the allow of a session that is not monitored yet by the one that expires last.
+// Concurrent sessions of one query share a call. Its result can precede a revoke, as that of the first check can.
+func (s *session) waitForLatestAllow() {
+	c := s.client
+	results := c.sessions.initialExplains.DoChan(fmt.Sprintf("%#v", s.query), func() (any, error) {
+		ctx, cancel := context.WithTimeout(c.lifetime, c.config.CheckTimeout)
+		defer cancel()
+		sentAt := readClock()
+		response, err := c.Explain(ctx, s.query)
+		decision, _ := findLatestAllow(response)
+		return allow{decision, sentAt}, err
+	})
+	select {
+	case result := <-results:
+		if latest := result.Val.(allow); latest.Allowed && latest.ExpiresAt.After(s.allow.ExpiresAt) {
+			s.allow = latest
+		}
+	case <-s.ctx.Done():
+	}
 }
 
 // explainCheck finds the allowing grant that expires last, and its origin. It runs
@@ -28,7 +51,7 @@ func (s *session) explainCheck() {
 		response, err := s.client.Explain(s.ctx, s.query)
 		monitor.mutex.Lock()
 		// A later check has cleared the impact of changes that the response can lack.
-		isCurrent := err != nil || s.checkedAt < sentAt
+		isCurrent := err != nil || s.impactClearedAt < sentAt
 		if isCurrent {
 			s.isExplaining = false
 			s.adoptLatestAllow(response, sentAt)
@@ -46,8 +69,8 @@ func (s *session) explainCheck() {
 
 func (s *session) adoptLatestAllow(response *pb.ExplainResponse, sentAt time.Duration) {
 	if decision, _ := findLatestAllow(response); decision.Allowed && s.deadline-sentAt <= maxExpiryLead {
-		s.allow = allow{decision, sentAt}
-		s.setDeadline(max(s.deadline, s.allow.getExpiry()-s.client.config.SessionExpiryMargin))
+		latest := allow{decision, sentAt}
+		s.adoptAllow(latest, (readClock()+latest.getExpiry())/2)
 	}
 }
 
@@ -64,10 +87,17 @@ func (s *session) findOrigin(response *pb.ExplainResponse, grantID string) {
 		grant = findCandidate(response, grant.GetParentGrantId())
 	}
 	found.isComplete = grant != nil
-	s.client.sessions.mutex.Lock()
-	defer s.client.sessions.mutex.Unlock()
+	monitor := &s.client.sessions
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	if s.ctx.Err() != nil {
+		return
+	}
+	monitor.index.removeSession(s)
+	s.origin = found
+	monitor.index.addSession(s)
 	// The changes since the last check were not compared with these delegators.
-	if s.origin = found; s.impact == model.EndsDelegatedAllow && len(found.delegators) > 0 {
+	if s.impact == model.EndsDelegatedAllow && len(found.delegators) > 0 {
 		s.impact = model.EndsAnyAllow
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/wait"
@@ -28,9 +29,11 @@ const (
 type sessionMonitor struct {
 	client       *Client
 	explainLimit *semaphore.Weighted
+	// initialExplains has the calls of waitForLatestAllow, by query.
+	initialExplains singleflight.Group
 
-	mutex    sync.Mutex
-	sessions map[*session]struct{}
+	mutex sync.Mutex
+	index sessionIndex
 	// filter is the query of all sessions since the monitor started, or nil if they differ.
 	filter *Query
 	// stopMonitor ends the monitor's goroutines. They change nothing afterwards.
@@ -46,14 +49,15 @@ func (m *sessionMonitor) addSession(s *session) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	switch {
-	case len(m.sessions) == 0:
-		m.sessions, m.cursor, m.latestAllow = map[*session]struct{}{}, "", s.allow
+	case len(m.index.all) == 0:
+		m.index = newSessionIndex()
+		m.cursor, m.latestAllow = "", s.allow
 		m.startMonitor(&s.query)
 	case m.filter != nil && *m.filter != s.query:
 		m.stopMonitor()
 		m.startMonitor(nil)
 	}
-	m.sessions[s] = struct{}{}
+	m.index.addSession(s)
 	// The watch can have passed a change that followed the first check.
 	s.impact, s.confirmedAt, s.checkedAt = model.EndsAnyAllow, s.allow.sentAt, -minRecheckInterval
 	s.scheduleExpiryCheck(readClock())
@@ -63,7 +67,8 @@ func (m *sessionMonitor) addSession(s *session) {
 func (m *sessionMonitor) removeSession(s *session) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if delete(m.sessions, s); len(m.sessions) == 0 {
+	m.index.removeSession(s)
+	if len(m.index.all) == 0 {
 		m.stopMonitor()
 	}
 }
@@ -83,7 +88,7 @@ func (m *sessionMonitor) startMonitor(filter *Query) {
 
 func (m *sessionMonitor) advanceSessions() {
 	now := readClock()
-	for s := range m.sessions {
+	for s := range m.index.all {
 		s.advanceState(now, m.watchedAt)
 	}
 }
@@ -143,13 +148,15 @@ func (m *sessionMonitor) applyResponse(ctx context.Context, response *pb.WatchRe
 	}
 	// The deadlines are late if readClock has stood still, as it does while the machine is suspended.
 	hasLostTime := floor.After(m.latestAllow.Latest.Add(elapsed + monitorInterval))
-	for s := range m.sessions {
-		if followsGap || hasLostTime {
-			s.impact = model.EndsAnyAllow
-		}
-		for _, change := range changes {
-			s.recordChange(change)
-		}
+	affected, sharedImpact := m.index.recordChanges(changes)
+	if followsGap || hasLostTime {
+		sharedImpact = model.EndsAnyAllow
+	}
+	if sharedImpact != model.EndsNoAllow {
+		affected = m.index.all
+	}
+	for s := range affected {
+		s.impact = max(s.impact, sharedImpact)
 		s.advanceState(now, m.watchedAt)
 	}
 }

@@ -18,11 +18,18 @@ func TestSessionIsCheckedOnlyWhenItCanHaveEnded(t *testing.T) {
 		floorOffset                           time.Duration
 		lacksOrigin, followsGap, expectsCheck bool
 	}{
-		"new grant":                 {change: &pb.Change{Kind: pb.Change_GRANT_CREATED, Subject: alice, Resource: "db/a"}},
-		"own grant":                 {change: &pb.Change{Kind: revoked, Subject: alice, Resource: "db/**"}, expectsCheck: true},
-		"other resource":            {change: &pb.Change{Kind: revoked, Subject: alice, Resource: "db/b", Cascades: true}},
-		"other subject's grant":     {change: &pb.Change{Kind: revoked, Subject: bob, Resource: "db/a"}},
-		"possible ancestor":         {change: &pb.Change{Kind: revoked, Subject: bob, Resource: "db/a", Cascades: true}, expectsCheck: true},
+		"new grant":             {change: &pb.Change{Kind: pb.Change_GRANT_CREATED, Subject: alice, Resource: "db/a"}},
+		"own grant":             {change: &pb.Change{Kind: revoked, Subject: alice, Resource: "db/**"}, expectsCheck: true},
+		"other resource":        {change: &pb.Change{Kind: revoked, Subject: alice, Resource: "db/b", Cascades: true}},
+		"other subject's grant": {change: &pb.Change{Kind: revoked, Subject: bob, Resource: "db/a"}},
+		"possible ancestor": {
+			change: &pb.Change{Kind: revoked, Subject: bob, Resource: "db/a", Cascades: true}, lacksOrigin: true, expectsCheck: true,
+		},
+		"no ancestor": {change: &pb.Change{Kind: revoked, Subject: bob, Resource: "db/a", Cascades: true}},
+		"ancestor": {
+			change: &pb.Change{Kind: revoked, Subject: "user:lead", Resource: "**", Cascades: true}, expectsCheck: true,
+		},
+		"grant of a group":          {change: &pb.Change{Kind: revoked, Group: "sre", Resource: "db/a", Cascades: true}, expectsCheck: true},
 		"other member":              {change: &pb.Change{Kind: pb.Change_MEMBER_REMOVED, Subject: bob}},
 		"possible delegator":        {change: &pb.Change{Kind: pb.Change_MEMBER_REMOVED, Subject: bob}, lacksOrigin: true, expectsCheck: true},
 		"delegator":                 {change: &pb.Change{Kind: pb.Change_MEMBER_REMOVED, Subject: "user:lead"}, expectsCheck: true},
@@ -45,8 +52,12 @@ func TestSessionIsCheckedOnlyWhenItCanHaveEnded(t *testing.T) {
 		if test.change != nil {
 			response.Events = []*pb.WatchEvent{{Change: test.change}}
 		}
-		c.sessions.sessions, c.sessions.latestAllow, c.sessions.watchedAt = map[*session]struct{}{s: {}}, s.allow, checkedAt
+		c.sessions = sessionMonitor{index: newSessionIndex(), latestAllow: s.allow, watchedAt: checkedAt}
+		c.sessions.index.addSession(s)
 		c.sessions.applyResponse(t.Context(), response, test.followsGap)
+		c.sessions.mutex.Lock()
+		c.sessions.advanceSessions()
+		c.sessions.mutex.Unlock()
 		testutil.RequireEqual(t, name+": a check has started", s.checkedAt != checkedAt, test.expectsCheck)
 	}
 }

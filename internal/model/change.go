@@ -38,6 +38,9 @@ func GetImpact(change *pb.Change, query Query) Impact {
 		// A delegation never widens its parent's resource.
 		canEndAllow = (change.Cascades || change.Subject == query.Subject) &&
 			Pattern{Text: change.Resource, HasWildcards: change.HasWildcards}.Covers(Pattern{Text: query.Resource})
+		if canEndAllow && change.Subject != "" && change.Subject != query.Subject {
+			return EndsDelegatedAllow
+		}
 	case pb.Change_SUBJECT_REVOKED, pb.Change_SUBJECT_SUSPENDED, pb.Change_MEMBER_REMOVED:
 		if change.Subject != "" && change.Subject != query.Subject {
 			return EndsDelegatedAllow

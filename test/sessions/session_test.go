@@ -148,6 +148,28 @@ func TestSessionLifetime(t *testing.T) {
 			f.revokeGrant(third)
 			f.requireDenial(session, client.Revoked)
 		},
+		"a longer membership takes over": func(f *fixture) {
+			f.requireResult(f.admin.CreateGroup(f.t.Context(), &pb.CreateGroupRequest{Group: f.name}))
+			f.createGrant(&pb.GrantRequest{Group: f.name, Resource: f.query.Resource, Actions: []string{"read"}, Ttl: durationpb.New(time.Hour)})
+			for _, lifetime := range []time.Duration{ttl, time.Hour} {
+				request := &pb.AddMemberRequest{Group: f.name, Subject: f.query.Subject, Ttl: durationpb.New(lifetime)}
+				f.requireResult(f.admin.AddMember(f.t.Context(), request))
+			}
+			f.requireOpen(f.startSession(f.newClient(f.credentials), f.query), ttl+settleDuration)
+		},
+		"sessions start throughout a takeover": func(f *fixture) {
+			sdk, expiresAt := f.newClient(f.credentials), f.grantAccess(ttl).GetExpiresAt().AsTime()
+			f.grantAccess(time.Hour)
+			time.Sleep(time.Until(expiresAt) - time.Second)
+			var sessions []context.Context
+			for ; time.Now().Before(expiresAt); time.Sleep(time.Millisecond) {
+				sessions = append(sessions, f.startSession(sdk, f.query))
+			}
+			time.Sleep(settleDuration)
+			for _, session := range sessions {
+				harness.RequireNoError(f.t, context.Cause(session))
+			}
+		},
 		"the later grant is revoked first": func(f *fixture) {
 			f.grantAccess(ttl)
 			later := f.grantAccess(time.Hour)

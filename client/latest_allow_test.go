@@ -1,0 +1,37 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
+)
+
+func TestFindLatestAllow(t *testing.T) {
+	newTime := func(second int64) *timestamppb.Timestamp { return timestamppb.New(time.Unix(second, 0)) }
+	for name, test := range map[string]struct {
+		reason                               Reason
+		notBefore, expiresAt, expectedExpiry int64
+		isTruncated, expectsFinal            bool
+	}{
+		"shorter grant":         {reason: Allowed, expiresAt: 5, expectedExpiry: 10, expectsFinal: true},
+		"longer grant":          {reason: Allowed, expiresAt: 20, expectedExpiry: 20, expectsFinal: true},
+		"truncated allows":      {reason: Allowed, expiresAt: 20, isTruncated: true, expectedExpiry: 20},
+		"truncated denials":     {reason: Revoked, expiresAt: 20, isTruncated: true, expectedExpiry: 10, expectsFinal: true},
+		"overlapping successor": {reason: NotYetValid, notBefore: 9, expiresAt: 20, expectedExpiry: 10},
+		"starting successor":    {reason: ValidityUncertain, notBefore: 9, expiresAt: 20, expectedExpiry: 10},
+		"successor after a gap": {reason: NotYetValid, notBefore: 11, expiresAt: 20, expectedExpiry: 10, expectsFinal: true},
+	} {
+		decision, isFinal := findLatestAllow(&pb.ExplainResponse{
+			Decision: &pb.CheckResponse{Reason: Allowed, ExpiresAt: newTime(10)}, Truncated: test.isTruncated,
+			Candidates: []*pb.ExplainedGrant{
+				{Reason: test.reason, ExpiresAt: newTime(test.expiresAt), Chain: []*pb.Grant{{NotBefore: newTime(test.notBefore)}}},
+			},
+		})
+		testutil.RequireEqual(t, name+": expiry", decision.ExpiresAt.Unix(), test.expectedExpiry)
+		testutil.RequireEqual(t, name+": isFinal", isFinal, test.expectsFinal)
+	}
+}

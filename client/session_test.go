@@ -1,0 +1,61 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/base/testutil"
+)
+
+// continueExpiringSession starts a session whose first check has named a grant with the given remaining time.
+func continueExpiringSession(t *testing.T, subject string, remaining time.Duration) context.Context {
+	var expiresAt time.Time
+	cluster := newFakeCluster(t)
+	cluster.config.SessionGracePeriod = testTimeout
+	a1, _ := cluster.addDelayedReplica("a1", 20*time.Millisecond)
+	isExpirySet := make(chan struct{})
+	a1.editResult = func(result *pb.CheckStreamResult) {
+		<-isExpirySet
+		if time.Now().Before(expiresAt) {
+			result.ExpiresAtUnixNanos = expiresAt.UnixNano()
+		} else if subject != "user:renewed" {
+			result.Reason = pb.Reason_EXPIRED
+		}
+	}
+	sdk := cluster.newReadyClient()
+	now := time.Now()
+	expiresAt = now.Add(remaining)
+	close(isExpirySet)
+	decision := client.Decision{Allowed: true, Reason: client.Allowed, ExpiresAt: expiresAt, Earliest: now, Latest: now}
+	session, cancel := sdk.ContinueSession(t.Context(), client.Query{Subject: subject, Action: "read", Resource: "logs"}, decision, now)
+	t.Cleanup(cancel)
+	return session
+}
+
+func TestSessionThatStartsJustBeforeATakeoverContinues(t *testing.T) {
+	for _, remaining := range []time.Duration{0, time.Millisecond, 30 * time.Millisecond, 90 * time.Millisecond, 200 * time.Millisecond} {
+		t.Run(remaining.String(), func(t *testing.T) {
+			t.Parallel()
+			session := continueExpiringSession(t, "user:renewed", remaining)
+			time.Sleep(remaining + 100*time.Millisecond)
+			testutil.RequireNoError(t, context.Cause(session))
+		})
+	}
+}
+
+func TestSessionThatStartsJustBeforeTheLastExpiryEnds(t *testing.T) {
+	for _, remaining := range []time.Duration{0, time.Millisecond, 200 * time.Millisecond} {
+		session := continueExpiringSession(t, "user:alice", remaining)
+		// The two shorter grants expire during the Explain call, so their sessions must have ended already.
+		if remaining > time.Millisecond {
+			<-session.Done()
+		}
+		if cause := context.Cause(session); !errors.Is(cause, client.ErrDenied) || client.AsError(cause).Reason != "EXPIRED" {
+			t.Errorf("with %v remaining the session has the cause %v, expected EXPIRED", remaining, cause)
+		}
+	}
+}
