@@ -84,14 +84,7 @@ func (t processTree) waitUntilEmpty(timeout time.Duration) bool {
 
 // signalDescendants signals parents before their children, so that none starts a replacement.
 func signalDescendants(signal unix.Signal) {
-	processes, _ := procfs.AllProcs()
-	childrenByID := map[int][]int{}
-	for _, process := range processes {
-		if stat, err := process.Stat(); err == nil {
-			childrenByID[stat.PPID] = append(childrenByID[stat.PPID], stat.PID)
-		}
-	}
-	for pending := childrenByID[os.Getpid()]; len(pending) > 0; pending = append(pending[1:], childrenByID[pending[0]]...) {
-		_ = unix.Kill(pending[0], signal)
+	for _, id := range listDescendants() {
+		_ = unix.Kill(id, signal)
 	}
 }
