@@ -54,7 +54,7 @@ func requireLocalReason(t *testing.T, checker *localcheck.Checker, query client.
 		if decision, isLocal = checker.TryCheck(query); !isLocal {
 			decision, err = checker.Check(ctx, query)
 		}
-		if err == nil && decision.Reason != expected || ctx.Err() != nil {
+		if err == nil && (decision.Reason != expected || decision.Allowed != (expected == client.Allowed)) || ctx.Err() != nil {
 			t.Fatalf("the check returned %+v, %v with the status %+v; expected a local %v", decision, err, checker.GetStatus(), expected)
 		}
 	}
