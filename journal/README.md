@@ -32,6 +32,7 @@ The [glossary](../docs/glossary.md) defines the terms, Polaris among them. An en
 |  | [sublease-durations](sublease-durations.md) | How long should a sublease last? |
 |  | [forwarding-agent](forwarding-agent.md) | What does a check cost through an agent, against the SDK? |
 |  | [sessions](sessions.md) | How does open access end with its grant, without polling? |
+|  | [ssh-recipe](ssh-recipe.md) | How does `sshd` keep its own rules under a session, and how does PAM learn the database? |
 |  | [adapters](adapters.md) | How do other systems' requests map safely onto checks? |
 | Overload | [saturation](saturation.md) | What limits the checks per second of one replica? |
 |  | [overload](overload.md) | What happens at three times the capacity? |

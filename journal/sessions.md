@@ -82,6 +82,6 @@ The first version lost a Ctrl-C that was typed before the command started, and l
 
 ## Recipes
 
-`ForceCommand` never runs for `ssh -N`, and a hook that kills `sshd` leaves daemons behind. `sshd -i` under `exec` covers both, but needs the subject before it
-starts, hence the outer `sshd`. For PostgreSQL, closing a relay's socket does not stop a running query, and wrapping `psql` binds only engineers who choose to
+`ForceCommand` never runs for `ssh -N`, and a hook that kills `sshd` leaves daemons behind. `sshd -i` under a supervisor covers both; [ssh-recipe](ssh-recipe.md) has
+the ways to tell it the subject. For PostgreSQL, closing a relay's socket does not stop a running query, and wrapping `psql` binds only engineers who choose to
 use the wrapper. `pam_exec` runs as a child of the backend, so it knows which process to terminate.

@@ -28,8 +28,12 @@ const (
 	defaultKillDelay = 100 * time.Millisecond
 )
 
+// execFlags has what exec and supervise share.
 type execFlags struct {
-	query                  *client.Query
+	mode supervisor.Mode
+	// startSessions returns a child of ctx that ends with the command's access.
+	startSessions func(ctx context.Context) (context.Context, context.CancelFunc, error)
+
 	connection             *connectionFlags
 	gracePeriod, killDelay durationValue
 }
@@ -47,18 +51,25 @@ The exit code is the command's, or 77 if access is denied or has ended, 75 if th
 decide, 126 or 127 if the command cannot run or is not found, and 2 for any other error.`,
 		Example: "  grantd exec user:alice connect db/orders -- psql orders",
 	}
-	f := &execFlags{
-		query: addQueryFlags(command), gracePeriod: durationValue(client.DefaultSessionGracePeriod), killDelay: durationValue(defaultKillDelay),
+	query, f := addQueryFlags(command), &execFlags{mode: supervisor.ModeCommand}
+	f.startSessions = func(ctx context.Context) (context.Context, context.CancelFunc, error) {
+		return f.startSession(ctx, *query)
 	}
+	return f.bindCommand(command)
+}
+
+// bindCommand adds the flags to command, and makes it run the operands after "--". command.Args validates those before.
+func (f *execFlags) bindCommand(command *cobra.Command) *cobra.Command {
+	f.gracePeriod, f.killDelay = durationValue(client.DefaultSessionGracePeriod), durationValue(defaultKillDelay)
 	command.Flags().SortFlags = false
 	command.Flags().Var(&f.gracePeriod, "grace-period", "how long the command runs on while the cluster cannot decide; at least 1s")
 	command.Flags().Var(&f.killDelay, "kill-delay", "time between SIGTERM and SIGKILL")
 	f.connection = addConnectionFlags(command)
 	disableFileCompletion(command)
-	bindQuery := command.Args
+	validateOperands := command.Args
 	command.Args = func(command *cobra.Command, operands []string) error {
 		if index := command.ArgsLenAtDash(); index >= 0 && index < len(operands) {
-			return bindQuery(command, operands[:index])
+			return validateOperands(command, operands[:index])
 		}
 		return addUsageHint(command, errors.New(`a command is required after "--"`))
 	}
@@ -79,27 +90,39 @@ func (f *execFlags) runProcess(ctx context.Context, arguments []string) (exitCod
 	if gracePeriod < client.MinSessionGracePeriod {
 		return 0, fmt.Errorf("--grace-period %s is below the minimum of %s", gracePeriod, client.MinSessionGracePeriod)
 	}
-	self, isSupervisor := supervisor.FindSupervisor()
+	self, isSupervisor := supervisor.FindSupervisor(f.mode)
 	if !isSupervisor {
-		return supervisor.RunParent()
+		return supervisor.RunParent(f.mode)
 	}
 	defer self.AllowTerminalOutput()
-	// Unlike a single call, a session needs the standby connections: it has a second to fail over.
-	s, err := f.connection.openConfiguredSession(printer{}, client.Config{
-		DisableDiscovery:   true,
-		SessionGracePeriod: gracePeriod, SessionExpiryMargin: client.DefaultSessionExpiryMargin + killDelay,
-	})
-	if err != nil {
-		return 0, err
-	}
-	defer s.client.Close()
 	parent := self.WatchParent(ctx)
-	ctx, cancel, err := s.client.StartSession(parent, *f.query)
+	ctx, cancel, err := f.startSessions(parent)
 	if err != nil {
 		return 0, cmp.Or(context.Cause(parent), err)
 	}
 	defer cancel()
 	return self.RunCommand(ctx, arguments, func() time.Duration { return limitKillDelay(killDelay, context.Cause(ctx)) })
+}
+
+// startSession connects to the cluster for one session.
+func (f *execFlags) startSession(ctx context.Context, query client.Query) (context.Context, context.CancelFunc, error) {
+	// Unlike a single call, a session needs the standby connections: it has a second to fail over.
+	s, err := f.connection.openConfiguredSession(printer{}, client.Config{
+		DisableDiscovery:   true,
+		SessionGracePeriod: time.Duration(f.gracePeriod), SessionExpiryMargin: client.DefaultSessionExpiryMargin + time.Duration(f.killDelay),
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel, err := s.client.StartSession(ctx, query)
+	if err != nil {
+		_ = s.client.Close()
+		return nil, nil, err
+	}
+	return ctx, func() {
+		cancel()
+		_ = s.client.Close()
+	}, nil
 }
 
 // limitKillDelay keeps SIGKILL before the expiry of a session that began within its margin.

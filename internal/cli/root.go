@@ -15,7 +15,7 @@ func newRootCommand() *cobra.Command {
 	addCommandGroup(root, "Permissions:",
 		newGrantCommand(), newDelegateCommand(), newRenewCommand(), newRevokeCommand(), newRevokeSubjectCommand(),
 		newStoredGroupCommand(), newActionSetCommand(), newBatchCommand(), newImportCommand(),
-		newCheckCommand(), newExecCommand(), newExplainCommand(), newGetCommand(), newListCommand(),
+		newCheckCommand(), newExecCommand(), newSuperviseCommand(), newAdmitCommand(), newExplainCommand(), newGetCommand(), newListCommand(),
 		newListSubjectsCommand(), newListResourcesCommand(), newListActionsCommand(), newOperationIDCommand(),
 	)
 	addCommandGroup(root, "Sign-in:", newLoginCommand(), newLogoutCommand(), newTokenCommand())

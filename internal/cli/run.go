@@ -38,7 +38,7 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	command, err := root.ExecuteC()
 	if err == nil {
 		// A subject such as "-h" must not turn a check into a successful call for help.
-		isCheck := command.Name() == "check" || command.Name() == execCommandName
+		isCheck := command.Name() == "check" || command.Name() == execCommandName || command.Name() == admitCommandName
 		if isHelp, _ := command.Flags().GetBool("help"); isHelp && isCheck && len(arguments) > 2 {
 			return exitFailed
 		}

@@ -43,7 +43,8 @@ func enforceStrictInput(command *cobra.Command, commandLine []string) {
 	}
 	command.Args = func(command *cobra.Command, operands []string) error {
 		// The arguments of another program can be empty.
-		if index := slices.Index(operands, ""); index >= 0 && (command.Name() != execCommandName || index <= command.ArgsLenAtDash()) {
+		runsProgram := command.Name() == execCommandName || command.Name() == superviseCommandName
+		if index := slices.Index(operands, ""); index >= 0 && (!runsProgram || index <= command.ArgsLenAtDash()) {
 			return addUsageHint(command, fmt.Errorf("operand %d is empty", index+1))
 		}
 		return validateOperands(command, operands)

@@ -18,6 +18,9 @@ import (
 	"polaris.example/grantd/test/harness"
 )
 
+// engineerSubject is what session.env maps the account and the role "alice" to.
+const engineerSubject = "oidc:alice@polaris.example"
+
 // host is a machine with the recipes of deploy/sessions. Its servers see the files of
 // testdata/install-host as /etc and /usr/local/bin, in a mount namespace of their own.
 type host struct {
@@ -35,6 +38,9 @@ func findFreePort(t testing.TB) string {
 // startHost starts sshd and PostgreSQL on loopback, as clients of the cluster in site.
 func (f *fixture) startHost(site string) *host {
 	t := f.t
+	if os.Geteuid() != 0 {
+		t.Skip("the servers need root, for a mount namespace and other accounts")
+	}
 	// Other accounts cannot enter t.TempDir.
 	directory, err := os.MkdirTemp("", "grantd-host-")
 	harness.RequireNoError(t, err)
@@ -45,7 +51,7 @@ func (f *fixture) startHost(site string) *host {
 		t.Fatalf("install-host needs sshd and initdb in PATH: %v\n%s", err, output)
 	}
 	h := &host{t: t, directory: directory, sshPort: findFreePort(t)}
-	h.startServer("Server listening", "sshd", h.sshPort)
+	h.startServer("Listening on", "sshd", h.sshPort)
 	h.postgresqlPort = findFreePort(t)
 	h.startServer("ready to accept connections", "postgres", h.postgresqlPort)
 	return h
@@ -67,13 +73,27 @@ func (h *host) startSSH(account string, arguments ...string) *program {
 	return startProgram(h.t, slices.Concat(client, arguments)...)
 }
 
+// startPSQL connects to the database "orders".
 func (h *host) startPSQL(role string, statements ...string) *program {
+	return h.startPSQLWithSettings("dbname=orders user="+role, statements...)
+}
+
+func (h *host) startPSQLWithSettings(settings string, statements ...string) *program {
 	arguments := []string{"psql", "--no-psqlrc", "--no-password", fmt.Sprintf(
-		"host=127.0.0.1 port=%s dbname=postgres user=%s sslmode=require sslcert=%s/alice.crt sslkey=%[3]s/alice.key",
-		h.postgresqlPort, role, h.directory,
+		"host=127.0.0.1 port=%s %s sslmode=require sslcert=%s/alice.crt sslkey=%[3]s/alice.key",
+		h.postgresqlPort, settings, h.directory,
 	)}
 	for _, statement := range statements {
 		arguments = append(arguments, "--command", statement)
 	}
 	return startProgram(h.t, arguments...)
+}
+
+// editFile changes a file below the host's /etc, and returns a function that undoes the change.
+func (h *host) editFile(name, old, replacement string) (restoreFile func()) {
+	path := filepath.Join(h.directory, "etc", name)
+	content, err := os.ReadFile(path)
+	harness.RequireNoError(h.t, err)
+	harness.RequireNoError(h.t, os.WriteFile(path, []byte(strings.Replace(string(content), old, replacement, 1)), 0o644))
+	return func() { harness.RequireNoError(h.t, os.WriteFile(path, content, 0o644)) }
 }

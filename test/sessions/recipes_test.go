@@ -5,7 +5,6 @@ package sessions
 import (
 	"io"
 	"net"
-	"os"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -47,7 +46,7 @@ func (h *host) openConnections() map[string]func() {
 	h.t.Cleanup(func() { _, _ = local.Close(), remote.Close() })
 	return map[string]func(){
 		"ssh": func() {
-			shell.requireExit(255, "access denied")
+			shell.requireExit(255, "closed by remote host")
 			if ids := harness.ListClusterProcesses(h.t, socketPath+"-daemon"); len(ids) > 0 {
 				h.t.Errorf("processes %v have outlived the SSH connection", ids)
 			}
@@ -55,7 +54,7 @@ func (h *host) openConnections() map[string]func() {
 		"port forward": func() {
 			_, err := io.Copy(io.Discard, remote)
 			harness.RequireNoError(h.t, err)
-			tunnel.requireExit(255, "access denied")
+			tunnel.requireExit(255, "closed by remote host")
 		},
 		"psql": func() { query.requireExit(2, "terminating connection") },
 	}
@@ -74,12 +73,9 @@ func waitForEnds(t *testing.T, connections map[string]func(), event string, even
 }
 
 func TestEngineerLosesSSHAndPostgreSQL(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("the servers need root, for a mount namespace and other accounts")
-	}
 	t.Parallel()
 	f := newFixture(t, harness.StartCluster(t, devcluster.Options{RoundTrips: devcluster.DefaultRoundTrips}))
-	f.query.Subject = "user:alice"
+	f.query.Subject = engineerSubject
 	// Site c has one replica, so its failure moves the sessions to another site.
 	h := f.startHost("c")
 	e := f.createEntitlement(&pb.Entitlement{
@@ -97,7 +93,7 @@ func TestEngineerLosesSSHAndPostgreSQL(t *testing.T) {
 		grant := e.requestAndApprove(&pb.RequestAccessRequest{Entitlement: e.id, Ttl: durationpb.New(time.Hour)}).GetGrant()
 		otherAccount, otherRole := h.startSSH("bob", "true"), h.startPSQL("bob", "SELECT 1")
 		connections := h.openConnections()
-		otherAccount.requireExit(255, "Permission denied")
+		otherAccount.requireExit(255, "access denied")
 		otherRole.requireExit(2, "authentication failed")
 		time.Sleep(settleDuration)
 		if event != "revoke" {

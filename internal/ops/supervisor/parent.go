@@ -27,6 +27,28 @@ const (
 	terminalSignalFlag = 0x80
 )
 
+// Mode selects when a process tree ends, apart from the end of its context.
+type Mode int
+
+const (
+	// ModeCommand ends the tree when the command exits, and relays signals to the command.
+	ModeCommand Mode = iota
+	// ModeConnection is for a server of one connection on standard input and output. Descendants can
+	// outlive it, only it keeps those two descriptors open, and a signal ends the whole tree.
+	ModeConnection
+)
+
+// releaseStreams lets the peer of a connection see its end when the command exits.
+func (m Mode) releaseStreams() {
+	if m != ModeConnection {
+		return
+	}
+	// Closing them would let a socket become descriptor 1, on which EPIPE ends a Go program.
+	for _, descriptor := range []int{unix.Stdin, unix.Stdout} {
+		_ = unix.Dup3(unix.Stderr, descriptor, 0) // The runtime keeps all three valid.
+	}
+}
+
 // catchSignals returns a channel of the signals that the command should get. One that is ignored, as under nohup, stays so.
 func catchSignals() <-chan os.Signal {
 	signals := make(chan os.Signal, 16)
@@ -40,7 +62,7 @@ func catchSignals() <-chan os.Signal {
 
 // RunParent runs this program again, with the same arguments, as the supervisor. It returns
 // the supervisor's exit code once no descendant is left. The process must exit afterwards.
-func RunParent() (exitCode int, err error) {
+func RunParent(mode Mode) (exitCode int, err error) {
 	if err := becomeSubreaper(); err != nil {
 		return 0, err
 	}
@@ -62,6 +84,7 @@ func RunParent() (exitCode int, err error) {
 	if err := errors.Join(child.Start(), reader.Close()); err != nil {
 		return 0, fmt.Errorf("start the supervisor: %w", err)
 	}
+	mode.releaseStreams()
 	go func() {
 		for received := range signals {
 			message := byte(received.(syscall.Signal))

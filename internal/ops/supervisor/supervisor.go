@@ -23,6 +23,7 @@ var errParentExited = errors.New("the command was ended because its parent proce
 
 // Supervisor is the process that RunParent starts.
 type Supervisor struct {
+	mode         Mode
 	processGroup int
 	parentPipe   *os.File
 	// mutex guards command, which is nil until it has started.
@@ -41,7 +42,7 @@ func (e SignalError) Error() string {
 func (e SignalError) GetExitCode() int { return signalExitOffset + int(e.Signal) }
 
 // FindSupervisor reports whether RunParent has started this process.
-func FindSupervisor() (s *Supervisor, found bool) {
+func FindSupervisor(mode Mode) (s *Supervisor, found bool) {
 	group, groupError := strconv.Atoi(os.Getenv(groupVariable))
 	descriptor, pipeError := strconv.Atoi(os.Getenv(pipeVariable))
 	if errors.Join(groupError, pipeError, os.Unsetenv(groupVariable), os.Unsetenv(pipeVariable)) != nil {
@@ -50,7 +51,7 @@ func FindSupervisor() (s *Supervisor, found bool) {
 	unix.CloseOnExec(descriptor)
 	// A service manager signals every process. The command's signals come from the parent.
 	catchSignals()
-	return &Supervisor{processGroup: group, parentPipe: os.NewFile(uintptr(descriptor), pipeVariable)}, true
+	return &Supervisor{mode: mode, processGroup: group, parentPipe: os.NewFile(uintptr(descriptor), pipeVariable)}, true
 }
 
 // AllowTerminalOutput lets this background process print under "stty tostop". A command that starts later would inherit that.
@@ -68,9 +69,12 @@ func (s *Supervisor) WatchParent(ctx context.Context) context.Context {
 				return
 			}
 			s.mutex.Lock()
-			if received := syscall.Signal(message[0] &^ terminalSignalFlag); s.command == nil {
+			switch received := syscall.Signal(message[0] &^ terminalSignalFlag); {
+			case s.command == nil:
 				cancel(SignalError{received})
-			} else if message[0]&terminalSignalFlag == 0 {
+			case s.mode == ModeConnection:
+				cancel(fmt.Errorf("the command was ended because of %s", unix.SignalName(received)))
+			case message[0]&terminalSignalFlag == 0:
 				_ = s.command.Signal(received)
 			}
 			s.mutex.Unlock()
@@ -79,7 +83,7 @@ func (s *Supervisor) WatchParent(ctx context.Context) context.Context {
 	return ctx
 }
 
-// RunCommand runs a command until it exits or ctx ends. It then ends every remaining descendant,
+// RunCommand runs a command until ctx ends or it exits, in ModeConnection with all its descendants. It then ends the remaining ones,
 // with the result of getKillDelay between SIGTERM and SIGKILL. If ctx ended, the error is its cause.
 func (s *Supervisor) RunCommand(ctx context.Context, arguments []string, getKillDelay func() time.Duration) (exitCode int, err error) {
 	// The kernel sends Pdeathsig when the starting thread exits.
@@ -88,11 +92,19 @@ func (s *Supervisor) RunCommand(ctx context.Context, arguments []string, getKill
 	if err := s.startCommand(ctx, arguments); err != nil {
 		return 0, err
 	}
+	s.mode.releaseStreams()
 	tree := reapTree(s.command.Pid)
 	select {
 	case exitCode = <-tree.rootExitCode:
 	case <-ctx.Done():
 		err = context.Cause(ctx)
+	}
+	if s.mode == ModeConnection {
+		select {
+		case <-tree.empty:
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		}
 	}
 	tree.killProcesses(getKillDelay())
 	return exitCode, err

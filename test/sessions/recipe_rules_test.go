@@ -1,0 +1,126 @@
+//go:build integration
+
+package sessions
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/dev/devcluster"
+	"polaris.example/grantd/test/harness"
+)
+
+// startElevatedHost returns a host on which alice has one grant.
+func startElevatedHost(t *testing.T, action, resource string) (*fixture, *host, *pb.Grant) {
+	t.Parallel()
+	f := newFixture(t, harness.StartCluster(t, devcluster.Options{RoundTrips: harness.ShortRoundTrips}))
+	f.query = client.Query{Subject: engineerSubject, Action: action, Resource: resource}
+	return f, f.startHost("a"), f.grantAccess(time.Hour)
+}
+
+func TestSSHKeepsTheRulesOfTheHost(t *testing.T) {
+	_, h, _ := startElevatedHost(t, "login", "ssh/web1")
+	h.startSSH("alice", "echo from $SSH_CLIENT").requireExit(0, "from 127.0.0.1 ")
+	h.startSSH("root", "true").requireExit(255, "access denied")
+	const lastSetting = "internal-sftp\n"
+	for _, test := range []struct {
+		file, old, replacement string
+		exitCode               int
+		output                 string
+	}{
+		{"ssh/sshd_config", "", "DenyUsers alice@127.0.0.1\n", 255, "Permission denied"},
+		{"ssh/sshd_config", "", "DenyUsers alice@127.0.0.2\n", 0, "admitted"},
+		{"ssh/sshd_config", "", "AllowUsers bob alice@127.0.0.2\n", 255, "Permission denied"},
+		{"ssh/sshd_config", "", "AllowUsers alice@127.0.0.1\nPermitRootLogin no\n", 0, "admitted"},
+		{"ssh/sshd_config", lastSetting, lastSetting + "Match Address 127.0.0.1\nForceCommand echo forced\n", 0, "forced"},
+		{"ssh/keys", "", `from="127.0.0.1" `, 0, "admitted"},
+		{"ssh/keys", "", `from="!127.0.0.1,*" `, 255, "Permission denied"},
+		// With these, sshd would admit without asking.
+		{"ssh/sshd_config", "UsePAM yes", "UsePAM no", 255, "Connection"},
+		{"pam.d/sshd", "", "#", 255, "Connection"},
+		{"pam.d/sshd", "", "account sufficient pam_permit.so\n", 255, "Connection"},
+		{"grantd/session.env", "asmith)", "alice)", 255, "access denied"},
+	} {
+		t.Logf("%s with %q", test.file, test.replacement)
+		restoreFile := h.editFile(test.file, test.old, test.replacement)
+		h.startSSH("alice", "echo admitted").requireExit(test.exitCode, test.output)
+		restoreFile()
+	}
+}
+
+func TestSSHChecksEveryAuthenticationMethod(t *testing.T) {
+	f, h, grant := startElevatedHost(t, "login", "ssh/web1")
+	startShell := func(method string) *program {
+		return startProgram(t, "env", "SSH_ASKPASS_REQUIRE=force", "SSH_ASKPASS="+filepath.Join(h.directory, "askpass"),
+			"ssh", "-F", filepath.Join(h.directory, "ssh_config"), "-p", h.sshPort, "-o", "BatchMode=no", "-o", "PreferredAuthentications="+method,
+			"alice@127.0.0.1", "echo admitted; sleep 120")
+	}
+	shellsByMethod := map[string]*program{}
+	for _, method := range []string{"publickey", "password", "keyboard-interactive"} {
+		shellsByMethod[method] = startShell(method)
+		shellsByMethod[method].waitForLine("admitted")
+	}
+	f.revokeGrant(grant)
+	for method, shell := range shellsByMethod {
+		shell.requireExit(255, "")
+		startShell(method).requireExit(255, "")
+	}
+}
+
+func TestBackgroundJobOutlivesLogoutAndEndsWithTheAccess(t *testing.T) {
+	f, h, grant := startElevatedHost(t, "login", "ssh/web1")
+	marker := filepath.Join(h.directory, "job")
+	h.startSSH("alice", "setsid nohup sh -c 'sleep 120; :' "+marker+" >/dev/null 2>&1 &").requireExit(0, "")
+	time.Sleep(settleDuration)
+	if len(harness.ListClusterProcesses(t, marker)) == 0 {
+		t.Fatal("the job has ended at the logout")
+	}
+	f.revokeGrant(grant)
+	harness.WaitUntil(t, func() error {
+		if ids := harness.ListClusterProcesses(t, marker); len(ids) > 0 {
+			return fmt.Errorf("processes %v have outlived the access", ids)
+		}
+		return nil
+	})
+}
+
+func TestPostgreSQLGrantOpensOneDatabase(t *testing.T) {
+	f, h, grant := startElevatedHost(t, "connect", "db/orders")
+	for settings, refusal := range map[string]string{
+		"dbname=payroll":                      "PAM authentication failed",
+		"dbname=payroll replication=database": "PAM authentication failed",
+		"dbname=postgres":                     "pg_hba.conf rejects",
+		"dbname=orders replication=true":      "pg_hba.conf rejects",
+		"dbname=template1":                    "pg_hba.conf rejects",
+	} {
+		h.startPSQLWithSettings("user=alice "+settings, "SHOW port").requireExit(2, refusal)
+	}
+	f.query.Resource = "db/payroll"
+	f.grantAccess(time.Hour)
+	// A cancellation signals the backend's process group, which must neither end the session nor stop its enforcement.
+	orders := h.startPSQL("alice", "SELECT pg_cancel_backend(pg_backend_pid())", "SELECT 'open', pg_sleep(1)", "SELECT pg_sleep(120)")
+	orders.waitForLine("open")
+	f.revokeGrant(grant)
+	orders.requireExit(2, "terminating connection")
+	h.startPSQLWithSettings("user=alice dbname=payroll", "SELECT current_database()").requireExit(0, "payroll")
+}
+
+func TestSSHUnitsAreValid(t *testing.T) {
+	directory := t.TempDir()
+	arguments := []string{"systemd-analyze", "verify", "--recursive-errors=no"}
+	for _, name := range []string{"grantd-ssh.socket", "grantd-ssh@.service"} {
+		content, err := os.ReadFile("../../deploy/sessions/" + name)
+		harness.RequireNoError(t, err)
+		// verify requires the program to exist.
+		unit := strings.ReplaceAll(string(content), "/usr/local/bin/grantd-ssh", harness.GetExecutable(t))
+		harness.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), []byte(unit), 0o644))
+		arguments = append(arguments, filepath.Join(directory, name))
+	}
+	startProgram(t, arguments...).requireExit(0, "")
+}
