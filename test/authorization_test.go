@@ -240,6 +240,12 @@ func (f *authorizationFixture) listGroupCases() []authorizationCase {
 			Entry: &pb.DirectoryEntry{Kind: pb.DirectoryEntry_GROUP, EntryId: name, Name: name, Target: name},
 		}, admins},
 		{"ListDirectoryEntries", &pb.ListDirectoryEntriesRequest{Kind: pb.DirectoryEntry_GROUP}, withAdmins(roleAuditor)},
+		{"PutDirectoryEntry", &pb.PutDirectoryEntryRequest{
+			Entry: &pb.DirectoryEntry{Kind: pb.DirectoryEntry_USER, EntryId: name, Name: name, Target: name, Active: true},
+		}, admins},
+		{"AddDirectoryMember", &pb.DirectoryMemberRequest{GroupId: name, MemberKind: pb.DirectoryEntry_USER, MemberId: name}, admins},
+		{"RemoveDirectoryMember", &pb.DirectoryMemberRequest{GroupId: name, MemberKind: pb.DirectoryEntry_USER, MemberId: name}, admins},
+		{"Deprovision", &pb.DeprovisionRequest{Kind: pb.DirectoryEntry_USER, EntryId: name, KeepEntry: true}, admins},
 		{"DeleteDirectoryEntry", &pb.DeleteDirectoryEntryRequest{Kind: pb.DirectoryEntry_GROUP, EntryId: name}, admins},
 		{"PutActionSet", actionSet, admins},
 		{"ListActionSets", &pb.ListActionSetsRequest{}, authenticated},

@@ -142,7 +142,9 @@ type DirectoryEntry struct {
 	// Whether the provider has the user enabled.
 	Active bool `protobuf:"varint,6,opt,name=active,proto3" json:"active,omitempty"`
 	// The number of writes to the entry so far.
-	Revision      uint64 `protobuf:"varint,7,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64 `protobuf:"varint,7,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Set for a group until the request that creates it has added its members. A retry of that request takes it over.
+	Incomplete    bool `protobuf:"varint,8,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -224,6 +226,13 @@ func (x *DirectoryEntry) GetRevision() uint64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *DirectoryEntry) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
 }
 
 type PutDirectoryEntryRequest struct {
@@ -339,6 +348,144 @@ func (x *DeleteDirectoryEntryRequest) GetEntryId() string {
 	return ""
 }
 
+type DeprovisionRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	OperationId string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	Kind        DirectoryEntry_Kind    `protobuf:"varint,2,opt,name=kind,proto3,enum=grantd.v1.DirectoryEntry_Kind" json:"kind,omitempty"`
+	EntryId     string                 `protobuf:"bytes,3,opt,name=entry_id,json=entryId,proto3" json:"entry_id,omitempty"`
+	// Keeps a user's entry, as inactive, and the list of its groups.
+	KeepEntry     bool `protobuf:"varint,4,opt,name=keep_entry,json=keepEntry,proto3" json:"keep_entry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeprovisionRequest) Reset() {
+	*x = DeprovisionRequest{}
+	mi := &file_grantd_v1_directory_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeprovisionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeprovisionRequest) ProtoMessage() {}
+
+func (x *DeprovisionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_directory_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeprovisionRequest.ProtoReflect.Descriptor instead.
+func (*DeprovisionRequest) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_directory_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DeprovisionRequest) GetOperationId() string {
+	if x != nil {
+		return x.OperationId
+	}
+	return ""
+}
+
+func (x *DeprovisionRequest) GetKind() DirectoryEntry_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return DirectoryEntry_KIND_UNSPECIFIED
+}
+
+func (x *DeprovisionRequest) GetEntryId() string {
+	if x != nil {
+		return x.EntryId
+	}
+	return ""
+}
+
+func (x *DeprovisionRequest) GetKeepEntry() bool {
+	if x != nil {
+		return x.KeepEntry
+	}
+	return false
+}
+
+// DirectoryMemberRequest names a group and a member by entry_id, so it means the same before and after a rename.
+type DirectoryMemberRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	OperationId   string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	GroupId       string                 `protobuf:"bytes,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	MemberKind    DirectoryEntry_Kind    `protobuf:"varint,3,opt,name=member_kind,json=memberKind,proto3,enum=grantd.v1.DirectoryEntry_Kind" json:"member_kind,omitempty"`
+	MemberId      string                 `protobuf:"bytes,4,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirectoryMemberRequest) Reset() {
+	*x = DirectoryMemberRequest{}
+	mi := &file_grantd_v1_directory_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectoryMemberRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectoryMemberRequest) ProtoMessage() {}
+
+func (x *DirectoryMemberRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_directory_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectoryMemberRequest.ProtoReflect.Descriptor instead.
+func (*DirectoryMemberRequest) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_directory_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *DirectoryMemberRequest) GetOperationId() string {
+	if x != nil {
+		return x.OperationId
+	}
+	return ""
+}
+
+func (x *DirectoryMemberRequest) GetGroupId() string {
+	if x != nil {
+		return x.GroupId
+	}
+	return ""
+}
+
+func (x *DirectoryMemberRequest) GetMemberKind() DirectoryEntry_Kind {
+	if x != nil {
+		return x.MemberKind
+	}
+	return DirectoryEntry_KIND_UNSPECIFIED
+}
+
+func (x *DirectoryMemberRequest) GetMemberId() string {
+	if x != nil {
+		return x.MemberId
+	}
+	return ""
+}
+
 type ListDirectoryEntriesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  DirectoryEntry_Kind    `protobuf:"varint,1,opt,name=kind,proto3,enum=grantd.v1.DirectoryEntry_Kind" json:"kind,omitempty"`
@@ -348,14 +495,18 @@ type ListDirectoryEntriesRequest struct {
 	// Default 100, at most 1,000.
 	PageSize uint32 `protobuf:"varint,4,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// The number of matches to skip, because SCIM pages by position.
-	Offset        uint32 `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
+	Offset uint32 `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
+	// Optional filter for users: AddDirectoryMember has assigned them to this stored group, whether or not they are suspended.
+	// Without an attribute, a page starts after after_entry_id instead of at offset, and total_count counts only that page.
+	AssignedGroup string `protobuf:"bytes,6,opt,name=assigned_group,json=assignedGroup,proto3" json:"assigned_group,omitempty"`
+	AfterEntryId  string `protobuf:"bytes,7,opt,name=after_entry_id,json=afterEntryId,proto3" json:"after_entry_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListDirectoryEntriesRequest) Reset() {
 	*x = ListDirectoryEntriesRequest{}
-	mi := &file_grantd_v1_directory_proto_msgTypes[3]
+	mi := &file_grantd_v1_directory_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -367,7 +518,7 @@ func (x *ListDirectoryEntriesRequest) String() string {
 func (*ListDirectoryEntriesRequest) ProtoMessage() {}
 
 func (x *ListDirectoryEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_directory_proto_msgTypes[3]
+	mi := &file_grantd_v1_directory_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -380,7 +531,7 @@ func (x *ListDirectoryEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDirectoryEntriesRequest.ProtoReflect.Descriptor instead.
 func (*ListDirectoryEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_directory_proto_rawDescGZIP(), []int{3}
+	return file_grantd_v1_directory_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListDirectoryEntriesRequest) GetKind() DirectoryEntry_Kind {
@@ -418,6 +569,20 @@ func (x *ListDirectoryEntriesRequest) GetOffset() uint32 {
 	return 0
 }
 
+func (x *ListDirectoryEntriesRequest) GetAssignedGroup() string {
+	if x != nil {
+		return x.AssignedGroup
+	}
+	return ""
+}
+
+func (x *ListDirectoryEntriesRequest) GetAfterEntryId() string {
+	if x != nil {
+		return x.AfterEntryId
+	}
+	return ""
+}
+
 type ListDirectoryEntriesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the order of values, or else of entry_id.
@@ -430,7 +595,7 @@ type ListDirectoryEntriesResponse struct {
 
 func (x *ListDirectoryEntriesResponse) Reset() {
 	*x = ListDirectoryEntriesResponse{}
-	mi := &file_grantd_v1_directory_proto_msgTypes[4]
+	mi := &file_grantd_v1_directory_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +607,7 @@ func (x *ListDirectoryEntriesResponse) String() string {
 func (*ListDirectoryEntriesResponse) ProtoMessage() {}
 
 func (x *ListDirectoryEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_directory_proto_msgTypes[4]
+	mi := &file_grantd_v1_directory_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +620,7 @@ func (x *ListDirectoryEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDirectoryEntriesResponse.ProtoReflect.Descriptor instead.
 func (*ListDirectoryEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_directory_proto_rawDescGZIP(), []int{4}
+	return file_grantd_v1_directory_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListDirectoryEntriesResponse) GetEntries() []*DirectoryEntry {
@@ -476,7 +641,7 @@ var File_grantd_v1_directory_proto protoreflect.FileDescriptor
 
 const file_grantd_v1_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x19grantd/v1/directory.proto\x12\tgrantd.v1\"\xf0\x02\n" +
+	"\x19grantd/v1/directory.proto\x12\tgrantd.v1\"\x90\x03\n" +
 	"\x0eDirectoryEntry\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.grantd.v1.DirectoryEntry.KindR\x04kind\x12\x19\n" +
 	"\bentry_id\x18\x02 \x01(\tR\aentryId\x12\x12\n" +
@@ -485,7 +650,10 @@ const file_grantd_v1_directory_proto_rawDesc = "" +
 	"externalId\x12\x16\n" +
 	"\x06target\x18\x05 \x01(\tR\x06target\x12\x16\n" +
 	"\x06active\x18\x06 \x01(\bR\x06active\x12\x1a\n" +
-	"\brevision\x18\a \x01(\x04R\brevision\"1\n" +
+	"\brevision\x18\a \x01(\x04R\brevision\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\b \x01(\bR\n" +
+	"incomplete\"1\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04USER\x10\x01\x12\t\n" +
@@ -503,13 +671,27 @@ const file_grantd_v1_directory_proto_rawDesc = "" +
 	"\x1bDeleteDirectoryEntryRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x122\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1e.grantd.v1.DirectoryEntry.KindR\x04kind\x12\x19\n" +
-	"\bentry_id\x18\x03 \x01(\tR\aentryId\"\xe1\x01\n" +
+	"\bentry_id\x18\x03 \x01(\tR\aentryId\"\xa5\x01\n" +
+	"\x12DeprovisionRequest\x12!\n" +
+	"\foperation_id\x18\x01 \x01(\tR\voperationId\x122\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x1e.grantd.v1.DirectoryEntry.KindR\x04kind\x12\x19\n" +
+	"\bentry_id\x18\x03 \x01(\tR\aentryId\x12\x1d\n" +
+	"\n" +
+	"keep_entry\x18\x04 \x01(\bR\tkeepEntry\"\xb4\x01\n" +
+	"\x16DirectoryMemberRequest\x12!\n" +
+	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x19\n" +
+	"\bgroup_id\x18\x02 \x01(\tR\agroupId\x12?\n" +
+	"\vmember_kind\x18\x03 \x01(\x0e2\x1e.grantd.v1.DirectoryEntry.KindR\n" +
+	"memberKind\x12\x1b\n" +
+	"\tmember_id\x18\x04 \x01(\tR\bmemberId\"\xae\x02\n" +
 	"\x1bListDirectoryEntriesRequest\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.grantd.v1.DirectoryEntry.KindR\x04kind\x12A\n" +
 	"\tattribute\x18\x02 \x01(\x0e2#.grantd.v1.DirectoryEntry.AttributeR\tattribute\x12\x16\n" +
 	"\x06values\x18\x03 \x03(\tR\x06values\x12\x1b\n" +
 	"\tpage_size\x18\x04 \x01(\rR\bpageSize\x12\x16\n" +
-	"\x06offset\x18\x05 \x01(\rR\x06offset\"t\n" +
+	"\x06offset\x18\x05 \x01(\rR\x06offset\x12%\n" +
+	"\x0eassigned_group\x18\x06 \x01(\tR\rassignedGroup\x12$\n" +
+	"\x0eafter_entry_id\x18\a \x01(\tR\fafterEntryId\"t\n" +
 	"\x1cListDirectoryEntriesResponse\x123\n" +
 	"\aentries\x18\x01 \x03(\v2\x19.grantd.v1.DirectoryEntryR\aentries\x12\x1f\n" +
 	"\vtotal_count\x18\x02 \x01(\rR\n" +
@@ -528,28 +710,32 @@ func file_grantd_v1_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_grantd_v1_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_grantd_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_grantd_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_grantd_v1_directory_proto_goTypes = []any{
 	(DirectoryEntry_Kind)(0),             // 0: grantd.v1.DirectoryEntry.Kind
 	(DirectoryEntry_Attribute)(0),        // 1: grantd.v1.DirectoryEntry.Attribute
 	(*DirectoryEntry)(nil),               // 2: grantd.v1.DirectoryEntry
 	(*PutDirectoryEntryRequest)(nil),     // 3: grantd.v1.PutDirectoryEntryRequest
 	(*DeleteDirectoryEntryRequest)(nil),  // 4: grantd.v1.DeleteDirectoryEntryRequest
-	(*ListDirectoryEntriesRequest)(nil),  // 5: grantd.v1.ListDirectoryEntriesRequest
-	(*ListDirectoryEntriesResponse)(nil), // 6: grantd.v1.ListDirectoryEntriesResponse
+	(*DeprovisionRequest)(nil),           // 5: grantd.v1.DeprovisionRequest
+	(*DirectoryMemberRequest)(nil),       // 6: grantd.v1.DirectoryMemberRequest
+	(*ListDirectoryEntriesRequest)(nil),  // 7: grantd.v1.ListDirectoryEntriesRequest
+	(*ListDirectoryEntriesResponse)(nil), // 8: grantd.v1.ListDirectoryEntriesResponse
 }
 var file_grantd_v1_directory_proto_depIdxs = []int32{
 	0, // 0: grantd.v1.DirectoryEntry.kind:type_name -> grantd.v1.DirectoryEntry.Kind
 	2, // 1: grantd.v1.PutDirectoryEntryRequest.entry:type_name -> grantd.v1.DirectoryEntry
 	0, // 2: grantd.v1.DeleteDirectoryEntryRequest.kind:type_name -> grantd.v1.DirectoryEntry.Kind
-	0, // 3: grantd.v1.ListDirectoryEntriesRequest.kind:type_name -> grantd.v1.DirectoryEntry.Kind
-	1, // 4: grantd.v1.ListDirectoryEntriesRequest.attribute:type_name -> grantd.v1.DirectoryEntry.Attribute
-	2, // 5: grantd.v1.ListDirectoryEntriesResponse.entries:type_name -> grantd.v1.DirectoryEntry
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	0, // 3: grantd.v1.DeprovisionRequest.kind:type_name -> grantd.v1.DirectoryEntry.Kind
+	0, // 4: grantd.v1.DirectoryMemberRequest.member_kind:type_name -> grantd.v1.DirectoryEntry.Kind
+	0, // 5: grantd.v1.ListDirectoryEntriesRequest.kind:type_name -> grantd.v1.DirectoryEntry.Kind
+	1, // 6: grantd.v1.ListDirectoryEntriesRequest.attribute:type_name -> grantd.v1.DirectoryEntry.Attribute
+	2, // 7: grantd.v1.ListDirectoryEntriesResponse.entries:type_name -> grantd.v1.DirectoryEntry
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_directory_proto_init() }
@@ -563,7 +749,7 @@ func file_grantd_v1_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_v1_directory_proto_rawDesc), len(file_grantd_v1_directory_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

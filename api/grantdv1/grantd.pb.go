@@ -43,7 +43,7 @@ const file_grantd_v1_grantd_proto_rawDesc = "" +
 	"ListGrants\x12\x1c.grantd.v1.ListGrantsRequest\x1a\x1d.grantd.v1.ListGrantsResponse\x12O\n" +
 	"\fListSubjects\x12\x1e.grantd.v1.ListSubjectsRequest\x1a\x1f.grantd.v1.ListSubjectsResponse\x12R\n" +
 	"\rListResources\x12\x1f.grantd.v1.ListResourcesRequest\x1a .grantd.v1.ListResourcesResponse\x12L\n" +
-	"\vListActions\x12\x1d.grantd.v1.ListActionsRequest\x1a\x1e.grantd.v1.ListActionsResponse2\x9d\t\n" +
+	"\vListActions\x12\x1d.grantd.v1.ListActionsRequest\x1a\x1e.grantd.v1.ListActionsResponse2\x88\v\n" +
 	"\fGroupService\x12D\n" +
 	"\vCreateGroup\x12\x1d.grantd.v1.CreateGroupRequest\x1a\x16.grantd.v1.WriteResult\x12D\n" +
 	"\vDeleteGroup\x12\x1d.grantd.v1.DeleteGroupRequest\x1a\x16.grantd.v1.WriteResult\x12E\n" +
@@ -59,7 +59,10 @@ const file_grantd_v1_grantd_proto_rawDesc = "" +
 	"\x0fDeleteActionSet\x12!.grantd.v1.DeleteActionSetRequest\x1a\x16.grantd.v1.WriteResult\x12U\n" +
 	"\x0eListActionSets\x12 .grantd.v1.ListActionSetsRequest\x1a!.grantd.v1.ListActionSetsResponse\x12P\n" +
 	"\x11PutDirectoryEntry\x12#.grantd.v1.PutDirectoryEntryRequest\x1a\x16.grantd.v1.WriteResult\x12V\n" +
-	"\x14DeleteDirectoryEntry\x12&.grantd.v1.DeleteDirectoryEntryRequest\x1a\x16.grantd.v1.WriteResult\x12g\n" +
+	"\x14DeleteDirectoryEntry\x12&.grantd.v1.DeleteDirectoryEntryRequest\x1a\x16.grantd.v1.WriteResult\x12D\n" +
+	"\vDeprovision\x12\x1d.grantd.v1.DeprovisionRequest\x1a\x16.grantd.v1.WriteResult\x12O\n" +
+	"\x12AddDirectoryMember\x12!.grantd.v1.DirectoryMemberRequest\x1a\x16.grantd.v1.WriteResult\x12R\n" +
+	"\x15RemoveDirectoryMember\x12!.grantd.v1.DirectoryMemberRequest\x1a\x16.grantd.v1.WriteResult\x12g\n" +
 	"\x14ListDirectoryEntries\x12&.grantd.v1.ListDirectoryEntriesRequest\x1a'.grantd.v1.ListDirectoryEntriesResponse2\xb0\v\n" +
 	"\fAdminService\x129\n" +
 	"\aAddRole\x12\x16.grantd.v1.RoleRequest\x1a\x16.grantd.v1.WriteResult\x12<\n" +
@@ -113,47 +116,49 @@ var file_grantd_v1_grantd_proto_goTypes = []any{
 	(*ListActionSetsRequest)(nil),           // 23: grantd.v1.ListActionSetsRequest
 	(*PutDirectoryEntryRequest)(nil),        // 24: grantd.v1.PutDirectoryEntryRequest
 	(*DeleteDirectoryEntryRequest)(nil),     // 25: grantd.v1.DeleteDirectoryEntryRequest
-	(*ListDirectoryEntriesRequest)(nil),     // 26: grantd.v1.ListDirectoryEntriesRequest
-	(*RoleRequest)(nil),                     // 27: grantd.v1.RoleRequest
-	(*ListRolesRequest)(nil),                // 28: grantd.v1.ListRolesRequest
-	(*SetQuotaRequest)(nil),                 // 29: grantd.v1.SetQuotaRequest
-	(*ListQuotasRequest)(nil),               // 30: grantd.v1.ListQuotasRequest
-	(*RevokeCertificateRequest)(nil),        // 31: grantd.v1.RevokeCertificateRequest
-	(*ListRevokedCertificatesRequest)(nil),  // 32: grantd.v1.ListRevokedCertificatesRequest
-	(*RetireAuthorityRequest)(nil),          // 33: grantd.v1.RetireAuthorityRequest
-	(*SuspensionRequest)(nil),               // 34: grantd.v1.SuspensionRequest
-	(*ListSuspendedSubjectsRequest)(nil),    // 35: grantd.v1.ListSuspendedSubjectsRequest
-	(*GetStatusRequest)(nil),                // 36: grantd.v1.GetStatusRequest
-	(*PutNodeRequest)(nil),                  // 37: grantd.v1.PutNodeRequest
-	(*RemoveNodeRequest)(nil),               // 38: grantd.v1.RemoveNodeRequest
-	(*AcceptDataLossRequest)(nil),           // 39: grantd.v1.AcceptDataLossRequest
-	(*ConfirmDisksRequest)(nil),             // 40: grantd.v1.ConfirmDisksRequest
-	(*StageNodeRequest)(nil),                // 41: grantd.v1.StageNodeRequest
-	(*AcceptGrantsRequest)(nil),             // 42: grantd.v1.AcceptGrantsRequest
-	(*AcceptTimeRequest)(nil),               // 43: grantd.v1.AcceptTimeRequest
-	(*WriteResult)(nil),                     // 44: grantd.v1.WriteResult
-	(*BatchWriteResponse)(nil),              // 45: grantd.v1.BatchWriteResponse
-	(*CheckResponse)(nil),                   // 46: grantd.v1.CheckResponse
-	(*BatchCheckResponse)(nil),              // 47: grantd.v1.BatchCheckResponse
-	(*CheckStreamResponse)(nil),             // 48: grantd.v1.CheckStreamResponse
-	(*ExplainResponse)(nil),                 // 49: grantd.v1.ExplainResponse
-	(*GetGrantResponse)(nil),                // 50: grantd.v1.GetGrantResponse
-	(*ListGrantsResponse)(nil),              // 51: grantd.v1.ListGrantsResponse
-	(*ListSubjectsResponse)(nil),            // 52: grantd.v1.ListSubjectsResponse
-	(*ListResourcesResponse)(nil),           // 53: grantd.v1.ListResourcesResponse
-	(*ListActionsResponse)(nil),             // 54: grantd.v1.ListActionsResponse
-	(*ListGroupsResponse)(nil),              // 55: grantd.v1.ListGroupsResponse
-	(*ListMembershipsResponse)(nil),         // 56: grantd.v1.ListMembershipsResponse
-	(*ListActionSetsResponse)(nil),          // 57: grantd.v1.ListActionSetsResponse
-	(*ListDirectoryEntriesResponse)(nil),    // 58: grantd.v1.ListDirectoryEntriesResponse
-	(*ListRolesResponse)(nil),               // 59: grantd.v1.ListRolesResponse
-	(*ListQuotasResponse)(nil),              // 60: grantd.v1.ListQuotasResponse
-	(*ListRevokedCertificatesResponse)(nil), // 61: grantd.v1.ListRevokedCertificatesResponse
-	(*ListSuspendedSubjectsResponse)(nil),   // 62: grantd.v1.ListSuspendedSubjectsResponse
-	(*GetStatusResponse)(nil),               // 63: grantd.v1.GetStatusResponse
-	(*AcceptDataLossResponse)(nil),          // 64: grantd.v1.AcceptDataLossResponse
-	(*ConfirmDisksResponse)(nil),            // 65: grantd.v1.ConfirmDisksResponse
-	(*StageNodeResponse)(nil),               // 66: grantd.v1.StageNodeResponse
+	(*DeprovisionRequest)(nil),              // 26: grantd.v1.DeprovisionRequest
+	(*DirectoryMemberRequest)(nil),          // 27: grantd.v1.DirectoryMemberRequest
+	(*ListDirectoryEntriesRequest)(nil),     // 28: grantd.v1.ListDirectoryEntriesRequest
+	(*RoleRequest)(nil),                     // 29: grantd.v1.RoleRequest
+	(*ListRolesRequest)(nil),                // 30: grantd.v1.ListRolesRequest
+	(*SetQuotaRequest)(nil),                 // 31: grantd.v1.SetQuotaRequest
+	(*ListQuotasRequest)(nil),               // 32: grantd.v1.ListQuotasRequest
+	(*RevokeCertificateRequest)(nil),        // 33: grantd.v1.RevokeCertificateRequest
+	(*ListRevokedCertificatesRequest)(nil),  // 34: grantd.v1.ListRevokedCertificatesRequest
+	(*RetireAuthorityRequest)(nil),          // 35: grantd.v1.RetireAuthorityRequest
+	(*SuspensionRequest)(nil),               // 36: grantd.v1.SuspensionRequest
+	(*ListSuspendedSubjectsRequest)(nil),    // 37: grantd.v1.ListSuspendedSubjectsRequest
+	(*GetStatusRequest)(nil),                // 38: grantd.v1.GetStatusRequest
+	(*PutNodeRequest)(nil),                  // 39: grantd.v1.PutNodeRequest
+	(*RemoveNodeRequest)(nil),               // 40: grantd.v1.RemoveNodeRequest
+	(*AcceptDataLossRequest)(nil),           // 41: grantd.v1.AcceptDataLossRequest
+	(*ConfirmDisksRequest)(nil),             // 42: grantd.v1.ConfirmDisksRequest
+	(*StageNodeRequest)(nil),                // 43: grantd.v1.StageNodeRequest
+	(*AcceptGrantsRequest)(nil),             // 44: grantd.v1.AcceptGrantsRequest
+	(*AcceptTimeRequest)(nil),               // 45: grantd.v1.AcceptTimeRequest
+	(*WriteResult)(nil),                     // 46: grantd.v1.WriteResult
+	(*BatchWriteResponse)(nil),              // 47: grantd.v1.BatchWriteResponse
+	(*CheckResponse)(nil),                   // 48: grantd.v1.CheckResponse
+	(*BatchCheckResponse)(nil),              // 49: grantd.v1.BatchCheckResponse
+	(*CheckStreamResponse)(nil),             // 50: grantd.v1.CheckStreamResponse
+	(*ExplainResponse)(nil),                 // 51: grantd.v1.ExplainResponse
+	(*GetGrantResponse)(nil),                // 52: grantd.v1.GetGrantResponse
+	(*ListGrantsResponse)(nil),              // 53: grantd.v1.ListGrantsResponse
+	(*ListSubjectsResponse)(nil),            // 54: grantd.v1.ListSubjectsResponse
+	(*ListResourcesResponse)(nil),           // 55: grantd.v1.ListResourcesResponse
+	(*ListActionsResponse)(nil),             // 56: grantd.v1.ListActionsResponse
+	(*ListGroupsResponse)(nil),              // 57: grantd.v1.ListGroupsResponse
+	(*ListMembershipsResponse)(nil),         // 58: grantd.v1.ListMembershipsResponse
+	(*ListActionSetsResponse)(nil),          // 59: grantd.v1.ListActionSetsResponse
+	(*ListDirectoryEntriesResponse)(nil),    // 60: grantd.v1.ListDirectoryEntriesResponse
+	(*ListRolesResponse)(nil),               // 61: grantd.v1.ListRolesResponse
+	(*ListQuotasResponse)(nil),              // 62: grantd.v1.ListQuotasResponse
+	(*ListRevokedCertificatesResponse)(nil), // 63: grantd.v1.ListRevokedCertificatesResponse
+	(*ListSuspendedSubjectsResponse)(nil),   // 64: grantd.v1.ListSuspendedSubjectsResponse
+	(*GetStatusResponse)(nil),               // 65: grantd.v1.GetStatusResponse
+	(*AcceptDataLossResponse)(nil),          // 66: grantd.v1.AcceptDataLossResponse
+	(*ConfirmDisksResponse)(nil),            // 67: grantd.v1.ConfirmDisksResponse
+	(*StageNodeResponse)(nil),               // 68: grantd.v1.StageNodeResponse
 }
 var file_grantd_v1_grantd_proto_depIdxs = []int32{
 	0,  // 0: grantd.v1.PermissionService.Grant:input_type -> grantd.v1.GrantRequest
@@ -185,77 +190,83 @@ var file_grantd_v1_grantd_proto_depIdxs = []int32{
 	23, // 26: grantd.v1.GroupService.ListActionSets:input_type -> grantd.v1.ListActionSetsRequest
 	24, // 27: grantd.v1.GroupService.PutDirectoryEntry:input_type -> grantd.v1.PutDirectoryEntryRequest
 	25, // 28: grantd.v1.GroupService.DeleteDirectoryEntry:input_type -> grantd.v1.DeleteDirectoryEntryRequest
-	26, // 29: grantd.v1.GroupService.ListDirectoryEntries:input_type -> grantd.v1.ListDirectoryEntriesRequest
-	27, // 30: grantd.v1.AdminService.AddRole:input_type -> grantd.v1.RoleRequest
-	27, // 31: grantd.v1.AdminService.RemoveRole:input_type -> grantd.v1.RoleRequest
-	28, // 32: grantd.v1.AdminService.ListRoles:input_type -> grantd.v1.ListRolesRequest
-	29, // 33: grantd.v1.AdminService.SetQuota:input_type -> grantd.v1.SetQuotaRequest
-	30, // 34: grantd.v1.AdminService.ListQuotas:input_type -> grantd.v1.ListQuotasRequest
-	31, // 35: grantd.v1.AdminService.RevokeCertificate:input_type -> grantd.v1.RevokeCertificateRequest
-	32, // 36: grantd.v1.AdminService.ListRevokedCertificates:input_type -> grantd.v1.ListRevokedCertificatesRequest
-	33, // 37: grantd.v1.AdminService.RetireAuthority:input_type -> grantd.v1.RetireAuthorityRequest
-	34, // 38: grantd.v1.AdminService.SuspendSubject:input_type -> grantd.v1.SuspensionRequest
-	34, // 39: grantd.v1.AdminService.ReinstateSubject:input_type -> grantd.v1.SuspensionRequest
-	35, // 40: grantd.v1.AdminService.ListSuspendedSubjects:input_type -> grantd.v1.ListSuspendedSubjectsRequest
-	36, // 41: grantd.v1.AdminService.GetStatus:input_type -> grantd.v1.GetStatusRequest
-	37, // 42: grantd.v1.AdminService.PutNode:input_type -> grantd.v1.PutNodeRequest
-	38, // 43: grantd.v1.AdminService.RemoveNode:input_type -> grantd.v1.RemoveNodeRequest
-	39, // 44: grantd.v1.AdminService.AcceptDataLoss:input_type -> grantd.v1.AcceptDataLossRequest
-	40, // 45: grantd.v1.AdminService.ConfirmDisks:input_type -> grantd.v1.ConfirmDisksRequest
-	41, // 46: grantd.v1.AdminService.StageNode:input_type -> grantd.v1.StageNodeRequest
-	42, // 47: grantd.v1.AdminService.AcceptGrants:input_type -> grantd.v1.AcceptGrantsRequest
-	43, // 48: grantd.v1.AdminService.AcceptTime:input_type -> grantd.v1.AcceptTimeRequest
-	44, // 49: grantd.v1.PermissionService.Grant:output_type -> grantd.v1.WriteResult
-	44, // 50: grantd.v1.PermissionService.Delegate:output_type -> grantd.v1.WriteResult
-	44, // 51: grantd.v1.PermissionService.Renew:output_type -> grantd.v1.WriteResult
-	44, // 52: grantd.v1.PermissionService.Revoke:output_type -> grantd.v1.WriteResult
-	44, // 53: grantd.v1.PermissionService.RevokeSubject:output_type -> grantd.v1.WriteResult
-	45, // 54: grantd.v1.PermissionService.BatchWrite:output_type -> grantd.v1.BatchWriteResponse
-	46, // 55: grantd.v1.PermissionService.Check:output_type -> grantd.v1.CheckResponse
-	47, // 56: grantd.v1.PermissionService.BatchCheck:output_type -> grantd.v1.BatchCheckResponse
-	48, // 57: grantd.v1.PermissionService.CheckStream:output_type -> grantd.v1.CheckStreamResponse
-	49, // 58: grantd.v1.PermissionService.Explain:output_type -> grantd.v1.ExplainResponse
-	50, // 59: grantd.v1.PermissionService.GetGrant:output_type -> grantd.v1.GetGrantResponse
-	51, // 60: grantd.v1.PermissionService.ListGrants:output_type -> grantd.v1.ListGrantsResponse
-	52, // 61: grantd.v1.PermissionService.ListSubjects:output_type -> grantd.v1.ListSubjectsResponse
-	53, // 62: grantd.v1.PermissionService.ListResources:output_type -> grantd.v1.ListResourcesResponse
-	54, // 63: grantd.v1.PermissionService.ListActions:output_type -> grantd.v1.ListActionsResponse
-	44, // 64: grantd.v1.GroupService.CreateGroup:output_type -> grantd.v1.WriteResult
-	44, // 65: grantd.v1.GroupService.DeleteGroup:output_type -> grantd.v1.WriteResult
-	44, // 66: grantd.v1.GroupService.AddGroupAdmin:output_type -> grantd.v1.WriteResult
-	44, // 67: grantd.v1.GroupService.RemoveGroupAdmin:output_type -> grantd.v1.WriteResult
-	44, // 68: grantd.v1.GroupService.AddMember:output_type -> grantd.v1.WriteResult
-	44, // 69: grantd.v1.GroupService.RemoveMember:output_type -> grantd.v1.WriteResult
-	55, // 70: grantd.v1.GroupService.ListGroups:output_type -> grantd.v1.ListGroupsResponse
-	56, // 71: grantd.v1.GroupService.ListMemberships:output_type -> grantd.v1.ListMembershipsResponse
-	44, // 72: grantd.v1.GroupService.PutActionSet:output_type -> grantd.v1.WriteResult
-	44, // 73: grantd.v1.GroupService.RemoveActions:output_type -> grantd.v1.WriteResult
-	44, // 74: grantd.v1.GroupService.DeleteActionSet:output_type -> grantd.v1.WriteResult
-	57, // 75: grantd.v1.GroupService.ListActionSets:output_type -> grantd.v1.ListActionSetsResponse
-	44, // 76: grantd.v1.GroupService.PutDirectoryEntry:output_type -> grantd.v1.WriteResult
-	44, // 77: grantd.v1.GroupService.DeleteDirectoryEntry:output_type -> grantd.v1.WriteResult
-	58, // 78: grantd.v1.GroupService.ListDirectoryEntries:output_type -> grantd.v1.ListDirectoryEntriesResponse
-	44, // 79: grantd.v1.AdminService.AddRole:output_type -> grantd.v1.WriteResult
-	44, // 80: grantd.v1.AdminService.RemoveRole:output_type -> grantd.v1.WriteResult
-	59, // 81: grantd.v1.AdminService.ListRoles:output_type -> grantd.v1.ListRolesResponse
-	44, // 82: grantd.v1.AdminService.SetQuota:output_type -> grantd.v1.WriteResult
-	60, // 83: grantd.v1.AdminService.ListQuotas:output_type -> grantd.v1.ListQuotasResponse
-	44, // 84: grantd.v1.AdminService.RevokeCertificate:output_type -> grantd.v1.WriteResult
-	61, // 85: grantd.v1.AdminService.ListRevokedCertificates:output_type -> grantd.v1.ListRevokedCertificatesResponse
-	44, // 86: grantd.v1.AdminService.RetireAuthority:output_type -> grantd.v1.WriteResult
-	44, // 87: grantd.v1.AdminService.SuspendSubject:output_type -> grantd.v1.WriteResult
-	44, // 88: grantd.v1.AdminService.ReinstateSubject:output_type -> grantd.v1.WriteResult
-	62, // 89: grantd.v1.AdminService.ListSuspendedSubjects:output_type -> grantd.v1.ListSuspendedSubjectsResponse
-	63, // 90: grantd.v1.AdminService.GetStatus:output_type -> grantd.v1.GetStatusResponse
-	44, // 91: grantd.v1.AdminService.PutNode:output_type -> grantd.v1.WriteResult
-	44, // 92: grantd.v1.AdminService.RemoveNode:output_type -> grantd.v1.WriteResult
-	64, // 93: grantd.v1.AdminService.AcceptDataLoss:output_type -> grantd.v1.AcceptDataLossResponse
-	65, // 94: grantd.v1.AdminService.ConfirmDisks:output_type -> grantd.v1.ConfirmDisksResponse
-	66, // 95: grantd.v1.AdminService.StageNode:output_type -> grantd.v1.StageNodeResponse
-	44, // 96: grantd.v1.AdminService.AcceptGrants:output_type -> grantd.v1.WriteResult
-	44, // 97: grantd.v1.AdminService.AcceptTime:output_type -> grantd.v1.WriteResult
-	49, // [49:98] is the sub-list for method output_type
-	0,  // [0:49] is the sub-list for method input_type
+	26, // 29: grantd.v1.GroupService.Deprovision:input_type -> grantd.v1.DeprovisionRequest
+	27, // 30: grantd.v1.GroupService.AddDirectoryMember:input_type -> grantd.v1.DirectoryMemberRequest
+	27, // 31: grantd.v1.GroupService.RemoveDirectoryMember:input_type -> grantd.v1.DirectoryMemberRequest
+	28, // 32: grantd.v1.GroupService.ListDirectoryEntries:input_type -> grantd.v1.ListDirectoryEntriesRequest
+	29, // 33: grantd.v1.AdminService.AddRole:input_type -> grantd.v1.RoleRequest
+	29, // 34: grantd.v1.AdminService.RemoveRole:input_type -> grantd.v1.RoleRequest
+	30, // 35: grantd.v1.AdminService.ListRoles:input_type -> grantd.v1.ListRolesRequest
+	31, // 36: grantd.v1.AdminService.SetQuota:input_type -> grantd.v1.SetQuotaRequest
+	32, // 37: grantd.v1.AdminService.ListQuotas:input_type -> grantd.v1.ListQuotasRequest
+	33, // 38: grantd.v1.AdminService.RevokeCertificate:input_type -> grantd.v1.RevokeCertificateRequest
+	34, // 39: grantd.v1.AdminService.ListRevokedCertificates:input_type -> grantd.v1.ListRevokedCertificatesRequest
+	35, // 40: grantd.v1.AdminService.RetireAuthority:input_type -> grantd.v1.RetireAuthorityRequest
+	36, // 41: grantd.v1.AdminService.SuspendSubject:input_type -> grantd.v1.SuspensionRequest
+	36, // 42: grantd.v1.AdminService.ReinstateSubject:input_type -> grantd.v1.SuspensionRequest
+	37, // 43: grantd.v1.AdminService.ListSuspendedSubjects:input_type -> grantd.v1.ListSuspendedSubjectsRequest
+	38, // 44: grantd.v1.AdminService.GetStatus:input_type -> grantd.v1.GetStatusRequest
+	39, // 45: grantd.v1.AdminService.PutNode:input_type -> grantd.v1.PutNodeRequest
+	40, // 46: grantd.v1.AdminService.RemoveNode:input_type -> grantd.v1.RemoveNodeRequest
+	41, // 47: grantd.v1.AdminService.AcceptDataLoss:input_type -> grantd.v1.AcceptDataLossRequest
+	42, // 48: grantd.v1.AdminService.ConfirmDisks:input_type -> grantd.v1.ConfirmDisksRequest
+	43, // 49: grantd.v1.AdminService.StageNode:input_type -> grantd.v1.StageNodeRequest
+	44, // 50: grantd.v1.AdminService.AcceptGrants:input_type -> grantd.v1.AcceptGrantsRequest
+	45, // 51: grantd.v1.AdminService.AcceptTime:input_type -> grantd.v1.AcceptTimeRequest
+	46, // 52: grantd.v1.PermissionService.Grant:output_type -> grantd.v1.WriteResult
+	46, // 53: grantd.v1.PermissionService.Delegate:output_type -> grantd.v1.WriteResult
+	46, // 54: grantd.v1.PermissionService.Renew:output_type -> grantd.v1.WriteResult
+	46, // 55: grantd.v1.PermissionService.Revoke:output_type -> grantd.v1.WriteResult
+	46, // 56: grantd.v1.PermissionService.RevokeSubject:output_type -> grantd.v1.WriteResult
+	47, // 57: grantd.v1.PermissionService.BatchWrite:output_type -> grantd.v1.BatchWriteResponse
+	48, // 58: grantd.v1.PermissionService.Check:output_type -> grantd.v1.CheckResponse
+	49, // 59: grantd.v1.PermissionService.BatchCheck:output_type -> grantd.v1.BatchCheckResponse
+	50, // 60: grantd.v1.PermissionService.CheckStream:output_type -> grantd.v1.CheckStreamResponse
+	51, // 61: grantd.v1.PermissionService.Explain:output_type -> grantd.v1.ExplainResponse
+	52, // 62: grantd.v1.PermissionService.GetGrant:output_type -> grantd.v1.GetGrantResponse
+	53, // 63: grantd.v1.PermissionService.ListGrants:output_type -> grantd.v1.ListGrantsResponse
+	54, // 64: grantd.v1.PermissionService.ListSubjects:output_type -> grantd.v1.ListSubjectsResponse
+	55, // 65: grantd.v1.PermissionService.ListResources:output_type -> grantd.v1.ListResourcesResponse
+	56, // 66: grantd.v1.PermissionService.ListActions:output_type -> grantd.v1.ListActionsResponse
+	46, // 67: grantd.v1.GroupService.CreateGroup:output_type -> grantd.v1.WriteResult
+	46, // 68: grantd.v1.GroupService.DeleteGroup:output_type -> grantd.v1.WriteResult
+	46, // 69: grantd.v1.GroupService.AddGroupAdmin:output_type -> grantd.v1.WriteResult
+	46, // 70: grantd.v1.GroupService.RemoveGroupAdmin:output_type -> grantd.v1.WriteResult
+	46, // 71: grantd.v1.GroupService.AddMember:output_type -> grantd.v1.WriteResult
+	46, // 72: grantd.v1.GroupService.RemoveMember:output_type -> grantd.v1.WriteResult
+	57, // 73: grantd.v1.GroupService.ListGroups:output_type -> grantd.v1.ListGroupsResponse
+	58, // 74: grantd.v1.GroupService.ListMemberships:output_type -> grantd.v1.ListMembershipsResponse
+	46, // 75: grantd.v1.GroupService.PutActionSet:output_type -> grantd.v1.WriteResult
+	46, // 76: grantd.v1.GroupService.RemoveActions:output_type -> grantd.v1.WriteResult
+	46, // 77: grantd.v1.GroupService.DeleteActionSet:output_type -> grantd.v1.WriteResult
+	59, // 78: grantd.v1.GroupService.ListActionSets:output_type -> grantd.v1.ListActionSetsResponse
+	46, // 79: grantd.v1.GroupService.PutDirectoryEntry:output_type -> grantd.v1.WriteResult
+	46, // 80: grantd.v1.GroupService.DeleteDirectoryEntry:output_type -> grantd.v1.WriteResult
+	46, // 81: grantd.v1.GroupService.Deprovision:output_type -> grantd.v1.WriteResult
+	46, // 82: grantd.v1.GroupService.AddDirectoryMember:output_type -> grantd.v1.WriteResult
+	46, // 83: grantd.v1.GroupService.RemoveDirectoryMember:output_type -> grantd.v1.WriteResult
+	60, // 84: grantd.v1.GroupService.ListDirectoryEntries:output_type -> grantd.v1.ListDirectoryEntriesResponse
+	46, // 85: grantd.v1.AdminService.AddRole:output_type -> grantd.v1.WriteResult
+	46, // 86: grantd.v1.AdminService.RemoveRole:output_type -> grantd.v1.WriteResult
+	61, // 87: grantd.v1.AdminService.ListRoles:output_type -> grantd.v1.ListRolesResponse
+	46, // 88: grantd.v1.AdminService.SetQuota:output_type -> grantd.v1.WriteResult
+	62, // 89: grantd.v1.AdminService.ListQuotas:output_type -> grantd.v1.ListQuotasResponse
+	46, // 90: grantd.v1.AdminService.RevokeCertificate:output_type -> grantd.v1.WriteResult
+	63, // 91: grantd.v1.AdminService.ListRevokedCertificates:output_type -> grantd.v1.ListRevokedCertificatesResponse
+	46, // 92: grantd.v1.AdminService.RetireAuthority:output_type -> grantd.v1.WriteResult
+	46, // 93: grantd.v1.AdminService.SuspendSubject:output_type -> grantd.v1.WriteResult
+	46, // 94: grantd.v1.AdminService.ReinstateSubject:output_type -> grantd.v1.WriteResult
+	64, // 95: grantd.v1.AdminService.ListSuspendedSubjects:output_type -> grantd.v1.ListSuspendedSubjectsResponse
+	65, // 96: grantd.v1.AdminService.GetStatus:output_type -> grantd.v1.GetStatusResponse
+	46, // 97: grantd.v1.AdminService.PutNode:output_type -> grantd.v1.WriteResult
+	46, // 98: grantd.v1.AdminService.RemoveNode:output_type -> grantd.v1.WriteResult
+	66, // 99: grantd.v1.AdminService.AcceptDataLoss:output_type -> grantd.v1.AcceptDataLossResponse
+	67, // 100: grantd.v1.AdminService.ConfirmDisks:output_type -> grantd.v1.ConfirmDisksResponse
+	68, // 101: grantd.v1.AdminService.StageNode:output_type -> grantd.v1.StageNodeResponse
+	46, // 102: grantd.v1.AdminService.AcceptGrants:output_type -> grantd.v1.WriteResult
+	46, // 103: grantd.v1.AdminService.AcceptTime:output_type -> grantd.v1.WriteResult
+	52, // [52:104] is the sub-list for method output_type
+	0,  // [0:52] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -686,21 +686,24 @@ var PermissionService_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	GroupService_CreateGroup_FullMethodName          = "/grantd.v1.GroupService/CreateGroup"
-	GroupService_DeleteGroup_FullMethodName          = "/grantd.v1.GroupService/DeleteGroup"
-	GroupService_AddGroupAdmin_FullMethodName        = "/grantd.v1.GroupService/AddGroupAdmin"
-	GroupService_RemoveGroupAdmin_FullMethodName     = "/grantd.v1.GroupService/RemoveGroupAdmin"
-	GroupService_AddMember_FullMethodName            = "/grantd.v1.GroupService/AddMember"
-	GroupService_RemoveMember_FullMethodName         = "/grantd.v1.GroupService/RemoveMember"
-	GroupService_ListGroups_FullMethodName           = "/grantd.v1.GroupService/ListGroups"
-	GroupService_ListMemberships_FullMethodName      = "/grantd.v1.GroupService/ListMemberships"
-	GroupService_PutActionSet_FullMethodName         = "/grantd.v1.GroupService/PutActionSet"
-	GroupService_RemoveActions_FullMethodName        = "/grantd.v1.GroupService/RemoveActions"
-	GroupService_DeleteActionSet_FullMethodName      = "/grantd.v1.GroupService/DeleteActionSet"
-	GroupService_ListActionSets_FullMethodName       = "/grantd.v1.GroupService/ListActionSets"
-	GroupService_PutDirectoryEntry_FullMethodName    = "/grantd.v1.GroupService/PutDirectoryEntry"
-	GroupService_DeleteDirectoryEntry_FullMethodName = "/grantd.v1.GroupService/DeleteDirectoryEntry"
-	GroupService_ListDirectoryEntries_FullMethodName = "/grantd.v1.GroupService/ListDirectoryEntries"
+	GroupService_CreateGroup_FullMethodName           = "/grantd.v1.GroupService/CreateGroup"
+	GroupService_DeleteGroup_FullMethodName           = "/grantd.v1.GroupService/DeleteGroup"
+	GroupService_AddGroupAdmin_FullMethodName         = "/grantd.v1.GroupService/AddGroupAdmin"
+	GroupService_RemoveGroupAdmin_FullMethodName      = "/grantd.v1.GroupService/RemoveGroupAdmin"
+	GroupService_AddMember_FullMethodName             = "/grantd.v1.GroupService/AddMember"
+	GroupService_RemoveMember_FullMethodName          = "/grantd.v1.GroupService/RemoveMember"
+	GroupService_ListGroups_FullMethodName            = "/grantd.v1.GroupService/ListGroups"
+	GroupService_ListMemberships_FullMethodName       = "/grantd.v1.GroupService/ListMemberships"
+	GroupService_PutActionSet_FullMethodName          = "/grantd.v1.GroupService/PutActionSet"
+	GroupService_RemoveActions_FullMethodName         = "/grantd.v1.GroupService/RemoveActions"
+	GroupService_DeleteActionSet_FullMethodName       = "/grantd.v1.GroupService/DeleteActionSet"
+	GroupService_ListActionSets_FullMethodName        = "/grantd.v1.GroupService/ListActionSets"
+	GroupService_PutDirectoryEntry_FullMethodName     = "/grantd.v1.GroupService/PutDirectoryEntry"
+	GroupService_DeleteDirectoryEntry_FullMethodName  = "/grantd.v1.GroupService/DeleteDirectoryEntry"
+	GroupService_Deprovision_FullMethodName           = "/grantd.v1.GroupService/Deprovision"
+	GroupService_AddDirectoryMember_FullMethodName    = "/grantd.v1.GroupService/AddDirectoryMember"
+	GroupService_RemoveDirectoryMember_FullMethodName = "/grantd.v1.GroupService/RemoveDirectoryMember"
+	GroupService_ListDirectoryEntries_FullMethodName  = "/grantd.v1.GroupService/ListDirectoryEntries"
 )
 
 // GroupServiceClient is the client API for GroupService service.
@@ -733,11 +736,17 @@ type GroupServiceClient interface {
 	DeleteActionSet(ctx context.Context, in *DeleteActionSetRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// Returns one page of action sets by name, to any caller.
 	ListActionSets(ctx context.Context, in *ListActionSetsRequest, opts ...grpc.CallOption) (*ListActionSetsResponse, error)
-	// Stores what SCIM knows of a user or a group. For an active user it also lifts a
-	// suspension that only a provisioner has made. These three methods require the provisioner role.
+	// Stores what SCIM knows of a user or a group. The same write creates a new group's stored group, or suspends,
+	// reinstates or renames a user's subject. This method and those below require the provisioner role.
 	PutDirectoryEntry(ctx context.Context, in *PutDirectoryEntryRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// Deletes an entry, and ends no access.
 	DeleteDirectoryEntry(ctx context.Context, in *DeleteDirectoryEntryRequest, opts ...grpc.CallOption) (*WriteResult, error)
+	// Suspends a user's subject or deletes a group's stored group, and deactivates or deletes the entry.
+	Deprovision(ctx context.Context, in *DeprovisionRequest, opts ...grpc.CallOption) (*WriteResult, error)
+	// Makes one entry a member of another. A user has the membership whenever it is active and not suspended.
+	AddDirectoryMember(ctx context.Context, in *DirectoryMemberRequest, opts ...grpc.CallOption) (*WriteResult, error)
+	// Runs RemoveMember for the present targets of two entries.
+	RemoveDirectoryMember(ctx context.Context, in *DirectoryMemberRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// Returns one page of entries, also to an auditor.
 	ListDirectoryEntries(ctx context.Context, in *ListDirectoryEntriesRequest, opts ...grpc.CallOption) (*ListDirectoryEntriesResponse, error)
 }
@@ -890,6 +899,36 @@ func (c *groupServiceClient) DeleteDirectoryEntry(ctx context.Context, in *Delet
 	return out, nil
 }
 
+func (c *groupServiceClient) Deprovision(ctx context.Context, in *DeprovisionRequest, opts ...grpc.CallOption) (*WriteResult, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResult)
+	err := c.cc.Invoke(ctx, GroupService_Deprovision_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *groupServiceClient) AddDirectoryMember(ctx context.Context, in *DirectoryMemberRequest, opts ...grpc.CallOption) (*WriteResult, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResult)
+	err := c.cc.Invoke(ctx, GroupService_AddDirectoryMember_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *groupServiceClient) RemoveDirectoryMember(ctx context.Context, in *DirectoryMemberRequest, opts ...grpc.CallOption) (*WriteResult, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResult)
+	err := c.cc.Invoke(ctx, GroupService_RemoveDirectoryMember_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *groupServiceClient) ListDirectoryEntries(ctx context.Context, in *ListDirectoryEntriesRequest, opts ...grpc.CallOption) (*ListDirectoryEntriesResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListDirectoryEntriesResponse)
@@ -930,11 +969,17 @@ type GroupServiceServer interface {
 	DeleteActionSet(context.Context, *DeleteActionSetRequest) (*WriteResult, error)
 	// Returns one page of action sets by name, to any caller.
 	ListActionSets(context.Context, *ListActionSetsRequest) (*ListActionSetsResponse, error)
-	// Stores what SCIM knows of a user or a group. For an active user it also lifts a
-	// suspension that only a provisioner has made. These three methods require the provisioner role.
+	// Stores what SCIM knows of a user or a group. The same write creates a new group's stored group, or suspends,
+	// reinstates or renames a user's subject. This method and those below require the provisioner role.
 	PutDirectoryEntry(context.Context, *PutDirectoryEntryRequest) (*WriteResult, error)
 	// Deletes an entry, and ends no access.
 	DeleteDirectoryEntry(context.Context, *DeleteDirectoryEntryRequest) (*WriteResult, error)
+	// Suspends a user's subject or deletes a group's stored group, and deactivates or deletes the entry.
+	Deprovision(context.Context, *DeprovisionRequest) (*WriteResult, error)
+	// Makes one entry a member of another. A user has the membership whenever it is active and not suspended.
+	AddDirectoryMember(context.Context, *DirectoryMemberRequest) (*WriteResult, error)
+	// Runs RemoveMember for the present targets of two entries.
+	RemoveDirectoryMember(context.Context, *DirectoryMemberRequest) (*WriteResult, error)
 	// Returns one page of entries, also to an auditor.
 	ListDirectoryEntries(context.Context, *ListDirectoryEntriesRequest) (*ListDirectoryEntriesResponse, error)
 	mustEmbedUnimplementedGroupServiceServer()
@@ -988,6 +1033,15 @@ func (UnimplementedGroupServiceServer) PutDirectoryEntry(context.Context, *PutDi
 }
 func (UnimplementedGroupServiceServer) DeleteDirectoryEntry(context.Context, *DeleteDirectoryEntryRequest) (*WriteResult, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeleteDirectoryEntry not implemented")
+}
+func (UnimplementedGroupServiceServer) Deprovision(context.Context, *DeprovisionRequest) (*WriteResult, error) {
+	return nil, status.Error(codes.Unimplemented, "method Deprovision not implemented")
+}
+func (UnimplementedGroupServiceServer) AddDirectoryMember(context.Context, *DirectoryMemberRequest) (*WriteResult, error) {
+	return nil, status.Error(codes.Unimplemented, "method AddDirectoryMember not implemented")
+}
+func (UnimplementedGroupServiceServer) RemoveDirectoryMember(context.Context, *DirectoryMemberRequest) (*WriteResult, error) {
+	return nil, status.Error(codes.Unimplemented, "method RemoveDirectoryMember not implemented")
 }
 func (UnimplementedGroupServiceServer) ListDirectoryEntries(context.Context, *ListDirectoryEntriesRequest) (*ListDirectoryEntriesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListDirectoryEntries not implemented")
@@ -1265,6 +1319,60 @@ func _GroupService_DeleteDirectoryEntry_Handler(srv interface{}, ctx context.Con
 	return interceptor(ctx, in, info, handler)
 }
 
+func _GroupService_Deprovision_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeprovisionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(GroupServiceServer).Deprovision(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: GroupService_Deprovision_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(GroupServiceServer).Deprovision(ctx, req.(*DeprovisionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _GroupService_AddDirectoryMember_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DirectoryMemberRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(GroupServiceServer).AddDirectoryMember(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: GroupService_AddDirectoryMember_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(GroupServiceServer).AddDirectoryMember(ctx, req.(*DirectoryMemberRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _GroupService_RemoveDirectoryMember_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DirectoryMemberRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(GroupServiceServer).RemoveDirectoryMember(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: GroupService_RemoveDirectoryMember_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(GroupServiceServer).RemoveDirectoryMember(ctx, req.(*DirectoryMemberRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _GroupService_ListDirectoryEntries_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListDirectoryEntriesRequest)
 	if err := dec(in); err != nil {
@@ -1347,6 +1455,18 @@ var GroupService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _GroupService_DeleteDirectoryEntry_Handler,
 		},
 		{
+			MethodName: "Deprovision",
+			Handler:    _GroupService_Deprovision_Handler,
+		},
+		{
+			MethodName: "AddDirectoryMember",
+			Handler:    _GroupService_AddDirectoryMember_Handler,
+		},
+		{
+			MethodName: "RemoveDirectoryMember",
+			Handler:    _GroupService_RemoveDirectoryMember_Handler,
+		},
+		{
 			MethodName: "ListDirectoryEntries",
 			Handler:    _GroupService_ListDirectoryEntries_Handler,
 		},
@@ -1401,7 +1521,7 @@ type AdminServiceClient interface {
 	RetireAuthority(ctx context.Context, in *RetireAuthorityRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// Ends a subject's grants and requests, and refuses its credentials and new grants to it.
 	SuspendSubject(ctx context.Context, in *SuspensionRequest, opts ...grpc.CallOption) (*WriteResult, error)
-	// Ends a suspension. It revives no grant or request.
+	// Ends a suspension. It revives no grant or request. An active user of the directory joins its assigned groups again.
 	ReinstateSubject(ctx context.Context, in *SuspensionRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// Lists suspended subjects.
 	ListSuspendedSubjects(ctx context.Context, in *ListSuspendedSubjectsRequest, opts ...grpc.CallOption) (*ListSuspendedSubjectsResponse, error)
@@ -1649,7 +1769,7 @@ type AdminServiceServer interface {
 	RetireAuthority(context.Context, *RetireAuthorityRequest) (*WriteResult, error)
 	// Ends a subject's grants and requests, and refuses its credentials and new grants to it.
 	SuspendSubject(context.Context, *SuspensionRequest) (*WriteResult, error)
-	// Ends a suspension. It revives no grant or request.
+	// Ends a suspension. It revives no grant or request. An active user of the directory joins its assigned groups again.
 	ReinstateSubject(context.Context, *SuspensionRequest) (*WriteResult, error)
 	// Lists suspended subjects.
 	ListSuspendedSubjects(context.Context, *ListSuspendedSubjectsRequest) (*ListSuspendedSubjectsResponse, error)

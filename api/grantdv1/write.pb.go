@@ -1228,6 +1228,9 @@ type Write struct {
 	//	*Write_RecordNotification
 	//	*Write_PutDirectoryEntry
 	//	*Write_DeleteDirectoryEntry
+	//	*Write_Deprovision
+	//	*Write_AddDirectoryMember
+	//	*Write_RemoveDirectoryMember
 	Operation     isWrite_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1594,6 +1597,33 @@ func (x *Write) GetDeleteDirectoryEntry() *DeleteDirectoryEntryRequest {
 	return nil
 }
 
+func (x *Write) GetDeprovision() *DeprovisionRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Write_Deprovision); ok {
+			return x.Deprovision
+		}
+	}
+	return nil
+}
+
+func (x *Write) GetAddDirectoryMember() *DirectoryMemberRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Write_AddDirectoryMember); ok {
+			return x.AddDirectoryMember
+		}
+	}
+	return nil
+}
+
+func (x *Write) GetRemoveDirectoryMember() *DirectoryMemberRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Write_RemoveDirectoryMember); ok {
+			return x.RemoveDirectoryMember
+		}
+	}
+	return nil
+}
+
 type isWrite_Operation interface {
 	isWrite_Operation()
 }
@@ -1742,6 +1772,18 @@ type Write_DeleteDirectoryEntry struct {
 	DeleteDirectoryEntry *DeleteDirectoryEntryRequest `protobuf:"bytes,53,opt,name=delete_directory_entry,json=deleteDirectoryEntry,proto3,oneof"`
 }
 
+type Write_Deprovision struct {
+	Deprovision *DeprovisionRequest `protobuf:"bytes,54,opt,name=deprovision,proto3,oneof"`
+}
+
+type Write_AddDirectoryMember struct {
+	AddDirectoryMember *DirectoryMemberRequest `protobuf:"bytes,55,opt,name=add_directory_member,json=addDirectoryMember,proto3,oneof"`
+}
+
+type Write_RemoveDirectoryMember struct {
+	RemoveDirectoryMember *DirectoryMemberRequest `protobuf:"bytes,56,opt,name=remove_directory_member,json=removeDirectoryMember,proto3,oneof"`
+}
+
 func (*Write_Grant) isWrite_Operation() {}
 
 func (*Write_Delegate) isWrite_Operation() {}
@@ -1813,6 +1855,12 @@ func (*Write_RecordNotification) isWrite_Operation() {}
 func (*Write_PutDirectoryEntry) isWrite_Operation() {}
 
 func (*Write_DeleteDirectoryEntry) isWrite_Operation() {}
+
+func (*Write_Deprovision) isWrite_Operation() {}
+
+func (*Write_AddDirectoryMember) isWrite_Operation() {}
+
+func (*Write_RemoveDirectoryMember) isWrite_Operation() {}
 
 // WriteResult is the outcome of one write.
 type WriteResult struct {
@@ -2233,7 +2281,7 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\x05Audit\x12\x15\n" +
 	"\x11AUDIT_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aROUTINE\x10\x01\x12\f\n" +
-	"\bSECURITY\x10\x02\"\xbf\x17\n" +
+	"\bSECURITY\x10\x02\"\xda\x19\n" +
 	"\x05Write\x12;\n" +
 	"\x05grant\x18\x01 \x01(\v2\x17.grantd.v1.GrantRequestB\n" +
 	"\xa2\x9f\x19\x06\b\x01\x10\x01\x18\x01H\x00R\x05grant\x12D\n" +
@@ -2311,7 +2359,13 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\x13put_directory_entry\x184 \x01(\v2#.grantd.v1.PutDirectoryEntryRequestB\n" +
 	"\xa2\x9f\x19\x06\b\x01\x10\x01\x18\x02H\x00R\x11putDirectoryEntry\x12j\n" +
 	"\x16delete_directory_entry\x185 \x01(\v2&.grantd.v1.DeleteDirectoryEntryRequestB\n" +
-	"\xa2\x9f\x19\x06\b\x01\x10\x01\x18\x02H\x00R\x14deleteDirectoryEntryB\v\n" +
+	"\xa2\x9f\x19\x06\b\x01\x10\x01\x18\x02H\x00R\x14deleteDirectoryEntry\x12M\n" +
+	"\vdeprovision\x186 \x01(\v2\x1d.grantd.v1.DeprovisionRequestB\n" +
+	"\xa2\x9f\x19\x06\b\x02\x10\x01\x18\x03H\x00R\vdeprovision\x12a\n" +
+	"\x14add_directory_member\x187 \x01(\v2!.grantd.v1.DirectoryMemberRequestB\n" +
+	"\xa2\x9f\x19\x06\b\x01\x10\x01\x18\x03H\x00R\x12addDirectoryMember\x12g\n" +
+	"\x17remove_directory_member\x188 \x01(\v2!.grantd.v1.DirectoryMemberRequestB\n" +
+	"\xa2\x9f\x19\x06\b\x02\x10\x01\x18\x03H\x00R\x15removeDirectoryMemberB\v\n" +
 	"\toperation\"\x81\x03\n" +
 	"\vWriteResult\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.grantd.v1.GrantR\x05grant\x12\x14\n" +
@@ -2397,12 +2451,14 @@ var file_grantd_v1_write_proto_goTypes = []any{
 	(*RecordNotificationRequest)(nil),   // 39: grantd.v1.RecordNotificationRequest
 	(*PutDirectoryEntryRequest)(nil),    // 40: grantd.v1.PutDirectoryEntryRequest
 	(*DeleteDirectoryEntryRequest)(nil), // 41: grantd.v1.DeleteDirectoryEntryRequest
-	(*Grant)(nil),                       // 42: grantd.v1.Grant
-	(*Error)(nil),                       // 43: grantd.v1.Error
-	(*Entitlement)(nil),                 // 44: grantd.v1.Entitlement
-	(*AccessRequest)(nil),               // 45: grantd.v1.AccessRequest
-	(*Membership)(nil),                  // 46: grantd.v1.Membership
-	(*descriptorpb.FieldOptions)(nil),   // 47: google.protobuf.FieldOptions
+	(*DeprovisionRequest)(nil),          // 42: grantd.v1.DeprovisionRequest
+	(*DirectoryMemberRequest)(nil),      // 43: grantd.v1.DirectoryMemberRequest
+	(*Grant)(nil),                       // 44: grantd.v1.Grant
+	(*Error)(nil),                       // 45: grantd.v1.Error
+	(*Entitlement)(nil),                 // 46: grantd.v1.Entitlement
+	(*AccessRequest)(nil),               // 47: grantd.v1.AccessRequest
+	(*Membership)(nil),                  // 48: grantd.v1.Membership
+	(*descriptorpb.FieldOptions)(nil),   // 49: google.protobuf.FieldOptions
 }
 var file_grantd_v1_write_proto_depIdxs = []int32{
 	21, // 0: grantd.v1.GrantRequest.ttl:type_name -> google.protobuf.Duration
@@ -2457,22 +2513,25 @@ var file_grantd_v1_write_proto_depIdxs = []int32{
 	39, // 49: grantd.v1.Write.record_notification:type_name -> grantd.v1.RecordNotificationRequest
 	40, // 50: grantd.v1.Write.put_directory_entry:type_name -> grantd.v1.PutDirectoryEntryRequest
 	41, // 51: grantd.v1.Write.delete_directory_entry:type_name -> grantd.v1.DeleteDirectoryEntryRequest
-	42, // 52: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
-	22, // 53: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
-	43, // 54: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
-	44, // 55: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
-	45, // 56: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
-	18, // 57: grantd.v1.WriteResult.removal:type_name -> grantd.v1.Removal
-	46, // 58: grantd.v1.WriteResult.membership:type_name -> grantd.v1.Membership
-	16, // 59: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
-	17, // 60: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
-	47, // 61: grantd.v1.declaration:extendee -> google.protobuf.FieldOptions
-	15, // 62: grantd.v1.declaration:type_name -> grantd.v1.WriteDeclaration
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	62, // [62:63] is the sub-list for extension type_name
-	61, // [61:62] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	42, // 52: grantd.v1.Write.deprovision:type_name -> grantd.v1.DeprovisionRequest
+	43, // 53: grantd.v1.Write.add_directory_member:type_name -> grantd.v1.DirectoryMemberRequest
+	43, // 54: grantd.v1.Write.remove_directory_member:type_name -> grantd.v1.DirectoryMemberRequest
+	44, // 55: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
+	22, // 56: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
+	45, // 57: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
+	46, // 58: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
+	47, // 59: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
+	18, // 60: grantd.v1.WriteResult.removal:type_name -> grantd.v1.Removal
+	48, // 61: grantd.v1.WriteResult.membership:type_name -> grantd.v1.Membership
+	16, // 62: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
+	17, // 63: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
+	49, // 64: grantd.v1.declaration:extendee -> google.protobuf.FieldOptions
+	15, // 65: grantd.v1.declaration:type_name -> grantd.v1.WriteDeclaration
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	65, // [65:66] is the sub-list for extension type_name
+	64, // [64:65] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_write_proto_init() }
@@ -2523,6 +2582,9 @@ func file_grantd_v1_write_proto_init() {
 		(*Write_RecordNotification)(nil),
 		(*Write_PutDirectoryEntry)(nil),
 		(*Write_DeleteDirectoryEntry)(nil),
+		(*Write_Deprovision)(nil),
+		(*Write_AddDirectoryMember)(nil),
+		(*Write_RemoveDirectoryMember)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

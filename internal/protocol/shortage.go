@@ -13,7 +13,7 @@ func (n *Node) SetResourcesLow(isLow bool) { n.resourcesLow = isLow }
 
 // addsGrant reports whether write adds a record to the state at a rate that only the caller limits.
 func addsGrant(write *pb.Write) bool {
-	return write.GetGrant() != nil || write.GetDelegate() != nil || write.GetAddMember() != nil
+	return write.GetGrant() != nil || write.GetDelegate() != nil || write.GetAddMember() != nil || write.GetAddDirectoryMember() != nil
 }
 
 // checkResources refuses new grants if n is short of resources, or if every reachable majority has a voter that is.

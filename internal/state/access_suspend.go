@@ -27,20 +27,25 @@ func (o suspendSubjectOperation) execute(e *execution) *apierror.Error {
 	if refusal := e.summary.Access.CheckNotLastAdmin(o.Subject); refusal != nil {
 		return refusal
 	}
-	e.grantWriter.revokeSubject(o.Subject)
-	pending := e.requests.listPendingRequests(o.Subject)
+	suspendSubject(e, o.SuspensionRequest, !e.summary.Access.HasRole(e.caller, access.RoleAdmin))
+	return nil
+}
+
+func suspendSubject(e *execution, request *pb.SuspensionRequest, isByProvisioner bool) {
+	assignmentWriter{e}.migrateAssignments(request.Subject)
+	e.grantWriter.revokeSubject(request.Subject)
+	pending := e.requests.listPendingRequests(request.Subject)
 	e.recordRemoval(&pb.Removal{Matched: len(pending) > 0, RequestCount: uint32(len(pending))})
 	for _, q := range pending {
-		e.requestWriter.closeRequest(q, pb.AccessRequest_REVOKED, o.Reason)
+		e.requestWriter.closeRequest(q, pb.AccessRequest_REVOKED, request.Reason)
 		e.putValue(newRequestKey(q.id), q.stored)
 	}
 	// An admin's suspension replaces a provisioner's, and never the reverse.
-	if isAdmin := e.summary.Access.HasRole(e.caller, access.RoleAdmin); isAdmin || !e.summary.Access.IsSuspended(o.Subject) {
-		e.putValue(newSuspensionKey(o.Subject), &wire.StoredSuspension{ByProvisioner: !isAdmin})
+	if !isByProvisioner || !e.summary.Access.IsSuspended(request.Subject) {
+		e.putValue(newSuspensionKey(request.Subject), &wire.StoredSuspension{ByProvisioner: isByProvisioner})
 	}
-	e.getMutableAccess().SuspendSubject(o.Subject)
+	e.getMutableAccess().SuspendSubject(request.Subject)
 	e.change.Kind = pb.Change_SUBJECT_SUSPENDED
-	return nil
 }
 
 type reinstateSubjectOperation struct{ suspensionOperation }
@@ -53,6 +58,7 @@ func (o reinstateSubjectOperation) execute(e *execution) *apierror.Error {
 		return apierror.NewForField(apierror.FailedPrecondition, "subject", "%s is not suspended", model.Quote(o.Subject))
 	}
 	reinstateSubject(e, o.Subject)
+	assignmentWriter{e}.restoreAfterReinstatement(o.Subject)
 	return nil
 }
 

@@ -105,6 +105,9 @@ var operationTests = []struct {
 		true,
 		false,
 	},
+	{"deprovision", newDirectoryWriter(deactivation), []string{"admin"}, false, true},
+	{"add directory member", newDirectoryWriter("add_directory_member " + memberIDs), []string{"admin"}, true, false},
+	{"remove directory member", newDirectoryWriter("remove_directory_member " + memberIDs), []string{"admin"}, false, true},
 	{
 		"set quota",
 		func(f *fixture, _ *pb.Grant) *pb.Write {

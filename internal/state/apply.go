@@ -105,6 +105,9 @@ func (t *transaction) applyEntry(entry Entry, incarnation uint64, results []Resu
 	if entry.Data == nil {
 		return results
 	}
+	if t.summary.GetClusterFormat() == Format2 && Format(entry.Data.GetClusterFormat()) > Format2 {
+		t.scheduleGroupSweep()
+	}
 	t.summary.clusterFormat = max(t.summary.clusterFormat, entry.Data.GetClusterFormat())
 	t.cluster.bindRecoverySubject()
 	isFirstStart := t.summary.Membership.GetIndex() == 0
@@ -169,8 +172,23 @@ type execution struct {
 	proposalFormat Format
 	// position counts the entry's writes, and their additional records, from 1. Position 0 stands for the entry itself.
 	position int
-	write    *pb.Write
-	id       operationID
+	// expansionStepCount is the entry's use of maxExpansionStepCount.
+	expansionStepCount int
+	writeContext
+	// records are the entry's so far. call is the current proposal's in the last of them, or nil.
+	records []*pb.AuditRecord
+	call    *pb.AuditCall
+
+	operations    operationLog
+	grantWriter   grantWriter
+	requestWriter requestWriter
+	auditRecorder auditRecorder
+}
+
+// writeContext is the part of an execution that a derived write replaces.
+type writeContext struct {
+	write *pb.Write
+	id    operationID
 	// outcome is recorded if the operation succeeds. The operation may add to it.
 	outcome *wire.StoredOutcome
 	// change is audited, also after a refusal. The operation completes it, but
@@ -182,14 +200,6 @@ type execution struct {
 	isSecurityEvent bool
 	// hasNoEffect is set by a write that succeeds without a change, such as a repeated revocation.
 	hasNoEffect bool
-	// records are the entry's so far. call is the current proposal's in the last of them, or nil.
-	records []*pb.AuditRecord
-	call    *pb.AuditCall
-
-	operations    operationLog
-	grantWriter   grantWriter
-	requestWriter requestWriter
-	auditRecorder auditRecorder
 }
 
 func newExecution(t *transaction) *execution {
@@ -222,7 +232,7 @@ func (e *execution) applyWrite(write *pb.Write) *wire.StoredOutcome {
 	if recorded := e.operations.findOutcome(requestHash); recorded != nil {
 		return recorded
 	}
-	if failure = e.operations.admitOperation(kind.Class); failure != nil {
+	if failure = cmp.Or(e.operations.admitOperation(kind.Class), e.checkExpansionBudget()); failure != nil {
 		return newFailedOutcome(failure)
 	}
 

@@ -22,7 +22,7 @@ func (r *Reader) OpenAuditLog() *auditlog.Reader {
 
 // QueryAudit returns one page of audit events, newest first.
 func (r *Reader) QueryAudit(caller *wire.Caller, request *pb.QueryAuditRequest) (*pb.QueryAuditResponse, error) {
-	query, refusal := newAuditQuery(r.summary.Access, caller, request)
+	query, refusal := newAuditQuery(r.summary.Access, caller, r.excludeFormerHolders(caller, request))
 	if refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}

@@ -1,10 +1,7 @@
 package state
 
 import (
-	"cmp"
 	"strings"
-
-	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
@@ -13,11 +10,28 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
+// The directory holds what an identity provider has sent. Beside the entries, format 3 stores the keys below.
+// journal/scim.md has the alternatives.
+//
+//	D a group                  wire.StoredAdminsChange
+//	D g entry_id               wire.StoredAssignments
+//	D m group 0x00 entry_id    empty: an assignment
+//	D s subject                wire.StoredSubjectHistory
+//	D x external_id            wire.StoredSuspendedUser
 const (
-	// maxDirectoryEntryCount applies to each kind. It also bounds the keys that one page skips.
-	maxDirectoryEntryCount = 250_000
-	maxDirectoryValueCount = 1000
+	infixAdminsChange   = 'a'
+	infixAssignments    = 'g'
+	infixAssignment     = 'm'
+	infixSubjectHistory = 's'
+	infixSuspendedUser  = 'x'
 )
+
+// maxDirectoryEntryCount applies to each kind. It also bounds the keys that one page skips.
+const maxDirectoryEntryCount = 250_000
+
+func newDirectoryInfixKey(infix byte, name string) []byte {
+	return append([]byte{prefixDirectory, infix}, name...)
+}
 
 // requireAdminOrProvisioner names only the admin role, which is the one for people. action completes the error message.
 func requireAdminOrProvisioner(e *execution, action string) *apierror.Error {
@@ -74,6 +88,8 @@ type directoryTable struct {
 	kind pb.DirectoryEntry_Kind
 }
 
+func (r *storeReader) getUserTable() directoryTable { return directoryTable{r, pb.DirectoryEntry_USER} }
+
 // getEntry returns an empty value, whose revision is 0, if none matches.
 func (t directoryTable) getEntry(attribute pb.DirectoryEntry_Attribute, value string) *pb.DirectoryEntry {
 	entry := &pb.DirectoryEntry{}
@@ -87,46 +103,40 @@ func (t directoryTable) getEntryCount() uint32 {
 	return size.EntryCount
 }
 
-type putDirectoryEntryOperation struct{ *pb.PutDirectoryEntryRequest }
-
-func (o putDirectoryEntryOperation) validate() *apierror.Error {
-	entry := o.GetEntry()
-	return cmp.Or(
-		validateDirectoryKind("entry.kind", entry.GetKind()),
-		validateStoredName("entry.entry_id", entry.GetEntryId()),
-		validateStoredName("entry.name", entry.GetName()),
-		model.ValidateText("entry.external_id", entry.GetExternalId(), maxStoredNameBytes),
-		model.ValidateSubject("entry.target", entry.GetTarget()),
-	)
+// findEntry returns a refusal if there is no entry with the ID that the request's field holds.
+func (t directoryTable) findEntry(field, id string) (*pb.DirectoryEntry, *apierror.Error) {
+	entry := t.getEntry(pb.DirectoryEntry_ENTRY_ID, id)
+	if entry.Revision == 0 {
+		return entry, apierror.NewForField(apierror.NotFound, field, "the directory has no %s with the entry_id %s", t.kind, model.Quote(id))
+	}
+	return entry, nil
 }
 
-func (o putDirectoryEntryOperation) execute(e *execution) *apierror.Error {
-	entry, directory := proto.CloneOf(o.Entry), directoryTable{e.storeReader, o.Entry.Kind}
-	describeDirectoryEntry(e.change, entry)
-	previous := directory.getEntry(pb.DirectoryEntry_ENTRY_ID, entry.EntryId)
-	if refusal := cmp.Or(
-		e.summary.Access.RequireRole(e.caller, access.RoleProvisioner, "change the directory"), directory.checkEntry(previous, entry),
-	); refusal != nil {
-		return refusal
+// storeDirectoryEntry replaces previous, whose revision is 0 for a new entry, and sets the revision of entry.
+func (t *transaction) storeDirectoryEntry(previous, entry *pb.DirectoryEntry) {
+	if previous.Revision == 0 {
+		entryCount := directoryTable{t.storeReader, entry.Kind}.getEntryCount()
+		t.putValue(newDirectorySizeKey(entry.Kind), &wire.StoredDirectorySize{EntryCount: entryCount + 1})
 	}
-	if entry.Revision++; previous.Revision == 0 {
-		e.putValue(newDirectorySizeKey(entry.Kind), &wire.StoredDirectorySize{EntryCount: directory.getEntryCount() + 1})
-	}
+	entry.Revision = previous.Revision + 1
 	for _, key := range listDirectoryKeys(previous) {
-		e.deleteValue(key)
+		t.deleteValue(key)
 	}
 	for _, key := range listDirectoryKeys(entry) {
-		e.putValue(key, entry)
+		t.putValue(key, entry)
 	}
-	var suspension wire.StoredSuspension
-	if e.getValue(
-		newSuspensionKey(entry.Target),
-		&suspension,
-	); suspension.ByProvisioner && entry.Kind == pb.DirectoryEntry_USER &&
-		entry.Active {
-		reinstateSubject(e, entry.Target)
+}
+
+func (e *execution) deleteDirectoryEntry(entry *pb.DirectoryEntry) {
+	for _, key := range listDirectoryKeys(entry) {
+		e.deleteValue(key)
 	}
-	return nil
+	entryCount := directoryTable{e.storeReader, entry.Kind}.getEntryCount()
+	e.putValue(newDirectorySizeKey(entry.Kind), &wire.StoredDirectorySize{EntryCount: entryCount - 1})
+	if entry.Kind == pb.DirectoryEntry_USER {
+		assignmentWriter{e}.deleteAssignments(entry.EntryId)
+		userWriter{e}.recordDeletion(entry)
+	}
 }
 
 func describeDirectoryEntry(change *pb.Change, entry *pb.DirectoryEntry) {
@@ -153,75 +163,4 @@ func (t directoryTable) checkEntry(previous, entry *pb.DirectoryEntry) *apierror
 		return apierror.NewForField(apierror.LimitExceeded, "entry", "the directory has the limit of %d of its kind", maxDirectoryEntryCount)
 	}
 	return nil
-}
-
-type deleteDirectoryEntryOperation struct {
-	*pb.DeleteDirectoryEntryRequest
-}
-
-func (o deleteDirectoryEntryOperation) validate() *apierror.Error {
-	return cmp.Or(validateDirectoryKind("kind", o.GetKind()), validateStoredName("entry_id", o.GetEntryId()))
-}
-
-func (o deleteDirectoryEntryOperation) execute(e *execution) *apierror.Error {
-	if refusal := e.summary.Access.RequireRole(e.caller, access.RoleProvisioner, "change the directory"); refusal != nil {
-		return refusal
-	}
-	directory := directoryTable{e.storeReader, o.Kind}
-	entry := directory.getEntry(pb.DirectoryEntry_ENTRY_ID, o.EntryId)
-	if e.hasNoEffect = entry.Revision == 0; e.hasNoEffect {
-		return nil
-	}
-	describeDirectoryEntry(e.change, entry)
-	for _, key := range listDirectoryKeys(entry) {
-		e.deleteValue(key)
-	}
-	e.putValue(newDirectorySizeKey(o.Kind), &wire.StoredDirectorySize{EntryCount: directory.getEntryCount() - 1})
-	return nil
-}
-
-func validateDirectoryFilter(request *pb.ListDirectoryEntriesRequest) *apierror.Error {
-	switch attribute, valueCount := request.GetAttribute(), len(request.GetValues()); {
-	case attribute < 0 || attribute > pb.DirectoryEntry_TARGET || attribute == 0 && valueCount > 0:
-		return apierror.NewInvalid("attribute", "is %s, expected ENTRY_ID, NAME, EXTERNAL_ID or TARGET", attribute)
-	case valueCount > maxDirectoryValueCount:
-		return apierror.NewForField(apierror.LimitExceeded, "values", "has %d elements, and the limit is %d", valueCount, maxDirectoryValueCount)
-	}
-	return validateDirectoryKind("kind", request.GetKind())
-}
-
-// ListDirectoryEntries returns one page of the entries of a kind.
-func (r *Reader) ListDirectoryEntries(
-	caller *wire.Caller,
-	request *pb.ListDirectoryEntriesRequest,
-) (*pb.ListDirectoryEntriesResponse, error) {
-	pageSize, refusal := resolvePageSize(request.GetPageSize())
-	if refusal = cmp.Or(refusal, validateDirectoryFilter(request)); !r.isAuditor(caller) {
-		refusal = cmp.Or(refusal, r.summary.Access.RequireRole(caller, access.RoleProvisioner, "read the directory"))
-	}
-	if refusal != nil {
-		return nil, r.finishQuery(0, refusal)
-	}
-	response, directory := &pb.ListDirectoryEntriesResponse{}, directoryTable{r.storeReader, request.Kind}
-	countMatch := func() (isOnPage bool) {
-		response.TotalCount++
-		return response.TotalCount > request.Offset && len(response.Entries) < pageSize
-	}
-	for _, value := range request.Values {
-		if entry := directory.getEntry(request.Attribute, value); entry.Revision != 0 && countMatch() {
-			response.Entries = append(response.Entries, entry)
-		}
-	}
-	if request.Attribute == pb.DirectoryEntry_ATTRIBUTE_UNSPECIFIED {
-		r.scanPrefix(newDirectoryKey(request.Kind, pb.DirectoryEntry_ENTRY_ID, ""), func(key, value []byte) bool {
-			if countMatch() {
-				entry := &pb.DirectoryEntry{}
-				r.decodeValue(key, value, entry)
-				response.Entries = append(response.Entries, entry)
-			}
-			return len(response.Entries) < pageSize
-		})
-		response.TotalCount = directory.getEntryCount()
-	}
-	return response, r.finishQuery(r.summary.Index, nil)
 }

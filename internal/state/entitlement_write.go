@@ -213,6 +213,11 @@ func (o revokeEntitlementOperation) execute(e *execution) *apierror.Error {
 	if refusal != nil {
 		return refusal
 	}
+	revokeEntitlement(e, target)
+	return nil
+}
+
+func revokeEntitlement(e *execution, target entitlement) {
 	entitlements := e.getMutableEntitlements()
 	delete(entitlements.byID, target.id)
 	delete(entitlements.byName, target.Name)
@@ -224,7 +229,6 @@ func (o revokeEntitlementOperation) execute(e *execution) *apierror.Error {
 	}
 	e.grantWriter.revokeRoot(target.newRoot(), longestTTL)
 	e.describeBundle(newEntitlementChange(pb.Change_ENTITLEMENT_REVOKED, target.Entitlement), target)
-	return nil
 }
 
 func (o createEntitlementOperation) validateProposal() *apierror.Error {

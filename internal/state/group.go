@@ -69,7 +69,7 @@ func (t groupTable) findLiveGroup(field, name string) (*pb.Group, *apierror.Erro
 }
 
 func (t groupTable) isAdministrator(caller *wire.Caller, group *pb.Group) bool {
-	return t.summary.Access.HasRole(caller, access.RoleAdmin) || includesCaller(group.GetAdmins(), caller)
+	return t.summary.Access.HasRole(caller, access.RoleAdmin) || t.isAppointed(caller, group)
 }
 
 // requireAdministrator tells only an administrator whether the group exists.

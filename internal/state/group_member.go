@@ -52,10 +52,7 @@ func (o addMemberOperation) execute(e *execution) *apierror.Error {
 	if refusal = cmp.Or(refusal, o.checkMember(e)); refusal != nil {
 		return refusal
 	}
-	created := storedGrant{e.newGrantID(), &wire.StoredGrant{
-		Subject: getMember(o), MemberOf: o.Group, NotBeforeUnixNanos: int64(period.notBefore), ExpiresAtUnixNanos: int64(period.expiresAt),
-		Issuer: e.caller.GetSubject(), Reason: o.Reason,
-	}}
+	created := o.newMembership(e, e.caller.GetSubject(), period)
 	quotas, refusal := quotaCharger{e}.chargeRecord(created, nil)
 	if refusal != nil {
 		return refusal
@@ -64,9 +61,20 @@ func (o addMemberOperation) execute(e *execution) *apierror.Error {
 		return refusal
 	}
 	e.putQuotas(quotas)
+	addMembership(e, created)
+	return nil
+}
+
+func (o addMemberOperation) newMembership(e *execution, issuer string, period validity) storedGrant {
+	return storedGrant{e.newGrantID(), &wire.StoredGrant{
+		Subject: getMember(o), MemberOf: o.Group, NotBeforeUnixNanos: int64(period.notBefore), ExpiresAtUnixNanos: int64(period.expiresAt),
+		Issuer: issuer, Reason: o.Reason,
+	}}
+}
+
+func addMembership(e *execution, created storedGrant) {
 	e.grantWriter.addRecord(created)
 	e.change, e.outcome.Result = created.toMembershipChange(pb.Change_MEMBER_ADDED), &pb.WriteResult{Membership: created.toMembership(0)}
-	return nil
 }
 
 // checkMember refuses a suspended subject, a cycle, and a membership beyond a limit.
@@ -87,11 +95,11 @@ type removeMemberOperation struct{ *pb.RemoveMemberRequest }
 func (o removeMemberOperation) validate() *apierror.Error { return validateMemberRequest(o) }
 
 // authorizeCaller lets a subject leave, and the administrators of either group end a nesting.
-// It accepts a deleted group, whose memberships still count toward their members' limits.
+// It accepts a deleted group, whose memberships count toward their members' limits until the purge.
 func (o removeMemberOperation) authorizeCaller(e *execution) *apierror.Error {
 	group := e.groups.getGroup(o.Group)
 	if o.Subject == e.caller.GetSubject() || group.CreatedIndex != 0 && e.groups.isAdministrator(e.caller, group) ||
-		o.MemberGroup != "" && includesCaller(e.groups.getGroup(o.MemberGroup).GetAdmins(), e.caller) {
+		o.MemberGroup != "" && e.groups.isAppointed(e.caller, e.groups.getGroup(o.MemberGroup)) {
 		return nil
 	}
 	return e.groups.requireAdministrator(e.caller, groupField, o.Group)
@@ -110,7 +118,9 @@ func (o removeMemberOperation) execute(e *execution) *apierror.Error {
 			e.grantWriter.revokeRecord(membership)
 		}
 	}
-	if e.hasNoEffect = len(ids) == 0; !e.hasNoEffect {
+	wasAssigned := assignmentWriter{e}.removeAssignment(o.Subject, o.Group)
+	e.hasNoEffect = len(ids) == 0 && !wasAssigned
+	if len(ids) > 0 {
 		e.change.Kind, e.change.MembershipIds, e.change.Cascades = pb.Change_MEMBER_REMOVED, membershipIDKind.formatIDs(ids...), true
 	}
 	// A caller without a role must not be able to store blocks for any number of names.

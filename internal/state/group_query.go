@@ -36,6 +36,9 @@ func (r *Reader) ListGroups(caller *wire.Caller, request *pb.ListGroupsRequest) 
 		group := &pb.Group{}
 		return r.decodeValue(key, value, group) && result.addCandidate(group, group.Name, group.DeletedIndex == 0)
 	})
+	for _, group := range result.items {
+		r.groups.dropFormerAdministrators(group)
+	}
 	return &pb.ListGroupsResponse{Groups: result.items, NextPageToken: result.nextToken}, r.finishQuery(r.summary.Index, nil)
 }
 

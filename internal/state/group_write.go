@@ -52,6 +52,7 @@ func (o createGroupOperation) execute(e *execution) *apierror.Error {
 func findGroupAsAdmin(e *execution, name, action string) (*pb.Group, *apierror.Error) {
 	e.change.Group = name
 	group, refusal := e.groups.findLiveGroup(groupField, name)
+	e.groups.dropFormerAdministrators(group)
 	return group, cmp.Or(e.summary.Access.RequireRole(e.caller, access.RoleAdmin, action), refusal)
 }
 
@@ -125,6 +126,7 @@ func (o addGroupAdminOperation) execute(e *execution) *apierror.Error {
 	*names = sortDistinct(append(*names, o.getAdministrator().Name))
 	if refusal = validatePrincipals("admins", group.Admins); refusal == nil {
 		e.putValue(newGroupKey(o.Group), group)
+		e.recordAppointment(o.Group)
 	}
 	return refusal
 }

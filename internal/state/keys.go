@@ -19,6 +19,7 @@ import (
 //	A name                             wire.StoredActionSet
 //	D kind                             wire.StoredDirectorySize
 //	D kind attribute value             pb.DirectoryEntry
+//	D a, D g, D m, D s, D x            see directory.go
 //	E sequence                         wire.StoredRevocation: that of the v key with this sequence
 //	G name                             pb.Group
 //	H name                             wire.StoredGroupAnchor

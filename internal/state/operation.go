@@ -91,6 +91,12 @@ func newOperation(write *pb.Write) operation {
 		return putDirectoryEntryOperation{request.PutDirectoryEntry}
 	case *pb.Write_DeleteDirectoryEntry:
 		return deleteDirectoryEntryOperation{request.DeleteDirectoryEntry}
+	case *pb.Write_Deprovision:
+		return deprovisionOperation{request.Deprovision}
+	case *pb.Write_AddDirectoryMember:
+		return addDirectoryMemberOperation{directoryMemberOperation{request.AddDirectoryMember}}
+	case *pb.Write_RemoveDirectoryMember:
+		return removeDirectoryMemberOperation{directoryMemberOperation{request.RemoveDirectoryMember}}
 	case *pb.Write_SetQuota:
 		return setQuotaOperation{request.SetQuota}
 	case *pb.Write_SetAuditRetention:

@@ -98,7 +98,7 @@ func (p purger) dequeueRevocation() {
 		p.nextKey = bytes.Clone(next)
 		return false
 	})
-	if root.Holder != "" || root.IsEntitlement {
+	if root.Holder != "" || root.IsEntitlement || root.SweepsGroups {
 		p.pushFrame(root)
 	} else {
 		p.visitRecord(parseTrailingID(key))
@@ -130,6 +130,10 @@ func (p purger) advanceTraversal() {
 	last := len(p.stack) - 1
 	frame := proto.CloneOf(p.stack[last])
 	p.stack = append(p.stack[:last:last], frame)
+	if frame.SweepsGroups {
+		p.advanceGroupSweep(frame)
+		return
+	}
 	// The entries of a released bucket differ between replicas.
 	position, _ := slices.BinarySearch(p.buckets, max(frame.Bucket, uint64(p.summary.getLastReleasedBucket())+1))
 	if position == len(p.buckets) {
@@ -139,10 +143,12 @@ func (p purger) advanceTraversal() {
 	if frame.Bucket != p.buckets[position] {
 		frame.Bucket, frame.AfterKey = p.buckets[position], nil
 	}
-	id := model.IDFromKey(frame.IdKey)
+	id := parseOptionalID(frame.IdKey)
 	dependents := newListing(listingByParent, id.String())
 	if frame.Holder != "" {
 		dependents = newListing(listingBySubject, frame.Holder)
+	} else if frame.MemberOf != "" {
+		dependents = newListing(listingByGroup, frame.MemberOf)
 	}
 	next := p.listings.appendListedIDs(nil, bucket(frame.Bucket), dependents, parseOptionalID(frame.AfterKey), 1)
 	if len(next) == 0 || frame.Holder != "" && next[0].Compare(id) > 0 {
@@ -150,7 +156,11 @@ func (p purger) advanceTraversal() {
 		return
 	}
 	frame.AfterKey = next[0].AppendKey(nil)
-	p.visitRecord(next[0])
+	if frame.MemberOf == "" {
+		p.visitRecord(next[0])
+	} else if membership, exists := p.grants.findMembership(next[0]); exists && membership.MemberOf == frame.MemberOf {
+		p.pushFrame(&wire.StoredPurgeFrame{IdKey: frame.AfterKey})
+	}
 }
 
 func (p purger) popFrame() {
@@ -158,9 +168,12 @@ func (p purger) popFrame() {
 	if p.stack = p.stack[:len(p.stack)-1]; len(p.stack) == 0 {
 		p.stack, p.buckets = nil, nil
 	}
+	if group, isGroup := model.ParseGroupKey(frame.Holder); isGroup && p.hasFormat3() {
+		p.pushGroupMembers(group)
+	}
 	// An entitlement's root stays until its end, because its grants from format 1 are not listed under it.
 	if frame.Holder == "" && !frame.IsEntitlement {
-		if g, exists := p.grants.findRecord(model.IDFromKey(frame.IdKey)); exists {
+		if g, exists := p.grants.findRecord(parseOptionalID(frame.IdKey)); exists {
 			p.removeRecord(g)
 		}
 	}

@@ -17,6 +17,8 @@ import (
 const (
 	defaultQuotaCount = 250_000
 	defaultQuotaBytes = 64 << 20
+	// provisionerQuotaFactor multiplies the default of a provisioner, which issues the memberships of a whole organization.
+	provisionerQuotaFactor = 4
 	// indirectQuotaFactor exceeds 1, so that one subject cannot exhaust the quota of the subject that delegated to it.
 	indirectQuotaFactor = 4
 	// actionOverheadBytes is charged for each action's entry in the check index.
@@ -37,6 +39,15 @@ func (s *Summary) GetPeakQuotaUtilization() float64 {
 
 func (s *Summary) getDefaultQuota() *pb.QuotaAmount {
 	return overrideLimit(&pb.QuotaAmount{GrantCount: defaultQuotaCount, SizeBytes: defaultQuotaBytes}, s.defaultQuota)
+}
+
+func (s *Summary) getDefaultQuotaOf(subject string) *pb.QuotaAmount {
+	limit := s.getDefaultQuota()
+	if s.GetClusterFormat() >= Format3 && s.Access.HasRole(&wire.Caller{Subject: subject}, access.RoleProvisioner) {
+		limit.GrantCount *= provisionerQuotaFactor
+		limit.SizeBytes *= provisionerQuotaFactor
+	}
+	return limit
 }
 
 // overrideLimit returns base with the nonzero fields of override.
@@ -77,7 +88,8 @@ func (q storedQuota) addUsage(b bucket, isIndirect bool, grantCount, sizeBytes i
 }
 
 func (q storedQuota) toProto(summary *Summary) *pb.Quota {
-	limit, direct, indirect := overrideLimit(summary.getDefaultQuota(), q.Limit), &pb.QuotaAmount{}, &pb.QuotaAmount{}
+	limit := overrideLimit(summary.getDefaultQuotaOf(q.subject), q.Limit)
+	direct, indirect := &pb.QuotaAmount{}, &pb.QuotaAmount{}
 	for _, usage := range q.Usages {
 		total := direct
 		if usage.Indirect {
@@ -160,6 +172,24 @@ func (w quotaCharger) chargeRecord(created storedGrant, parent *wire.StoredGrant
 	return w.changeUsages(created, func(q storedQuota, isIndirect bool) {
 		q.addUsage(chooseBucket(w.summary.Floor, created.getValidity().expiresAt), isIndirect, 1, created.QuotaBytes)
 	})
+}
+
+// checkQuotaHeadroom precedes up to recordCount calls of chargeWithoutLimit for the caller. It does not anticipate their size.
+func (e *execution) checkQuotaHeadroom(recordCount int) *apierror.Error {
+	if recordCount == 0 || e.summary.Access.HasRole(e.caller, access.RoleAdmin) {
+		return nil
+	}
+	quota := e.quotas.getQuota(e.caller.GetSubject()).toProto(e.summary)
+	quota.Usage.GrantCount += uint64(recordCount)
+	return checkQuota(quota, false)
+}
+
+// chargeWithoutLimit charges a new membership to its issuer, in a write that can no longer be refused.
+func (t *transaction) chargeWithoutLimit(created storedGrant) {
+	created.QuotaBytes = int64(created.SizeVT())
+	q := t.quotas.getQuota(created.Issuer)
+	q.addUsage(chooseBucket(t.summary.Floor, created.getValidity().expiresAt), false, 1, created.QuotaBytes)
+	t.putQuotas([]storedQuota{q})
 }
 
 // chargeRenewal moves the charge of g to the bucket of expiresAt. A renewal's outcome holds a copy

@@ -1022,6 +1022,223 @@ func (x *StoredDirectorySize) GetEntryCount() uint32 {
 	return 0
 }
 
+// StoredAssignments has the stored groups that the provider has put one user in.
+type StoredAssignments struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// They can include deleted groups.
+	Groups []string `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	// The subject that added the last one.
+	Provisioner string `protobuf:"bytes,2,opt,name=provisioner,proto3" json:"provisioner,omitempty"`
+	// False while memberships from format 2 may stand for further assignments.
+	Migrated      bool `protobuf:"varint,3,opt,name=migrated,proto3" json:"migrated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredAssignments) Reset() {
+	*x = StoredAssignments{}
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredAssignments) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredAssignments) ProtoMessage() {}
+
+func (x *StoredAssignments) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredAssignments.ProtoReflect.Descriptor instead.
+func (*StoredAssignments) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *StoredAssignments) GetGroups() []string {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *StoredAssignments) GetProvisioner() string {
+	if x != nil {
+		return x.Provisioner
+	}
+	return ""
+}
+
+func (x *StoredAssignments) GetMigrated() bool {
+	if x != nil {
+		return x.Migrated
+	}
+	return false
+}
+
+// StoredSubjectHistory exists for a subject that a user of the directory has given up.
+type StoredSubjectHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That user, unless another has had the subject since.
+	FormerEntryId string `protobuf:"bytes,1,opt,name=former_entry_id,json=formerEntryId,proto3" json:"former_entry_id,omitempty"`
+	// The index and the floor at which the subject last passed to another user.
+	ReusedIndex     uint64 `protobuf:"varint,2,opt,name=reused_index,json=reusedIndex,proto3" json:"reused_index,omitempty"`
+	ReusedUnixNanos int64  `protobuf:"fixed64,3,opt,name=reused_unix_nanos,json=reusedUnixNanos,proto3" json:"reused_unix_nanos,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *StoredSubjectHistory) Reset() {
+	*x = StoredSubjectHistory{}
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredSubjectHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredSubjectHistory) ProtoMessage() {}
+
+func (x *StoredSubjectHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredSubjectHistory.ProtoReflect.Descriptor instead.
+func (*StoredSubjectHistory) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *StoredSubjectHistory) GetFormerEntryId() string {
+	if x != nil {
+		return x.FormerEntryId
+	}
+	return ""
+}
+
+func (x *StoredSubjectHistory) GetReusedIndex() uint64 {
+	if x != nil {
+		return x.ReusedIndex
+	}
+	return 0
+}
+
+func (x *StoredSubjectHistory) GetReusedUnixNanos() int64 {
+	if x != nil {
+		return x.ReusedUnixNanos
+	}
+	return 0
+}
+
+// StoredSuspendedUser is a user that was deleted during an admin's suspension.
+type StoredSuspendedUser struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Subject       string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredSuspendedUser) Reset() {
+	*x = StoredSuspendedUser{}
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredSuspendedUser) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredSuspendedUser) ProtoMessage() {}
+
+func (x *StoredSuspendedUser) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredSuspendedUser.ProtoReflect.Descriptor instead.
+func (*StoredSuspendedUser) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *StoredSuspendedUser) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+// StoredAdminsChange has the index of a group's last appointment. Its administrators include no subject that was reused before.
+type StoredAdminsChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredAdminsChange) Reset() {
+	*x = StoredAdminsChange{}
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredAdminsChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredAdminsChange) ProtoMessage() {}
+
+func (x *StoredAdminsChange) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredAdminsChange.ProtoReflect.Descriptor instead.
+func (*StoredAdminsChange) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *StoredAdminsChange) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // StoredGroupAnchor finds the anchor of a group.
 type StoredGroupAnchor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1032,7 +1249,7 @@ type StoredGroupAnchor struct {
 
 func (x *StoredGroupAnchor) Reset() {
 	*x = StoredGroupAnchor{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[11]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1261,7 @@ func (x *StoredGroupAnchor) String() string {
 func (*StoredGroupAnchor) ProtoMessage() {}
 
 func (x *StoredGroupAnchor) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[11]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1274,7 @@ func (x *StoredGroupAnchor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredGroupAnchor.ProtoReflect.Descriptor instead.
 func (*StoredGroupAnchor) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{11}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StoredGroupAnchor) GetIdKey() []byte {
@@ -1079,7 +1296,7 @@ type StoredRevocation struct {
 
 func (x *StoredRevocation) Reset() {
 	*x = StoredRevocation{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[12]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1308,7 @@ func (x *StoredRevocation) String() string {
 func (*StoredRevocation) ProtoMessage() {}
 
 func (x *StoredRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[12]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1321,7 @@ func (x *StoredRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRevocation.ProtoReflect.Descriptor instead.
 func (*StoredRevocation) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{12}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StoredRevocation) GetRevoker() string {
@@ -1138,7 +1355,7 @@ type StoredShapes struct {
 
 func (x *StoredShapes) Reset() {
 	*x = StoredShapes{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[13]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1367,7 @@ func (x *StoredShapes) String() string {
 func (*StoredShapes) ProtoMessage() {}
 
 func (x *StoredShapes) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[13]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1380,7 @@ func (x *StoredShapes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredShapes.ProtoReflect.Descriptor instead.
 func (*StoredShapes) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{13}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StoredShapes) GetShapes() []*StoredShapes_Shape {
@@ -1185,7 +1402,7 @@ type StoredActionSet struct {
 
 func (x *StoredActionSet) Reset() {
 	*x = StoredActionSet{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[14]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1414,7 @@ func (x *StoredActionSet) String() string {
 func (*StoredActionSet) ProtoMessage() {}
 
 func (x *StoredActionSet) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[14]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1427,7 @@ func (x *StoredActionSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredActionSet.ProtoReflect.Descriptor instead.
 func (*StoredActionSet) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{14}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StoredActionSet) GetActions() []string {
@@ -1244,7 +1461,7 @@ type StoredRoleBinding struct {
 
 func (x *StoredRoleBinding) Reset() {
 	*x = StoredRoleBinding{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[15]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1473,7 @@ func (x *StoredRoleBinding) String() string {
 func (*StoredRoleBinding) ProtoMessage() {}
 
 func (x *StoredRoleBinding) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[15]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1486,7 @@ func (x *StoredRoleBinding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRoleBinding.ProtoReflect.Descriptor instead.
 func (*StoredRoleBinding) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{15}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StoredRoleBinding) GetScopes() []*grantdv1.RoleScope {
@@ -1296,7 +1513,7 @@ type StoredRequest struct {
 
 func (x *StoredRequest) Reset() {
 	*x = StoredRequest{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[16]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1525,7 @@ func (x *StoredRequest) String() string {
 func (*StoredRequest) ProtoMessage() {}
 
 func (x *StoredRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[16]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1538,7 @@ func (x *StoredRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRequest.ProtoReflect.Descriptor instead.
 func (*StoredRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{16}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StoredRequest) GetRequest() *grantdv1.AccessRequest {
@@ -1369,7 +1586,7 @@ type StoredPendingRequests struct {
 
 func (x *StoredPendingRequests) Reset() {
 	*x = StoredPendingRequests{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[17]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1598,7 @@ func (x *StoredPendingRequests) String() string {
 func (*StoredPendingRequests) ProtoMessage() {}
 
 func (x *StoredPendingRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[17]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1611,7 @@ func (x *StoredPendingRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPendingRequests.ProtoReflect.Descriptor instead.
 func (*StoredPendingRequests) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{17}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StoredPendingRequests) GetRequestKeys() [][]byte {
@@ -1415,7 +1632,7 @@ type StoredRequestQuota struct {
 
 func (x *StoredRequestQuota) Reset() {
 	*x = StoredRequestQuota{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[18]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1644,7 @@ func (x *StoredRequestQuota) String() string {
 func (*StoredRequestQuota) ProtoMessage() {}
 
 func (x *StoredRequestQuota) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[18]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1657,7 @@ func (x *StoredRequestQuota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRequestQuota.ProtoReflect.Descriptor instead.
 func (*StoredRequestQuota) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{18}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StoredRequestQuota) GetRefilledUnixNanos() int64 {
@@ -1468,7 +1685,7 @@ type StoredSubjectRevocation struct {
 
 func (x *StoredSubjectRevocation) Reset() {
 	*x = StoredSubjectRevocation{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[19]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1697,7 @@ func (x *StoredSubjectRevocation) String() string {
 func (*StoredSubjectRevocation) ProtoMessage() {}
 
 func (x *StoredSubjectRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[19]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1710,7 @@ func (x *StoredSubjectRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSubjectRevocation.ProtoReflect.Descriptor instead.
 func (*StoredSubjectRevocation) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{19}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StoredSubjectRevocation) GetSubject() string {
@@ -1533,7 +1750,7 @@ type StoredOutcome struct {
 
 func (x *StoredOutcome) Reset() {
 	*x = StoredOutcome{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[20]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1762,7 @@ func (x *StoredOutcome) String() string {
 func (*StoredOutcome) ProtoMessage() {}
 
 func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[20]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1775,7 @@ func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredOutcome.ProtoReflect.Descriptor instead.
 func (*StoredOutcome) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{20}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StoredOutcome) GetRequestHash() []byte {
@@ -1637,7 +1854,7 @@ type StoredClosedIDs struct {
 
 func (x *StoredClosedIDs) Reset() {
 	*x = StoredClosedIDs{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[21]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1866,7 @@ func (x *StoredClosedIDs) String() string {
 func (*StoredClosedIDs) ProtoMessage() {}
 
 func (x *StoredClosedIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[21]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1879,7 @@ func (x *StoredClosedIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredClosedIDs.ProtoReflect.Descriptor instead.
 func (*StoredClosedIDs) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{21}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StoredClosedIDs) GetStartUnixNanos() int64 {
@@ -1697,7 +1914,7 @@ type StoredQuota struct {
 
 func (x *StoredQuota) Reset() {
 	*x = StoredQuota{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[22]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1926,7 @@ func (x *StoredQuota) String() string {
 func (*StoredQuota) ProtoMessage() {}
 
 func (x *StoredQuota) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[22]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1939,7 @@ func (x *StoredQuota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredQuota.ProtoReflect.Descriptor instead.
 func (*StoredQuota) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{22}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StoredQuota) GetLimit() *grantdv1.QuotaAmount {
@@ -1752,7 +1969,7 @@ type StoredQuotaUsage struct {
 
 func (x *StoredQuotaUsage) Reset() {
 	*x = StoredQuotaUsage{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1981,7 @@ func (x *StoredQuotaUsage) String() string {
 func (*StoredQuotaUsage) ProtoMessage() {}
 
 func (x *StoredQuotaUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1994,7 @@ func (x *StoredQuotaUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredQuotaUsage.ProtoReflect.Descriptor instead.
 func (*StoredQuotaUsage) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{23}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StoredQuotaUsage) GetBucket() uint64 {
@@ -1820,7 +2037,7 @@ type StoredQuotaPeak struct {
 
 func (x *StoredQuotaPeak) Reset() {
 	*x = StoredQuotaPeak{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +2049,7 @@ func (x *StoredQuotaPeak) String() string {
 func (*StoredQuotaPeak) ProtoMessage() {}
 
 func (x *StoredQuotaPeak) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +2062,7 @@ func (x *StoredQuotaPeak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredQuotaPeak.ProtoReflect.Descriptor instead.
 func (*StoredQuotaPeak) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{24}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StoredQuotaPeak) GetSubject() string {
@@ -1882,7 +2099,7 @@ type StoredPurge struct {
 
 func (x *StoredPurge) Reset() {
 	*x = StoredPurge{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +2111,7 @@ func (x *StoredPurge) String() string {
 func (*StoredPurge) ProtoMessage() {}
 
 func (x *StoredPurge) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +2124,7 @@ func (x *StoredPurge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPurge.ProtoReflect.Descriptor instead.
 func (*StoredPurge) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{25}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StoredPurge) GetNextKey() []byte {
@@ -1947,13 +2164,17 @@ type StoredPurgeFrame struct {
 	IsEntitlement bool   `protobuf:"varint,3,opt,name=is_entitlement,json=isEntitlement,proto3" json:"is_entitlement,omitempty"`
 	Bucket        uint64 `protobuf:"varint,4,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	AfterKey      []byte `protobuf:"bytes,5,opt,name=after_key,json=afterKey,proto3" json:"after_key,omitempty"`
+	// In place of id_key: a deleted group, whose memberships are the records.
+	MemberOf string `protobuf:"bytes,6,opt,name=member_of,json=memberOf,proto3" json:"member_of,omitempty"`
+	// The frame searches the groups after after_key for those that were deleted before id_key.
+	SweepsGroups  bool `protobuf:"varint,7,opt,name=sweeps_groups,json=sweepsGroups,proto3" json:"sweeps_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredPurgeFrame) Reset() {
 	*x = StoredPurgeFrame{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2186,7 @@ func (x *StoredPurgeFrame) String() string {
 func (*StoredPurgeFrame) ProtoMessage() {}
 
 func (x *StoredPurgeFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2199,7 @@ func (x *StoredPurgeFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPurgeFrame.ProtoReflect.Descriptor instead.
 func (*StoredPurgeFrame) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{26}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StoredPurgeFrame) GetIdKey() []byte {
@@ -2016,6 +2237,20 @@ func (x *StoredPurgeFrame) GetAfterKey() []byte {
 	return nil
 }
 
+func (x *StoredPurgeFrame) GetMemberOf() string {
+	if x != nil {
+		return x.MemberOf
+	}
+	return ""
+}
+
+func (x *StoredPurgeFrame) GetSweepsGroups() bool {
+	if x != nil {
+		return x.SweepsGroups
+	}
+	return false
+}
+
 type StoredShapes_Shape struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Wildcards    uint64                 `protobuf:"varint,1,opt,name=wildcards,proto3" json:"wildcards,omitempty"`
@@ -2031,7 +2266,7 @@ type StoredShapes_Shape struct {
 
 func (x *StoredShapes_Shape) Reset() {
 	*x = StoredShapes_Shape{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +2278,7 @@ func (x *StoredShapes_Shape) String() string {
 func (*StoredShapes_Shape) ProtoMessage() {}
 
 func (x *StoredShapes_Shape) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +2291,7 @@ func (x *StoredShapes_Shape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredShapes_Shape.ProtoReflect.Descriptor instead.
 func (*StoredShapes_Shape) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{13, 0}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *StoredShapes_Shape) GetWildcards() uint64 {
@@ -2195,7 +2430,19 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\x0eby_provisioner\x18\x01 \x01(\bR\rbyProvisioner\"6\n" +
 	"\x13StoredDirectorySize\x12\x1f\n" +
 	"\ventry_count\x18\x01 \x01(\rR\n" +
-	"entryCount\"*\n" +
+	"entryCount\"i\n" +
+	"\x11StoredAssignments\x12\x16\n" +
+	"\x06groups\x18\x01 \x03(\tR\x06groups\x12 \n" +
+	"\vprovisioner\x18\x02 \x01(\tR\vprovisioner\x12\x1a\n" +
+	"\bmigrated\x18\x03 \x01(\bR\bmigrated\"\x8d\x01\n" +
+	"\x14StoredSubjectHistory\x12&\n" +
+	"\x0fformer_entry_id\x18\x01 \x01(\tR\rformerEntryId\x12!\n" +
+	"\freused_index\x18\x02 \x01(\x04R\vreusedIndex\x12*\n" +
+	"\x11reused_unix_nanos\x18\x03 \x01(\x10R\x0freusedUnixNanos\"/\n" +
+	"\x13StoredSuspendedUser\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\"*\n" +
+	"\x12StoredAdminsChange\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"*\n" +
 	"\x11StoredGroupAnchor\x12\x15\n" +
 	"\x06id_key\x18\x01 \x01(\fR\x05idKey\"n\n" +
 	"\x10StoredRevocation\x12\x18\n" +
@@ -2263,13 +2510,15 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\bnext_key\x18\x01 \x01(\fR\anextKey\x125\n" +
 	"\x17paused_until_unix_nanos\x18\x02 \x01(\x10R\x14pausedUntilUnixNanos\x126\n" +
 	"\x05stack\x18\x03 \x03(\v2 .grantd.wire.v1.StoredPurgeFrameR\x05stack\x12\x18\n" +
-	"\abuckets\x18\x04 \x03(\x04R\abuckets\"\x9d\x01\n" +
+	"\abuckets\x18\x04 \x03(\x04R\abuckets\"\xdf\x01\n" +
 	"\x10StoredPurgeFrame\x12\x15\n" +
 	"\x06id_key\x18\x01 \x01(\fR\x05idKey\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12%\n" +
 	"\x0eis_entitlement\x18\x03 \x01(\bR\risEntitlement\x12\x16\n" +
 	"\x06bucket\x18\x04 \x01(\x04R\x06bucket\x12\x1b\n" +
-	"\tafter_key\x18\x05 \x01(\fR\bafterKeyB&Z$polaris.example/grantd/internal/wireb\x06proto3"
+	"\tafter_key\x18\x05 \x01(\fR\bafterKey\x12\x1b\n" +
+	"\tmember_of\x18\x06 \x01(\tR\bmemberOf\x12#\n" +
+	"\rsweeps_groups\x18\a \x01(\bR\fsweepsGroupsB&Z$polaris.example/grantd/internal/wireb\x06proto3"
 
 var (
 	file_grantd_wire_v1_state_proto_rawDescOnce sync.Once
@@ -2283,7 +2532,7 @@ func file_grantd_wire_v1_state_proto_rawDescGZIP() []byte {
 	return file_grantd_wire_v1_state_proto_rawDescData
 }
 
-var file_grantd_wire_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_grantd_wire_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_grantd_wire_v1_state_proto_goTypes = []any{
 	(*StoredProgress)(nil),          // 0: grantd.wire.v1.StoredProgress
 	(*StoredAuditChain)(nil),        // 1: grantd.wire.v1.StoredAuditChain
@@ -2296,53 +2545,57 @@ var file_grantd_wire_v1_state_proto_goTypes = []any{
 	(*StoredGrant)(nil),             // 8: grantd.wire.v1.StoredGrant
 	(*StoredSuspension)(nil),        // 9: grantd.wire.v1.StoredSuspension
 	(*StoredDirectorySize)(nil),     // 10: grantd.wire.v1.StoredDirectorySize
-	(*StoredGroupAnchor)(nil),       // 11: grantd.wire.v1.StoredGroupAnchor
-	(*StoredRevocation)(nil),        // 12: grantd.wire.v1.StoredRevocation
-	(*StoredShapes)(nil),            // 13: grantd.wire.v1.StoredShapes
-	(*StoredActionSet)(nil),         // 14: grantd.wire.v1.StoredActionSet
-	(*StoredRoleBinding)(nil),       // 15: grantd.wire.v1.StoredRoleBinding
-	(*StoredRequest)(nil),           // 16: grantd.wire.v1.StoredRequest
-	(*StoredPendingRequests)(nil),   // 17: grantd.wire.v1.StoredPendingRequests
-	(*StoredRequestQuota)(nil),      // 18: grantd.wire.v1.StoredRequestQuota
-	(*StoredSubjectRevocation)(nil), // 19: grantd.wire.v1.StoredSubjectRevocation
-	(*StoredOutcome)(nil),           // 20: grantd.wire.v1.StoredOutcome
-	(*StoredClosedIDs)(nil),         // 21: grantd.wire.v1.StoredClosedIDs
-	(*StoredQuota)(nil),             // 22: grantd.wire.v1.StoredQuota
-	(*StoredQuotaUsage)(nil),        // 23: grantd.wire.v1.StoredQuotaUsage
-	(*StoredQuotaPeak)(nil),         // 24: grantd.wire.v1.StoredQuotaPeak
-	(*StoredPurge)(nil),             // 25: grantd.wire.v1.StoredPurge
-	(*StoredPurgeFrame)(nil),        // 26: grantd.wire.v1.StoredPurgeFrame
-	(*StoredShapes_Shape)(nil),      // 27: grantd.wire.v1.StoredShapes.Shape
-	(*grantdv1.QuotaAmount)(nil),    // 28: grantd.v1.QuotaAmount
-	(*grantdv1.AuditRecord)(nil),    // 29: grantd.v1.AuditRecord
-	(*grantdv1.Node)(nil),           // 30: grantd.v1.Node
-	(*grantdv1.RoleScope)(nil),      // 31: grantd.v1.RoleScope
-	(*grantdv1.AccessRequest)(nil),  // 32: grantd.v1.AccessRequest
-	(*grantdv1.Error)(nil),          // 33: grantd.v1.Error
-	(*grantdv1.WriteResult)(nil),    // 34: grantd.v1.WriteResult
+	(*StoredAssignments)(nil),       // 11: grantd.wire.v1.StoredAssignments
+	(*StoredSubjectHistory)(nil),    // 12: grantd.wire.v1.StoredSubjectHistory
+	(*StoredSuspendedUser)(nil),     // 13: grantd.wire.v1.StoredSuspendedUser
+	(*StoredAdminsChange)(nil),      // 14: grantd.wire.v1.StoredAdminsChange
+	(*StoredGroupAnchor)(nil),       // 15: grantd.wire.v1.StoredGroupAnchor
+	(*StoredRevocation)(nil),        // 16: grantd.wire.v1.StoredRevocation
+	(*StoredShapes)(nil),            // 17: grantd.wire.v1.StoredShapes
+	(*StoredActionSet)(nil),         // 18: grantd.wire.v1.StoredActionSet
+	(*StoredRoleBinding)(nil),       // 19: grantd.wire.v1.StoredRoleBinding
+	(*StoredRequest)(nil),           // 20: grantd.wire.v1.StoredRequest
+	(*StoredPendingRequests)(nil),   // 21: grantd.wire.v1.StoredPendingRequests
+	(*StoredRequestQuota)(nil),      // 22: grantd.wire.v1.StoredRequestQuota
+	(*StoredSubjectRevocation)(nil), // 23: grantd.wire.v1.StoredSubjectRevocation
+	(*StoredOutcome)(nil),           // 24: grantd.wire.v1.StoredOutcome
+	(*StoredClosedIDs)(nil),         // 25: grantd.wire.v1.StoredClosedIDs
+	(*StoredQuota)(nil),             // 26: grantd.wire.v1.StoredQuota
+	(*StoredQuotaUsage)(nil),        // 27: grantd.wire.v1.StoredQuotaUsage
+	(*StoredQuotaPeak)(nil),         // 28: grantd.wire.v1.StoredQuotaPeak
+	(*StoredPurge)(nil),             // 29: grantd.wire.v1.StoredPurge
+	(*StoredPurgeFrame)(nil),        // 30: grantd.wire.v1.StoredPurgeFrame
+	(*StoredShapes_Shape)(nil),      // 31: grantd.wire.v1.StoredShapes.Shape
+	(*grantdv1.QuotaAmount)(nil),    // 32: grantd.v1.QuotaAmount
+	(*grantdv1.AuditRecord)(nil),    // 33: grantd.v1.AuditRecord
+	(*grantdv1.Node)(nil),           // 34: grantd.v1.Node
+	(*grantdv1.RoleScope)(nil),      // 35: grantd.v1.RoleScope
+	(*grantdv1.AccessRequest)(nil),  // 36: grantd.v1.AccessRequest
+	(*grantdv1.Error)(nil),          // 37: grantd.v1.Error
+	(*grantdv1.WriteResult)(nil),    // 38: grantd.v1.WriteResult
 }
 var file_grantd_wire_v1_state_proto_depIdxs = []int32{
 	1,  // 0: grantd.wire.v1.StoredProgress.audit:type_name -> grantd.wire.v1.StoredAuditChain
-	21, // 1: grantd.wire.v1.StoredProgress.closed_ids:type_name -> grantd.wire.v1.StoredClosedIDs
-	28, // 2: grantd.wire.v1.StoredProgress.default_quota:type_name -> grantd.v1.QuotaAmount
-	24, // 3: grantd.wire.v1.StoredProgress.quota_peak:type_name -> grantd.wire.v1.StoredQuotaPeak
-	25, // 4: grantd.wire.v1.StoredProgress.purge:type_name -> grantd.wire.v1.StoredPurge
+	25, // 1: grantd.wire.v1.StoredProgress.closed_ids:type_name -> grantd.wire.v1.StoredClosedIDs
+	32, // 2: grantd.wire.v1.StoredProgress.default_quota:type_name -> grantd.v1.QuotaAmount
+	28, // 3: grantd.wire.v1.StoredProgress.quota_peak:type_name -> grantd.wire.v1.StoredQuotaPeak
+	29, // 4: grantd.wire.v1.StoredProgress.purge:type_name -> grantd.wire.v1.StoredPurge
 	3,  // 5: grantd.wire.v1.StoredAuditChain.complete:type_name -> grantd.wire.v1.StoredAuditWindow
 	3,  // 6: grantd.wire.v1.StoredAuditChain.security:type_name -> grantd.wire.v1.StoredAuditWindow
 	4,  // 7: grantd.wire.v1.StoredAuditChain.recent_observations:type_name -> grantd.wire.v1.StoredRecentObservation
 	2,  // 8: grantd.wire.v1.StoredAuditChain.refusal_usages:type_name -> grantd.wire.v1.StoredRefusalUsage
-	29, // 9: grantd.wire.v1.StoredAuditRecord.record:type_name -> grantd.v1.AuditRecord
+	33, // 9: grantd.wire.v1.StoredAuditRecord.record:type_name -> grantd.v1.AuditRecord
 	6,  // 10: grantd.wire.v1.StoredAuditRecord.evidence:type_name -> grantd.wire.v1.StoredEvidenceReference
-	30, // 11: grantd.wire.v1.StoredNodes.nodes:type_name -> grantd.v1.Node
-	12, // 12: grantd.wire.v1.StoredGrant.revocation:type_name -> grantd.wire.v1.StoredRevocation
-	27, // 13: grantd.wire.v1.StoredShapes.shapes:type_name -> grantd.wire.v1.StoredShapes.Shape
-	31, // 14: grantd.wire.v1.StoredRoleBinding.scopes:type_name -> grantd.v1.RoleScope
-	32, // 15: grantd.wire.v1.StoredRequest.request:type_name -> grantd.v1.AccessRequest
-	33, // 16: grantd.wire.v1.StoredOutcome.error:type_name -> grantd.v1.Error
-	34, // 17: grantd.wire.v1.StoredOutcome.result:type_name -> grantd.v1.WriteResult
-	28, // 18: grantd.wire.v1.StoredQuota.limit:type_name -> grantd.v1.QuotaAmount
-	23, // 19: grantd.wire.v1.StoredQuota.usages:type_name -> grantd.wire.v1.StoredQuotaUsage
-	26, // 20: grantd.wire.v1.StoredPurge.stack:type_name -> grantd.wire.v1.StoredPurgeFrame
+	34, // 11: grantd.wire.v1.StoredNodes.nodes:type_name -> grantd.v1.Node
+	16, // 12: grantd.wire.v1.StoredGrant.revocation:type_name -> grantd.wire.v1.StoredRevocation
+	31, // 13: grantd.wire.v1.StoredShapes.shapes:type_name -> grantd.wire.v1.StoredShapes.Shape
+	35, // 14: grantd.wire.v1.StoredRoleBinding.scopes:type_name -> grantd.v1.RoleScope
+	36, // 15: grantd.wire.v1.StoredRequest.request:type_name -> grantd.v1.AccessRequest
+	37, // 16: grantd.wire.v1.StoredOutcome.error:type_name -> grantd.v1.Error
+	38, // 17: grantd.wire.v1.StoredOutcome.result:type_name -> grantd.v1.WriteResult
+	32, // 18: grantd.wire.v1.StoredQuota.limit:type_name -> grantd.v1.QuotaAmount
+	27, // 19: grantd.wire.v1.StoredQuota.usages:type_name -> grantd.wire.v1.StoredQuotaUsage
+	30, // 20: grantd.wire.v1.StoredPurge.stack:type_name -> grantd.wire.v1.StoredPurgeFrame
 	21, // [21:21] is the sub-list for method output_type
 	21, // [21:21] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
@@ -2361,7 +2614,7 @@ func file_grantd_wire_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_wire_v1_state_proto_rawDesc), len(file_grantd_wire_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -109,13 +109,15 @@ func (p *Policy) RequireRole(caller *wire.Caller, role Role, action string) *api
 	return apierror.New(apierror.PermissionDenied, "%s needs the role %q to %s", model.Quote(caller.GetSubject()), role, action)
 }
 
-// CheckNotLastAdmin counts no groups, because the cluster cannot know that one has members.
-func (p *Policy) CheckNotLastAdmin(subject string) *apierror.Error {
-	if !p.rolesBySubject[subject].contains(RoleAdmin) {
+// CheckNotLastAdmin requires an admin beside subjects. It counts no groups, because the cluster cannot know that one has members.
+func (p *Policy) CheckNotLastAdmin(subjects ...string) *apierror.Error {
+	index := slices.IndexFunc(subjects, func(subject string) bool { return p.rolesBySubject[subject].contains(RoleAdmin) })
+	if index < 0 {
 		return nil
 	}
+	subject := subjects[index]
 	for other, roles := range p.rolesBySubject {
-		if other != subject && roles.contains(RoleAdmin) && !p.IsSuspended(other) {
+		if !slices.Contains(subjects, other) && roles.contains(RoleAdmin) && !p.IsSuspended(other) {
 			return nil
 		}
 	}

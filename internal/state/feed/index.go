@@ -15,6 +15,7 @@ type unrecorded interface {
 	OpenSnapshot(at model.Horizon, interval model.Interval) *index.Snapshot
 	FindPath(subject, group string, at model.Horizon, interval model.Interval) (model.Path, bool)
 	ListMemberships(member, group string, at model.Horizon) []model.ID
+	ListGroupsByExpiry(member string, expiresAt model.Time, at model.Horizon) []string
 	CheckMembership(member, group string, at model.Horizon) *apierror.Error
 	GetSize() index.Size
 	Reclaim(floor model.Time, budget int)
