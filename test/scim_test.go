@@ -11,12 +11,15 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/dev/devcluster"
 	"polaris.example/grantd/internal/server/config"
+	"polaris.example/grantd/internal/server/pki"
 	"polaris.example/grantd/internal/server/scim"
 	"polaris.example/grantd/test/harness"
 )
@@ -37,20 +40,28 @@ type identityProvider struct {
 	t            *testing.T
 	cluster      *devcluster.Cluster
 	client       *http.Client
+	origins      []string
 	token        string
 	requestCount int
 	admin        commandLine
 	checkers     []*harness.Caller
 }
 
+// newProviderClient trusts only authority, and like Entra ID uses TLS 1.2.
+func newProviderClient(authority *x509.Certificate) *http.Client {
+	configuration := &tls.Config{RootCAs: x509.NewCertPool(), MinVersion: tls.VersionTLS12, MaxVersion: tls.VersionTLS12}
+	configuration.RootCAs.AddCert(authority)
+	return &http.Client{Transport: &http.Transport{TLSClientConfig: configuration, DisableKeepAlives: true}}
+}
+
 func newIdentityProvider(t *testing.T, cluster *devcluster.Cluster) *identityProvider {
-	authorities := x509.NewCertPool()
-	authorities.AppendCertsFromPEM(requireValue(os.ReadFile(cluster.CAFile))(t))
-	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities, MinVersion: tls.VersionTLS13}}
-	t.Cleanup(transport.CloseIdleConnections)
+	var origins []string
+	for _, node := range cluster.Nodes {
+		origins = append(origins, node.HTTPURL)
+	}
 	return &identityProvider{
-		t: t, cluster: cluster, client: &http.Client{Transport: transport}, token: scimToken,
-		admin: newCommandLine(t, cluster, ""), checkers: harness.NewCallers(t, harness.GRPC, cluster),
+		t: t, cluster: cluster, client: newProviderClient(requireValue(pki.LoadCertificates(cluster.CAFile))(t)[0]), token: scimToken,
+		origins: origins, admin: newCommandLine(t, cluster, ""), checkers: harness.NewCallers(t, harness.GRPC, cluster),
 	}
 }
 
@@ -61,7 +72,7 @@ func (p *identityProvider) expectResponse(status int, fragment, method, path, bo
 	var text []byte
 	harness.WaitUntil(p.t, func() error {
 		p.requestCount++
-		address := p.cluster.Nodes[p.requestCount%len(p.cluster.Nodes)].HTTPURL + scim.Path + path
+		address := p.origins[p.requestCount%len(p.origins)] + scim.Path + path
 		request := requireValue(http.NewRequestWithContext(harness.NewContext(p.t), method, address, strings.NewReader(body)))(p.t)
 		request.Header.Set("Authorization", "Bearer "+p.token)
 		request.Header.Set("Content-Type", "application/scim+json; charset=utf-8")
@@ -113,6 +124,52 @@ func TestSCIM(t *testing.T) {
 	t.Run("Okta", func(t *testing.T) { runOktaRequests(newIdentityProvider(t, cluster)) })
 	t.Run("Entra ID", func(t *testing.T) { runEntraRequests(newIdentityProvider(t, cluster)) })
 	t.Run("refusals", func(t *testing.T) { runRefusedSCIMRequests(newIdentityProvider(t, cluster)) })
+}
+
+func TestSCIMListenerServesARenewedCertificateOfAnotherAuthority(t *testing.T) {
+	certFile, keyFile := filepath.Join(t.TempDir(), "scim.crt"), filepath.Join(t.TempDir(), "scim.key")
+	installCertificate := func() *http.Client {
+		authority, directory := requireValue(pki.NewAuthority("public"))(t), t.TempDir()
+		pair := requireValue(authority.IssueServer("127.0.0.1"))(t)
+		harness.RequireNoError(t, pair.Write(filepath.Join(directory, "crt"), filepath.Join(directory, "key")))
+		harness.RequireNoError(t, os.Rename(filepath.Join(directory, "crt"), certFile))
+		harness.RequireNoError(t, os.Rename(filepath.Join(directory, "key"), keyFile))
+		return newProviderClient(authority.Certificate)
+	}
+	firstClient := installCertificate()
+	firstPort, reservation, err := devcluster.ReservePorts(0, 5)
+	harness.RequireNoError(t, err)
+	defer reservation.Close()
+	var origins []string
+	p := newIdentityProvider(t, startConfiguredCluster(t, func(c *config.Config) {
+		address := "127.0.0.1:" + strconv.Itoa(firstPort+len(origins))
+		origins = append(origins, "https://"+address)
+		c.SCIM = &config.SCIM{
+			TokenFile:     writeSecretFile(t, scimToken),
+			SubjectPrefix: "user:",
+			Listen:        address,
+			CertFile:      certFile,
+			KeyFile:       keyFile,
+		}
+	}))
+	p.admin.requireOutput("role", "add", scim.Subject, "provisioner")
+	p.client, p.origins = firstClient, origins
+	id := p.createResource("Users", entraUserFormat, "carol")
+	p.client = installCertificate()
+	p.expectResponse(http.StatusOK, "carol", http.MethodGet, "Users/"+id, "")
+
+	request := requireValue(
+		http.NewRequestWithContext(harness.NewContext(t), http.MethodGet, p.origins[p.requestCount%5]+"/v1/status", nil),
+	)(
+		t,
+	)
+	request.Header.Set("Authorization", "Bearer "+scimToken)
+	response, err := p.client.Do(request)
+	harness.RequireNoError(t, err)
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusNotFound {
+		t.Fatalf("the SCIM listener returned %d for /v1/status, expected 404", response.StatusCode)
+	}
 }
 
 func runOktaRequests(p *identityProvider) {

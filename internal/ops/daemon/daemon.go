@@ -209,7 +209,7 @@ func ServeAPI(ctx context.Context, backend service.Replica, settings *config.Con
 	if source, isReplica := backend.(*replica.Replica); isReplica {
 		api.SetPublisher(source.NewPublisher())
 	}
-	if err := registerSCIM(api, settings.SCIM); err != nil {
+	if err := startSCIM(ctx, api, backend, settings.SCIM, logger); err != nil {
 		return err
 	}
 	stopWebhook, err := startWebhook(ctx, api, backend, settings, logger)

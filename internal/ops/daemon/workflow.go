@@ -14,7 +14,6 @@ import (
 	"polaris.example/grantd/internal/server"
 	"polaris.example/grantd/internal/server/config"
 	"polaris.example/grantd/internal/server/console"
-	"polaris.example/grantd/internal/server/scim"
 	"polaris.example/grantd/internal/server/service"
 	"polaris.example/grantd/internal/server/webhook"
 )
@@ -27,26 +26,6 @@ func readSecretFile(field, path string) (string, error) {
 	}
 	text, err := unicode.UTF8BOM.NewDecoder().String(string(content))
 	return strings.TrimSpace(text), err
-}
-
-// registerSCIM does nothing if settings is nil.
-func registerSCIM(api *server.Server, settings *config.SCIM) error {
-	if settings == nil {
-		return nil
-	}
-	tokens, err := readSecretFile("scim.token_file", settings.TokenFile)
-	if err != nil {
-		return err
-	}
-	handler, err := scim.NewHandler(api.API.NewLocalConnection, scim.Options{
-		Tokens: strings.Fields(tokens), SubjectPrefix: settings.SubjectPrefix,
-		UsesExternalID: settings.SubjectAttribute == config.SubjectFromExternalID,
-	})
-	if err != nil {
-		return fmt.Errorf("scim.token_file: %w", err)
-	}
-	api.HTTP.HandlePages(scim.Path, handler)
-	return nil
 }
 
 // startWebhook starts nothing without settings.Webhook. stop waits for the sender.

@@ -37,6 +37,10 @@ type SCIM struct {
 	// A user's subject is SubjectPrefix followed by the value of SubjectAttribute. They default to OIDC.SubjectPrefix and "userName".
 	SubjectPrefix    string `json:"subject_prefix,omitempty"`
 	SubjectAttribute string `json:"subject_attribute,omitempty"`
+	// Listen is an optional address that serves only SCIM, with the certificate in CertFile and KeyFile.
+	Listen   string `json:"listen,omitempty"`
+	CertFile string `json:"cert_file,omitempty"`
+	KeyFile  string `json:"key_file,omitempty"`
 }
 
 // validate accepts nil.
@@ -50,6 +54,10 @@ func (s *SCIM) validate(signIn *OIDC) error {
 		return fmt.Errorf(`scim.subject_prefix is %q, expected the prefix of people's subjects, such as "user:"`, s.SubjectPrefix)
 	case !slices.Contains([]string{"", SubjectFromUserName, SubjectFromExternalID}, s.SubjectAttribute):
 		return fmt.Errorf("scim.subject_attribute is %q, expected %q or %q", s.SubjectAttribute, SubjectFromUserName, SubjectFromExternalID)
+	case (s.CertFile == "") != (s.Listen == "") || (s.KeyFile == "") != (s.Listen == ""):
+		return errors.New("scim.listen, scim.cert_file and scim.key_file must be set together")
+	case s.Listen != "":
+		return validateAddress("scim.listen", s.Listen)
 	}
 	return nil
 }
@@ -62,6 +70,8 @@ func (c *Config) resolveWorkflowSettings(directory string) {
 	}
 	if c.SCIM != nil {
 		resolvePath(directory, &c.SCIM.TokenFile)
+		resolvePath(directory, &c.SCIM.CertFile)
+		resolvePath(directory, &c.SCIM.KeyFile)
 		if c.OIDC != nil {
 			c.SCIM.SubjectPrefix = cmp.Or(c.SCIM.SubjectPrefix, c.OIDC.SubjectPrefix)
 		}

@@ -5,12 +5,14 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"unicode/utf8"
 
-	scimerrors "github.com/elimity-com/scim/errors"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/operationid"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/model/writekind"
 )
@@ -21,64 +23,101 @@ const (
 	writeReason = "SCIM"
 )
 
-// apiClient calls the API, and returns SCIM errors.
+// apiClient calls the API.
 type apiClient struct {
 	groups      pb.GroupServiceClient
 	elevation   pb.ElevationServiceClient
 	permissions pb.PermissionServiceClient
+	hasFormat3  func() bool
 }
 
-func newAPIClient(connection grpc.ClientConnInterface) apiClient {
-	return apiClient{pb.NewGroupServiceClient(connection), pb.NewElevationServiceClient(connection), pb.NewPermissionServiceClient(connection)}
+func newAPIClient(connection grpc.ClientConnInterface, hasFormat3 func() bool) apiClient {
+	return apiClient{
+		pb.NewGroupServiceClient(connection), pb.NewElevationServiceClient(connection), pb.NewPermissionServiceClient(connection), hasFormat3,
+	}
 }
 
-// convertError leaves to the status 500 whatever a retry can fix, because the library permits no 503.
-func convertError(err error) error {
-	if err == nil {
+// runWrites sends every write, and returns the first refusal that isExpected, which may be nil, does not accept.
+// It sends a write again whose log entry had no capacity for it.
+func (c apiClient) runWrites(ctx context.Context, isExpected func(error) bool, writes ...*pb.Write) (firstRefusal error) {
+	if len(writes) == 0 {
 		return nil
 	}
-	switch failure := apierror.From(err); failure.Reason {
-	case apierror.PermissionDenied, apierror.Unauthenticated:
-		return scimerrors.ScimError{Status: http.StatusForbidden, Detail: failure.Message}
-	case apierror.FailedPrecondition:
-		return newConflict("%s", failure.Message)
-	case apierror.InvalidArgument, apierror.LimitExceeded, apierror.NotFound:
-		return newBadRequest(scimerrors.ScimTypeInvalidValue, "%s", failure.Message)
-	default:
-		return failure
+	caller, err := c.elevation.WhoAmI(ctx, &pb.WhoAmIRequest{})
+	if err != nil {
+		return err
 	}
-}
-
-// runWrites sends every write, and returns the first failure that isExpected, which may be nil, does not accept.
-func (c apiClient) runWrites(ctx context.Context, isExpected func(*pb.Error) bool, writes ...*pb.Write) (firstFailure error) {
-	for batch := range slices.Chunk(writes, batchSize) {
-		caller, err := c.elevation.WhoAmI(ctx, &pb.WhoAmIRequest{})
-		if err != nil {
-			return convertError(err)
-		}
-		for _, write := range batch {
-			_, operationID := writekind.GetRequest(write)
-			*operationID = operationid.New(caller.GetTimeFloor().AsTime())
-		}
+	for _, write := range writes {
+		_, operationID := writekind.GetRequest(write)
+		*operationID = operationid.New(caller.GetTimeFloor().AsTime())
+	}
+	for len(writes) > 0 {
+		batch := writes[:min(len(writes), batchSize)]
+		writes = writes[len(batch):]
 		response, err := c.permissions.BatchWrite(ctx, &pb.BatchWriteRequest{Writes: batch})
 		if err != nil {
-			return convertError(err)
+			return err
 		}
-		for _, result := range response.GetResults() {
-			if failure := result.GetError(); failure != nil && (isExpected == nil || !isExpected(failure)) {
-				firstFailure = cmp.Or(firstFailure, convertError(apierror.FromProto(failure)))
+		for index, result := range response.GetResults() {
+			switch refusal := apierror.FromProto(result.GetError()); {
+			case refusal == nil || isExpected != nil && isExpected(refusal):
+			case refusal.Reason == apierror.Overloaded:
+				writes = append(writes, batch[index])
+			default:
+				firstRefusal = cmp.Or[error](firstRefusal, refusal)
 			}
 		}
 	}
-	return firstFailure
+	return firstRefusal
 }
 
-func (c apiClient) runWrite(ctx context.Context, write *pb.Write) error {
-	return c.runWrites(ctx, nil, write)
+func newEntryWrite(entry *pb.DirectoryEntry) *pb.Write {
+	return &pb.Write{Operation: &pb.Write_PutDirectoryEntry{PutDirectoryEntry: &pb.PutDirectoryEntryRequest{Entry: entry}}}
 }
 
 func (c apiClient) putEntry(ctx context.Context, entry *pb.DirectoryEntry) error {
-	return c.runWrite(ctx, &pb.Write{Operation: &pb.Write_PutDirectoryEntry{PutDirectoryEntry: &pb.PutDirectoryEntryRequest{Entry: entry}}})
+	if !c.hasFormat3() {
+		return errUpgradeInProgress
+	}
+	return c.runWrites(ctx, nil, newEntryWrite(entry))
+}
+
+// updateEntry passes a copy of entry to changeAndPut, and returns that copy. After a concurrent write it repeats with the new revision.
+func (c apiClient) updateEntry(
+	ctx context.Context,
+	entry *pb.DirectoryEntry,
+	changeAndPut func(*pb.DirectoryEntry) error,
+) (*pb.DirectoryEntry, error) {
+	entry = proto.CloneOf(entry)
+	for {
+		err := changeAndPut(entry)
+		if !isRefusalOf(err, apierror.FailedPrecondition, "entry.revision") {
+			return entry, err
+		}
+		if entry, err = c.findEntry(ctx, entry.Kind, entry.EntryId); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// deprovisionEntry ends the access of entry, and deletes it unless keepsEntry.
+func (c apiClient) deprovisionEntry(ctx context.Context, entry *pb.DirectoryEntry, keepsEntry bool) error {
+	request := &pb.DeprovisionRequest{Kind: entry.Kind, EntryId: entry.EntryId, KeepEntry: keepsEntry}
+	return c.runRevocations(ctx, []*pb.Write{{Operation: &pb.Write_Deprovision{Deprovision: request}}},
+		func() error { return c.deprovisionInFormat2(ctx, entry, keepsEntry) })
+}
+
+func isNotFound(err error) bool { return apierror.From(err).Reason == apierror.NotFound }
+
+func (c apiClient) findEntry(ctx context.Context, kind pb.DirectoryEntry_Kind, id string) (*pb.DirectoryEntry, error) {
+	entries, err := c.findEntries(ctx, kind, pb.DirectoryEntry_ENTRY_ID, id)
+	if err != nil {
+		return nil, err
+	}
+	if len(entries) == 0 {
+		return nil, newError(http.StatusNotFound, "", "there is no %s with the id %s", resourceTypes[kind].name, model.Quote(id))
+	}
+	return entries[0], nil
 }
 
 // findEntries returns the entries of kind whose attribute has one of values.
@@ -88,41 +127,15 @@ func (c apiClient) findEntries(
 	attribute pb.DirectoryEntry_Attribute,
 	values ...string,
 ) (entries []*pb.DirectoryEntry, _ error) {
-	for batch := range slices.Chunk(values, batchSize) {
+	// No entry has such a value, and it could fail the call for the others.
+	isImpossible := func(value string) bool { return len(value) > model.MaxSubjectBytes || !utf8.ValidString(value) }
+	for batch := range slices.Chunk(slices.DeleteFunc(slices.Clone(values), isImpossible), batchSize) {
 		request := &pb.ListDirectoryEntriesRequest{Kind: kind, Attribute: attribute, Values: batch, PageSize: batchSize}
 		page, err := c.groups.ListDirectoryEntries(ctx, request)
 		if err != nil {
-			return nil, convertError(err)
+			return nil, err
 		}
 		entries = append(entries, page.GetEntries()...)
 	}
 	return entries, nil
-}
-
-// checkUnique finds a duplicate before any write. PutDirectoryEntry, which comes later, decides a race.
-func (c apiClient) checkUnique(ctx context.Context, entry *pb.DirectoryEntry) error {
-	for attribute, value := range map[pb.DirectoryEntry_Attribute]string{
-		pb.DirectoryEntry_NAME: entry.Name, pb.DirectoryEntry_EXTERNAL_ID: entry.ExternalId, pb.DirectoryEntry_TARGET: entry.Target,
-	} {
-		others, err := c.findEntries(ctx, entry.Kind, attribute, value)
-		if err != nil {
-			return err
-		}
-		if len(others) > 0 && others[0].EntryId != entry.EntryId {
-			return newConflict("%q already belongs to the resource %s", value, others[0].EntryId)
-		}
-	}
-	return nil
-}
-
-func (c apiClient) listMemberships(ctx context.Context, request *pb.ListMembershipsRequest) (memberships []*pb.Membership, _ error) {
-	request.PageSize = batchSize
-	for hasMore := true; hasMore; hasMore = request.PageToken != "" {
-		page, err := c.groups.ListMemberships(ctx, request)
-		if err != nil {
-			return nil, convertError(err)
-		}
-		memberships, request.PageToken = append(memberships, page.GetMemberships()...), page.GetNextPageToken()
-	}
-	return memberships, nil
 }

@@ -1,214 +1,147 @@
 package scim
 
 import (
+	"cmp"
 	"context"
 	"maps"
-	"net/http"
+	"slices"
 	"strings"
-	"time"
 
-	"github.com/elimity-com/scim"
-	scimerrors "github.com/elimity-com/scim/errors"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model/apierror"
 )
 
-const membersAttribute = "members"
-
-// membershipEnd is the latest that the API accepts. A provider sends only changes, so it would never renew a membership.
-var membershipEnd = time.Date(2200, time.January, 1, 0, 0, 0, 0, time.UTC)
-
-var memberTypes = map[pb.DirectoryEntry_Kind]string{pb.DirectoryEntry_USER: "User", pb.DirectoryEntry_GROUP: "Group"}
-
-// member has one of its fields set.
-type member struct{ subject, group string }
-
-func newMember(entry *pb.DirectoryEntry) member {
-	if entry.Kind == pb.DirectoryEntry_GROUP {
-		return member{group: entry.Target}
-	}
-	return member{subject: entry.Target}
-}
-
-func (m member) newAddition(group string) *pb.Write {
-	return &pb.Write{Operation: &pb.Write_AddMember{AddMember: &pb.AddMemberRequest{
-		Group: group, Subject: m.subject, MemberGroup: m.group, ExpiresAt: timestamppb.New(membershipEnd), Reason: writeReason,
-	}}}
-}
-
-func (m member) newRemoval(group string) *pb.Write {
-	request := &pb.RemoveMemberRequest{Group: group, Subject: m.subject, MemberGroup: m.group, Reason: writeReason}
-	return &pb.Write{Operation: &pb.Write_RemoveMember{RemoveMember: request}}
-}
-
-// isSuspendedMember accepts the refusal to add a suspended subject. Providers keep disabled users in their groups.
-func isSuspendedMember(failure *pb.Error) bool {
-	return failure.Reason == apierror.FailedPrecondition && failure.Metadata["field"] == "subject"
-}
-
-// groupStore maps a group to the stored group that has its first displayName.
+// groupStore changes a group by one idempotent write for each member, so that no write grows with the group.
 type groupStore struct{ api apiClient }
 
-func (s groupStore) getAttributes(request *http.Request, entry *pb.DirectoryEntry) (scim.ResourceAttributes, error) {
-	attributes := scim.ResourceAttributes{"displayName": entry.Name}
-	if strings.Contains(strings.ToLower(request.URL.Query().Get("excludedAttributes")), membersAttribute) {
-		return attributes, nil
+// createEntry marks the entry as incomplete until it has its members, so that the retry of a failed request is no duplicate.
+func (s groupStore) createEntry(ctx context.Context, u *update) (*pb.DirectoryEntry, error) {
+	group := newEntry(pb.DirectoryEntry_GROUP)
+	u.setFields(group)
+	if group.Name == "" {
+		return nil, newBadRequest(invalidValue, "displayName is required")
 	}
-	memberships, err := s.api.listMemberships(request.Context(), &pb.ListMembershipsRequest{Group: entry.Target})
+	existing, err := s.api.findEntries(ctx, group.Kind, pb.DirectoryEntry_NAME, group.Name)
 	if err != nil {
 		return nil, err
 	}
-	targets, members := map[pb.DirectoryEntry_Kind][]string{}, []any{}
-	for _, membership := range memberships {
-		if membership.MemberGroup != "" {
-			targets[pb.DirectoryEntry_GROUP] = append(targets[pb.DirectoryEntry_GROUP], membership.MemberGroup)
-		} else {
-			targets[pb.DirectoryEntry_USER] = append(targets[pb.DirectoryEntry_USER], membership.Subject)
-		}
+	if len(existing) > 0 && existing[0].Incomplete && existing[0].ExternalId == group.ExternalId {
+		u.replacesMembers = true
+		return s.updateEntry(ctx, existing[0], u)
 	}
-	for kind, values := range targets {
-		entries, err := s.api.findEntries(request.Context(), kind, pb.DirectoryEntry_TARGET, values...)
-		if err != nil {
-			return nil, err
-		}
-		for _, found := range entries {
-			members = append(members, map[string]any{"value": found.EntryId, "display": found.Name, "type": memberTypes[kind]})
-		}
+	group.Target = strings.TrimSpace(strings.ReplaceAll(group.Name, "*", "_"))
+	group.Incomplete = u.replacesMembers
+	if err := s.api.putEntry(ctx, group); err != nil {
+		return nil, err
 	}
-	attributes[membersAttribute] = members
-	return attributes, nil
+	// The write may have chosen another target.
+	if group, err = s.api.findEntry(ctx, group.Kind, group.EntryId); err != nil {
+		return nil, err
+	}
+	return s.updateEntry(ctx, group, u)
 }
 
-func (s groupStore) endAccess(ctx context.Context, entry *pb.DirectoryEntry) error {
-	request := &pb.DeleteGroupRequest{Group: entry.Target, Reason: writeReason}
-	isDeleted := func(failure *pb.Error) bool { return failure.Reason == apierror.NotFound }
-	return s.api.runWrites(ctx, isDeleted, &pb.Write{Operation: &pb.Write_DeleteGroup{DeleteGroup: request}})
-}
-
-func (s groupStore) applyEdits(ctx context.Context, previous, entry *pb.DirectoryEntry, edits []edit) error {
-	var memberEdits []edit
-	for _, e := range edits {
-		switch e.attribute {
-		case "displayname":
-			entry.Name = e.getText()
-		case "externalid":
-			entry.ExternalId = e.getText()
-		case membersAttribute:
-			memberEdits = append(memberEdits, e)
-		}
-	}
-	if previous.Revision == 0 {
-		entry.Target = entry.Name
-		if err := s.createGroup(ctx, entry); err != nil {
-			return err
-		}
-	}
-	if err := s.editMembers(ctx, entry.Target, memberEdits); err != nil || proto.Equal(previous, entry) {
-		return err
-	}
-	return s.api.putEntry(ctx, entry)
-}
-
-// createGroup accepts an existing group that Subject administers: an admin has handed it over, or an earlier attempt created it.
-func (s groupStore) createGroup(ctx context.Context, entry *pb.DirectoryEntry) error {
-	if err := s.api.checkUnique(ctx, entry); err != nil {
-		return err
-	}
-	existing, err := s.api.groups.ListGroups(ctx, &pb.ListGroupsRequest{Group: entry.Target})
-	if len(existing.GetGroups()) > 0 || err != nil && apierror.From(err).Reason != apierror.PermissionDenied {
-		return convertError(err)
-	}
-	request := &pb.CreateGroupRequest{Group: entry.Target, Admins: &pb.Principals{Subjects: []string{Subject}}, Reason: writeReason}
-	return s.api.runWrite(ctx, &pb.Write{Operation: &pb.Write_CreateGroup{CreateGroup: request}})
-}
-
-// editMembers writes only the difference, so a member that stays keeps its membership and the elevations that depend on it.
-func (s groupStore) editMembers(ctx context.Context, group string, edits []edit) error {
-	if len(edits) == 0 {
-		return nil
-	}
-	memberships, err := s.api.listMemberships(ctx, &pb.ListMembershipsRequest{Group: group})
+// updateEntry removes members first, so no other part of the request can prevent that.
+func (s groupStore) updateEntry(ctx context.Context, group *pb.DirectoryEntry, u *update) (*pb.DirectoryEntry, error) {
+	removed, added, err := s.computeDifference(ctx, group, u)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	// The value is false for a member that only another issuer has added, with an end of its own.
-	present := map[member]bool{}
-	for _, membership := range memberships {
-		m := member{membership.Subject, membership.MemberGroup}
-		present[m] = present[m] || membership.Issuer == Subject
+	if err := cmp.Or(s.removeMembers(ctx, group, removed), u.failure); err != nil {
+		return nil, err
 	}
-	expected := maps.Clone(present)
-	for _, e := range edits {
-		if err := s.applyMemberEdit(ctx, expected, e); err != nil {
-			return err
-		}
+	if group, err = s.changeEntry(ctx, group, u.setFields); err != nil {
+		return nil, err
 	}
-	var removals, additions []*pb.Write
-	for m := range present {
-		if _, isKept := expected[m]; !isKept {
-			removals = append(removals, m.newRemoval(group))
-		}
+	if err := s.addMembers(ctx, group, added); err != nil {
+		return nil, err
 	}
-	for m, isProvisioned := range expected {
-		if isProvisioned && !present[m] {
-			additions = append(additions, m.newAddition(group))
-		}
-	}
-	if err := s.api.runWrites(ctx, nil, removals...); err != nil {
-		return err
-	}
-	return s.api.runWrites(ctx, isSuspendedMember, additions...)
+	return s.changeEntry(ctx, group, func(group *pb.DirectoryEntry) { group.Incomplete = false })
 }
 
-// applyMemberEdit skips an unknown ID, such as that of a deleted user. A refusal would also block the removals beside it.
-func (s groupStore) applyMemberEdit(ctx context.Context, members map[member]bool, e edit) error {
-	ids, err := listMemberIDs(e)
-	if err != nil {
-		return err
-	}
-	isRemoval := e.operation == scim.PatchOperationRemove
-	if e.operation == scim.PatchOperationReplace || isRemoval && e.selector == nil && e.value == nil {
-		clear(members)
-	}
-	for kind := range memberTypes {
-		entries, err := s.api.findEntries(ctx, kind, pb.DirectoryEntry_ENTRY_ID, ids...)
-		if err != nil {
-			return err
+func (s groupStore) changeEntry(
+	ctx context.Context,
+	group *pb.DirectoryEntry,
+	change func(*pb.DirectoryEntry),
+) (*pb.DirectoryEntry, error) {
+	return s.api.updateEntry(ctx, group, func(group *pb.DirectoryEntry) error {
+		previous := proto.CloneOf(group)
+		change(group)
+		if proto.Equal(previous, group) {
+			return nil
 		}
-		for _, entry := range entries {
-			if isRemoval {
-				delete(members, newMember(entry))
-			} else {
-				members[newMember(entry)] = true
+		return s.api.putEntry(ctx, group)
+	})
+}
+
+// computeDifference lets a member that stays keep its membership, and so the elevations that depend on it.
+// It skips an unknown ID, such as that of a deleted user. Only a replacement lists the present members.
+func (s groupStore) computeDifference(
+	ctx context.Context,
+	group *pb.DirectoryEntry,
+	u *update,
+) (removed, added []*pb.DirectoryEntry, _ error) {
+	pending := maps.Clone(u.isMemberByID)
+	if u.replacesMembers && !u.mayOmitMembers {
+		members, err := s.api.listMembers(ctx, group)
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, m := range members {
+			if !u.isMemberByID[m.EntryId] {
+				removed = append(removed, m.DirectoryEntry)
+			}
+			if !u.isMemberByID[m.EntryId] || m.isSynchronized {
+				delete(pending, m.EntryId)
 			}
 		}
 	}
-	return nil
+	for _, kind := range entryKinds {
+		entries, err := s.api.findEntries(ctx, kind, pb.DirectoryEntry_ENTRY_ID, slices.Sorted(maps.Keys(pending))...)
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, entry := range entries {
+			if pending[entry.EntryId] {
+				added = append(added, entry)
+			} else {
+				removed = append(removed, entry)
+			}
+			delete(pending, entry.EntryId)
+		}
+	}
+	return removed, added, nil
 }
 
-// listMemberIDs accepts both forms of a removal: Okta names the member in the path, and Entra ID in the value.
-func listMemberIDs(e edit) (ids []string, _ error) {
-	if e.selector != nil {
-		attribute, id := parseEquality(e.selector)
-		if attribute != "value" || e.operation != scim.PatchOperationRemove {
-			return nil, newBadRequest(scimerrors.ScimTypeInvalidPath, `a filter on members must be members[value eq "ID"], with the op "remove"`)
+func newMemberRequest(group, entry *pb.DirectoryEntry) *pb.DirectoryMemberRequest {
+	return &pb.DirectoryMemberRequest{GroupId: group.EntryId, MemberKind: entry.Kind, MemberId: entry.EntryId}
+}
+
+func (s groupStore) removeMembers(ctx context.Context, group *pb.DirectoryEntry, entries []*pb.DirectoryEntry) error {
+	var writesByID, writesByName []*pb.Write
+	for _, entry := range entries {
+		request := &pb.RemoveMemberRequest{Group: group.Target, Reason: writeReason}
+		request.Subject, request.MemberGroup = splitTarget(entry)
+		write := &pb.Write{Operation: &pb.Write_RemoveMember{RemoveMember: request}}
+		writesByName = append(writesByName, write)
+		if entry.EntryId != "" {
+			write = &pb.Write{Operation: &pb.Write_RemoveDirectoryMember{RemoveDirectoryMember: newMemberRequest(group, entry)}}
 		}
-		return []string{id}, nil
+		writesByID = append(writesByID, write)
 	}
-	elements, isList := e.value.([]any)
-	if !isList && e.value != nil {
-		return nil, newBadRequest(scimerrors.ScimTypeInvalidValue, "members must be a list of objects")
+	return s.api.runRevocations(ctx, writesByID, func() error { return s.api.runWrites(ctx, nil, writesByName...) })
+}
+
+func (s groupStore) addMembers(ctx context.Context, group *pb.DirectoryEntry, entries []*pb.DirectoryEntry) error {
+	if len(entries) > 0 && !s.api.hasFormat3() {
+		return errUpgradeInProgress
 	}
-	for _, element := range elements {
-		fields, _ := element.(map[string]any)
-		id, hasID := fields["value"].(string)
-		if !hasID {
-			return nil, newBadRequest(scimerrors.ScimTypeInvalidValue, "each element of members needs a value, which is the id of a user or group")
-		}
-		ids = append(ids, id)
+	var writes []*pb.Write
+	for _, entry := range entries {
+		writes = append(writes, &pb.Write{Operation: &pb.Write_AddDirectoryMember{AddDirectoryMember: newMemberRequest(group, entry)}})
 	}
-	return ids, nil
+	isDeletedMember := func(err error) bool { return isRefusalOf(err, apierror.NotFound, "member_id") }
+	return s.api.runWrites(ctx, isDeletedMember, writes...)
 }
