@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -33,14 +35,17 @@ func newEntitlementUpdateCommand() *cobra.Command {
 	addReasonFlag(command, &request.Reason)
 	bindOperands(command, "entitlement")
 	return newWriteCommand(command, &request.OperationId, func(ctx context.Context, c *client.Client) (*pb.WriteResult, error) {
-		page, err := c.ListEntitlements(ctx, &pb.ListEntitlementsRequest{Entitlement: reference})
+		earlier, err := findEarlierAttempt(ctx, c, request.OperationId)
 		if err != nil {
 			return nil, err
 		}
-		if reference == "" || len(page.GetEntitlements()) != 1 {
-			return nil, fmt.Errorf("entitlement %q does not exist, or the caller may not see it", reference)
+		request.Entitlement = earlier.GetWrite().GetUpdateEntitlement().GetEntitlement()
+		if sent := request.Entitlement; sent != nil && (reference == sent.Name || strings.EqualFold(reference, sent.EntitlementId)) {
+			undoPrincipalEdits(sent, added, removed)
+			undoResourceEdits(sent, len(settings.addedResources), *removedResources)
+		} else if request.Entitlement, err = getEntitlement(ctx, c, reference); err != nil {
+			return nil, err
 		}
-		request.Entitlement = page.Entitlements[0]
 		copyChangedFields(command, request.Entitlement, added)
 		if err := editPrincipals(request.Entitlement, added, removed); err != nil {
 			return nil, err
@@ -53,6 +58,36 @@ func newEntitlementUpdateCommand() *cobra.Command {
 		}
 		return c.UpdateEntitlement(ctx, request)
 	})
+}
+
+func getEntitlement(ctx context.Context, c *client.Client, reference string) (*pb.Entitlement, error) {
+	page, err := c.ListEntitlements(ctx, &pb.ListEntitlementsRequest{Entitlement: reference})
+	if err != nil {
+		return nil, err
+	}
+	if reference == "" || len(page.GetEntitlements()) != 1 {
+		return nil, fmt.Errorf("entitlement %q does not exist, or the caller may not see it", reference)
+	}
+	return page.Entitlements[0], nil
+}
+
+// undoPrincipalEdits reverts editPrincipals in the definition that an earlier attempt sent.
+// The same flags then give the same request again, and the cluster refuses any others.
+func undoPrincipalEdits(definition, added, removed *pb.Entitlement) {
+	definition.Requesters = cmp.Or(definition.Requesters, &pb.Principals{})
+	definition.Approvers = cmp.Or(definition.Approvers, &pb.Principals{})
+	for position, list := range listPrincipalFlags(definition) {
+		keptCount := max(0, len(*list.names)-len(*listPrincipalFlags(added)[position].names))
+		*list.names = append((*list.names)[:keptCount], *listPrincipalFlags(removed)[position].names...)
+	}
+}
+
+// undoResourceEdits is undoPrincipalEdits for --add-resource and --remove-resource.
+func undoResourceEdits(definition *pb.Entitlement, addedCount int, removedResources []string) {
+	definition.AdditionalResources = definition.AdditionalResources[:max(0, len(definition.AdditionalResources)-addedCount)]
+	for _, resource := range removedResources {
+		definition.AdditionalResources = append(definition.AdditionalResources, &pb.ResourceAccess{Resource: resource})
+	}
 }
 
 func copyChangedFields(command *cobra.Command, definition, source *pb.Entitlement) {

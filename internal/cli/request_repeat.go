@@ -43,17 +43,10 @@ func newFollowUpCommand(command *cobra.Command, request *pb.RequestAccessRequest
 	addWaitFlag(command)
 	addOperationIDFlag(command, &request.OperationId)
 	bindOperands(command, "request")
-	return newClientCommand(command, func(ctx context.Context, s *session) (err error) {
+	return newClientCommand(command, func(ctx context.Context, s *session) error {
 		request.Ttl = ttl.toProto()
-		switch request.EarlierRequestId, err = s.findOwnRequest(ctx, *reference, request.Extend); {
-		case err != nil:
+		if err := s.resolveEarlierRequest(ctx, *reference, request); err != nil {
 			return err
-		case request.EarlierRequestId == "" && request.Extend:
-			return fmt.Errorf("the caller has no active request with the ID or the entitlement %q; use `requests repeat`", *reference)
-		case request.EarlierRequestId == "":
-			if err := s.copyAuditedRequest(ctx, *reference, request); err != nil {
-				return err
-			}
 		}
 		result, err := s.client.RequestAccess(ctx, request)
 		if err != nil {
@@ -61,6 +54,51 @@ func newFollowUpCommand(command *cobra.Command, request *pb.RequestAccessRequest
 		}
 		return s.reportRequest(ctx, command, result, request.OperationId)
 	})
+}
+
+// resolveEarlierRequest makes request follow from the one that reference names.
+func (s *session) resolveEarlierRequest(ctx context.Context, reference string, request *pb.RequestAccessRequest) error {
+	isRetry, err := s.copyEarlierAttempt(ctx, reference, request)
+	if err != nil || isRetry {
+		return err
+	}
+	request.EarlierRequestId, err = s.findOwnRequest(ctx, reference, request.Extend)
+	switch {
+	case err != nil || request.EarlierRequestId != "":
+		return err
+	case request.Extend:
+		return fmt.Errorf("the caller has no active request with the ID or the entitlement %q; use `requests repeat`", reference)
+	default:
+		return s.copyAuditedRequest(ctx, reference, request)
+	}
+}
+
+// copyEarlierAttempt resolves reference as the first attempt of a retry did, before that created the caller's last request.
+func (s *session) copyEarlierAttempt(ctx context.Context, reference string, request *pb.RequestAccessRequest) (isRetry bool, _ error) {
+	event, err := findEarlierAttempt(ctx, s.client, request.OperationId)
+	sent := event.GetWrite().GetRequestAccess()
+	if sent == nil || event.ErrorReason != "" {
+		return false, err
+	}
+	if !strings.EqualFold(reference, sent.EarlierRequestId) {
+		created, err := s.client.GetRequest(ctx, &pb.GetRequestRequest{RequestId: event.GetChange().GetRequestId()})
+		if err != nil || created.GetRequest().GetEntitlementName() != reference {
+			return false, err
+		}
+	}
+	request.EarlierRequestId = sent.EarlierRequestId
+	if sent.EarlierRequestId == "" {
+		copyRequestDefaults(request, sent)
+	}
+	return true, nil
+}
+
+// copyRequestDefaults copies the access of earlier, and its lifetime and justification unless request has its own.
+func copyRequestDefaults(request, earlier *pb.RequestAccessRequest) {
+	request.Ttl = cmp.Or(request.Ttl, earlier.Ttl)
+	request.Justification = cmp.Or(request.Justification, earlier.Justification)
+	request.Entitlement = earlier.Entitlement
+	request.Resource, request.Actions = earlier.Resource, earlier.Actions
 }
 
 // findOwnRequest returns the ID of the caller's last retained request that reference names, or "".
@@ -106,9 +144,8 @@ func (s *session) copyAuditedRequest(ctx context.Context, reference string, requ
 			if earlier == nil || match.Event.ErrorReason != "" || !slices.Contains([]string{change.RequestId, change.EntitlementId}, id) {
 				continue
 			}
-			request.Ttl, request.Justification = cmp.Or(request.Ttl, earlier.Ttl), cmp.Or(request.Justification, earlier.Justification)
+			copyRequestDefaults(request, earlier)
 			if id = strings.ToLower(earlier.EarlierRequestId); id == "" {
-				request.Entitlement, request.Resource, request.Actions = earlier.Entitlement, earlier.Resource, earlier.Actions
 				return nil
 			}
 		}
