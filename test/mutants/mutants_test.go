@@ -56,6 +56,8 @@ var mutants = slices.Concat(
 	regressionMutants,
 	groupMutants,
 	checkpointMutants,
+	localAnswerMutants,
+	sdkMutants,
 )
 
 // This test finds a stale pattern in a second, without building a simulator for each mutant.

@@ -1,0 +1,97 @@
+//go:build integration
+
+package mutants
+
+// sdkMutants break the checks and sessions of the SDK, and the explanations that they rely on.
+var sdkMutants = []mutant{
+	{
+		name: "the SDK allows every result of a stream",
+		edits: []edit{
+			{"../client/check.go", "result.Reason == Allowed", "true"},
+		},
+		testPackage:     "../client",
+		scenario:        "TestCheckReturnsDecisions",
+		expectedFailure: "unexpected denial",
+	},
+	{
+		name: "the SDK returns an allow that expired in transit",
+		edits: []edit{
+			{"../client/check.go", "d.Latest.Add(elapsed)", "d.Latest"},
+		},
+		testPackage:     "../client",
+		scenario:        "TestLateAllowIsAskedAgain",
+		expectedFailure: "expected EXPIRED",
+	},
+	{
+		name: "a batch returns an allow that expired during the call",
+		edits: []edit{
+			{"../client/batch_check.go", "case len(expired) == 0:", "case true:"},
+		},
+		testPackage:     "../client",
+		scenario:        "TestBatchCheckEndsWhileItsGrantsExpire",
+		expectedFailure: "expired during the call",
+	},
+	{
+		name: "a session starts without looking for a takeover",
+		edits: []edit{
+			{"../client/session.go", "s.waitForLatestAllow()", ""},
+		},
+		testPackage:     "../client",
+		scenario:        "TestSessionThatStartsJustBeforeATakeoverContinues",
+		expectedFailure: "EXPIRED",
+	},
+	{
+		name: "a session starts after its expiry",
+		edits: []edit{
+			{"../client/session.go", "if remaining <= 0 {", "if remaining = max(remaining, time.Second); false {"},
+		},
+		testPackage:     "../client",
+		scenario:        "TestSessionThatStartsJustBeforeTheLastExpiryEnds",
+		expectedFailure: "expected EXPIRED",
+	},
+	{
+		name: "a session misses the revocation of a delegator",
+		edits: []edit{
+			{"../client/session_index.go", "range s.origin.delegators", "range []string{}"},
+		},
+		testPackage:     "../client",
+		scenario:        "TestSessionIndexAgreesWithAScan",
+		expectedFailure: "the impact",
+	},
+	{
+		name: "a session misses the revoke of a grant with wildcards",
+		edits: []edit{
+			{"../client/session_index.go", "segment != model.AnySegment && ", ""},
+		},
+		testPackage:     "../client",
+		scenario:        "TestSessionIndexAgreesWithAScan",
+		expectedFailure: "the impact",
+	},
+	{
+		name: "a session ignores a gap in its watch",
+		edits: []edit{
+			{"../client/session_monitor.go", "followsGap || hasLostTime", "hasLostTime"},
+		},
+		testPackage:     "../client",
+		scenario:        "TestSessionIsCheckedOnlyWhenItCanHaveEnded",
+		expectedFailure: "gap: a check has started is false",
+	},
+	{
+		name: "an explanation has the first valid path",
+		edits: []edit{
+			{"state/index/snapshot.go", "stride := model.Time(0); best.Reason == pb.Reason_ALLOWED;", "stride := model.Time(0); false;"},
+		},
+		testPackage:     "state",
+		scenario:        "TestExplainShowsThePathThatEndsLast",
+		expectedFailure: "lifetime of",
+	},
+	{
+		name: "a truncated explanation has the newest grants",
+		edits: []edit{
+			{"state/explain.go", "cmp.Compare(b.getExpiry(), a.getExpiry())", "0"},
+		},
+		testPackage:     "state",
+		scenario:        "TestTruncatedExplanationHasTheGrantThatEndsLast",
+		expectedFailure: "lifetime = 4s",
+	},
+}
