@@ -2,6 +2,7 @@ package state
 
 import (
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/model/writekind"
 )
@@ -19,7 +20,7 @@ const (
 	// Format3 is that of the third release.
 	Format3 Format = 3
 	// LatestFormat is the newest format that this program can apply.
-	LatestFormat = Format3
+	LatestFormat Format = model.LatestClusterFormat
 )
 
 // DecodeFormat converts a message's field, which the first release does not set.

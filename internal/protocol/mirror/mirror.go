@@ -13,7 +13,6 @@ import (
 
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol/clock"
-	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/feed"
 	"polaris.example/grantd/internal/state/index"
 	"polaris.example/grantd/internal/wire"
@@ -103,9 +102,9 @@ func (m *Mirror) buildHeartbeat() *wire.FeedHeartbeat {
 
 // HandleUpdate applies the next message of the stream. After an error, the stream must be closed.
 func (m *Mirror) HandleUpdate(update *wire.FeedUpdate) error {
-	if format := state.DecodeFormat(update.ClusterFormat); format > state.LatestFormat {
+	if format := update.ClusterFormat; format > model.LatestClusterFormat {
 		m.discardIndex()
-		return fmt.Errorf("the cluster has format %d, and this release knows formats up to %d", format, state.LatestFormat)
+		return fmt.Errorf("the cluster has format %d, and this release knows formats up to %d", format, model.LatestClusterFormat)
 	}
 	if !update.LacksLease {
 		m.updateAge = 0

@@ -1,6 +1,9 @@
 package recovery
 
-import "polaris.example/grantd/internal/storage"
+import (
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/storage"
+)
 
 // GetMarkedSyncCount returns the sync count of the token in mark, or 0.
 func GetMarkedSyncCount(mark []byte) uint64 {
@@ -11,13 +14,7 @@ func GetMarkedSyncCount(mark []byte) uint64 {
 }
 
 // SavedMark is a copy of the disk mark that survives a reboot.
-type SavedMark struct {
-	// Mark is nil if there is none.
-	Mark []byte
-	// IsLatest is true if each mark was durable before anything depended on its sync, in storage
-	// that is never restored. Otherwise Mark can be any earlier one, and proves no disk current.
-	IsLatest bool
-}
+type SavedMark = model.SavedMark
 
 // ClassifyDiskByBothMarks is ClassifyDisk with the saved mark as a second source.
 func ClassifyDiskByBothMarks(pageMark []byte, saved SavedMark, raftID uint64, token, previousToken Token) DiskStatus {

@@ -15,7 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"polaris.example/grantd/internal/protocol/recovery"
+	"polaris.example/grantd/internal/model"
 )
 
 // A mark file is one record, which fits a sector: a flag that is 1 if the mark was saved on the
@@ -40,7 +40,7 @@ type MarkFileOptions struct {
 type MarkFile struct {
 	options     MarkFileOptions
 	file        *os.File
-	initialMark recovery.SavedMark
+	initialMark model.SavedMark
 
 	// mutex serializes Save, and is held during I/O only with IsBeyondRestore.
 	mutex sync.Mutex
@@ -114,7 +114,7 @@ func (f *MarkFile) writeRecord(mark []byte) error {
 func (f *MarkFile) syncFile() error { return unix.Fdatasync(int(f.file.Fd())) }
 
 // GetInitialMark returns the mark that the file held when it was opened.
-func (f *MarkFile) GetInitialMark() recovery.SavedMark { return f.initialMark }
+func (f *MarkFile) GetInitialMark() model.SavedMark { return f.initialMark }
 
 // Save replaces the mark. Without IsBeyondRestore it neither blocks nor fails.
 // After an error, nothing may depend on the sync that mark describes.

@@ -1,0 +1,35 @@
+package architecture
+
+import (
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"polaris.example/grantd/internal/base/testutil"
+)
+
+var sdkModules = []string{
+	"github.com/google/uuid", "github.com/planetscale/vtprotobuf",
+	"golang.org/x/net", "golang.org/x/oauth2", "golang.org/x/sync", "golang.org/x/sys", "golang.org/x/text",
+	"google.golang.org/genproto/googleapis/rpc", "google.golang.org/grpc", "google.golang.org/protobuf",
+}
+
+// indexModules are the hash functions of the check index.
+var indexModules = []string{"github.com/cespare/xxhash/v2", "github.com/klauspost/cpuid/v2", "github.com/zeebo/xxh3"}
+
+// Every program that imports a public package links its dependencies, so a new one must be a deliberate choice.
+func TestPublicPackagesLinkOnlyTheListedModules(t *testing.T) {
+	for directory, allowedModules := range map[string][]string{
+		"client": sdkModules, "client/middleware": sdkModules, "localcheck": slices.Concat(sdkModules, indexModules),
+	} {
+		const format = "{{with .Module}}{{if not .Main}}{{.Path}}{{end}}{{end}}"
+		output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "-f", format, modulePrefix+directory).Output()
+		testutil.RequireNoError(t, err)
+		for _, module := range slices.Compact(slices.Sorted(strings.FieldsSeq(string(output)))) {
+			if !slices.Contains(allowedModules, module) {
+				t.Errorf("%s links %s, which is not among its listed modules", directory, module)
+			}
+		}
+	}
+}
