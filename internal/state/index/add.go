@@ -62,7 +62,7 @@ func acquireNames(x *Index, group []addition) {
 		added := &group[position]
 		grant := x.arena.getGrant(added.grant)
 		grant.subject = x.acquireName(added.subject.text, added.subject.hash)
-		x.subjectRevocations.retainRevocation(grant)
+		x.arena.retainRevocation(grant)
 		for distance, action := range added.actions {
 			x.arena.getLink(getLinkReference(added.grant, distance)).name = x.acquireName(action.text, action.hash)
 		}

@@ -3,7 +3,6 @@ package index
 import (
 	"maps"
 	"slices"
-	"sync/atomic"
 	"unsafe"
 )
 
@@ -79,8 +78,8 @@ func (c *codec) transcodeManifest(x *Index, parts *contents) {
 	transcodeValue(c, &x.cascadeCount)
 	transcodeValue(c, &x.grantCount)
 	transcodeValue(c, &x.lastSequence)
-	c.transcodeSuspensions(&x.suspension)
-	c.transcodeRevocations(&x.subjectRevocations)
+	transcodeValue(c, &x.suspensions)
+	transcodeValue(c, &x.reclaimedBefore)
 	transcodeMap(c, x.expiries.pages, transcodePointer)
 	transcodeSlice(c, (*[]int64)(&x.expiries.periods))
 	transcodeValue(c, &x.versions.oldestIndex)
@@ -123,34 +122,4 @@ func (c *codec) transcodeAddresses(m *memory, addresses []unsafe.Pointer) {
 			addresses[position] = unsafe.Pointer(&m.getWords(target)[0])
 		}
 	}
-}
-
-func (c *codec) transcodeSuspensions(latest *atomic.Pointer[suspension]) {
-	var settings [][2]uint64
-	for setting := latest.Load(); setting != nil; setting = setting.previous {
-		settings = append(settings, [2]uint64{setting.throughSequence, setting.changedIndex})
-	}
-	if transcodeSlice(c, &settings); c.isDecoding {
-		for _, setting := range slices.Backward(settings) {
-			latest.Store(&suspension{setting[0], setting[1], latest.Load()})
-		}
-	}
-}
-
-func (c *codec) transcodeRevocations(d *revocationDirectory) {
-	var slotCount uint32
-	if slots := d.slots.Load(); slots != nil {
-		slotCount = uint32(len(*slots))
-	}
-	transcodeValue(c, &slotCount)
-	for slot := uint32(1); slot <= slotCount; slot++ {
-		if c.isDecoding {
-			d.getSlot(d.acquireSlot()).Store(&revocationList{})
-		}
-		list := d.getSlot(slot).Load()
-		transcodeValue(c, &list.subject)
-		transcodeSlice(c, &list.revocations)
-	}
-	transcodeSlice(c, &d.freeSlots)
-	transcodeValue(c, &d.reclaimedBefore)
 }

@@ -25,10 +25,9 @@ type Index struct {
 	actionSetIndex atomic.Uint64
 	// emptyCacheVersion is the highest version of a scanCache that holds no result.
 	emptyCacheVersion uint64
-	suspension        atomic.Pointer[suspension]
+	suspensions       sortedList[suspension]
 	// cascadeCount starts at 1 and rises after each revocation that can revoke descendants.
-	cascadeCount       atomic.Uint64
-	subjectRevocations revocationDirectory
+	cascadeCount atomic.Uint64
 
 	arena         arena
 	names, chains table
@@ -40,7 +39,9 @@ type Index struct {
 	// The remaining fields belong to the writer.
 	lastSequence uint64
 	expiries     expiryQueue
-	versions     versionWindow
+	// reclaimedBefore is a time such that no grant with an earlier expiry is stored.
+	reclaimedBefore model.Time
+	versions        versionWindow
 	// excessUses has the part of a storedGrant.useCount that exceeds its range.
 	excessUses map[reference]int
 	// droppedGrants lacked a parent or a membership, and wait for Reclaim.
@@ -55,7 +56,7 @@ type Index struct {
 func New() *Index {
 	x := &Index{hasher: newHasher(), excessUses: map[reference]int{}, lastCompletion: &stageCompletion{}}
 	x.expiries = expiryQueue{arena: &x.arena, pages: map[int64]*expiryPage{}}
-	x.subjectRevocations.arena, x.subjectRevocations.reclaimedBefore = &x.arena, model.MinTime
+	x.reclaimedBefore = model.MinTime
 	x.cascadeCount.Store(1)
 	x.arena.memory = &memory{}
 	x.writerBatch = Batch{index: x, allocateBlock: x.arena.allocateBlock}

@@ -272,9 +272,12 @@ func TestMemoryStaysFlatUnderChurn(t *testing.T) {
 	if before, after := runHours(2), runHours(8); after-before > 4096 {
 		t.Errorf("the arena grew from reference %#x to %#x at a constant number of grants", before, after)
 	}
-	if revocationCount := len(
-		f.subjectRevocations.getRevocations(f.findName("service", f.hasher.hashText("service"))),
-	); revocationCount > 2*3700 {
+	revocationCount := 0
+	f.arena.getName(f.findName("service", f.hasher.hashText("service"))).revocations.walkElements(&f.arena, func(*subjectRevocation) bool {
+		revocationCount++
+		return true
+	})
+	if revocationCount > 2*3700 {
 		t.Errorf("%d subject revocations remain for about 3,700 grants", revocationCount)
 	}
 }

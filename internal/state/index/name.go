@@ -23,10 +23,9 @@ type name struct {
 	patternLengths [classCount]atomic.Uint64
 	templates      list[template]
 	// edges has the groups that the holder has stored memberships of.
-	edges list[edge]
-	// revocationSlot is 1 + the position of the holder's revocations in Index.subjectRevocations, or 0.
-	revocationSlot atomic.Uint32
-	hash           uint32
+	edges       list[edge]
+	revocations sortedList[subjectRevocation]
+	hash        uint32
 }
 
 const nameBytes = int(unsafe.Sizeof(name{}))
@@ -81,6 +80,6 @@ func (x *Index) releaseName(ref reference) {
 		return
 	}
 	x.names.replaceEntry(ref, 0)
-	x.subjectRevocations.releaseSlot(released.revocationSlot.Load())
+	released.revocations.retireList(&x.arena)
 	x.arena.retireBlock(ref-getNamePrefixWords(released.getText()), getNameBlockBytes(released.getText()))
 }

@@ -105,7 +105,7 @@ func (x *Index) Reclaim(floor model.Time, budget int) {
 		x.removeGrant(ref)
 		ref, period = x.expiries.findFirstGrant(limit)
 	}
-	x.subjectRevocations.reclaimedBefore = model.Time(period << periodBits)
+	x.reclaimedBefore = model.Time(period << periodBits)
 	x.versions.advanceFloor(floor, x.actionSetIndex.Load())
 	x.versions.discardRenewals(&x.grants, budget)
 	x.heldNames = releaseLast(x.heldNames, budget, x.releaseName)

@@ -69,7 +69,7 @@ func (x *Index) Renew(id model.ID, index uint64, expiresAt model.Time) {
 	x.expiries.removeGrant(ref)
 	x.arena.pushRenewal(grant, version, index, expiresAt)
 	x.expiries.pushGrant(ref)
-	x.subjectRevocations.retainRevocation(grant)
+	x.arena.retainRevocation(grant)
 	x.editTrees(ref, refreshLink)
 	x.versions.renewals = append(x.versions.renewals, queuedRenewal{grant.sequence, index, version})
 	x.versions.discardRenewals(&x.grants, 2) // Reclaim alone could fall behind.

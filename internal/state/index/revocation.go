@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"math"
 	"runtime"
 
@@ -62,7 +63,7 @@ func (r *reader) resolveRevocation(grant *storedGrant) uint64 {
 		return state &^ stateMask
 	}
 	cascadeCount := x.cascadeCount.Load()
-	revokedIndex := x.subjectRevocations.findRevocation(grant)
+	revokedIndex := x.arena.findSubjectRevokedIndex(grant)
 	if state&stateMask == stateRevoked {
 		revokedIndex = min(revokedIndex, state&^stateMask)
 	}
@@ -80,7 +81,7 @@ func (r *reader) resolveRevocation(grant *storedGrant) uint64 {
 		if isAncestryUnknown {
 			grant.revocation.CompareAndSwap(state, stateClear|cascadeCount)
 		}
-	case x.cascadeCount.Load() == cascadeCount && x.subjectRevocations.findRevocation(grant) >= revokedIndex:
+	case x.cascadeCount.Load() == cascadeCount && x.arena.findSubjectRevokedIndex(grant) >= revokedIndex:
 		// Revocations are set in log order. Any revocation below the one found was thus
 		// visible to these two loads or to the compare-and-swap.
 		grant.revocation.CompareAndSwap(state, stateResolved|revokedIndex)
@@ -88,26 +89,24 @@ func (r *reader) resolveRevocation(grant *storedGrant) uint64 {
 	return revokedIndex
 }
 
-// suspension is one setting of SetSuspension.
-type suspension struct {
-	throughSequence, changedIndex uint64
-	// previous serves readers at older horizons. There is one setting per
-	// recovery from data loss, so the list stays short.
-	previous *suspension
+// suspension is one setting of SetSuspension. There is one for each recovery from data loss, so none is discarded.
+type suspension struct{ throughSequence, changedIndex uint64 }
+
+// compareWithSuspension orders the settings from the newest to the oldest.
+func compareWithSuspension(changedIndex uint64) comparison[suspension] {
+	return func(other *suspension) int { return cmp.Compare(changedIndex, other.changedIndex) }
 }
 
 // SetSuspension makes all grants with IDs up to through answer REVOKED from
 // changedIndex on. The zero ID ends the suspension.
 func (x *Index) SetSuspension(through model.ID, changedIndex uint64) {
-	x.suspension.Store(&suspension{through.GetSequence(), changedIndex, x.suspension.Load()})
+	x.suspensions.putElement(&x.arena, compareWithSuspension(changedIndex), suspension{through.GetSequence(), changedIndex})
 }
 
-// findSetting returns the setting in force at index.
-func (s *suspension) findSetting(index uint64) suspension {
-	for setting := s; setting != nil; setting = setting.previous {
-		if setting.changedIndex <= index {
-			return *setting
-		}
+// findSuspension returns the setting in force at index.
+func (x *Index) findSuspension(index uint64) suspension {
+	if setting := x.suspensions.findFirst(&x.arena, compareWithSuspension(index)); setting != nil {
+		return *setting
 	}
 	return suspension{}
 }

@@ -33,7 +33,7 @@ type reader struct {
 }
 
 func newReader(x *Index, at model.Horizon, interval model.Interval) reader {
-	return reader{x, &x.arena, at, interval, x.suspension.Load().findSetting(at.Index), false, unlimitedMeter}
+	return reader{x, &x.arena, at, interval, x.findSuspension(at.Index), false, unlimitedMeter}
 }
 
 func (r *reader) findName(text string) reference {

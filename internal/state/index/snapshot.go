@@ -172,9 +172,8 @@ func (s *Snapshot) HasAction(id model.ID, action string) bool {
 // FindSubjectRevocation returns the arguments of the first RevokeSubject that covers a record, or zeros.
 func (s *Snapshot) FindSubjectRevocation(id model.ID) (throughSequence, index uint64) {
 	if record := s.findRecord(id); record != nil {
-		revocations := s.reader.index.subjectRevocations.getRevocations(record.subject)
-		if position := searchRevocations(revocations, record.sequence); position < len(revocations) {
-			return revocations[position].throughSequence, revocations[position].index
+		if revocation := s.reader.arena.findCoveringRevocation(record); revocation != nil {
+			return revocation.throughSequence, revocation.index
 		}
 	}
 	return 0, 0
