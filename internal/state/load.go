@@ -25,11 +25,10 @@ const (
 // loader derives the Summary and the check index from the store.
 type loader struct{ *storeReader }
 
-// loadCheckIndex builds the check index from the store.
-func (l loader) loadCheckIndex(store kv.Store) *index.Index {
+// loadCheckIndex fills target, an empty index, from the store.
+func (l loader) loadCheckIndex(store kv.Store, target *index.Index) *index.Index {
 	var progress wire.StoredProgress
 	l.getValue(progressKey, &progress)
-	target := index.New()
 	target.Reserve(index.Size{GrantCount: progress.GrantCountHint, ChainCount: progress.ChainCountHint})
 	l.loadGrants(store, target)
 	l.loadGlobalState(target)

@@ -42,6 +42,8 @@ type Options struct {
 	FeedLogSize int
 	// AuditArchive, if set, has the audit records that have left the state.
 	AuditArchive auditlog.Archive
+	// NewIndex returns the empty check index that Open fills. The default is index.New.
+	NewIndex func() *index.Index
 	// LoadIndex, if set, returns a saved check index as of cursor, or nil if Open has to rebuild it.
 	LoadIndex func(cursor feed.Cursor) *index.Index
 }
@@ -106,6 +108,9 @@ type Machine struct {
 // Open loads the state in store and its check index. An empty store is
 // the state at index 0. The caller remains responsible for closing store.
 func Open(store kv.Store, options Options) (*Machine, error) {
+	if options.NewIndex == nil {
+		options.NewIndex = index.New
+	}
 	options.ReclaimBudget = cmp.Or(options.ReclaimBudget, defaultReclaimBudget)
 	source := loader{newStoreReader(store, nil, nil)}
 	options.AuditArchive = cmp.Or[auditlog.Archive](options.AuditArchive, auditlog.NoArchive{})
@@ -115,7 +120,7 @@ func Open(store kv.Store, options Options) (*Machine, error) {
 		machine.index = options.LoadIndex(source.summary.GetCursor())
 	}
 	if machine.index == nil {
-		machine.index = source.loadCheckIndex(store)
+		machine.index = source.loadCheckIndex(store, options.NewIndex())
 	}
 	machine.recordedIndex = feed.NewIndex(
 		machine.index,

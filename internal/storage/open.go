@@ -40,6 +40,7 @@ func Open(volume kv.Volume, options Options) (*Disk, error) {
 	if err != nil {
 		return nil, err
 	}
+	options.Checkpoint.NewIndex = options.State.NewIndex
 	d := &Disk{volume: volume, options: options, checkpoints: checkpoint.NewCache(options.Checkpoint, options.Logger)}
 	for _, name := range names {
 		generation := parseGeneration(name)

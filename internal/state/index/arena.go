@@ -13,6 +13,8 @@ const (
 	maxChunkBytes   = wordBytes << chunkBits
 	maxChunkCount   = 1 << (32 - chunkBits)
 	firstChunkBytes = 4096
+	// maxFreedBlocksPerCall spreads over many writes the blocks that a paused reader has held back.
+	maxFreedBlocksPerCall = 2048
 )
 
 // reference addresses a word of the arena. The zero reference is nil.
@@ -37,9 +39,11 @@ type arena struct {
 	unused                 block // The rest of the writer's chunk.
 	// freeLists[n] is a free block of n words, whose first word refers to the next.
 	freeLists []reference
-	// retired blocks were unlinked in this epoch, draining ones in an earlier one.
-	retired, draining []block
-	barrier           writeBarrier
+	// retired blocks were unlinked in this epoch, draining ones in an earlier one, and no reader holds drained ones.
+	retired, draining, drained []block
+	// retiredWordCount is the size of the blocks in all three.
+	retiredWordCount int64
+	barrier          writeBarrier
 }
 
 func (a *arena) getAddress(ref reference) unsafe.Pointer {
@@ -71,7 +75,7 @@ func (a *arena) allocateBlock(size int) reference {
 		a.unused = a.addChunk(wordCount)
 	}
 	a.barrier.markRange(a.getAddress(a.unused.start), uintptr(wordCount)*wordBytes)
-	return a.unused.takeWords(wordCount)
+	return a.takeWords(&a.unused, wordCount)
 }
 
 // allocatePrivateBlock returns size zeroed bytes from unused, the rest of a chunk that belongs to the caller.
@@ -82,12 +86,15 @@ func (a *arena) allocatePrivateBlock(unused *block, size int) reference {
 		defer a.mutex.Unlock()
 		*unused = a.addChunk(wordCount)
 	}
-	return unused.takeWords(wordCount)
+	return a.takeWords(unused, wordCount)
 }
 
-func (b *block) takeWords(wordCount uint32) reference {
-	start := b.start
-	*b = block{start + reference(wordCount), b.wordCount - wordCount}
+func getSharedOffset(ref reference) int64 { return firstChunkOffset + int64(ref)*wordBytes }
+
+func (a *arena) takeWords(unused *block, wordCount uint32) reference {
+	start := unused.start
+	*unused = block{start + reference(wordCount), unused.wordCount - wordCount}
+	a.memory.prepareRange(getSharedOffset(start), int64(wordCount)*wordBytes)
 	return start
 }
 
@@ -98,7 +105,11 @@ func (a *arena) addChunk(minWordCount uint32) block {
 	a.chunkBytes = min(max(2*a.chunkBytes, firstChunkBytes, wordBytes<<bits.Len32(minWordCount)), maxChunkBytes)
 	// The first word is skipped, so that no block has the nil reference.
 	added := block{reference(a.chunkCount)<<chunkBits + 1, uint32(a.chunkBytes/wordBytes) - 1}
-	a.chunks[a.chunkCount] = a.memory.allocateRegion(a.chunkBytes)
+	offset := getSharedOffset(added.start - 1)
+	a.chunks[a.chunkCount] = a.memory.allocateRegion(offset, a.chunkBytes)
+	if a.chunkBytes >= hugePageBytes {
+		a.memory.prepareRange(offset, wordBytes)
+	}
 	a.chunkCount++
 	return added
 }
@@ -108,23 +119,31 @@ func (a *arena) retireBlock(start reference, size int) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.retired = append(a.retired, block{start, getSizeClass(size)})
+	a.retiredWordCount += int64(getSizeClass(size))
 }
 
-// recycleBlocks frees the retired blocks that no reader can hold any more, if at least minCount are waiting.
+// recycleBlocks frees retired blocks that no reader can hold any more, if at least minCount are waiting.
 func (a *arena) recycleBlocks(readers *epochs, minCount int) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if len(a.retired)+len(a.draining) < minCount || !readers.advanceEpoch() {
-		return
+	if len(a.drained) == 0 && len(a.retired)+len(a.draining) >= minCount && readers.advanceEpoch() {
+		emptied := a.drained
+		if cap(emptied) > maxFreedBlocksPerCall {
+			emptied = nil // A paused reader has made it grow.
+		}
+		a.drained, a.draining = a.draining, a.retired
+		a.retired = emptied
 	}
-	for _, freed := range a.draining {
+	keptCount := max(len(a.drained)-maxFreedBlocksPerCall, 0)
+	for _, freed := range a.drained[keptCount:] {
+		a.retiredWordCount -= int64(freed.wordCount)
 		for int(freed.wordCount) >= len(a.freeLists) {
 			a.freeLists = append(a.freeLists, 0)
 		}
 		*markWritten(a, (*uint64)(a.getAddress(freed.start))) = uint64(a.freeLists[freed.wordCount])
 		a.freeLists[freed.wordCount] = freed.start
 	}
-	a.retired, a.draining = a.draining[:0], a.retired
+	a.drained = a.drained[:keptCount]
 }
 
 // prefetchBlock prefetches size bytes, at most 128, from ref on.

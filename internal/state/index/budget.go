@@ -31,7 +31,7 @@ func IsOverBudget(decision model.Decision) bool {
 func (x *Index) DecideWithinBudget(
 	queries []model.Query, at model.Horizon, interval model.Interval, decisions []model.Decision, budget *Budget,
 ) (overBudgetCount int) {
-	defer x.readers.enterEpoch().Add(-1)
+	defer x.leaveEpoch(x.enterEpoch())
 	r := newReader(x, at, interval)
 	for start := 0; start < len(queries); start += batchWidth {
 		end := min(start+batchWidth, len(queries))

@@ -63,22 +63,13 @@ func (c *codec) transcodeManifest(x *Index, parts *contents) {
 	transcodeSlice(c, &parts.extents)
 	transcodeSlice(c, &parts.patches)
 	c.transcodeArena(&x.arena)
-	for _, t := range []*table{&x.names, &x.chains, &x.grants.entries, &x.patterns.entries} {
-		transcodeValue(c, &t.bucketCount)
-		transcodeValue(c, &t.moveCount)
+	for _, t := range x.listTables() {
 		transcodeValue(c, &t.entryCount)
 		c.transcodeAddresses(x.arena.memory, t.segments[:])
 	}
-	transcodeValue(c, &x.patterns.subtreeDepths)
-	transcodeValue(c, &x.patterns.prefixDepths)
-	transcodeValue(c, &x.patterns.subtreeLengths)
-	transcodeValue(c, &x.hasher)
-	transcodeValue(c, &x.actionSetIndex)
-	transcodeValue(c, &x.emptyCacheVersion)
-	transcodeValue(c, &x.cascadeCount)
+	transcodeValue(c, &x.savedHeader)
 	transcodeValue(c, &x.grantCount)
 	transcodeValue(c, &x.lastSequence)
-	transcodeValue(c, &x.suspensions)
 	transcodeValue(c, &x.reclaimedBefore)
 	transcodeMap(c, x.expiries.pages, transcodePointer)
 	transcodeSlice(c, (*[]int64)(&x.expiries.periods))
@@ -92,14 +83,16 @@ func (c *codec) transcodeManifest(x *Index, parts *contents) {
 }
 
 func (c *codec) transcodeArena(a *arena) {
+	offsets := a.memory.offsets
 	var regionSizes []int
 	for _, region := range a.memory.regions {
 		regionSizes = append(regionSizes, len(region)*wordBytes)
 	}
+	transcodeSlice(c, &offsets)
 	if transcodeSlice(c, &regionSizes); c.isDecoding {
-		a.memory.regions = nil
-		for _, size := range regionSizes {
-			a.memory.allocateRegion(size)
+		a.memory.regions, a.memory.offsets = nil, nil
+		for number, size := range regionSizes {
+			a.memory.allocateRegion(offsets[number], size)
 		}
 	}
 	c.transcodeAddresses(a.memory, a.chunks[:])
@@ -109,6 +102,8 @@ func (c *codec) transcodeArena(a *arena) {
 	transcodeSlice(c, &a.freeLists)
 	transcodeSlice(c, &a.retired)
 	transcodeSlice(c, &a.draining)
+	transcodeSlice(c, &a.drained)
+	transcodeValue(c, &a.retiredWordCount)
 }
 
 // transcodeAddresses covers the addresses before the first nil.

@@ -10,7 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// cacheVersionsPerLoad exceeds twice the stores to one scanCache in the life of a process.
+// cacheVersionsPerLoad exceeds what the stores to one scanCache add to its version in the life of a process.
 const cacheVersionsPerLoad = 1 << 52
 
 // CheckpointLoader builds an index from the output of a CheckpointWriter.
@@ -21,9 +21,9 @@ type CheckpointLoader struct {
 }
 
 // NewCheckpointLoader trusts manifest: the caller has verified that it is intact and from this executable.
-// The loader verifies data against it.
-func NewCheckpointLoader(data io.ReaderAt, manifest []byte) *CheckpointLoader {
-	l, decoder := &CheckpointLoader{index: New(), data: data}, codec{isDecoding: true, data: manifest}
+// The loader verifies data against it, and fills empty, a result of New or NewShared.
+func NewCheckpointLoader(empty *Index, data io.ReaderAt, manifest []byte) *CheckpointLoader {
+	l, decoder := &CheckpointLoader{index: empty, data: data}, codec{isDecoding: true, data: manifest}
 	decoder.transcodeManifest(l.index, &l.contents)
 	return l
 }
@@ -32,6 +32,7 @@ func NewCheckpointLoader(data io.ReaderAt, manifest []byte) *CheckpointLoader {
 func (l *CheckpointLoader) LoadShard(shard, shardCount int) error {
 	defer runtime.KeepAlive(l.index)
 	for _, loaded := range l.extents[len(l.extents)*shard/shardCount : len(l.extents)*(shard+1)/shardCount] {
+		l.index.arena.memory.prepareSpan(loaded.target)
 		if err := l.readPart(loaded.part, getBytes(l.index.arena.memory.getWords(loaded.target))); err != nil {
 			return err
 		}

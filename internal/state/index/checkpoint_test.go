@@ -54,6 +54,10 @@ func TestBarrierCoversEveryWrite(t *testing.T) {
 
 // copyByCheckpoint calls runBetweenSteps before each step.
 func copyByCheckpoint(t *testing.T, x *Index, runBetweenSteps func()) *Index {
+	return copyByCheckpointInto(t, New(), x, runBetweenSteps)
+}
+
+func copyByCheckpointInto(t *testing.T, empty, x *Index, runBetweenSteps func()) *Index {
 	writer := x.StartCheckpoint(4096)
 	defer writer.Close()
 	var data, manifest []byte
@@ -63,7 +67,7 @@ func copyByCheckpoint(t *testing.T, x *Index, runBetweenSteps func()) *Index {
 		testutil.RequireNoError(t, err)
 		data, manifest = append(data, added...), last
 	}
-	loader := NewCheckpointLoader(bytes.NewReader(data), manifest)
+	loader := NewCheckpointLoader(empty, bytes.NewReader(data), manifest)
 	for shard := range 3 {
 		testutil.RequireNoError(t, loader.LoadShard(shard, 3))
 	}
@@ -73,7 +77,17 @@ func copyByCheckpoint(t *testing.T, x *Index, runBetweenSteps func()) *Index {
 }
 
 // unsavedFields belong to one process. Addresses and functions are not compared either.
-var unsavedFields = []string{"_", "mappings", "barrier", "readers", "writerBatch", "lastCompletion", "emptyCacheVersion"}
+var unsavedFields = []string{
+	"_",
+	"mappings",
+	"barrier",
+	"readers",
+	"ownReaders",
+	"shared",
+	"writerBatch",
+	"lastCompletion",
+	"emptyCacheVersion",
+}
 
 // requireEqualFields finds a field that transcodeManifest lacks.
 func requireEqualFields(t *testing.T, path string, actual, expected reflect.Value, visited map[unsafe.Pointer]bool) {
@@ -167,12 +181,13 @@ func TestCheckpointHoldsMappedRegionsAndExcessUses(t *testing.T) {
 }
 
 func TestLoadedIndexIgnoresAndReplacesEarlierScanCaches(t *testing.T) {
-	emptyVersion := copyByCheckpoint(t, New(), func() {}).emptyCacheVersion
-	for copiedVersion := range uint64(4) {
+	loaded := copyByCheckpoint(t, New(), func() {})
+	emptyVersion := loaded.emptyCacheVersion
+	for copiedVersion := range uint64(2 * cacheOwnerCount) {
 		var cache scanCache
 		cache.version.Store(copiedVersion)
 		testutil.RequireEqual(t, fmt.Sprint("hit at version ", copiedVersion), cache.loadResult(&scanResult{}, emptyVersion), false)
-		cache.storeResult(&scanResult{}, emptyVersion)
+		cache.storeResult(&scanResult{}, loaded)
 		testutil.RequireEqual(t, "hit after a store", cache.loadResult(&scanResult{}, emptyVersion), true)
 	}
 }

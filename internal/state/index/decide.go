@@ -19,7 +19,7 @@ const batchWidth = 16
 // worst link of its best path. A grant or a membership stops matching once at.Floor
 // is RetryWindow past its expiry.
 func (x *Index) Decide(query model.Query, at model.Horizon, interval model.Interval) (decision model.Decision) {
-	defer x.readers.enterEpoch().Add(-1)
+	defer x.leaveEpoch(x.enterEpoch())
 	r := newReader(x, at, interval)
 	r.decideQuery(&query, nil, &decision)
 	return decision
@@ -54,7 +54,7 @@ func (r *reader) decideQuery(query *model.Query, path *[]model.ID, decision *mod
 // DecideBatch sets decisions[i] to Decide(queries[i], at, interval). It is
 // faster, because it overlaps the cache misses of several queries.
 func (x *Index) DecideBatch(queries []model.Query, at model.Horizon, interval model.Interval, decisions []model.Decision) {
-	defer x.readers.enterEpoch().Add(-1)
+	defer x.leaveEpoch(x.enterEpoch())
 	r := newReader(x, at, interval)
 	if len(queries) == 1 {
 		r.decideQuery(&queries[0], nil, &decisions[0])

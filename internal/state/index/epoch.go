@@ -1,6 +1,7 @@
 package index
 
 import (
+	"runtime"
 	"sync/atomic"
 	"unsafe"
 )
@@ -15,38 +16,61 @@ const (
 type epochs struct {
 	current atomic.Uint64
 	_       [cacheLineBytes - 8]byte
-	// Readers are only ever in the current epoch or the one before it, so two
-	// counts, selected by the epoch's parity, are enough.
-	shards [1 << readerShardBits]struct {
-		readerCounts [2]atomic.Int64
-		_            [cacheLineBytes - 16]byte
+	// local counts the readers of the writer's process, and external those of all others.
+	local, external readerShards
+}
+
+// readerShards counts readers. They are only ever in the current epoch or the one before it, so two
+// counts, selected by the epoch's parity, are enough.
+type readerShards [1 << readerShardBits]struct {
+	readerCounts [2]atomic.Int64
+	_            [cacheLineBytes - 16]byte
+}
+
+func (s *readerShards) hasReaders(epoch uint64) bool {
+	for index := range s {
+		if s[index].readerCounts[epoch&1].Load() != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *readerShards) resetCounts() {
+	for index := range s {
+		s[index].readerCounts[0].Store(0)
+		s[index].readerCounts[1].Store(0)
 	}
 }
 
-// enterEpoch registers a reader, which leaves by subtracting 1 from the result.
-func (e *epochs) enterEpoch() *atomic.Int64 {
+// enterEpoch registers a reader, and returns the argument for leaveEpoch.
+func (x *Index) enterEpoch() *atomic.Int64 {
 	// The stack address tells goroutines apart, so cores rarely share a shard.
 	var marker byte
-	shard := &e.shards[uint64(uintptr(unsafe.Pointer(&marker))>>11)*goldenRatio>>(64-readerShardBits)]
+	shard := &x.ownReaders[uint64(uintptr(unsafe.Pointer(&marker))>>11)*goldenRatio>>(64-readerShardBits)]
 	for {
-		epoch := e.current.Load()
+		epoch := x.readers.current.Load()
 		readerCount := &shard.readerCounts[epoch&1]
 		readerCount.Add(1)
-		if e.current.Load() == epoch {
+		if x.readers.current.Load() == epoch {
 			return readerCount
 		}
 		readerCount.Add(-1)
 	}
 }
 
+// leaveEpoch also keeps the index, and so its memory, from being released before the reader has finished.
+func (x *Index) leaveEpoch(readerCount *atomic.Int64) {
+	readerCount.Add(-1)
+	runtime.KeepAlive(x)
+}
+
 // advanceEpoch starts a new epoch unless a reader is still in the previous one.
 // After it succeeds, nothing unlinked before the preceding success is in use.
 func (e *epochs) advanceEpoch() bool {
 	next := e.current.Load() + 1
-	for index := range e.shards {
-		if e.shards[index].readerCounts[next&1].Load() != 0 {
-			return false
-		}
+	if e.local.hasReaders(next) || e.external.hasReaders(next) {
+		return false
 	}
 	e.current.Store(next)
 	return true

@@ -105,9 +105,11 @@ type grantTable struct {
 	hasher  *hasher
 }
 
-func (t *grantTable) initializeGrants(blocks *arena, h *hasher) {
-	t.hasher = h
-	t.entries.initializeTable(blocks, uintptr(rootOffset), func(ref reference) uint64 { return h.hashSequence(blocks.getGrant(ref).sequence) })
+func (t *grantTable) attachGrants(x *Index) {
+	t.hasher = &x.hasher
+	t.entries.attachTable(x, tableGrants, uintptr(rootOffset), func(ref reference) uint64 {
+		return t.hasher.hashSequence(x.arena.getGrant(ref).sequence)
+	})
 }
 
 func (t *grantTable) findSequence(sequence uint64) reference {

@@ -14,7 +14,7 @@ const maxPathSearches = 32
 // FindPath returns memberships that lead from subject, which may be a group key, to group and are valid throughout
 // interval. It prefers the path that ends last. Every index with the same content at the horizon chooses the same one.
 func (x *Index) FindPath(subject, group string, at model.Horizon, interval model.Interval) (path model.Path, isFound bool) {
-	defer x.readers.enterEpoch().Add(-1)
+	defer x.leaveEpoch(x.enterEpoch())
 	r := newReader(x, at, interval)
 	member, target := r.findName(subject), r.findName(model.GetGroupKey(group))
 	for range maxPathSearches {
@@ -51,7 +51,7 @@ func (r *reader) findPath(member, target reference, minRank rank) (decision mode
 // ListMemberships returns the direct memberships in group of member, a subject or
 // a group key, that are neither revoked nor expired at the floor, oldest first.
 func (x *Index) ListMemberships(member, group string, at model.Horizon) (ids []model.ID) {
-	defer x.readers.enterEpoch().Add(-1)
+	defer x.leaveEpoch(x.enterEpoch())
 	r := newReader(x, at, model.Interval{})
 	r.arena.walkTree(r.findMemberships(r.findName(member), r.findName(model.GetGroupKey(group))), 0, func(membership *storedGrant) bool {
 		if r.isLive(membership) {
@@ -65,7 +65,7 @@ func (x *Index) ListMemberships(member, group string, at model.Horizon) (ids []m
 // CheckMembership refuses a new membership in group of member, a subject or a group key,
 // if it would close a cycle or exceed a limit. Its cost does not depend on any number of subjects.
 func (x *Index) CheckMembership(member, group string, at model.Horizon) *apierror.Error {
-	defer x.readers.enterEpoch().Add(-1)
+	defer x.leaveEpoch(x.enterEpoch())
 	r := newReader(x, at, model.Interval{})
 	memberRef, groupRef := r.findName(member), r.findName(model.GetGroupKey(group))
 	memberName, isGroup := model.ParseGroupKey(member)

@@ -20,20 +20,15 @@ const typicalNameBytes, typicalGrantBytes = 80, 120
 // AddBatch lets several goroutines share that load.
 // The memory is released when the Index becomes unreachable.
 type Index struct {
-	hasher hasher
-	// actionSetIndex is the last log index that changed an action set.
-	actionSetIndex atomic.Uint64
-	// emptyCacheVersion is the highest version of a scanCache that holds no result.
-	emptyCacheVersion uint64
-	suspensions       sortedList[suspension]
-	// cascadeCount starts at 1 and rises after each revocation that can revoke descendants.
-	cascadeCount atomic.Uint64
+	*header
+	// ownReaders and cacheOwner tell the readers of this process from those of others.
+	ownReaders *readerShards
+	cacheOwner uint64
 
 	arena         arena
 	names, chains table
 	grants        grantTable
 	patterns      patternTable
-	readers       epochs
 	grantCount    atomic.Int64
 
 	// The remaining fields belong to the writer.
@@ -52,20 +47,38 @@ type Index struct {
 	lastCompletion *stageCompletion
 }
 
-// New returns an empty index.
-func New() *Index {
-	x := &Index{hasher: newHasher(), excessUses: map[reference]int{}, lastCompletion: &stageCompletion{}}
-	x.expiries = expiryQueue{arena: &x.arena, pages: map[int64]*expiryPage{}}
-	x.reclaimedBefore = model.MinTime
+// New returns an empty index in the memory of this process alone.
+func New() *Index { return newIndex(&memory{}, &header{}) }
+
+func newIndex(regions *memory, zeroed *header) *Index {
+	x := &Index{
+		header: zeroed, ownReaders: &zeroed.readers.local, cacheOwner: localCacheOwner,
+		reclaimedBefore: model.MinTime, excessUses: map[reference]int{}, lastCompletion: &stageCompletion{},
+	}
+	x.format = headerFormat
+	x.hasher = newHasher()
 	x.cascadeCount.Store(1)
-	x.arena.memory = &memory{}
+	x.expiries = expiryQueue{arena: &x.arena, pages: map[int64]*expiryPage{}}
 	x.writerBatch = Batch{index: x, allocateBlock: x.arena.allocateBlock}
-	x.names.initializeTable(&x.arena, typicalNameBytes, func(ref reference) uint64 { return uint64(x.arena.getName(ref).hash) })
-	x.grants.initializeGrants(&x.arena, &x.hasher)
-	x.patterns.initializePatterns(&x.arena, &x.hasher)
-	x.chains.initializeTable(&x.arena, typicalGrantBytes, func(ref reference) uint64 { return uint64(x.arena.getLink(ref).packed) })
-	runtime.AddCleanup(x, (*memory).unmapRegions, x.arena.memory)
+	x.attachMemory(regions)
+	for _, empty := range x.listTables() {
+		empty.addFirstBuckets()
+	}
+	runtime.AddCleanup(x, (*memory).releaseRegions, regions)
 	return x
+}
+
+// attachMemory connects the parts of an index to each other. It writes to no region and not to the header.
+func (x *Index) attachMemory(regions *memory) {
+	x.arena.memory = regions
+	x.names.attachTable(x, tableNames, typicalNameBytes, func(ref reference) uint64 { return uint64(x.arena.getName(ref).hash) })
+	x.chains.attachTable(x, tableChains, typicalGrantBytes, func(ref reference) uint64 { return uint64(x.arena.getLink(ref).packed) })
+	x.grants.attachGrants(x)
+	x.patterns.attachPatterns(x)
+}
+
+func (x *Index) listTables() [tableCount]*table {
+	return [...]*table{&x.names, &x.chains, &x.grants.entries, &x.patterns.entries}
 }
 
 // Size counts the entries of an index's large tables.

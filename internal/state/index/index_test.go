@@ -295,11 +295,11 @@ func TestPausedReaderPreventsBlockReuse(t *testing.T) {
 		}
 		return isReused
 	}
-	readerCount := f.readers.enterEpoch()
+	readerCount := f.enterEpoch()
 	if reuseBlock() {
 		t.Fatal("a block was reused while a reader could hold it")
 	}
-	readerCount.Add(-1)
+	f.leaveEpoch(readerCount)
 	if !reuseBlock() {
 		t.Fatal("the block was not reused after the reader left")
 	}

@@ -9,7 +9,7 @@ import (
 
 // ListGroupsByExpiry returns, in lexical order, the groups in which member has a live direct membership that ends at expiresAt.
 func (x *Index) ListGroupsByExpiry(member string, expiresAt model.Time, at model.Horizon) (groups []string) {
-	defer x.readers.enterEpoch().Add(-1)
+	defer x.leaveEpoch(x.enterEpoch())
 	r := newReader(x, at, model.Interval{})
 	memberRef := r.findName(member)
 	if memberRef == 0 {

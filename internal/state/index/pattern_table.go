@@ -13,6 +13,10 @@ import (
 type patternTable struct {
 	entries table
 	hasher  *hasher
+	*patternHeader
+}
+
+type patternHeader struct {
 	// These have bit n%64 set if a group's subtree pattern ever had a root of n
 	// segments, and if any pattern had n segments before its first wildcard.
 	subtreeDepths, prefixDepths atomic.Uint64
@@ -33,9 +37,9 @@ type patternEntry struct {
 	shapes list[template]
 }
 
-func (t *patternTable) initializePatterns(blocks *arena, h *hasher) {
-	t.hasher = h
-	t.entries.initializeTable(blocks, unsafe.Sizeof(patternEntry{}), func(ref reference) uint64 { return uint64(t.getEntry(ref).hash) })
+func (t *patternTable) attachPatterns(x *Index) {
+	t.hasher, t.patternHeader = &x.hasher, &x.patternHeader
+	t.entries.attachTable(x, tablePatterns, unsafe.Sizeof(patternEntry{}), func(ref reference) uint64 { return uint64(t.getEntry(ref).hash) })
 }
 
 func (t *patternTable) getEntry(ref reference) *patternEntry {

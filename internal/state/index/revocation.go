@@ -45,7 +45,7 @@ func (x *Index) Revoke(id model.ID, index uint64) {
 // GetRevokedIndex returns the lowest log index, up to index, that revoked the
 // grant, its subject, an ancestor or a membership on its path, or 0 if none did. A suspension does not count.
 func (x *Index) GetRevokedIndex(id model.ID, index uint64) uint64 {
-	defer x.readers.enterEpoch().Add(-1)
+	defer x.leaveEpoch(x.enterEpoch())
 	r := newReader(x, model.Horizon{Index: index}, model.Interval{})
 	if ref := x.grants.findID(id); ref != 0 {
 		return r.getRevokedIndex(x.arena.getGrant(ref))

@@ -140,7 +140,7 @@ func (r *reader) scanTree(tree reference, current *scan) {
 			r.scanTree(node.getChild(position), &inner)
 		}
 		if node.hasCache() && !inner.isOutdated {
-			node.getCache().storeResult(&inner.scanResult, r.index.emptyCacheVersion)
+			node.getCache().storeResult(&inner.scanResult, r.index)
 		}
 	}
 	current.best.keepBetter(inner.best)
@@ -216,11 +216,22 @@ func (r *reader) rankGrant(grant *storedGrant, expiresAt model.Time, required *c
 
 const scanResultWords = unsafe.Sizeof(scanResult{}) / wordBytes
 
+// During a store, the remainder of a scanCache's version by cacheOwnerCount names the process that stores. Otherwise it is 0.
+const (
+	localCacheOwner         = 1
+	firstExternalCacheOwner = 2
+	cacheOwnerCount         = 16
+)
+
+func (h *header) getExternalCacheOwner() uint64 {
+	return firstExternalCacheOwner + h.externalGeneration.Load()%(cacheOwnerCount-firstExternalCacheOwner)
+}
+
 // scanCache is a sequence lock that nobody waits for: a load or a store that meets a concurrent store gives up.
 type scanCache struct {
 	// editCount rises after each edit below the node, and before the memory of a removed link is reused.
 	editCount atomic.Uint64
-	version   atomic.Uint64 // At most Index.emptyCacheVersion before this process's first store, and odd during a store.
+	version   atomic.Uint64 // At most Index.emptyCacheVersion before the first store since the index was loaded.
 	words     [scanResultWords]atomic.Uint64
 }
 
@@ -230,13 +241,21 @@ func (c *scanCache) loadResult(result *scanResult, emptyVersion uint64) bool {
 	for position := range words {
 		words[position] = c.words[position].Load()
 	}
-	return version > emptyVersion && version&1 == 0 && c.version.Load() == version && result.editCount == c.editCount.Load()
+	return version > emptyVersion && version%cacheOwnerCount == 0 && c.version.Load() == version && result.editCount == c.editCount.Load()
 }
 
-func (c *scanCache) storeResult(result *scanResult, emptyVersion uint64) {
+// storeResult takes over the lock of a process that was killed during a store.
+func (c *scanCache) storeResult(result *scanResult, x *Index) {
 	storedVersion := c.version.Load()
-	version := max(storedVersion, emptyVersion)
-	if version&1 != 0 || !c.version.CompareAndSwap(storedVersion, version+1) {
+	version := max(storedVersion, x.emptyCacheVersion)
+	owner := version % cacheOwnerCount
+	version -= owner
+	if owner == localCacheOwner || owner == x.getExternalCacheOwner() {
+		return
+	}
+	// No version recurs, so that a paused reader cannot take the lock from a later owner.
+	version += cacheOwnerCount
+	if !c.version.CompareAndSwap(storedVersion, version+x.cacheOwner) {
 		return
 	}
 	for position, word := range (*[scanResultWords]uint64)(unsafe.Pointer(result)) {
@@ -244,5 +263,5 @@ func (c *scanCache) storeResult(result *scanResult, emptyVersion uint64) {
 			c.words[position].Store(word)
 		}
 	}
-	c.version.Store(version + 2)
+	c.version.Store(version)
 }

@@ -20,11 +20,11 @@ type Snapshot struct {
 
 // OpenSnapshot has the preconditions of Decide.
 func (x *Index) OpenSnapshot(at model.Horizon, interval model.Interval) *Snapshot {
-	return &Snapshot{readerCount: x.readers.enterEpoch(), reader: newReader(x, at, interval)}
+	return &Snapshot{readerCount: x.enterEpoch(), reader: newReader(x, at, interval)}
 }
 
 // Close ends the use of the snapshot. Its results stay valid.
-func (s *Snapshot) Close() { s.readerCount.Add(-1) }
+func (s *Snapshot) Close() { s.reader.index.leaveEpoch(s.readerCount) }
 
 // GetChangedIndex returns the latest index that any result so far depends on.
 func (s *Snapshot) GetChangedIndex() uint64 { return s.changedIndex }

@@ -24,18 +24,23 @@ type bucket struct {
 	entries  [slotsPerBucket]atomic.Uint32
 }
 
-// table is a set of references, searched by hash. It uses linear hashing, which
-// grows by one bucket at a time and so never pauses to rehash.
-type table struct {
-	arena *arena
-	// entryBytes is the size of a typical entry, for prefetching.
-	entryBytes  uintptr
+type tableHeader struct {
 	bucketCount atomic.Uint32
 	// moveCount rises after entries are copied and before the originals are
 	// cleared. A search that fails while it changes starts again.
 	moveCount atomic.Uint32
+}
+
+// table is a set of references, searched by hash. It uses linear hashing, which
+// grows by one bucket at a time and so never pauses to rehash.
+type table struct {
+	*tableHeader
+	arena *arena
+	// entryBytes is the size of a typical entry, for prefetching.
+	entryBytes  uintptr
+	tableNumber int64
 	// segments[n] has the buckets whose numbers have n bits. Each doubles the table.
-	segments [33]unsafe.Pointer
+	segments [bucketHashBits + 1]unsafe.Pointer
 
 	// The remaining fields belong to the writer.
 	entryCount int
@@ -43,8 +48,15 @@ type table struct {
 	_          [cacheLineBytes]byte   // During a load, the next table has another writer.
 }
 
-func (t *table) initializeTable(blocks *arena, entryBytes uintptr, getHash func(reference) uint64) {
-	t.arena, t.entryBytes, t.getHash = blocks, entryBytes, getHash
+func (t *table) attachTable(x *Index, tableNumber int64, entryBytes uintptr, getHash func(reference) uint64) {
+	*t = table{tableHeader: &x.tableHeaders[tableNumber], arena: &x.arena, entryBytes: entryBytes, tableNumber: tableNumber, getHash: getHash}
+}
+
+func (t *table) getSharedOffset(bucketNumber uint32) int64 {
+	return firstTableOffset + t.tableNumber*maxTableBytes + int64(bucketNumber)*cacheLineBytes
+}
+
+func (t *table) addFirstBuckets() {
 	for number := range uint32(firstBucketCount) {
 		t.addSegment(number)
 	}
@@ -57,12 +69,13 @@ func (t *table) reserveBuckets(entryCount uint64) {
 	for first := uint32(firstBucketCount); first < bucketCount; first *= 2 {
 		t.addSegment(first)
 	}
+	t.arena.memory.prepareRange(t.getSharedOffset(firstBucketCount), (int64(bucketCount)-firstBucketCount)*cacheLineBytes)
 	t.bucketCount.Store(max(bucketCount, t.bucketCount.Load()))
 }
 
 // addSegment allocates the segment that starts at bucket number first, which is 0 or a power of two.
 func (t *table) addSegment(first uint32) {
-	t.segments[bits.Len32(first)] = t.arena.memory.allocateRegion(int(max(first, 1)) * cacheLineBytes)
+	t.segments[bits.Len32(first)] = t.arena.memory.allocateRegion(t.getSharedOffset(first), int(max(first, 1))*cacheLineBytes)
 }
 
 func getTag(hash uint64) uint8 { return max(uint8(hash>>56), 1) }
@@ -206,6 +219,7 @@ func (t *table) splitBucket() {
 	if number == splitBit {
 		t.addSegment(number)
 	}
+	t.arena.memory.prepareRange(t.getSharedOffset(number), cacheLineBytes)
 	source, target := t.getBucket(number-splitBit), t.getBucket(number)
 	type position struct {
 		bucket *bucket

@@ -12,11 +12,13 @@ import (
 // TestSearchSurvivesConcurrentSplits pauses a search at its first candidate,
 // while the writer moves the entry that it is looking for.
 func TestSearchSurvivesConcurrentSplits(t *testing.T) {
-	blocks := arena{memory: &memory{}}
+	x := New()
+	blocks := &x.arena
 	blocks.allocateBlock(wordBytes)
 	var entries table
 	// All entries have one tag, and entry n has the hash n.
-	entries.initializeTable(&blocks, wordBytes, func(entry reference) uint64 { return uint64(entry) })
+	entries.attachTable(x, tableNames, wordBytes, func(entry reference) uint64 { return uint64(entry) })
+	entries.addFirstBuckets()
 	insertRange := func(first, last reference) {
 		for entry := first; entry <= last; entry++ {
 			entries.insertEntry(uint64(entry), entry)
@@ -67,9 +69,11 @@ func TestReservedTableHoldsAnyNumberOfEntries(t *testing.T) {
 	for _, reservedCount := range []uint64{0, 14, 21, 28, 448, 500, entryCount, 5 * entryCount} {
 		var entries table
 		getHash := func(entry reference) uint64 { return uint64(entry) * goldenRatio }
-		blocks := arena{memory: &memory{}}
+		x := New()
+		blocks := &x.arena
 		blocks.allocateBlock(wordBytes)
-		entries.initializeTable(&blocks, wordBytes, getHash)
+		entries.attachTable(x, tableNames, wordBytes, getHash)
+		entries.addFirstBuckets()
 		entries.reserveBuckets(reservedCount)
 		if capacity := uint64(entries.bucketCount.Load()+1) * entriesPerBucket; capacity <= reservedCount {
 			t.Fatalf("the table holds fewer than %d entries, expected %d", capacity, reservedCount)

@@ -53,6 +53,8 @@ type Options struct {
 	MinChangesSize int64
 	// StepSize is how much memory is copied while Apply is excluded. The default is 64 KiB.
 	StepSize int
+	// NewIndex returns the empty index that LoadIndex fills. The default is index.New.
+	NewIndex func() *index.Index
 }
 
 // Cache maintains the checkpoint of one state machine. It is safe for concurrent use.
@@ -78,6 +80,9 @@ func NewCache(options Options, logger *slog.Logger) *Cache {
 	options.MinGrantCount = cmp.Or(options.MinGrantCount, 100_000)
 	options.MinChangesSize = cmp.Or(options.MinChangesSize, 8<<20)
 	options.StepSize = cmp.Or(options.StepSize, defaultStepSize)
+	if options.NewIndex == nil {
+		options.NewIndex = index.New
+	}
 	return &Cache{options: options, logger: logger}
 }
 
@@ -116,7 +121,7 @@ func (c *Cache) loadCurrent(key uint64, target feed.Cursor) (*index.Index, error
 		return nil, err
 	}
 	c.next = newFile(opened, key)
-	loaded, err := c.next.loadIndex(target)
+	loaded, err := c.next.loadIndex(target, c.options.NewIndex)
 	if err != nil {
 		return nil, err
 	}

@@ -106,7 +106,7 @@ type fileReader struct {
 }
 
 // loadIndex returns the index as of target, and leaves f ready to append the entry after it.
-func (f *file) loadIndex(target feed.Cursor) (*index.Index, error) {
+func (f *file) loadIndex(target feed.Cursor, newIndex func() *index.Index) (*index.Index, error) {
 	r, err := newFileReader(f)
 	if err != nil {
 		return nil, err
@@ -115,7 +115,7 @@ func (f *file) loadIndex(target feed.Cursor) (*index.Index, error) {
 	if err := r.readRecord(); err != nil {
 		return nil, fmt.Errorf("the file is damaged, or from another executable or state store: %w", err)
 	}
-	loader := index.NewCheckpointLoader(data, r.payload)
+	loader := index.NewCheckpointLoader(newIndex(), data, r.payload)
 	if _, err := r.readEntry(); err != nil {
 		return nil, err
 	}
