@@ -27,3 +27,17 @@ whose ends reach all four. `TestHandoversEndAtALeaderOfEveryConnectedMajority` c
 | The best connected voters campaign first | After the election of a leader with a broken link, c1 has no log for another 0.6 s. Its checks continue, and its writes wait. | One election suffices. |
 
 The three healthy voters served after 4 s in all of 2,880 random partial partitions. A fifth of the seeds now end with one.
+
+## Slow elections
+
+Two of the first 22,800 seeds with these partitions failed, because a racing check waited for over 3 s. In both, one follower still heard a leader that had no majority, and another voter had a hung disk.
+The follower refused its vote until Raft's quorum check deposed the leader, which takes up to 1.4 s. A handover to a voter that the leader could not reach restarted that timer. The follower then had the longest log, so only it could win.
+But it had missed a term, which wasted its one ordered campaign, and the rest was left to Raft's random timer.
+
+| Version | A write across that fault, five seeds |
+|---|---|
+| Only repeating a campaign after learning of a higher term | 2.69 to 2.76 s |
+| Only running Raft's timer four times as fast at a leader without a majority | 2.63 to 2.96 s |
+| **Both** | 1.99 to 2.12 s |
+
+A successor must now also have answered a recent round.

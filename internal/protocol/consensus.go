@@ -194,7 +194,7 @@ func (m *raftMember) observeLeadership() {
 	if status.Lead == c.leader.RaftID && status.GetTerm() == c.leader.Term {
 		return
 	}
-	c.leader = election.Leader{RaftID: status.Lead, Term: status.GetTerm(), HeardAt: m.node.tick}
+	c.leader = election.Leader{RaftID: status.Lead, Term: status.GetTerm(), HeardAt: m.node.tick, HasVoted: status.GetVote() != raft.None}
 	// The origins send their proposals again to the next leader.
 	m.leadership = nil
 	if status.RaftState == raft.StateLeader {

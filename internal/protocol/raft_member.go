@@ -149,7 +149,11 @@ type sender struct {
 }
 
 func (m *raftMember) advanceTimers() {
-	if m.consensus != nil {
+	if m.isLeader() {
+		for range m.node.getElectionInput().GetLeaderTickCount() {
+			m.consensus.raft.Tick()
+		}
+	} else if m.consensus != nil {
 		m.consensus.raft.Tick()
 	}
 	m.advanceElection()

@@ -70,6 +70,7 @@ var timingRules = []struct{ inequality, reason string }{
 		"election.LeaderTimeout + election.campaignDelay + 2*election.campaignSpacing < election.RaftTimeout",
 		"three voters campaign in order before Raft's random timer fires",
 	},
+	{"election.LeaderTimeout < election.isolationTimeout", "a leader gives up only after its followers have"},
 	{"protocol.roundInterval < election.successorTimeout", "a live successor always has a recent report"},
 	{
 		"peer.dialInterval + 2*(toDuration(protocol.roundInterval)+2*protocol.maxTimedDelay) <= toDuration(election.urgentDelay)",
@@ -79,7 +80,7 @@ var timingRules = []struct{ inequality, reason string }{
 	{"election.RaftTimeout < election.firstRetryDelay", "Raft has abandoned a handover before it is retried"},
 	{"lease.MaxHonoredDuration + clock.maxTickLead < toDuration(election.stallTimeout)", "one silent holder causes no handover"},
 	{"election.ClocklessTimeout < protocol.clockWaitTimeout", "writes wait for the handover of a leader without a clock"},
-	{"peer.readTimeout < toDuration(peers.reachableTimeout)", "the transport replaces a silent connection before its link counts as broken"},
+	{"peer.readTimeout < toDuration(election.linkTimeout)", "the transport replaces a silent connection before its link counts as broken"},
 	{"3*peer.heartbeatInterval < peer.readTimeout", "an idle connection stays open"},
 
 	// Writes.

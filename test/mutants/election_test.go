@@ -21,4 +21,16 @@ var electionMutants = []mutant{
 		scenario:        "TestElectionPrefersAVoterWithAllLinks",
 		expectedFailure: `the write took`,
 	},
+	{
+		name:            "isolated leader waits for Raft's quorum check",
+		edits:           []edit{{"protocol/election/timer.go", "return isolatedTickCount", "return 1"}},
+		scenario:        "TestVoterThatHearsAnIsolatedLeaderDelaysTheElectionBriefly",
+		expectedFailure: `the write took`,
+	},
+	{
+		name:            "campaign with a stale term is not repeated",
+		edits:           []edit{{"protocol/election/timer.go", "!leader.HasVoted", "false"}},
+		scenario:        "TestVoterThatHearsAnIsolatedLeaderDelaysTheElectionBriefly",
+		expectedFailure: `the write took`,
+	},
 }

@@ -37,6 +37,24 @@ func TestElectionPrefersAVoterWithAllLinks(t *testing.T) {
 	}
 }
 
+// Only a2 still hears the leader, so it has the longest log and votes for nobody. The hung
+// voter grants a pre-vote and no vote, so a failed election leaves a2 with the lowest term.
+func TestVoterThatHearsAnIsolatedLeaderDelaysTheElectionBriefly(t *testing.T) {
+	for seed := range uint64(5) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s := newScenario(t, Options{Seed: seed})
+			leader, healthy := s.getLeader(), s.getMachines("a1", "a2", "c1")
+			s.runFor(s.drawDuration(0, time.Second))
+			s.network.blockTraffic(s.machines, []*machine{leader})
+			s.network.blockTraffic([]*machine{leader}, s.getOthers(s.getMachine("a2")))
+			s.getOthers(append(healthy, leader)...)[0].process.minTaskDelay = time.Hour
+			if latency := s.measureWrite(s.getMachine("c1")); latency > 2500*time.Millisecond {
+				t.Errorf("the write took %v of simulated time, expected at most 2.5s", latency)
+			}
+		})
+	}
+}
+
 func TestConnectedMajorityServesInRandomPartialPartitions(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -4,7 +4,13 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"polaris.example/grantd/internal/protocol/clock"
+	"polaris.example/grantd/internal/protocol/peers"
 )
+
+// linkTimeout is how long after a voter's last reply its link counts as broken.
+const linkTimeout = 1000 / clock.MillisecondsPerTick
 
 // A connected majority is a majority of voters that all have links with each other. Its members must
 // serve, so the leader needs a link with each. Among five voters, one always has links with the members
@@ -24,7 +30,7 @@ const (
 // the worst write latency that depends on the leader's location: the commit by a majority, plus
 // the trip from the farthest origin and the one to the farthest holder.
 func (c Cluster) GetLeaderCost(hasQuorum bool) time.Duration {
-	linked, unlinked := c.splitOtherVoters()
+	linked, unlinked := c.splitOtherVoters(linkTimeout)
 	if len(linked) < len(unlinked) || !hasQuorum {
 		return unfitCost
 	}
@@ -50,13 +56,13 @@ func compareConnectivity(a, b time.Duration) int {
 	return cmp.Compare(a/connectivityUnit, b/connectivityUnit)
 }
 
-// splitOtherVoters returns the names of the other voters that have recently answered a round, and of the rest.
-func (c Cluster) splitOtherVoters() (linked, unlinked []string) {
+// splitOtherVoters returns the names of the other voters that have answered a round within timeout, and of the rest.
+func (c Cluster) splitOtherVoters(timeout clock.Ticks) (linked, unlinked []string) {
 	linked = make([]string, 0, 4)
 	for _, node := range c.Nodes {
 		switch {
 		case !node.Voter || node.Name == c.Self:
-		case c.Peers.GetPeer(node.Name).HasRoundTrip(c.Now):
+		case peers.IsRecent(c.Peers.GetPeer(node.Name).RepliedAt, c.Now, timeout):
 			linked = append(linked, node.Name)
 		default:
 			unlinked = append(unlinked, node.Name)
@@ -67,13 +73,13 @@ func (c Cluster) splitOtherVoters() (linked, unlinked []string) {
 
 // ListUnlinkedVoters returns the names of the voters that have not recently answered a round.
 func (c Cluster) ListUnlinkedVoters() []string {
-	_, unlinked := c.splitOtherVoters()
+	_, unlinked := c.splitOtherVoters(linkTimeout)
 	return unlinked
 }
 
 // IsInConnectedMajority reports whether this replica belongs to a connected majority.
 func (c Cluster) IsInConnectedMajority() bool {
-	linked, unlinked := c.splitOtherVoters()
+	linked, unlinked := c.splitOtherVoters(linkTimeout)
 	voterCount := 1 + len(linked) + len(unlinked)
 	return c.hasClique(linked, voterCount/2)
 }

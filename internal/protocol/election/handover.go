@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// successorTimeout is how recently a successor must have reported a decision interval.
+	// successorTimeout is how recently a successor must have answered a round, and reported a decision interval.
 	successorTimeout = 200 / clock.MillisecondsPerTick
 	// ClocklessTimeout is how long a leader keeps leading without a decision interval.
 	ClocklessTimeout = 500 / clock.MillisecondsPerTick
@@ -107,7 +107,7 @@ func (h *Handover) getCause(now clock.Ticks, leader LeaderState, isUrgent bool) 
 func (h *Handover) findBestCandidate(cluster Cluster, candidates []*wire.Member) (best *wire.Member, cost time.Duration) {
 	for _, member := range candidates {
 		peer := cluster.Peers.GetPeer(member.Node)
-		if member.RaftId != peer.RaftID || !peers.IsRecent(peer.ClockValidAt, cluster.Now, successorTimeout) {
+		if member.RaftId != peer.RaftID || !peers.IsRecent(min(peer.ClockValidAt, peer.RepliedAt), cluster.Now, successorTimeout) {
 			continue
 		}
 		// A handover stops the log, so a voter with a hung disk stays caught up. Those that failed to take over go last.

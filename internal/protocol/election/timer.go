@@ -28,6 +28,9 @@ const (
 	liveTimeout = 100 / clock.MillisecondsPerTick
 	// RaftTimeout is the lower bound of Raft's timer, and the interval at which a leader checks its quorum.
 	RaftTimeout = 700 / clock.MillisecondsPerTick
+	// Once no majority has answered its rounds for isolationTimeout, a leader counts each tick isolatedTickCount times.
+	isolationTimeout  = 250 / clock.MillisecondsPerTick
+	isolatedTickCount = 4
 )
 
 // Cluster is the input of a decision: one voter's knowledge of the others at the tick Now.
@@ -43,6 +46,8 @@ type Leader struct {
 	RaftID, Term uint64
 	// HeardAt is when the last Raft message from the leader arrived.
 	HeardAt clock.Ticks
+	// HasVoted is true if the follower entered Term by voting in it.
+	HasVoted bool
 }
 
 // Action is what a follower must tell Raft.
@@ -72,6 +77,10 @@ func (t *Timer) Tick(cluster Cluster, leader Leader, leaderNode string) Action {
 		return ForgetLeader
 	case leader.RaftID == raft.None && t.campaignAt == cluster.Now && leader.Term <= t.term:
 		return Campaign
+	case leader.RaftID == raft.None && leader.Term > t.term && !leader.HasVoted && t.campaignAt != 0:
+		// A voter that followed the old leader longest has the lowest term, which fails its campaign, and a log that no other can beat.
+		t.campaignAt, t.term = max(t.campaignAt, cluster.Now+campaignSpacing), leader.Term
+		return NoAction
 	default:
 		return NoAction
 	}
@@ -86,6 +95,15 @@ func (t *Timer) ObserveLeaderExit(cluster Cluster, leader Leader, leaderNode str
 	// A takeover raises the term even if it fails.
 	t.campaignAt, t.term = cluster.Now+rank*campaignSpacing, leader.Term+1
 	return ForgetLeader
+}
+
+// GetLeaderTickCount returns by how many ticks a leader advances Raft's timer at Now. Without a majority it should
+// fail Raft's quorum check soon, because a follower that still hears it votes for nobody else.
+func (c Cluster) GetLeaderTickCount() int {
+	if linked, unlinked := c.splitOtherVoters(isolationTimeout); len(linked) < len(unlinked) {
+		return isolatedTickCount
+	}
+	return 1
 }
 
 // getCampaignRank counts the live voters that campaign before this one. The best connected
