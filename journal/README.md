@@ -50,6 +50,7 @@ The [glossary](../docs/glossary.md) defines the terms, Polaris among them. An en
 |  | [lookups](lookups.md) | How does a paged lookup list each subject once, without state? |
 |  | [elevation](elevation.md) | How does one write end all the grants of an entitlement? |
 |  | [elevation-workflow](elevation-workflow.md) | How do bundles, stored groups, updates and extensions avoid changing the check? |
+|  | [entitlement-authority](entitlement-authority.md) | How is an entitlement kept from outliving the authority of its author? |
 |  | [approver-webhook](approver-webhook.md) | How do five nodes send one message? |
 |  | [scim](scim.md) | What must be stored for an identity provider, and what may it do? |
 |  | [audit](audit.md) | How is every write recorded and streamed without slowing checks? |

@@ -98,7 +98,7 @@ func (x AccessRequest_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AccessRequest_State.Descriptor instead.
 func (AccessRequest_State) EnumDescriptor() ([]byte, []int) {
-	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{3, 0}
+	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{4, 0}
 }
 
 type ListEntitlementsRequest_Scope int32
@@ -150,7 +150,7 @@ func (x ListEntitlementsRequest_Scope) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ListEntitlementsRequest_Scope.Descriptor instead.
 func (ListEntitlementsRequest_Scope) EnumDescriptor() ([]byte, []int) {
-	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{11, 0}
+	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type ListRequestsRequest_Scope int32
@@ -202,7 +202,7 @@ func (x ListRequestsRequest_Scope) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ListRequestsRequest_Scope.Descriptor instead.
 func (ListRequestsRequest_Scope) EnumDescriptor() ([]byte, []int) {
-	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{15, 0}
+	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // Principals selects the callers that have one of the subjects or are in one of the groups.
@@ -366,7 +366,7 @@ type Entitlement struct {
 	ActionSets []string `protobuf:"bytes,20,rep,name=action_sets,json=actionSets,proto3" json:"action_sets,omitempty"`
 	// Set by the cluster: each "*" segment of resource matches any one segment.
 	HasWildcards bool `protobuf:"varint,21,opt,name=has_wildcards,json=hasWildcards,proto3" json:"has_wildcards,omitempty"`
-	// Set by the cluster if the creator was not an admin: the holder of the issuer role that it used.
+	// Set by the cluster if the author was not an admin: the holder of the issuer role that it used.
 	// Requests are granted only while that role covers the entitlement.
 	Issuer *Principals `protobuf:"bytes,22,opt,name=issuer,proto3" json:"issuer,omitempty"`
 	// Up to 15 further resources that one request and its approvals also cover. Cannot be combined with action_sets.
@@ -376,8 +376,10 @@ type Entitlement struct {
 	Updater  string `protobuf:"bytes,25,opt,name=updater,proto3" json:"updater,omitempty"`
 	// Set by the cluster: the last revision that removed anything. It ended the requests that were pending.
 	NarrowedRevision uint64 `protobuf:"varint,26,opt,name=narrowed_revision,json=narrowedRevision,proto3" json:"narrowed_revision,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set by the cluster beside issuer. Without it, the author is the updater, or else the creator.
+	Author        *EntitlementAuthor `protobuf:"bytes,27,opt,name=author,proto3" json:"author,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entitlement) Reset() {
@@ -543,6 +545,84 @@ func (x *Entitlement) GetNarrowedRevision() uint64 {
 	return 0
 }
 
+func (x *Entitlement) GetAuthor() *EntitlementAuthor {
+	if x != nil {
+		return x.Author
+	}
+	return nil
+}
+
+// EntitlementAuthor is the issuer on whose authority an entitlement grants.
+type EntitlementAuthor struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	// These are set if it held the role through a group of its credential. Once that credential has
+	// ended, a request is granted only by a caller that may issue the entitlement itself.
+	CredentialExpiresAt      *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=credential_expires_at,json=credentialExpiresAt,proto3" json:"credential_expires_at,omitempty"`
+	CertificateSerial        string                 `protobuf:"bytes,3,opt,name=certificate_serial,json=certificateSerial,proto3" json:"certificate_serial,omitempty"`
+	AuthorityKeyFingerprints [][]byte               `protobuf:"bytes,4,rep,name=authority_key_fingerprints,json=authorityKeyFingerprints,proto3" json:"authority_key_fingerprints,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
+}
+
+func (x *EntitlementAuthor) Reset() {
+	*x = EntitlementAuthor{}
+	mi := &file_grantd_v1_elevation_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntitlementAuthor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntitlementAuthor) ProtoMessage() {}
+
+func (x *EntitlementAuthor) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_elevation_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntitlementAuthor.ProtoReflect.Descriptor instead.
+func (*EntitlementAuthor) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *EntitlementAuthor) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *EntitlementAuthor) GetCredentialExpiresAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CredentialExpiresAt
+	}
+	return nil
+}
+
+func (x *EntitlementAuthor) GetCertificateSerial() string {
+	if x != nil {
+		return x.CertificateSerial
+	}
+	return ""
+}
+
+func (x *EntitlementAuthor) GetAuthorityKeyFingerprints() [][]byte {
+	if x != nil {
+		return x.AuthorityKeyFingerprints
+	}
+	return nil
+}
+
 // AccessRequest is one subject's request under an entitlement.
 type AccessRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -584,7 +664,7 @@ type AccessRequest struct {
 
 func (x *AccessRequest) Reset() {
 	*x = AccessRequest{}
-	mi := &file_grantd_v1_elevation_proto_msgTypes[3]
+	mi := &file_grantd_v1_elevation_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +676,7 @@ func (x *AccessRequest) String() string {
 func (*AccessRequest) ProtoMessage() {}
 
 func (x *AccessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_elevation_proto_msgTypes[3]
+	mi := &file_grantd_v1_elevation_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +689,7 @@ func (x *AccessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessRequest.ProtoReflect.Descriptor instead.
 func (*AccessRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{3}
+	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AccessRequest) GetRequestId() string {
@@ -794,7 +874,7 @@ type Review struct {
 
 func (x *Review) Reset() {
 	*x = Review{}
-	mi := &file_grantd_v1_elevation_proto_msgTypes[4]
+	mi := &file_grantd_v1_elevation_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +886,7 @@ func (x *Review) String() string {
 func (*Review) ProtoMessage() {}
 
 func (x *Review) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_elevation_proto_msgTypes[4]
+	mi := &file_grantd_v1_elevation_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +899,7 @@ func (x *Review) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Review.ProtoReflect.Descriptor instead.
 func (*Review) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{4}
+	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Review) GetSubject() string {
@@ -861,7 +941,7 @@ type CreateEntitlementRequest struct {
 
 func (x *CreateEntitlementRequest) Reset() {
 	*x = CreateEntitlementRequest{}
-	mi := &file_grantd_v1_elevation_proto_msgTypes[5]
+	mi := &file_grantd_v1_elevation_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +953,7 @@ func (x *CreateEntitlementRequest) String() string {
 func (*CreateEntitlementRequest) ProtoMessage() {}
 
 func (x *CreateEntitlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_elevation_proto_msgTypes[5]
+	mi := &file_grantd_v1_elevation_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +966,7 @@ func (x *CreateEntitlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateEntitlementRequest.ProtoReflect.Descriptor instead.
 func (*CreateEntitlementRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{5}
+	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CreateEntitlementRequest) GetOperationId() string {
@@ -923,7 +1003,7 @@ type UpdateEntitlementRequest struct {
 
 func (x *UpdateEntitlementRequest) Reset() {
 	*x = UpdateEntitlementRequest{}
-	mi := &file_grantd_v1_elevation_proto_msgTypes[6]
+	mi := &file_grantd_v1_elevation_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1015,7 @@ func (x *UpdateEntitlementRequest) String() string {
 func (*UpdateEntitlementRequest) ProtoMessage() {}
 
 func (x *UpdateEntitlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_elevation_proto_msgTypes[6]
+	mi := &file_grantd_v1_elevation_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1028,7 @@ func (x *UpdateEntitlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateEntitlementRequest.ProtoReflect.Descriptor instead.
 func (*UpdateEntitlementRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{6}
+	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UpdateEntitlementRequest) GetOperationId() string {
@@ -984,7 +1064,7 @@ type RevokeEntitlementRequest struct {
 
 func (x *RevokeEntitlementRequest) Reset() {
 	*x = RevokeEntitlementRequest{}
-	mi := &file_grantd_v1_elevation_proto_msgTypes[7]
+	mi := &file_grantd_v1_elevation_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1076,7 @@ func (x *RevokeEntitlementRequest) String() string {
 func (*RevokeEntitlementRequest) ProtoMessage() {}
 
 func (x *RevokeEntitlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_elevation_proto_msgTypes[7]
+	mi := &file_grantd_v1_elevation_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1089,7 @@ func (x *RevokeEntitlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeEntitlementRequest.ProtoReflect.Descriptor instead.
 func (*RevokeEntitlementRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{7}
+	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RevokeEntitlementRequest) GetOperationId() string {
@@ -1054,7 +1134,7 @@ type RequestAccessRequest struct {
 
 func (x *RequestAccessRequest) Reset() {
 	*x = RequestAccessRequest{}
-	mi := &file_grantd_v1_elevation_proto_msgTypes[8]
+	mi := &file_grantd_v1_elevation_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1146,7 @@ func (x *RequestAccessRequest) String() string {
 func (*RequestAccessRequest) ProtoMessage() {}
 
 func (x *RequestAccessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_elevation_proto_msgTypes[8]
+	mi := &file_grantd_v1_elevation_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1159,7 @@ func (x *RequestAccessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestAccessRequest.ProtoReflect.Descriptor instead.
 func (*RequestAccessRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{8}
+	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RequestAccessRequest) GetOperationId() string {
@@ -1148,7 +1228,7 @@ type RecordNotificationRequest struct {
 
 func (x *RecordNotificationRequest) Reset() {
 	*x = RecordNotificationRequest{}
-	mi := &file_grantd_v1_elevation_proto_msgTypes[9]
+	mi := &file_grantd_v1_elevation_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1240,7 @@ func (x *RecordNotificationRequest) String() string {
 func (*RecordNotificationRequest) ProtoMessage() {}
 
 func (x *RecordNotificationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_elevation_proto_msgTypes[9]
+	mi := &file_grantd_v1_elevation_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1253,7 @@ func (x *RecordNotificationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordNotificationRequest.ProtoReflect.Descriptor instead.
 func (*RecordNotificationRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{9}
+	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecordNotificationRequest) GetOperationId() string {
@@ -1202,7 +1282,7 @@ type ReviewRequest struct {
 
 func (x *ReviewRequest) Reset() {
 	*x = ReviewRequest{}
-	mi := &file_grantd_v1_elevation_proto_msgTypes[10]
+	mi := &file_grantd_v1_elevation_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1294,7 @@ func (x *ReviewRequest) String() string {
 func (*ReviewRequest) ProtoMessage() {}
 
 func (x *ReviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_elevation_proto_msgTypes[10]
+	mi := &file_grantd_v1_elevation_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1307,7 @@ func (x *ReviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReviewRequest.ProtoReflect.Descriptor instead.
 func (*ReviewRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{10}
+	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReviewRequest) GetOperationId() string {
@@ -1265,7 +1345,7 @@ type ListEntitlementsRequest struct {
 
 func (x *ListEntitlementsRequest) Reset() {
 	*x = ListEntitlementsRequest{}
-	mi := &file_grantd_v1_elevation_proto_msgTypes[11]
+	mi := &file_grantd_v1_elevation_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1357,7 @@ func (x *ListEntitlementsRequest) String() string {
 func (*ListEntitlementsRequest) ProtoMessage() {}
 
 func (x *ListEntitlementsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_elevation_proto_msgTypes[11]
+	mi := &file_grantd_v1_elevation_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1370,7 @@ func (x *ListEntitlementsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntitlementsRequest.ProtoReflect.Descriptor instead.
 func (*ListEntitlementsRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{11}
+	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListEntitlementsRequest) GetScope() ListEntitlementsRequest_Scope {
@@ -1332,7 +1412,7 @@ type ListEntitlementsResponse struct {
 
 func (x *ListEntitlementsResponse) Reset() {
 	*x = ListEntitlementsResponse{}
-	mi := &file_grantd_v1_elevation_proto_msgTypes[12]
+	mi := &file_grantd_v1_elevation_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1424,7 @@ func (x *ListEntitlementsResponse) String() string {
 func (*ListEntitlementsResponse) ProtoMessage() {}
 
 func (x *ListEntitlementsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_elevation_proto_msgTypes[12]
+	mi := &file_grantd_v1_elevation_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1437,7 @@ func (x *ListEntitlementsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntitlementsResponse.ProtoReflect.Descriptor instead.
 func (*ListEntitlementsResponse) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{12}
+	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListEntitlementsResponse) GetEntitlements() []*Entitlement {
@@ -1383,7 +1463,7 @@ type GetRequestRequest struct {
 
 func (x *GetRequestRequest) Reset() {
 	*x = GetRequestRequest{}
-	mi := &file_grantd_v1_elevation_proto_msgTypes[13]
+	mi := &file_grantd_v1_elevation_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1475,7 @@ func (x *GetRequestRequest) String() string {
 func (*GetRequestRequest) ProtoMessage() {}
 
 func (x *GetRequestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_elevation_proto_msgTypes[13]
+	mi := &file_grantd_v1_elevation_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1488,7 @@ func (x *GetRequestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequestRequest.ProtoReflect.Descriptor instead.
 func (*GetRequestRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{13}
+	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetRequestRequest) GetRequestId() string {
@@ -1427,7 +1507,7 @@ type GetRequestResponse struct {
 
 func (x *GetRequestResponse) Reset() {
 	*x = GetRequestResponse{}
-	mi := &file_grantd_v1_elevation_proto_msgTypes[14]
+	mi := &file_grantd_v1_elevation_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1519,7 @@ func (x *GetRequestResponse) String() string {
 func (*GetRequestResponse) ProtoMessage() {}
 
 func (x *GetRequestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_elevation_proto_msgTypes[14]
+	mi := &file_grantd_v1_elevation_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1532,7 @@ func (x *GetRequestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequestResponse.ProtoReflect.Descriptor instead.
 func (*GetRequestResponse) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{14}
+	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetRequestResponse) GetRequest() *AccessRequest {
@@ -1474,7 +1554,7 @@ type ListRequestsRequest struct {
 
 func (x *ListRequestsRequest) Reset() {
 	*x = ListRequestsRequest{}
-	mi := &file_grantd_v1_elevation_proto_msgTypes[15]
+	mi := &file_grantd_v1_elevation_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1566,7 @@ func (x *ListRequestsRequest) String() string {
 func (*ListRequestsRequest) ProtoMessage() {}
 
 func (x *ListRequestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_elevation_proto_msgTypes[15]
+	mi := &file_grantd_v1_elevation_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1579,7 @@ func (x *ListRequestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequestsRequest.ProtoReflect.Descriptor instead.
 func (*ListRequestsRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{15}
+	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListRequestsRequest) GetScope() ListRequestsRequest_Scope {
@@ -1536,7 +1616,7 @@ type ListRequestsResponse struct {
 
 func (x *ListRequestsResponse) Reset() {
 	*x = ListRequestsResponse{}
-	mi := &file_grantd_v1_elevation_proto_msgTypes[16]
+	mi := &file_grantd_v1_elevation_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1628,7 @@ func (x *ListRequestsResponse) String() string {
 func (*ListRequestsResponse) ProtoMessage() {}
 
 func (x *ListRequestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_elevation_proto_msgTypes[16]
+	mi := &file_grantd_v1_elevation_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1641,7 @@ func (x *ListRequestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequestsResponse.ProtoReflect.Descriptor instead.
 func (*ListRequestsResponse) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{16}
+	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListRequestsResponse) GetRequests() []*AccessRequest {
@@ -1586,7 +1666,7 @@ type WhoAmIRequest struct {
 
 func (x *WhoAmIRequest) Reset() {
 	*x = WhoAmIRequest{}
-	mi := &file_grantd_v1_elevation_proto_msgTypes[17]
+	mi := &file_grantd_v1_elevation_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1678,7 @@ func (x *WhoAmIRequest) String() string {
 func (*WhoAmIRequest) ProtoMessage() {}
 
 func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_elevation_proto_msgTypes[17]
+	mi := &file_grantd_v1_elevation_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1691,7 @@ func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIRequest.ProtoReflect.Descriptor instead.
 func (*WhoAmIRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{17}
+	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{18}
 }
 
 type WhoAmIResponse struct {
@@ -1631,7 +1711,7 @@ type WhoAmIResponse struct {
 
 func (x *WhoAmIResponse) Reset() {
 	*x = WhoAmIResponse{}
-	mi := &file_grantd_v1_elevation_proto_msgTypes[18]
+	mi := &file_grantd_v1_elevation_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1723,7 @@ func (x *WhoAmIResponse) String() string {
 func (*WhoAmIResponse) ProtoMessage() {}
 
 func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_elevation_proto_msgTypes[18]
+	mi := &file_grantd_v1_elevation_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1736,7 @@ func (x *WhoAmIResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIResponse.ProtoReflect.Descriptor instead.
 func (*WhoAmIResponse) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{18}
+	return file_grantd_v1_elevation_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WhoAmIResponse) GetSubject() string {
@@ -1715,7 +1795,7 @@ const file_grantd_v1_elevation_proto_rawDesc = "" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x18\n" +
 	"\aactions\x18\x02 \x03(\tR\aactions\x12#\n" +
 	"\rhas_wildcards\x18\x03 \x01(\bR\fhasWildcards\x12\x19\n" +
-	"\bgrant_id\x18\x04 \x01(\tR\agrantId\"\x96\x06\n" +
+	"\bgrant_id\x18\x04 \x01(\tR\agrantId\"\xcc\x06\n" +
 	"\vEntitlement\x12%\n" +
 	"\x0eentitlement_id\x18\x01 \x01(\tR\rentitlementId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -1740,7 +1820,13 @@ const file_grantd_v1_elevation_proto_rawDesc = "" +
 	"\x14additional_resources\x18\x17 \x03(\v2\x19.grantd.v1.ResourceAccessR\x13additionalResources\x12\x1a\n" +
 	"\brevision\x18\x18 \x01(\x04R\brevision\x12\x18\n" +
 	"\aupdater\x18\x19 \x01(\tR\aupdater\x12+\n" +
-	"\x11narrowed_revision\x18\x1a \x01(\x04R\x10narrowedRevision\"\xe6\t\n" +
+	"\x11narrowed_revision\x18\x1a \x01(\x04R\x10narrowedRevision\x124\n" +
+	"\x06author\x18\x1b \x01(\v2\x1c.grantd.v1.EntitlementAuthorR\x06author\"\xea\x01\n" +
+	"\x11EntitlementAuthor\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x12N\n" +
+	"\x15credential_expires_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x13credentialExpiresAt\x12-\n" +
+	"\x12certificate_serial\x18\x03 \x01(\tR\x11certificateSerial\x12<\n" +
+	"\x1aauthority_key_fingerprints\x18\x04 \x03(\fR\x18authorityKeyFingerprints\"\xe6\t\n" +
 	"\rAccessRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x124\n" +
@@ -1875,7 +1961,7 @@ func file_grantd_v1_elevation_proto_rawDescGZIP() []byte {
 }
 
 var file_grantd_v1_elevation_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_grantd_v1_elevation_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_grantd_v1_elevation_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_grantd_v1_elevation_proto_goTypes = []any{
 	(AccessRequest_State)(0),           // 0: grantd.v1.AccessRequest.State
 	(ListEntitlementsRequest_Scope)(0), // 1: grantd.v1.ListEntitlementsRequest.Scope
@@ -1883,57 +1969,60 @@ var file_grantd_v1_elevation_proto_goTypes = []any{
 	(*Principals)(nil),                 // 3: grantd.v1.Principals
 	(*ResourceAccess)(nil),             // 4: grantd.v1.ResourceAccess
 	(*Entitlement)(nil),                // 5: grantd.v1.Entitlement
-	(*AccessRequest)(nil),              // 6: grantd.v1.AccessRequest
-	(*Review)(nil),                     // 7: grantd.v1.Review
-	(*CreateEntitlementRequest)(nil),   // 8: grantd.v1.CreateEntitlementRequest
-	(*UpdateEntitlementRequest)(nil),   // 9: grantd.v1.UpdateEntitlementRequest
-	(*RevokeEntitlementRequest)(nil),   // 10: grantd.v1.RevokeEntitlementRequest
-	(*RequestAccessRequest)(nil),       // 11: grantd.v1.RequestAccessRequest
-	(*RecordNotificationRequest)(nil),  // 12: grantd.v1.RecordNotificationRequest
-	(*ReviewRequest)(nil),              // 13: grantd.v1.ReviewRequest
-	(*ListEntitlementsRequest)(nil),    // 14: grantd.v1.ListEntitlementsRequest
-	(*ListEntitlementsResponse)(nil),   // 15: grantd.v1.ListEntitlementsResponse
-	(*GetRequestRequest)(nil),          // 16: grantd.v1.GetRequestRequest
-	(*GetRequestResponse)(nil),         // 17: grantd.v1.GetRequestResponse
-	(*ListRequestsRequest)(nil),        // 18: grantd.v1.ListRequestsRequest
-	(*ListRequestsResponse)(nil),       // 19: grantd.v1.ListRequestsResponse
-	(*WhoAmIRequest)(nil),              // 20: grantd.v1.WhoAmIRequest
-	(*WhoAmIResponse)(nil),             // 21: grantd.v1.WhoAmIResponse
-	(*durationpb.Duration)(nil),        // 22: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),      // 23: google.protobuf.Timestamp
+	(*EntitlementAuthor)(nil),          // 6: grantd.v1.EntitlementAuthor
+	(*AccessRequest)(nil),              // 7: grantd.v1.AccessRequest
+	(*Review)(nil),                     // 8: grantd.v1.Review
+	(*CreateEntitlementRequest)(nil),   // 9: grantd.v1.CreateEntitlementRequest
+	(*UpdateEntitlementRequest)(nil),   // 10: grantd.v1.UpdateEntitlementRequest
+	(*RevokeEntitlementRequest)(nil),   // 11: grantd.v1.RevokeEntitlementRequest
+	(*RequestAccessRequest)(nil),       // 12: grantd.v1.RequestAccessRequest
+	(*RecordNotificationRequest)(nil),  // 13: grantd.v1.RecordNotificationRequest
+	(*ReviewRequest)(nil),              // 14: grantd.v1.ReviewRequest
+	(*ListEntitlementsRequest)(nil),    // 15: grantd.v1.ListEntitlementsRequest
+	(*ListEntitlementsResponse)(nil),   // 16: grantd.v1.ListEntitlementsResponse
+	(*GetRequestRequest)(nil),          // 17: grantd.v1.GetRequestRequest
+	(*GetRequestResponse)(nil),         // 18: grantd.v1.GetRequestResponse
+	(*ListRequestsRequest)(nil),        // 19: grantd.v1.ListRequestsRequest
+	(*ListRequestsResponse)(nil),       // 20: grantd.v1.ListRequestsResponse
+	(*WhoAmIRequest)(nil),              // 21: grantd.v1.WhoAmIRequest
+	(*WhoAmIResponse)(nil),             // 22: grantd.v1.WhoAmIResponse
+	(*durationpb.Duration)(nil),        // 23: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),      // 24: google.protobuf.Timestamp
 }
 var file_grantd_v1_elevation_proto_depIdxs = []int32{
 	3,  // 0: grantd.v1.Entitlement.requesters:type_name -> grantd.v1.Principals
-	22, // 1: grantd.v1.Entitlement.max_ttl:type_name -> google.protobuf.Duration
+	23, // 1: grantd.v1.Entitlement.max_ttl:type_name -> google.protobuf.Duration
 	3,  // 2: grantd.v1.Entitlement.approvers:type_name -> grantd.v1.Principals
-	22, // 3: grantd.v1.Entitlement.approval_timeout:type_name -> google.protobuf.Duration
+	23, // 3: grantd.v1.Entitlement.approval_timeout:type_name -> google.protobuf.Duration
 	3,  // 4: grantd.v1.Entitlement.issuer:type_name -> grantd.v1.Principals
 	4,  // 5: grantd.v1.Entitlement.additional_resources:type_name -> grantd.v1.ResourceAccess
-	0,  // 6: grantd.v1.AccessRequest.state:type_name -> grantd.v1.AccessRequest.State
-	22, // 7: grantd.v1.AccessRequest.ttl:type_name -> google.protobuf.Duration
-	7,  // 8: grantd.v1.AccessRequest.approvals:type_name -> grantd.v1.Review
-	7,  // 9: grantd.v1.AccessRequest.closure:type_name -> grantd.v1.Review
-	23, // 10: grantd.v1.AccessRequest.created_at:type_name -> google.protobuf.Timestamp
-	23, // 11: grantd.v1.AccessRequest.approval_deadline:type_name -> google.protobuf.Timestamp
-	23, // 12: grantd.v1.AccessRequest.expires_at:type_name -> google.protobuf.Timestamp
-	4,  // 13: grantd.v1.AccessRequest.additional_resources:type_name -> grantd.v1.ResourceAccess
-	23, // 14: grantd.v1.AccessRequest.notified_at:type_name -> google.protobuf.Timestamp
-	23, // 15: grantd.v1.Review.time:type_name -> google.protobuf.Timestamp
-	5,  // 16: grantd.v1.CreateEntitlementRequest.entitlement:type_name -> grantd.v1.Entitlement
-	5,  // 17: grantd.v1.UpdateEntitlementRequest.entitlement:type_name -> grantd.v1.Entitlement
-	22, // 18: grantd.v1.RequestAccessRequest.ttl:type_name -> google.protobuf.Duration
-	1,  // 19: grantd.v1.ListEntitlementsRequest.scope:type_name -> grantd.v1.ListEntitlementsRequest.Scope
-	5,  // 20: grantd.v1.ListEntitlementsResponse.entitlements:type_name -> grantd.v1.Entitlement
-	6,  // 21: grantd.v1.GetRequestResponse.request:type_name -> grantd.v1.AccessRequest
-	2,  // 22: grantd.v1.ListRequestsRequest.scope:type_name -> grantd.v1.ListRequestsRequest.Scope
-	6,  // 23: grantd.v1.ListRequestsResponse.requests:type_name -> grantd.v1.AccessRequest
-	23, // 24: grantd.v1.WhoAmIResponse.credential_expires_at:type_name -> google.protobuf.Timestamp
-	23, // 25: grantd.v1.WhoAmIResponse.time_floor:type_name -> google.protobuf.Timestamp
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	6,  // 6: grantd.v1.Entitlement.author:type_name -> grantd.v1.EntitlementAuthor
+	24, // 7: grantd.v1.EntitlementAuthor.credential_expires_at:type_name -> google.protobuf.Timestamp
+	0,  // 8: grantd.v1.AccessRequest.state:type_name -> grantd.v1.AccessRequest.State
+	23, // 9: grantd.v1.AccessRequest.ttl:type_name -> google.protobuf.Duration
+	8,  // 10: grantd.v1.AccessRequest.approvals:type_name -> grantd.v1.Review
+	8,  // 11: grantd.v1.AccessRequest.closure:type_name -> grantd.v1.Review
+	24, // 12: grantd.v1.AccessRequest.created_at:type_name -> google.protobuf.Timestamp
+	24, // 13: grantd.v1.AccessRequest.approval_deadline:type_name -> google.protobuf.Timestamp
+	24, // 14: grantd.v1.AccessRequest.expires_at:type_name -> google.protobuf.Timestamp
+	4,  // 15: grantd.v1.AccessRequest.additional_resources:type_name -> grantd.v1.ResourceAccess
+	24, // 16: grantd.v1.AccessRequest.notified_at:type_name -> google.protobuf.Timestamp
+	24, // 17: grantd.v1.Review.time:type_name -> google.protobuf.Timestamp
+	5,  // 18: grantd.v1.CreateEntitlementRequest.entitlement:type_name -> grantd.v1.Entitlement
+	5,  // 19: grantd.v1.UpdateEntitlementRequest.entitlement:type_name -> grantd.v1.Entitlement
+	23, // 20: grantd.v1.RequestAccessRequest.ttl:type_name -> google.protobuf.Duration
+	1,  // 21: grantd.v1.ListEntitlementsRequest.scope:type_name -> grantd.v1.ListEntitlementsRequest.Scope
+	5,  // 22: grantd.v1.ListEntitlementsResponse.entitlements:type_name -> grantd.v1.Entitlement
+	7,  // 23: grantd.v1.GetRequestResponse.request:type_name -> grantd.v1.AccessRequest
+	2,  // 24: grantd.v1.ListRequestsRequest.scope:type_name -> grantd.v1.ListRequestsRequest.Scope
+	7,  // 25: grantd.v1.ListRequestsResponse.requests:type_name -> grantd.v1.AccessRequest
+	24, // 26: grantd.v1.WhoAmIResponse.credential_expires_at:type_name -> google.protobuf.Timestamp
+	24, // 27: grantd.v1.WhoAmIResponse.time_floor:type_name -> google.protobuf.Timestamp
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_elevation_proto_init() }
@@ -1947,7 +2036,7 @@ func file_grantd_v1_elevation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_v1_elevation_proto_rawDesc), len(file_grantd_v1_elevation_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -193,6 +193,8 @@ func (t *table) addEntitlementFields(e *pb.Entitlement) {
 	t.addField("Max TTL", e.GetMaxTtl().AsDuration().String())
 	t.addField("Requesters", formatPrincipals(e.GetRequesters()))
 	t.addField("Approval", formatApprovalRule(e))
+	t.addField("Author", e.GetAuthor().GetSubject())
+	t.addField("Author's credential ends", formatTimestamp(e.GetAuthor().GetCredentialExpiresAt()))
 }
 
 func (t *table) addAdditionalResourceFields(parts []*pb.ResourceAccess) {

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -85,7 +84,7 @@ func (w userWriter) removeRoles(subject string) {
 
 // isIssuedBy reports whether the entitlement depends on the authority of subject as an issuer.
 func (s entitlement) isIssuedBy(subject string) bool {
-	return s.Issuer != nil && cmp.Or(s.Updater, s.Creator) == subject
+	return s.getAuthor().GetSubject() == subject
 }
 
 // listEntitlementsOfSubject returns, in creation order, those that name subject as a requester, an approver or their issuer.

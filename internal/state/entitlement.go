@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -128,24 +127,6 @@ func (s entitlement) authorizeIssuer(policy *access.Policy, caller *wire.Caller,
 		proto.Merge(holders, holder)
 	}
 	return canonicalizePrincipals(holders), nil
-}
-
-// checkEntitlementActive refuses an entitlement whose revocation a data loss may have lost. It also
-// refuses one whose issuer has lost its scope, which could otherwise keep issuing through the entitlement.
-func (t requestTable) checkEntitlementActive(source entitlement) *apierror.Error {
-	if source.Issuer != nil {
-		issuer := &wire.Caller{Subject: cmp.Or(source.Issuer.Subjects...), Groups: source.Issuer.Groups}
-		_, refusal := source.authorizeIssuer(t.summary.Access, issuer, source.MaxTtl.AsDuration())
-		if author := cmp.Or(source.Updater, source.Creator); refusal != nil || t.summary.Access.IsSuspended(author) {
-			return apierror.New(apierror.FailedPrecondition,
-				"entitlement %q was defined by %s, which may no longer issue it", source.Name, model.Quote(author))
-		}
-	}
-	if t.summary.dataLoss.isSuspended(source.id) {
-		return apierror.New(apierror.FailedPrecondition, "entitlement %q is suspended after a data loss, until an admin accepts the grants",
-			source.Name)
-	}
-	return nil
 }
 
 // ListEntitlements returns one page of entitlements, sorted by name.

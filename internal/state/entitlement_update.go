@@ -22,6 +22,13 @@ func (o updateEntitlementOperation) validateProposal() *apierror.Error {
 	return validateDefinitionWildcards(o.GetEntitlement())
 }
 
+func (o updateEntitlementOperation) findFormat3Feature() string {
+	if o.Entitlement.Author != nil {
+		return "entitlement.author"
+	}
+	return ""
+}
+
 // execute touches neither the root nor a grant, so it cannot end or widen running access.
 func (o updateEntitlementOperation) execute(e *execution) *apierror.Error {
 	e.change.Resource = o.Entitlement.Resource
@@ -34,6 +41,9 @@ func (o updateEntitlementOperation) execute(e *execution) *apierror.Error {
 		return refusal
 	}
 	if refusal := checkSuccessor(previous, updated); refusal != nil {
+		return refusal
+	}
+	if refusal := e.assignAuthor(previous, updated); refusal != nil {
 		return refusal
 	}
 	updated.Creator, updated.Updater = previous.Creator, e.caller.GetSubject()
@@ -66,8 +76,19 @@ func checkSuccessor(previous, updated entitlement) *apierror.Error {
 
 // isNarrowed reports whether a request or an approval that previous accepted may be unacceptable to updated.
 func isNarrowed(previous, updated entitlement) bool {
-	isRemoved := func(part *pb.ResourceAccess) bool { return checkWithinParts(part, updated.listParts()) != nil }
-	return !coversPrincipals(updated.Requesters, previous.Requesters) || !coversPrincipals(updated.Approvers, previous.Approvers) ||
-		updated.RequiredApprovals > previous.RequiredApprovals || updated.MaxTtl.AsDuration() < previous.MaxTtl.AsDuration() ||
-		slices.ContainsFunc(previous.listParts(), isRemoved)
+	return !coversPrincipals(updated.Approvers, previous.Approvers) || !coversRequests(updated, previous)
+}
+
+// isWidened reports whether updated may grant what previous would not, or hide a grant that previous would flag.
+func isWidened(previous, updated entitlement) bool {
+	addsApprovers := previous.RequiredApprovals > 0 && !coversPrincipals(previous.Approvers, updated.Approvers)
+	removesFlag := previous.BreakGlass && !updated.BreakGlass && updated.RequiredApprovals == 0
+	return addsApprovers || removesFlag || !coversRequests(previous, updated)
+}
+
+// coversRequests reports whether outer accepts every request that inner does, and needs no more approvals.
+func coversRequests(outer, inner entitlement) bool {
+	isMissing := func(part *pb.ResourceAccess) bool { return checkWithinParts(part, outer.listParts()) != nil }
+	return coversPrincipals(outer.Requesters, inner.Requesters) && outer.RequiredApprovals <= inner.RequiredApprovals &&
+		outer.MaxTtl.AsDuration() >= inner.MaxTtl.AsDuration() && !slices.ContainsFunc(inner.listParts(), isMissing)
 }

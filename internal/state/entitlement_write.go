@@ -34,8 +34,8 @@ func (o createEntitlementOperation) validate() *apierror.Error {
 	if definition.GetEntitlementId() != "" || definition.GetCreator() != "" {
 		return apierror.NewInvalid(entitlementField, "entitlement_id and creator are set by the cluster and must be empty")
 	}
-	if definition.GetHasWildcards() || definition.GetIssuer() != nil {
-		return apierror.NewInvalid(entitlementField, "has_wildcards and issuer are set by the cluster and must be empty")
+	if definition.GetHasWildcards() || definition.GetIssuer() != nil || definition.GetAuthor() != nil {
+		return apierror.NewInvalid(entitlementField, "has_wildcards, issuer and author are set by the cluster and must be empty")
 	}
 	if definition.GetRevision() != 0 || definition.GetNarrowedRevision() != 0 || definition.GetUpdater() != "" {
 		return apierror.NewInvalid(entitlementField, "revision, narrowed_revision and updater are set by the cluster and must be empty")
@@ -128,6 +128,7 @@ func defineEntitlement(e *execution, previous entitlement, definition *pb.Entitl
 	created.ApprovalTimeout = cmp.Or(created.ApprovalTimeout, durationpb.New(defaultApprovalTimeout))
 	var refusal *apierror.Error
 	created.Issuer, refusal = created.authorizeIssuer(e.summary.Access, e.caller, created.MaxTtl.AsDuration())
+	created.Author = e.newAuthor(created.Issuer)
 	return created, cmp.Or(
 		refusal,
 		e.actionSets.checkNames("entitlement."+actionSetsField, created.ActionSets),
@@ -145,6 +146,9 @@ func (o createEntitlementOperation) execute(e *execution) *apierror.Error {
 	e.change.Resource = o.Entitlement.Resource
 	created, refusal := defineEntitlement(e, entitlement{id: e.newGrantID()}, o.Entitlement)
 	if refusal = cmp.Or(requireIssuerRole(e.summary.Access, e.caller, "create an entitlement"), refusal); refusal != nil {
+		return refusal
+	}
+	if refusal := e.checkOutlastsToken(created); refusal != nil {
 		return refusal
 	}
 	if other, exists := e.summary.entitlements.byName[o.Entitlement.Name]; exists {

@@ -86,7 +86,8 @@ func (o requestAccessOperation) execute(e *execution) *apierror.Error {
 	}
 	quota, quotaRefusal := e.requests.takeRequestTokens(q)
 	if refusal = cmp.Or(
-		e.requests.checkEntitlementActive(source), e.requests.checkWithinEntitlement(q, source, allowed), refusal, quotaRefusal,
+		e.checkEntitlementActive(source, source.RequiredApprovals == 0),
+		e.requests.checkWithinEntitlement(q, source, allowed), refusal, quotaRefusal,
 		e.groups.checkApproversExist(source.Entitlement),
 	); refusal != nil {
 		return refusal

@@ -101,7 +101,8 @@ func (o approveRequestOperation) execute(e *execution) *apierror.Error {
 	}
 	source, _ := e.summary.entitlements.findEntitlement(q.EntitlementId)
 	e.requestWriter.dropVoidApprovals(q)
-	if refusal := cmp.Or(e.requests.checkEntitlementActive(source), e.requestWriter.checkApprovable(q)); refusal != nil {
+	isLastApproval := len(q.Approvals)+1 >= int(q.RequiredApprovals)
+	if refusal := cmp.Or(e.checkEntitlementActive(source, isLastApproval), e.requestWriter.checkApprovable(q)); refusal != nil {
 		return refusal
 	}
 
@@ -119,7 +120,7 @@ func (o approveRequestOperation) execute(e *execution) *apierror.Error {
 	q.stored.ApproverSerials = append(q.stored.ApproverSerials, e.caller.GetCertificateSerial())
 	e.requestWriter.recordIssuers(q)
 	e.change.Kind = pb.Change_REQUEST_APPROVED
-	if len(q.Approvals) >= int(q.RequiredApprovals) {
+	if isLastApproval {
 		e.deleteKey(newListingKey(q.getBucket(), pendingListing, q.id))
 		e.requestWriter.grantRequest(q, source)
 	}

@@ -9,17 +9,19 @@ import (
 
 // The log entries and audit records that writeFormat2History and writeFormat3History add together.
 const (
-	format3EntryCount  = format2EntryCount + 1 + directoryEntryCount
-	format3RecordCount = format2RecordCount + directoryRecordCount
+	format3EntryCount  = format2EntryCount + 1 + directoryEntryCount + authorWriteCount
+	format3RecordCount = format2RecordCount + directoryRecordCount + authorWriteCount
 )
 
 // writeFormat3History raises the cluster format to 3, and runs the writes that need it.
 func writeFormat3History(t *testing.T, disk *storage.Disk) {
 	raiseFrozenFormat(t, disk, state.Format3)
 	writeFrozenDirectory(t, disk)
+	writeFrozenAuthor(t, disk)
 }
 
 func verifyFormat3State(t *testing.T, disk *storage.Disk) {
 	verifyFormat2State(t, disk)
 	verifyFrozenDirectory(t, disk)
+	verifyFrozenAuthor(t, disk)
 }

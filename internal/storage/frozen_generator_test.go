@@ -28,7 +28,7 @@ var (
 )
 
 func newFrozenCaller(subject string) *wire.Caller {
-	return &wire.Caller{Subject: subject, CertificateSerial: "1", NotAfterUnixNanos: math.MaxInt64}
+	return &wire.Caller{Subject: subject, Groups: frozenCredentialGroups[subject], CertificateSerial: "1", NotAfterUnixNanos: math.MaxInt64}
 }
 
 // newFrozenOperationID returns a UUIDv7 with the timestamp frozenTime.

@@ -9,7 +9,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/dev/devcluster"
@@ -139,6 +143,46 @@ func TestMixedVersionsRecoverLostDisks(t *testing.T) {
 			s.requireReason(sample[round], pb.Reason_ALLOWED, voters...)
 			s.requireClusterFormat(previousFormat, voters...)
 			s.requireSameAuditChain()
+		}
+	})
+}
+
+// In format 2 an admin's update revives the entitlement of a former issuer, and in format 3 it does not.
+func TestMixedVersionsKeepTheRulesOfThePreviousFormat(t *testing.T) {
+	if *previousExecutable == "" {
+		t.Skip("-previous-executable is not set")
+	}
+	runScenario(t, scenarioOptions{cluster: devcluster.Options{Executable: *previousExecutable}}, func(s *scenario) {
+		const subject = "user:issuer"
+		credentials, err := s.cluster.IssueCredentials(subject)
+		harness.RequireNoError(t, err)
+		issuer, err := s.cluster.NewNodeClient("a1", credentials)
+		harness.RequireNoError(t, err)
+		defer issuer.Close()
+		ctx, admin := t.Context(), s.sdksByNode["a1"]
+		requireResult := func(result *pb.WriteResult, err error) *pb.WriteResult {
+			harness.RequireNoError(t, err)
+			return result
+		}
+		requestAfterUpdate := func(name string) error {
+			requireResult(
+				admin.AddRole(ctx, &pb.RoleRequest{Subject: subject, Role: "issuer", Scopes: []string{name}, MaxTtl: durationpb.New(time.Hour)}),
+			)
+			created := requireResult(issuer.CreateEntitlement(ctx, &pb.CreateEntitlementRequest{Entitlement: &pb.Entitlement{
+				Name: name, Resource: name, Actions: []string{"read"}, Requesters: &pb.Principals{Subjects: []string{subject}},
+			}}))
+			requireResult(admin.RemoveRole(ctx, &pb.RoleRequest{Subject: subject, Role: "issuer"}))
+			requireResult(admin.UpdateEntitlement(ctx, &pb.UpdateEntitlementRequest{Entitlement: created.Entitlement}))
+			_, err := issuer.RequestAccess(ctx, &pb.RequestAccessRequest{Entitlement: name, Justification: "test"})
+			s.requireSameAuditChain()
+			return err
+		}
+		s.restartWithExecutable(harness.GetExecutable(t), voters[:3]...)
+		harness.RequireNoError(t, requestAfterUpdate("before"))
+		s.restartWithExecutable(harness.GetExecutable(t), voters[3:]...)
+		s.requireClusterFormat(state.LatestFormat, voters...)
+		if err := requestAfterUpdate("after"); !strings.Contains(fmt.Sprint(err), "may no longer issue it") {
+			t.Errorf("the request after the upgrade returned %v, expected a refusal", err)
 		}
 	})
 }
