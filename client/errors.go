@@ -22,6 +22,8 @@ type Error struct {
 	Message string
 	// Metadata has details that depend on Reason, such as "field" or "operation_id".
 	Metadata map[string]string
+	// IsRecorded is true if the refusal is the recorded outcome of the write's operation ID, so that a corrected write needs a new ID.
+	IsRecorded bool
 }
 
 // AsError returns the [*Error] that err is or wraps, and nil for nil. It converts any other error.

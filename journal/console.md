@@ -69,3 +69,33 @@ Used as an engineer, an approver, an auditor and an operator would, the console 
 Dex was the first choice for a second provider, but the version available needs Go 1.27. Debian's Glewlwyd worked without a change to grantd.
 
 The test of an expiring session found that the console let an expired token through to its CSRF check. It authenticated with `GetStatus`, which compares the expiry with the time floor, and the floor trails in an idle cluster. Moving that call before the check changed nothing. The console now also compares the expiry with the decision interval.
+
+## Forms that did something other than they said
+
+Each of these forms was right when it was used once, by one person, with clean input. They failed with Back, with a second admin, or where two features met. The options were compared by design, and the tests are in `test/signin/console_outcome_test.go` and `console_history_test.go`.
+
+### The ID after a refusal
+
+After any refusal the form got the next ID of its chain, on the assumption that the refusal was recorded under the old one. That holds only for refusals by apply. The console refuses the duration `15` itself, and the validation of a proposal refuses `db//orders`. The old ID stayed usable in the browser's history, and made a second break-glass grant. The earlier test had only tried `2h`, which apply refuses.
+
+| Option | Verdict |
+|---|---|
+| Keep the ID after the console's own refusals | Misses those of the proposal. |
+| Decide by the reason | `INVALID_ARGUMENT` and `FAILED_PRECONDITION` come both from before and from within apply. |
+| Always keep the ID | A correction after a recorded refusal gets `OPERATION_ID_REUSED`, and unchanged values replay the refusal after its cause is gone. |
+| A key `recorded` in the error's metadata | Built first. `TestRetryReturnsTheOriginalBytes` failed: a map with two keys has no fixed encoding. |
+| A field `Error.recorded` | Chosen. The ID advances only once it is used up, so at most one ID of a form can run. The field is derived when the result is built, so it needs no cluster format. |
+
+### Other decisions
+
+| Problem | Options | Choice |
+|---|---|---|
+| A resent form reported the original success after it was undone | Running it anew, as a removal does, would let Back reinstate a subject that was suspended again. | Every such form reads the present state, and says that nothing changed. The next submission is a new write. |
+| "New" replaced an action set, and Edit undid a removal | A read before the write leaves a race, and protects no script. Merging two edits guesses at intent. | Preconditions in `PutActionSet`. After a conflict the form has the present actions, so that a second click restores nothing. |
+| Back restores typed text into a form that was fetched with a newer version | The version in the URL needs a second redirect. | `autocomplete="off"` on the two Edit forms. |
+| What a set affects | A listing by set would cost a key for each grant and a migration, for a rare form. | Unindexed filters in `ListGrants`. The page stops after 100,000 grants and says so; the CLI does not stop. |
+| Repeat on a denied extension made a second grant | Changing only the link leaves the fault in the CLI and the API. | An apply rule. The form also sends the extension explicitly, so it is right before format 3. |
+| A member with 20 days is added for 10 minutes | Replacing the membership would end its delegations. A refusal in the API would break imports and providers, which add overlapping memberships. | The console refuses, and the CLI warns. |
+| A deleted group is named by entitlements | Refusing the deletion would let a detail block a revocation. Editing the entitlements in that write could leave one with no approver, which is invalid. | The confirmation names them. An update may keep the name, and a request that could only time out is refused. |
+| A name with a trailing space | Trimming guesses, and would hide the stored names that have one. | The proposal refuses it in new authority, as it does a stray `*`. Apply is unchanged. |
+| A one-way partition showed as three silent witnesses | Clock evidence travels in lease replies, while reachability counted any message. Guessing from the number of silent witnesses would hide three that are really dead. | The status has `replies_missing`, from the round trip that each node already measures. |

@@ -21,6 +21,13 @@ func newFailedOutcome(failure *apierror.Error) *wire.StoredOutcome {
 	return &wire.StoredOutcome{Error: failure.ToProto()}
 }
 
+// describeFailedOutcome marks the error of a recorded outcome. Only those have a request hash.
+func describeFailedOutcome(outcome *wire.StoredOutcome) *pb.Error {
+	failure := apierror.FromProto(outcome.Error)
+	failure.IsRecorded = len(outcome.RequestHash) > 0
+	return failure.ToProto()
+}
+
 // hashRequest ignores the letter case of the operation ID. A Write has no map
 // fields, so its encoding is deterministic.
 func (l operationLog) hashRequest(write *pb.Write, op operation) []byte {
@@ -48,7 +55,7 @@ func (l operationLog) findOutcome(requestHash []byte) *wire.StoredOutcome {
 // newResult builds the answer to a first attempt and to a retry alike.
 func (l operationLog) newResult(write *pb.Write, outcome *wire.StoredOutcome) *pb.WriteResult {
 	if outcome.Error != nil {
-		return &pb.WriteResult{Error: outcome.Error}
+		return &pb.WriteResult{Error: describeFailedOutcome(outcome)}
 	}
 	result := &pb.WriteResult{
 		Index:       outcome.Index,

@@ -76,6 +76,8 @@ func testPartition(s *consoleSession) {
 	s.openPage("cluster")
 	s.requirePage("minority", "This node has no quorum", "a1 in_minority", "state unknown")
 	s.waitForCount(".nodes .denied", 0)
+	s.openURL(s.getDevURL(2, "cluster"))
+	s.requirePage("majority", "a1, a2 node_down", "healthy beyond a partition")
 
 	harness.RequireNoError(s.t, s.cluster.Heal(s.t.Context()))
 	harness.RequireNoError(s.t, s.cluster.WaitUntilReady(harness.NewContext(s.t)))

@@ -31,22 +31,15 @@ func (f *fixture) dialElevation(t *testing.T, subject string) pb.ElevationServic
 
 // requestForm is the request form of a break-glass entitlement that only subject may request.
 type requestForm struct {
-	*fixture
-	httpUser
-	subject string
-	values  url.Values
+	*httpSession
+	values url.Values
 }
 
 func openRequestForm(t *testing.T) *requestForm {
-	f, name := &fixture{cluster: harness.GetSharedCluster(t)}, newUniqueName()
-	form := &requestForm{fixture: f, httpUser: f.newHTTPUser(t), subject: "user:" + name}
-	f.runAsAdmin(t, "entitlement", "create", name, "read,write", "db/**", "--requester", form.subject, "--break-glass")
-	keyURL, err := f.cluster.GetConsoleURL("a1")
-	harness.RequireNoError(t, err)
-	form.sendRequest(keyURL, nil, nil)
-	form.sendRequest(f.getDevURL(0, "sign-in"), url.Values{"subject": {form.subject}}, nil)
+	form, name := &requestForm{httpSession: startHTTPSession(t, harness.GetSharedCluster(t))}, newUniqueName()
+	form.runAsAdmin(t, "entitlement", "create", name, "read,write", "db/**", "--requester", form.subject, "--break-glass")
 	form.values = url.Values{"entitlement": {name}, "justification": {"incident"}}
-	form.readHiddenFields(form.sendRequest(f.getDevURL(0, "request?entitlement="+name), nil, nil))
+	form.readHiddenFields(form.sendRequest(form.getDevURL(0, "request?entitlement="+name), nil, nil))
 	return form
 }
 
@@ -153,7 +146,7 @@ func TestEveryPageRefusesBadInputWithoutAServerError(t *testing.T) {
 	paths := strings.Fields(`request approvals grants grants/x lookup explain audit audit.csv subject groups group entitlements action-sets
 		requests/x/approve requests/x/deny requests/x/cancel requests/x/extend requests/x/repeat grants/x/revoke subject/suspend
 		subject/reinstate subject/revoke groups/create group/delete group/add-member group/remove-member group/add-admin group/remove-admin
-		entitlements/create entitlements/edit entitlements/revoke action-sets/edit`)
+		entitlements/create entitlements/edit entitlements/revoke action-sets/create action-sets/edit`)
 	invalid := url.Values{}
 	for _, name := range strings.Fields("subject group action resource entitlement name ttl page revision justification parent") {
 		invalid.Set(name, "<i id=x>\x00/**/")

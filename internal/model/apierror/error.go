@@ -5,6 +5,7 @@ package apierror
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 
 	"google.golang.org/genproto/googleapis/rpc/code"
@@ -24,7 +25,12 @@ type Error struct {
 	Reason   string
 	Message  string
 	Metadata map[string]string
+	// IsRecorded marks a refusal that is the recorded outcome of its operation ID.
+	IsRecorded bool
 }
+
+// recordedKey carries Error.IsRecorded in the metadata of an ErrorInfo.
+const recordedKey = "recorded"
 
 // New returns an error with the status code that belongs to reason.
 func New(reason, format string, arguments ...any) *Error {
@@ -55,7 +61,12 @@ func (e *Error) IsRetryable() bool { return e.Code == codes.Unavailable }
 // GRPCStatus lets grpc-go send the error with its reason as ErrorInfo.
 func (e *Error) GRPCStatus() *status.Status {
 	plain := status.New(e.Code, e.Message)
-	detailed, err := plain.WithDetails(&errdetails.ErrorInfo{Domain: domain, Reason: e.Reason, Metadata: e.Metadata})
+	info := &errdetails.ErrorInfo{Domain: domain, Reason: e.Reason, Metadata: e.Metadata}
+	if e.IsRecorded {
+		info.Metadata = map[string]string{recordedKey: "true"}
+		maps.Copy(info.Metadata, e.Metadata)
+	}
+	detailed, err := plain.WithDetails(info)
 	if err != nil {
 		return plain
 	}
@@ -84,7 +95,7 @@ func (e *Error) GetHTTPStatus() int {
 
 // ToProto returns the form used in JSON bodies, batches and streams.
 func (e *Error) ToProto() *pb.Error {
-	return &pb.Error{Code: code.Code_name[int32(e.Code)], Reason: e.Reason, Message: e.Message, Metadata: e.Metadata}
+	return &pb.Error{Code: code.Code_name[int32(e.Code)], Reason: e.Reason, Message: e.Message, Metadata: e.Metadata, Recorded: e.IsRecorded}
 }
 
 // FromProto is the inverse of ToProto. It returns nil for nil.
@@ -96,7 +107,10 @@ func FromProto(message *pb.Error) *Error {
 	if value, found := code.Code_value[message.GetCode()]; found {
 		statusCode = codes.Code(value)
 	}
-	return &Error{Code: statusCode, Reason: message.GetReason(), Message: message.GetMessage(), Metadata: message.GetMetadata()}
+	return &Error{
+		Code: statusCode, Reason: message.GetReason(), Message: message.GetMessage(), Metadata: message.GetMetadata(),
+		IsRecorded: message.GetRecorded(),
+	}
 }
 
 // From converts a wrapped Error, a gRPC status or any other error. It returns nil for nil.
@@ -119,6 +133,8 @@ func From(err error) *Error {
 	for _, detail := range grpcStatus.Details() {
 		if info, isInfo := detail.(*errdetails.ErrorInfo); isInfo && info.GetDomain() == domain {
 			result.Reason, result.Metadata = info.GetReason(), info.GetMetadata()
+			result.IsRecorded = result.Metadata[recordedKey] != ""
+			delete(result.Metadata, recordedKey)
 		}
 	}
 	return result

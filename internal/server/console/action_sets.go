@@ -1,8 +1,18 @@
 package console
 
 import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
 )
+
+// changedIndexField holds the version of the set that the form showed.
+const changedIndexField = "changed_index"
 
 func (p *page) listActionSets() (list[*pb.ActionSet], error) {
 	return fetchList("", maxListCalls*maxListedCount, func(pageToken string, pageSize uint32) ([]*pb.ActionSet, string, error) {
@@ -16,21 +26,129 @@ func showActionSets(p *page) error {
 	return p.renderResult("action_sets", sets, err)
 }
 
-var actionSetForm = formHandler{
-	summary: "Action set saved.",
+// findActionSet returns the set that the field "name" names.
+func (p *page) findActionSet() (*pb.ActionSet, error) {
+	sets, err := p.listActionSets()
+	if err != nil {
+		return nil, err
+	}
+	name := p.GetField("name")
+	index := slices.IndexFunc(sets.Items, func(set *pb.ActionSet) bool { return set.GetName() == name })
+	if index < 0 {
+		return nil, apierror.New(apierror.NotFound, "action set %s does not exist", model.Quote(name))
+	}
+	return sets.Items[index], nil
+}
+
+func newSetActionsInput(actions []string) input {
+	return input{
+		Kind: linesInput, Name: "actions", Label: "Actions", Value: formatLines(actions), Hint: "One on each line, or separated by commas",
+		IsRequired: true, IsWide: true,
+	}
+}
+
+func (p *page) newActionSetRequest(operationID string) *pb.ActionSetRequest {
+	return &pb.ActionSetRequest{
+		OperationId: operationID, Name: p.GetField("name"), Actions: splitActionLines(p.GetField("actions")), Reason: p.getReason(),
+	}
+}
+
+func describeActionSetOutcome(p *page, result *pb.WriteResult) (notice, error) {
+	current, err := p.findActionSet()
+	switch {
+	case err != nil && !isNotFound(err):
+		return notice{}, err
+	case current.GetChangedIndex() != result.GetIndex():
+		return notice{}, newUndoneError("the action set has been changed or deleted since.")
+	default:
+		return notice{Text: fmt.Sprintf("Action set %s saved, with %s: %s.", current.GetName(),
+			formatCount(len(current.GetActions()), "action"), joinList(current.GetActions()))}, nil
+	}
+}
+
+var actionSetCreationForm = formHandler{
+	describeOutcome: describeActionSetOutcome,
 	describeForm: func(*page) (*form, error) {
 		return &form{
-			Title: "Save an action set", Description: "The change applies at once to every grant that refers to the set.", SubmitLabel: "Save",
+			Title: "New action set", Description: "It gives no access until a grant or an entitlement refers to it.", SubmitLabel: "Create",
 			Inputs: []input{
-				{Kind: nameInput, Name: "name", Label: "Name", IsRequired: true, IsWide: true, HasFocus: true},
-				{Kind: linesInput, Name: "actions", Label: "Actions", Hint: "One on each line", IsRequired: true, IsWide: true},
-				reasonInput,
+				{Kind: nameInput, Name: "name", Label: "Name", Hint: "It cannot change later", IsRequired: true, IsWide: true, HasFocus: true},
+				newSetActionsInput(nil), reasonInput,
 			},
 		}, nil
 	},
 	runWrite: func(p *page, operationID string) (*pb.WriteResult, error) {
-		return p.groups.PutActionSet(p.request.Context(), &pb.ActionSetRequest{
-			OperationId: operationID, Name: p.GetField("name"), Actions: splitLines(p.GetField("actions")), Reason: p.getReason(),
-		})
+		request := p.newActionSetRequest(operationID)
+		request.CreateOnly = true
+		return p.groups.PutActionSet(p.request.Context(), request)
 	},
+}
+
+var actionSetUpdateForm = formHandler{
+	describeForm: describeActionSetUpdate, describeOutcome: describeActionSetOutcome,
+	runWrite: func(p *page, operationID string) (*pb.WriteResult, error) {
+		changedIndex, err := strconv.ParseUint(p.GetField(changedIndexField), 10, 64)
+		if err != nil || changedIndex == 0 {
+			return nil, apierror.New(apierror.InvalidArgument, "This form names no version of the action set. Nothing was saved.")
+		}
+		request := p.newActionSetRequest(operationID)
+		request.ExpectedChangedIndex = changedIndex
+		result, err := p.groups.PutActionSet(p.request.Context(), request)
+		if isAboutField(err, "expected_changed_index") {
+			err = replaceMessage(err, "This action set was changed while the form was open. Nothing was saved.")
+		}
+		return result, err
+	},
+}
+
+func describeActionSetUpdate(p *page) (*form, error) {
+	current, err := p.findActionSet()
+	if err != nil && !p.request.Form.Has(changedIndexField) {
+		return nil, err
+	}
+	changedIndex := strconv.FormatUint(current.GetChangedIndex(), 10)
+	view := p.newConfirmation("Edit an action set", "The change applies at once. Delegations and running elevations "+
+		"lose a removed action too, but gain none.", "Save", "name")
+	view.Inputs = append([]input{newSetActionsInput(current.GetActions()), newHiddenInput(changedIndexField, changedIndex)}, view.Inputs...)
+	view.HasVersion = true
+	if err != nil {
+		return view, err
+	}
+	if p.GetField(changedIndexField) != changedIndex {
+		if p.request.Form.Has(changedIndexField) {
+			view.Notes = []note{{Text: "The form now has the set's present actions, so make your change again. You had typed: " +
+				joinList(splitActionLines(p.GetField("actions"))) + "."}}
+		}
+		// Actions that were typed for another version would undo the changes since.
+		p.request.Form.Del("actions")
+		p.request.Form.Del(changedIndexField)
+	}
+	return view, p.addActionSetUsage(view, current.GetName())
+}
+
+func (p *page) addActionSetUsage(view *form, name string) error {
+	grants, grantsError := p.listGrants(&pb.ListGrantsRequest{ActionSet: name}, maxListedCount)
+	entitlements, entitlementsError := fetchMatches(p.newEntitlementFetcher(pb.ListEntitlementsRequest_SCOPE_UNSPECIFIED),
+		func(e *pb.Entitlement) bool { return slices.Contains(e.GetActionSets(), name) })
+	if err := cmp.Or(grantsError, entitlementsError); err != nil {
+		return err
+	}
+	view.Facts = append(view.Facts, fact{"Affects", grants.FormatCount("root grant") + " and " + entitlements.FormatCount("entitlement")})
+	grantsNote := note{LinkLabel: "List the grants", LinkURL: formatURL("grants", "action_set", name)}
+	if len(grants.Items) > 0 {
+		grantsNote.Text = "It is granted to " + formatExamples(grants.Items, func(g *pb.Grant) string {
+			return formatHolder(g) + " on " + escapeInvisible(g.GetResource())
+		}) + ". "
+	}
+	if grants.NextPageToken != "" {
+		grantsNote.Text += "The cluster has more grants than this page examines, so others may be affected."
+	}
+	if grantsNote.Text != "" {
+		view.Notes = append(view.Notes, grantsNote)
+	}
+	if len(entitlements.Items) > 0 {
+		view.Notes = append(view.Notes,
+			note{Text: "It can be requested through " + formatExamples(entitlements.Items, (*pb.Entitlement).GetName) + "."})
+	}
+	return nil
 }

@@ -121,7 +121,7 @@ func newClusterView(status *pb.GetStatusResponse) clusterView {
 			NodeStatus: node, IsLeader: name == status.GetLeader(), Health: getHealth(view.LocalDiagnosis, node),
 			Clock: clockAxis.newBar(node.GetInterval(), status.GetInterval()), Lag: highestIndex - getAppliedIndex(node),
 		})
-		if node.GetReachable() {
+		if node.GetReachable() && !node.GetRepliesMissing() {
 			view.ReachableCount++
 		}
 	}

@@ -101,7 +101,8 @@ var formsByPath = map[string]formHandler{
 	"entitlements/create":   entitlementCreationForm,
 	"entitlements/edit":     entitlementUpdateForm,
 	"entitlements/revoke":   entitlementRevocationForm,
-	"action-sets/edit":      actionSetForm,
+	"action-sets/create":    actionSetCreationForm,
+	"action-sets/edit":      actionSetUpdateForm,
 }
 
 type console struct {

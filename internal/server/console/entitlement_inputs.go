@@ -60,7 +60,7 @@ func listPrincipalInputs(e *pb.Entitlement) (inputs []input) {
 		newInput := func(role string, principals *pb.Principals) input {
 			return input{
 				Kind: linesInput, Name: role + "." + kind.field, Label: capitalizeText(role) + ": " + kind.label,
-				Value: strings.Join(kind.listNames(principals), "\n"), Hint: "One on each line",
+				Value: formatLines(kind.listNames(principals)), Hint: "One on each line",
 			}
 		}
 		inputs = append(inputs, newInput("requesters", e.GetRequesters()), newInput("approvers", e.GetApprovers()))
@@ -81,10 +81,12 @@ func parseEntitlement(values url.Values) (*pb.Entitlement, error) {
 	maxTTL, ttlError := parseDurationField(values, "max_ttl")
 	approvalTimeout, timeoutError := parseDurationField(values, "approval_timeout")
 	approvalCount, countError := parseCountField(values, "required_approvals")
+	requesters, requestersError := parsePrincipals(values, "requesters")
+	approvers, approversError := parsePrincipals(values, "approvers")
 	definition := &pb.Entitlement{
 		Name: values.Get("name"), Description: values.Get("description"), Resource: values.Get("resource"),
 		Actions: splitList(values.Get("actions")), ActionSets: splitList(values.Get("action_sets")),
-		Requesters: parsePrincipals(values, "requesters"), Approvers: parsePrincipals(values, "approvers"),
+		Requesters: requesters, Approvers: approvers,
 		MaxTtl: maxTTL, ApprovalTimeout: approvalTimeout, RequiredApprovals: uint32(approvalCount), BreakGlass: values.Get("break_glass") != "",
 	}
 	for _, line := range splitLines(values.Get(additionalResourcesField)) {
@@ -98,14 +100,23 @@ func parseEntitlement(values url.Values) (*pb.Entitlement, error) {
 			&pb.ResourceAccess{Resource: resource, Actions: splitList(actions)},
 		)
 	}
-	return definition, cmp.Or(ttlError, timeoutError, countError)
+	return definition, cmp.Or(ttlError, timeoutError, countError, requestersError, approversError)
 }
 
-func parsePrincipals(values url.Values, role string) *pb.Principals {
+func parsePrincipals(values url.Values, role string) (*pb.Principals, error) {
+	parseField := func(name string) ([]string, error) { return parseNameLines(name, values.Get(name)) }
+	subjects, subjectsError := parseField(role + ".subjects")
+	groups, groupsError := parseField(role + ".groups")
+	storedGroups, storedGroupsError := parseField(role + ".stored_groups")
 	return &pb.Principals{
-		Subjects: splitLines(values.Get(role + ".subjects")), Groups: splitLines(values.Get(role + ".groups")),
-		StoredGroups: splitLines(values.Get(role + ".stored_groups")),
-	}
+			Subjects:     subjects,
+			Groups:       groups,
+			StoredGroups: storedGroups,
+		}, cmp.Or(
+			subjectsError,
+			groupsError,
+			storedGroupsError,
+		)
 }
 
 func parseCountField(values url.Values, name string) (uint64, error) {

@@ -3,6 +3,7 @@ package console
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -35,17 +36,38 @@ func listPartTexts(source bundle) (texts []string) {
 	return texts
 }
 
-func (p *page) searchEntitlements(scope pb.ListEntitlementsRequest_Scope) (list[*pb.Entitlement], error) {
-	return searchList(p, func(pageToken string, pageSize uint32) ([]*pb.Entitlement, string, error) {
+func (p *page) newEntitlementFetcher(scope pb.ListEntitlementsRequest_Scope) pageFetcher[*pb.Entitlement] {
+	return func(pageToken string, pageSize uint32) ([]*pb.Entitlement, string, error) {
 		response, err := p.elevation.ListEntitlements(p.request.Context(),
 			&pb.ListEntitlementsRequest{Scope: scope, PageToken: pageToken, PageSize: pageSize})
 		return response.GetEntitlements(), response.GetNextPageToken(), err
-	}, func(e *pb.Entitlement) []string { return append(listPartTexts(e), e.GetName(), e.GetDescription()) })
+	}
 }
 
-// findEntitlement returns the entitlement that the field "entitlement" names.
-func (p *page) findEntitlement(scope pb.ListEntitlementsRequest_Scope) (*pb.Entitlement, error) {
-	name := p.GetField("entitlement")
+func (p *page) searchEntitlements(scope pb.ListEntitlementsRequest_Scope) (list[*pb.Entitlement], error) {
+	return searchList(p, p.newEntitlementFetcher(scope),
+		func(e *pb.Entitlement) []string { return append(listPartTexts(e), e.GetName(), e.GetDescription()) })
+}
+
+func listStoredGroups(e *pb.Entitlement) []string {
+	groups := slices.Concat(e.GetRequesters().GetStoredGroups(), e.GetApprovers().GetStoredGroups())
+	slices.Sort(groups)
+	return slices.Compact(groups)
+}
+
+// ListDeletedGroups returns the stored groups of e that the caller knows to be deleted.
+func (p *page) ListDeletedGroups(e *pb.Entitlement) []string {
+	return slices.DeleteFunc(listStoredGroups(e), func(group string) bool {
+		if _, isKnown := p.isDeletedByGroup[group]; !isKnown {
+			_, err := p.findGroup(group)
+			p.isDeletedByGroup[group] = isNotFound(err)
+		}
+		return !p.isDeletedByGroup[group]
+	})
+}
+
+// findEntitlement takes an entitlement's name or ID.
+func (p *page) findEntitlement(name string, scope pb.ListEntitlementsRequest_Scope) (*pb.Entitlement, error) {
 	response, err := p.elevation.ListEntitlements(p.request.Context(), &pb.ListEntitlementsRequest{Scope: scope, Entitlement: name})
 	if err != nil {
 		return nil, err
@@ -61,8 +83,23 @@ func showEntitlements(p *page) error {
 	return p.renderResult("entitlements", entitlements, err)
 }
 
+// newEntitlementOutcome reports summary if the entitlement is still as the write left it.
+func newEntitlementOutcome(summary string) func(*page, *pb.WriteResult) (notice, error) {
+	return func(p *page, result *pb.WriteResult) (notice, error) {
+		current, err := p.findEntitlement(result.GetEntitlement().GetEntitlementId(), pb.ListEntitlementsRequest_SCOPE_UNSPECIFIED)
+		switch {
+		case isNotFound(err):
+			return notice{}, newUndoneError("the entitlement has been revoked since.")
+		case err == nil && current.GetRevision() != result.GetEntitlement().GetRevision():
+			return notice{}, newUndoneError("the entitlement has been changed since. Go back, and edit its new version.")
+		default:
+			return notice{Text: summary}, err
+		}
+	}
+}
+
 var entitlementCreationForm = formHandler{
-	summary: "Entitlement created.",
+	describeOutcome: newEntitlementOutcome("Entitlement created."),
 	describeForm: func(*page) (*form, error) {
 		defaults := &pb.Entitlement{RequiredApprovals: 1, MaxTtl: durationpb.New(15 * time.Minute), ApprovalTimeout: durationpb.New(time.Hour)}
 		name := input{
@@ -90,9 +127,9 @@ var entitlementCreationForm = formHandler{
 }
 
 var entitlementUpdateForm = formHandler{
-	summary: "Entitlement updated. Running access is unchanged.",
+	describeOutcome: newEntitlementOutcome("Entitlement updated. Running access is unchanged."),
 	describeForm: func(p *page) (*form, error) {
-		current, err := p.findEntitlement(pb.ListEntitlementsRequest_SCOPE_UNSPECIFIED)
+		current, err := p.findEntitlement(p.GetField("entitlement"), pb.ListEntitlementsRequest_SCOPE_UNSPECIFIED)
 		if err != nil && !p.request.Form.Has("revision") {
 			return nil, err
 		}
@@ -102,8 +139,12 @@ var entitlementUpdateForm = formHandler{
 		if !hasTypableActions(current) {
 			return nil, apierror.New(apierror.FailedPrecondition, "an action has a comma or white space; use `grantd entitlement update`")
 		}
+		var notes []note
+		for _, group := range p.ListDeletedGroups(current) {
+			notes = append(notes, note{Text: "The stored group " + escapeInvisible(group) + " was deleted, so it matches nobody. Replace it."})
+		}
 		return &form{
-			Title: "Edit " + cmp.Or(current.GetName(), "an entitlement"), SubmitLabel: "Save",
+			Title: "Edit " + cmp.Or(current.GetName(), "an entitlement"), SubmitLabel: "Save", HasVersion: true, Notes: notes,
 			Description: "Running access stays. Pending requests end if you remove anything, lower the duration or require more approvals.",
 			Inputs: append(listEntitlementInputs(current), newHiddenInput("entitlement", ""), newHiddenInput("name", current.GetName()),
 				newHiddenInput("entitlement_id", current.GetEntitlementId()), newHiddenInput("revision", fmt.Sprint(current.GetRevision()))),
@@ -120,8 +161,8 @@ var entitlementUpdateForm = formHandler{
 		}
 		result, err := p.elevation.UpdateEntitlement(p.request.Context(),
 			&pb.UpdateEntitlementRequest{OperationId: operationID, Entitlement: definition, Reason: p.getReason()})
-		if err != nil && apierror.From(err).Metadata["field"] == "entitlement.revision" {
-			err = apierror.New(apierror.FailedPrecondition,
+		if isAboutField(err, "entitlement.revision") {
+			err = replaceMessage(err,
 				"This entitlement was changed while the form was open. Nothing was saved. Go back, and edit its new version.")
 		}
 		return result, err
@@ -131,7 +172,7 @@ var entitlementUpdateForm = formHandler{
 var entitlementRevocationForm = formHandler{
 	isRemoval: true, summary: "Entitlement revoked.",
 	describeForm: func(p *page) (*form, error) {
-		current, err := p.findEntitlement(pb.ListEntitlementsRequest_SCOPE_UNSPECIFIED)
+		current, err := p.findEntitlement(p.GetField("entitlement"), pb.ListEntitlementsRequest_SCOPE_UNSPECIFIED)
 		if current != nil {
 			p.request.Form.Del("entitlement_id") // The write must be for the entitlement that the page shows.
 		}

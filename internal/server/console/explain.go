@@ -40,7 +40,11 @@ func showExplanation(p *page) error {
 	if !p.request.URL.Query().Has("resource") {
 		return p.renderResult("explain", nil, nil)
 	}
-	query := model.Query{Subject: p.GetField("subject"), Action: p.GetField("action"), Resource: p.GetField("resource")}
+	action, err := parseName("action", p.GetField("action"))
+	if err != nil {
+		return p.renderResult("explain", nil, err)
+	}
+	query := model.Query{Subject: p.GetField("subject"), Action: action, Resource: p.GetField("resource")}
 	response, err := p.permissions.Explain(p.request.Context(),
 		&pb.CheckRequest{Subject: query.Subject, Action: query.Action, Resource: query.Resource})
 	if err != nil {

@@ -36,19 +36,32 @@ type input struct {
 	IsRequired, IsWide, HasFocus bool
 }
 
+// GetRowCount returns the height of a linesInput, at which it hides no line of a usual value.
+func (i input) GetRowCount() int {
+	const maxRowCount = 20
+	return min(strings.Count(i.Value, "\n")+2, maxRowCount)
+}
+
 // fact is a labeled value that a form shows above its inputs.
 type fact struct{ Label, Value string }
+
+// note is a consequence of a write, with an optional link to what it concerns.
+type note struct{ Text, LinkLabel, LinkURL string }
 
 // form is the view of a page that runs one write.
 type form struct {
 	Title, Description string
 	Facts              []fact
+	Notes              []note
 	// Entitlement, Request and Revocation are optional descriptions of the write's target.
 	Entitlement *pb.Entitlement
 	Request     *pb.AccessRequest
 	Revocation  *treeNode
 	Inputs      []input
 	SubmitLabel string
+	// HasVersion marks a form that submits the version of what it shows. After Back, the browser must
+	// not restore typed values, which would then be submitted for a newer version.
+	HasVersion bool
 
 	// The other fields are set by renderForm.
 	OperationID, NextURL       string
@@ -60,8 +73,9 @@ type formHandler struct {
 	// describeForm returns a form even with an error if it can, so that an outage discards no typed value.
 	describeForm func(*page) (*form, error)
 	runWrite     func(p *page, operationID string) (*pb.WriteResult, error)
-	// summary is the notice, unless the result describes itself or describeOutcome is set.
-	summary         string
+	// summary is the notice of a removal whose result does not describe itself.
+	summary string
+	// describeOutcome is required for a form with an operation ID, whose result may be that of an earlier submission.
 	describeOutcome func(*page, *pb.WriteResult) (notice, error)
 	// isRemoval marks a write that only ends access. Each submission runs it anew, so that it never reports an earlier outcome.
 	isRemoval bool
@@ -177,10 +191,4 @@ func parseDurationField(values url.Values, name string) (*durationpb.Duration, e
 		return nil, apierror.NewInvalid(name, "%v", err)
 	}
 	return durationpb.New(length), nil
-}
-
-// splitLines returns the lines of a linesInput that are not blank, as they were typed.
-func splitLines(text string) []string {
-	lines := strings.FieldsFunc(text, func(character rune) bool { return character == '\r' || character == '\n' })
-	return slices.DeleteFunc(lines, func(line string) bool { return strings.TrimSpace(line) == "" })
 }

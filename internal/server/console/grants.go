@@ -24,8 +24,13 @@ func (p *page) listGrants(filter *pb.ListGrantsRequest, count int) (list[*pb.Gra
 
 // showGrants finds the grants that cover a path, or those that were issued on a pattern.
 func showGrants(p *page) error {
+	action, err := parseName("action", p.GetField("action"))
+	if err != nil {
+		return p.renderResult("grants", nil, err)
+	}
 	filter := &pb.ListGrantsRequest{
-		Subject: p.GetField("subject"), Group: p.GetField("group"), Action: p.GetField("action"),
+		Subject: p.GetField("subject"), Group: p.GetField("group"), Action: action,
+		ActionSet: p.GetField("action_set"), Issuer: p.GetField("issuer"),
 		ParentGrantId: p.GetField("parent"), IncludeInactive: p.GetField("ended") != "",
 	}
 	if resource := p.GetField("resource"); model.ValidateResourcePath("resource", resource) == nil {
@@ -39,9 +44,10 @@ func showGrants(p *page) error {
 
 // showLookup lists the resources of a subject, or without one the subjects of a resource.
 func showLookup(p *page) error {
-	subject, action, resource := p.GetField("subject"), p.GetField("action"), p.GetField("resource")
+	subject, resource := p.GetField("subject"), p.GetField("resource")
+	action, err := parseName("action", p.GetField("action"))
 	if action == "" {
-		return p.renderResult("lookup", nil, nil)
+		return p.renderResult("lookup", nil, err)
 	}
 	accesses, err := fetchTable(p, func(pageToken string, pageSize uint32) ([]*pb.Access, string, error) {
 		if subject != "" {

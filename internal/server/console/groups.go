@@ -1,6 +1,10 @@
 package console
 
 import (
+	"cmp"
+	"slices"
+	"time"
+
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
@@ -14,33 +18,49 @@ func (p *page) newMembershipFetcher(filter *pb.ListMembershipsRequest) pageFetch
 	}
 }
 
+func (p *page) fetchGroupPage(pageToken string, pageSize uint32) ([]*pb.Group, string, error) {
+	response, err := p.groups.ListGroups(p.request.Context(), &pb.ListGroupsRequest{PageToken: pageToken, PageSize: pageSize})
+	return response.GetGroups(), response.GetNextPageToken(), err
+}
+
 // showGroups lets a caller who may not list groups open one by its name.
 func showGroups(p *page) error {
-	groups, err := searchList(p, func(pageToken string, pageSize uint32) ([]*pb.Group, string, error) {
-		response, err := p.groups.ListGroups(p.request.Context(), &pb.ListGroupsRequest{PageToken: pageToken, PageSize: pageSize})
-		return response.GetGroups(), response.GetNextPageToken(), err
-	}, func(group *pb.Group) []string { return []string{group.GetName(), group.GetDescription()} })
+	groups, err := searchList(p, p.fetchGroupPage, func(group *pb.Group) []string { return []string{group.GetName(), group.GetDescription()} })
 	if isDenied(err) {
 		return p.renderResult("groups", nil, nil)
 	}
 	return p.renderResult("groups", groups, err)
 }
 
-func showGroup(p *page) error {
-	name := p.GetField("group")
+func (p *page) findGroup(name string) (*pb.Group, error) {
 	response, err := p.groups.ListGroups(p.request.Context(), &pb.ListGroupsRequest{Group: name})
+	if err != nil {
+		return nil, err
+	}
+	if name == "" || len(response.GetGroups()) != 1 {
+		return nil, apierror.New(apierror.NotFound, "group %s does not exist", model.Quote(name))
+	}
+	return response.GetGroups()[0], nil
+}
+
+func showGroup(p *page) error {
+	group, err := p.findGroup(p.GetField("group"))
 	if err != nil {
 		return err
 	}
-	if name == "" || len(response.GetGroups()) != 1 {
-		return apierror.New(apierror.NotFound, "group %s does not exist", model.Quote(name))
-	}
-	members, err := fetchTable(p, p.newMembershipFetcher(&pb.ListMembershipsRequest{Group: name, Subject: p.GetField("subject")}))
-	return p.renderResult("group", map[string]any{"Group": response.GetGroups()[0], "Members": members}, err)
+	members, err := fetchTable(p, p.newMembershipFetcher(&pb.ListMembershipsRequest{Group: group.GetName(), Subject: p.GetField("subject")}))
+	return p.renderResult("group", map[string]any{"Group": group, "Members": members}, err)
 }
 
 var groupCreationForm = formHandler{
-	summary: "Group created.",
+	describeOutcome: func(p *page, _ *pb.WriteResult) (notice, error) {
+		name, _ := unquoteName(p.GetField("group"))
+		_, err := p.findGroup(name)
+		if isNotFound(err) {
+			err = newUndoneError("the group has been deleted since.")
+		}
+		return notice{Text: "Group created."}, err
+	},
 	describeForm: func(*page) (*form, error) {
 		return &form{Title: "New group", Description: "Its members get the grants that it holds.", SubmitLabel: "Create", Inputs: []input{
 			{Kind: nameInput, Name: "group", Label: "Name", Hint: "It cannot change later", IsRequired: true, IsWide: true, HasFocus: true},
@@ -49,8 +69,12 @@ var groupCreationForm = formHandler{
 		}}, nil
 	},
 	runWrite: func(p *page, operationID string) (*pb.WriteResult, error) {
+		name, err := parseName("group", p.GetField("group"))
+		if err != nil {
+			return nil, err
+		}
 		return p.groups.CreateGroup(p.request.Context(), &pb.CreateGroupRequest{
-			OperationId: operationID, Group: p.GetField("group"), Description: p.getTrimmedField("description"), Reason: p.getReason(),
+			OperationId: operationID, Group: name, Description: p.getTrimmedField("description"), Reason: p.getReason(),
 		})
 	},
 }
@@ -58,8 +82,12 @@ var groupCreationForm = formHandler{
 var groupDeletionForm = formHandler{
 	isRemoval: true, summary: "Group deleted.",
 	describeForm: func(p *page) (*form, error) {
-		view := p.newConfirmation("Delete this group?", "Its grants and memberships end, and its name cannot be used again.", "Delete", "group")
-		return view, p.addHoldingCounts(view, "", p.GetField("group"))
+		view := p.newConfirmation("Delete this group?", "Its grants and memberships end, and so does all that its members have "+
+			"delegated or requested through it, pending requests too. Its name cannot be used again.", "Delete", "group")
+		if err := p.addEndingCounts(view, "", p.GetField("group")); err != nil {
+			return view, err
+		}
+		return view, p.addDependentEntitlements(view, p.GetField("group"))
 	},
 	runWrite: func(p *page, operationID string) (*pb.WriteResult, error) {
 		return p.groups.DeleteGroup(p.request.Context(),
@@ -68,7 +96,7 @@ var groupDeletionForm = formHandler{
 }
 
 var memberAdditionForm = formHandler{
-	summary: "Member added.",
+	runWrite: addMember, describeOutcome: describeMemberOutcome,
 	describeForm: func(p *page) (*form, error) {
 		view := p.newConfirmation("Add a member", "Give a subject, or another stored group.", "Add", "group")
 		view.Inputs = append([]input{
@@ -78,16 +106,68 @@ var memberAdditionForm = formHandler{
 		}, view.Inputs...)
 		return view, nil
 	},
-	runWrite: func(p *page, operationID string) (*pb.WriteResult, error) {
-		ttl, err := parseDurationField(p.request.Form, "ttl")
-		if err != nil {
-			return nil, err
+}
+
+// member names a subject or a group in a group.
+type member interface {
+	GetGroup() string
+	GetSubject() string
+	GetMemberGroup() string
+}
+
+func (p *page) listDirectMemberships(m member) ([]*pb.Membership, error) {
+	if m.GetGroup() == "" || m.GetSubject()+m.GetMemberGroup() == "" {
+		return nil, nil // An empty filter would match other members.
+	}
+	filter := &pb.ListMembershipsRequest{Group: m.GetGroup(), Subject: m.GetSubject(), MemberGroup: m.GetMemberGroup()}
+	memberships, err := fetchList("", maxListedCount, p.newMembershipFetcher(filter))
+	return memberships.Items, err
+}
+
+// findMembershipEnd returns the time until which memberships follow start without a gap.
+func findMembershipEnd(memberships []*pb.Membership, start time.Time) time.Time {
+	end := start
+	slices.SortFunc(memberships, func(a, b *pb.Membership) int { return a.GetNotBefore().AsTime().Compare(b.GetNotBefore().AsTime()) })
+	for _, m := range memberships {
+		if expiry := m.GetExpiresAt().AsTime(); !m.GetNotBefore().AsTime().After(end) && expiry.After(end) {
+			end = expiry
 		}
-		return p.groups.AddMember(p.request.Context(), &pb.AddMemberRequest{
-			OperationId: operationID, Group: p.GetField("group"), Subject: p.GetField("subject"), MemberGroup: p.GetField("member_group"),
-			Ttl: ttl, Reason: p.getReason(),
-		})
-	},
+	}
+	return end
+}
+
+// addMember refuses a membership that a longer one would make void, because its sender expects the access to end with it.
+func addMember(p *page, operationID string) (*pb.WriteResult, error) {
+	subject, subjectError := parseName("subject", p.GetField("subject"))
+	memberGroup, groupError := parseName("member_group", p.GetField("member_group"))
+	ttl, ttlError := parseDurationField(p.request.Form, "ttl")
+	if err := cmp.Or(subjectError, groupError, ttlError); err != nil {
+		return nil, err
+	}
+	request := &pb.AddMemberRequest{
+		OperationId: operationID, Group: p.GetField("group"), Subject: subject, MemberGroup: memberGroup, Ttl: ttl, Reason: p.getReason(),
+	}
+	// After a failed read, the write names the cause, or its outcome names the true end.
+	existing, _ := p.listDirectMemberships(request)
+	if end := findMembershipEnd(existing, p.Now); ttl != nil && end.After(p.Now.Add(ttl.AsDuration())) {
+		return nil, apierror.New(apierror.FailedPrecondition,
+			"Nothing was changed. %s is already a member until %s UTC. To shorten that, remove the member and add it again.",
+			model.Quote(subject+memberGroup), end.Format(time.DateTime))
+	}
+	return p.groups.AddMember(p.request.Context(), request)
+}
+
+func describeMemberOutcome(p *page, result *pb.WriteResult) (notice, error) {
+	added := result.GetMembership()
+	memberships, err := p.listDirectMemberships(added)
+	if err != nil {
+		return notice{}, err
+	}
+	if !slices.ContainsFunc(memberships, func(m *pb.Membership) bool { return m.GetMembershipId() == added.GetMembershipId() }) {
+		return notice{}, newUndoneError("its membership has ended since. Send it again to add the member anew.")
+	}
+	end := findMembershipEnd(memberships, added.GetExpiresAt().AsTime())
+	return notice{Text: "Member added. It is a member until " + end.Format(time.DateTime) + " UTC."}, nil
 }
 
 var memberRemovalForm = formHandler{
@@ -105,7 +185,16 @@ var memberRemovalForm = formHandler{
 }
 
 var groupAdminAdditionForm = formHandler{
-	summary: "Administrator added.",
+	describeOutcome: func(p *page, _ *pb.WriteResult) (notice, error) {
+		subject, _ := unquoteName(p.GetField("subject"))
+		credentialGroup, _ := unquoteName(p.GetField("credential_group"))
+		group, err := p.findGroup(p.GetField("group"))
+		admins := group.GetAdmins()
+		if err == nil && !slices.Contains(admins.GetSubjects(), subject) && !slices.Contains(admins.GetGroups(), credentialGroup) {
+			err = newUndoneError("the administrator has been removed since. Send it again to add it anew.")
+		}
+		return notice{Text: "Administrator added."}, err
+	},
 	describeForm: func(p *page) (*form, error) {
 		view := p.newConfirmation("Add an administrator", "It can add and remove members, itself included.", "Add", "group")
 		view.Inputs = append([]input{
@@ -115,7 +204,12 @@ var groupAdminAdditionForm = formHandler{
 		return view, nil
 	},
 	runWrite: func(p *page, operationID string) (*pb.WriteResult, error) {
-		return p.groups.AddGroupAdmin(p.request.Context(), p.newGroupAdminRequest(operationID))
+		subject, subjectError := parseName("subject", p.GetField("subject"))
+		credentialGroup, groupError := parseName("credential_group", p.GetField("credential_group"))
+		if err := cmp.Or(subjectError, groupError); err != nil {
+			return nil, err
+		}
+		return p.groups.AddGroupAdmin(p.request.Context(), p.newGroupAdminRequest(operationID, subject, credentialGroup))
 	},
 }
 
@@ -126,13 +220,13 @@ var groupAdminRemovalForm = formHandler{
 			"group", "subject", "credential_group"), nil
 	},
 	runWrite: func(p *page, operationID string) (*pb.WriteResult, error) {
-		return p.groups.RemoveGroupAdmin(p.request.Context(), p.newGroupAdminRequest(operationID))
+		return p.groups.RemoveGroupAdmin(p.request.Context(),
+			p.newGroupAdminRequest(operationID, p.GetField("subject"), p.GetField("credential_group")))
 	},
 }
 
-func (p *page) newGroupAdminRequest(operationID string) *pb.GroupAdminRequest {
+func (p *page) newGroupAdminRequest(operationID, subject, credentialGroup string) *pb.GroupAdminRequest {
 	return &pb.GroupAdminRequest{
-		OperationId: operationID, Group: p.GetField("group"), Subject: p.GetField("subject"),
-		CredentialGroup: p.GetField("credential_group"), Reason: p.getReason(),
+		OperationId: operationID, Group: p.GetField("group"), Subject: subject, CredentialGroup: credentialGroup, Reason: p.getReason(),
 	}
 }

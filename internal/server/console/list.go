@@ -15,6 +15,8 @@ const (
 	// maxListedCount and maxListCalls bound a list without pagination, and the count of the rows after a page.
 	maxListedCount = 1000
 	maxListCalls   = 10
+	// maxExampleCount bounds the items that a sentence names.
+	maxExampleCount = 10
 	// maxPreviousPageCount bounds the earlier positions that a URL holds.
 	maxPreviousPageCount = 20
 	// positionField has one value "OFFSET.TOKEN" for each page after the first, up to the present one.
@@ -53,15 +55,32 @@ func (l list[T]) FormatCount(noun string) string {
 	return formatCount(len(l.Items), noun)
 }
 
+// formatExamples lists the first items, and counts the others.
+func formatExamples[T any](items []T, formatItem func(T) string) string {
+	var texts []string
+	for _, item := range items[:min(len(items), maxExampleCount)] {
+		texts = append(texts, formatItem(item))
+	}
+	if len(items) > maxExampleCount {
+		return fmt.Sprintf("%s and %d more", joinList(texts), len(items)-maxExampleCount)
+	}
+	return joinList(texts)
+}
+
 // searchList returns the items whose texts contain every word of the search field, in any letter case.
 func searchList[T any](p *page, fetchPage pageFetcher[T], listTexts func(T) []string) (list[T], error) {
 	words := strings.Fields(strings.ToLower(p.GetField("search")))
+	return fetchMatches(fetchPage, func(item T) bool {
+		text := strings.ToLower(strings.Join(listTexts(item), " "))
+		return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(text, word) })
+	})
+}
+
+// fetchMatches applies a filter that the API lacks.
+func fetchMatches[T any](fetchPage pageFetcher[T], isMatch func(T) bool) (list[T], error) {
 	return fetchList("", maxListedCount, func(pageToken string, pageSize uint32) ([]T, string, error) {
 		items, nextPageToken, err := fetchPage(pageToken, pageSize)
-		return slices.DeleteFunc(items, func(item T) bool {
-			text := strings.ToLower(strings.Join(listTexts(item), " "))
-			return slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(text, word) })
-		}), nextPageToken, err
+		return slices.DeleteFunc(items, func(item T) bool { return !isMatch(item) }), nextPageToken, err
 	})
 }
 

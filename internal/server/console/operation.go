@@ -2,7 +2,7 @@ package console
 
 import (
 	"crypto/sha256"
-	"net/http"
+	"maps"
 	"time"
 
 	"github.com/google/uuid"
@@ -93,16 +93,38 @@ func runFormWrite(formID string, write writeFunc) (*pb.WriteResult, error) {
 }
 
 // chooseNextFormID returns the ID of the form that is shown again after a submission of formID has failed.
+//
+// The browser's history still has formID. It is therefore replaced only once the cluster has an outcome for it, and by an ID
+// that is the same for every submission: of all IDs that one form ever had, at most one can still run.
 func (p *page) chooseNextFormID(formID string, failure *apierror.Error) string {
 	switch renewedID := renewOperationID(failure); {
 	case renewedID != "":
 		return renewedID
-	case getOperationTime(formID).IsZero():
+	case getOperationTime(formID).IsZero(), failure.Reason == apierror.OperationIDInvalid:
 		return p.newOperationID()
-	case failure.IsRetryable(), failure.Reason == apierror.Unauthenticated, failure.GetHTTPStatus() >= http.StatusInternalServerError:
-		return formID // This submission or an earlier one may have taken effect.
-	default:
-		// The refusal is recorded under formID. Reloading it must not yield a second usable ID.
+	case failure.Reason == apierror.OperationIDReused, failure.IsRecorded:
 		return deriveOperationID(formID, 0)
+	default:
+		return formID
 	}
+}
+
+// newUndoneError is the outcome of a form whose recorded write no longer has its effect. A retry
+// returns the original success whatever has happened since, so each form compares that with the present state.
+func newUndoneError(format string, arguments ...any) *apierror.Error {
+	failure := apierror.New(apierror.FailedPrecondition, "Nothing was changed. This form was already sent, and "+format, arguments...)
+	failure.IsRecorded = true
+	return failure
+}
+
+// replaceMessage returns the failure err with a message that is about no single input.
+func replaceMessage(err error, message string) *apierror.Error {
+	failure := *apierror.From(err)
+	failure.Message, failure.Metadata = message, maps.Clone(failure.Metadata)
+	delete(failure.Metadata, "field")
+	return &failure
+}
+
+func isAboutField(err error, field string) bool {
+	return err != nil && apierror.From(err).Metadata["field"] == field
 }

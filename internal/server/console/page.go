@@ -25,6 +25,8 @@ type page struct {
 	authority *authority
 	// requestsByID saves reading a request again for each of its grants.
 	requestsByID map[string]*pb.AccessRequest
+	// isDeletedByGroup saves reading a group again for each entitlement that names it.
+	isDeletedByGroup map[string]bool
 
 	// Caller and CSRFToken are unset without a session.
 	Caller    *wire.Caller
@@ -52,6 +54,7 @@ func (p *page) connectAPI(connection grpc.ClientConnInterface) (err error) {
 	p.permissions, p.groups = pb.NewPermissionServiceClient(connection), pb.NewGroupServiceClient(connection)
 	p.elevation, p.audit = pb.NewElevationServiceClient(connection), pb.NewAuditServiceClient(connection)
 	p.admin, p.requestsByID = pb.NewAdminServiceClient(connection), map[string]*pb.AccessRequest{}
+	p.isDeletedByGroup = map[string]bool{}
 	p.Status, err = p.admin.GetStatus(p.request.Context(), &pb.GetStatusRequest{})
 	p.Now = cmp.Or(p.Status.GetInterval().GetLatest(), p.Status.GetTimeFloor()).AsTime()
 	return err
@@ -79,14 +82,6 @@ func (p *page) GetField(name string) string { return p.request.FormValue(name) }
 // getTrimmedField is GetField for a value that is not a name.
 func (p *page) getTrimmedField(name string) string { return strings.TrimSpace(p.GetField(name)) }
 
-// ListPaddedFields returns the fields with a name that starts or ends with white space, which an input does not show.
-func (p *page) ListPaddedFields() []string {
-	return slices.DeleteFunc(
-		[]string{"subject", "action", "resource"},
-		func(name string) bool { return p.GetField(name) == p.getTrimmedField(name) },
-	)
-}
-
 // formatURL returns the URL of a page. parameters alternates between names and values, and empty values are omitted.
 func formatURL(relativePath string, parameters ...string) string {
 	query := url.Values{}
@@ -103,23 +98,10 @@ func (p *page) FormatFormURL(relativePath string, parameters ...string) string {
 	return formatURL(relativePath, append(parameters, nextField, p.request.URL.RequestURI())...)
 }
 
+func isNotFound(err error) bool { return err != nil && apierror.From(err).Reason == apierror.NotFound }
+
 func isDenied(err error) bool {
 	return err != nil && apierror.From(err).Reason == apierror.PermissionDenied
-}
-
-const listHint = "Separated by commas"
-
-func joinList(names []string) string { return strings.Join(names, ", ") }
-
-// splitList splits comma-separated names.
-func splitList(text string) []string {
-	var names []string
-	for name := range strings.SplitSeq(text, ",") {
-		if name = strings.TrimSpace(name); name != "" {
-			names = append(names, name)
-		}
-	}
-	return names
 }
 
 // renderResult renders a page with err, if any, above its content. It returns an error that needs a new sign-in.

@@ -11,12 +11,10 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 )
 
-var (
-	requestForm = formHandler{describeForm: describeRequestForm, runWrite: requestAccess, describeOutcome: describeRequestOutcome}
+// approvalRuleField holds the approval rule that the form showed.
+const approvalRuleField = "approval_rule"
 
-	extensionForm  = newFollowUpForm("Extend", "The access then ends this long after the last approval, without interruption.", true)
-	repetitionForm = newFollowUpForm("Repeat", "Requests the same access again.", false)
-)
+var requestForm = formHandler{describeForm: describeRequestForm, runWrite: requestAccess, describeOutcome: describeRequestOutcome}
 
 // showRequestable shows what the caller may request, or the form of one entitlement.
 func showRequestable(p *page) error {
@@ -27,8 +25,43 @@ func showRequestable(p *page) error {
 	return p.renderResult("request", entitlements, err)
 }
 
-func listRequestInputs(ttl *durationpb.Duration, ttlHint, justification string) []input {
+func formatApprovalRule(entitlement *pb.Entitlement) string {
+	if entitlement.GetBreakGlass() {
+		return "break-glass"
+	}
+	return formatCount(int(entitlement.GetRequiredApprovals()), "approval")
+}
+
+// checkApprovalRule refuses a form that showed another rule than the entitlement has now.
+// The write reports an entitlement that cannot be requested.
+func (p *page) checkApprovalRule() error {
+	if p.GetField(approvalRuleField) == "" {
+		return nil
+	}
+	current, err := p.findEntitlement(p.GetField("entitlement"), pb.ListEntitlementsRequest_REQUESTABLE)
+	switch {
+	case isNotFound(err):
+		return nil
+	case err == nil && formatApprovalRule(current) != p.GetField(approvalRuleField):
+		return apierror.New(apierror.FailedPrecondition, "The approval rule was changed to %s while the form was open. "+
+			"Nothing was sent. Check the new terms below, and send the form again.", formatApprovalRule(current))
+	default:
+		return err
+	}
+}
+
+// listRequestInputs takes the entitlement that the page shows, which is nil if it cannot be read.
+func (p *page) listRequestInputs(entitlement *pb.Entitlement, ttl *durationpb.Duration, justification string) []input {
+	var ttlHint, approvalRule string
+	if entitlement != nil {
+		ttlHint, approvalRule = "At most "+formatDuration(entitlement.GetMaxTtl()), formatApprovalRule(entitlement)
+		p.request.Form.Del(approvalRuleField)
+	}
+	if entitlement.GetRequiredApprovals() > 0 {
+		ttlHint += ", counted from the approval"
+	}
 	return []input{
+		newHiddenInput("entitlement", entitlement.GetName()), newHiddenInput(approvalRuleField, approvalRule),
 		{Kind: textInput, Name: "ttl", Label: "Duration", Value: formatDuration(ttl), Hint: ttlHint, IsRequired: true},
 		{Kind: textInput, Name: "justification", Label: "Justification", Value: justification, Hint: "What do you need to do, and why?",
 			IsRequired: true, IsWide: true, HasFocus: true},
@@ -36,7 +69,7 @@ func listRequestInputs(ttl *durationpb.Duration, ttlHint, justification string) 
 }
 
 func describeRequestForm(p *page) (*form, error) {
-	entitlement, err := p.findEntitlement(pb.ListEntitlementsRequest_REQUESTABLE)
+	entitlement, err := p.findEntitlement(p.GetField("entitlement"), pb.ListEntitlementsRequest_REQUESTABLE)
 	if err == nil {
 		err = p.expandActionSets(entitlement)
 		// The page shows this definition, so the next submission is for it.
@@ -47,15 +80,10 @@ func describeRequestForm(p *page) (*form, error) {
 	view := &form{
 		Title: "Request " + cmp.Or(entitlement.GetName(), "access"), Description: entitlement.GetDescription(),
 		Entitlement: entitlement, SubmitLabel: "Send request",
-		Inputs: []input{newHiddenInput("entitlement", ""), newHiddenInput("entitlement_id", entitlement.GetEntitlementId())},
+		Inputs: []input{newHiddenInput("entitlement_id", entitlement.GetEntitlementId())},
 	}
-	ttlHint := ""
-	if entitlement != nil {
-		if ttlHint = "At most " + formatDuration(entitlement.GetMaxTtl()); entitlement.GetRequiredApprovals() == 0 {
-			view.SubmitLabel = "Get access"
-		} else {
-			ttlHint += ", counted from the approval"
-		}
+	if entitlement != nil && entitlement.GetRequiredApprovals() == 0 {
+		view.SubmitLabel = "Get access"
 	}
 	// Without these inputs, the request is for a whole bundle.
 	if p.request.Form.Has("resource") || entitlement != nil && len(entitlement.GetAdditionalResources()) == 0 {
@@ -73,7 +101,7 @@ func describeRequestForm(p *page) (*form, error) {
 			},
 		)
 	}
-	view.Inputs = append(view.Inputs, listRequestInputs(entitlement.GetMaxTtl(), ttlHint, "")...)
+	view.Inputs = append(view.Inputs, p.listRequestInputs(entitlement, entitlement.GetMaxTtl(), "")...)
 	return view, err
 }
 
@@ -113,14 +141,18 @@ func requestAccess(p *page, operationID string) (*pb.WriteResult, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := p.checkApprovalRule(); err != nil {
+		return nil, err
+	}
 	shownID := p.GetField("entitlement_id")
 	result, err := p.elevation.RequestAccess(p.request.Context(), &pb.RequestAccessRequest{
 		OperationId: operationID, Entitlement: cmp.Or(shownID, p.GetField("entitlement")), Resource: p.GetField("resource"),
 		Actions: splitList(p.GetField("actions")), Ttl: ttl, Justification: p.getTrimmedField("justification"),
 	})
-	if err != nil && shownID != "" && apierror.From(err).Metadata["field"] == "entitlement" {
-		if current, _ := p.findEntitlement(pb.ListEntitlementsRequest_REQUESTABLE); current != nil && current.GetEntitlementId() != shownID {
-			err = apierror.New(apierror.FailedPrecondition,
+	if shownID != "" && isAboutField(err, "entitlement") {
+		current, _ := p.findEntitlement(p.GetField("entitlement"), pb.ListEntitlementsRequest_REQUESTABLE)
+		if current != nil && current.GetEntitlementId() != shownID {
+			err = replaceMessage(err,
 				"This entitlement was replaced while the form was open. Nothing was sent. Check its new terms below, and send the form again.")
 		}
 	}
@@ -139,32 +171,9 @@ func describeRequestOutcome(p *page, result *pb.WriteResult) (notice, error) {
 		return notice{Text: "Access granted. It works at every site now."}, nil
 	case state == pb.AccessRequest_PENDING:
 		return notice{Text: "Request sent. The access appears here as soon as it is approved."}, nil
+	case state == pb.AccessRequest_EXTENDED && p.findRunningRequest(request) != nil:
+		return notice{"Nothing was changed. This form was already sent, and its access has been extended since.", true}, nil
 	default:
-		return notice{}, apierror.New(apierror.FailedPrecondition,
-			"This form was already sent, and its request has ended as %s. Send it again to make a new request.", formatName(state))
-	}
-}
-
-// newFollowUpForm returns the form of a request that copies the one in the URL.
-func newFollowUpForm(verb, description string, isExtension bool) formHandler {
-	return formHandler{
-		describeOutcome: describeRequestOutcome,
-		describeForm: func(p *page) (*form, error) {
-			earlier, err := p.getRequest(p.request.PathValue("id"))
-			return &form{
-				Title: verb + " " + cmp.Or(earlier.GetEntitlementName(), "a request"), Description: description, Request: earlier, SubmitLabel: verb,
-				Inputs: listRequestInputs(earlier.GetTtl(), "It needs the same approvals as a new request", earlier.GetJustification()),
-			}, err
-		},
-		runWrite: func(p *page, operationID string) (*pb.WriteResult, error) {
-			ttl, err := parseDurationField(p.request.Form, "ttl")
-			if err != nil {
-				return nil, err
-			}
-			return p.elevation.RequestAccess(p.request.Context(), &pb.RequestAccessRequest{
-				OperationId: operationID, EarlierRequestId: p.request.PathValue("id"), Extend: isExtension,
-				Ttl: ttl, Justification: p.getTrimmedField("justification"),
-			})
-		},
+		return notice{}, newUndoneError("its request has ended as %s. Send it again to make a new request.", formatName(state))
 	}
 }

@@ -118,7 +118,7 @@ func (p *page) runReview(
 // The approvals page has its own forms for these two. They are shown by themselves after a failure or a new sign-in.
 var (
 	approvalForm = formHandler{
-		namesTarget: true, summary: "Request approved.",
+		namesTarget: true, describeOutcome: describeApprovalOutcome,
 		describeForm: func(p *page) (*form, error) {
 			return p.describeReview(&form{Title: "Approve this request?", SubmitLabel: "Approve"})
 		},
@@ -137,6 +137,18 @@ var (
 	}
 )
 
+func describeApprovalOutcome(_ *page, result *pb.WriteResult) (notice, error) {
+	switch request := result.GetRequest(); request.GetState() {
+	case pb.AccessRequest_ACTIVE:
+		return notice{Text: "Request approved."}, nil
+	case pb.AccessRequest_PENDING:
+		missingCount := int(request.GetRequiredApprovals()) - len(request.GetApprovals())
+		return notice{Text: "You have approved the request. It needs " + formatCount(missingCount, "more approval") + "."}, nil
+	default:
+		return notice{"You had already approved the request, and it is now " + formatName(request.GetState()) + ".", true}, nil
+	}
+}
+
 func listDenials(request *pb.AccessRequest) []*pb.Review {
 	if request.GetState() != pb.AccessRequest_DENIED {
 		return nil
@@ -151,7 +163,8 @@ var cancellationForm = formHandler{
 			Title: "Cancel this request?", Description: "If it has been granted, the access ends too.", SubmitLabel: "Cancel request",
 		})
 		if view.Request.GetState() == pb.AccessRequest_ACTIVE {
-			view.Title, view.Description, view.SubmitLabel = "Release this access?", "All of it ends now. This cannot be undone.", "Release"
+			view.Title, view.Description = "Release this access?", "The grants of this request end now. This cannot be undone."
+			view.SubmitLabel = "Release"
 		}
 		return view, err
 	},
@@ -159,10 +172,10 @@ var cancellationForm = formHandler{
 		return p.elevation.CancelRequest(p.request.Context(),
 			&pb.ReviewRequest{OperationId: operationID, RequestId: p.request.PathValue("id"), Reason: p.getReason()})
 	},
-	describeOutcome: func(_ *page, result *pb.WriteResult) (notice, error) {
+	describeOutcome: func(p *page, result *pb.WriteResult) (notice, error) {
 		switch state := result.GetRequest().GetState(); state {
 		case pb.AccessRequest_RELEASED:
-			return notice{Text: "Access released. No replica allows it any more."}, nil
+			return p.describeRelease(result.GetRequest()), nil
 		case pb.AccessRequest_CANCELED:
 			return notice{Text: "Request canceled."}, nil
 		default:

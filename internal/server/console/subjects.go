@@ -26,17 +26,6 @@ func (p *page) fetchHoldings(subject, group string) (result holdings, err error)
 	return result, err
 }
 
-func (p *page) addHoldingCounts(view *form, subject, group string) error {
-	current, err := p.fetchHoldings(subject, group)
-	if err == nil {
-		view.Facts = append(
-			view.Facts,
-			fact{"Ends now", current.Grants.FormatCount("grant") + " and " + current.Memberships.FormatCount("membership")},
-		)
-	}
-	return err
-}
-
 // listSuspendedSubjects returns none unless the caller is an auditor.
 func (p *page) listSuspendedSubjects() ([]string, error) {
 	if !p.GetAuthority().IsAuditor {
@@ -83,7 +72,7 @@ var suspensionForm = formHandler{
 			"Suspend",
 			"subject",
 		)
-		return view, p.addHoldingCounts(view, p.GetField("subject"), "")
+		return view, p.addSubjectConsequences(view, "They apply again once it is reinstated.")
 	},
 	runWrite: func(p *page, operationID string) (*pb.WriteResult, error) {
 		return p.admin.SuspendSubject(p.request.Context(),
@@ -92,7 +81,13 @@ var suspensionForm = formHandler{
 }
 
 var reinstatementForm = formHandler{
-	summary: "Subject reinstated.",
+	describeOutcome: func(p *page, _ *pb.WriteResult) (notice, error) {
+		response, err := p.admin.ListSuspendedSubjects(p.request.Context(), &pb.ListSuspendedSubjectsRequest{})
+		if slices.Contains(response.GetSubjects(), p.GetField("subject")) {
+			err = newUndoneError("the subject has been suspended again since. Send it again to end that suspension too.")
+		}
+		return notice{Text: "Subject reinstated."}, err
+	},
 	describeForm: func(p *page) (*form, error) {
 		return p.newConfirmation("Reinstate this subject?",
 			"Its credentials work again, so revoke a leaked one first. No grant comes back.", "Reinstate", "subject"), nil
@@ -107,8 +102,9 @@ var subjectRevocationForm = formHandler{
 	isRemoval: true, summary: "Grants revoked.",
 	describeForm: func(p *page) (*form, error) {
 		view := p.newConfirmation("Revoke all grants of this subject?",
-			"What it has delegated ends too. It can still sign in and request access, unless you suspend it.", "Revoke all", "subject")
-		return view, p.addHoldingCounts(view, p.GetField("subject"), "")
+			"Its memberships and what it has delegated end too. It can still sign in and request access, unless you suspend it.",
+			"Revoke all", "subject")
+		return view, p.addSubjectConsequences(view, "It can go on using them.")
 	},
 	runWrite: func(p *page, operationID string) (*pb.WriteResult, error) {
 		return p.permissions.RevokeSubject(p.request.Context(),

@@ -28,7 +28,7 @@ var getTemplates = sync.OnceValue(func() map[string]*template.Template {
 		"formatHolder": formatHolder, "listActions": listActions, "join": strings.Join, "formatURL": formatURL,
 		"listParts": listParts, "listChanges": listChanges, "listEventDetails": listEventDetails, "formatOutcome": formatOutcome,
 		"rewordMessage": rewordMessage, "capitalizeText": capitalizeText, "formatCount": formatCount, "formatCommands": formatCommands,
-		"bind": func(p *page, item any) binding { return binding{p, item} },
+		"quoteName": quoteName, "bind": func(p *page, item any) binding { return binding{p, item} },
 	}
 	templatesByName := map[string]*template.Template{}
 	for _, name := range pageNames {

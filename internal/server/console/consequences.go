@@ -1,0 +1,180 @@
+package console
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	pb "polaris.example/grantd/api/grantdv1"
+)
+
+// maxCascadeReadCount bounds the lists that one cascadeSearch reads.
+const maxCascadeReadCount = 500
+
+// cascadeSearch finds the grants of others that end with the holdings of a subject or a group.
+type cascadeSearch struct {
+	page *page
+	// isEnding has the IDs of the grants and memberships that were found to end.
+	isEnding map[string]bool
+	// ancestorGroups are the groups that the holder is in, directly or not.
+	ancestorGroups                  []string
+	delegationCount, elevationCount int
+
+	readCount int
+	// isIncomplete means that a read was truncated, refused or omitted, so that the counts are lower bounds.
+	isIncomplete bool
+	err          error
+}
+
+// readItems returns no items once the search has failed or reached its limit.
+func readItems[T any](s *cascadeSearch, fetchPage pageFetcher[T], isMatch func(T) bool) []T {
+	s.readCount++
+	if s.err != nil || s.readCount > maxCascadeReadCount {
+		s.isIncomplete = true
+		return nil
+	}
+	matches, err := fetchMatches(fetchPage, isMatch)
+	s.isIncomplete = s.isIncomplete || err != nil || matches.NextPageToken != ""
+	if !isDenied(err) {
+		s.err = err
+	}
+	return matches.Items
+}
+
+func isDelegable(g *pb.Grant) bool { return g.GetDelegationDepth() > 0 }
+
+func (s *cascadeSearch) listParentMemberships(group string) []*pb.Membership {
+	return readItems(s, s.page.newMembershipFetcher(&pb.ListMembershipsRequest{MemberGroup: group}), func(*pb.Membership) bool { return true })
+}
+
+// dependsOnEnding reports whether g is not yet counted, and ends with its parent or with a membership on its path.
+func (s *cascadeSearch) dependsOnEnding(g *pb.Grant) bool {
+	isEnding := func(id string) bool { return s.isEnding[id] }
+	return !isEnding(g.GetGrantId()) && (isEnding(g.GetParentGrantId()) || slices.ContainsFunc(g.GetMembershipIds(), isEnding))
+}
+
+// addMemberships takes the holder's own memberships, and finds the groups above them.
+func (s *cascadeSearch) addMemberships(memberships []*pb.Membership) {
+	for _, m := range memberships {
+		s.isEnding[m.GetMembershipId()] = true
+	}
+	for queue := slices.Clone(memberships); len(queue) > 0; queue = queue[1:] {
+		if group := queue[0].GetGroup(); !slices.Contains(s.ancestorGroups, group) {
+			s.ancestorGroups = append(s.ancestorGroups, group)
+			queue = append(queue, s.listParentMemberships(group)...)
+		}
+	}
+}
+
+// countDelegations searches below the holder's own grants, and below those of its groups.
+func (s *cascadeSearch) countDelegations(ownGrants []*pb.Grant) {
+	for _, g := range ownGrants {
+		s.isEnding[g.GetGrantId()] = true
+	}
+	queue := slices.Clone(ownGrants)
+	for _, group := range s.ancestorGroups {
+		queue = append(queue, readItems(s, s.page.newGrantFetcher(&pb.ListGrantsRequest{Group: group}), isDelegable)...)
+	}
+	for ; len(queue) > 0; queue = queue[1:] {
+		if !isDelegable(queue[0]) {
+			continue
+		}
+		fetchChildren := s.page.newGrantFetcher(&pb.ListGrantsRequest{ParentGrantId: queue[0].GetGrantId()})
+		for _, child := range readItems(s, fetchChildren, s.dependsOnEnding) {
+			s.isEnding[child.GetGrantId()] = true
+			s.delegationCount++
+			queue = append(queue, child)
+		}
+	}
+}
+
+// countElevations counts the active requests whose requester is eligible through group, or through its nesting in another.
+func (s *cascadeSearch) countElevations(group string) {
+	mayDepend := func(r *pb.AccessRequest) bool {
+		return r.GetState() == pb.AccessRequest_ACTIVE && (r.GetStoredGroup() == group || slices.Contains(s.ancestorGroups, r.GetStoredGroup()))
+	}
+	for _, request := range readItems(s, s.page.newRequestFetcher(pb.ListRequestsRequest_ALL), mayDepend) {
+		fetchGrants := s.page.newGrantFetcher(&pb.ListGrantsRequest{Subject: request.GetRequester(), Resource: request.GetResource()})
+		isEndingGrant := func(g *pb.Grant) bool { return g.GetGrantId() == request.GetGrantId() && s.dependsOnEnding(g) }
+		if request.GetStoredGroup() == group || len(readItems(s, fetchGrants, isEndingGrant)) > 0 {
+			s.elevationCount++
+		}
+	}
+}
+
+func (s *cascadeSearch) formatCount(count int, noun string) string {
+	if s.isIncomplete {
+		return "at least " + formatCount(count, noun)
+	}
+	return formatCount(count, noun)
+}
+
+// addEndingCounts counts all that ends with the holdings of either a subject or a group.
+func (p *page) addEndingCounts(view *form, subject, group string) error {
+	current, err := p.fetchHoldings(subject, group)
+	if err != nil {
+		return err
+	}
+	search := &cascadeSearch{page: p, isEnding: map[string]bool{}}
+	var counts []string
+	if group != "" {
+		search.addMemberships(search.listParentMemberships(group))
+		search.countElevations(group)
+		counts = append(counts, search.formatCount(search.elevationCount, "running elevation"))
+	} else {
+		search.addMemberships(current.Memberships.Items)
+	}
+	search.countDelegations(current.Grants.Items)
+	if search.err != nil {
+		return search.err
+	}
+	counts = append(counts, search.formatCount(search.delegationCount, "delegation"), current.Grants.FormatCount("grant"))
+	view.Facts = append(view.Facts, fact{"Ends now", joinList(counts) + " and " + current.Memberships.FormatCount("membership")})
+	return nil
+}
+
+// addSubjectConsequences says what ends with the grants of the subject in the URL, and what does not.
+// roleEffect is a sentence about its roles.
+func (p *page) addSubjectConsequences(view *form, roleEffect string) error {
+	subject := p.GetField("subject")
+	view.Notes = []note{
+		{"The root grants that it issued and the access that it approved remain.", "List them", formatURL("grants", "issuer", subject)},
+		{"The members that it added to groups remain.", "Open its audit trail", formatURL("audit", "subject", subject)},
+		{Text: "Its roles and its administration of groups remain. " + roleEffect},
+	}
+	countError := p.addEndingCounts(view, subject, "")
+	groups, err := fetchMatches(p.fetchGroupPage, func(g *pb.Group) bool { return slices.Contains(g.GetAdmins().GetSubjects(), subject) })
+	if len(groups.Items) > 0 {
+		names := formatExamples(groups.Items, func(g *pb.Group) string { return escapeInvisible(g.GetName()) })
+		view.Notes = append(view.Notes, note{Text: fmt.Sprintf("It administers %s: %s.", groups.FormatCount("group"), names)})
+	}
+	if isDenied(err) {
+		return countError
+	}
+	return cmp.Or(countError, err)
+}
+
+// addDependentEntitlements says what the deletion of group does to the entitlements that name it.
+func (p *page) addDependentEntitlements(view *form, group string) error {
+	entitlements, err := fetchMatches(p.newEntitlementFetcher(pb.ListEntitlementsRequest_SCOPE_UNSPECIFIED),
+		func(e *pb.Entitlement) bool { return slices.Contains(listStoredGroups(e), group) })
+	for _, e := range entitlements.Items {
+		deletedGroups := append(p.ListDeletedGroups(e), group)
+		isRemaining := func(name string) bool { return !slices.Contains(deletedGroups, name) }
+		hasEnough := func(principals *pb.Principals, minCount int) bool {
+			return len(principals.GetSubjects()) >= minCount || len(principals.GetGroups()) > 0 ||
+				slices.ContainsFunc(principals.GetStoredGroups(), isRemaining)
+		}
+		effect := "Its other requesters and approvers remain."
+		if !hasEnough(e.GetRequesters(), 1) {
+			effect = "Nobody can request it until it has other requesters."
+		} else if !hasEnough(e.GetApprovers(), int(e.GetRequiredApprovals())) {
+			effect = "No request can be approved until it has other approvers."
+		}
+		view.Notes = append(view.Notes, note{
+			Text:      "The entitlement " + e.GetName() + " names this group. " + effect,
+			LinkLabel: "Edit it", LinkURL: formatURL("entitlements/edit", "entitlement", e.GetName(), nextField, p.GetRetryURL()),
+		})
+	}
+	return err
+}

@@ -1,0 +1,81 @@
+package console
+
+import (
+	"cmp"
+
+	pb "polaris.example/grantd/api/grantdv1"
+)
+
+// extendedRequestField holds the active request that the form showed as the one to extend.
+const extendedRequestField = "extended_request_id"
+
+var (
+	extensionForm  = newFollowUpForm(true)
+	repetitionForm = newFollowUpForm(false)
+)
+
+// findRunningRequest returns the active request that has the grants of request now, after any number of extensions, or nil.
+func (p *page) findRunningRequest(request *pb.AccessRequest) *pb.AccessRequest {
+	response, _ := p.permissions.GetGrant(p.request.Context(), &pb.GetGrantRequest{GrantId: request.GetGrantId()})
+	if latest, _ := p.getRequest(response.GetGrant().GetRequestId()); latest.GetState() == pb.AccessRequest_ACTIVE {
+		return latest
+	}
+	return nil
+}
+
+// findExtensionTarget returns the request that a repetition of earlier extends, or nil.
+// As in the API, repeating an extension that was not granted is an extension again.
+func (p *page) findExtensionTarget(earlier *pb.AccessRequest) *pb.AccessRequest {
+	if earlier.GetExtendedRequestId() == "" || earlier.GetGrantId() != "" {
+		return nil
+	}
+	extended, _ := p.getRequest(earlier.GetExtendedRequestId())
+	return p.findRunningRequest(extended)
+}
+
+func (p *page) describeFollowUp(isExtension bool) (*form, error) {
+	view := &form{SubmitLabel: "Repeat", Description: "Requests the same access again."}
+	earlier, err := p.getRequest(p.request.PathValue("id"))
+	var target *pb.AccessRequest
+	if err == nil {
+		// The entitlement's present rule applies, which may differ from that of the earlier request.
+		view.Entitlement, err = p.findEntitlement(earlier.GetEntitlementName(), pb.ListEntitlementsRequest_REQUESTABLE)
+	}
+	if earlier != nil && !isExtension {
+		target = p.findExtensionTarget(earlier)
+		p.request.Form.Del(extendedRequestField)
+	}
+	if isExtension || target != nil {
+		view.SubmitLabel = "Extend"
+		view.Description = "The running access then ends this long after the extension is granted, without interruption."
+	}
+	view.Title, view.Request = view.SubmitLabel+" "+cmp.Or(earlier.GetEntitlementName(), "a request"), cmp.Or(target, earlier)
+	view.Inputs = append(p.listRequestInputs(view.Entitlement, earlier.GetTtl(), earlier.GetJustification()),
+		newHiddenInput(extendedRequestField, target.GetRequestId()))
+	if view.Entitlement.GetBreakGlass() {
+		view.SubmitLabel += " with break-glass"
+	}
+	return view, err
+}
+
+// newFollowUpForm returns the form of a request that copies the one in the URL.
+func newFollowUpForm(isExtension bool) formHandler {
+	return formHandler{
+		describeOutcome: describeRequestOutcome,
+		describeForm:    func(p *page) (*form, error) { return p.describeFollowUp(isExtension) },
+		runWrite: func(p *page, operationID string) (*pb.WriteResult, error) {
+			ttl, err := parseDurationField(p.request.Form, "ttl")
+			if err != nil {
+				return nil, err
+			}
+			if err := p.checkApprovalRule(); err != nil {
+				return nil, err
+			}
+			extendedID := p.GetField(extendedRequestField)
+			return p.elevation.RequestAccess(p.request.Context(), &pb.RequestAccessRequest{
+				OperationId: operationID, EarlierRequestId: cmp.Or(extendedID, p.request.PathValue("id")), Extend: isExtension || extendedID != "",
+				Ttl: ttl, Justification: p.getTrimmedField("justification"),
+			})
+		},
+	}
+}
