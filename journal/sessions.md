@@ -45,6 +45,26 @@ comparison detects a cluster without a clock and, in the other direction, a clie
 A check names the oldest allowing grant, not the one that lasts longest, so a session would have ended 250 ms before a takeover. It asks `Explain` in its
 last 8 s. A later check names the old grant again, and the session cannot assume that the other still exists, so the deadline falls back until `Explain` confirms it.
 
+**Wrong guess: `Explain` shows how long an access lasts.** It had the first valid path to each group and the 20 newest grants. With memberships of 4 s and 1 h, a session
+ended after 4 s and `BatchCheck` denied the member. It now has the path that ends last, and lists the allowing grants by their ends.
+
+**Wrong guess: a running session has time to ask.** A request that started in a grant's last milliseconds had half of them to find the next grant.
+
+| Option for such a request | Verdict |
+|---|---|
+| Let it run until `Explain` answers | Rejected on paper: without a next grant it would outlive the expiry. |
+| Make every check name the grant that ends last | Rejected on paper: it adds searches to the check path during an expiry storm, and older replicas would not. |
+| **Ask before it starts, in the last 750 ms only** | None of 8,426 requests aborted in five takeovers. It costs those requests one read, shared by query. |
+
+For the same reason a later check that names the old grant now leaves `Explain` 500 ms, instead of half of that grant's remainder.
+
+## A mass revoke
+
+The monitor compared each change with each session under its one lock. 50,000 revokes and 100,000 sessions are 5 billion comparisons, during which no
+check could confirm a session, so valid ones reached the end of their grace period. Sessions are now indexed by subject, delegator, action and each segment of
+the resource. A pattern selects by its rarest literal segment; a trie of prefixes was rejected on paper, because `logs/*/web7` would select all of `logs`.
+A revoke of another subject's delegable grant now counts like that subject's revocation, so a session that knows its delegators ignores it.
+
 ## Short requests
 
 Joining the monitor takes a lock that a scan of 10,000 sessions holds, and needs a second check, because the watch may have passed a revoke. A session therefore starts
@@ -79,6 +99,17 @@ replicas 1 to 2 ms of processor time a second without any check, so 10,000 `exec
 | Two subreapers that watch each other | Chosen. The second has its own process group and holds the session, so Ctrl-Z and a kill of the job do not stop enforcement. |
 
 The first version lost a Ctrl-C that was typed before the command started, and let a long `--kill-delay` run past the expiry.
+
+Finding the descendants parsed all of `/proc/ID/stat` for every process of the host. The kernel's `children` files would avoid the scan, but the test machine's kernel
+lacks them. The scan now reads one field, and one process of each unrelated session. This is the processor time from a revoke to the exit of 80 `exec` sessions,
+among 640 processes, in three alternating runs at a load average near 90:
+
+| The 80 commands run in | Before, s | After, s |
+|---|---|---|
+| One terminal session | 4.7, 5.3, 5.4 | 2.0, 2.5, 2.1 |
+| A session each | 5.7, 5.7, 6.1 | 1.9, 1.9, 2.4 |
+
+One scan of 380 processes takes 1.1 ms, so the scan is no longer most of it. The rest includes the exits of 240 processes, and was not profiled.
 
 ## Recipes
 

@@ -7,7 +7,7 @@ var sdkMutants = []mutant{
 	{
 		name: "the SDK allows every result of a stream",
 		edits: []edit{
-			{"../client/check.go", "result.Reason == Allowed", "true"},
+			{"../client/stream_receive.go", "answered.finish(decision, nil)", "decision.Allowed = true\nanswered.finish(decision, nil)"},
 		},
 		testPackage:     "../client",
 		scenario:        "TestCheckReturnsDecisions",
