@@ -18,8 +18,9 @@ var ErrQuarantined = apierror.New(apierror.Recovering,
 // Policy says who may call. It is immutable once it is part of a published Summary.
 type Policy struct {
 	// The role maps have no empty sets. At least one subject that is not suspended is an admin.
-	rolesBySubject, rolesByGroup      map[string]roleSet
-	revokedSerials, suspendedSubjects map[string]struct{}
+	rolesBySubject, rolesByGroup map[string]roleSet
+	revokedSerials               map[string]struct{}
+	suspendedSubjects            nameSet
 	// scopes has an entry for each binding of a scoped role. Its slices are replaced, never modified.
 	scopes map[binding][]*pb.RoleScope
 	// retiredAuthorities holds key fingerprints.
@@ -32,8 +33,7 @@ type Policy struct {
 
 // IsSuspended reports whether subject is suspended.
 func (p *Policy) IsSuspended(subject string) bool {
-	_, isSuspended := p.suspendedSubjects[subject]
-	return isSuspended
+	return p.suspendedSubjects.containsName(subject)
 }
 
 // IsCertificateRevoked takes a serial number in the form of wire.Caller.
@@ -157,7 +157,7 @@ func (p *Policy) GetRecoverySubject() string { return p.recoverySubject }
 
 // ListSuspendedSubjects returns the suspended subjects in lexical order.
 func (p *Policy) ListSuspendedSubjects() []string {
-	return slices.Sorted(maps.Keys(p.suspendedSubjects))
+	return p.suspendedSubjects.listNames()
 }
 
 // ListRevokedSerialNumbers returns the revoked serial numbers in lexical order.

@@ -10,7 +10,7 @@ import (
 func NewPolicy() *Policy {
 	return &Policy{
 		rolesBySubject: map[string]roleSet{}, rolesByGroup: map[string]roleSet{}, scopes: map[binding][]*pb.RoleScope{},
-		revokedSerials: map[string]struct{}{}, suspendedSubjects: map[string]struct{}{}, retiredAuthorities: map[string]struct{}{},
+		revokedSerials: map[string]struct{}{}, retiredAuthorities: map[string]struct{}{},
 	}
 }
 
@@ -18,7 +18,7 @@ func NewPolicy() *Policy {
 func (p *Policy) Clone() *Policy {
 	clone := *p
 	clone.rolesBySubject, clone.rolesByGroup = maps.Clone(p.rolesBySubject), maps.Clone(p.rolesByGroup)
-	clone.revokedSerials, clone.suspendedSubjects = maps.Clone(p.revokedSerials), maps.Clone(p.suspendedSubjects)
+	clone.revokedSerials = maps.Clone(p.revokedSerials)
 	clone.retiredAuthorities, clone.scopes = maps.Clone(p.retiredAuthorities), maps.Clone(p.scopes)
 	return &clone
 }
@@ -58,10 +58,19 @@ func (p *Policy) RetireAuthority(keyFingerprint string) {
 }
 
 // SuspendSubject refuses the credentials of subject.
-func (p *Policy) SuspendSubject(subject string) { p.suspendedSubjects[subject] = struct{}{} }
+func (p *Policy) SuspendSubject(subject string) {
+	p.suspendedSubjects.cloneShard(subject)
+	p.suspendedSubjects.addName(subject)
+}
+
+// LoadSuspension is SuspendSubject for a policy that is no clone and has none.
+func (p *Policy) LoadSuspension(subject string) { p.suspendedSubjects.addName(subject) }
 
 // ReinstateSubject undoes SuspendSubject.
-func (p *Policy) ReinstateSubject(subject string) { delete(p.suspendedSubjects, subject) }
+func (p *Policy) ReinstateSubject(subject string) {
+	p.suspendedSubjects.cloneShard(subject)
+	p.suspendedSubjects.removeName(subject)
+}
 
 // SetRecoveryCertificate starts a quarantine or, if serialNumber is empty, ends it. An empty subject matches any.
 func (p *Policy) SetRecoveryCertificate(serialNumber, subject string) {
