@@ -97,7 +97,7 @@ func describeResourceType(request *http.Request, t resourceType) object {
 
 // describeSchema lists only the attributes that are stored.
 func describeSchema(request *http.Request, t resourceType) object {
-	const text, mutability, immutable = "string", "mutability", "immutable"
+	const text, immutable = "string", "immutable"
 	attributes := []object{describeAttribute(t.nameAttribute, text, "The unique name.", object{"required": true, "uniqueness": "server"})}
 	if t.kind == pb.DirectoryEntry_USER {
 		attributes = append(attributes, describeAttribute(activeAttribute, "boolean", "False suspends the user's subject.", nil))

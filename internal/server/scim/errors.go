@@ -15,6 +15,7 @@ const (
 	invalidPath   = "invalidPath"
 	invalidSyntax = "invalidSyntax"
 	invalidValue  = "invalidValue"
+	mutability    = "mutability"
 	noTarget      = "noTarget"
 	uniqueness    = "uniqueness"
 )

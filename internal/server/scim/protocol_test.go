@@ -183,6 +183,7 @@ func TestMetadata(t *testing.T) {
 	for _, path := range []string{"Schemas/x", "ResourceTypes/x", "Users/%ff", "Groups/" + f.aliceID, "Devices"} {
 		f.expectResponse(http.StatusNotFound, http.MethodGet, path, "", messageSchemaPrefix+"Error")
 	}
+	f.expectResponse(http.StatusBadRequest, http.MethodPatch, f.sre, formatPatch(`{"op": "remove", "path": "displayName"}`), mutability)
 	location := f.sendRequest(http.MethodPost, "Users", `{"userName": "bob"}`).Header().Get("Location")
 	f.expectResponse(http.StatusOK, http.MethodGet, strings.TrimPrefix(location, "https://example.com"+Path), "", `"userName":"bob"`)
 }

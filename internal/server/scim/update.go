@@ -116,7 +116,10 @@ func (u *update) applyAttribute(op, path string, value any) {
 		u.applyActive(op, unwrapValue(value))
 	case attribute == externalIDAttribute:
 		u.externalID = u.parseText(op, "externalId", value)
-	case strings.EqualFold(attribute, u.resourceType.nameAttribute):
+	case !strings.EqualFold(attribute, u.resourceType.nameAttribute):
+	case op == opRemove:
+		u.failure = cmp.Or(u.failure, newBadRequest(mutability, "%s is required, and cannot be removed", u.resourceType.nameAttribute))
+	default:
 		u.name = u.parseText(op, u.resourceType.nameAttribute, value)
 	}
 }
