@@ -72,7 +72,7 @@ The test of an expiring session found that the console let an expired token thro
 
 ## Forms that did something other than they said
 
-Each of these forms was right when it was used once, by one person, with clean input. They failed with Back, with a second admin, or where two features met. The options were compared by design, and the tests are in `test/signin/console_outcome_test.go` and `console_history_test.go`.
+Each of these forms was right when it was used once, by one person, with clean input. They failed with Back, with a second admin, or where two features met. The options were compared by design. The tests are in `test/signin/console_outcome_test.go` and `console_history_test.go`.
 
 ### The ID after a refusal
 
@@ -92,7 +92,7 @@ After any refusal the form got the next ID of its chain, on the assumption that 
 |---|---|---|
 | A resent form reported the original success after it was undone | Running it anew, as a removal does, would let Back reinstate a subject that was suspended again. | Every such form reads the present state, and says that nothing changed. The next submission is a new write. |
 | "New" replaced an action set, and Edit undid a removal | A read before the write leaves a race, and protects no script. Merging two edits guesses at intent. | Preconditions in `PutActionSet`. After a conflict the form has the present actions, so that a second click restores nothing. |
-| Back restores typed text into a form that was fetched with a newer version | The version in the URL needs a second redirect. | `autocomplete="off"` on the two Edit forms. |
+| Back restores typed text into a form that was fetched with a newer version | The version in the URL needs a second redirect. | `autocomplete="off"` on the two Edit forms. Without it, Chromium put the removed action back. |
 | What a set affects | A listing by set would cost a key for each grant and a migration, for a rare form. | Unindexed filters in `ListGrants`. The page stops after 100,000 grants and says so; the CLI does not stop. |
 | Repeat on a denied extension made a second grant | Changing only the link leaves the fault in the CLI and the API. | An apply rule. The form also sends the extension explicitly, so it is right before format 3. |
 | A member with 20 days is added for 10 minutes | Replacing the membership would end its delegations. A refusal in the API would break imports and providers, which add overlapping memberships. | The console refuses, and the CLI warns. |

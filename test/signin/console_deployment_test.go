@@ -42,6 +42,7 @@ func TestConsoleDeployment(t *testing.T) {
 	s := startConsoleSession(t, f.cluster, false)
 	s.fixture = f
 	s.runAtEachWidth("session expiry behind a proxy", func(s *consoleSession) { testSessionExpiry(s, proxyURL+console.Path) })
+	s.runAtEachWidth("one-way partition", testOneWayPartition)
 	s.runAtEachWidth("partition", testPartition)
 	harness.RequireNoError(t, f.cluster.SetWitnessFault(t.Context(), "b2", witness.Fault{Offset: 2 * time.Hour}))
 	s.runAtEachWidth("wrong witness", func(s *consoleSession) {
@@ -61,6 +62,14 @@ func TestConsoleDeployment(t *testing.T) {
 		s.openPage("cluster")
 		s.requirePage("dead-node", "c1 node_down", "journalctl", "One more failure stops the cluster", "Serving, with 2 problems")
 	})
+}
+
+func testOneWayPartition(s *consoleSession) {
+	harness.RequireNoError(s.t, s.cluster.Partition(s.t.Context(), []string{"a1", "a2"}, []string{"b1", "b2", "c1"}, true))
+	s.openPage("cluster")
+	s.requirePage("one-way", "This node has no quorum", "a1 in_minority", "heard, but no replies")
+	harness.RequireNoError(s.t, s.cluster.Heal(s.t.Context()))
+	harness.RequireNoError(s.t, s.cluster.WaitUntilReady(harness.NewContext(s.t)))
 }
 
 func testPartition(s *consoleSession) {

@@ -21,7 +21,7 @@ type notice struct {
 
 // redirectWithNotice ends a successful form submission.
 func (p *page) redirectWithNotice(target string, outcome notice) {
-	values := url.Values{"text": {fmt.Sprintf("%.300s", outcome.Text)}, "warning": {strconv.FormatBool(outcome.IsWarning)}}
+	values := url.Values{"text": {fmt.Sprintf("%.500s", outcome.Text)}, "warning": {strconv.FormatBool(outcome.IsWarning)}}
 	_ = p.noticeCookie.setValue(p.writer, p.request, values.Encode()) // The truncated text fits.
 	http.Redirect(p.writer, p.request, target, http.StatusSeeOther)
 }
