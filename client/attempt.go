@@ -17,6 +17,8 @@ type pendingCheck struct {
 	attempts *attemptSet
 	// isHedged is true once this attempt has caused another.
 	isHedged bool
+	// isExpensive is true once the replica has reported that it is computing the result.
+	isExpensive bool
 }
 
 // attemptSet is the state that the attempts at one check share.
@@ -37,6 +39,11 @@ func (p *pendingCheck) shareAttempts(current *replica) *attemptSet {
 	return p.attempts
 }
 
+// isFinished reports whether the check needs no further attempt. That holds for the zero value.
+func (p *pendingCheck) isFinished() bool {
+	return p.callback == nil || p.attempts != nil && p.attempts.isFinished.Load()
+}
+
 // finish calls the callback unless another attempt has.
 func (p *pendingCheck) finish(decision Decision, err error) {
 	if p.attempts == nil || !p.attempts.isFinished.Swap(true) {
@@ -45,7 +52,7 @@ func (p *pendingCheck) finish(decision Decision, err error) {
 }
 
 func (p *pendingCheck) startAttempt(target *replica, now time.Duration) {
-	p.isHedged = false
+	p.isHedged, p.isExpensive = false, false
 	if err := target.client.router.getStream(target).submitCheck(p, now); err != nil {
 		p.failAttempt(target, err)
 	}
@@ -83,7 +90,7 @@ func (p *pendingCheck) repeatAttempt(current *replica, now time.Duration) {
 	switch {
 	case now >= p.deadline:
 		p.failWithTimeout(current, now)
-	case p.attempts == nil || !p.attempts.isFinished.Load():
+	case !p.isFinished():
 		p.startAttempt(current, now)
 	}
 }

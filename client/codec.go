@@ -103,5 +103,8 @@ func (r *streamResponse) decodeField(number protowire.Number, wireType protowire
 // isHeartbeatAnswer reports whether the response is empty, or carries only the
 // replica's readiness error under the ID 0.
 func (r *streamResponse) isHeartbeatAnswer() bool {
-	return len(r.results) == 0 || r.results[0].GetId() == 0
+	if len(r.results) == 0 {
+		return len(r.header.ExpensiveIds) == 0
+	}
+	return r.results[0].GetId() == 0
 }

@@ -262,6 +262,11 @@ func (r *fakeReplica) serveStream(ctx context.Context, stream fakeStream, author
 		var results []*pb.CheckStreamResult
 		for i, check := range request.GetChecks() {
 			result := r.decide(request.GetFirstId()+uint64(i), check, now)
+			if check.GetAction() == "expensive" {
+				sendMutex.Lock()
+				_ = stream.Send(&pb.CheckStreamResponse{ExpensiveIds: []uint64{result.Id}})
+				sendMutex.Unlock()
+			}
 			if check.GetResource() != "held" {
 				results = append(results, result)
 				continue

@@ -34,28 +34,43 @@ func (s *checkStream) receiveAll() error {
 	}
 }
 
+// findCheck returns an unanswered check that has been sent, or nil, and the index of its message.
+func (s *checkStream) findCheck(id uint64) (messageIndex int, check *pendingCheck) {
+	sent := s.messages[:len(s.messages)-s.unsentCount]
+	messageIndex = sort.Search(len(sent), func(i int) bool { return sent[i].firstID > id }) - 1
+	if messageIndex < 0 {
+		return 0, nil
+	}
+	m := sent[messageIndex]
+	if offset := id - m.firstID; offset < uint64(len(m.checks)) && m.checks[offset].callback != nil {
+		return messageIndex, &m.checks[offset]
+	}
+	return 0, nil
+}
+
 // removeAnswered moves the checks that response answers from the stream to answered.
 func (s *checkStream) removeAnswered(response *streamResponse, answered []answeredCheck) []answeredCheck {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	for _, id := range response.header.ExpensiveIds {
+		if _, check := s.findCheck(id); check != nil {
+			check.isExpensive = true
+			s.highestAnsweredID = max(s.highestAnsweredID, id)
+		}
+	}
 	now, shedCount := readClock(), 0
 	for i := range response.results {
 		result := &response.results[i]
-		sent := s.messages[:len(s.messages)-s.unsentCount]
-		index := sort.Search(len(sent), func(j int) bool { return sent[j].firstID > result.Id }) - 1
-		if index < 0 {
+		index, check := s.findCheck(result.Id)
+		if check == nil {
 			continue
 		}
-		m := sent[index]
-		offset := result.Id - m.firstID
-		if offset >= uint64(len(m.checks)) || m.checks[offset].callback == nil {
-			continue
-		}
+		m := s.messages[index]
 		if result.GetError().GetReason() == ReasonOverloaded {
 			shedCount++
 		}
-		answered = append(answered, answeredCheck{pendingCheck: m.checks[offset], result: result, queuedAt: m.queuedAt})
-		m.checks[offset] = pendingCheck{}
+		answered = append(answered, answeredCheck{pendingCheck: *check, result: result, queuedAt: m.queuedAt})
+		*check = pendingCheck{}
 		s.highestAnsweredID = max(s.highestAnsweredID, result.Id)
 		s.pendingCount--
 		if m.unansweredCount--; m.unansweredCount == 0 {

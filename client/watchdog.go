@@ -203,22 +203,31 @@ func (s *checkStream) inspectMessage(m *message, now time.Duration, hedges []hed
 	m.inspectAt = now + heartbeatInterval
 	for i := range m.checks {
 		check := &m.checks[i]
-		if check.callback == nil || check.shareAttempts(s.replica).isFinished.Load() {
+		if check.isFinished() {
 			continue
 		}
 		if now >= check.deadline {
+			check.shareAttempts(s.replica)
 			hedges = append(hedges, hedge{check: *check})
 			continue
 		}
 		m.inspectAt = min(m.inspectAt, check.deadline)
-		if !check.isHedged {
+		if !check.isHedged && !s.isSlowEverywhere(m, i, now) {
 			if target := check.selectHedge(s.replica, now, now-m.queuedAt); target != nil {
 				hedges = append(hedges, hedge{check: *check, target: target})
 				check.isHedged = true
-			} else {
-				m.inspectAt = min(m.inspectAt, revisitTime)
 			}
+		}
+		if !check.isHedged {
+			m.inspectAt = min(m.inspectAt, revisitTime)
 		}
 	}
 	return hedges
+}
+
+// isSlowEverywhere reports whether an overdue check of a healthy replica would take as long at any other. That
+// holds for an expensive check. One that a later check has overtaken waits for a write, normally for under slowCheckDelay.
+func (s *checkStream) isSlowEverywhere(m *message, checkIndex int, now time.Duration) bool {
+	isOvertaken := m.firstID+uint64(checkIndex) < s.highestAnsweredID && now-m.queuedAt < slowCheckDelay
+	return (m.checks[checkIndex].isExpensive || isOvertaken) && s.replica.getStall(now) == 0 && !s.replica.isRefusing()
 }
