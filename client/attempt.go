@@ -53,7 +53,7 @@ func (p *pendingCheck) finish(decision Decision, err error) {
 
 func (p *pendingCheck) startAttempt(target *replica, now time.Duration) {
 	p.isHedged, p.isExpensive = false, false
-	if err := target.client.router.getStream(target).submitCheck(p, now); err != nil {
+	if err := target.client.router.getStream(target).submitCheck(p, now, false); err != nil {
 		p.failAttempt(target, err)
 	}
 }

@@ -81,6 +81,22 @@ func (c *Client) CheckAsync(query Query, callback func(Decision, error)) {
 	c.startCheck(query, callback, readClock())
 }
 
+// CheckAllAsync is [Client.CheckAsync] for each of queries, which it does not retain. They share
+// a message where they fit, and callback gets each result with the index of its query, in any order
+// and possibly concurrently. Unlike [Client.BatchCheck], it fails each query by itself.
+func (c *Client) CheckAllAsync(queries []Query, callback func(index int, decision Decision, err error)) {
+	now := readClock()
+	stream := c.router.getStream(c.router.selectReplica(now, nil))
+	for index, query := range queries {
+		check := pendingCheck{query: query, deadline: now + c.config.CheckTimeout}
+		check.callback = func(decision Decision, err error) { callback(index, decision, err) }
+		if c.config.UnaryChecks || query.validateEncoding() != nil || stream.submitCheck(&check, now, true) != nil {
+			c.CheckAsync(query, check.callback)
+		}
+	}
+	stream.flushChecks()
+}
+
 // startCheck returns the replica that gets the first attempt.
 func (c *Client) startCheck(query Query, callback func(Decision, error), now time.Duration) *replica {
 	target := c.router.selectReplica(now, nil)

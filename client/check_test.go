@@ -78,6 +78,28 @@ func submitChecks(t *testing.T, sdk *client.Client, checkCount int) (wait func()
 	return answered.Wait
 }
 
+func TestCheckAllAsyncSharesOneMessage(t *testing.T) {
+	runForEachTransport(t, func(t *testing.T, cluster *fakeCluster) {
+		a1 := cluster.addReplica("a1")
+		queries := []client.Query{aliceQuery, {Subject: "\xff"}, {Subject: "user:mallory", Resource: "a"}, aliceQuery}
+		reasons := make([]string, len(queries))
+		var answered sync.WaitGroup
+		answered.Add(len(queries))
+		cluster.newReadyClient().CheckAllAsync(queries, func(index int, decision client.Decision, err error) {
+			defer answered.Done()
+			reasons[index] = decision.Reason.String()
+			if err != nil {
+				reasons[index] = client.AsError(err).Reason
+			}
+		})
+		answered.Wait()
+		testutil.RequireEqual(t, "reasons", strings.Join(reasons, " "), "ALLOWED INVALID_ARGUMENT NO_GRANT ALLOWED")
+		if count := a1.messageCount.Load(); count > 1 {
+			t.Errorf("the checks took %d messages, expected one", count)
+		}
+	})
+}
+
 func TestStreamProtocol(t *testing.T) {
 	runForEachStream(t, func(t *testing.T, cluster *fakeCluster) {
 		a1 := cluster.addReplica("a1")

@@ -101,8 +101,8 @@ func newCheckStream(r *replica) *checkStream {
 	return s
 }
 
-// submitCheck queues a check without blocking, or returns why it cannot.
-func (s *checkStream) submitCheck(check *pendingCheck, now time.Duration) *Error {
+// submitCheck queues a check without blocking, or returns why it cannot. With isDeferred, the caller must call flushChecks.
+func (s *checkStream) submitCheck(check *pendingCheck, now time.Duration, isDeferred bool) *Error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.failure != nil {
@@ -125,8 +125,21 @@ func (s *checkStream) submitCheck(check *pendingCheck, now time.Duration) *Error
 	s.pendingSize += len(m.payload) - previousSize
 	s.pendingCount++
 	s.nextID++
-	s.startSending(len(s.messages) <= maxInlineMessageCount && s.pendingSize <= maxInlineSize)
+	if !isDeferred {
+		s.startSending(s.canSendInline())
+	}
 	return nil
+}
+
+// flushChecks starts sending the queued checks, without blocking.
+func (s *checkStream) flushChecks() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.startSending(s.canSendInline())
+}
+
+func (s *checkStream) canSendInline() bool {
+	return len(s.messages) <= maxInlineMessageCount && s.pendingSize <= maxInlineSize
 }
 
 // getOpenMessage returns the unsent message that takes the next check.
