@@ -56,6 +56,8 @@ type testNode struct {
 	isDown         bool
 	round          uint64
 	estimate       *clock.Estimate
+	// extraDelay is added to each message that the node receives.
+	extraDelay time.Duration
 }
 
 func newTestCluster(t testing.TB, seed uint64) *testCluster {
@@ -131,7 +133,7 @@ func (c *testCluster) newPoll(node *testNode) clock.Poll {
 
 // sendMessage runs deliver at receiver after 5 to 40 ms.
 func (c *testCluster) sendMessage(receiver *testNode, deliver func()) {
-	arrival := c.elapsed + time.Duration(1+c.random.IntN(8))*stepDuration
+	arrival := c.elapsed + receiver.extraDelay + time.Duration(1+c.random.IntN(8))*stepDuration
 	c.pending[arrival] = append(c.pending[arrival], func() {
 		if !receiver.isDown {
 			deliver()

@@ -12,6 +12,9 @@ import (
 const (
 	// widthTolerance is the precision that an estimate gives up for a newer round.
 	widthTolerance = 50 * time.Millisecond
+	// maxSilence is how long the last reply of a voter may hold back the round of an estimate, whatever precision
+	// it adds. A quorum round waits for that round, and so does a lease that needs the caller's timebase.
+	maxSilence = 120 * time.Millisecond
 	// preferredAgeLimit leaves evidence out of an estimate shortly before it dies, if the
 	// rest suffices. Otherwise one failed node would expire the estimate between two updates.
 	preferredAgeLimit = evidence.Lifetime * 3 / 4
@@ -66,7 +69,7 @@ func (e *Estimate) GetRound() uint64 {
 
 // GetEstimate returns the estimate at now. It is never nil. Of the valid estimates that
 // count only evidence from some round onward, it selects the newest that is at most
-// widthTolerance wider than the one that counts all evidence.
+// widthTolerance wider than the one that counts all evidence, or leaves out only silent voters.
 func (t *Tracker) GetEstimate(now Reading, floor model.Time) *Estimate {
 	votes := t.collectVotes(now, preferredAgeLimit)
 	result := t.combineVotes(votes, now, floor)
@@ -82,7 +85,8 @@ func (t *Tracker) GetEstimate(now Reading, floor model.Time) *Estimate {
 		if votes[count].origin.round == votes[count-1].origin.round {
 			continue
 		}
-		if newer := t.combineVotes(votes[:count], now, floor); newer.err == nil && newer.hull.GetWidth() <= widthLimit {
+		isRestSilent := now.MaxElapsedSince(votes[count].origin.latest.reading) > maxSilence
+		if newer := t.combineVotes(votes[:count], now, floor); newer.err == nil && (newer.hull.GetWidth() <= widthLimit || isRestSilent) {
 			result = newer
 			break
 		}
