@@ -111,6 +111,9 @@ func (c *Client) startCheck(query Query, callback func(Decision, error), now tim
 
 // checkUnary calls Check, again if an allow arrives too late.
 func (c *Client) checkUnary(ctx context.Context, query Query) (Decision, error) {
+	if err := query.validateEncoding(); err != nil {
+		return Decision{}, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, c.config.CheckTimeout)
 	defer cancel()
 	check := call{method: pb.PermissionService_Check_FullMethodName, request: query.toProto(), hedging: query.getHedgePolicy()}
