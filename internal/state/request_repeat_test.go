@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/wire"
 )
 
 func TestRepeatedDeniedExtensionExtendsTheRunningGrant(t *testing.T) {
@@ -29,4 +31,25 @@ func TestRepeatedDeniedExtensionExtendsTheRunningGrant(t *testing.T) {
 	afterRelease := approveRequest(`request_access {earlier_request_id: %q}`, deniedID)
 	requireEqual(t, "extended request after the release", afterRelease.ExtendedRequestId, "")
 	f.expectCheck("carol", "db", pb.Reason_ALLOWED)
+}
+
+// A replica of the second release applies the same log until the format rises.
+func TestFormat2KeepsItsRulesForSetsRepetitionsAndDeletedGroups(t *testing.T) {
+	f := newFormat1Fixture(t)
+	f.apply(&wire.LogEntry{ClusterFormat: uint32(Format2)})
+	creation := f.parseWrite(`put_action_set {name: "viewer" actions: "read" create_only: true}`)
+	requireReason(t, f.machine.GetSummary().CheckFormat(creation), apierror.FailedPrecondition, "create_only needs cluster format 3")
+
+	f.runWrite("admin", `create_group {group: "leads"}`)
+	f.runWrite("admin", `add_member {group: "leads" subject: "bob" ttl {seconds: 900}}`)
+	created := f.runWrite("admin", `create_entitlement {entitlement {name: "db" requesters {subjects: "carol"} resource: "db" actions: "read"
+		required_approvals: 1 approvers {stored_groups: "leads"}}}`).Entitlement
+	firstID := f.runWrite("carol", `request_access {entitlement: "db" justification: "incident" ttl {seconds: 300}}`).Request.RequestId
+	f.runWrite("bob", `approve_request {request_id: %q}`, firstID)
+	deniedID := f.runWrite("carol", `request_access {earlier_request_id: %q extend: true ttl {seconds: 600}}`, firstID).Request.RequestId
+	f.runWrite("bob", `deny_request {request_id: %q}`, deniedID)
+	f.runWrite("admin", `delete_group {group: "leads"}`)
+	repeated := f.runWrite("carol", `request_access {earlier_request_id: %q}`, deniedID).Request
+	requireEqual(t, "extended request", repeated.ExtendedRequestId, "")
+	f.expectWrite("admin", f.newUpdate(created, func(e *pb.Entitlement) { e.Description = "edited" }), apierror.NotFound)
 }
