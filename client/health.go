@@ -41,8 +41,8 @@ type health struct {
 	// stalledSince is when the replica was sent the oldest request that it should
 	// have answered by now; 0 if it is not stalled.
 	stalledSince atomic.Int64
-	// answeredAt is when the latest result or heartbeat answer arrived.
-	answeredAt atomic.Int64
+	// answeredAt is when the latest result or heartbeat answer arrived, and resultAt when the latest result did.
+	answeredAt, resultAt atomic.Int64
 	// isHoldingChecks is true while the replica answers heartbeats but none of its overdue checks.
 	isHoldingChecks atomic.Bool
 	// refusal is why the replica cannot decide checks; nil if it can.

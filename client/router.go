@@ -154,6 +154,11 @@ func (r *router) getReadiness(now time.Duration) *Error {
 	}
 }
 
+// hasResultAfter reports whether any replica has answered a check after start.
+func (r *router) hasResultAfter(start time.Duration) bool {
+	return slices.ContainsFunc(*r.replicas.Load(), func(member *replica) bool { return member.resultAt.Load() > max(int64(start), 0) })
+}
+
 // isConnecting reports whether a replica is in its first handshake.
 func (r *router) isConnecting(now time.Duration) bool {
 	return slices.ContainsFunc(*r.replicas.Load(), func(member *replica) bool {

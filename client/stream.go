@@ -88,6 +88,8 @@ type checkStream struct {
 	watchdogDeadline                   time.Duration
 	// probedAt is when the latest answered heartbeat was sent.
 	probedAt time.Duration
+	// needsCallerClock is true once the replica has said that it may freeze.
+	needsCallerClock bool
 }
 
 func newCheckStream(r *replica) *checkStream {

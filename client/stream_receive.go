@@ -80,6 +80,7 @@ func (s *checkStream) removeAnswered(response *streamResponse, answered []answer
 		}
 	}
 	if len(answered) > 0 {
+		s.replica.resultAt.Store(int64(now))
 		latency := now - answered[0].queuedAt
 		if !answered[0].query.Quorum {
 			s.replica.observeLatency(latency)

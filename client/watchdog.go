@@ -23,6 +23,8 @@ const (
 	// activeDuration is how long after its last result a stream also uses probeInterval. A
 	// replica that may freeze answers under its lease only if the stream had a recent message.
 	activeDuration = time.Minute
+	// standbyInterval keeps such a replica able to take over the checks of the other streams under its lease.
+	standbyInterval = 400 * time.Millisecond
 	// streamResetDelay is how long past CheckTimeout a request may stay unanswered
 	// before the stream is replaced, which frees what it holds.
 	streamResetDelay = 5 * time.Second
@@ -36,6 +38,9 @@ func (s *checkStream) getNextHeartbeatTime() time.Duration {
 	isActive := len(s.messages) > 0 || s.lastResultAt != 0 && s.lastSentAt-s.lastResultAt < activeDuration
 	if isActive || s.replica.isRefusing() || s.answeredHeartbeatCount < initialHeartbeatCount {
 		return s.lastSentAt + probeInterval
+	}
+	if s.needsCallerClock && s.replica.client.router.hasResultAfter(s.lastSentAt-activeDuration) {
+		return s.lastSentAt + standbyInterval
 	}
 	return s.lastSentAt + heartbeatInterval
 }
@@ -86,6 +91,7 @@ func (s *checkStream) receiveHeartbeat(response *streamResponse) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := readClock()
+	s.needsCallerClock = s.needsCallerClock || response.header.NeedsCallerClock
 	if s.heartbeatSentAt != 0 {
 		s.replica.observeRoundTrip(now - s.heartbeatSentAt)
 		if len(s.messages) == 0 {

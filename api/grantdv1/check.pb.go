@@ -523,9 +523,12 @@ type CheckStreamResponse struct {
 	Saturated bool `protobuf:"varint,5,opt,name=saturated,proto3" json:"saturated,omitempty"`
 	// The IDs of checks whose results follow later because they need much computation.
 	// Another replica would take as long, so a client should not send them there too.
-	ExpensiveIds  []uint64 `protobuf:"varint,6,rep,packed,name=expensive_ids,json=expensiveIds,proto3" json:"expensive_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExpensiveIds []uint64 `protobuf:"varint,6,rep,packed,name=expensive_ids,json=expensiveIds,proto3" json:"expensive_ids,omitempty"`
+	// Set in the answer to a heartbeat by a replica with host_clock: may-freeze. It answers a check under
+	// its lease only if the stream had a message in the 500 ms before, and otherwise takes a quorum round.
+	NeedsCallerClock bool `protobuf:"varint,7,opt,name=needs_caller_clock,json=needsCallerClock,proto3" json:"needs_caller_clock,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CheckStreamResponse) Reset() {
@@ -598,6 +601,13 @@ func (x *CheckStreamResponse) GetExpensiveIds() []uint64 {
 		return x.ExpensiveIds
 	}
 	return nil
+}
+
+func (x *CheckStreamResponse) GetNeedsCallerClock() bool {
+	if x != nil {
+		return x.NeedsCallerClock
+	}
+	return false
 }
 
 type CheckStreamResult struct {
@@ -984,14 +994,15 @@ const file_grantd_v1_check_proto_rawDesc = "" +
 	"\x12CheckStreamRequest\x12\x19\n" +
 	"\bfirst_id\x18\x01 \x01(\x04R\afirstId\x12/\n" +
 	"\x06checks\x18\x02 \x03(\v2\x17.grantd.v1.CheckRequestR\x06checks\x12!\n" +
-	"\fcaller_nanos\x18\x03 \x01(\x03R\vcallerNanos\"\x82\x02\n" +
+	"\fcaller_nanos\x18\x03 \x01(\x03R\vcallerNanos\"\xb0\x02\n" +
 	"\x13CheckStreamResponse\x126\n" +
 	"\aresults\x18\x01 \x03(\v2\x1c.grantd.v1.CheckStreamResultR\aresults\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12.\n" +
 	"\x13earliest_unix_nanos\x18\x03 \x01(\x10R\x11earliestUnixNanos\x12*\n" +
 	"\x11latest_unix_nanos\x18\x04 \x01(\x10R\x0flatestUnixNanos\x12\x1c\n" +
 	"\tsaturated\x18\x05 \x01(\bR\tsaturated\x12#\n" +
-	"\rexpensive_ids\x18\x06 \x03(\x04R\fexpensiveIds\"\xc4\x01\n" +
+	"\rexpensive_ids\x18\x06 \x03(\x04R\fexpensiveIds\x12,\n" +
+	"\x12needs_caller_clock\x18\a \x01(\bR\x10needsCallerClock\"\xc4\x01\n" +
 	"\x11CheckStreamResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x11.grantd.v1.ReasonR\x06reason\x12\x19\n" +

@@ -1,0 +1,27 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"polaris.example/grantd/internal/base/testutil"
+)
+
+func TestHeartbeatIntervalOfAStandby(t *testing.T) {
+	const now = time.Hour
+	for name, test := range map[string]struct {
+		needsCallerClock        bool
+		otherResultAt, expected time.Duration
+	}{
+		"may freeze":            {true, now - time.Second, standbyInterval},
+		"continuous clock":      {false, now - time.Second, heartbeatInterval},
+		"idle client":           {true, now - 2*activeDuration, heartbeatInterval},
+		"client without checks": {true, 0, heartbeatInterval},
+	} {
+		_, local, remote := newTestFailover(leaseCheckHedging, false)
+		local.resultAt.Store(int64(test.otherResultAt))
+		standby := checkStream{replica: remote, lastSentAt: now, answeredHeartbeatCount: initialHeartbeatCount}
+		standby.needsCallerClock = test.needsCallerClock
+		testutil.RequireEqual(t, name+": interval", standby.getNextHeartbeatTime()-now, test.expected)
+	}
+}
