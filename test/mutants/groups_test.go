@@ -23,7 +23,7 @@ var groupMutants = []mutant{
 	{
 		name: "a denial does not wait for the removal of a membership",
 		edits: []edit{
-			{"state/index/group_search.go", "s.changedIndex = max(s.changedIndex, endedIndex, decision.ChangedIndex)", "_ = endedIndex"},
+			{"state/index/group_search.go", "changedIndex := max(endedIndex, decision.ChangedIndex)", "changedIndex := min(endedIndex, 0)"},
 		},
 		hasGroups:       true,
 		expectedFailure: "a valid path leads to a matching grant",

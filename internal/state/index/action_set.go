@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"sort"
 	"strings"
 	"sync/atomic"
 	"unsafe"
@@ -17,8 +16,10 @@ const actionSetPrefix = "\x02"
 
 // actionSet precedes the name of an action set.
 type actionSet struct {
-	// changes is sorted by action, and then by index.
-	changes list[actionChange]
+	// changes is sorted by action, and then from the newest to the oldest. Each holds one use of its action.
+	changes sortedList[actionChange]
+	// actions has those of the last version. It belongs to the writer.
+	actions sortedList[reference]
 	// baseIndex is at or after the removal of each action that has no change.
 	baseIndex atomic.Uint64
 }
@@ -45,67 +46,91 @@ func (x *Index) PutActionSet(version model.ActionSet) {
 	if !set.baseIndex.CompareAndSwap(0, version.ChangedIndex) {
 		x.releaseName(ref) // The first version holds the name.
 	}
+	var old []reference
+	set.actions.walkElements(&x.arena, func(action *reference) bool {
+		old = append(old, *action)
+		return true
+	})
+	x.actionSetIndex.Store(max(x.actionSetIndex.Load(), version.ChangedIndex))
 	isIncluded := map[reference]bool{}
-	var actions []reference
 	for _, text := range version.Actions {
 		action := x.acquireName(text, x.hasher.hashText(text))
-		isIncluded[action], actions = true, append(actions, action)
-	}
-	old := set.changes.getElements(&x.arena)
-	for _, change := range old {
-		actions = append(actions, change.action)
-	}
-	changes := set.selectNeededChanges(old, x.versions.oldestIndex)
-	for _, action := range slices.Compact(slices.Sorted(slices.Values(actions))) {
-		if last, _ := findActionChange(old, action, math.MaxUint64); last.isAdded != isIncluded[action] {
-			changes = append(changes, actionChange{version.ChangedIndex, action, isIncluded[action]})
+		if _, wasIncluded := slices.BinarySearch(old, action); !wasIncluded {
+			x.addActionChange(ref, actionChange{version.ChangedIndex, action, true})
 		}
-	}
-	slices.SortStableFunc(changes, func(a, b actionChange) int { return cmp.Compare(a.action, b.action) })
-	// Each change holds one use of its action.
-	for _, change := range changes {
-		x.arena.editName(change.action).useCount++
-	}
-	x.actionSetIndex.Store(max(x.actionSetIndex.Load(), version.ChangedIndex))
-	set.changes.replaceElements(&x.arena, 0, len(old), changes...)
-	for _, action := range actions {
+		isIncluded[action] = true
 		x.releaseName(action)
 	}
-}
-
-// selectNeededChanges returns the changes that readers from oldestIndex on need, and raises baseIndex over the others.
-func (s *actionSet) selectNeededChanges(changes []actionChange, oldestIndex uint64) (needed []actionChange) {
-	for position, change := range changes {
-		isSuperseded := position+1 < len(changes) && changes[position+1].action == change.action && changes[position+1].index <= oldestIndex
-		switch {
-		case isSuperseded:
-			s.baseIndex.Store(max(s.baseIndex.Load(), changes[position+1].index))
-		case !change.isAdded && change.index <= oldestIndex:
-			s.baseIndex.Store(max(s.baseIndex.Load(), change.index))
-		default:
-			needed = append(needed, change)
+	for _, action := range old {
+		if !isIncluded[action] {
+			x.addActionChange(ref, actionChange{version.ChangedIndex, action, false})
 		}
 	}
-	return needed
 }
 
-// findActionChange returns the last change of action up to index.
-func findActionChange(changes []actionChange, action reference, index uint64) (change actionChange, isFound bool) {
-	end := sort.Search(len(changes), func(position int) bool {
-		other := &changes[position]
-		return other.action > action || other.action == action && other.index > index
-	})
-	if end == 0 || changes[end-1].action != action {
-		return change, false
+// queuedActionChange names a change whose predecessor may still be stored.
+type queuedActionChange struct {
+	index       uint64
+	set, action reference
+}
+
+func compareWithChange(action reference, index uint64) comparison[actionChange] {
+	return func(other *actionChange) int {
+		if other.action != action {
+			return cmp.Compare(other.action, action)
+		}
+		return cmp.Compare(index, other.index)
 	}
-	return changes[end-1], true
+}
+
+// findChange returns the last change of action up to index, or nil.
+func (s *actionSet) findChange(a *arena, action reference, index uint64) *actionChange {
+	if change := s.changes.findFirst(a, compareWithChange(action, index)); change != nil && change.action == action {
+		return change
+	}
+	return nil
+}
+
+// addActionChange replaces an earlier change of the same action in the same log entry.
+func (x *Index) addActionChange(name reference, change actionChange) {
+	a, set := &x.arena, x.arena.getActionSet(name)
+	if last := set.findChange(a, change.action, change.index); last == nil || last.index != change.index {
+		a.editName(change.action).useCount++
+		x.versions.actionChanges = append(x.versions.actionChanges, queuedActionChange{change.index, name, change.action})
+	}
+	set.changes.putElement(a, compareWithChange(change.action, change.index), change)
+	compare := func(other *reference) int { return cmp.Compare(*other, change.action) }
+	if change.isAdded {
+		set.actions.putElement(a, compare, change.action)
+	} else {
+		set.actions.deleteElement(a, compare)
+	}
+	x.discardActionChanges(2) // Reclaim alone could fall behind.
+	a.recycleBlocks(&x.readers, recycleThreshold)
+}
+
+// discardActionChanges handles up to budget changes that every reader has reached. Each replaces its predecessor, and a removal itself too.
+func (x *Index) discardActionChanges(budget int) {
+	a, w := &x.arena, &x.versions
+	for ; len(w.actionChanges) > 0 && w.actionChanges[0].index <= w.oldestIndex && budget > 0; w.actionChanges = w.actionChanges[1:] {
+		budget--
+		queued := w.actionChanges[0]
+		set := markWritten(a, a.getActionSet(queued.set))
+		for _, index := range [...]uint64{queued.index - 1, queued.index} {
+			if change := set.findChange(a, queued.action, index); change != nil && (change.index < queued.index || !change.isAdded) {
+				set.baseIndex.Store(max(set.baseIndex.Load(), queued.index))
+				set.changes.deleteElement(a, compareWithChange(queued.action, change.index))
+				x.releaseName(queued.action)
+			}
+		}
+	}
 }
 
 // findInActionSet reports whether a set has an action, and since which index that has been so.
 func (r *reader) findInActionSet(name, action reference) (isIncluded bool, changedIndex uint64) {
 	r.meter.countStep()
 	set := r.arena.getActionSet(name)
-	if change, isFound := findActionChange(set.changes.getElements(r.arena), action, r.horizon.Index); isFound {
+	if change := set.findChange(r.arena, action, r.horizon.Index); change != nil {
 		return change.isAdded, change.index
 	}
 	changedIndex = set.baseIndex.Load()

@@ -2,6 +2,7 @@ package index
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -44,6 +45,9 @@ func (x *Index) AddBatch(batch *Batch, admitNext func()) {
 		previous[number].Wait()
 		for group := range slices.Chunk(batch.additions, batchWidth) {
 			runStage(x, group)
+		}
+		if number == len(stages)-1 {
+			x.propagateAncestors(math.MaxInt)
 		}
 		current[number].Done()
 	}
@@ -140,11 +144,17 @@ func appendLinks(x *Index, group []addition) {
 	}
 	for position := range group {
 		added := &group[position]
-		for distance, action := range added.actions {
-			if member := getLinkReference(added.grant, distance); x.arena.getGrant(added.grant).hasFlag(flagMembership) {
-				editMembership(&x.arena, member, appendLink)
-			} else {
-				x.editChain(member, action.chainHash, appendLink)
+		grant := x.arena.getGrant(added.grant)
+		switch {
+		case len(added.actions) == 0: // The grant was dropped.
+		case grant.hasFlag(flagMembership):
+			x.editMembership(getLinkReference(added.grant, 0), appendLink)
+		default:
+			for distance, action := range added.actions {
+				x.editChain(getLinkReference(added.grant, distance), action.chainHash, appendLink)
+			}
+			if _, isGroup := model.ParseGroupKey(added.subject.text); isGroup {
+				x.addGroupGrant(added.grant)
 			}
 		}
 	}

@@ -43,7 +43,9 @@ type arena struct {
 	retired, draining, drained []block
 	// retiredWordCount is the size of the blocks in all three.
 	retiredWordCount int64
-	barrier          writeBarrier
+	// graphStepCount counts the groups and edges that the writer has visited.
+	graphStepCount int
+	barrier        writeBarrier
 }
 
 func (a *arena) getAddress(ref reference) unsafe.Pointer {

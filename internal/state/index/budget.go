@@ -53,36 +53,62 @@ func (x *Index) DecideWithinBudget(
 // stepMeter counts the steps of one reader.
 type stepMeter struct {
 	stepCount int
-	// sliceEnd is the highest stepCount of the current slice.
-	sliceEnd int
-	yield    func() bool
+	// sliceEnd and attemptEnd are the highest stepCount of the current slice and attempt, and nextEnd the lower of them.
+	sliceEnd, attemptEnd, nextEnd int
+	yield                         func() bool
 }
 
-var unlimitedMeter = stepMeter{sliceEnd: math.MaxInt}
+var unlimitedMeter = stepMeter{sliceEnd: math.MaxInt, attemptEnd: math.MaxInt, nextEnd: math.MaxInt}
 
-// errAbandoned unwinds a search. With a panic, no caller can mistake a partial result for a complete one, or cache it.
-var errAbandoned = errors.New("index: the query is over its budget")
+// These unwind a search. With a panic, no caller can mistake a partial result for a complete one, or cache it.
+var (
+	errOverBudget    = errors.New("index: the query is over its budget")
+	errAttemptFailed = errors.New("index: the attempt is over its limit")
+)
 
-func (m *stepMeter) countStep() {
-	m.stepCount++
-	if m.stepCount > m.sliceEnd {
-		m.endSlice()
+func (m *stepMeter) countStep() { m.countSteps(1) }
+
+func (m *stepMeter) countSteps(count int) {
+	m.stepCount += count
+	if m.stepCount > m.nextEnd {
+		m.passEnd()
 	}
 }
 
 //go:noinline
-func (m *stepMeter) endSlice() {
-	if m.yield == nil || !m.yield() {
-		panic(errAbandoned)
+func (m *stepMeter) passEnd() {
+	if m.stepCount > m.attemptEnd {
+		panic(errAttemptFailed)
 	}
-	m.sliceEnd += StepsPerSlice
+	if m.yield == nil || !m.yield() {
+		panic(errOverBudget)
+	}
+	m.setEnds(m.sliceEnd+StepsPerSlice, m.attemptEnd)
+}
+
+func (m *stepMeter) setEnds(sliceEnd, attemptEnd int) {
+	m.sliceEnd, m.attemptEnd = sliceEnd, attemptEnd
+	m.nextEnd = min(sliceEnd, attemptEnd)
 }
 
 // runInSlices calls search, and reports whether it ran to its end.
 func (m *stepMeter) runInSlices(yield func() bool, search func()) (isComplete bool) {
-	m.sliceEnd, m.yield = m.stepCount+StepsPerSlice, yield
+	m.yield = yield
+	m.setEnds(m.stepCount+StepsPerSlice, math.MaxInt)
+	return runUntilPanic(errOverBudget, search)
+}
+
+// runAttempt calls search, and reports whether it ended within maxStepCount steps. Attempts do not nest.
+func (m *stepMeter) runAttempt(maxStepCount int, search func()) (isComplete bool) {
+	m.setEnds(m.sliceEnd, m.stepCount+maxStepCount)
+	isComplete = runUntilPanic(errAttemptFailed, search)
+	m.setEnds(m.sliceEnd, math.MaxInt)
+	return isComplete
+}
+
+func runUntilPanic(expected any, search func()) (isComplete bool) {
 	defer func() {
-		if cause := recover(); cause != nil && cause != any(errAbandoned) {
+		if cause := recover(); cause != nil && cause != expected {
 			panic(cause)
 		}
 	}()

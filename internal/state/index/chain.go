@@ -53,15 +53,24 @@ func hashChain(holderHash uint32, patternHash uint64, actionHash uint32) uint64 
 	return mixHashes(mixHashes(uint64(holderHash)<<32|uint64(actionHash), goldenRatio), patternHash)
 }
 
-// hasPattern reports whether the grant has this holder, and the pattern that key identifies for path.
-func (g *storedGrant) hasPattern(holder reference, key *patternKey, path string) bool {
-	if g.subject != holder || g.flags&patternFlags != key.flags {
+// hasPatternOf reports whether two grants have the same pattern.
+func (g *storedGrant) hasPatternOf(other *storedGrant) bool {
+	return g.flags&patternFlags == other.flags&patternFlags && g.getRoot() == other.getRoot()
+}
+
+// segmentsPerStep converts the comparison of a pattern with wildcards to steps.
+const segmentsPerStep = 16
+
+// hasPattern reports whether a grant has the pattern that key identifies for path.
+func (r *reader) hasPattern(g *storedGrant, key *patternKey, path string) bool {
+	if g.flags&patternFlags != key.flags {
 		return false
 	}
 	stored, expected := g.getRoot(), path[:key.rootLength]
 	if key.wildcards == 0 {
 		return stored == expected
 	}
+	segmentCount := 0
 	for wildcards := key.wildcards; stored != "" && expected != ""; wildcards >>= 1 {
 		var storedSegment, expectedSegment string
 		storedSegment, stored, _ = strings.Cut(stored, "/")
@@ -70,41 +79,52 @@ func (g *storedGrant) hasPattern(holder reference, key *patternKey, path string)
 		if isWildcard != (storedSegment == model.AnySegment) || !isWildcard && storedSegment != expectedSegment {
 			return false
 		}
+		segmentCount++
 	}
+	r.meter.countSteps(segmentCount / segmentsPerStep)
 	return stored == expected
 }
 
 // findChain returns the tree, or 0, of the chain that a link with this hash belongs in.
 func (x *Index) findChain(member *link, hash uint64) reference {
 	grant := member.getGrant()
-	key := patternKey{patternForm: patternForm{grant.rootLength, grant.flags & patternFlags}}
 	return x.chains.findEntry(hash, func(tree reference) bool {
 		first := x.arena.getLink(x.arena.getFirstLink(tree))
-		return first.name == member.name && first.getGrant().hasPattern(grant.subject, &key, grant.getRoot())
+		return first.name == member.name && first.getGrant().subject == grant.subject && first.getGrant().hasPatternOf(grant)
 	})
 }
 
 // editChain applies edit to the chain of a link, which has this hash.
 func (x *Index) editChain(ref reference, hash uint64, edit treeEdit) {
-	old := x.findChain(x.arena.getLink(ref), hash)
-	if edited := edit(&x.arena, old, ref); old == 0 {
-		x.chains.insertEntry(hash, edited)
+	x.chains.editTree(hash, x.findChain(x.arena.getLink(ref), hash), ref, edit)
+}
+
+// editTree applies edit to old, which is 0 or a tree that the table has under hash.
+func (t *table) editTree(hash uint64, old, member reference, edit treeEdit) {
+	if edited := edit(t.arena, old, member); old == 0 {
+		t.insertEntry(hash, edited)
 	} else if edited != old {
-		x.chains.replaceEntry(old, edited)
+		t.replaceEntry(old, edited)
 	}
+}
+
+func (x *Index) hashLink(holderHash uint32, patternHash uint64, member *link) uint64 {
+	return hashChain(holderHash, patternHash, x.hasher.hashAction(x.arena.getName(member.name).getText()))
 }
 
 // editTrees applies edit to each tree that has a link of a published grant or membership.
 func (x *Index) editTrees(ref reference, edit treeEdit) {
 	grant := x.arena.getGrant(ref)
 	if grant.hasFlag(flagMembership) {
-		editMembership(&x.arena, getLinkReference(ref, 0), edit)
+		x.editMembership(getLinkReference(ref, 0), edit)
 		return
 	}
 	holderHash, patternHash := x.arena.getName(grant.subject).hash, x.hasher.hashGrantPattern(grant)
 	for distance := range int(grant.linkCount) {
 		member := getLinkReference(ref, distance)
-		actionHash := x.hasher.hashAction(x.arena.getName(x.arena.getLink(member).name).getText())
-		x.editChain(member, hashChain(holderHash, patternHash, actionHash), edit)
+		x.editChain(member, x.hashLink(holderHash, patternHash, x.arena.getLink(member)), edit)
+	}
+	if x.arena.getName(grant.subject).isGroup {
+		x.editGroupGrant(ref, patternHash, edit)
 	}
 }

@@ -83,7 +83,7 @@ var unsavedFields = []string{
 	"barrier",
 	"readers",
 	"ownReaders",
-	"shared",
+	"shared", "graphStepCount", "membershipVersion", "lastPath",
 	"writerBatch",
 	"lastCompletion",
 	"emptyCacheVersion",

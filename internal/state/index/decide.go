@@ -25,7 +25,7 @@ func (x *Index) Decide(query model.Query, at model.Horizon, interval model.Inter
 	return decision
 }
 
-// decideQuery appends to path, unless it is nil, the memberships that lead to the deciding grant, last first.
+// decideQuery sets path, unless it is nil, to the memberships that lead to the deciding grant, last first.
 func (r *reader) decideQuery(query *model.Query, path *[]model.ID, decision *model.Decision) {
 	var p probe
 	p.Query = *query
@@ -39,15 +39,18 @@ func (r *reader) decideQuery(query *model.Query, path *[]model.ID, decision *mod
 		r.decideDirectly(&p, decision)
 		return
 	}
-	var search groupSearch
-	search.reader, search.probe, search.path = r, &p, path
-	search.startSearch()
 	r.collectKeys(&p)
-	r.index.patterns.prefetchEntries(&search.patterns)
+	r.arena.getName(p.subject).edges.prefetchRoot(r.arena)
+	space := acquireWorkspace()
+	defer space.releaseWorkspace()
+	search := groupSearch{reader: r, space: space, probe: &p, holders: &space.holders[0], recordsPath: path != nil}
+	search.startSearch()
+	r.prefetchChains(&p, uint32(p.subjectHash), p.getKeys())
+	search.holders.prefetchGrants(r.index)
 	r.decideDirectly(&p, decision)
-	if p.directRank != rankAllowed && search.findCandidates() {
-		search.prefetchLinks()
-		search.updateDecision(decision)
+	search.finishSearch(decision)
+	if path != nil {
+		*path = space.ascent.path
 	}
 }
 
@@ -101,25 +104,26 @@ func (r *reader) decideQueries(queries []model.Query, decisions []model.Decision
 
 // decideBatchByGroups continues decideQueries for the probes at positions.
 func (r *reader) decideBatchByGroups(probes []probe, positions []int, decisions []model.Decision) {
+	space := acquireWorkspace()
+	defer space.releaseWorkspace()
 	var buffer [batchWidth]groupSearch
 	searches := buffer[:len(positions)]
 	for number, position := range positions {
 		buffer[number].reader, buffer[number].probe = r, &probes[position]
+		buffer[number].space, buffer[number].holders = space, &space.holders[number]
 		searches[number].startSearch()
 	}
-	for range 2 { // The second round reads the patterns with wildcards.
-		for number := range searches {
-			r.index.patterns.prefetchEntries(&searches[number].patterns)
-		}
-		for number := range searches {
-			r.index.patterns.readEntries(&searches[number].patterns, searches[number].probe)
-		}
+	for number := range searches {
+		searches[number].holders.prefetchGrants(r.index)
 	}
 	numbers := make([]int, 0, batchWidth)
 	for number := range searches {
-		if searches[number].findCandidates() {
+		if searches[number].findHolders(&decisions[positions[number]]) {
 			numbers = append(numbers, number)
 		}
+	}
+	for _, number := range numbers {
+		searches[number].findCandidates()
 	}
 	for _, number := range numbers {
 		searches[number].prefetchLinks()
@@ -148,7 +152,7 @@ func (r *reader) decideDirectly(p *probe, decision *model.Decision) {
 func (r *reader) describeGrant(found candidate, p *probe, decision *model.Decision) {
 	r.describeCandidate(found, decision)
 	if grant := r.arena.getLink(found.link).getGrant(); grant.hasFlag(flagActionSets) {
-		_, addedIndex := r.findInRootGrant(grant, r.index.findName(p.Action, p.actionHash))
+		_, addedIndex := r.findInRootGrant(grant, r.findAction(p))
 		decision.ChangedIndex = max(decision.ChangedIndex, addedIndex)
 	}
 }

@@ -91,6 +91,9 @@ func getPrefixWords(linkCount, pathLength int) int { return linkCount + (pathLen
 // getLinkReference returns the link that has distance other links between it and its grant.
 func getLinkReference(grant reference, distance int) reference { return grant - reference(distance+1) }
 
+// getGrantReference takes the link at distance 0.
+func getGrantReference(firstLink reference) reference { return firstLink + 1 }
+
 func (l *link) getGrant() *storedGrant {
 	return (*storedGrant)(unsafe.Add(unsafe.Pointer(l), int(l.packed>>bucketHashBits+1)*wordBytes))
 }

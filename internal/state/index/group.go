@@ -1,9 +1,6 @@
 package index
 
 import (
-	"cmp"
-	"slices"
-	"strings"
 	"sync/atomic"
 	"unsafe"
 
@@ -12,81 +9,69 @@ import (
 
 // groupNode precedes the name of a group.
 type groupNode struct {
-	// ancestors has the group and all that stored memberships lead to from it, ended ones included.
-	// It only prunes searches, so it needs no versions, and a revocation does not touch it.
+	// ancestors has the group and all that stored memberships lead to from it, ended ones included, except those
+	// that are still propagating (ancestors.go). It only prunes searches, so it needs no versions, and a revocation does not touch it.
 	ancestors signature
+	// propagationRound is the last round in which the groups below this one may have lacked it among their ancestors.
+	propagationRound atomic.Uint64
 	// subjects and subgroups are the trees of the group's direct memberships.
 	subjects, subgroups atomic.Uint32
+	// subgroupEdges has the edges that lead to the group from groups, with the member in place of the group.
+	subgroupEdges sortedList[edge]
 	// hash is unseeded, because it orders searches, and every replica has to choose the same path.
 	hash uint32
+
+	// The remaining fields belong to the writer. See nesting.go for heightBound.
+	heightBound uint8
+	// isQueued is set while the group is in Index.propagation, hasChanged if its subgroups have
+	// to be visited once more, and isReleased if the queue holds a use of its name.
+	isQueued, hasChanged, isReleased bool
 }
 
 const groupWords = reference(unsafe.Sizeof(groupNode{}) / wordBytes)
-
-// edge leads from a member to a group. A member's edges are sorted by groupHash, and then by the group's name.
-type edge struct {
-	groupHash uint32
-	group     reference
-	// memberships is the tree of the member's stored memberships of the group.
-	memberships reference
-}
 
 func (a *arena) getGroup(name reference) *groupNode {
 	return (*groupNode)(a.getAddress(name - groupWords))
 }
 
+func (a *arena) editGroup(name reference) *groupNode { return markWritten(a, a.getGroup(name)) }
+
+// prefetchGroup prefetches a group's name, and its node without the signature.
+func (a *arena) prefetchGroup(name reference) {
+	a.prefetchBlock(name-groupWords+signatureWords, unsafe.Sizeof(groupNode{})-signatureBytes+uintptr(nameBytes))
+}
+
 func (g *groupNode) initializeGroup(key string) {
-	g.hash = uint32(xxhash.Sum64String(key))
+	g.hash, g.heightBound = uint32(xxhash.Sum64String(key)), 1
 	g.ancestors.addGroup(g.hash)
 }
 
-// findEdge returns the position that the edge to group has, or would have.
-func findEdge(a *arena, edges []edge, group reference) (position int, isFound bool) {
-	return slices.BinarySearchFunc(edges, a.getGroup(group).hash, func(other edge, hash uint32) int {
-		if other.groupHash != hash || other.group == group {
-			return cmp.Compare(other.groupHash, hash)
-		}
-		return strings.Compare(a.getName(other.group).getText(), a.getName(group).getText())
-	})
-}
-
-// editMembership applies edit to the two trees that have the link of a membership.
-func editMembership(a *arena, ref reference, edit treeEdit) {
+// editMembership applies edit to the trees that have the link of a membership.
+func (x *Index) editMembership(ref reference, edit treeEdit) {
+	a := &x.arena
+	x.membershipVersion.Add(1)
 	groupName, memberName := a.getLink(ref).name, a.getLink(ref).getGrant().subject
-	group, member := markWritten(a, a.getGroup(groupName)), a.editName(memberName)
+	group, member := a.editGroup(groupName), a.editName(memberName)
 	members := &group.subjects
 	if member.isGroup {
 		members = &group.subgroups
 	}
 	members.Store(uint32(edit(a, reference(members.Load()), ref)))
 
-	edges := member.edges.getElements(a)
-	position, isFound := findEdge(a, edges, groupName)
-	if !isFound {
-		member.edges.replaceElements(a, position, position, edge{group.hash, groupName, ref})
-	} else if memberships := edit(a, edges[position].memberships, ref); memberships != 0 {
-		member.edges.replaceElements(a, position, position+1, edge{group.hash, groupName, memberships})
-	} else {
-		member.edges.replaceElements(a, position, position+1)
+	old := a.findEdge(memberName, groupName)
+	edited := edge{group.hash, groupName, edit(a, old.memberships, ref)}
+	a.storeEdge(&member.edges, edited)
+	if !member.isGroup {
+		return
 	}
-	if member.isGroup {
-		updateAncestors(a, memberName)
+	a.storeEdge(&group.subgroupEdges, edge{a.getGroup(memberName).hash, memberName, edited.memberships})
+	if edited.memberships == 0 {
+		x.updateAncestors(memberName, groupName)
+		return
 	}
-}
-
-// updateAncestors recomputes the signature of a group and of those below it. It visits no subject.
-func updateAncestors(a *arena, name reference) {
-	group := a.getGroup(name)
-	var ancestors groupMask
-	ancestors.addGroup(group.hash)
-	for _, parent := range a.getName(name).edges.getElements(a) {
-		ancestors.addSignature(&a.getGroup(parent.group).ancestors)
-	}
-	if group.ancestors.setMask(&ancestors) {
-		markWritten(a, group)
-		a.walkTree(reference(group.subgroups.Load()), 0, func(membership *storedGrant) bool {
-			updateAncestors(a, membership.subject)
-			return true
-		})
+	a.inheritHeightBounds(reference(members.Load()))
+	a.raiseHeightBounds(memberName, edited, a.graphStepCount+maxExactRaiseSteps)
+	if old.memberships == 0 {
+		x.propagateNewEdge(memberName, groupName)
 	}
 }

@@ -15,9 +15,10 @@ import (
 
 var graphSeedCount = flag.Uint64("graph-seeds", 12, "random graphs to compare with the model")
 
-func decideWithPath(x *Index, query model.Query, s graphState) (decision model.Decision, memberships []model.ID) {
+func decideWithPath(x *Index, query model.Query, s graphState, descentSteps int) (decision model.Decision, memberships []model.ID) {
 	snapshot := x.OpenSnapshot(s.at, s.interval)
 	defer snapshot.Close()
+	snapshot.reader.firstDescentSteps = descentSteps
 	access := snapshot.FindAccess(query)
 	for _, membership := range access.Path {
 		memberships = append(memberships, membership.ID)
@@ -51,7 +52,20 @@ func combinePath(t *testing.T, s graphState, subject, holder string, memberships
 
 func compareDecisionWithGraph(t *testing.T, x *Index, s graphState, query model.Query) {
 	t.Helper()
-	actual, memberships := decideWithPath(x, query, s)
+	// The second search starts with a descent, which a small graph does not get otherwise.
+	expected, expectedPath := decideWithPath(x, query, s, firstDescentSteps)
+	actual, actualPath := decideWithPath(x, query, s, 0)
+	if stripChangedIndex(actual) != stripChangedIndex(expected) || !slices.Equal(actualPath, expectedPath) {
+		t.Fatalf("%v: a descent gives %+v through %v, expected %+v through %v", query, actual, actualPath, expected, expectedPath)
+	}
+	verifyDecision(t, s, query, expected, expectedPath)
+	if actual != expected {
+		verifyDecision(t, s, query, actual, actualPath)
+	}
+}
+
+func verifyDecision(t *testing.T, s graphState, query model.Query, actual model.Decision, memberships []model.ID) {
+	t.Helper()
 	expectedRank, ids := s.findBestGrants(query)
 	if ranksByReason[actual.Reason] != expectedRank || expectedRank != rankNone && !slices.Contains(ids, actual.GrantID) ||
 		actual.ChangedIndex > s.at.Index {
@@ -113,7 +127,8 @@ func TestIndexAgreesWithGraphModel(t *testing.T) {
 			}
 			x.Reclaim(startTime.Add(1000*time.Hour), 1<<20)
 			// The action sets and their four actions stay.
-			if count := x.GetGrantCount() + x.chains.entryCount + x.patterns.entries.entryCount; count != 0 ||
+			if count := x.GetGrantCount() + x.chains.entryCount + x.patterns.entries.entryCount +
+				x.groupPatterns.entryCount + x.groupChains.entryCount; count != 0 ||
 				x.names.entryCount > actionSetCount+4 {
 				t.Errorf("%d entries and %d names remain after all records were reclaimed", count, x.names.entryCount)
 			}
@@ -126,8 +141,8 @@ func compareIndexes(t *testing.T, h *graphHistory, first, second *Index) {
 	t.Helper()
 	for range 200 {
 		s, query := h.drawState(h.getLastIndex()), h.drawQuery()
-		expected, expectedPath := decideWithPath(first, query, s)
-		actual, actualPath := decideWithPath(second, query, s)
+		expected, expectedPath := decideWithPath(first, query, s, firstDescentSteps)
+		actual, actualPath := decideWithPath(second, query, s, 0)
 		if stripChangedIndex(actual) != stripChangedIndex(expected) || !slices.Equal(actualPath, expectedPath) {
 			t.Fatalf("%v: %+v through %v after a restart, and %+v through %v before", query, actual, actualPath, expected, expectedPath)
 		}

@@ -28,8 +28,13 @@ type Index struct {
 	arena         arena
 	names, chains table
 	grants        grantTable
-	patterns      patternTable
-	grantCount    atomic.Int64
+	patterns      patternTrie
+	// See group_grants.go for these two.
+	groupPatterns, groupChains table
+	// membershipVersion rises with each write that can change a membership.
+	membershipVersion atomic.Uint64
+	lastPath          atomic.Pointer[cachedPath]
+	grantCount        atomic.Int64
 
 	// The remaining fields belong to the writer.
 	lastSequence uint64
@@ -37,6 +42,7 @@ type Index struct {
 	// reclaimedBefore is a time such that no grant with an earlier expiry is stored.
 	reclaimedBefore model.Time
 	versions        versionWindow
+	propagation     propagationQueue
 	// excessUses has the part of a storedGrant.useCount that exceeds its range.
 	excessUses map[reference]int
 	// droppedGrants lacked a parent or a membership, and wait for Reclaim.
@@ -75,10 +81,11 @@ func (x *Index) attachMemory(regions *memory) {
 	x.chains.attachTable(x, tableChains, typicalGrantBytes, func(ref reference) uint64 { return uint64(x.arena.getLink(ref).packed) })
 	x.grants.attachGrants(x)
 	x.patterns.attachPatterns(x)
+	x.attachGroupTables()
 }
 
 func (x *Index) listTables() [tableCount]*table {
-	return [...]*table{&x.names, &x.chains, &x.grants.entries, &x.patterns.entries}
+	return [...]*table{&x.names, &x.chains, &x.grants.entries, &x.patterns.entries, &x.groupPatterns, &x.groupChains}
 }
 
 // Size counts the entries of an index's large tables.

@@ -21,9 +21,9 @@ type name struct {
 	// patternLengths[class] has bit n%32 set if the holder ever had a chain of that class on an exact path of
 	// n bytes, and bit 32+n%32 for a subtree whose root has n bytes. templates has the patterns with wildcards.
 	patternLengths [classCount]atomic.Uint64
-	templates      list[template]
+	templates      sortedList[template]
 	// edges has the groups that the holder has stored memberships of.
-	edges       list[edge]
+	edges       sortedList[edge]
 	revocations sortedList[subjectRevocation]
 	hash        uint32
 }
@@ -77,6 +77,10 @@ func (x *Index) releaseName(ref reference) {
 	released := x.arena.editName(ref)
 	released.useCount--
 	if released.useCount > 0 {
+		return
+	}
+	if released.isGroup && x.arena.getGroup(ref).isQueued {
+		released.useCount, x.arena.editGroup(ref).isReleased = 1, true
 		return
 	}
 	x.names.replaceEntry(ref, 0)

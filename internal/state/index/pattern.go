@@ -1,10 +1,10 @@
 package index
 
 import (
+	"cmp"
 	"encoding/binary"
 	"hash/maphash"
 	"math/bits"
-	"sync/atomic"
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
@@ -41,19 +41,16 @@ func (h *hasher) hashAction(action string) uint32 {
 
 func (h *hasher) hashSubtree(root string) uint64 { return h.hashText(root) ^ goldenRatio }
 
-// hashWildcardPrefix hashes the segments before a pattern's first wildcard.
-func (h *hasher) hashWildcardPrefix(prefix string) uint64 { return ^h.hashText(prefix) }
-
 // newPatternKey returns the pattern of a shape that covers path, which the shape fits.
 func (h *hasher) newPatternKey(path *splitPath, shape model.Shape) patternKey {
 	key := patternKey{wildcards: shape.Wildcards}
 	key.rootLength = uint16(len(path.getSegments(0, int(shape.SegmentCount))))
 	start := 0
-	for wildcards := shape.Wildcards; wildcards != 0; wildcards &= wildcards - 1 {
+	for wildcards := shape.Wildcards; wildcards != 0; wildcards = wildcards >> start << start {
 		position := bits.TrailingZeros64(wildcards)
 		key.flags = flagWildcards
-		key.hash = mixHashes(key.hash^h.hashText(path.getSegments(start, position)), goldenRatio)
-		start = position + 1
+		key.hash = mixHashes(key.hash^wildcards^h.hashText(path.getSegments(start, position)), goldenRatio)
+		start = position + bits.TrailingZeros64(^(wildcards >> position))
 	}
 	rest := path.getSegments(start, int(shape.SegmentCount))
 	if shape.IsSubtree {
@@ -63,6 +60,15 @@ func (h *hasher) newPatternKey(path *splitPath, shape model.Shape) patternKey {
 	}
 	return key
 }
+
+// newPatternKey counts a step for every four runs of wildcards.
+func (r *reader) newPatternKey(path *splitPath, shape model.Shape) patternKey {
+	r.meter.countSteps(bits.OnesCount64(getRunStarts(shape)) / 4)
+	return r.index.hasher.newPatternKey(path, shape)
+}
+
+// getRunStarts returns a bit for each wildcard that does not follow another.
+func getRunStarts(shape model.Shape) uint64 { return shape.Wildcards &^ (shape.Wildcards << 1) }
 
 func (h *hasher) hashGrantPattern(grant *storedGrant) uint64 {
 	switch {
@@ -119,24 +125,33 @@ func (p *splitPath) getSegments(start, end int) string {
 type template struct {
 	shape model.Shape
 	// classes has a bit for each class of chains that has had this shape.
-	classes  atomic.Uint32
+	classes  uint32
 	useCount uint32 // Belongs to the writer.
 }
 
 // countTemplate adds delta, 1 or -1, to the uses of a template. The list has it while it has uses.
-func countTemplate(a *arena, templates *list[template], shape model.Shape, classes uint32, delta int) {
-	elements, position := templates.getElements(a), 0
-	for position < len(elements) && elements[position].shape != shape {
-		position++
+func countTemplate(a *arena, templates *sortedList[template], shape model.Shape, classes uint32, delta int) {
+	compare := func(other *template) int {
+		return cmp.Or(cmp.Compare(other.shape.Wildcards, shape.Wildcards), cmp.Compare(encodeShapeEnd(other.shape), encodeShapeEnd(shape)))
 	}
-	if position == len(elements) {
-		templates.replaceElements(a, position, position, []template{{shape: shape}}...)
+	found := templates.findFirst(a, compare)
+	if found == nil || found.shape != shape {
+		templates.putElement(a, compare, template{shape, classes, 1})
+		return
 	}
-	found := markWritten(a, &templates.getElements(a)[position])
-	found.classes.Or(classes)
-	if found.useCount += uint32(delta); found.useCount == 0 {
-		templates.replaceElements(a, position, position+1)
+	markWritten(a, found).useCount += uint32(delta)
+	if found.useCount == 0 {
+		templates.deleteElement(a, compare)
+	} else if classes&^found.classes != 0 {
+		templates.putElement(a, compare, template{shape, classes | found.classes, found.useCount})
 	}
+}
+
+func encodeShapeEnd(shape model.Shape) int {
+	if shape.IsSubtree {
+		return -int(shape.SegmentCount)
+	}
+	return int(shape.SegmentCount)
 }
 
 // countHolderPattern makes the checks of a grant's holder probe for its chains if delta is 1, and undoes that if it is -1.

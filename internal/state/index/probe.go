@@ -12,6 +12,8 @@ type probe struct {
 	subjectHash, actionHash, pathHash uint64
 	actionHashes                      [classCount]uint32
 	subject                           reference // 0 if the subject has no grants and no memberships.
+	// action is 0 until findAction has found it.
+	action reference
 	// keys has the patterns that the subject may hold, unless keyCount exceeds its length.
 	keys     [6]patternKey
 	keyCount int
@@ -52,7 +54,7 @@ func (r *reader) startProbe(p *probe) {
 
 func (r *reader) findSubject(p *probe) {
 	if p.subject = r.index.findName(p.Subject, p.subjectHash); p.subject != 0 {
-		r.arena.getName(p.subject).templates.prefetchElements(r.arena)
+		r.arena.getName(p.subject).templates.prefetchRoot(r.arena)
 	}
 }
 
@@ -104,16 +106,15 @@ func (r *reader) walkPatterns(p *probe, holder reference, visit func(patternKey)
 			}
 		}
 	}
-	templates := holderName.templates.getElements(r.arena)
-	for position := range templates {
+	holderName.templates.walkElements(r.arena, func(held *template) bool {
 		r.meter.countStep()
-		if shape := templates[position].shape; shape.FitsPath(p.getPath().segmentCount) {
-			key := hasher.newPatternKey(&p.path, shape)
-			if key.classes = uint8(templates[position].classes.Load()); !visit(key) {
-				return
-			}
+		if !held.shape.FitsPath(p.getPath().segmentCount) {
+			return true
 		}
-	}
+		key := r.newPatternKey(&p.path, held.shape)
+		key.classes = uint8(held.classes)
+		return visit(key)
+	})
 }
 
 // holderGrant is the best grant of one subject or group.
@@ -121,6 +122,11 @@ type holderGrant struct {
 	candidate
 	// endedIndex is the latest index that lowered the rank of a matching grant.
 	endedIndex uint64
+}
+
+func (g *holderGrant) addResult(found candidate, endedIndex uint64) {
+	g.keepBetter(found)
+	g.endedIndex = max(g.endedIndex, endedIndex)
 }
 
 // findHolderGrant scans the holder's chains on keys if isComplete, and otherwise on every pattern that it may hold.
@@ -142,22 +148,43 @@ func (r *reader) scanPattern(p *probe, holder reference, key *patternKey, best *
 	for _, class := range key.getClasses() {
 		r.meter.countStep()
 		r.index.chains.findEntry(p.hashChain(r.arena.getName(holder).hash, key, class), func(tree reference) bool {
-			r.meter.countStep()
 			first := r.arena.getLink(r.arena.getFirstLink(tree))
-			action := r.arena.getName(first.name).getText()
-			if getActionClass(action) != class || class == classNamed && action != p.Action ||
-				!first.getGrant().hasPattern(holder, key, p.Resource) {
+			if first.getGrant().subject != holder || !r.isInChain(first, p, key, class) {
 				return false
 			}
 			found, endedIndex := r.findBest(tree)
-			if found.rank != rankNone && isActionSetKey(action) {
-				if isIncluded, removedIndex := r.findInActionSet(first.name, r.index.findName(p.Action, p.actionHash)); !isIncluded {
+			if found.rank != rankNone && class == classShared {
+				if isMatch, removedIndex := r.matchAction(p, first.name); !isMatch {
 					found, endedIndex = candidate{}, removedIndex
 				}
 			}
-			best.keepBetter(found)
-			best.endedIndex = max(best.endedIndex, endedIndex)
+			best.addResult(found, endedIndex)
 			return class == classNamed
 		})
 	}
+}
+
+// isInChain reports whether a link has the pattern of key and this class, and in classNamed the probe's action.
+func (r *reader) isInChain(member *link, p *probe, key *patternKey, class int) bool {
+	action := r.arena.getName(member.name).getText()
+	return getActionClass(action) == class && (class != classNamed || action == p.Action) && r.hasPattern(member.getGrant(), key, p.Resource)
+}
+
+// matchAction reports whether the name of a link covers the probe's action and, for an action set that does not, since which index.
+func (r *reader) matchAction(p *probe, name reference) (isMatch bool, removedIndex uint64) {
+	text := r.arena.getName(name).getText()
+	if !isActionSetKey(text) {
+		return text == p.Action || text == model.AllActions, 0
+	}
+	if isIncluded, changedIndex := r.findInActionSet(name, r.findAction(p)); !isIncluded {
+		return false, changedIndex
+	}
+	return true, 0
+}
+
+func (r *reader) findAction(p *probe) reference {
+	if p.action == 0 {
+		p.action = r.index.findName(p.Action, p.actionHash)
+	}
+	return p.action
 }

@@ -108,6 +108,8 @@ func (x *Index) Reclaim(floor model.Time, budget int) {
 	x.reclaimedBefore = model.Time(period << periodBits)
 	x.versions.advanceFloor(floor, x.actionSetIndex.Load())
 	x.versions.discardRenewals(&x.grants, budget)
+	x.discardActionChanges(budget)
+	x.propagateAncestors(propagationStepsPerReclaim)
 	x.heldNames = releaseLast(x.heldNames, budget, x.releaseName)
 	x.droppedGrants = releaseLast(x.droppedGrants, budget, x.releaseGrant)
 	x.arena.recycleBlocks(&x.readers, 1)

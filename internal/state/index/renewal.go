@@ -51,6 +51,7 @@ func (a *arena) getLatestExpiry(grant *storedGrant) model.Time {
 func (r *reader) getExpiry(grant *storedGrant) (expiresAt model.Time, renewedIndex uint64, isSuperseded bool) {
 	expiry := grant.expiry.Load()
 	for ; expiry < 0; isSuperseded = true {
+		r.meter.countStep()
 		version := r.arena.getRenewal(expiry)
 		if expiry = version.previous.Load(); version.index <= r.horizon.Index || expiry == 0 {
 			return version.expiresAt, version.index, isSuperseded
@@ -86,8 +87,9 @@ type versionWindow struct {
 	// sampledIndex was applied by sampledFloor, and is the next oldestIndex.
 	sampledIndex uint64
 	sampledFloor model.Time
-	// renewals has those whose previous version is still stored, in log order.
-	renewals []queuedRenewal
+	// These have the changes whose previous version is still stored, in log order.
+	renewals      []queuedRenewal
+	actionChanges []queuedActionChange
 }
 
 type queuedRenewal struct {

@@ -36,6 +36,9 @@ func (x *Index) Revoke(id model.ID, index uint64) {
 	if state := grant.revocation.Load(); state&stateMask == stateClear || state&^stateMask > index {
 		grant.revocation.Store(stateRevoked | index)
 	}
+	if grant.hasFlag(flagMembership) {
+		x.membershipVersion.Add(1)
+	}
 	if grant.useCount > 1 {
 		x.cascadeCount.Add(1)
 	}
@@ -100,6 +103,7 @@ func compareWithSuspension(changedIndex uint64) comparison[suspension] {
 // SetSuspension makes all grants with IDs up to through answer REVOKED from
 // changedIndex on. The zero ID ends the suspension.
 func (x *Index) SetSuspension(through model.ID, changedIndex uint64) {
+	x.membershipVersion.Add(1)
 	x.suspensions.putElement(&x.arena, compareWithSuspension(changedIndex), suspension{through.GetSequence(), changedIndex})
 }
 

@@ -30,10 +30,12 @@ type reader struct {
 	// lacksVersion is set once the horizon has needed a discarded version of an action set.
 	lacksVersion bool
 	meter        stepMeter
+	// firstDescentSteps is the constant, except in tests.
+	firstDescentSteps int
 }
 
 func newReader(x *Index, at model.Horizon, interval model.Interval) reader {
-	return reader{x, &x.arena, at, interval, x.findSuspension(at.Index), false, unlimitedMeter}
+	return reader{x, &x.arena, at, interval, x.findSuspension(at.Index), false, unlimitedMeter, firstDescentSteps}
 }
 
 func (r *reader) findName(text string) reference {
@@ -119,6 +121,26 @@ func (r *reader) findBest(tree reference) (best candidate, endedIndex uint64) {
 	}
 	r.scanTree(tree, &current)
 	return current.best, current.required.minIndex
+}
+
+// walkLiveLinks calls visit for the links of a tree that rank above rankEnded, oldest first, and skips the
+// nodes whose cached scan has none. It returns the latest index that lowered the rank of another link.
+func (r *reader) walkLiveLinks(tree reference, visit func(candidate)) (endedIndex uint64) {
+	if tree == 0 {
+		return 0
+	}
+	best, endedIndex := r.findBest(tree)
+	node := r.arena.getNode(tree)
+	switch {
+	case best.rank <= rankEnded:
+	case node == nil:
+		visit(best)
+	default:
+		for position := range int(node.childCount) {
+			endedIndex = max(endedIndex, r.walkLiveLinks(node.getChild(position), visit))
+		}
+	}
+	return endedIndex
 }
 
 // scanTree adds the links of a tree to current. It descends only into the nodes in which the rank of

@@ -16,7 +16,7 @@ const (
 	firstTableOffset = firstChunkOffset + maxChunkCount*maxChunkBytes
 	maxTableBytes    = cacheLineBytes << bucketHashBits
 
-	// SharedMemoryBytes is the size of a SharedMemory, 48 GiB. It is address space: only the pages in use take memory.
+	// SharedMemoryBytes is the size of a SharedMemory, 56 GiB. It is address space: only the pages in use take memory.
 	SharedMemoryBytes int64 = firstTableOffset + tableCount*maxTableBytes
 )
 
@@ -25,7 +25,9 @@ const (
 	tableNames = iota
 	tableChains
 	tableGrants
-	tablePatterns
+	tableTrie
+	tableGroupPatterns
+	tableGroupChains
 	tableCount
 )
 
@@ -59,9 +61,11 @@ type savedHeader struct {
 	emptyCacheVersion uint64
 	suspensions       sortedList[suspension]
 	// cascadeCount starts at 1 and rises after each revocation that can revoke descendants.
-	cascadeCount  atomic.Uint64
-	tableHeaders  [tableCount]tableHeader
-	patternHeader patternHeader
+	cascadeCount atomic.Uint64
+	// finishedRoundCount counts the times that Index.propagation has become empty.
+	finishedRoundCount atomic.Uint64
+	tableHeaders       [tableCount]tableHeader
+	patternHeader      patternHeader
 }
 
 // NewShared returns an empty index in zeroed memory, which other processes can pass to OpenReader.

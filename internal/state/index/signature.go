@@ -1,7 +1,6 @@
 package index
 
 import (
-	"math"
 	"sync/atomic"
 )
 
@@ -17,17 +16,8 @@ type signature [signatureWords]atomic.Uint64
 // groupMask is a signature that belongs to one goroutine.
 type groupMask [signatureWords]uint64
 
-func (a *arena) getSignature(ref reference) *signature { return (*signature)(a.getAddress(ref)) }
-
 func getSignatureBit(groupHash uint32, word int) uint64 {
 	return 1 << (uint64(groupHash) * goldenRatio >> (58 - 6*word) & 63)
-}
-
-func newFullMask() (mask groupMask) {
-	for word := range mask {
-		mask[word] = math.MaxUint64
-	}
-	return mask
 }
 
 func (m *groupMask) addGroup(groupHash uint32) {
@@ -63,13 +53,4 @@ func (s *signature) mayIntersect(mask *groupMask) bool {
 	// One branch for four words is rarely mispredicted, so the loads for successive groups overlap.
 	return min(s[4].Load()&mask[4], s[5].Load()&mask[5], s[6].Load()&mask[6], s[7].Load()&mask[7]) != 0 &&
 		min(s[0].Load()&mask[0], s[1].Load()&mask[1], s[2].Load()&mask[2], s[3].Load()&mask[3]) != 0
-}
-
-func (m *groupMask) mayContain(groupHash uint32) bool {
-	for word := range m {
-		if m[word]&getSignatureBit(groupHash, word) == 0 {
-			return false
-		}
-	}
-	return true
 }

@@ -2,6 +2,7 @@ package index
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -102,15 +103,14 @@ func (s *Snapshot) FindPatternAccess(subject, action string, pattern model.Patte
 	key := r.index.hasher.newPatternKey(p.getPath(), pattern.GetShape())
 	p.keys[0], p.keyCount = key, 1
 	p.keys[0].classes = 1<<classCount - 1
-	var path []model.ID
 	var decision model.Decision
 	r.decideDirectly(&p, &decision)
-	search := groupSearch{reader: r, probe: &p, path: &path}
-	r.index.patterns.addKey(&search.patterns, key)
-	if p.directRank != rankAllowed && search.findCandidates() {
-		search.updateDecision(&decision)
-	}
-	return s.newAccess(decision, path)
+	space := acquireWorkspace()
+	defer space.releaseWorkspace()
+	search := groupSearch{reader: r, space: space, probe: &p, holders: &space.holders[0], recordsPath: true}
+	search.holders.setPattern(key)
+	search.finishSearch(&decision)
+	return s.newAccess(decision, space.ascent.path)
 }
 
 // FindMembership returns what the best path from subject to group answers by itself: NO_GRANT if there is none.
@@ -183,23 +183,14 @@ func (s *Snapshot) FindSubjectRevocation(id model.ID) (throughSequence, index ui
 func (s *Snapshot) ListCoveringPatterns(path string, maxCount int) (patterns []string, isComplete bool) {
 	var split splitPath
 	split.setText(path)
-	table := &s.reader.index.patterns
 	patterns = slices.DeleteFunc(model.ListCoveringPatterns(path), func(text string) bool {
 		root, isSubtree := model.Pattern{Text: text}.SplitRoot()
-		return isSubtree && table.subtreeLengths[len(root)/64].Load()>>(len(root)%64)&1 == 0
+		return isSubtree && !s.reader.index.patterns.mayHaveSubtree(len(root))
 	})
-	for depth := range split.segmentCount {
-		ref := table.findEntry(table.hasher.hashWildcardPrefix(split.getSegments(0, depth)))
-		if ref == 0 {
-			continue
-		}
-		templates := table.getEntry(ref).shapes.getElements(s.reader.arena)
-		for position := 0; position < len(templates) && len(patterns) <= maxCount; position++ {
-			if shape := templates[position].shape; shape.FitsPath(split.segmentCount) {
-				patterns = append(patterns, shape.FormatPattern(path))
-			}
-		}
-	}
+	s.reader.walkShapes(&split, math.MaxInt, func(shape model.Shape) bool {
+		patterns = append(patterns, shape.FormatPattern(path))
+		return len(patterns) <= maxCount
+	})
 	slices.Sort(patterns)
 	return slices.Compact(patterns), len(patterns) <= maxCount
 }
@@ -218,25 +209,38 @@ func (s *Snapshot) ListHolders(subject string) []string {
 
 // ListPathHolders is ListHolders for the groups, former ones too, that may have a grant of any action on a valid path.
 func (s *Snapshot) ListPathHolders(subject, path string) []string {
-	r, p, patterns := &s.reader, probe{Query: model.Query{Subject: subject, Resource: path}}, patternProbe{matchesAnyAction: true}
+	r, p := &s.reader, probe{Query: model.Query{Subject: subject, Resource: path}}
 	r.startProbe(&p)
-	r.index.patterns.startProbe(&patterns, &p)
-	candidates, _ := r.index.patterns.finishProbe(&patterns, &p)
+	var holders holderSet
+	holders.findPatterns(r, &p, r.meter.stepCount+maxTrieSteps)
+	var candidates candidateGroups
+	isHolder, grantCount := map[reference]bool{}, 0
+	addHolder := func(grant *storedGrant) bool {
+		candidates.addGroup(r.index, grant.subject)
+		isHolder[grant.subject] = true
+		grantCount++
+		return grantCount < StepsPerSlice
+	}
+	isListed := holders.isComplete
+	for position := 0; position < len(holders.keys) && isListed; position++ {
+		isListed = r.arena.walkTree(r.findPatternTree(&holders.keys[position], path), 0, addHolder)
+	}
 	return s.listHolders(subject,
-		func(next edge) bool { return candidates.mayBeAbove(r.arena, next.group) },
-		func(group reference) bool { return candidates.mask.mayContain(r.arena.getGroup(group).hash) })
+		func(next edge) bool { return !isListed || candidates.mayBeAbove(r.arena, next.group) },
+		func(group reference) bool { return !isListed || isHolder[group] })
 }
 
 func (s *Snapshot) listHolders(subject string, isFollowed func(edge) bool, isListed func(group reference) bool) []string {
 	blocks, isReached := s.reader.arena, map[reference]bool{}
 	var visitMember func(reference)
 	visitMember = func(member reference) {
-		for _, next := range blocks.getName(member).edges.getElements(blocks) {
-			if !isReached[next.group] && isFollowed(next) {
+		blocks.getName(member).edges.walkElements(blocks, func(next *edge) bool {
+			if !isReached[next.group] && isFollowed(*next) {
 				isReached[next.group] = true
 				visitMember(next.group)
 			}
-		}
+			return true
+		})
 	}
 	if member := s.reader.findName(subject); member != 0 {
 		visitMember(member)

@@ -10,6 +10,8 @@ import (
 // maxListNodeLength bounds what an edit of a sortedList copies at each level.
 const maxListNodeLength = 40
 
+const minCachedItemCount, listCacheBytes = 16, int(unsafe.Sizeof(endedEdges{}))
+
 // sortedList is a copy-on-write B+ tree in the arena. T holds no pointers. An edit copies
 // the path from the root, so a reader sees one version throughout. A short list is one array.
 type sortedList[T any] struct{ root atomic.Uint32 }
@@ -19,8 +21,9 @@ type listNode struct{ length, height uint32 }
 
 type listBranch[T any] struct {
 	// last is a copy of the child's last element, without the changes that the writer has made to it in place.
-	last  T
-	child reference
+	last         T
+	child        reference
+	elementCount uint32
 }
 
 // comparison returns a negative number for an element before the one searched for, and a positive one for an element after it.
@@ -35,12 +38,59 @@ func getNodeItems[Item any](node *listNode) []Item {
 // getListNodeBytes rounds up to a power of two, so that growing lists leave free blocks of few size classes.
 func getListNodeBytes[Item any](length int) int {
 	var item Item
-	return 1 << bits.Len(uint(wordBytes+length*int(unsafe.Sizeof(item))-1))
+	size := wordBytes + length*int(unsafe.Sizeof(item))
+	if length >= minCachedItemCount {
+		size += listCacheBytes
+	}
+	return 1 << bits.Len(uint(size-1))
+}
+
+// getListCache returns the listCacheBytes at the end of a long node, which start as zeros and belong to readers, or nil.
+func getListCache[T any](node *listNode) unsafe.Pointer {
+	switch {
+	case node.length < minCachedItemCount:
+		return nil
+	case node.height == 0:
+		return unsafe.Add(unsafe.Pointer(node), getListNodeBytes[T](int(node.length))-listCacheBytes)
+	default:
+		return unsafe.Add(unsafe.Pointer(node), getListNodeBytes[listBranch[T]](int(node.length))-listCacheBytes)
+	}
 }
 
 func (l *sortedList[T]) getRoot() reference { return reference(l.root.Load()) }
 
 func (l *sortedList[T]) isEmpty() bool { return l.root.Load() == 0 }
+
+func (l *sortedList[T]) getLength(a *arena) int {
+	if root := l.getRoot(); root != 0 {
+		return int(countElements[T](a.getListNode(root)))
+	}
+	return 0
+}
+
+func countElements[T any](node *listNode) (elementCount uint32) {
+	if node.height == 0 {
+		return node.length
+	}
+	for _, branch := range getNodeItems[listBranch[T]](node) {
+		elementCount += branch.elementCount
+	}
+	return elementCount
+}
+
+// getShortList returns the elements if they are in one node, and otherwise nil.
+func (l *sortedList[T]) getShortList(a *arena) []T {
+	if root := l.getRoot(); root != 0 && a.getListNode(root).height == 0 {
+		return getNodeItems[T](a.getListNode(root))
+	}
+	return nil
+}
+
+func (l *sortedList[T]) prefetchRoot(a *arena) {
+	if root := l.getRoot(); root != 0 {
+		a.prefetchBlock(root, 2*cacheLineBytes)
+	}
+}
 
 func searchElements[T any](elements []T, compare comparison[T]) int {
 	return sort.Search(len(elements), func(position int) bool { return compare(&elements[position]) >= 0 })
@@ -163,9 +213,9 @@ func newListNode[Item any](a *arena, height uint32, items []Item) reference {
 func newBranch[T any](a *arena, child reference) listBranch[T] {
 	node := a.getListNode(child)
 	if node.height == 0 {
-		return listBranch[T]{getNodeItems[T](node)[node.length-1], child}
+		return listBranch[T]{getNodeItems[T](node)[node.length-1], child, node.length}
 	}
-	return listBranch[T]{getNodeItems[listBranch[T]](node)[node.length-1].last, child}
+	return listBranch[T]{getNodeItems[listBranch[T]](node)[node.length-1].last, child, countElements[T](node)}
 }
 
 // retireList frees the nodes of a list whose owner is being freed.

@@ -70,6 +70,7 @@ func (x *Index) RevokeSubject(subject string, index uint64, through model.ID) {
 		revocation.neededUntil = next.neededUntil
 	}
 	holder.revocations.putElement(&x.arena, compare, revocation)
+	x.membershipVersion.Add(1)
 	if holder.hasDelegated {
 		x.cascadeCount.Add(1)
 	}

@@ -22,7 +22,9 @@ type treeNode struct {
 	header link
 	first  atomic.Uint32
 	// height is above that of each child. That of a link is 0.
-	height, childCount uint16
+	height, childCount uint8
+	// heightBound belongs to the writer, and is used only in trees of subgroups (nesting.go).
+	heightBound uint8
 }
 
 const nodeBytes = int(unsafe.Sizeof(treeNode{}))
@@ -76,11 +78,11 @@ func (a *arena) findChild(node *treeNode, sequence uint64) int {
 	})
 }
 
-func (a *arena) newNode(height uint16, children ...reference) reference {
+func (a *arena) newNode(height uint8, children ...reference) reference {
 	if len(children) == 1 {
 		return children[0]
 	}
-	layout := treeNode{height: height, childCount: uint16(len(children))}
+	layout := treeNode{height: height, childCount: uint8(len(children))}
 	ref := a.allocateBlock(layout.getBlockBytes())
 	node := a.getNode(ref)
 	node.header.packed, node.height, node.childCount = a.getLink(children[0]).packed, height, layout.childCount
@@ -116,7 +118,11 @@ func (a *arena) replaceChild(tree reference, position int, child reference) refe
 		children = append(children, child)
 	}
 	a.retireBlock(tree, node.getBlockBytes())
-	return a.newNode(node.height, children...)
+	copied := a.newNode(node.height, children...)
+	if len(children) > 1 {
+		a.getNode(copied).heightBound = node.heightBound
+	}
+	return copied
 }
 
 // appendLink is the treeEdit that adds a link newer than all others.
@@ -124,12 +130,12 @@ func appendLink(a *arena, tree, member reference) reference {
 	if tree == 0 {
 		return member
 	}
-	return a.appendWithinHeight(tree, member, math.MaxUint16)
+	return a.appendWithinHeight(tree, member, math.MaxUint8)
 }
 
 // appendWithinHeight returns 0 if the result would be higher than maxHeight.
-func (a *arena) appendWithinHeight(tree, member reference, maxHeight uint16) reference {
-	var height uint16
+func (a *arena) appendWithinHeight(tree, member reference, maxHeight uint8) reference {
+	var height uint8
 	if node := a.getNode(tree); node != nil {
 		last := int(node.childCount) - 1
 		if grown := a.appendWithinHeight(node.getChild(last), member, node.height-1); grown != 0 {
@@ -179,4 +185,25 @@ func (a *arena) walkTree(tree reference, firstSequence uint64, visit func(*store
 		}
 	}
 	return true
+}
+
+// walkNewestLinks calls visit for the links of a tree, which is not empty, newest first. It stops and returns false once visit does.
+func (a *arena) walkNewestLinks(tree reference, visit func(reference) bool) bool {
+	node := a.getNode(tree)
+	if node == nil {
+		return visit(tree)
+	}
+	for position := int(node.childCount) - 1; position >= 0; position-- {
+		if !a.walkNewestLinks(node.getChild(position), visit) {
+			return false
+		}
+	}
+	return true
+}
+
+func (a *arena) getLastSequence(tree reference) uint64 {
+	for node := a.getNode(tree); node != nil; node = a.getNode(tree) {
+		tree = node.getChild(int(node.childCount) - 1)
+	}
+	return a.getLink(tree).getGrant().sequence
 }

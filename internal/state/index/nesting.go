@@ -1,0 +1,157 @@
+package index
+
+import (
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+)
+
+// The height of a group is the number of groups on the longest path of live memberships that ends at it. Each
+// group has an upper bound of its height. For each live edge, the nodes above the edge's first link in
+// groupNode.subgroups have at least the member's bound. A new membership raises the bounds above it, an
+// ended one changes none, and CheckMembership lowers those that would make it refuse.
+const (
+	// maxHeightBound stands for any height.
+	maxHeightBound = model.MaxGroupDepth + 1
+	// After maxExactRaiseSteps, a write raises bounds to maxHeightBound, so that it raises none twice.
+	maxExactRaiseSteps = 256
+)
+
+// raiseHeightBounds restores the bounds above one edge of member.
+func (a *arena) raiseHeightBounds(member reference, parent edge, lastExactStep int) {
+	a.graphStepCount++
+	bound, group := a.getGroup(member).heightBound, a.getGroup(parent.group)
+	sequence := a.getLink(a.getFirstLink(parent.memberships)).getGrant().sequence
+	for node := a.getNode(reference(group.subgroups.Load())); node != nil; node = a.getNode(node.getChild(a.findChild(node, sequence))) {
+		markWritten(a, node).heightBound = max(node.heightBound, bound)
+	}
+	if group.heightBound > bound || group.heightBound == maxHeightBound {
+		return
+	}
+	markWritten(a, group).heightBound = min(bound+1, maxHeightBound)
+	if a.graphStepCount > lastExactStep {
+		group.heightBound = maxHeightBound
+	}
+	a.getName(parent.group).edges.walkElements(a, func(next *edge) bool {
+		a.raiseHeightBounds(parent.group, *next, lastExactStep)
+		return true
+	})
+}
+
+// inheritHeightBounds gives the nodes that appendLink has added to a tree of subgroups the bounds of their first children.
+func (a *arena) inheritHeightBounds(tree reference) {
+	for node := a.getNode(tree); node != nil; node = a.getNode(node.getChild(int(node.childCount) - 1)) {
+		if node.heightBound != 0 || node.childCount != 2 {
+			continue
+		}
+		if first := a.getNode(node.getChild(0)); first != nil {
+			markWritten(a, node).heightBound = first.heightBound
+		} else {
+			markWritten(a, node).heightBound = a.getGroup(a.getLink(node.getChild(0)).getGrant().subject).heightBound
+		}
+	}
+}
+
+// lowerHeightBound returns a bound of a group's height, which is below height unless the group reaches that.
+func (r *reader) lowerHeightBound(name reference, height int) int {
+	group := r.arena.getGroup(name)
+	if height > 1 && int(group.heightBound) >= height {
+		bound := 1 + r.lowerTreeBound(reference(group.subgroups.Load()), height-1)
+		markWritten(r.arena, group).heightBound = min(group.heightBound, uint8(bound))
+	}
+	return int(group.heightBound)
+}
+
+// lowerTreeBound is lowerHeightBound for the highest of a tree of subgroups.
+func (r *reader) lowerTreeBound(tree reference, height int) (bound int) {
+	if tree == 0 {
+		return 0
+	}
+	r.meter.countStep()
+	node := r.arena.getNode(tree)
+	if node == nil {
+		membership := r.arena.getLink(tree)
+		member := membership.getGrant().subject
+		if int(r.arena.getGroup(member).heightBound) >= height && !r.hasLiveLink(r.findMemberships(member, membership.name)) {
+			return 0
+		}
+		return r.lowerHeightBound(member, height)
+	}
+	if int(node.heightBound) >= height {
+		for position := 0; position < int(node.childCount) && bound < height; position++ {
+			bound = max(bound, r.lowerTreeBound(node.getChild(position), height))
+		}
+		if bound < height {
+			markWritten(r.arena, node).heightBound = uint8(bound)
+		}
+	}
+	return int(node.heightBound)
+}
+
+// CheckMembership refuses a new membership in group of member, a subject or a group key, if it would close a cycle or exceed
+// a limit. It is a call of the writer, at its latest horizon. For a group, it visits the live memberships above group.
+func (x *Index) CheckMembership(member, group string, at model.Horizon) *apierror.Error {
+	defer x.leaveEpoch(x.enterEpoch())
+	r := newFloorReader(x, at)
+	return r.checkMembership(member, group)
+}
+
+func (r *reader) checkMembership(member, group string) *apierror.Error {
+	memberRef, groupRef := r.findName(member), r.findName(model.GetGroupKey(group))
+	memberName, isGroup := model.ParseGroupKey(member)
+	if !r.hasLiveLink(r.findMemberships(memberRef, groupRef)) && r.isAtGroupLimit(memberRef) {
+		return apierror.NewForField(apierror.LimitExceeded, "group",
+			"%s is already a direct member of %d groups, which is the limit", model.Quote(memberName), model.MaxDirectGroups)
+	}
+	if !isGroup {
+		return nil
+	}
+	ancestors := map[reference]int{}
+	depth := r.measureDepth(groupRef, ancestors)
+	if memberName == group || ancestors[memberRef] != 0 {
+		return apierror.NewForField(apierror.FailedPrecondition, "member_group",
+			"adding %s to %s would form a cycle: a group cannot contain itself", model.Quote(memberName), model.Quote(group))
+	}
+	nestedDepth := model.MaxGroupDepth
+	for r.reachesHeight(memberRef, nestedDepth+1-depth) {
+		nestedDepth++
+	}
+	if nestedDepth > model.MaxGroupDepth {
+		return apierror.NewForField(apierror.LimitExceeded, "member_group", "adding %s to %s would nest groups %d deep; the limit is %d",
+			model.Quote(memberName), model.Quote(group), nestedDepth, model.MaxGroupDepth)
+	}
+	return nil
+}
+
+// reachesHeight takes 0 for a group without memberships.
+func (r *reader) reachesHeight(group reference, height int) bool {
+	return height <= 1 || group != 0 && r.lowerHeightBound(group, height) >= height
+}
+
+// measureDepth returns the number of groups on the longest path that starts at group, and
+// records it in depths for each group reached. A group of 0 has no memberships.
+func (r *reader) measureDepth(group reference, depths map[reference]int) int {
+	if group == 0 {
+		return 1
+	}
+	depth := depths[group]
+	if depth == 0 {
+		depth, depths[group] = 1, 1
+		r.walkLiveEdges(&r.arena.getName(group).edges, func(parent *edge) bool {
+			depth = max(depth, 1+r.measureDepth(parent.group, depths))
+			return true
+		})
+		depths[group] = depth
+	}
+	return depth
+}
+
+func (r *reader) isAtGroupLimit(member reference) bool {
+	groupCount := 0
+	if member != 0 && r.arena.getName(member).edges.getLength(r.arena) >= model.MaxDirectGroups {
+		r.walkLiveEdges(&r.arena.getName(member).edges, func(*edge) bool {
+			groupCount++
+			return true
+		})
+	}
+	return groupCount >= model.MaxDirectGroups
+}

@@ -1,0 +1,103 @@
+package index
+
+import (
+	"sync"
+
+	"polaris.example/grantd/internal/model"
+)
+
+// maxPooledGroupStates keeps one large search from holding memory, and from spreading later searches over a large table.
+const maxPooledGroupStates = 1 << 14
+
+// workspace is the memory that the group searches of one call reuse.
+type workspace struct {
+	holders [batchWidth]holderSet
+	// A search from the holders runs in the middle of one from the subject, so it has its own memory.
+	ascent, descent groupStates
+	allHolders      holderSet
+	subgraph        []subgraphEdge
+}
+
+var workspacePool = sync.Pool{New: func() any {
+	space := &workspace{}
+	for position := range space.holders {
+		space.holders[position].attachBuffers()
+	}
+	for _, states := range []*groupStates{&space.ascent, &space.descent} {
+		states.slots, states.cutEdges = states.slotBuffer[:], states.cutEdgeBuffer[:0]
+	}
+	return space
+}}
+
+func acquireWorkspace() *workspace { return workspacePool.Get().(*workspace) }
+
+func (w *workspace) releaseWorkspace() {
+	w.ascent.path = nil
+	if max(len(w.ascent.slots), len(w.descent.slots)) <= maxPooledGroupStates {
+		workspacePool.Put(w)
+	}
+}
+
+// groupState is what one search knows about a group.
+type groupState struct {
+	generation   uint64
+	grant        candidate
+	group        reference
+	searchedRank rank
+	// isVisited belongs to reachesGrant in a search from the subject, and to collectSubgraph in one from the holders.
+	isVisited, isIrrelevant bool
+}
+
+// cutEdge is an edge whose membership ranked too low for a pass.
+type cutEdge struct {
+	changedIndex uint64
+	group        reference
+	rank         rank
+}
+
+// groupStates is a hash table with linear probing, which a new generation empties in constant time.
+type groupStates struct {
+	slots      []groupState
+	generation uint64
+	count      int
+	cutEdges   []cutEdge
+	// path has the memberships of the path found, last first, if the search records it. Its memory is not reused.
+	path []model.ID
+
+	slotBuffer    [64]groupState
+	cutEdgeBuffer [8]cutEdge
+}
+
+func (t *groupStates) clearStates() {
+	t.generation++
+	t.path = nil
+	t.count, t.cutEdges = 0, t.cutEdges[:0]
+}
+
+// getState returns the state of a group, which is valid until the next call, and whether it had none.
+func (t *groupStates) getState(group reference) (state *groupState, isNew bool) {
+	if state = t.findSlot(group); state.generation == t.generation {
+		return state, false
+	}
+	t.count++
+	if 2*t.count > len(t.slots) {
+		old := t.slots
+		t.slots = make([]groupState, 2*len(old))
+		for _, moved := range old {
+			if moved.generation == t.generation {
+				*t.findSlot(moved.group) = moved
+			}
+		}
+		state = t.findSlot(group)
+	}
+	*state = groupState{generation: t.generation, group: group}
+	return state, true
+}
+
+func (t *groupStates) findSlot(group reference) *groupState {
+	for position := uint64(group) * goldenRatio >> 32; ; position++ {
+		if slot := &t.slots[position&uint64(len(t.slots)-1)]; slot.generation != t.generation || slot.group == group {
+			return slot
+		}
+	}
+}
