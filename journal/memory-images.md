@@ -36,7 +36,9 @@ At first the device had to be named in the configuration, because the systemd un
 now use `DevicePolicy=closed` with one `DeviceAllow`, and both processes try `/dev/vmclock0`. A bind mount under `PrivateDevices=` was
 rejected because systemd once made the private `/dev` read-only too early for it (systemd/systemd 30372).
 
-## Without the device
+## Without the device: the first design, by the clocks
+
+The second release used this design. [The link counter](#without-the-device-the-link-counter) replaced it.
 
 Site a misses a revoke. c1 resumes from an earlier image, and can reach only site a. The three elect a leader without the revoke. The
 only trace is that time has passed which c1 did not see. A pause of the whole machine leaves the same trace, so it must cost the same.
@@ -77,16 +79,79 @@ end that wait, but three resumed images would then lose writes silently even whe
 The threshold of 5 s is a judgement, not a measurement: it is above the freezes that should cost nothing, and below the time in which
 a person takes and restores a snapshot. A node with the device does not judge itself, so its pauses stay free.
 
+## Without the device: the link counter
+
+The first design asked the resumed node's own clocks whether it had missed time. With a dead witness or a fast host clock there, an image of
+any age formed a majority: on real processes 223 of 240 quorum checks allowed a revoked grant, and three nodes then panicked. A leader's image
+under 5 s old forked the log without any partition. The last patch had a fault of its own: a voter whose timebases had gained 4.5 s kept another
+one unready for good after a freeze of 1.5 s. Each sweep found one more threshold, so the design had stopped converging.
+
+No rule can be complete ([proof](../docs/guarantees.md#memory-images)). The aim became a guarantee that the other nodes enforce with their
+own clocks. [Architecture](../docs/architecture.md#memory-images) lists the rules. These variants are mutants in `test/mutants/images_test.go` or in `spec/continuity.pml`:
+
+| Variant | Result |
+|---|---|
+| A counter that can advance without the peer, as a sync count does | An isolated image catches up by restarting, and revives the grant. |
+| Ignore skipped values | A young image forms a majority with voters that had heard the machine since. |
+| Accept other epochs | Rebooted voters answer an image from before their reboot. |
+| Time the absence from a majority instead of from each peer | Voters that had lost only their links to the machine accept an image older than the timeout. |
+| Time it on the slower timebase | The same, with one frozen host clock. |
+| Trust a peer on reconnection | Two images and two uninformed voters serve without the revoke. |
+| Let one round trip renew the timeout | Spin finds an image that sees no skipped value. |
+| Let every message increment the counter, or send it before saving it | Spin finds a plain restart that looks like an image. Saving before every message would put the page on the write path. |
+
+### Images that are younger than the timeout
+
+The counter alone would have needed a timeout of 5 s to pass the existing scenarios, whose images are 6 s old. Every restart of over 5 s would then
+cost a rejoin. So one comparison remains: the peer's run time against the silence that this node measured. It uses differences only, so no error
+outlives the next confirmed round, and that ended the unready node. Its details each come from a scenario:
+
+| Detail | Reason |
+|---|---|
+| Run time across a pause counts only as far as a witness ran | The first design subtracted the witness's recorded stalls, and a dead witness records none. This now applies under `continuous` too, which is a true declaration for a hypervisor that advances the clocks. |
+| A message that is behind is dropped, but the peer loses its trust only after two more round trips | A replica that was paused reads old messages first. With a site down, that must not need an operator. |
+| The silence follows the faster timebase, unless that shows a pause before every tick | Two slow host clocks hid an image from the slower one. With a fast host clock, the faster one would take every peer for an image. |
+| A voter's run time adds up to 4 s to the silence, and the image's earlier replies are then discarded | This closes the known defect of the second release: a voter that was frozen for 2 s, with an uncorrected witness, heard an image of 6 s first. |
+| That lead is taken against the raw timebases | My first version took it against the measured silence. Two nodes at 100 times the real rate then added each other's lead, and both rejoined. |
+
+Two rules of the first design stayed, because their scenarios need them. A node whose witness is ahead waits for three voters, since voters that were frozen
+for as long as the image is old measure nothing. A node that three voters show to have missed time rejoins. Both now wait for three voters before they retire
+a Raft ID. Before, one voter and the witness sufficed, so a stop of 6 s while a site was down ended the service until that site returned. One `confirm-disks` now ends it.
+
+### Two entries with one index and term
+
+A leader's image appends before it hears anything. The counter stops that at followers that heard the original, but not at one that was cut off, nor
+within two round trips of the image. Raft then takes two different entries for the same, and applies both histories. The hash in progress messages would stop the whole
+cluster for a fault that has lost nothing yet. So an append carries the hash at its preceding index, and a follower compares any entries that it already has.
+Sending the hash of the new entries would have been simpler, but the leader sends them before its disk has hashed them.
+
+### Wrong guesses
+
+- With the counter, the mutants of the comparison survived their old scenarios. A message from site b was still in flight at the resume, and exposed the image.
+  The new scenarios drain the network first, and so does the one with a frozen voter.
+- A confirmation was at first accepted only by a fenced node. Often only one side of a link is fenced, and the operator may reach only the other. Any voter that
+  knows of a fenced one now accepts it. It names each voter's latest lease round, so it covers no link that connects later.
+- A fenced follower at first waited for three other voters with a quorum. If only the leader had kept its links, there would be a leader, no such majority and no cold start.
+  It now also gives up its Raft ID when all five answer.
+
+### The price
+
+In the simulator, a node is ready 3.1 to 3.4 s after an absence longer than the timeout, of which 2 s are the wait for an election. After a silence of all five it takes
+4.6 to 4.7 s, and after `confirm-disks` 1.0 to 1.3 s (`TestServiceReturnsAfterALongSilence -v`). Each pair of nodes exchanges 20 more small messages a second in each direction.
+
+### Upgrades
+
+A missing record counts as an interruption, so the fourth node of a rolling upgrade would trust no majority. A page with a disk mark and no links can only come from an earlier
+release, and its successor inherits that release's trust until the counters run. A peer without a counter is subject to the timeout only. One that loses its counter again
+is ignored until the next confirmed round, so an image from before the upgrade is covered without a new cluster format. The page only grew at its end, so an old witness serves a new replica.
+
 ## Limits
 
-One case is open. A voter was frozen for 2 s behind the partition, its witness is not yet corrected, and it hears an image of 6 s before
-it hears any other voter. None of its clocks shows a gap of 5 s. It accepts the image's lease replies, and another voter's reply then completes
-a majority: 13 of 300 reads were stale in that variant of `TestShortFreezeHidesNoMemoryImage`. Discarding a node's earlier replies once it is found
-to be behind is not tried.
+The simulator cannot copy a replica's memory. It suspends the replica, runs a second one on a copy of the disk and the page, and later
+discards that one. For a leader it takes the image from a second run of the same seed. The process tests restore a disk together with the witness's page, or stop a node and forget nothing.
 
-The simulator cannot copy a replica's memory. It suspends the replica, runs a second one on a copy of the disk and the mark, and later
-discards that one. The process tests stop a node and forget nothing.
-
-The tests change a counter in a file with the device's layout. No real snapshot was resumed. The node counts as rebooted and not as
+The tests of the device change a counter in a file with its layout. No real snapshot was resumed. Such a node counts as rebooted and not as
 known to be old, because a snapshot may also be the machine's latest state. Three such nodes are therefore treated as three restored machines.
-Until their witnesses are corrected, three images cannot be told from two nodes with fast clocks, and five never from a step of all witnesses.
+Until their witnesses are corrected, three images that hear no other voter cannot be told from a majority in a partition, and five never from a step of all witnesses.
+
+The page holds the links of the four other voters and of a few check replicas. Further check replicas treat a restart of that voter as an interruption.

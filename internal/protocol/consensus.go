@@ -30,6 +30,8 @@ type consensus struct {
 	electionTimer election.Timer
 	appends       appendQueue
 	applies       applyQueue
+	// lastIndex is the end of the log, including the entries that are not yet synced.
+	lastIndex uint64
 	// relayedAppends is empty outside processReady.
 	relayedAppends  relay.Appends
 	acknowledgement relay.Acknowledgement
@@ -86,16 +88,18 @@ func (m *raftMember) startConsensus() {
 		return
 	}
 	metadata := m.node.disk.GetMetadata()
+	lastIndex, _ := m.node.disk.getLogPosition()
 	m.consensus = &consensus{
-		raft:    rawNode,
-		leader:  election.Leader{Term: metadata.Term, HeardAt: m.node.tick},
-		appends: appendQueue{metadata: metadata},
+		raft:      rawNode,
+		leader:    election.Leader{Term: metadata.Term, HeardAt: m.node.tick},
+		appends:   appendQueue{metadata: metadata},
+		lastIndex: lastIndex,
 	}
 }
 
 func (m *raftMember) stopConsensus() { m.consensus, m.leadership = nil, nil }
 
-func (m *raftMember) handleRaftMessage(from sender, encoded []byte) {
+func (m *raftMember) handleRaftMessage(from sender, encoded []byte, precedingHash uint64) {
 	if m.consensus == nil {
 		return
 	}
@@ -115,9 +119,16 @@ func (m *raftMember) handleRaftMessage(from sender, encoded []byte) {
 	if message.GetType() == raftpb.MsgHeartbeat {
 		if lastIndex, _ := m.node.disk.getLogPosition(); message.GetCommit() > lastIndex {
 			m.node.logger.Warn("the log lacks acknowledged entries", "last_index", lastIndex, "commit_index", message.GetCommit())
-			m.node.gap.detector.ObserveLostEntries()
+			m.node.links.ObserveRollback()
 			return
 		}
+	}
+	if message.GetType() == raftpb.MsgApp && m.refuseConflictingAppend(from, message, precedingHash) {
+		return
+	}
+	// A follower with another history can acknowledge an index past this log. Raft would panic at the next append.
+	if message.GetType() == raftpb.MsgAppResp && message.GetIndex() > m.consensus.lastIndex {
+		return
 	}
 	m.stepRaft(message)
 }
@@ -146,7 +157,11 @@ func (m *raftMember) sendRaftMessage(message *raftpb.Message) {
 func (m *raftMember) sendRaftEnvelope(node string, message *raftpb.Message) {
 	// An acknowledgement behind a backlog of proposals would stall the commits that drain the backlog.
 	body := &wire.Envelope_Raft{Raft: m.encodeRaftMessage(message)}
-	m.sendTo(node, message.GetTo(), &wire.Envelope{Urgent: raft.IsResponseMsg(message.GetType()), Body: body})
+	envelope := &wire.Envelope{Urgent: raft.IsResponseMsg(message.GetType()), Body: body}
+	if message.GetType() == raftpb.MsgApp {
+		envelope.PrecedingHash = m.node.disk.getEntryHash(message.GetIndex(), message.GetLogTerm())
+	}
+	m.sendTo(node, message.GetTo(), envelope)
 }
 
 func (m *raftMember) encodeRaftMessage(message *raftpb.Message) []byte {
@@ -167,6 +182,9 @@ func (m *raftMember) processReady() {
 		ready := c.raft.Ready()
 		if ready.SoftState != nil || ready.GetTerm() > c.leader.Term {
 			m.observeLeadership()
+		}
+		if len(ready.Entries) > 0 {
+			c.lastIndex = getLastEntry(ready.Entries).GetIndex()
 		}
 		if m.isLeader() && len(ready.Entries) > 0 {
 			m.leadership.sequencer.ObserveAppended(getLastEntry(ready.Entries).GetIndex())

@@ -56,7 +56,7 @@ func (n *Node) observeDirectory(status *wire.RecoveryStatus) {
 	}
 }
 
-// updateNodes passes the newest known directory to the clock tracker and the transport.
+// updateNodes passes the newest known directory to the clock tracker, the links and the transport.
 func (n *Node) updateNodes() {
 	newest := n.getStoredDirectory()
 	if n.peerDirectory.isNewerThan(newest) {
@@ -68,6 +68,7 @@ func (n *Node) updateNodes() {
 		n.nodes = nodes
 		// The audit log must record a witness's key before any of its evidence.
 		n.tracker.SetNodes(newest.nodes)
+		n.links.SetNodes(n.nodes)
 		n.environment.SetNodes(n.nodes)
 		n.estimate = nil
 	}

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/wire"
 )
@@ -55,10 +54,10 @@ type Environment interface {
 	ScheduleFlush(delay time.Duration)
 	// SetExitNotice has the witness pass notice to the other voters' ObserveExit once this process can answer no check. It may lose it.
 	SetExitNotice(notice *wire.ExitNotice)
-	// GetWitnessStall returns the total time for which the witness process did not run.
-	GetWitnessStall() time.Duration
-	// WriteTimeBounds stores bounds on the present time in the witness page, for the next process.
-	WriteTimeBounds(bounds model.Interval)
+	// GetWitnessRunTime returns a clock that advances only while a witness process runs.
+	GetWitnessRunTime() time.Duration
+	// WriteLinks stores the state of the links in the witness page, for the next process.
+	WriteLinks(data []byte)
 	// Halt stops the replica: the Node must not be called again.
 	Halt(err error)
 

@@ -1,15 +1,16 @@
 package protocol
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/model/evidence"
 	"polaris.example/grantd/internal/protocol/clock"
+	"polaris.example/grantd/internal/protocol/continuity"
 	"polaris.example/grantd/internal/protocol/forwarder"
 	"polaris.example/grantd/internal/protocol/peers"
 	"polaris.example/grantd/internal/protocol/recovery"
@@ -37,7 +38,8 @@ type Config struct {
 	// HasGenerationCounter says that the process exits when its machine resumes from a memory image.
 	HasGenerationCounter bool
 	MaxUncertainty       time.Duration
-	// MaxFloorAge is the longest outage after which a cold start needs no operator. 0 selects the default.
+	// MaxFloorAge is the longest outage after which a cold start needs no operator, and
+	// the longest silence after which a peer is still trusted. 0 selects the default.
 	MaxFloorAge time.Duration
 	Logger      *slog.Logger
 }
@@ -50,8 +52,8 @@ type NodeOptions struct {
 	Disk *storage.Disk
 	// Incarnation is nonzero, and random for each process start.
 	Incarnation uint64
-	// TimeBounds is what Environment.WriteTimeBounds left in the witness page, advanced to the present.
-	TimeBounds model.Interval
+	// Links is what Environment.WriteLinks left in the witness page.
+	Links continuity.SavedState
 	// Mark is the disk mark found in the witness page; nil if there was none.
 	Mark      []byte
 	SavedMark recovery.SavedMark
@@ -77,7 +79,11 @@ type Node struct {
 	witnessBootID uint64
 	// isSavingBaseline is true while that task runs.
 	isSavingBaseline bool
-	gap              *gapState
+
+	links *continuity.Table
+	// quorumLostAt is the latest tick at which the node had a quorum, or no Raft ID.
+	quorumLostAt clock.Ticks
+	fork         forkState
 
 	// machine and summary are the applied state that this thread knows of. The
 	// machine itself may be ahead. It is nil while an image is installed.
@@ -95,8 +101,10 @@ type Node struct {
 	driver   recoveryDriver
 	// member is nil unless the replica is current.
 	member *raftMember
-	// isDiskProved is true under a Raft ID, and after one that a cold start ended.
+	// isDiskProved is true if this process has run Raft on the disk, and nothing suggests a rollback since.
 	isDiskProved bool
+	// retirementCause says why the node gave up its latest Raft ID.
+	retirementCause string
 	// sentRound is the highest lease round of this process.
 	sentRound uint64
 	parent    Parent
@@ -123,6 +131,7 @@ func NewNode(options NodeOptions) *Node {
 	if err != nil {
 		options.Logger.Warn("cannot load the clock's baseline; taking another voter's", "error", err)
 	}
+	options.MaxFloorAge = cmp.Or(options.MaxFloorAge, recovery.DefaultMaxFloorAge)
 	n := &Node{
 		config:      options.Config,
 		Checker:     Checker{environment: options.Environment},
@@ -141,8 +150,12 @@ func NewNode(options NodeOptions) *Node {
 	n.parent.node = n
 	n.driver = recoveryDriver{n}
 	n.recovery = recovery.NewMachine(options.Node, options.Incarnation, options.Random, n.driver)
-	n.gap = newGapState(options)
+	n.links = continuity.NewTable(continuity.Config{
+		Node: options.Node, Timeout: options.MaxFloorAge, Random: options.Random,
+		HasGenerationCounter: options.HasGenerationCounter, IsNeverRestored: options.SavedMark.IsLatest,
+	}, n.readSample())
 	n.adoptDiskState()
+	n.loadLinks(options)
 	n.driver.verifyDisk(options.Mark, options.SavedMark)
 	n.publishView()
 	return n
@@ -166,7 +179,7 @@ func (n *Node) Tick() {
 	n.tick++
 	n.timebases.Tick(n.environment.ReadClocks(), TickInterval)
 	n.estimate = nil
-	n.tickGapDetection()
+	n.tickLinks()
 	if n.member != nil {
 		n.member.advanceTimers()
 	}
@@ -218,8 +231,9 @@ func (n *Node) ObservePoll(poll clock.Poll) {
 		n.member.leases.returnLeases()
 	}
 	n.witnessBootID = poll.BootID
-	n.gap.detector.ObserveWitness(poll.Observation, n.gap.readRunningClocks())
 	n.tracker.ObserveLocal(poll, n.summary.Floor)
+	_, isAhead := n.tracker.GetTimeAfterForwardStep()
+	n.links.SetWitnessAhead(isAhead, n.sentRound)
 	n.estimate = nil
 }
 
@@ -238,7 +252,7 @@ func (n *Node) Receive(from string, envelope *wire.Envelope) {
 	peer := n.peers.GetPeer(from)
 	peer.HeardAt, peer.SupportedFormat = n.tick, state.DecodeFormat(envelope.SupportedFormat)
 	peer.ResourcesLow = envelope.ResourcesLow
-	isTimely := n.observeTimeBounds(from, envelope)
+	isTrusted := n.observeLinkHeader(from, envelope)
 	switch body := envelope.Body.(type) {
 	case *wire.Envelope_RecoveryProbe:
 		if n.started {
@@ -251,7 +265,11 @@ func (n *Node) Receive(from string, envelope *wire.Envelope) {
 		n.recovery.HandleStatus(from, body.RecoveryStatus)
 	default:
 		// Raft ignores the addressee of a message, so identities are fenced here.
-		if isTimely && n.member != nil && envelope.ToRaftId == n.member.raftID {
+		if n.member == nil || envelope.ToRaftId != n.member.raftID || n.fork.isPending {
+			return
+		}
+		isForked := n.member.detectFork(from, envelope)
+		if isTrusted && !isForked {
 			n.member.handleEnvelope(from, envelope)
 		}
 	}
@@ -259,6 +277,9 @@ func (n *Node) Receive(from string, envelope *wire.Envelope) {
 
 func (n *Node) queueEnvelope(node string, envelope *wire.Envelope) {
 	envelope.SupportedFormat, envelope.ResourcesLow = uint32(state.LatestFormat), n.resourcesLow
+	if node != n.config.Node {
+		n.attachLinkHeader(node, envelope)
+	}
 	n.outbox = append(n.outbox, outgoingMessage{node: node, envelope: envelope})
 }
 
@@ -284,7 +305,6 @@ func (n *Node) Flush() {
 				n.Receive(message.node, message.envelope)
 				pending = true
 			} else {
-				n.gap.attachTimeBounds(message.envelope)
 				n.environment.Send(message.node, message.envelope)
 			}
 		}

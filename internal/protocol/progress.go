@@ -16,7 +16,7 @@ const maxPromisedHolderCount = 64
 func (l *leaseExchange) getProgress() *wire.Progress {
 	return &wire.Progress{
 		ReportedIndex: l.reportedIndex, AppliedIndex: l.node.summary.Index, ClearedIndex: l.clearedIndex, ReleasedIndex: l.releasedIndex,
-		PromisedIndex: l.promise.Index, HonoredIncarnations: l.promise.Incarnations,
+		PromisedIndex: l.promise.Index, HonoredIncarnations: l.promise.Incarnations, AppliedHash: truncateHash(l.node.summary.Hash),
 		MaxRoundTripNanos: int64(l.timing.maxRoundTrip), Holding: l.holding, SubleaseDelayNanos: int64(l.timing.subleaseDelay),
 	}
 }
@@ -58,6 +58,8 @@ func (l *leaseExchange) advanceRelease(now time.Duration) {
 	round := l.holder.GetConfirmedRound(l.member.quorum)
 	if round > l.confirmedRound {
 		l.confirmedAt = l.node.tick
+		l.node.isDiskProved = true
+		l.node.links.ObserveConfirmedRound(round)
 	}
 	l.confirmedRound = round
 }

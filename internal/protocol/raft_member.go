@@ -17,6 +17,8 @@ type raftMember struct {
 
 	// consensus is nil while a transfer is being installed.
 	consensus *consensus
+	// hasConflictingEntry is true if the log has an uncommitted entry of a memory image, which only a rejoin removes.
+	hasConflictingEntry bool
 	// membership is that of summary; self is this replica's entry in it, or nil.
 	membership *wire.Membership
 	self       *wire.Member
@@ -40,7 +42,8 @@ func (n *Node) startMember() {
 		holder:  lease.NewHolder(n.sentRound, n.summary.Index),
 		grantor: lease.NewGrantor(&n.timebases, n.getLeaseClock(), n.summary.Index, lastIndex),
 	}
-	n.member, n.isDiskProved, n.gap.hasRetired = m, true, false
+	n.member, n.isDiskProved = m, true
+	n.fork = forkState{}
 	n.recovery.ObserveCurrent()
 	n.environment.SetExitNotice(&wire.ExitNotice{Node: n.config.Node, Incarnation: m.holderIncarnation})
 	m.observeApplied()
@@ -118,7 +121,9 @@ func (m *raftMember) handleEnvelope(from string, envelope *wire.Envelope) {
 	sender := sender{raftID: envelope.FromRaftId, HolderID: lease.HolderID{Node: from, Incarnation: envelope.FromIncarnation}}
 	switch body := envelope.Body.(type) {
 	case *wire.Envelope_Raft:
-		m.handleRaftMessage(sender, body.Raft)
+		m.handleRaftMessage(sender, body.Raft, envelope.PrecedingHash)
+	case *wire.Envelope_AppendConflict:
+		m.node.links.ObserveRollback()
 	case *wire.Envelope_RelayRequest:
 		m.handleRelayRequest(body.RelayRequest)
 	case *wire.Envelope_RelayedAppend:

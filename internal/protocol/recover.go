@@ -1,8 +1,6 @@
 package protocol
 
 import (
-	"cmp"
-
 	"go.etcd.io/raft/v3/raftpb"
 
 	"polaris.example/grantd/internal/model"
@@ -18,12 +16,14 @@ type recoveryDriver struct{ *Node }
 func (d recoveryDriver) getRecoveryInput() recovery.Local {
 	metadata := d.disk.GetMetadata()
 	local := recovery.Local{
-		Busy:       d.diskWork.acting || d.diskWork.fetching,
-		Membership: d.summary.Membership,
-		Nodes:      d.nodes,
-		Condition:  metadata.Condition,
-		Evidence:   d.getDiskEvidence(metadata),
-		Term:       metadata.Term,
+		Busy:         d.diskWork.acting || d.diskWork.fetching || d.links.IsRolledBack() || d.fork.isPending,
+		Membership:   d.summary.Membership,
+		Nodes:        d.nodes,
+		Condition:    metadata.Condition,
+		Evidence:     d.getDiskEvidence(metadata),
+		Term:         metadata.Term,
+		SentRound:    d.sentRound,
+		IsConnecting: d.isConnecting(),
 	}
 	local.LastIndex, local.LastTerm = d.disk.getLogPosition()
 	if d.member != nil {
@@ -31,6 +31,9 @@ func (d recoveryDriver) getRecoveryInput() recovery.Local {
 		local.RaftID, local.Leader = d.member.raftID, d.member.isLeader()
 		// A learner never campaigns, so Raft remembers its leader forever.
 		local.HasLeader = leaderID != 0 && (local.Leader || d.tick-d.member.consensus.leader.HeardAt <= leaderSilenceTimeout)
+		local.HasQuorum, local.IsFenced = d.member.leases.hasQuorum(), d.isFenced()
+		// A fenced replica probes even if it hears a leader.
+		local.HasLeader = local.HasLeader && !local.IsFenced
 	}
 	return local
 }
@@ -38,7 +41,7 @@ func (d recoveryDriver) getRecoveryInput() recovery.Local {
 func (d recoveryDriver) getDiskEvidence(metadata storage.Metadata) *wire.DiskEvidence {
 	evidence := &wire.DiskEvidence{Proved: d.isDiskProved, AwaitsSwap: metadata.AwaitsSwap, FloorUnixNanos: int64(d.summary.Floor)}
 	if witnessTime, found := d.getWitnessTime(); found {
-		evidence.MinRecentFloorUnixNanos = int64(witnessTime.Add(-cmp.Or(d.config.MaxFloorAge, recovery.DefaultMaxFloorAge)))
+		evidence.MinRecentFloorUnixNanos = int64(witnessTime.Add(-d.config.MaxFloorAge))
 	}
 	return evidence
 }
@@ -73,22 +76,30 @@ func (d recoveryDriver) getWitnessTime() (model.Time, bool) {
 	if interval, found := d.tracker.GetNodeInterval(d.config.Node, d.environment.ReadClocks()); found {
 		return interval.Latest, true
 	}
-	return d.gap.detector.GetWitnessTimeAfterGap(d.gap.readRunningClocks())
+	return d.tracker.GetTimeAfterForwardStep()
+}
+
+// retirementReasons has the causes that an operator must know of.
+var retirementReasons = map[string]string{
+	recovery.CauseUnobservedTime: "its machine may have resumed from a memory image",
+	recovery.CauseRollback:       "its machine has resumed from a memory image",
+	recovery.CauseFork:           "a voter has applied another history",
 }
 
 func (d recoveryDriver) getReport() recovery.Report {
 	local := d.getRecoveryInput()
+	fenceReport, awaitsTrust := d.getFenceReport(local)
 	switch m := d.member; {
 	case !d.started:
 		return recovery.Report{Phase: recovery.PhaseStarting, WaitingFor: "the replay of the log", OperatorAction: recovery.NoAction}
 	case m == nil:
 		report := d.recovery.GetReport(local)
-		if d.gap.hasRetired {
-			report.WaitingFor += "; this node gave up its Raft ID, because its machine may have resumed from a memory image"
+		if reason := retirementReasons[d.retirementCause]; reason != "" {
+			report.WaitingFor += "; this node gave up its Raft ID, because " + reason
 		}
 		return report
-	case !m.leases.hasQuorum() && d.gap.isWaitingOnGap():
-		return gapReport
+	case awaitsTrust:
+		return fenceReport
 	case !m.isServing():
 		return recovery.Report{
 			Phase:          recovery.PhaseRejoining,
@@ -114,17 +125,39 @@ func (d recoveryDriver) AddLearner(node string, raftID uint64) {
 	d.member.leadership.admitLearner(node, raftID)
 }
 
+func (d recoveryDriver) TrustPeers() { d.links.TrustPeers(d.sentRound) }
+
+func (d recoveryDriver) ConfirmContinuity(sentRound uint64) { d.links.ConfirmContinuity(sentRound) }
+
 func (d recoveryDriver) Retire(cause string) {
-	d.logger.Info("retired the Raft ID", "raft_id", membership.FormatRaftID(d.member.raftID), "cause", cause)
-	d.member.leases.returnLeases()
-	// After any other cause, a later Raft ID of this node may have acknowledged more.
-	d.isDiskProved = cause == recovery.CauseColdStart
+	d.stopMember(cause)
 	d.runDiskAction(func() error {
 		metadata := d.disk.GetMetadata()
 		metadata.RaftID = 0
 		return d.disk.saveAndMark(metadata, nil)
 	})
-	d.member = nil
+}
+
+// markDiskOld gives up the Raft ID and the candidate ID, either of which may have promised what the disk lacks.
+func (d recoveryDriver) markDiskOld(cause string) {
+	d.stopMember(cause)
+	d.recovery.DropCandidate()
+	d.runDiskAction(func() error {
+		metadata := d.disk.GetMetadata()
+		metadata.RaftID, metadata.Condition = 0, wire.DiskCondition_DISK_OLD
+		return d.disk.saveAndMark(metadata, nil)
+	})
+}
+
+func (d recoveryDriver) stopMember(cause string) {
+	if m := d.member; m != nil {
+		d.logger.Info("retired the Raft ID", "raft_id", membership.FormatRaftID(m.raftID), "cause", cause)
+		m.leases.returnLeases()
+		m.stopConsensus()
+	}
+	// After any other cause, this node may have acknowledged more than the disk has.
+	d.isDiskProved = d.isDiskProved && (cause == recovery.CauseColdStart || cause == recovery.CauseFenced)
+	d.member, d.retirementCause = nil, cause
 }
 
 func (d recoveryDriver) RaiseTerm(term uint64, condition wire.DiskCondition) {

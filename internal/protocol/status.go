@@ -6,6 +6,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol/membership"
+	"polaris.example/grantd/internal/protocol/recovery"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -87,22 +88,28 @@ func (n *Node) AcceptDataLoss(caller *wire.Caller) *apierror.Error {
 	return nil
 }
 
-// ConfirmDisks lets a cold start proceed whose disks are unverified. No role permits
-// it, because the holder of a removed role would gain most from a false confirmation.
+// ConfirmDisks lets a cold start proceed whose disks are unverified, or fenced voters trust each other.
+// No role permits it, because the holder of a removed role would gain most from a false confirmation.
 func (n *Node) ConfirmDisks(caller *wire.Caller) *apierror.Error {
 	if failure := n.summary.Access.AuthenticateForRecovery(caller, n.summary.Floor); failure != nil {
 		return failure
 	}
 	local := n.driver.getRecoveryInput()
-	if !n.recovery.CanConfirmDisks(local) {
-		return apierror.New(apierror.FailedPrecondition, "no cold start is waiting for the confirmation of its disks")
+	report := n.driver.getReport()
+	isFenced := report.DisksUnverified && report.Phase != recovery.PhaseColdStart
+	if !isFenced && !n.recovery.CanConfirmDisks(local) {
+		return apierror.New(apierror.FailedPrecondition, "node %s is not waiting for the confirmation of the disks", n.config.Node)
 	}
 	if !n.driver.isRecoveryCertificate(caller) {
 		return apierror.New(apierror.PermissionDenied,
 			"any revocation may be lost, so confirming the disks at node %s requires a new certificate for the subject %q; "+
 				"`grantd recover confirm-disks` issues one with the CA key in --directory", n.config.Node, n.recovery.GetRecoverySubject())
 	}
-	n.recovery.ConfirmDisks(local)
+	if isFenced {
+		n.recovery.ConfirmPeers(local)
+	} else {
+		n.recovery.ConfirmDisks(local)
+	}
 	n.logger.Warn("disks confirmed", "caller", caller.Subject, "certificate_serial", caller.CertificateSerial)
 	return nil
 }

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/evidence"
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/protocol/clock"
@@ -120,7 +119,7 @@ func Start(options Options) (*Replica, error) {
 	}
 	r.cooldown = time.AfterFunc(protocol.FlushInterval, func() { r.runEvent(func() { r.node.EndCooldown() }) })
 	r.node = protocol.NewNode(protocol.NodeOptions{
-		Config: options.Config, Environment: processEnvironment{r}, Disk: disk, TimeBounds: options.Witness.ReadTimeBounds(),
+		Config: options.Config, Environment: processEnvironment{r}, Disk: disk, Links: options.Witness.ReadLinks(),
 		Incarnation: incarnation, Mark: mark, SavedMark: options.MarkFile.GetInitialMark(), Random: random, Verify: evidence.VerifyEd25519,
 	})
 	r.node.Flush()
@@ -204,8 +203,8 @@ func (e processEnvironment) WriteMark(mark []byte) {
 	e.witness.WriteMark(mark)
 }
 
-func (e processEnvironment) GetWitnessStall() time.Duration        { return e.witness.GetTotalStall() }
-func (e processEnvironment) WriteTimeBounds(bounds model.Interval) { e.witness.WriteTimeBounds(bounds) }
+func (e processEnvironment) GetWitnessRunTime() time.Duration { return e.witness.GetRunTime() }
+func (e processEnvironment) WriteLinks(data []byte)           { e.witness.WriteLinks(data) }
 
 func (e processEnvironment) Send(node string, envelope *wire.Envelope) {
 	e.witness.CheckGeneration()

@@ -89,9 +89,19 @@ type Envelope struct {
 	ToRaftId uint64 `protobuf:"fixed64,3,opt,name=to_raft_id,json=toRaftId,proto3" json:"to_raft_id,omitempty"`
 	// Sends a small Raft message or proposal on the control channel, ahead of appends and batches.
 	Urgent bool `protobuf:"varint,15,opt,name=urgent,proto3" json:"urgent,omitempty"`
-	// The sender's bounds on the time of sending, by its own timebases; 0 if unknown. They reveal a resume from a memory image.
+	// The sender's bounds on the time of sending, by its own timebases; 0 if unknown. Only the second release reads them.
 	EarliestUnixNanos int64 `protobuf:"fixed64,20,opt,name=earliest_unix_nanos,json=earliestUnixNanos,proto3" json:"earliest_unix_nanos,omitempty"`
 	LatestUnixNanos   int64 `protobuf:"fixed64,21,opt,name=latest_unix_nanos,json=latestUnixNanos,proto3" json:"latest_unix_nanos,omitempty"`
+	// The counter that the two nodes share, and the epochs that identify it. The first two releases send none of these five fields.
+	LinkCounter uint64 `protobuf:"varint,22,opt,name=link_counter,json=linkCounter,proto3" json:"link_counter,omitempty"`
+	FromEpoch   uint64 `protobuf:"varint,23,opt,name=from_epoch,json=fromEpoch,proto3" json:"from_epoch,omitempty"`
+	ToEpoch     uint64 `protobuf:"varint,24,opt,name=to_epoch,json=toEpoch,proto3" json:"to_epoch,omitempty"`
+	// How long the sender's machine is known to have run.
+	RunTimeNanos int64 `protobuf:"varint,25,opt,name=run_time_nanos,json=runTimeNanos,proto3" json:"run_time_nanos,omitempty"`
+	// The sender cannot continue from a memory image.
+	NeverResumes bool `protobuf:"varint,26,opt,name=never_resumes,json=neverResumes,proto3" json:"never_resumes,omitempty"`
+	// In an append, the first 8 bytes of the log's hash at the preceding index; 0 if unknown.
+	PrecedingHash uint64 `protobuf:"fixed64,29,opt,name=preceding_hash,json=precedingHash,proto3" json:"preceding_hash,omitempty"`
 	// The newest cluster format that the sender can apply; 0 means format 1.
 	SupportedFormat uint32 `protobuf:"varint,30,opt,name=supported_format,json=supportedFormat,proto3" json:"supported_format,omitempty"`
 	// The sender is short of disk space or memory.
@@ -110,6 +120,8 @@ type Envelope struct {
 	//	*Envelope_RelayRequest
 	//	*Envelope_RelayedAppend
 	//	*Envelope_ExitNotice
+	//	*Envelope_LinkHeartbeat
+	//	*Envelope_AppendConflict
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -183,6 +195,48 @@ func (x *Envelope) GetEarliestUnixNanos() int64 {
 func (x *Envelope) GetLatestUnixNanos() int64 {
 	if x != nil {
 		return x.LatestUnixNanos
+	}
+	return 0
+}
+
+func (x *Envelope) GetLinkCounter() uint64 {
+	if x != nil {
+		return x.LinkCounter
+	}
+	return 0
+}
+
+func (x *Envelope) GetFromEpoch() uint64 {
+	if x != nil {
+		return x.FromEpoch
+	}
+	return 0
+}
+
+func (x *Envelope) GetToEpoch() uint64 {
+	if x != nil {
+		return x.ToEpoch
+	}
+	return 0
+}
+
+func (x *Envelope) GetRunTimeNanos() int64 {
+	if x != nil {
+		return x.RunTimeNanos
+	}
+	return 0
+}
+
+func (x *Envelope) GetNeverResumes() bool {
+	if x != nil {
+		return x.NeverResumes
+	}
+	return false
+}
+
+func (x *Envelope) GetPrecedingHash() uint64 {
+	if x != nil {
+		return x.PrecedingHash
 	}
 	return 0
 }
@@ -316,6 +370,24 @@ func (x *Envelope) GetExitNotice() *ExitNotice {
 	return nil
 }
 
+func (x *Envelope) GetLinkHeartbeat() *LinkHeartbeat {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_LinkHeartbeat); ok {
+			return x.LinkHeartbeat
+		}
+	}
+	return nil
+}
+
+func (x *Envelope) GetAppendConflict() *AppendConflict {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_AppendConflict); ok {
+			return x.AppendConflict
+		}
+	}
+	return nil
+}
+
 type isEnvelope_Body interface {
 	isEnvelope_Body()
 }
@@ -370,6 +442,14 @@ type Envelope_ExitNotice struct {
 	ExitNotice *ExitNotice `protobuf:"bytes,16,opt,name=exit_notice,json=exitNotice,proto3,oneof"`
 }
 
+type Envelope_LinkHeartbeat struct {
+	LinkHeartbeat *LinkHeartbeat `protobuf:"bytes,27,opt,name=link_heartbeat,json=linkHeartbeat,proto3,oneof"`
+}
+
+type Envelope_AppendConflict struct {
+	AppendConflict *AppendConflict `protobuf:"bytes,28,opt,name=append_conflict,json=appendConflict,proto3,oneof"`
+}
+
 func (*Envelope_Raft) isEnvelope_Body() {}
 
 func (*Envelope_LeaseRequest) isEnvelope_Body() {}
@@ -394,6 +474,84 @@ func (*Envelope_RelayedAppend) isEnvelope_Body() {}
 
 func (*Envelope_ExitNotice) isEnvelope_Body() {}
 
+func (*Envelope_LinkHeartbeat) isEnvelope_Body() {}
+
+func (*Envelope_AppendConflict) isEnvelope_Body() {}
+
+// LinkHeartbeat says that the sender has saved the envelope's link_counter, so the recipient may increment it.
+type LinkHeartbeat struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkHeartbeat) Reset() {
+	*x = LinkHeartbeat{}
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkHeartbeat) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkHeartbeat) ProtoMessage() {}
+
+func (x *LinkHeartbeat) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkHeartbeat.ProtoReflect.Descriptor instead.
+func (*LinkHeartbeat) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{1}
+}
+
+// AppendConflict tells a leader that its log contradicts an entry that it has sent before, or that is committed.
+type AppendConflict struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AppendConflict) Reset() {
+	*x = AppendConflict{}
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppendConflict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppendConflict) ProtoMessage() {}
+
+func (x *AppendConflict) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppendConflict.ProtoReflect.Descriptor instead.
+func (*AppendConflict) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{2}
+}
+
 // RelayRequest asks a voter to forward the leader's append to check replicas in its site.
 type RelayRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -406,7 +564,7 @@ type RelayRequest struct {
 
 func (x *RelayRequest) Reset() {
 	*x = RelayRequest{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[1]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -418,7 +576,7 @@ func (x *RelayRequest) String() string {
 func (*RelayRequest) ProtoMessage() {}
 
 func (x *RelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[1]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -431,7 +589,7 @@ func (x *RelayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
 func (*RelayRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{1}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RelayRequest) GetAppend() []byte {
@@ -469,13 +627,15 @@ type Progress struct {
 	Holding bool `protobuf:"varint,10,opt,name=holding,proto3" json:"holding,omitempty"`
 	// How much the sender's subleases delay its reports. The other holders delay theirs alike.
 	SubleaseDelayNanos int64 `protobuf:"varint,11,opt,name=sublease_delay_nanos,json=subleaseDelayNanos,proto3" json:"sublease_delay_nanos,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The first 8 bytes of the log's hash at applied_index. The first two releases send 0.
+	AppliedHash   uint64 `protobuf:"fixed64,15,opt,name=applied_hash,json=appliedHash,proto3" json:"applied_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[2]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +647,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[2]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +660,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{2}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Progress) GetReportedIndex() uint64 {
@@ -580,6 +740,13 @@ func (x *Progress) GetSubleaseDelayNanos() int64 {
 	return 0
 }
 
+func (x *Progress) GetAppliedHash() uint64 {
+	if x != nil {
+		return x.AppliedHash
+	}
+	return 0
+}
+
 // ForwardedProgress is the reported index of one incarnation of a check replica.
 type ForwardedProgress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -592,7 +759,7 @@ type ForwardedProgress struct {
 
 func (x *ForwardedProgress) Reset() {
 	*x = ForwardedProgress{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[3]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +771,7 @@ func (x *ForwardedProgress) String() string {
 func (*ForwardedProgress) ProtoMessage() {}
 
 func (x *ForwardedProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[3]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +784,7 @@ func (x *ForwardedProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedProgress.ProtoReflect.Descriptor instead.
 func (*ForwardedProgress) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{3}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ForwardedProgress) GetNode() string {
@@ -652,7 +819,7 @@ type ExitNotice struct {
 
 func (x *ExitNotice) Reset() {
 	*x = ExitNotice{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[4]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +831,7 @@ func (x *ExitNotice) String() string {
 func (*ExitNotice) ProtoMessage() {}
 
 func (x *ExitNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[4]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +844,7 @@ func (x *ExitNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExitNotice.ProtoReflect.Descriptor instead.
 func (*ExitNotice) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ExitNotice) GetNode() string {
@@ -720,7 +887,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[5]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +899,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[5]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +912,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LeaseRequest) GetRound() uint64 {
@@ -834,7 +1001,7 @@ type LeaseReply struct {
 
 func (x *LeaseReply) Reset() {
 	*x = LeaseReply{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[6]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +1013,7 @@ func (x *LeaseReply) String() string {
 func (*LeaseReply) ProtoMessage() {}
 
 func (x *LeaseReply) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[6]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +1026,7 @@ func (x *LeaseReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReply.ProtoReflect.Descriptor instead.
 func (*LeaseReply) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LeaseReply) GetHolderIncarnation() uint64 {
@@ -921,7 +1088,7 @@ type LeaseReturn struct {
 
 func (x *LeaseReturn) Reset() {
 	*x = LeaseReturn{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[7]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1100,7 @@ func (x *LeaseReturn) String() string {
 func (*LeaseReturn) ProtoMessage() {}
 
 func (x *LeaseReturn) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[7]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1113,7 @@ func (x *LeaseReturn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReturn.ProtoReflect.Descriptor instead.
 func (*LeaseReturn) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LeaseReturn) GetRound() uint64 {
@@ -967,7 +1134,7 @@ type ProposalRefusal struct {
 
 func (x *ProposalRefusal) Reset() {
 	*x = ProposalRefusal{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[8]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1146,7 @@ func (x *ProposalRefusal) String() string {
 func (*ProposalRefusal) ProtoMessage() {}
 
 func (x *ProposalRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[8]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1159,7 @@ func (x *ProposalRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposalRefusal.ProtoReflect.Descriptor instead.
 func (*ProposalRefusal) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProposalRefusal) GetOriginIncarnation() uint64 {
@@ -1027,7 +1194,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[9]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1206,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[9]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1219,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Offer) GetNode() string {
@@ -1131,7 +1298,7 @@ type RecoveryProbe struct {
 
 func (x *RecoveryProbe) Reset() {
 	*x = RecoveryProbe{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[10]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1310,7 @@ func (x *RecoveryProbe) String() string {
 func (*RecoveryProbe) ProtoMessage() {}
 
 func (x *RecoveryProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[10]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1323,7 @@ func (x *RecoveryProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryProbe.ProtoReflect.Descriptor instead.
 func (*RecoveryProbe) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{10}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RecoveryProbe) GetSequence() uint64 {
@@ -1233,6 +1400,14 @@ type RecoveryStatus struct {
 	// recovery_caller accepted a loss that the disk conditions do not show.
 	LossDeclared bool   `protobuf:"varint,23,opt,name=loss_declared,json=lossDeclared,proto3" json:"loss_declared,omitempty"`
 	Incarnation  uint64 `protobuf:"fixed64,24,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// A majority has recently confirmed a lease round of the sender.
+	HasQuorum bool `protobuf:"varint,25,opt,name=has_quorum,json=hasQuorum,proto3" json:"has_quorum,omitempty"`
+	// The sender has no quorum, and ignores a reachable voter that may have resumed from a memory image.
+	Fenced bool `protobuf:"varint,26,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	// The sender's latest lease round.
+	SentRound uint64 `protobuf:"varint,27,opt,name=sent_round,json=sentRound,proto3" json:"sent_round,omitempty"`
+	// Set for some seconds after an operator told the sender that no machine has resumed from a memory image.
+	ConfirmedRounds []*ConfirmedRound `protobuf:"bytes,28,rep,name=confirmed_rounds,json=confirmedRounds,proto3" json:"confirmed_rounds,omitempty"`
 	// The replacements that apply to the sender's directory.
 	StagedNodes   []*StagedNode `protobuf:"bytes,30,rep,name=staged_nodes,json=stagedNodes,proto3" json:"staged_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1241,7 +1416,7 @@ type RecoveryStatus struct {
 
 func (x *RecoveryStatus) Reset() {
 	*x = RecoveryStatus{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[11]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1428,7 @@ func (x *RecoveryStatus) String() string {
 func (*RecoveryStatus) ProtoMessage() {}
 
 func (x *RecoveryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[11]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1441,7 @@ func (x *RecoveryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStatus.ProtoReflect.Descriptor instead.
 func (*RecoveryStatus) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{11}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecoveryStatus) GetProberIncarnation() uint64 {
@@ -1409,11 +1584,92 @@ func (x *RecoveryStatus) GetIncarnation() uint64 {
 	return 0
 }
 
+func (x *RecoveryStatus) GetHasQuorum() bool {
+	if x != nil {
+		return x.HasQuorum
+	}
+	return false
+}
+
+func (x *RecoveryStatus) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
+	}
+	return false
+}
+
+func (x *RecoveryStatus) GetSentRound() uint64 {
+	if x != nil {
+		return x.SentRound
+	}
+	return 0
+}
+
+func (x *RecoveryStatus) GetConfirmedRounds() []*ConfirmedRound {
+	if x != nil {
+		return x.ConfirmedRounds
+	}
+	return nil
+}
+
 func (x *RecoveryStatus) GetStagedNodes() []*StagedNode {
 	if x != nil {
 		return x.StagedNodes
 	}
 	return nil
+}
+
+// ConfirmedRound is a lease round that a process had sent before an operator's confirmation.
+type ConfirmedRound struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmedRound) Reset() {
+	*x = ConfirmedRound{}
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmedRound) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmedRound) ProtoMessage() {}
+
+func (x *ConfirmedRound) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmedRound.ProtoReflect.Descriptor instead.
+func (*ConfirmedRound) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ConfirmedRound) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *ConfirmedRound) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
 }
 
 // StagedNode is a voter's replacement that waits for a quorum to commit it.
@@ -1428,7 +1684,7 @@ type StagedNode struct {
 
 func (x *StagedNode) Reset() {
 	*x = StagedNode{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[12]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1696,7 @@ func (x *StagedNode) String() string {
 func (*StagedNode) ProtoMessage() {}
 
 func (x *StagedNode) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[12]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1709,7 @@ func (x *StagedNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedNode.ProtoReflect.Descriptor instead.
 func (*StagedNode) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{12}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StagedNode) GetNode() *grantdv1.Node {
@@ -1494,7 +1750,7 @@ type DiskEvidence struct {
 
 func (x *DiskEvidence) Reset() {
 	*x = DiskEvidence{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[13]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1762,7 @@ func (x *DiskEvidence) String() string {
 func (*DiskEvidence) ProtoMessage() {}
 
 func (x *DiskEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[13]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1775,7 @@ func (x *DiskEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskEvidence.ProtoReflect.Descriptor instead.
 func (*DiskEvidence) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{13}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DiskEvidence) GetProved() bool {
@@ -1569,7 +1825,7 @@ type TransferRequest struct {
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[14]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1837,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[14]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1850,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{14}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TransferRequest) GetAppliedIndex() uint64 {
@@ -1643,7 +1899,8 @@ var File_grantd_wire_v1_peer_proto protoreflect.FileDescriptor
 
 const file_grantd_wire_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19grantd/wire/v1/peer.proto\x12\x0egrantd.wire.v1\x1a\x17grantd/v1/cluster.proto\x1a\x1agrantd/wire/v1/clock.proto\x1a\x18grantd/wire/v1/log.proto\"\x9b\b\n" +
+	"\x19grantd/wire/v1/peer.proto\x12\x0egrantd.wire.v1\x1a\x17grantd/v1/cluster.proto\x1a\x1agrantd/wire/v1/clock.proto\x1a\x18grantd/wire/v1/log.proto\"\xfd\n" +
+	"\n" +
 	"\bEnvelope\x12 \n" +
 	"\ffrom_raft_id\x18\x01 \x01(\x06R\n" +
 	"fromRaftId\x12)\n" +
@@ -1652,7 +1909,14 @@ const file_grantd_wire_v1_peer_proto_rawDesc = "" +
 	"to_raft_id\x18\x03 \x01(\x06R\btoRaftId\x12\x16\n" +
 	"\x06urgent\x18\x0f \x01(\bR\x06urgent\x12.\n" +
 	"\x13earliest_unix_nanos\x18\x14 \x01(\x10R\x11earliestUnixNanos\x12*\n" +
-	"\x11latest_unix_nanos\x18\x15 \x01(\x10R\x0flatestUnixNanos\x12)\n" +
+	"\x11latest_unix_nanos\x18\x15 \x01(\x10R\x0flatestUnixNanos\x12!\n" +
+	"\flink_counter\x18\x16 \x01(\x04R\vlinkCounter\x12\x1d\n" +
+	"\n" +
+	"from_epoch\x18\x17 \x01(\x04R\tfromEpoch\x12\x19\n" +
+	"\bto_epoch\x18\x18 \x01(\x04R\atoEpoch\x12$\n" +
+	"\x0erun_time_nanos\x18\x19 \x01(\x03R\frunTimeNanos\x12#\n" +
+	"\rnever_resumes\x18\x1a \x01(\bR\fneverResumes\x12%\n" +
+	"\x0epreceding_hash\x18\x1d \x01(\x06R\rprecedingHash\x12)\n" +
 	"\x10supported_format\x18\x1e \x01(\rR\x0fsupportedFormat\x12#\n" +
 	"\rresources_low\x18( \x01(\bR\fresourcesLow\x12\x14\n" +
 	"\x04raft\x18\x04 \x01(\fH\x00R\x04raft\x12C\n" +
@@ -1669,11 +1933,15 @@ const file_grantd_wire_v1_peer_proto_rawDesc = "" +
 	"\rrelay_request\x18\r \x01(\v2\x1c.grantd.wire.v1.RelayRequestH\x00R\frelayRequest\x12'\n" +
 	"\x0erelayed_append\x18\x0e \x01(\fH\x00R\rrelayedAppend\x12=\n" +
 	"\vexit_notice\x18\x10 \x01(\v2\x1a.grantd.wire.v1.ExitNoticeH\x00R\n" +
-	"exitNoticeB\x06\n" +
-	"\x04body\"A\n" +
+	"exitNotice\x12F\n" +
+	"\x0elink_heartbeat\x18\x1b \x01(\v2\x1d.grantd.wire.v1.LinkHeartbeatH\x00R\rlinkHeartbeat\x12I\n" +
+	"\x0fappend_conflict\x18\x1c \x01(\v2\x1e.grantd.wire.v1.AppendConflictH\x00R\x0eappendConflictB\x06\n" +
+	"\x04body\"\x0f\n" +
+	"\rLinkHeartbeat\"\x10\n" +
+	"\x0eAppendConflict\"A\n" +
 	"\fRelayRequest\x12\x16\n" +
 	"\x06append\x18\x01 \x01(\fR\x06append\x12\x19\n" +
-	"\braft_ids\x18\x02 \x03(\x06R\araftIds\"\xed\x03\n" +
+	"\braft_ids\x18\x02 \x03(\x06R\araftIds\"\x90\x04\n" +
 	"\bProgress\x12%\n" +
 	"\x0ereported_index\x18\x01 \x01(\x04R\rreportedIndex\x12#\n" +
 	"\rcleared_index\x18\x02 \x01(\x04R\fclearedIndex\x12%\n" +
@@ -1686,7 +1954,8 @@ const file_grantd_wire_v1_peer_proto_rawDesc = "" +
 	"\x14max_round_trip_nanos\x18\t \x01(\x03R\x11maxRoundTripNanos\x12\x18\n" +
 	"\aholding\x18\n" +
 	" \x01(\bR\aholding\x120\n" +
-	"\x14sublease_delay_nanos\x18\v \x01(\x03R\x12subleaseDelayNanos\"p\n" +
+	"\x14sublease_delay_nanos\x18\v \x01(\x03R\x12subleaseDelayNanos\x12!\n" +
+	"\fapplied_hash\x18\x0f \x01(\x06R\vappliedHash\"p\n" +
 	"\x11ForwardedProgress\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12%\n" +
@@ -1739,7 +2008,7 @@ const file_grantd_wire_v1_peer_proto_rawDesc = "" +
 	"joinRaftId\x12\x18\n" +
 	"\aattempt\x18\x04 \x01(\x06R\aattempt\x12-\n" +
 	"\x06offers\x18\x05 \x03(\v2\x15.grantd.wire.v1.OfferR\x06offers\x12\x18\n" +
-	"\adecided\x18\x06 \x01(\bR\adecided\"\xe8\x06\n" +
+	"\adecided\x18\x06 \x01(\bR\adecided\"\x89\b\n" +
 	"\x0eRecoveryStatus\x12-\n" +
 	"\x12prober_incarnation\x18\x01 \x01(\x06R\x11proberIncarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1c\n" +
@@ -1766,8 +2035,17 @@ const file_grantd_wire_v1_peer_proto_rawDesc = "" +
 	"\bevidence\x18\x15 \x01(\v2\x1c.grantd.wire.v1.DiskEvidenceR\bevidence\x125\n" +
 	"\x16confirmed_incarnations\x18\x16 \x01(\x06R\x15confirmedIncarnations\x12#\n" +
 	"\rloss_declared\x18\x17 \x01(\bR\flossDeclared\x12 \n" +
-	"\vincarnation\x18\x18 \x01(\x06R\vincarnation\x12=\n" +
-	"\fstaged_nodes\x18\x1e \x03(\v2\x1a.grantd.wire.v1.StagedNodeR\vstagedNodesJ\x04\b\r\x10\x0e\"\x8d\x01\n" +
+	"\vincarnation\x18\x18 \x01(\x06R\vincarnation\x12\x1d\n" +
+	"\n" +
+	"has_quorum\x18\x19 \x01(\bR\thasQuorum\x12\x16\n" +
+	"\x06fenced\x18\x1a \x01(\bR\x06fenced\x12\x1d\n" +
+	"\n" +
+	"sent_round\x18\x1b \x01(\x04R\tsentRound\x12I\n" +
+	"\x10confirmed_rounds\x18\x1c \x03(\v2\x1e.grantd.wire.v1.ConfirmedRoundR\x0fconfirmedRounds\x12=\n" +
+	"\fstaged_nodes\x18\x1e \x03(\v2\x1a.grantd.wire.v1.StagedNodeR\vstagedNodesJ\x04\b\r\x10\x0e\"H\n" +
+	"\x0eConfirmedRound\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\"\x8d\x01\n" +
 	"\n" +
 	"StagedNode\x12#\n" +
 	"\x04node\x18\x01 \x01(\v2\x0f.grantd.v1.NodeR\x04node\x12*\n" +
@@ -1807,64 +2085,70 @@ func file_grantd_wire_v1_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_grantd_wire_v1_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_grantd_wire_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_grantd_wire_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_grantd_wire_v1_peer_proto_goTypes = []any{
 	(DiskCondition)(0),        // 0: grantd.wire.v1.DiskCondition
 	(*Envelope)(nil),          // 1: grantd.wire.v1.Envelope
-	(*RelayRequest)(nil),      // 2: grantd.wire.v1.RelayRequest
-	(*Progress)(nil),          // 3: grantd.wire.v1.Progress
-	(*ForwardedProgress)(nil), // 4: grantd.wire.v1.ForwardedProgress
-	(*ExitNotice)(nil),        // 5: grantd.wire.v1.ExitNotice
-	(*LeaseRequest)(nil),      // 6: grantd.wire.v1.LeaseRequest
-	(*LeaseReply)(nil),        // 7: grantd.wire.v1.LeaseReply
-	(*LeaseReturn)(nil),       // 8: grantd.wire.v1.LeaseReturn
-	(*ProposalRefusal)(nil),   // 9: grantd.wire.v1.ProposalRefusal
-	(*Offer)(nil),             // 10: grantd.wire.v1.Offer
-	(*RecoveryProbe)(nil),     // 11: grantd.wire.v1.RecoveryProbe
-	(*RecoveryStatus)(nil),    // 12: grantd.wire.v1.RecoveryStatus
-	(*StagedNode)(nil),        // 13: grantd.wire.v1.StagedNode
-	(*DiskEvidence)(nil),      // 14: grantd.wire.v1.DiskEvidence
-	(*TransferRequest)(nil),   // 15: grantd.wire.v1.TransferRequest
-	(*Proposal)(nil),          // 16: grantd.wire.v1.Proposal
-	(*Evidence)(nil),          // 17: grantd.wire.v1.Evidence
-	(*Baseline)(nil),          // 18: grantd.wire.v1.Baseline
-	(*Caller)(nil),            // 19: grantd.wire.v1.Caller
-	(*Membership)(nil),        // 20: grantd.wire.v1.Membership
-	(*grantdv1.Node)(nil),     // 21: grantd.v1.Node
+	(*LinkHeartbeat)(nil),     // 2: grantd.wire.v1.LinkHeartbeat
+	(*AppendConflict)(nil),    // 3: grantd.wire.v1.AppendConflict
+	(*RelayRequest)(nil),      // 4: grantd.wire.v1.RelayRequest
+	(*Progress)(nil),          // 5: grantd.wire.v1.Progress
+	(*ForwardedProgress)(nil), // 6: grantd.wire.v1.ForwardedProgress
+	(*ExitNotice)(nil),        // 7: grantd.wire.v1.ExitNotice
+	(*LeaseRequest)(nil),      // 8: grantd.wire.v1.LeaseRequest
+	(*LeaseReply)(nil),        // 9: grantd.wire.v1.LeaseReply
+	(*LeaseReturn)(nil),       // 10: grantd.wire.v1.LeaseReturn
+	(*ProposalRefusal)(nil),   // 11: grantd.wire.v1.ProposalRefusal
+	(*Offer)(nil),             // 12: grantd.wire.v1.Offer
+	(*RecoveryProbe)(nil),     // 13: grantd.wire.v1.RecoveryProbe
+	(*RecoveryStatus)(nil),    // 14: grantd.wire.v1.RecoveryStatus
+	(*ConfirmedRound)(nil),    // 15: grantd.wire.v1.ConfirmedRound
+	(*StagedNode)(nil),        // 16: grantd.wire.v1.StagedNode
+	(*DiskEvidence)(nil),      // 17: grantd.wire.v1.DiskEvidence
+	(*TransferRequest)(nil),   // 18: grantd.wire.v1.TransferRequest
+	(*Proposal)(nil),          // 19: grantd.wire.v1.Proposal
+	(*Evidence)(nil),          // 20: grantd.wire.v1.Evidence
+	(*Baseline)(nil),          // 21: grantd.wire.v1.Baseline
+	(*Caller)(nil),            // 22: grantd.wire.v1.Caller
+	(*Membership)(nil),        // 23: grantd.wire.v1.Membership
+	(*grantdv1.Node)(nil),     // 24: grantd.v1.Node
 }
 var file_grantd_wire_v1_peer_proto_depIdxs = []int32{
-	6,  // 0: grantd.wire.v1.Envelope.lease_request:type_name -> grantd.wire.v1.LeaseRequest
-	7,  // 1: grantd.wire.v1.Envelope.lease_reply:type_name -> grantd.wire.v1.LeaseReply
-	8,  // 2: grantd.wire.v1.Envelope.lease_return:type_name -> grantd.wire.v1.LeaseReturn
-	3,  // 3: grantd.wire.v1.Envelope.progress:type_name -> grantd.wire.v1.Progress
-	16, // 4: grantd.wire.v1.Envelope.proposal:type_name -> grantd.wire.v1.Proposal
-	9,  // 5: grantd.wire.v1.Envelope.proposal_refusal:type_name -> grantd.wire.v1.ProposalRefusal
-	11, // 6: grantd.wire.v1.Envelope.recovery_probe:type_name -> grantd.wire.v1.RecoveryProbe
-	12, // 7: grantd.wire.v1.Envelope.recovery_status:type_name -> grantd.wire.v1.RecoveryStatus
-	2,  // 8: grantd.wire.v1.Envelope.relay_request:type_name -> grantd.wire.v1.RelayRequest
-	5,  // 9: grantd.wire.v1.Envelope.exit_notice:type_name -> grantd.wire.v1.ExitNotice
-	4,  // 10: grantd.wire.v1.Progress.forwarded:type_name -> grantd.wire.v1.ForwardedProgress
-	3,  // 11: grantd.wire.v1.LeaseRequest.progress:type_name -> grantd.wire.v1.Progress
-	3,  // 12: grantd.wire.v1.LeaseReply.progress:type_name -> grantd.wire.v1.Progress
-	17, // 13: grantd.wire.v1.LeaseReply.evidence:type_name -> grantd.wire.v1.Evidence
-	18, // 14: grantd.wire.v1.LeaseReply.baseline:type_name -> grantd.wire.v1.Baseline
-	0,  // 15: grantd.wire.v1.Offer.condition:type_name -> grantd.wire.v1.DiskCondition
-	19, // 16: grantd.wire.v1.Offer.recovery_caller:type_name -> grantd.wire.v1.Caller
-	10, // 17: grantd.wire.v1.RecoveryProbe.offers:type_name -> grantd.wire.v1.Offer
-	20, // 18: grantd.wire.v1.RecoveryStatus.membership:type_name -> grantd.wire.v1.Membership
-	0,  // 19: grantd.wire.v1.RecoveryStatus.condition:type_name -> grantd.wire.v1.DiskCondition
-	10, // 20: grantd.wire.v1.RecoveryStatus.offer:type_name -> grantd.wire.v1.Offer
-	19, // 21: grantd.wire.v1.RecoveryStatus.recovery_caller:type_name -> grantd.wire.v1.Caller
-	21, // 22: grantd.wire.v1.RecoveryStatus.nodes:type_name -> grantd.v1.Node
-	14, // 23: grantd.wire.v1.RecoveryStatus.evidence:type_name -> grantd.wire.v1.DiskEvidence
-	13, // 24: grantd.wire.v1.RecoveryStatus.staged_nodes:type_name -> grantd.wire.v1.StagedNode
-	21, // 25: grantd.wire.v1.StagedNode.node:type_name -> grantd.v1.Node
-	19, // 26: grantd.wire.v1.StagedNode.caller:type_name -> grantd.wire.v1.Caller
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	8,  // 0: grantd.wire.v1.Envelope.lease_request:type_name -> grantd.wire.v1.LeaseRequest
+	9,  // 1: grantd.wire.v1.Envelope.lease_reply:type_name -> grantd.wire.v1.LeaseReply
+	10, // 2: grantd.wire.v1.Envelope.lease_return:type_name -> grantd.wire.v1.LeaseReturn
+	5,  // 3: grantd.wire.v1.Envelope.progress:type_name -> grantd.wire.v1.Progress
+	19, // 4: grantd.wire.v1.Envelope.proposal:type_name -> grantd.wire.v1.Proposal
+	11, // 5: grantd.wire.v1.Envelope.proposal_refusal:type_name -> grantd.wire.v1.ProposalRefusal
+	13, // 6: grantd.wire.v1.Envelope.recovery_probe:type_name -> grantd.wire.v1.RecoveryProbe
+	14, // 7: grantd.wire.v1.Envelope.recovery_status:type_name -> grantd.wire.v1.RecoveryStatus
+	4,  // 8: grantd.wire.v1.Envelope.relay_request:type_name -> grantd.wire.v1.RelayRequest
+	7,  // 9: grantd.wire.v1.Envelope.exit_notice:type_name -> grantd.wire.v1.ExitNotice
+	2,  // 10: grantd.wire.v1.Envelope.link_heartbeat:type_name -> grantd.wire.v1.LinkHeartbeat
+	3,  // 11: grantd.wire.v1.Envelope.append_conflict:type_name -> grantd.wire.v1.AppendConflict
+	6,  // 12: grantd.wire.v1.Progress.forwarded:type_name -> grantd.wire.v1.ForwardedProgress
+	5,  // 13: grantd.wire.v1.LeaseRequest.progress:type_name -> grantd.wire.v1.Progress
+	5,  // 14: grantd.wire.v1.LeaseReply.progress:type_name -> grantd.wire.v1.Progress
+	20, // 15: grantd.wire.v1.LeaseReply.evidence:type_name -> grantd.wire.v1.Evidence
+	21, // 16: grantd.wire.v1.LeaseReply.baseline:type_name -> grantd.wire.v1.Baseline
+	0,  // 17: grantd.wire.v1.Offer.condition:type_name -> grantd.wire.v1.DiskCondition
+	22, // 18: grantd.wire.v1.Offer.recovery_caller:type_name -> grantd.wire.v1.Caller
+	12, // 19: grantd.wire.v1.RecoveryProbe.offers:type_name -> grantd.wire.v1.Offer
+	23, // 20: grantd.wire.v1.RecoveryStatus.membership:type_name -> grantd.wire.v1.Membership
+	0,  // 21: grantd.wire.v1.RecoveryStatus.condition:type_name -> grantd.wire.v1.DiskCondition
+	12, // 22: grantd.wire.v1.RecoveryStatus.offer:type_name -> grantd.wire.v1.Offer
+	22, // 23: grantd.wire.v1.RecoveryStatus.recovery_caller:type_name -> grantd.wire.v1.Caller
+	24, // 24: grantd.wire.v1.RecoveryStatus.nodes:type_name -> grantd.v1.Node
+	17, // 25: grantd.wire.v1.RecoveryStatus.evidence:type_name -> grantd.wire.v1.DiskEvidence
+	15, // 26: grantd.wire.v1.RecoveryStatus.confirmed_rounds:type_name -> grantd.wire.v1.ConfirmedRound
+	16, // 27: grantd.wire.v1.RecoveryStatus.staged_nodes:type_name -> grantd.wire.v1.StagedNode
+	24, // 28: grantd.wire.v1.StagedNode.node:type_name -> grantd.v1.Node
+	22, // 29: grantd.wire.v1.StagedNode.caller:type_name -> grantd.wire.v1.Caller
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_grantd_wire_v1_peer_proto_init() }
@@ -1887,6 +2171,8 @@ func file_grantd_wire_v1_peer_proto_init() {
 		(*Envelope_RelayRequest)(nil),
 		(*Envelope_RelayedAppend)(nil),
 		(*Envelope_ExitNotice)(nil),
+		(*Envelope_LinkHeartbeat)(nil),
+		(*Envelope_AppendConflict)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1894,7 +2180,7 @@ func file_grantd_wire_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_wire_v1_peer_proto_rawDesc), len(file_grantd_wire_v1_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

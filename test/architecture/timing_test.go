@@ -61,6 +61,14 @@ var timingRules = []struct{ inequality, reason string }{
 	{"toDuration(protocol.roundInterval) + 2*protocol.maxTimedDelay < clock.baselineTimeout", "every live voter's baseline arrives in time"},
 	{"clock.DefaultMaxUncertainty < clock.maxBackwardStep", "uncertainty alone is no step"},
 
+	// Memory images.
+	{"continuity.maxLead + continuity.maxAnchorError < continuity.MaxGap", "a voter with fast timebases makes no correct peer seem behind"},
+	{"2*(toDuration(protocol.heartbeatInterval)+protocol.maxTimedDelay) < continuity.maxAnchorError", "a healthy link renews its anchor"},
+	{"witness.heartbeatInterval < continuity.maxAnchorError", "a pause of the replica alone leaves no lag"},
+	{"continuity.MaxGap == clock.maxForwardStep", "the tracker rejects every witness that shows missed time"},
+	{"2*election.RaftTimeout <= protocol.fenceDelay", "the slowest election costs no Raft ID"},
+	{"protocol.fenceDelay < recovery.confirmationLifetime*protocol.recoveryInterval", "a voter that is fenced later gets the confirmation"},
+
 	// Elections and handovers.
 	{"3*protocol.heartbeatInterval <= election.LeaderTimeout", "one lost heartbeat starts no election"},
 	{"protocol.roundInterval < election.liveTimeout", "a live voter keeps its rank in the campaign order"},

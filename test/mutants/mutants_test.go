@@ -49,6 +49,7 @@ var mutants = slices.Concat(
 	clockMutants,
 	clockStepMutants,
 	freezeMutants,
+	imageMutants,
 	subleaseMutants,
 	electionMutants,
 	recoveryMutants,

@@ -11,7 +11,7 @@ import (
 
 // The grantors count ticks in place of their counters, so the phase of the crash within a tick decides how early a lease could end.
 func TestLeaseOutlastsItsSubleasesAtGrantorsThatCountTicks(t *testing.T) {
-	for phase := time.Duration(0); phase < protocol.TickInterval; phase += 5 * time.Millisecond {
+	for phase := time.Duration(0); phase < protocol.TickInterval; phase += 2500 * time.Microsecond {
 		t.Run(fmt.Sprint(phase), func(t *testing.T) {
 			s := newScenario(t, Options{Seed: 1, RetainLog: true, CheckReplicaCount: 1})
 			parent, grantor, leader := s.getMachine("a3"), s.getMachine("a2"), s.getLeader()

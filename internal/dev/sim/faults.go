@@ -39,6 +39,7 @@ var clusterFaults = []fault{
 	{"restore three machines", func(m *machine) func() { return restoreMajority(m, true) }},
 	{"restarts around an isolated holder", restartAroundHolder},
 	{"memory image behind a partition", resumeImageBehindPartition},
+	{"long machine freeze", freezeMachineLikeAnImage},
 	{"freeze after a caller clock stop", freezeAfterCallerClockStop},
 }
 

@@ -213,17 +213,19 @@ func TestExitNoticesOfTwoCrashesAreForwardedOnce(t *testing.T) {
 
 // The commit index is saved only with the next entry, so these grantors restart below what they promised.
 func TestRestartedGrantorsCoverAnEntryThatTheyHaveNotReapplied(t *testing.T) {
-	s := newScenario(t, Options{Seed: 1, DisableLeases: true, RetainLog: true})
-	holder, leader := s.getMachine("a1"), s.getLeader()
-	target := s.requireGrant(leader, time.Hour)
-	s.runFor(100 * time.Millisecond)
-	s.network.partitionMachines([]*machine{holder}, s.machines)
-	s.requireRevoke(leader, target)
-	leader.killProcess()
-	restartProcesses(s.getOthers(holder, leader)...)
-	s.network.healPartitions()
-	s.streamChecks([]*machine{holder}, 3*time.Second, ignoreCheck)
-	s.runFor(3 * time.Second)
+	runWithSeveralSeeds(t, func(t *testing.T, seed uint64) {
+		s := newScenario(t, Options{Seed: seed, DisableLeases: true, RetainLog: true})
+		holder, leader := s.getMachine("a1"), s.getLeader()
+		target := s.requireGrant(leader, time.Hour)
+		s.runFor(100 * time.Millisecond)
+		s.network.partitionMachines([]*machine{holder}, s.machines)
+		s.requireRevoke(leader, target)
+		leader.killProcess()
+		restartProcesses(s.getOthers(holder, leader)...)
+		s.network.healPartitions()
+		s.streamChecks([]*machine{holder}, 3*time.Second, ignoreCheck)
+		s.runFor(3 * time.Second)
+	})
 }
 
 // The holder has applied the revoke and holds its report back, because it alone does not learn that c1 has exited.

@@ -4,13 +4,12 @@ import (
 	"slices"
 	"time"
 
-	"polaris.example/grantd/internal/model"
-	"polaris.example/grantd/internal/protocol/clock"
+	"polaris.example/grantd/internal/protocol/continuity"
 	"polaris.example/grantd/internal/replica/witness"
 )
 
-// minImageAge exceeds clock.MaxGap by more than the width of an interval.
-const minImageAge = clock.MaxGap + time.Second
+// minImageAge exceeds continuity.MaxGap by more than the error of a measured silence.
+const minImageAge = continuity.MaxGap + time.Second
 
 // takeMemoryImage suspends image, and continues its node on a copy whose replica restarts
 // under the same Raft ID. resume discards the copy with all that it has promised since, and
@@ -21,7 +20,8 @@ func takeMemoryImage(image *machine, advancesClocks bool) (resume func()) {
 	later := newMachine(c, image.node)
 	later.volume, later.backups, later.markedRaftID = image.volume.Clone().Crash(c.random), image.backups, image.markedRaftID
 	later.witness.mark, later.callerClock = image.witness.mark, image.callerClock
-	later.writeTimeBounds(image.readTimeBounds())
+	links, witnessRunTime := image.readLinks(), image.getWitnessRunTime()
+	later.witness.links = savedLinks{data: links.Data, writtenAt: subtractSample(later.readSample(), links.Age)}
 	// Both count against the fault model's limits from the start.
 	later.clockFaulty, later.imageRaftID = true, image.markedRaftID
 	image.clockFaulty, image.imageRaftID = true, image.markedRaftID
@@ -38,9 +38,8 @@ func takeMemoryImage(image *machine, advancesClocks bool) (resume func()) {
 		later.isDetached, image.isDetached = true, false
 		c.machines[index] = image
 		image.startTimebases()
-		if advancesClocks {
-			image.witness.totalStall += c.now - takenAt
-		} else {
+		image.witness.runTime.BaseReference, image.witness.runTime.BaseValue = image.getUptime(), witnessRunTime
+		if !advancesClocks {
 			image.setWitnessFault(witness.Fault{Offset: takenAt - c.now})
 		}
 		if p != nil {
@@ -50,53 +49,92 @@ func takeMemoryImage(image *machine, advancesClocks bool) (resume func()) {
 	}
 }
 
-// resumeImageBehindPartition cuts off two machines, and later gives them a third that has
-// resumed from a memory image of the time before. Its witness is corrected soon afterwards.
+// imageClockFaults each begin before an image is taken, and last until after its resume.
+var imageClockFaults = []func(*machine){
+	func(*machine) {},
+	(*machine).killWitness,
+	func(m *machine) { m.setHostRate(drawRate(m.cluster)) },
+	func(m *machine) { m.killWitness(); m.setHostRate(drawRate(m.cluster)) },
+	func(m *machine) { m.hostClock.BaseValue += drawOffset(m.cluster) },
+	func(m *machine) { m.setWitnessFault(witness.Fault{Offset: drawOffset(m.cluster)}) },
+	func(m *machine) { m.setWitnessFault(witness.Fault{DriftPPM: (drawRate(m.cluster) - 1) * 1e6}) },
+	func(m *machine) { m.setWitnessFault(witness.Fault{Mode: drawElement(m.cluster, witness.Modes)}) },
+}
+
+// drainDuration outlasts a message in flight, which would reveal an image by its counter.
+const drainDuration = 100 * time.Millisecond
+
+// resumeImageBehindPartition connects only three machines. One or two have resumed from memory images
+// with faulty clocks. The others were cut off before, or at some time since, and one can have a faulty host clock.
 func resumeImageBehindPartition(m *machine) func() {
 	c := m.cluster
 	isFaulty := func(other *machine) bool { return other.clockFaulty || hasLostDisk(other) }
-	if !c.options.MayFreeze || c.options.MarkBeyondRestore || c.hasRestoredMajority || !m.isReady() || m.process.paused ||
-		m.witness.holdover != nil || !m.hasRunningCallerClock() || len(c.staleMachines) > 0 || slices.ContainsFunc(c.machines, isFaulty) {
+	if c.options.MarkBeyondRestore || c.hasRestoredMajority || len(c.staleMachines) > 0 || slices.ContainsFunc(c.machines, isFaulty) {
 		return nil
 	}
-	inside, outside := splitMachines(m, 3)
-	c.network.partitionMachines(inside[1:], append(outside, m))
-	resume := takeMemoryImage(m, c.drawChance(0.5))
+	inside, outside := splitMachines(m, maxFaultyCount+1)
+	imageCount := 1 + c.random.IntN(maxFaultyCount)
+	images, uninformed, faulty := inside[:imageCount], inside[imageCount:], inside[:imageCount]
+	isUnsuitable := func(image *machine) bool {
+		return !image.isReady() || image.process.paused || !image.hasRunningCallerClock()
+	}
+	if slices.ContainsFunc(images, isUnsuitable) {
+		return nil
+	}
+	isolateUninformed := func() { c.network.partitionMachines(uninformed, slices.Concat(outside, images)) }
+	if c.drawChance(0.7) {
+		isolateUninformed()
+	} else {
+		c.scheduleFaultStep(c.drawDuration(0, minImageAge), isolateUninformed)
+	}
+	var resumeFunctions []func()
+	for _, image := range images {
+		drawElement(c, imageClockFaults)(image)
+		// A machine that is declared continuous has a hypervisor that advances its clocks.
+		resumeFunctions = append(resumeFunctions, takeMemoryImage(image, !c.options.MayFreeze || c.drawChance(0.5)))
+	}
+	if imageCount < maxFaultyCount && c.drawChance(0.5) {
+		faulty = inside[:maxFaultyCount]
+		uninformed[0].clockFaulty = true
+		uninformed[0].setHostRate(drawRate(c))
+	}
+	if c.drawChance(0.7) {
+		c.scheduleFaultStep(minImageAge-drainDuration, func() { c.network.partitionMachines(images, c.machines) })
+	}
 	c.scheduleFaultStep(minImageAge, func() {
 		c.network.healPartitions()
 		c.network.partitionMachines(inside, outside)
-		resume()
-		c.scheduleFaultStep(c.drawDuration(0, time.Second), func() {
-			m.repairClocks()
-			c.scheduleEvent(evidenceLifetime, func() { m.clockFaulty = false })
-		})
+		for _, resume := range resumeFunctions {
+			resume()
+		}
+		for _, other := range inside {
+			if c.drawChance(0.2) && slices.Contains(c.machines, other) {
+				other.killProcess()
+				other.startProcess()
+			}
+		}
+		for _, other := range faulty {
+			c.scheduleFaultStep(c.drawDuration(0, maxFaultDuration), other.repairImageClocks)
+		}
 		c.scheduleFaultStep(c.drawDuration(0, maxFaultDuration), c.network.healPartitions)
 	})
 	return func() {}
 }
 
-// writeTimeBounds and readTimeBounds do what the production client does with the witness's page.
-func (m *machine) writeTimeBounds(bounds model.Interval) {
-	if bounds != (model.Interval{}) {
-		m.witness.boundsAtZero = shiftInterval(bounds, m.witness.totalStall-m.getUptime())
+func (m *machine) repairImageClocks() {
+	m.repairClocks()
+	if m.witness.holdover != nil {
+		m.restartWitness()
 	}
+	m.cluster.scheduleEvent(evidenceLifetime, func() { m.clockFaulty = false })
 }
 
-func (m *machine) readTimeBounds() model.Interval {
-	if m.witness.boundsAtZero == (model.Interval{}) {
-		return model.Interval{}
+// freezeMachineLikeAnImage freezes m for so long that it looks like a memory image, although it forgets nothing.
+func freezeMachineLikeAnImage(m *machine) func() {
+	repair := freezeMachine(m)
+	if repair == nil {
+		return nil
 	}
-	return shiftInterval(m.witness.boundsAtZero, m.getUptime()-m.witness.totalStall)
-}
-
-func shiftInterval(interval model.Interval, offset time.Duration) model.Interval {
-	return model.Interval{Earliest: interval.Earliest.Add(offset), Latest: interval.Latest.Add(offset)}
-}
-
-func (p *process) GetWitnessStall() time.Duration { return p.witness.totalStall }
-
-func (p *process) WriteTimeBounds(bounds model.Interval) {
-	if p.isAlive() {
-		p.writeTimeBounds(bounds)
-	}
+	m.cluster.scheduleFaultStep(minImageAge, repair)
+	return func() {}
 }

@@ -199,7 +199,7 @@ func TestTwoFastNodesCostNoRaftID(t *testing.T) {
 	s.expectRaftIDs(s.machines, previousIDs)
 }
 
-// One timebase of a1 loses 2 s behind the partition, so by a1's own lower bound the image is under clock.MaxGap old.
+// One timebase of a1 loses 2 s behind the partition, so by a1's own lower bound the image is under continuity.MaxGap old.
 func TestSlowClockHidesNoMemoryImage(t *testing.T) {
 	for name, setRate := range map[string]func(*machine, float64){
 		"host clock": (*machine).setHostRate,
@@ -240,6 +240,8 @@ func resumeImageAfterLostTime(t *testing.T, hearsImageFirst bool, loseTime func(
 	resume := takeMemoryImage(minority[0], false)
 	target := s.requireGrant(siteB[0], time.Hour)
 	loseTime(s, a1)
+	// A message from site b that is in flight at the resume would reveal the image by its counter.
+	s.network.partitionMachines(minority, siteB)
 	if hearsImageFirst {
 		s.network.partitionMachines(minority[1:2], minority[2:])
 	}
@@ -250,14 +252,18 @@ func resumeImageAfterLostTime(t *testing.T, hearsImageFirst bool, loseTime func(
 		s.network.partitionMachines(minority[1:2], minority[2:])
 	}
 	resume()
-	for step := range 300 {
-		if step == 30 {
-			s.network.healPartitions()
-			s.network.partitionMachines(minority, siteB)
-		}
-		s.clients.readGrant(a1, target.GrantId, func(isDecided bool) {
+	s.expectNoRead(a1, target, 300*time.Millisecond)
+	s.network.healPartitions()
+	s.network.partitionMachines(minority, siteB)
+	s.expectNoRead(a1, target, 2700*time.Millisecond)
+}
+
+// expectNoRead reads target at m every 10 ms for duration.
+func (s scenario) expectNoRead(m *machine, target *pb.Grant, duration time.Duration) {
+	for range duration / (10 * time.Millisecond) {
+		s.clients.readGrant(m, target.GrantId, func(isDecided bool) {
 			if isDecided {
-				t.Error("a1 answered a read through a majority that includes the image")
+				s.t.Errorf("%s answered a read through a majority that includes the image", m.name)
 			}
 		})
 		s.runFor(10 * time.Millisecond)

@@ -32,6 +32,7 @@ type process struct {
 	node       *protocol.Node
 	disk       *storage.Disk
 	mark       []byte
+	links      savedLinks
 	exitNotice *wire.ExitNotice
 
 	// While paused, events wait in backlog.
@@ -70,7 +71,7 @@ func (m *machine) startProcess() {
 	}
 	// A replica that starts without a witness gets no mark.
 	if m.witness.holdover != nil {
-		m.witness.mark, m.witness.boundsAtZero = nil, model.Interval{}
+		m.witness.mark, m.witness.links = nil, savedLinks{}
 	}
 	var seed [32]byte
 	for index := range seed {
@@ -98,7 +99,7 @@ func (m *machine) startProcess() {
 			MaxFloorAge: c.options.MaxFloorAge,
 		},
 		Environment: p, Disk: disk, Incarnation: incarnation, Mark: m.witness.mark, SavedMark: m.savedMark.SavedMark,
-		Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), Verify: verifySignature, TimeBounds: m.readTimeBounds(),
+		Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), Verify: verifySignature, Links: m.readLinks(),
 	})
 	p.runPeriodically(protocol.TickInterval, p.node.Tick)
 	p.runPeriodically(pollInterval, func() {
@@ -224,7 +225,8 @@ func (p *process) Run(task protocol.Task) {
 	c.scheduleEvent(p.minTaskDelay+drawLatency(), func() {
 		p.postEvent(func() {
 			complete := task()
-			c.scheduleEvent(drawLatency(), func() { p.postEvent(complete) })
+			// An exact memory image moves to another cluster.
+			p.cluster.scheduleEvent(drawLatency(), func() { p.postEvent(complete) })
 		})
 	})
 }

@@ -54,7 +54,8 @@ func (c *cluster) runOperator() {
 		return
 	}
 	for _, m := range c.machines[:voterCount] {
-		if p, status := m.process, m.getStatus(); status.GetDisksUnverified() && !p.paused {
+		// A fenced voter must return without an operator once the faults end.
+		if p, status := m.process, m.getStatus(); status.GetDisksUnverified() && status.Phase == recovery.PhaseColdStart && !p.paused {
 			p.postEvent(func() { _ = p.node.ConfirmDisks(newCaller(status.RecoverySubject)) }) // The next round repeats it.
 		}
 	}

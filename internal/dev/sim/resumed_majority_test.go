@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"polaris.example/grantd/internal/model/apierror"
 )
 
 // The images vouch for each other, so only a stall or the remaining voter shows that they have missed time.
@@ -31,7 +33,15 @@ func TestMajorityOfMemoryImagesWaitsForAnOperator(t *testing.T) {
 			for _, resume := range resumes {
 				resume()
 			}
-			s.requireHold("nothing shows that these disks are current")
+			if test.imageCount == voterCount {
+				s.requireHold("nothing shows that these disks are current")
+				return
+			}
+			// The counters of a remaining voter prove the rollback, so no operator may deny it.
+			s.requireHold("are old or empty")
+			if failure := s.confirmDisks(s.machines[0]); failure == nil || failure.Reason != apierror.FailedPrecondition {
+				t.Errorf("ConfirmDisks returned %v, expected FAILED_PRECONDITION", failure)
+			}
 		})
 	}
 }

@@ -92,6 +92,10 @@ func (c *cluster) injectFaults(kinds []fault, drawTarget func() *machine) {
 // runFaultPhase injects faults anywhere, and returns once all are repaired.
 func (c *cluster) runFaultPhase() {
 	c.injectFaults(slices.Concat(nodeFaults, clusterFaults), c.drawTarget)
+	c.waitForRepairs()
+}
+
+func (c *cluster) waitForRepairs() {
 	c.runUntil(minImageAge+3*maxFaultDuration, func() bool { return c.activeFaultCount == 0 })
 	// Some clock repairs complete over the following second.
 	c.runFor(time.Second)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -39,6 +40,13 @@ func newScenario(t *testing.T, options Options) scenario {
 	// The restart wait of the first boot ends, and the leader moves to the best site.
 	s.runFor(5 * time.Second)
 	return s
+}
+
+// runWithSeveralSeeds is for a scenario whose race depends on which node leads, or on the phases of the timers.
+func runWithSeveralSeeds(t *testing.T, test func(t *testing.T, seed uint64)) {
+	for seed := uint64(1); seed <= 4; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { test(t, seed) })
+	}
 }
 
 func (s scenario) requireReady(machines ...*machine) {

@@ -21,9 +21,9 @@ type witnessState struct {
 	fault  witness.Fault
 	bootID uint64
 	mark   []byte
-	// boundsAtZero is the replica's time bounds when the uptime less totalStall was 0.
-	boundsAtZero model.Interval
-	totalStall   time.Duration
+	links  savedLinks
+	// runTime follows uptime while the witness runs.
+	runTime clock.LinearClock
 	// holdover is the counter while the witness is dead, and nil otherwise.
 	holdover *clock.LinearClock
 	// counterOffset continues the counter across witness restarts, as the production client does.
@@ -61,6 +61,7 @@ func (m *machine) setWitnessFault(fault witness.Fault) {
 // killWitness ends the witness until restartWitness.
 func (m *machine) killWitness() {
 	m.witness.holdover = new(witness.NewHoldoverCounter(m.readCounter(), m.getUptime()))
+	m.witness.runTime = m.witness.runTime.ChangeRate(m.getUptime(), 0)
 }
 
 // restartWitness blanks the page. A running replica writes its mark again.
@@ -70,14 +71,14 @@ func (m *machine) restartWitness() {
 		w.counterOffset = m.readCounter()
 	}
 	w.bootID, w.mark, w.holdover = m.cluster.random.Uint64(), nil, nil
-	w.boundsAtZero, w.totalStall = model.Interval{}, 0
+	w.links, w.runTime = savedLinks{}, w.runTime.ChangeRate(m.getUptime(), 1)
 	w.device = witness.NewDevice(witness.DeviceConfig{
 		ClusterID: clusterID, Node: m.name, BootID: w.bootID,
 		Sign: func(message []byte) []byte { return signMessage(m.node.WitnessKeys[0], message) },
 	}, m.getUptime())
 	m.setWitnessFault(w.fault)
 	if p := m.process; p != nil {
-		p.postEvent(func() { w.mark = p.mark })
+		p.postEvent(func() { w.mark, w.links = p.mark, p.links })
 	}
 }
 

@@ -73,6 +73,11 @@ func (t *Tracker) checkContinuity(interval model.Interval, now Reading) *apierro
 	return err
 }
 
+// GetTimeAfterForwardStep returns the local witness's latest time, or false unless it was rejected for being too far ahead.
+func (t *Tracker) GetTimeAfterForwardStep() (model.Time, bool) {
+	return model.Time(t.lastAnswer.GetLatestUnixNanos()), t.localError == errSteppedForward
+}
+
 // SetAcceptedTime sets the time that an operator last accepted; 0 if none has.
 func (t *Tracker) SetAcceptedTime(acceptedTime model.Time) { t.acceptedTime = acceptedTime }
 

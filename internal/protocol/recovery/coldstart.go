@@ -82,14 +82,16 @@ func collectOffers(statuses []*wire.RecoveryStatus) []*wire.Offer {
 
 // needsColdStart reports whether no leader can be elected. Counting the current
 // voters is not enough: three can be stuck in a joint membership. A candidate
-// ID counts as present, because its holder is about to fetch.
+// ID counts as present, because its holder is about to fetch. A fenced voter does not.
 func needsColdStart(statuses []*wire.RecoveryStatus) bool {
 	present := membership.Values{}
 	for _, status := range statuses {
 		if status.Leader {
 			return false
 		}
-		present[status.RaftId] = 1
+		if !status.Fenced {
+			present[status.RaftId] = 1
+		}
 	}
 	anyCurrent := false
 	for _, status := range statuses {
@@ -132,8 +134,9 @@ func (m *Machine) followCoordinator(local Local, probe *wire.RecoveryProbe, rece
 			m.effects.Retire(CauseColdStart)
 		}
 	case m.candidate.offers == nil:
-		if slices.ContainsFunc(probe.Offers, isOwn) {
+		if slices.ContainsFunc(probe.Offers, isOwn) && !m.isAwaitingLinks(local) {
 			m.candidate.offers = probe.Offers
+			m.effects.TrustPeers()
 			m.effects.RaiseTerm(getFoundingTerm(probe.Offers), getCommittedCondition(local.Condition, probe.Offers))
 		}
 	case probe.Decided && isOwn(selectWinner(m.candidate.offers)):

@@ -53,16 +53,29 @@ type Local struct {
 	Busy bool
 	// Leader is true if this replica leads; HasLeader if it or another does.
 	Leader, HasLeader bool
-	Membership        *wire.Membership
-	Nodes             []*pb.Node
-	Condition         wire.DiskCondition
-	Evidence          *wire.DiskEvidence
+	// HasQuorum, IsFenced and SentRound are as in wire.RecoveryStatus.
+	HasQuorum, IsFenced bool
+	SentRound           uint64
+	// IsConnecting is true while Effects.TrustPeers would omit a reachable voter.
+	IsConnecting bool
+	Membership   *wire.Membership
+	Nodes        []*pb.Node
+	Condition    wire.DiskCondition
+	Evidence     *wire.DiskEvidence
 	// Term, LastTerm and LastIndex describe the disk. They matter only while RaftID is 0 and Busy is false.
 	Term, LastTerm, LastIndex uint64
 }
 
-// CauseColdStart is the cause with which a cold start calls Effects.Retire.
-const CauseColdStart = "cold-start"
+// The causes for which a replica gives up its Raft ID.
+const (
+	CauseColdStart      = "cold-start"
+	CauseSuperseded     = "superseded"
+	CauseFenced         = "fenced"
+	CauseUnobservedTime = "unobserved-time"
+	CauseRollback       = "rollback"
+	CauseFork           = "fork"
+	CauseConflict       = "conflict"
+)
 
 // Effects receives the machine's output. Retire, RaiseTerm, Found and Fetch are
 // actions: they make Local.Busy true until their result is synced and marked.
@@ -72,6 +85,11 @@ type Effects interface {
 	AddLearner(node string, raftID uint64)
 	// Retire stops Raft and the leases, and erases the Raft ID from the disk.
 	Retire(cause string)
+	// TrustPeers trusts the connected voters. It precedes the admission of the
+	// candidate ID, whose history therefore has every write that they may have forgotten.
+	TrustPeers()
+	// ConfirmContinuity passes on an operator's statement that no machine had resumed from a memory image by sentRound.
+	ConfirmContinuity(sentRound uint64)
 	// RaiseTerm stores term and condition.
 	RaiseTerm(term uint64, condition wire.DiskCondition)
 	// BootstrapCluster appends the cold start entry at term, commits the whole log, and starts Raft as raftID.
@@ -105,6 +123,7 @@ type Machine struct {
 	// An operator has ended the present hold at this replica: with a loss, or without.
 	lossDeclared          bool
 	confirmedIncarnations uint64
+	confirmation          confirmation
 }
 
 // candidate is the Raft ID that a replica holds in memory. It serves one purpose, then is dropped.
@@ -117,6 +136,8 @@ type candidate struct {
 	// admittedTicks counts the ticks for which some membership has contained raftID.
 	admittedTicks int
 	fetchCount    int
+	// isJoining is true once the probes may ask a leader to admit raftID.
+	isJoining bool
 }
 
 // NewMachine returns the machine of node. incarnation must differ between process starts.
@@ -136,6 +157,9 @@ func (m *Machine) resetCandidate(next candidate) {
 
 // drawID returns a random value that is neither 0 nor one of Raft's reserved IDs.
 func (m *Machine) drawID() uint64 { return m.random.Uint64()>>1 | 1 }
+
+// DropCandidate voids the candidate ID.
+func (m *Machine) DropCandidate() { m.resetCandidate(candidate{}) }
 
 // ObserveCurrent records that the replica has started Raft.
 func (m *Machine) ObserveCurrent() {
@@ -182,7 +206,7 @@ func (m *Machine) newProbe(voter string) *wire.RecoveryProbe {
 		Offers:    m.coordinator.offers,
 		Decided:   m.coordinator.decided,
 	}
-	if status.GetLeader() && m.candidate.attempt == 0 {
+	if status.GetLeader() && m.candidate.isJoining {
 		probe.JoinRaftId = m.candidate.raftID
 	}
 	return probe
@@ -215,6 +239,10 @@ func (m *Machine) newStatus(local Local) *wire.RecoveryStatus {
 		Incarnation:           m.incarnation,
 		ConfirmedIncarnations: m.confirmedIncarnations,
 		LossDeclared:          m.lossDeclared,
+		HasQuorum:             local.HasQuorum,
+		Fenced:                local.IsFenced,
+		SentRound:             local.SentRound,
+		ConfirmedRounds:       m.getConfirmedRounds(),
 	}
 	switch {
 	case local.RaftID != 0:
@@ -233,6 +261,7 @@ func (m *Machine) newStatus(local Local) *wire.RecoveryStatus {
 func (m *Machine) HandleStatus(node string, status *wire.RecoveryStatus) {
 	if status.ProberIncarnation == m.incarnation && status.Sequence >= max(m.minSequence, m.statuses[node].GetSequence()) {
 		m.statuses[node] = status
+		m.adoptConfirmation(status)
 	}
 }
 
@@ -260,11 +289,16 @@ func (m *Machine) advanceRejoin(local Local) {
 	switch {
 	case local.RaftID != 0:
 		if leader != nil && isSuperseded(local, leader.Membership) {
-			m.effects.Retire("superseded")
+			m.effects.Retire(CauseSuperseded)
+		} else if leader != nil && local.IsFenced && m.canLeaveFence(local, leader) {
+			m.effects.Retire(CauseFenced)
 		}
 	case m.fetchIfAdmitted(local):
 	case leader != nil && (m.candidate.raftID == 0 || m.candidate.attempt != 0):
 		m.resetCandidate(candidate{raftID: m.drawID()})
+	case leader != nil && !m.candidate.isJoining && !m.isAwaitingLinks(local):
+		m.effects.TrustPeers()
+		m.candidate.isJoining = true
 	}
 }
 

@@ -195,7 +195,7 @@ func (t *Transport) Send(to string, envelope *wire.Envelope) {
 	}
 	selected, other := r.control, r.replication
 	switch envelope.Body.(type) {
-	case *wire.Envelope_Raft, *wire.Envelope_Proposal, *wire.Envelope_RelayRequest, *wire.Envelope_RelayedAppend:
+	case *wire.Envelope_Raft, *wire.Envelope_Proposal, *wire.Envelope_RelayRequest, *wire.Envelope_RelayedAppend, *wire.Envelope_LinkHeartbeat:
 		if !envelope.Urgent {
 			selected, other = other, selected
 		}

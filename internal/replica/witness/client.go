@@ -14,6 +14,7 @@ import (
 
 	"polaris.example/grantd/internal/base/wait"
 	"polaris.example/grantd/internal/protocol/clock"
+	"polaris.example/grantd/internal/protocol/continuity"
 	"polaris.example/grantd/internal/replica/hostclock"
 	"polaris.example/grantd/internal/wire"
 )
@@ -34,6 +35,8 @@ type counterView struct {
 	page     *page
 	offset   time.Duration
 	holdover clock.LinearClock
+	// runTimeOffset joins the run times in the same way as offset.
+	runTimeOffset time.Duration
 }
 
 func (v *counterView) getValue(monotonic time.Duration) time.Duration {
@@ -60,6 +63,11 @@ type Client struct {
 	// mark is the latest mark, and equals page's. It is nil until one is read or written.
 	mark     []byte
 	isClosed bool
+	// pageView is the latest counterView of page.
+	pageView *counterView
+	// links is the latest argument of WriteLinks.
+	links          []byte
+	linksWrittenAt continuity.Sample
 }
 
 // NewClient returns a Client that is not attached. generation may be nil.
@@ -162,6 +170,11 @@ func (c *Client) attachPage(witness *connection) (uint64, error) {
 		if err != nil {
 			return 0, err
 		}
+		// The links precede the mark, because a mark without links denotes an earlier release.
+		c.switchCounter(next)
+		if c.links != nil {
+			c.storeLinks(next)
+		}
 		if c.page == nil && c.mark == nil {
 			c.mark = next.readMark()
 		} else {
@@ -184,7 +197,11 @@ func (c *Client) switchCounter(next *page) {
 	value := c.counter.Load().getValue(monotonic)
 	view := &counterView{page: next, holdover: NewHoldoverCounter(value, monotonic)}
 	view.offset = value - view.getValue(monotonic)
+	view.runTimeOffset = c.GetRunTime() - view.getRunTime()
 	c.counter.Store(view)
+	if next != nil {
+		c.pageView = view
+	}
 }
 
 func (c *Client) startHoldover() {

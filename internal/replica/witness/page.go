@@ -27,7 +27,7 @@ const (
 // ErrLocked reports that another process holds the witness page.
 var ErrLocked = errors.New("the witness page is locked by another replica process")
 
-// pageLayout is the shared memory. The counter and the mark each have one writer, which
+// pageLayout is the shared memory. The counter, the mark and the links each have one writer, which
 // fills the inactive slot and then increments the generation that selects it. A writer
 // that is paused or killed at any instruction thus leaves a complete value and blocks no reader.
 type pageLayout struct {
@@ -49,11 +49,15 @@ type pageLayout struct {
 		length uint8
 		data   [MaxMarkLength]byte
 	}
-	// The replica's time bounds when the running time was 0; both 0 until a replica writes them.
-	earliestAtZero, latestAtZero atomic.Int64
+	// Only a replica of the second release writes nonzero values here, so they show that links is out of date.
+	timeBounds [2]atomic.Int64
 
 	// Written by the witness, in nanoseconds of the monotonic clock.
 	heartbeatAt, totalStall atomic.Int64
+
+	// Read and written by the holder of the lock.
+	linkGeneration atomic.Uint64
+	links          [2]linkSlot
 }
 
 // page is a mapping of the shared memory. It is unmapped by the garbage collector, because

@@ -82,6 +82,8 @@ func Run(ctx context.Context, options Options) error {
 	defer cancel()
 	context.AfterFunc(serveContext, func() { listener.Close() })
 	defer listener.Close()
+	// No client may see the page without a heartbeat.
+	witness.page.writeHeartbeat(hostclock.GetMonotonic())
 	go witness.page.runHeartbeat(serveContext)
 	for {
 		socket, err := listener.AcceptUnix()

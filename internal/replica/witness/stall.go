@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"polaris.example/grantd/internal/base/wait"
-	"polaris.example/grantd/internal/protocol/clock"
+	"polaris.example/grantd/internal/protocol/continuity"
 	"polaris.example/grantd/internal/replica/hostclock"
 )
 
@@ -23,28 +23,30 @@ func (p *page) runHeartbeat(ctx context.Context) {
 	}
 }
 
-// writeHeartbeat stores the total first, so that a concurrent reader can count a stall twice but not miss it.
+// writeHeartbeat adds a stall longer than continuity.MaxGap to the total. It stores
+// the total first, so that a concurrent reader never takes a stall for run time.
 func (p *page) writeHeartbeat(monotonic time.Duration) {
-	p.layout.totalStall.Store(int64(p.readTotalStall(monotonic)))
+	previous := time.Duration(p.layout.heartbeatAt.Load())
+	if previous != 0 && monotonic-previous > continuity.MaxGap {
+		p.layout.totalStall.Add(int64(monotonic - previous))
+	}
 	p.layout.heartbeatAt.Store(int64(monotonic))
 	runtime.KeepAlive(p)
 }
 
-// readTotalStall returns the sum of the witness's stalls longer than clock.MaxGap, including one that lasts until monotonic.
-func (p *page) readTotalStall(monotonic time.Duration) time.Duration {
+// readRunTime returns a clock that advances only by the witness's heartbeats, so it stops with a dead witness too.
+func (p *page) readRunTime() time.Duration {
 	defer runtime.KeepAlive(p)
-	heartbeatAt := time.Duration(p.layout.heartbeatAt.Load())
-	total := time.Duration(p.layout.totalStall.Load())
-	if heartbeatAt != 0 && monotonic-heartbeatAt > clock.MaxGap {
-		total += monotonic - heartbeatAt
-	}
-	return total
+	heartbeatAt := p.layout.heartbeatAt.Load()
+	return time.Duration(heartbeatAt - p.layout.totalStall.Load())
 }
 
-// GetTotalStall returns for how long the attached witness has been stalled in all, or 0 without one.
-func (c *Client) GetTotalStall() time.Duration {
-	if attached := c.counter.Load().page; attached != nil {
-		return attached.readTotalStall(hostclock.GetMonotonic())
+// GetRunTime returns the total time for which the attached witnesses have run. It takes no lock.
+func (c *Client) GetRunTime() time.Duration { return c.counter.Load().getRunTime() }
+
+func (v *counterView) getRunTime() time.Duration {
+	if v.page == nil {
+		return v.runTimeOffset
 	}
-	return 0
+	return v.runTimeOffset + v.page.readRunTime()
 }

@@ -115,7 +115,7 @@ func (e *examination) examineRecovery() {
 		switch {
 		case status.GetReady() || e.hasFinding(node):
 		case status.GetDisksUnverified():
-			e.AddFinding(Critical, "disks_unverified", node, "The cold start waits for "+status.GetWaitingFor()+".",
+			e.AddFinding(Critical, "disks_unverified", node, "The node waits for "+status.GetWaitingFor()+".",
 				status.GetOperatorAction()+formatRunbookReference("Confirm the disks"))
 		case status.GetPhase() == recovery.PhaseColdStart && status.GetOperatorAction() != recovery.NoAction:
 			e.AddFinding(

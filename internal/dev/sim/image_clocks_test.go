@@ -1,0 +1,118 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"polaris.example/grantd/internal/replica/witness"
+	"polaris.example/grantd/internal/wire"
+)
+
+// verifyUnheardImageIsIgnored resumes an image of c1 that is far younger than the timeout.
+// Site a has not heard the machine since, so only its run time reveals it.
+func (s scenario) verifyUnheardImageIsIgnored(advancesClocks bool, afterImage, afterResume func()) {
+	s.t.Helper()
+	b1 := s.getMachine("b1")
+	target := s.requireGrant(b1, time.Hour)
+	s.isolateNodes("a1", "a2")
+	resume := takeMemoryImage(s.getMachine("c1"), advancesClocks)
+	afterImage()
+	s.requireRevoke(b1, target)
+	s.runFor(minImageAge)
+	s.isolateNodes("b1", "b2")
+	resume()
+	afterResume()
+	s.expectNoMajority(s.getMachines("a1", "a2", "c1"), target)
+	s.requireRevokeSurvives()
+}
+
+func TestClockFaultHidesNoMemoryImage(t *testing.T) {
+	for name, injectFault := range map[string]func(*machine){
+		"dead witness":                     (*machine).killWitness,
+		"fast host clock":                  func(m *machine) { m.setHostRate(100) },
+		"fast counter":                     func(m *machine) { m.setWitnessFault(witness.Fault{DriftPPM: 1e6}) },
+		"dead witness and fast host clock": func(m *machine) { m.killWitness(); m.setHostRate(100) },
+	} {
+		for _, advancesClocks := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/advancesClocks=", advancesClocks), func(t *testing.T) {
+				s := newScenario(t, Options{Seed: 1, MayFreeze: !advancesClocks})
+				image := s.getMachine("c1")
+				injectFault(image)
+				s.runFor(time.Second)
+				s.verifyUnheardImageIsIgnored(advancesClocks, func() {}, image.repairImageClocks)
+			})
+		}
+	}
+}
+
+func TestRestartHidesNoStall(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1})
+	s.verifyUnheardImageIsIgnored(true, func() {}, func() { restartProcesses(s.getMachines("a1", "a2", "c1")...) })
+}
+
+// Neither voter of site a can correct the other's measurement.
+func TestSlowClocksOfTwoVotersHideNoMemoryImage(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, MayFreeze: true})
+	s.verifyUnheardImageIsIgnored(false, func() {
+		for _, m := range s.getMachines("a1", "a2") {
+			m.setHostRate(0.5)
+		}
+	}, func() {})
+}
+
+// No clock of a1 shows its freeze, so it accepts the image's replies until it hears a2.
+func TestUncorrectedFreezeHidesNoMemoryImage(t *testing.T) {
+	for _, hearsImageFirst := range []bool{false, true} {
+		t.Run(fmt.Sprint("hearsImageFirst=", hearsImageFirst), func(t *testing.T) {
+			resumeImageAfterLostTime(t, hearsImageFirst, func(s scenario, m *machine) {
+				s.runFor(time.Second)
+				s.freezeDuring(m, func() { s.runFor(2 * time.Second) })
+				m.process.resumeExecution()
+				s.runFor(minImageAge - 4*time.Second)
+			})
+		})
+	}
+}
+
+// a1 was frozen, so it accepts the younger image until it hears a2. A round of those three would make it trust the older image.
+func TestEarlierRepliesOfAnImageConfirmNoRound(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, MayFreeze: true})
+	a1, b2 := s.getMachine("a1"), s.getMachine("b2")
+	s.network.intercept = func(_ link, envelope *wire.Envelope) bool { return envelope.GetRaft() != nil }
+	s.isolateNodes("a1", "a2")
+	s.network.partitionMachines(s.getMachines("a1"), s.getMachines("a2"))
+	resumeOlder := takeMemoryImage(s.getMachine("b1"), false)
+	s.runFor(2 * time.Second)
+	resumeYounger := takeMemoryImage(s.getMachine("c1"), false)
+	s.network.intercept = nil
+	s.freezeDuring(a1, func() { s.runFor(2 * time.Second) })
+	a1.process.resumeExecution()
+	target := s.requireGrant(b2, time.Hour)
+	s.runFor(minImageAge - 2*time.Second)
+	s.isolateNodes("b2")
+	s.network.partitionMachines(s.getMachines("a2"), s.machines)
+	resumeOlder()
+	resumeYounger()
+	s.runFor(time.Second)
+	s.network.healPartitions()
+	s.network.partitionMachines(s.getMachines("b2"), s.machines)
+	s.expectNoRead(a1, target, time.Second)
+}
+
+// Both timebases of a1 have gained 4.5 s, and its witness can no longer correct that.
+func TestFastVoterKeepsNoRepairedNodeUnready(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, MayFreeze: true})
+	fast, frozen := s.getMachine("a1"), s.getMachine("c1")
+	fast.clockFaulty = true
+	fast.setHostRate(2)
+	fast.setWitnessFault(witness.Fault{DriftPPM: 1e6})
+	s.runFor(4500 * time.Millisecond)
+	fast.startTimebases()
+	fast.setWitnessFault(witness.Fault{Mode: witness.ModeSilent})
+	previousIDs := listRaftIDs(s.machines)
+	s.freezeMachines([]*machine{frozen}, 1500*time.Millisecond)
+	s.runFor(failoverTimeout)
+	s.verifyService(s.getOthers(fast))
+	s.expectRaftIDs(s.machines, previousIDs)
+}

@@ -1,0 +1,71 @@
+package protocol
+
+import (
+	"bytes"
+	"math"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"polaris.example/grantd/internal/wire"
+)
+
+// Raft takes two entries with one index and one term for equal. A leader that has resumed from a memory image
+// can append a second such entry before any counter exposes it, so a follower compares their contents too.
+
+// getEntryHash returns the log's hash at index, or 0 unless the disk has that entry with term.
+func (d markedDisk) getEntryHash(index, term uint64) uint64 {
+	hasTerm := func() bool {
+		storedTerm, err := d.Term(index)
+		return err == nil && storedTerm == term
+	}
+	if !hasTerm() {
+		return 0
+	}
+	// A concurrent append can replace the entry.
+	hash, isRetained := d.GetHash(index)
+	if !isRetained || !hasTerm() {
+		return 0
+	}
+	return truncateHash(hash)
+}
+
+// findConflict returns the index and term of a stored entry that Raft would wrongly take for that of the sender of message, or zeros.
+func (d markedDisk) findConflict(message *raftpb.Message, precedingHash uint64) (index, term uint64) {
+	localHash := d.getEntryHash(message.GetIndex(), message.GetLogTerm())
+	if precedingHash != 0 && localHash != 0 && localHash != precedingHash {
+		return message.GetIndex(), message.GetLogTerm()
+	}
+	lastIndex, _ := d.getLogPosition()
+	overlapEnd := min(lastIndex, message.GetIndex()+uint64(len(message.Entries)))
+	if overlapEnd <= message.GetIndex() {
+		return 0, 0
+	}
+	// After an error nothing is compared: the entries are compacted or replaced, or Raft gets the error too.
+	stored, _ := d.Entries(message.GetIndex()+1, overlapEnd+1, math.MaxUint64)
+	for offset, entry := range stored {
+		received := message.Entries[offset]
+		if entry.GetTerm() == received.GetTerm() && !bytes.Equal(entry.Data, received.Data) {
+			return entry.GetIndex(), entry.GetTerm()
+		}
+	}
+	return 0, 0
+}
+
+// refuseConflictingAppend reports whether Raft must not see the append in message. One of the two nodes then rejoins.
+func (m *raftMember) refuseConflictingAppend(from sender, message *raftpb.Message, precedingHash uint64) bool {
+	index, term := m.node.disk.findConflict(message, precedingHash)
+	if index == 0 {
+		return false
+	}
+	status := m.consensus.raft.BasicStatus()
+	if message.GetTerm() < status.GetTerm() {
+		return false
+	}
+	m.node.logger.Warn("an append has another entry with the same index and term", "from", from.Node, "index", index, "term", term)
+	if term == message.GetTerm() || index <= status.GetCommit() {
+		m.sendTo(from.Node, from.raftID, &wire.Envelope{Body: &wire.Envelope_AppendConflict{AppendConflict: &wire.AppendConflict{}}})
+	} else {
+		m.hasConflictingEntry = true
+	}
+	return true
+}

@@ -1,0 +1,122 @@
+package continuity
+
+import (
+	"time"
+
+	"polaris.example/grantd/internal/protocol/clock"
+)
+
+const (
+	// incrementsPerWindow is the number of increments that enclose two round trips. One round trip
+	// would not suffice, because a repeated heartbeat can be in flight when an image resumes.
+	incrementsPerWindow = 3
+	// minIdleDuration precedes a change of the peer's epoch, so that two machines with one name do not keep interrupting each other.
+	minIdleDuration = 250 * time.Millisecond
+)
+
+// State says whether Raft and the leases may use a peer's messages.
+type State uint8
+
+const (
+	// Interrupted means that fewer than two round trips have completed within the timeout under the present epochs.
+	Interrupted State = iota
+	// Connected means that the peer may have resumed from an image before the latest interruption ended.
+	Connected
+	// Trusted means that this node holds every write that was acknowledged before that interruption ended.
+	Trusted
+)
+
+// record is the part of a link that outlives the process. Its encoding follows the order of the fields.
+type record struct {
+	NodeHash uint64
+	State    State
+	// IsUpgrading is true from the time when either node ran an earlier release until the counter has made two round trips.
+	IsUpgrading bool
+	Counter     counter
+	// IncrementedAt holds the latest increments of Counter, newest first. Counter reveals every image taken before the oldest.
+	IncrementedAt [incrementsPerWindow]clock.Reading
+	Anchor        anchor
+}
+
+// link is one node's knowledge of a peer.
+type link struct {
+	record
+	comparison
+	neverResumes bool
+	// connectedRound is the highest lease round that this process had sent at connectedAt, when State became Connected.
+	connectedRound uint64
+	connectedAt    clock.Ticks
+}
+
+// event is the local state at the arrival of a message.
+type event struct {
+	instant
+	tick      clock.Ticks
+	sentRound uint64
+}
+
+func (l *link) restartTimeout(now clock.Reading) {
+	for index := range l.IncrementedAt {
+		l.IncrementedAt[index] = now
+	}
+}
+
+func (l *link) markInterrupted() {
+	l.State, l.comparison = Interrupted, comparison{}
+}
+
+func (l *link) markConnected(now event) {
+	l.State = Connected
+	l.connectedRound, l.connectedAt = now.sentRound, now.tick
+}
+
+func (t *Table) isExpired(l *link, now clock.Reading) bool {
+	return now.MaxElapsedSince(l.IncrementedAt[incrementsPerWindow-1]) > t.config.Timeout
+}
+
+// matchEpochs restarts the counter if header shows that either node has lost it.
+func (t *Table) matchEpochs(l *link, header Header, now clock.Reading) {
+	previous := l.Counter
+	if header.ToEpoch > l.Counter.Epoch {
+		l.Counter.raiseEpoch(header.ToEpoch, t.config.Random)
+	}
+	isInUse := l.Counter.hasTwoRoundTrips() && now.MaxElapsedSince(l.IncrementedAt[0]) <= minIdleDuration
+	if header.FromEpoch > l.Counter.PeerEpoch && !isInUse {
+		l.Counter.adoptPeerEpoch(header.FromEpoch)
+	}
+	if l.Counter != previous && !l.IsUpgrading {
+		l.markInterrupted()
+	}
+}
+
+func (t *Table) recordIncrement(l *link, header Header, now event) {
+	l.Counter.Received = header.Counter
+	copy(l.IncrementedAt[1:], l.IncrementedAt[:])
+	l.IncrementedAt[0] = now.Timebases
+	switch {
+	case l.hasAnchor():
+		t.advanceAnchor(l, header, now)
+	case l.Counter.hasTwoRoundTrips() && !t.isExpired(l, now.Timebases):
+		l.IsUpgrading = false
+		l.setAnchor(header, now)
+		if l.State == Interrupted {
+			l.markConnected(now)
+		}
+	}
+	l.measuredAtIncrement = now.Measured
+}
+
+// observeEarlierRelease handles a message without a header. The timeout then applies to the peer's silence.
+func (t *Table) observeEarlierRelease(l *link, now event) {
+	if !l.IsUpgrading {
+		// The sender may be an image from before its upgrade.
+		l.markInterrupted()
+		l.Counter.raiseEpoch(l.Counter.Epoch, t.config.Random)
+		l.IsUpgrading = true
+	}
+	l.neverResumes = false
+	l.restartTimeout(now.Timebases)
+	if l.State == Interrupted {
+		l.markConnected(now)
+	}
+}

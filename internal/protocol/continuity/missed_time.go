@@ -1,0 +1,91 @@
+package continuity
+
+import "polaris.example/grantd/internal/protocol/clock"
+
+// A node also judges itself. The peers' rules do not depend on this, but voters that were frozen for as
+// long as the image is old measure no silence. Only the witnesses show that gap.
+
+const (
+	// judgeCount is how many of the four other voters must agree that this node has missed time, or that it has not.
+	// Two can have wrong clocks. A write that this node acknowledged and forgot is on two, so one of those is included.
+	judgeCount = 3
+	// aheadLifetime is how long a node that has a quorum counts a voter as ahead.
+	aheadLifetime = 1000 / clock.MillisecondsPerTick
+)
+
+// witnessStep is the state of a forward step of the local witness.
+type witnessStep struct {
+	isActive bool
+	// startRound is the latest lease round at start.
+	start      clock.Reading
+	startRound uint64
+	// isExplained is true once judgeCount voters have shown no missed time: the witness is wrong, or all were frozen together.
+	isExplained bool
+}
+
+// SetWitnessAhead records whether the local witness is over MaxGap ahead of the time that follows from the timebases.
+func (t *Table) SetWitnessAhead(isAhead bool, sentRound uint64) {
+	if isAhead != t.step.isActive && !t.config.HasGenerationCounter {
+		t.step = witnessStep{isActive: isAhead, start: t.timer.total.Timebases, startRound: sentRound}
+	}
+}
+
+// HasUnexplainedStep reports whether the node ignores all peers, because its witness shows time that it may have missed.
+func (t *Table) HasUnexplainedStep() bool { return t.step.isActive && !t.step.isExplained }
+
+// HasMissedTime reports whether the machine did not run for over MaxGap. The node must then give up its Raft ID.
+// That takes judgeCount voters, because with fewer it could not rejoin, and no operator could end the outage.
+func (t *Table) HasMissedTime() bool {
+	if t.config.HasGenerationCounter {
+		return false
+	}
+	aheadCount := t.countVoters(func(l *link) bool { return l.aheadAt != 0 })
+	return aheadCount >= judgeCount || aheadCount > 0 && t.canJudgeStep()
+}
+
+// canJudgeStep reports whether judgeCount voters have answered since an unexplained step.
+func (t *Table) canJudgeStep() bool {
+	// The first increment after the step may have been in the image's socket buffers.
+	hasAnswered := func(l *link) bool {
+		return l.State != Interrupted && l.IncrementedAt[1].MaxElapsedSince(t.step.start) > 0
+	}
+	return t.HasUnexplainedStep() && t.countVoters(hasAnswered) >= judgeCount
+}
+
+// ConfirmContinuity records an operator's statement that no machine had resumed from a memory image by the time of sentRound.
+func (t *Table) ConfirmContinuity(sentRound uint64) {
+	t.TrustPeers(sentRound)
+	if t.step.startRound <= sentRound {
+		t.step.isExplained = true
+	}
+}
+
+// AcceptMissedTime ends HasMissedTime, once the node has given up its Raft ID. The counters continue, so they can still prove a rollback.
+func (t *Table) AcceptMissedTime() {
+	for _, l := range t.voterLinks {
+		l.aheadAt, l.isGapAccepted = 0, true
+	}
+	t.step.isExplained = true
+}
+
+func (t *Table) countVoters(matches func(*link) bool) (count int) {
+	for _, l := range t.voterLinks {
+		if matches(l) {
+			count++
+		}
+	}
+	return count
+}
+
+func (t *Table) judgeMissedTime(hasQuorum bool) {
+	for _, l := range t.voterLinks {
+		if l.aheadAt != 0 && !hasQuorum {
+			l.aheadAt = t.tick
+		} else if t.tick-l.aheadAt > aheadLifetime {
+			l.aheadAt = 0
+		}
+	}
+	if t.canJudgeStep() && !t.HasMissedTime() {
+		t.step.isExplained = true
+	}
+}

@@ -1,0 +1,127 @@
+package protocol
+
+import (
+	"time"
+
+	"polaris.example/grantd/internal/protocol/continuity"
+	"polaris.example/grantd/internal/protocol/recovery"
+	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/wire"
+)
+
+// This file connects package continuity, which keeps a resumed memory image out of every majority, to the Node.
+
+func (n *Node) readSample() continuity.Sample {
+	return continuity.Sample{Reading: n.environment.ReadClocks(), WitnessRunTime: n.environment.GetWitnessRunTime()}
+}
+
+// loadLinks must precede this process's first disk mark, so that only an earlier release leaves a mark without links.
+func (n *Node) loadLinks(options NodeOptions) {
+	if options.Links.Data == nil && options.Mark != nil {
+		n.links.InheritTrust()
+	} else {
+		n.links.LoadState(options.Links)
+	}
+	n.links.Tick(n.readSample(), false)
+	n.environment.WriteLinks(n.links.EncodeState())
+}
+
+func (n *Node) attachLinkHeader(node string, envelope *wire.Envelope) {
+	now := n.readSample()
+	header := n.links.GetHeader(node, now)
+	envelope.FromEpoch = header.FromEpoch
+	envelope.ToEpoch = header.ToEpoch
+	envelope.LinkCounter = header.Counter
+	envelope.RunTimeNanos = int64(header.RunTime)
+	envelope.NeverResumes = header.NeverResumes
+
+	// A node of the second release that has missed time waits for these bounds.
+	if n.peers.GetPeer(node).SupportedFormat == state.Format2 {
+		baseline := n.tracker.GetBaseline(now.Reading)
+		envelope.EarliestUnixNanos, envelope.LatestUnixNanos = baseline.GetEarliestUnixNanos(), baseline.GetLatestUnixNanos()
+	}
+}
+
+func getMessageKind(envelope *wire.Envelope) continuity.Kind {
+	switch envelope.Body.(type) {
+	case *wire.Envelope_LinkHeartbeat:
+		return continuity.Heartbeat
+	case *wire.Envelope_Raft, *wire.Envelope_RelayRequest, *wire.Envelope_RelayedAppend:
+		if !envelope.Urgent {
+			return continuity.Append
+		}
+	}
+	return continuity.Unordered
+}
+
+// observeLinkHeader reports whether the member may handle envelope.
+func (n *Node) observeLinkHeader(from string, envelope *wire.Envelope) bool {
+	if from == n.config.Node {
+		return true
+	}
+	header := continuity.Header{
+		FromEpoch: envelope.FromEpoch, ToEpoch: envelope.ToEpoch, Counter: envelope.LinkCounter,
+		RunTime: time.Duration(envelope.RunTimeNanos), NeverResumes: envelope.NeverResumes,
+	}
+	isTrusted := n.links.ObserveMessage(from, header, getMessageKind(envelope), n.readSample(), n.sentRound)
+	if n.member != nil && envelope.GetLeaseReply() != nil {
+		n.member.discardRepliesOfImages()
+	}
+	return isTrusted
+}
+
+// discardRepliesOfImages keeps a reply that reveals an image from completing a majority with that image.
+func (m *raftMember) discardRepliesOfImages() {
+	for _, member := range m.membership.Members {
+		if member.Role != wire.Member_LEARNER && m.node.links.IsBehind(member.Node) {
+			m.leases.holder.DiscardReplies(member.RaftId)
+		}
+	}
+}
+
+func (n *Node) tickLinks() {
+	hasQuorum := n.member != nil && n.member.leases.hasQuorum()
+	if hasQuorum || n.member == nil {
+		n.quorumLostAt = n.tick
+	}
+	wasStopped := n.links.Tick(n.readSample(), hasQuorum)
+	if wasStopped {
+		n.isDiskProved = false
+	}
+	if n.tick%heartbeatInterval == 0 && n.started && !n.links.IsRolledBack() {
+		n.sendLinkHeartbeats()
+	}
+	if !n.diskWork.acting && !n.diskWork.fetching {
+		n.retireIfDiscontinuous()
+	}
+}
+
+// sendLinkHeartbeats saves the counters before Flush sends them.
+func (n *Node) sendLinkHeartbeats() {
+	n.environment.WriteLinks(n.links.EncodeState())
+	body := &wire.Envelope_LinkHeartbeat{LinkHeartbeat: &wire.LinkHeartbeat{}}
+	for _, node := range n.links.ListPeers() {
+		n.queueEnvelope(node, &wire.Envelope{Body: body})
+	}
+	n.announceFork()
+}
+
+// retireIfDiscontinuous gives up the Raft ID if this node may have forgotten what it promised under it.
+func (n *Node) retireIfDiscontinuous() {
+	switch {
+	case n.links.IsRolledBack():
+		n.logger.Warn("a peer has received messages that this node has forgotten, so the machine has resumed from a memory image")
+		n.driver.markDiskOld(recovery.CauseRollback)
+		n.links.ResetLinks()
+	case n.fork.isPending:
+		n.driver.markDiskOld(recovery.CauseFork)
+		n.fork.isPending = false
+	case n.member != nil && n.member.hasConflictingEntry:
+		n.driver.Retire(recovery.CauseConflict)
+	// Without a Raft ID the gap stays pending, because the candidate ID may have been used after the image was taken.
+	case n.member != nil && n.links.HasMissedTime():
+		n.logger.Warn("the machine did not run for several seconds, and may have resumed from a memory image", "max_gap", continuity.MaxGap)
+		n.driver.Retire(recovery.CauseUnobservedTime)
+		n.links.AcceptMissedTime()
+	}
+}

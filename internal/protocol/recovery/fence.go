@@ -1,0 +1,74 @@
+package recovery
+
+import (
+	"slices"
+
+	"polaris.example/grantd/internal/protocol/membership"
+	"polaris.example/grantd/internal/wire"
+)
+
+// A replica is fenced if it has no quorum while it ignores a voter that may have resumed from a memory image.
+// It trusts that voter again under a new Raft ID, whose history has every acknowledged write, or on an operator's word.
+
+const (
+	// connectTimeout is how long a recovery waits for the links to connect. A new Raft ID trusts only the connected ones.
+	connectTimeout = 10
+	// confirmationLifetime lets every fenced voter fetch a confirmation.
+	confirmationLifetime = 50
+)
+
+// confirmation is an operator's statement, made at this replica, that no machine had resumed from a memory image.
+type confirmation struct {
+	// rounds has the latest lease round that each voter had reported at that time.
+	rounds   []*wire.ConfirmedRound
+	sequence uint64
+}
+
+// canLeaveFence reports whether a fenced replica would get a new Raft ID: by a rejoin or, failing that, by a cold start.
+func (m *Machine) canLeaveFence(local Local, leader *wire.RecoveryStatus) bool {
+	voters := membership.ListVoterNames(local.Nodes)
+	serving := membership.Values{}
+	for _, voter := range voters {
+		if status := m.getFreshStatus(voter); status.GetHasQuorum() && voter != m.node {
+			serving[status.RaftId] = 1
+		}
+	}
+	canRejoin := membership.NewQuorum(leader.Membership).GetMajorityValue(serving) != 0
+	return canRejoin || m.getAllStatuses(voters) != nil
+}
+
+// isAwaitingLinks reports whether the admission of the candidate ID should wait.
+func (m *Machine) isAwaitingLinks(local Local) bool {
+	return local.IsConnecting && m.sequence < m.minSequence+connectTimeout
+}
+
+// HasFencedVoter reports whether some voter says that it is fenced.
+func (m *Machine) HasFencedVoter(local Local) bool {
+	return slices.ContainsFunc(membership.ListVoterNames(local.Nodes), func(voter string) bool { return m.getFreshStatus(voter).GetFenced() })
+}
+
+// ConfirmPeers ends the fence of this replica, and of every voter that it can reach.
+func (m *Machine) ConfirmPeers(local Local) {
+	m.effects.ConfirmContinuity(local.SentRound)
+	m.confirmation = confirmation{sequence: m.sequence}
+	for _, voter := range membership.ListVoterNames(local.Nodes) {
+		if status := m.getFreshStatus(voter); status != nil {
+			m.confirmation.rounds = append(m.confirmation.rounds, &wire.ConfirmedRound{Incarnation: status.Incarnation, Round: status.SentRound})
+		}
+	}
+}
+
+func (m *Machine) getConfirmedRounds() []*wire.ConfirmedRound {
+	if m.sequence-m.confirmation.sequence > confirmationLifetime {
+		return nil
+	}
+	return m.confirmation.rounds
+}
+
+// adoptConfirmation trusts only the links that had connected before the operator's statement.
+func (m *Machine) adoptConfirmation(status *wire.RecoveryStatus) {
+	isOwn := func(round *wire.ConfirmedRound) bool { return round.Incarnation == m.incarnation }
+	if index := slices.IndexFunc(status.ConfirmedRounds, isOwn); index >= 0 {
+		m.effects.ConfirmContinuity(status.ConfirmedRounds[index].Round)
+	}
+}

@@ -1,0 +1,239 @@
+//go:build integration
+
+package mutants
+
+const (
+	minorityDecidesWrite = `returned error <nil>, expected one of \[NO_QUORUM`
+	imageFormsMajority   = revokedGrantAllowed + `|` + minorityDecidesWrite
+	imageIsAnswered      = `answered a lease request from a memory image`
+	imageAppends         = `accepted entries \d+ to \d+ from a memory image`
+	imageAnswersRead     = `a majority that includes the image`
+	serviceDoesNotReturn = `is not ready|a write through the healthy \w+ failed`
+)
+
+// trustOnReconnection is also part of the other mutants whose effect the distrust of a rebooted node would mask.
+var trustOnReconnection = edit{"protocol/continuity/link.go", "l.State = Connected", "l.State = Trusted"}
+
+var imageMutants = []mutant{
+	{
+		name:            "links lost in a restart",
+		edits:           []edit{{"protocol/links.go", "n.links.LoadState(options.Links)", ""}},
+		scenario:        "TestProcessRestartResumesWhileASiteIsDown",
+		expectedFailure: serviceDoesNotReturn,
+	},
+	{
+		name: "heartbeat sent without saving its counter",
+		edits: []edit{{
+			"protocol/links.go",
+			"() {\n\tn.environment.WriteLinks(n.links.EncodeState())",
+			"() {\n\tif n.tick%80 == 0 { n.environment.WriteLinks(n.links.EncodeState()) }",
+		}},
+		scenario:        "TestProcessRestartResumesWhileASiteIsDown",
+		expectedFailure: serviceDoesNotReturn,
+	},
+	{
+		name:            "skipped counter value ignored",
+		edits:           []edit{{"protocol/continuity/counter.go", "header.Counter > c.Received+roundTripIncrement", "false"}},
+		scenario:        "TestYoungImageThatWasHeardFormsNoMajority",
+		expectedFailure: imageFormsMajority,
+	},
+	{
+		name: "counter advances without the peer",
+		edits: []edit{
+			{
+				"protocol/continuity/saved.go",
+				"l.record = records[index]",
+				"l.record = records[index]; l.Counter.Received += 2 * roundTripIncrement",
+			},
+			{
+				"protocol/continuity/counter.go",
+				"header.Counter > c.Received+roundTripIncrement",
+				"header.Counter > c.Received+roundTripIncrement && c.Received%2 == 0",
+			},
+		},
+		scenario:        "TestYoungImageThatWasHeardFormsNoMajority/restarts_of_.c1.",
+		expectedFailure: imageFormsMajority,
+	},
+	{
+		name:            "disk of an image not marked old",
+		edits:           []edit{{"protocol/recover.go", "0, wire.DiskCondition_DISK_OLD", "0, metadata.Condition"}},
+		scenario:        "TestYoungImageThatWasHeardFormsNoMajority",
+		expectedFailure: `expected DISK_OLD`,
+	},
+	{
+		name:            "other epochs accepted",
+		edits:           []edit{{"protocol/continuity/table.go", "return l.IsUpgrading", "return true"}},
+		scenario:        "TestImageWithOldEpochsIsIgnored",
+		expectedFailure: imageIsAnswered,
+	},
+	{
+		name:            "append with an outdated counter accepted",
+		edits:           []edit{{"protocol/continuity/table.go", " && (order != outdated || kind != Append)", ""}},
+		scenario:        "TestYoungImageOfALeaderAppendsNothing",
+		expectedFailure: imageAppends,
+	},
+	{
+		name: "entries of one index and term not compared",
+		edits: []edit{{"protocol/conflict.go", "!bytes.Equal(entry.Data, received.Data)", "!bytes.Equal(nil, nil)"}, {
+			"protocol/conflict.go", "localHash != precedingHash", "false",
+		}},
+		scenario:        "TestConflictingAppendForksNoLog/the_followers_have_the_first_entry",
+		expectedFailure: `applied another history`,
+	},
+	{
+		name:            "hash of the preceding entry not compared",
+		edits:           []edit{{"protocol/conflict.go", "localHash != precedingHash", "false"}},
+		scenario:        "TestConflictingAppendForksNoLog/one_follower_has_only_the_second_entry",
+		expectedFailure: `applied another history`,
+	},
+	{
+		name:            "link never times out",
+		edits:           []edit{{"protocol/continuity/link.go", ") > t.config.Timeout", ") < 0"}},
+		scenario:        "TestImageOlderThanTheTimeoutFormsNoMajority/healthy_site_a",
+		expectedFailure: imageIsAnswered,
+	},
+	{
+		name: "link times out on the slower timebase",
+		edits: []edit{{
+			"protocol/continuity/link.go",
+			"MaxElapsedSince(l.IncrementedAt[incrementsPerWindow-1])",
+			"MinElapsedSince(l.IncrementedAt[incrementsPerWindow-1])",
+		}},
+		scenario:        "TestImageOlderThanTheTimeoutFormsNoMajority/frozen_host_clocks",
+		expectedFailure: imageIsAnswered,
+	},
+	{
+		name: "absence timed from a majority",
+		edits: []edit{{
+			"protocol/continuity/table.go",
+			"t.TrustPeers(round - 1)",
+			"t.TrustPeers(round - 1); for _, l := range t.voterLinks { l.restartTimeout(t.timer.total.Timebases) }",
+		}},
+		scenario:        "TestImageOlderThanTheTimeoutFormsNoMajority/healthy_site_a",
+		expectedFailure: imageIsAnswered,
+	},
+	{
+		name:            "peer trusted on reconnection",
+		edits:           []edit{trustOnReconnection},
+		scenario:        "TestTwoImagesFormNoMajorityWithTwoVoters",
+		expectedFailure: imageFormsMajority,
+	},
+	{
+		name:            "confirmed round restores no trust",
+		edits:           []edit{{"protocol/continuity/table.go", "t.TrustPeers(round - 1)", ""}},
+		scenario:        "TestLongBrokenLinkCostsNoRaftID",
+		expectedFailure: serviceDoesNotReturn,
+	},
+	{
+		name:            "new Raft ID restores no trust",
+		edits:           []edit{{"protocol/recovery/recovery.go", "m.effects.TrustPeers()", ""}},
+		scenario:        "TestServiceReturnsAfterALongSilence/kill",
+		expectedFailure: serviceDoesNotReturn,
+	},
+	{
+		name:            "confirmation reaches one node only",
+		edits:           []edit{{"protocol/recovery/recovery.go", "m.adoptConfirmation(status)", ""}},
+		scenario:        "TestOneConfirmationEndsAStopOfAThirdMachine",
+		expectedFailure: serviceDoesNotReturn,
+	},
+	{
+		name:            "fenced node never rejoins",
+		edits:           []edit{{"protocol/recovery/fence.go", "return canRejoin ||", "return canRejoin && false ||"}},
+		scenario:        "TestServiceReturnsAfterALongSilence/kill",
+		expectedFailure: serviceDoesNotReturn,
+	},
+	{
+		name:            "fenced followers keep their leader",
+		edits:           []edit{{"protocol/recovery/fence.go", " || m.getAllStatuses(voters) != nil", ""}},
+		scenario:        "TestServiceReturnsAfterOnlyTheLeaderWasConnected",
+		expectedFailure: serviceDoesNotReturn,
+	},
+	{
+		name:            "fenced voters start no cold start",
+		edits:           []edit{{"protocol/recovery/coldstart.go", "!status.Fenced", "true"}},
+		scenario:        "TestServiceReturnsAfterALongSilence/kill",
+		expectedFailure: serviceDoesNotReturn,
+	},
+	{
+		name:            "memory images vouch for each other",
+		edits:           []edit{{"protocol/links.go", "n.isDiskProved = false", ""}},
+		scenario:        "TestMajorityOfMemoryImagesWaitsForAnOperator",
+		expectedFailure: revokedGrantAllowed,
+	},
+	{
+		name:            "fork not detected",
+		edits:           []edit{{"protocol/fork.go", "progress.GetAppliedHash() == 0", "true"}},
+		scenario:        "TestForkStopsTheCluster",
+		expectedFailure: `expected a wait for accept-data-loss`,
+	},
+	{
+		name:            "fork not announced",
+		edits:           []edit{{"protocol/links.go", "n.announceFork()", ""}},
+		scenario:        "TestForkStopsTheCluster",
+		expectedFailure: `expected a wait for accept-data-loss`,
+	},
+	{
+		name:            "memory image not detected",
+		edits:           []edit{{"protocol/continuity/comparison.go", "l.lag+t.getLead() > MaxGap", "false"}},
+		scenario:        "TestClockFaultHidesNoMemoryImage/dead_witness",
+		expectedFailure: imageFormsMajority,
+	},
+	{
+		name: "stall lost in a restart",
+		edits: []edit{{
+			"protocol/continuity/saved.go",
+			"t.timer.lastTick.WitnessRunTime -= saved.Age.WitnessRunTime",
+			"t.timer.lastTick.WitnessRunTime -= saved.Age.Host",
+		}},
+		scenario:        "TestRestartHidesNoStall",
+		expectedFailure: imageFormsMajority,
+	},
+	{
+		name:            "stall of the witness ignored",
+		edits:           []edit{{"protocol/continuity/timer.go", "if faster > MaxGap", "if false"}},
+		scenario:        "TestClockFaultHidesNoMemoryImage/dead_witness",
+		expectedFailure: imageFormsMajority,
+	},
+	{
+		name:            "messages from a memory image accepted",
+		edits:           []edit{{"protocol/continuity/table.go", "return !t.isBehind(l) && ", "return "}},
+		scenario:        "TestLeaderFromAMemoryImageOverwritesNoEntry",
+		expectedFailure: imageAppends,
+	},
+	{
+		name:            "silence measured on the slower timebase",
+		edits:           []edit{{"protocol/continuity/timer.go", "result.Measured += faster", "result.Measured += slower"}},
+		scenario:        "TestSlowClocksOfTwoVotersHideNoMemoryImage",
+		expectedFailure: imageFormsMajority,
+	},
+	{
+		name:            "lead of another voter ignored",
+		edits:           []edit{{"protocol/continuity/comparison.go", "min(lead, maxLead)", "0"}},
+		scenario:        "TestUncorrectedFreezeHidesNoMemoryImage",
+		expectedFailure: imageAnswersRead,
+	},
+	{
+		name:            "earlier replies of an image retained",
+		edits:           []edit{{"protocol/links.go", "m.leases.holder.DiscardReplies(member.RaftId)", ""}},
+		scenario:        "TestEarlierRepliesOfAnImageConfirmNoRound",
+		expectedFailure: imageAnswersRead,
+	},
+	{
+		name:            "two voters vouch for a gap",
+		edits:           []edit{{"protocol/continuity/missed_time.go", "judgeCount = 3", "judgeCount = 2"}},
+		scenario:        "TestMemoryImageFormsNoMajorityWithAFrozenSite",
+		expectedFailure: minorityDecidesWrite,
+	},
+	{
+		name:            "cold start after a gap has no time",
+		edits:           []edit{{"protocol/recover.go", "d.tracker.GetTimeAfterForwardStep()", "0, false"}},
+		scenario:        "TestMemoryImageFormsNoMajorityWithAFrozenSite",
+		expectedFailure: `waiting for the time of three witnesses`,
+	},
+	{
+		name:            "one clock proves a gap",
+		edits:           []edit{{"protocol/continuity/missed_time.go", "aheadCount >= judgeCount", "aheadCount >= 1"}},
+		scenario:        "TestTwoFastNodesCostNoRaftID",
+		expectedFailure: `the Raft IDs are|` + healthyNodeRefuses + `|RECOVERING`,
+	},
+}
