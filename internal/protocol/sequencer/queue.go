@@ -31,7 +31,14 @@ type flowKey struct {
 	isBatch bool
 }
 
+// directoryWeight accounts for the reads from the store with which a directory write resolves and checks its entries.
+const directoryWeight = 4
+
 func getWeight(write *pb.Write) int {
+	if write.GetPutDirectoryEntry() != nil || write.GetAddDirectoryMember() != nil ||
+		write.GetRemoveDirectoryMember() != nil || write.GetDeprovision() != nil {
+		return directoryWeight
+	}
 	actionCount := len(write.GetGrant().GetActions()) + len(write.GetDelegate().GetActions())
 	return 1 + max(write.SizeVT()/bytesPerWeight, actionCount/actionsPerWeight)
 }
