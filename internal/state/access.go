@@ -23,7 +23,7 @@ func (l loader) loadAccess(format Format) *access.Policy {
 		})
 	}
 	l.loadNames(prefixRevokedCertificate, policy.RevokeCertificate)
-	l.loadNames(prefixSuspension, policy.LoadSuspension)
+	l.loadNames(prefixSuspension, policy.SuspendSubject)
 	l.loadNames(prefixRetiredAuthority, policy.RetireAuthority)
 	policy.SetRecoveryCertificate(l.loadRecoveryCertificate(format))
 	return policy

@@ -61,7 +61,7 @@ func (b countingBatch) Delete(key []byte) {
 func (f *fixture) describeState() string {
 	var description strings.Builder
 	summary := f.machine.GetSummary()
-	fmt.Fprintln(&description, summary.Membership, summary.Nodes, *summary.Access, summary.AccessChangedIndex, summary.dataLoss)
+	fmt.Fprintln(&description, summary.Membership, summary.Nodes, *summary.Access.Clone(), summary.AccessChangedIndex, summary.dataLoss)
 	grants, _ := f.listAllGrants("auditor", &pb.ListGrantsRequest{IncludeInactive: true})
 	fmt.Fprintln(
 		&description,

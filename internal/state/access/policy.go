@@ -2,7 +2,6 @@
 package access
 
 import (
-	"maps"
 	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -18,11 +17,10 @@ var ErrQuarantined = apierror.New(apierror.Recovering,
 // Policy says who may call. It is immutable once it is part of a published Summary.
 type Policy struct {
 	// The role maps have no empty sets. At least one subject that is not suspended is an admin.
-	rolesBySubject, rolesByGroup map[string]roleSet
-	revokedSerials               map[string]struct{}
-	suspendedSubjects            nameSet
+	rolesBySubject, rolesByGroup      shardedMap[string, roleSet]
+	revokedSerials, suspendedSubjects shardedMap[string, bool]
 	// scopes has an entry for each binding of a scoped role. Its slices are replaced, never modified.
-	scopes map[binding][]*pb.RoleScope
+	scopes shardedMap[binding, []*pb.RoleScope]
 	// retiredAuthorities holds key fingerprints.
 	retiredAuthorities map[string]struct{}
 	// recoverySerial, unless empty, is the only certificate that is accepted.
@@ -33,13 +31,12 @@ type Policy struct {
 
 // IsSuspended reports whether subject is suspended.
 func (p *Policy) IsSuspended(subject string) bool {
-	return p.suspendedSubjects.containsName(subject)
+	return p.suspendedSubjects.getValue(subject)
 }
 
 // IsCertificateRevoked takes a serial number in the form of wire.Caller.
 func (p *Policy) IsCertificateRevoked(serialNumber string) bool {
-	_, isRevoked := p.revokedSerials[serialNumber]
-	return isRevoked
+	return p.revokedSerials.getValue(serialNumber)
 }
 
 // Authenticate accepts a caller whose credential is valid throughout interval.
@@ -94,8 +91,8 @@ func (p *Policy) IsCredentialValid(caller *wire.Caller, instant model.Time) bool
 // HasRole reports whether caller or one of its groups has role, or RoleAdmin. The recovery certificate has every role.
 func (p *Policy) HasRole(caller *wire.Caller, role Role) bool {
 	sufficient := roleSet(1<<role | 1<<RoleAdmin)
-	return p.rolesBySubject[caller.GetSubject()]&sufficient != 0 || p.IsRecoveryCaller(caller) ||
-		slices.ContainsFunc(caller.GetGroups(), func(group string) bool { return p.rolesByGroup[group]&sufficient != 0 })
+	return p.rolesBySubject.getValue(caller.GetSubject())&sufficient != 0 || p.IsRecoveryCaller(caller) ||
+		slices.ContainsFunc(caller.GetGroups(), func(group string) bool { return p.rolesByGroup.getValue(group)&sufficient != 0 })
 }
 
 // CanCheckAnySubject reports whether caller may check subjects other than itself.
@@ -111,13 +108,13 @@ func (p *Policy) RequireRole(caller *wire.Caller, role Role, action string) *api
 
 // CheckNotLastAdmin requires an admin beside subjects. It counts no groups, because the cluster cannot know that one has members.
 func (p *Policy) CheckNotLastAdmin(subjects ...string) *apierror.Error {
-	index := slices.IndexFunc(subjects, func(subject string) bool { return p.rolesBySubject[subject].contains(RoleAdmin) })
+	index := slices.IndexFunc(subjects, func(subject string) bool { return p.rolesBySubject.getValue(subject).contains(RoleAdmin) })
 	if index < 0 {
 		return nil
 	}
 	subject := subjects[index]
-	for other, roles := range p.rolesBySubject {
-		if !slices.Contains(subjects, other) && roles.contains(RoleAdmin) && !p.IsSuspended(other) {
+	for other := range p.rolesBySubject.walkKeys {
+		if !slices.Contains(subjects, other) && p.rolesBySubject.getValue(other).contains(RoleAdmin) && !p.IsSuspended(other) {
 			return nil
 		}
 	}
@@ -157,10 +154,10 @@ func (p *Policy) GetRecoverySubject() string { return p.recoverySubject }
 
 // ListSuspendedSubjects returns the suspended subjects in lexical order.
 func (p *Policy) ListSuspendedSubjects() []string {
-	return p.suspendedSubjects.listNames()
+	return slices.Sorted(p.suspendedSubjects.walkKeys)
 }
 
 // ListRevokedSerialNumbers returns the revoked serial numbers in lexical order.
 func (p *Policy) ListRevokedSerialNumbers() []string {
-	return slices.Sorted(maps.Keys(p.revokedSerials))
+	return slices.Sorted(p.revokedSerials.walkKeys)
 }

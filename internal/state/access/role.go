@@ -2,7 +2,6 @@ package access
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -80,16 +79,19 @@ func (p Principal) String() string {
 func (p *Policy) ListBindings(subject string) (bindings []*pb.RoleBinding) {
 	subjects, groups := []string{subject}, []string(nil)
 	if subject == "" {
-		subjects, groups = slices.Sorted(maps.Keys(p.rolesBySubject)), slices.Sorted(maps.Keys(p.rolesByGroup))
+		subjects, groups = slices.Sorted(p.rolesBySubject.walkKeys), slices.Sorted(p.rolesByGroup.walkKeys)
 	}
 	for _, subject := range subjects {
-		for _, name := range p.rolesBySubject[subject].listNames() {
-			bindings = append(bindings, &pb.RoleBinding{Subject: subject, Role: name, Scopes: p.scopes[binding{Principal{Name: subject}, name}]})
+		for _, name := range p.rolesBySubject.getValue(subject).listNames() {
+			bindings = append(
+				bindings,
+				&pb.RoleBinding{Subject: subject, Role: name, Scopes: p.scopes.getValue(binding{Principal{Name: subject}, name})},
+			)
 		}
 	}
 	for _, group := range groups {
-		for _, name := range p.rolesByGroup[group].listNames() {
-			bindings = append(bindings, &pb.RoleBinding{Group: group, Role: name, Scopes: p.scopes[binding{Principal{group, true}, name}]})
+		for _, name := range p.rolesByGroup.getValue(group).listNames() {
+			bindings = append(bindings, &pb.RoleBinding{Group: group, Role: name, Scopes: p.scopes.getValue(binding{Principal{group, true}, name})})
 		}
 	}
 	return bindings
@@ -97,9 +99,9 @@ func (p *Policy) ListBindings(subject string) (bindings []*pb.RoleBinding) {
 
 // ListRoleNames returns the roles that caller has itself or through the groups of its credential.
 func (p *Policy) ListRoleNames(caller *wire.Caller) []string {
-	roles := p.rolesBySubject[caller.GetSubject()]
+	roles := p.rolesBySubject.getValue(caller.GetSubject())
 	for _, group := range caller.GetGroups() {
-		roles |= p.rolesByGroup[group]
+		roles |= p.rolesByGroup.getValue(group)
 	}
 	if p.IsRecoveryCaller(caller) {
 		roles |= 1 << RoleAdmin

@@ -14,7 +14,7 @@ type binding struct {
 
 // GetScopes returns the scopes of holder's role. The caller must not modify them.
 func (p *Policy) GetScopes(holder Principal, role Role) []*pb.RoleScope {
-	return p.scopes[binding{holder, role.String()}]
+	return p.scopes.getValue(binding{holder, role.String()})
 }
 
 // FindScope returns, among the scopes of caller and its groups that cover all of pattern,

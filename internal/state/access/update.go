@@ -8,49 +8,54 @@ import (
 
 // NewPolicy returns a policy without roles.
 func NewPolicy() *Policy {
-	return &Policy{
-		rolesBySubject: map[string]roleSet{}, rolesByGroup: map[string]roleSet{}, scopes: map[binding][]*pb.RoleScope{},
-		revokedSerials: map[string]struct{}{}, retiredAuthorities: map[string]struct{}{},
-	}
+	return &Policy{retiredAuthorities: map[string]struct{}{}}
 }
 
 // Clone returns a copy that the methods in this file may modify until it is published.
 func (p *Policy) Clone() *Policy {
 	clone := *p
-	clone.rolesBySubject, clone.rolesByGroup = maps.Clone(p.rolesBySubject), maps.Clone(p.rolesByGroup)
-	clone.revokedSerials = maps.Clone(p.revokedSerials)
-	clone.retiredAuthorities, clone.scopes = maps.Clone(p.retiredAuthorities), maps.Clone(p.scopes)
+	clone.rolesBySubject.markShared()
+	clone.rolesByGroup.markShared()
+	clone.scopes.markShared()
+	clone.revokedSerials.markShared()
+	clone.suspendedSubjects.markShared()
+	clone.retiredAuthorities = maps.Clone(p.retiredAuthorities)
 	return &clone
 }
 
-func (p *Policy) getRoleMap(holder Principal) map[string]roleSet {
+func (p *Policy) getRoleMap(holder Principal) *shardedMap[string, roleSet] {
 	if holder.IsGroup {
-		return p.rolesByGroup
+		return &p.rolesByGroup
 	}
-	return p.rolesBySubject
+	return &p.rolesBySubject
 }
 
 // AddRole gives role to holder. scopes replaces those of a scoped role.
 func (p *Policy) AddRole(holder Principal, role Role, scopes []*pb.RoleScope) {
-	p.getRoleMap(holder)[holder.Name] |= 1 << role
+	roles := p.getRoleMap(holder)
+	roles.setValue(holder.Name, roles.getValue(holder.Name)|1<<role)
 	if role.IsScoped() {
-		p.scopes[binding{holder, role.String()}] = scopes
+		p.scopes.setValue(binding{holder, role.String()}, scopes)
 	}
 }
 
 // RemoveRole takes role from holder, and reports whether holder had it.
 func (p *Policy) RemoveRole(holder Principal, role Role) bool {
 	roles := p.getRoleMap(holder)
-	hadRole := roles[holder.Name].contains(role)
-	if roles[holder.Name] &^= 1 << role; roles[holder.Name] == 0 {
-		delete(roles, holder.Name)
+	previous := roles.getValue(holder.Name)
+	if remaining := previous &^ (1 << role); remaining == 0 {
+		roles.deleteKey(holder.Name)
+	} else {
+		roles.setValue(holder.Name, remaining)
 	}
-	delete(p.scopes, binding{holder, role.String()})
-	return hadRole
+	p.scopes.deleteKey(binding{holder, role.String()})
+	return previous.contains(role)
 }
 
 // RevokeCertificate refuses the certificate with serialNumber.
-func (p *Policy) RevokeCertificate(serialNumber string) { p.revokedSerials[serialNumber] = struct{}{} }
+func (p *Policy) RevokeCertificate(serialNumber string) {
+	p.revokedSerials.setValue(serialNumber, true)
+}
 
 // RetireAuthority refuses the certificates of the authority whose key has the bytes of keyFingerprint as its SHA-256.
 func (p *Policy) RetireAuthority(keyFingerprint string) {
@@ -59,17 +64,12 @@ func (p *Policy) RetireAuthority(keyFingerprint string) {
 
 // SuspendSubject refuses the credentials of subject.
 func (p *Policy) SuspendSubject(subject string) {
-	p.suspendedSubjects.cloneShard(subject)
-	p.suspendedSubjects.addName(subject)
+	p.suspendedSubjects.setValue(subject, true)
 }
-
-// LoadSuspension is SuspendSubject for a policy that is no clone and has none.
-func (p *Policy) LoadSuspension(subject string) { p.suspendedSubjects.addName(subject) }
 
 // ReinstateSubject undoes SuspendSubject.
 func (p *Policy) ReinstateSubject(subject string) {
-	p.suspendedSubjects.cloneShard(subject)
-	p.suspendedSubjects.removeName(subject)
+	p.suspendedSubjects.deleteKey(subject)
 }
 
 // SetRecoveryCertificate starts a quarantine or, if serialNumber is empty, ends it. An empty subject matches any.
