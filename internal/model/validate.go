@@ -20,15 +20,16 @@ const (
 	MaxDelegationDepth  = 32
 )
 
-const maxQuotedBytes = 64
+// MaxQuotedBytes is the length at which Quote truncates a value.
+const MaxQuotedBytes = 64
 
 // Quote returns a caller's value for an error message: truncated, quoted and escaped.
 func Quote(value string) string {
-	if len(value) <= maxQuotedBytes {
+	if len(value) <= MaxQuotedBytes {
 		return strconv.Quote(value)
 	}
-	end := maxQuotedBytes
-	for end > maxQuotedBytes-utf8.UTFMax && !utf8.RuneStart(value[end]) {
+	end := MaxQuotedBytes
+	for end > MaxQuotedBytes-utf8.UTFMax && !utf8.RuneStart(value[end]) {
 		end--
 	}
 	return strconv.Quote(value[:end]) + "..."

@@ -17,6 +17,8 @@ const (
 	maxSetActionCount = 256
 	// maxActionSetCount bounds the sets of one grant or entitlement, and so the work of expanding them.
 	maxActionSetCount = 16
+	// maxCachedSetCount bounds the decoded sets of one transaction or Reader to about 2 MiB.
+	maxCachedSetCount = 4 * maxActionSetCount
 )
 
 // validateStoredName checks the name of a group or an action set.
@@ -64,10 +66,17 @@ type actionSetTable struct{ *storeReader }
 
 func newActionSetKey(name string) []byte { return []byte(string(prefixActionSet) + name) }
 
-// getSet returns an empty value for a name that no set has had.
+// getSet returns an empty value for a name that no set has had. The caller must not modify the result, whose actions are sorted.
 func (t actionSetTable) getSet(name string) *wire.StoredActionSet {
+	if cached := t.actionSetsByName[name]; cached != nil {
+		return cached
+	}
+	if t.actionSetsByName == nil || len(t.actionSetsByName) == maxCachedSetCount {
+		t.actionSetsByName = map[string]*wire.StoredActionSet{}
+	}
 	stored := &wire.StoredActionSet{}
 	t.getValue(newActionSetKey(name), stored)
+	t.actionSetsByName[name] = stored
 	return stored
 }
 
@@ -94,7 +103,44 @@ func (t actionSetTable) expandActions(actions, sets []string) []string {
 	for _, name := range sets {
 		actions = append(actions, t.getSet(name).Actions...)
 	}
+	t.meter.CountSteps(stepsPerAction * len(actions))
 	return sortDistinct(actions)
+}
+
+// hasAction reports whether sortedActions cover action. Only "*" covers "*".
+func hasAction(sortedActions []string, action string) bool {
+	return containsSorted(sortedActions, action) || containsSorted(sortedActions, model.AllActions)
+}
+
+func containsSorted(sorted []string, value string) bool {
+	_, found := slices.BinarySearch(sorted, value)
+	return found
+}
+
+// findMissingAction returns the index of the first of required that neither sortedActions nor sets cover, or -1.
+func (t actionSetTable) findMissingAction(sortedActions, sets, required []string) int {
+	t.meter.CountSteps(len(sets) * len(required))
+	return slices.IndexFunc(required, func(action string) bool {
+		return !hasAction(sortedActions, action) &&
+			!slices.ContainsFunc(sets, func(name string) bool { return containsSorted(t.getSet(name).Actions, action) })
+	})
+}
+
+// quoteActions returns the quoted list of the expanded actions. It reads only as many of each set as model.Quote can show.
+func (t actionSetTable) quoteActions(actions, sets []string) string {
+	const separator = ", "
+	actions = slices.Clip(actions)
+	for _, name := range sets {
+		joinedBytes := -len(separator)
+		for _, action := range t.getSet(name).Actions {
+			if joinedBytes > model.MaxQuotedBytes {
+				break
+			}
+			actions = append(actions, action)
+			joinedBytes += len(separator) + len(action)
+		}
+	}
+	return model.Quote(strings.Join(sortDistinct(actions), separator))
 }
 
 // scanSets visits the sets whose names follow after, deleted ones too.

@@ -40,6 +40,7 @@ func storeActionSet(e *execution, name string, next *wire.StoredActionSet) {
 	removed := omitActions(e.actionSets.getSet(name).Actions, next.Actions)
 	next.ChangedIndex = e.summary.Index
 	e.putValue(newActionSetKey(name), next)
+	delete(e.actionSetsByName, name)
 	e.index.PutActionSet(model.ActionSet{Name: name, Actions: next.Actions, ChangedIndex: next.ChangedIndex})
 	e.change = &pb.Change{
 		Kind: pb.Change_ACTION_SET_CHANGED, ActionSets: []string{name}, Actions: next.Actions, RemovedActions: removed, Cascades: true,
@@ -47,7 +48,8 @@ func storeActionSet(e *execution, name string, next *wire.StoredActionSet) {
 }
 
 func omitActions(actions, omitted []string) []string {
-	return slices.DeleteFunc(slices.Clone(actions), func(action string) bool { return slices.Contains(omitted, action) })
+	omitted = sortDistinct(omitted)
+	return slices.DeleteFunc(slices.Clone(actions), func(action string) bool { return containsSorted(omitted, action) })
 }
 
 // findPrecondition returns the name of a precondition that the request sets, or "".

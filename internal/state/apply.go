@@ -26,6 +26,10 @@ type Applied struct {
 	Summary *Summary
 	// Results has one element for each proposal, in log order.
 	Results []Result
+	// Costs covers every write, also those of other replicas' proposals.
+	Costs []WriteCost
+	// StepCount adds to Costs the work of purging, reclaiming and auditing.
+	StepCount int
 }
 
 // Result answers one proposal.
@@ -52,6 +56,8 @@ func (m *Machine) Apply(entries []Entry) (applied Applied, err error) {
 // applyTransaction commits a prefix of entries in one batch, and returns the rest. An entry that purges starts a transaction.
 func (m *Machine) applyTransaction(entries []Entry, applied *Applied) []Entry {
 	t := m.newTransaction()
+	t.costs = applied.Costs
+	firstStep := t.getStepCount()
 	// Reclamation scans the store, so it runs while nothing is uncommitted.
 	m.reclaimer.reclaimEnded(sweeper{t}, m.options.ReclaimBudget+countWrites(entries))
 	m.purged.rotateGenerations(t.summary.Floor)
@@ -70,7 +76,8 @@ func (m *Machine) applyTransaction(entries []Entry, applied *Applied) []Entry {
 	if err := m.commitTransaction(t); err != nil {
 		m.failure = fmt.Errorf("apply after index %d: %w", m.GetSummary().Index, err)
 	}
-	applied.Summary = t.summary
+	applied.Summary, applied.Costs = t.summary, t.costs
+	applied.StepCount += t.getStepCount() - firstStep
 	return entries
 }
 
@@ -130,7 +137,9 @@ func (t *transaction) applyEntry(entry Entry, incarnation uint64, results []Resu
 		e.caller, e.call, e.proposalFormat = proposal.GetCaller(), nil, DecodeFormat(proposal.GetFormat())
 		for _, write := range proposal.GetWrites() {
 			e.position++
+			firstStep := e.getStepCount()
 			outcome := e.applyWrite(write)
+			e.recordCost(firstStep)
 			if isAwaited {
 				result.Writes = append(result.Writes, e.operations.newResult(write, outcome))
 			}

@@ -33,7 +33,7 @@ func newProvisionedAddition(targets memberRequest) addMemberOperation {
 
 func (t groupTable) hasProvisionedMembership(targets memberRequest) bool {
 	return slices.ContainsFunc(
-		t.index.ListMemberships(getMember(targets), targets.GetGroup(), t.summary.getHorizon()),
+		t.graph.ListMemberships(getMember(targets), targets.GetGroup(), t.summary.getHorizon()),
 		func(id model.ID) bool {
 			membership, exists := t.grants.findMembership(id)
 			return exists && membership.getValidity().notBefore <= t.summary.Floor && membership.getValidity().expiresAt == maxGrantTime
@@ -120,7 +120,7 @@ func (w assignmentWriter) migrateAssignments(subject string) {
 	for _, group := range groups {
 		w.putKey(newAssignmentKey(group, user.EntryId))
 		if assignments.Provisioner == "" {
-			assignments.Provisioner = w.findProvisioner(w.index.ListMemberships(subject, group, horizon))
+			assignments.Provisioner = w.findProvisioner(w.graph.ListMemberships(subject, group, horizon))
 		}
 	}
 	assignments.Groups = sortDistinct(append(assignments.Groups, groups...))

@@ -77,8 +77,9 @@ func (s entitlementSet) addEntitlement(definition *pb.Entitlement) {
 	s.byID[id], s.byName[definition.GetName()] = entitlement{id, definition}, entitlement{id, definition}
 }
 
-func (s entitlementSet) countByCreator(creator string) (count int) {
-	for _, candidate := range s.byID {
+func (r *storeReader) countEntitlementsByCreator(creator string) (count int) {
+	r.meter.CountSteps(len(r.summary.entitlements.byID))
+	for _, candidate := range r.summary.entitlements.byID {
 		if candidate.Creator == creator {
 			count++
 		}
@@ -112,6 +113,7 @@ func (t *transaction) getMutableEntitlements() entitlementSet {
 	if shared := t.summary.entitlements; !t.ownsEntitlements {
 		t.summary.entitlements = entitlementSet{byID: maps.Clone(shared.byID), byName: maps.Clone(shared.byName)}
 		t.ownsEntitlements = true
+		t.meter.CountSteps(len(shared.byID))
 	}
 	return t.summary.entitlements
 }
@@ -138,6 +140,9 @@ func (r *Reader) ListEntitlements(caller *wire.Caller, request *pb.ListEntitleme
 	var matches []*pb.Entitlement
 	selected, _ := r.summary.entitlements.findEntitlement(request.GetEntitlement())
 	for name, candidate := range r.summary.entitlements.byName {
+		if !r.meter.countAccess(stepsPerNextKey, nil) {
+			break
+		}
 		if name > request.GetPageToken() && (request.GetEntitlement() == "" || candidate == selected) &&
 			r.isInScope(caller, candidate, request.GetScope()) {
 			matches = append(matches, candidate.Entitlement)

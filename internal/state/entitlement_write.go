@@ -159,7 +159,7 @@ func (o createEntitlementOperation) execute(e *execution) *apierror.Error {
 		return apierror.NewForField(apierror.LimitExceeded, entitlementField, "the cluster already has the limit of %d entitlements",
 			maxEntitlementCount)
 	}
-	if created.Issuer != nil && e.summary.entitlements.countByCreator(created.Creator) >= maxIssuerEntitlementCount {
+	if created.Issuer != nil && e.countEntitlementsByCreator(created.Creator) >= maxIssuerEntitlementCount {
 		return apierror.NewForField(apierror.LimitExceeded, entitlementField,
 			"%s already has the limit of %d entitlements for an issuer", model.Quote(created.Creator), maxIssuerEntitlementCount)
 	}

@@ -54,7 +54,7 @@ type explainer struct {
 
 // newExplainer opens a snapshot, which the caller must close.
 func newExplainer(r *Reader, caller *wire.Caller, query model.Query, interval model.Interval) *explainer {
-	return &explainer{r, caller, query, interval, r.index.OpenSnapshot(r.summary.getHorizon(), interval)}
+	return &explainer{r, caller, query, interval, r.graph.OpenSnapshot(r.summary.getHorizon(), interval)}
 }
 
 func authorizeExplanation(r *Reader, caller *wire.Caller, subject string) *apierror.Error {

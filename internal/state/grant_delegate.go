@@ -2,7 +2,6 @@ package state
 
 import (
 	"cmp"
-	"strings"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
@@ -105,12 +104,9 @@ func (o delegateOperation) checkScope(e *execution, parent storedGrant, actions 
 		return newWideningError("resource", "%s is not within the parent's %s%s", model.Quote(o.Resource), model.Quote(parent.Resource),
 			describeLiteralAsterisk(parent.getPattern(), e.parsePattern(o.Resource)))
 	}
-	parentActions := e.actionSets.expandActions(parent.Actions, parent.ActionSets)
-	for position, action := range actions {
-		if !model.CoversActions(parentActions, actions[position:position+1]) {
-			return newWideningError("actions", "%s is not among the parent's %s", model.Quote(action),
-				model.Quote(strings.Join(parentActions, ", ")))
-		}
+	if missing := e.actionSets.findMissingAction(parent.Actions, parent.ActionSets, actions); missing >= 0 {
+		return newWideningError("actions", "%s is not among the parent's %s", model.Quote(actions[missing]),
+			e.actionSets.quoteActions(parent.Actions, parent.ActionSets))
 	}
 	return nil
 }

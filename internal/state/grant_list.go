@@ -40,7 +40,7 @@ func (r *Reader) ListGrants(caller *wire.Caller, request *pb.ListGrantsRequest) 
 	if refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}
-	snapshot := r.index.OpenSnapshot(r.summary.getHorizon(), model.Interval{})
+	snapshot := r.graph.OpenSnapshot(r.summary.getHorizon(), model.Interval{})
 	defer snapshot.Close()
 	if filter.coveredPath != "" {
 		if filter.coveringPatterns, refusal = listCoveringPatterns(snapshot, coveredPathField, filter.coveredPath); refusal != nil {

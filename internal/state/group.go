@@ -95,7 +95,7 @@ func (s *Summary) getHorizon() model.Horizon { return model.Horizon{Index: s.Ind
 
 // findPath returns memberships that lead from member, a result of joinHolder, to group throughout interval.
 func (t groupTable) findPath(member, group string, interval model.Interval) (model.Path, bool) {
-	return t.index.FindPath(member, group, t.summary.getHorizon(), interval)
+	return t.graph.FindPath(member, group, t.summary.getHorizon(), interval)
 }
 
 // findPathAtFloor is findPath for a caller without a clock.

@@ -83,11 +83,11 @@ func (o addMemberOperation) checkMember(e *execution) *apierror.Error {
 	switch {
 	case e.summary.Access.IsSuspended(member):
 		return apierror.NewForField(apierror.FailedPrecondition, "subject", "%s is suspended and cannot join a group", quoteHolder(member))
-	case len(e.index.ListMemberships(member, o.Group, horizon)) >= maxParallelMembershipCount:
+	case len(e.graph.ListMemberships(member, o.Group, horizon)) >= maxParallelMembershipCount:
 		return apierror.NewForField(apierror.LimitExceeded, groupField, "%s already has the limit of %d memberships of group %s; renew one",
 			quoteHolder(member), maxParallelMembershipCount, model.Quote(o.Group))
 	}
-	return e.index.CheckMembership(member, o.Group, horizon)
+	return e.graph.CheckMembership(member, o.Group, horizon)
 }
 
 type removeMemberOperation struct{ *pb.RemoveMemberRequest }
@@ -111,7 +111,7 @@ func (o removeMemberOperation) execute(e *execution) *apierror.Error {
 	if refusal := o.authorizeCaller(e); refusal != nil {
 		return refusal
 	}
-	ids := e.index.ListMemberships(getMember(o), o.Group, e.summary.getHorizon())
+	ids := e.graph.ListMemberships(getMember(o), o.Group, e.summary.getHorizon())
 	slices.SortFunc(ids, model.ID.Compare)
 	for _, id := range ids {
 		if membership, exists := e.grants.findMembership(id); exists {

@@ -160,7 +160,13 @@ func (r *Reader) ListActions(
 	defer e.snapshot.Close()
 	isAllowed := map[string]bool{}
 	if !e.walkCoveringGrants(false, func(g storedGrant, membership index.Access) {
+		if r.observeGrant(g) != 0 {
+			return
+		}
 		for _, action := range r.actionSets.expandActions(g.Actions, g.ActionSets) {
+			if r.meter.yieldError != nil {
+				return
+			}
 			if action > request.PageToken && !isAllowed[action] && membership.Reason == pb.Reason_ALLOWED {
 				_, _, isAllowed[action] = e.snapshot.FindValidGrant(g.id, action)
 			}

@@ -29,6 +29,7 @@ const (
 // would have chosen then. It lists the result if a check also allows it now.
 type lookupPage struct {
 	first, current *index.Snapshot
+	meter          *stepMeter
 	// token is the position to start at, and then that of the next page.
 	token   *wire.LookupToken
 	buckets []bucket
@@ -59,12 +60,12 @@ func openLookupPage(
 	}
 	firstInterval := model.Interval{Earliest: model.Time(token.EarliestUnixNanos), Latest: model.Time(token.LatestUnixNanos)}
 	p := &lookupPage{
-		first: r.index.OpenSnapshot(model.Horizon{Index: token.Index, Floor: min(r.summary.Floor, firstInterval.Earliest)}, firstInterval),
-		token: token, buckets: r.listings.listBuckets(getLastEndedBucket(firstInterval.Earliest)),
+		first: r.graph.OpenSnapshot(model.Horizon{Index: token.Index, Floor: min(r.summary.Floor, firstInterval.Earliest)}, firstInterval),
+		meter: &r.meter, token: token, buckets: r.listings.listBuckets(getLastEndedBucket(firstInterval.Earliest)),
 		remainingResults: resultCount, remainingSteps: maxLookupSteps, remainingBytes: maxPageBytes,
 	}
 	if p.current = p.first; encodedToken != "" {
-		p.current = r.index.OpenSnapshot(r.summary.getHorizon(), interval)
+		p.current = r.graph.OpenSnapshot(r.summary.getHorizon(), interval)
 	}
 	return p, nil
 }
@@ -92,7 +93,9 @@ func (p *lookupPage) getGrantBefore() model.ID {
 
 // takeSteps accounts for the work at one position. If the page is full, it returns false and the next page starts there.
 func (p *lookupPage) takeSteps(stepCount int, holder string, grant model.ID, memberPosition []uint64) bool {
-	if p.isFull = min(p.remainingResults, p.remainingSteps, p.remainingBytes) <= 0; p.isFull {
+	isCanceled := !p.meter.countAccess(stepsPerNextKey, nil)
+	p.isFull = isCanceled || min(p.remainingResults, p.remainingSteps, p.remainingBytes) <= 0
+	if p.isFull {
 		p.token.Holder, p.token.GrantKey, p.token.MemberPosition = holder, grant.AppendKey(nil), memberPosition
 	}
 	p.remainingSteps -= stepCount

@@ -51,10 +51,10 @@ func canonicalizePrincipals(principals *pb.Principals) *pb.Principals {
 	}
 }
 
-// coversPrincipals reports whether outer names everything that inner does.
+// coversPrincipals reports whether outer, which is canonical, names everything that inner does.
 func coversPrincipals(outer, inner *pb.Principals) bool {
 	containsAll := func(names, required []string) bool {
-		return !slices.ContainsFunc(required, func(name string) bool { return !slices.Contains(names, name) })
+		return !slices.ContainsFunc(required, func(name string) bool { return !containsSorted(names, name) })
 	}
 	return containsAll(outer.GetSubjects(), inner.GetSubjects()) && containsAll(outer.GetGroups(), inner.GetGroups()) &&
 		containsAll(outer.GetStoredGroups(), inner.GetStoredGroups())
@@ -85,6 +85,7 @@ func (t groupTable) matchPrincipal(
 	if slices.Contains(principals.GetSubjects(), caller.GetSubject()) {
 		return best, true
 	}
+	t.meter.CountSteps(stepsPerGet * len(principals.GetStoredGroups()))
 	for _, group := range principals.GetStoredGroups() {
 		path, isMember := t.findPath(caller.GetSubject(), group, interval)
 		if isMember && path.ExpiresAt > best.path.ExpiresAt && t.getGroup(group).DeletedIndex == 0 {

@@ -35,8 +35,8 @@ func (m *Machine) NewReader() (*Reader, error) {
 	source.purged = &m.purged
 	return &Reader{
 		storeReader: source,
-		snapshot:    snapshot,
-		archive:     m.options.AuditArchive,
+		snapshot:    meteredSnapshot{meteredReader{snapshot, &source.meter}, snapshot},
+		archive:     meteredArchive{m.options.AuditArchive, &source.meter},
 	}, nil
 }
 
@@ -58,7 +58,9 @@ func (r *Reader) GetChangedIndex() uint64 {
 // finishQuery records that a query's answer has been true since changedIndex,
 // and returns its error. Every query returns through it.
 func (r *Reader) finishQuery(changedIndex uint64, refusal *apierror.Error) error {
-	if r.err != nil {
+	if r.meter.yieldError != nil {
+		refusal = apierror.From(r.meter.yieldError)
+	} else if r.err != nil {
 		refusal = apierror.New(apierror.Internal, "read state: %v", r.err)
 	}
 	if refusal != nil {

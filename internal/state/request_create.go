@@ -72,7 +72,7 @@ func (o requestAccessOperation) execute(e *execution) *apierror.Error {
 			"%q does not exist, or %s is not one of its requesters", reference, model.Quote(e.caller.GetSubject()))
 	}
 	allowed := source.listParts()
-	allowed[0].Actions = e.actionSets.expandActions(source.Actions, source.ActionSets)
+	allowed[0].Actions = o.listAllowedActions(e, source, earlier)
 	if len(allowed) > 1 && len(o.Actions) > 0 && o.Resource == "" {
 		return apierror.NewInvalid("resource", "is required with actions, because entitlement %q has %d resources", source.Name, len(allowed))
 	}
@@ -102,6 +102,17 @@ func (o requestAccessOperation) execute(e *execution) *apierror.Error {
 	e.requestWriter.enqueueNotification(q)
 	e.requestWriter.finishRequestWrite(q)
 	return nil
+}
+
+// listAllowedActions returns the actions of the first part of source. If the request names
+// actions that its sets cover, it returns only those, which spares it their expansion.
+func (o requestAccessOperation) listAllowedActions(e *execution, source entitlement, earlier storedRequest) []string {
+	named := sortDistinct(slices.Concat(o.Actions, earlier.GetActions()))
+	isSinglePart := len(named) > 0 && len(earlier.GetAdditionalResources()) == 0
+	if len(source.ActionSets) > 0 && isSinglePart && e.actionSets.findMissingAction(source.Actions, source.ActionSets, named) < 0 {
+		return named
+	}
+	return e.actionSets.expandActions(source.Actions, source.ActionSets)
 }
 
 // findEarlierRequest returns the zero value if the operation names none.
@@ -189,7 +200,7 @@ func checkWithinParts(part *pb.ResourceAccess, allowed []*pb.ResourceAccess) (re
 		if resources = append(resources, model.Quote(candidate.Resource)); !getPartPattern(candidate).Covers(getPartPattern(part)) {
 			continue
 		}
-		if model.CoversActions(candidate.Actions, part.Actions) {
+		if !slices.ContainsFunc(part.Actions, func(action string) bool { return !hasAction(candidate.Actions, action) }) {
 			return nil
 		}
 		refusal = apierror.NewForField(apierror.PermissionDenied, "actions", "%s are not all among the entitlement's %s",

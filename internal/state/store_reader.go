@@ -4,7 +4,9 @@ import (
 	"fmt"
 
 	"polaris.example/grantd/internal/state/feed"
+	"polaris.example/grantd/internal/state/index"
 	"polaris.example/grantd/internal/state/kv"
+	"polaris.example/grantd/internal/wire"
 )
 
 // deletedValue is not the encoding of any message.
@@ -28,6 +30,11 @@ type storeReader struct {
 	reader  kv.Reader
 	index   *feed.Index
 	summary *Summary
+	// meter counts the work of reader and of graph, which searches index.
+	meter stepMeter
+	graph index.Metered
+	// actionSetsByName is the cache of getSet.
+	actionSetsByName map[string]*wire.StoredActionSet
 	// purged is set for a Reader.
 	purged *purgedGrants
 	// uncommitted holds the values that the current Apply has put, or deletedValue. Scans do not see them.
@@ -43,7 +50,11 @@ type storeReader struct {
 }
 
 func newStoreReader(reader kv.Reader, checkIndex *feed.Index, summary *Summary) *storeReader {
-	r := &storeReader{reader: reader, index: checkIndex, summary: summary}
+	r := &storeReader{index: checkIndex, summary: summary}
+	r.reader = meteredReader{reader, &r.meter}
+	if checkIndex != nil {
+		r.graph = checkIndex.NewMetered(&r.meter)
+	}
 	r.grants, r.listings, r.requests = grantTable{r}, listingTable{r}, requestTable{r}
 	r.groups, r.actionSets, r.quotas = groupTable{r}, actionSetTable{r}, quotaTable{r}
 	return r
@@ -58,12 +69,15 @@ func (r *storeReader) setError(err error) {
 // getValue decodes the value of key into target and reports whether there is one.
 func (r *storeReader) getValue(key []byte, target message) bool {
 	value, found := r.uncommitted[string(key)]
-	if !found {
+	switch {
+	case !found:
 		var err error
 		value, found, err = r.reader.Get(key)
 		r.setError(err)
-	} else if string(value) == deletedValue {
+	case string(value) == deletedValue:
 		return false
+	default:
+		r.meter.countAccess(stepsPerNextKey, value)
 	}
 	return found && r.decodeValue(key, value, target)
 }

@@ -17,6 +17,7 @@ type transaction struct {
 	// batch receives range deletes directly, so they precede every element of changes.
 	batch   kv.Batch
 	imports importTable
+	costs   []WriteCost
 	// Each is true once that part of summary is a copy that may be modified.
 	ownsAccess, ownsEntitlements bool
 }
@@ -70,6 +71,7 @@ func (t *transaction) deleteValue(key []byte) {
 
 // addChange copies key, so that the caller can build it on the stack, and retains value.
 func (t *transaction) addChange(key, value []byte) *change {
+	t.meter.countAccess(stepsPerChange, value)
 	t.changes = append(t.changes, change{key: t.copyBytes(key), value: value, sequence: int32(len(t.changes))})
 	return &t.changes[len(t.changes)-1]
 }

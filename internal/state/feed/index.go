@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"polaris.example/grantd/internal/model"
-	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/index"
 )
 
@@ -12,11 +11,9 @@ import (
 type unrecorded interface {
 	Decide(query model.Query, at model.Horizon, interval model.Interval) model.Decision
 	GetRevokedIndex(id model.ID, index uint64) uint64
-	OpenSnapshot(at model.Horizon, interval model.Interval) *index.Snapshot
-	FindPath(subject, group string, at model.Horizon, interval model.Interval) (model.Path, bool)
-	ListMemberships(member, group string, at model.Horizon) []model.ID
+	NewMetered(counter index.StepCounter) index.Metered
+	GetWriterStepCount() int
 	ListGroupsByExpiry(member string, expiresAt model.Time, at model.Horizon) []string
-	CheckMembership(member, group string, at model.Horizon) *apierror.Error
 	GetSize() index.Size
 	Reclaim(floor model.Time, budget int)
 }

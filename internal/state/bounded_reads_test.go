@@ -1,0 +1,102 @@
+package state
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/prototext"
+	"google.golang.org/protobuf/proto"
+
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/wire"
+)
+
+// The bounds of a read of one record, of a page that follows its size, and of one that may examine maxExaminedGrants.
+const (
+	pointReadStepCount  = constantStepCount
+	pageReadStepCount   = 200 * defaultPageSize
+	searchReadStepCount = 40 * maxExaminedGrants
+)
+
+type boundedRead struct {
+	method, caller, request string
+	maxStepCount            int
+}
+
+var boundedReads = []boundedRead{
+	{"ExplainCheck", "job", `subject: "job" action: "write" resource: "docs/a"`, searchReadStepCount},
+	{"ExplainCheck", "wide", `subject: "wide" action: "read" resource: "docs/a"`, searchReadStepCount},
+	{"ExplainCheck", "churned", `subject: "churned" action: "read" resource: "docs/a"`, searchReadStepCount},
+	{"ExportAudit", "auditor", ``, searchReadStepCount},
+	{"GetGrant", "user0", `grant_id: "GROUP_GRANT"`, pointReadStepCount},
+	{"GetRequest", "user1", `request_id: "REQUEST0"`, pointReadStepCount},
+	{"ListActionSets", "job", ``, pageReadStepCount},
+	{"ListActions", "holder", `subject: "holder" resource: "docs/a"`, searchReadStepCount},
+	{"ListDirectoryEntries", "scim", `kind: GROUP`, pageReadStepCount},
+	{"ListEntitlements", "wide", ``, searchReadStepCount},
+	{"ListGrants", "job", ``, pageReadStepCount},
+	{"ListGrants", "auditor", `issuer: "nobody"`, searchReadStepCount},
+	{"ListGroups", "auditor", ``, pageReadStepCount},
+	{"ListMemberships", "churned", ``, searchReadStepCount},
+	{"ListQuotas", "auditor", ``, pageReadStepCount},
+	{"ListRequests", "wide", `scope: APPROVABLE`, searchReadStepCount},
+	{"ListResources", "wide", `subject: "wide" action: "read"`, pageReadStepCount},
+	{"ListResources", "job", `subject: "job" action: "read"`, searchReadStepCount},
+	{"ListRevokedCertificates", "auditor", ``, pointReadStepCount},
+	{"ListRoles", "auditor", ``, pointReadStepCount},
+	{"ListSubjects", "auditor", `action: "read" resource: "docs/b"`, pageReadStepCount},
+	{"ListSuspendedSubjects", "auditor", ``, pointReadStepCount},
+	{"QueryAudit", "user0", ``, searchReadStepCount},
+	{"WhoAmI", "job", ``, pointReadStepCount},
+}
+
+// runRead returns the steps of the read, and its error.
+func (s *expensiveState) runRead(read boundedRead, yield func(isExpensive bool) error) (int, error) {
+	reader := s.newReader()
+	reader.SetYield(yield)
+	method := reflect.ValueOf(reader).MethodByName(read.method)
+	request := reflect.New(method.Type().In(1).Elem())
+	requireNoError(s, prototext.Unmarshal([]byte(s.expandPlaceholders(read.request)), request.Interface().(proto.Message)))
+	arguments := []reflect.Value{reflect.ValueOf(newCaller(read.caller)), request, reflect.ValueOf(s.getInterval())}
+	err, _ := method.Call(arguments[:method.Type().NumIn()])[1].Interface().(error)
+	return reader.meter.stepCount, err
+}
+
+func TestEveryQueryDeclaresABound(t *testing.T) {
+	for method := range reflect.TypeFor[*Reader]().Methods() {
+		isQuery := method.Type.NumIn() > 1 && method.Type.In(1) == reflect.TypeFor[*wire.Caller]()
+		if isQuery && !slices.ContainsFunc(boundedReads, func(read boundedRead) bool { return read.method == method.Name }) {
+			t.Errorf("%s has no row in boundedReads", method.Name)
+		}
+	}
+}
+
+func TestEveryQueryStaysWithinItsBoundAndStopsAtAFailedYield(t *testing.T) {
+	errCanceled := apierror.New(apierror.Overloaded, "the yield failed")
+	runOnExpensiveStates(t, func(s *expensiveState) {
+		for _, read := range boundedReads {
+			yieldCount := 0
+			stepCount, err := s.runRead(read, func(bool) error {
+				yieldCount++
+				return nil
+			})
+			if err != nil || stepCount > read.maxStepCount || yieldCount < stepCount/(3*stepsPerSlice) {
+				s.Errorf("%v took %d steps and yielded %d times, with the error %v", read, stepCount, yieldCount, err)
+			}
+			for failedIndex := range yieldCount {
+				remainingCount := failedIndex
+				stepCount, err = s.runRead(read, func(bool) error {
+					remainingCount--
+					if remainingCount < 0 {
+						return errCanceled
+					}
+					return nil
+				})
+				if apierror.From(err) != errCanceled || stepCount > 3*stepsPerSlice*(failedIndex+1) {
+					s.Errorf("%v took %d steps and returned %v, expected to stop at yield %d with its error", read, stepCount, err, failedIndex)
+				}
+			}
+		}
+	})
+}

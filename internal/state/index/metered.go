@@ -1,0 +1,70 @@
+package index
+
+import (
+	"math"
+
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+)
+
+// minCountedSteps hides the steps of a usual search. They vary with the hash seed, which must not affect a simulation.
+const minCountedSteps = 256
+
+// StepCounter receives the steps of a Metered. It may block, which delays only the reuse of memory.
+type StepCounter interface {
+	CountSteps(stepCount int)
+}
+
+// Metered has the methods of Index whose work depends on the group graph, and counts that work.
+type Metered struct {
+	index   *Index
+	counter StepCounter
+}
+
+// NewMetered returns the form of x that reports to counter.
+func (x *Index) NewMetered(counter StepCounter) Metered { return Metered{x, counter} }
+
+// GetWriterStepCount returns the groups and edges that all changes so far have visited. It is a call of the writer.
+func (x *Index) GetWriterStepCount() int { return x.arena.graphStepCount }
+
+func (m Metered) countSearch(r *reader) {
+	if r.meter.stepCount >= minCountedSteps {
+		m.counter.CountSteps(r.meter.stepCount)
+	}
+}
+
+// FindPath is Index.FindPath.
+func (m Metered) FindPath(subject, group string, at model.Horizon, interval model.Interval) (path model.Path, isFound bool) {
+	defer m.index.leaveEpoch(m.index.enterEpoch())
+	r := newReader(m.index, at, interval)
+	path = r.findCachedPath(subject, group)
+	m.countSearch(&r)
+	return path, len(path.Memberships) > 0
+}
+
+// ListMemberships is Index.ListMemberships.
+func (m Metered) ListMemberships(member, group string, at model.Horizon) []model.ID {
+	defer m.index.leaveEpoch(m.index.enterEpoch())
+	r := newFloorReader(m.index, at)
+	defer m.countSearch(&r)
+	return r.listMemberships(member, group)
+}
+
+// CheckMembership is Index.CheckMembership.
+func (m Metered) CheckMembership(member, group string, at model.Horizon) *apierror.Error {
+	defer m.index.leaveEpoch(m.index.enterEpoch())
+	r := newFloorReader(m.index, at)
+	defer m.countSearch(&r)
+	return r.checkMembership(member, group)
+}
+
+// OpenSnapshot is Index.OpenSnapshot. The snapshot reports each StepsPerSlice as it completes them, also within one search.
+func (m Metered) OpenSnapshot(at model.Horizon, interval model.Interval) *Snapshot {
+	snapshot := m.index.OpenSnapshot(at, interval)
+	snapshot.reader.meter.yield = func() bool {
+		m.counter.CountSteps(StepsPerSlice)
+		return true
+	}
+	snapshot.reader.meter.setEnds(StepsPerSlice, math.MaxInt)
+	return snapshot
+}
