@@ -103,6 +103,8 @@ const (
 	noStep stepKind = iota
 	shortStep
 	longStep
+	// expensiveStep is a long step that may not take the last processor.
+	expensiveStep
 )
 
 // StartRequest returns a Request of subject, and an error if that exceeds the caller's

@@ -17,6 +17,8 @@ type waiter struct {
 	// The lowest rank is served first, and within it the lowest sequence.
 	rank     int64
 	sequence uint64
+	// isExpensive is set for a slice of an expensive query.
+	isExpensive bool
 }
 
 func newWaiter(rank int64, sequence uint64) *waiter {

@@ -27,11 +27,13 @@ const (
 	minWaitingBytes = 1 << 20
 	// readBytes is the memory of a read in progress, with its stack and its snapshot.
 	readBytes = 12 << 10
-	// queryTimeout limits how long a snapshot waits for a processor. The check index keeps its version for longer.
+	// The report of a subject's revocation counts its grants outside any step, also for a retry. These are its highest costs.
+	subjectReportCost, maxReportCost = 20 * time.Millisecond, 400 * time.Millisecond
+	// queryTimeout limits how long a query holds its snapshot. The check index keeps its version for longer.
 	queryTimeout = 10 * time.Second
 )
 
-var errQueryTimeout = apierror.New(apierror.Overloaded, "the caller's earlier reads delayed this one beyond the limit of %s", queryTimeout)
+var errQueryTimeout = apierror.New(apierror.Overloaded, "other reads delayed this one beyond the limit of %s", queryTimeout)
 
 // errNoInterval refuses a query if the clock was unusable during the read but has recovered since.
 var errNoInterval = apierror.New(apierror.ClockEvidenceMissing, "the replica had no decision interval")
@@ -158,7 +160,7 @@ func runQuery[Request, Response any](ctx context.Context, s *service,
 	return response, err
 }
 
-// readState runs a linearizable query as a long step of caller.
+// readState runs a linearizable query in slices, each a long step of caller.
 func (s *service) readState(ctx context.Context, caller *wire.Caller, query func(*state.Reader, model.Interval) error) error {
 	request, err := s.Admission.StartRequest(caller.GetSubject(), admission.Bulk)
 	defer request.Finish()
@@ -172,6 +174,12 @@ func (s *service) readState(ctx context.Context, caller *wire.Caller, query func
 			return err
 		}
 		defer request.EndStep()
+		reader.SetYield(func(isExpensive bool) error {
+			if err := request.ContinueLongStep(ctx, isExpensive); err != nil {
+				return err
+			}
+			return nil
+		})
 		return query(reader, interval)
 	})
 }
@@ -194,6 +202,22 @@ func (s *service) validateWrite(
 		}
 	}
 	return (*confirmed).CheckFormat(write)
+}
+
+// chargeRemovalReports paces a caller that repeats the revocation of its own grants.
+func (s *service) chargeRemovalReports(
+	ctx context.Context, request *admission.Request, caller *wire.Caller, writes []*pb.Write,
+) *apierror.Error {
+	var cost time.Duration
+	for _, write := range writes {
+		if revocation := write.GetRevokeSubject(); revocation != nil && revocation.Subject == caller.GetSubject() {
+			cost += subjectReportCost
+		}
+	}
+	if cost == 0 {
+		return nil
+	}
+	return request.ChargeTime(ctx, min(cost, maxReportCost))
 }
 
 // runWrites returns one result for each write. An invalid write fails in its
@@ -228,6 +252,9 @@ func (s *service) runWrites(ctx context.Context, caller *wire.Caller, writes []*
 	request.EndStep()
 	if len(validWrites) == 0 {
 		return results, nil
+	}
+	if err := s.chargeRemovalReports(ctx, &request, caller, validWrites); err != nil {
+		return nil, err
 	}
 	outcomes, err := s.proposeWrites(ctx, caller, class, validWrites)
 	if err != nil {
