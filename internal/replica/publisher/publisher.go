@@ -40,7 +40,9 @@ type Publisher struct {
 
 // New returns a Publisher without agents.
 func New(node Node) *Publisher {
-	return &Publisher{node: node, snapshots: snapshotQueue{node: node}, subscribers: map[*subscriber]struct{}{}}
+	p := &Publisher{node: node, subscribers: map[*subscriber]struct{}{}}
+	p.snapshots.runScan = p.writeSnapshots
+	return p
 }
 
 // GetAgentCount returns the number of open streams.

@@ -2,75 +2,83 @@ package publisher
 
 import (
 	"context"
-	"slices"
-	"sync"
+	"errors"
 	"time"
 
-	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol/sublease"
 	"polaris.example/grantd/internal/wire"
 )
 
 const (
-	// maxSnapshotsPerScan and queuedUpdateCount bound a scan's memory to about 100 MiB.
-	maxSnapshotsPerScan = 256
-	queuedUpdateCount   = 4
-	// A scan works and sleeps in turns of scanSliceDuration, so it takes half a core at most.
-	scanSliceDuration = time.Millisecond
-	// An agent may block a scan that others share for initialBlockingBudget in all, plus
-	// blockingBudgetPerUpdate for each update. That admits one that reads 3 MiB/s.
-	initialBlockingBudget   = 2 * time.Second
-	blockingBudgetPerUpdate = 20 * time.Millisecond
+	// queuedUpdateCount bounds the memory of one snapshot to about 400 KiB.
+	queuedUpdateCount = 4
 	// keepaliveInterval is well below the silence after which an agent tries another parent.
 	keepaliveInterval = 250 * time.Millisecond
 )
 
-var errSlowReader = apierror.New(apierror.Overloaded, "the agent reads its snapshot at less than 3 MiB/s")
-
 // snapshotJob carries the updates of one snapshot from the scan to the agent's sender.
 type snapshotJob struct {
 	ctx     context.Context
-	request *sublease.SnapshotRequest
-	// updates is closed when the scan has ended.
-	updates        chan *wire.FeedUpdate
+	subject string
+	// restartCount is how often the agent has fallen behind a scan. Only jobs with equal counts share one.
+	restartCount int
+	request      *sublease.SnapshotRequest
+	// updates is closed when the scan has ended, and lagged when it has dropped the job with errLaggingReader.
+	updates chan *wire.FeedUpdate
+	lagged  chan struct{}
+
+	// The remaining fields belong to scan.
+	scan           *snapshotScan
+	isDropped      bool
 	blockingBudget time.Duration
+	// lagDebt grows while the job alone keeps the scan from an idle one, and shrinks at other times, as of lagDebtAt.
+	lagDebt   time.Duration
+	lagDebtAt time.Time
 }
 
-func (j *snapshotJob) queueUpdate(update *wire.FeedUpdate) error {
-	j.blockingBudget = min(j.blockingBudget+blockingBudgetPerUpdate, initialBlockingBudget)
-	start := time.Now()
-	select {
-	case j.updates <- update:
-		j.blockingBudget -= time.Since(start)
-		return nil
-	case <-time.After(j.blockingBudget):
-		return errSlowReader
-	case <-j.ctx.Done():
-		return j.ctx.Err()
+func newSnapshotJob(ctx context.Context, subject string, restartCount int) *snapshotJob {
+	return &snapshotJob{
+		ctx: ctx, subject: subject, restartCount: restartCount, blockingBudget: initialBlockingBudget,
+		updates: make(chan *wire.FeedUpdate, queuedUpdateCount), lagged: make(chan struct{}),
 	}
 }
 
-// sendSnapshot waits for a scan, and sends its updates.
-func (s *subscriber) sendSnapshot(ctx context.Context) (err error) {
-	job := &snapshotJob{ctx: ctx, updates: make(chan *wire.FeedUpdate, queuedUpdateCount), blockingBudget: initialBlockingBudget}
-	job.request = s.subscription.NewSnapshotRequest(job.queueUpdate)
-	s.publisher.snapshots.addJob(job)
+// forwardUpdates passes the job's updates to send until its scan has ended.
+func (j *snapshotJob) forwardUpdates(send func(*wire.FeedUpdate) error) (err error) {
 	keepalive := time.NewTicker(keepaliveInterval)
 	defer keepalive.Stop()
 	for err == nil {
 		select {
-		case <-ctx.Done():
-			err = context.Cause(ctx)
+		case <-j.ctx.Done():
+			err = context.Cause(j.ctx)
+		case <-j.lagged:
+			err = errLaggingReader
 		case <-keepalive.C:
-			err = s.sendUpdate(&wire.FeedUpdate{})
-		case update, isOpen := <-job.updates:
+			err = send(&wire.FeedUpdate{})
+		case update, isOpen := <-j.updates:
 			if !isOpen {
-				return s.finishSnapshot(job.request)
+				return nil
 			}
-			err = s.sendUpdate(update)
+			err = send(update)
 		}
 	}
 	return err
+}
+
+// sendSnapshot waits for a scan, and sends its updates. If the agent falls behind the others in that scan, it starts again in a slower one.
+func (s *subscriber) sendSnapshot(ctx context.Context) error {
+	for restartCount := 0; ; restartCount++ {
+		job := newSnapshotJob(ctx, s.subject, restartCount)
+		job.request = s.subscription.NewSnapshotRequest(job.queueUpdate)
+		s.publisher.snapshots.addJob(job)
+		err := job.forwardUpdates(s.sendUpdate)
+		if err == nil {
+			return s.finishSnapshot(job.request)
+		}
+		if !errors.Is(err, errLaggingReader) {
+			return err
+		}
+	}
 }
 
 func (s *subscriber) finishSnapshot(request *sublease.SnapshotRequest) error {
@@ -79,63 +87,14 @@ func (s *subscriber) finishSnapshot(request *sublease.SnapshotRequest) error {
 	return s.subscription.FinishSnapshot(request)
 }
 
-// snapshotQueue runs one scan at a time, for all the agents that are waiting when it starts.
-type snapshotQueue struct {
-	node Node
-
-	mutex     sync.Mutex
-	waiting   []*snapshotJob
-	isRunning bool
-}
-
-func (q *snapshotQueue) addJob(job *snapshotJob) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.dropCanceledJobs()
-	q.waiting = append(q.waiting, job)
-	if !q.isRunning {
-		q.isRunning = true
-		go q.runScans()
+// writeSnapshots is the work of one scan.
+func (p *Publisher) writeSnapshots(scan *snapshotScan) {
+	requests := make([]*sublease.SnapshotRequest, len(scan.jobs))
+	for index, job := range scan.jobs {
+		requests[index] = job.request
 	}
-}
-
-// dropCanceledJobs requires q.mutex.
-func (q *snapshotQueue) dropCanceledJobs() {
-	q.waiting = slices.DeleteFunc(q.waiting, func(job *snapshotJob) bool { return job.ctx.Err() != nil })
-}
-
-// takeJobs returns the jobs of the next scan. If there is none, runScans must end.
-func (q *snapshotQueue) takeJobs() []*snapshotJob {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.dropCanceledJobs()
-	jobs := slices.Clone(q.waiting[:min(len(q.waiting), maxSnapshotsPerScan)])
-	q.waiting, q.isRunning = slices.Delete(q.waiting, 0, len(jobs)), len(jobs) > 0
-	return jobs
-}
-
-func (q *snapshotQueue) runScans() {
-	for jobs := q.takeJobs(); len(jobs) > 0; jobs = q.takeJobs() {
-		requests := make([]*sublease.SnapshotRequest, len(jobs))
-		for position, job := range jobs {
-			requests[position] = job.request
-		}
-		// After a refusal the agents still have no cursor, and the next offer ends their streams or queues them again.
-		if offer := q.node.OfferSublease(false); offer.Refusal == nil {
-			sublease.WriteSnapshots(offer.Machine, requests, newPacer())
-		}
-		for _, job := range jobs {
-			close(job.updates)
-		}
-	}
-}
-
-func newPacer() func() {
-	sliceStart := time.Now()
-	return func() {
-		if time.Since(sliceStart) >= scanSliceDuration {
-			time.Sleep(scanSliceDuration)
-			sliceStart = time.Now()
-		}
+	// After a refusal the agents still have no cursor, and the next offer ends their streams or queues them again.
+	if offer := p.node.OfferSublease(false); offer.Refusal == nil {
+		sublease.WriteSnapshots(offer.Machine, requests, scan.paceWork)
 	}
 }

@@ -37,6 +37,7 @@ type Stream interface {
 // subscriber is the stream of one agent. It queues no update: a sender that was blocked continues from its cursor.
 type subscriber struct {
 	publisher *Publisher
+	subject   string
 	stream    Stream
 	hasOffer  chan struct{}
 	buffer    []byte
@@ -64,7 +65,7 @@ func (p *Publisher) Serve(ctx context.Context, caller *wire.Caller, stream Strea
 	if failure := subscription.Authorize(p.node.GetSummary()); failure != nil {
 		return failure
 	}
-	s := &subscriber{publisher: p, stream: stream, hasOffer: make(chan struct{}, 1), subscription: subscription}
+	s := &subscriber{publisher: p, subject: caller.GetSubject(), stream: stream, hasOffer: make(chan struct{}, 1), subscription: subscription}
 	if err := p.addSubscriber(s); err != nil {
 		return err
 	}
