@@ -30,6 +30,8 @@ type NoisyResult struct {
 	RevokeP99   Milliseconds `json:"revoke_p99_ms"`
 	LatenessP99 Milliseconds `json:"generator_lateness_p99_ms"`
 	LeaseShare  float64      `json:"lease_share"`
+	// NeighborReads are those of a third caller at the noisy caller's replica: explanations, or snapshots beside agents.
+	NeighborReads Latency `json:"neighbor_reads"`
 	// RSSGrowth is relative to the start of the scenario.
 	RSSGrowth     float64 `json:"rss_growth_mib"`
 	ElectionCount uint64  `json:"election_count"`
@@ -50,14 +52,7 @@ func measureNoisy(ctx context.Context, driver *Driver, options *Options, result 
 			continue
 		}
 		fmt.Fprintf(options.Progress, "scenario %s\n", scenario.name)
-		task, err := newNoisyTask(ctx, cluster, index, driver.workload.GrantCount)
-		if scenario.runOnce != nil && err == nil {
-			err = measureScenario(ctx, driver, task, scenario.getSetupName(), result)
-		}
-		if task.IsFlood = true; scenario.runFlood != nil && err == nil {
-			err = measureScenario(ctx, driver, task, scenario.name, result)
-		}
-		if err != nil {
+		if err := runScenario(ctx, driver, cluster, index, result); err != nil {
 			return fmt.Errorf("scenario %s: %w", scenario.name, err)
 		}
 	}
@@ -69,8 +64,30 @@ func measureNoisy(ctx context.Context, driver *Driver, options *Options, result 
 	return nil
 }
 
+func runScenario(ctx context.Context, driver *Driver, cluster *ClusterTarget, scenarioIndex int, result *Result) error {
+	task, taskError := newNoisyTask(ctx, cluster, scenarioIndex, driver.workload.GrantCount)
+	neighborTask, err := newNoisyTask(ctx, cluster, scenarioIndex, 0)
+	if err = errors.Join(taskError, err); err != nil {
+		return err
+	}
+	neighbor, err := connectNoisyCaller(ctx, neighborTask)
+	if err != nil {
+		return err
+	}
+	scenario := noisyScenarios[scenarioIndex]
+	err = task.prepareScenario(ctx, cluster, driver.population)
+	if scenario.runOnce != nil && err == nil {
+		err = measureScenario(ctx, driver, task, neighbor, scenario.getSetupName(), result)
+	}
+	task.IsFlood = true
+	if scenario.runFlood != nil && err == nil {
+		err = measureScenario(ctx, driver, task, neighbor, scenario.name, result)
+	}
+	return errors.Join(err, neighbor.grpcClient.Close())
+}
+
 // measureScenario measures one phase beside a flood, or as many as a finite task takes.
-func measureScenario(ctx context.Context, driver *Driver, task noisyTask, name string, result *Result) error {
+func measureScenario(ctx context.Context, driver *Driver, task noisyTask, neighbor *noisyCaller, name string, result *Result) error {
 	row := NoisyResult{Scenario: name, FailureCounts: map[string]uint64{}, LeaseShare: 1}
 	admin := driver.target.(*ClusterTarget).statusClients[0]
 	before, err := admin.GetStatus(ctx)
@@ -89,6 +106,12 @@ func measureScenario(ctx context.Context, driver *Driver, task noisyTask, name s
 		row.DurationSeconds = time.Since(start).Seconds()
 		runErrors <- err
 	}()
+	read := noisyScenarios[task.ScenarioIndex].readAsNeighbor
+	if read == nil {
+		read = (*noisyCaller).explainOwnCheck
+	}
+	isMeasured, neighborReads := make(chan struct{}), make(chan Latency)
+	go func() { neighborReads <- neighbor.repeatReads(ctx, read, isMeasured) }()
 	for isRunning := true; isRunning; isRunning = !task.IsFlood && len(runErrors) == 0 {
 		phase := newWindow(driver.clock.getTime()+history.Time(pacerLeadTime), 0, driver.workload.Duration)
 		measured := driver.startLoad(ctx, phase, driver.workload.CheckRate, nil)()
@@ -97,6 +120,8 @@ func measureScenario(ctx context.Context, driver *Driver, task noisyTask, name s
 			result.Measurement = measured
 		}
 	}
+	close(isMeasured)
+	row.NeighborReads = <-neighborReads
 	stopRun()
 	runError := <-runErrors
 	after, err := admin.GetStatus(ctx)
@@ -123,12 +148,12 @@ func (r *NoisyResult) addPhase(phase *Measurement, initialRSS map[string]float64
 
 func (r *Result) writeNoisy(w io.Writer) {
 	if len(r.Noisy) > 0 {
-		fmt.Fprintln(w, "\nSCENARIO\tSECONDS\tFAILED CHECKS\tWRITES\tCHECK P99 MS\tGRANT\tREVOKE\tLATENESS\t"+
+		fmt.Fprintln(w, "\nSCENARIO\tSECONDS\tFAILED CHECKS\tWRITES\tCHECK P99 MS\tGRANT\tREVOKE\tREAD\tLATENESS\t"+
 			"LEASE PATH\tELECTIONS\tRSS +MIB\tNOISY CALLS")
 	}
 	for _, n := range r.Noisy {
-		fmt.Fprintf(w, "%s\t%.1f\t%d\t%d\t%.1f\t%.0f\t%.0f\t%.1f\t%.2f%%\t%d\t%.0f\t%s\n", n.Scenario, n.DurationSeconds,
-			n.FailedCheckCount, n.FailedWriteCount, n.CheckP99, n.GrantP99, n.RevokeP99, n.LatenessP99,
+		fmt.Fprintf(w, "%s\t%.1f\t%d\t%d\t%.1f\t%.0f\t%.0f\t%.1f\t%.1f\t%.2f%%\t%d\t%.0f\t%s\n", n.Scenario, n.DurationSeconds,
+			n.FailedCheckCount, n.FailedWriteCount, n.CheckP99, n.GrantP99, n.RevokeP99, n.NeighborReads.P99, n.LatenessP99,
 			100*n.LeaseShare, n.ElectionCount, n.RSSGrowth, strings.TrimPrefix(fmt.Sprint(n.Outcomes), "map"))
 	}
 }

@@ -46,6 +46,8 @@ type noisyTask struct {
 	Node        config.NodeEndpoints
 	CAFile      string
 	Credentials config.Credentials
+	// PeopleCredentials has noisyScenario.personCount elements.
+	PeopleCredentials []config.Credentials
 }
 
 // newNoisyTask creates a caller for the last replica. In a dev cluster that is alone at its site, so its clients cannot avoid it.
@@ -61,15 +63,39 @@ func newNoisyTask(ctx context.Context, cluster *ClusterTarget, scenarioIndex, gr
 	parent, err := admin.Grant(ctx, &pb.GrantRequest{
 		Subject: task.Subject, Resource: "noisy/**", Actions: []string{"*"}, Ttl: durationpb.New(7 * 24 * time.Hour), DelegationDepth: 1,
 	})
-	if role := noisyScenarios[scenarioIndex].role; err == nil && role != "" {
-		_, err = admin.AddRole(ctx, &pb.RoleRequest{Subject: task.Subject, Role: role})
+	for _, role := range noisyScenarios[scenarioIndex].roles {
+		request := &pb.RoleRequest{Subject: task.Subject, Role: role}
+		if role == "agent" {
+			request.Scopes = []string{"**"}
+		}
+		if err == nil {
+			_, err = admin.AddRole(ctx, request)
+		}
 	}
 	task.ParentGrantID = parent.GetGrant().GetGrantId()
 	return task, err
 }
 
+// prepareScenario creates the data and the credentials that the task's scenario needs.
+func (t *noisyTask) prepareScenario(ctx context.Context, cluster *ClusterTarget, people *population) error {
+	scenario := noisyScenarios[t.ScenarioIndex]
+	for index := range scenario.personCount {
+		// The last subjects have few grants, so that a page of their history is the longest search.
+		credentials, err := cluster.options.IssueCredentials(people.formatSubject(max(len(people.subjects)-1-index, 1)))
+		if err != nil {
+			return err
+		}
+		t.PeopleCredentials = append(t.PeopleCredentials, credentials)
+	}
+	setup := &noisySetup{noisyTask: t, ctx: ctx, admin: cluster.statusClients[0]}
+	if scenario.prepare != nil {
+		scenario.prepare(setup)
+	}
+	return setup.err
+}
+
 // runProcess runs the task in a child process until it or ctx ends, and returns its outcomes.
-func (t noisyTask) runProcess(ctx context.Context) (outcomes map[string]uint64, err error) {
+func (t *noisyTask) runProcess(ctx context.Context) (outcomes map[string]uint64, err error) {
 	executable, executableError := os.Executable()
 	encoded, encodingError := json.Marshal(t)
 	command := exec.CommandContext(context.WithoutCancel(ctx), executable, "bench", "run-noisy-caller", string(encoded))
@@ -99,21 +125,24 @@ type noisyCaller struct {
 	outcomes map[string]uint64
 }
 
-// RunNoisyCaller runs the task of the parent process until it or input ends, and writes its outcomes to output.
-func RunNoisyCaller(ctx context.Context, encodedTask string, input io.Reader, output io.Writer) (err error) {
-	c := &noisyCaller{outcomes: map[string]uint64{}}
-	if err := json.Unmarshal([]byte(encodedTask), &c.noisyTask); err != nil {
-		return err
-	}
+func connectNoisyCaller(ctx context.Context, task noisyTask) (c *noisyCaller, err error) {
+	c = &noisyCaller{noisyTask: task, outcomes: map[string]uint64{}}
 	if c.tlsConfig, err = client.NewTLSConfig(c.CAFile, c.Credentials.CertFile, c.Credentials.KeyFile); err != nil {
-		return err
+		return nil, err
 	}
 	c.httpClient = &http.Client{Transport: &http.Transport{TLSClientConfig: c.tlsConfig.Clone(), MaxIdleConnsPerHost: 256}}
-	if c.grpcClient, err = connectPlainClient(
-		ctx,
-		slices.Repeat([]string{c.Node.GRPCAddress}, noisyConnectionCount),
-		c.tlsConfig,
-	); err != nil {
+	c.grpcClient, err = connectPlainClient(ctx, slices.Repeat([]string{c.Node.GRPCAddress}, noisyConnectionCount), c.tlsConfig)
+	return c, err
+}
+
+// RunNoisyCaller runs the task of the parent process until it or input ends, and writes its outcomes to output.
+func RunNoisyCaller(ctx context.Context, encodedTask string, input io.Reader, output io.Writer) error {
+	var task noisyTask
+	if err := json.Unmarshal([]byte(encodedTask), &task); err != nil {
+		return err
+	}
+	c, err := connectNoisyCaller(ctx, task)
+	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -190,10 +219,7 @@ func (c *noisyCaller) sendWrites(ctx context.Context, writeCount int, newWrite f
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(loadConcurrency)
 	for start := 0; start < writeCount && ctx.Err() == nil; start += loadBatchSize {
-		request := &pb.BatchWriteRequest{}
-		for index := start; index < min(start+loadBatchSize, writeCount); index++ {
-			request.Writes = append(request.Writes, newWrite(index))
-		}
+		request := newWriteBatch(start, min(start+loadBatchSize, writeCount), newWrite)
 		group.Go(func() error { return retryCall(ctx, func() error { return c.sendBatch(ctx, request) }) })
 	}
 	return group.Wait()

@@ -28,8 +28,14 @@ type noisyAction func(*noisyCaller, context.Context) error
 // noisyScenario is one of the most expensive uses of the API.
 type noisyScenario struct {
 	name string
-	// role is empty unless the API requires one.
-	role string
+	// roles has only those that the API requires.
+	roles []string
+	// personCount is the number of subjects of the ordinary load whose credentials the caller also gets.
+	personCount int
+	// prepare, unless nil, runs before the measurement.
+	prepare func(*noisySetup)
+	// readAsNeighbor is what a third caller repeats at the same replica. The default is an explanation.
+	readAsNeighbor noisyAction
 	// runOnce ends by itself. runFlood follows it, and runs until its context ends. Either may be nil.
 	runOnce, runFlood noisyAction
 }
@@ -40,6 +46,8 @@ func (s noisyScenario) getSetupName() string {
 	}
 	return s.name
 }
+
+var agentRoles = []string{"checker", "agent"}
 
 var noisyScenarios = []noisyScenario{
 	{name: "idle", runFlood: func(_ *noisyCaller, ctx context.Context) error { <-ctx.Done(); return nil }},
@@ -53,9 +61,19 @@ var noisyScenarios = []noisyScenario{
 	{name: "stalled-uploads", runFlood: (*noisyCaller).stallUploads},
 	{name: "large-batches", runFlood: (*noisyCaller).floodLargeBatches},
 	{name: "large-grants", runOnce: (*noisyCaller).delegateLargeGrants},
-	{name: "stalled-watches", role: "checker", runFlood: (*noisyCaller).stallWatches},
+	{name: "stalled-watches", roles: []string{"checker"}, runFlood: (*noisyCaller).stallWatches},
 	{name: "reconnect", runOnce: (*noisyCaller).connectAtOnce},
-	{name: "bulk-load", role: "admin", runOnce: (*noisyCaller).loadGrants},
+	deniedChecks{groupCount: 40, directCount: 40, shapeGroupCount: 40, batchSize: 1000}.newScenario("denied-shapes"),
+	deniedChecks{groupCount: 2000, directCount: 20, batchSize: 1000}.newScenario("denied-groups"),
+	deniedChecks{groupCount: 20_000, directCount: 20, shapeGroupCount: 4000, batchSize: 100}.newScenario("denied-graph"),
+	{name: "membership-churn", prepare: (*noisySetup).prepareTeam, runOnce: (*noisyCaller).churnMembership},
+	{name: "graph-writes", prepare: (*noisySetup).prepareOrganization, runOnce: (*noisyCaller).nestOrganization},
+	{name: "group-delegations", prepare: (*noisySetup).prepareWideMember, runOnce: (*noisyCaller).delegateReads},
+	{name: "action-sets", prepare: (*noisySetup).prepareLargeSets, runOnce: (*noisyCaller).delegateReads},
+	{name: "audit-neighbors", personCount: 12, runFlood: (*noisyCaller).floodOwnHistories},
+	{name: "slow-agent", roles: agentRoles, runFlood: (*noisyCaller).readSnapshotSlowly, readAsNeighbor: (*noisyCaller).readSmallSnapshot},
+	{name: "many-agents", roles: agentRoles, runFlood: (*noisyCaller).floodSnapshots, readAsNeighbor: (*noisyCaller).readSmallSnapshot},
+	{name: "bulk-load", roles: []string{"admin"}, runOnce: (*noisyCaller).loadGrants},
 }
 
 // ListScenarioNames returns the scenarios of the workload Noisy.
