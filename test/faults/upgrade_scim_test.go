@@ -80,13 +80,18 @@ func (p scimProvider) requirePatch(status int, path, op, attribute, value string
 	p.requireResponse(status, http.MethodPatch, path, fmt.Sprintf(format, op, attribute, value))
 }
 
+// requireAccess compares each node's first decision. The client of a restarted node may not have reconnected yet.
 func (p scimProvider) requireAccess(expected bool, userNames ...string) {
 	p.t.Helper()
 	for _, node := range voters {
 		for _, name := range userNames {
-			response, err := p.sdksByNode[node].Check(p.t.Context(), client.Query{Subject: "scim:" + name, Action: "read", Resource: "scim"})
-			if err != nil || response.Allowed != expected {
-				p.t.Fatalf("the check of %s at %s returned {%v} and %v, expected allowed = %t", name, node, response, err, expected)
+			var decision client.Decision
+			harness.WaitUntil(p.t, func() (err error) {
+				decision, err = p.sdksByNode[node].Check(p.t.Context(), client.Query{Subject: "scim:" + name, Action: "read", Resource: "scim"})
+				return err
+			})
+			if decision.Allowed != expected {
+				p.t.Fatalf("the check of %s at %s returned %s, expected allowed = %t", name, node, decision.Reason, expected)
 			}
 		}
 	}
