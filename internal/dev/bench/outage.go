@@ -72,7 +72,10 @@ func runOutage(ctx context.Context, fault Fault, start time.Time, schedule outag
 	if err != nil {
 		return nil, err
 	}
-	return []FaultRecord{record}, nil
+	if delay := record.RepairSecond - schedule.end.Seconds(); delay > failoverAllowance.Seconds() {
+		err = fmt.Errorf("fault %q took effect %.1f s late, so the phases are void; use more load cores or fewer connections", fault.Name, delay)
+	}
+	return []FaultRecord{record}, err
 }
 
 // summarizeOutage divides the series into phases. A second that the failover or the burst overlaps belongs to that phase.
