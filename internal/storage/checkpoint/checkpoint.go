@@ -31,8 +31,8 @@ const (
 	pollInterval = 100 * time.Millisecond
 	// retryPollCount polls follow a failure.
 	retryPollCount = 50
-	// maxGrowthPerPoll, in grants, indicates a bulk load, which would outrun a checkpoint.
-	maxGrowthPerPoll = 500
+	// A bulk load has gaps between its entries, so it has ended only after quietPollCount polls without growth.
+	quietPollCount = 20
 	// A checkpoint is replaced once its changes have 1/changesSizeDivisor of its size, and
 	// dropped at dropFactor times that, where their replay approaches the time of a rebuild.
 	changesSizeDivisor = 48
@@ -55,6 +55,8 @@ type Options struct {
 	StepSize int
 	// NewIndex returns the empty index that LoadIndex fills. The default is index.New.
 	NewIndex func() *index.Index
+	// MaxGrowthPerPoll is the mean growth, in grants, above which a bulk load would outrun a checkpoint. The default is 500.
+	MaxGrowthPerPoll int
 }
 
 // Cache maintains the checkpoint of one state machine. It is safe for concurrent use.
@@ -71,6 +73,8 @@ type Cache struct {
 	writer        *index.CheckpointWriter
 	// polledGrantCount is the index's at the last poll.
 	polledGrantCount int
+	// excessGrowth is a leaky bucket of grants, from which each poll removes MaxGrowthPerPoll.
+	excessGrowth int
 	// skippedPollCount polls remain before the next attempt.
 	skippedPollCount int
 }
@@ -83,6 +87,7 @@ func NewCache(options Options, logger *slog.Logger) *Cache {
 	if options.NewIndex == nil {
 		options.NewIndex = index.New
 	}
+	options.MaxGrowthPerPoll = cmp.Or(options.MaxGrowthPerPoll, 500)
 	return &Cache{options: options, logger: logger}
 }
 
@@ -178,6 +183,7 @@ func (c *Cache) Close(isFlushed bool) {
 		return
 	}
 	c.polledGrantCount, c.skippedPollCount = c.machine.GetGrantCount(), 0
+	c.excessGrowth = 0
 	for isDue := isFlushed; isDue; isDue = c.current == nil && c.writer != nil {
 		c.runStep(c.machine.GetSummary().Index)
 	}
@@ -221,10 +227,32 @@ func (c *Cache) updateFiles(flushedIndex uint64) error {
 			return err
 		}
 		if c.next.baseIndex <= flushedIndex {
-			return c.promoteNext()
+			if err := c.promoteNext(); err != nil {
+				return err
+			}
 		}
 	}
-	return c.appendChanges(c.current)
+	if err := c.appendChanges(c.current); err != nil {
+		return err
+	}
+	return c.syncCurrent(flushedIndex)
+}
+
+// syncCurrent makes the checkpoint durable as far as the state is, or a power loss would leave its changes behind the state.
+func (c *Cache) syncCurrent(flushedIndex uint64) error {
+	if c.current == nil || c.current.syncedIndex >= flushedIndex {
+		return nil
+	}
+	isNameDurable := c.current.syncedIndex != 0
+	c.current.syncedIndex = flushedIndex
+	if err := c.current.SyncData(); err != nil || isNameDurable {
+		return err
+	}
+	directory, err := c.options.FS.OpenDir(c.options.Directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
 }
 
 func (c *Cache) getMaxChangesSize() int64 {
@@ -235,8 +263,9 @@ func (c *Cache) getMaxChangesSize() int64 {
 func (c *Cache) pollIsDue() bool {
 	previousGrantCount := c.polledGrantCount
 	c.polledGrantCount, c.skippedPollCount = c.machine.GetGrantCount(), max(c.skippedPollCount-1, 0)
-	return c.skippedPollCount == 0 &&
-		c.polledGrantCount >= c.options.MinGrantCount && c.polledGrantCount-previousGrantCount <= maxGrowthPerPoll &&
+	c.excessGrowth += c.polledGrantCount - previousGrantCount - c.options.MaxGrowthPerPoll
+	c.excessGrowth = min(max(c.excessGrowth, 0), quietPollCount*c.options.MaxGrowthPerPoll)
+	return c.skippedPollCount == 0 && c.excessGrowth == 0 && c.polledGrantCount >= c.options.MinGrantCount &&
 		(c.current == nil || c.current.size-c.current.changesOffset > c.getMaxChangesSize()) &&
 		c.options.GetSpareSize() >= c.machine.GetIndex().GetMemorySize()
 }

@@ -29,7 +29,7 @@ const (
 	maxShardCount = 8
 )
 
-// file is an open checkpoint. It is never synced: after a power loss it is intact, or fails a checksum.
+// file is an open checkpoint. What a power loss damages after its last sync fails a checksum.
 type file struct {
 	vfs.File
 	// size is the end of the last record that was read or written. Later bytes are overwritten.
@@ -40,7 +40,9 @@ type file struct {
 	checksum      uint64
 	// cursor is that of the last record.
 	cursor feed.Cursor
-	buffer []byte
+	// syncedIndex is the index up to which the state was flushed at the last sync, or 0.
+	syncedIndex uint64
+	buffer      []byte
 }
 
 func newFile(opened vfs.File, key uint64) *file {
