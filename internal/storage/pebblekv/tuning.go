@@ -13,8 +13,8 @@ import (
 const formatVersion = pebble.FormatValueSeparation
 
 // newPebbleOptions tunes a store for a replica with two cores, on which checks
-// have priority and most memory belongs to the check index. journal/storage.md
-// and journal/restart.md have the measurements.
+// have priority and most memory belongs to the check index. journal/storage.md,
+// journal/restart.md and journal/background-work.md have the measurements.
 func (s *store) newPebbleOptions() *pebble.Options {
 	options := &pebble.Options{
 		FS:                 s.volume.options.FS,
@@ -39,14 +39,18 @@ func (s *store) newPebbleOptions() *pebble.Options {
 		options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 		return options
 	}
+	scheduler := newCompactionScheduler()
+	options.Experimental.CompactionScheduler = scheduler
+	options.EventListener.FlushEnd = scheduler.countFlush
 	options.DisableWAL = true
-	options.CacheSize = 128 << 20 // memtables are charged to the cache
+	options.CacheSize = 80 << 20 // memtables are charged to the cache
 	options.MemTableSize = 16 << 20
 	options.L0CompactionThreshold = 24 // twice the number of flushes that one compaction merges
 	options.Experimental.SpanPolicyFunc = splitAtFirstByte
-	options.LBaseMaxBytes = 256 << 20
+	options.LBaseMaxBytes = 64 << 20 // each compaction of level 0 rewrites the listings in the base level
 	options.TargetFileSizes[0] = 8 << 20
-	options.Levels[0].BlockSize = 16 << 10 // deeper levels inherit these settings
+	// Without cgo, a read that misses the cache allocates its block on the Go heap.
+	options.Levels[0].BlockSize = 4 << 10 // deeper levels inherit these settings
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	return options
