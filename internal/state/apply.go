@@ -254,7 +254,7 @@ func (e *execution) applyWrite(write *pb.Write) *wire.StoredOutcome {
 		e.outcome = newFailedOutcome(refusal)
 	}
 	e.outcome.RequestHash = requestHash
-	e.putValue(newOutcomeKey(e.id, e.caller.GetSubject()), e.outcome)
+	e.putOutcome(e.id, e.caller.GetSubject(), e.outcome)
 	e.auditRecorder.auditWrite(&audited.event, write)
 	return e.outcome
 }

@@ -98,9 +98,10 @@ type Machine struct {
 	purged      purgedGrants
 
 	// applyMutex guards the remaining fields, and makes its holder the writer of index.
-	applyMutex sync.Mutex
-	workspace  *workspace
-	reclaimer  reclaimer
+	applyMutex       sync.Mutex
+	workspace        *workspace
+	reclaimer        reclaimer
+	recentOperations *recentOperations
 	// failure is permanent, because memory may be ahead of the store after a failed Apply.
 	failure error
 }
@@ -126,6 +127,7 @@ func Open(store kv.Store, options Options) (*Machine, error) {
 		machine.index,
 		feed.NewLog(source.summary.GetCursor(), cmp.Or(options.FeedLogSize, feed.DefaultLogSize)),
 	)
+	machine.recentOperations = source.loadRecentOperations()
 	machine.reclaimer.archive = options.AuditArchive
 	if source.err != nil {
 		return nil, fmt.Errorf("open state: %w", source.err)

@@ -258,7 +258,7 @@ func TestReclamationDeletesEverythingInBoundedSlices(t *testing.T) {
 	requireEqual(t, "grants in memory", f.machine.GetIndex().GetGrantCount(), 0)
 }
 
-func TestTicksReadNothingAndNewGrantsOnlyTheirOutcome(t *testing.T) {
+func TestTicksAndNewGrantsReadNothing(t *testing.T) {
 	f := newFixture(t)
 	f.advanceTime(time.Second)
 	counter := &countingStore{Store: f.store}
@@ -268,7 +268,7 @@ func TestTicksReadNothingAndNewGrantsOnlyTheirOutcome(t *testing.T) {
 	requireEqual(t, "changes of a tick", counter.changeCount, 1)
 	requireEqual(t, "reads of a tick", counter.readCount, 0)
 	f.issueGrant("alice", time.Hour)
-	requireEqual(t, "reads (the outcome)", counter.readCount, 1)
+	requireEqual(t, "reads of a grant", counter.readCount, 0)
 	after := f.machine.GetSummary()
 	requireEqual(t, "parts keep their identity", before.Access == after.Access && &before.Nodes[0] == &after.Nodes[0], true)
 }

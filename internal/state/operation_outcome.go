@@ -41,6 +41,9 @@ func (l operationLog) hashRequest(write *pb.Write, op operation) []byte {
 
 // findOutcome returns nil if the caller has not used the current operation ID.
 func (l operationLog) findOutcome(requestHash []byte) *wire.StoredOutcome {
+	if !l.recentOperations.mayHaveOutcome(l.id) {
+		return nil
+	}
 	recorded := &wire.StoredOutcome{}
 	if !l.getValue(newOutcomeKey(l.id, l.caller.GetSubject()), recorded) {
 		return nil

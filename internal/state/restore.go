@@ -160,5 +160,5 @@ func (r restorer) closeOperation(caller string, write *pb.Write) {
 	outcome := newFailedOutcome(apierror.NewForField(apierror.RetryWindowClosed, operationIDField,
 		"it was used before the cluster's time was corrected; the operation will not run again"))
 	outcome.RequestHash = r.operations.hashRequest(write, op)
-	r.putValue(newOutcomeKey(id, caller), outcome)
+	r.putOutcome(id, caller, outcome)
 }

@@ -15,9 +15,10 @@ type transaction struct {
 	*workspace
 	cluster clusterWriter
 	// batch receives range deletes directly, so they precede every element of changes.
-	batch   kv.Batch
-	imports importTable
-	costs   []WriteCost
+	batch            kv.Batch
+	imports          importTable
+	costs            []WriteCost
+	recentOperations *recentOperations
 	// Each is true once that part of summary is a copy that may be modified.
 	ownsAccess, ownsEntitlements bool
 }
@@ -40,6 +41,7 @@ func (m *Machine) newTransaction() *transaction {
 	}
 	t.uncommitted, t.cluster = m.workspace.values, clusterWriter{t}
 	t.imports.transaction = t
+	t.recentOperations = m.recentOperations
 	return t
 }
 
