@@ -5,12 +5,14 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/audit"
 	"polaris.example/grantd/internal/wire"
 )
 
 // cascadeResolver implements auditlog.CascadeResolver.
 type cascadeResolver struct {
 	*Reader
+	afterStep func()
 	// idsByListing has the listings that were read, and missingListings those that a traversal asked for in vain.
 	idsByListing    map[listing][]model.ID
 	missingListings []listing
@@ -32,15 +34,17 @@ func newCascadeResolver(reader *Reader) *cascadeResolver {
 // state for model.RetryWindow after its expiry, so the result is complete for a record younger than that.
 //
 // Each round descends one level in the trees of all records, and reads that level's listings in one pass.
-func (r *cascadeResolver) ResolveCascades(records []*wire.SegmentRecord, subject string) {
+func (r *cascadeResolver) ResolveCascades(records []*wire.SegmentRecord, subject string, afterStep func()) error {
+	r.afterStep = afterStep
 	for incomplete := slices.Clone(records); len(incomplete) > 0; r.missingListings = r.missingListings[:0] {
 		incomplete = slices.DeleteFunc(incomplete, func(record *wire.SegmentRecord) bool {
 			missingCount := len(r.missingListings)
 			r.resolveRecord(record, subject)
 			return len(r.missingListings) == missingCount
 		})
-		r.joinListings(r.idsByListing, r.missingListings)
+		r.joinListings(r.idsByListing, r.missingListings, afterStep)
 	}
+	return r.err
 }
 
 // resolveRecord sets the cascades of result as far as idsByListing has their listings.
@@ -52,9 +56,9 @@ func (r *cascadeResolver) resolveRecord(result *wire.SegmentRecord, subject stri
 	var position uint32
 	for _, call := range record.Calls {
 		for _, event := range call.Events {
-			change := event.Change
+			change := event.GetChange()
 			target := [5]string{change.GetSubject(), change.GetGrantId(), change.GetEntitlementId(), change.GetGroup(), change.GetMemberGroup()}
-			if isCascade(change) && !isResolved[target] {
+			if audit.IsCascade(change) && !isResolved[target] {
 				isResolved[target] = true
 				result.HasUnknownCascade = model.TimeFromProto(record.TimeFloor) <= r.summary.Floor.Add(-model.RetryWindow)
 				if subject == "" || r.hasRevokedGrant(subject, record.Index) {
@@ -68,21 +72,12 @@ func (r *cascadeResolver) resolveRecord(result *wire.SegmentRecord, subject stri
 	}
 }
 
-var revocationKinds = []pb.Change_Kind{
-	pb.Change_GRANT_REVOKED, pb.Change_SUBJECT_REVOKED, pb.Change_SUBJECT_SUSPENDED, pb.Change_ENTITLEMENT_REVOKED,
-	pb.Change_MEMBER_REMOVED, pb.Change_GROUP_DELETED,
-}
-
-func isCascade(change *pb.Change) bool {
-	return change.GetCascades() && slices.Contains(revocationKinds, change.GetKind())
-}
-
 // hasRevokedGrant spares the search of one subject's history the traversal of other subjects' trees.
 func (r *cascadeResolver) hasRevokedGrant(subject string, revokedIndex uint64) bool {
 	if r.subject != subject {
 		r.subject, r.isRevokedIndex = subject, map[uint64]bool{}
 		held := newListing(listingBySubject, subject)
-		r.joinListings(r.idsByListing, []listing{held})
+		r.joinListings(r.idsByListing, []listing{held}, r.afterStep)
 		for _, id := range r.idsByListing[held] {
 			r.isRevokedIndex[r.grants.getRevokedIndex(id)] = true
 		}
@@ -98,16 +93,21 @@ func (r *cascadeResolver) listCascadeEnds(change *pb.Change, record *pb.AuditRec
 			continue
 		}
 		isVisited[id] = true
+		dependents := newListing(listingByParent, id.String())
+		if id.String() == change.GrantId {
+			pending = append(pending, r.listAllIDs(dependents)...)
+			continue
+		}
 		ended, exists := r.findRecord(id)
 		if !exists || ended.getValidity().expiresAt <= model.TimeFromProto(record.TimeFloor) {
 			continue
 		}
-		isNamed := id.String() == change.GrantId || change.GrantId == "" && change.Group == "" && ended.Subject == change.Subject
+		isNamed := change.GrantId == "" && change.Group == "" && ended.Subject == change.Subject
 		if ended.MemberOf == "" && !isNamed {
 			ends = append(ends, ended.fillChange(&pb.Change{}, pb.Change_GRANT_REVOKED))
 		}
 		if ended.DelegationDepth > 0 || ended.MemberOf != "" {
-			pending = append(pending, r.listAllIDs(newListing(listingByParent, id.String()))...)
+			pending = append(pending, r.listAllIDs(dependents)...)
 		}
 	}
 	return ends
@@ -161,6 +161,7 @@ func (r *cascadeResolver) findRecord(id model.ID) (storedGrant, bool) {
 		}
 		r.recordsByID[id] = record
 	}
+	r.afterStep()
 	return record, record.StoredGrant != nil
 }
 

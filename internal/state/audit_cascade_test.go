@@ -7,7 +7,9 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/state/audit"
 	"polaris.example/grantd/internal/state/kv"
+	"polaris.example/grantd/internal/storage/pebblekv"
 )
 
 // seekCounter counts the seeks in the listings.
@@ -35,7 +37,7 @@ func (f *fixture) listCascadeEnds() (ends []string, seekCount int) {
 	reader := f.newReader()
 	counter := &seekCounter{Snapshot: reader.snapshot}
 	reader.snapshot, reader.reader = counter, counter
-	records, err := reader.OpenAuditLog().ReadBacklog(1, 1<<30)
+	records, err := audit.DecodeSegment(f.sealSegment(&audit.SegmentBuilder{}, reader, 1, 1<<30))
 	requireNoError(f, err)
 	for _, record := range records {
 		for _, end := range record.CascadeEnds {
@@ -88,5 +90,36 @@ func TestCascadesOfRandomTreesMatchTheRevokedIndexes(t *testing.T) {
 	slices.Sort(expected)
 	if ends, _ := f.listCascadeEnds(); len(expected) < 50 || !slices.Equal(ends, expected) {
 		t.Fatalf("the ends are %v, expected %v, and at least 50", ends, expected)
+	}
+}
+
+// BenchmarkResolveCascades seals 1,000 revokes of delegable grants on Pebble, among 200,000 such grants with two delegations each.
+func BenchmarkResolveCascades(b *testing.B) {
+	const batchSize, batchCount = 1000, 200
+	volume, err := pebblekv.OpenVolume(b.TempDir(), pebblekv.Options{})
+	requireNoError(b, err)
+	store := openStore(b, volume)
+	b.Cleanup(func() { requireNoError(b, store.Close()) })
+	f := newFixtureOnStore(b, store)
+	var revokes []*pb.Write
+	for range batchCount {
+		var writes, delegations []*pb.Write
+		for range batchSize {
+			writes = append(writes, f.newGrant("admin", time.Minute+time.Duration(f.random.Int64N(int64(time.Hour<<f.random.IntN(9))))))
+		}
+		for position, result := range f.applyWrites("admin", writes...) {
+			delegations = append(delegations, f.newDelegation(result.Grant, "bob"), f.newDelegation(result.Grant, "carol"))
+			if position < batchSize/batchCount {
+				revokes = append(revokes, f.newRevoke(result.Grant))
+			}
+		}
+		requireEqual(b, "error of a delegation", f.applyWrites("admin", delegations...)[0].Error.GetMessage(), "")
+	}
+	f.applyWrites("admin", revokes...)
+	var builder audit.SegmentBuilder
+	reader := f.newReader()
+	b.ReportAllocs()
+	for b.Loop() {
+		f.sealSegment(&builder, reader, reader.summary.audit.GetLastSequence(), 1)
 	}
 }

@@ -12,7 +12,7 @@ func compareListings(a, b listing) int { return bytes.Compare(a[:], b[:]) }
 
 // joinListings sets idsByListing for each of listings, which it reorders. It is a merge join with the stored entries,
 // in which each side skips to the other's next value. A bucket thus costs no more seeks than the shorter side has values.
-func (r *Reader) joinListings(idsByListing map[listing][]model.ID, listings []listing) {
+func (r *Reader) joinListings(idsByListing map[listing][]model.ID, listings []listing, afterSeek func()) {
 	if len(listings) == 0 {
 		return
 	}
@@ -22,6 +22,7 @@ func (r *Reader) joinListings(idsByListing map[listing][]model.ID, listings []li
 	slices.SortFunc(listings, compareListings)
 	target := newListingPrefix(0, listings[0])
 	r.setError(r.snapshot.SeekKeys(target, func(key []byte) []byte {
+		afterSeek()
 		if key[0] != prefixListing {
 			return nil
 		}

@@ -20,6 +20,7 @@ import (
 	"weak"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/background"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/auditlog"
@@ -101,7 +102,8 @@ func New(options Options) *Archive {
 
 // Run maintains the archive until ctx ends.
 func (a *Archive) Run(ctx context.Context, cluster Cluster) {
-	a.maintainer.cluster, a.maintainer.pacer.ctx = cluster, ctx
+	pacer := background.Pacer{IsUrgent: func() bool { return a.maintainer.isOverdue() || ctx.Err() != nil }}
+	a.maintainer.cluster, a.maintainer.builder.AfterStep = cluster, pacer.YieldIfDue
 	for ctx.Err() == nil {
 		if hasProgressed := a.maintainer.runStep(); !hasProgressed {
 			select {

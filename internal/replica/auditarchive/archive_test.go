@@ -227,15 +227,13 @@ func TestFilterSkipsOnlySegmentsWithoutAMatch(t *testing.T) {
 	}
 }
 
-// TestPolarisWriteTakesAtMost100Bytes sends 400 writes a second in 125 entries: 75% grants, 13% delegations and
+// fillPolarisSegment sends 400 writes a second in 125 entries, until a has sealed them: 75% grants, 13% delegations and
 // 12% revokes, for 128,000 subjects. Every operation ID is random, and every resource contains a random UUID.
-func TestPolarisWriteTakesAtMost100Bytes(t *testing.T) {
-	f := newFixture(t)
+func (f *fixture) fillPolarisSegment() (writeCount int) {
 	f.a.maintainer.segmentBytes, f.b.isDown = segmentBytes, true
 	services := []string{"billing", "storage", "compute", "search"}
 	lifetimes := []time.Duration{15 * time.Minute, 15 * time.Minute, time.Hour, 12 * time.Hour}
 	var grants, parents []*pb.Grant
-	writeCount := 0
 	for ; f.a.GetStatus().SegmentCount < 2; f.now = f.now.Add(8*time.Millisecond + time.Duration(f.random.IntN(1e5))) {
 		entry := &wire.LogEntry{Clock: f.newClockRecord()}
 		entry.Clock.Evidence = append(entry.Clock.Evidence[:1:1], entry.Clock.Evidence...)
@@ -263,6 +261,12 @@ func TestPolarisWriteTakesAtMost100Bytes(t *testing.T) {
 			}
 		}
 	}
+	return writeCount
+}
+
+func TestPolarisWriteTakesAtMost100Bytes(t *testing.T) {
+	f := newFixture(t)
+	writeCount := f.fillPolarisSegment()
 	sealed := f.a.catalog.Load().segments[1]
 	bytesPerWrite := float64(sealed.sizeBytes) / float64(writeCount)
 	t.Logf("%d writes in %d records: %.1f bytes a write, of which the filter is %.1f",
@@ -270,7 +274,7 @@ func TestPolarisWriteTakesAtMost100Bytes(t *testing.T) {
 	testutil.RequireEqual(t, "at most 100 bytes a write", bytesPerWrite <= 100, true)
 
 	start := time.Now()
-	_, _, err := f.a.SearchSegment(sealed.SegmentHeader, nil, []byte(grants[0].Subject))
+	_, _, err := f.a.SearchSegment(sealed.SegmentHeader, nil, []byte("user:1@"))
 	testutil.RequireNoError(t, err)
 	t.Logf("a search that reads the segment took %s", time.Since(start))
 

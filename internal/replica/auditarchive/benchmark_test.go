@@ -6,8 +6,8 @@ import (
 	"os"
 	"testing"
 
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
-	"polaris.example/grantd/internal/state/audit"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -25,9 +25,8 @@ func BenchmarkLargeArchive(b *testing.B) {
 	defer reader.Close()
 	head := reader.GetSummary().GetAuditHead()
 	for sequence := f.a.GetSealedSequence(head.HistoryID) + 1; sequence <= head.LastSequence; sequence++ {
-		records, err := reader.OpenAuditLog().ReadBacklog(sequence, 1)
-		testutil.RequireNoError(b, err)
-		encoded, err := audit.EncodeSegment(records, head.HistoryID)
+		testutil.RequireNoError(b, reader.OpenAuditLog().ReadBacklog(&f.a.maintainer.builder, sequence, 1))
+		encoded, err := f.a.maintainer.builder.Encode()
 		testutil.RequireNoError(b, err)
 		testutil.RequireNoError(b, os.WriteFile(f.a.getPath(&wire.SegmentHeader{FirstSequence: sequence}), encoded, 0o600))
 	}
@@ -47,4 +46,22 @@ func BenchmarkLargeArchive(b *testing.B) {
 			f.a.expectHistory("root", 1, "")
 		}
 	})
+}
+
+// BenchmarkSeal reads and encodes one segment of Polaris's writes.
+func BenchmarkSeal(b *testing.B) {
+	f := newFixture(b)
+	retention := &pb.SetAuditRetentionRequest{OperationId: f.newID(), Retention: &pb.AuditRetention{MaxBytes: 2 * segmentBytes}}
+	f.applyWrites("admin", &pb.Write{Operation: &pb.Write_SetAuditRetention{SetAuditRetention: retention}})
+	writeCount, builder := f.fillPolarisSegment(), &f.a.maintainer.builder
+	reader := f.a.NewReader()
+	defer reader.Close()
+	b.ReportAllocs()
+	for b.Loop() {
+		testutil.RequireNoError(b, reader.OpenAuditLog().ReadBacklog(builder, 1, segmentBytes))
+		encoded, err := builder.Encode()
+		testutil.RequireNoError(b, err)
+		b.ReportMetric(float64(len(encoded))/float64(writeCount), "stored-B/write")
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*writeCount), "ns/write")
 }

@@ -164,13 +164,26 @@ func (m *maintainer) fillGap(g *gap, encoded []byte, records []*wire.SegmentReco
 	return slices.ContainsFunc(m.publishCatalog(nil), func(fetchable gap) bool { return fetchable.last == g.last }), nil
 }
 
-// fetchCascades takes from other voters the cascades that this one seals too late to resolve, as after a long outage.
+func hasUnknownCascade(records []*wire.SegmentRecord) bool {
+	return slices.ContainsFunc(records, (*wire.SegmentRecord).GetHasUnknownCascade)
+}
+
+// completeCascades returns a segment with the cascades of other voters, if this one seals too late to resolve them, as after a long outage.
+func (m *maintainer) completeCascades(encoded []byte) ([]byte, error) {
+	records, err := audit.DecodeSegment(encoded)
+	if err != nil {
+		return nil, err
+	}
+	m.fetchCascades(records)
+	return audit.EncodeSegment(records, m.summary.GetAuditHead().HistoryID)
+}
+
 func (m *maintainer) fetchCascades(records []*wire.SegmentRecord) {
 	first, last := records[0].Record.Sequence, records[len(records)-1].Record.Sequence
 	for _, source := range m.listSources() {
 		// The last sequence decreases with each transfer, until the source has nothing more.
 		for end, previousEnd := last, last+1; first <= end && end < previousEnd; {
-			if !slices.ContainsFunc(records, (*wire.SegmentRecord).GetHasUnknownCascade) {
+			if !hasUnknownCascade(records) {
 				return
 			}
 			previousEnd = end

@@ -16,7 +16,6 @@ import (
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/audit"
 	"polaris.example/grantd/internal/state/auditlog"
-	"polaris.example/grantd/internal/wire"
 )
 
 const (
@@ -27,6 +26,10 @@ const (
 	segmentBytes = 8 << 20
 	// maxUnsealedAge is well below model.RetryWindow, after which the grants that a cascade ended leave the state.
 	maxUnsealedAge = 10 * time.Minute
+	// Sealing no longer waits for other work once the backlog has this size or age. The state
+	// keeps 1 GiB of unsealed records, and the grants that they ended for model.RetryWindow.
+	overdueBytes = 128 << 20
+	overdueAge   = 2 * maxUnsealedAge
 	// The archive leaves a tenth of the file system available for the log and the state, or maxReserveBytes if that is less.
 	maxReserveBytes = 8 << 30
 )
@@ -37,7 +40,7 @@ type maintainer struct {
 	cluster      Cluster
 	segmentBytes int
 	readClock    func() time.Time
-	pacer        pacer
+	builder      audit.SegmentBuilder
 
 	isListed bool
 	// segments is replaced, never modified, because catalogs share it.
@@ -63,7 +66,7 @@ func (m *maintainer) runStep() (hasProgressed bool) {
 		_ = reader.Close() // Closing a snapshot loses nothing.
 		return false
 	}
-	records, err := m.readDueRecords(reader.OpenAuditLog())
+	isDue, err := m.readDueRecords(reader.OpenAuditLog())
 	if err = cmp.Or(err, reader.Close()); err != nil {
 		m.logError(err)
 		failed := *m.catalog.Load()
@@ -71,8 +74,8 @@ func (m *maintainer) runStep() (hasProgressed bool) {
 		m.catalog.Store(&failed)
 		return false
 	}
-	if len(records) > 0 {
-		err = m.sealRecords(records)
+	if isDue {
+		err = m.sealRecords()
 		hasProgressed = err == nil
 	}
 	gaps := m.publishCatalog(err)
@@ -89,31 +92,34 @@ func (m *maintainer) logError(err error) {
 	m.lastError = text
 }
 
-// readDueRecords compares the segments with the state, and returns the records of the next segment if it is due.
-func (m *maintainer) readDueRecords(reader *auditlog.Reader) (records []*wire.SegmentRecord, err error) {
+// readDueRecords compares the segments with the state, and reads the next segment into m.builder if it is due.
+func (m *maintainer) readDueRecords(reader *auditlog.Reader) (isDue bool, err error) {
 	if !m.isListed {
 		if m.segments, err = m.listSegments(); err != nil {
-			return nil, err
+			return false, err
 		}
 		m.isListed = true
 	}
 	for isRejected := true; isRejected; {
 		if m.backlog, err = reader.GetBacklog(getSealedSequence(m.segments) + 1); err != nil {
-			return nil, err
+			return false, err
 		}
 		position, cause := m.findInvalidSegment()
 		if isRejected = position >= 0; isRejected {
 			if err := m.rejectFile(m.getPath(m.segments[position].SegmentHeader), cause); err != nil {
-				return nil, err
+				return false, err
 			}
 			m.segments = slices.Concat(m.segments[:position], m.segments[position+1:])
 		}
 	}
 	if m.backlog.SizeBytes < uint64(m.segmentBytes)/2 && m.summary.Floor.Sub(m.backlog.Floor) < maxUnsealedAge {
-		return nil, nil
+		return false, nil
 	}
-	m.pacer.isBehind, reader.AfterRecord = m.backlog.SizeBytes > uint64(m.segmentBytes), m.pacer.pauseIfDue
-	return reader.ReadBacklog(m.backlog.FirstSequence, m.segmentBytes)
+	return true, reader.ReadBacklog(&m.builder, m.backlog.FirstSequence, m.segmentBytes)
+}
+
+func (m *maintainer) isOverdue() bool {
+	return m.backlog.SizeBytes >= overdueBytes || m.summary.Floor.Sub(m.backlog.Floor) >= overdueAge
 }
 
 // findInvalidSegment returns the position of the newest segment that must leave the archive, or -1.
@@ -133,9 +139,11 @@ func (m *maintainer) findInvalidSegment() (position int, cause string) {
 	return -1, ""
 }
 
-func (m *maintainer) sealRecords(records []*wire.SegmentRecord) error {
-	m.fetchCascades(records)
-	encoded, err := audit.EncodeSegmentInSteps(records, m.summary.GetAuditHead().HistoryID, m.pacer.pauseIfDue)
+func (m *maintainer) sealRecords() error {
+	encoded, err := m.builder.Encode()
+	if err == nil && hasUnknownCascade(m.builder.GetCascades()) {
+		encoded, err = m.completeCascades(encoded)
+	}
 	if err == nil {
 		err = m.addSegment(encoded)
 	}

@@ -1,32 +1,34 @@
 package audit
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"polaris.example/grantd/internal/wire/fields"
 )
 
 // A field's key is its protobuf tag. StartGroupType stands for a nested message, and EndGroupType for a verbatim field.
 // The bits from occurrenceShift on give each element of clock evidence its own columns.
 const (
-	occurrenceShift    = 32
-	maxOccurrenceCount = 8
-	maxColumnBytes     = 1 << 30
+	occurrenceShift      = 32
+	maxOccurrenceCount   = 8
+	maxColumnBytes       = 1 << 30
+	compressionStepBytes = 16 << 10
 )
 
 var (
 	errMalformedColumns = errors.New("the columns are malformed")
 
-	getCompressor = sync.OnceValues(func() (*zstd.Encoder, error) {
-		return zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20), zstd.WithEncoderCRC(false),
-			zstd.WithEncoderLevel(zstd.SpeedBetterCompression))
-	})
 	getDecompressor = sync.OnceValues(func() (*zstd.Decoder, error) { return zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxColumnBytes)) })
 )
 
@@ -39,37 +41,64 @@ type field struct {
 	// data has the contents of byte strings, or the differences between integers.
 	data []byte
 
+	// buffers has the arrays of control and data, for the next segment.
+	buffers [2][]byte
+
 	previousInteger uint64
 	previousBytes   []byte
-	children        map[uint64]*field
+	key             uint64
+	children        []*field
 }
 
 // columnSet transposes encoded protobuf messages into columns, and back. Decoding needs
 // no schema, because both directions meet the fields in the same order.
 type columnSet struct {
-	root      field
+	root field
+	// fields are in the order of their first use. The array has spare ones beyond its length.
 	fields    []*field
 	usedCount int
 	isInvalid bool
+	// afterMessage, if set, is called after each message, at any depth.
+	afterMessage func()
+}
+
+func (f *field) reset() {
+	*f = field{control: f.buffers[0][:0], data: f.buffers[1][:0], buffers: f.buffers, children: f.children[:0]}
+}
+
+// reset empties c, and keeps its memory.
+func (c *columnSet) reset() {
+	c.root.reset()
+	c.fields = c.fields[:0]
+	c.usedCount, c.isInvalid = 0, false
+}
+
+func (c *columnSet) addField() *field {
+	c.fields = slices.Grow(c.fields, 1)[:len(c.fields)+1]
+	added := &c.fields[len(c.fields)-1]
+	if *added == nil {
+		*added = &field{}
+	}
+	(*added).reset()
+	return *added
 }
 
 func (c *columnSet) getChild(parent *field, key uint64) *field {
-	child := parent.children[key]
-	if child == nil {
-		if c.usedCount == len(c.fields) {
-			c.fields = append(c.fields, &field{})
+	for _, child := range parent.children {
+		if child.key == key {
+			return child
 		}
-		if parent.children == nil {
-			parent.children = map[uint64]*field{}
-		}
-		child = c.fields[c.usedCount]
-		parent.children[key] = child
-		c.usedCount++
 	}
+	if c.usedCount == len(c.fields) {
+		c.addField()
+	}
+	child := c.fields[c.usedCount]
+	child.key = key
+	parent.children = append(parent.children, child)
+	c.usedCount++
 	return child
 }
 
-// addMessage retains encoded.
 func (c *columnSet) addMessage(parent *field, descriptor protoreflect.MessageDescriptor, encoded []byte) {
 	var evidenceCount uint64
 	for len(encoded) > 0 {
@@ -111,6 +140,13 @@ func (c *columnSet) addMessage(parent *field, descriptor protoreflect.MessageDes
 		}
 	}
 	parent.control = append(parent.control, 0)
+	c.finishMessage()
+}
+
+func (c *columnSet) finishMessage() {
+	if c.afterMessage != nil {
+		c.afterMessage()
+	}
 }
 
 func (f *field) addInteger(value uint64) {
@@ -122,7 +158,9 @@ func (f *field) addBytes(value []byte) {
 		f.control = append(f.control, 0)
 		return
 	}
-	f.control, f.data, f.previousBytes = binary.AppendUvarint(f.control, uint64(len(value))+1), append(f.data, value...), value
+	f.control = binary.AppendUvarint(f.control, uint64(len(value))+1)
+	f.data = append(f.data, value...)
+	f.previousBytes = f.data[len(f.data)-len(value):]
 }
 
 // appendMessage appends the encoding of the next message of parent.
@@ -131,14 +169,7 @@ func (c *columnSet) appendMessage(buffer []byte, parent *field) []byte {
 		child := c.getChild(parent, key)
 		switch number, wireType := protowire.DecodeTag(key & math.MaxUint32); wireType {
 		case protowire.StartGroupType:
-			buffer = protowire.AppendTag(buffer, number, protowire.BytesType)
-			start := len(buffer)
-			buffer = c.appendMessage(buffer, child)
-			var storage [binary.MaxVarintLen64]byte
-			length := binary.AppendUvarint(storage[:0], uint64(len(buffer)-start))
-			buffer = append(buffer, length...)
-			copy(buffer[start+len(length):], buffer[start:])
-			copy(buffer[start:], length)
+			buffer = fields.AppendNested(buffer, number, func(buffer []byte) []byte { return c.appendMessage(buffer, child) })
 		case protowire.VarintType:
 			buffer = protowire.AppendVarint(protowire.AppendTag(buffer, number, wireType), c.takeInteger(child))
 		case protowire.Fixed64Type:
@@ -149,6 +180,7 @@ func (c *columnSet) appendMessage(buffer []byte, parent *field) []byte {
 			buffer = append(buffer, c.takeBytes(child)...)
 		}
 	}
+	c.finishMessage()
 	return buffer
 }
 
@@ -176,41 +208,67 @@ func (c *columnSet) takeBytes(f *field) []byte {
 	return f.previousBytes
 }
 
-// compressColumns returns the two columns of each field, each compressed and length-prefixed.
-func (c *columnSet) compressColumns(afterStep func()) (compressed []byte, err error) {
-	compressor, err := getCompressor()
-	if err != nil {
-		return nil, err
-	}
-	for _, f := range append([]*field{&c.root}, c.fields...) {
-		compressed = protowire.AppendBytes(compressed, compressor.EncodeAll(f.control, nil))
-		compressed = protowire.AppendBytes(compressed, compressor.EncodeAll(f.data, nil))
-		afterStep()
-	}
-	return compressed, nil
+// columnCompressor compresses in steps of compressionStepBytes.
+type columnCompressor struct {
+	encoder *zstd.Encoder
+	output  bytes.Buffer
 }
 
-// decompressColumns is the inverse of compressColumns.
-func decompressColumns(compressed []byte) (*columnSet, error) {
+// appendColumns appends the two columns of each field, each compressed and length-prefixed.
+func (z *columnCompressor) appendColumns(buffer []byte, c *columnSet, afterStep func()) ([]byte, error) {
+	for _, f := range append([]*field{&c.root}, c.fields...) {
+		f.buffers = [2][]byte{f.control, f.data}
+		for _, column := range f.buffers {
+			if err := z.compressColumn(column, afterStep); err != nil {
+				return nil, fmt.Errorf("compress a column: %w", err)
+			}
+			buffer = protowire.AppendBytes(buffer, z.output.Bytes())
+		}
+	}
+	return buffer, nil
+}
+
+// compressColumn replaces the content of z.output.
+func (z *columnCompressor) compressColumn(column []byte, afterStep func()) (err error) {
+	if z.encoder == nil {
+		z.encoder, err = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20), zstd.WithEncoderCRC(false),
+			zstd.WithEncoderLevel(zstd.SpeedBetterCompression))
+	}
+	z.output.Reset()
+	if err != nil || len(column) == 0 {
+		return err
+	}
+	z.encoder.ResetContentSize(&z.output, int64(len(column)))
+	for chunk := range slices.Chunk(column, compressionStepBytes) {
+		_, err := z.encoder.Write(chunk)
+		if err = cmp.Or(err, z.encoder.Flush()); err != nil {
+			return err
+		}
+		afterStep()
+	}
+	return z.encoder.Close()
+}
+
+// decompressColumns is the inverse of columnCompressor.appendColumns.
+func (c *columnSet) decompressColumns(compressed []byte, afterStep func()) error {
 	decompressor, err := getDecompressor()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	c := &columnSet{}
-	for f := &c.root; len(compressed) > 0; f = (&field{}) {
-		for _, column := range []*[]byte{&f.control, &f.data} {
+	c.reset()
+	for f := &c.root; len(compressed) > 0; f = c.addField() {
+		for position, buffer := range f.buffers {
 			value, size := protowire.ConsumeBytes(compressed)
 			if size < 0 {
-				return nil, errMalformedColumns
+				return errMalformedColumns
 			}
-			if *column, err = decompressor.DecodeAll(value, nil); err != nil {
-				return nil, fmt.Errorf("decompress a column: %w", err)
+			if f.buffers[position], err = decompressor.DecodeAll(value, buffer[:0]); err != nil {
+				return fmt.Errorf("decompress a column: %w", err)
 			}
 			compressed = compressed[size:]
 		}
-		if f != &c.root {
-			c.fields = append(c.fields, f)
-		}
+		f.control, f.data = f.buffers[0], f.buffers[1]
+		afterStep()
 	}
-	return c, nil
+	return nil
 }

@@ -54,12 +54,12 @@ func visitNewGrants(record *pb.AuditRecord, visit func(*pb.Change, grantRequest)
 	}
 }
 
-// shiftTimes with the sign -1 makes the times in record relative to others that predict them. The sign 1 reverses that.
-func shiftTimes(record *pb.AuditRecord, sign int64) {
-	shiftByFloor := func(timestamp *timestamppb.Timestamp) {
-		if timestamp != nil {
-			timestamp.Seconds += sign * record.GetTimeFloor().GetSeconds()
-			timestamp.Nanos += int32(sign) * record.GetTimeFloor().GetNanos()
+// restoreTimes is the inverse of timeShifter.appendRecord.
+func restoreTimes(record *pb.AuditRecord) {
+	shiftByFloor := func(relative *timestamppb.Timestamp) {
+		if relative != nil {
+			relative.Seconds += record.GetTimeFloor().GetSeconds()
+			relative.Nanos += record.GetTimeFloor().GetNanos()
 		}
 	}
 	shiftByFloor(record.GetInterval().GetEarliest())
@@ -71,12 +71,17 @@ func shiftTimes(record *pb.AuditRecord, sign int64) {
 			}
 		}
 	}
-	// All ages advance alike between two records.
-	for position, evidence := range record.GetEvidence() {
-		evidence.LatestUnixNanos += sign * evidence.EarliestUnixNanos
+	shiftEvidence(record.GetEvidence(), 1)
+}
+
+// shiftEvidence with the sign -1 makes the times in a record's evidence relative. The sign 1 reverses that.
+func shiftEvidence(evidence []*pb.ClockEvidence, sign int64) {
+	for position, element := range evidence {
+		element.LatestUnixNanos += sign * element.EarliestUnixNanos
+		// All ages advance alike between two records.
 		if position > 0 {
-			evidence.MinAgeNanos += sign * record.Evidence[0].MinAgeNanos
-			evidence.MaxAgeNanos += sign * record.Evidence[0].MaxAgeNanos
+			element.MinAgeNanos += sign * evidence[0].MinAgeNanos
+			element.MaxAgeNanos += sign * evidence[0].MaxAgeNanos
 		}
 	}
 }

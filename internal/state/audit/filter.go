@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"iter"
 	"math/bits"
 	"slices"
 	"strings"
@@ -81,67 +80,86 @@ func NewSearchKeys(subject string, request *pb.QueryAuditRequest) (keys SearchKe
 	return keys
 }
 
-// collectKeys returns the distinct key hashes of records.
-func collectKeys(records []*wire.SegmentRecord) (keys []uint64) {
-	addChange := func(change *pb.Change) {
-		resource := widenWildcards(model.Pattern{Text: change.GetResource(), HasWildcards: change.GetHasWildcards()})
-		if change.GetGroup() != "" {
-			keys = append(keys, keyGroup.hashKey(change.Group), keyGroup.hashKey(change.MemberGroup))
-		}
-		keys = append(keys, keySubject.hashKey(change.GetSubject()), keyResource.hashKey(resource))
-		for end := range len(resource) {
-			if resource[end] == '/' && resource[end+1:] != model.AllResources {
-				keys = append(keys, keyDirectory.hashKey(resource[:end]))
-			}
-		}
-		if change.GetBreakGlass() {
-			keys = append(keys, keyBreakGlass.hashKey(""))
+// filterBuilder collects the key hashes of a segment.
+type filterBuilder struct {
+	// partitions divides the keys by their first byte, so that no sort takes long.
+	partitions [256][]uint64
+	// recentKeys is a direct-mapped cache that drops most repetitions.
+	recentKeys [1024]uint64
+	keyText    []byte
+	blocks     [][filterBlockBytes]byte
+}
+
+func (b *filterBuilder) reset() {
+	for position, keys := range &b.partitions {
+		b.partitions[position] = keys[:0]
+	}
+	clear(b.recentKeys[:])
+	b.recentKeys[0] = 1 // The key 0 is not cached either.
+}
+
+// addKey adds kind.hashKey(value).
+func (b *filterBuilder) addKey(kind keyKind, value []byte) {
+	b.keyText = append(append(b.keyText[:0], kind...), value...)
+	key := xxhash.Sum64(b.keyText)
+	if recent := &b.recentKeys[key%uint64(len(b.recentKeys))]; *recent != key {
+		*recent = key
+		b.partitions[key>>56] = append(b.partitions[key>>56], key)
+	}
+}
+
+func (b *filterBuilder) addChange(change parsedChange) {
+	resource := change.resource
+	if change.hasWildcards {
+		resource = []byte(widenWildcards(model.Pattern{Text: string(resource), HasWildcards: true}))
+	}
+	if len(change.group) > 0 {
+		b.addKey(keyGroup, change.group)
+		b.addKey(keyGroup, change.memberGroup)
+	}
+	b.addKey(keySubject, change.subject)
+	b.addKey(keyResource, resource)
+	for end, character := range resource {
+		if character == '/' && string(resource[end+1:]) != model.AllResources {
+			b.addKey(keyDirectory, resource[:end])
 		}
 	}
-	for _, record := range records {
-		if record.Record.Security {
-			keys = append(keys, keySecurity.hashKey(""))
-		}
-		for _, call := range record.Record.Calls {
-			keys = append(keys, keySubject.hashKey(call.GetCaller().GetSubject()))
-			for _, event := range call.Events {
-				addChange(event.Change)
-				for _, change := range event.AdditionalChanges {
-					addChange(change)
-				}
+	if change.isBreakGlass {
+		b.addKey(keyBreakGlass, nil)
+	}
+}
+
+// buildBlocks returns the filter, which is valid until the next call.
+func (b *filterBuilder) buildBlocks(afterStep func()) [][filterBlockBytes]byte {
+	keyCount := 0
+	for position, keys := range &b.partitions {
+		slices.Sort(keys)
+		b.partitions[position] = slices.Compact(keys)
+		keyCount += len(b.partitions[position])
+		afterStep()
+	}
+	b.blocks = append(b.blocks[:0], make([][filterBlockBytes]byte, 1+keyCount*filterBitsPerKey/(8*filterBlockBytes))...)
+	for _, keys := range &b.partitions {
+		for _, key := range keys {
+			block, positions := locateKey(key, uint32(len(b.blocks)))
+			for _, position := range positions {
+				b.blocks[block][position/8] |= 1 << (position % 8)
 			}
 		}
-		for _, end := range record.CascadeEnds {
-			addChange(end.Change)
-		}
+		afterStep()
 	}
-	slices.Sort(keys)
-	return slices.Compact(keys)
+	return b.blocks
 }
 
 // locateKey returns the block of key, and its bits within that block.
-func locateKey(key uint64, blockCount uint32) (block uint64, positions iter.Seq[uint64]) {
+func locateKey(key uint64, blockCount uint32) (block uint64, positions [filterProbeCount]uint64) {
+	const multiplier, positionShift = 0x9e3779b97f4a7c15, 64 - 10
 	block, _ = bits.Mul64(key, uint64(blockCount))
-	return block, func(yield func(uint64) bool) {
-		const multiplier, positionShift = 0x9e3779b97f4a7c15, 64 - 10
-		for count, state := 0, key*multiplier; count < filterProbeCount && yield(state>>positionShift); count++ {
-			state *= multiplier
-		}
+	for probe := range positions {
+		key *= multiplier
+		positions[probe] = key >> positionShift
 	}
-}
-
-func encodeFilter(keys []uint64) (frames []byte, blockCount uint32) {
-	blocks := make([][filterBlockBytes]byte, 1+len(keys)*filterBitsPerKey/(8*filterBlockBytes))
-	for _, key := range keys {
-		block, positions := locateKey(key, uint32(len(blocks)))
-		for position := range positions {
-			blocks[block][position/8] |= 1 << (position % 8)
-		}
-	}
-	for _, block := range blocks {
-		frames = frame.Append(frames, block[:])
-	}
-	return frames, uint32(len(blocks))
+	return block, positions
 }
 
 // MayMatch reads the filter of the segment with the given header, and returns false if no record matches keys.
@@ -156,7 +174,7 @@ func (keys SearchKeys) MayMatch(segment io.ReaderAt, header *wire.SegmentHeader)
 				return false, fmt.Errorf("filter block %d has %d bytes: %w", block, len(payload), cmp.Or(err, frame.ErrInvalid))
 			}
 			hasAllBits := true
-			for position := range positions {
+			for _, position := range positions {
 				hasAllBits = hasAllBits && payload[position/8]&(1<<(position%8)) != 0
 			}
 			isPresent = isPresent || hasAllBits

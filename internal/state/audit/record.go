@@ -12,6 +12,7 @@ package audit
 
 import (
 	"crypto/sha256"
+	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/wire"
@@ -31,14 +32,30 @@ func HashRecord(encoded []byte) []byte {
 	return hash[:]
 }
 
+// IsCascade reports whether change is a revocation that can have ended grants which it does not name.
+func IsCascade(change *pb.Change) bool { return change.GetCascades() && isRevocation(change.GetKind()) }
+
+func isRevocation(kind pb.Change_Kind) bool {
+	return slices.Contains([]pb.Change_Kind{
+		pb.Change_GRANT_REVOKED, pb.Change_SUBJECT_REVOKED, pb.Change_SUBJECT_SUSPENDED, pb.Change_ENTITLEMENT_REVOKED,
+		pb.Change_MEMBER_REMOVED, pb.Change_GROUP_DELETED,
+	}, kind)
+}
+
 // NewEvidence returns the exported form of evidence.
 func NewEvidence(evidence *wire.Evidence) *pb.ClockEvidence {
+	return FillEvidence(&pb.ClockEvidence{}, evidence)
+}
+
+// FillEvidence is NewEvidence in the memory of target.
+func FillEvidence(target *pb.ClockEvidence, evidence *wire.Evidence) *pb.ClockEvidence {
 	o := evidence.GetObservation()
-	return &pb.ClockEvidence{
+	*target = pb.ClockEvidence{
 		ClusterId: o.GetClusterId(), Node: o.GetNode(), BootId: o.GetBootId(), Sequence: o.GetSequence(), Nonce: o.GetNonce(),
 		EarliestUnixNanos: o.GetEarliestUnixNanos(), LatestUnixNanos: o.GetLatestUnixNanos(), CounterNanos: o.GetCounterNanos(),
 		Signature: o.GetSignature(), MinAgeNanos: evidence.GetMinAgeNanos(), MaxAgeNanos: evidence.GetMaxAgeNanos(),
 	}
+	return target
 }
 
 func toObservation(e *pb.ClockEvidence) *wire.Observation {

@@ -91,34 +91,3 @@ type Head struct {
 func (c *Chain) GetHead(historyID uint64) Head {
 	return Head{HistoryID: historyID, LastSequence: c.lastSequence, MaxAge: c.complete.maxAge}
 }
-
-// Backlog describes the stored records from some sequence on.
-type Backlog struct {
-	// FirstSequence, PreviousHash and Floor are those of the first record, or of the next if there is none.
-	FirstSequence uint64
-	PreviousHash  []byte
-	Floor         model.Time
-	SizeBytes     uint64
-}
-
-// GetBacklog describes the records from first on that have not been deleted.
-func (r *Reader) GetBacklog(first uint64) (Backlog, error) {
-	chain := r.Chain
-	backlog := Backlog{FirstSequence: chain.lastSequence + 1, PreviousHash: chain.lastHash, Floor: r.Floor}
-	r.scanRange(newSequencePrefix(PrefixComplete, first), []byte{PrefixComplete + 1}, func(key, value []byte) bool {
-		stored, _ := r.decodeRecord(key, value)
-		position := parseRecordKey(key)
-		backlog = Backlog{position.sequence, stored.Record.PreviousHash, position.floor, chain.complete.totalBytes - position.offset}
-		return false
-	})
-	return backlog, r.err
-}
-
-// ReadBacklog returns about maxBytes of stored records from first on, with their hashes and cascades.
-func (r *Reader) ReadBacklog(first uint64, maxBytes int) (records []*wire.SegmentRecord, err error) {
-	for _, record := range r.completeRecords(r.readRecords(maxBytes, recordRange{PrefixComplete, first, r.Chain.lastSequence})) {
-		records = append(records, &wire.SegmentRecord{Record: record})
-	}
-	r.Cascades.ResolveCascades(records, "")
-	return records, r.err
-}

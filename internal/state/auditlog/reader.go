@@ -12,7 +12,8 @@ import (
 // CascadeResolver finds the grants that a revocation ended without naming them or their subject.
 type CascadeResolver interface {
 	// ResolveCascades sets in records at least the ends of the grants of subject, or all ends if subject is empty.
-	ResolveCascades(records []*wire.SegmentRecord, subject string)
+	// It calls afterStep after each read, and returns the first storage failure.
+	ResolveCascades(records []*wire.SegmentRecord, subject string, afterStep func()) error
 }
 
 // Reader reads the log as of one log index. A storage failure makes a read report
@@ -25,8 +26,6 @@ type Reader struct {
 	Archive   Archive
 	// Cascades is required only by SearchPage and ReadBacklog.
 	Cascades CascadeResolver
-	// AfterRecord, if set, lets a caller pace a long read.
-	AfterRecord func()
 
 	err error
 }
@@ -35,12 +34,6 @@ type Reader struct {
 func (r *Reader) GetError() error { return r.err }
 
 func (r *Reader) setError(err error) { r.err = cmp.Or(r.err, err) }
-
-func (r *Reader) finishRecord() {
-	if r.AfterRecord != nil {
-		r.AfterRecord()
-	}
-}
 
 func (r *Reader) scanRange(lower, upper []byte, visit func(key, value []byte) bool) {
 	r.setError(r.Store.Scan(lower, upper, visit))
@@ -53,7 +46,6 @@ func (r *Reader) getValue(key []byte, target Message) bool {
 }
 
 func (r *Reader) decodeValue(key, value []byte, target Message) bool {
-	defer r.finishRecord()
 	err := target.UnmarshalVT(value)
 	if err != nil {
 		r.setError(fmt.Errorf("%w: value of key %q: %w", kv.ErrCorrupt, key, err))

@@ -155,7 +155,7 @@ func (s *search) searchWindow(w *window, first uint64) {
 			stored, isDecoded := s.decodeRecord(key, value)
 			record := &wire.SegmentRecord{Record: stored.Record}
 			if s.Subject != "" && isDecoded {
-				s.Cascades.ResolveCascades([]*wire.SegmentRecord{record}, s.Subject)
+				s.setError(s.Cascades.ResolveCascades([]*wire.SegmentRecord{record}, s.Subject, func() {}))
 			}
 			isDone = isDecoded && s.searchRecord(record)
 			return isDone

@@ -100,22 +100,39 @@ func (r *Reader) decodeRecord(key, value []byte) (stored *wire.StoredAuditRecord
 	return stored, isDecoded
 }
 
+// evidenceReader reads each observation once.
+type evidenceReader struct {
+	*Reader
+	// observations is keyed by the sequence and the position in an observation's key.
+	observations map[[2]uint64]*wire.Observation
+}
+
+func (r *Reader) newEvidenceReader() evidenceReader {
+	return evidenceReader{r, map[[2]uint64]*wire.Observation{}}
+}
+
+// fillEvidence sets target to the evidence that the record with the given sequence refers to, and returns it.
+func (r evidenceReader) fillEvidence(target *pb.ClockEvidence, sequence uint64, reference *wire.StoredEvidenceReference) *pb.ClockEvidence {
+	storedAt := [2]uint64{sequence - uint64(reference.Distance), uint64(reference.Position)}
+	observation := r.observations[storedAt]
+	if observation == nil {
+		observation = &wire.Observation{}
+		if key := newObservationKey(storedAt[0], reference.Position); !r.getValue(key, observation) {
+			r.setError(fmt.Errorf("%w: audit record %d refers to the missing key %q", kv.ErrCorrupt, sequence, key))
+		}
+		r.observations[storedAt] = observation
+	}
+	evidence := wire.Evidence{Observation: observation, MinAgeNanos: reference.MinAgeNanos, MaxAgeNanos: reference.MaxAgeNanos}
+	return audit.FillEvidence(target, &evidence)
+}
+
 // completeRecords restores the evidence and the hashes of decoded records.
 func (r *Reader) completeRecords(storedRecords []*wire.StoredAuditRecord) (records []*pb.AuditRecord) {
-	observations := map[string]*wire.Observation{}
+	evidence := r.newEvidenceReader()
 	for _, stored := range storedRecords {
 		record := stored.Record
 		for _, reference := range stored.Evidence {
-			key := newObservationKey(record.Sequence-uint64(reference.Distance), reference.Position)
-			observation := observations[string(key)]
-			if observation == nil {
-				if observation = (&wire.Observation{}); !r.getValue(key, observation) {
-					r.setError(fmt.Errorf("%w: audit record %d refers to the missing key %q", kv.ErrCorrupt, record.Sequence, key))
-				}
-				observations[string(key)] = observation
-			}
-			evidence := &wire.Evidence{Observation: observation, MinAgeNanos: reference.MinAgeNanos, MaxAgeNanos: reference.MaxAgeNanos}
-			record.Evidence = append(record.Evidence, audit.NewEvidence(evidence))
+			record.Evidence = append(record.Evidence, evidence.fillEvidence(&pb.ClockEvidence{}, record.Sequence, reference))
 		}
 		r.setError(audit.SealRecord(record))
 		records = append(records, record)

@@ -49,8 +49,8 @@ type Snapshot interface {
 	// ascending keys it is much faster than Get. The value is valid only during the call.
 	GetEach(keys iter.Seq[[]byte], visit func(key, value []byte) bool) error
 	// SeekKeys calls visit with the lowest key at or above target, and repeats that with the target that visit
-	// returns, until that is nil or above all keys. For ascending targets it is much faster than a Scan for each.
-	// The key is valid only during the call, and visit may reuse the memory of the last target.
+	// returns, until that is nil or above all keys. It is much faster than a Scan for each target. A target must
+	// be above the visited key, which is valid only during the call, and may reuse the memory of the last target.
 	SeekKeys(target []byte, visit func(key []byte) (nextTarget []byte)) error
 	Close() error
 }

@@ -147,10 +147,23 @@ func (s *snapshot) SeekKeys(target []byte, visit func(key []byte) []byte) error 
 	if err != nil {
 		return s.store.convertError(err)
 	}
-	for target != nil && iterator.SeekGE(target) {
+	for target != nil && advanceIterator(iterator, target) {
 		target = visit(iterator.Key())
 	}
 	return s.store.convertError(iterator.Close()) // returns the error of the last seek
+}
+
+// stepsPerSeek steps of an iterator cost about as much as a seek, which visits every level of the database.
+const stepsPerSeek = 32
+
+// advanceIterator is SeekGE for a target above the iterator's key.
+func advanceIterator(iterator *pebble.Iterator, target []byte) bool {
+	for stepCount := 0; stepCount < stepsPerSeek && iterator.Valid(); stepCount++ {
+		if !iterator.Next() || bytes.Compare(iterator.Key(), target) >= 0 {
+			return iterator.Valid()
+		}
+	}
+	return iterator.SeekGE(target)
 }
 
 func (s *snapshot) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
