@@ -28,6 +28,8 @@ const (
 	initialLatency = 25 * time.Millisecond
 	// maxServiceLatency caps the part of the latency estimate that is not round trip.
 	maxServiceLatency = 60 * time.Millisecond
+	// maxBacklog caps the estimate of a replica's backlog, and so the delays that follow from it.
+	maxBacklog = 250 * time.Millisecond
 )
 
 // health is what the client knows about one replica. Its stream writes it, and
@@ -38,6 +40,11 @@ type health struct {
 	roundTrip atomic.Int64
 	// latency is the moving average of the time that a check or an idle heartbeat takes; 0 like roundTrip.
 	latency atomic.Int64
+	// backlog is how long a message waits in the queues of the replica and of this process. Unlike
+	// latency it has no wait for a write or a quorum round, because only heartbeats raise it.
+	backlog atomic.Int64
+	// lastHeartbeatDelay is the queueing delay of the latest answered heartbeat, or of a faster check since.
+	lastHeartbeatDelay atomic.Int64
 	// stalledSince is when the replica was sent the oldest request that it should
 	// have answered by now; 0 if it is not stalled.
 	stalledSince atomic.Int64
@@ -93,6 +100,31 @@ func (h *health) isMeasured() bool { return h.roundTrip.Load() != 0 }
 // grows with the latency, so an overloaded or distant replica causes no hedges.
 func (h *health) getOverdueDelay(hedgeDelay time.Duration) time.Duration {
 	return hedgeDelay + cmp.Or(time.Duration(h.latency.Load()), initialLatency)*3/2
+}
+
+func (h *health) getBacklog() time.Duration { return time.Duration(h.backlog.Load()) }
+
+// getQueueingDelay ignores the round trip within a site, whose estimate grows during a long overload.
+func (h *health) getQueueingDelay(latency time.Duration) int64 {
+	if !h.isLocal.Load() {
+		latency -= time.Duration(h.roundTrip.Load())
+	}
+	return int64(min(max(latency, 0), maxBacklog))
+}
+
+// observeHeartbeat needs two slow heartbeats in a row to raise the backlog, because one can be a pause.
+func (h *health) observeHeartbeat(latency time.Duration) {
+	h.observeRoundTrip(latency)
+	delay := h.getQueueingDelay(latency)
+	h.backlog.Store(min(delay, h.lastHeartbeatDelay.Swap(delay)))
+}
+
+// limitBacklog takes the latency of a check, which has passed the same queues.
+func (h *health) limitBacklog(latency time.Duration) {
+	if delay := h.getQueueingDelay(latency); delay < h.lastHeartbeatDelay.Load() {
+		h.lastHeartbeatDelay.Store(delay)
+		h.backlog.Store(min(delay, h.backlog.Load()))
+	}
 }
 
 // observeRoundTrip follows a shorter sample at once and a longer one slowly. The

@@ -20,9 +20,9 @@ const (
 	maxInlineSize         = 8 << 10
 	// A message costs a replica as much as dozens of checks. While maxInFlightMessageCount
 	// messages await their first result, the next one therefore collects checks until
-	// a result arrives, it is full, or maxCoalescingDelay has passed.
+	// a result arrives, it is full, or both coalescingDelay and the replica's backlog have passed.
 	maxInFlightMessageCount = 2
-	maxCoalescingDelay      = 2 * time.Millisecond
+	coalescingDelay         = 2 * time.Millisecond
 )
 
 var (

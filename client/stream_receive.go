@@ -82,6 +82,7 @@ func (s *checkStream) removeAnswered(response *streamResponse, answered []answer
 	if len(answered) > 0 {
 		s.replica.resultAt.Store(int64(now))
 		latency := now - answered[0].queuedAt
+		s.replica.limitBacklog(latency)
 		if !answered[0].query.Quorum {
 			s.replica.observeLatency(latency)
 		}

@@ -39,7 +39,7 @@ func (s *checkStream) prepareSend() bool {
 		return true
 	}
 	if s.flushTimer == nil {
-		s.flushTimer = time.AfterFunc(maxCoalescingDelay, s.flushHeldMessage)
+		s.flushTimer = time.AfterFunc(max(coalescingDelay, s.replica.getBacklog()), s.flushHeldMessage)
 	}
 	return false
 }

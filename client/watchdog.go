@@ -93,7 +93,7 @@ func (s *checkStream) receiveHeartbeat(response *streamResponse) {
 	now := readClock()
 	s.needsCallerClock = s.needsCallerClock || response.header.NeedsCallerClock
 	if s.heartbeatSentAt != 0 {
-		s.replica.observeRoundTrip(now - s.heartbeatSentAt)
+		s.replica.observeHeartbeat(now - s.heartbeatSentAt)
 		if len(s.messages) == 0 {
 			// A replica that is avoided for its latency has no other samples.
 			s.replica.observeLatency(now - s.heartbeatSentAt)
@@ -168,7 +168,9 @@ func (s *checkStream) inspectMessages() (hedges []hedge) {
 		if now >= m.inspectAt || isNewStall {
 			m.inspectAt = getRevisitTime(now, m.queuedAt, overdueDelay)
 			hedges = s.inspectMessage(m, now, hedges)
-			needsHeartbeat = needsHeartbeat || s.lastResultAt <= now-overdueDelay
+			// The heartbeat also measures the backlog, if that is why the message is overdue.
+			isBacklogged := m.firstID > s.highestAnsweredID && s.probedAt <= now-probeInterval
+			needsHeartbeat = needsHeartbeat || isBacklogged || s.lastResultAt <= now-overdueDelay
 		}
 		next, oldest = min(next, m.inspectAt), min(oldest, m.queuedAt)
 	}
