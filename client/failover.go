@@ -46,6 +46,10 @@ func (f *failover) selectHedge(current *replica, now, waited time.Duration) *rep
 	if target == nil || !target.isDialed() && !current.isRefusing() && stall < undialedCost {
 		return nil
 	}
+	// A hedge would not overtake the request, and would lengthen the backlog.
+	if waited < backlogFactor*target.getBacklog() && !f.hedging.isBudgetExempt {
+		return nil
+	}
 	isSuspect := stall > f.hedging.minStall || current.isRefusing()
 	isDue := waited >= f.hedging.slowDelay ||
 		isSuspect && !target.isRefusing() ||

@@ -46,6 +46,35 @@ func TestHedgeToAnotherSite(t *testing.T) {
 	}
 }
 
+func TestOnlyARevocationIsHedgedIntoABacklog(t *testing.T) {
+	const start, waited, backlog = time.Second, 200 * time.Millisecond, 100 * time.Millisecond
+	for name, test := range map[string]struct {
+		hedging                     hedgePolicy
+		slowHeartbeatCount          int
+		hasFastResult, expectsHedge bool
+	}{
+		"check":                  {hedging: leaseCheckHedging, slowHeartbeatCount: 2},
+		"call":                   {hedging: callHedging, slowHeartbeatCount: 2},
+		"revocation":             {hedging: revocationHedging, slowHeartbeatCount: 2, expectsHedge: true},
+		"after a pause":          {hedging: leaseCheckHedging, slowHeartbeatCount: 1, expectsHedge: true},
+		"after the backlog ends": {hedging: leaseCheckHedging, slowHeartbeatCount: 2, hasFastResult: true, expectsHedge: true},
+	} {
+		f, local, remote := newTestFailover(test.hedging, false)
+		f.selectNext(start)
+		local.stalledSince.Store(int64(start))
+		roundTrip := time.Duration(remote.roundTrip.Load())
+		for range test.slowHeartbeatCount {
+			remote.observeHeartbeat(roundTrip + backlog)
+		}
+		if test.hasFastResult {
+			remote.limitBacklog(roundTrip)
+		}
+		if isHedged := f.selectHedge(local, start+waited, waited) != nil; isHedged != test.expectsHedge {
+			t.Errorf("%s: isHedged is %t, expected %t", name, isHedged, test.expectsHedge)
+		}
+	}
+}
+
 func TestRepeatedRequestBacksOffBetweenPasses(t *testing.T) {
 	f, local, remote := newTestFailover(callHedging, true)
 	now := time.Second

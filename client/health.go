@@ -99,7 +99,7 @@ func (h *health) isMeasured() bool { return h.roundTrip.Load() != 0 }
 // getOverdueDelay returns the age at which an unanswered check is overdue. It
 // grows with the latency, so an overloaded or distant replica causes no hedges.
 func (h *health) getOverdueDelay(hedgeDelay time.Duration) time.Duration {
-	return hedgeDelay + cmp.Or(time.Duration(h.latency.Load()), initialLatency)*3/2
+	return hedgeDelay + cmp.Or(time.Duration(h.latency.Load()), initialLatency)*3/2 + h.getBacklog()
 }
 
 func (h *health) getBacklog() time.Duration { return time.Duration(h.backlog.Load()) }
