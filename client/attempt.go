@@ -13,6 +13,8 @@ type pendingCheck struct {
 	query    Query
 	callback func(Decision, error)
 	deadline time.Duration
+	// abandoned, unless nil, is closed once the caller no longer waits for the result.
+	abandoned <-chan struct{}
 	// attempts is nil until the first attempt is overdue or fails.
 	attempts *attemptSet
 	// isHedged is true once this attempt has caused another.
@@ -41,7 +43,12 @@ func (p *pendingCheck) shareAttempts(current *replica) *attemptSet {
 
 // isFinished reports whether the check needs no further attempt. That holds for the zero value.
 func (p *pendingCheck) isFinished() bool {
-	return p.callback == nil || p.attempts != nil && p.attempts.isFinished.Load()
+	select {
+	case <-p.abandoned:
+		return true
+	default:
+		return p.callback == nil || p.attempts != nil && p.attempts.isFinished.Load()
+	}
 }
 
 // finish calls the callback unless another attempt has.
@@ -69,7 +76,7 @@ func (p *pendingCheck) selectHedge(current *replica, now, waited time.Duration) 
 // failAttempt moves a check to the next replica, or fails it if this was its last attempt.
 func (p *pendingCheck) failAttempt(current *replica, err *Error) {
 	now, attempts := readClock(), p.shareAttempts(current)
-	if !isFailoverError(err) || now >= p.deadline || attempts.isFinished.Load() {
+	if !isFailoverError(err) || now >= p.deadline || p.isFinished() {
 		p.finish(Decision{}, err)
 		return
 	}

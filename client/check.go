@@ -59,7 +59,7 @@ func (c *Client) Check(ctx context.Context, query Query) (Decision, error) {
 		return Decision{}, wrapContextError(ctx, errNotSent)
 	}
 	w, startedAt := waiterPool.Get().(*waiter), readClock()
-	first := c.startCheck(query, w.callback, startedAt)
+	first := c.startCheck(pendingCheck{query: query, callback: w.callback, abandoned: ctx.Done()}, startedAt)
 	select {
 	case result := <-w.results:
 		waiterPool.Put(w)
@@ -78,7 +78,7 @@ func (c *Client) CheckAsync(query Query, callback func(Decision, error)) {
 		go func() { callback(c.checkUnary(context.Background(), query)) }()
 		return
 	}
-	c.startCheck(query, callback, readClock())
+	c.startCheck(pendingCheck{query: query, callback: callback}, readClock())
 }
 
 // CheckAllAsync is [Client.CheckAsync] for each of queries, which it does not retain. They share
@@ -98,13 +98,13 @@ func (c *Client) CheckAllAsync(queries []Query, callback func(index int, decisio
 }
 
 // startCheck returns the replica that gets the first attempt.
-func (c *Client) startCheck(query Query, callback func(Decision, error), now time.Duration) *replica {
+func (c *Client) startCheck(check pendingCheck, now time.Duration) *replica {
 	target := c.router.selectReplica(now, nil)
-	if err := query.validateEncoding(); err != nil {
-		callback(Decision{}, err)
+	if err := check.query.validateEncoding(); err != nil {
+		check.callback(Decision{}, err)
 		return target
 	}
-	check := pendingCheck{query: query, callback: callback, deadline: now + c.config.CheckTimeout}
+	check.deadline = now + c.config.CheckTimeout
 	check.startAttempt(target, now)
 	return target
 }

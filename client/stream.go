@@ -39,13 +39,23 @@ type message struct {
 	// leaseCheckCount counts the checks that need no quorum round.
 	leaseCheckCount int
 	payload         []byte
-	queuedAt        time.Duration
+	// sentAt is 0 until the message is sent.
+	queuedAt, sentAt time.Duration
 	// inspectAt is when the watchdog next reads the checks.
 	inspectAt time.Duration
 }
 
 func (m *message) isFull() bool {
 	return len(m.checks) >= maxMessageCheckCount || len(m.payload) >= maxMessageSize
+}
+
+func (m *message) isFinished() bool {
+	for i := range m.checks {
+		if !m.checks[i].isFinished() {
+			return false
+		}
+	}
+	return true
 }
 
 // checkStream is one stream to a replica. It accepts checks from its creation, sends

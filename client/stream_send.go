@@ -78,6 +78,7 @@ func (s *checkStream) sendNext() {
 		s.heartbeatSentAt = now
 	} else {
 		m := s.messages[len(s.messages)-s.unsentCount]
+		m.sentAt = now
 		s.unsentCount--
 		if s.flushTimer != nil {
 			s.flushTimer.Stop()

@@ -2,6 +2,7 @@ package client
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -25,8 +26,8 @@ const (
 	activeDuration = time.Minute
 	// standbyInterval keeps such a replica able to take over the checks of the other streams under its lease.
 	standbyInterval = 400 * time.Millisecond
-	// streamResetDelay is how long past CheckTimeout a request may stay unanswered
-	// before the stream is replaced, which frees what it holds.
+	// streamResetDelay is how long past CheckTimeout a message may stay unanswered before it is
+	// discarded, and a replica may answer nothing at all before the stream is replaced.
 	streamResetDelay = 5 * time.Second
 )
 
@@ -159,36 +160,66 @@ func (s *checkStream) inspectMessages() (hedges []hedge) {
 		return nil
 	}
 	now := readClock()
+	s.discardMessages(now)
 	stallStart, isNewStall := s.updateStall(now)
 
 	overdueDelay := s.getOverdueDelay()
 	needsHeartbeat := now >= s.getNextHeartbeatTime()
-	next, oldest := now+heartbeatInterval, now
+	next := now + heartbeatInterval
 	for _, m := range s.messages {
 		if now >= m.inspectAt || isNewStall {
 			m.inspectAt = getRevisitTime(now, m.queuedAt, overdueDelay)
 			hedges = s.inspectMessage(m, now, hedges)
 			// The heartbeat also measures the backlog, if that is why the message is overdue.
-			isBacklogged := m.firstID > s.highestAnsweredID && s.probedAt <= now-probeInterval
+			isBacklogged := !s.hasBeenRead(m) && s.probedAt <= now-probeInterval
 			needsHeartbeat = needsHeartbeat || isBacklogged || s.lastResultAt <= now-overdueDelay
 		}
-		next, oldest = min(next, m.inspectAt), min(oldest, m.queuedAt)
+		next = min(next, m.inspectAt)
 	}
 	if needsHeartbeat {
 		s.queueHeartbeat(now)
 	}
-	if s.heartbeatQueuedAt != 0 {
-		if oldest = min(oldest, s.heartbeatQueuedAt); stallStart == 0 {
-			next = min(next, max(now, s.heartbeatQueuedAt, s.lastResultAt)+overdueDelay)
-		}
-	} else {
+	if s.heartbeatQueuedAt == 0 {
 		next = min(next, s.getNextHeartbeatTime())
+	} else if stallStart == 0 {
+		next = min(next, max(now, s.heartbeatQueuedAt, s.lastResultAt)+overdueDelay)
 	}
-	if now-oldest > s.replica.client.config.CheckTimeout+streamResetDelay {
+	// A replica that answers anything keeps its stream, because a handshake would add to its overload.
+	if stallStart != 0 && now-stallStart > s.getResetAge() {
 		s.cancel()
 	}
 	s.setWatchdog(now, next)
 	return hedges
+}
+
+func (s *checkStream) getResetAge() time.Duration {
+	return s.replica.client.config.CheckTimeout + streamResetDelay
+}
+
+// discardMessages drops the messages whose checks are all finished, if they are unsent, or were read and have reached
+// the reset age. The others still count toward the limits on what is pending, because they occupy the socket or the replica.
+func (s *checkStream) discardMessages(now time.Duration) {
+	firstUnsentID := s.nextID
+	if s.unsentCount > 0 {
+		firstUnsentID = s.messages[len(s.messages)-s.unsentCount].firstID
+	}
+	s.messages = slices.DeleteFunc(s.messages, func(m *message) bool {
+		isSent := m.firstID < firstUnsentID
+		if isSent && (now-m.queuedAt <= s.getResetAge() || !s.hasBeenRead(m)) || !m.isFinished() {
+			return false
+		}
+		if !isSent {
+			s.unsentCount--
+		}
+		s.pendingCount -= m.unansweredCount
+		s.pendingSize -= len(m.payload)
+		return true
+	})
+}
+
+// hasBeenRead reports whether the replica has answered a check of m, a later check or a later heartbeat.
+func (s *checkStream) hasBeenRead(m *message) bool {
+	return m.firstID <= s.highestAnsweredID || m.sentAt != 0 && m.sentAt < s.probedAt
 }
 
 // getRevisitTime doubles the age at which an overdue check is inspected, apart from the
