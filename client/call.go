@@ -96,6 +96,7 @@ func (v *invocation[Response]) waitForOutcome() callOutcome[Response] {
 			v.removeAttempt(outcome.replica)
 			outcome.isAmbiguous = outcome.isAmbiguous || failed.isAmbiguous
 			if outcome.err == nil || !isFailoverError(outcome.err) {
+				v.handleSuccess(readClock())
 				return outcome
 			}
 			failed.isAmbiguous, failed.response = outcome.isAmbiguous, cmp.Or(failed.response, outcome.response)
@@ -128,6 +129,10 @@ func (v *invocation[Response]) handleTimer() {
 	waited := now - v.latestSentAt
 	var target *replica
 	if v.latest == nil {
+		if delay := v.postponeRetry(now); delay > 0 {
+			v.timer.Reset(delay)
+			return
+		}
 		target = v.selectNext(now)
 	} else {
 		target = v.selectHedge(v.latest, now, waited)

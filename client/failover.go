@@ -10,6 +10,8 @@ import (
 const (
 	minRetryDelay = 25 * time.Millisecond
 	maxRetryDelay = 200 * time.Millisecond
+	// maxOverloadRetryDelay replaces maxRetryDelay while a retry waits for the budget.
+	maxOverloadRetryDelay = 600 * time.Millisecond
 )
 
 // failover decides which replicas get the attempts at one request, and when. Checks on
@@ -24,6 +26,8 @@ type failover struct {
 	// outstanding have not answered. tried also holds the replicas that have failed in this pass.
 	outstanding, tried []*replica
 	retryBackoff       backoff
+	// isShed is true if the latest failed attempt was refused with OVERLOADED.
+	isShed bool
 	// err is the most informative error of the failed attempts.
 	err *Error
 }
@@ -33,6 +37,24 @@ type failover struct {
 func (f *failover) selectNext(now time.Duration) *replica {
 	f.startNextPass(now)
 	return f.addAttempt(f.router.selectReplica(now, f.tried))
+}
+
+// postponeRetry returns 0 if a request whose retry delay has passed may be sent again, and otherwise a further delay.
+func (f *failover) postponeRetry(now time.Duration) time.Duration {
+	if !f.isShed || f.hedging.isBudgetExempt || f.router.retryBudget.admitAttempt(now) {
+		return 0
+	}
+	return f.retryBackoff.getNextDelay(minRetryDelay, maxOverloadRetryDelay)
+}
+
+// handleSuccess funds the retries of other requests. A successful retry funds
+// two, so that the requests that an overload has left waiting drain quickly.
+func (f *failover) handleSuccess(now time.Duration) {
+	if f.isShed {
+		f.router.retryBudget.countRequests(now, 2*requestsPerExtraAttempt)
+	} else if f.isRepeated {
+		f.router.retryBudget.countRequests(now, 1)
+	}
 }
 
 // selectHedge returns the replica that should also get an overdue request, which has
@@ -55,7 +77,7 @@ func (f *failover) selectHedge(current *replica, now, waited time.Duration) *rep
 		isSuspect && !target.isRefusing() ||
 		f.hedging.isHedgedNearby && target.getCost(now) <= offSiteCost
 	isMoved := stall >= failedStallDuration && (len(f.tried) == 1 || !target.isDialed())
-	if isDue && (f.hedging.isBudgetExempt || isMoved || f.router.hedgeBudget.admitHedge(now)) {
+	if isDue && (f.hedging.isBudgetExempt || isMoved || f.router.hedgeBudget.admitAttempt(now)) {
 		return f.addAttempt(target)
 	}
 	return nil
@@ -67,10 +89,11 @@ func (f *failover) handleFailure(failed *replica, err *Error, now time.Duration)
 	f.removeAttempt(failed)
 	f.err = selectError(f.err, err)
 	target = f.router.selectReplica(now, f.tried)
-	switch isOverloaded := err.Reason == ReasonOverloaded; {
-	case f.isRepeated && (target == nil || isOverloaded):
+	f.isShed = err.Reason == ReasonOverloaded
+	switch {
+	case f.isRepeated && (target == nil || f.isShed):
 		return nil, f.retryBackoff.getNextDelay(minRetryDelay, maxRetryDelay)
-	case target != nil && f.hedging.isCheck && (isOverloaded || target.isRefusing()) && !f.router.hedgeBudget.admitHedge(now):
+	case target != nil && f.hedging.isCheck && (f.isShed || target.isRefusing()) && !f.router.hedgeBudget.admitAttempt(now):
 		return nil, 0
 	default:
 		return f.addAttempt(target), 0

@@ -44,40 +44,40 @@ var (
 
 const (
 	budgetWindow = time.Second
-	// A window admits minHedgeCount hedges, and one more per requestsPerHedge requests.
-	minHedgeCount    = 4
-	requestsPerHedge = 5
+	// A window admits minExtraAttemptCount attempts, and one more per requestsPerExtraAttempt requests.
+	minExtraAttemptCount    = 4
+	requestsPerExtraAttempt = 5
 )
 
-// hedgeBudget bounds the extra load of hedges and of retries that are unlikely to
+// attemptBudget bounds the extra load of hedges and of retries that are unlikely to
 // succeed. It scales with recent traffic and does not accumulate, so that many
 // idle clients cannot save up a burst.
-type hedgeBudget struct {
-	mutex                                          sync.Mutex
-	windowStart                                    time.Duration
-	previousRequestCount, requestCount, hedgeCount int
+type attemptBudget struct {
+	mutex                                                 sync.Mutex
+	windowStart                                           time.Duration
+	previousRequestCount, requestCount, extraAttemptCount int
 }
 
-func (b *hedgeBudget) countRequests(now time.Duration, count int) {
+func (b *attemptBudget) countRequests(now time.Duration, count int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.advanceWindow(now)
 	b.requestCount += count
 }
 
-// admitHedge reports whether the budget admits another hedge, and counts it if so.
-func (b *hedgeBudget) admitHedge(now time.Duration) bool {
+// admitAttempt reports whether the budget admits another attempt, and counts it if so.
+func (b *attemptBudget) admitAttempt(now time.Duration) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.advanceWindow(now)
-	if b.hedgeCount >= minHedgeCount+max(b.previousRequestCount, b.requestCount)/requestsPerHedge {
+	if b.extraAttemptCount >= minExtraAttemptCount+max(b.previousRequestCount, b.requestCount)/requestsPerExtraAttempt {
 		return false
 	}
-	b.hedgeCount++
+	b.extraAttemptCount++
 	return true
 }
 
-func (b *hedgeBudget) advanceWindow(now time.Duration) {
+func (b *attemptBudget) advanceWindow(now time.Duration) {
 	age := now - b.windowStart
 	if age < budgetWindow {
 		return
@@ -86,5 +86,5 @@ func (b *hedgeBudget) advanceWindow(now time.Duration) {
 	if age >= 2*budgetWindow {
 		b.previousRequestCount = 0
 	}
-	b.windowStart, b.requestCount, b.hedgeCount = now, 0, 0
+	b.windowStart, b.requestCount, b.extraAttemptCount = now, 0, 0
 }

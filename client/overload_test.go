@@ -7,8 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/model/apierror"
 )
 
 func TestExpensiveCheckIsHedgedOnlyIfItsReplicaStalls(t *testing.T) {
@@ -57,4 +61,36 @@ func TestCheckIsNotHedgedAfterItsCallerHasLeft(t *testing.T) {
 	testutil.RequireEqual(t, "the context has ended", errors.Is(err, context.DeadlineExceeded), true)
 	time.Sleep(3 * cluster.config.HedgeDelay)
 	testutil.RequireEqual(t, "check count of b1", b1.checkCount.Load(), 0)
+}
+
+// Grant is refused like a check.
+func (r *fakeReplica) Grant(context.Context, *pb.GrantRequest) (*pb.WriteResult, error) {
+	r.messageCount.Add(1)
+	if refusal := r.refusal.Load(); refusal != nil {
+		return nil, refusal
+	}
+	return &pb.WriteResult{}, nil
+}
+
+func TestShedWritesShareARetryBudgetAndThenSucceed(t *testing.T) {
+	t.Parallel()
+	const writeCount = 1000
+	cluster := newFakeCluster(t)
+	a1 := cluster.addReplica("a1")
+	sdk := cluster.newReadyClient()
+	a1.refusal.Store(apierror.New(apierror.Overloaded, "full"))
+	var writes errgroup.Group
+	for range writeCount {
+		writes.Go(func() error {
+			_, err := sdk.Grant(t.Context(), &pb.GrantRequest{})
+			return err
+		})
+	}
+	time.Sleep(2 * time.Second)
+	if count := a1.messageCount.Load(); count > writeCount*6/5 {
+		t.Errorf("%d writes caused %d attempts", writeCount, count)
+	}
+	t.Logf("%d attempts during the overload", a1.messageCount.Load())
+	a1.refusal.Store(nil)
+	testutil.RequireNoError(t, writes.Wait())
 }

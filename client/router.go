@@ -27,7 +27,8 @@ type router struct {
 	// needsCallConnections is true if each dialed replica's gRPC connection is kept open
 	// beside its direct stream, so that a unary call fails over without a handshake.
 	needsCallConnections atomic.Bool
-	hedgeBudget          hedgeBudget
+	// hedgeBudget counts all requests, and retryBudget the writes and watches that were not shed.
+	hedgeBudget, retryBudget attemptBudget
 	// mutex serializes changes to replicas, their sites and their connections.
 	mutex sync.Mutex
 }
