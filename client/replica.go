@@ -122,7 +122,7 @@ func (r *replica) runStreams() {
 			continue
 		}
 		if readClock()-openedAt > maxReconnectDelay {
-			delay, reconnectBackoff = 0, backoff{}
+			delay, reconnectBackoff = r.getFirstReconnectDelay(), backoff{}
 		}
 		if wait.Sleep(r.lifetime, delay) != nil {
 			return
@@ -136,6 +136,14 @@ func (r *replica) runStreams() {
 		r.renewConnection()
 		r.stream.Store(newCheckStream(r))
 	}
+}
+
+// getFirstReconnectDelay spreads the handshakes of clients that lose their streams at once, unless checks have no other replica.
+func (r *replica) getFirstReconnectDelay() time.Duration {
+	if other := r.client.router.selectReplica(readClock(), nil); !other.isMeasured() || other.isRefusing() {
+		return 0
+	}
+	return rand.N(maxReconnectDelay)
 }
 
 // setRefusal records whether the replica can decide checks, and replaces it as a
