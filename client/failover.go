@@ -64,7 +64,8 @@ func (f *failover) selectHedge(current *replica, now, waited time.Duration) *rep
 		return nil
 	}
 	f.startNextPass(now)
-	target, stall := f.router.selectReplica(now, f.tried), current.getStall(now)
+	hasStopped := f.hedging.isCheck && current.hasStoppedDeciding(now)
+	target, stall := f.selectHedgeTarget(now, hasStopped), current.getStall(now)
 	if target == nil || !target.isDialed() && !current.isRefusing() && stall < undialedCost {
 		return nil
 	}
@@ -72,15 +73,29 @@ func (f *failover) selectHedge(current *replica, now, waited time.Duration) *rep
 	if waited < backlogFactor*target.getBacklog() && !f.hedging.isBudgetExempt {
 		return nil
 	}
-	isSuspect := stall > f.hedging.minStall || current.isRefusing()
+	isSuspect := stall > f.hedging.minStall || current.isRefusing() || hasStopped
 	isDue := waited >= f.hedging.slowDelay ||
 		isSuspect && !target.isRefusing() ||
 		f.hedging.isHedgedNearby && target.getCost(now) <= offSiteCost
-	isMoved := stall >= failedStallDuration && (len(f.tried) == 1 || !target.isDialed())
+	isMoved := stall >= failedStallDuration && (len(f.tried) == 1 || !target.isDialed()) ||
+		hasStopped && stall == 0 && target.holdingSince.Load() == 0 && !target.isRefusing()
 	if isDue && (f.hedging.isBudgetExempt || isMoved || f.router.hedgeBudget.admitAttempt(now)) {
 		return f.addAttempt(target)
 	}
 	return nil
+}
+
+// selectHedgeTarget returns the best replica that has not been tried. With mustDecide, it prefers one that holds no checks.
+func (f *failover) selectHedgeTarget(now time.Duration, mustDecide bool) *replica {
+	best := f.router.selectReplica(now, f.tried)
+	excluded := slices.Clip(f.tried)
+	for target := best; mustDecide && target != nil && !target.isRefusing(); target = f.router.selectReplica(now, excluded) {
+		if target.holdingSince.Load() == 0 && target.isDialed() {
+			return target
+		}
+		excluded = append(excluded, target)
+	}
+	return best
 }
 
 // handleFailure returns the replica for an immediate retry, or the delay after which to call

@@ -75,6 +75,24 @@ func TestOnlyARevocationIsHedgedIntoABacklog(t *testing.T) {
 	}
 }
 
+func TestChecksLeaveASiteThatDecidesNothingWithoutABudget(t *testing.T) {
+	const start = time.Second
+	template, local, remote := newTestFailover(leaseCheckHedging, false)
+	neighbor := &replica{client: local.client, address: "neighbor"}
+	neighbor.stream.Store(&checkStream{})
+	neighbor.isLocal.Store(true)
+	template.router.replicas.Store(&[]*replica{remote, neighbor, local})
+	local.holdingSince.Store(int64(start))
+	neighbor.holdingSince.Store(int64(start))
+	for index := range 10 * minExtraAttemptCount {
+		f := *template
+		f.addAttempt(local)
+		if f.selectHedge(local, start+failedStallDuration, DefaultHedgeDelay) != remote {
+			t.Fatalf("check %d was not hedged to the other site", index)
+		}
+	}
+}
+
 func TestRepeatedRequestBacksOffBetweenPasses(t *testing.T) {
 	f, local, remote := newTestFailover(callHedging, true)
 	now := time.Second

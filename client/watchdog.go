@@ -118,7 +118,11 @@ func (s *checkStream) updateStall(now time.Duration) (stallStart time.Duration, 
 	if stallStart > overdueBefore {
 		stallStart = 0
 	}
-	s.replica.isHoldingChecks.Store(s.findSecondCheckAfter(s.lastResultAt) <= overdueBefore)
+	holdStart := s.findSecondCheckAfter(s.lastResultAt)
+	if holdStart > overdueBefore {
+		holdStart = 0
+	}
+	s.replica.holdingSince.Store(int64(holdStart))
 	return stallStart, s.replica.stalledSince.Swap(int64(stallStart)) == 0 && stallStart != 0
 }
 
