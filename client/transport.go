@@ -94,7 +94,8 @@ func (c *Client) dialSocket(ctx context.Context, address string) (net.Conn, erro
 	if c.config.Dial != nil {
 		return c.config.Dial(ctx, address)
 	}
-	return new(net.Dialer).DialContext(ctx, "tcp", address)
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	return wrapSocket(socket), err
 }
 
 type directTransport struct{ stream *directstream.Stream }
