@@ -31,6 +31,7 @@ func (s *checkStream) receiveAll() error {
 			s.deliverResult(&answered[i], &response.header)
 		}
 		clear(answered)
+		s.flushChecks()
 	}
 }
 
@@ -97,7 +98,6 @@ func (s *checkStream) removeAnswered(response *streamResponse, answered []answer
 	s.lastResultAt = now
 	s.replica.stalledSince.Store(0)
 	s.postponeWatchdog(now)
-	s.startSending(false)
 	return answered
 }
 
