@@ -35,13 +35,22 @@ func (s *checkStream) prepareSend() bool {
 	}
 	next := len(s.messages) - s.unsentCount
 	oldest := next - maxInFlightMessageCount
-	if oldest < 0 || s.messages[oldest].firstID <= s.highestAnsweredID || s.messages[next].isFull() || s.isFlushDue {
+	if oldest < 0 || s.hasBeenRead(s.messages[oldest]) || s.messages[next].isFull() || s.isFlushDue {
 		return true
 	}
 	if s.flushTimer == nil {
-		s.flushTimer = time.AfterFunc(max(coalescingDelay, s.replica.getBacklog()), s.flushHeldMessage)
+		s.flushTimer = time.AfterFunc(s.getFlushDelay(), s.flushHeldMessage)
 	}
 	return false
+}
+
+// getFlushDelay also counts the age of an unanswered heartbeat, which shows a growing backlog before it is measured.
+func (s *checkStream) getFlushDelay() time.Duration {
+	delay := max(coalescingDelay, s.replica.getBacklog())
+	if s.heartbeatSentAt != 0 {
+		delay = max(delay, time.Duration(s.replica.getQueueingDelay(readClock()-s.heartbeatSentAt)))
+	}
+	return delay
 }
 
 func (s *checkStream) flushHeldMessage() {

@@ -105,6 +105,7 @@ func (s *checkStream) receiveHeartbeat(response *streamResponse) {
 	s.replica.answeredAt.Store(int64(now))
 	s.updateStall(now)
 	s.postponeWatchdog(now)
+	s.startSending(false)
 }
 
 // updateStall publishes since when the replica has been stalled, or 0, and returns that.
