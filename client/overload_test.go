@@ -41,7 +41,6 @@ func TestCheckIsNotSentAfterItsCallerHasLeft(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
 	defer cancel()
 	_, err := sdk.Check(ctx, aliceQuery)
-	time.Sleep(time.Second)
 	close(mayDial)
 	requireReason(t, err, client.ReasonUnreachable)
 	getAnsweringReplica(t, sdk)

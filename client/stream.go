@@ -49,8 +49,9 @@ func (m *message) isFull() bool {
 	return len(m.checks) >= maxMessageCheckCount || len(m.payload) >= maxMessageSize
 }
 
+// isFinished starts with the newest check, which is the least likely to be finished.
 func (m *message) isFinished() bool {
-	for i := range m.checks {
+	for i := len(m.checks) - 1; i >= 0; i-- {
 		if !m.checks[i].isFinished() {
 			return false
 		}
@@ -158,7 +159,7 @@ func (s *checkStream) canSendInline() bool {
 func (s *checkStream) getOpenMessage(now time.Duration) *message {
 	if s.unsentCount > 0 {
 		last := s.messages[len(s.messages)-1]
-		if !last.isFull() {
+		if !last.isFull() && !last.isFinished() {
 			return last
 		}
 	}

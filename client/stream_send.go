@@ -30,6 +30,9 @@ func (s *checkStream) prepareSend() bool {
 	if s.transport == nil || s.failure != nil {
 		return false
 	}
+	if s.unsentCount > 0 && s.messages[len(s.messages)-s.unsentCount].isFinished() {
+		s.discardMessages(readClock())
+	}
 	if s.hasUnsentHeartbeat() || s.unsentCount == 0 {
 		return s.hasUnsentHeartbeat()
 	}
