@@ -76,17 +76,32 @@ func TestShedWritesShareARetryBudgetAndThenSucceed(t *testing.T) {
 	const writeCount = 1000
 	cluster := newFakeCluster(t)
 	a1 := cluster.addReplica("a1")
+	a1.onBatch = func(*pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
+		result, err := a1.Grant(t.Context(), nil)
+		if err != nil {
+			result = &pb.WriteResult{Error: apierror.From(err).ToProto()}
+		}
+		return &pb.BatchWriteResponse{Results: []*pb.WriteResult{result}}, nil
+	}
 	sdk := cluster.newReadyClient()
 	a1.refusal.Store(apierror.New(apierror.Overloaded, "full"))
 	var writes errgroup.Group
-	for range writeCount {
+	for range writeCount / 2 {
 		writes.Go(func() error {
 			_, err := sdk.Grant(t.Context(), &pb.GrantRequest{})
 			return err
 		})
+		writes.Go(func() error {
+			write := &pb.Write{Operation: &pb.Write_Grant{Grant: &pb.GrantRequest{}}}
+			response, err := sdk.BatchWrite(t.Context(), &pb.BatchWriteRequest{Writes: []*pb.Write{write}})
+			if err == nil && response.Results[0].Error != nil {
+				return apierror.FromProto(response.Results[0].Error)
+			}
+			return err
+		})
 	}
 	time.Sleep(2 * time.Second)
-	if count := a1.messageCount.Load(); count > writeCount*6/5 {
+	if count := a1.messageCount.Load(); count > writeCount*3/2 {
 		t.Errorf("%d writes caused %d attempts", writeCount, count)
 	}
 	t.Logf("%d attempts during the overload", a1.messageCount.Load())

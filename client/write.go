@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -128,16 +129,34 @@ func (c *Client) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) 
 		}
 		remaining[i] = batchItem{operation: c.newOperation(id), write: write, result: &response.Results[i]}
 	}
-	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+	retry := failover{router: &c.router}
+	for {
 		outcome := c.sendBatch(ctx, remaining)
 		if outcome.err != nil && *remaining[0].result == nil {
 			return nil, wrapContextError(ctx, getBatchError(outcome))
 		}
+		sentCount := len(remaining)
 		remaining = c.recordBatchOutcome(remaining, outcome)
-		if len(remaining) == 0 || wait.Sleep(ctx, addJitter(delay)) != nil {
+		if len(remaining) < sentCount && outcome.err == nil {
+			retry.handleSuccess(readClock())
+		}
+		if len(remaining) == 0 || waitForBatchRetry(ctx, &retry, remaining) != nil {
 			return response, nil
 		}
 	}
+}
+
+// waitForBatchRetry also waits for the retry budget if all items were shed and none is a revocation.
+func waitForBatchRetry(ctx context.Context, retry *failover, items []batchItem) error {
+	retry.isShed = !slices.ContainsFunc(items, func(item batchItem) bool {
+		return (*item.result).GetError().GetReason() != ReasonOverloaded || writekind.IsRevocation(item.write)
+	})
+	for delay := retry.retryBackoff.getNextDelay(minRetryDelay, maxRetryDelay); delay > 0; delay = retry.postponeRetry(readClock()) {
+		if err := wait.Sleep(ctx, delay); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // batchItem is a write that has no final result yet.
