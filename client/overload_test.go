@@ -108,3 +108,24 @@ func TestShedWritesShareARetryBudgetAndThenSucceed(t *testing.T) {
 	a1.refusal.Store(nil)
 	testutil.RequireNoError(t, writes.Wait())
 }
+
+func TestChecksShareMessagesWhileAReplicaDoesNotRead(t *testing.T) {
+	t.Parallel()
+	const checkCount = 100
+	cluster := newFakeCluster(t)
+	a1 := cluster.addReplica("a1")
+	sdk := cluster.newReadyClient()
+	a1.isPaused.Store(true)
+	var waits []func()
+	for range checkCount {
+		waits = append(waits, submitChecks(t, sdk, 1))
+		time.Sleep(5 * time.Millisecond)
+	}
+	a1.isPaused.Store(false)
+	for _, waitForResult := range waits {
+		waitForResult()
+	}
+	if count := a1.messageCount.Load(); count > checkCount/2 {
+		t.Errorf("%d checks took %d messages", checkCount, count)
+	}
+}
