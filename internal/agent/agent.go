@@ -33,10 +33,10 @@ type Options struct {
 	Local *LocalDecider
 	// AllowedUserIDs may connect, in addition to root and the user of this process.
 	AllowedUserIDs []uint32
-	// CoreCount, DecisionLog and Logger are those of server.Options.
-	CoreCount   int
-	DecisionLog *decisionlog.Log
-	Logger      *slog.Logger
+	// The remaining fields are those of server.Options.
+	CoreCount, ReservedProcessorCount int
+	DecisionLog                       *decisionlog.Log
+	Logger                            *slog.Logger
 }
 
 // NewServer returns a server without TLS, for listeners on Unix sockets or loopback addresses.
@@ -44,7 +44,8 @@ func NewServer(options Options) (*server.Server, error) {
 	b := &backend{client: options.Client, local: options.Local, routes: newRouteCounters()}
 	apiServer, err := server.New(b, server.Options{
 		IdentifySocket: newUserList(options.AllowedUserIDs).identifySocket,
-		CoreCount:      options.CoreCount, DecisionLog: options.DecisionLog, Logger: options.Logger,
+		CoreCount:      options.CoreCount, ReservedProcessorCount: options.ReservedProcessorCount,
+		DecisionLog: options.DecisionLog, Logger: options.Logger,
 	})
 	if err != nil {
 		return nil, err

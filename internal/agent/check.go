@@ -3,7 +3,7 @@ package agent
 import (
 	"context"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"polaris.example/grantd/client"
@@ -20,43 +20,44 @@ const reasonNoScope = "no_scope"
 func (*backend) ObserveCaller(*clock.CallerTimebase, int64) clock.Stamp { return clock.Stamp{} }
 
 func (b *backend) TryChecks(batch *protocol.CheckBatch) (isDone bool) {
-	validCount := countUndecided(batch.Checks)
+	validCount := uint64(batch.CountUndecided())
 	if b.local == nil {
 		b.routes.getForwardCounter(reasonNoScope).Add(validCount)
 		return validCount == 0
 	}
 	b.local.tryChecks(batch.Checks, b.routes.countForward)
-	forwardedCount := countUndecided(batch.Checks)
+	forwardedCount := uint64(batch.CountUndecided())
 	b.routes.localCount.Add(validCount - forwardedCount)
 	return forwardedCount == 0
 }
 
-func countUndecided(checks []protocol.Check) (count uint64) {
-	for index := range checks {
-		if !checks[index].Decided {
-			count++
+// WaitForChecks forwards the undecided checks on the SDK's streams, whose CheckTimeout bounds the wait.
+func (b *backend) WaitForChecks(ctx context.Context, batch *protocol.CheckBatch, resume func()) {
+	checks, startedAt := batch.Checks, time.Now()
+	// The loop below holds one count, so that resume follows its last use of checks.
+	var pendingCount atomic.Int32
+	pendingCount.Store(int32(1 + batch.CountUndecided()))
+	finishOne := func() {
+		switch {
+		case pendingCount.Add(-1) > 0:
+		case len(checks) > 1 && hasExpiredAllow(checks, time.Since(startedAt)):
+			go func() {
+				b.repeatBatch(ctx, checks)
+				resume()
+			}()
+		default:
+			resume()
 		}
 	}
-	return count
-}
-
-// FinishChecks forwards the undecided checks on the SDK's streams, whose CheckTimeout bounds the wait.
-func (b *backend) FinishChecks(ctx context.Context, batch *protocol.CheckBatch, _ func() bool) {
-	startedAt := time.Now()
-	var pending sync.WaitGroup
-	for index := range batch.Checks {
-		if check := &batch.Checks[index]; !check.Decided {
-			pending.Add(1)
+	for index := range checks {
+		if check := &checks[index]; !check.Decided {
 			b.client.CheckAsync(newQuery(check), func(decision client.Decision, err error) {
 				storeResult(check, &decision, err)
-				pending.Done()
+				finishOne()
 			})
 		}
 	}
-	pending.Wait()
-	if len(batch.Checks) > 1 && hasExpiredAllow(batch.Checks, time.Since(startedAt)) {
-		b.repeatBatch(ctx, batch.Checks)
-	}
+	finishOne()
 }
 
 // hasExpiredAllow reports whether an allow may have expired while it waited for the other checks of its batch.

@@ -9,6 +9,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol/clock"
+	checkindex "polaris.example/grantd/internal/state/index"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -38,6 +39,10 @@ type CheckBatch struct {
 	// Stamp is the caller timebase; the zero value offers none.
 	Stamp  clock.Stamp
 	Checks []Check
+	// Yield, if set, lets TryChecks decide expensive checks, as index.Budget describes.
+	Yield func() (shouldContinue bool)
+	// WaitDeadline ends the waits of the batch. Whoever waits sets it the first time.
+	WaitDeadline time.Time
 
 	arrival arrival
 	// Wait is what the undecided checks wait for.
@@ -60,8 +65,12 @@ type Wait struct {
 	round     uint64
 	stateOnly bool
 	// index, if nonzero, must be released.
-	index uint64
+	index       uint64
+	isExpensive bool
 }
+
+// IsExpensive reports whether a check exceeded its budget, so that only an attempt with CheckBatch.Yield can decide it.
+func (w Wait) IsExpensive() bool { return w.isExpensive }
 
 // NeedsRound reports whether the caller should call Node.RequestRound.
 func (w Wait) NeedsRound(view *View) bool { return w.round > view.sentRound }
@@ -108,6 +117,14 @@ func (c *Checker) getProof(view *View, batch *CheckBatch) proof {
 	return result
 }
 
+func (c *Checker) getLatestProof(batch *CheckBatch) proof {
+	view := c.GetView()
+	if failure := view.getFailure(); failure != nil {
+		return proof{failure: failure}
+	}
+	return c.getProof(view, batch)
+}
+
 // ObserveCaller records the caller's clock in one stream message, and returns the Stamp of its checks.
 func (c *Checker) ObserveCaller(timebase *clock.CallerTimebase, stamp int64) clock.Stamp {
 	view := c.GetView()
@@ -146,6 +163,10 @@ func (c *Checker) TryChecks(batch *CheckBatch) bool {
 	}
 	evaluateChecks(view, batch, before, anySubject)
 	after := c.getProof(view, batch)
+	if batch.Yield != nil {
+		// The evaluation may have outlasted the lease and the evidence of view, which proved the state current when it began.
+		after = c.getLatestProof(batch)
+	}
 	if after.failure != nil {
 		return batch.Fail(after.failure)
 	}
@@ -169,34 +190,45 @@ func evaluateChecks(view *View, batch *CheckBatch, before proof, anySubject bool
 		case !anySubject && check.Query.Subject != batch.Caller.Subject:
 			check.Decided, check.Err = true, errForeignSubject
 		case check.readIndex != 0 && view.releasedIndex >= max(check.readIndex, view.loadedIndex):
-			evaluateGroup(view, view.releasedIndex, before.interval, []*Check{check}, &batch.Wait)
+			evaluateGroup(view, view.releasedIndex, before.interval, []*Check{check}, batch)
 		default:
 			check.readIndex = cmp.Or(check.readIndex, view.readIndex)
 			if group = append(group, check); len(group) == groupSize {
-				evaluateGroup(view, view.readIndex, before.interval, group, &batch.Wait)
+				evaluateGroup(view, view.readIndex, before.interval, group, batch)
 				group = group[:0]
 			}
 		}
 	}
 	if len(group) > 0 {
-		evaluateGroup(view, view.readIndex, before.interval, group, &batch.Wait)
+		evaluateGroup(view, view.readIndex, before.interval, group, batch)
 	}
 }
 
-// evaluateGroup looks up at most groupSize checks as of index, and extends wait for those whose answer is not released.
-func evaluateGroup(view *View, index uint64, interval model.Interval, group []*Check, wait *Wait) {
+// maxGroupStepCount is the work of one group after which the rest of its batch counts as expensive.
+const maxGroupStepCount = 2 * checkindex.StepsPerSlice
+
+// evaluateGroup looks up at most groupSize checks of batch as of index, and extends its Wait for those that get no released answer.
+func evaluateGroup(view *View, index uint64, interval model.Interval, group []*Check, batch *CheckBatch) {
+	wait := &batch.Wait
+	if wait.isExpensive {
+		return
+	}
 	var queries [groupSize]model.Query
 	var decisions [groupSize]model.Decision
 	for position, check := range group {
 		queries[position] = check.Query
 	}
 	horizon := model.Horizon{Index: index, Floor: view.summary.Floor}
-	view.machine.GetIndex().DecideBatch(queries[:len(group)], horizon, interval, decisions[:len(group)])
+	budget := checkindex.Budget{Yield: batch.Yield}
+	overBudgetCount := view.checkIndex.DecideWithinBudget(queries[:len(group)], horizon, interval, decisions[:len(group)], &budget)
+	wait.isExpensive = overBudgetCount > 0 || batch.Yield == nil && budget.StepCount > maxGroupStepCount
 	for position, check := range group {
 		check.Decision, check.Index = decisions[position], view.releasedIndex
-		if check.Decision.ChangedIndex <= view.releasedIndex {
+		switch {
+		case checkindex.IsOverBudget(check.Decision):
+		case check.Decision.ChangedIndex <= view.releasedIndex:
 			check.provisionalIndex = index
-		} else {
+		default:
 			wait.lowerIndex(min(check.readIndex, check.Decision.ChangedIndex))
 		}
 	}
@@ -219,11 +251,11 @@ func (c *Checker) confirmChecks(view *View, batch *CheckBatch, after proof) bool
 		case check.Decided:
 		case check.provisionalIndex == 0:
 			done = false
-		case after.coversCheck(check) && isConsistent(view, check, after.interval):
+		case after.coversCheck(check) && isConsistent(view, batch, check, after.interval):
 			check.Decided, check.Interval = true, after.interval
 			confirmedCount++
 		default:
-			done, batch.Wait = false, Wait{}
+			done, batch.Wait = false, Wait{isExpensive: batch.Wait.isExpensive}
 		}
 	}
 	if after.byRound {
@@ -235,7 +267,7 @@ func (c *Checker) confirmChecks(view *View, batch *CheckBatch, after proof) bool
 }
 
 // isConsistent reports whether a provisional decision still holds after the interval has moved.
-func isConsistent(view *View, check *Check, interval model.Interval) bool {
+func isConsistent(view *View, batch *CheckBatch, check *Check, interval model.Interval) bool {
 	switch decision := check.Decision; decision.Reason {
 	case pb.Reason_NO_GRANT, pb.Reason_REVOKED:
 		return true
@@ -244,7 +276,12 @@ func isConsistent(view *View, check *Check, interval model.Interval) bool {
 	default:
 		// A grant other than the named one may have become valid.
 		horizon := model.Horizon{Index: check.provisionalIndex, Floor: view.summary.Floor}
-		return decision == view.machine.GetIndex().Decide(check.Query, horizon, interval)
+		var repeated [1]model.Decision
+		budget := checkindex.Budget{Yield: batch.Yield}
+		if view.checkIndex.DecideWithinBudget([]model.Query{check.Query}, horizon, interval, repeated[:], &budget) > 0 {
+			batch.Wait.isExpensive = true
+		}
+		return decision == repeated[0]
 	}
 }
 
@@ -256,4 +293,14 @@ func (b *CheckBatch) Fail(failure *apierror.Error) bool {
 		}
 	}
 	return true
+}
+
+// CountUndecided returns the number of checks that are not decided.
+func (b *CheckBatch) CountUndecided() (count int) {
+	for position := range b.Checks {
+		if !b.Checks[position].Decided {
+			count++
+		}
+	}
+	return count
 }

@@ -8,6 +8,7 @@ import (
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/lease"
 	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/index"
 )
 
 // View is an immutable snapshot of what checks and reads need from a Node.
@@ -20,6 +21,8 @@ type View struct {
 
 	machine *state.Machine
 	summary *state.Summary
+	// checkIndex is that of machine. It is set unless refusal is.
+	checkIndex *index.Index
 	// Checks are decided as of readIndex. max(loadedIndex, releasedIndex) <= readIndex <= summary.Index.
 	loadedIndex, releasedIndex, readIndex uint64
 	estimate                              *clock.Estimate
@@ -67,7 +70,7 @@ func (n *Node) publishView() {
 		view.releasedIndex, view.confirmedRound = m.leases.releasedIndex, m.leases.confirmedRound
 		view.leaseRound, view.leaseSentAt = m.leases.holder.GetLease(m.quorum)
 		m.accessHistory = m.accessHistory.dropReleased(view.releasedIndex)
-		view.accessHistory = m.accessHistory
+		view.accessHistory, view.checkIndex = m.accessHistory, n.machine.GetIndex()
 		view.loadedIndex, view.readIndex, view.durations = n.loadedIndex, m.leases.getReadIndex(), lease.GetDurations(n.config.MayFreeze)
 		view.mayFreeze = n.config.MayFreeze || n.timebases.HasDisagreement()
 		view.delay = m.leases.predictDelay(&view)

@@ -17,8 +17,6 @@ import (
 // waitTimeout bounds the waits of one check or read. It covers an election followed by the expiry of a dead holder's leases.
 const waitTimeout = 3 * time.Second
 
-var errWaitTimeout = apierror.New(apierror.NoQuorum, "a majority of voters did not confirm or release the state in time")
-
 // ObserveCaller records the caller's clock in one stream message, and returns the Stamp of its checks.
 func (r *Replica) ObserveCaller(timebase *clock.CallerTimebase, stamp int64) clock.Stamp {
 	return r.node.ObserveCaller(timebase, stamp)
@@ -35,44 +33,42 @@ func (r *Replica) TryChecks(batch *protocol.CheckBatch) bool {
 	}
 }
 
-// FinishChecks decides the checks that TryChecks left. tryChecks must run TryChecks on batch.
-func (r *Replica) FinishChecks(ctx context.Context, batch *protocol.CheckBatch, tryChecks func() bool) {
-	if !r.retryUntilDone(ctx, &batch.Wait, tryChecks) {
-		batch.Fail(errWaitTimeout)
+// WaitForChecks implements check.Backend.
+func (r *Replica) WaitForChecks(ctx context.Context, batch *protocol.CheckBatch, resume func()) {
+	if batch.WaitDeadline.IsZero() {
+		batch.WaitDeadline = time.Now().Add(waitTimeout)
 	}
+	r.startWait(ctx, batch.Wait, batch.WaitDeadline, func(failure *apierror.Error) {
+		if failure != nil {
+			batch.Fail(failure)
+		}
+		resume()
+	})
 }
 
 // Read runs query on linearizable state, and returns once that state is released.
 func (r *Replica) Read(ctx context.Context, caller *wire.Caller, query func(*state.Reader, model.Interval) error) error {
 	read := &protocol.Read{Caller: caller, Query: query}
-	attempt := func() bool { return r.node.TryRead(read) }
-	if !attempt() && !r.retryUntilDone(ctx, &read.Wait, attempt) {
-		return errWaitTimeout
+	if r.node.TryRead(read) {
+		return read.Err
 	}
-	return read.Err
+	failures, deadline := make(chan *apierror.Error, 1), time.Now().Add(waitTimeout)
+	for {
+		r.startWait(ctx, read.Wait, deadline, func(failure *apierror.Error) { failures <- failure })
+		if failure := <-failures; failure != nil {
+			return failure
+		}
+		if r.node.TryRead(read) {
+			return read.Err
+		}
+	}
 }
 
-// retryUntilDone calls attempt each time that wait is over, and reports whether one succeeded in time.
-func (r *Replica) retryUntilDone(ctx context.Context, wait *protocol.Wait, attempt func() bool) bool {
-	timeout := time.NewTimer(waitTimeout)
-	defer timeout.Stop()
-	for {
-		over := r.waiters.addWait(*wait, r.node)
-		if wait.NeedsRound(r.node.GetView()) && r.node.RequestRound() {
-			r.runEvent(func() {})
-		}
-		select {
-		case <-over:
-			if attempt() {
-				return true
-			}
-			continue
-		case <-timeout.C:
-		case <-ctx.Done():
-		case <-r.ctx.Done():
-		}
-		r.waiters.removeWait(over)
-		return false
+// startWait calls onEnd once, with nil if wait is over before deadline and the end of ctx. Neither may block.
+func (r *Replica) startWait(ctx context.Context, wait protocol.Wait, deadline time.Time, onEnd func(*apierror.Error)) {
+	r.waiters.addWait(ctx, wait, deadline, r.node, onEnd)
+	if wait.NeedsRound(r.node.GetView()) && r.node.RequestRound() {
+		go r.runEvent(func() {})
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -71,13 +72,14 @@ func TestRequestGetsTheSameResponseAfterACheck(t *testing.T) {
 		"same check":         check,
 		"other length":       formatRawCheck("", strings.Replace(plainCheck, "allowed/x", "other", 1)),
 		"failing check":      formatRawCheck("", strings.Replace(plainCheck, "allowed", "failing", 1)),
+		"empty line after":   check + "\r\n",
 		"invalid JSON":       formatRawCheck("", "{"),
 		"empty body":         formatRawCheck("", ""),
-		"large body":         formatRawCheck("", plainCheck+strings.Repeat(" ", 5000)),
-		"large header":       formatRawCheck("X-Padding: "+strings.Repeat("x", 5000)+"\r\n", plainCheck),
+		"large body":         formatRawCheck("", plainCheck+strings.Repeat(" ", 9000)),
+		"large header":       formatRawCheck("X-Padding: "+strings.Repeat("x", 9000)+"\r\n", plainCheck),
 		"request ID":         formatRawCheck("x-request-id: 7\r\n", plainCheck),
 		"same origin":        formatRawCheck("Origin: https://grantd\r\n", plainCheck),
-		"same origin, large": formatRawCheck("Origin: https://grantd\r\n", plainCheck+strings.Repeat(" ", 5000)),
+		"same origin, large": formatRawCheck("Origin: https://grantd\r\n", plainCheck+strings.Repeat(" ", 9000)),
 		"other origin":       formatRawCheck("Origin: https://other.example\r\n", plainCheck),
 		"continue":           formatRawCheck("Expect: 100-continue\r\n", plainCheck),
 		"close":              formatRawCheck("Connection: close\r\n", plainCheck),
@@ -124,6 +126,40 @@ func TestShutdownFinishesACheckLoopsRequestAndClosesIdleOnes(t *testing.T) {
 	close(f.backend.resumeWaiters)
 	if response := busy.readResponse(); !strings.HasPrefix(response, "200 OK") {
 		t.Errorf("the waiting check got %s, expected its answer", response)
+	}
+}
+
+func TestHalfClosedClientGetsItsAnswers(t *testing.T) {
+	f := startFixture(t)
+	client := f.newClient("user:a")
+	connections := []*rawHTTPConnection{client.dialRawHTTP(), client.dialCheckLoop()}
+	for _, connection := range connections {
+		connection.sendText(formatRawCheck("", strings.Replace(plainCheck, "allowed", "waiting", 1)), 1<<20)
+		testutil.RequireNoError(t, connection.CloseWrite())
+		testutil.RequireNoError(t, connection.NetConn().(*net.TCPConn).CloseWrite())
+	}
+	testutil.WaitUntil(t, testTimeout, "both checks wait", func() bool { return f.backend.waiterCount.Load() == 2 })
+	time.Sleep(50 * time.Millisecond) // The server reads the end of the input meanwhile.
+	close(f.backend.resumeWaiters)
+	for index, connection := range connections {
+		if response := connection.readResponse(); !strings.Contains(response, "ALLOWED") {
+			t.Errorf("connection %d got %s, expected ALLOWED", index, response)
+		}
+	}
+}
+
+func TestPipelinedResponsesKeepTheirOrder(t *testing.T) {
+	f := startFixture(t)
+	connection := f.newClient("user:a").dialCheckLoop()
+	for _, segment := range []string{"waiting", "other"} {
+		connection.sendText(formatRawCheck("X-Request-Id: "+segment+"\r\n", strings.Replace(plainCheck, "allowed", segment, 1)), 1<<20)
+	}
+	testutil.WaitUntil(t, testTimeout, "the check waits", func() bool { return f.backend.waiterCount.Load() == 1 })
+	close(f.backend.resumeWaiters)
+	for _, expected := range [][2]string{{"[waiting]", "ALLOWED"}, {"[other]", "NO_GRANT"}} {
+		if response := connection.readResponse(); !strings.Contains(response, expected[0]) || !strings.Contains(response, expected[1]) {
+			t.Errorf("got %s, expected %q", response, expected)
+		}
 	}
 }
 

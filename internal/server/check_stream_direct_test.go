@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/server/codec"
+	"polaris.example/grantd/internal/server/pki"
 	"polaris.example/grantd/internal/server/rpc"
 	"polaris.example/grantd/internal/wire"
 	"polaris.example/grantd/internal/wire/directstream"
@@ -52,6 +54,49 @@ func TestDirectStreamAnswersAroundAWaitingCheck(t *testing.T) {
 	stream.requireResults("4 NO_GRANT", "5 NO_GRANT")
 	close(f.backend.resumeWaiters)
 	stream.requireResults("2 ALLOWED")
+}
+
+func TestDirectStreamAnswersEveryCheckOfMessagesOfAnySize(t *testing.T) {
+	f := startFixture(t)
+	close(f.backend.resumeWaiters)
+	stream, _ := openDirectStream(t, f.newClient("service:a"), "")
+	segments := []string{"allowed/", "other/", "waiting/"}
+	reasons := []pb.Reason{pb.Reason_ALLOWED, pb.Reason_NO_GRANT, pb.Reason_ALLOWED}
+	// The sizes surround a slice, a TLS record, and the largest frame that a loop buffers.
+	var checkCount uint64
+	for _, messageCheckCount := range []int{1, 64, 65, 500, 3000, 1, codec.MaxBatchItems, 2} {
+		firstID, resources := 1+checkCount, make([]string, messageCheckCount)
+		for index := range resources {
+			checkCount++
+			resources[index] = fmt.Sprintf("%s%020d", segments[checkCount%3], checkCount)
+		}
+		stream.sendChecks(firstID, resources...)
+	}
+	for isAnswered := map[uint64]bool{}; uint64(len(isAnswered)) < checkCount; {
+		for _, result := range requireValue(stream.Recv()).GetResults() {
+			if isAnswered[result.GetId()] || result.GetReason() != reasons[result.GetId()%3] {
+				t.Fatalf("the result %v is wrong or repeated", result)
+			}
+			isAnswered[result.GetId()] = true
+		}
+	}
+	f.waitForUsedBytes(4<<10, 4<<10)
+}
+
+func TestDirectStreamFollowsTheCAFile(t *testing.T) {
+	f := startFixture(t)
+	stream, _ := openDirectStream(t, f.newClient("service:a"), "")
+	var err error
+	sendCheck := func() bool {
+		stream.sendChecks(1, "allowed/x")
+		_, err = stream.Recv()
+		return err != nil
+	}
+	sendCheck()
+	testutil.RequireNoError(t, err)
+	f.writeTLSFiles(requireValue(pki.NewAuthority("other")))
+	testutil.WaitUntil(t, testTimeout, "the stream ends", sendCheck)
+	requireReason(t, err, apierror.Unauthenticated)
 }
 
 func TestDirectStreamAuthenticatesItsCaller(t *testing.T) {

@@ -101,16 +101,16 @@ func TestOversizedMessageEndsStream(t *testing.T) {
 }
 
 func TestWaitingChecksAreShedPerCaller(t *testing.T) {
-	const waitingCount = 8
+	const waitingCount = 9
 	f := startFixtureWithMemory(t, 160<<10) // A waiting check holds 4.3 KiB.
 	noisyClient := f.newClient("service:noisy")
 	noisy := openStream(t, noisyClient)
 	for id := range uint64(waitingCount + 1) {
 		noisy.sendChecks(1+id, "waiting/x")
 	}
-	noisy.requireResults("9 OVERLOADED")
-	noisy.sendChecks(10, "allowed/a", "allowed/b")
-	noisy.requireResults("10 OVERLOADED", "11 OVERLOADED")
+	noisy.requireResults("10 OVERLOADED")
+	noisy.sendChecks(11, "allowed/a", "allowed/b")
+	noisy.requireResults("11 ALLOWED", "12 ALLOWED")
 	request := &pb.BatchCheckRequest{Checks: slices.Repeat([]*pb.CheckRequest{newCheckRequest("allowed/x")}, 10)}
 	_, err := noisyClient.BatchCheck(t.Context(), request)
 	requireReason(t, err, apierror.Overloaded)

@@ -75,13 +75,18 @@ func (b *fakeBackend) TryChecks(batch *protocol.CheckBatch) bool {
 	return isDone
 }
 
-func (b *fakeBackend) FinishChecks(ctx context.Context, batch *protocol.CheckBatch, _ func() bool) {
-	b.waitForResume(ctx)
-	for index := range batch.Checks {
-		if check := &batch.Checks[index]; !check.Decided {
-			decideCheck(check, 11)
+func (b *fakeBackend) WaitForChecks(ctx context.Context, batch *protocol.CheckBatch, resume func()) {
+	go func() {
+		defer resume()
+		if b.waitForResume(ctx); ctx.Err() != nil {
+			batch.Fail(errNoQuorum)
 		}
-	}
+		for index := range batch.Checks {
+			if check := &batch.Checks[index]; !check.Decided {
+				decideCheck(check, 11)
+			}
+		}
+	}()
 }
 
 func decideCheck(check *protocol.Check, index uint64) {

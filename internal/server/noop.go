@@ -32,10 +32,8 @@ func (NoopBackend) TryChecks(batch *protocol.CheckBatch) bool {
 	return true
 }
 
-// FinishChecks denies every check.
-func (b NoopBackend) FinishChecks(_ context.Context, batch *protocol.CheckBatch, _ func() bool) {
-	b.TryChecks(batch)
-}
+// WaitForChecks has nothing to wait for.
+func (NoopBackend) WaitForChecks(_ context.Context, _ *protocol.CheckBatch, resume func()) { resume() }
 
 // ObserveCaller ignores the stamp.
 func (NoopBackend) ObserveCaller(*clock.CallerTimebase, int64) clock.Stamp { return clock.Stamp{} }

@@ -24,6 +24,7 @@ import (
 	"polaris.example/grantd/internal/server/check"
 	"polaris.example/grantd/internal/server/decisionlog"
 	"polaris.example/grantd/internal/server/direct"
+	"polaris.example/grantd/internal/server/eventloop"
 	"polaris.example/grantd/internal/server/grpcapi"
 	"polaris.example/grantd/internal/server/httpapi"
 	"polaris.example/grantd/internal/server/metrics"
@@ -40,6 +41,7 @@ const (
 	reloadInterval = time.Second
 	// drainTimeout is how long calls in progress may take once Serve is stopping.
 	drainTimeout = time.Second
+	maxLoopCount = 16
 )
 
 var errShuttingDown = apierror.New(apierror.ShuttingDown, "the replica is shutting down; use another replica")
@@ -55,6 +57,8 @@ type Backend interface {
 type Options struct {
 	// CoreCount is how many requests may use a processor at once. The default is GOMAXPROCS.
 	CoreCount int
+	// ReservedProcessorCount is how many of GOMAXPROCS the process has added for event loops. It is 0 or GetLoopCount(CoreCount).
+	ReservedProcessorCount int
 	// MemoryBytes bounds the memory of requests in progress. The default follows from CoreCount.
 	MemoryBytes int
 	// CAFile holds the authorities that issue client certificates, and CertFile
@@ -81,6 +85,7 @@ type Server struct {
 	GRPC   *grpcapi.Server
 	HTTP   *httpapi.Server
 	direct *direct.Server
+	loops  *eventloop.Group
 
 	authenticator authn.Authenticator
 	logger        *slog.Logger
@@ -136,9 +141,18 @@ func newServer(options Options, newBackend func(service.Options) Backend) (s *Se
 	s.API = rpc.NewAPI(backend, &check.Pipeline{
 		Backend: backend, Admission: controller, Metrics: registry, DecisionLog: options.DecisionLog, GetShutdownError: s.shutdownError.Load,
 	})
-	s.GRPC, s.HTTP, s.direct = grpcapi.New(s.API), httpapi.New(s.API, s.logger), direct.New(s.API.Checks)
+	loopOptions := eventloop.Options{LoopCount: GetLoopCount(coreCount), HasReservedProcessors: options.ReservedProcessorCount > 0}
+	if s.loops, err = eventloop.StartGroup(loopOptions); err != nil {
+		return nil, err
+	}
+	s.GRPC = grpcapi.New(s.API)
+	s.HTTP = httpapi.New(s.API, s.loops, s.logger)
+	s.direct = direct.New(s.API.Checks, s.loops)
 	return s, nil
 }
+
+// GetLoopCount returns the number of event loops of a Server with coreCount cores.
+func GetLoopCount(coreCount int) int { return min(coreCount, maxLoopCount) }
 
 // SetPublisher makes the gRPC port feed agents from source. It must precede Serve.
 func (s *Server) SetPublisher(source *publisher.Publisher) { s.direct.SetPublisher(source) }
@@ -155,7 +169,7 @@ func (s *Server) Serve(ctx context.Context, grpcSockets, httpSockets net.Listene
 	transports.Go(s.GRPC.Serve)
 	transports.Go(s.HTTP.Serve)
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return grpcListener.Serve(ctx, s.serveGRPCPort) })
+	group.Go(func() error { return grpcListener.Serve(ctx, func(stream net.Conn) { s.serveGRPCPort(ctx, stream) }) })
 	group.Go(func() error { return httpListener.Serve(ctx, s.HTTP.AddConnection) })
 	s.runMaintenance(ctx, grpcListener, httpListener)
 	s.drainConnections()
@@ -163,9 +177,9 @@ func (s *Server) Serve(ctx context.Context, grpcSockets, httpSockets net.Listene
 }
 
 // serveGRPCPort passes a connection to the transport that it selected by ALPN.
-func (s *Server) serveGRPCPort(stream net.Conn) {
+func (s *Server) serveGRPCPort(ctx context.Context, stream net.Conn) {
 	if protocol := authn.GetConnection(stream).Protocol; protocol == directstream.Protocol || protocol == directstream.FeedProtocol {
-		s.direct.ServeConnection(stream)
+		s.direct.ServeConnection(ctx, stream)
 	} else {
 		s.GRPC.AddConnection(stream)
 	}
@@ -214,7 +228,7 @@ func (s *Server) drainConnections() {
 	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()
 	var transports sync.WaitGroup
-	for _, shutdown := range []func(context.Context){s.GRPC.Shutdown, s.HTTP.Shutdown, s.direct.Shutdown} {
+	for _, shutdown := range []func(context.Context){s.GRPC.Shutdown, s.HTTP.Shutdown, s.loops.Shutdown} {
 		transports.Go(func() { shutdown(ctx) })
 	}
 	transports.Wait()

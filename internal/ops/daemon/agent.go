@@ -73,7 +73,8 @@ func RunAgent(ctx context.Context, options AgentOptions) error {
 	}
 
 	apiServer, err := agent.NewServer(agent.Options{
-		Client: sdk, Local: decider, AllowedUserIDs: options.AllowedUserIDs, CoreCount: coreCount, DecisionLog: decisions, Logger: logger,
+		Client: sdk, Local: decider, AllowedUserIDs: options.AllowedUserIDs,
+		CoreCount: coreCount, ReservedProcessorCount: reservedProcessorCount, DecisionLog: decisions, Logger: logger,
 	})
 	if err != nil {
 		return err

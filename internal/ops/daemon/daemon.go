@@ -198,7 +198,7 @@ func ServeAPI(ctx context.Context, backend service.Replica, settings *config.Con
 	}
 	defer stopDecisionLog()
 	api, err := newServerWithConsole(ctx, backend, settings, server.Options{
-		DecisionLog: decisions, CoreCount: coreCount,
+		DecisionLog: decisions, CoreCount: coreCount, ReservedProcessorCount: reservedProcessorCount,
 		Logger: logger, DataDirectory: settings.DataDirectory, Settings: settings.EncodedSettings,
 		CAFile: settings.CAFile, CertFile: settings.ServerCertFile, KeyFile: settings.ServerKeyFile,
 	})

@@ -8,6 +8,7 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"polaris.example/grantd/internal/server"
 	"polaris.example/grantd/internal/server/grpcapi"
 )
 
@@ -37,11 +38,15 @@ const spareProcessorCount = 2
 // coreCount is read before TuneRuntime raises GOMAXPROCS.
 var coreCount = runtime.GOMAXPROCS(0)
 
+// reservedProcessorCount is how many processors TuneRuntime has added for event loops.
+var reservedProcessorCount int
+
 // TuneRuntime prepares the Go runtime for serving checks, until ctx ends. The
 // GOMAXPROCS and GOGC environment variables take precedence.
 func TuneRuntime(ctx context.Context) {
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(coreCount + spareProcessorCount)
+		reservedProcessorCount = server.GetLoopCount(coreCount)
+		runtime.GOMAXPROCS(coreCount + spareProcessorCount + reservedProcessorCount)
 	}
 	if os.Getenv("GOGC") == "" {
 		go tuneGarbageCollector(ctx)

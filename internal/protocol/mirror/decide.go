@@ -27,6 +27,8 @@ const (
 	CauseUncertain Cause = "validity_uncertain"
 	// CauseClock: the agent's timebases disagree, or have both stopped.
 	CauseClock Cause = "clock_fault"
+	// CauseExpensive: the check exceeds its budget of work, and would delay the checks behind it.
+	CauseExpensive Cause = "expensive"
 )
 
 // Proof is what the answers of one call have in common.
@@ -73,7 +75,7 @@ func (m *Mirror) DecideQueries(queries []model.Query, decisions []model.Decision
 	current := m.view.Load()
 	sharedCause := current.cause
 	if sharedCause == CauseNone {
-		current.lookUpQueries(queries, decisions)
+		current.index.DecideWithinBudget(queries, current.horizon, current.proof.Interval, decisions, &index.Budget{})
 		sharedCause = current.verifySublease(m.readClocks())
 	}
 	for position := range queries {
@@ -82,6 +84,8 @@ func (m *Mirror) DecideQueries(queries []model.Query, decisions []model.Decision
 			causes[position] = CauseOutOfScope
 		case sharedCause != CauseNone:
 			causes[position] = sharedCause
+		case index.IsOverBudget(*decision):
+			causes[position] = CauseExpensive
 		case decision.ChangedIndex > current.proof.Index:
 			causes[position] = CauseUnreleased
 		case decision.Reason == pb.Reason_VALIDITY_UNCERTAIN:
@@ -91,12 +95,4 @@ func (m *Mirror) DecideQueries(queries []model.Query, decisions []model.Decision
 		}
 	}
 	return current.proof
-}
-
-func (v *view) lookUpQueries(queries []model.Query, decisions []model.Decision) {
-	if len(queries) == 1 {
-		decisions[0] = v.index.Decide(queries[0], v.horizon, v.proof.Interval)
-	} else {
-		v.index.DecideBatch(queries, v.horizon, v.proof.Interval, decisions)
-	}
 }

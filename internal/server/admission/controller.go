@@ -127,6 +127,9 @@ func (c *Controller) StartRequest(subject string, class Class) (Request, *apierr
 	return r, err
 }
 
+// GetSubject returns the subject of a Request that is not finished.
+func (r *Request) GetSubject() string { return r.account.subject }
+
 // Finish ends any step and releases the memory. It does nothing for a zero or finished Request.
 func (r *Request) Finish() {
 	c := r.controller

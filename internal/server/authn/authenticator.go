@@ -76,6 +76,25 @@ func (c Credentials) IdentifyCaller(ctx context.Context) (*wire.Caller, *apierro
 	return cached.caller, cached.err
 }
 
+// endedContext makes a TokenVerifier fail where it would wait.
+var endedContext = newEndedContext()
+
+func newEndedContext() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}
+
+// FindVerifiedCaller is IdentifyCaller for an event loop. It returns nil where that would wait, verify a chain or fail.
+func (c Credentials) FindVerifiedCaller() *wire.Caller {
+	trust, cached := c.Connection.authenticator.Trust, c.Connection.identity.Load()
+	if !c.HasToken() && trust != nil && (cached == nil || cached.authorities != trust.authorities.Load()) {
+		return nil
+	}
+	caller, _ := c.IdentifyCaller(endedContext) // The caller is nil after an error.
+	return caller
+}
+
 // AuthenticateCaller identifies and judges the caller of a call that does not reach the backend's own authentication.
 func (c Credentials) AuthenticateCaller(ctx context.Context) (*wire.Caller, *apierror.Error) {
 	caller, err := c.IdentifyCaller(ctx)

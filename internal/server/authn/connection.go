@@ -9,12 +9,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"polaris.example/grantd/internal/server/eventloop"
 	"polaris.example/grantd/internal/wire"
 )
 
 // Connection is one accepted socket, below any TLS, and caches its identity.
 type Connection struct {
-	net.Conn
+	*eventloop.Socket
 	authenticator *Authenticator
 	listener      *Listener
 	acceptedAt    time.Time
@@ -39,6 +40,12 @@ func GetConnection(stream net.Conn) *Connection {
 		stream = encrypted.NetConn()
 	}
 	return stream.(*Connection)
+}
+
+// GetEndpoint returns what an event loop needs of a stream that a Listener has delivered.
+func GetEndpoint(stream net.Conn) eventloop.Endpoint {
+	c := GetConnection(stream)
+	return eventloop.Endpoint{Stream: stream, Accepted: c, Socket: c.Socket}
 }
 
 // IsAnonymous reports whether no valid credential has been presented on c.
@@ -102,7 +109,7 @@ func (c *Connection) Close() error {
 		<-c.listener.capacity
 	}
 	c.listener.mutex.Unlock()
-	return c.Conn.Close()
+	return c.Socket.Close()
 }
 
 type connectionKey struct{}

@@ -59,10 +59,10 @@ func (c *Connection) runHandshake(ctx context.Context) (net.Conn, error) {
 func (c *Connection) Read(buffer []byte) (int, error) {
 	h := c.handshake
 	if h == nil {
-		return c.Conn.Read(buffer)
+		return c.Socket.Read(buffer)
 	}
 	h.request.EndStep()
-	byteCount, err := c.Conn.Read(buffer)
+	byteCount, err := c.Socket.Read(buffer)
 	if err != nil {
 		return byteCount, err
 	}
@@ -83,7 +83,7 @@ func (c *Connection) Write(data []byte) (int, error) {
 	if c.handshake != nil {
 		c.handshake.request.EndStep()
 	}
-	return c.Conn.Write(data)
+	return c.Socket.Write(data)
 }
 
 // admitHandshake waits until the handshake may start to compute. The newest

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"polaris.example/grantd/internal/base/rawsocket"
+	"polaris.example/grantd/internal/server/eventloop"
 )
 
 const (
@@ -112,7 +112,7 @@ func (l *Listener) acceptConnection(ctx context.Context) (*Connection, error) {
 		<-l.capacity
 		return nil, err
 	}
-	c := &Connection{Conn: rawsocket.WrapConnection(socket), authenticator: l.authenticator, listener: l}
+	c := &Connection{Socket: eventloop.NewSocket(socket), authenticator: l.authenticator, listener: l}
 	c.isAnonymous.Store(true)
 	for oldest := l.tryAddConnection(c); oldest != nil; oldest = l.tryAddConnection(c) {
 		if time.Since(oldest.acceptedAt) < minAnonymousAge {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
@@ -17,19 +18,28 @@ import (
 )
 
 const (
-	// sliceCheckCount checks are decided without giving up the processor.
-	sliceCheckCount = 64
+	// SliceCheckCount checks are decided without giving up the processor.
+	SliceCheckCount = 64
+	// maxUnscheduledCheckCount checks cost less than scheduling them would.
+	maxUnscheduledCheckCount = 16
 	// checkBytes is the memory of a decoded check and of its result.
 	checkBytes = 320
+	// expensiveTimeout limits the expensive checks of one attempt. The check index keeps their version for longer.
+	expensiveTimeout = 10 * time.Second
 )
 
-// Backend decides checks; *replica.Replica documents the methods. It keeps no reference to
-// a CheckBatch, or to the strings in it, after a method returns: their memory is reused.
+var errExpensiveTimeout = apierror.New(apierror.Overloaded,
+	"the caller's expensive checks did not finish in its share of the processors within the limit of %s", expensiveTimeout)
+
+// Backend decides checks. None of its methods may block.
 type Backend interface {
-	// TryChecks must not block.
-	TryChecks(batch *protocol.CheckBatch) (done bool)
-	// FinishChecks decides the checks that TryChecks left. It calls tryChecks in place of TryChecks.
-	FinishChecks(ctx context.Context, batch *protocol.CheckBatch, tryChecks func() (done bool))
+	// TryChecks decides the checks that need no wait, and reports whether all are decided.
+	// It keeps no reference to batch or to the strings in it, whose memory is reused.
+	TryChecks(batch *protocol.CheckBatch) (isDone bool)
+	// WaitForChecks takes a batch that TryChecks has left, and owns it until it calls resume, once and from any
+	// goroutine. By then it has decided the checks, or TryChecks can make progress. The end of ctx may fail them.
+	WaitForChecks(ctx context.Context, batch *protocol.CheckBatch, resume func())
+	// ObserveCaller records the caller's clock in one stream message, and returns the Stamp of its checks.
 	ObserveCaller(timebase *clock.CallerTimebase, stamp int64) clock.Stamp
 	GetReadiness() *apierror.Error
 }
@@ -69,7 +79,7 @@ func (p *Pipeline) DecideChecks(
 			return err
 		}
 	}
-	p.recordChecks(batch)
+	p.RecordChecks(batch)
 	return nil
 }
 
@@ -85,12 +95,15 @@ func (p *Pipeline) tryChecks(ctx context.Context, request *admission.Request, ba
 	// Each slice starts from the same progress. The batch keeps that of the last slice that must wait.
 	initial, progress, isDone := *batch, *batch, true
 	var err *apierror.Error
-	for checks := range slices.Chunk(initial.Checks, sliceCheckCount) {
-		if err = request.StartStep(ctx); err != nil {
-			break
+	for checks := range slices.Chunk(initial.Checks, SliceCheckCount) {
+		if len(initial.Checks) > maxUnscheduledCheckCount {
+			if err = request.StartStep(ctx); err != nil {
+				break
+			}
 		}
 		*batch = initial
-		if batch.Checks = checks; !p.Backend.TryChecks(batch) {
+		batch.Checks = checks
+		if batch.CountUndecided() > 0 && !p.Backend.TryChecks(batch) {
 			progress, isDone = *batch, false
 		}
 	}
@@ -101,13 +114,37 @@ func (p *Pipeline) tryChecks(ctx context.Context, request *admission.Request, ba
 	return isDone
 }
 
-// finishChecks waits for the checks that tryChecks left, without a processor.
+// finishChecks decides the checks that tryChecks left. It holds no processor while it waits, or when it returns.
 func (p *Pipeline) finishChecks(ctx context.Context, request *admission.Request, batch *protocol.CheckBatch) {
-	request.EndStep()
-	p.Backend.FinishChecks(ctx, batch, func() bool {
-		defer request.EndStep()
-		return p.tryChecks(ctx, request, batch)
-	})
+	defer request.EndStep()
+	resumed := make(chan struct{}, 1)
+	for isDone := false; !isDone; {
+		if batch.Wait.IsExpensive() {
+			isDone = p.tryExpensiveChecks(ctx, request, batch)
+			continue
+		}
+		request.EndStep()
+		p.Backend.WaitForChecks(ctx, batch, func() { resumed <- struct{}{} })
+		<-resumed
+		isDone = p.tryChecks(ctx, request, batch)
+	}
+}
+
+// tryExpensiveChecks is tryChecks without a budget. Each further slice of a check is a long step of its caller.
+func (p *Pipeline) tryExpensiveChecks(ctx context.Context, request *admission.Request, batch *protocol.CheckBatch) bool {
+	ctx, cancel := context.WithTimeoutCause(ctx, expensiveTimeout, errExpensiveTimeout)
+	defer cancel()
+	var err *apierror.Error
+	batch.Yield = func() bool {
+		err = request.StartLongStep(ctx)
+		return err == nil
+	}
+	isDone := p.tryChecks(ctx, request, batch)
+	batch.Yield = nil
+	if err != nil {
+		return batch.Fail(err)
+	}
+	return isDone
 }
 
 // markPending gives the undecided checks the reason PENDING, and reports whether it
@@ -133,8 +170,8 @@ func markPending(checks []protocol.Check) bool {
 	return true
 }
 
-// recordChecks counts and logs the checks of batch, which are about to be answered.
-func (p *Pipeline) recordChecks(batch *protocol.CheckBatch) {
+// RecordChecks counts and logs the checks of batch, which are about to be answered.
+func (p *Pipeline) RecordChecks(batch *protocol.CheckBatch) {
 	p.Metrics.CountChecks(batch.Checks)
 	if p.DecisionLog == nil {
 		return

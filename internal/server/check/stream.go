@@ -1,11 +1,6 @@
 package check
 
 import (
-	"cmp"
-	"context"
-	"errors"
-	"io"
-	"strings"
 	"sync"
 	"time"
 
@@ -14,226 +9,167 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/protocol/clock"
-	"polaris.example/grantd/internal/server/admission"
-	"polaris.example/grantd/internal/server/authn"
 	"polaris.example/grantd/internal/server/codec"
+	"polaris.example/grantd/internal/server/eventloop"
+	"polaris.example/grantd/internal/wire"
 )
 
-// errShedMessage has no text, because a refusal repeats it for each check.
-var errShedMessage = apierror.New(apierror.Overloaded, "")
+// errShedCheck has no text, because a refusal repeats it for each check.
+var errShedCheck = apierror.New(apierror.Overloaded, "")
 
-// Transport carries the messages of one check stream.
-type Transport interface {
-	// ReceiveMessage returns a message that is valid until the next call, or io.EOF
-	// if the client has sent its last one and awaits the remaining results.
-	// It passes the size to reserveMemory before it reads the message.
-	ReceiveMessage(reserveMemory func(byteCount int) *apierror.Error) ([]byte, error)
-	// SendMessage blocks while the client does not read. ReceiveMessage reports a failure.
+// StreamOwner is the thread and the output of a Stream.
+type StreamOwner interface {
+	Owner
+	// SendMessage must not retain message.
 	SendMessage(message []byte)
 }
 
-// message is the state of one stream message. It is pooled rather than kept per stream, so that an idle stream holds no buffer.
-type message struct {
-	request admission.Request
-	// The strings in batch may point into the transport's buffer.
-	batch protocol.CheckBatch
-	// ids holds the stream ID of each check in batch.
-	ids      []uint64
-	response []byte
-}
-
-var messagePool = sync.Pool{New: func() any { return &message{} }}
-
-func (m *message) releaseBuffers() {
-	m.request.Finish()
-	clear(m.batch.Checks)
-	*m = message{response: m.response[:0], ids: m.ids[:0], batch: protocol.CheckBatch{Checks: m.batch.Checks[:0]}}
-	messagePool.Put(m)
-}
-
-// stream serves one CheckStream call or direct stream. Its receive goroutine decides and
-// answers the checks that need no wait. The rest of a message moves to a
-// goroutine of its own, so it delays no other check.
-type stream struct {
+// Stream is the state machine of one CheckStream call or direct stream. It answers a message one slice at a
+// time. The checks that must wait are answered later, so they delay no other. Only its owner's thread may call it.
+type Stream struct {
 	pipeline    *Pipeline
-	transport   Transport
-	credentials authn.Credentials
+	owner       StreamOwner
 	duration    prometheus.Observer
-
-	// timebase belongs to the receive goroutine.
 	timebase    clock.CallerTimebase
-	utilization admission.Utilization
+	utilization utilization
+	// pendingCount is the number of pending batches.
+	pendingCount int
 
-	sendMutex sync.Mutex
-	// waiters counts the goroutines that may still send.
-	waiters sync.WaitGroup
+	// The remaining fields describe the message in progress. caller is nil without one.
+	caller         *wire.Caller
+	stamp          clock.Stamp
+	startedAt      time.Duration
+	nextID         uint64
+	remainingCount int
 }
 
-// ServeStream answers the messages of transport until the client or an error ends the stream.
-func (p *Pipeline) ServeStream(ctx context.Context, transport Transport, credentials authn.Credentials) *apierror.Error {
-	caller, err := credentials.IdentifyCaller(ctx)
-	if err != nil {
-		return err
-	}
-	session, err := p.Admission.StartRequest(caller.GetSubject(), admission.Session)
-	defer session.Finish()
-	if err != nil {
-		return err
-	}
-	reserveMemory := func(byteCount int) *apierror.Error { return session.ReserveMemory(ctx, byteCount, true) }
-	s := &stream{pipeline: p, transport: transport, credentials: credentials, duration: p.Metrics.GetCallDurations("CheckStream")}
-	defer s.waiters.Wait()
-
-	for p.GetShutdownError() == nil {
-		data, err := transport.ReceiveMessage(reserveMemory)
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return apierror.From(err)
-		}
-		if err := s.handleMessage(ctx, data); err != nil {
-			return err
-		}
-		session.ReleaseMemory()
-	}
-	return p.GetShutdownError()
+// sliceBuffers are pooled rather than kept per stream, so that an idle stream holds none.
+type sliceBuffers struct {
+	// The strings in batch may point into the message.
+	batch protocol.CheckBatch
+	ids   []uint64
 }
 
-// handleMessage answers one CheckStreamRequest. An error ends the stream.
-func (s *stream) handleMessage(ctx context.Context, data []byte) *apierror.Error {
-	start := time.Now()
-	caller, err := s.credentials.IdentifyCaller(ctx)
-	if err != nil {
-		return err
-	}
-	m := messagePool.Get().(*message)
-	defer m.releaseBuffers()
-	var overloadError *apierror.Error
-	m.request, overloadError = s.pipeline.Admission.StartRequest(caller.GetSubject(), admission.Check)
-	if err := m.request.StartStepForBytes(ctx, len(data)); err != nil {
-		return err
-	}
-	parsed, err := codec.ParseStreamRequest(data)
-	if err != nil {
-		return err
-	}
-	m.batch.Caller, m.batch.Stamp = caller, s.pipeline.Backend.ObserveCaller(&s.timebase, parsed.CallerNanos)
-	if parsed.CheckCount == 0 {
-		s.answerHeartbeat(m)
-		return nil
-	}
-	if overloadError != nil || addCheckMemory(&m.request, parsed.CheckCount) != nil {
-		m.request.ReleaseMemory()
-		s.pipeline.Metrics.CountErrors(errShedMessage.Reason, parsed.CheckCount)
-		m.response = parsed.AppendRefusal(m.response, errShedMessage)
-		s.sendResponse(m)
-		return nil
-	}
-	if err := m.decodeChecks(ctx, parsed); err != nil {
-		return err
-	}
-	if !s.pipeline.tryChecks(ctx, &m.request, &m.batch) {
-		s.startWaiter(ctx, m)
-	}
-	if len(m.batch.Checks) > 0 {
-		s.pipeline.recordChecks(&m.batch)
-		s.sendResults(m)
-	}
-	duration := time.Since(start)
-	s.duration.Observe(duration.Seconds())
-	s.utilization.ObserveWork(start, duration)
-	return nil
+// typicalResponseBytes holds the results of a slice.
+const typicalResponseBytes = 4 << 10
+
+var (
+	slicePool    = sync.Pool{New: func() any { return newSliceBuffers() }}
+	responsePool = sync.Pool{New: func() any { return new(make([]byte, 0, typicalResponseBytes)) }}
+)
+
+func newSliceBuffers() *sliceBuffers {
+	return &sliceBuffers{batch: protocol.CheckBatch{Checks: make([]protocol.Check, 0, SliceCheckCount)}, ids: make([]uint64, 0, SliceCheckCount)}
 }
 
-func (m *message) decodeChecks(ctx context.Context, parsed codec.StreamRequest) *apierror.Error {
-	for m.batch.Checks = parsed.DecodeChecks(m.batch.Checks, sliceCheckCount); len(m.batch.Checks) < parsed.CheckCount; {
-		if err := m.request.StartStep(ctx); err != nil {
-			return err
-		}
-		m.batch.Checks = parsed.DecodeChecks(m.batch.Checks, sliceCheckCount)
+func (b *sliceBuffers) releaseBuffers() {
+	clear(b.batch.Checks)
+	b.batch, b.ids = protocol.CheckBatch{Checks: b.batch.Checks[:0]}, b.ids[:0]
+	slicePool.Put(b)
+}
+
+// NewStream returns a Stream that has no message in progress.
+func (p *Pipeline) NewStream(owner StreamOwner) *Stream {
+	return &Stream{pipeline: p, owner: owner, duration: p.Metrics.GetCallDurations("CheckStream")}
+}
+
+// HasMessage reports whether AnswerSlice must be called before the next StartMessage.
+func (s *Stream) HasMessage() bool { return s.caller != nil }
+
+// HasPendingChecks reports whether the Stream will still post a function to its owner.
+func (s *Stream) HasPendingChecks() bool { return s.pendingCount > 0 }
+
+// StartMessage begins a CheckStreamRequest that has waited since readyAt, by eventloop.ReadClock. An error ends the stream.
+func (s *Stream) StartMessage(caller *wire.Caller, message []byte, readyAt time.Duration) *apierror.Error {
+	parsed, err := codec.ParseStreamRequest(message)
+	if err != nil {
+		return err
 	}
-	for index := range uint64(parsed.CheckCount) {
-		m.ids = append(m.ids, parsed.FirstID+index)
-	}
+	s.caller, s.stamp = caller, s.pipeline.Backend.ObserveCaller(&s.timebase, parsed.CallerNanos)
+	s.nextID, s.remainingCount = parsed.FirstID, parsed.CheckCount
+	s.startedAt = readyAt
 	return nil
 }
 
 // answerHeartbeat sends an empty response if the replica is ready, and otherwise the cause under ID 0.
-func (s *stream) answerHeartbeat(m *message) {
+func (s *Stream) answerHeartbeat() {
 	if err := s.pipeline.GetReadiness(); err != nil {
-		m.ids, m.batch.Checks = append(m.ids, 0), append(m.batch.Checks, protocol.Check{Decided: true, Err: err})
+		s.sendResults([]uint64{0}, []protocol.Check{{Decided: true, Err: err}})
+	} else {
+		s.sendResults(nil, nil)
 	}
-	s.sendResults(m)
 }
 
-// startWaiter moves the undecided checks of m to a new goroutine, or sheds them.
-// Either way, the checks that remain in m are decided.
-func (s *stream) startWaiter(ctx context.Context, m *message) {
-	undecidedCount, byteCount := 0, 0
-	for index := range m.batch.Checks {
-		if check := &m.batch.Checks[index]; !check.Decided {
-			undecidedCount++
-			byteCount += checkBytes + len(check.Query.Subject) + len(check.Query.Action) + len(check.Query.Resource)
-		}
+// AnswerSlice handles the next checks in rest, the end of the message in progress, and returns what follows them.
+func (s *Stream) AnswerSlice(rest []byte) []byte {
+	if s.remainingCount == 0 {
+		s.caller = nil
+		s.answerHeartbeat()
+		return nil
 	}
-	request, err := s.pipeline.Admission.StartRequest(m.batch.Caller.GetSubject(), admission.Check)
-	if err = cmp.Or(err, request.AddMemory(byteCount)); err != nil {
-		request.Finish()
-		m.batch.Fail(err)
+	buffers := slicePool.Get().(*sliceBuffers)
+	defer buffers.releaseBuffers()
+	batch := &buffers.batch
+	batch.Caller, batch.Stamp = s.caller, s.stamp
+	batch.Checks, rest = codec.DecodeStreamChecks(rest, batch.Checks, SliceCheckCount)
+	for range batch.Checks {
+		buffers.ids = append(buffers.ids, s.nextID)
+		s.nextID++
+	}
+	s.remainingCount -= len(batch.Checks)
+	if !s.pipeline.StartChecks(batch) {
+		s.deferUndecidedChecks(buffers)
+	}
+	if len(batch.Checks) > 0 {
+		s.pipeline.RecordChecks(batch)
+		s.sendResults(buffers.ids, batch.Checks)
+	}
+	if s.remainingCount > 0 {
+		return rest
+	}
+	s.caller = nil
+	now := eventloop.ReadClock()
+	s.duration.Observe((now - s.startedAt).Seconds())
+	s.utilization.observeWork(s.startedAt, now)
+	return nil
+}
+
+// deferUndecidedChecks makes them a pending batch, or sheds them. Either way, the checks that remain in buffers are decided.
+func (s *Stream) deferUndecidedChecks(buffers *sliceBuffers) {
+	checks, ids := buffers.batch.Checks, buffers.ids
+	var pendingIDs []uint64
+	if s.pipeline.ContinueChecks(s.owner, &buffers.batch, func(decided []protocol.Check) {
+		s.pendingCount--
+		s.sendResults(pendingIDs, decided)
+	}) != nil {
+		buffers.batch.Fail(errShedCheck)
 		return
 	}
-	waiting := m.extractUndecidedChecks(undecidedCount)
-	waiting.request = request
-	s.waiters.Go(func() {
-		defer waiting.request.Finish()
-		s.pipeline.finishChecks(ctx, &waiting.request, &waiting.batch)
-		_ = waiting.request.StartStep(ctx) // It fails only if the client is gone.
-		s.pipeline.recordChecks(&waiting.batch)
-		s.sendResults(waiting)
-	})
-}
-
-// extractUndecidedChecks moves the undecided checks to a message that owns their
-// strings. That message is not pooled, so that its memory matches its charge.
-func (m *message) extractUndecidedChecks(undecidedCount int) *message {
-	// Copying the batch keeps the progress that TryChecks stored in it.
-	waiting := &message{batch: m.batch, ids: make([]uint64, 0, undecidedCount)}
-	waiting.batch.Checks = make([]protocol.Check, 0, undecidedCount)
+	s.pendingCount++
 	decidedCount := 0
-	for index, check := range m.batch.Checks {
-		if check.Decided {
-			m.batch.Checks[decidedCount], m.ids[decidedCount] = check, m.ids[index]
+	for index := range checks {
+		if checks[index].Decided {
+			checks[decidedCount], ids[decidedCount] = checks[index], ids[index]
 			decidedCount++
-			continue
+		} else {
+			pendingIDs = append(pendingIDs, ids[index])
 		}
-		query := &check.Query
-		query.Subject, query.Action, query.Resource = strings.Clone(query.Subject), strings.Clone(query.Action), strings.Clone(query.Resource)
-		waiting.batch.Checks, waiting.ids = append(waiting.batch.Checks, check), append(waiting.ids, m.ids[index])
 	}
-	clear(m.batch.Checks[decidedCount:])
-	m.batch.Checks, m.ids = m.batch.Checks[:decidedCount], m.ids[:decidedCount]
-	return waiting
+	clear(checks[decidedCount:])
+	buffers.batch.Checks, buffers.ids = checks[:decidedCount], ids[:decidedCount]
 }
 
-// sendResults sends the checks of m in at least one message.
-func (s *stream) sendResults(m *message) {
-	for ids, checks := m.ids, m.batch.Checks; ; {
+// sendResults sends checks in at least one message.
+func (s *Stream) sendResults(ids []uint64, checks []protocol.Check) {
+	response := responsePool.Get().(*[]byte)
+	defer responsePool.Put(response)
+	for isFirst := true; isFirst || len(checks) > 0; isFirst = false {
 		var count int
-		m.response, count = codec.AppendStreamResponse(m.response[:0], ids, checks)
-		if s.utilization.IsSaturated() {
-			m.response = codec.MarkSaturated(m.response)
+		*response, count = codec.AppendStreamResponse((*response)[:0], ids, checks)
+		if s.utilization.isSaturated() {
+			*response = codec.MarkSaturated(*response)
 		}
-		s.sendResponse(m)
-		if ids, checks = ids[count:], checks[count:]; len(checks) == 0 {
-			return
-		}
+		s.owner.SendMessage(*response)
+		ids, checks = ids[count:], checks[count:]
 	}
-}
-
-// sendResponse blocks while the client does not read.
-func (s *stream) sendResponse(m *message) {
-	m.request.EndStep()
-	s.sendMutex.Lock()
-	defer s.sendMutex.Unlock()
-	s.transport.SendMessage(m.response)
 }

@@ -32,7 +32,7 @@ func newOperations(t testing.TB) []operation {
 	operations := []operation{
 		{"stream/decode", true, func() {
 			request, _ := ParseStreamRequest(streamData)
-			request.DecodeChecks(checks, MaxBatchItems)
+			DecodeStreamChecks(streamData, checks, request.CheckCount)
 		}},
 		{"stream/encode", true, func() { AppendStreamResponse(buffer, ids, decisions) }},
 	}

@@ -183,7 +183,7 @@ func FuzzStreamRequest(f *testing.F) {
 			}
 			return
 		}
-		checks := request.DecodeChecks(nil, MaxBatchItems)
+		checks, _ := DecodeStreamChecks(data, nil, MaxBatchItems)
 		if len(checks) != request.CheckCount {
 			t.Fatalf("decoded %d checks, counted %d", len(checks), request.CheckCount)
 		}

@@ -30,19 +30,16 @@ const (
 	maxStreamResponseBytes = 1 << 20
 )
 
-// StreamRequest is a CheckStreamRequest whose checks are not decoded yet, so
-// that a server can refuse them without that cost.
+// StreamRequest is a CheckStreamRequest without its checks, which are decoded a slice at a time.
 type StreamRequest struct {
 	FirstID     uint64
 	CallerNanos int64
 	CheckCount  int
-	// data is the part of the message that is not decoded yet. Its top-level fields are well formed.
-	data []byte
 }
 
-// ParseStreamRequest reads the top-level fields of a CheckStreamRequest. The result points into data.
+// ParseStreamRequest reads the top-level fields of a CheckStreamRequest.
 func ParseStreamRequest(data []byte) (StreamRequest, *apierror.Error) {
-	request := StreamRequest{data: data}
+	var request StreamRequest
 	for len(data) > 0 {
 		tag, value, _, length := consumeStreamField(data)
 		if length < 0 {
@@ -66,25 +63,17 @@ func ParseStreamRequest(data []byte) (StreamRequest, *apierror.Error) {
 	return request, nil
 }
 
-// DecodeChecks appends the request's next checks, at most maxCount, to checks. An invalid check is decided with an error.
-func (r *StreamRequest) DecodeChecks(checks []protocol.Check, maxCount int) []protocol.Check {
-	for limit := len(checks) + maxCount; len(r.data) > 0 && len(checks) < limit; {
-		tag, _, content, length := consumeStreamField(r.data)
+// DecodeStreamChecks appends the first checks in data, at most maxCount, to checks, and returns the rest of data. data is a
+// message that ParseStreamRequest has accepted, or an earlier rest. An invalid check is decided with an error.
+func DecodeStreamChecks(data []byte, checks []protocol.Check, maxCount int) ([]protocol.Check, []byte) {
+	for limit := len(checks) + maxCount; len(data) > 0 && len(checks) < limit; {
+		tag, _, content, length := consumeStreamField(data)
 		if tag == uint64(tagStreamCheck) {
 			checks = append(checks, decodeProtobufCheck(content))
 		}
-		r.data = r.data[length:]
+		data = data[length:]
 	}
-	return checks
-}
-
-// AppendRefusal appends a CheckStreamResponse in which every check of the request fails with err.
-func (r StreamRequest) AppendRefusal(buffer []byte, err *apierror.Error) []byte {
-	refused, encodedError := &protocol.Check{Err: err}, encodeError(err)
-	for index := range uint64(r.CheckCount) {
-		buffer = appendStreamResult(buffer, r.FirstID+index, refused, encodedError)
-	}
-	return buffer
+	return checks, data
 }
 
 // consumeStreamField reads one check or one varint field. A negative length is a protowire error.

@@ -3,138 +3,63 @@ package direct
 
 import (
 	"context"
-	"errors"
-	"io"
 	"net"
-	"sync"
-	"time"
-
-	"google.golang.org/grpc/codes"
 
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/replica/publisher"
 	"polaris.example/grantd/internal/server/authn"
 	"polaris.example/grantd/internal/server/check"
+	"polaris.example/grantd/internal/server/eventloop"
 	"polaris.example/grantd/internal/server/rpc"
 	"polaris.example/grantd/internal/wire/directstream"
-	"polaris.example/grantd/internal/wire/frame"
 )
-
-const (
-	// idleTimeout is the longest that a client may stop sending or reading. Half of it is always allowed.
-	idleTimeout = time.Minute
-	// closeTimeout is how long a client has to read the error that ends its stream.
-	closeTimeout = time.Second
-)
-
-var errClientDisconnected = &apierror.Error{Code: codes.Canceled, Reason: apierror.Unreachable, Message: "the client closed the connection"}
 
 // Server serves direct streams.
 type Server struct {
 	checks *check.Pipeline
+	loops  *eventloop.Group
 	// publisher is nil unless a replica is served.
 	publisher *publisher.Publisher
-	// lifetime ends when Shutdown returns.
-	lifetime context.Context
-	cancel   context.CancelFunc
-	// streams is read-locked by each stream.
-	streams sync.RWMutex
 }
 
-// New returns a Server whose streams pass their messages to checks.
-func New(checks *check.Pipeline) *Server {
-	s := &Server{checks: checks}
-	s.lifetime, s.cancel = context.WithCancel(context.Background())
-	return s
+// New returns a Server whose streams pass their messages to checks, on loops.
+func New(checks *check.Pipeline, loops *eventloop.Group) *Server {
+	return &Server{checks: checks, loops: loops}
 }
 
-// ServeConnection serves a connection that an authn.Listener has delivered, and then closes it.
-func (s *Server) ServeConnection(connection net.Conn) {
-	ctx, cancel := context.WithCancel(s.lifetime)
+// ServeConnection takes over a connection that an authn.Listener has delivered. The end of ctx closes it, unless it is on a loop by then.
+func (s *Server) ServeConnection(ctx context.Context, connection net.Conn) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	socket := authn.GetConnection(connection)
-	// Closing connection instead could block on sending the TLS alert.
-	context.AfterFunc(ctx, func() { _ = socket.Close() })
-	if !s.streams.TryRLock() {
-		return
-	}
-	defer s.streams.RUnlock()
-	t := &transport{connection: connection, stream: directstream.New(connection), cancel: cancel}
-	t.timeout = time.AfterFunc(authn.HandshakeTimeout, cancel)
+	keepOpen := context.AfterFunc(ctx, func() { _ = socket.Close() })
+	t := newTransport(connection, socket, authn.HandshakeTimeout)
 	defer t.timeout.Stop()
 
-	authorization, err := t.receiveLimitedMessage(rpc.MaxHeaderBytes)
-	failure := apierror.From(err)
+	authorization, failure := t.receiveMessage(rpc.MaxHeaderBytes)
 	credentials := authn.Credentials{Connection: socket, Authorization: string(authorization)}
-	if failure == nil && socket.Protocol == directstream.FeedProtocol {
-		failure = s.serveFeed(ctx, t, credentials)
-	} else if failure == nil {
-		failure = s.checks.ServeStream(ctx, t, credentials)
-	}
-	if s.checks.Metrics.ReportError(failure) != nil {
-		t.sendError(failure)
-	}
-}
-
-// Shutdown lets streams end until ctx does, and closes the rest.
-func (s *Server) Shutdown(ctx context.Context) {
-	defer s.cancel()
-	defer context.AfterFunc(ctx, s.cancel)()
-	s.streams.Lock() // It stays locked, which refuses further connections.
-}
-
-type transport struct {
-	connection net.Conn
-	stream     *directstream.Stream
-	// cancel ends the checks that are waiting, and closes the connection.
-	cancel context.CancelFunc
-	// timeout calls cancel. It is next postponed at renewalTime, which spares a timer update per message.
-	timeout     *time.Timer
-	renewalTime time.Time
-}
-
-func (t *transport) ReceiveMessage(reserveMemory func(int) *apierror.Error) ([]byte, error) {
-	if t.stream.AdmitSize == nil {
-		t.stream.AdmitSize = func(size int) error {
-			if err := reserveMemory(size); err != nil {
-				return err
-			}
-			return nil
+	switch {
+	case failure != nil:
+	case socket.Protocol == directstream.FeedProtocol:
+		failure = s.serveFeed(feedStream{ctx: ctx, cancel: cancel, transport: t, credentials: credentials})
+	default:
+		if failure = s.moveToLoop(ctx, connection, credentials); failure == nil {
+			keepOpen()
 		}
 	}
-	if time.Until(t.renewalTime) < 0 {
-		t.renewalTime = time.Now().Add(idleTimeout / 2)
-		t.timeout.Reset(idleTimeout)
-	}
-	return t.receiveLimitedMessage(rpc.MaxBatchRequestBytes)
+	sendFailure(s.checks, connection, socket, failure)
 }
 
-func (t *transport) receiveLimitedMessage(maxSize int) ([]byte, error) {
-	message, err := t.stream.ReceiveMessage(maxSize)
-	switch {
-	case err == nil:
-		return message, nil
-	case errors.Is(err, frame.ErrInvalid):
-		return nil, apierror.NewInvalid("body", "%v", err)
-	case apierror.From(err).Reason == apierror.Overloaded:
-		return nil, err
-	default:
-		t.cancel()
-		return nil, errClientDisconnected
+func (s *Server) moveToLoop(ctx context.Context, connection net.Conn, credentials authn.Credentials) *apierror.Error {
+	session, err := s.checks.StartSession(ctx, credentials)
+	if err != nil {
+		session.Finish()
+		return err
 	}
-}
-
-func (t *transport) SendMessage(message []byte) {
-	if t.stream.SendMessage(message) != nil {
-		t.cancel()
-	}
-}
-
-// sendError ends the stream with failure.
-func (t *transport) sendError(failure *apierror.Error) {
-	t.timeout.Reset(closeTimeout)
-	if t.stream.SendError(failure) == nil {
-		// Closing with unread input resets the connection, which could discard the error.
-		_, _ = io.Copy(io.Discard, t.connection)
-	}
+	s.loops.AddConnection(authn.GetEndpoint(connection), session.GetSubject(), nil, func(onLoop *eventloop.Connection) eventloop.Handler {
+		c := &checkConnection{Connection: onLoop, checks: s.checks, credentials: credentials, session: session}
+		c.stream = s.checks.NewStream(c)
+		return c
+	})
+	return nil
 }

@@ -20,16 +20,16 @@ func (s *Server) SetPublisher(source *publisher.Publisher) {
 	)
 }
 
-func (s *Server) serveFeed(ctx context.Context, t *transport, credentials authn.Credentials) *apierror.Error {
-	caller, failure := credentials.IdentifyCaller(ctx)
+func (s *Server) serveFeed(stream feedStream) *apierror.Error {
+	caller, failure := stream.credentials.IdentifyCaller(stream.ctx)
 	if failure != nil {
 		return failure
 	}
 	if s.publisher == nil {
 		return errNoFeed
 	}
-	err := s.publisher.Serve(ctx, caller, feedStream{ctx: ctx, transport: t, credentials: credentials})
-	if ctx.Err() != nil {
+	err := s.publisher.Serve(stream.ctx, caller, stream)
+	if stream.ctx.Err() != nil {
 		return errClientDisconnected
 	}
 	return apierror.From(err)
@@ -38,18 +38,24 @@ func (s *Server) serveFeed(ctx context.Context, t *transport, credentials authn.
 // feedStream is the publisher.Stream of a connection.
 type feedStream struct {
 	ctx         context.Context
-	transport   *transport
+	cancel      context.CancelFunc
+	transport   transport
 	credentials authn.Credentials
 }
 
 func (f feedStream) SendMessage(message []byte) error {
-	f.transport.SendMessage(message)
+	if f.transport.stream.SendMessage(message) != nil {
+		f.cancel()
+	}
 	return f.ctx.Err()
 }
 
 // ReceiveMessage identifies the caller again, so that the removal of its authority from the CA file ends the stream.
 func (f feedStream) ReceiveMessage(maxSize int) ([]byte, error) {
-	message, err := f.transport.receiveLimitedMessage(maxSize)
+	message, err := f.transport.receiveMessage(maxSize)
+	if err == errClientDisconnected {
+		f.cancel()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -60,4 +66,4 @@ func (f feedStream) ReceiveMessage(maxSize int) ([]byte, error) {
 	return message, nil
 }
 
-func (f feedStream) Close() { f.transport.cancel() }
+func (f feedStream) Close() { f.cancel() }

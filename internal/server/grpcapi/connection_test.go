@@ -14,6 +14,7 @@ import (
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/server/admission"
 	"polaris.example/grantd/internal/server/authn"
+	"polaris.example/grantd/internal/server/eventloop"
 	"polaris.example/grantd/internal/server/rpc"
 )
 
@@ -27,7 +28,7 @@ func TestReaderWaitsOncePerSixteenUnaryCalls(t *testing.T) {
 	go func() { _ = server.Serve(connections) }()
 	defer server.Stop()
 	connections.AddConnection(&connection{
-		Conn: serverSide, reader: serverSide, socket: &authn.Connection{Conn: serverSide}, cancel: func() {},
+		Conn: serverSide, reader: serverSide, socket: &authn.Connection{Socket: eventloop.NewSocket(serverSide)}, cancel: func() {},
 		paceInput: func(string, admission.Class) { waitCount.Add(1) },
 	})
 	client, err := grpc.NewClient("passthrough:pipe", grpc.WithTransportCredentials(insecure.NewCredentials()),

@@ -17,7 +17,7 @@ var contentLengthLine = regexp.MustCompile(`(?i)\r\ncontent-length: (\d+)\r\n`)
 
 // requestHead is a parsed request line and header. A client's next check usually differs only in its Content-Length.
 type requestHead struct {
-	// request is nil if the head is not one for a checkLoop.
+	// request is nil if the head is not one for a checkConnection.
 	request *http.Request
 	// prefix and suffix surround the digits of the Content-Length.
 	prefix, suffix []byte

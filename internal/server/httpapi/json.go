@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"maps"
 	"net/http"
 	"strconv"
 	"time"
@@ -25,12 +26,17 @@ const (
 	pacingTimeout = 5 * time.Second
 )
 
-// Header values that every JSON response shares.
+// jsonHeader is what every JSON response shares, and jsonHeaderLines its form in HTTP/1.1.
 var (
-	jsonContentType = []string{"application/json"}
-	noSniffOption   = []string{"nosniff"}
-	noStoreControl  = []string{"no-store"}
+	jsonHeader      = http.Header{"Content-Type": {"application/json"}, "X-Content-Type-Options": {"nosniff"}, "Cache-Control": {"no-store"}}
+	jsonHeaderLines = formatHeader(jsonHeader)
 )
+
+func formatHeader(header http.Header) []byte {
+	var lines bytes.Buffer
+	_ = header.Write(&lines) // A bytes.Buffer never fails.
+	return lines.Bytes()
+}
 
 func (s *Server) newJSONHandler(m *rpc.Method) routeHandler {
 	return func(writer http.ResponseWriter, request *http.Request) *apierror.Error {
@@ -101,11 +107,15 @@ func ReadBody(request *http.Request) ([]byte, *apierror.Error) {
 }
 
 func writeError(writer http.ResponseWriter, statusCode int, err *apierror.Error) {
+	writeJSON(writer, statusCode, encodeError(err))
+}
+
+func encodeError(err *apierror.Error) []byte {
 	body, encodingError := codec.JSON{}.Append(nil, err.ToProto())
 	if encodingError != nil {
 		body, _ = codec.JSON{}.Append(nil, apierror.New(err.Reason, "%q", err.Message).ToProto()) // Quoting yields valid UTF-8.
 	}
-	writeJSON(writer, statusCode, body)
+	return body
 }
 
 // WriteJSON sends value as the successful response of an added route.
@@ -119,9 +129,7 @@ func WriteJSON(writer http.ResponseWriter, value any) error {
 
 func writeJSON(writer http.ResponseWriter, statusCode int, body []byte) {
 	header := writer.Header()
-	header["Content-Type"] = jsonContentType
-	header["X-Content-Type-Options"] = noSniffOption
-	header["Cache-Control"] = noStoreControl
+	maps.Copy(header, jsonHeader)
 	header["Content-Length"] = []string{strconv.Itoa(len(body))}
 	writer.WriteHeader(statusCode)
 	_, _ = writer.Write(body) // A failure means that the client is gone.

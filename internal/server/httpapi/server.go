@@ -14,13 +14,15 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/server/admission"
 	"polaris.example/grantd/internal/server/authn"
+	"polaris.example/grantd/internal/server/eventloop"
 	"polaris.example/grantd/internal/server/rpc"
 )
 
@@ -40,6 +42,7 @@ const (
 	// maxHTTP2FrameBytes is the protocol's minimum. net/http allocates a frame's declared size, by default up to 1 MiB.
 	maxHTTP2FrameBytes = 16 << 10
 
+	watchPath = "/v1/watch"
 	// AnySegment matches any one segment if it is the last segment of a route's path.
 	AnySegment = "*"
 	// requestIDHeader is copied to the response, as AuthZEN requires of errors too.
@@ -58,26 +61,27 @@ type Server struct {
 	routes      map[string]map[string]routeHandler
 	pages       []pageRoutes
 	crossOrigin http.CrossOriginProtection
-
-	// serving ends when Shutdown starts, and lifetime when it returns.
-	serving, lifetime       context.Context
-	endServing, endLifetime context.CancelFunc
-	// loops is read-locked by each checkLoop, whose connection httpServer no longer tracks.
-	loops sync.RWMutex
+	// lifetime ends when Shutdown returns.
+	lifetime      context.Context
+	endLifetime   context.CancelFunc
+	loops         *eventloop.Group
+	checkDuration prometheus.Observer
 }
 
-// New returns a Server for api, the probes and the metrics.
-func New(api *rpc.API, logger *slog.Logger) *Server {
-	s := &Server{api: api, connections: rpc.NewConnectionQueue(), routes: map[string]map[string]routeHandler{}}
-	s.serving, s.endServing = context.WithCancel(context.Background())
+// New returns a Server for api, the probes and the metrics. Connections that send checks move to loops.
+func New(api *rpc.API, loops *eventloop.Group, logger *slog.Logger) *Server {
+	s := &Server{
+		api: api, connections: rpc.NewConnectionQueue(), routes: map[string]map[string]routeHandler{},
+		loops: loops, checkDuration: api.Metrics.GetCallDurations("Check"),
+	}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.httpServer = s.newHTTPServer(logger)
 	for name, m := range api.Methods {
 		s.addRoute(http.MethodPost, GetMethodPath(name), s.newJSONHandler(m))
 	}
-	s.addRoute(http.MethodPost, GetMethodPath("Check"), s.withCheckLoop(s.newJSONHandler(api.Methods["Check"])))
+	s.addRoute(http.MethodPost, GetMethodPath("Check"), s.withEventLoop(s.newJSONHandler(api.Methods["Check"])))
 	s.addRoute(http.MethodGet, "/v1/status", s.newJSONHandler(api.Methods["GetStatus"]))
-	s.addRoute(http.MethodPost, GetMethodPath("Watch"), s.serveJSONWatch)
+	s.addRoute(http.MethodPost, watchPath, s.serveJSONWatch)
 	s.registerOperationalRoutes()
 	return s
 }
@@ -100,17 +104,22 @@ func (s *Server) Serve() {
 // Shutdown lets requests in progress finish until ctx ends, and closes the connections.
 func (s *Server) Shutdown(ctx context.Context) {
 	defer s.endLifetime()
-	defer context.AfterFunc(ctx, s.endLifetime)()
-	s.endServing()
 	if s.httpServer.Shutdown(ctx) != nil {
 		_ = s.httpServer.Close() // The listener is already closed, and nothing else can fail.
 	}
-	s.loops.Lock() // It stays locked, which refuses further loops.
 }
 
 // serveHTTP bounds the requests of an anonymous connection. net/http bounds the bytes that it buffers for them.
 func (s *Server) serveHTTP(writer http.ResponseWriter, request *http.Request) {
 	restoreTLSState(request)
+	if request.ProtoMajor == 1 && request.URL.Path != watchPath && s.findPageHandler(request.URL.Path) == nil {
+		// net/http cancels a request whose client has closed only its own direction, and still awaits the response.
+		// A call ends by itself, so only a response without an end needs that signal.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(request.Context()), 2*transferTimeout)
+		defer cancel()
+		defer context.AfterFunc(s.lifetime, cancel)()
+		request = request.WithContext(ctx)
+	}
 	presented := getCredentials(request)
 	if presented.Connection.IsAnonymous() && presented.HasToken() {
 		_, _ = presented.IdentifyCaller(request.Context()) // The route reports a refusal.
@@ -221,9 +230,7 @@ func (s *Server) routeRequest(writer http.ResponseWriter, request *http.Request)
 		writer.Header().Set("Allow", allowed)
 		statusCode = http.StatusMethodNotAllowed
 		err = apierror.NewInvalid("method", "%s is not allowed for %s; expected %s", model.Quote(request.Method), request.URL.Path, allowed)
-	case s.crossOrigin.Check(request) != nil || request.TLS == nil && httpMethod == http.MethodPost && request.Header["Origin"] != nil:
-		// A browser attaches its client certificate to requests that other sites cause.
-		// Without TLS, DNS rebinding also gives any site the origin of a loopback address.
+	case s.isCrossOrigin(request, request.TLS != nil):
 		err = apierror.New(apierror.PermissionDenied, "cross-origin requests from a browser are refused")
 	default:
 		err = handler(writer, request)
@@ -232,6 +239,12 @@ func (s *Server) routeRequest(writer http.ResponseWriter, request *http.Request)
 		s.api.Metrics.CountErrors(err.Reason, 1)
 		s.refuseRequest(writer, request, cmp.Or(statusCode, err.GetHTTPStatus()), err)
 	}
+}
+
+// isCrossOrigin reports whether a browser may have sent request for another site. It attaches its client certificate
+// to such requests. Without TLS, DNS rebinding also gives any site the origin of a loopback address.
+func (s *Server) isCrossOrigin(request *http.Request, hasTLS bool) bool {
+	return s.crossOrigin.Check(request) != nil || !hasTLS && request.Method == http.MethodPost && request.Header["Origin"] != nil
 }
 
 // refuseRequest sends err at once, and then discards the rest of an HTTP/1 body. Many

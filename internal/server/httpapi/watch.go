@@ -3,6 +3,7 @@ package httpapi
 import (
 	"cmp"
 	"context"
+	"maps"
 	"net/http"
 	"time"
 
@@ -22,9 +23,8 @@ func (s *Server) serveJSONWatch(writer http.ResponseWriter, httpRequest *http.Re
 			return err
 		}
 		if !hasStarted {
-			header := writer.Header()
-			header.Set("Content-Type", "application/jsonl")
-			header["X-Content-Type-Options"], header["Cache-Control"] = noSniffOption, noStoreControl
+			maps.Copy(writer.Header(), jsonHeader)
+			writer.Header().Set("Content-Type", "application/jsonl")
 			hasStarted = true
 		}
 		if err = controller.SetWriteDeadline(time.Now().Add(transferTimeout)); err == nil {

@@ -34,6 +34,8 @@ const (
 	// MaxBatchRequestBytes holds 10,000 checks whose fields all have their maximum length.
 	MaxBatchRequestBytes                     = 32 << 20
 	minTypicalCheckBytes, typicalResultBytes = 64, 96
+	// maxUnscheduledCheckBytes of checks cost less to decode than to schedule.
+	maxUnscheduledCheckBytes = 2 << 10
 	// maxPooledBytes is the largest buffer that a pooled Call keeps.
 	maxPooledBytes = 4 << 20
 )
@@ -203,8 +205,10 @@ func (m *Method) Invoke(ctx context.Context, c *Call, receiveRequest func() *api
 		return NewRequestSizeError(m.MaxRequestBytes)
 	}
 	start := time.Now()
-	if err := c.startCodecStep(ctx, len(c.Request)); err != nil {
-		return err
+	if m.Class != admission.Check || len(c.Request) > maxUnscheduledCheckBytes {
+		if err := c.startCodecStep(ctx, len(c.Request)); err != nil {
+			return err
+		}
 	}
 	err = m.handle(ctx, c)
 	c.Admission.EndStep()

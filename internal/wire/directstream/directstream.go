@@ -73,6 +73,16 @@ func (s *Stream) ReceiveMessage(maxSize int) ([]byte, error) {
 		return nil, err
 	}
 	s.readBuffer = retainBuffer(payload)
+	return ParsePayload(payload)
+}
+
+// AppendMessage appends the frame that SendMessage would write.
+func AppendMessage(buffer, message []byte) []byte {
+	return frame.Append(buffer, []byte{kindMessage}, message)
+}
+
+// ParsePayload returns the message in the payload of a frame, or the error that it holds.
+func ParsePayload(payload []byte) ([]byte, error) {
 	failure := &pb.Error{}
 	switch {
 	case len(payload) > 0 && payload[0] == kindMessage:

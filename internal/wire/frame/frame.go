@@ -33,6 +33,26 @@ func PutHeader(header, payload []byte) {
 	binary.BigEndian.PutUint32(header[4:], crc32.Update(crc32.Checksum(header[:4], castagnoliTable), castagnoliTable, payload))
 }
 
+// Header is a parsed header.
+type Header struct {
+	// Size is that of the payload.
+	Size                   int
+	checksum, sizeChecksum uint32
+}
+
+// ParseHeader reads the first HeaderSize bytes of data.
+func ParseHeader(data []byte) Header {
+	return Header{int(binary.BigEndian.Uint32(data)), binary.BigEndian.Uint32(data[4:]), crc32.Checksum(data[:4], castagnoliTable)}
+}
+
+// VerifyPayload compares the checksum of payload with that in h.
+func (h Header) VerifyPayload(payload []byte) error {
+	if crc32.Update(h.sizeChecksum, castagnoliTable, payload) != h.checksum {
+		return fmt.Errorf("%w: checksum mismatch in a payload of %d bytes", ErrInvalid, len(payload))
+	}
+	return nil
+}
+
 // Append appends one frame to buffer. Its payload is the concatenation of parts.
 func Append(buffer []byte, parts ...[]byte) []byte {
 	start := len(buffer)
@@ -68,8 +88,8 @@ func ReadAdmitted(reader io.Reader, buffer []byte, maxSize int, admitSize func(s
 	if err := readFull(reader, buffer); err != nil {
 		return nil, err
 	}
-	size, checksum := int(binary.BigEndian.Uint32(buffer)), binary.BigEndian.Uint32(buffer[4:])
-	sizeChecksum := crc32.Checksum(buffer[:4], castagnoliTable)
+	header := ParseHeader(buffer)
+	size := header.Size
 	if size > maxSize {
 		return nil, fmt.Errorf("%w: size %d exceeds the limit of %d bytes", ErrInvalid, size, maxSize)
 	}
@@ -86,8 +106,8 @@ func ReadAdmitted(reader io.Reader, buffer []byte, maxSize int, admitSize func(s
 			return nil, err
 		}
 	}
-	if crc32.Update(sizeChecksum, castagnoliTable, payload) != checksum {
-		return nil, fmt.Errorf("%w: checksum mismatch in a payload of %d bytes", ErrInvalid, size)
+	if err := header.VerifyPayload(payload); err != nil {
+		return nil, err
 	}
 	return payload, nil
 }

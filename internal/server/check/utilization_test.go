@@ -1,4 +1,4 @@
-package admission
+package check
 
 import (
 	"testing"
@@ -6,15 +6,15 @@ import (
 )
 
 func TestOnlySustainedWorkSaturates(t *testing.T) {
-	var utilization Utilization
-	now := time.Unix(1, 0)
+	var observed utilization
+	now := time.Second
 	requireSaturation := func(count int, work, idle time.Duration, expected bool) {
 		t.Helper()
 		for range count {
-			utilization.ObserveWork(now, work)
-			now = now.Add(work + idle)
+			observed.observeWork(now, now+work)
+			now += work + idle
 		}
-		if utilization.IsSaturated() != expected {
+		if observed.isSaturated() != expected {
 			t.Fatalf("after %d times %v of work and %v idle: saturated is %t", count, work, idle, !expected)
 		}
 	}

@@ -1,0 +1,41 @@
+package rawsocket
+
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Receive reads once from a non-blocking socket into a buffer that is not empty. An error is a syscall.Errno.
+func Receive(descriptor int, buffer []byte) (int, error) {
+	if isRaceBuild {
+		return unix.Read(descriptor, buffer)
+	}
+	return transferOnce(unix.SYS_RECVFROM, descriptor, buffer, 0)
+}
+
+// Send writes data to a non-blocking socket until that is full. An error is a syscall.Errno other than EAGAIN.
+func Send(descriptor int, data []byte) (totalCount int, err error) {
+	for totalCount < len(data) && err == nil {
+		var byteCount int
+		if isRaceBuild {
+			byteCount, err = unix.Write(descriptor, data[totalCount:])
+		} else {
+			byteCount, err = transferOnce(unix.SYS_SENDTO, descriptor, data[totalCount:], unix.MSG_NOSIGNAL)
+		}
+		totalCount += max(byteCount, 0)
+	}
+	if err == unix.EAGAIN { //nolint:errorlint // The error is never wrapped.
+		return totalCount, nil
+	}
+	return totalCount, err
+}
+
+func transferOnce(systemCall uintptr, descriptor int, buffer []byte, flags uintptr) (int, error) {
+	size := uintptr(min(len(buffer), maxCallBytes))
+	byteCount, _, errno := unix.RawSyscall6(systemCall, uintptr(descriptor), uintptr(unsafe.Pointer(&buffer[0])), size, flags, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(byteCount), nil
+}

@@ -1,0 +1,97 @@
+package check
+
+import (
+	"cmp"
+	"context"
+	"strings"
+
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/protocol"
+	"polaris.example/grantd/internal/server/admission"
+)
+
+// Owner is the thread of a connection.
+type Owner interface {
+	// GetContext returns a context that ends with the connection.
+	GetContext() context.Context
+	// Post makes the thread call run later. It may be called from any goroutine, and does not block.
+	Post(run func())
+}
+
+// pendingBatch is checks that wait without a goroutine. It owns their strings.
+type pendingBatch struct {
+	pipeline *Pipeline
+	owner    Owner
+	request  admission.Request
+	batch    protocol.CheckBatch
+	// onDecided runs on the owner's thread.
+	onDecided func(checks []protocol.Check)
+}
+
+// StartChecks decides the checks of batch that need neither a wait nor much work. It never blocks, and
+// takes at most SliceCheckCount. The caller must pass the batch to ContinueChecks unless all are decided.
+func (p *Pipeline) StartChecks(batch *protocol.CheckBatch) (isDone bool) {
+	return p.Backend.TryChecks(batch)
+}
+
+// ContinueChecks copies the undecided checks of batch, and later passes them, decided and recorded, to onDecided on
+// the owner's thread. If the caller has no memory left for them, it returns an error instead. It never blocks.
+func (p *Pipeline) ContinueChecks(owner Owner, batch *protocol.CheckBatch, onDecided func([]protocol.Check)) *apierror.Error {
+	undecidedCount, textBytes := 0, 0
+	for index := range batch.Checks {
+		if check := &batch.Checks[index]; !check.Decided {
+			undecidedCount++
+			textBytes += len(check.Query.Subject) + len(check.Query.Action) + len(check.Query.Resource)
+		}
+	}
+	request, err := p.Admission.StartRequest(batch.Caller.GetSubject(), admission.Check)
+	if err = cmp.Or(err, request.AddMemory(undecidedCount*checkBytes+textBytes)); err != nil {
+		request.Finish()
+		return err
+	}
+	// Copying the batch keeps the progress that TryChecks stored in it.
+	pending := &pendingBatch{pipeline: p, owner: owner, request: request, batch: *batch, onDecided: onDecided}
+	pending.batch.Checks = copyUndecidedChecks(batch.Checks, undecidedCount, textBytes)
+	pending.startWait()
+	return nil
+}
+
+func copyUndecidedChecks(checks []protocol.Check, undecidedCount, textBytes int) []protocol.Check {
+	copies := make([]protocol.Check, 0, undecidedCount)
+	var text strings.Builder
+	text.Grow(textBytes)
+	for _, check := range checks {
+		if check.Decided {
+			continue
+		}
+		for _, field := range [...]*string{&check.Query.Subject, &check.Query.Action, &check.Query.Resource} {
+			start := text.Len()
+			text.WriteString(*field)
+			*field = text.String()[start:]
+		}
+		copies = append(copies, check)
+	}
+	return copies
+}
+
+func (b *pendingBatch) startWait() {
+	ctx := b.owner.GetContext()
+	if !b.batch.Wait.IsExpensive() {
+		b.pipeline.Backend.WaitForChecks(ctx, &b.batch, func() { b.owner.Post(b.retryChecks) })
+		return
+	}
+	go func() {
+		b.pipeline.finishChecks(ctx, &b.request, &b.batch)
+		b.owner.Post(b.retryChecks)
+	}()
+}
+
+func (b *pendingBatch) retryChecks() {
+	if b.batch.CountUndecided() > 0 && !b.pipeline.Backend.TryChecks(&b.batch) {
+		b.startWait()
+		return
+	}
+	defer b.request.Finish()
+	b.pipeline.RecordChecks(&b.batch)
+	b.onDecided(b.batch.Checks)
+}

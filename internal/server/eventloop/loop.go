@@ -1,0 +1,190 @@
+package eventloop
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// turnDuration is how long a caller is served before the others are.
+	turnDuration = 100 * time.Microsecond
+	// sweepInterval is the precision of the connections' timeouts.
+	sweepInterval = time.Second
+)
+
+var processStart = time.Now()
+
+// ReadClock returns the monotonic time in which this package measures.
+func ReadClock() time.Duration { return time.Since(processStart) }
+
+// task runs on a loop: in a turn of connection, or at once if that is nil.
+type task struct {
+	connection *Connection
+	run        func()
+}
+
+// loop is one thread's connections.
+type loop struct {
+	poller        *poller
+	assignedCount atomic.Int32
+
+	// mutex guards inbox and isStopped.
+	mutex     sync.Mutex
+	inbox     []task
+	isStopped bool
+	// thread is held by the loop's goroutine, and after its end by a late task.
+	thread sync.Mutex
+
+	// The remaining fields belong to the loop's goroutine.
+	isStopping  bool
+	connections map[int32]*Connection
+	scheduler   scheduler
+	// now is the time of the last poll or step.
+	now        time.Duration
+	spareInbox []task
+	// output is that of the present turn.
+	output []byte
+}
+
+func newLoop(hasReservedProcessor bool) (*loop, error) {
+	p, err := newPoller(hasReservedProcessor)
+	if err != nil {
+		return nil, err
+	}
+	return &loop{poller: p, connections: map[int32]*Connection{}, scheduler: newScheduler()}, nil
+}
+
+func (l *loop) runUntilStopped() {
+	l.thread.Lock()
+	defer l.thread.Unlock()
+	for nextSweep := ReadClock(); !l.isStopping; {
+		l.pollSockets()
+		if l.now >= nextSweep {
+			l.sweepConnections()
+			nextSweep = l.now + sweepInterval
+		}
+		// Callers that have become ready precede those that have used up a turn.
+		l.scheduler.resumePreemptedCallers()
+		for nextPoll := l.now + turnDuration; l.now < nextPoll && l.scheduler.hasReadyCaller(); {
+			l.runTurn()
+		}
+	}
+	l.mutex.Lock()
+	l.isStopped = true
+	l.poller.closeDescriptors()
+	l.mutex.Unlock()
+	l.runInbox()
+}
+
+func (l *loop) pollSockets() {
+	timeout := sweepInterval
+	if !l.scheduler.isIdle() {
+		timeout = 0
+	}
+	events := l.poller.waitForEvents(timeout)
+	l.now = ReadClock()
+	hasTasks := false
+	for _, event := range events {
+		if c := l.connections[event.Fd]; c != nil {
+			c.handleEvents(event.Events)
+		} else {
+			hasTasks = true
+		}
+	}
+	if hasTasks {
+		l.runInbox()
+	}
+}
+
+// runTurn serves the connections of the next caller.
+func (l *loop) runTurn() {
+	caller := l.scheduler.startTurn()
+	deadline := l.now + turnDuration - caller.debt
+	for l.now < deadline && caller.hasReadyConnection() {
+		c := caller.takeConnection()
+		c.runSteps(deadline)
+		c.scheduleIfReady()
+	}
+	l.scheduler.endTurn(caller, l.now-deadline)
+}
+
+// postTask may be called from any goroutine.
+func (l *loop) postTask(t task) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isStopped {
+		// Every connection has ended, so the task only releases what it holds.
+		go func() {
+			l.thread.Lock()
+			defer l.thread.Unlock()
+			t.run()
+		}()
+		return
+	}
+	if len(l.inbox) == 0 {
+		l.poller.wakeUp()
+	}
+	l.inbox = append(l.inbox, t)
+}
+
+func (l *loop) runInbox() {
+	l.mutex.Lock()
+	tasks := l.inbox
+	l.inbox = l.spareInbox
+	l.mutex.Unlock()
+	for _, t := range tasks {
+		if c := t.connection; c != nil && c.state != stateEnded {
+			c.tasks = append(c.tasks, t.run)
+			c.scheduleIfReady()
+		} else {
+			t.run()
+		}
+	}
+	clear(tasks)
+	l.spareInbox = tasks[:0]
+}
+
+// sweepConnections ends the connections that have timed out, and advances those that have starved.
+func (l *loop) sweepConnections() {
+	for _, c := range l.connections {
+		if c.isQueued {
+			continue
+		}
+		if l.now > c.deadline {
+			c.Close()
+		}
+	}
+	l.scheduler.advanceStarvedConnections(l.now)
+}
+
+func (l *loop) wakeConnections() {
+	for _, c := range l.connections {
+		c.needsInput = false
+		c.scheduleIfReady()
+	}
+}
+
+// registerConnection continues c, whose socket is detached from the runtime.
+func (l *loop) registerConnection(c *Connection) {
+	socket := c.endpoint.Socket
+	if l.poller.addDescriptor(socket.descriptor, socketEvents) != nil {
+		c.Close()
+		return
+	}
+	l.connections[int32(socket.descriptor)] = c
+	c.state, c.queue = stateOnLoop, l.scheduler.addConnection(c.caller)
+	c.needsInput, c.isPaused = false, false
+	// TLS may hold input of which no event tells.
+	c.handleEvents(unix.EPOLLIN)
+}
+
+func (l *loop) unregisterConnection(c *Connection) {
+	descriptor := c.endpoint.Socket.descriptor
+	l.poller.removeDescriptor(descriptor)
+	delete(l.connections, int32(descriptor))
+	l.scheduler.removeConnection(c.queue)
+	c.state = stateOffLoop
+}

@@ -1,0 +1,154 @@
+package eventloop
+
+import (
+	"container/heap"
+	"time"
+)
+
+const (
+	// congestionDelay is how long a caller must have had a backlog before its connections are served by rank, not by arrival.
+	congestionDelay = 20 * time.Millisecond
+	// starvationDelay is how long a connection can be passed over because of its rank.
+	starvationDelay = 4 * time.Second
+)
+
+// scheduler orders the ready connections of a loop, by deficit round robin between their callers.
+type scheduler struct {
+	callers map[string]*callerQueue
+	// A caller with a ready connection is in one of these lists, unless its turn is running.
+	ready, preempted callerList
+}
+
+// callerQueue is the connections of one caller on one loop.
+type callerQueue struct {
+	caller          string
+	connectionCount int
+	next            *callerQueue
+	// isActive is true from when a connection becomes ready until a turn ends with none.
+	isActive    bool
+	activeSince time.Duration
+	// debt is the time by which the caller has exceeded its turns.
+	debt     time.Duration
+	sequence uint64
+	backlog  connectionHeap
+}
+
+func newScheduler() scheduler { return scheduler{callers: map[string]*callerQueue{}} }
+
+func (s *scheduler) addConnection(caller string) *callerQueue {
+	queue := s.callers[caller]
+	if queue == nil {
+		queue = &callerQueue{caller: caller}
+		s.callers[caller] = queue
+	}
+	queue.connectionCount++
+	return queue
+}
+
+func (s *scheduler) removeConnection(queue *callerQueue) {
+	queue.connectionCount--
+	if queue.connectionCount == 0 {
+		delete(s.callers, queue.caller)
+	}
+}
+
+// enqueueConnection makes c wait for a turn of its caller.
+func (s *scheduler) enqueueConnection(c *Connection, now time.Duration) {
+	queue := c.queue
+	if !queue.isActive {
+		queue.isActive, queue.activeSince = true, now
+		s.ready.pushCaller(queue)
+	}
+	queue.sequence++
+	c.isQueued = true
+	c.position = queuePosition{sequence: queue.sequence, queuedAt: now}
+	if now-queue.activeSince > congestionDelay {
+		c.position.rank = c.rank
+	}
+	heap.Push(&queue.backlog, c)
+}
+
+func (s *scheduler) hasReadyCaller() bool { return s.ready.first != nil }
+
+func (s *scheduler) isIdle() bool { return s.ready.first == nil && s.preempted.first == nil }
+
+func (s *scheduler) startTurn() *callerQueue { return s.ready.popCaller() }
+
+func (s *scheduler) endTurn(queue *callerQueue, excess time.Duration) {
+	if queue.hasReadyConnection() {
+		queue.debt = excess
+		s.preempted.pushCaller(queue)
+	} else {
+		queue.isActive, queue.debt = false, 0
+	}
+}
+
+func (s *scheduler) resumePreemptedCallers() {
+	for s.preempted.first != nil {
+		s.ready.pushCaller(s.preempted.popCaller())
+	}
+}
+
+func (s *scheduler) advanceStarvedConnections(now time.Duration) {
+	for _, queue := range s.callers {
+		for _, c := range queue.backlog {
+			if now-c.position.queuedAt > starvationDelay {
+				c.position.rank = 0
+			}
+		}
+		heap.Init(&queue.backlog)
+	}
+}
+
+func (q *callerQueue) hasReadyConnection() bool { return len(q.backlog) > 0 }
+
+func (q *callerQueue) takeConnection() *Connection {
+	c := heap.Pop(&q.backlog).(*Connection)
+	c.isQueued = false
+	return c
+}
+
+// callerList is a first-in, first-out queue.
+type callerList struct{ first, last *callerQueue }
+
+func (l *callerList) pushCaller(queue *callerQueue) {
+	if l.first == nil {
+		l.first = queue
+	} else {
+		l.last.next = queue
+	}
+	l.last = queue
+}
+
+func (l *callerList) popCaller() *callerQueue {
+	queue := l.first
+	l.first, queue.next = queue.next, nil
+	return queue
+}
+
+// queuePosition orders a caller's connections: the lowest rank first, and within it the lowest sequence.
+type queuePosition struct {
+	rank     int64
+	sequence uint64
+	queuedAt time.Duration
+}
+
+type connectionHeap []*Connection
+
+func (h connectionHeap) Len() int      { return len(h) }
+func (h connectionHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+
+func (h connectionHeap) Less(i, j int) bool {
+	a, b := &h[i].position, &h[j].position
+	return a.rank < b.rank || a.rank == b.rank && a.sequence < b.sequence
+}
+
+func (h *connectionHeap) Push(value any) { *h = append(*h, value.(*Connection)) }
+
+func (h *connectionHeap) Pop() any {
+	lastIndex := len(*h) - 1
+	last := (*h)[lastIndex]
+	(*h)[lastIndex] = nil
+	*h = (*h)[:lastIndex]
+	return last
+}

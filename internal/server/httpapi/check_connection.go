@@ -1,0 +1,156 @@
+package httpapi
+
+import (
+	"bytes"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"polaris.example/grantd/internal/protocol"
+	"polaris.example/grantd/internal/server/authn"
+	"polaris.example/grantd/internal/server/codec"
+	"polaris.example/grantd/internal/server/eventloop"
+)
+
+// maxLoopRequestBytes limits the head and the body of a request on a loop. It leaves room for a large bearer token.
+const maxLoopRequestBytes = 8 << 10
+
+// checkConnection is the eventloop.Handler of consecutive checks on one HTTP/1.1 connection.
+type checkConnection struct {
+	*eventloop.Connection
+	server *Server
+	socket *authn.Connection
+	hasTLS bool
+	head   requestHead
+	// isReceiving is true from the first byte of a request until its last.
+	isReceiving bool
+	// isWaiting is true while a check is pending. Responses must keep the order of their requests.
+	isWaiting bool
+}
+
+// checkBuffers are pooled, so that an idle connection holds none.
+type checkBuffers struct {
+	batch protocol.CheckBatch
+	body  []byte
+}
+
+var checkBufferPool = sync.Pool{New: func() any { return &checkBuffers{} }}
+
+func (b *checkBuffers) releaseBuffers() {
+	clear(b.batch.Checks)
+	b.batch = protocol.CheckBatch{Checks: b.batch.Checks[:0]}
+	checkBufferPool.Put(b)
+}
+
+func (c *checkConnection) HandleInput(input []byte) (consumedCount int) {
+	switch {
+	case c.isWaiting:
+		c.PauseInput()
+		return 0
+	case len(input) == 0 && c.server.api.Checks.GetShutdownError() != nil:
+		c.Close()
+		return 0
+	case len(input) == 0:
+		c.SetTimeout(idleTimeout)
+		return 0
+	}
+	// RFC 9112, section 2.2: some clients end a body with an empty line.
+	if request := bytes.TrimLeft(input, "\r\n"); len(request) < len(input) {
+		return len(input) - len(request)
+	}
+	if !c.isReceiving {
+		c.SetTimeout(transferTimeout)
+	}
+	consumedCount, isCheck := c.handleRequest(input[:min(len(input), maxLoopRequestBytes)])
+	if !isCheck {
+		c.HandOver(func(stream *eventloop.ResumedStream) { c.server.connections.AddConnection(stream) })
+	}
+	c.isReceiving = consumedCount == 0
+	return consumedCount
+}
+
+// handleRequest consumes nothing if the first request is incomplete, or if net/http must serve it.
+func (c *checkConnection) handleRequest(input []byte) (consumedCount int, isCheck bool) {
+	if !mayStartCheck(input) {
+		return 0, false
+	}
+	headSize := findHeadEnd(input)
+	if headSize == 0 {
+		return 0, len(input) < maxLoopRequestBytes
+	}
+	if !c.setHead(input[:headSize]) || c.head.request.ContentLength > int64(maxLoopRequestBytes-headSize) {
+		return 0, false
+	}
+	requestSize := headSize + int(c.head.request.ContentLength)
+	if requestSize > len(input) {
+		return 0, true
+	}
+	if !c.startCheck(input[headSize:requestSize]) {
+		return 0, false
+	}
+	return requestSize, true
+}
+
+func (c *checkConnection) setHead(text []byte) bool {
+	if c.head.reuseRequest(text) {
+		return true
+	}
+	c.head = parseHead(text)
+	return c.head.request != nil && !c.server.isCrossOrigin(c.head.request, c.hasTLS)
+}
+
+// startCheck returns false, and has no effect, unless the caller is verified and body is valid.
+func (c *checkConnection) startCheck(body []byte) bool {
+	buffers := checkBufferPool.Get().(*checkBuffers)
+	defer buffers.releaseBuffers()
+	credentials := authn.Credentials{Connection: c.socket, Authorization: c.head.request.Header.Get("Authorization")}
+	batch, pipeline, startedAt := &buffers.batch, c.server.api.Checks, c.GetReadyTime()
+	checks, err := codec.JSON{}.DecodeCheck(body, batch.Checks)
+	batch.Caller, batch.Checks = credentials.FindVerifiedCaller(), checks
+	if batch.Caller == nil || err != nil {
+		return false
+	}
+	if !pipeline.StartChecks(batch) {
+		err := pipeline.ContinueChecks(c, batch, func(decided []protocol.Check) {
+			c.isWaiting = false
+			c.sendResult(&checkBuffers{}, &decided[0], startedAt)
+		})
+		if err == nil {
+			c.isWaiting = true
+			return true
+		}
+		batch.Fail(err)
+	}
+	pipeline.RecordChecks(batch)
+	c.sendResult(buffers, &checks[0], startedAt)
+	return true
+}
+
+func (c *checkConnection) sendResult(buffers *checkBuffers, check *protocol.Check, startedAt time.Duration) {
+	statusCode := http.StatusOK
+	if check.Err == nil {
+		buffers.body = codec.JSON{}.AppendCheck(buffers.body[:0], check)
+	} else {
+		statusCode, buffers.body = check.Err.GetHTTPStatus(), encodeError(check.Err)
+	}
+	c.AppendOutput(func(output []byte) []byte {
+		return appendResponse(output, statusCode, c.head.request.Header[requestIDHeader], buffers.body)
+	})
+	c.server.checkDuration.Observe((eventloop.ReadClock() - startedAt).Seconds())
+}
+
+// appendResponse appends what net/http sends for writeJSON.
+func appendResponse(output []byte, statusCode int, requestIDs []string, body []byte) []byte {
+	output = strconv.AppendInt(append(output, "HTTP/1.1 "...), int64(statusCode), 10)
+	output = append(append(output, ' '), http.StatusText(statusCode)...)
+	output = time.Now().UTC().AppendFormat(append(output, "\r\nDate: "...), http.TimeFormat)
+	output = strconv.AppendInt(append(output, "\r\nContent-Length: "...), int64(len(body)), 10)
+	for _, requestID := range requestIDs {
+		output = append(append(output, "\r\n"+requestIDHeader+": "...), requestID...)
+	}
+	output = append(append(output, "\r\n"...), jsonHeaderLines...)
+	return append(append(output, "\r\n"...), body...)
+}
+
+func (*checkConnection) HandleEnd() {}
