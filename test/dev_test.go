@@ -109,7 +109,7 @@ func TestDevFaultVerbs(t *testing.T) {
 	}
 	harness.RequireNoError(t, os.Remove(executable))
 	cluster := directory.openCluster(t)
-	const allProcessCount = 11
+	const allProcessCount = 16
 
 	getStatus := func(t *testing.T, node string) (status *pb.GetStatusResponse) {
 		harness.WaitUntil(t, func() (err error) {
@@ -148,7 +148,7 @@ func TestDevFaultVerbs(t *testing.T) {
 	runFaultTest("kill and stop", func(t *testing.T) {
 		directory.requireCommand(t, "fault kill a1")
 		directory.requireCommand(t, "fault stop c1")
-		directory.waitUntilProcessCount(t, allProcessCount-2)
+		directory.waitUntilProcessCount(t, allProcessCount-4)
 	}, func(t *testing.T) {
 		directory.requireCommand(t, "fault start a1")
 		directory.requireCommand(t, "up --detach")

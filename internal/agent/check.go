@@ -34,12 +34,18 @@ func (b *backend) TryChecks(batch *protocol.CheckBatch) (isDone bool) {
 // WaitForChecks forwards the undecided checks on the SDK's streams, whose CheckTimeout bounds the wait.
 func (b *backend) WaitForChecks(ctx context.Context, batch *protocol.CheckBatch, resume func()) {
 	checks, startedAt := batch.Checks, time.Now()
-	// The loop below holds one count, so that resume follows its last use of checks.
-	var pendingCount atomic.Int32
-	pendingCount.Store(int32(1 + batch.CountUndecided()))
-	finishOne := func() {
+	var targets []*protocol.Check
+	var queries []client.Query
+	for index := range checks {
+		if check := &checks[index]; !check.Decided {
+			targets, queries = append(targets, check), append(queries, newQuery(check))
+		}
+	}
+	var resultCount atomic.Int32
+	b.client.CheckAllAsync(queries, func(index int, decision client.Decision, err error) {
+		storeResult(targets[index], &decision, err)
 		switch {
-		case pendingCount.Add(-1) > 0:
+		case int(resultCount.Add(1)) < len(targets):
 		case len(checks) > 1 && hasExpiredAllow(checks, time.Since(startedAt)):
 			go func() {
 				b.repeatBatch(ctx, checks)
@@ -48,16 +54,7 @@ func (b *backend) WaitForChecks(ctx context.Context, batch *protocol.CheckBatch,
 		default:
 			resume()
 		}
-	}
-	for index := range checks {
-		if check := &checks[index]; !check.Decided {
-			b.client.CheckAsync(newQuery(check), func(decision client.Decision, err error) {
-				storeResult(check, &decision, err)
-				finishOne()
-			})
-		}
-	}
-	finishOne()
+	})
 }
 
 // hasExpiredAllow reports whether an allow may have expired while it waited for the other checks of its batch.

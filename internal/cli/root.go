@@ -29,7 +29,7 @@ func newRootCommand() *cobra.Command {
 		newDoctorCommand(), newBackupCommand(),
 	)
 	root.AddCommand(
-		newServeCommand(), newWitnessCommand(), newAgentCommand(),
+		newServeCommand(), newCheckProcessCommand(), newWitnessCommand(), newAgentCommand(),
 		newInitCommand(), newKubernetesConfigCommand(), newDevCommand(), newDemoCommand(), newBenchCommand(), newVersionCommand(),
 	)
 	return root

@@ -35,6 +35,16 @@ func newServeCommand() *cobra.Command {
 	return command
 }
 
+// newCheckProcessCommand takes the node's name only to show it in process listings.
+func newCheckProcessCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: daemon.CheckProcessCommand + " NODE", Short: "Answer the checks of the parent process", Hidden: true, Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, _ []string) error {
+			return daemon.RunCheckProcess(command.Context(), command.InOrStdin(), command.ErrOrStderr())
+		},
+	}
+}
+
 func addConfigFlag(command *cobra.Command, target *string) {
 	command.Flags().StringVar(target, "config", "", "the node's configuration `FILE`, as written by init (required)")
 	requireFlags(command, "config")

@@ -100,16 +100,19 @@ func (p proof) coversCheck(check *Check) bool { return p.byRound || p.byLease &&
 
 // getProof reads the clocks.
 func (c *Checker) getProof(view *View, batch *CheckBatch) proof {
-	now := c.environment.ReadClocks()
-	result := proof{byRound: view.getProvenRound() >= batch.arrival.firstRound}
+	return view.getProof(batch, c.environment.ReadClocks())
+}
+
+func (v *View) getProof(batch *CheckBatch, now clock.Reading) proof {
+	result := proof{byRound: v.getProvenRound() >= batch.arrival.firstRound}
 	var unobserved time.Duration
 	if !result.byRound {
-		result.byLease, unobserved = view.evaluateLease(&batch.Stamp, now)
+		result.byLease, unobserved = v.evaluateLease(&batch.Stamp, now)
 		if !result.byLease {
 			return result
 		}
 	}
-	result.interval, result.failure = view.estimate.GetInterval(now, unobserved, view.summary.Floor)
+	result.interval, result.failure = v.estimate.GetInterval(now, unobserved, v.floor)
 	if result.failure != nil && unobserved > 0 {
 		// The caller's clock alone invalidated the interval. A round does not depend on it.
 		return proof{}
@@ -127,8 +130,11 @@ func (c *Checker) getLatestProof(batch *CheckBatch) proof {
 
 // ObserveCaller records the caller's clock in one stream message, and returns the Stamp of its checks.
 func (c *Checker) ObserveCaller(timebase *clock.CallerTimebase, stamp int64) clock.Stamp {
-	view := c.GetView()
-	timebase.Observe(stamp, c.environment.ReadClocks(), view.sentRound, view.getAnchorRound())
+	return c.GetView().observeCaller(timebase, stamp, c.environment.ReadClocks())
+}
+
+func (v *View) observeCaller(timebase *clock.CallerTimebase, stamp int64, now clock.Reading) clock.Stamp {
+	timebase.Observe(stamp, now, v.sentRound, v.getAnchorRound())
 	return timebase.GetStamp()
 }
 
@@ -170,7 +176,13 @@ func (c *Checker) TryChecks(batch *CheckBatch) bool {
 	if after.failure != nil {
 		return batch.Fail(after.failure)
 	}
-	return c.confirmChecks(view, batch, after)
+	confirmedCount, isDone := confirmChecks(view, batch, after)
+	if after.byRound {
+		c.checkCounts.quorum.Add(confirmedCount)
+	} else {
+		c.checkCounts.lease.Add(confirmedCount)
+	}
+	return isDone
 }
 
 // groupSize is how many lookups overlap their cache misses.
@@ -218,7 +230,7 @@ func evaluateGroup(view *View, index uint64, interval model.Interval, group []*C
 	for position, check := range group {
 		queries[position] = check.Query
 	}
-	horizon := model.Horizon{Index: index, Floor: view.summary.Floor}
+	horizon := model.Horizon{Index: index, Floor: view.floor}
 	budget := checkindex.Budget{Yield: batch.Yield}
 	overBudgetCount := view.checkIndex.DecideWithinBudget(queries[:len(group)], horizon, interval, decisions[:len(group)], &budget)
 	wait.isExpensive = overBudgetCount > 0 || batch.Yield == nil && budget.StepCount > maxGroupStepCount
@@ -243,8 +255,8 @@ func (w *Wait) lowerIndex(index uint64) {
 }
 
 // confirmChecks makes final the provisional decisions that still hold under after.
-func (c *Checker) confirmChecks(view *View, batch *CheckBatch, after proof) bool {
-	done, confirmedCount := true, uint64(0)
+func confirmChecks(view *View, batch *CheckBatch, after proof) (confirmedCount uint64, done bool) {
+	done = true
 	for position := range batch.Checks {
 		check := &batch.Checks[position]
 		switch {
@@ -258,12 +270,7 @@ func (c *Checker) confirmChecks(view *View, batch *CheckBatch, after proof) bool
 			done, batch.Wait = false, Wait{isExpensive: batch.Wait.isExpensive}
 		}
 	}
-	if after.byRound {
-		c.checkCounts.quorum.Add(confirmedCount)
-	} else {
-		c.checkCounts.lease.Add(confirmedCount)
-	}
-	return done
+	return confirmedCount, done
 }
 
 // isConsistent reports whether a provisional decision still holds after the interval has moved.
@@ -275,7 +282,7 @@ func isConsistent(view *View, batch *CheckBatch, check *Check, interval model.In
 		return decision.Reason == model.EvaluateValidity(decision.NotBefore, decision.ExpiresAt, interval)
 	default:
 		// A grant other than the named one may have become valid.
-		horizon := model.Horizon{Index: check.provisionalIndex, Floor: view.summary.Floor}
+		horizon := model.Horizon{Index: check.provisionalIndex, Floor: view.floor}
 		var repeated [1]model.Decision
 		budget := checkindex.Budget{Yield: batch.Yield}
 		if view.checkIndex.DecideWithinBudget([]model.Query{check.Query}, horizon, interval, repeated[:], &budget) > 0 {

@@ -9,6 +9,8 @@ type Checker struct {
 	view           atomic.Pointer[View]
 	roundRequested atomic.Bool
 	checkCounts    checkCounts
+	// shareView belongs to the Node's thread.
+	shareView func(*View)
 }
 
 // RequestRound asks for a round ahead of the timer. It reports whether the

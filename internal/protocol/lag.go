@@ -65,8 +65,15 @@ const maxLeaseAge = 800 * time.Millisecond
 // pause still accepts them, but they would wait for it to reconnect and to catch up.
 func (c *Checker) GetReadiness() *apierror.Error {
 	view := c.GetView()
-	if failure := view.getFailure(); failure != nil || view.durations.Held-view.getLeaseRemaining(c.environment.ReadClocks()) < maxLeaseAge {
+	if failure := view.getFailure(); failure != nil {
 		return failure
+	}
+	return view.getLeaseReadiness(c.environment.ReadClocks())
+}
+
+func (v *View) getLeaseReadiness(now clock.Reading) *apierror.Error {
+	if v.durations.Held-v.getLeaseRemaining(now) < maxLeaseAge {
+		return nil
 	}
 	return errNoQuorum
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/lease"
@@ -21,18 +22,28 @@ type View struct {
 
 	machine *state.Machine
 	summary *state.Summary
-	// checkIndex is that of machine. It is set unless refusal is.
-	checkIndex *index.Index
-	// Checks are decided as of readIndex. max(loadedIndex, releasedIndex) <= readIndex <= summary.Index.
+	// checkIndex is that of machine. It and accessHistory are set unless refusal is.
+	checkIndex    index.Reader
+	accessHistory *accessVersion
+	estimate      *clock.Estimate
+	// leaseRound <= confirmedRound <= sentRound.
+	confirmedRound uint64
+	viewState
+}
+
+// viewState is the part of a View that holds no address.
+type viewState struct {
+	// Checks are decided as of readIndex. max(loadedIndex, releasedIndex) <= readIndex <= the applied index.
 	loadedIndex, releasedIndex, readIndex uint64
-	estimate                              *clock.Estimate
-	accessHistory                         *accessVersion
+	floor                                 model.Time
+	// accessGeneration is positive, and rises whenever the newest access policy may have changed.
+	accessGeneration uint64
 
 	// No round above sentRound was sent before this View was replaced.
-	// leaseRound <= confirmedRound <= sentRound; leaseRound is 0 without a lease.
-	sentRound, confirmedRound, leaseRound uint64
-	leaseSentAt                           clock.Reading
-	durations                             lease.Durations
+	// leaseRound is 0 without a lease.
+	sentRound, leaseRound uint64
+	leaseSentAt           clock.Reading
+	durations             lease.Durations
 	// mayFreeze is true if the local timebases alone cannot be trusted to end a lease.
 	mayFreeze bool
 }
@@ -56,7 +67,8 @@ func (v *View) GetReleasedIndex() uint64 { return v.releasedIndex }
 
 func (n *Node) publishView() {
 	previous := n.view.Load()
-	view := View{machine: n.machine, summary: n.summary, sentRound: n.sentRound, estimate: n.getEstimate(), clockFailure: n.getClockFailure()}
+	view := View{machine: n.machine, summary: n.summary, estimate: n.getEstimate(), clockFailure: n.getClockFailure()}
+	view.sentRound, view.floor = n.sentRound, n.summary.Floor
 	switch m := n.member; {
 	case n.stopping:
 		view.refusal = ErrStopping
@@ -70,13 +82,34 @@ func (n *Node) publishView() {
 		view.releasedIndex, view.confirmedRound = m.leases.releasedIndex, m.leases.confirmedRound
 		view.leaseRound, view.leaseSentAt = m.leases.holder.GetLease(m.quorum)
 		m.accessHistory = m.accessHistory.dropReleased(view.releasedIndex)
-		view.accessHistory, view.checkIndex = m.accessHistory, n.machine.GetIndex()
+		view.accessHistory, view.checkIndex = m.accessHistory, n.machine.GetIndex().GetReader()
 		view.loadedIndex, view.readIndex, view.durations = n.loadedIndex, m.leases.getReadIndex(), lease.GetDurations(n.config.MayFreeze)
 		view.mayFreeze = n.config.MayFreeze || n.timebases.HasDisagreement()
 		view.delay = m.leases.predictDelay(&view)
 	}
+	view.accessGeneration = getAccessGeneration(previous, view.accessHistory)
 	if previous == nil || view != *previous {
 		n.view.Store(new(view))
+	}
+	if n.shareView != nil {
+		n.shareView(n.view.Load())
+	}
+}
+
+// ShareViews makes the Node pass each View to share before it sends any message that follows from that View.
+func (n *Node) ShareViews(share func(*View)) {
+	n.shareView = share
+	n.publishView()
+}
+
+func getAccessGeneration(previous *View, history *accessVersion) uint64 {
+	switch {
+	case previous == nil:
+		return 1
+	case history == nil || previous.accessHistory != nil && previous.accessHistory.access == history.access:
+		return previous.accessGeneration
+	default:
+		return previous.accessGeneration + 1
 	}
 }
 

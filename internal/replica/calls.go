@@ -104,6 +104,9 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 	defer r.mutex.Unlock()
 	status := r.node.GetStatus()
 	status.AuditArchive, status.Resources = r.archive.GetStatus(), r.resourceStatus.Load()
+	if r.checkProcess != nil {
+		status.LeaseCheckCount += r.checkProcess.GetLeaseCheckCount()
+	}
 	status.PeakQuotaUtilization = r.GetSummary().GetPeakQuotaUtilization()
 	return status
 }

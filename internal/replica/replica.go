@@ -23,6 +23,7 @@ import (
 	"polaris.example/grantd/internal/replica/resources"
 	"polaris.example/grantd/internal/replica/witness"
 	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/index"
 	"polaris.example/grantd/internal/state/kv"
 	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/wire"
@@ -47,16 +48,26 @@ type Options struct {
 	// Archive is run by the Replica.
 	Archive   *auditarchive.Archive
 	Resources resources.Monitor
+	// CheckProcess may be nil.
+	CheckProcess CheckProcess
+}
+
+// CheckProcess is another process that answers checks under the leases of this one. checkprocess.Host documents the methods.
+type CheckProcess interface {
+	NewIndex() *index.Index
+	ShareView(view *protocol.View, clocks witness.ClockMapping)
+	GetLeaseCheckCount() uint64
 }
 
 // Replica runs a Node on real clocks, sockets and disks. It is safe for concurrent use.
 type Replica struct {
-	witness   *witness.Client
-	markFile  *witness.MarkFile
-	disk      *storage.Disk
-	transport *peer.Transport
-	logger    *slog.Logger
-	archive   *auditarchive.Archive
+	witness      *witness.Client
+	markFile     *witness.MarkFile
+	disk         *storage.Disk
+	transport    *peer.Transport
+	logger       *slog.Logger
+	archive      *auditarchive.Archive
+	checkProcess CheckProcess
 	// resourceStatus is nil until the first measurement.
 	resourceStatus atomic.Pointer[pb.ResourceStatus]
 
@@ -92,10 +103,14 @@ func Start(options Options) (*Replica, error) {
 	cryptorand.Read(seed[:])
 	random := rand.New(rand.NewChaCha8(seed))
 	incarnation := random.Uint64() | 1
+	stateOptions := state.Options{Incarnation: incarnation, AuditArchive: options.Archive}
+	if options.CheckProcess != nil {
+		stateOptions.NewIndex = options.CheckProcess.NewIndex
+	}
 	disk, err := storage.Open(options.Volume, storage.Options{
 		Identity:   storage.Identity{ClusterID: options.ClusterID, Node: options.Node},
 		Random:     cryptorand.Reader,
-		State:      state.Options{Incarnation: incarnation, AuditArchive: options.Archive},
+		State:      stateOptions,
 		Logger:     options.Logger,
 		Checkpoint: newCheckpointOptions(options.Resources, options.Logger),
 	})
@@ -122,6 +137,10 @@ func Start(options Options) (*Replica, error) {
 		Config: options.Config, Environment: processEnvironment{r}, Disk: disk, Links: options.Witness.ReadLinks(),
 		Incarnation: incarnation, Mark: mark, SavedMark: options.MarkFile.GetInitialMark(), Random: random, Verify: evidence.VerifyEd25519,
 	})
+	if options.CheckProcess != nil {
+		r.checkProcess = options.CheckProcess
+		r.node.ShareViews(func(view *protocol.View) { r.checkProcess.ShareView(view, r.witness.GetClockMapping()) })
+	}
 	r.node.Flush()
 	r.goroutines.Go(r.runTicker)
 	r.goroutines.Go(r.maintainCheckpoint)

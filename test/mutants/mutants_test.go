@@ -46,6 +46,7 @@ var mutants = slices.Concat(
 	leaseMutants,
 	releaseMutants,
 	checkMutants,
+	checkProcessMutants,
 	clockMutants,
 	clockStepMutants,
 	freezeMutants,

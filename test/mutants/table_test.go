@@ -97,8 +97,8 @@ var checkMutants = []mutant{
 	},
 	{
 		name: "barriers compared with a later index than the grants",
-		edits: []edit{{"protocol/check.go", "result := proof{byRound:", `view = c.GetView()
-			result := proof{byRound:`}},
+		edits: []edit{{"protocol/check.go", "return view.getProof(batch, c.environment.ReadClocks())", `now := c.environment.ReadClocks()
+			return c.GetView().getProof(batch, now)`}},
 		scenario:        "TestCheckAnswersFromTheStateThatItsRoundProved",
 		expectedFailure: revokedGrantAllowed,
 	},

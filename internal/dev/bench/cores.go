@@ -1,13 +1,12 @@
 package bench
 
 import (
-	"errors"
 	"fmt"
-	"os"
 	"runtime"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"polaris.example/grantd/internal/base/threads"
 )
 
 const (
@@ -62,17 +61,8 @@ func (r CoreRange) PinProcess() error {
 	for offset := range r.Count {
 		cores.Set(r.First + offset)
 	}
-	// The second pass covers a thread that an unpinned thread started during the first.
-	for range 2 {
-		threads, err := procfs.AllThreads(os.Getpid())
-		if err != nil {
-			return err
-		}
-		for _, thread := range threads {
-			if err := unix.SchedSetaffinity(thread.PID, &cores); err != nil && !errors.Is(err, unix.ESRCH) {
-				return fmt.Errorf("pin the process to CPUs %d to %d: %w", r.First, r.First+r.Count-1, err)
-			}
-		}
+	if err := threads.ConfigureAll(func(threadID int) error { return unix.SchedSetaffinity(threadID, &cores) }); err != nil {
+		return fmt.Errorf("pin the process to CPUs %d to %d: %w", r.First, r.First+r.Count-1, err)
 	}
 	// Go polls the network only when a processor is idle, so a busy process needs spare ones.
 	runtime.GOMAXPROCS(2 * r.Count)

@@ -87,7 +87,8 @@ func (p *process) start() error {
 	defer logFile.Close()
 	command := exec.Command(p.arguments[0], p.arguments[1:]...)
 	command.Stdout, command.Stderr = logFile, logFile
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	// The process group lets a pause include the check process of a replica.
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 
 	next := &execution{command: command, exited: make(chan struct{})}
 	started := make(chan error)
@@ -146,7 +147,7 @@ func (p *process) pause() error {
 		return fmt.Errorf("%s is not running", p.name)
 	}
 	running.isPaused = true
-	err := running.command.Process.Signal(syscall.SIGSTOP)
+	err := unix.Kill(-running.command.Process.Pid, unix.SIGSTOP)
 	for err == nil || errors.Is(err, unix.EINTR) {
 		if err = unix.Waitid(
 			unix.P_PID,
@@ -167,7 +168,7 @@ func (p *process) resume() error {
 		return fmt.Errorf("%s is not running", p.name)
 	}
 	running.isPaused = false
-	return running.command.Process.Signal(syscall.SIGCONT)
+	return unix.Kill(-running.command.Process.Pid, unix.SIGCONT)
 }
 
 // pinThread restricts the calling thread to coreCount CPUs from firstCore, unless coreCount is 0.

@@ -13,6 +13,7 @@ import (
 )
 
 // callAs makes a check or a read as caller, outside the history, and passes its error to done.
+// A check also goes to the check process, and done gets that answer too if there is one.
 func (s scenario) callAs(m *machine, caller *wire.Caller, isRead bool, done func(*apierror.Error)) {
 	p := m.process
 	batch := &protocol.CheckBatch{Caller: caller, Checks: []protocol.Check{{Query: productionQuery}}}
@@ -31,6 +32,14 @@ func (s scenario) callAs(m *machine, caller *wire.Caller, isRead bool, done func
 		}
 		return isDone
 	}})
+	if !isRead {
+		repeated := &protocol.CheckBatch{Caller: caller, Checks: []protocol.Check{{Query: productionQuery}}}
+		if p.tryInCheckProcess(repeated) {
+			done(repeated.Checks[0].Err)
+		} else {
+			p.forwardChecks(repeated)
+		}
+	}
 }
 
 // requireAtomicChange runs write while caller calls every node. Once a call has

@@ -125,19 +125,34 @@ func (cl *clients) sendCheck(m *machine, query model.Query, mode checkMode, done
 	batch := &protocol.CheckBatch{Caller: newCaller(adminSubject), Checks: []protocol.Check{{Query: query, Quorum: mode == modeQuorum}}}
 	stamp, stream := int64(m.callerClock.GetValue(c.now))+1, c.random.IntN(streamCount)
 	handle := func(p *process, reply func()) {
-		p.runCall(&call{wait: &batch.Wait, attempt: func() bool {
-			if mode == modeStream && stamp != 0 {
-				batch.Stamp, stamp = p.node.ObserveCaller(&p.streams[stream], stamp), 0
-			}
-			decided := cl.attemptCheck(p, batch)
-			if !decided {
-				cl.countWait(p, batch, mode)
-			}
+		attemptWith := func(tryChecks func(*protocol.CheckBatch) bool) bool {
+			decided := cl.attemptCheck(p, batch, tryChecks)
 			if decided && p.isAlive() {
 				reply()
 			}
 			return decided
-		}})
+		}
+		inReplica := &call{wait: &batch.Wait, attempt: func() bool {
+			if mode == modeStream && stamp != 0 {
+				batch.Stamp, stamp = p.node.ObserveCaller(&p.streams[stream], stamp), 0
+			}
+			decided := attemptWith(p.node.TryChecks)
+			if !decided {
+				cl.countWait(p, batch, mode)
+			}
+			return decided
+		}}
+		if mode != modeStream || stream != checkProcessStream {
+			p.runCall(inReplica)
+			return
+		}
+		p.runInCheckProcess(func() bool {
+			batch.Stamp, stamp = p.child.shared.ObserveCaller(&p.streams[stream], stamp, p.ReadClocks()), 0
+			return attemptWith(p.tryInCheckProcess)
+		}, func() {
+			*batch = p.forwardChecks(batch)
+			p.runCall(inReplica)
+		})
 	}
 	mustAnswer := m.mustAnswer
 	cl.startCall(m, handle, func(extent history.Call, replied bool) {
@@ -168,12 +183,15 @@ func (cl *clients) countWait(p *process, batch *protocol.CheckBatch, mode checkM
 
 // attemptCheck runs one attempt, perhaps with a pause between two of its
 // steps, and holds a decision against true time at the decision point.
-func (cl *clients) attemptCheck(p *process, batch *protocol.CheckBatch) bool {
+func (cl *clients) attemptCheck(p *process, batch *protocol.CheckBatch, tryChecks func(*protocol.CheckBatch) bool) bool {
 	c := cl.cluster
+	if batch.Wait.IsExpensive() {
+		batch.Yield = func() bool { return true }
+	}
 	if !cl.pausing && cl.pauseRate > 0 && c.drawChance(cl.pauseRate) {
 		p.onClockRead = cl.newPausingHook(p)
 	}
-	decided := p.node.TryChecks(batch)
+	decided := tryChecks(batch)
 	p.onClockRead = nil
 	// A machine that froze has not seen the time pass. The history verifies it by the call's start.
 	if check := batch.Checks[0]; decided && check.Err == nil && !p.clockFaulty {

@@ -49,6 +49,7 @@ var nodeFaults = []fault{
 	{"crash with an exit notice", func(m *machine) func() { m.crashProcess(); return m.startProcess }},
 	{"graceful stop", stopGracefully},
 	{"pause", pauseProcess},
+	{"pause of the replica alone", pauseReplicaAlone},
 	{"reboot", func(m *machine) func() { m.killProcess(); m.restartWitness(); return m.startProcess }},
 	{"witness restart", func(m *machine) func() { m.restartWitness(); return func() {} }},
 

@@ -137,7 +137,9 @@ func (m *machine) getStatus() *pb.GetStatusResponse {
 	if m.process == nil {
 		return nil
 	}
-	return m.process.node.GetStatus()
+	status := m.process.node.GetStatus()
+	status.LeaseCheckCount += m.process.child.leaseCheckCount
+	return status
 }
 
 func (m *machine) isReady() bool { return m.getStatus().GetReady() }

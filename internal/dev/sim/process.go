@@ -51,6 +51,7 @@ type process struct {
 	calls       []*call
 	streams     [streamCount]clock.CallerTimebase
 	checkedView *protocol.View
+	child       checkProcess
 
 	// feeds are the streams of agents. The timer of the offers starts with the first.
 	feeds      []*feedStream
@@ -101,6 +102,7 @@ func (m *machine) startProcess() {
 		Environment: p, Disk: disk, Incarnation: incarnation, Mark: m.witness.mark, SavedMark: m.savedMark.SavedMark,
 		Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), Verify: verifySignature, Links: m.readLinks(),
 	})
+	p.startCheckProcess()
 	p.runPeriodically(protocol.TickInterval, p.node.Tick)
 	p.runPeriodically(pollInterval, func() {
 		if poll := m.pollWitness(); poll.Observation != nil {
@@ -213,6 +215,7 @@ func (p *process) ReadClocks() clock.Reading {
 
 func (p *process) Send(node string, envelope *wire.Envelope) {
 	if p.isAlive() {
+		p.verifySharedView()
 		p.cluster.network.sendEnvelope(p.name, node, envelope)
 	}
 }

@@ -1,4 +1,4 @@
-// Package daemon assembles the two processes of a node, the replica and the
+// Package daemon assembles the processes of a node, the replica, its check process and the
 // witness, from a configuration file. It owns what belongs to a process as a
 // whole: the order of start and stop, logs, runtime settings and local sockets.
 package daemon
@@ -139,7 +139,7 @@ func RunReplica(ctx context.Context, options ReplicaOptions) (err error) {
 
 	witnessClient := witness.NewClient(settings.WitnessSocket, hostClock, generation, logger)
 	defer witnessClient.Close()
-	backend, err := replica.Start(replica.Options{
+	replicaOptions := replica.Options{
 		Config: protocol.Config{
 			ClusterID: settings.ClusterID, Node: settings.Node, Nodes: settings.GetNodes(), Admins: settings.Admins,
 			MayFreeze: settings.HostClock == config.HostClockMayFreeze, DisableLeases: settings.DisableLeases,
@@ -158,21 +158,28 @@ func RunReplica(ctx context.Context, options ReplicaOptions) (err error) {
 			MaxBytes: uint64(settings.AuditArchiveMaxMiB) << 20, DiskReserveBytes: uint64(settings.ReservedDiskMiB) << 20, Logger: logger,
 		}),
 		Peer: peer.Options{Key: peerKey, ListenAddress: settings.PeerListen, AddressOverrides: settings.PeerAddressOverrides},
-	})
+	}
+	checkProcess := newCheckProcessRunner(options, settings, generation, logger)
+	if checkProcess != nil {
+		replicaOptions.CheckProcess = checkProcess
+	}
+	backend, err := replica.Start(replicaOptions)
 	if err != nil {
 		return err
 	}
-	return serveReplica(ctx, backend, settings, logger)
+	return serveReplica(ctx, backend, checkProcess, settings, logger)
 }
 
 // serveReplica serves the API until ctx ends or either part fails, and stops backend.
 // The handover and the draining of connections run at the same time.
-func serveReplica(ctx context.Context, backend *replica.Replica, settings *config.Config, logger *slog.Logger) error {
+func serveReplica(
+	ctx context.Context, backend *replica.Replica, checkProcess *checkProcessRunner, settings *config.Config, logger *slog.Logger,
+) error {
 	ctx, cancel := context.WithCancel(ctx)
 	serveErrors := make(chan error, 1)
 	go func() {
 		defer cancel()
-		serveErrors <- ServeAPI(ctx, backend, settings, logger)
+		serveErrors <- serveAPI(ctx, backend, checkProcess, settings, logger)
 	}()
 	select {
 	case <-ctx.Done():
@@ -192,6 +199,13 @@ func serveReplica(ctx context.Context, backend *replica.Replica, settings *confi
 // until ctx ends. It listens only now that backend exists, so that clients of a
 // starting replica are refused at once and fail over.
 func ServeAPI(ctx context.Context, backend service.Replica, settings *config.Config, logger *slog.Logger) error {
+	return serveAPI(ctx, backend, nil, settings, logger)
+}
+
+// serveAPI answers all checks in this process if checkProcess is nil.
+func serveAPI(
+	ctx context.Context, backend service.Replica, checkProcess *checkProcessRunner, settings *config.Config, logger *slog.Logger,
+) error {
 	decisions, stopDecisionLog, err := startDecisionLog(settings.DecisionLogFile, logger)
 	if err != nil {
 		return err
@@ -204,6 +218,13 @@ func ServeAPI(ctx context.Context, backend service.Replica, settings *config.Con
 	})
 	if err != nil {
 		return err
+	}
+	if checkProcess != nil {
+		stopCheckProcess, err := checkProcess.startForServer(ctx, api)
+		if err != nil {
+			return err
+		}
+		defer stopCheckProcess()
 	}
 	registerAdapters(api)
 	if source, isReplica := backend.(*replica.Replica); isReplica {

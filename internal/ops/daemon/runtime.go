@@ -8,13 +8,17 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"golang.org/x/sys/unix"
+
+	"polaris.example/grantd/internal/base/threads"
 	"polaris.example/grantd/internal/server"
 	"polaris.example/grantd/internal/server/grpcapi"
 )
 
 const (
 	// minHeapGrowthBytes keeps collections rare while the live heap is small.
-	minHeapGrowthBytes = 192 << 20
+	minHeapGrowthBytes   = 192 << 20
+	checkHeapGrowthBytes = 32 << 20
 	// A collection delays the checks of about 0.1 s. Unary gRPC checks would cause one every 5 s, so the heap may
 	// grow by what they allocate in 13 s, up to maxHeapGrowthBytes. journal/cpu-per-check.md has the measurements.
 	heapGrowthBytesPerCheckRate = 56 << 10
@@ -28,6 +32,9 @@ const (
 	maxGCPercent   = 1600
 	tuningInterval = 250 * time.Millisecond
 )
+
+// checkTimeSlice is the shortest time slice that Linux accepts.
+const checkTimeSlice = 100 * time.Microsecond
 
 // spareProcessorCount is how many more goroutines than cores may run at once. Go
 // preempts a collection or a compaction only after 10 ms, and meanwhile a check
@@ -43,26 +50,43 @@ var reservedProcessorCount int
 
 // TuneRuntime prepares the Go runtime for serving checks, until ctx ends. The
 // GOMAXPROCS and GOGC environment variables take precedence.
-func TuneRuntime(ctx context.Context) {
+func TuneRuntime(ctx context.Context) { tuneRuntime(ctx, minHeapGrowthBytes) }
+
+// tuneCheckProcess is TuneRuntime for a process that allocates little, and whose threads all work in short bursts.
+// With a short time slice, the kernel lets them preempt the replica's threads as soon as they wake up.
+// That needs no privilege and changes no share of the processors. A kernel before 6.12 ignores it.
+func tuneCheckProcess(ctx context.Context) error {
+	tuneRuntime(ctx, checkHeapGrowthBytes)
+	return threads.ConfigureAll(func(threadID int) error {
+		attributes, err := unix.SchedGetAttr(threadID, 0)
+		if err != nil || attributes.Policy != unix.SCHED_NORMAL {
+			return err
+		}
+		attributes.Runtime = uint64(checkTimeSlice)
+		return unix.SchedSetAttr(threadID, attributes, 0)
+	})
+}
+
+func tuneRuntime(ctx context.Context, minGrowthBytes float64) {
 	if os.Getenv("GOMAXPROCS") == "" {
 		reservedProcessorCount = server.GetLoopCount(coreCount)
 		runtime.GOMAXPROCS(coreCount + spareProcessorCount + reservedProcessorCount)
 	}
 	if os.Getenv("GOGC") == "" {
-		go tuneGarbageCollector(ctx)
+		go tuneGarbageCollector(ctx, minGrowthBytes)
 	}
 }
 
 // tuneGarbageCollector adjusts the GC percentage to the live heap until ctx ends.
 // The default of 100 collects a small heap many times a second, and doubles a
 // large one.
-func tuneGarbageCollector(ctx context.Context) {
+func tuneGarbageCollector(ctx context.Context, minGrowthBytes float64) {
 	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	ticks := time.Tick(tuningInterval)
 	for currentPercent, checkRate := 100, 0.0; ; {
 		checkRate += checkRateWeight * (float64(grpcapi.TakeCheckCount())/tuningInterval.Seconds() - checkRate)
 		metrics.Read(liveHeap)
-		percent := computeGCPercent(liveHeap[0].Value.Uint64(), checkRate)
+		percent := computeGCPercent(liveHeap[0].Value.Uint64(), minGrowthBytes, checkRate)
 		// SetGCPercent stops the world, so small changes are skipped.
 		if 5*percent < 4*currentPercent || 4*percent > 5*currentPercent {
 			debug.SetGCPercent(percent)
@@ -76,7 +100,7 @@ func tuneGarbageCollector(ctx context.Context) {
 	}
 }
 
-func computeGCPercent(liveBytes uint64, unaryCheckRate float64) int {
-	growthBytes := uint64(min(max(unaryCheckRate*heapGrowthBytesPerCheckRate, minHeapGrowthBytes), maxHeapGrowthBytes))
+func computeGCPercent(liveBytes uint64, minGrowthBytes, unaryCheckRate float64) int {
+	growthBytes := uint64(min(max(unaryCheckRate*heapGrowthBytesPerCheckRate, minGrowthBytes), maxHeapGrowthBytes))
 	return int(min(max(100*growthBytes/max(liveBytes, 1), minGCPercent), maxGCPercent))
 }

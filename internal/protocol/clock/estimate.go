@@ -57,6 +57,9 @@ func (e *Estimate) GetInterval(now Reading, unobserved time.Duration, floor mode
 	return interval, nil
 }
 
+// GetError returns the reason why e has no interval at any time, or nil.
+func (e *Estimate) GetError() *apierror.Error { return e.err }
+
 // GetRound returns a lease round such that all remote evidence in e came from that round
 // or a later one. An estimate without an interval counts no evidence and returns
 // math.MaxUint64, so a check that waits for a round gets the refusal at once.

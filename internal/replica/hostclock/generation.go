@@ -29,6 +29,7 @@ const (
 // instruction runs again. Whatever passes CheckGeneration was thus computed before
 // the snapshot, and its later delivery is only a delay. A nil guard checks nothing.
 type GenerationGuard struct {
+	path     string
 	counter  *atomic.Uint64
 	expected uint64
 	exit     func()
@@ -65,7 +66,7 @@ func OpenGenerationGuard(path string, exit func()) (*GenerationGuard, error) {
 		return nil, fmt.Errorf("map %s: %w", path, err)
 	}
 	counter := (*atomic.Uint64)(unsafe.Pointer(&memory[vmclockGenerationOffset]))
-	return &GenerationGuard{counter: counter, expected: counter.Load(), exit: exit}, nil
+	return &GenerationGuard{path: path, counter: counter, expected: counter.Load(), exit: exit}, nil
 }
 
 // CheckGeneration does not return if the machine was restored since the guard was opened.
@@ -74,4 +75,12 @@ func (g *GenerationGuard) CheckGeneration() {
 	if g != nil && g.counter.Load() != g.expected {
 		g.exit()
 	}
+}
+
+// GetOrigin returns the device and the generation with which g was opened, or zero values for a nil guard.
+func (g *GenerationGuard) GetOrigin() (path string, generation uint64) {
+	if g == nil {
+		return "", 0
+	}
+	return g.path, g.expected
 }

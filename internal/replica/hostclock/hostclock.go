@@ -76,3 +76,11 @@ func (c *Clock) SetFault(fault Fault) {
 	realBootTime, _ := c.readRealClocks()
 	c.view.Store(&view{bootTime: c.view.Load().bootTime.ChangeRate(realBootTime, fault.Rate), offset: fault.Offset})
 }
+
+// GetMapping returns the function from the real CLOCK_BOOTTIME to that of ReadClocks.
+func (c *Clock) GetMapping() clock.LinearClock {
+	current := c.view.Load()
+	mapping := current.bootTime
+	mapping.BaseValue += current.offset
+	return mapping
+}

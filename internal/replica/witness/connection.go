@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"polaris.example/grantd/internal/base/rawsocket"
 	"polaris.example/grantd/internal/model/evidence"
 	"polaris.example/grantd/internal/wire"
 )
@@ -68,7 +69,7 @@ func (c *connection) sendRequest(request *wire.WitnessRequest, descriptors ...in
 	}
 	// The deadline bounds the loop, which skips responses to calls that timed out.
 	for {
-		packet, files, err := receivePacket(c.socket, c.buffer[:])
+		packet, files, err := rawsocket.ReceivePacket(c.socket, c.buffer[:])
 		if err != nil {
 			return nil, nil, err
 		}
@@ -85,25 +86,6 @@ func (c *connection) sendRequest(request *wire.WitnessRequest, descriptors ...in
 			return nil, nil, err
 		}
 	}
-}
-
-// receivePacket reads the next packet into buffer, and returns it with the files that accompanied it.
-func receivePacket(socket *net.UnixConn, buffer []byte) (packet []byte, files []*os.File, err error) {
-	const maxFileCount, descriptorSize = 2, 4
-	control := make([]byte, unix.CmsgSpace(maxFileCount*descriptorSize))
-	length, controlLength, _, _, err := socket.ReadMsgUnix(buffer, control)
-	if err != nil {
-		return nil, nil, err
-	}
-	messages, err := unix.ParseSocketControlMessage(control[:controlLength])
-	if err != nil || len(messages) == 0 {
-		return buffer[:length], nil, err
-	}
-	descriptors, err := unix.ParseUnixRights(&messages[0])
-	for _, descriptor := range descriptors {
-		files = append(files, os.NewFile(uintptr(descriptor), "file from the witness socket"))
-	}
-	return buffer[:length], files, err
 }
 
 func closeFiles(files []*os.File) {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"polaris.example/grantd/internal/base/rawsocket"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/replica/hostclock"
 )
@@ -56,7 +57,7 @@ func (r *CounterReader) Attach(ctx context.Context) (waitForExit func() error, e
 	return func() error {
 		defer witness.close()
 		defer r.page.Store(nil)
-		_, _, err := receivePacket(witness.socket, witness.buffer[:])
+		_, _, err := rawsocket.ReceivePacket(witness.socket, witness.buffer[:])
 		return err
 	}, nil
 }

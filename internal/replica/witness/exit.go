@@ -17,13 +17,25 @@ import (
 // maxExitMessageCount bounds the sockets that a witness holds. A replica has one for each other voter.
 const maxExitMessageCount = 16
 
-// getLifetimePipe returns the read end of a pipe whose write end this process never closes. The kernel
-// closes it after the last thread has exited, so the end of the pipe proves that no check can follow.
-var getLifetimePipe = sync.OnceValues(func() (int, error) {
-	var descriptors [2]int
-	err := unix.Pipe2(descriptors[:], unix.O_CLOEXEC|unix.O_NONBLOCK)
-	return descriptors[0], err
+// getLifetimePipe returns the read end and the write end of a pipe that this process never closes. The kernel closes
+// the write end after the last thread of each process that holds it, so the end of the pipe proves that no check can follow.
+var getLifetimePipe = sync.OnceValues(func() (descriptors [2]int, err error) {
+	err = unix.Pipe2(descriptors[:], unix.O_CLOEXEC|unix.O_NONBLOCK)
+	return descriptors, err
 })
+
+// OpenLifetimePipe returns a file that any other process must hold while it answers checks under the leases of this one.
+func OpenLifetimePipe() (*os.File, error) {
+	pipe, err := getLifetimePipe()
+	if err != nil {
+		return nil, err
+	}
+	duplicate, err := unix.FcntlInt(uintptr(pipe[1]), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	return os.NewFile(uintptr(duplicate), "lifetime pipe"), nil
+}
 
 // RegisterExitMessage asks the witness to write message.Token to socket once this process has ended.
 // It needs no network access for that. A witness that restarts forgets the message.
@@ -42,7 +54,11 @@ func (c *Client) RegisterExitMessage(ctx context.Context, message *wire.ExitMess
 	}
 	defer witness.close()
 	controlError := rawSocket.Control(func(descriptor uintptr) {
-		_, _, err = witness.sendRequest(&wire.WitnessRequest{Body: &wire.WitnessRequest_ExitMessage{ExitMessage: message}}, int(descriptor), pipe)
+		_, _, err = witness.sendRequest(
+			&wire.WitnessRequest{Body: &wire.WitnessRequest_ExitMessage{ExitMessage: message}},
+			int(descriptor),
+			pipe[0],
+		)
 	})
 	return errors.Join(controlError, err)
 }

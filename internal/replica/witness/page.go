@@ -130,8 +130,13 @@ func (p *page) writeCounter(counter clock.LinearClock) {
 	runtime.KeepAlive(p)
 }
 
-// readCounter returns the counter at monotonic. It retries only if a write completed meanwhile.
+// readCounter returns the counter at monotonic.
 func (p *page) readCounter(monotonic time.Duration) time.Duration {
+	return p.readCounterClock().GetValue(monotonic)
+}
+
+// readCounterClock retries only if a write completed meanwhile.
+func (p *page) readCounterClock() clock.LinearClock {
 	for {
 		generation := p.layout.counterGeneration.Load()
 		slot := &p.layout.counters[generation%2]
@@ -142,7 +147,7 @@ func (p *page) readCounter(monotonic time.Duration) time.Duration {
 		}
 		if p.layout.counterGeneration.Load() == generation {
 			runtime.KeepAlive(p)
-			return counter.GetValue(monotonic)
+			return counter
 		}
 	}
 }

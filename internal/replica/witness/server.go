@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"polaris.example/grantd/internal/base/rawsocket"
 	"polaris.example/grantd/internal/replica/hostclock"
 	"polaris.example/grantd/internal/wire"
 )
@@ -189,7 +190,7 @@ func (s *server) serveConnection(ctx context.Context, socket *net.UnixConn) erro
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
 	buffer := make([]byte, maxPacketSize)
 	for {
-		request, files, err := receivePacket(socket, buffer)
+		request, files, err := rawsocket.ReceivePacket(socket, buffer)
 		if err != nil {
 			return err
 		}

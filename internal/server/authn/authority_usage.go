@@ -59,6 +59,35 @@ func (a *authorities) findUsage(certificate *x509.Certificate) *authorityUsage {
 	return nil
 }
 
+// AuthorityUsage is the last sampled call that relied on an authority.
+type AuthorityUsage struct {
+	Fingerprint, Subject string
+	Age                  time.Duration
+}
+
+// ListAuthorityUsages omits the authorities that no call has used.
+func (t *TrustStore) ListAuthorityUsages() (usages []AuthorityUsage) {
+	current := t.authorities.Load()
+	for index, certificate := range current.certificates {
+		if last := current.usages[index].last.Load(); last.subject != "" {
+			usages = append(usages, AuthorityUsage{pki.GetFingerprint(certificate), last.subject, time.Since(last.time)})
+		}
+	}
+	return usages
+}
+
+// MergeAuthorityUsages records the calls that another process has served.
+func (t *TrustStore) MergeAuthorityUsages(usages []AuthorityUsage) {
+	current := t.authorities.Load()
+	for _, usage := range usages {
+		sample := &usageSample{usage.Subject, time.Now().Add(-usage.Age)}
+		index := slices.IndexFunc(current.certificates, func(c *x509.Certificate) bool { return pki.GetFingerprint(c) == usage.Fingerprint })
+		if index >= 0 && sample.time.After(current.usages[index].last.Load().time) {
+			current.usages[index].last.Store(sample)
+		}
+	}
+}
+
 // ListAuthorities omits the last callers unless caller is an admin.
 func (t *TrustStore) ListAuthorities(policy *access.Policy, caller *wire.Caller) (statuses []*pb.AuthorityStatus) {
 	current := t.authorities.Load()

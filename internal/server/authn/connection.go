@@ -28,6 +28,8 @@ type Connection struct {
 
 	// handshake is nil once the Listener has delivered the connection.
 	handshake *handshake
+	// passedInput is what another process has read of the handshake.
+	passedInput []byte
 	// Protocol is the name that ALPN selected, or "".
 	Protocol string
 	chain    []*x509.Certificate

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"syscall"
 	"time"
 
@@ -21,6 +22,9 @@ type handshake struct {
 	ctx        context.Context
 	request    admission.Request
 	isAdmitted bool
+	// received is the input so far, until it exceeds MaxPassedBytes.
+	received []byte
+	isPassed bool
 }
 
 // runHandshake identifies the peer and returns the stream that carries its requests.
@@ -62,7 +66,7 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 		return c.Socket.Read(buffer)
 	}
 	h.request.EndStep()
-	byteCount, err := c.Socket.Read(buffer)
+	byteCount, err := c.readHandshakeInput(buffer)
 	if err != nil {
 		return byteCount, err
 	}
@@ -78,10 +82,25 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 	return byteCount, nil
 }
 
+func (c *Connection) readHandshakeInput(buffer []byte) (int, error) {
+	if len(c.passedInput) > 0 {
+		byteCount := copy(buffer, c.passedInput)
+		c.passedInput = slices.Clone(c.passedInput[byteCount:])
+		return byteCount, nil
+	}
+	byteCount, err := c.Socket.Read(buffer)
+	if h := c.handshake; len(h.received) <= MaxPassedBytes {
+		h.received = append(h.received, buffer[:byteCount]...)
+	}
+	return byteCount, err
+}
+
 // Write ends the step of a handshake, because it can block.
 func (c *Connection) Write(data []byte) (int, error) {
-	if c.handshake != nil {
-		c.handshake.request.EndStep()
+	if h := c.handshake; h != nil && h.isPassed {
+		return 0, errPassed
+	} else if h != nil {
+		h.request.EndStep()
 	}
 	return c.Socket.Write(data)
 }

@@ -112,7 +112,11 @@ func (l *Listener) acceptConnection(ctx context.Context) (*Connection, error) {
 		<-l.capacity
 		return nil, err
 	}
-	c := &Connection{Socket: eventloop.NewSocket(socket), authenticator: l.authenticator, listener: l}
+	passed, isPassed := socket.(PassedSocket)
+	if isPassed {
+		socket = passed.Conn
+	}
+	c := &Connection{Socket: eventloop.NewSocket(socket), authenticator: l.authenticator, listener: l, passedInput: passed.Received}
 	c.isAnonymous.Store(true)
 	for oldest := l.tryAddConnection(c); oldest != nil; oldest = l.tryAddConnection(c) {
 		if time.Since(oldest.acceptedAt) < minAnonymousAge {

@@ -83,6 +83,17 @@ func (p *Pipeline) DecideChecks(
 	return nil
 }
 
+// DecideForwardedChecks decides the checks that a check process has received. That process records them.
+func (p *Pipeline) DecideForwardedChecks(ctx context.Context, batch *protocol.CheckBatch) {
+	request, err := p.Admission.StartRequest(batch.Caller.GetSubject(), admission.Check)
+	defer request.Finish()
+	if cmp.Or(err, addCheckMemory(&request, len(batch.Checks))) != nil {
+		batch.Fail(errShedCheck)
+	} else if !p.tryChecks(ctx, &request, batch) {
+		p.finishChecks(ctx, &request, batch)
+	}
+}
+
 func addCheckMemory(request *admission.Request, checkCount int) *apierror.Error {
 	if checkCount == 1 {
 		return nil // The charge for the request covers it.

@@ -59,7 +59,10 @@ var (
 )
 
 func newSliceBuffers() *sliceBuffers {
-	return &sliceBuffers{batch: protocol.CheckBatch{Checks: make([]protocol.Check, 0, SliceCheckCount)}, ids: make([]uint64, 0, SliceCheckCount)}
+	return &sliceBuffers{
+		batch: protocol.CheckBatch{Checks: make([]protocol.Check, 0, SliceCheckCount)},
+		ids:   make([]uint64, 0, SliceCheckCount),
+	}
 }
 
 func (b *sliceBuffers) releaseBuffers() {
@@ -154,6 +157,9 @@ func (s *Stream) deferUndecidedChecks(buffers *sliceBuffers) {
 		} else {
 			pendingIDs = append(pendingIDs, ids[index])
 		}
+	}
+	if buffers.batch.Wait.IsExpensive() {
+		s.owner.SendMessage(codec.AppendExpensiveIDs(nil, pendingIDs))
 	}
 	clear(checks[decidedCount:])
 	buffers.batch.Checks, buffers.ids = checks[:decidedCount], ids[:decidedCount]

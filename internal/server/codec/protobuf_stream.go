@@ -18,6 +18,7 @@ const (
 	tagStreamEarliest  = 3<<3 | typeFixed64
 	tagStreamLatest    = 4<<3 | typeFixed64
 	tagStreamSaturated = 5<<3 | typeVarint
+	tagStreamExpensive = 6<<3 | typeBytes
 
 	tagResultID        = 1<<3 | typeVarint
 	tagResultReason    = 2<<3 | typeVarint
@@ -126,6 +127,15 @@ func AppendStreamResponse(buffer []byte, ids []uint64, checks []protocol.Check) 
 
 // MarkSaturated sets the field saturated of the encoded CheckStreamResponse in response.
 func MarkSaturated(response []byte) []byte { return append(response, tagStreamSaturated, 1) }
+
+// AppendExpensiveIDs appends a CheckStreamResponse that has only expensive_ids.
+func AppendExpensiveIDs(buffer []byte, ids []uint64) []byte {
+	buffer, start := beginField(buffer, tagStreamExpensive)
+	for _, id := range ids {
+		buffer = protowire.AppendVarint(buffer, id)
+	}
+	return endField(buffer, start)
+}
 
 func appendStreamResult(buffer []byte, id uint64, check *protocol.Check, encodedError []byte) []byte {
 	buffer, start := beginField(buffer, tagStreamResult)

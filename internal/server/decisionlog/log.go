@@ -150,7 +150,7 @@ func (l *Log) writeFile() error {
 		return fmt.Errorf("open the decision log: %w", err)
 	}
 	// output keeps its first error for Flush, and a decisionLine always encodes.
-	output := bufio.NewWriterSize(file, 64<<10)
+	output := lineWriter{bufio.NewWriterSize(file, 64<<10)}
 	encoder := json.NewEncoder(output)
 	text, start := string(l.draining.text), int32(0)
 	var line decisionLine
@@ -173,4 +173,14 @@ func (l *Log) writeFile() error {
 	}
 	l.reportedCount = droppedCount
 	return nil
+}
+
+// lineWriter never divides a line between two writes, because a replica and its check process append to one file.
+type lineWriter struct{ *bufio.Writer }
+
+func (w lineWriter) Write(line []byte) (int, error) {
+	if len(line) > w.Available() {
+		_ = w.Flush() // Write returns the same error.
+	}
+	return w.Writer.Write(line)
 }

@@ -31,6 +31,8 @@ type Registry struct {
 	errors         *prometheus.CounterVec
 	writes         *prometheus.CounterVec
 	callDurations  *prometheus.HistogramVec
+	// gatherChild is nil without a child process.
+	gatherChild func() Families
 }
 
 // NewRegistry returns the metrics that every server has.
@@ -65,7 +67,7 @@ func NewRegistry() *Registry {
 
 // NewHandler returns the handler of a scrape.
 func (m *Registry) NewHandler() http.Handler {
-	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{})
+	return promhttp.HandlerFor(m, promhttp.HandlerOpts{})
 }
 
 // CountErrors counts failed calls or items.

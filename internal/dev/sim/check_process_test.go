@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/protocol"
+)
+
+func TestCheckProcessOfAPausedReplicaAnswersOnlyUnderItsLease(t *testing.T) {
+	for _, mayFreeze := range []bool{false, true} {
+		t.Run(fmt.Sprint("may freeze: ", mayFreeze), func(t *testing.T) {
+			s := newScenario(t, Options{MayFreeze: mayFreeze})
+			writer, paused := s.getMachine("a1"), s.getMachine("c1")
+			target := s.requireGrant(writer, time.Hour)
+			allowCount := 0
+			s.streamChecks([]*machine{paused}, 3*time.Second, func(m *machine, check protocol.Check) {
+				if m.process.paused && check.Decision.Reason == pb.Reason_ALLOWED && check.Err == nil {
+					allowCount++
+				}
+			}, modeStream)
+			s.runFor(500 * time.Millisecond)
+			resume := pauseReplicaAlone(paused)
+			s.requireRevoke(writer, target)
+			s.runFor(time.Second)
+			resume()
+			s.runFor(2 * time.Second)
+			if allowCount == 0 {
+				t.Error("the check process answered no check during the pause of its replica")
+			}
+		})
+	}
+}
+
+func TestCheckProcessRefusesAnExpiredCredential(t *testing.T) {
+	s := newScenario(t, Options{})
+	p, caller := s.getMachine("c1").process, newCaller(adminSubject)
+	caller.NotAfterUnixNanos = int64(s.getTrueTime().Add(2 * time.Second))
+	newBatch := func() *protocol.CheckBatch {
+		return &protocol.CheckBatch{Caller: caller, Checks: []protocol.Check{{Query: productionQuery}}}
+	}
+	s.runFor(time.Second)
+	p.forwardChecks(newBatch())
+	for _, expected := range []bool{true, false} {
+		if isAnswered := p.tryInCheckProcess(newBatch()); isAnswered != expected {
+			t.Errorf("the check process answered: %t, expected %t", isAnswered, expected)
+		}
+		s.runFor(time.Second)
+	}
+}

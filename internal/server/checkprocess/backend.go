@@ -1,0 +1,133 @@
+package checkprocess
+
+import (
+	"context"
+	"net/rpc"
+	"sync"
+	"time"
+
+	"polaris.example/grantd/internal/base/sharedmemory"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/protocol"
+	"polaris.example/grantd/internal/protocol/clock"
+	"polaris.example/grantd/internal/replica/hostclock"
+	"polaris.example/grantd/internal/state/index"
+	"polaris.example/grantd/internal/wire"
+)
+
+var errNoCalls = apierror.New(apierror.FailedPrecondition, "the check process serves only checks")
+
+// Backend is the server.CheckBackend of a check process.
+type Backend struct {
+	page       *page
+	hostClock  *hostclock.Clock
+	generation *hostclock.GenerationGuard
+	host       *rpc.Client
+	rights     rightsCache
+
+	// indexMutex keeps the index mapped while it is read.
+	indexMutex sync.RWMutex
+	index      mappedIndex
+}
+
+// mappedIndex is the latest index that the replica has sent. memory is nil if that was none.
+type mappedIndex struct {
+	number uint64
+	memory *sharedmemory.Memory
+	reader *index.Reader
+}
+
+func (b *Backend) replaceIndex(next mappedIndex) {
+	b.indexMutex.Lock()
+	previous := b.index
+	b.index = next
+	b.indexMutex.Unlock()
+	if previous.memory != nil {
+		previous.memory.Release()
+	}
+}
+
+func (b *Backend) readClocks(state *replicaState) clock.Reading {
+	now := state.clocks.ReadClocks(b.hostClock)
+	// Every answer depends on a reading that follows the arrival of its check.
+	b.generation.CheckGeneration()
+	return now
+}
+
+// TryChecks implements check.Backend.
+func (b *Backend) TryChecks(batch *protocol.CheckBatch) bool {
+	if batch.Yield != nil {
+		// An expensive check is forwarded, so that it competes with no loop for this process.
+		batch.Wait = protocol.Wait{}
+		return false
+	}
+	var state replicaState
+	b.page.state.Load(&state)
+	if !state.view.IsUsable() {
+		return batch.Fail(b.page.loadFailure())
+	}
+	b.indexMutex.RLock()
+	defer b.indexMutex.RUnlock()
+	if b.index.memory != nil && b.index.number == state.indexNumber {
+		readClocks := func() clock.Reading { return b.readClocks(&state) }
+		b.page.leaseCheckCount.Add(state.view.TryChecks(batch, b.rights.findRights(batch.Caller), *b.index.reader, readClocks))
+	}
+	return batch.CountUndecided() == 0
+}
+
+// WaitForChecks forwards the undecided checks. The replica limits their wait.
+func (b *Backend) WaitForChecks(_ context.Context, batch *protocol.CheckBatch, resume func()) {
+	go func() {
+		defer resume()
+		if response, err := b.callHost(newForwardRequest(batch)); err != nil {
+			batch.Fail(apierror.New(apierror.Recovering, "the check process cannot reach its replica: %v", err))
+		} else {
+			storeResults(batch, response.Results)
+		}
+	}()
+}
+
+func (b *Backend) callHost(request *ForwardRequest) (*ForwardResponse, error) {
+	response := &ForwardResponse{}
+	if err := b.host.Call(serviceName+".DecideChecks", request, response); err != nil {
+		return nil, err
+	}
+	b.rights.storeRights(request.Caller, response.Rights)
+	return response, nil
+}
+
+// ObserveCaller implements check.Backend.
+func (b *Backend) ObserveCaller(timebase *clock.CallerTimebase, stamp int64) clock.Stamp {
+	var state replicaState
+	b.page.state.Load(&state)
+	return state.view.ObserveCaller(timebase, stamp, b.readClocks(&state))
+}
+
+// GetReadiness implements check.Backend.
+func (b *Backend) GetReadiness() *apierror.Error {
+	var state replicaState
+	b.page.state.Load(&state)
+	if !state.view.IsUsable() {
+		return b.page.loadFailure()
+	}
+	return state.view.GetReadiness(b.readClocks(&state))
+}
+
+// IsCredentialValid implements authn.Validator. A server calls it for each new connection, and
+// then every second. That also renews the caller's rights ahead of most of its checks.
+func (b *Backend) IsCredentialValid(caller *wire.Caller, margin time.Duration) bool {
+	var state replicaState
+	b.page.state.Load(&state)
+	if model.Time(caller.GetNotAfterUnixNanos()) <= state.view.GetFloor().Add(margin) {
+		return false
+	}
+	if rights := b.rights.findRights(caller); rights.Generation != 0 && rights.Generation == state.view.GetAccessGeneration() {
+		return true
+	}
+	response, err := b.callHost(&ForwardRequest{Caller: caller})
+	return err == nil && !response.IsCredentialRevoked
+}
+
+// AuthenticateCaller implements authn.Validator.
+func (*Backend) AuthenticateCaller(context.Context, *wire.Caller) *apierror.Error { return errNoCalls }

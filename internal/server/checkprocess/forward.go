@@ -1,0 +1,90 @@
+package checkprocess
+
+import (
+	"unsafe"
+
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/protocol"
+	"polaris.example/grantd/internal/protocol/clock"
+	"polaris.example/grantd/internal/wire"
+)
+
+// ForwardRequest holds the checks of one caller that the child could not decide. It may hold none.
+type ForwardRequest struct {
+	Caller *wire.Caller
+	Stamp  rawValue[clock.Stamp]
+	Checks []forwardedCheck
+}
+
+type forwardedCheck struct {
+	Query  model.Query
+	Quorum bool
+}
+
+// ForwardResponse holds the results, and what the child may assume about their caller.
+type ForwardResponse struct {
+	Results []forwardedResult
+	Rights  protocol.CallerRights
+	// IsCredentialRevoked also covers a retired authority.
+	IsCredentialRevoked bool
+}
+
+type forwardedResult struct {
+	Decision rawValue[model.Decision]
+	Index    uint64
+	Interval model.Interval
+	Err      *apierror.Error
+}
+
+func newForwardRequest(batch *protocol.CheckBatch) *ForwardRequest {
+	request := &ForwardRequest{Caller: batch.Caller, Stamp: rawValue[clock.Stamp]{batch.Stamp}}
+	for _, check := range batch.Checks {
+		if !check.Decided {
+			request.Checks = append(request.Checks, forwardedCheck{check.Query, check.Quorum})
+		}
+	}
+	return request
+}
+
+func (r *ForwardRequest) newBatch() *protocol.CheckBatch {
+	batch := &protocol.CheckBatch{Caller: r.Caller, Stamp: r.Stamp.value}
+	for _, check := range r.Checks {
+		batch.Checks = append(batch.Checks, protocol.Check{Query: check.Query, Quorum: check.Quorum})
+	}
+	return batch
+}
+
+func listResults(batch *protocol.CheckBatch) (results []forwardedResult) {
+	for _, check := range batch.Checks {
+		results = append(results, forwardedResult{rawValue[model.Decision]{check.Decision}, check.Index, check.Interval, check.Err})
+	}
+	return results
+}
+
+// storeResults decides the checks of batch that newForwardRequest has taken.
+func storeResults(batch *protocol.CheckBatch, results []forwardedResult) {
+	for position := range batch.Checks {
+		if check := &batch.Checks[position]; !check.Decided {
+			result := results[0]
+			results = results[1:]
+			*check = protocol.Check{
+				Query: check.Query, Decided: true, Decision: result.Decision.value, Index: result.Index, Interval: result.Interval, Err: result.Err,
+			}
+		}
+	}
+}
+
+// rawValue is encoded as its memory, which must hold no address. Both processes run the same executable.
+type rawValue[T any] struct{ value T }
+
+func (v *rawValue[T]) getBytes() []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(v)), unsafe.Sizeof(*v))
+}
+
+func (v *rawValue[T]) GobEncode() ([]byte, error) { return v.getBytes(), nil }
+
+func (v *rawValue[T]) GobDecode(data []byte) error {
+	copy(v.getBytes(), data)
+	return nil
+}

@@ -1,0 +1,4 @@
+package index
+
+// GetReader returns a Reader for the writer's own process.
+func (x *Index) GetReader() Reader { return Reader{x} }
