@@ -86,7 +86,7 @@ func (c *Client) AcceptDataLoss(ctx context.Context) error {
 	return err
 }
 
-// ConfirmDisks tells a replica whose status has DisksUnverified that no disk was restored, so that its cold start
+// ConfirmDisks tells a replica whose status has DisksUnverified that no machine was restored, so that its recovery
 // may proceed. It selects the replica as [Client.GetStatus] does. The client's certificate must have that replica's RecoverySubject.
 func (c *Client) ConfirmDisks(ctx context.Context) error {
 	_, err := callEachOnce[pb.ConfirmDisksResponse](ctx, c, pb.AdminService_ConfirmDisks_FullMethodName, &pb.ConfirmDisksRequest{})

@@ -559,10 +559,10 @@ type GetStatusResponse struct {
 	HostClockStopped bool `protobuf:"varint,36,opt,name=host_clock_stopped,json=hostClockStopped,proto3" json:"host_clock_stopped,omitempty"`
 	// True from a restore or a data loss until AcceptGrants: only the recovery certificate is accepted.
 	Quarantined bool `protobuf:"varint,37,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
-	// While a cold start waits for an operator: the subject of the certificate that
+	// While the replica waits for an operator: the subject of the certificate that
 	// this replica requires for AcceptDataLoss and ConfirmDisks. It differs for each replica and each outage.
 	RecoverySubject string `protobuf:"bytes,38,opt,name=recovery_subject,json=recoverySubject,proto3" json:"recovery_subject,omitempty"`
-	// True while a cold start waits for ConfirmDisks or AcceptDataLoss, because its disks may have been restored.
+	// True while the replica accepts ConfirmDisks, because disks or machines may have been restored.
 	DisksUnverified bool `protobuf:"varint,47,opt,name=disks_unverified,json=disksUnverified,proto3" json:"disks_unverified,omitempty"`
 	// The certificates in the replica's CA file.
 	Authorities []*AuthorityStatus `protobuf:"bytes,39,rep,name=authorities,proto3" json:"authorities,omitempty"`

@@ -1535,7 +1535,7 @@ type AdminServiceClient interface {
 	// certificate must have the replica's recovery_subject, or be the one that a restore named.
 	// It is then the only credential that the cluster accepts, as an admin, until AcceptGrants.
 	AcceptDataLoss(ctx context.Context, in *AcceptDataLossRequest, opts ...grpc.CallOption) (*AcceptDataLossResponse, error)
-	// Lets a cold start proceed whose disks are unverified, by stating that none was restored.
+	// Lets a recovery proceed whose disks are unverified, by stating that no machine was restored.
 	// The caller's certificate must have the replica's recovery_subject.
 	ConfirmDisks(ctx context.Context, in *ConfirmDisksRequest, opts ...grpc.CallOption) (*ConfirmDisksResponse, error)
 	// Makes the voters of a cluster without a quorum use a new machine for one of them.
@@ -1783,7 +1783,7 @@ type AdminServiceServer interface {
 	// certificate must have the replica's recovery_subject, or be the one that a restore named.
 	// It is then the only credential that the cluster accepts, as an admin, until AcceptGrants.
 	AcceptDataLoss(context.Context, *AcceptDataLossRequest) (*AcceptDataLossResponse, error)
-	// Lets a cold start proceed whose disks are unverified, by stating that none was restored.
+	// Lets a recovery proceed whose disks are unverified, by stating that no machine was restored.
 	// The caller's certificate must have the replica's recovery_subject.
 	ConfirmDisks(context.Context, *ConfirmDisksRequest) (*ConfirmDisksResponse, error)
 	// Makes the voters of a cluster without a quorum use a new machine for one of them.

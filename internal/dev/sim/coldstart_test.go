@@ -89,25 +89,27 @@ func TestColdStartEndsAJointMembershipWithoutAMajority(t *testing.T) {
 }
 
 func TestRestoredVoterFormsNoMajority(t *testing.T) {
-	for backupIndex, name := range []string{"image from init", "image from before the revoke"} {
-		t.Run(name, func(t *testing.T) {
-			s := newScenario(t, Options{Seed: 1, RetainLog: true})
-			a1, restored, uninformed := s.getMachine("a1"), s.getMachine("b1"), s.getMachines("b2", "c1")
-			target := s.requireGrant(a1, time.Hour)
-			s.runFor(200 * time.Millisecond)
-			restored.backUpDisk()
-			s.network.partitionMachines(uninformed, s.getOthers(uninformed...))
-			s.requireRevoke(a1, target)
+	runWithSeveralSeeds(t, func(t *testing.T, seed uint64) {
+		for backupIndex, name := range []string{"image from init", "image from before the revoke"} {
+			t.Run(name, func(t *testing.T) {
+				s := newScenario(t, Options{Seed: seed, RetainLog: true})
+				a1, restored, uninformed := s.getMachine("a1"), s.getMachine("b1"), s.getMachines("b2", "c1")
+				target := s.requireGrant(a1, time.Hour)
+				s.runFor(200 * time.Millisecond)
+				restored.backUpDisk()
+				s.network.partitionMachines(uninformed, s.getOthers(uninformed...))
+				s.requireRevoke(a1, target)
 
-			isolated := append([]*machine{restored}, uninformed...)
-			s.network.healPartitions()
-			s.network.partitionMachines(isolated, s.getOthers(isolated...))
-			restored.replaceDisk(restored.backups[backupIndex])
-			restored.bootMachine()
-			s.streamChecks(isolated, 4*time.Second, ignoreCheck)
-			s.runFor(5 * time.Second)
-		})
-	}
+				isolated := append([]*machine{restored}, uninformed...)
+				s.network.healPartitions()
+				s.network.partitionMachines(isolated, s.getOthers(isolated...))
+				restored.replaceDisk(restored.backups[backupIndex])
+				restored.bootMachine()
+				s.streamChecks(isolated, 4*time.Second, ignoreCheck)
+				s.runFor(5 * time.Second)
+			})
+		}
+	})
 }
 
 // Two clusters with one cluster ID and one seed have the same terms at the same indexes, but other entries.

@@ -77,27 +77,33 @@ func TestUncorrectedFreezeHidesNoMemoryImage(t *testing.T) {
 
 // a1 was frozen, so it accepts the younger image until it hears a2. A round of those three would make it trust the older image.
 func TestEarlierRepliesOfAnImageConfirmNoRound(t *testing.T) {
-	s := newScenario(t, Options{Seed: 1, MayFreeze: true})
-	a1, b2 := s.getMachine("a1"), s.getMachine("b2")
-	s.network.intercept = func(_ link, envelope *wire.Envelope) bool { return envelope.GetRaft() != nil }
-	s.isolateNodes("a1", "a2")
-	s.network.partitionMachines(s.getMachines("a1"), s.getMachines("a2"))
-	resumeOlder := takeMemoryImage(s.getMachine("b1"), false)
-	s.runFor(2 * time.Second)
-	resumeYounger := takeMemoryImage(s.getMachine("c1"), false)
-	s.network.intercept = nil
-	s.freezeDuring(a1, func() { s.runFor(2 * time.Second) })
-	a1.process.resumeExecution()
-	target := s.requireGrant(b2, time.Hour)
-	s.runFor(minImageAge - 2*time.Second)
-	s.isolateNodes("b2")
-	s.network.partitionMachines(s.getMachines("a2"), s.machines)
-	resumeOlder()
-	resumeYounger()
-	s.runFor(time.Second)
-	s.network.healPartitions()
-	s.network.partitionMachines(s.getMachines("b2"), s.machines)
-	s.expectNoRead(a1, target, time.Second)
+	runWithSeveralSeeds(t, func(t *testing.T, seed uint64) {
+		s := newScenario(t, Options{Seed: seed, MayFreeze: true})
+		a1, b2 := s.getMachine("a1"), s.getMachine("b2")
+		// The images get no entry that a1 lacks, so it can count their replies.
+		s.network.intercept = func(_ link, envelope *wire.Envelope) bool { return envelope.GetRaft() != nil }
+		s.isolateNodes("a1", "a2")
+		s.network.partitionMachines(s.getMachines("a1"), s.getMachines("a2"))
+		resumeOlder := takeMemoryImage(s.getMachine("b1"), false)
+		s.runFor(2 * time.Second)
+		resumeYounger, resumeAt := takeMemoryImage(s.getMachine("c1"), false), s.now+minImageAge
+		s.network.intercept = nil
+		s.freezeDuring(a1, func() { s.runFor(2 * time.Second) })
+		a1.process.resumeExecution()
+		target := s.requireGrant(b2, time.Hour)
+		s.runFor(resumeAt - s.now)
+		s.network.partitionMachines(s.machines, s.machines)
+		s.isolateNodes("b2")
+		s.network.partitionMachines(s.getMachines("a2"), s.machines)
+		// The counter of the younger image would expose the older one.
+		s.network.intercept = func(path link, _ *wire.Envelope) bool { return path == link{"c1", "b1"} }
+		resumeOlder()
+		resumeYounger()
+		s.runFor(time.Second)
+		s.network.healPartitions()
+		s.network.partitionMachines(s.getMachines("b2"), s.machines)
+		s.expectNoRead(a1, target, time.Second)
+	})
 }
 
 // Both timebases of a1 have gained 4.5 s, and its witness can no longer correct that.

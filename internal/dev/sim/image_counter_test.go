@@ -7,7 +7,6 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/replica/witness"
 	"polaris.example/grantd/internal/wire"
 )
@@ -235,8 +234,10 @@ func TestConflictingAppendForksNoLog(t *testing.T) {
 		leader.killProcess()
 		s.isolateNodes("c1", leader.name)
 		resume()
-		query := model.Query{Subject: "user:bob", Action: action, Resource: "wiki"}
-		s.clients.sendWrite(s.getMachine(leader.name), adminSubject, newGrantWrite(s.newOperationID(), query, time.Hour), ignoreWrite)
+		// The image has no clock, so it appends only revocations.
+		request := &pb.RevokeSubjectRequest{OperationId: s.newOperationID(), Subject: "user:bob"}
+		write := &pb.Write{Operation: &pb.Write_RevokeSubject{RevokeSubject: request}}
+		s.clients.sendWrite(s.getMachine(leader.name), adminSubject, write, ignoreWrite)
 		s.runFor(time.Second)
 		s.requireRevokeSurvives()
 	})
