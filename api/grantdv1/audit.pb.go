@@ -940,9 +940,12 @@ type QueryAuditRequest struct {
 	// Selects only security events, which is much faster.
 	SecurityOnly bool `protobuf:"varint,8,opt,name=security_only,json=securityOnly,proto3" json:"security_only,omitempty"`
 	// A stored group that the change concerns: as the holder of a grant, or on either side of a membership.
-	Group         string `protobuf:"bytes,20,opt,name=group,proto3" json:"group,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Group string `protobuf:"bytes,20,opt,name=group,proto3" json:"group,omitempty"`
+	// Also selects the changes to the grants and the nesting of the groups that subject is in now, directly or not.
+	// A caller that is not an auditor gets only those since it joined, without their writes and reasons.
+	IncludeInherited bool `protobuf:"varint,21,opt,name=include_inherited,json=includeInherited,proto3" json:"include_inherited,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *QueryAuditRequest) Reset() {
@@ -1036,6 +1039,13 @@ func (x *QueryAuditRequest) GetGroup() string {
 		return x.Group
 	}
 	return ""
+}
+
+func (x *QueryAuditRequest) GetIncludeInherited() bool {
+	if x != nil {
+		return x.IncludeInherited
+	}
+	return false
 }
 
 type QueryAuditResponse struct {
@@ -1185,7 +1195,9 @@ type AuditMatch struct {
 	Event  *AuditEvent  `protobuf:"bytes,8,opt,name=event,proto3" json:"event,omitempty"`
 	// The write revoked an ancestor, its subject or the entitlement of a grant of the queried
 	// subject. event.change then describes that grant, and is not part of the record.
-	ByCascade     bool `protobuf:"varint,9,opt,name=by_cascade,json=byCascade,proto3" json:"by_cascade,omitempty"`
+	ByCascade bool `protobuf:"varint,9,opt,name=by_cascade,json=byCascade,proto3" json:"by_cascade,omitempty"`
+	// The group of the queried subject because of which include_inherited selected the event.
+	ThroughGroup  string `protobuf:"bytes,10,opt,name=through_group,json=throughGroup,proto3" json:"through_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1281,6 +1293,13 @@ func (x *AuditMatch) GetByCascade() bool {
 		return x.ByCascade
 	}
 	return false
+}
+
+func (x *AuditMatch) GetThroughGroup() string {
+	if x != nil {
+		return x.ThroughGroup
+	}
+	return ""
 }
 
 type ExportAuditRequest struct {
@@ -1741,7 +1760,7 @@ const file_grantd_v1_audit_proto_rawDesc = "" +
 	"\x12MEMBERSHIP_EXPIRED\x10\x1a\x12\x16\n" +
 	"\x12ACTION_SET_CHANGED\x10\x1b\x12\x17\n" +
 	"\x13ENTITLEMENT_UPDATED\x10\x1e\x12\x18\n" +
-	"\x14ENTITLEMENT_NARROWED\x10\x1f\"\xdc\x02\n" +
+	"\x14ENTITLEMENT_NARROWED\x10\x1f\"\x89\x03\n" +
 	"\x11QueryAuditRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x129\n" +
@@ -1753,7 +1772,8 @@ const file_grantd_v1_audit_proto_rawDesc = "" +
 	"\n" +
 	"page_token\x18\a \x01(\tR\tpageToken\x12#\n" +
 	"\rsecurity_only\x18\b \x01(\bR\fsecurityOnly\x12\x14\n" +
-	"\x05group\x18\x14 \x01(\tR\x05group\"\x96\x01\n" +
+	"\x05group\x18\x14 \x01(\tR\x05group\x12+\n" +
+	"\x11include_inherited\x18\x15 \x01(\bR\x10includeInherited\"\x96\x01\n" +
 	"\x12QueryAuditResponse\x12/\n" +
 	"\amatches\x18\x01 \x03(\v2\x15.grantd.v1.AuditMatchR\amatches\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12'\n" +
@@ -1770,7 +1790,7 @@ const file_grantd_v1_audit_proto_rawDesc = "" +
 	"\bFETCHING\x10\x03\x12\b\n" +
 	"\x04LOST\x10\x04\x12\x11\n" +
 	"\rCHECK_REPLICA\x10\x05\x12\x13\n" +
-	"\x0fCASCADE_UNKNOWN\x10\x06\"\xdc\x02\n" +
+	"\x0fCASCADE_UNKNOWN\x10\x06\"\x81\x03\n" +
 	"\n" +
 	"AuditMatch\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
@@ -1783,7 +1803,9 @@ const file_grantd_v1_audit_proto_rawDesc = "" +
 	"\x06caller\x18\a \x01(\v2\x16.grantd.v1.AuditCallerR\x06caller\x12+\n" +
 	"\x05event\x18\b \x01(\v2\x15.grantd.v1.AuditEventR\x05event\x12\x1d\n" +
 	"\n" +
-	"by_cascade\x18\t \x01(\bR\tbyCascade\"Z\n" +
+	"by_cascade\x18\t \x01(\bR\tbyCascade\x12#\n" +
+	"\rthrough_group\x18\n" +
+	" \x01(\tR\fthroughGroup\"Z\n" +
 	"\x12ExportAuditRequest\x12%\n" +
 	"\x0estart_sequence\x18\x01 \x01(\x04R\rstartSequence\x12\x1d\n" +
 	"\n" +

@@ -843,7 +843,7 @@ func (x *ExplainedGrant) GetEnding() *Ending {
 type Ending struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cause Ending_Cause           `protobuf:"varint,1,opt,name=cause,proto3,enum=grantd.v1.Ending_Cause" json:"cause,omitempty"`
-	// One of these three is set.
+	// At most one of these three is set. For a link that the caller may not read, only cause, ended_at and index are.
 	GrantId       string `protobuf:"bytes,2,opt,name=grant_id,json=grantId,proto3" json:"grant_id,omitempty"`
 	MembershipId  string `protobuf:"bytes,3,opt,name=membership_id,json=membershipId,proto3" json:"membership_id,omitempty"`
 	EntitlementId string `protobuf:"bytes,4,opt,name=entitlement_id,json=entitlementId,proto3" json:"entitlement_id,omitempty"`

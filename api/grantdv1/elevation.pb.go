@@ -44,21 +44,24 @@ const (
 	AccessRequest_EXPIRED AccessRequest_State = 8
 	// The grants now belong to the request extension_request_id.
 	AccessRequest_EXTENDED AccessRequest_State = 9
+	// A pending extension ended because another extension of the same access was granted. Before cluster format 3 it is REVOKED.
+	AccessRequest_SUPERSEDED AccessRequest_State = 10
 )
 
 // Enum value maps for AccessRequest_State.
 var (
 	AccessRequest_State_name = map[int32]string{
-		0: "STATE_UNSPECIFIED",
-		1: "PENDING",
-		2: "ACTIVE",
-		3: "DENIED",
-		4: "CANCELED",
-		5: "TIMED_OUT",
-		6: "RELEASED",
-		7: "REVOKED",
-		8: "EXPIRED",
-		9: "EXTENDED",
+		0:  "STATE_UNSPECIFIED",
+		1:  "PENDING",
+		2:  "ACTIVE",
+		3:  "DENIED",
+		4:  "CANCELED",
+		5:  "TIMED_OUT",
+		6:  "RELEASED",
+		7:  "REVOKED",
+		8:  "EXPIRED",
+		9:  "EXTENDED",
+		10: "SUPERSEDED",
 	}
 	AccessRequest_State_value = map[string]int32{
 		"STATE_UNSPECIFIED": 0,
@@ -71,6 +74,7 @@ var (
 		"REVOKED":           7,
 		"EXPIRED":           8,
 		"EXTENDED":          9,
+		"SUPERSEDED":        10,
 	}
 )
 
@@ -1338,7 +1342,9 @@ type ListEntitlementsRequest struct {
 	PageSize  uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	PageToken string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// Optional filter: an entitlement's ID or name.
-	Entitlement   string `protobuf:"bytes,4,opt,name=entitlement,proto3" json:"entitlement,omitempty"`
+	Entitlement string `protobuf:"bytes,4,opt,name=entitlement,proto3" json:"entitlement,omitempty"`
+	// Applies REQUESTABLE or APPROVABLE to this subject and its stored groups, in place of the caller. Requires the auditor role.
+	Subject       string `protobuf:"bytes,5,opt,name=subject,proto3" json:"subject,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1397,6 +1403,13 @@ func (x *ListEntitlementsRequest) GetPageToken() string {
 func (x *ListEntitlementsRequest) GetEntitlement() string {
 	if x != nil {
 		return x.Entitlement
+	}
+	return ""
+}
+
+func (x *ListEntitlementsRequest) GetSubject() string {
+	if x != nil {
+		return x.Subject
 	}
 	return ""
 }
@@ -1546,8 +1559,10 @@ type ListRequestsRequest struct {
 	state protoimpl.MessageState    `protogen:"open.v1"`
 	Scope ListRequestsRequest_Scope `protobuf:"varint,1,opt,name=scope,proto3,enum=grantd.v1.ListRequestsRequest_Scope" json:"scope,omitempty"`
 	// Default 100, at most 1,000.
-	PageSize      uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	PageToken     string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageSize  uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Applies a scope other than ALL to this subject and its stored groups, in place of the caller. Requires the auditor role.
+	Subject       string `protobuf:"bytes,4,opt,name=subject,proto3" json:"subject,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1599,6 +1614,13 @@ func (x *ListRequestsRequest) GetPageSize() uint32 {
 func (x *ListRequestsRequest) GetPageToken() string {
 	if x != nil {
 		return x.PageToken
+	}
+	return ""
+}
+
+func (x *ListRequestsRequest) GetSubject() string {
+	if x != nil {
+		return x.Subject
 	}
 	return ""
 }
@@ -1826,7 +1848,7 @@ const file_grantd_v1_elevation_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12N\n" +
 	"\x15credential_expires_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x13credentialExpiresAt\x12-\n" +
 	"\x12certificate_serial\x18\x03 \x01(\tR\x11certificateSerial\x12<\n" +
-	"\x1aauthority_key_fingerprints\x18\x04 \x03(\fR\x18authorityKeyFingerprints\"\xe6\t\n" +
+	"\x1aauthority_key_fingerprints\x18\x04 \x03(\fR\x18authorityKeyFingerprints\"\xf6\t\n" +
 	"\rAccessRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x124\n" +
@@ -1857,7 +1879,7 @@ const file_grantd_v1_elevation_proto_rawDesc = "" +
 	"\x13extended_request_id\x18\x19 \x01(\tR\x11extendedRequestId\x120\n" +
 	"\x14extension_request_id\x18\x1a \x01(\tR\x12extensionRequestId\x12;\n" +
 	"\vnotified_at\x18\x1b \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"notifiedAt\"\x96\x01\n" +
+	"notifiedAt\"\xa6\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPENDING\x10\x01\x12\n" +
@@ -1870,7 +1892,10 @@ const file_grantd_v1_elevation_proto_rawDesc = "" +
 	"\bRELEASED\x10\x06\x12\v\n" +
 	"\aREVOKED\x10\a\x12\v\n" +
 	"\aEXPIRED\x10\b\x12\f\n" +
-	"\bEXTENDED\x10\t\"\x8d\x01\n" +
+	"\bEXTENDED\x10\t\x12\x0e\n" +
+	"\n" +
+	"SUPERSEDED\x10\n" +
+	"\"\x8d\x01\n" +
 	"\x06Review\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12.\n" +
@@ -1905,13 +1930,14 @@ const file_grantd_v1_elevation_proto_rawDesc = "" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xf8\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x92\x02\n" +
 	"\x17ListEntitlementsRequest\x12>\n" +
 	"\x05scope\x18\x01 \x01(\x0e2(.grantd.v1.ListEntitlementsRequest.ScopeR\x05scope\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\x12 \n" +
-	"\ventitlement\x18\x04 \x01(\tR\ventitlement\"?\n" +
+	"\ventitlement\x18\x04 \x01(\tR\ventitlement\x12\x18\n" +
+	"\asubject\x18\x05 \x01(\tR\asubject\"?\n" +
 	"\x05Scope\x12\x15\n" +
 	"\x11SCOPE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vREQUESTABLE\x10\x01\x12\x0e\n" +
@@ -1924,12 +1950,13 @@ const file_grantd_v1_elevation_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\"H\n" +
 	"\x12GetRequestResponse\x122\n" +
-	"\arequest\x18\x01 \x01(\v2\x18.grantd.v1.AccessRequestR\arequest\"\xc6\x01\n" +
+	"\arequest\x18\x01 \x01(\v2\x18.grantd.v1.AccessRequestR\arequest\"\xe0\x01\n" +
 	"\x13ListRequestsRequest\x12:\n" +
 	"\x05scope\x18\x01 \x01(\x0e2$.grantd.v1.ListRequestsRequest.ScopeR\x05scope\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\tR\tpageToken\"7\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\x12\x18\n" +
+	"\asubject\x18\x04 \x01(\tR\asubject\"7\n" +
 	"\x05Scope\x12\x15\n" +
 	"\x11SCOPE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -850,8 +850,11 @@ type ListGroupsRequest struct {
 	// Optional filter.
 	Group string `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
 	// Default 100, at most 1,000.
-	PageSize      uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	PageToken     string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageSize  uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Selects the groups that name this subject as an administrator. Any caller may give its own,
+	// which also selects the groups that name a group of its credential.
+	Administrator string `protobuf:"bytes,4,opt,name=administrator,proto3" json:"administrator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -903,6 +906,13 @@ func (x *ListGroupsRequest) GetPageSize() uint32 {
 func (x *ListGroupsRequest) GetPageToken() string {
 	if x != nil {
 		return x.PageToken
+	}
+	return ""
+}
+
+func (x *ListGroupsRequest) GetAdministrator() string {
+	if x != nil {
+		return x.Administrator
 	}
 	return ""
 }
@@ -970,8 +980,14 @@ type ListMembershipsRequest struct {
 	// Also list removed and expired memberships that are still retained.
 	IncludeInactive bool `protobuf:"varint,4,opt,name=include_inactive,json=includeInactive,proto3" json:"include_inactive,omitempty"`
 	// Default 100, at most 1,000.
-	PageSize      uint32 `protobuf:"varint,5,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	PageToken     string `protobuf:"bytes,6,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageSize  uint32 `protobuf:"varint,5,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken string `protobuf:"bytes,6,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Also selects the memberships of the groups that the member is in now, directly or not. Cannot be combined with group.
+	IncludeInherited bool `protobuf:"varint,7,opt,name=include_inherited,json=includeInherited,proto3" json:"include_inherited,omitempty"`
+	// Selects the members whose name contains this text, in any letter case.
+	MemberContains string `protobuf:"bytes,8,opt,name=member_contains,json=memberContains,proto3" json:"member_contains,omitempty"`
+	// Selects the memberships that this subject added. Without a group or a member, it searches all and requires the auditor role.
+	Issuer        string `protobuf:"bytes,9,opt,name=issuer,proto3" json:"issuer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1044,6 +1060,27 @@ func (x *ListMembershipsRequest) GetPageSize() uint32 {
 func (x *ListMembershipsRequest) GetPageToken() string {
 	if x != nil {
 		return x.PageToken
+	}
+	return ""
+}
+
+func (x *ListMembershipsRequest) GetIncludeInherited() bool {
+	if x != nil {
+		return x.IncludeInherited
+	}
+	return false
+}
+
+func (x *ListMembershipsRequest) GetMemberContains() string {
+	if x != nil {
+		return x.MemberContains
+	}
+	return ""
+}
+
+func (x *ListMembershipsRequest) GetIssuer() string {
+	if x != nil {
+		return x.Issuer
 	}
 	return ""
 }
@@ -1283,15 +1320,16 @@ const file_grantd_v1_group_proto_rawDesc = "" +
 	"\x16DeleteActionSetRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"e\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x8b\x01\n" +
 	"\x11ListGroupsRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\tR\tpageToken\"f\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\x12$\n" +
+	"\radministrator\x18\x04 \x01(\tR\radministrator\"f\n" +
 	"\x12ListGroupsResponse\x12(\n" +
 	"\x06groups\x18\x01 \x03(\v2\x10.grantd.v1.GroupR\x06groups\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xd2\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xc0\x02\n" +
 	"\x16ListMembershipsRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12!\n" +
@@ -1299,7 +1337,10 @@ const file_grantd_v1_group_proto_rawDesc = "" +
 	"\x10include_inactive\x18\x04 \x01(\bR\x0fincludeInactive\x12\x1b\n" +
 	"\tpage_size\x18\x05 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x06 \x01(\tR\tpageToken\"z\n" +
+	"page_token\x18\x06 \x01(\tR\tpageToken\x12+\n" +
+	"\x11include_inherited\x18\a \x01(\bR\x10includeInherited\x12'\n" +
+	"\x0fmember_contains\x18\b \x01(\tR\x0ememberContains\x12\x16\n" +
+	"\x06issuer\x18\t \x01(\tR\x06issuer\"z\n" +
 	"\x17ListMembershipsResponse\x127\n" +
 	"\vmemberships\x18\x01 \x03(\v2\x15.grantd.v1.MembershipR\vmemberships\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"S\n" +

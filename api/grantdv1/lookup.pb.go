@@ -31,8 +31,10 @@ type ListSubjectsRequest struct {
 	// Selects the subjects that start with this text.
 	SubjectPrefix string `protobuf:"bytes,3,opt,name=subject_prefix,json=subjectPrefix,proto3" json:"subject_prefix,omitempty"`
 	// Default 100, at most 1,000.
-	PageSize      uint32 `protobuf:"varint,4,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	PageToken     string `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageSize  uint32 `protobuf:"varint,4,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken string `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Lists a subject once for each grant that allows it. action is then optional.
+	AllGrants     bool `protobuf:"varint,6,opt,name=all_grants,json=allGrants,proto3" json:"all_grants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,6 +102,13 @@ func (x *ListSubjectsRequest) GetPageToken() string {
 		return x.PageToken
 	}
 	return ""
+}
+
+func (x *ListSubjectsRequest) GetAllGrants() bool {
+	if x != nil {
+		return x.AllGrants
+	}
+	return false
 }
 
 type ListSubjectsResponse struct {
@@ -172,8 +181,10 @@ type ListResourcesRequest struct {
 	// Selects the patterns that have a path in common with this pattern.
 	Within string `protobuf:"bytes,3,opt,name=within,proto3" json:"within,omitempty"`
 	// Default 100, at most 1,000.
-	PageSize      uint32 `protobuf:"varint,4,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	PageToken     string `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageSize  uint32 `protobuf:"varint,4,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken string `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Lists a pattern once for each grant that allows it. action is then optional.
+	AllGrants     bool `protobuf:"varint,6,opt,name=all_grants,json=allGrants,proto3" json:"all_grants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +252,13 @@ func (x *ListResourcesRequest) GetPageToken() string {
 		return x.PageToken
 	}
 	return ""
+}
+
+func (x *ListResourcesRequest) GetAllGrants() bool {
+	if x != nil {
+		return x.AllGrants
+	}
+	return false
 }
 
 type ListResourcesResponse struct {
@@ -450,7 +468,11 @@ type Access struct {
 	// The memberships from the subject to the grant's group. Empty for a grant of the subject itself.
 	Path []*PathLink `protobuf:"bytes,5,rep,name=path,proto3" json:"path,omitempty"`
 	// The earliest end among the grant and the path.
-	ExpiresAt     *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	ExpiresAt *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// Set with all_grants: the present actions of the grant, sorted, with action sets expanded.
+	Actions []string `protobuf:"bytes,7,rep,name=actions,proto3" json:"actions,omitempty"`
+	// Set with all_grants: the subject's direct groups, besides the first of path, that also lead to the grant.
+	OtherGroups   []string `protobuf:"bytes,8,rep,name=other_groups,json=otherGroups,proto3" json:"other_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -527,6 +549,20 @@ func (x *Access) GetExpiresAt() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Access) GetActions() []string {
+	if x != nil {
+		return x.Actions
+	}
+	return nil
+}
+
+func (x *Access) GetOtherGroups() []string {
+	if x != nil {
+		return x.OtherGroups
+	}
+	return nil
+}
+
 // PathLink is one membership on a path.
 type PathLink struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -592,25 +628,29 @@ var File_grantd_v1_lookup_proto protoreflect.FileDescriptor
 
 const file_grantd_v1_lookup_proto_rawDesc = "" +
 	"\n" +
-	"\x16grantd/v1/lookup.proto\x12\tgrantd.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xac\x01\n" +
+	"\x16grantd/v1/lookup.proto\x12\tgrantd.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xcb\x01\n" +
 	"\x13ListSubjectsRequest\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12%\n" +
 	"\x0esubject_prefix\x18\x03 \x01(\tR\rsubjectPrefix\x12\x1b\n" +
 	"\tpage_size\x18\x04 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x05 \x01(\tR\tpageToken\"\x83\x01\n" +
+	"page_token\x18\x05 \x01(\tR\tpageToken\x12\x1d\n" +
+	"\n" +
+	"all_grants\x18\x06 \x01(\bR\tallGrants\"\x83\x01\n" +
 	"\x14ListSubjectsResponse\x12-\n" +
 	"\bsubjects\x18\x01 \x03(\v2\x11.grantd.v1.AccessR\bsubjects\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\x9c\x01\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xbb\x01\n" +
 	"\x14ListResourcesRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12\x16\n" +
 	"\x06within\x18\x03 \x01(\tR\x06within\x12\x1b\n" +
 	"\tpage_size\x18\x04 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x05 \x01(\tR\tpageToken\"\x86\x01\n" +
+	"page_token\x18\x05 \x01(\tR\tpageToken\x12\x1d\n" +
+	"\n" +
+	"all_grants\x18\x06 \x01(\bR\tallGrants\"\x86\x01\n" +
 	"\x15ListResourcesResponse\x12/\n" +
 	"\tresources\x18\x01 \x03(\v2\x11.grantd.v1.AccessR\tresources\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x14\n" +
@@ -624,7 +664,7 @@ const file_grantd_v1_lookup_proto_rawDesc = "" +
 	"\x13ListActionsResponse\x12\x18\n" +
 	"\aactions\x18\x01 \x03(\tR\aactions\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xe2\x01\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\x9f\x02\n" +
 	"\x06Access\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12#\n" +
@@ -632,7 +672,9 @@ const file_grantd_v1_lookup_proto_rawDesc = "" +
 	"\bgrant_id\x18\x04 \x01(\tR\agrantId\x12'\n" +
 	"\x04path\x18\x05 \x03(\v2\x13.grantd.v1.PathLinkR\x04path\x129\n" +
 	"\n" +
-	"expires_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\"\x80\x01\n" +
+	"expires_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12\x18\n" +
+	"\aactions\x18\a \x03(\tR\aactions\x12!\n" +
+	"\fother_groups\x18\b \x03(\tR\votherGroups\"\x80\x01\n" +
 	"\bPathLink\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12#\n" +
 	"\rmembership_id\x18\x02 \x01(\tR\fmembershipId\x129\n" +

@@ -138,9 +138,11 @@ type ListGrantsRequest struct {
 	// Selects the grants that refer to this action set.
 	ActionSet string `protobuf:"bytes,10,opt,name=action_set,json=actionSet,proto3" json:"action_set,omitempty"`
 	// Selects the grants that this subject issued, delegated, or gave the last approval for.
-	Issuer        string `protobuf:"bytes,11,opt,name=issuer,proto3" json:"issuer,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Issuer string `protobuf:"bytes,11,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	// Also selects the grants of the groups that subject or group is in now, directly or not.
+	IncludeInherited bool `protobuf:"varint,12,opt,name=include_inherited,json=includeInherited,proto3" json:"include_inherited,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListGrantsRequest) Reset() {
@@ -248,6 +250,13 @@ func (x *ListGrantsRequest) GetIssuer() string {
 		return x.Issuer
 	}
 	return ""
+}
+
+func (x *ListGrantsRequest) GetIncludeInherited() bool {
+	if x != nil {
+		return x.IncludeInherited
+	}
+	return false
 }
 
 type ListGrantsResponse struct {
@@ -639,7 +648,7 @@ const file_grantd_v1_query_proto_rawDesc = "" +
 	"\bgrant_id\x18\x01 \x01(\tR\agrantId\"P\n" +
 	"\x10GetGrantResponse\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.grantd.v1.GrantR\x05grant\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xe0\x02\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x8d\x03\n" +
 	"\x11ListGrantsRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12&\n" +
@@ -654,7 +663,8 @@ const file_grantd_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"action_set\x18\n" +
 	" \x01(\tR\tactionSet\x12\x16\n" +
-	"\x06issuer\x18\v \x01(\tR\x06issuer\"|\n" +
+	"\x06issuer\x18\v \x01(\tR\x06issuer\x12+\n" +
+	"\x11include_inherited\x18\f \x01(\bR\x10includeInherited\"|\n" +
 	"\x12ListGrantsResponse\x12(\n" +
 	"\x06grants\x18\x01 \x03(\v2\x10.grantd.v1.GrantR\x06grants\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x14\n" +

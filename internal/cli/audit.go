@@ -26,6 +26,7 @@ func newAuditListCommand() *cobra.Command {
 	flags.StringVar(&request.Subject, "subject", "", "only events by or about this `subject`")
 	flags.StringVar(&request.Resource, "resource", "", "only events whose resource has a path in common with this `pattern`")
 	flags.StringVar(&request.Group, "group", "", "only events about the group with this `name`: its members, administrators and grants")
+	flags.BoolVar(&request.IncludeInherited, "include-inherited", false, "also the changes to the grants and nesting of the subject's groups")
 	flags.Var(&start, "start", "only events at or after this RFC 3339 time")
 	flags.Var(&end, "end", "only events before this RFC 3339 time")
 	flags.BoolVar(&request.BreakGlassOnly, "break-glass", false, "only break-glass events")
@@ -62,6 +63,8 @@ func newAuditListCommand() *cobra.Command {
 				outcome := cmp.Or(match.GetEvent().GetErrorReason(), formatChangeKind(change))
 				if match.GetByCascade() {
 					outcome += " (cascade)"
+				} else if match.GetThroughGroup() != "" {
+					outcome += " (inherited)"
 				}
 				t.addRow(formatTimestamp(match.GetTimeFloor()), formatIndex(match.GetIndex()), match.GetCaller().GetSubject(), match.GetOperation(),
 					outcome, formatChangeSubject(change), formatChangeTarget(change), getChangeID(change), match.GetReason())

@@ -127,10 +127,11 @@ func newEntitlementListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List the entitlements that the caller may request or approve, or all for an auditor"}
 	isRequestable := command.Flags().Bool("requestable", false, "only those that the caller may request")
 	isApprovable := command.Flags().Bool("approvable", false, "only those whose requests the caller may approve")
+	subject := command.Flags().String("subject", "", "apply --requestable or --approvable to this `subject`; needs the auditor role")
 	command.MarkFlagsMutuallyExclusive("requestable", "approvable")
 	bindOperands(command)
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
-		request, all := &pb.ListEntitlementsRequest{PageSize: listPageSize}, &pb.ListEntitlementsResponse{}
+		request, all := &pb.ListEntitlementsRequest{Subject: *subject, PageSize: listPageSize}, &pb.ListEntitlementsResponse{}
 		if *isRequestable {
 			request.Scope = pb.ListEntitlementsRequest_REQUESTABLE
 		} else if *isApprovable {

@@ -149,6 +149,7 @@ func newGroupListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List groups and their administrators"}
 	request := &pb.ListGroupsRequest{PageSize: listPageSize}
 	addStoredGroupFlag(command, &request.Group)
+	command.Flags().StringVar(&request.Administrator, "admin", "", "only groups that this `subject` administers; anyone may give its own")
 	bindOperands(command)
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
 		addHeader := func(t *table) { t.addRow("GROUP", "ADMINISTRATORS", "DESCRIPTION") }
@@ -160,12 +161,16 @@ func newGroupListCommand() *cobra.Command {
 
 func newMembersCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "members (GROUP | --subject SUBJECT | --member-group NAME)", Short: "List the direct memberships of a group or of a member",
+		Use:   "members (GROUP | --subject SUBJECT | --member-group NAME | --added-by SUBJECT)",
+		Short: "List the direct memberships of a group or of a member",
 	}
 	request := &pb.ListMembershipsRequest{PageSize: listPageSize}
 	addMemberFlags(command, &request.Group, &request.Subject, &request.MemberGroup)
 	command.Flags().BoolVar(&request.IncludeInactive, "include-inactive", false, "also list ended memberships that are still retained")
-	bindOperands(command, "group|subject|member-group")
+	command.Flags().BoolVar(&request.IncludeInherited, "include-inherited", false, "also list the memberships of the groups above the member")
+	command.Flags().StringVar(&request.MemberContains, "search", "", "only members whose name contains this `text`, in any letter case")
+	command.Flags().StringVar(&request.Issuer, "added-by", "", "the `subject` whose additions to list, in all groups")
+	bindOperands(command, "group|subject|member-group|added-by")
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
 		addHeader := func(t *table) { t.addRow("MEMBERSHIP ID", "GROUP", "MEMBER", "EXPIRES AT", "REMOVED") }
 		return printItems(s.printer, "memberships", s.client.ListAllMemberships(ctx, request), addHeader, func(t *table, m *pb.Membership) {

@@ -39,6 +39,7 @@ func newListCommand() *cobra.Command {
 	flags.StringVar(&request.ParentGrantId, "parent", "", "only grants delegated from the grant with this `ID`")
 	flags.StringVar(&request.ActionSet, "action-set", "", "only grants that refer to the action set with this `name`")
 	flags.StringVar(&request.Issuer, "issued-by", "", "only grants that this `subject` issued, delegated or approved last")
+	flags.BoolVar(&request.IncludeInherited, "include-inherited", false, "also list the grants of the groups that --subject or --group is in")
 	flags.BoolVar(&request.IncludeInactive, "include-inactive", false, "also list revoked and expired grants that are still retained")
 	bindOperands(command)
 	return newClientCommand(command, func(ctx context.Context, s *session) error {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"iter"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -11,7 +12,7 @@ import (
 
 func newListSubjectsCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "list-subjects ACTION RESOURCE",
+		Use:     "list-subjects (ACTION | --all-grants) RESOURCE",
 		Short:   "List who may perform an action on a resource",
 		Example: "  grantd list-subjects write db/orders/42",
 	}
@@ -19,15 +20,16 @@ func newListSubjectsCommand() *cobra.Command {
 	addSingleActionFlag(command, &request.Action)
 	flags.StringVar(&request.Resource, "resource", "", "one exact `path`")
 	flags.StringVar(&request.SubjectPrefix, "subject-prefix", "", "only subjects that start with this `text`")
-	bindOperands(command, "action", "resource")
+	addAllGrantsFlag(command, &request.AllGrants)
+	bindOperands(command, "action|all-grants", "resource")
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
-		return printItems(s.printer, "subjects", s.client.ListAllSubjects(ctx, request), (*table).addAccessHeader, (*table).addAccessRow)
+		return printAccesses(s.printer, "subjects", s.client.ListAllSubjects(ctx, request), request.AllGrants)
 	})
 }
 
 func newListResourcesCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "list-resources SUBJECT ACTION",
+		Use:     "list-resources SUBJECT (ACTION | --all-grants)",
 		Short:   "List the resources on which a subject may perform an action",
 		Example: "  grantd list-resources user:alice read --within 'db/**'",
 	}
@@ -35,9 +37,10 @@ func newListResourcesCommand() *cobra.Command {
 	flags.StringVar(&request.Subject, "subject", "", "the `subject` that acts")
 	addSingleActionFlag(command, &request.Action)
 	flags.StringVar(&request.Within, "within", "", "only patterns that have a path in common with this `pattern`")
-	bindOperands(command, "subject", "action")
+	addAllGrantsFlag(command, &request.AllGrants)
+	bindOperands(command, "subject", "action|all-grants")
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
-		return printItems(s.printer, "resources", s.client.ListAllResources(ctx, request), (*table).addAccessHeader, (*table).addAccessRow)
+		return printAccesses(s.printer, "resources", s.client.ListAllResources(ctx, request), request.AllGrants)
 	})
 }
 
@@ -64,18 +67,22 @@ func newListActionsCommand() *cobra.Command {
 	})
 }
 
-func (t *table) addAccessHeader() {
-	t.addRow("SUBJECT", "RESOURCE", "THROUGH", "EXPIRES AT", "GRANT ID")
+func addAllGrantsFlag(command *cobra.Command, listsAllGrants *bool) {
+	command.Flags().BoolVar(listsAllGrants, "all-grants", false, "list every grant that allows any action, or the one of --action")
 }
 
-func (t *table) addAccessRow(access *pb.Access) {
-	t.addRow(
-		access.GetSubject(),
-		access.GetResource(),
-		formatPath(access.GetPath()),
-		formatTimestamp(access.GetExpiresAt()),
-		access.GetGrantId(),
-	)
+func printAccesses(p printer, field string, accesses iter.Seq2[*pb.Access, error], listsAllGrants bool) error {
+	header := []string{"SUBJECT", "RESOURCE", "THROUGH", "EXPIRES AT", "GRANT ID"}
+	if listsAllGrants {
+		header = append(header, "ACTIONS", "ALSO THROUGH")
+	}
+	return printItems(p, field, accesses, func(t *table) { t.addRow(header...) }, func(t *table, a *pb.Access) {
+		cells := []string{
+			a.GetSubject(), a.GetResource(), formatPath(a.GetPath()), formatTimestamp(a.GetExpiresAt()), a.GetGrantId(),
+			formatActions(a.GetActions(), nil), strings.Join(a.GetOtherGroups(), ","),
+		}
+		t.addRow(cells[:len(header)]...)
+	})
 }
 
 func formatPath(path []*pb.PathLink) string {

@@ -98,10 +98,11 @@ func newRequestsListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List the caller's recent access requests"}
 	isApprovable := command.Flags().Bool("approvable", false, "list the pending requests that the caller may approve")
 	isAll := command.Flags().Bool("all", false, "list everyone's requests; needs the auditor role")
+	subject := command.Flags().String("subject", "", "list for this `subject` in place of the caller; needs the auditor role")
 	command.MarkFlagsMutuallyExclusive("approvable", "all")
 	bindOperands(command)
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
-		request, all := &pb.ListRequestsRequest{PageSize: listPageSize}, &pb.ListRequestsResponse{}
+		request, all := &pb.ListRequestsRequest{Subject: *subject, PageSize: listPageSize}, &pb.ListRequestsResponse{}
 		if *isApprovable {
 			request.Scope = pb.ListRequestsRequest_APPROVABLE
 		} else if *isAll {

@@ -40,6 +40,11 @@ func newFollowUpCommand(command *cobra.Command, request *pb.RequestAccessRequest
 	reference := command.Flags().String("request", "", "the earlier request's `ID`, or its entitlement's name")
 	command.Flags().StringVar(&request.Justification, "justification", "", "`text` in place of the earlier request's")
 	command.Flags().Var(&ttl, "ttl", "lifetime from the last approval, in place of the earlier request's")
+	narrowed := &pb.ResourceAccess{}
+	if !request.Extend {
+		command.Flags().StringVar(&narrowed.Resource, "resource", "", "a `pattern` in place of the earlier request's resources")
+		addActionsFlag(command, &narrowed.Actions, "an `action` in place of the earlier request's; repeatable")
+	}
 	addWaitFlag(command)
 	addOperationIDFlag(command, &request.OperationId)
 	bindOperands(command, "request")
@@ -48,12 +53,41 @@ func newFollowUpCommand(command *cobra.Command, request *pb.RequestAccessRequest
 		if err := s.resolveEarlierRequest(ctx, *reference, request); err != nil {
 			return err
 		}
+		if err := s.narrowRepetition(ctx, request, narrowed); err != nil {
+			return err
+		}
 		result, err := s.client.RequestAccess(ctx, request)
 		if err != nil {
 			return addRetryHint(err, request.OperationId)
 		}
 		return s.reportRequest(ctx, command, result, request.OperationId)
 	})
+}
+
+// narrowRepetition applies the fields of narrowed that are set. The API copies
+// an earlier request only whole, so request then names its entitlement.
+func (s *session) narrowRepetition(ctx context.Context, request *pb.RequestAccessRequest, narrowed *pb.ResourceAccess) error {
+	if narrowed.Resource == "" && len(narrowed.Actions) == 0 {
+		return nil
+	}
+	if request.EarlierRequestId != "" {
+		response, err := s.client.GetRequest(ctx, &pb.GetRequestRequest{RequestId: request.EarlierRequestId})
+		if err != nil {
+			return err
+		}
+		earlier := response.GetRequest()
+		defaults := &pb.RequestAccessRequest{Entitlement: earlier.EntitlementName, Ttl: earlier.Ttl, Justification: earlier.Justification}
+		if len(earlier.AdditionalResources) == 0 {
+			defaults.Resource, defaults.Actions = earlier.Resource, earlier.Actions
+		}
+		copyRequestDefaults(request, defaults)
+		request.EarlierRequestId = ""
+	}
+	request.Resource = cmp.Or(narrowed.Resource, request.Resource)
+	if len(narrowed.Actions) > 0 {
+		request.Actions = narrowed.Actions
+	}
+	return nil
 }
 
 // resolveEarlierRequest makes request follow from the one that reference names.

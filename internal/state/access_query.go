@@ -1,8 +1,11 @@
 package state
 
 import (
+	"cmp"
+
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/wire"
 )
@@ -43,4 +46,14 @@ func (r *Reader) ListRevokedCertificates(
 		return nil, err
 	}
 	return &pb.ListRevokedCertificatesResponse{SerialNumbers: r.summary.Access.ListRevokedSerialNumbers()}, nil
+}
+
+// resolveListedCaller returns the caller that a list is about: caller itself, or for an auditor
+// the subject in the request's field. The groups of that subject's credentials are unknown.
+func (r *Reader) resolveListedCaller(caller *wire.Caller, field, subject string) (*wire.Caller, *apierror.Error) {
+	if subject == "" || subject == caller.GetSubject() {
+		return caller, nil
+	}
+	return &wire.Caller{Subject: subject},
+		cmp.Or(model.ValidateSubject(field, subject), r.summary.Access.RequireRole(caller, access.RoleAuditor, "list what another subject has"))
 }

@@ -23,6 +23,9 @@ func (r *Reader) OpenAuditLog() *auditlog.Reader {
 // QueryAudit returns one page of audit events, newest first.
 func (r *Reader) QueryAudit(caller *wire.Caller, request *pb.QueryAuditRequest) (*pb.QueryAuditResponse, error) {
 	query, refusal := newAuditQuery(r.summary.Access, caller, r.excludeFormerHolders(caller, request))
+	if refusal == nil && request.GetIncludeInherited() {
+		query.StartsByGroup, refusal = r.findAuditedGroups(query)
+	}
 	if refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}

@@ -78,7 +78,8 @@ func (o putNodeOperation) validate() *apierror.Error {
 
 func validateName(field, name string) *apierror.Error {
 	if !namePattern.MatchString(name) {
-		return apierror.NewInvalid(field, "%s does not match %s", model.Quote(name), namePattern)
+		return apierror.NewInvalid(field,
+			`%s must have 1 to 63 letters, digits, ".", "_" or "-", and start with a letter or a digit`, model.Quote(name))
 	}
 	return nil
 }

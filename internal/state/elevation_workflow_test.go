@@ -252,7 +252,7 @@ func TestExtensionRenewsTheSameGrantsAfterItsOwnApproval(t *testing.T) {
 	requireEqual(t, "grant", second.AdditionalResources[1].GrantId, first.AdditionalResources[1].GrantId)
 	requireEqual(t, "end", f.decideCheck("alice", "k8s/prod").ExpiresAt, startTime.Add(19*time.Minute))
 	f.expectRequestState(first, pb.AccessRequest_EXTENDED)
-	f.expectRequestState(duplicate.Request, pb.AccessRequest_REVOKED)
+	f.expectRequestState(duplicate.Request, pb.AccessRequest_SUPERSEDED)
 	f.advanceTime(9 * time.Minute)
 	f.expectBundleCheck(pb.Reason_ALLOWED)
 

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -134,7 +135,11 @@ func (s entitlement) authorizeIssuer(policy *access.Policy, caller *wire.Caller,
 // ListEntitlements returns one page of entitlements, sorted by name.
 func (r *Reader) ListEntitlements(caller *wire.Caller, request *pb.ListEntitlementsRequest) (*pb.ListEntitlementsResponse, error) {
 	pageSize, refusal := resolvePageSize(request.GetPageSize())
-	if refusal != nil {
+	caller, denial := r.resolveListedCaller(caller, "subject", request.GetSubject())
+	if request.GetSubject() != "" && request.GetScope() == pb.ListEntitlementsRequest_SCOPE_UNSPECIFIED {
+		refusal = apierror.NewInvalid("subject", "requires the scope REQUESTABLE or APPROVABLE")
+	}
+	if refusal = cmp.Or(refusal, denial); refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}
 	var matches []*pb.Entitlement

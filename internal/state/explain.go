@@ -127,8 +127,12 @@ func compareCandidates(a, b candidate) int {
 
 // findPathTo takes the subject itself or a group key.
 func (e *explainer) findPathTo(holder string) index.Access {
+	return findPathToHolder(e.snapshot, e.query.Subject, holder)
+}
+
+func findPathToHolder(snapshot *index.Snapshot, subject, holder string) index.Access {
 	if group, isGroup := model.ParseGroupKey(holder); isGroup {
-		return e.snapshot.FindMembership(e.query.Subject, group)
+		return snapshot.FindMembership(subject, group)
 	}
 	return index.Access{Decision: model.Decision{Reason: pb.Reason_ALLOWED, NotBefore: model.MinTime, ExpiresAt: model.MaxTime}}
 }
@@ -204,7 +208,7 @@ func (e *explainer) explainCandidate(c candidate) *pb.ExplainedGrant {
 	ended := e.findEndedLink(c)
 	isSuspended := c.reason == pb.Reason_REVOKED && e.observeGrant(ended) == 0
 	if hasEnded(c.reason) && !isSuspended {
-		result.Ending = e.findEnding(ended, len(result.Chain))
+		result.Ending = e.findVisibleEnding(ended, len(result.Chain))
 	}
 	switch {
 	case c.reason == pb.Reason_NO_GRANT && slices.Contains(c.Actions, e.query.Action):
@@ -215,8 +219,6 @@ func (e *explainer) explainCandidate(c candidate) *pb.ExplainedGrant {
 		result.Explanation = "it is suspended after a data loss, until an admin accepts the grants"
 	case c.reason != pb.Reason_REVOKED && ended.id == c.id:
 		result.Explanation = fmt.Sprintf(validityExplanations[c.reason], notBefore, expiresAt)
-	case result.Ending == nil:
-		result.Explanation = fmt.Sprintf("an ancestor, or a membership that it depends on, was revoked at index %d", e.observeGrant(ended))
 	default:
 		result.Explanation = formatEnding(result.Ending, c.id)
 	}

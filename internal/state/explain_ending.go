@@ -3,6 +3,7 @@ package state
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
@@ -26,6 +27,14 @@ func (w grantWriter) newRevocation() *wire.StoredRevocation {
 // newRevokerKey takes the sequence of the ID that ends the key of a subject's revocation.
 func newRevokerKey(sequence uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{prefixRevoker}, sequence)
+}
+
+// findVisibleEnding is findEnding, but gives the time of a revocation beyond visibleLength, and nothing else about it.
+func (e *explainer) findVisibleEnding(record storedGrant, visibleLength int) *pb.Ending {
+	if ending := e.findEnding(record, visibleLength); ending != nil {
+		return ending
+	}
+	return &pb.Ending{Cause: pb.Ending_REVOCATION, Index: e.observeGrant(record), EndedAt: e.findEnding(record, math.MaxInt).GetEndedAt()}
 }
 
 // findEnding returns the link that has ended record: itself or, if it is revoked, possibly an ancestor or a membership
@@ -92,6 +101,8 @@ func formatEnding(ending *pb.Ending, candidateID model.ID) string {
 		text = "its entitlement " + ending.EntitlementId
 	case ending.MembershipId != "":
 		text = fmt.Sprintf("the membership of %s in group %s", holder, model.Quote(ending.MemberOf))
+	case ending.GrantId == "" && ending.Group == "":
+		text = "an ancestor, or a membership that it depends on,"
 	case ending.GrantId == "":
 		text = "the requester's " + holder
 	case ending.GrantId != candidateID.String():
@@ -105,6 +116,8 @@ func formatEnding(ending *pb.Ending, candidateID model.ID) string {
 	}
 	if ending.EndedBy != "" {
 		text += fmt.Sprintf(", by %s at %s", model.Quote(ending.EndedBy), model.TimeFromProto(ending.EndedAt))
+	} else if ending.EndedAt != nil {
+		text += fmt.Sprintf(", at %s", model.TimeFromProto(ending.EndedAt))
 	}
 	if ending.Reason != "" {
 		text += fmt.Sprintf(": %q", ending.Reason)

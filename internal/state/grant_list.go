@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"iter"
+	"math"
 	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -26,6 +27,10 @@ type grantFilter struct {
 	coveringPatterns []string
 	// issuer, if set, limits the result to that caller's own grants and those in its scopes.
 	issuer *wire.Caller
+	// delegator, if set, limits the children of a group's grant to those that this caller may see.
+	delegator *wire.Caller
+	// holders, if set, has subject and the groups that it inherits from.
+	holders []string
 }
 
 // ListGrants returns one page of grants in creation order. A caller that is not an auditor lists
@@ -37,6 +42,9 @@ func (r *Reader) ListGrants(caller *wire.Caller, request *pb.ListGrantsRequest) 
 		return nil, r.finishQuery(0, refusal)
 	}
 	filter, refusal := r.authorizeFilter(caller, request)
+	if refusal == nil && request.GetIncludeInherited() {
+		filter.holders, refusal = r.listAncestors(filter.subject)
+	}
 	if refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}
@@ -51,7 +59,7 @@ func (r *Reader) ListGrants(caller *wire.Caller, request *pb.ListGrantsRequest) 
 	for g := range r.walkCandidates(filter, after) {
 		isMatch := r.matchesFilter(g, filter) && (request.GetAction() == "" || snapshot.HasAction(g.id, request.Action))
 		// A candidate that does not match counts too: its revocation may be why, and it may become the page token.
-		if !result.addCandidate(g.toProto(r.observeGrant(g)), g.id.String(), isMatch) {
+		if !result.addCandidate(g.toProto(r.observeGrant(g)), filter.formatPageToken(g.id), isMatch) {
 			break
 		}
 	}
@@ -59,6 +67,14 @@ func (r *Reader) ListGrants(caller *wire.Caller, request *pb.ListGrantsRequest) 
 		return nil, err
 	}
 	return &pb.ListGrantsResponse{Grants: result.items, NextPageToken: result.nextToken, Index: r.GetChangedIndex()}, nil
+}
+
+// formatPageToken returns the token that resumes after id. A delegator gets only the position, not the ID of another member's grant.
+func (f grantFilter) formatPageToken(id model.ID) string {
+	if f.delegator != nil {
+		id = model.IDFromParts(id.GetSequence(), math.MaxUint32)
+	}
+	return id.String()
 }
 
 // validateListRequest returns the ID after which the page starts.
@@ -71,6 +87,9 @@ func validateListRequest(request *pb.ListGrantsRequest) (after model.ID, failure
 	}
 	if request.GetGroup() != "" {
 		failure = validateHolder(request.GetSubject(), groupField, request.GetGroup())
+	}
+	if request.GetIncludeInherited() && request.GetParentGrantId() != "" {
+		failure = apierror.NewInvalid(includeInheritedField, "cannot be combined with parent_grant_id")
 	}
 	if request.GetAction() != "" {
 		failure = cmp.Or(failure, model.ValidateCheckedAction(request.Action))
@@ -102,13 +121,16 @@ func (r *Reader) authorizeFilter(caller *wire.Caller, request *pb.ListGrantsRequ
 	}
 	switch {
 	case request.GetParentGrantId() != "":
-		isVisible := func(g storedGrant) bool { return r.grants.canSeeGrant(caller, g) }
+		isVisible := func(g storedGrant) bool { return r.canReadGrant(caller, g) }
 		parent, refusal := r.grants.findPermittedGrant(caller, parentField, request.GetParentGrantId(), isVisible)
 		filter.parent = parent.id
+		if refusal == nil && !r.grants.canSeeGrant(caller, parent) {
+			filter.delegator = caller
+		}
 		return filter, refusal
 	case r.isAuditor(caller), filter.subject == caller.GetSubject():
 	case request.GetGroup() != "" && r.canSeeGroupGrants(caller, request.GetGroup()):
-	case r.summary.Access.HasRole(caller, access.RoleIssuer):
+	case r.summary.Access.HasRole(caller, access.RoleIssuer) && !request.GetIncludeInherited(): // An issuer may not read memberships.
 		filter.issuer = caller
 	case filter.subject == "":
 		filter.subject = caller.GetSubject()
@@ -121,7 +143,8 @@ func (r *Reader) authorizeFilter(caller *wire.Caller, request *pb.ListGrantsRequ
 // matchesFilter counts a suspended grant as active, so that an admin can review it before accepting it.
 func (r *Reader) matchesFilter(g storedGrant, filter grantFilter) bool {
 	return r.grants.isRetained(g) && g.MemberOf == "" &&
-		(filter.subject == "" || g.Subject == filter.subject) &&
+		(filter.subject == "" || g.Subject == filter.subject || slices.Contains(filter.holders, g.Subject)) &&
+		(filter.delegator == nil || r.grants.canSeeGrant(filter.delegator, g)) &&
 		(filter.resource == "" || g.Resource == filter.resource) &&
 		(filter.actionSet == "" || slices.Contains(g.ActionSets, filter.actionSet)) &&
 		(filter.issuedBy == "" || g.Issuer == filter.issuedBy) &&
@@ -145,6 +168,8 @@ func (r *Reader) walkCandidates(filter grantFilter, after model.ID) iter.Seq[sto
 	switch {
 	case !filter.parent.IsZero():
 		return r.walkGrants(r.listings.mergeListing(buckets, newListing(listingByParent, filter.parent.String()), after))
+	case len(filter.holders) > 0:
+		return r.walkGrants(r.listings.mergeListings(buckets, after, newListings(listingBySubject, filter.holders)...))
 	case filter.subject == "" && filter.coveredPath != "":
 		return r.walkGrants(r.listings.mergeListings(buckets, after, newListings(listingByResource, filter.coveringPatterns)...))
 	case filter.subject == "":

@@ -26,16 +26,18 @@ func (r *Reader) ListSubjects(
 	query := model.Query{Action: request.GetAction(), Resource: request.GetResource()}
 	if refusal := cmp.Or(
 		model.ValidateResourcePath("resource", query.Resource),
-		model.ValidateCheckedAction(query.Action),
+		validateLookupAction(query.Action, request.GetAllGrants()),
 		r.summary.Access.RequireRole(caller, access.RoleAuditor, "list the subjects that have access"),
 	); refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}
-	p, refusal := openLookupPage(r, interval, request.PageSize, request.PageToken, "", query.Action, query.Resource, request.SubjectPrefix)
+	p, refusal := openLookupPage(r, interval, request.PageSize, request.PageToken,
+		listTokenFields(request.AllGrants, "", query.Action, query.Resource, request.SubjectPrefix)...)
 	if refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}
 	defer p.closeSnapshots()
+	p.allGrants = newAllGrantsLookup(r, request.AllGrants)
 	patterns, refusal := listCoveringPatterns(p.first, "resource", query.Resource)
 	if refusal != nil {
 		return nil, r.finishQuery(0, refusal)
@@ -68,12 +70,17 @@ func (p *lookupPage) addGrantSubjects(id model.ID, query model.Query, subjectPre
 	if id == parseOptionalID(p.token.GrantKey) {
 		start = p.token.MemberPosition
 	}
+	findAccess := func(s *index.Snapshot) index.Access { return s.FindAccess(query) }
+	if p.allGrants != nil {
+		query.Action = p.selectGrant(id, query.Action)
+		findAccess = func(s *index.Snapshot) index.Access { return p.allGrants.findAccess(s, query.Subject, query.Action) }
+	}
 	visit := func(position []uint64, subject string) bool {
 		if !p.takeSteps(1, "", id, position) {
 			return false
 		}
 		if query.Subject = subject; subject != "" && strings.HasPrefix(subject, subjectPrefix) {
-			p.addIfChosen(subject, query.Action, func(s *index.Snapshot) index.Access { return s.FindAccess(query) }, func(a index.Access) bool {
+			p.addIfChosen(subject, query.Action, findAccess, func(a index.Access) bool {
 				return a.GrantID == id && (len(a.Path) == 0 || a.Path[0].ID.GetSequence() == position[len(position)-1])
 			})
 		}
@@ -94,7 +101,7 @@ func (r *Reader) ListResources(
 ) (*pb.ListResourcesResponse, error) {
 	subject, action, within := request.GetSubject(), request.GetAction(), cmp.Or(request.GetWithin(), model.AllResources)
 	refusal := cmp.Or(
-		model.ValidateSubject("subject", subject), model.ValidateCheckedAction(action),
+		model.ValidateSubject("subject", subject), validateLookupAction(action, request.GetAllGrants()),
 		model.ValidateResourcePattern("within", within), model.ValidateSegmentWildcards("within", within),
 	)
 	if subject != caller.GetSubject() {
@@ -103,11 +110,13 @@ func (r *Reader) ListResources(
 	if refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}
-	p, refusal := openLookupPage(r, interval, request.PageSize, request.PageToken, subject, action, within)
+	p, refusal := openLookupPage(r, interval, request.PageSize, request.PageToken,
+		listTokenFields(request.AllGrants, subject, action, within)...)
 	if refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}
 	defer p.closeSnapshots()
+	p.allGrants = newAllGrantsLookup(r, request.AllGrants)
 	p.addResources(r.listings, subject, action, model.NewPattern(within))
 	nextToken, err := p.finishPage(r)
 	if err != nil {
@@ -133,13 +142,27 @@ func (p *lookupPage) addResources(listings listingTable, subject, action string,
 			if !p.takeSteps(1, holder, id, nil) {
 				return
 			}
-			if _, pattern, isValid := p.first.FindValidGrant(id, action); isValid && pattern.Intersects(within) {
-				p.addIfChosen(subject, action,
-					func(s *index.Snapshot) index.Access { return s.FindPatternAccess(subject, action, pattern) },
-					func(a index.Access) bool { return a.GrantID == id })
-			}
+			p.addGrantResource(id, subject, action, within)
 		}
 	}
+}
+
+// addGrantResource lists the pattern of one grant, if that grant decides for it.
+func (p *lookupPage) addGrantResource(id model.ID, subject, action string, within model.Pattern) {
+	if p.allGrants != nil {
+		action = p.selectGrant(id, action)
+	}
+	_, pattern, isValid := p.first.FindValidGrant(id, action)
+	if !isValid || !pattern.Intersects(within) {
+		return
+	}
+	findAccess := func(s *index.Snapshot) index.Access {
+		if p.allGrants != nil {
+			return p.allGrants.findAccess(s, subject, action)
+		}
+		return s.FindPatternAccess(subject, action, pattern)
+	}
+	p.addIfChosen(subject, action, findAccess, func(a index.Access) bool { return a.GrantID == id })
 }
 
 // ListActions returns one page of the actions that a check would allow. The roles of ExplainCheck apply.

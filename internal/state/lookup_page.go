@@ -33,6 +33,8 @@ type lookupPage struct {
 	// token is the position to start at, and then that of the next page.
 	token   *wire.LookupToken
 	buckets []bucket
+	// allGrants is nil unless the request has all_grants.
+	allGrants *allGrantsLookup
 
 	results                                          []*pb.Access
 	remainingResults, remainingSteps, remainingBytes int
@@ -118,6 +120,9 @@ func (p *lookupPage) addIfChosen(subject, action string, findAccess func(*index.
 	result := &pb.Access{
 		Subject: subject, Resource: pattern.Text, HasWildcards: pattern.HasWildcards,
 		GrantId: found.GrantID.String(), Path: convertPath(found.Path), ExpiresAt: found.ExpiresAt.ToProto(),
+	}
+	if p.allGrants != nil {
+		p.describeAccess(result)
 	}
 	p.results, p.remainingResults, p.remainingBytes = append(p.results, result), p.remainingResults-1, p.remainingBytes-result.SizeVT()
 }

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
@@ -228,7 +230,11 @@ func TestExplainNamesTheLinkThatEnded(t *testing.T) {
 		own := f.explainCheck("alice", "alice").Candidates[0]
 		requireEqual(t, "path", own.Path[0].Group+" "+own.Path[1].Group, "sre engineers")
 		requireEqual(t, "reason hidden from its subject", own.Ending.Reason == "", own.Ending.Cause == pb.Ending_HOLDER_REVOCATION)
-		requireEqual(t, "ending of a hidden ancestor", f.explainCheck("bob", "bob").Candidates[0].Ending, nil)
+		hidden := f.explainCheck("bob", "bob").Candidates[0]
+		onlyTime := &pb.Ending{Cause: pb.Ending_REVOCATION, Index: own.Ending.Index, EndedAt: f.now.ToProto()}
+		if !proto.Equal(hidden.Ending, onlyTime) || strings.Contains(hidden.Explanation, `"`) {
+			t.Errorf("after %s, bob has {%v}, expected only the time of the revocation", write, hidden)
+		}
 	}
 }
 

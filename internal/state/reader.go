@@ -86,8 +86,7 @@ func (r *Reader) isAuditor(caller *wire.Caller) bool {
 // GetGrant returns one grant, including an ended one that is still retained.
 func (r *Reader) GetGrant(caller *wire.Caller, request *pb.GetGrantRequest) (*pb.GetGrantResponse, error) {
 	found, refusal := r.grants.findPermittedGrant(caller, grantIDField, request.GetGrantId(), func(g storedGrant) bool {
-		_, group := g.splitHolder()
-		return r.grants.canSeeGrant(caller, g) || group != "" && r.canSeeGroupGrants(caller, group)
+		return r.canReadGrant(caller, g)
 	})
 	if refusal != nil {
 		return nil, r.finishQuery(0, refusal)

@@ -85,6 +85,8 @@ func (t requestTable) resolveState(q storedRequest) pb.AccessRequest_State {
 		return pb.AccessRequest_REVOKED
 	case isPending && model.TimeFromProto(q.ApprovalDeadline) <= t.summary.Floor:
 		return pb.AccessRequest_TIMED_OUT
+	case isPending && t.hasFormat3() && t.isSuperseded(q):
+		return pb.AccessRequest_SUPERSEDED
 	case isPending && min(t.getMembershipEnd(q), t.getExtensionDeadline(q)) <= t.summary.Floor:
 		return pb.AccessRequest_REVOKED
 	case isActive && model.TimeFromProto(q.ExpiresAt) <= t.summary.Floor:
@@ -170,12 +172,16 @@ func (r *Reader) ListRequests(caller *wire.Caller, request *pb.ListRequestsReque
 	}
 	if request.GetScope() == pb.ListRequestsRequest_ALL {
 		refusal = cmp.Or(refusal, r.summary.Access.RequireRole(caller, access.RoleAuditor, "list all requests"))
+		if request.GetSubject() != "" {
+			refusal = apierror.NewInvalid("subject", "cannot be combined with the scope ALL")
+		}
 	}
-	if refusal != nil {
+	listed, denial := r.resolveListedCaller(caller, "subject", request.GetSubject())
+	if refusal = cmp.Or(refusal, denial); refusal != nil {
 		return nil, r.finishQuery(0, refusal)
 	}
 
-	candidates, isInScope := r.selectRequests(caller, request.GetScope(), after)
+	candidates, isInScope := r.selectRequests(listed, request.GetScope(), after)
 	for id := range candidates {
 		q, exists := r.requests.findRequest(id)
 		if !result.addCandidate(r.redactRequest(caller, q), requestIDKind.formatID(id), exists && isInScope(q)) {

@@ -32,6 +32,12 @@ func (t requestTable) getExtensionDeadline(q storedRequest) model.Time {
 	}
 }
 
+// isSuperseded reports whether q is an extension of a request that another one has extended.
+func (t requestTable) isSuperseded(q storedRequest) bool {
+	extended, _ := t.findExtendedRequest(q)
+	return extended.GetState() == pb.AccessRequest_EXTENDED
+}
+
 // findActiveExtension returns the request that now has the grants of q, after any number of extensions.
 func (t requestTable) findActiveExtension(q storedRequest) (latest storedRequest, isActive bool) {
 	if g, exists := t.grants.findGrant(q.getGrantID()); exists {

@@ -53,3 +53,16 @@ func TestFormat2KeepsItsRulesForSetsRepetitionsAndDeletedGroups(t *testing.T) {
 	requireEqual(t, "extended request", repeated.ExtendedRequestId, "")
 	f.expectWrite("admin", f.newUpdate(created, func(e *pb.Entitlement) { e.Description = "edited" }), apierror.NotFound)
 }
+
+func TestFormat2ReportsASupersededExtensionAsRevoked(t *testing.T) {
+	f := newFormat1Fixture(t)
+	f.apply(&wire.LogEntry{ClusterFormat: uint32(Format2)})
+	f.runWrite("admin", `create_entitlement {entitlement {name: "db" requesters {subjects: "carol"} resource: "db" actions: "read"
+		required_approvals: 1 approvers {subjects: "bob"}}}`)
+	firstID := f.runWrite("carol", `request_access {entitlement: "db" justification: "incident" ttl {seconds: 300}}`).Request.RequestId
+	f.runWrite("bob", `approve_request {request_id: %q}`, firstID)
+	const extension = `request_access {earlier_request_id: %q extend: true ttl {seconds: 600}}`
+	pending := f.runWrite("carol", extension, firstID).Request
+	f.runWrite("bob", `approve_request {request_id: %q}`, f.runWrite("carol", extension, firstID).Request.RequestId)
+	f.expectWrite("bob", f.parseWrite(`approve_request {request_id: %q}`, pending.RequestId), apierror.FailedPrecondition, "REVOKED")
+}

@@ -20,21 +20,22 @@ func validateSelectors(data []byte, message proto.Message) *apierror.Error {
 	case *pb.RequestAccessRequest:
 		return refuseEmptyFields(data, message, "resource", "actions")
 	case *pb.ListGrantsRequest:
-		return refuseEmptyFields(data, message, "subject", "resource", "parent_grant_id", "group", "covered_path", "action")
+		return refuseEmptyFields(data, message, "subject", "resource", "parent_grant_id", "group", "covered_path", "action",
+			"action_set", "issuer")
 	case *pb.ListSubjectsRequest:
 		return refuseEmptyFields(data, message, "subject_prefix")
 	case *pb.ListResourcesRequest:
 		return refuseEmptyFields(data, message, "within")
 	case *pb.ListMembershipsRequest:
-		return refuseEmptyFields(data, message, "group", "subject", "member_group")
+		return refuseEmptyFields(data, message, "group", "subject", "member_group", "member_contains", "issuer")
 	case *pb.ListGroupsRequest:
-		return refuseEmptyFields(data, message, "group")
+		return refuseEmptyFields(data, message, "group", "administrator")
 	case *pb.RoleRequest:
 		// A generated client may send an empty list with a role that has no scopes.
 		if role, _ := access.ParseRole(message.GetRole()); role.IsScoped() {
 			return refuseEmptyFields(data, message, "scopes")
 		}
-	case *pb.ListRolesRequest:
+	case *pb.ListRolesRequest, *pb.ListEntitlementsRequest, *pb.ListRequestsRequest:
 		return refuseEmptyFields(data, message, "subject")
 	case *pb.QueryAuditRequest:
 		return refuseEmptyFields(data, message, "subject", "resource", "group")

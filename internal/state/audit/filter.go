@@ -52,8 +52,8 @@ func widenWildcards(pattern model.Pattern) string {
 // SearchKeys has lists of key hashes. A segment can match only if it has a key of each list.
 type SearchKeys [][]uint64
 
-// NewSearchKeys returns the keys of a query. subject replaces that of request.
-func NewSearchKeys(subject string, request *pb.QueryAuditRequest) (keys SearchKeys) {
+// NewSearchKeys returns the keys of a query. subject replaces that of request, and each of subjectGroups can match in its place.
+func NewSearchKeys(subject string, request *pb.QueryAuditRequest, subjectGroups ...string) (keys SearchKeys) {
 	if request.GetBreakGlassOnly() {
 		keys = append(keys, []uint64{keyBreakGlass.hashKey("")})
 	}
@@ -61,7 +61,11 @@ func NewSearchKeys(subject string, request *pb.QueryAuditRequest) (keys SearchKe
 		keys = append(keys, []uint64{keySecurity.hashKey("")})
 	}
 	if subject != "" {
-		keys = append(keys, []uint64{keySubject.hashKey(subject)})
+		alternatives := []uint64{keySubject.hashKey(subject)}
+		for _, group := range subjectGroups {
+			alternatives = append(alternatives, keyGroup.hashKey(group))
+		}
+		keys = append(keys, alternatives)
 	}
 	if request.GetGroup() != "" {
 		keys = append(keys, []uint64{keyGroup.hashKey(request.GetGroup())})

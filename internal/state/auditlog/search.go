@@ -3,6 +3,7 @@ package auditlog
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -64,6 +65,8 @@ type Query struct {
 	PageSize int
 	// IsRestricted is true for a caller that is not an auditor. Subject is then its own.
 	IsRestricted bool
+	// StartsByGroup has the groups of Subject whose changes match too.
+	StartsByGroup map[string]GroupStart
 }
 
 // SearchPage returns one page of events, newest first.
@@ -71,7 +74,8 @@ func (r *Reader) SearchPage(query Query) (*pb.QueryAuditResponse, *apierror.Erro
 	last, request := r.Chain.lastSequence, query.Request
 	s := &search{
 		Reader: r, Query: query, startTime: model.TimeFromProto(request.GetStartTime()), endTime: model.MaxTime,
-		keys: audit.NewSearchKeys(query.Subject, request), next: eventPosition{last, math.MaxInt}, response: &pb.QueryAuditResponse{},
+		keys: audit.NewSearchKeys(query.Subject, request, slices.Sorted(maps.Keys(query.StartsByGroup))...),
+		next: eventPosition{last, math.MaxInt}, response: &pb.QueryAuditResponse{},
 	}
 	if token := request.GetPageToken(); token != "" {
 		if _, err := fmt.Sscanf(token, tokenFormat, &s.next.sequence, &s.next.eventCount); err != nil || s.next.sequence > last {
@@ -148,7 +152,8 @@ func (s *search) searchWindow(w *window, first uint64) {
 			if isDone = !s.isPageFull(); !isDone {
 				return false
 			}
-			if s.searchedBytes += len(value); !bytes.Contains(value, subject) && !bytes.Contains(value, cascadesField) {
+			s.searchedBytes += len(value)
+			if !bytes.Contains(value, subject) && !bytes.Contains(value, cascadesField) && !s.mayNameGroup(value) {
 				return true
 			}
 			s.decodedBytes += len(value)
@@ -171,11 +176,15 @@ func (s *search) searchSegment(span Span) {
 		if span.HasUnknownCascade && s.Subject != "" {
 			s.addGap(span, pb.AuditGap_CASCADE_UNKNOWN)
 		}
-		records, searchedBytes, err := s.Archive.SearchSegment(span.SegmentHeader, s.keys, []byte(s.Subject))
+		requiredText := []byte(s.Subject)
+		if len(s.StartsByGroup) > 0 {
+			requiredText = nil
+		}
+		records, searchedBytes, err := s.Archive.SearchSegment(span.SegmentHeader, s.keys, requiredText)
 		if err != nil {
 			s.addGap(span, pb.AuditGap_FETCHING)
 		}
-		s.searchedBytes += searchedBytes
+		s.searchedBytes += searchedBytes + len(s.StartsByGroup)*groupProbeBytes
 		for _, record := range slices.Backward(records) {
 			floor := model.TimeFromProto(record.Record.TimeFloor)
 			if record.Record.Sequence <= s.next.sequence && s.startTime <= floor && floor < s.endTime && !s.searchRecord(record) {
@@ -197,6 +206,9 @@ func (s *search) searchRecord(record *wire.SegmentRecord) bool {
 		s.addGap(Span{SegmentHeader: header}, pb.AuditGap_CASCADE_UNKNOWN)
 	}
 	for position, candidate := range slices.Backward(s.listEvents(record)) {
+		if !s.matchesSubject(candidate) {
+			candidate.throughGroup = s.findAffectedGroup(record.Record, candidate.GetChange())
+		}
 		if position < s.next.eventCount && s.matchesEvent(candidate) {
 			if len(s.response.Matches) == s.PageSize {
 				s.next.eventCount = position + 1
@@ -213,6 +225,8 @@ type searchedEvent struct {
 	*pb.AuditEvent
 	caller      *pb.AuditCaller
 	isByCascade bool
+	// throughGroup is set for an event that matches only through that group of the subject.
+	throughGroup string
 }
 
 // listEvents returns the events of record, each followed by the subject's grants that it ended by cascade.
@@ -220,10 +234,11 @@ func (s *search) listEvents(record *wire.SegmentRecord) (events []searchedEvent)
 	ends, position := record.CascadeEnds, uint32(0)
 	for _, call := range record.Record.Calls {
 		for _, event := range call.Events {
-			events = append(events, searchedEvent{event, call.Caller, false})
+			events = append(events, searchedEvent{AuditEvent: event, caller: call.Caller})
 			for ; len(ends) > 0 && ends[0].EventPosition == position; ends = ends[1:] {
 				if ends[0].Change.GetSubject() == s.Subject {
-					events = append(events, searchedEvent{&pb.AuditEvent{Write: event.Write, Change: ends[0].Change}, call.Caller, true})
+					end := &pb.AuditEvent{Write: event.Write, Change: ends[0].Change}
+					events = append(events, searchedEvent{AuditEvent: end, caller: call.Caller, isByCascade: true})
 				}
 			}
 			position++
@@ -237,11 +252,15 @@ func (s *search) matchesResource(change *pb.Change) bool {
 	return changed.Text != "" && model.NewPattern(s.Request.GetResource()).Intersects(changed)
 }
 
+func (s *search) matchesSubject(event searchedEvent) bool {
+	// Anyone can name any subject in a write that is refused, so only auditors see those of others.
+	concernsSubject := event.GetChange().GetSubject() == s.Subject && (!s.IsRestricted || event.GetErrorReason() == "")
+	return s.Subject == "" || event.caller.GetSubject() == s.Subject || concernsSubject
+}
+
 func (s *search) matchesEvent(event searchedEvent) bool {
 	change, resource, group := event.GetChange(), s.Request.GetResource(), s.Request.GetGroup()
-	// Anyone can name any subject in a write that is refused, so only auditors see those of others.
-	concernsSubject := change.GetSubject() == s.Subject && (!s.IsRestricted || event.GetErrorReason() == "")
-	return (s.Subject == "" || event.caller.GetSubject() == s.Subject || concernsSubject) &&
+	return (event.throughGroup != "" || s.matchesSubject(event)) &&
 		(resource == "" || s.matchesResource(change) || slices.ContainsFunc(event.GetAdditionalChanges(), s.matchesResource)) &&
 		(group == "" || change.GetGroup() == group || change.GetMemberGroup() == group) &&
 		(!s.Request.GetBreakGlassOnly() || change.GetBreakGlass())
@@ -250,12 +269,12 @@ func (s *search) matchesEvent(event searchedEvent) bool {
 func (s *search) newMatch(record *pb.AuditRecord, event searchedEvent) *pb.AuditMatch {
 	match := &pb.AuditMatch{
 		Sequence: record.Sequence, Index: record.Index, TimeFloor: record.TimeFloor, Interval: record.Interval,
-		Caller: event.caller, Event: event.AuditEvent, ByCascade: event.isByCascade,
+		Caller: event.caller, Event: event.AuditEvent, ByCascade: event.isByCascade, ThroughGroup: event.throughGroup,
 	}
 	match.Operation, match.Reason = audit.DescribeWrite(event.Write)
 	if s.IsRestricted && event.caller.GetSubject() != s.Subject {
 		match.Caller = &pb.AuditCaller{Subject: event.caller.GetSubject()}
-		if event.isByCascade {
+		if event.isByCascade || event.throughGroup != "" {
 			// The write and its reason are about someone else.
 			match.Event, match.Reason = &pb.AuditEvent{Change: event.Change}, ""
 		}

@@ -198,10 +198,7 @@ func (s *Snapshot) ListCoveringPatterns(path string, maxCount int) (patterns []s
 // ListHolders returns subject, and then the sorted keys of its groups that may have grants.
 func (s *Snapshot) ListHolders(subject string) []string {
 	blocks := s.reader.arena
-	isValid := func(next edge) bool {
-		return !blocks.walkTree(next.memberships, 0, func(membership *storedGrant) bool { return !s.isValid(membership) })
-	}
-	return s.listHolders(subject, isValid, func(group reference) bool {
+	return s.listHolders(subject, s.hasValidMembership, func(group reference) bool {
 		holder := blocks.getName(group)
 		return holder.patternLengths[classNamed].Load()|holder.patternLengths[classShared].Load() != 0 || !holder.templates.isEmpty()
 	})
