@@ -138,6 +138,17 @@ func (b *browser) getText(selector string) string {
 	return text
 }
 
+// fetchText requests url with the browser's cookies, and stays on the present page.
+func (b *browser) fetchText(url string) string {
+	b.t.Helper()
+	return evaluateScript[string](b, fmt.Sprintf(`{
+		const request = new XMLHttpRequest();
+		request.open("GET", %q, false);
+		request.send();
+		request.responseText
+	}`, url))
+}
+
 func (b *browser) waitForText(selector string, fragments ...string) {
 	b.t.Helper()
 	for _, fragment := range fragments {

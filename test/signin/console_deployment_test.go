@@ -42,6 +42,8 @@ func TestConsoleDeployment(t *testing.T) {
 	s := startConsoleSession(t, f.cluster, false)
 	s.fixture = f
 	s.runAtEachWidth("session expiry behind a proxy", func(s *consoleSession) { testSessionExpiry(s, proxyURL+console.Path) })
+	s.runAtEachWidth("session expiry in administration", func(s *consoleSession) { testAdministrationExpiry(s, proxyURL+console.Path) })
+	s.runAtEachWidth("partition behind a proxy", func(s *consoleSession) { testPartitionBehindProxy(s, proxyURL+console.Path) })
 	s.runAtEachWidth("one-way partition", testOneWayPartition)
 	s.runAtEachWidth("partition", testPartition)
 	harness.RequireNoError(t, f.cluster.SetWitnessFault(t.Context(), "b2", witness.Fault{Offset: 2 * time.Hour}))
@@ -91,13 +93,7 @@ func testPartition(s *consoleSession) {
 	harness.RequireNoError(s.t, s.cluster.Heal(s.t.Context()))
 	harness.RequireNoError(s.t, s.cluster.WaitUntilReady(harness.NewContext(s.t)))
 	s.openPage("request?" + form)
-	harness.WaitUntil(s.t, func() error {
-		// A leader change can follow the healing. The page then advises this retry.
-		if s.submitValues(); s.getText("#failure") != "" {
-			return errors.New(s.getText("#failure"))
-		}
-		return nil
-	})
+	s.submitUntilAccepted()
 	s.waitForText("#grants", "db/orders", "typed before the outage")
 	s.requireRequestStates([]string{s.subject}, "ACTIVE")
 }
@@ -124,6 +120,18 @@ func testSessionExpiry(s *consoleSession, consoleURL string) {
 
 // expireSession replaces the browser's token with a real one of 3 s, and waits for its end. The steps before it may take any time.
 func (s *consoleSession) expireSession(consoleURL string) {
+	s.setCookies(consoleURL, s.createExpiredSession(consoleURL))
+}
+
+func (s *consoleSession) setCookies(consoleURL string, cookies []*http.Cookie) {
+	for _, cookie := range cookies {
+		_, err := chromedp.Call(s.ctx, network.SetCookie,
+			network.SetCookieParams{Name: cookie.Name, Value: cookie.Value, URL: consoleURL, Path: "/", Secure: new(true), HTTPOnly: new(true)})
+		harness.RequireNoError(s.t, err)
+	}
+}
+
+func (s *consoleSession) createExpiredSession(consoleURL string) []*http.Cookie {
 	user := s.newHTTPUser(s.t)
 	defer s.provider.TokenLifetime.Store(s.provider.TokenLifetime.Swap(int64(3 * time.Second)))
 	var origin *url.URL
@@ -136,24 +144,21 @@ func (s *consoleSession) expireSession(consoleURL string) {
 		}
 		return nil
 	})
-	for _, cookie := range user.httpClient.Jar.Cookies(origin) {
-		_, err := chromedp.Call(s.ctx, network.SetCookie,
-			network.SetCookieParams{Name: cookie.Name, Value: cookie.Value, URL: consoleURL, Path: "/", Secure: new(true), HTTPOnly: new(true)})
-		harness.RequireNoError(s.t, err)
-	}
+	cookies := user.httpClient.Jar.Cookies(origin)
 	harness.WaitUntil(s.t, func() error {
 		if !strings.Contains(user.sendRequest(consoleURL, nil, nil), "status 401") {
 			return errors.New("the session has not expired")
 		}
 		return nil
 	})
+	return cookies
 }
 
 const nginxConfiguration = `daemon off; master_process off; pid nginx.pid; error_log stderr; events {}
 http {
   access_log off;
   client_body_temp_path .; proxy_temp_path .; fastcgi_temp_path .; uwsgi_temp_path .; scgi_temp_path .;
-  upstream grantd { server %s; server %s; }
+  upstream grantd { server %s max_fails=0; server %s max_fails=0; }
   server {
     listen %s ssl;
     ssl_protocols TLSv1.3;
@@ -165,6 +170,7 @@ http {
       proxy_ssl_protocols TLSv1.3;
       proxy_http_version 1.1;
       proxy_set_header Host $http_host;
+      proxy_next_upstream error timeout http_503 non_idempotent;
       proxy_buffer_size 32k;
       proxy_buffers 4 32k;
     }

@@ -41,9 +41,14 @@ func (s *httpSession) getPage(relativePath string) string {
 
 func (s *httpSession) runAs(subject string, arguments ...string) string {
 	s.t.Helper()
-	credentials, err := s.cluster.IssueCredentials(subject)
-	harness.RequireNoError(s.t, err)
-	return s.runAsAdmin(s.t, append(arguments, "--cert-file", credentials.CertFile, "--key-file", credentials.KeyFile)...)
+	return s.runAsSubject(s.t, subject, arguments...)
+}
+
+func (f *fixture) runAsSubject(t *testing.T, subject string, arguments ...string) string {
+	t.Helper()
+	credentials, err := f.cluster.IssueCredentials(subject)
+	harness.RequireNoError(t, err)
+	return f.runAsAdmin(t, append(arguments, "--cert-file", credentials.CertFile, "--key-file", credentials.KeyFile)...)
 }
 
 // getCommandOutput returns both streams of a command that may fail.

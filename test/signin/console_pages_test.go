@@ -31,6 +31,10 @@ func TestConsolePages(t *testing.T) {
 	s.runAtEachWidth("bundle", testBundleLifecycle)
 	s.runAtEachWidth("request failures", testRequestFailures)
 	s.runAtEachWidth("approvals", testApprovalQueue)
+	s.runAtEachWidth("offboarding", testOffboarding)
+	s.runAtEachWidth("team lead", testTeamLead)
+	s.runAtEachWidth("member and delegate", testMemberAndDelegate)
+	s.runAtEachWidth("second approver", testSecondApprover)
 }
 
 // runAtEachWidth runs test in the browser of s, each time as a new subject without a role.
@@ -186,12 +190,7 @@ func testAuditTrail(s *consoleSession) {
 	s.runAsAdmin(s.t, "certificate", "revoke", "ab"+name[1:], "--reason", "=1+1")
 	s.openPage("audit?security=on")
 	s.requirePage("audit-security", "role checker", "group "+name, "serial number ab"+name[1:])
-	download := evaluateScript[string](s.browser, `{
-		const request = new XMLHttpRequest();
-		request.open("GET", document.getElementById("download").href, false);
-		request.send();
-		request.responseText
-	}`)
+	download := s.fetchText(evaluateScript[string](s.browser, `document.getElementById("download").href`))
 	requireText(s.t, download, "time,index,caller,", ",revoke_certificate,", ",'=1+1\n")
 	s.openPage("audit?subject=" + s.subject)
 	s.requirePage("audit", "grant "+grantID, "expiry 2", "duration 8h", "1–2 of 2")

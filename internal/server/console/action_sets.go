@@ -128,7 +128,7 @@ func describeActionSetUpdate(p *page) (*form, error) {
 
 func (p *page) addActionSetUsage(view *form, name string) error {
 	grants, grantsError := p.listGrants(&pb.ListGrantsRequest{ActionSet: name}, maxListedCount)
-	entitlements, entitlementsError := fetchMatches(p.newEntitlementFetcher(pb.ListEntitlementsRequest_SCOPE_UNSPECIFIED),
+	entitlements, entitlementsError := fetchMatches(p.newEntitlementFetcher(&pb.ListEntitlementsRequest{}),
 		func(e *pb.Entitlement) bool { return slices.Contains(e.GetActionSets(), name) })
 	if err := cmp.Or(grantsError, entitlementsError); err != nil {
 		return err

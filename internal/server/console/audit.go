@@ -5,6 +5,7 @@ import (
 	"encoding/csv"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -32,9 +33,11 @@ type auditSearch struct {
 func (p *page) parseAuditSearch() (*auditSearch, error) {
 	startTime, startError := p.parseTimeField("start_time")
 	endTime, endError := p.parseTimeField("end_time")
+	hasSubject := p.GetField("subject") != "" || !p.GetAuthority().IsAuditor
 	return &auditSearch{page: p, query: &pb.QueryAuditRequest{
 		Subject: p.GetField("subject"), Resource: p.GetField("resource"), Group: p.GetField("group"), StartTime: startTime, EndTime: endTime,
 		BreakGlassOnly: p.GetField("break_glass") != "", SecurityOnly: p.GetField("security") != "",
+		IncludeInherited: hasSubject && p.GetField("direct") == "",
 	}}, cmp.Or(startError, endError)
 }
 
@@ -54,6 +57,10 @@ func (p *page) parseTimeField(name string) (*timestamppb.Timestamp, error) {
 func (s *auditSearch) fetchPage(pageToken string, pageSize uint32) ([]*pb.AuditMatch, string, error) {
 	s.query.PageToken, s.query.PageSize = pageToken, pageSize
 	response, err := s.page.audit.QueryAudit(s.page.request.Context(), s.query)
+	if isAboutField(err, includeInheritedField) && s.page.tolerateLimit("changes to the subject's groups", err) == nil {
+		s.query.IncludeInherited = false
+		return s.fetchPage(pageToken, pageSize)
+	}
 	s.gaps = audit.AppendGaps(s.gaps, response.GetGaps()...)
 	return response.GetMatches(), response.GetNextPageToken(), err
 }
@@ -64,10 +71,11 @@ func showAudit(p *page) error {
 		return p.renderResult("audit", nil, err)
 	}
 	matches, err := fetchTable(p, search.fetchPage)
+	p.Omissions = append(p.Omissions, audit.DescribeOmissions(matches.Items, search.gaps)...)
 	query := p.request.URL.Query()
 	query.Del(positionField)
 	return p.renderResult("audit", map[string]any{
-		"Matches": matches, "Omissions": audit.DescribeOmissions(matches.Items, search.gaps), "DownloadURL": Path + "audit.csv?" + query.Encode(),
+		"Matches": matches, "IncludesInherited": search.query.GetIncludeInherited(), "DownloadURL": Path + "audit.csv?" + query.Encode(),
 	}, err)
 }
 
@@ -94,7 +102,7 @@ func downloadAudit(p *page) error {
 				strings.Join(details, "; "), match.GetReason()))
 		}
 	}
-	omissions := audit.DescribeOmissions(matches.Items, search.gaps)
+	omissions := slices.Concat(p.Omissions, audit.DescribeOmissions(matches.Items, search.gaps))
 	if matches.NextPageToken != "" {
 		omissions = append(omissions, fmt.Sprintf("the search stopped after %d events; narrow its time range", len(matches.Items)))
 	}

@@ -37,6 +37,9 @@ func listEventDetails(match *pb.AuditMatch) (details []fact) {
 	if match.GetByCascade() {
 		candidates = append(listFields("", change.ProtoReflect()), fact{"by cascade", "yes"})
 	}
+	if group := match.GetThroughGroup(); group != "" {
+		candidates = slices.Insert(candidates, 0, fact{"inherited through", group})
+	}
 	for _, detail := range candidates {
 		if !isListed[detail] && !slices.Contains([]string{"operation id", "kind", "cascades", "has wildcards"}, detail.Label) {
 			isListed[detail], details = true, append(details, detail)

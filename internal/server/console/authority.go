@@ -70,3 +70,23 @@ func (p *page) CanAdminister(group *pb.Group) bool {
 	return p.GetAuthority().IsAdmin || slices.Contains(group.GetAdmins().GetSubjects(), p.Caller.GetSubject()) ||
 		slices.ContainsFunc(group.GetAdmins().GetGroups(), isCallerGroup)
 }
+
+// CanOpenGroup reports whether the caller may read the page and the grants of group.
+func (p *page) CanOpenGroup(group string) bool {
+	if p.GetAuthority().IsAuditor || p.GetAuthority().IsIssuer {
+		return true
+	}
+	if p.isReadableByGroup == nil {
+		p.isReadableByGroup = map[string]bool{}
+		// One read answers for all of the caller's own groups. After a failure, each group is probed.
+		own, _ := fetchList("", maxListedCount, p.newMembershipFetcher(&pb.ListMembershipsRequest{IncludeInherited: true}))
+		for _, m := range own.Items {
+			p.isReadableByGroup[m.GetGroup()] = true
+		}
+	}
+	if _, isKnown := p.isReadableByGroup[group]; !isKnown {
+		_, err := p.findGroup(group)
+		p.isReadableByGroup[group] = err == nil
+	}
+	return p.isReadableByGroup[group]
+}

@@ -93,7 +93,7 @@ func (s *cascadeSearch) countElevations(group string) {
 	mayDepend := func(r *pb.AccessRequest) bool {
 		return r.GetState() == pb.AccessRequest_ACTIVE && (r.GetStoredGroup() == group || slices.Contains(s.ancestorGroups, r.GetStoredGroup()))
 	}
-	for _, request := range readItems(s, s.page.newRequestFetcher(pb.ListRequestsRequest_ALL), mayDepend) {
+	for _, request := range readItems(s, s.page.newRequestFetcher(&pb.ListRequestsRequest{Scope: pb.ListRequestsRequest_ALL}), mayDepend) {
 		fetchGrants := s.page.newGrantFetcher(&pb.ListGrantsRequest{Subject: request.GetRequester(), Resource: request.GetResource()})
 		isEndingGrant := func(g *pb.Grant) bool { return g.GetGrantId() == request.GetGrantId() && s.dependsOnEnding(g) }
 		if request.GetStoredGroup() == group || len(readItems(s, fetchGrants, isEndingGrant)) > 0 {
@@ -139,11 +139,11 @@ func (p *page) addSubjectConsequences(view *form, roleEffect string) error {
 	subject := p.GetField("subject")
 	view.Notes = []note{
 		{"The root grants that it issued and the access that it approved remain.", "List them", formatURL("grants", "issuer", subject)},
-		{"The members that it added to groups remain.", "Open its audit trail", formatURL("audit", "subject", subject)},
+		{"The members that it added to groups remain.", "List them", formatURL("subject", "subject", subject) + "#issued"},
 		{Text: "Its roles and its administration of groups remain. " + roleEffect},
 	}
 	countError := p.addEndingCounts(view, subject, "")
-	groups, err := fetchMatches(p.fetchGroupPage, func(g *pb.Group) bool { return slices.Contains(g.GetAdmins().GetSubjects(), subject) })
+	groups, err := p.listAdministeredGroups(subject)
 	if len(groups.Items) > 0 {
 		names := formatExamples(groups.Items, func(g *pb.Group) string { return escapeInvisible(g.GetName()) })
 		view.Notes = append(view.Notes, note{Text: fmt.Sprintf("It administers %s: %s.", groups.FormatCount("group"), names)})
@@ -156,7 +156,7 @@ func (p *page) addSubjectConsequences(view *form, roleEffect string) error {
 
 // addDependentEntitlements says what the deletion of group does to the entitlements that name it.
 func (p *page) addDependentEntitlements(view *form, group string) error {
-	entitlements, err := fetchMatches(p.newEntitlementFetcher(pb.ListEntitlementsRequest_SCOPE_UNSPECIFIED),
+	entitlements, err := fetchMatches(p.newEntitlementFetcher(&pb.ListEntitlementsRequest{}),
 		func(e *pb.Entitlement) bool { return slices.Contains(listStoredGroups(e), group) })
 	for _, e := range entitlements.Items {
 		deletedGroups := append(p.ListDeletedGroups(e), group)

@@ -186,10 +186,10 @@ func (c *console) openSession(p *page) error {
 	if p.Now.UnixNano() >= caller.GetNotAfterUnixNanos() {
 		return apierror.New(apierror.Unauthenticated, "Your session has expired.")
 	}
+	if err := p.request.ParseForm(); err != nil {
+		return apierror.NewInvalid("form", "cannot be read: %v", err)
+	}
 	if p.request.Method == http.MethodPost {
-		if err := p.request.ParseForm(); err != nil {
-			return apierror.NewInvalid("form", "cannot be read: %v", err)
-		}
 		if subtle.ConstantTimeCompare([]byte(p.request.PostForm.Get(csrfField)), []byte(p.CSRFToken)) != 1 {
 			return apierror.New(apierror.PermissionDenied, "the form belongs to another session, so nothing was sent")
 		}
@@ -210,7 +210,7 @@ func (c *console) showSignIn(writer http.ResponseWriter, request *http.Request, 
 		view.HasUnsentForm = request.Method == http.MethodPost && view.Next != Path
 	}
 	if !errors.Is(cause, errSignedOut) {
-		view.Cause = apierror.From(cause).Message
+		view.Cause = timePattern.ReplaceAllStringFunc(apierror.From(cause).Message, rewordTerm)
 	}
 	p.renderTemplate(apierror.From(cause).GetHTTPStatus(), "sign_in", view)
 }

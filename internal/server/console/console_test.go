@@ -111,6 +111,23 @@ func TestMessagesAreRewordedOutsideQuotes(t *testing.T) {
 	}
 }
 
+func TestMessagesShowNoIDOrFractionOfASecond(t *testing.T) {
+	for message, expected := range map[string]string{
+		"request r_ID expires at 2027-01-08T07:30:01.123456789Z": "the request expires at 2027-01-08 07:30:01 UTC",
+		"grant g_ID was already revoked at index 380":            "the grant was already revoked",
+		`"e_ID" does not exist`:                                  "the entitlement does not exist",
+		`ended entitlement "e_ID", its pending requests`:         "ended the entitlement, its pending requests",
+		`"a" has no request r_ID, or it ended 1h0m0s ago`:        `"a" has no such request, or it ended 1h ago`,
+		"retry in 9m58.499999999s":                               "retry in 9m58s",
+		`"job g_ID" is not a grant ID such as g_ID`:              `"job g_ID" is not a grant ID such as g_ID`,
+	} {
+		expandIDs := strings.NewReplacer("_ID", "_00000000002a0000c0ffee42").Replace
+		if actual := rewordMessage(expandIDs(message)); actual != expandIDs(expected) {
+			t.Errorf("got %q, expected %q", actual, expected)
+		}
+	}
+}
+
 func TestSpreadsheetFormulasAreEscaped(t *testing.T) {
 	actual := strings.Join(escapeFormulas("=1", "\t@a", "-2", "a-b", "a;+1"), "|")
 	if expected := "'=1|'\t@a|'-2|a-b|a;'+1"; actual != expected {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -18,6 +19,7 @@ type bundle interface {
 	GetResource() string
 	GetActions() []string
 	GetAdditionalResources() []*pb.ResourceAccess
+	GetBreakGlass() bool
 }
 
 // listParts returns each resource of source with its actions, for display.
@@ -29,24 +31,35 @@ func listParts(source bundle) []*pb.ResourceAccess {
 	return append([]*pb.ResourceAccess{first}, source.GetAdditionalResources()...)
 }
 
-func listPartTexts(source bundle) (texts []string) {
+func listBundleTexts(source bundle) (texts []string) {
 	for _, part := range listParts(source) {
 		texts = append(append(texts, part.GetResource()), part.GetActions()...)
+	}
+	if source.GetBreakGlass() {
+		texts = append(texts, "break-glass", "break_glass", "breakglass")
 	}
 	return texts
 }
 
-func (p *page) newEntitlementFetcher(scope pb.ListEntitlementsRequest_Scope) pageFetcher[*pb.Entitlement] {
+// includesPath reports whether word is a path or a pattern of several segments that has a path in common with a part of source.
+func includesPath(source bundle, word string) bool {
+	return strings.Contains(word, "/") && model.ValidateResourcePattern("search", word) == nil &&
+		slices.ContainsFunc(listParts(source), func(part *pb.ResourceAccess) bool {
+			return model.NewPattern(part.GetResource()).Intersects(model.NewPattern(word))
+		})
+}
+
+func (p *page) newEntitlementFetcher(filter *pb.ListEntitlementsRequest) pageFetcher[*pb.Entitlement] {
 	return func(pageToken string, pageSize uint32) ([]*pb.Entitlement, string, error) {
-		response, err := p.elevation.ListEntitlements(p.request.Context(),
-			&pb.ListEntitlementsRequest{Scope: scope, PageToken: pageToken, PageSize: pageSize})
+		filter.PageToken, filter.PageSize = pageToken, pageSize
+		response, err := p.elevation.ListEntitlements(p.request.Context(), filter)
 		return response.GetEntitlements(), response.GetNextPageToken(), err
 	}
 }
 
 func (p *page) searchEntitlements(scope pb.ListEntitlementsRequest_Scope) (list[*pb.Entitlement], error) {
-	return searchList(p, p.newEntitlementFetcher(scope),
-		func(e *pb.Entitlement) []string { return append(listPartTexts(e), e.GetName(), e.GetDescription()) })
+	return searchList(p, p.newEntitlementFetcher(&pb.ListEntitlementsRequest{Scope: scope}),
+		func(e *pb.Entitlement) []string { return append(listBundleTexts(e), e.GetName(), e.GetDescription()) })
 }
 
 func listStoredGroups(e *pb.Entitlement) []string {
@@ -91,7 +104,7 @@ func newEntitlementOutcome(summary string) func(*page, *pb.WriteResult) (notice,
 		case isNotFound(err):
 			return notice{}, newUndoneError("the entitlement has been revoked since.")
 		case err == nil && current.GetRevision() != result.GetEntitlement().GetRevision():
-			return notice{}, newUndoneError("the entitlement has been changed since. Go back, and edit its new version.")
+			return notice{}, newUndoneError("the entitlement has been changed since.")
 		default:
 			return notice{Text: summary}, err
 		}
@@ -139,14 +152,24 @@ var entitlementUpdateForm = formHandler{
 		if !hasTypableActions(current) {
 			return nil, apierror.New(apierror.FailedPrecondition, "an action has a comma or white space; use `grantd entitlement update`")
 		}
+		inputs := listEntitlementInputs(current)
 		var notes []note
+		if current != nil {
+			notes = p.mergeEdit("revision", fmt.Sprint(current.GetRevision()), inputs)
+			if id := p.GetField("entitlement_id"); id != "" && id != current.GetEntitlementId() {
+				notes = append(notes, note{
+					Text:      "The entitlement was revoked, and another now has its name.",
+					LinkLabel: "Edit that one", LinkURL: formatURL("entitlements/edit", "entitlement", current.GetName()),
+				})
+			}
+		}
 		for _, group := range p.ListDeletedGroups(current) {
 			notes = append(notes, note{Text: "The stored group " + escapeInvisible(group) + " was deleted, so it matches nobody. Replace it."})
 		}
 		return &form{
 			Title: "Edit " + cmp.Or(current.GetName(), "an entitlement"), SubmitLabel: "Save", HasVersion: true, Notes: notes,
 			Description: "Running access stays. Pending requests end if you remove anything, lower the duration or require more approvals.",
-			Inputs: append(listEntitlementInputs(current), newHiddenInput("entitlement", ""), newHiddenInput("name", current.GetName()),
+			Inputs: append(inputs, newBaseInput(inputs), newHiddenInput("entitlement", ""), newHiddenInput("name", current.GetName()),
 				newHiddenInput("entitlement_id", current.GetEntitlementId()), newHiddenInput("revision", fmt.Sprint(current.GetRevision()))),
 		}, err
 	},
@@ -163,7 +186,7 @@ var entitlementUpdateForm = formHandler{
 			&pb.UpdateEntitlementRequest{OperationId: operationID, Entitlement: definition, Reason: p.getReason()})
 		if isAboutField(err, "entitlement.revision") {
 			err = replaceMessage(err,
-				"This entitlement was changed while the form was open. Nothing was saved. Go back, and edit its new version.")
+				"This entitlement was changed while the form was open. Nothing was saved. Check the form, and save it again.")
 		}
 		return result, err
 	},

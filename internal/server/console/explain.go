@@ -30,6 +30,8 @@ type explanationView struct {
 	AllowedActions []string
 	// Suggestions differ from the query by a probable typo. They are links, and never replace it.
 	Suggestions []model.Query
+	// TypoSearchLimits has a count such as "10000 subjects" for each search for suggestions that stopped early.
+	TypoSearchLimits []string
 	// PastGrants has the last event of each ended grant that would have allowed the check.
 	PastGrants []*pb.AuditMatch
 	// IsIncomplete means that a search for these causes was refused, failed or stopped early.
@@ -91,19 +93,23 @@ func (p *page) addSuggestions(view *explanationView, query model.Query) error {
 	for _, known := range view.AllowedActions {
 		addSuggestion(action, known, model.Query{Subject: subject, Action: known, Resource: resource})
 	}
-	resources, resourcesError := p.permissions.ListResources(
-		ctx,
-		&pb.ListResourcesRequest{Subject: subject, Action: action, PageSize: maxListedCount},
-	)
-	for _, access := range resources.GetResources() {
+	listAccesses := func(noun, subject, resource string) ([]*pb.Access, error) {
+		accesses, err := fetchList("", maxListCalls*maxListedCount, p.newAccessFetcher(subject, action, resource))
+		if accesses.NextPageToken != "" {
+			view.TypoSearchLimits = append(view.TypoSearchLimits, formatCount(len(accesses.Items), noun))
+		}
+		return accesses.Items, err
+	}
+	resources, resourcesError := listAccesses("resource", subject, "")
+	for _, access := range resources {
 		known := findNearestPath(access.GetResource(), resource)
 		addSuggestion(resource, known, model.Query{Subject: subject, Action: action, Resource: known})
 	}
 	if err := cmp.Or(actionsError, resourcesError); err != nil || !p.GetAuthority().IsAuditor {
 		return err
 	}
-	subjects, err := p.permissions.ListSubjects(ctx, &pb.ListSubjectsRequest{Action: action, Resource: resource, PageSize: maxListedCount})
-	for _, access := range subjects.GetSubjects() {
+	subjects, err := listAccesses("subject", "", resource)
+	for _, access := range subjects {
 		addSuggestion(subject, access.GetSubject(), model.Query{Subject: access.GetSubject(), Action: action, Resource: resource})
 	}
 	return err

@@ -18,20 +18,49 @@ var labelsByField = map[string]string{
 	"not_before": "start", "expires_at": "expiry", "membership_id": "membership",
 }
 
-// apiTermPattern matches a quoted value, which must stay as it is, a field name, an enum value or a Go duration.
-var apiTermPattern = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|\b[a-z]{2,}(?:_[a-z]+)+\b|\bttl\b|\b[A-Z_]{6,}\b|\b(?:\d+h)?\d+m0s\b`)
+var timePattern = regexp.MustCompile(`\b\d{4}-\d\d-\d\dT[\d:.]+Z`)
+
+// apiTermPattern matches the parts of a message that rewordTerm handles.
+var apiTermPattern = regexp.MustCompile(strings.Join([]string{
+	`\bsuch as \w+`,
+	`(?:\b(?:the |its |no )?(?:grant|ancestor|membership|request|entitlement) )?(?:"e_[0-9a-f]{24}"|\b[egmr]_[0-9a-f]{24}\b)`,
+	`"(?:[^"\\]|\\.)*"`,
+	` at index \d+`,
+	timePattern.String(),
+	`\b(?:\d+h)?(?:\d+m)?\d+(?:\.\d+)?s\b`,
+	`\b[a-z]{2,}(?:_[a-z]+)+\b|\bttl\b|\b[A-Z_]{6,}\b`,
+}, "|"))
+
+// recordIDPattern splits a term into its determiner, its noun and the kind of its ID.
+var recordIDPattern = regexp.MustCompile(`^(the |its |no )?(?:([a-z]+) )?"?([egmr])_[0-9a-f]{24}"?$`)
+
+var nounsByIDKind = map[string]string{"e": "entitlement", "g": "grant", "m": "membership", "r": "request"}
 
 // rewordMessage replaces the API's terms in message with those of the pages.
 func rewordMessage(message string) string {
-	return apiTermPattern.ReplaceAllStringFunc(message, func(term string) string {
-		if strings.HasPrefix(term, `"`) {
-			return term
-		}
-		if length, err := time.ParseDuration(term); err == nil {
-			return formatDuration(durationpb.New(length))
-		}
+	return apiTermPattern.ReplaceAllStringFunc(message, rewordTerm)
+}
+
+// rewordTerm keeps examples and quoted values. It rounds times to seconds,
+// and drops IDs and log indexes, because the page shows their record.
+func rewordTerm(term string) string {
+	if parts := recordIDPattern.FindStringSubmatch(term); parts != nil {
+		return strings.Replace(cmp.Or(parts[1], "the "), "no ", "no such ", 1) + cmp.Or(parts[2], nounsByIDKind[parts[3]])
+	}
+	if instant, err := time.Parse(time.RFC3339Nano, term); err == nil {
+		return instant.Format(time.DateTime) + " UTC"
+	}
+	if length, err := time.ParseDuration(term); err == nil {
+		return formatDuration(durationpb.New(length.Round(time.Second)))
+	}
+	switch {
+	case strings.HasPrefix(term, `"`), strings.HasPrefix(term, "such as "):
+		return term
+	case strings.HasPrefix(term, " at index "):
+		return ""
+	default:
 		return formatLabel(term)
-	})
+	}
 }
 
 func formatLabel(field string) string { return cmp.Or(labelsByField[field], formatName(field)) }

@@ -33,6 +33,7 @@ func showGrants(p *page) error {
 		ActionSet: p.GetField("action_set"), Issuer: p.GetField("issuer"),
 		ParentGrantId: p.GetField("parent"), IncludeInactive: p.GetField("ended") != "",
 	}
+	filter.IncludeInherited = p.GetField("inherited") != "" && filter.Subject+filter.Group != ""
 	if resource := p.GetField("resource"); model.ValidateResourcePath("resource", resource) == nil {
 		filter.CoveredPath = resource
 	} else {
@@ -42,23 +43,34 @@ func showGrants(p *page) error {
 	return p.renderResult("grants", grants, err)
 }
 
-// showLookup lists the resources of a subject, or without one the subjects of a resource.
-func showLookup(p *page) error {
-	subject, resource := p.GetField("subject"), p.GetField("resource")
-	action, err := parseName("action", p.GetField("action"))
-	if action == "" {
-		return p.renderResult("lookup", nil, err)
-	}
-	accesses, err := fetchTable(p, func(pageToken string, pageSize uint32) ([]*pb.Access, string, error) {
+// newAccessFetcher lists the grants that allow subject within the pattern resource, or without
+// a subject those that allow anyone on the path resource. An empty action matches all.
+func (p *page) newAccessFetcher(subject, action, resource string) pageFetcher[*pb.Access] {
+	return func(pageToken string, pageSize uint32) ([]*pb.Access, string, error) {
 		if subject != "" {
-			response, err := p.permissions.ListResources(p.request.Context(),
-				&pb.ListResourcesRequest{Subject: subject, Action: action, Within: resource, PageToken: pageToken, PageSize: pageSize})
+			response, err := p.permissions.ListResources(p.request.Context(), &pb.ListResourcesRequest{
+				Subject: subject, Action: action, Within: resource, AllGrants: true, PageToken: pageToken, PageSize: pageSize,
+			})
 			return response.GetResources(), response.GetNextPageToken(), err
 		}
 		response, err := p.permissions.ListSubjects(p.request.Context(),
-			&pb.ListSubjectsRequest{Action: action, Resource: resource, PageToken: pageToken, PageSize: pageSize})
+			&pb.ListSubjectsRequest{Action: action, Resource: resource, AllGrants: true, PageToken: pageToken, PageSize: pageSize})
 		return response.GetSubjects(), response.GetNextPageToken(), err
-	})
+	}
+}
+
+// showLookup defaults to the caller's own access, unless an auditor asks about a resource.
+func showLookup(p *page) error {
+	subject, resource := p.GetField("subject"), p.GetField("resource")
+	action, err := parseName("action", p.GetField("action"))
+	if err != nil {
+		return p.renderResult("lookup", nil, err)
+	}
+	if subject == "" && (resource == "" || !p.GetAuthority().IsAuditor) {
+		subject = p.Caller.GetSubject()
+		p.request.Form.Set("subject", subject)
+	}
+	accesses, err := fetchTable(p, p.newAccessFetcher(subject, action, resource))
 	return p.renderResult("lookup", accesses, err)
 }
 

@@ -10,6 +10,8 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 )
 
+const includeInheritedField = "include_inherited"
+
 func (p *page) newMembershipFetcher(filter *pb.ListMembershipsRequest) pageFetcher[*pb.Membership] {
 	return func(pageToken string, pageSize uint32) ([]*pb.Membership, string, error) {
 		filter.PageToken, filter.PageSize = pageToken, pageSize
@@ -18,18 +20,37 @@ func (p *page) newMembershipFetcher(filter *pb.ListMembershipsRequest) pageFetch
 	}
 }
 
-func (p *page) fetchGroupPage(pageToken string, pageSize uint32) ([]*pb.Group, string, error) {
-	response, err := p.groups.ListGroups(p.request.Context(), &pb.ListGroupsRequest{PageToken: pageToken, PageSize: pageSize})
-	return response.GetGroups(), response.GetNextPageToken(), err
+func (p *page) newGroupFetcher(filter *pb.ListGroupsRequest) pageFetcher[*pb.Group] {
+	return func(pageToken string, pageSize uint32) ([]*pb.Group, string, error) {
+		filter.PageToken, filter.PageSize = pageToken, pageSize
+		response, err := p.groups.ListGroups(p.request.Context(), filter)
+		return response.GetGroups(), response.GetNextPageToken(), err
+	}
 }
 
-// showGroups lets a caller who may not list groups open one by its name.
+func (p *page) listAdministeredGroups(subject string) (list[*pb.Group], error) {
+	groups, err := fetchList("", maxListedCount, p.newGroupFetcher(&pb.ListGroupsRequest{Administrator: subject}))
+	return groups, p.tolerateLimit("administered groups", err)
+}
+
+// listNestings returns the memberships of groups that lead upward from either a subject or a group.
+func (p *page) listNestings(subject, group string) (list[*pb.Membership], error) {
+	filter := &pb.ListMembershipsRequest{Subject: subject, MemberGroup: group, IncludeInherited: true}
+	nestings, err := fetchMatches(p.newMembershipFetcher(filter), func(m *pb.Membership) bool { return m.GetMemberGroup() != "" })
+	return nestings, p.tolerateLimit("parent groups", err)
+}
+
+// showGroups lists to a caller without a role the groups that it administers.
 func showGroups(p *page) error {
-	groups, err := searchList(p, p.fetchGroupPage, func(group *pb.Group) []string { return []string{group.GetName(), group.GetDescription()} })
-	if isDenied(err) {
-		return p.renderResult("groups", nil, nil)
+	filter := &pb.ListGroupsRequest{}
+	seesAll := p.GetAuthority().IsAuditor || p.GetAuthority().IsIssuer
+	if !seesAll {
+		filter.Administrator = p.Caller.GetSubject()
 	}
-	return p.renderResult("groups", groups, err)
+	groups, groupsError := searchList(p, p.newGroupFetcher(filter),
+		func(group *pb.Group) []string { return []string{group.GetName(), group.GetDescription()} })
+	memberships, err := fetchList("", maxListedCount, p.newMembershipFetcher(&pb.ListMembershipsRequest{}))
+	return p.renderResult("groups", map[string]any{"Groups": groups, "SeesAll": seesAll, "Memberships": memberships}, cmp.Or(groupsError, err))
 }
 
 func (p *page) findGroup(name string) (*pb.Group, error) {
@@ -43,13 +64,44 @@ func (p *page) findGroup(name string) (*pb.Group, error) {
 	return response.GetGroups()[0], nil
 }
 
+type groupView struct {
+	Name string
+	// Group is nil and Members is empty for a member, which may read only what the group gives it.
+	Group    *pb.Group
+	Members  table[*pb.Membership]
+	Nestings list[*pb.Membership]
+	// Grants is nil if the caller may not read them.
+	Grants *list[*pb.Grant]
+}
+
 func showGroup(p *page) error {
-	group, err := p.findGroup(p.GetField("group"))
-	if err != nil {
+	view := &groupView{Name: p.GetField("group")}
+	group, groupError := p.findGroup(view.Name)
+	if groupError != nil && (!isDenied(groupError) || view.Name == "") {
+		return groupError
+	}
+	// An issuer may read the group itself, but not what it inherits.
+	if err := p.addInheritance(view); err != nil && (group == nil || !isDenied(err)) {
+		return cmp.Or(groupError, err)
+	}
+	var err error
+	if group != nil {
+		view.Group = group
+		view.Members, err = fetchTable(p,
+			p.newMembershipFetcher(&pb.ListMembershipsRequest{Group: view.Name, MemberContains: p.getTrimmedField("search")}))
+	}
+	return p.renderResult("group", view, err)
+}
+
+func (p *page) addInheritance(view *groupView) (err error) {
+	if view.Nestings, err = p.listNestings("", view.Name); err != nil {
 		return err
 	}
-	members, err := fetchTable(p, p.newMembershipFetcher(&pb.ListMembershipsRequest{Group: group.GetName(), Subject: p.GetField("subject")}))
-	return p.renderResult("group", map[string]any{"Group": group, "Members": members}, err)
+	grants, err := p.listGrants(&pb.ListGrantsRequest{Group: view.Name, IncludeInherited: true}, pageSize)
+	if err == nil {
+		view.Grants = &grants
+	}
+	return p.tolerateLimit("grants", err)
 }
 
 var groupCreationForm = formHandler{

@@ -68,11 +68,16 @@ func formatExamples[T any](items []T, formatItem func(T) string) string {
 }
 
 // searchList returns the items whose texts contain every word of the search field, in any letter case.
+// A word that is a path also matches the entitlements and requests that cover it.
 func searchList[T any](p *page, fetchPage pageFetcher[T], listTexts func(T) []string) (list[T], error) {
-	words := strings.Fields(strings.ToLower(p.GetField("search")))
+	words := strings.Fields(p.GetField("search"))
 	return fetchMatches(fetchPage, func(item T) bool {
 		text := strings.ToLower(strings.Join(listTexts(item), " "))
-		return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(text, word) })
+		source, isBundle := any(item).(bundle)
+		return !slices.ContainsFunc(words, func(word string) bool {
+			isMatch := strings.Contains(text, strings.ToLower(word)) || isBundle && includesPath(source, word)
+			return !isMatch
+		})
 	})
 }
 

@@ -27,6 +27,8 @@ type page struct {
 	requestsByID map[string]*pb.AccessRequest
 	// isDeletedByGroup saves reading a group again for each entitlement that names it.
 	isDeletedByGroup map[string]bool
+	// isReadableByGroup is the cache of CanOpenGroup.
+	isReadableByGroup map[string]bool
 
 	// Caller and CSRFToken are unset without a session.
 	Caller    *wire.Caller
@@ -38,6 +40,8 @@ type page struct {
 	// Failure is shown above the content.
 	Failure *apierror.Error
 	Notice  notice
+	// Omissions say what the page lacks because of a limit.
+	Omissions []string
 	// Name and View are the template and its own data.
 	Name string
 	View any
@@ -102,6 +106,16 @@ func isNotFound(err error) bool { return err != nil && apierror.From(err).Reason
 
 func isDenied(err error) bool {
 	return err != nil && apierror.From(err).Reason == apierror.PermissionDenied
+}
+
+// tolerateLimit turns a LIMIT_EXCEEDED of the read of part into an omission, so that the rest of the page is shown.
+func (p *page) tolerateLimit(part string, err error) error {
+	if failure := apierror.From(err); failure != nil && failure.Reason == apierror.LimitExceeded {
+		cause := strings.TrimPrefix(failure.Message, includeInheritedField+": ")
+		p.Omissions = append(p.Omissions, part+" are not shown: "+cause)
+		return nil
+	}
+	return err
 }
 
 // renderResult renders a page with err, if any, above its content. It returns an error that needs a new sign-in.

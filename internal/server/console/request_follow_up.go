@@ -34,7 +34,7 @@ func (p *page) findExtensionTarget(earlier *pb.AccessRequest) *pb.AccessRequest 
 }
 
 func (p *page) describeFollowUp(isExtension bool) (*form, error) {
-	view := &form{SubmitLabel: "Repeat", Description: "Requests the same access again."}
+	view := &form{SubmitLabel: "Repeat", Description: "Requests the same access again, or a part of it."}
 	earlier, err := p.getRequest(p.request.PathValue("id"))
 	var target *pb.AccessRequest
 	if err == nil {
@@ -52,10 +52,31 @@ func (p *page) describeFollowUp(isExtension bool) (*form, error) {
 	view.Title, view.Request = view.SubmitLabel+" "+cmp.Or(earlier.GetEntitlementName(), "a request"), cmp.Or(target, earlier)
 	view.Inputs = append(p.listRequestInputs(view.Entitlement, earlier.GetTtl(), earlier.GetJustification()),
 		newHiddenInput(extendedRequestField, target.GetRequestId()))
+	if !isExtension && target == nil {
+		p.addNarrowing(view, earlier)
+	}
 	if view.Entitlement.GetBreakGlass() {
 		view.SubmitLabel += " with break-glass"
 	}
 	return view, err
+}
+
+// addNarrowing lets a repetition ask for less than earlier did: with inputs, or for a bundle with a link for each part.
+func (p *page) addNarrowing(view *form, earlier *pb.AccessRequest) {
+	if p.request.Form.Has("resource") || earlier != nil && len(earlier.GetAdditionalResources()) == 0 && areTypable(earlier.GetActions()) {
+		view.Inputs = append(listScopeInputs(earlier.GetResource(), earlier.GetActions()), view.Inputs...)
+		return
+	}
+	if len(earlier.GetAdditionalResources()) == 0 {
+		return
+	}
+	for _, part := range listParts(earlier) {
+		view.Notes = append(view.Notes, note{
+			LinkLabel: "Request only " + escapeInvisible(part.GetResource()),
+			LinkURL: formatURL("requests/"+earlier.GetRequestId()+"/repeat",
+				"resource", part.GetResource(), "actions", joinList(part.GetActions())),
+		})
+	}
 }
 
 // newFollowUpForm returns the form of a request that copies the one in the URL.
@@ -64,6 +85,9 @@ func newFollowUpForm(isExtension bool) formHandler {
 		describeOutcome: describeRequestOutcome,
 		describeForm:    func(p *page) (*form, error) { return p.describeFollowUp(isExtension) },
 		runWrite: func(p *page, operationID string) (*pb.WriteResult, error) {
+			if !isExtension && p.request.Form.Has("resource") {
+				return requestAccess(p, operationID)
+			}
 			ttl, err := parseDurationField(p.request.Form, "ttl")
 			if err != nil {
 				return nil, err

@@ -68,6 +68,14 @@ func (p *page) listRequestInputs(entitlement *pb.Entitlement, ttl *durationpb.Du
 	}
 }
 
+func listScopeInputs(resource string, actions []string) []input {
+	return []input{
+		{Kind: nameInput, Name: "resource", Label: "Resource", Value: resource, Hint: "The entitlement's resource, or a path within it",
+			IsRequired: true, IsWide: true},
+		{Kind: nameInput, Name: "actions", Label: "Actions", Value: joinList(actions), Hint: listHint, IsRequired: true},
+	}
+}
+
 func describeRequestForm(p *page) (*form, error) {
 	entitlement, err := p.findEntitlement(p.GetField("entitlement"), pb.ListEntitlementsRequest_REQUESTABLE)
 	if err == nil {
@@ -87,19 +95,7 @@ func describeRequestForm(p *page) (*form, error) {
 	}
 	// Without these inputs, the request is for a whole bundle.
 	if p.request.Form.Has("resource") || entitlement != nil && len(entitlement.GetAdditionalResources()) == 0 {
-		view.Inputs = append(
-			view.Inputs,
-			input{Kind: nameInput, Name: "resource", Label: "Resource", Value: entitlement.GetResource(),
-				Hint: "The entitlement's resource, or a path within it", IsRequired: true, IsWide: true},
-			input{
-				Kind:       nameInput,
-				Name:       "actions",
-				Label:      "Actions",
-				Value:      joinList(findPartActions(entitlement, p.GetField("resource"))),
-				Hint:       listHint,
-				IsRequired: true,
-			},
-		)
+		view.Inputs = append(view.Inputs, listScopeInputs(entitlement.GetResource(), findPartActions(entitlement, p.GetField("resource")))...)
 	}
 	view.Inputs = append(view.Inputs, p.listRequestInputs(entitlement, entitlement.GetMaxTtl(), "")...)
 	return view, err

@@ -21,7 +21,7 @@ func showAccess(p *page) error {
 	if err != nil {
 		return err
 	}
-	requests, err := searchList(p, p.newRequestFetcher(pb.ListRequestsRequest_SCOPE_UNSPECIFIED), listRequestTexts)
+	requests, err := searchList(p, p.newRequestFetcher(&pb.ListRequestsRequest{}), listRequestTexts)
 	if err != nil {
 		return err
 	}
@@ -38,7 +38,7 @@ func showAccess(p *page) error {
 }
 
 func showApprovals(p *page) error {
-	requests, err := searchList(p, p.newRequestFetcher(pb.ListRequestsRequest_APPROVABLE), listRequestTexts)
+	requests, err := searchList(p, p.newRequestFetcher(&pb.ListRequestsRequest{Scope: pb.ListRequestsRequest_APPROVABLE}), listRequestTexts)
 	if err != nil {
 		return err
 	}
@@ -46,14 +46,14 @@ func showApprovals(p *page) error {
 }
 
 func listRequestTexts(request *pb.AccessRequest) []string {
-	return append(listPartTexts(request),
+	return append(listBundleTexts(request),
 		request.GetRequestId(), request.GetRequester(), request.GetEntitlementName(), request.GetJustification(), formatName(request.GetState()))
 }
 
-func (p *page) newRequestFetcher(scope pb.ListRequestsRequest_Scope) pageFetcher[*pb.AccessRequest] {
+func (p *page) newRequestFetcher(filter *pb.ListRequestsRequest) pageFetcher[*pb.AccessRequest] {
 	return func(pageToken string, pageSize uint32) ([]*pb.AccessRequest, string, error) {
-		response, err := p.elevation.ListRequests(p.request.Context(),
-			&pb.ListRequestsRequest{Scope: scope, PageToken: pageToken, PageSize: pageSize})
+		filter.PageToken, filter.PageSize = pageToken, pageSize
+		response, err := p.elevation.ListRequests(p.request.Context(), filter)
 		return response.GetRequests(), response.GetNextPageToken(), err
 	}
 }

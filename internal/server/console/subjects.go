@@ -1,7 +1,6 @@
 package console
 
 import (
-	"cmp"
 	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -33,34 +32,6 @@ func (p *page) listSuspendedSubjects() ([]string, error) {
 	}
 	response, err := p.admin.ListSuspendedSubjects(p.request.Context(), &pb.ListSuspendedSubjectsRequest{})
 	return response.GetSubjects(), err
-}
-
-type subjectView struct {
-	holdings
-	Subject           string
-	IsSuspended       bool
-	Roles             []*pb.RoleBinding
-	Quotas            []*pb.Quota
-	SuspendedSubjects list[string]
-}
-
-func showSubject(p *page) error {
-	view := &subjectView{Subject: cmp.Or(p.GetField("subject"), p.Caller.GetSubject())}
-	return p.renderResult("subject", view, p.fillSubjectView(view))
-}
-
-func (p *page) fillSubjectView(view *subjectView) (err error) {
-	if view.holdings, err = p.fetchHoldings(view.Subject, ""); err != nil {
-		return err
-	}
-	roles, rolesError := p.admin.ListRoles(p.request.Context(), &pb.ListRolesRequest{Subject: view.Subject})
-	quotas, quotasError := p.admin.ListQuotas(p.request.Context(), &pb.ListQuotasRequest{Subject: view.Subject})
-	suspended, err := p.listSuspendedSubjects()
-	view.Roles, view.Quotas, view.IsSuspended = roles.GetBindings(), quotas.GetQuotas(), slices.Contains(suspended, view.Subject)
-	if view.SuspendedSubjects.Items = suspended; len(suspended) > pageSize {
-		view.SuspendedSubjects = list[string]{suspended[:pageSize], suspended[pageSize]}
-	}
-	return cmp.Or(rolesError, quotasError, err)
 }
 
 var suspensionForm = formHandler{

@@ -2,6 +2,7 @@
 // It never reads the wall clock: time is the cluster's, advanced by the monotonic clock.
 
 import { appendNewItems, updateChildren } from "./dom.js";
+import { keepDrafts } from "./drafts.js";
 
 const HTTP_UNAUTHORIZED = 401;
 const TICK_MILLISECONDS = 250;
@@ -145,3 +146,6 @@ if (liveRegion) {
 }
 updateCountdowns();
 setInterval(updateCountdowns, TICK_MILLISECONDS);
+if (liveRegion && "appendOnly" in liveRegion.dataset) {
+  keepDrafts(liveRegion);
+}

@@ -1,0 +1,152 @@
+package console
+
+import (
+	"cmp"
+	"slices"
+
+	pb "polaris.example/grantd/api/grantdv1"
+)
+
+// subjectView has all that must be reviewed when a subject leaves.
+type subjectView struct {
+	holdings
+	Subject           string
+	IsSuspended       bool
+	Roles             []*pb.RoleBinding
+	Quotas            []*pb.Quota
+	SuspendedSubjects list[string]
+
+	Accesses        list[*pb.Access]
+	Nestings        list[*pb.Membership]
+	PendingRequests list[*pb.AccessRequest]
+
+	AdministeredGroups list[*pb.Group]
+	EntitlementLists   []entitlementList
+	Issued             issuedRecords
+}
+
+// entitlementList has the entitlements with one relation to a subject.
+type entitlementList struct {
+	list[*pb.Entitlement]
+	Label string
+}
+
+// issuedRecords is what a subject has given to others and has not ended.
+type issuedRecords struct {
+	Grants      []*pb.Grant
+	Memberships []*pb.Membership
+	// IsTruncated means that the subject's audit trail has more events than were examined.
+	IsTruncated bool
+}
+
+func showSubject(p *page) error {
+	view := &subjectView{Subject: cmp.Or(p.GetField("subject"), p.Caller.GetSubject())}
+	steps := []func(*subjectView) error{p.addSubjectAccess}
+	// A live update replaces only the sections of the first step.
+	if p.request.Header.Get(liveUpdateHeader) == "" {
+		steps = append(steps, p.addSubjectSummary, p.addSubjectAuthority, p.addIssuedRecords)
+	}
+	for _, addSections := range steps {
+		if err := addSections(view); err != nil {
+			return p.renderResult("subject", view, err)
+		}
+	}
+	return p.renderResult("subject", view, nil)
+}
+
+func (p *page) addSubjectAccess(view *subjectView) (err error) {
+	if view.holdings, err = p.fetchHoldings(view.Subject, ""); err != nil {
+		return err
+	}
+	if view.Accesses, err = fetchList("", pageSize, p.newAccessFetcher(view.Subject, "", "")); err != nil {
+		return err
+	}
+	if view.Nestings, err = p.listNestings(view.Subject, ""); err != nil {
+		return err
+	}
+	view.PendingRequests, err = fetchMatches(p.newRequestFetcher(&pb.ListRequestsRequest{Subject: view.Subject}),
+		func(r *pb.AccessRequest) bool { return r.GetState() == pb.AccessRequest_PENDING })
+	return err
+}
+
+func (p *page) addSubjectSummary(view *subjectView) error {
+	roles, rolesError := p.admin.ListRoles(p.request.Context(), &pb.ListRolesRequest{Subject: view.Subject})
+	quotas, quotasError := p.admin.ListQuotas(p.request.Context(), &pb.ListQuotasRequest{Subject: view.Subject})
+	suspended, err := p.listSuspendedSubjects()
+	view.Roles, view.Quotas = roles.GetBindings(), quotas.GetQuotas()
+	view.IsSuspended = slices.Contains(suspended, view.Subject)
+	view.SuspendedSubjects.Items = suspended
+	if len(suspended) > pageSize {
+		view.SuspendedSubjects = list[string]{suspended[:pageSize], suspended[pageSize]}
+	}
+	return cmp.Or(rolesError, quotasError, err)
+}
+
+func (p *page) addSubjectAuthority(view *subjectView) error {
+	listEntitlements := func(scope pb.ListEntitlementsRequest_Scope) (list[*pb.Entitlement], error) {
+		return fetchList("", maxListedCount, p.newEntitlementFetcher(&pb.ListEntitlementsRequest{Scope: scope, Subject: view.Subject}))
+	}
+	approvable, approvableError := listEntitlements(pb.ListEntitlementsRequest_APPROVABLE)
+	requestable, requestableError := listEntitlements(pb.ListEntitlementsRequest_REQUESTABLE)
+	authored, authoredError := fetchMatches(p.newEntitlementFetcher(&pb.ListEntitlementsRequest{}), func(e *pb.Entitlement) bool {
+		return slices.Contains([]string{e.GetAuthor().GetSubject(), e.GetUpdater(), e.GetCreator()}, view.Subject)
+	})
+	groups, groupsError := p.listAdministeredGroups(view.Subject)
+	view.AdministeredGroups = groups
+	view.EntitlementLists = []entitlementList{{approvable, "Approves"}, {requestable, "May request"}, {authored, "Created or last edited"}}
+	return cmp.Or(approvableError, requestableError, authoredError, groupsError)
+}
+
+// addIssuedRecords searches the audit log, which is indexed by caller, and reads the present state of each result.
+// No listing has the grants of an issuer, and a page could examine only the oldest 100,000 of a cluster.
+func (p *page) addIssuedRecords(view *subjectView) error {
+	search := &auditSearch{page: p, query: &pb.QueryAuditRequest{Subject: view.Subject}}
+	matches, err := fetchMatches(search.fetchPage, func(match *pb.AuditMatch) bool {
+		change := match.GetEvent().GetChange()
+		isOwnRequest := change.GetRequestId() != "" && change.GetSubject() == view.Subject
+		return match.GetCaller().GetSubject() == view.Subject && slices.Contains(issuingKinds, change.GetKind()) && !isOwnRequest &&
+			change.GetExpiresAt().AsTime().After(p.Now)
+	})
+	if err != nil {
+		return err
+	}
+	issued, isSeen := &view.Issued, map[string]bool{}
+	issued.IsTruncated = matches.NextPageToken != "" || len(search.gaps) > 0
+	for _, match := range matches.Items {
+		for _, change := range listChanges(match) {
+			id := cmp.Or(change.GetGrantId(), cmp.Or(change.GetMembershipIds()...))
+			if isSeen[id] {
+				continue
+			}
+			if len(isSeen) == maxCascadeReadCount || len(issued.Grants)+len(issued.Memberships) == pageSize {
+				issued.IsTruncated = true
+				return nil
+			}
+			isSeen[id] = true
+			if err := p.addIssuedRecord(issued, change); err != nil && !isDenied(err) && !isNotFound(err) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+var issuingKinds = []pb.Change_Kind{pb.Change_GRANT_CREATED, pb.Change_GRANT_RENEWED, pb.Change_MEMBER_ADDED, pb.Change_MEMBERSHIP_RENEWED}
+
+// addIssuedRecord adds the grant or the membership of change, unless it has ended.
+func (p *page) addIssuedRecord(issued *issuedRecords, change *pb.Change) error {
+	if change.GetGrantId() != "" {
+		response, err := p.permissions.GetGrant(p.request.Context(), &pb.GetGrantRequest{GrantId: change.GetGrantId()})
+		if err == nil && p.IsRevocable(response.GetGrant()) {
+			issued.Grants = append(issued.Grants, response.GetGrant())
+		}
+		return err
+	}
+	memberships, err := p.listDirectMemberships(change)
+	for _, m := range memberships {
+		if m.GetMembershipId() == cmp.Or(change.GetMembershipIds()...) {
+			issued.Memberships = append(issued.Memberships, m)
+		}
+	}
+	return err
+}
