@@ -99,3 +99,23 @@ After any refusal the form got the next ID of its chain, on the assumption that 
 | A deleted group is named by entitlements | Refusing the deletion would let a detail block a revocation. Editing the entitlements in that write could leave one with no approver, which is invalid. | The confirmation names them. An update may keep the name, and a request that could only time out is refused. |
 | A name with a trailing space | Trimming guesses, and would hide the stored names that have one. | The proposal refuses it in new authority, as it does a stray `*`. Apply is unchanged. |
 | A one-way partition showed as three silent witnesses | Clock evidence travels in lease replies, while reachability counted any message. Guessing from the number of silent witnesses would hide three that are really dead. | The status has `replies_missing`, from the round trip that each node already measures. |
+
+## Access that comes through groups
+
+The pages showed direct records only. An admin who offboarded someone saw no inherited access, approver rights or issued grants, and a team lead could not find its own group. The options were compared by design. Nothing new is stored, so the pages work on the data of both releases.
+
+| Problem | Options | Choice |
+|---|---|---|
+| A lookup needs an action, and names one grant | A lookup for each action cannot know the actions. Listing every path is exponential in the depth of nesting. | `all_grants` judges each grant alone, and names the subject's other direct groups that lead to it. Those are the memberships to remove. A seeded test compares it with `Explain`. |
+| Parents and inherited grants | The console could walk upward with one call for each group, but a lead may not read its parent's memberships. | `include_inherited` merges the listings of the ancestors, which the check index knows. A lead learns nothing new, because it could add itself as a member. |
+| The groups that a subject administers | A listing needs a migration. An ordinary page token is the name of the last group examined, which would disclose it. | A scan in which only matches become tokens, and which is refused after 250,000 other groups. |
+| What a subject issued | A listing by issuer adds a random insert to every grant, for a rare page. A scan reaches only the oldest 100,000 grants within a page load. | The subject's audit trail, which segment filters make cheap, and then the present state of each result. The page links to the complete scan. |
+| The audit trail through groups | Past memberships would have to be replayed from the oldest record, but a search runs from the newest, and an expiry has no event. | The present groups, and a note that names what is omitted. The subject itself sees nothing from before it joined. |
+| A member got 403 on its group's grant | The page failed on listing the children. Ignoring that refusal would hide the member's own delegations. | The list is filtered, and its token holds a log position in place of another member's grant ID. |
+| A delegate saw "revoked at index 380" | The revoker, the reason and the cause would disclose a colleague's suspension. | Only the time. |
+| A decision lost the other comments | Submitting with `fetch` needs a second path for failures and sign-in. | `sessionStorage` carries the comments and the scroll position across the page load. |
+| A conflicting edit kept its old revision, so it could never be saved | Taking the new revision would let a second click undo the other change. | The form has a hash of each original value. A field that the other admin changed gets its present value, and the person saves again. |
+
+The documented nginx configuration passed a cut-off node's 503 to the browser. `proxy_next_upstream` may repeat a POST, because every form is a retry. `max_fails=0` keeps nginx from marking every node as down when none has a quorum, which is when the cluster page is needed.
+
+The test of a narrowed Repeat found that a GET parsed its query only at the first read of a field, so `Form.Has` was false before that. Every request now parses it at the start.
