@@ -117,6 +117,9 @@ func (v *View) getProof(batch *CheckBatch, now clock.Reading) proof {
 		// The caller's clock alone invalidated the interval. A round does not depend on it.
 		return proof{}
 	}
+	if result.byLease && result.failure == nil {
+		result.interval = view.estimate.NarrowInterval(result.interval, now, &batch.Stamp, view.getAnchorRound(), view.mayFreeze)
+	}
 	return result
 }
 

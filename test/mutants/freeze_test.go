@@ -16,6 +16,18 @@ var freezeMutants = []mutant{
 		expectedFailure: revokedGrantAllowed,
 	},
 	{
+		name:            "retained evidence ignores the caller's clock",
+		edits:           []edit{{"protocol/clock/upper_bound.go", "max(caller.Duration, unobserved.Duration)", "unobserved.Duration"}},
+		scenario:        "TestRetainedEvidenceHidesNoFreeze",
+		expectedFailure: intervalMissesTime,
+	},
+	{
+		name:            "delayed reply replaces precise evidence",
+		edits:           []edit{{"protocol/clock/upper_bound.go", "if !isUsable ||", "if true || !isUsable ||"}},
+		scenario:        "TestNetworkStallMakesNoValidGrantUncertain",
+		expectedFailure: `the upper bound at \w+ is`,
+	},
+	{
 		name:            "disagreeing timebases trusted",
 		edits:           []edit{{"protocol/view.go", " || n.timebases.HasDisagreement()", ""}},
 		scenario:        "TestSecondTimebaseFailsDuringAPause",

@@ -6,6 +6,14 @@ import (
 	"polaris.example/grantd/internal/model"
 )
 
+const (
+	// maxAnchorAge bounds how long a stop of the caller's clock can hide a freeze from retained evidence.
+	maxAnchorAge = 800 * time.Millisecond
+	// A stream keeps earlierAnchorCount replaced anchors, at least anchorSpacing apart.
+	earlierAnchorCount = 3
+	anchorSpacing      = maxAnchorAge / (earlierAnchorCount + 1)
+)
+
 // anchor ties a caller's stamp to the local timebases. The caller read the stamp before
 // the replica received it, and so before any lease round after sentRound was sent.
 type anchor struct {
@@ -36,6 +44,8 @@ type Stamp struct {
 	value time.Duration
 	// confirmed precedes a round that is in use. candidate is newer, and waits for one.
 	confirmed, candidate anchor
+	// earlier holds anchors before confirmed, newest first.
+	earlier [earlierAnchorCount]anchor
 }
 
 // Unobserved is what a caller's clock reveals about a freeze of the replica's machine.
@@ -56,6 +66,9 @@ func (s *Stamp) GetUnobserved(now Reading, usableRound uint64) Unobserved {
 	if s.candidate.isUsable(usableRound) {
 		origin = &s.candidate
 	}
+	for index := 0; index < len(s.earlier) && !origin.isUsable(usableRound); index++ {
+		origin = &s.earlier[index]
+	}
 	if !origin.isUsable(usableRound) {
 		return Unobserved{}
 	}
@@ -63,6 +76,13 @@ func (s *Stamp) GetUnobserved(now Reading, usableRound uint64) Unobserved {
 		Duration:   max(0, origin.getExcess(s.value, now)),
 		IsMeasured: !origin.isSlow && !origin.isSlowUntil(s.value, now),
 		MaxHidden:  now.MinElapsedSince(origin.receivedAt),
+	}
+}
+
+func (s *Stamp) retainConfirmed() {
+	if !s.earlier[0].isSet || s.confirmed.receivedAt.MinElapsedSince(s.earlier[0].receivedAt) >= anchorSpacing {
+		copy(s.earlier[1:], s.earlier[:])
+		s.earlier[0] = s.confirmed
 	}
 }
 
@@ -84,6 +104,7 @@ func (c *CallerTimebase) Observe(stamp int64, now Reading, sentRound, usableRoun
 	latest.value = time.Duration(stamp)
 
 	if latest.candidate.isUsable(usableRound) {
+		latest.retainConfirmed()
 		latest.confirmed, latest.candidate = latest.candidate, anchor{}
 	}
 	// Replacing the candidate with one of a later round would postpone its confirmation forever.

@@ -35,6 +35,7 @@ type Estimate struct {
 
 	round          uint64
 	maxUncertainty time.Duration
+	retained       upperBound
 }
 
 // GetInterval returns the decision interval at now, which must be read after floor.
@@ -95,6 +96,7 @@ func (t *Tracker) GetEstimate(now Reading, floor model.Time) *Estimate {
 		}
 	}
 	t.narrowBaseline(result.hull, now)
+	result.retained = t.findUpperBound(&result)
 	return &result
 }
 

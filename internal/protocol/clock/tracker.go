@@ -43,6 +43,9 @@ type source struct {
 	latest  sample
 	// round is the lease round whose reply carried latest. Unused for the local witness.
 	round uint64
+	// retained is latest, or an earlier sample with a lower upper bound. Unused for the local witness.
+	retained      sample
+	retainedRound uint64
 	// baseline is the one in the latest reply. Unused for the local witness.
 	baseline   baseline
 	hasReplied bool
@@ -237,6 +240,7 @@ func (t *Tracker) ObserveRemote(node string, signed *wire.Evidence, round uint64
 		next.key = key
 	}
 	origin.latest, origin.round = next, round
+	origin.updateRetained()
 }
 
 // GetLocalEvidence returns the evidence for a lease reply, or nil unless it is accepted and live.
