@@ -12,8 +12,8 @@ import (
 	"polaris.example/grantd/internal/model/writekind"
 )
 
-// batchWriteDelayPerItem postpones the hedge of a batch by its expected service time.
-const batchWriteDelayPerItem = 500 * time.Microsecond
+// batchWriteDelayPerItem postpones the hedge of a batch by the time that it can wait in a paced bulk load.
+const batchWriteDelayPerItem = 5 * time.Millisecond
 
 // Grant issues a root grant.
 //

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"polaris.example/grantd/internal/protocol/earlycommit"
 	"polaris.example/grantd/internal/protocol/election"
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/protocol/relay"
@@ -35,6 +36,7 @@ type consensus struct {
 	// relayedAppends is empty outside processReady.
 	relayedAppends  relay.Appends
 	acknowledgement relay.Acknowledgement
+	earlyCommits    earlycommit.Follower
 }
 
 // raftStorage presents the disk to Raft.
@@ -143,6 +145,10 @@ func (m *raftMember) sendRaftMessage(message *raftpb.Message) {
 		m.stepRaft(message)
 		return
 	}
+	m.consensus.earlyCommits.ObserveSent(message)
+	if m.omitForEarlyCommit(message) {
+		return
+	}
 	node := m.findNodeName(message.GetTo())
 	if node == "" || m.queueForRelay(node, message) || m.isCheckReplica() && m.consensus.acknowledgement.DeferMessage(message) {
 		return
@@ -178,6 +184,7 @@ func (m *raftMember) processReady() {
 	if c == nil {
 		return
 	}
+	m.commitEarly()
 	for c.raft.HasReady() {
 		ready := c.raft.Ready()
 		if ready.SoftState != nil || ready.GetTerm() > c.leader.Term {
@@ -187,7 +194,8 @@ func (m *raftMember) processReady() {
 			c.lastIndex = getLastEntry(ready.Entries).GetIndex()
 		}
 		if m.isLeader() && len(ready.Entries) > 0 {
-			m.leadership.sequencer.ObserveAppended(getLastEntry(ready.Entries).GetIndex())
+			m.leadership.sequencer.ObserveAppended(m.node.tick, getLastEntry(ready.Entries).GetIndex())
+			m.leadership.earlyCommits.ObserveAppended(ready.Entries)
 		}
 		for _, message := range ready.Messages {
 			switch message.GetTo() {
@@ -200,6 +208,9 @@ func (m *raftMember) processReady() {
 			}
 		}
 		m.startAppend()
+	}
+	if m.isLeader() {
+		m.leadership.sendConditionalCommits()
 	}
 	m.sendRelayedAppends()
 	m.startApply()

@@ -1,10 +1,15 @@
 package protocol
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 
 	"polaris.example/grantd/internal/protocol/clock"
+	"polaris.example/grantd/internal/protocol/earlycommit"
 	"polaris.example/grantd/internal/protocol/election"
+	"polaris.example/grantd/internal/protocol/membership"
+	"polaris.example/grantd/internal/protocol/peers"
 	"polaris.example/grantd/internal/protocol/sequencer"
 	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/wire"
@@ -13,14 +18,28 @@ import (
 // clockWaitTimeout is how long writes that need a clock wait for one, or for a handover.
 const clockWaitTimeout = election.ClocklessTimeout + 250/clock.MillisecondsPerTick
 
+// entryInterval separates two entries, unless writes are backlogged. An entry costs each
+// replica a sync and a dozen messages, however few writes it has. See journal/protocol-cpu.md.
+const entryInterval = 24 * time.Millisecond
+
+// maxPacedSilence is the silence after which bulk writes no longer wait for a replica.
+const maxPacedSilence = 500 / clock.MillisecondsPerTick
+
 // leadership connects Raft to the components that exist for one term as leader.
 type leadership struct {
 	node   *Node
 	member *raftMember
 	raft   *raft.RawNode
 
-	sequencer *sequencer.Sequencer
-	handover  *election.Handover
+	sequencer    *sequencer.Sequencer
+	handover     *election.Handover
+	earlyCommits earlycommit.Leader
+	// syncedIndexes is the buffer of sendConditionalCommits.
+	syncedIndexes membership.Values
+	// replicas is the buffer of observeProgress.
+	replicas []sequencer.Replica
+	// appendedAt is the lease clock at the last entry.
+	appendedAt time.Duration
 	// changedMembership is the base of the membership change proposed at changedAt.
 	changedMembership *wire.Membership
 	changedAt         clock.Ticks
@@ -29,7 +48,7 @@ type leadership struct {
 func newLeadership(member *raftMember) *leadership {
 	return &leadership{
 		node: member.node, member: member, raft: member.consensus.raft,
-		sequencer: sequencer.New(), handover: election.NewHandover(member.node.tick),
+		sequencer: sequencer.New(), handover: election.NewHandover(member.node.tick), syncedIndexes: membership.Values{},
 	}
 }
 
@@ -43,8 +62,10 @@ func (l *leadership) considerHandover() {
 		IsStopping: l.node.stopping, HasClock: l.node.getClockFailure() == nil, HasQuorum: l.member.leases.hasQuorum(),
 		ReleasedIndex: l.member.leases.releasedIndex,
 	}
+	// The acknowledgement of a distant voter can arrive after the release.
+	requiredIndex := min(leader.ReleasedIndex, l.member.leases.lag.dueIndex)
 	for _, other := range l.member.membership.Members {
-		if other.Role == wire.Member_VOTER && other.RaftId != l.member.raftID && l.isCaughtUp(other.RaftId) {
+		if other.Role == wire.Member_VOTER && other.RaftId != l.member.raftID && l.isCaughtUp(other.RaftId, requiredIndex) {
 			leader.Candidates = append(leader.Candidates, other)
 		}
 	}
@@ -61,12 +82,29 @@ func (l *leadership) handleProposal(from sender, proposal *wire.Proposal) {
 	}
 }
 
+// observeProgress passes the released index and the applied indexes of the live members to the sequencer.
+func (l *leadership) observeProgress() {
+	n := l.node
+	l.replicas = append(l.replicas[:0], sequencer.Replica{RaftID: l.member.raftID, AppliedIndex: n.summary.Index})
+	for _, other := range l.member.membership.Members {
+		peer := n.peers.GetPeer(other.Node)
+		if other != l.member.self && peer.RaftID == other.RaftId && peers.IsRecent(peer.HeardAt, n.tick, maxPacedSilence) {
+			l.replicas = append(l.replicas, sequencer.Replica{RaftID: other.RaftId, AppliedIndex: peer.AppliedIndex})
+		}
+	}
+	l.sequencer.ObserveProgress(n.tick, l.member.leases.releasedIndex, l.replicas)
+}
+
 // appendEntry appends at most one entry, and reports whether it did. It
 // reads the clock after all queueing, immediately before the append.
 func (l *leadership) appendEntry() bool {
 	n := l.node
-	l.sequencer.ObserveReleased(l.member.leases.releasedIndex)
+	l.observeProgress()
 	if !l.sequencer.IsEntryDue(n.tick) || l.isHandingOver() {
+		return false
+	}
+	now := n.getLeaseClock()
+	if !l.sequencer.HasBacklog() && !l.member.leases.hasIntervalPassed(now, l.appendedAt, entryInterval) {
 		return false
 	}
 	entry := &wire.LogEntry{ClusterFormat: n.getFormatChange()}
@@ -86,5 +124,6 @@ func (l *leadership) appendEntry() bool {
 		*l = *newLeadership(l.member)
 		return false
 	}
+	l.appendedAt = now
 	return true
 }

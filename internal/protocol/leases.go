@@ -85,6 +85,7 @@ func (l *leaseExchange) sendRound() {
 		LeaderCostNanos:          int64(cluster.GetLeaderCost(l.hasQuorum())),
 		UnlinkedVoters:           cluster.ListUnlinkedVoters(),
 		OutsideConnectedMajority: !cluster.IsInConnectedMajority(),
+		CommitTiming:             l.timing.commit,
 		RelayRaftId:              l.member.selectRelay(),
 	}}
 	for _, member := range l.member.membership.Members {

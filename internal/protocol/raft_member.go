@@ -124,6 +124,8 @@ func (m *raftMember) handleEnvelope(from string, envelope *wire.Envelope) {
 		m.handleRaftMessage(sender, body.Raft, envelope.PrecedingHash)
 	case *wire.Envelope_AppendConflict:
 		m.node.links.ObserveRollback()
+	case *wire.Envelope_ConditionalCommit:
+		m.handleConditionalCommit(body.ConditionalCommit)
 	case *wire.Envelope_RelayRequest:
 		m.handleRelayRequest(body.RelayRequest)
 	case *wire.Envelope_RelayedAppend:

@@ -45,18 +45,18 @@ func (l *leadership) advanceMembership() {
 		switch {
 		case membership.FindNode(l.node.nodes, member.Node) == nil:
 			l.proposeChange(membership.RemoveLearner(l.member.membership, member))
-		case voter != nil && l.isCaughtUp(member.RaftId):
+		case voter != nil && l.isCaughtUp(member.RaftId, l.member.leases.releasedIndex):
 			l.proposeChange(membership.EnterSwap(l.member.membership, voter, member))
 		}
 	}
 }
 
-// isCaughtUp reports whether the member with raftID follows the log and has every released entry.
-func (l *leadership) isCaughtUp(raftID uint64) bool {
+// isCaughtUp reports whether the member with raftID follows the log and has synced index.
+func (l *leadership) isCaughtUp(raftID, index uint64) bool {
 	caughtUp := false
 	l.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if id == raftID {
-			caughtUp = progress.State == tracker.StateReplicate && progress.Match >= l.member.leases.releasedIndex
+			caughtUp = progress.State == tracker.StateReplicate && progress.Match >= index
 		}
 	})
 	return caughtUp

@@ -1,12 +1,15 @@
 package protocol
 
 import (
+	"slices"
 	"time"
 
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/protocol/lease"
 	"polaris.example/grantd/internal/protocol/peers"
 	"polaris.example/grantd/internal/protocol/sublease"
 	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/wire"
 )
 
 // This file derives from the measured round trips when to report an index and when to acknowledge
@@ -30,6 +33,8 @@ type reportTiming struct {
 	subleaseDelay time.Duration
 	// maxRoundTrip is that to the farthest live voter.
 	maxRoundTrip time.Duration
+	// commit is what this replica advertises. It may be nil.
+	commit *wire.CommitTiming
 }
 
 func getOneWayDelay(roundTrip time.Duration) time.Duration {
@@ -46,6 +51,7 @@ func (l *leaseExchange) updateTiming() {
 	}
 	// slack is how long every other voter waits for its farthest holder after this one's report has arrived.
 	slack, subleaseDelay := maxTimedDelay, time.Duration(0)
+	var roundTrips []time.Duration
 	for _, node := range n.nodes {
 		peer := n.peers.GetPeer(node.Name)
 		if peer.IsReachable(n.tick) {
@@ -53,14 +59,15 @@ func (l *leaseExchange) updateTiming() {
 		}
 		if peers.IsRecent(peer.RepliedAt, n.tick, quorumTimeout) {
 			l.timing.maxRoundTrip = max(l.timing.maxRoundTrip, peer.RoundTrip)
+			roundTrips = append(roundTrips, peer.RoundTrip)
 			slack = min(slack, getOneWayDelay(peer.MaxRoundTrip-peer.RoundTrip))
 		}
 	}
-	// An entry is applied when the leader's commit message arrives, and last at the voter farthest from the leader.
-	lead := getOneWayDelay(l.timing.maxRoundTrip)
+	l.timing.commit = l.predictCommitTiming(roundTrips, slack)
+	lead := getReportLead(l.timing.commit, 0, l.timing.maxRoundTrip, false)
 	if _, name := l.member.getLeader(); name != n.config.Node {
 		leader := n.peers.GetPeer(name)
-		lead = getOneWayDelay(leader.MaxRoundTrip - leader.RoundTrip)
+		lead = getReportLead(leader.CommitTiming, leader.RoundTrip, leader.MaxRoundTrip, !l.member.isCheckReplica())
 	}
 	if l.member.isCheckReplica() {
 		// Its report waits at the relay.
@@ -69,7 +76,38 @@ func (l *leaseExchange) updateTiming() {
 	if !n.parent.ledger.IsEmpty() {
 		l.timing.subleaseDelay = max(0, sublease.MaxDuration-lead-slack/2)
 	}
-	l.timing.isEnabled, l.timing.reportDelay = true, lead+slack/2+max(subleaseDelay, l.timing.subleaseDelay)
+	l.timing.isEnabled, l.timing.reportDelay = true, max(0, lead+slack/2+max(subleaseDelay, l.timing.subleaseDelay))
+}
+
+// predictCommitTiming returns the timing of a write under this replica as the leader, or nil without early commits.
+func (l *leaseExchange) predictCommitTiming(roundTrips []time.Duration, slack time.Duration) *wire.CommitTiming {
+	if len(roundTrips) < 2 || !l.node.canCommitEarly() {
+		return nil
+	}
+	// The leader and its nearest voter lack one for a majority of five.
+	slices.Sort(roundTrips)
+	conditionalCommitAt, commitAt := roundTrips[0], roundTrips[1]
+	// The leader's site applies last, but its report may use the slack.
+	reportAt := max(conditionalCommitAt+l.timing.maxRoundTrip/2, commitAt-slack/2)
+	if slices.ContainsFunc(l.node.nodes, func(node *pb.Node) bool { return !node.Voter }) {
+		// A check replica completes no majority, so it waits for the leader's commit.
+		reportAt = commitAt + l.timing.maxRoundTrip/2
+	}
+	return &wire.CommitTiming{ConditionalCommitNanos: int64(conditionalCommitAt), CommitNanos: int64(commitAt), ReportNanos: int64(reportAt)}
+}
+
+// getReportLead returns the time from a replica's apply of an entry to the reports of the holders that are
+// farthest from each other. timing and maxRoundTrip are the leader's, and roundTrip is the replica's to the leader.
+func getReportLead(timing *wire.CommitTiming, roundTrip, maxRoundTrip time.Duration, isVotingFollower bool) time.Duration {
+	if timing == nil {
+		// An entry is applied when the leader's commit message arrives, and last at the voter farthest from the leader.
+		return getOneWayDelay(maxRoundTrip - roundTrip)
+	}
+	sentAt, conditionalCommitAt := time.Duration(timing.CommitNanos), time.Duration(timing.ConditionalCommitNanos)
+	if isNearest := 2*roundTrip < sentAt+conditionalCommitAt; isVotingFollower && !isNearest {
+		sentAt = conditionalCommitAt
+	}
+	return min(time.Duration(timing.ReportNanos)-sentAt-roundTrip/2, maxTimedDelay)
 }
 
 // observeReport records the report of a holder that this replica reaches as peer, or of its own with a zero round trip.

@@ -119,6 +119,7 @@ type Envelope struct {
 	//	*Envelope_RecoveryStatus
 	//	*Envelope_RelayRequest
 	//	*Envelope_RelayedAppend
+	//	*Envelope_ConditionalCommit
 	//	*Envelope_ExitNotice
 	//	*Envelope_LinkHeartbeat
 	//	*Envelope_AppendConflict
@@ -361,6 +362,15 @@ func (x *Envelope) GetRelayedAppend() []byte {
 	return nil
 }
 
+func (x *Envelope) GetConditionalCommit() *ConditionalCommit {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_ConditionalCommit); ok {
+			return x.ConditionalCommit
+		}
+	}
+	return nil
+}
+
 func (x *Envelope) GetExitNotice() *ExitNotice {
 	if x != nil {
 		if x, ok := x.Body.(*Envelope_ExitNotice); ok {
@@ -438,6 +448,10 @@ type Envelope_RelayedAppend struct {
 	RelayedAppend []byte `protobuf:"bytes,14,opt,name=relayed_append,json=relayedAppend,proto3,oneof"`
 }
 
+type Envelope_ConditionalCommit struct {
+	ConditionalCommit *ConditionalCommit `protobuf:"bytes,17,opt,name=conditional_commit,json=conditionalCommit,proto3,oneof"`
+}
+
 type Envelope_ExitNotice struct {
 	ExitNotice *ExitNotice `protobuf:"bytes,16,opt,name=exit_notice,json=exitNotice,proto3,oneof"`
 }
@@ -471,6 +485,8 @@ func (*Envelope_RecoveryStatus) isEnvelope_Body() {}
 func (*Envelope_RelayRequest) isEnvelope_Body() {}
 
 func (*Envelope_RelayedAppend) isEnvelope_Body() {}
+
+func (*Envelope_ConditionalCommit) isEnvelope_Body() {}
 
 func (*Envelope_ExitNotice) isEnvelope_Body() {}
 
@@ -606,6 +622,130 @@ func (x *RelayRequest) GetRaftIds() []uint64 {
 	return nil
 }
 
+// ConditionalCommit says that the leader's log is committed through index once the recipient has synced that much of it in term.
+type ConditionalCommit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// The first 8 bytes of the log's hash at index.
+	Hash          uint64 `protobuf:"fixed64,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConditionalCommit) Reset() {
+	*x = ConditionalCommit{}
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConditionalCommit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConditionalCommit) ProtoMessage() {}
+
+func (x *ConditionalCommit) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConditionalCommit.ProtoReflect.Descriptor instead.
+func (*ConditionalCommit) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ConditionalCommit) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ConditionalCommit) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ConditionalCommit) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
+// CommitTiming predicts when the steps of a write follow its append, if the sender leads.
+type CommitTiming struct {
+	state                  protoimpl.MessageState `protogen:"open.v1"`
+	ConditionalCommitNanos int64                  `protobuf:"varint,1,opt,name=conditional_commit_nanos,json=conditionalCommitNanos,proto3" json:"conditional_commit_nanos,omitempty"`
+	CommitNanos            int64                  `protobuf:"varint,2,opt,name=commit_nanos,json=commitNanos,proto3" json:"commit_nanos,omitempty"`
+	// When the holders that are farthest from each other report.
+	ReportNanos   int64 `protobuf:"varint,3,opt,name=report_nanos,json=reportNanos,proto3" json:"report_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitTiming) Reset() {
+	*x = CommitTiming{}
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitTiming) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitTiming) ProtoMessage() {}
+
+func (x *CommitTiming) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitTiming.ProtoReflect.Descriptor instead.
+func (*CommitTiming) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CommitTiming) GetConditionalCommitNanos() int64 {
+	if x != nil {
+		return x.ConditionalCommitNanos
+	}
+	return 0
+}
+
+func (x *CommitTiming) GetCommitNanos() int64 {
+	if x != nil {
+		return x.CommitNanos
+	}
+	return 0
+}
+
+func (x *CommitTiming) GetReportNanos() int64 {
+	if x != nil {
+		return x.ReportNanos
+	}
+	return 0
+}
+
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// No later check at the sender reads below this index. The first release reports its applied index.
@@ -635,7 +775,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[4]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +787,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[4]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +800,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Progress) GetReportedIndex() uint64 {
@@ -759,7 +899,7 @@ type ForwardedProgress struct {
 
 func (x *ForwardedProgress) Reset() {
 	*x = ForwardedProgress{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[5]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +911,7 @@ func (x *ForwardedProgress) String() string {
 func (*ForwardedProgress) ProtoMessage() {}
 
 func (x *ForwardedProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[5]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +924,7 @@ func (x *ForwardedProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedProgress.ProtoReflect.Descriptor instead.
 func (*ForwardedProgress) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ForwardedProgress) GetNode() string {
@@ -819,7 +959,7 @@ type ExitNotice struct {
 
 func (x *ExitNotice) Reset() {
 	*x = ExitNotice{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[6]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +971,7 @@ func (x *ExitNotice) String() string {
 func (*ExitNotice) ProtoMessage() {}
 
 func (x *ExitNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[6]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +984,7 @@ func (x *ExitNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExitNotice.ProtoReflect.Descriptor instead.
 func (*ExitNotice) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ExitNotice) GetNode() string {
@@ -881,13 +1021,15 @@ type LeaseRequest struct {
 	UnlinkedVoters []string `protobuf:"bytes,16,rep,name=unlinked_voters,json=unlinkedVoters,proto3" json:"unlinked_voters,omitempty"`
 	// The holder belongs to no majority of voters that all have links with each other.
 	OutsideConnectedMajority bool `protobuf:"varint,17,opt,name=outside_connected_majority,json=outsideConnectedMajority,proto3" json:"outside_connected_majority,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Unset if the holder would send no conditional commits.
+	CommitTiming  *CommitTiming `protobuf:"bytes,18,opt,name=commit_timing,json=commitTiming,proto3" json:"commit_timing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[7]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +1041,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[7]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +1054,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LeaseRequest) GetRound() uint64 {
@@ -985,6 +1127,13 @@ func (x *LeaseRequest) GetOutsideConnectedMajority() bool {
 	return false
 }
 
+func (x *LeaseRequest) GetCommitTiming() *CommitTiming {
+	if x != nil {
+		return x.CommitTiming
+	}
+	return nil
+}
+
 type LeaseReply struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	HolderIncarnation uint64                 `protobuf:"fixed64,1,opt,name=holder_incarnation,json=holderIncarnation,proto3" json:"holder_incarnation,omitempty"`
@@ -1001,7 +1150,7 @@ type LeaseReply struct {
 
 func (x *LeaseReply) Reset() {
 	*x = LeaseReply{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[8]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1162,7 @@ func (x *LeaseReply) String() string {
 func (*LeaseReply) ProtoMessage() {}
 
 func (x *LeaseReply) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[8]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1175,7 @@ func (x *LeaseReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReply.ProtoReflect.Descriptor instead.
 func (*LeaseReply) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LeaseReply) GetHolderIncarnation() uint64 {
@@ -1088,7 +1237,7 @@ type LeaseReturn struct {
 
 func (x *LeaseReturn) Reset() {
 	*x = LeaseReturn{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[9]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1249,7 @@ func (x *LeaseReturn) String() string {
 func (*LeaseReturn) ProtoMessage() {}
 
 func (x *LeaseReturn) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[9]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1262,7 @@ func (x *LeaseReturn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReturn.ProtoReflect.Descriptor instead.
 func (*LeaseReturn) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LeaseReturn) GetRound() uint64 {
@@ -1134,7 +1283,7 @@ type ProposalRefusal struct {
 
 func (x *ProposalRefusal) Reset() {
 	*x = ProposalRefusal{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[10]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1295,7 @@ func (x *ProposalRefusal) String() string {
 func (*ProposalRefusal) ProtoMessage() {}
 
 func (x *ProposalRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[10]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1308,7 @@ func (x *ProposalRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposalRefusal.ProtoReflect.Descriptor instead.
 func (*ProposalRefusal) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{10}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ProposalRefusal) GetOriginIncarnation() uint64 {
@@ -1194,7 +1343,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[11]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1355,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[11]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1368,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{11}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Offer) GetNode() string {
@@ -1298,7 +1447,7 @@ type RecoveryProbe struct {
 
 func (x *RecoveryProbe) Reset() {
 	*x = RecoveryProbe{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[12]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1459,7 @@ func (x *RecoveryProbe) String() string {
 func (*RecoveryProbe) ProtoMessage() {}
 
 func (x *RecoveryProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[12]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1472,7 @@ func (x *RecoveryProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryProbe.ProtoReflect.Descriptor instead.
 func (*RecoveryProbe) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{12}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecoveryProbe) GetSequence() uint64 {
@@ -1416,7 +1565,7 @@ type RecoveryStatus struct {
 
 func (x *RecoveryStatus) Reset() {
 	*x = RecoveryStatus{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[13]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1577,7 @@ func (x *RecoveryStatus) String() string {
 func (*RecoveryStatus) ProtoMessage() {}
 
 func (x *RecoveryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[13]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1590,7 @@ func (x *RecoveryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStatus.ProtoReflect.Descriptor instead.
 func (*RecoveryStatus) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{13}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RecoveryStatus) GetProberIncarnation() uint64 {
@@ -1630,7 +1779,7 @@ type ConfirmedRound struct {
 
 func (x *ConfirmedRound) Reset() {
 	*x = ConfirmedRound{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[14]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1791,7 @@ func (x *ConfirmedRound) String() string {
 func (*ConfirmedRound) ProtoMessage() {}
 
 func (x *ConfirmedRound) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[14]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1804,7 @@ func (x *ConfirmedRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmedRound.ProtoReflect.Descriptor instead.
 func (*ConfirmedRound) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{14}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ConfirmedRound) GetIncarnation() uint64 {
@@ -1684,7 +1833,7 @@ type StagedNode struct {
 
 func (x *StagedNode) Reset() {
 	*x = StagedNode{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[15]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1845,7 @@ func (x *StagedNode) String() string {
 func (*StagedNode) ProtoMessage() {}
 
 func (x *StagedNode) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[15]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1858,7 @@ func (x *StagedNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedNode.ProtoReflect.Descriptor instead.
 func (*StagedNode) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{15}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StagedNode) GetNode() *grantdv1.Node {
@@ -1750,7 +1899,7 @@ type DiskEvidence struct {
 
 func (x *DiskEvidence) Reset() {
 	*x = DiskEvidence{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[16]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1911,7 @@ func (x *DiskEvidence) String() string {
 func (*DiskEvidence) ProtoMessage() {}
 
 func (x *DiskEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[16]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1924,7 @@ func (x *DiskEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskEvidence.ProtoReflect.Descriptor instead.
 func (*DiskEvidence) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{16}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DiskEvidence) GetProved() bool {
@@ -1825,7 +1974,7 @@ type TransferRequest struct {
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[17]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1986,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[17]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +1999,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{17}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TransferRequest) GetAppliedIndex() uint64 {
@@ -1899,8 +2048,7 @@ var File_grantd_wire_v1_peer_proto protoreflect.FileDescriptor
 
 const file_grantd_wire_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19grantd/wire/v1/peer.proto\x12\x0egrantd.wire.v1\x1a\x17grantd/v1/cluster.proto\x1a\x1agrantd/wire/v1/clock.proto\x1a\x18grantd/wire/v1/log.proto\"\xfd\n" +
-	"\n" +
+	"\x19grantd/wire/v1/peer.proto\x12\x0egrantd.wire.v1\x1a\x17grantd/v1/cluster.proto\x1a\x1agrantd/wire/v1/clock.proto\x1a\x18grantd/wire/v1/log.proto\"\xd1\v\n" +
 	"\bEnvelope\x12 \n" +
 	"\ffrom_raft_id\x18\x01 \x01(\x06R\n" +
 	"fromRaftId\x12)\n" +
@@ -1931,7 +2079,8 @@ const file_grantd_wire_v1_peer_proto_rawDesc = "" +
 	"\x0erecovery_probe\x18\v \x01(\v2\x1d.grantd.wire.v1.RecoveryProbeH\x00R\rrecoveryProbe\x12I\n" +
 	"\x0frecovery_status\x18\f \x01(\v2\x1e.grantd.wire.v1.RecoveryStatusH\x00R\x0erecoveryStatus\x12C\n" +
 	"\rrelay_request\x18\r \x01(\v2\x1c.grantd.wire.v1.RelayRequestH\x00R\frelayRequest\x12'\n" +
-	"\x0erelayed_append\x18\x0e \x01(\fH\x00R\rrelayedAppend\x12=\n" +
+	"\x0erelayed_append\x18\x0e \x01(\fH\x00R\rrelayedAppend\x12R\n" +
+	"\x12conditional_commit\x18\x11 \x01(\v2!.grantd.wire.v1.ConditionalCommitH\x00R\x11conditionalCommit\x12=\n" +
 	"\vexit_notice\x18\x10 \x01(\v2\x1a.grantd.wire.v1.ExitNoticeH\x00R\n" +
 	"exitNotice\x12F\n" +
 	"\x0elink_heartbeat\x18\x1b \x01(\v2\x1d.grantd.wire.v1.LinkHeartbeatH\x00R\rlinkHeartbeat\x12I\n" +
@@ -1941,7 +2090,15 @@ const file_grantd_wire_v1_peer_proto_rawDesc = "" +
 	"\x0eAppendConflict\"A\n" +
 	"\fRelayRequest\x12\x16\n" +
 	"\x06append\x18\x01 \x01(\fR\x06append\x12\x19\n" +
-	"\braft_ids\x18\x02 \x03(\x06R\araftIds\"\x90\x04\n" +
+	"\braft_ids\x18\x02 \x03(\x06R\araftIds\"Q\n" +
+	"\x11ConditionalCommit\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04hash\x18\x03 \x01(\x06R\x04hash\"\x8e\x01\n" +
+	"\fCommitTiming\x128\n" +
+	"\x18conditional_commit_nanos\x18\x01 \x01(\x03R\x16conditionalCommitNanos\x12!\n" +
+	"\fcommit_nanos\x18\x02 \x01(\x03R\vcommitNanos\x12!\n" +
+	"\freport_nanos\x18\x03 \x01(\x03R\vreportNanos\"\x90\x04\n" +
 	"\bProgress\x12%\n" +
 	"\x0ereported_index\x18\x01 \x01(\x04R\rreportedIndex\x12#\n" +
 	"\rcleared_index\x18\x02 \x01(\x04R\fclearedIndex\x12%\n" +
@@ -1963,7 +2120,7 @@ const file_grantd_wire_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"ExitNotice\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\xaa\x03\n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\xed\x03\n" +
 	"\fLeaseRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12'\n" +
 	"\x0flease_requested\x18\x02 \x01(\bR\x0eleaseRequested\x124\n" +
@@ -1975,7 +2132,8 @@ const file_grantd_wire_v1_peer_proto_rawDesc = "" +
 	"\rhonored_nanos\x18\a \x01(\x03R\fhonoredNanos\x12(\n" +
 	"\x10exit_grace_nanos\x18\b \x01(\x03R\x0eexitGraceNanos\x12'\n" +
 	"\x0funlinked_voters\x18\x10 \x03(\tR\x0eunlinkedVoters\x12<\n" +
-	"\x1aoutside_connected_majority\x18\x11 \x01(\bR\x18outsideConnectedMajority\"\xb2\x02\n" +
+	"\x1aoutside_connected_majority\x18\x11 \x01(\bR\x18outsideConnectedMajority\x12A\n" +
+	"\rcommit_timing\x18\x12 \x01(\v2\x1c.grantd.wire.v1.CommitTimingR\fcommitTiming\"\xb2\x02\n" +
 	"\n" +
 	"LeaseReply\x12-\n" +
 	"\x12holder_incarnation\x18\x01 \x01(\x06R\x11holderIncarnation\x12\x14\n" +
@@ -2085,70 +2243,74 @@ func file_grantd_wire_v1_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_grantd_wire_v1_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_grantd_wire_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_grantd_wire_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_grantd_wire_v1_peer_proto_goTypes = []any{
 	(DiskCondition)(0),        // 0: grantd.wire.v1.DiskCondition
 	(*Envelope)(nil),          // 1: grantd.wire.v1.Envelope
 	(*LinkHeartbeat)(nil),     // 2: grantd.wire.v1.LinkHeartbeat
 	(*AppendConflict)(nil),    // 3: grantd.wire.v1.AppendConflict
 	(*RelayRequest)(nil),      // 4: grantd.wire.v1.RelayRequest
-	(*Progress)(nil),          // 5: grantd.wire.v1.Progress
-	(*ForwardedProgress)(nil), // 6: grantd.wire.v1.ForwardedProgress
-	(*ExitNotice)(nil),        // 7: grantd.wire.v1.ExitNotice
-	(*LeaseRequest)(nil),      // 8: grantd.wire.v1.LeaseRequest
-	(*LeaseReply)(nil),        // 9: grantd.wire.v1.LeaseReply
-	(*LeaseReturn)(nil),       // 10: grantd.wire.v1.LeaseReturn
-	(*ProposalRefusal)(nil),   // 11: grantd.wire.v1.ProposalRefusal
-	(*Offer)(nil),             // 12: grantd.wire.v1.Offer
-	(*RecoveryProbe)(nil),     // 13: grantd.wire.v1.RecoveryProbe
-	(*RecoveryStatus)(nil),    // 14: grantd.wire.v1.RecoveryStatus
-	(*ConfirmedRound)(nil),    // 15: grantd.wire.v1.ConfirmedRound
-	(*StagedNode)(nil),        // 16: grantd.wire.v1.StagedNode
-	(*DiskEvidence)(nil),      // 17: grantd.wire.v1.DiskEvidence
-	(*TransferRequest)(nil),   // 18: grantd.wire.v1.TransferRequest
-	(*Proposal)(nil),          // 19: grantd.wire.v1.Proposal
-	(*Evidence)(nil),          // 20: grantd.wire.v1.Evidence
-	(*Baseline)(nil),          // 21: grantd.wire.v1.Baseline
-	(*Caller)(nil),            // 22: grantd.wire.v1.Caller
-	(*Membership)(nil),        // 23: grantd.wire.v1.Membership
-	(*grantdv1.Node)(nil),     // 24: grantd.v1.Node
+	(*ConditionalCommit)(nil), // 5: grantd.wire.v1.ConditionalCommit
+	(*CommitTiming)(nil),      // 6: grantd.wire.v1.CommitTiming
+	(*Progress)(nil),          // 7: grantd.wire.v1.Progress
+	(*ForwardedProgress)(nil), // 8: grantd.wire.v1.ForwardedProgress
+	(*ExitNotice)(nil),        // 9: grantd.wire.v1.ExitNotice
+	(*LeaseRequest)(nil),      // 10: grantd.wire.v1.LeaseRequest
+	(*LeaseReply)(nil),        // 11: grantd.wire.v1.LeaseReply
+	(*LeaseReturn)(nil),       // 12: grantd.wire.v1.LeaseReturn
+	(*ProposalRefusal)(nil),   // 13: grantd.wire.v1.ProposalRefusal
+	(*Offer)(nil),             // 14: grantd.wire.v1.Offer
+	(*RecoveryProbe)(nil),     // 15: grantd.wire.v1.RecoveryProbe
+	(*RecoveryStatus)(nil),    // 16: grantd.wire.v1.RecoveryStatus
+	(*ConfirmedRound)(nil),    // 17: grantd.wire.v1.ConfirmedRound
+	(*StagedNode)(nil),        // 18: grantd.wire.v1.StagedNode
+	(*DiskEvidence)(nil),      // 19: grantd.wire.v1.DiskEvidence
+	(*TransferRequest)(nil),   // 20: grantd.wire.v1.TransferRequest
+	(*Proposal)(nil),          // 21: grantd.wire.v1.Proposal
+	(*Evidence)(nil),          // 22: grantd.wire.v1.Evidence
+	(*Baseline)(nil),          // 23: grantd.wire.v1.Baseline
+	(*Caller)(nil),            // 24: grantd.wire.v1.Caller
+	(*Membership)(nil),        // 25: grantd.wire.v1.Membership
+	(*grantdv1.Node)(nil),     // 26: grantd.v1.Node
 }
 var file_grantd_wire_v1_peer_proto_depIdxs = []int32{
-	8,  // 0: grantd.wire.v1.Envelope.lease_request:type_name -> grantd.wire.v1.LeaseRequest
-	9,  // 1: grantd.wire.v1.Envelope.lease_reply:type_name -> grantd.wire.v1.LeaseReply
-	10, // 2: grantd.wire.v1.Envelope.lease_return:type_name -> grantd.wire.v1.LeaseReturn
-	5,  // 3: grantd.wire.v1.Envelope.progress:type_name -> grantd.wire.v1.Progress
-	19, // 4: grantd.wire.v1.Envelope.proposal:type_name -> grantd.wire.v1.Proposal
-	11, // 5: grantd.wire.v1.Envelope.proposal_refusal:type_name -> grantd.wire.v1.ProposalRefusal
-	13, // 6: grantd.wire.v1.Envelope.recovery_probe:type_name -> grantd.wire.v1.RecoveryProbe
-	14, // 7: grantd.wire.v1.Envelope.recovery_status:type_name -> grantd.wire.v1.RecoveryStatus
+	10, // 0: grantd.wire.v1.Envelope.lease_request:type_name -> grantd.wire.v1.LeaseRequest
+	11, // 1: grantd.wire.v1.Envelope.lease_reply:type_name -> grantd.wire.v1.LeaseReply
+	12, // 2: grantd.wire.v1.Envelope.lease_return:type_name -> grantd.wire.v1.LeaseReturn
+	7,  // 3: grantd.wire.v1.Envelope.progress:type_name -> grantd.wire.v1.Progress
+	21, // 4: grantd.wire.v1.Envelope.proposal:type_name -> grantd.wire.v1.Proposal
+	13, // 5: grantd.wire.v1.Envelope.proposal_refusal:type_name -> grantd.wire.v1.ProposalRefusal
+	15, // 6: grantd.wire.v1.Envelope.recovery_probe:type_name -> grantd.wire.v1.RecoveryProbe
+	16, // 7: grantd.wire.v1.Envelope.recovery_status:type_name -> grantd.wire.v1.RecoveryStatus
 	4,  // 8: grantd.wire.v1.Envelope.relay_request:type_name -> grantd.wire.v1.RelayRequest
-	7,  // 9: grantd.wire.v1.Envelope.exit_notice:type_name -> grantd.wire.v1.ExitNotice
-	2,  // 10: grantd.wire.v1.Envelope.link_heartbeat:type_name -> grantd.wire.v1.LinkHeartbeat
-	3,  // 11: grantd.wire.v1.Envelope.append_conflict:type_name -> grantd.wire.v1.AppendConflict
-	6,  // 12: grantd.wire.v1.Progress.forwarded:type_name -> grantd.wire.v1.ForwardedProgress
-	5,  // 13: grantd.wire.v1.LeaseRequest.progress:type_name -> grantd.wire.v1.Progress
-	5,  // 14: grantd.wire.v1.LeaseReply.progress:type_name -> grantd.wire.v1.Progress
-	20, // 15: grantd.wire.v1.LeaseReply.evidence:type_name -> grantd.wire.v1.Evidence
-	21, // 16: grantd.wire.v1.LeaseReply.baseline:type_name -> grantd.wire.v1.Baseline
-	0,  // 17: grantd.wire.v1.Offer.condition:type_name -> grantd.wire.v1.DiskCondition
-	22, // 18: grantd.wire.v1.Offer.recovery_caller:type_name -> grantd.wire.v1.Caller
-	12, // 19: grantd.wire.v1.RecoveryProbe.offers:type_name -> grantd.wire.v1.Offer
-	23, // 20: grantd.wire.v1.RecoveryStatus.membership:type_name -> grantd.wire.v1.Membership
-	0,  // 21: grantd.wire.v1.RecoveryStatus.condition:type_name -> grantd.wire.v1.DiskCondition
-	12, // 22: grantd.wire.v1.RecoveryStatus.offer:type_name -> grantd.wire.v1.Offer
-	22, // 23: grantd.wire.v1.RecoveryStatus.recovery_caller:type_name -> grantd.wire.v1.Caller
-	24, // 24: grantd.wire.v1.RecoveryStatus.nodes:type_name -> grantd.v1.Node
-	17, // 25: grantd.wire.v1.RecoveryStatus.evidence:type_name -> grantd.wire.v1.DiskEvidence
-	15, // 26: grantd.wire.v1.RecoveryStatus.confirmed_rounds:type_name -> grantd.wire.v1.ConfirmedRound
-	16, // 27: grantd.wire.v1.RecoveryStatus.staged_nodes:type_name -> grantd.wire.v1.StagedNode
-	24, // 28: grantd.wire.v1.StagedNode.node:type_name -> grantd.v1.Node
-	22, // 29: grantd.wire.v1.StagedNode.caller:type_name -> grantd.wire.v1.Caller
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	5,  // 9: grantd.wire.v1.Envelope.conditional_commit:type_name -> grantd.wire.v1.ConditionalCommit
+	9,  // 10: grantd.wire.v1.Envelope.exit_notice:type_name -> grantd.wire.v1.ExitNotice
+	2,  // 11: grantd.wire.v1.Envelope.link_heartbeat:type_name -> grantd.wire.v1.LinkHeartbeat
+	3,  // 12: grantd.wire.v1.Envelope.append_conflict:type_name -> grantd.wire.v1.AppendConflict
+	8,  // 13: grantd.wire.v1.Progress.forwarded:type_name -> grantd.wire.v1.ForwardedProgress
+	7,  // 14: grantd.wire.v1.LeaseRequest.progress:type_name -> grantd.wire.v1.Progress
+	6,  // 15: grantd.wire.v1.LeaseRequest.commit_timing:type_name -> grantd.wire.v1.CommitTiming
+	7,  // 16: grantd.wire.v1.LeaseReply.progress:type_name -> grantd.wire.v1.Progress
+	22, // 17: grantd.wire.v1.LeaseReply.evidence:type_name -> grantd.wire.v1.Evidence
+	23, // 18: grantd.wire.v1.LeaseReply.baseline:type_name -> grantd.wire.v1.Baseline
+	0,  // 19: grantd.wire.v1.Offer.condition:type_name -> grantd.wire.v1.DiskCondition
+	24, // 20: grantd.wire.v1.Offer.recovery_caller:type_name -> grantd.wire.v1.Caller
+	14, // 21: grantd.wire.v1.RecoveryProbe.offers:type_name -> grantd.wire.v1.Offer
+	25, // 22: grantd.wire.v1.RecoveryStatus.membership:type_name -> grantd.wire.v1.Membership
+	0,  // 23: grantd.wire.v1.RecoveryStatus.condition:type_name -> grantd.wire.v1.DiskCondition
+	14, // 24: grantd.wire.v1.RecoveryStatus.offer:type_name -> grantd.wire.v1.Offer
+	24, // 25: grantd.wire.v1.RecoveryStatus.recovery_caller:type_name -> grantd.wire.v1.Caller
+	26, // 26: grantd.wire.v1.RecoveryStatus.nodes:type_name -> grantd.v1.Node
+	19, // 27: grantd.wire.v1.RecoveryStatus.evidence:type_name -> grantd.wire.v1.DiskEvidence
+	17, // 28: grantd.wire.v1.RecoveryStatus.confirmed_rounds:type_name -> grantd.wire.v1.ConfirmedRound
+	18, // 29: grantd.wire.v1.RecoveryStatus.staged_nodes:type_name -> grantd.wire.v1.StagedNode
+	26, // 30: grantd.wire.v1.StagedNode.node:type_name -> grantd.v1.Node
+	24, // 31: grantd.wire.v1.StagedNode.caller:type_name -> grantd.wire.v1.Caller
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_grantd_wire_v1_peer_proto_init() }
@@ -2170,6 +2332,7 @@ func file_grantd_wire_v1_peer_proto_init() {
 		(*Envelope_RecoveryStatus)(nil),
 		(*Envelope_RelayRequest)(nil),
 		(*Envelope_RelayedAppend)(nil),
+		(*Envelope_ConditionalCommit)(nil),
 		(*Envelope_ExitNotice)(nil),
 		(*Envelope_LinkHeartbeat)(nil),
 		(*Envelope_AppendConflict)(nil),
@@ -2180,7 +2343,7 @@ func file_grantd_wire_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_wire_v1_peer_proto_rawDesc), len(file_grantd_wire_v1_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

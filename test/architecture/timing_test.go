@@ -22,6 +22,7 @@ var timingRules = []struct{ inequality, reason string }{
 	{"2*lease.mayFreezeHeldDuration <= lease.MaxHonoredDuration", "honoring also covers a caller's clock that stood still for a whole lease"},
 	{"lease.continuousHonoredDuration <= lease.MaxHonoredDuration", "a restarted grantor waits for every lease that it has forgotten"},
 	{"lease.MaxHonoredDuration == 800*time.Millisecond", "released versions request that duration, and wait only that long after a restart"},
+	{"clock.maxAnchorAge <= lease.MaxHonoredDuration", "retained evidence trusts a caller's clock for no longer than a lease does"},
 	{"3*clock.TickInterval <= clock.maxTickLead", "the lease clock can use the budgets of three ticks at one instant"},
 	{"clock.maxTickLead <= toDuration(clock.deadTickCount-1)", "the lease clock stands still for as long as it can later gain"},
 	{"protocol.timerMarginDivisor < clock.driftDivisor", "a timer fires after its deadline on the lease clock"},
@@ -96,6 +97,11 @@ var timingRules = []struct{ inequality, reason string }{
 		"toDuration(2*election.RaftTimeout+forwarder.resendInterval) + lease.MaxHonoredDuration < toDuration(forwarder.writeTimeout)",
 		"a write outlasts the slowest election, a silent holder and one lost copy",
 	},
+	{"protocol.FlushInterval <= protocol.entryInterval", "a backlog shortens the interval between entries"},
+	{"toDuration(sequencer.maxQueueDelay) + 2*protocol.maxTimedDelay < lease.maxLag", "a bulk load costs the farthest replica no lease"},
+	{"sequencer.maxSharedQueueDelay <= protocol.maxApplyLag", "a bulk load beside other writes makes no replica refuse checks"},
+	{"sequencer.stallTimeout < forwarder.batchResendInterval", "a hung replica causes no batch to be sent again"},
+	{"protocol.maxPacedSilence < sequencer.stallTimeout", "bulk writes wait less for a dead replica than for a hung one"},
 	{"forwarder.batchResendInterval < forwarder.writeTimeout", "a lost batch is sent again before it fails"},
 }
 

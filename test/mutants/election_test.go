@@ -16,6 +16,12 @@ var electionMutants = []mutant{
 		expectedFailure: healthyNodeRefuses,
 	},
 	{
+		name:            "successor needs every released entry",
+		edits:           []edit{{"protocol/leadership.go", ", l.member.leases.lag.dueIndex)", ")"}},
+		scenario:        "TestDistantVoterWithAllLinksTakesOverUnderLoad",
+		expectedFailure: `c1 does not lead`,
+	},
+	{
 		name:            "campaign order ignores links",
 		edits:           []edit{{"protocol/election/timer.go", "return compareConnectivity(", "return 0 * compareConnectivity("}},
 		scenario:        "TestElectionPrefersAVoterWithAllLinks",

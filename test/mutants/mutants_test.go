@@ -53,6 +53,8 @@ var mutants = slices.Concat(
 	imageMutants,
 	subleaseMutants,
 	electionMutants,
+	earlyCommitMutants,
+	pacingMutants,
 	recoveryMutants,
 	restoreMutants,
 	regressionMutants,

@@ -17,6 +17,18 @@ func TestConnectedMajorityServesBesideAPartlyConnectedLeader(t *testing.T) {
 	s.verifyService(healthy)
 }
 
+// Without leases no release waits for c1, so under load it never has every released entry.
+func TestDistantVoterWithAllLinksTakesOverUnderLoad(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, DisableLeases: true})
+	leader, far := s.getLeader(), s.getMachine("c1")
+	s.streamGrants(far, 3*time.Second)
+	s.network.partitionMachines([]*machine{leader}, s.getMachines("a1"))
+	s.network.partitionMachines(s.getMachines("a2"), s.getOthers(leader, far))
+	if s.runFor(2 * time.Second); !far.isLeader() {
+		t.Error("c1 does not lead, expected the only voter with all links")
+	}
+}
+
 // The other voter of the leader's site would campaign first, if it had all its links.
 func TestElectionPrefersAVoterWithAllLinks(t *testing.T) {
 	for name, endLeader := range map[string]func(*machine){"kill": (*machine).killProcess, "crash": (*machine).crashProcess} {

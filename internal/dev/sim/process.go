@@ -40,6 +40,8 @@ type process struct {
 	backlog []func()
 	// Every task takes minTaskDelay, and up to slowDisk more.
 	minTaskDelay, slowDisk time.Duration
+	// grantApplyDuration is what a task takes in addition for each grant that it applies.
+	grantApplyDuration time.Duration
 	// extraCooldown holds the sequencer.
 	extraCooldown time.Duration
 	// crashBeforeMark kills the process between its next sync and the mark.
@@ -227,11 +229,20 @@ func (p *process) Run(task protocol.Task) {
 	drawLatency := func() time.Duration { return c.drawDuration(0, 500*time.Microsecond+p.slowDisk) }
 	c.scheduleEvent(p.minTaskDelay+drawLatency(), func() {
 		p.postEvent(func() {
+			previousCount := p.countAppliedGrants()
 			complete := task()
+			applyDuration := time.Duration(max(p.countAppliedGrants()-previousCount, 0)) * p.grantApplyDuration
 			// An exact memory image moves to another cluster.
-			p.cluster.scheduleEvent(drawLatency(), func() { p.postEvent(complete) })
+			p.cluster.scheduleEvent(applyDuration+drawLatency(), func() { p.postEvent(complete) })
 		})
 	})
+}
+
+func (p *process) countAppliedGrants() int {
+	if machine := p.disk.GetMachine(); machine != nil {
+		return machine.GetGrantCount()
+	}
+	return 0
 }
 
 func (p *process) StartCooldown() {

@@ -83,7 +83,7 @@ func TestElectionSucceedsWhenOnlyTheNewVoterHasLeftTheJointMembership(t *testing
 		if path.to == rejoined.name {
 			return hasLaterEntry
 		}
-		return path.to[0] == 'a' && leaveIndex != 0 && message.GetCommit() >= leaveIndex
+		return path.to[0] == 'a' && leaveIndex != 0 && max(message.GetCommit(), envelope.GetConditionalCommit().GetIndex()) >= leaveIndex
 	}
 	s.requireCondition("the end of the swap", func() bool { return leaveIndex != 0 && rejoined.getMembership().Index == leaveIndex })
 	for _, m := range s.getMachines("b1", "b2") {

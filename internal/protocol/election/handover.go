@@ -32,7 +32,7 @@ const (
 type LeaderState struct {
 	IsStopping, HasClock, HasQuorum bool
 	ReleasedIndex                   uint64
-	// Candidates are the other voters that have every released entry.
+	// Candidates are the other voters that keep up with the log.
 	Candidates []*wire.Member
 }
 

@@ -19,7 +19,7 @@ import (
 
 const (
 	// writeTimeout bounds a write from its arrival to its release. For a batch that
-	// is sequenced in parts, it starts again with each part but the last.
+	// is sequenced in parts, it starts again with each part but the last, also of the caller's earlier batches.
 	writeTimeout = 5000 / clock.MillisecondsPerTick
 	// resendInterval is how long a write waits to be applied before it is sent
 	// to the same leader again. Operation IDs make duplicates harmless.
@@ -185,6 +185,7 @@ func (f *Forwarder) RecordResults(now clock.Ticks, results []state.Result) {
 		write.appliedIndex, write.sentAt = result.Index, now
 		if write.results[offset] == nil && len(result.Writes) < write.missingCount {
 			write.progressedAt = now
+			f.restartLaterBatches(now, position)
 		}
 		for index, outcome := range result.Writes {
 			slot := &write.results[int(offset)+index]
@@ -194,6 +195,16 @@ func (f *Forwarder) RecordResults(now clock.Ticks, results []state.Result) {
 			if *slot == nil || isUnrecorded(*slot) {
 				*slot = outcome
 			}
+		}
+	}
+}
+
+// restartLaterBatches restarts the timeouts of the batches that wait in the leader's queue behind the one at position.
+func (f *Forwarder) restartLaterBatches(now clock.Ticks, position int) {
+	subject := f.pending[position].proposal.Caller.GetSubject()
+	for _, later := range f.pending[position+1:] {
+		if later.isBatch() && later.missingCount > 0 && later.proposal.Caller.GetSubject() == subject {
+			later.progressedAt, later.sentAt = now, now
 		}
 	}
 }

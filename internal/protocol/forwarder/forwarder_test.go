@@ -111,3 +111,15 @@ func TestBatchDoesNotTimeOutWhileItsPartsAreApplied(t *testing.T) {
 	call.Tick(2*writeTimeout-1, call.sendEnvelope)
 	testutil.RequireEqual(t, "outcome after a duplicate", call.outcome, apierror.OutcomeUnknown)
 }
+
+func TestBatchDoesNotTimeOutBehindAnAdvancingOne(t *testing.T) {
+	call := startCall(100)
+	call.AddWrites(0, &wire.Caller{}, call.pending[0].proposal.Writes, func(_ []*pb.WriteResult, failure *apierror.Error) {
+		t.Errorf("the second batch ended with error %v, expected that it waits", failure)
+	})
+	call.SendWrites(0, 1, call.sendEnvelope)
+	part := state.Result{Index: 1, OriginIncarnation: incarnation, RequestID: call.proposals[0].RequestId, Writes: []*pb.WriteResult{applied}}
+	call.RecordResults(writeTimeout-1, []state.Result{part})
+	call.Tick(writeTimeout, call.sendEnvelope)
+	testutil.RequireEqual(t, "sent proposals", len(call.proposals), 2)
+}

@@ -30,6 +30,8 @@ type Peer struct {
 	// UnlinkedVoters and IsOutsideConnectedMajority describe the node's links, as in wire.LeaseRequest.
 	UnlinkedVoters             []string
 	IsOutsideConnectedMajority bool
+	// CommitTiming may be nil.
+	CommitTiming *wire.CommitTiming
 	// RelayRaftID is the voter through which the node asks for appends, or 0.
 	RelayRaftID uint64
 	// SupportedFormat is 0 until the first message.
@@ -67,7 +69,7 @@ func (p *Peer) HasRoundTrip(now clock.Ticks) bool {
 // ObserveRequest records the hints in the node's lease request.
 func (p *Peer) ObserveRequest(now clock.Ticks, request *wire.LeaseRequest) {
 	p.ClockValidAt, p.LeaderCost = 0, time.Duration(request.LeaderCostNanos)
-	p.RelayRaftID = request.RelayRaftId
+	p.RelayRaftID, p.CommitTiming = request.RelayRaftId, request.CommitTiming
 	p.UnlinkedVoters, p.IsOutsideConnectedMajority = request.UnlinkedVoters, request.OutsideConnectedMajority
 	if request.ClockValid {
 		p.ClockValidAt = now

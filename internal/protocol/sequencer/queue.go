@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -19,7 +20,7 @@ const (
 	maxQueueWeight  = 60_000
 	// maxTurnWeight is how much of one caller is sequenced before the next caller's turn.
 	maxTurnWeight = 250
-	// maxLightWeight is the most that a light flow of single writes has in progress.
+	// maxLightWeight is the most that a light flow of single writes has in the window.
 	maxLightWeight = 2000
 	// maxTotalWindowWeight bounds a queue's window however many flows hold little in it.
 	maxTotalWindowWeight = 3 * maxWindowWeight
@@ -53,9 +54,9 @@ type writeQueue struct {
 	// windowWeight is the sum of windowWeights, the writes that are sequenced and not released.
 	windowWeight  int
 	windowWeights map[flowKey]int
-	// tickWeight is what flows that are not light have added in this tick. The limits apply to those flows.
-	tickWeight, tickLimit, windowLimit int
-	isShared                           bool
+	// budget is the weight that flows which are not light may add at the tick now. They had their last turn at heavyTurnAt.
+	budget           int
+	now, heavyTurnAt clock.Ticks
 }
 
 type callerQueue struct {
@@ -70,11 +71,7 @@ type callerQueue struct {
 func (w *writeQueue) enqueueProposal(proposal *wire.Proposal) bool {
 	flow := flowKey{proposal.Caller.GetSubject(), len(proposal.Writes) > 1}
 	queue := w.queues[flow]
-	callerLimit := maxCallerWeight
-	if w.isShared {
-		callerLimit /= 2 // A paced queue must still drain before its writes time out.
-	}
-	full := w.weight >= 2*maxQueueWeight || queue != nil && (queue.weight >= callerLimit || w.weight >= maxQueueWeight)
+	full := w.weight >= 2*maxQueueWeight || queue != nil && (queue.weight >= maxCallerWeight || w.weight >= maxQueueWeight)
 	if full || len(proposal.Writes) == 0 {
 		return false
 	}
@@ -95,19 +92,24 @@ func (w *writeQueue) enqueueProposal(proposal *wire.Proposal) bool {
 	return true
 }
 
-// isLight reports whether a flow has so little queued and in the window that it never waits for another's writes.
+// isLight reports whether a flow has so little in progress that it never waits for another's writes.
 func (w *writeQueue) isLight(queue *callerQueue) bool {
-	weight := queue.weight + w.windowWeights[queue.flow]
-	return weight <= maxTurnWeight || !queue.flow.isBatch && weight <= maxLightWeight
+	if queue.flow.isBatch {
+		return queue.weight+w.windowWeights[queue.flow] <= maxTurnWeight
+	}
+	return w.windowWeights[queue.flow] < maxLightWeight
 }
+
+func (w *writeQueue) setBudget(now clock.Ticks, budget int) { w.now, w.budget = now, budget }
 
 // findNextFlow returns the index in turns of the first flow that may add to the window, or -1.
 func (w *writeQueue) findNextFlow() int {
 	if w.windowWeight >= maxTotalWindowWeight {
 		return -1
 	}
+	isTurnDue := w.now-w.heavyTurnAt >= minTurnInterval
 	return slices.IndexFunc(w.turns, func(queue *callerQueue) bool {
-		return w.tickWeight < w.tickLimit && (w.windowWeight < w.windowLimit || w.windowWeights[queue.flow] == 0) || w.isLight(queue)
+		return w.budget > 0 || isTurnDue && w.windowWeights[queue.flow] == 0 || w.isLight(queue)
 	})
 }
 
@@ -131,7 +133,8 @@ func (w *writeQueue) dequeueWrites(entry *wire.LogEntry, slot *windowEntry) {
 		isLight := w.isLight(queue)
 		weight := queue.dequeueTurn(entry, slot)
 		if !isLight {
-			w.tickWeight += weight
+			w.budget -= weight
+			w.heavyTurnAt = w.now
 		}
 		w.weight -= weight
 		w.addWindowWeight(queue.flow, weight)

@@ -2,8 +2,6 @@
 package sequencer
 
 import (
-	"math"
-
 	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/wire"
@@ -14,14 +12,10 @@ const (
 	tickEntryInterval = 100 / clock.MillisecondsPerTick
 	// maxEntryWeight bounds one queue's share of a log entry, and so the time to apply it.
 	maxEntryWeight = 1000
-	// maxWindowWeight bounds the ordinary writes of a lone caller that are sequenced and not released.
-	// They are what a revoke can wait behind. Revocations have a window of twice as much.
+	// maxWindowWeight bounds the ordinary bulk writes that are sequenced and not released. Revocations have twice as much.
 	maxWindowWeight = 6000
-	// For sharingPeriod after the writes of two flows have alternated, heavy flows get the windows divided by sharedWindowDivisor,
-	// and sharedTickWeight in each tick. Every replica applies a bulk load, on the processors that answer its checks.
-	sharingPeriod       = 1000 / clock.MillisecondsPerTick
-	sharedWindowDivisor = 6
-	sharedTickWeight    = 10 * int(clock.MillisecondsPerTick)
+	// For sharingPeriod after the writes of two flows have alternated, the pacer keeps a shorter queue.
+	sharingPeriod = 1000 / clock.MillisecondsPerTick
 )
 
 // Sequencer is the serial decision point of writes. It exists for one term as leader.
@@ -30,9 +24,10 @@ type Sequencer struct {
 	// admitted holds the proposals that are queued or in the window, to drop duplicates.
 	admitted map[proposalKey]struct{}
 	// window holds the entries that are not released, in log order.
-	window                 []windowEntry
-	lastFlow               flowKey
-	sharedUntil, limitedAt clock.Ticks
+	window      []windowEntry
+	lastFlow    flowKey
+	sharedUntil clock.Ticks
+	pacer       pacer
 	// sequencedAt is the last tick at which an entry carried a clock.
 	sequencedAt clock.Ticks
 }
@@ -55,7 +50,7 @@ type windowPart struct {
 }
 
 // New returns an empty Sequencer.
-func New() *Sequencer { return &Sequencer{admitted: map[proposalKey]struct{}{}} }
+func New() *Sequencer { return &Sequencer{admitted: map[proposalKey]struct{}{}, pacer: newPacer()} }
 
 // AdmitProposal queues proposal unless it is a duplicate. It returns false if its queue is full.
 func (s *Sequencer) AdmitProposal(proposal *wire.Proposal) bool {
@@ -76,17 +71,10 @@ func (s *Sequencer) AdmitProposal(proposal *wire.Proposal) bool {
 
 // updateLimits sets what the heavy flows of both queues may use at now.
 func (s *Sequencer) updateLimits(now clock.Ticks) {
-	if now != s.limitedAt || !s.ordinary.isShared {
-		s.limitedAt, s.ordinary.tickWeight, s.revocations.tickWeight = now, 0, 0
-	}
-	windowLimit, tickLimit := maxWindowWeight, math.MaxInt/2
-	isShared := now < s.sharedUntil
-	if isShared {
-		windowLimit, tickLimit = maxWindowWeight/sharedWindowDivisor, sharedTickWeight
-	}
-	s.ordinary.windowLimit, s.ordinary.tickLimit = windowLimit, tickLimit
-	s.revocations.windowLimit, s.revocations.tickLimit = 2*windowLimit, 2*tickLimit
-	s.ordinary.isShared, s.revocations.isShared = isShared, isShared
+	window := int(s.pacer.window)
+	s.ordinary.setBudget(now, min(window-s.pacer.weight, maxWindowWeight-s.ordinary.windowWeight))
+	// The larger window lets bulk revocations displace other bulk writes.
+	s.revocations.setBudget(now, min(2*window-s.pacer.weight, 2*maxWindowWeight-s.revocations.windowWeight))
 }
 
 // IsEntryDue reports whether queued writes fit into the window, or the floor must advance.
@@ -94,6 +82,11 @@ func (s *Sequencer) IsEntryDue(now clock.Ticks) bool {
 	s.updateLimits(now)
 	return s.revocations.findNextFlow() >= 0 || s.ordinary.findNextFlow() >= 0 ||
 		now-s.sequencedAt >= tickEntryInterval
+}
+
+// HasBacklog reports whether the queued writes would fill an entry.
+func (s *Sequencer) HasBacklog() bool {
+	return s.revocations.weight+s.ordinary.weight >= maxEntryWeight
 }
 
 // FillEntry moves queued writes into entry, and reports whether the leader must append it.
@@ -121,14 +114,25 @@ func (s *Sequencer) FillEntry(now clock.Ticks, entry *wire.LogEntry, isClockExpe
 }
 
 // ObserveAppended records that Raft's log, with every filled entry, ends at lastIndex.
-func (s *Sequencer) ObserveAppended(lastIndex uint64) {
-	if len(s.window) > 0 && s.window[len(s.window)-1].index == 0 {
-		s.window[len(s.window)-1].index = lastIndex
+func (s *Sequencer) ObserveAppended(now clock.Ticks, lastIndex uint64) {
+	if len(s.window) == 0 || s.window[len(s.window)-1].index != 0 {
+		return
 	}
+	slot, weight := &s.window[len(s.window)-1], 0
+	for _, part := range slot.parts {
+		weight += part.weight
+	}
+	slot.index = lastIndex
+	s.pacer.addEntry(now, lastIndex, weight)
 }
 
-// ObserveReleased removes the entries through releasedIndex from the window.
-func (s *Sequencer) ObserveReleased(releasedIndex uint64) {
+// ObserveProgress removes the entries through releasedIndex from the window, and paces bulk writes by the slowest of replicas.
+func (s *Sequencer) ObserveProgress(now clock.Ticks, releasedIndex uint64, replicas []Replica) {
+	queueDelay := maxQueueDelay
+	if now < s.sharedUntil {
+		queueDelay = maxSharedQueueDelay
+	}
+	s.pacer.observeProgress(now, releasedIndex, replicas, queueDelay)
 	for ; len(s.window) > 0 && s.window[0].index != 0 && s.window[0].index <= releasedIndex; s.window = s.window[1:] {
 		for _, key := range s.window[0].completed {
 			delete(s.admitted, key)

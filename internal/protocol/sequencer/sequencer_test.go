@@ -24,7 +24,7 @@ func newProposal(subject string, callNumber uint64, write *pb.Write, writeCount 
 func appendEntry(s *Sequencer, index uint64, record *wire.ClockRecord) map[string]int {
 	entry, writeCounts := &wire.LogEntry{Clock: record}, map[string]int{}
 	s.FillEntry(0, entry, true)
-	s.ObserveAppended(index)
+	s.ObserveAppended(0, index)
 	for _, proposal := range entry.Proposals {
 		writeCounts[proposal.Caller.Subject] += len(proposal.Writes)
 	}
@@ -47,7 +47,7 @@ func TestFullWindowHoldsGrantsButNoRevoke(t *testing.T) {
 	s.AdmitProposal(newProposal("alice", 2, revokeWrite, 1))
 	writeCounts := appendEntry(s, index, &wire.ClockRecord{})
 	testutil.RequireEqual(t, "writes of alice and the loader", [2]int{writeCounts["alice"], writeCounts["loader"]}, [2]int{1, 0})
-	s.ObserveReleased(index)
+	s.ObserveProgress(0, index, nil)
 	testutil.RequireEqual(t, "entry due after the release", s.IsEntryDue(0), true)
 }
 
@@ -56,7 +56,7 @@ func TestDuplicateIsDroppedUntilItsRelease(t *testing.T) {
 	for index, expected := range []int{1, 0, 1} {
 		s.AdmitProposal(proposal)
 		testutil.RequireEqual(t, "write count", appendEntry(s, uint64(index+1), &wire.ClockRecord{})["alice"], expected)
-		s.ObserveReleased(uint64(index))
+		s.ObserveProgress(0, uint64(index), nil)
 	}
 }
 
@@ -71,7 +71,7 @@ func TestOnlyRevokesPassWhileAClockIsExpected(t *testing.T) {
 }
 
 func TestFloodHoldsNoOtherCallerAndThenIsPaced(t *testing.T) {
-	for flood, windowWeight := range map[*pb.Write]int{grantWrite: maxWindowWeight, revokeWrite: 2 * maxWindowWeight} {
+	for flood, windowWeight := range map[*pb.Write]int{grantWrite: initialWindowWeight, revokeWrite: 2 * initialWindowWeight} {
 		s, index := New(), uint64(0)
 		fillWindow := func(subject string) (writeCount int) {
 			for s.IsEntryDue(0) {
@@ -85,10 +85,7 @@ func TestFloodHoldsNoOtherCallerAndThenIsPaced(t *testing.T) {
 		s.AdmitProposal(newProposal("alice", 2, grantWrite, 1))
 		s.AdmitProposal(newProposal("alice", 3, revokeWrite, 1))
 		testutil.RequireEqual(t, "writes of alice before any release", fillWindow("alice"), 2)
-		s.ObserveReleased(index)
-		testutil.RequireEqual(t, "further writes in the same tick", fillWindow("noisy"), sharedTickWeight*windowWeight/maxWindowWeight)
-		entry := &wire.LogEntry{Clock: &wire.ClockRecord{}}
-		s.FillEntry(1, entry, true)
-		testutil.RequireEqual(t, "turns in the next tick", len(entry.Proposals), windowWeight/maxWindowWeight)
+		s.ObserveProgress(0, index, []Replica{{RaftID: 1}})
+		testutil.RequireEqual(t, "further writes while a replica has applied none", fillWindow("noisy"), 0)
 	}
 }

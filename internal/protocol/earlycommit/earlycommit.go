@@ -1,0 +1,114 @@
+// Package earlycommit lets a follower commit an entry without a round trip to the leader. It is pure.
+//
+// Once an entry of its term lacks only one voter for a majority, the leader sends the voters that lack it a
+// conditional commit. A follower that has synced that entry in the same term completes the majority, and so knows
+// what the leader will conclude from its acknowledgement. A lost message costs only time, because Raft's
+// next append or heartbeat carries the commit index.
+//
+// spec/earlycommit.pml is a model of this package, and journal/early-commit.md has the measurements.
+package earlycommit
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"polaris.example/grantd/internal/protocol/membership"
+	"polaris.example/grantd/internal/wire"
+)
+
+// Leader decides on the conditional commits of one term. The zero value is ready for use.
+type Leader struct {
+	// requiredIndex is the term's first entry or its latest membership change. Once that is applied, every
+	// uncommitted entry is of this term, and the applied membership is the one that commits it.
+	requiredIndex uint64
+	// sentIndexes holds the highest conditional commit, and omittedIndexes the commit index of the latest omitted append.
+	sentIndexes, omittedIndexes membership.Values
+}
+
+// ObserveAppended records entries that Raft has added to the log.
+func (l *Leader) ObserveAppended(entries []*raftpb.Entry) {
+	for _, entry := range entries {
+		if l.requiredIndex == 0 || entry.GetType() != raftpb.EntryNormal {
+			l.requiredIndex = entry.GetIndex()
+		}
+	}
+}
+
+// Log is the leader's knowledge of its log.
+type Log struct {
+	CommitIndex, AppliedIndex, OwnSyncedIndex uint64
+	// Quorum is the membership as of AppliedIndex.
+	Quorum membership.Quorum
+	// SyncedIndexes holds what each member has acknowledged in this term.
+	SyncedIndexes membership.Values
+}
+
+// AdvanceCommit returns the index of a new conditional commit for the voter with raftID, or 0.
+func (l *Leader) AdvanceCommit(log Log, raftID uint64) uint64 {
+	if log.AppliedIndex < cmp.Or(l.requiredIndex, math.MaxUint64) {
+		return 0
+	}
+	syncedIndex := log.SyncedIndexes[raftID]
+	log.SyncedIndexes[raftID] = math.MaxUint64
+	index := min(log.Quorum.GetMajorityValue(log.SyncedIndexes), log.OwnSyncedIndex)
+	log.SyncedIndexes[raftID] = syncedIndex
+	if index <= max(log.CommitIndex, l.sentIndexes[raftID]) {
+		return 0
+	}
+	if l.sentIndexes == nil {
+		l.sentIndexes, l.omittedIndexes = membership.Values{}, membership.Values{}
+	}
+	l.sentIndexes[raftID] = index
+	return index
+}
+
+// OmitMessage reports whether message only announces a commit index that its recipient derives itself.
+// A repetition is sent, because Raft uses it to detect a lost append.
+func (l *Leader) OmitMessage(message *raftpb.Message) bool {
+	raftID, commitIndex := message.GetTo(), message.GetCommit()
+	isEmptyAppend := message.GetType() == raftpb.MsgApp && len(message.Entries) == 0
+	if !isEmptyAppend || commitIndex > l.sentIndexes[raftID] || commitIndex <= l.omittedIndexes[raftID] {
+		return false
+	}
+	l.omittedIndexes[raftID] = commitIndex
+	return true
+}
+
+// maxPendingCount bounds the conditional commits that wait for a follower's sync.
+const maxPendingCount = 64
+
+// Follower combines conditional commits with a voter's own acknowledgements. The zero value is ready for use.
+type Follower struct {
+	pending                 []*wire.ConditionalCommit
+	syncedTerm, syncedIndex uint64
+}
+
+// AddCommit records a leader's conditional commit.
+func (f *Follower) AddCommit(commit *wire.ConditionalCommit) {
+	if len(f.pending) < maxPendingCount {
+		f.pending = append(f.pending, commit)
+	}
+}
+
+// ObserveSent records an outgoing message. Raft releases an acknowledgement only after its entries are synced and marked.
+func (f *Follower) ObserveSent(message *raftpb.Message) {
+	isNewer := cmp.Or(cmp.Compare(message.GetTerm(), f.syncedTerm), cmp.Compare(message.GetIndex(), f.syncedIndex)) > 0
+	if message.GetType() == raftpb.MsgAppResp && !message.GetReject() && isNewer {
+		f.syncedTerm, f.syncedIndex = message.GetTerm(), message.GetIndex()
+	}
+}
+
+// TakeCommit removes the commits whose condition is decided, and returns the highest whose condition holds, or nil.
+func (f *Follower) TakeCommit() (highest *wire.ConditionalCommit) {
+	f.pending = slices.DeleteFunc(f.pending, func(commit *wire.ConditionalCommit) bool {
+		isSynced := commit.Term == f.syncedTerm && commit.Index <= f.syncedIndex
+		if isSynced && commit.Index > highest.GetIndex() {
+			highest = commit
+		}
+		return isSynced || commit.Term < f.syncedTerm
+	})
+	return highest
+}

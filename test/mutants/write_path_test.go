@@ -1,0 +1,44 @@
+//go:build integration
+
+package mutants
+
+const (
+	earlyCommitFile = "protocol/earlycommit/earlycommit.go"
+	pacerFile       = "protocol/sequencer/pacer.go"
+)
+
+var earlyCommitMutants = []mutant{
+	{
+		name:            "conditional commit for the leader's whole log",
+		edits:           []edit{{earlyCommitFile, "log.Quorum.GetMajorityValue(log.SyncedIndexes)", "uint64(math.MaxUint64)"}},
+		scenario:        "TestFollowerAppliesNoEntryThatLacksAMajority",
+		expectedFailure: `applied another history`,
+	},
+	{
+		name:            "conditional commit without the hash",
+		edits:           []edit{{"protocol/early_commit.go", " || commit.Hash != ", " || 0 == "}},
+		scenario:        "TestConditionalCommitCoversNoEntryOfAnotherHistory",
+		expectedFailure: `applied another history`,
+	},
+}
+
+var pacingMutants = []mutant{
+	{
+		name:            "pacer ignores a replica without a lease",
+		edits:           []edit{{pacerFile, "if progress.isAwaited(now) {", "if progress.caughtUpAt == now {"}},
+		scenario:        "TestBulkLoadCostsASlowVoterNoLease",
+		expectedFailure: `expected that it waits|with error LAGGING`,
+	},
+	{
+		name:            "window ignores the delay",
+		edits:           []edit{{pacerFile, "/float64(max(delay, 1))-1", ""}},
+		scenario:        "TestBulkLoadCostsASlowVoterNoLease",
+		expectedFailure: `took a quorum round|with error LAGGING`,
+	},
+	{
+		name:            "pacer waits for a slow replica without end",
+		edits:           []edit{{pacerFile, " && (now-r.caughtUpAt)/catchUpPeriod%2 == 0", ""}},
+		scenario:        "TestFaultyVoterDoesNotStopABulkLoad",
+		expectedFailure: `the load is incomplete`,
+	},
+}
