@@ -118,7 +118,7 @@ func (v *View) getProof(batch *CheckBatch, now clock.Reading) proof {
 		return proof{}
 	}
 	if result.byLease && result.failure == nil {
-		result.interval = view.estimate.NarrowInterval(result.interval, now, &batch.Stamp, view.getAnchorRound(), view.mayFreeze)
+		result.interval = v.estimate.NarrowInterval(result.interval, now, &batch.Stamp, v.getAnchorRound(), v.mayFreeze)
 	}
 	return result
 }
