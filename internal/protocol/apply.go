@@ -68,6 +68,9 @@ func (m *raftMember) startApply() {
 
 func (m *raftMember) completeApply(last *raftpb.Entry, applied state.Applied) error {
 	m.node.setSummary(applied.Summary)
+	if m.leadership != nil {
+		m.leadership.sequencer.ObserveCosts(m.node.tick, applied.Costs)
+	}
 	m.observeApplied()
 	m.node.forwarder.RecordResults(m.node.tick, applied.Results)
 

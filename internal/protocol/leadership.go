@@ -48,7 +48,8 @@ type leadership struct {
 func newLeadership(member *raftMember) *leadership {
 	return &leadership{
 		node: member.node, member: member, raft: member.consensus.raft,
-		sequencer: sequencer.New(), handover: election.NewHandover(member.node.tick), syncedIndexes: membership.Values{},
+		sequencer: sequencer.New(member.node.machine.EstimateSteps),
+		handover:  election.NewHandover(member.node.tick), syncedIndexes: membership.Values{},
 	}
 }
 

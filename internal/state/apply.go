@@ -135,11 +135,11 @@ func (t *transaction) applyEntry(entry Entry, incarnation uint64, results []Resu
 			result.Writes = slices.Grow(result.Writes, len(proposal.GetWrites()))
 		}
 		e.caller, e.call, e.proposalFormat = proposal.GetCaller(), nil, DecodeFormat(proposal.GetFormat())
-		for _, write := range proposal.GetWrites() {
+		for writeIndex, write := range proposal.GetWrites() {
 			e.position++
 			firstStep := e.getStepCount()
 			outcome := e.applyWrite(write)
-			e.recordCost(firstStep)
+			e.recordCost(NewCostKey(e.caller.GetSubject(), proposal.Writes, writeIndex), firstStep)
 			if isAwaited {
 				result.Writes = append(result.Writes, e.operations.newResult(write, outcome))
 			}

@@ -124,7 +124,12 @@ func TestEveryKindOfWriteStaysWithinItsBound(t *testing.T) {
 			}
 			applied := s.apply(s.newEntry(newCaller(row.caller), writes...))
 			cost, failure := applied.Costs[0], applied.Results[0].Writes[0].GetError()
-			requireEqual(s, "cost", cost, WriteCost{row.caller, writekind.GetKind(writes[0]), row.writeCount, cost.StepCount})
+			for _, repeats := range applied.Costs[1:] {
+				cost.WriteCount += repeats.WriteCount
+				cost.StepCount += repeats.StepCount
+				requireEqual(s, "repeats take constant work", repeats.IsRepeat && repeats.StepCount <= constantStepCount*repeats.WriteCount, true)
+			}
+			requireEqual(s, "cost", cost, WriteCost{CostKey{row.caller, writekind.GetKind(writes[0]), false}, row.writeCount, cost.StepCount})
 			maxStepCount := s.computeMaxStepCount(row.bound, row.writeCount)
 			if cost.StepCount > maxStepCount || failure.GetReason() != row.reason {
 				s.Errorf("%s took %d steps with the error {%v}, expected at most %d and %q",
@@ -135,6 +140,38 @@ func TestEveryKindOfWriteStaysWithinItsBound(t *testing.T) {
 		for _, kind := range writekind.ListKinds() {
 			if !isBounded[kind] {
 				s.Errorf("%s has no row in listBoundedWrites", kind.Name)
+			}
+		}
+	})
+}
+
+func TestEstimateTellsAnExpensiveSearchFromACheapOne(t *testing.T) {
+	const delegation = `delegate {subject: "job" resource: "docs/a" `
+	runOnExpensiveStates(t, func(s *expensiveState) {
+		s.applyAll("admin", 1500, func(index int) string {
+			return fmt.Sprintf(`add_member {group: "team%d" member_group: "other" %s}`, index, dayTTL)
+		})
+		s.applyAll("admin", 1500, func(index int) string {
+			return fmt.Sprintf(`add_member {group: "team%d" subject: "wide" ttl {seconds: %d}}`, index, 80_000+index)
+		})
+		for _, row := range []struct {
+			caller, text string
+			isExpensive  bool
+		}{
+			{"wide", delegation + `parent_grant_id: "GROUP_GRANT" actions: "read"}`, true},
+			{"user0", delegation + `parent_grant_id: "GROUP_GRANT" actions: "read"}`, false},
+			{"wide", delegation + `parent_grant_id: "TREE_GRANT" actions: "read"}`, false},
+			{"wide", delegation + `parent_grant_id: "malformed" actions: "read"}`, false},
+			{"holder", delegation + `parent_grant_id: "SETS_GRANT" ALL_SETS}`, true},
+			{"lead", `remove_member {group: "top" subject: "wide"}`, true},
+			{"lead", `remove_member {group: "top" subject: "churned"}`, false},
+			{"lead", `remove_member {group: "missing" subject: "missing"}`, false},
+			{"lead", `add_member {group: "other" member_group: "new" DAY}`, true},
+			{"lead", `add_member {group: "top" member_group: "new" DAY}`, false},
+		} {
+			stepCount := s.machine.EstimateSteps(CostKey{Subject: row.caller}, s.parseWrite("%s", s.expandPlaceholders(row.text)))
+			if (stepCount > constantStepCount) != row.isExpensive {
+				s.Errorf("the estimate of %+v is %d steps", row, stepCount)
 			}
 		}
 	})

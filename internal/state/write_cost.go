@@ -1,20 +1,82 @@
 package state
 
-import "polaris.example/grantd/internal/model/writekind"
+import (
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/writekind"
+	"polaris.example/grantd/internal/state/index"
+)
 
-// WriteCost is the work of applying consecutive writes of one caller and one kind.
+const (
+	// EstimateSteps abandons a search after maxTriedStepCount, and then assumes abandonedStepCount.
+	maxTriedStepCount  = 4 * index.StepsPerSlice
+	abandonedStepCount = 10_000
+)
+
+// EstimateSteps predicts the part of a write's work that a caller can raise at will, by trying its search
+// of the group graph on the applied state. It reads only memory, and does not see the writes that are not applied yet.
+func (m *Machine) EstimateSteps(key CostKey, write *pb.Write) int {
+	if m.index == nil {
+		return 0
+	}
+	estimator := index.Estimator{Index: m.index, Horizon: m.GetSummary().getHorizon(), MaxStepCount: maxTriedStepCount}
+	var searchStepCount, expandedSetCount int
+	switch request := write.GetOperation().(type) {
+	case *pb.Write_Delegate:
+		if !key.IsRepeat {
+			parentID, _ := model.ParseID(request.Delegate.GetParentGrantId())
+			searchStepCount = estimator.CountHolderPathSteps(key.Subject, parentID)
+		}
+		// The usual delegation of one set is not charged for the largest.
+		expandedSetCount = max(len(request.Delegate.GetActionSets())-1, 0)
+	case *pb.Write_RemoveMember:
+		searchStepCount = estimator.CountPathSteps(getMember(request.RemoveMember), request.RemoveMember.GetGroup())
+	case *pb.Write_AddMember:
+		if request.AddMember.GetMemberGroup() != "" {
+			searchStepCount = estimator.CountAscentSteps(model.GetGroupKey(request.AddMember.GetGroup()))
+		}
+	case *pb.Write_RequestAccess:
+		searchStepCount, expandedSetCount = estimator.CountAscentSteps(key.Subject), maxActionSetCount
+		if request.RequestAccess.GetEarlierRequestId() == "" {
+			source, _ := m.GetSummary().entitlements.findEntitlement(request.RequestAccess.GetEntitlement())
+			expandedSetCount = len(source.GetActionSets())
+		}
+	case *pb.Write_ApproveRequest, *pb.Write_DenyRequest, *pb.Write_CancelRequest:
+		// Only the store says which groups may review a request.
+		searchStepCount = estimator.CountAscentSteps(key.Subject)
+	}
+	if searchStepCount > maxTriedStepCount {
+		searchStepCount = abandonedStepCount
+	}
+	return searchStepCount + expandedSetCount*maxSetActionCount*stepsPerAction
+}
+
+// CostKey identifies writes that tend to take equal work.
+type CostKey struct {
+	Subject string
+	Kind    *writekind.Kind
+	// IsRepeat is true for a delegation that follows one from the same parent, whose path and action sets it finds cached.
+	IsRepeat bool
+}
+
+// NewCostKey returns the key of the write at writeIndex among writes, which subject has in one proposal of a log entry.
+func NewCostKey(subject string, writes []*pb.Write, writeIndex int) CostKey {
+	parentID := writes[writeIndex].GetDelegate().GetParentGrantId()
+	isRepeat := writeIndex > 0 && parentID != "" && parentID == writes[writeIndex-1].GetDelegate().GetParentGrantId()
+	return CostKey{subject, writekind.GetKind(writes[writeIndex]), isRepeat}
+}
+
+// WriteCost is the work of applying consecutive writes with one key.
 type WriteCost struct {
-	Subject               string
-	Kind                  *writekind.Kind
+	CostKey
 	WriteCount, StepCount int
 }
 
-// recordCost charges the steps from firstStep on to the current write.
-func (e *execution) recordCost(firstStep int) {
-	subject, kind := e.caller.GetSubject(), writekind.GetKind(e.write)
+// recordCost charges the steps from firstStep on to one write.
+func (e *execution) recordCost(key CostKey, firstStep int) {
 	last := len(e.costs) - 1
-	if last < 0 || e.costs[last].Kind != kind || e.costs[last].Subject != subject {
-		e.costs = append(e.costs, WriteCost{Subject: subject, Kind: kind})
+	if last < 0 || e.costs[last].CostKey != key {
+		e.costs = append(e.costs, WriteCost{CostKey: key})
 		last++
 	}
 	e.costs[last].WriteCount++

@@ -204,6 +204,16 @@ func (s *noisySetup) prepareWideMember() {
 	s.issueParent(&pb.GrantRequest{Group: s.formatName("top", 0), Actions: []string{"read"}})
 }
 
+// searchRemainingPaths sends cheap removals, and then ones that each search for the caller's remaining path to the top group.
+func (c *noisyCaller) searchRemainingPaths(ctx context.Context) error {
+	newCheapWrite := newChurn(c.formatName("application", 0), c.formatName("member", 0), "")
+	newExpensiveWrite := newChurn(c.formatName("top", 0), c.Subject, "")
+	if err := c.sendWrites(ctx, loadBatchSize, newCheapWrite); err != nil {
+		return err
+	}
+	return c.sendWrites(ctx, 2*loadBatchSize, newExpensiveWrite)
+}
+
 func (s *noisySetup) putActionSets(setCount int, listActions func(setIndex int) []string) (names []string) {
 	s.runWrites(setCount, func(index int) *pb.Write {
 		names = append(names, s.formatName("set", index))

@@ -69,6 +69,7 @@ var noisyScenarios = []noisyScenario{
 	{name: "membership-churn", prepare: (*noisySetup).prepareTeam, runOnce: (*noisyCaller).churnMembership},
 	{name: "graph-writes", prepare: (*noisySetup).prepareOrganization, runOnce: (*noisyCaller).nestOrganization},
 	{name: "group-delegations", prepare: (*noisySetup).prepareWideMember, runOnce: (*noisyCaller).delegateReads},
+	{name: "graph-searches", prepare: (*noisySetup).prepareWideMember, runOnce: (*noisyCaller).searchRemainingPaths},
 	{name: "action-sets", prepare: (*noisySetup).prepareLargeSets, runOnce: (*noisyCaller).delegateReads},
 	{name: "audit-neighbors", personCount: 12, runFlood: (*noisyCaller).floodOwnHistories},
 	{name: "slow-agent", roles: agentRoles, runFlood: (*noisyCaller).readSnapshotSlowly, readAsNeighbor: (*noisyCaller).readSmallSnapshot},

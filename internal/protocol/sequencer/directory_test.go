@@ -8,7 +8,7 @@ import (
 )
 
 func TestEntryHoldsFewerDirectoryWritesThanGrants(t *testing.T) {
-	s := New()
+	s := New(estimateNoSteps)
 	addition := &pb.Write{Operation: &pb.Write_AddDirectoryMember{AddDirectoryMember: &pb.DirectoryMemberRequest{}}}
 	s.AdmitProposal(newProposal("scim", 1, addition, maxEntryWeight))
 	// The turn that reaches maxEntryWeight completes.

@@ -5,6 +5,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/protocol/clock"
+	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -35,6 +36,7 @@ type flowKey struct {
 // directoryWeight accounts for the reads from the store with which a directory write resolves and checks its entries.
 const directoryWeight = 4
 
+// getWeight returns the share of a queue that write takes, and the least that it takes of a window.
 func getWeight(write *pb.Write) int {
 	if write.GetPutDirectoryEntry() != nil || write.GetAddDirectoryMember() != nil ||
 		write.GetRemoveDirectoryMember() != nil || write.GetDeprovision() != nil {
@@ -121,8 +123,8 @@ func (w *writeQueue) addWindowWeight(flow flowKey, weight int) {
 }
 
 // dequeueWrites moves at most about maxEntryWeight of writes into entry, and accounts for them in slot.
-func (w *writeQueue) dequeueWrites(entry *wire.LogEntry, slot *windowEntry) {
-	for limit := w.weight - maxEntryWeight; w.weight > limit; {
+func (w *writeQueue) dequeueWrites(entry *wire.LogEntry, slot *windowEntry, costs *costTable) {
+	for limit := w.windowWeight + maxEntryWeight; w.windowWeight < limit; {
 		index := w.findNextFlow()
 		if index < 0 {
 			return
@@ -131,12 +133,12 @@ func (w *writeQueue) dequeueWrites(entry *wire.LogEntry, slot *windowEntry) {
 		copy(w.turns[1:], w.turns[:index])
 		w.turns = w.turns[1:]
 		isLight := w.isLight(queue)
-		weight := queue.dequeueTurn(entry, slot)
+		queuedWeight, weight := queue.dequeueTurn(entry, slot, costs)
 		if !isLight {
 			w.budget -= weight
 			w.heavyTurnAt = w.now
 		}
-		w.weight -= weight
+		w.weight -= queuedWeight
 		w.addWindowWeight(queue.flow, weight)
 		slot.parts = append(slot.parts, windowPart{w, queue.flow, weight})
 		if len(queue.proposals) > 0 {
@@ -147,14 +149,20 @@ func (w *writeQueue) dequeueWrites(entry *wire.LogEntry, slot *windowEntry) {
 	}
 }
 
-// dequeueTurn returns the weight that it moved. A proposal may be split: each
+// dequeueTurn returns the weights of what it moved in the queue and in the window. A proposal may be split: each
 // part's request ID is that of the whole plus the offset of the part's first write.
-func (q *callerQueue) dequeueTurn(entry *wire.LogEntry, slot *windowEntry) int {
-	weight := 0
-	for len(q.proposals) > 0 && weight < maxTurnWeight {
+func (q *callerQueue) dequeueTurn(entry *wire.LogEntry, slot *windowEntry, costs *costTable) (queuedWeight, weight int) {
+	limit := maxTurnWeight
+	for len(q.proposals) > 0 && weight < limit {
 		proposal, start := q.proposals[0], q.offset
-		for ; q.offset < len(proposal.Writes) && weight < maxTurnWeight; q.offset++ {
-			weight += getWeight(proposal.Writes[q.offset])
+		for ; q.offset < len(proposal.Writes) && weight < limit; q.offset++ {
+			write, remaining := proposal.Writes[q.offset], proposal.Writes[start:]
+			weight += costs.estimateWeight(state.NewCostKey(q.flow.subject, remaining, q.offset-start), write)
+			// An expensive first write does not end the turn of its repeats, or each of them would have to search again.
+			if queuedWeight == 0 && len(remaining) > 1 && state.NewCostKey(q.flow.subject, remaining, 1).IsRepeat {
+				limit += weight - getWeight(write)
+			}
+			queuedWeight += getWeight(write)
 		}
 		entry.Proposals = append(entry.Proposals, &wire.Proposal{
 			OriginIncarnation: proposal.OriginIncarnation,
@@ -169,6 +177,6 @@ func (q *callerQueue) dequeueTurn(entry *wire.LogEntry, slot *windowEntry) int {
 			q.proposals, q.offset = q.proposals[1:], 0
 		}
 	}
-	q.weight -= weight
-	return weight
+	q.weight -= queuedWeight
+	return queuedWeight, weight
 }

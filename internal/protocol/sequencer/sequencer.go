@@ -21,6 +21,7 @@ const (
 // Sequencer is the serial decision point of writes. It exists for one term as leader.
 type Sequencer struct {
 	revocations, ordinary writeQueue
+	costs                 costTable
 	// admitted holds the proposals that are queued or in the window, to drop duplicates.
 	admitted map[proposalKey]struct{}
 	// window holds the entries that are not released, in log order.
@@ -50,7 +51,12 @@ type windowPart struct {
 }
 
 // New returns an empty Sequencer.
-func New() *Sequencer { return &Sequencer{admitted: map[proposalKey]struct{}{}, pacer: newPacer()} }
+func New(estimateSteps StepEstimator) *Sequencer {
+	return &Sequencer{
+		admitted: map[proposalKey]struct{}{}, pacer: newPacer(),
+		costs: newCostTable(estimateSteps),
+	}
+}
 
 // AdmitProposal queues proposal unless it is a duplicate. It returns false if its queue is full.
 func (s *Sequencer) AdmitProposal(proposal *wire.Proposal) bool {
@@ -94,9 +100,9 @@ func (s *Sequencer) HasBacklog() bool {
 func (s *Sequencer) FillEntry(now clock.Ticks, entry *wire.LogEntry, isClockExpected bool) bool {
 	var slot windowEntry
 	s.updateLimits(now)
-	s.revocations.dequeueWrites(entry, &slot)
+	s.revocations.dequeueWrites(entry, &slot, &s.costs)
 	if entry.Clock != nil || !isClockExpected {
-		s.ordinary.dequeueWrites(entry, &slot)
+		s.ordinary.dequeueWrites(entry, &slot, &s.costs)
 	}
 	for _, part := range slot.parts {
 		if s.lastFlow != part.flow && s.lastFlow != (flowKey{}) {

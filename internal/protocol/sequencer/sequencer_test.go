@@ -32,14 +32,14 @@ func appendEntry(s *Sequencer, index uint64, record *wire.ClockRecord) map[strin
 }
 
 func TestBatchDelaysNoOtherCaller(t *testing.T) {
-	s := New()
+	s := New(estimateNoSteps)
 	s.AdmitProposal(newProposal("loader", 1, grantWrite, 10_000))
 	s.AdmitProposal(newProposal("alice", 2, grantWrite, 1))
 	testutil.RequireEqual(t, "writes of alice", appendEntry(s, 1, &wire.ClockRecord{})["alice"], 1)
 }
 
 func TestFullWindowHoldsGrantsButNoRevoke(t *testing.T) {
-	s, index := New(), uint64(1)
+	s, index := New(estimateNoSteps), uint64(1)
 	s.AdmitProposal(newProposal("loader", 1, grantWrite, 10_000))
 	for ; s.IsEntryDue(0); index++ {
 		appendEntry(s, index, &wire.ClockRecord{})
@@ -52,7 +52,7 @@ func TestFullWindowHoldsGrantsButNoRevoke(t *testing.T) {
 }
 
 func TestDuplicateIsDroppedUntilItsRelease(t *testing.T) {
-	s, proposal := New(), newProposal("alice", 1, grantWrite, 1)
+	s, proposal := New(estimateNoSteps), newProposal("alice", 1, grantWrite, 1)
 	for index, expected := range []int{1, 0, 1} {
 		s.AdmitProposal(proposal)
 		testutil.RequireEqual(t, "write count", appendEntry(s, uint64(index+1), &wire.ClockRecord{})["alice"], expected)
@@ -61,7 +61,7 @@ func TestDuplicateIsDroppedUntilItsRelease(t *testing.T) {
 }
 
 func TestOnlyRevokesPassWhileAClockIsExpected(t *testing.T) {
-	s := New()
+	s := New(estimateNoSteps)
 	s.AdmitProposal(newProposal("alice", 1, grantWrite, 1))
 	s.AdmitProposal(newProposal("bob", 2, revokeWrite, 1))
 	writeCounts := appendEntry(s, 1, nil)
@@ -72,7 +72,7 @@ func TestOnlyRevokesPassWhileAClockIsExpected(t *testing.T) {
 
 func TestFloodHoldsNoOtherCallerAndThenIsPaced(t *testing.T) {
 	for flood, windowWeight := range map[*pb.Write]int{grantWrite: initialWindowWeight, revokeWrite: 2 * initialWindowWeight} {
-		s, index := New(), uint64(0)
+		s, index := New(estimateNoSteps), uint64(0)
 		fillWindow := func(subject string) (writeCount int) {
 			for s.IsEntryDue(0) {
 				index++

@@ -1,0 +1,42 @@
+package index
+
+import "polaris.example/grantd/internal/model"
+
+// Estimator tries the searches of a write before it is sequenced. It changes no result, and may be used from any goroutine.
+type Estimator struct {
+	Index   *Index
+	Horizon model.Horizon
+	// A search is abandoned once it has passed MaxStepCount, so a result above that is only a lower bound.
+	MaxStepCount int
+}
+
+func (e Estimator) countSteps(search func(*reader)) int {
+	defer e.Index.leaveEpoch(e.Index.enterEpoch())
+	r := newFloorReader(e.Index, e.Horizon)
+	r.meter.runInSlices(func() bool { return r.meter.stepCount <= e.MaxStepCount }, func() { search(&r) })
+	return r.meter.stepCount
+}
+
+// CountPathSteps returns the steps of FindPath without its cache.
+func (e Estimator) CountPathSteps(member, group string) int {
+	return e.countSteps(func(r *reader) { r.findLatestPath(r.findName(member), r.findName(model.GetGroupKey(group))) })
+}
+
+// CountHolderPathSteps is CountPathSteps for the holder of a grant. It returns 0 unless that is a group.
+func (e Estimator) CountHolderPathSteps(member string, grantID model.ID) int {
+	return e.countSteps(func(r *reader) {
+		grant := r.index.grants.findID(grantID)
+		if grant == 0 {
+			return
+		}
+		holder := r.arena.getGrant(grant).subject
+		if _, isGroup := model.ParseGroupKey(r.arena.getName(holder).getText()); isGroup {
+			r.findLatestPath(r.findName(member), holder)
+		}
+	})
+}
+
+// CountAscentSteps returns the steps of one visit to every group above member, a subject or a group key.
+func (e Estimator) CountAscentSteps(member string) int {
+	return e.countSteps(func(r *reader) { r.measureDepth(r.findName(member), map[reference]int{}) })
+}
