@@ -120,7 +120,7 @@ const (
 type listing [1 + listingHashLength]byte
 
 func newListing(kind listingKind, value string) listing {
-	hash := sha256.Sum256([]byte(value))
+	hash := sha256.Sum256(append(make([]byte, 0, 128), value...)) // A constant capacity can be on the stack.
 	result := listing{byte(kind)}
 	copy(result[1:], hash[:])
 	return result

@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"unsafe"
 
@@ -26,9 +27,15 @@ type transaction struct {
 // change sets or deletes one key.
 type change struct {
 	key, value []byte
-	// sequence orders the changes of one key.
-	sequence int32
-	isDelete bool
+	isDelete   bool
+}
+
+// changeRank orders most changes without a read of their keys, and is cheaper to move than a change.
+type changeRank struct {
+	// high and low are the first 16 bytes of the key, padded with zeros.
+	high, low uint64
+	// position is that in workspace.changes. It also orders the changes of one key.
+	position int
 }
 
 // newTransaction returns a transaction on a copy of the summary. It invalidates the previous one.
@@ -74,18 +81,30 @@ func (t *transaction) deleteValue(key []byte) {
 // addChange copies key, so that the caller can build it on the stack, and retains value.
 func (t *transaction) addChange(key, value []byte) *change {
 	t.meter.countAccess(stepsPerChange, value)
-	t.changes = append(t.changes, change{key: t.copyBytes(key), value: value, sequence: int32(len(t.changes))})
+	t.changes = append(t.changes, change{key: t.copyBytes(key), value: value})
 	return &t.changes[len(t.changes)-1]
 }
 
 // fillBatch adds the changes in key order. Pebble's memtable searches for a key
 // from the position of the previous one, so a run of adjacent keys skips the search.
 func (t *transaction) fillBatch() {
-	slices.SortFunc(t.changes, func(a, b change) int {
-		return cmp.Or(bytes.Compare(a.key, b.key), int(a.sequence-b.sequence))
+	t.ranks = t.ranks[:0]
+	for position := range t.changes {
+		var prefix [16]byte
+		copy(prefix[:], t.changes[position].key)
+		t.ranks = append(t.ranks, changeRank{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:]), position})
+	}
+	slices.SortFunc(t.ranks, func(a, b changeRank) int {
+		if a.high != b.high {
+			return cmp.Compare(a.high, b.high)
+		}
+		if a.low != b.low {
+			return cmp.Compare(a.low, b.low)
+		}
+		return cmp.Or(bytes.Compare(t.changes[a.position].key, t.changes[b.position].key), a.position-b.position)
 	})
-	for _, c := range t.changes {
-		if c.isDelete {
+	for _, rank := range t.ranks {
+		if c := &t.changes[rank.position]; c.isDelete {
 			t.batch.Delete(c.key)
 		} else {
 			t.batch.Set(c.key, c.value)

@@ -16,6 +16,7 @@ const (
 // Nothing that outlives the transaction, such as its summary or a result, may refer to it.
 type workspace struct {
 	changes []change
+	ranks   []changeRank
 	// values is the transaction's storeReader.uncommitted.
 	values map[string][]byte
 	// bytes holds keys and encoded messages.
