@@ -28,7 +28,7 @@ const (
 	maxUnsealedAge = 10 * time.Minute
 	// Sealing no longer waits for other work once the backlog has this size or age. The state
 	// keeps 1 GiB of unsealed records, and the grants that they ended for model.RetryWindow.
-	overdueBytes = 128 << 20
+	overdueBytes = 512 << 20
 	overdueAge   = 2 * maxUnsealedAge
 	// The archive leaves a tenth of the file system available for the log and the state, or maxReserveBytes if that is less.
 	maxReserveBytes = 8 << 30
