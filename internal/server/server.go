@@ -98,7 +98,7 @@ func newServer(options Options, newBackend func(service.Options) Backend) (*Serv
 	})
 	s.setBackend(backend)
 	s.API = rpc.NewAPI(backend, s.Checks)
-	s.GRPC = grpcapi.New(s.API)
+	s.GRPC = grpcapi.New(s.API, s.loops)
 	s.HTTP = httpapi.New(s.API, s.loops, s.logger)
 	return s, nil
 }

@@ -137,16 +137,8 @@ func TestFaultFileAndSocketSetHostClock(t *testing.T) {
 
 func TestComputeGCPercent(t *testing.T) {
 	for liveBytes, expected := range map[uint64]int{0: maxGCPercent, 64 << 20: 300, 256 << 20: 75, 8 << 30: minGCPercent} {
-		if percent := computeGCPercent(liveBytes, minHeapGrowthBytes, 0); percent != expected {
+		if percent := computeGCPercent(liveBytes, minHeapGrowthBytes); percent != expected {
 			t.Errorf("computeGCPercent(%d) = %d, expected %d", liveBytes, percent, expected)
-		}
-	}
-}
-
-func TestHeapGrowthFollowsTheUnaryCheckRateUpToItsLimit(t *testing.T) {
-	for checkRate, expected := range map[float64]int{1000: 192, 5120: 280, 100_000: 432} {
-		if percent := computeGCPercent(100<<20, minHeapGrowthBytes, checkRate); percent != expected {
-			t.Errorf("computeGCPercent(100 MiB, %v) = %d, expected %d", checkRate, percent, expected)
 		}
 	}
 }

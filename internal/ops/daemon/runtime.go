@@ -12,19 +12,12 @@ import (
 
 	"polaris.example/grantd/internal/base/threads"
 	"polaris.example/grantd/internal/server"
-	"polaris.example/grantd/internal/server/grpcapi"
 )
 
 const (
 	// minHeapGrowthBytes keeps collections rare while the live heap is small.
 	minHeapGrowthBytes   = 192 << 20
 	checkHeapGrowthBytes = 32 << 20
-	// A collection delays the checks of about 0.1 s. Unary gRPC checks would cause one every 5 s, so the heap may
-	// grow by what they allocate in 13 s, up to maxHeapGrowthBytes. journal/cpu-per-check.md has the measurements.
-	heapGrowthBytesPerCheckRate = 56 << 10
-	maxHeapGrowthBytes          = 432 << 20
-	// checkRateWeight is that of the latest tuningInterval in the average rate of those checks.
-	checkRateWeight = 0.2
 	// minGCPercent keeps a large heap near its live size. The grant index has no
 	// pointers, so a collection costs little more when the index is large.
 	minGCPercent = 25
@@ -67,7 +60,7 @@ func tuneCheckProcess(ctx context.Context) error {
 	})
 }
 
-func tuneRuntime(ctx context.Context, minGrowthBytes float64) {
+func tuneRuntime(ctx context.Context, minGrowthBytes uint64) {
 	if os.Getenv("GOMAXPROCS") == "" {
 		reservedProcessorCount = server.GetLoopCount(coreCount)
 		runtime.GOMAXPROCS(coreCount + spareProcessorCount + reservedProcessorCount)
@@ -80,13 +73,12 @@ func tuneRuntime(ctx context.Context, minGrowthBytes float64) {
 // tuneGarbageCollector adjusts the GC percentage to the live heap until ctx ends.
 // The default of 100 collects a small heap many times a second, and doubles a
 // large one.
-func tuneGarbageCollector(ctx context.Context, minGrowthBytes float64) {
+func tuneGarbageCollector(ctx context.Context, minGrowthBytes uint64) {
 	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	ticks := time.Tick(tuningInterval)
-	for currentPercent, checkRate := 100, 0.0; ; {
-		checkRate += checkRateWeight * (float64(grpcapi.TakeCheckCount())/tuningInterval.Seconds() - checkRate)
+	for currentPercent := 100; ; {
 		metrics.Read(liveHeap)
-		percent := computeGCPercent(liveHeap[0].Value.Uint64(), minGrowthBytes, checkRate)
+		percent := computeGCPercent(liveHeap[0].Value.Uint64(), minGrowthBytes)
 		// SetGCPercent stops the world, so small changes are skipped.
 		if 5*percent < 4*currentPercent || 4*percent > 5*currentPercent {
 			debug.SetGCPercent(percent)
@@ -100,7 +92,6 @@ func tuneGarbageCollector(ctx context.Context, minGrowthBytes float64) {
 	}
 }
 
-func computeGCPercent(liveBytes uint64, minGrowthBytes, unaryCheckRate float64) int {
-	growthBytes := uint64(min(max(unaryCheckRate*heapGrowthBytesPerCheckRate, minGrowthBytes), maxHeapGrowthBytes))
+func computeGCPercent(liveBytes, growthBytes uint64) int {
 	return int(min(max(100*growthBytes/max(liveBytes, 1), minGCPercent), maxGCPercent))
 }

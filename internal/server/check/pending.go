@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"context"
+	"errors"
 	"strings"
 
 	"polaris.example/grantd/internal/model/apierror"
@@ -92,6 +93,9 @@ func (b *pendingBatch) retryChecks() {
 		return
 	}
 	defer b.request.Finish()
-	b.pipeline.RecordChecks(&b.batch)
+	// Nobody receives the answers of a canceled owner.
+	if !errors.Is(b.owner.GetContext().Err(), context.Canceled) {
+		b.pipeline.RecordChecks(&b.batch)
+	}
 	b.onDecided(b.batch.Checks)
 }

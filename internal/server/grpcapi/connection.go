@@ -16,6 +16,7 @@ import (
 
 	"polaris.example/grantd/internal/server/admission"
 	"polaris.example/grantd/internal/server/authn"
+	"polaris.example/grantd/internal/server/eventloop"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -28,24 +29,30 @@ const (
 	pacingTimeout = time.Second
 )
 
-// connectionCredentials wraps each stream, whose handshake is already complete, in a connection.
+// connectionCredentials makes each connection, whose handshake is already complete, its own AuthInfo.
 type connectionCredentials struct {
 	credentials.TransportCredentials
-	admission *admission.Controller
 }
 
-func (c connectionCredentials) ServerHandshake(stream net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	result := &connection{Conn: stream, socket: authn.GetConnection(stream), class: admission.Check}
+func (connectionCredentials) ServerHandshake(stream net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return stream, stream.(*connection), nil
+}
+
+// addLibraryConnection passes stream to grpc-go, and discards the first hiddenFrameCount frames that it sends.
+func (s *Server) addLibraryConnection(stream *eventloop.ResumedStream, hiddenFrameCount int) {
+	result := &connection{
+		Conn: stream, reader: stream, socket: authn.GetConnection(stream.Conn), class: admission.Check, hiddenFrameCount: hiddenFrameCount,
+	}
 	// crypto/tls buffers a record. Without it, each of gRPC's four reads per call would be a system call.
-	if result.reader = stream; stream == net.Conn(result.socket) {
+	if stream.Conn == net.Conn(result.socket) {
 		result.reader = bufio.NewReader(stream)
 	}
 	result.lifetime, result.cancel = context.WithCancel(context.Background())
 	result.paceInput = func(subject string, class admission.Class) {
 		input := admission.Input{Subject: subject, Class: class, Rank: result.socket.GetRank(), Cost: pacingCost, Timeout: pacingTimeout}
-		_ = c.admission.PaceInput(result.lifetime, input) // After a timeout, the reader continues too.
+		_ = s.api.Admission.PaceInput(result.lifetime, input) // After a timeout, the reader continues too.
 	}
-	return result, result, nil
+	s.connections.AddConnection(result)
 }
 
 // connection paces gRPC's reader, and is the AuthInfo of its calls.
@@ -67,6 +74,8 @@ type connection struct {
 	// class and unpacedCost belong to the reader.
 	class       admission.Class
 	unpacedCost time.Duration
+	// hiddenFrameCount belongs to the writer.
+	hiddenFrameCount int
 }
 
 func getConnection(ctx context.Context) *connection {
@@ -98,6 +107,16 @@ func (*connection) AuthType() string { return "grantd" }
 func (c *connection) Close() error {
 	c.cancel()
 	return c.Conn.Close()
+}
+
+// Write relies on gRPC's buffer, which splits none of the small frames that it sends first.
+func (c *connection) Write(frames []byte) (int, error) {
+	var hiddenBytes int
+	for ; c.hiddenFrameCount > 0 && hiddenBytes < len(frames); c.hiddenFrameCount-- {
+		hiddenBytes += getFrameSize(frames[hiddenBytes:])
+	}
+	byteCount, err := c.Conn.Write(frames[hiddenBytes:])
+	return hiddenBytes + byteCount, err
 }
 
 func (c *connection) Read(buffer []byte) (int, error) {

@@ -1,4 +1,7 @@
 // Package grpcapi serves an rpc.API, and added services, over gRPC.
+//
+// A connection starts on an event loop, which answers unary checks without a goroutine. At the first call or frame
+// that needs more, it moves to grpc-go for good. journal/unary-grpc.md has the alternatives and the measurements.
 package grpcapi
 
 import (
@@ -8,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health"
@@ -15,10 +19,12 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
 
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/server/admission"
 	"polaris.example/grantd/internal/server/authn"
 	"polaris.example/grantd/internal/server/codec"
+	"polaris.example/grantd/internal/server/eventloop"
 	"polaris.example/grantd/internal/server/rpc"
 )
 
@@ -31,6 +37,9 @@ const (
 	connectionWindowBytes = 4 << 20
 	// streamWorkersPerProcessor goroutines keep their grown stacks between unary calls.
 	streamWorkersPerProcessor = 64
+	// A connection gets a ping after keepaliveInterval without a frame, and is closed after a further keepaliveTimeout.
+	keepaliveInterval, keepaliveTimeout = time.Minute, 20 * time.Second
+	minPingInterval                     = time.Second
 )
 
 // Server is a gRPC server on connections that were accepted elsewhere.
@@ -39,20 +48,30 @@ type Server struct {
 	connections *rpc.ConnectionQueue
 	grpcServer  *grpc.Server
 	health      *health.Server
+	loops       *eventloop.Group
+	// loopMethods is keyed by the path of a call.
+	loopMethods   map[string]*loopMethod
+	checkDuration prometheus.Observer
+	handOverCount atomic.Uint64
 }
 
 // New returns a Server for api. It also serves health, which is anonymous, and reflection, which is not.
-func New(api *rpc.API) *Server {
-	s := &Server{api: api, connections: rpc.NewConnectionQueue(), grpcServer: newGRPCServer(api), health: health.NewServer()}
+func New(api *rpc.API, loops *eventloop.Group) *Server {
+	s := &Server{
+		api: api, connections: rpc.NewConnectionQueue(), grpcServer: newGRPCServer(), health: health.NewServer(),
+		loops: loops, loopMethods: map[string]*loopMethod{}, checkDuration: api.Metrics.GetCallDurations("Check"),
+	}
+	api.Metrics.AddCounter("grantd_grpc_hand_overs_total", "gRPC connections that have left the event loops, where a unary check costs least.",
+		func() float64 { return float64(s.handOverCount.Load()) })
 	s.registerAPI()
 	healthpb.RegisterHealthServer(anonymousServices{s}, s.health)
 	reflection.Register(s)
 	return s
 }
 
-func newGRPCServer(api *rpc.API) *grpc.Server {
+func newGRPCServer() *grpc.Server {
 	return grpc.NewServer(
-		grpc.Creds(connectionCredentials{insecure.NewCredentials(), api.Admission}),
+		grpc.Creds(connectionCredentials{insecure.NewCredentials()}),
 		grpc.ForceServerCodecV2(grpcCodec{}),
 		grpc.NumStreamWorkers(uint32(streamWorkersPerProcessor*runtime.GOMAXPROCS(0))),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
@@ -63,8 +82,8 @@ func newGRPCServer(api *rpc.API) *grpc.Server {
 		grpc.MaxRecvMsgSize(rpc.MaxBatchRequestBytes),
 		grpc.MaxHeaderListSize(rpc.MaxHeaderBytes),
 		grpc.ConnectionTimeout(authn.HandshakeTimeout),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: 20 * time.Second}),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minPingInterval, PermitWithoutStream: true}),
 	)
 }
 
@@ -83,10 +102,18 @@ func (s *Server) registerAPI() {
 		}
 		s.grpcServer.RegisterService(&description, nil)
 	}
+	s.loopMethods[pb.PermissionService_Check_FullMethodName] = &loopMethod{
+		handler: s.newUnaryHandler(s.api.Methods["Check"]), checkCodec: codec.Protobuf{},
+	}
 }
 
 // AddConnection serves a stream that an authn.Listener has delivered.
-func (s *Server) AddConnection(stream net.Conn) { s.connections.AddConnection(stream) }
+func (s *Server) AddConnection(stream net.Conn) {
+	socket := authn.GetConnection(stream)
+	s.loops.AddConnection(authn.GetEndpoint(stream), socket.GetSubject(), nil, func(onLoop *eventloop.Connection) eventloop.Handler {
+		return s.newLoopConnection(onLoop, socket)
+	})
+}
 
 // Serve returns after Shutdown.
 func (s *Server) Serve() {
@@ -120,12 +147,6 @@ func (s *Server) SetReady(isReady bool) {
 	}
 }
 
-// checkCount covers the whole process, as the heap does.
-var checkCount atomic.Uint64
-
-// TakeCheckCount returns the number of check calls since its last call. gRPC allocates over 4 KB for each.
-func TakeCheckCount() uint64 { return checkCount.Swap(0) }
-
 // newUnaryHandler serves m with request and response bytes that bypass gRPC's codec.
 func (s *Server) newUnaryHandler(m *rpc.Method) grpc.MethodHandler {
 	return func(_ any, ctx context.Context, _ func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
@@ -135,9 +156,6 @@ func (s *Server) newUnaryHandler(m *rpc.Method) grpc.MethodHandler {
 			return nil, s.api.Metrics.ReportError(err)
 		}
 		connection.observeCall(caller, m.Class)
-		if m.Class == admission.Check {
-			checkCount.Add(1)
-		}
 		c, receiver := rpc.NewCall(caller, codec.Protobuf{}), newMessageReceiver(ctx, m.MaxRequestBytes)
 		defer c.Release()
 		defer receiver.freeMessage()

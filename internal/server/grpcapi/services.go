@@ -2,8 +2,10 @@ package grpcapi
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/grpc"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/server/admission"
@@ -13,6 +15,11 @@ import (
 // failure in a response message, including a refusal of the caller or of overload.
 type ErrorEncoder interface {
 	EncodeError(err *apierror.Error) (response any)
+}
+
+// getErrorEncoderTimeout returns how long an ErrorEncoder may work. The rest of callTimeout is for its response to reach the client.
+func getErrorEncoderTimeout(callTimeout time.Duration) time.Duration {
+	return callTimeout - callTimeout/4
 }
 
 // RegisterService adds a gRPC service, such as an adapter. Its handlers run only
@@ -27,21 +34,31 @@ func (s *Server) RegisterService(description *grpc.ServiceDesc, implementation a
 func (s *Server) registerWrappedService(description *grpc.ServiceDesc, implementation any,
 	runHandler func(ctx context.Context, handler func(context.Context) error) error,
 ) {
+	errorEncoder, encodesErrors := implementation.(ErrorEncoder)
+	checkCodec, isCheckService := implementation.(CheckCodec)
 	wrapped := *description
 	wrapped.Methods, wrapped.Streams = nil, nil
 	for _, original := range description.Methods {
 		unary := original
 		unary.Handler = func(service any, ctx context.Context, _ func(any) error, _ grpc.UnaryServerInterceptor) (response any, err error) {
+			if deadline, hasDeadline := ctx.Deadline(); hasDeadline && encodesErrors {
+				var cancel context.CancelFunc
+				ctx, cancel = context.WithTimeout(ctx, getErrorEncoderTimeout(time.Until(deadline)))
+				defer cancel()
+			}
 			err = runHandler(ctx, func(ctx context.Context) error {
 				response, err = original.Handler(service, ctx, func(message any) error { return decodeMessage(ctx, message) }, nil)
 				return err
 			})
-			if encoder, isEncoder := service.(ErrorEncoder); isEncoder && err != nil {
-				return encoder.EncodeError(apierror.From(err)), nil
+			if encodesErrors && err != nil {
+				return errorEncoder.EncodeError(apierror.From(err)), nil
 			}
 			return response, err
 		}
 		wrapped.Methods = append(wrapped.Methods, unary)
+		if path := "/" + description.ServiceName + "/" + unary.MethodName; isCheckService || path == healthpb.Health_Check_FullMethodName {
+			s.loopMethods[path] = &loopMethod{checkCodec: checkCodec, handler: unary.Handler, service: implementation, encodesErrors: encodesErrors}
+		}
 	}
 	for _, original := range description.Streams {
 		streaming := original

@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"strings"
-	"time"
 
 	corepb "github.com/envoyproxy/go-control-plane/envoy/config/core/v3"
 	authpb "github.com/envoyproxy/go-control-plane/envoy/service/auth/v3"
@@ -16,6 +15,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/server"
 	"polaris.example/grantd/internal/server/grpcapi"
 )
@@ -24,7 +24,12 @@ import (
 // or an error_response would admit the request under failure_mode_allow.
 type envoyService struct{ api *server.Server }
 
-var _ grpcapi.ErrorEncoder = (*envoyService)(nil)
+var (
+	_ grpcapi.ErrorEncoder = (*envoyService)(nil)
+	_ grpcapi.CheckCodec   = (*envoyService)(nil)
+
+	errNoCheck = apierror.NewInvalid("body", "names no valid check")
+)
 
 // registerEnvoyService replaces the generated handler. gRPC itself fails a call whose
 // message it cannot decode, and a proxied client could cause that with text that is
@@ -53,21 +58,42 @@ func (s *envoyService) answerCheck(ctx context.Context, encodedRequest []byte) (
 			status.New(codes.InvalidArgument, err.Error()),
 		), nil
 	}
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		// The last quarter of Envoy's timeout is for the denial to reach it.
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/4*3)
-		defer cancel()
-	}
 	result, err := decideRequest(ctx, s.api, parseAttributes(request.GetAttributes()))
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case result.statusCode == http.StatusOK:
-		return newAllowResponse(result), nil
-	default:
-		return newDenialResponse(result, status.New(codes.PermissionDenied, result.reason)), nil
 	}
+	return newResponse(result), nil
+}
+
+// DecodeCheck leaves a request that names no valid check to answerCheck.
+func (*envoyService) DecodeCheck(data []byte, checks []protocol.Check) ([]protocol.Check, *apierror.Error) {
+	request := &authpb.CheckRequest{}
+	if proto.Unmarshal(data, request) != nil {
+		return checks, errNoCheck
+	}
+	query, refusal, err := mapRequest(parseAttributes(request.GetAttributes()))
+	if err != nil || refusal != (verdict{}) {
+		return checks, errNoCheck
+	}
+	return append(checks, protocol.Check{Query: query}), nil
+}
+
+func (s *envoyService) AppendCheck(buffer []byte, check *protocol.Check) []byte {
+	var response proto.Message
+	if result, err := getVerdict(check); err != nil {
+		response = s.EncodeError(err).(proto.Message)
+	} else {
+		response = newResponse(result)
+	}
+	buffer, _ = proto.MarshalOptions{}.MarshalAppend(buffer, response) // Only invalid UTF-8 could make it fail.
+	return buffer
+}
+
+func newResponse(result verdict) *authpb.CheckResponse {
+	if result.statusCode == http.StatusOK {
+		return newAllowResponse(result)
+	}
+	return newDenialResponse(result, status.New(codes.PermissionDenied, result.reason))
 }
 
 // EncodeError turns a failure into an explicit denial, whether it arose in answerCheck
@@ -75,7 +101,7 @@ func (s *envoyService) answerCheck(ctx context.Context, encodedRequest []byte) (
 func (*envoyService) EncodeError(err *apierror.Error) any {
 	return newDenialResponse(
 		verdict{statusCode: http.StatusServiceUnavailable, reason: err.Reason},
-		status.New(codes.Unavailable, err.Error()),
+		status.New(codes.Unavailable, strings.ToValidUTF8(err.Error(), "?")),
 	)
 }
 

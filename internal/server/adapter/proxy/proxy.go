@@ -55,27 +55,45 @@ func Register(api *server.Server) {
 // decideRequest returns a verdict for whatever the proxied client can cause, and an
 // error if the proxy is misconfigured or the replica cannot decide.
 func decideRequest(ctx context.Context, api *server.Server, request proxiedRequest) (verdict, *apierror.Error) {
+	query, refusal, err := mapRequest(request)
+	if err != nil || refusal != (verdict{}) {
+		return refusal, err
+	}
+	checks := []protocol.Check{{Query: query}}
+	checks[0].Err = adapter.DecideChecks(ctx, api, checks)
+	return getVerdict(&checks[0])
+}
+
+// mapRequest returns exactly one of a valid query, the verdict for a request that names none, and an error in the settings.
+func mapRequest(request proxiedRequest) (query model.Query, refusal verdict, err *apierror.Error) {
 	if err := model.ValidateResourcePath(resourcePrefixSetting, request.resourcePrefix); err != nil {
-		return verdict{}, err
+		return model.Query{}, verdict{}, err
 	}
 	if len(request.identities) != 1 || request.identities[0] == "" {
-		return verdict{statusCode: http.StatusUnauthorized, reason: apierror.Unauthenticated}, nil
+		return model.Query{}, verdict{statusCode: http.StatusUnauthorized, reason: apierror.Unauthenticated}, nil
 	}
-	var check protocol.Check
-	resource, err := mapping.MapRequestTarget(request.resourcePrefix, request.target)
+	query = model.Query{Subject: request.subjectPrefix + request.identities[0], Action: request.method}
+	query.Resource, err = mapping.MapRequestTarget(request.resourcePrefix, request.target)
 	if err == nil {
-		query := model.Query{Subject: request.subjectPrefix + request.identities[0], Action: request.method, Resource: resource}
-		check, err = adapter.DecideQuery(ctx, api, query)
+		err = model.ValidateQuery(query)
 	}
-	if adapter.IsInvalidQuery(err) {
+	if err != nil {
+		refusal, err = getVerdict(&protocol.Check{Err: err})
+		return model.Query{}, refusal, err
+	}
+	return query, verdict{}, nil
+}
+
+func getVerdict(check *protocol.Check) (verdict, *apierror.Error) {
+	switch {
+	case adapter.IsInvalidQuery(check.Err):
 		// nginx passes on only 401 and 403; it would turn 400 into 500.
-		return verdict{statusCode: http.StatusForbidden, reason: err.Reason}, nil
-	} else if err != nil {
-		return verdict{}, err
+		return verdict{statusCode: http.StatusForbidden, reason: check.Err.Reason}, nil
+	case check.Err != nil:
+		return verdict{}, check.Err
+	case check.Decision.Reason == pb.Reason_ALLOWED:
+		return verdict{statusCode: http.StatusOK, reason: check.Decision.Reason.String(), grantID: adapter.FormatGrantID(check.Decision)}, nil
+	default:
+		return verdict{statusCode: http.StatusForbidden, reason: check.Decision.Reason.String()}, nil
 	}
-	result := verdict{statusCode: http.StatusForbidden, reason: check.Decision.Reason.String()}
-	if check.Decision.Reason == pb.Reason_ALLOWED {
-		result.statusCode, result.grantID = http.StatusOK, adapter.FormatGrantID(check.Decision)
-	}
-	return result, nil
 }
