@@ -17,7 +17,13 @@ type benchReport struct {
 	VerifiedCheckCount int64            `json:"judged_check_count"`
 	CPUPerCheck        float64          `json:"cpu_per_check_us"`
 	FailureCounts      map[string]int64 `json:"failure_counts"`
-	Noisy              []struct{ Outcomes map[string]int64 }
+	Noisy              []struct {
+		Outcomes      map[string]int64
+		NeighborReads struct {
+			Count       int
+			FailedCount int `json:"failed_count"`
+		} `json:"neighbor_reads"`
+	}
 }
 
 func runBench(t *testing.T, arguments ...string) benchReport {
@@ -88,5 +94,18 @@ func TestBenchNamesABadFlagValue(t *testing.T) {
 		if result := harness.RunCommand(t, "bench", flag+"="+value); result.ExitCode != 2 || !strings.Contains(result.Stderr, value) {
 			t.Errorf("%s=%s: exit code %d and %q, expected 2 and the value", flag, value, result.ExitCode, result.Stderr)
 		}
+	}
+}
+
+func TestNoisyWorkloadCoversGroupsSearchesAndAgents(t *testing.T) {
+	scenarios := "denied-groups,action-sets,audit-neighbors,slow-agent"
+	report := runBench(t, append(smallLoad, "--workload", "noisy", "--scenarios", scenarios)...)
+	for index, row := range report.Noisy {
+		if row.Outcomes["OK"] == 0 || row.NeighborReads.Count == 0 || row.NeighborReads.FailedCount != 0 {
+			t.Errorf("row %d of %s is %+v, expected successful calls of the noisy caller and its neighbor", index, scenarios, row)
+		}
+	}
+	if len(report.Noisy) != 4 || report.ViolationCount != 0 {
+		t.Fatalf("the report has %d rows and %d violations, expected 4 and 0", len(report.Noisy), report.ViolationCount)
 	}
 }

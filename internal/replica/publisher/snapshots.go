@@ -56,6 +56,9 @@ func (j *snapshotJob) forwardUpdates(send func(*wire.FeedUpdate) error) (err err
 		case <-keepalive.C:
 			err = send(&wire.FeedUpdate{})
 		case update, isOpen := <-j.updates:
+			if !isOpen && j.lagDebt > maxLagDebt {
+				return errLaggingReader
+			}
 			if !isOpen {
 				return nil
 			}

@@ -24,15 +24,6 @@ type cachedPath struct {
 	path  model.Path
 }
 
-// FindPath returns memberships that lead from subject, which may be a group key, to group and are valid throughout
-// interval. It prefers the path that ends last. Every index with the same content at the horizon chooses the same one.
-func (x *Index) FindPath(subject, group string, at model.Horizon, interval model.Interval) (path model.Path, isFound bool) {
-	defer x.leaveEpoch(x.enterEpoch())
-	r := newReader(x, at, interval)
-	path = r.findCachedPath(subject, group)
-	return path, len(path.Memberships) > 0
-}
-
 // findCachedPath keeps the last expensive result, because each delegation of a batch asks for the same path.
 func (r *reader) findCachedPath(subject, group string) model.Path {
 	x := r.index
@@ -81,14 +72,6 @@ func (r *reader) findPath(member, target reference, minRank rank) (decision mode
 		search.decision.ChangedIndex = search.changedIndex
 	}
 	return search.decision, space.ascent.path
-}
-
-// ListMemberships returns the direct memberships in group of member, a subject or
-// a group key, that are neither revoked nor expired at the floor, oldest first.
-func (x *Index) ListMemberships(member, group string, at model.Horizon) []model.ID {
-	defer x.leaveEpoch(x.enterEpoch())
-	r := newFloorReader(x, at)
-	return r.listMemberships(member, group)
 }
 
 func (r *reader) listMemberships(member, group string) (ids []model.ID) {

@@ -15,7 +15,7 @@ type StepCounter interface {
 	CountSteps(stepCount int)
 }
 
-// Metered has the methods of Index whose work depends on the group graph, and counts that work.
+// Metered has the queries of an Index whose work depends on the group graph, and counts that work.
 type Metered struct {
 	index   *Index
 	counter StepCounter
@@ -33,7 +33,8 @@ func (m Metered) countSearch(r *reader) {
 	}
 }
 
-// FindPath is Index.FindPath.
+// FindPath returns memberships that lead from subject, which may be a group key, to group and are valid throughout
+// interval. It prefers the path that ends last. Every index with the same content at the horizon chooses the same one.
 func (m Metered) FindPath(subject, group string, at model.Horizon, interval model.Interval) (path model.Path, isFound bool) {
 	defer m.index.leaveEpoch(m.index.enterEpoch())
 	r := newReader(m.index, at, interval)
@@ -42,7 +43,8 @@ func (m Metered) FindPath(subject, group string, at model.Horizon, interval mode
 	return path, len(path.Memberships) > 0
 }
 
-// ListMemberships is Index.ListMemberships.
+// ListMemberships returns the direct memberships in group of member, a subject or
+// a group key, that are neither revoked nor expired at the floor, oldest first.
 func (m Metered) ListMemberships(member, group string, at model.Horizon) []model.ID {
 	defer m.index.leaveEpoch(m.index.enterEpoch())
 	r := newFloorReader(m.index, at)
@@ -50,7 +52,8 @@ func (m Metered) ListMemberships(member, group string, at model.Horizon) []model
 	return r.listMemberships(member, group)
 }
 
-// CheckMembership is Index.CheckMembership.
+// CheckMembership refuses a new membership in group of member, a subject or a group key, if it would close a cycle or exceed
+// a limit. It is a call of the writer, at its latest horizon. For a group, it visits the live memberships above group.
 func (m Metered) CheckMembership(member, group string, at model.Horizon) *apierror.Error {
 	defer m.index.leaveEpoch(m.index.enterEpoch())
 	r := newFloorReader(m.index, at)

@@ -87,14 +87,6 @@ func (r *reader) lowerTreeBound(tree reference, height int) (bound int) {
 	return int(node.heightBound)
 }
 
-// CheckMembership refuses a new membership in group of member, a subject or a group key, if it would close a cycle or exceed
-// a limit. It is a call of the writer, at its latest horizon. For a group, it visits the live memberships above group.
-func (x *Index) CheckMembership(member, group string, at model.Horizon) *apierror.Error {
-	defer x.leaveEpoch(x.enterEpoch())
-	r := newFloorReader(x, at)
-	return r.checkMembership(member, group)
-}
-
 func (r *reader) checkMembership(member, group string) *apierror.Error {
 	memberRef, groupRef := r.findName(member), r.findName(model.GetGroupKey(group))
 	memberName, isGroup := model.ParseGroupKey(member)
