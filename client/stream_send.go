@@ -38,9 +38,6 @@ func (s *checkStream) prepareSend() bool {
 	}
 	next := len(s.messages) - s.unsentCount
 	oldest := next - maxInFlightMessageCount
-	if s.replica.getBacklog() > coalescingDelay {
-		oldest = next - 1
-	}
 	if oldest < 0 || s.hasBeenRead(s.messages[oldest]) || s.messages[next].isFull() || s.isFlushDue {
 		return true
 	}
