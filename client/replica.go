@@ -20,6 +20,8 @@ const (
 	// it at once, and their handshakes compete with the checks that failed over.
 	minReconnectDelay = 200 * time.Millisecond
 	maxReconnectDelay = 2 * time.Second
+	// redialStep is the resolution of the wait before a first redial.
+	redialStep = 25 * time.Millisecond
 	// connectionTimeout bounds a handshake, and the wait for a TCP or HTTP/2 acknowledgement.
 	connectionTimeout = 5 * time.Second
 	// keepaliveInterval is the lowest that grpc-go accepts. Heartbeats are more
@@ -122,7 +124,8 @@ func (r *replica) runStreams() {
 			continue
 		}
 		if readClock()-openedAt > maxReconnectDelay {
-			delay, reconnectBackoff = r.getFirstReconnectDelay(), backoff{}
+			delay, reconnectBackoff = 0, backoff{}
+			r.waitForFirstRedial()
 		}
 		if wait.Sleep(r.lifetime, delay) != nil {
 			return
@@ -138,12 +141,16 @@ func (r *replica) runStreams() {
 	}
 }
 
-// getFirstReconnectDelay spreads the handshakes of clients that lose their streams at once, unless checks have no other replica.
-func (r *replica) getFirstReconnectDelay() time.Duration {
-	if other := r.client.router.selectReplica(readClock(), nil); !other.isMeasured() || other.isRefusing() {
-		return 0
+// waitForFirstRedial spreads the handshakes of clients that lose their streams at once. It returns early if checks have no other replica.
+func (r *replica) waitForFirstRedial() {
+	for stepCount := rand.N(maxReconnectDelay / redialStep); stepCount > 0; stepCount-- {
+		now := readClock()
+		other := r.client.router.selectReplica(now, nil)
+		hasOther := other.isMeasured() && !other.isRefusing() && other.getStall(now) < failedStallDuration
+		if !hasOther || wait.Sleep(r.lifetime, redialStep) != nil {
+			return
+		}
 	}
-	return rand.N(maxReconnectDelay)
 }
 
 // setRefusal records whether the replica can decide checks, and replaces it as a
