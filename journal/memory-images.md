@@ -134,6 +134,15 @@ Sending the hash of the new entries would have been simpler, but the leader send
 - A fenced follower at first waited for three other voters with a quorum. If only the leader had kept its links, there would be a leader, no such majority and no cold start.
   It now also gives up its Raft ID when all five answer.
 
+### Sweeps
+
+The random image fault now takes one or two images with faulty clocks, and a new fault freezes a machine for 6 s. The first sweep had 40,000 seeds, a quarter each
+with agents and with groups. None gave a wrong answer, and three ended with five nodes refusing the time. In each, three machines had been frozen in turn while no
+majority served, and the other two had lost their baselines. That state looks like a step of all witnesses, and needs `accept-time`. The freeze now counts its machine
+as faulty until it serves again, as a restored disk does. Baselines in recovery statuses would shorten that period; this was not tried.
+
+After that change, 16,000 plain seeds, 8,000 with agents and 7,500 with groups passed. `TestImageSeeds` passed 5,000 seeds before it and 4,000 more after it.
+
 ### The price
 
 In the simulator, a node is ready 3.1 to 3.4 s after an absence longer than the timeout, of which 2 s are the wait for an election. After a silence of all five it takes
