@@ -70,7 +70,7 @@ func (f *failover) selectHedge(current *replica, now, waited time.Duration) *rep
 		return nil
 	}
 	// A hedge would not overtake the request, and would lengthen the backlog.
-	if waited < backlogFactor*target.getBacklog() && !f.hedging.isBudgetExempt {
+	if max(waited, stall) < target.getBacklog()*3/2 && !f.hedging.isBudgetExempt {
 		return nil
 	}
 	isSuspect := stall > f.hedging.minStall || current.isRefusing() || hasStopped

@@ -47,7 +47,7 @@ func TestHedgeToAnotherSite(t *testing.T) {
 }
 
 func TestOnlyARevocationIsHedgedIntoABacklog(t *testing.T) {
-	const start, waited, backlog = time.Second, 200 * time.Millisecond, 100 * time.Millisecond
+	const start, waited, backlog = time.Second, 200 * time.Millisecond, 200 * time.Millisecond
 	for name, test := range map[string]struct {
 		hedging                     hedgePolicy
 		slowHeartbeatCount          int

@@ -96,7 +96,7 @@ func (h *health) getStall(now time.Duration) time.Duration {
 // hasStoppedDeciding holds for a replica without a lease that has lost its quorum and does not refuse yet.
 func (h *health) hasStoppedDeciding(now time.Duration) bool {
 	since := time.Duration(h.holdingSince.Load())
-	return since != 0 && now-since >= failedStallDuration+backlogFactor*h.getBacklog()
+	return since != 0 && now-since >= failedStallDuration+2*h.getBacklog()
 }
 
 func (h *health) isRefusing() bool { return h.refusal.Load() != nil }
@@ -106,7 +106,7 @@ func (h *health) isMeasured() bool { return h.roundTrip.Load() != 0 }
 // getOverdueDelay returns the age at which an unanswered check is overdue. It
 // grows with the latency, so an overloaded or distant replica causes no hedges.
 func (h *health) getOverdueDelay(hedgeDelay time.Duration) time.Duration {
-	return hedgeDelay + cmp.Or(time.Duration(h.latency.Load()), initialLatency)*3/2 + h.getBacklog()
+	return hedgeDelay + max(cmp.Or(time.Duration(h.latency.Load()), initialLatency), h.getBacklog())*3/2
 }
 
 func (h *health) getBacklog() time.Duration { return time.Duration(h.backlog.Load()) }

@@ -15,8 +15,6 @@ const (
 	// no work, so moving its requests adds no load and needs no budget. If the next
 	// replica stalls too, overload is as likely as failure, and the budget applies.
 	failedStallDuration = 100 * time.Millisecond
-	// A request is hedged to a replica only after it has waited backlogFactor times that replica's backlog.
-	backlogFactor = 4
 )
 
 // hedgePolicy says when a request is also sent to a second replica.
