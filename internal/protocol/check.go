@@ -138,7 +138,9 @@ func (c *Checker) ObserveCaller(timebase *clock.CallerTimebase, stamp int64) clo
 
 func (v *View) observeCaller(timebase *clock.CallerTimebase, stamp int64, now clock.Reading) clock.Stamp {
 	timebase.Observe(stamp, now, v.sentRound, v.getAnchorRound())
-	return timebase.GetStamp()
+	result := timebase.GetStamp()
+	result.IsRequired = v.mayFreeze
+	return result
 }
 
 // TryChecks decides every check of batch that needs no wait, and reports

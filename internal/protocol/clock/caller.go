@@ -41,6 +41,9 @@ func (a *anchor) isSlowUntil(stamp time.Duration, now Reading) bool {
 // Stamp is the caller's monotonic time in one stream message, with the stream's anchors.
 // The zero value has no anchor.
 type Stamp struct {
+	// IsRequired is true if the replica uses its lease only for a stamp with a recent anchor.
+	IsRequired bool
+
 	value time.Duration
 	// confirmed precedes a round that is in use. candidate is newer, and waits for one.
 	confirmed, candidate anchor

@@ -98,9 +98,9 @@ func (s *Stream) StartMessage(caller *wire.Caller, message []byte, readyAt time.
 func (s *Stream) answerHeartbeat() {
 	if err := s.pipeline.GetReadiness(); err != nil {
 		s.sendResults([]uint64{0}, []protocol.Check{{Decided: true, Err: err}})
-	} else {
-		s.sendResults(nil, nil)
+		return
 	}
+	s.sendResults(nil, nil)
 }
 
 // AnswerSlice handles the next checks in rest, the end of the message in progress, and returns what follows them.
@@ -172,6 +172,9 @@ func (s *Stream) sendResults(ids []uint64, checks []protocol.Check) {
 	for isFirst := true; isFirst || len(checks) > 0; isFirst = false {
 		var count int
 		*response, count = codec.AppendStreamResponse((*response)[:0], ids, checks)
+		if len(checks) == 0 && s.stamp.IsRequired {
+			*response = codec.MarkNeedsCallerClock(*response)
+		}
 		if s.utilization.isSaturated() {
 			*response = codec.MarkSaturated(*response)
 		}

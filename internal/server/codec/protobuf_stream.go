@@ -19,6 +19,7 @@ const (
 	tagStreamLatest    = 4<<3 | typeFixed64
 	tagStreamSaturated = 5<<3 | typeVarint
 	tagStreamExpensive = 6<<3 | typeBytes
+	tagStreamClock     = 7<<3 | typeVarint
 
 	tagResultID        = 1<<3 | typeVarint
 	tagResultReason    = 2<<3 | typeVarint
@@ -124,6 +125,9 @@ func AppendStreamResponse(buffer []byte, ids []uint64, checks []protocol.Check) 
 	}
 	return buffer, count
 }
+
+// MarkNeedsCallerClock sets the field needs_caller_clock of the encoded CheckStreamResponse in response.
+func MarkNeedsCallerClock(response []byte) []byte { return append(response, tagStreamClock, 1) }
 
 // MarkSaturated sets the field saturated of the encoded CheckStreamResponse in response.
 func MarkSaturated(response []byte) []byte { return append(response, tagStreamSaturated, 1) }
