@@ -191,6 +191,10 @@ func TestPurgeAndReclamationStayWithinTheBoundOfAnEntry(t *testing.T) {
 					s.Fatalf("an entry without writes took %d steps, expected at most %d", stepCount, maxStepCount)
 				}
 			}
+			reader := s.newReader()
+			for _, stored := range newStoreReader(s.store, nil, reader.summary).listings.listBuckets(0) {
+				requireEqual(s, "a query knows the stored bucket", slices.Contains(reader.listings.listBuckets(0), stored), true)
+			}
 			requireEqual(s, "records were deleted after "+skipped.String(), s.countKeys(prefixGrant) < recordCount, true)
 		}
 	})

@@ -136,8 +136,11 @@ func (t grantTable) newGrantVisitor(yield func(storedGrant) bool) func(key, valu
 	}
 }
 
-// listBuckets returns the buckets above ended that have listing entries, in ascending order.
+// listBuckets returns the buckets above ended that have listing entries, in ascending order. For a Reader, some may be empty.
 func (t listingTable) listBuckets(ended bucket) []bucket {
+	if t.isQuery {
+		return t.summary.buckets.listBucketsAbove(ended)
+	}
 	var buckets []bucket
 	for {
 		next, found := t.findBucket(ended + 1)

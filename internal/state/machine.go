@@ -74,6 +74,7 @@ type Summary struct {
 	entitlements entitlementSet
 	audit        auditlog.Chain
 	purge        purgeProgress
+	buckets      bucketSet
 	// These two are nil or immutable.
 	defaultQuota *pb.QuotaAmount
 	quotaPeak    *wire.StoredQuotaPeak
@@ -228,6 +229,7 @@ func (l loader) loadSummary() *Summary {
 		entitlements:       l.loadEntitlements(),
 		audit:              auditlog.DecodeChain(progress.Audit),
 		purge:              decodePurgeProgress(progress.Purge),
+		buckets:            l.listings.listBuckets(0),
 		defaultQuota:       progress.DefaultQuota,
 		quotaPeak:          progress.QuotaPeak,
 		historyID:          progress.HistoryId,

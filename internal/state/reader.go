@@ -32,7 +32,7 @@ func (m *Machine) NewReader() (*Reader, error) {
 		return nil, err
 	}
 	source := newStoreReader(snapshot, m.recordedIndex, m.GetSummary())
-	source.purged = &m.purged
+	source.isQuery, source.purged = true, &m.purged
 	return &Reader{
 		storeReader: source,
 		snapshot:    meteredSnapshot{meteredReader{snapshot, &source.meter}, snapshot},

@@ -118,6 +118,7 @@ func (r *reclaimer) deleteGrants(t sweeper, reclaimable bucket, budget int) bool
 	})
 	if r.cursor == nil {
 		t.batch.DeleteRange(bucketPrefix, getPrefixEnd(bucketPrefix))
+		t.summary.buckets = t.summary.buckets.listBucketsAbove(oldest)
 	}
 	return true
 }

@@ -35,8 +35,9 @@ type storeReader struct {
 	graph index.Metered
 	// actionSetsByName is the cache of getSet.
 	actionSetsByName map[string]*wire.StoredActionSet
-	// purged is set for a Reader.
-	purged *purgedGrants
+	// These two are set for a Reader.
+	isQuery bool
+	purged  *purgedGrants
 	// uncommitted holds the values that the current Apply has put, or deletedValue. Scans do not see them.
 	uncommitted map[string][]byte
 	err         error

@@ -67,7 +67,12 @@ func (t *transaction) putValue(key []byte, value message) {
 }
 
 // putKey stores a key without a value. Such keys are only read by scans.
-func (t *transaction) putKey(key []byte) { t.addChange(key, nil) }
+func (t *transaction) putKey(key []byte) {
+	if key[0] == prefixListing {
+		t.summary.buckets.addBucket(parseBucket(key))
+	}
+	t.addChange(key, nil)
+}
 
 // deleteKey is not visible to getValue before the commit.
 func (t *transaction) deleteKey(key []byte) { t.addChange(key, nil).isDelete = true }
