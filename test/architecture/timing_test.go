@@ -102,6 +102,8 @@ var timingRules = []struct{ inequality, reason string }{
 	{"sequencer.maxSharedQueueDelay <= protocol.maxApplyLag", "a bulk load beside other writes makes no replica refuse checks"},
 	{"sequencer.stallTimeout < forwarder.batchResendInterval", "a hung replica causes no batch to be sent again"},
 	{"protocol.maxPacedSilence < sequencer.stallTimeout", "bulk writes wait less for a dead replica than for a hung one"},
+	{"lease.MaxHonoredDuration + clock.maxTickLead < toDuration(sequencer.shedDelay)", "one silent holder causes no grant to be refused"},
+	{"protocol.entryInterval + 4*protocol.maxTimedDelay < toDuration(sequencer.throughputPeriod)", "distance alone limits no write"},
 	{"forwarder.batchResendInterval < forwarder.writeTimeout", "a lost batch is sent again before it fails"},
 }
 

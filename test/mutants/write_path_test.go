@@ -41,4 +41,16 @@ var pacingMutants = []mutant{
 		scenario:        "TestFaultyVoterDoesNotStopABulkLoad",
 		expectedFailure: `the load is incomplete`,
 	},
+	{
+		name:            "single grants fill the log",
+		edits:           []edit{{"protocol/sequencer/queue.go", "w.lightWeight >= w.lightLimit", "false"}},
+		scenario:        "TestSaturatedClusterShedsGrantsAndKeepsRevoking",
+		expectedFailure: `a revoke took`,
+	},
+	{
+		name:            "queued grants time out",
+		edits:           []edit{{"protocol/sequencer/saturation.go", "s.now-s.drainedAt >= shedDelay", "false"}},
+		scenario:        "TestSaturatedClusterShedsGrantsAndKeepsRevoking",
+		expectedFailure: `grants by error = `,
+	},
 }

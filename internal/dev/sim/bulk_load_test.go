@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -8,6 +9,8 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/protocol"
+	"polaris.example/grantd/internal/wire"
 )
 
 // startBulkLoad submits grantCount grants at once, in batches. It returns a function that reports whether all are acknowledged.
@@ -74,5 +77,50 @@ func TestFaultyVoterDoesNotStopABulkLoad(t *testing.T) {
 				t.Error("the load is incomplete, expected that it stops waiting for the faulty voter")
 			}
 		})
+	}
+}
+
+// Many callers offer single grants at three times the rate that the replicas can apply.
+func TestSaturatedClusterShedsGrantsAndKeepsRevoking(t *testing.T) {
+	const floodDuration = 4 * time.Second
+	s := newScenario(t, Options{Seed: 1, RetainLog: true})
+	origin, target := s.getMachine("a1"), s.requireGrant(s.getLeader(), time.Hour)
+	var callers []*wire.Caller
+	for index := range 8 {
+		request := &pb.RoleRequest{OperationId: s.newOperationID(), Subject: fmt.Sprint("user:admin", index), Role: "admin"}
+		s.requireWrite(origin, &pb.Write{Operation: &pb.Write_AddRole{AddRole: request}})
+		callers = append(callers, newCaller(request.Subject))
+	}
+	for _, m := range s.machines {
+		m.process.grantApplyDuration = 750 * time.Microsecond
+	}
+	countsByReason := map[string]int{}
+	for offset := time.Duration(0); offset < floodDuration; offset += 250 * time.Microsecond {
+		s.scheduleEvent(offset, func() {
+			query := model.Query{Subject: fmt.Sprint("user:", offset.Microseconds()), Action: action, Resource: "wiki"}
+			writes := []*pb.Write{newGrantWrite(s.newOperationID(), query, time.Hour)}
+			origin.process.node.Submit(drawElement(s.cluster, callers), writes, func(_ []*pb.WriteResult, failure *apierror.Error) {
+				countsByReason[cmp.Or(failure, &apierror.Error{}).Reason]++
+			})
+		})
+	}
+	s.streamChecks(s.machines, floodDuration, func(m *machine, check protocol.Check) {
+		if check.Err != nil {
+			s.recordFailure("a check at %s failed: %v", m.name, check.Err)
+		}
+	}, modeUnary)
+	var longest time.Duration
+	for end := s.now + floodDuration; s.now < end; {
+		start := s.now
+		s.requireRevoke(s.getMachine("c1"), target)
+		longest = max(longest, s.now-start)
+	}
+	s.runFor(2 * time.Second)
+	t.Logf("longest revoke %v; grants by error %v", longest, countsByReason)
+	if longest > time.Second {
+		t.Errorf("a revoke took %v of simulated time, expected at most 1s", longest)
+	}
+	if grantedCount := countsByReason[""]; grantedCount < 4800 || grantedCount+countsByReason[apierror.Overloaded] != 16_000 {
+		t.Errorf("grants by error = %v, expected 90%% of the capacity and %s for the rest", countsByReason, apierror.Overloaded)
 	}
 }

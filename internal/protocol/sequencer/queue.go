@@ -33,6 +33,10 @@ type flowKey struct {
 	isBatch bool
 }
 
+func getFlow(proposal *wire.Proposal) flowKey {
+	return flowKey{proposal.Caller.GetSubject(), len(proposal.Writes) > 1}
+}
+
 // directoryWeight accounts for the reads from the store with which a directory write resolves and checks its entries.
 const directoryWeight = 4
 
@@ -51,8 +55,11 @@ func getWeight(write *pb.Write) int {
 type writeQueue struct {
 	queues map[flowKey]*callerQueue
 	// turns lists the queues in the order in which they are served. None is empty.
-	turns  []*callerQueue
-	weight int
+	turns []*callerQueue
+	// singleWeight is the part of weight that is not in batches.
+	weight, singleWeight int
+	// lightWeight is the part of windowWeight that light flows added. Once it reaches lightLimit, only paced batches proceed.
+	lightWeight, lightLimit int
 	// windowWeight is the sum of windowWeights, the writes that are sequenced and not released.
 	windowWeight  int
 	windowWeights map[flowKey]int
@@ -71,7 +78,7 @@ type callerQueue struct {
 
 // enqueueProposal reports whether the queue had room for proposal.
 func (w *writeQueue) enqueueProposal(proposal *wire.Proposal) bool {
-	flow := flowKey{proposal.Caller.GetSubject(), len(proposal.Writes) > 1}
+	flow := getFlow(proposal)
 	queue := w.queues[flow]
 	full := w.weight >= 2*maxQueueWeight || queue != nil && (queue.weight >= maxCallerWeight || w.weight >= maxQueueWeight)
 	if full || len(proposal.Writes) == 0 {
@@ -89,13 +96,16 @@ func (w *writeQueue) enqueueProposal(proposal *wire.Proposal) bool {
 	for _, write := range proposal.Writes {
 		weight := getWeight(write)
 		queue.weight += weight
-		w.weight += weight
+		w.addQueuedWeight(flow, weight)
 	}
 	return true
 }
 
 // isLight reports whether a flow has so little in progress that it never waits for another's writes.
 func (w *writeQueue) isLight(queue *callerQueue) bool {
+	if w.lightWeight >= w.lightLimit {
+		return false
+	}
 	if queue.flow.isBatch {
 		return queue.weight+w.windowWeights[queue.flow] <= maxTurnWeight
 	}
@@ -109,13 +119,24 @@ func (w *writeQueue) findNextFlow() int {
 	if w.windowWeight >= maxTotalWindowWeight {
 		return -1
 	}
-	isTurnDue := w.now-w.heavyTurnAt >= minTurnInterval
+	isTurnDue := w.now-w.heavyTurnAt >= minTurnInterval && w.windowWeight-w.lightWeight < maxTurnWeight
 	return slices.IndexFunc(w.turns, func(queue *callerQueue) bool {
-		return w.budget > 0 || isTurnDue && w.windowWeights[queue.flow] == 0 || w.isLight(queue)
+		canBePaced := queue.flow.isBatch || w.lightWeight < w.lightLimit
+		return canBePaced && (w.budget > 0 || isTurnDue) || w.isLight(queue)
 	})
 }
 
-func (w *writeQueue) addWindowWeight(flow flowKey, weight int) {
+func (w *writeQueue) addQueuedWeight(flow flowKey, weight int) {
+	w.weight += weight
+	if !flow.isBatch {
+		w.singleWeight += weight
+	}
+}
+
+func (w *writeQueue) addWindowWeight(flow flowKey, weight int, isLight bool) {
+	if isLight {
+		w.lightWeight += weight
+	}
 	w.windowWeight += weight
 	if w.windowWeights[flow] += weight; w.windowWeights[flow] == 0 {
 		delete(w.windowWeights, flow)
@@ -138,9 +159,9 @@ func (w *writeQueue) dequeueWrites(entry *wire.LogEntry, slot *windowEntry, cost
 			w.budget -= weight
 			w.heavyTurnAt = w.now
 		}
-		w.weight -= queuedWeight
-		w.addWindowWeight(queue.flow, weight)
-		slot.parts = append(slot.parts, windowPart{w, queue.flow, weight})
+		w.addQueuedWeight(queue.flow, -queuedWeight)
+		w.addWindowWeight(queue.flow, weight, isLight)
+		slot.parts = append(slot.parts, windowPart{w, queue.flow, weight, isLight})
 		if len(queue.proposals) > 0 {
 			w.turns = append(w.turns, queue)
 		} else {

@@ -29,6 +29,7 @@ type Sequencer struct {
 	lastFlow    flowKey
 	sharedUntil clock.Ticks
 	pacer       pacer
+	saturation  saturation
 	// sequencedAt is the last tick at which an entry carried a clock.
 	sequencedAt clock.Ticks
 }
@@ -45,9 +46,10 @@ type windowEntry struct {
 
 // windowPart is the writes of one flow in a windowEntry.
 type windowPart struct {
-	queue  *writeQueue
-	flow   flowKey
-	weight int
+	queue   *writeQueue
+	flow    flowKey
+	weight  int
+	isLight bool
 }
 
 // New returns an empty Sequencer.
@@ -67,6 +69,8 @@ func (s *Sequencer) AdmitProposal(proposal *wire.Proposal) bool {
 	queue := &s.ordinary
 	if writekind.AreRevocations(proposal.Writes) {
 		queue = &s.revocations
+	} else if flow := getFlow(proposal); !flow.isBatch && s.saturation.shouldRefuse(queue.singleWeight, queue.queues[flow] == nil) {
+		return false
 	}
 	if !queue.enqueueProposal(proposal) {
 		return false
@@ -75,8 +79,9 @@ func (s *Sequencer) AdmitProposal(proposal *wire.Proposal) bool {
 	return true
 }
 
-// updateLimits sets what the heavy flows of both queues may use at now.
+// updateLimits sets what the flows of both queues may use at now.
 func (s *Sequencer) updateLimits(now clock.Ticks) {
+	s.ordinary.lightLimit, s.revocations.lightLimit = s.saturation.getLightLimit(), maxTotalWindowWeight
 	window := int(s.pacer.window)
 	s.ordinary.setBudget(now, min(window-s.pacer.weight, maxWindowWeight-s.ordinary.windowWeight))
 	// The larger window lets bulk revocations displace other bulk writes.
@@ -139,12 +144,14 @@ func (s *Sequencer) ObserveProgress(now clock.Ticks, releasedIndex uint64, repli
 		queueDelay = maxSharedQueueDelay
 	}
 	s.pacer.observeProgress(now, releasedIndex, replicas, queueDelay)
+	s.saturation.observeQueue(now, s.ordinary.singleWeight)
 	for ; len(s.window) > 0 && s.window[0].index != 0 && s.window[0].index <= releasedIndex; s.window = s.window[1:] {
 		for _, key := range s.window[0].completed {
 			delete(s.admitted, key)
 		}
 		for _, part := range s.window[0].parts {
-			part.queue.addWindowWeight(part.flow, -part.weight)
+			part.queue.addWindowWeight(part.flow, -part.weight, part.isLight)
+			s.saturation.addReleased(part.weight)
 		}
 	}
 }
