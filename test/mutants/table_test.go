@@ -285,7 +285,8 @@ var recoveryMutants = []mutant{
 			{
 				"protocol/reconfigure.go",
 				"case voter != nil &&",
-				`case voter == nil && membership.FindNode(l.node.nodes, member.Node).Voter && l.isCaughtUp(member.RaftId):
+				`case voter == nil && membership.FindNode(l.node.nodes, member.Node).Voter &&
+					l.isCaughtUp(member.RaftId, l.member.leases.releasedIndex):
 					l.proposeChange(membership.AddVoter(l.member.membership, member))
 				case voter != nil &&`,
 			},
