@@ -1,6 +1,7 @@
 # Revoke latency
 
 [racing-checks.md](racing-checks.md) later changed the release to one hop, and [lease-stall.md](lease-stall.md) shortened the leases and the leader timeout.
+[early-commit.md](early-commit.md) removed the commit's round trip.
 
 ## Problem
 

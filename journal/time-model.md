@@ -53,6 +53,20 @@ forwarding the last observation in new rounds, so honest nodes refuse between th
 death and their next update. This fails 5 of 40 seeds. An estimate now leaves out evidence older
 than 750 ms whenever the rest suffices.
 
+## Delayed replies
+
+A reply's upper bound includes its whole round trip, and each reply replaced the previous one. With a site down every remaining voter counts, so after a stall of 250 ms valid grants were
+uncertain up to 215 ms before their expiry. Each source now also retains an earlier sample that is more precise, until it is 750 ms old.
+
+| Option | Result |
+|---|---|
+| Count the retained sample in the one estimate | Rejected by reasoning: quorum checks would wait for its round, and a stream's anchor would have to be as old. |
+| Drop the round trip from the bound of a new reply | Rejected by reasoning: a freeze during the reply's transit looks like that delay. |
+| **A second upper bound, which only checks under a lease use** | Chosen. In `TestNetworkStallMakesNoValidGrantUncertain` the bound stays within 100 ms of true time, on a round trip of 75 ms. |
+
+Evidence from before a freeze looks more precise than it is. A stream therefore keeps three earlier anchors, and uses the second bound only if one of them precedes that evidence.
+Quorum checks, reads, writes and subleases still get the wide interval, and so does every check once a delay has lasted for about half a second.
+
 ## Rejecting a witness, and readmitting it
 
 With at most two falsetickers no continuity test is needed. Without one, however, a one-hour step of all
