@@ -54,3 +54,5 @@ A check replica completes no majority, so a cluster with any gains nothing, and 
 
 A successor for a handover had to have every released entry at each tick. A release now often precedes the acknowledgement of c1, so in one seed the only voter with all links became the leader after 7.5 s.
 A successor may now trail by 125 ms.
+
+With that fix, the pacer and the shedding, 20,800 new seeds passed, 3,200 of them with agents.

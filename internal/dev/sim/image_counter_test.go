@@ -111,6 +111,8 @@ func TestTwoImagesFormNoMajorityWithTwoVoters(t *testing.T) {
 	resumeB1, resumeC1 := takeConcealedImage(s.getMachine("b1")), takeConcealedImage(s.getMachine("c1"))
 	s.requireRevoke(b2, target)
 	s.runFor(longSilence)
+	// A message in flight between the two would reveal its recipient.
+	s.network.partitionMachines(s.getMachines("b1"), s.getMachines("c1"))
 	s.isolateNodes("b2")
 	resumeB1()
 	resumeC1()
@@ -245,7 +247,7 @@ func TestConflictingAppendForksNoLog(t *testing.T) {
 
 // The image hears nothing, so only its follower can tell that the counter is outdated.
 func TestYoungImageOfALeaderAppendsNothing(t *testing.T) {
-	s, _, resume := takeImageOfLeader(t)
+	s, target, resume := takeImageOfLeader(t)
 	leaderName, a1 := s.getLeader().name, s.getMachine("a1")
 	s.network.intercept = func(path link, envelope *wire.Envelope) bool { return path.to == a1.name && envelope.GetRaft() != nil }
 	s.runFor(time.Second)
@@ -254,6 +256,8 @@ func TestYoungImageOfALeaderAppendsNothing(t *testing.T) {
 	s.runFor(drainDuration)
 	lastIndex, _ := a1.process.disk.LastIndex()
 	resume()
+	// A revoke is appended even if the image has no clock.
+	s.clients.sendWrite(s.getMachine(leaderName), adminSubject, newRevokeWrite(s.newOperationID(), target.GrantId), ignoreWrite)
 	s.runFor(300 * time.Millisecond)
 	if index, _ := a1.process.disk.LastIndex(); index != lastIndex {
 		t.Errorf("a1 accepted entries %d to %d from a memory image", lastIndex+1, index)
