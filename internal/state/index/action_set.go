@@ -144,6 +144,7 @@ func (r *reader) findInRootGrant(grant *storedGrant, action reference) (isInclud
 		r.meter.countStep()
 		grant = r.arena.getGrant(grant.parent)
 	}
+	r.meter.countSteps(int(grant.linkCount) / linksPerStep)
 	addedIndex, removedIndex := uint64(math.MaxUint64), uint64(0)
 	for _, member := range grant.getLinks() {
 		if member.name == action {

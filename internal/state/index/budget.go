@@ -12,6 +12,13 @@ import (
 // table, or one visit of a record, an edge or a node, and takes 5 to 100 ns. A usual query takes under 30.
 const StepsPerSlice = 1024
 
+// These convert smaller units of work to steps.
+const (
+	linksPerStep        = 4
+	wildcardRunsPerStep = 4
+	comparisonsPerStep  = 8
+)
+
 // Budget bounds the work of DecideWithinBudget. It belongs to one goroutine.
 type Budget struct {
 	// Yield is called each time that a query has used up a slice. If it is nil or returns false, that query is

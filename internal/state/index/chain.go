@@ -50,7 +50,10 @@ func mixHashes(left, right uint64) uint64 {
 
 // hashChain combines the seeded hashes of a chain's parts.
 func hashChain(holderHash uint32, patternHash uint64, actionHash uint32) uint64 {
-	return mixHashes(mixHashes(uint64(holderHash)<<32|uint64(actionHash), goldenRatio), patternHash)
+	return mixHashes(
+		mixHashes(uint64(holderHash)<<32|uint64(actionHash), goldenRatio),
+		patternHash|subtreeHashBit,
+	) ^ patternHash&subtreeHashBit
 }
 
 // hasPatternOf reports whether two grants have the same pattern.
@@ -58,31 +61,34 @@ func (g *storedGrant) hasPatternOf(other *storedGrant) bool {
 	return g.flags&patternFlags == other.flags&patternFlags && g.getRoot() == other.getRoot()
 }
 
-// segmentsPerStep converts the comparison of a pattern with wildcards to steps.
-const segmentsPerStep = 16
-
-// hasPattern reports whether a grant has the pattern that key identifies for path.
-func (r *reader) hasPattern(g *storedGrant, key *patternKey, path string) bool {
+// hasPattern reports whether a grant has the pattern that key identifies for the probe's path.
+func (r *reader) hasPattern(g *storedGrant, key *patternKey, p *probe) bool {
 	if g.flags&patternFlags != key.flags {
 		return false
 	}
-	stored, expected := g.getRoot(), path[:key.rootLength]
+	stored, expected := g.getRoot(), p.Resource[:key.rootLength]
 	if key.wildcards == 0 {
 		return stored == expected
 	}
-	segmentCount := 0
-	for wildcards := key.wildcards; stored != "" && expected != ""; wildcards >>= 1 {
-		var storedSegment, expectedSegment string
-		storedSegment, stored, _ = strings.Cut(stored, "/")
-		expectedSegment, expected, _ = strings.Cut(expected, "/")
-		isWildcard := wildcards&1 != 0
-		if isWildcard != (storedSegment == model.AnySegment) || !isWildcard && storedSegment != expectedSegment {
+	r.meter.countSteps(bits.OnesCount64(getRunStarts(key.wildcards)) / wildcardRunsPerStep)
+	path, start := p.getPath(), 0
+	for wildcards := key.wildcards; wildcards != 0; wildcards = wildcards >> start << start {
+		position, end := findFirstRun(wildcards)
+		literals := path.text[max(int(path.starts[start])-1, 0):path.starts[position]]
+		run := wildcardRun[:2*(end-position)-1]
+		if !strings.HasPrefix(stored, literals) || !strings.HasPrefix(stored[len(literals):], run) || hasWildcardSegment(literals) {
 			return false
 		}
-		segmentCount++
+		stored, start = stored[len(literals)+len(run):], end
 	}
-	r.meter.countSteps(segmentCount / segmentsPerStep)
-	return stored == expected
+	return stored == expected[path.starts[start]-1:] && !hasWildcardSegment(stored)
+}
+
+var wildcardRun = strings.Repeat(model.AnySegment+"/", model.MaxResourceSegments)
+
+// hasWildcardSegment finds a path's own "*" segment, which is a wildcard in a pattern with the same text.
+func hasWildcardSegment(segments string) bool {
+	return model.NewPattern(strings.TrimPrefix(segments, "/")).HasWildcards
 }
 
 // findChain returns the tree, or 0, of the chain that a link with this hash belongs in.

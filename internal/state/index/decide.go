@@ -31,24 +31,40 @@ func (r *reader) decideQuery(query *model.Query, path *[]model.ID, decision *mod
 	p.Query = *query
 	r.startProbe(&p)
 	r.index.chains.prefetchBucket(p.hashLikelyChain())
-	r.index.names.prefetchEntry(p.subjectHash)
-	r.index.chains.prefetchEntry(p.hashLikelyChain())
-	r.findSubject(&p)
-	if p.subject == 0 || r.arena.getName(p.subject).edges.isEmpty() {
-		r.collectKeys(&p)
-		r.decideDirectly(&p, decision)
+	if r.index.hasGroupGrants.Load() {
+		r.decideWithGroups(&p, path, decision)
 		return
 	}
+	r.prefetchLikelyBlocks(&p)
+	r.findSubject(&p)
 	r.collectKeys(&p)
-	r.arena.getName(p.subject).edges.prefetchRoot(r.arena)
+	r.decideDirectly(&p, decision)
+}
+
+func (r *reader) prefetchLikelyBlocks(p *probe) {
+	r.index.names.prefetchEntry(p.subjectHash)
+	r.index.chains.prefetchEntry(p.hashLikelyChain())
+}
+
+// decideWithGroups alternates between the subject's side and the path's, so that their cache misses overlap.
+func (r *reader) decideWithGroups(p *probe, path *[]model.ID, decision *model.Decision) {
 	space := acquireWorkspace()
 	defer space.releaseWorkspace()
-	search := groupSearch{reader: r, space: space, probe: &p, holders: &space.holders[0], recordsPath: path != nil}
+	search := groupSearch{reader: r, space: space, probe: p, holders: &space.holders[0], recordsPath: path != nil}
 	search.startSearch()
-	r.prefetchChains(&p, uint32(p.subjectHash), p.getKeys())
+	r.prefetchLikelyBlocks(p)
 	search.holders.prefetchGrants(r.index)
-	r.decideDirectly(&p, decision)
-	search.finishSearch(decision)
+	r.findSubject(p)
+	hasGroups := r.hasGroups(p)
+	if hasGroups {
+		r.arena.getName(p.subject).edges.prefetchRoot(r.arena, 2*cacheLineBytes)
+	}
+	r.collectKeys(p)
+	hasHolders := hasGroups && search.findHolders()
+	r.decideDirectly(p, decision)
+	if hasGroups {
+		search.finishSearch(hasHolders, decision)
+	}
 	if path != nil {
 		*path = space.ascent.path
 	}
@@ -86,14 +102,13 @@ func (r *reader) decideQueries(queries []model.Query, decisions []model.Decision
 		r.collectKeys(&probes[position])
 	}
 	for position := range probes {
-		p := &probes[position]
-		r.prefetchChains(p, uint32(p.subjectHash), p.getKeys())
+		r.prefetchChains(&probes[position])
 	}
 	undecided := make([]int, 0, batchWidth)
 	for position := range probes {
 		p := &probes[position]
 		r.decideDirectly(p, &decisions[position])
-		if p.directRank != rankAllowed && p.subject != 0 && !r.arena.getName(p.subject).edges.isEmpty() {
+		if p.directRank != rankAllowed && r.hasGroups(p) {
 			undecided = append(undecided, position)
 		}
 	}
@@ -118,9 +133,10 @@ func (r *reader) decideBatchByGroups(probes []probe, positions []int, decisions 
 	}
 	numbers := make([]int, 0, batchWidth)
 	for number := range searches {
-		if searches[number].findHolders(&decisions[positions[number]]) {
+		if searches[number].findHolders() {
 			numbers = append(numbers, number)
 		}
+		searches[number].addRemovedIndex(&decisions[positions[number]])
 	}
 	for _, number := range numbers {
 		searches[number].findCandidates()

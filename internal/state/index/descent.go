@@ -8,7 +8,7 @@ import (
 
 // A descent searches from the other side: it collects the groups below the holders, and runs the same passes on those alone.
 // Neither side's size is known in advance. So a search that has taken firstDescentSteps gives a descent as many
-// steps, and does so again each time that its own have doubled. The total is a small multiple of the smaller side.
+// steps, and both then alternate with doubling limits. The total is a small multiple of the smaller side.
 const firstDescentSteps = 128
 
 // subgraphEdge is an edge that leads to a holder.
@@ -17,11 +17,10 @@ type subgraphEdge struct {
 	edge
 }
 
-// tryDescent settles the search if a descent takes no more steps than the search has taken itself.
+// tryDescent settles the search if a descent ends within twice the steps of the last attempt.
 func (s *groupSearch) tryDescent() {
 	meter := &s.reader.meter
-	start := meter.stepCount
-	ownStepCount := max(start-s.firstStep, firstDescentSteps)
+	s.descentLimit = max(2*s.descentLimit, firstDescentSteps)
 	descent := groupSearch{
 		reader: s.reader, space: s.space, probe: s.probe, holders: s.holders, subject: s.subject, target: s.target,
 		lowestRank: s.lowestRank, directSequence: s.directSequence, recordsPath: s.recordsPath, isDescent: true,
@@ -30,7 +29,7 @@ func (s *groupSearch) tryDescent() {
 	if lacksHolders {
 		descent.holders = &s.space.allHolders
 	}
-	s.isSettled = meter.runAttempt(ownStepCount, func() {
+	s.isSettled = meter.runAttempt(s.descentLimit, func() {
 		if lacksHolders {
 			descent.holders.findPatterns(s.reader, s.probe, math.MaxInt)
 			descent.holders.findTrees(s.reader, s.probe)
@@ -41,8 +40,11 @@ func (s *groupSearch) tryDescent() {
 	if s.isSettled {
 		s.searchResult, s.space.ascent.path = descent.searchResult, s.space.descent.path
 	}
-	s.firstStep += meter.stepCount - start
-	s.descentStep = meter.stepCount + ownStepCount
+	s.descentStep = meter.stepCount + s.descentLimit
+	if s.descentLimit >= StepsPerSlice/2 {
+		// The check is beyond its first slice by now, so a lower total matters more than an early end.
+		s.descentStep += 3 * s.descentLimit
+	}
 }
 
 func (s *groupSearch) searchFromHolders() rank {
@@ -118,12 +120,9 @@ func (s *groupSearch) collectSubgraph(group reference, includesEnded bool) {
 		node.subgroupEdges.walkElements(r.arena, addSubgroup)
 		return
 	}
-	walk := r.walkLiveEdges(&node.subgroupEdges, addSubgroup)
+	walk := r.walkLiveEdges(&node.subgroupEdges, func(reversed *edge, _ rank) bool { return addSubgroup(reversed) })
 	s.changedIndex = max(s.changedIndex, walk.endedIndex)
 }
-
-// comparisonsPerStep converts the work of sorting to steps.
-const comparisonsPerStep = 8
 
 // sortCounting is slices.SortFunc with counted steps. If it is abandoned, values is a permutation of what it was.
 func sortCounting[T any](meter *stepMeter, values []T, compare func(left, right T) int) {

@@ -4,9 +4,9 @@
 // # Layout
 //
 // Grants, memberships and interned names are blocks in an arena that the garbage
-// collector does not scan, and refer to each other by 32-bit references. Four hash
-// tables lead to them: names by text, grants by ID, chains by (holder, resource
-// pattern, action), and the groups that hold a pattern by that pattern. A holder is
+// collector does not scan, and refer to each other by 32-bit references. Hash
+// tables lead to them: names by text, grants by ID, and chains by (holder, resource
+// pattern, action). A holder is
 // a subject or a group, and a chain is the tree of the grants of one such key.
 //
 // A check probes only the patterns that could cover its path, and of those only the
@@ -15,11 +15,12 @@
 //
 // # Groups
 //
-// Unless the subject's own grants allow, the path gives a Bloom filter of the groups
-// that may hold it (pattern_table.go). Each group has another of its ancestors
-// (group.go), and the search follows only the memberships where the two intersect
-// (group_search.go). Nothing is stored for an indirect membership, so no write
-// visits the members of a group.
+// Unless the subject's own grants allow, a trie gives the patterns that cover the path
+// (pattern_trie.go), and those the matching grants of all groups (holders.go). Each group
+// has a Bloom filter of its ancestors (ancestors.go), and a search from the subject follows
+// only the memberships whose filter may have a holder (group_search.go). A long search
+// alternates with one from the holders (descent.go). Nothing is stored for an indirect
+// membership, so no write visits the members of a group.
 //
 // # Work is done on read, once
 //
@@ -35,7 +36,8 @@
 // block before it publishes the reference with an atomic store, and reuses a
 // block only after every reader that could have seen it has left (epoch.go).
 // Every change carries its log index, so a reader can decide as of an index that
-// the writer has passed.
+// the writer has passed. Readers may be in other processes (shared.go), and count
+// their steps, so that a caller can bound or slice a query (budget.go).
 //
 // # Checkpoints
 //

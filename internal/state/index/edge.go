@@ -69,6 +69,9 @@ func (e *ending) addEnding(other ending) {
 	e.minIndex, e.minEarliest = max(e.minIndex, other.minIndex), max(e.minEarliest, other.minEarliest)
 }
 
+// liveEdgeVisitor receives an edge and the rank of its best membership.
+type liveEdgeVisitor func(*edge, rank) (shouldContinue bool)
+
 // edgeWalk is the state of one walkLiveEdges.
 type edgeWalk struct {
 	isStopped, hasSkipped bool
@@ -77,7 +80,7 @@ type edgeWalk struct {
 }
 
 // walkLiveEdges calls visit, until it returns false, for the edges that have a membership above rankEnded.
-func (r *reader) walkLiveEdges(edges *sortedList[edge], visit func(*edge) bool) (walk edgeWalk) {
+func (r *reader) walkLiveEdges(edges *sortedList[edge], visit liveEdgeVisitor) (walk edgeWalk) {
 	if root := edges.getRoot(); root != 0 {
 		r.walkEdgeNode(root, &walk, visit)
 	}
@@ -85,7 +88,7 @@ func (r *reader) walkLiveEdges(edges *sortedList[edge], visit func(*edge) bool) 
 }
 
 // walkEdgeNode reports whether all memberships below a node have ended for good, and for which readers.
-func (r *reader) walkEdgeNode(ref reference, walk *edgeWalk, visit func(*edge) bool) (all ending, hasEnded bool) {
+func (r *reader) walkEdgeNode(ref reference, walk *edgeWalk, visit liveEdgeVisitor) (all ending, hasEnded bool) {
 	node := r.arena.getListNode(ref)
 	cache, cachedItems := (*endedEdges)(getListCache[edge](node)), uint64(0)
 	if cache != nil {
@@ -118,7 +121,7 @@ func (r *reader) loadEndedEdges(cache *endedEdges) (items uint64, required endin
 	return items, required
 }
 
-func (r *reader) walkEdgeItem(node *listNode, position int, walk *edgeWalk, visit func(*edge) bool) (all ending, hasEnded bool) {
+func (r *reader) walkEdgeItem(node *listNode, position int, walk *edgeWalk, visit liveEdgeVisitor) (all ending, hasEnded bool) {
 	if node.height > 0 {
 		r.meter.countStep()
 		return r.walkEdgeNode(getNodeItems[listBranch[edge]](node)[position].child, walk, visit)
@@ -126,7 +129,7 @@ func (r *reader) walkEdgeItem(node *listNode, position int, walk *edgeWalk, visi
 	next, current := &getNodeItems[edge](node)[position], scan{scanResult: scanResult{required: noConditions}}
 	r.scanTree(next.memberships, &current)
 	if current.best.rank > rankEnded {
-		walk.isStopped = !visit(next)
+		walk.isStopped = !visit(next, current.best.rank)
 		return ending{}, false
 	}
 	walk.hasSkipped, walk.endedIndex = true, max(walk.endedIndex, current.required.minIndex)

@@ -32,6 +32,9 @@ func (x *Index) findGroupChain(member *link, hash uint64) reference {
 
 // addGroupGrant enters a group's new grant in the trees that span all groups.
 func (x *Index) addGroupGrant(ref reference) {
+	if !x.hasGroupGrants.Load() {
+		x.hasGroupGrants.Store(true)
+	}
 	grant := x.arena.getGrant(ref)
 	patternHash := x.hasher.hashGrantPattern(grant)
 	old := x.findGroupPattern(grant, patternHash)

@@ -22,8 +22,8 @@ type groupSearch struct {
 	recordsPath bool
 	// isDescent is set in a search from the holders (descent.go), and isSettled in the search that it has answered.
 	isDescent, isSettled bool
-	// The search started at the reader's step firstStep, and next tries a descent at descentStep.
-	firstStep, descentStep int
+	// The last descent was limited to descentLimit steps, and the next starts at the reader's step descentStep.
+	descentLimit, descentStep int
 	// directSequence is that of the subject's own ended grant, which only a newer one replaces.
 	directSequence uint64
 	searchResult
@@ -46,15 +46,14 @@ func (s *groupSearch) startSearch() {
 	s.holders.findPatterns(s.reader, s.probe, s.reader.meter.stepCount+maxTrieSteps)
 }
 
-// findHolders reports whether any group may have a matching grant. Otherwise decision is final.
-func (s *groupSearch) findHolders(decision *model.Decision) (exist bool) {
+// findHolders reports whether any group may have a matching grant.
+func (s *groupSearch) findHolders() (exist bool) {
 	s.holders.findTrees(s.reader, s.probe)
-	decision.ChangedIndex = max(decision.ChangedIndex, s.holders.removedIndex)
 	if s.holders.isComplete && len(s.holders.trees) == 0 {
 		return false
 	}
 	s.subject = s.probe.subject
-	s.reader.arena.getName(s.subject).edges.prefetchRoot(s.reader.arena)
+	s.reader.arena.getName(s.subject).edges.prefetchRoot(s.reader.arena, 2*cacheLineBytes)
 	s.holders.listGrants(s.reader)
 	return true
 }
@@ -86,9 +85,18 @@ func (s *groupSearch) prefetchLinks() {
 	}
 }
 
-// finishSearch runs the steps after startSearch.
-func (s *groupSearch) finishSearch(decision *model.Decision) {
-	if s.probe.directRank != rankAllowed && s.findHolders(decision) {
+// addRemovedIndex makes a denial depend on the action sets that findHolders has ruled out.
+func (s *groupSearch) addRemovedIndex(denial *model.Decision) {
+	denial.ChangedIndex = max(denial.ChangedIndex, s.holders.removedIndex)
+}
+
+// finishSearch runs the steps after findHolders, whose result it takes, unless the subject's own grants allow.
+func (s *groupSearch) finishSearch(hasHolders bool, decision *model.Decision) {
+	if s.probe.directRank == rankAllowed {
+		return
+	}
+	s.addRemovedIndex(decision)
+	if hasHolders {
 		s.findCandidates()
 		s.updateDecision(decision)
 	}
@@ -113,8 +121,7 @@ func (s *groupSearch) updateDecision(decision *model.Decision) {
 // findBestPath returns the highest rank from lowestRank on that a path has, or rankNone.
 func (s *groupSearch) findBestPath() rank {
 	s.space.ascent.clearStates()
-	s.firstStep = s.reader.meter.stepCount
-	s.descentStep = s.firstStep + s.reader.firstDescentSteps
+	s.descentStep = s.reader.meter.stepCount + s.reader.firstDescentSteps
 	if pathRank := s.runPasses(s.lowestRank); !s.isSettled {
 		return pathRank
 	}
@@ -131,22 +138,30 @@ func (s *groupSearch) runPasses(lowestRank rank) rank {
 		if s.searchEdges(s.subject) {
 			return s.minRank
 		}
-		if s.target == 0 || s.lowestRank < rankAllowed {
+		if s.explainsDenial() {
 			s.reviewCutEdges()
 		}
 	}
 	return rankNone
 }
 
+// explainsDenial is false if the caller only asks whether a valid path exists.
+func (s *groupSearch) explainsDenial() bool { return s.target == 0 || s.lowestRank < rankAllowed }
+
+// countEdge reports whether the search continues.
+func (s *groupSearch) countEdge() bool {
+	s.reader.meter.countStep()
+	if s.reader.meter.stepCount >= s.descentStep && !s.isSettled {
+		s.tryDescent()
+	}
+	return !s.isSettled
+}
+
 // walkEdges calls visit, until it returns false, for a part of a member's edges that has all those that lead to a candidate.
 func (s *groupSearch) walkEdges(member reference, includesEnded bool, visit func(*edge) bool) {
 	r, edges := s.reader, &s.reader.arena.getName(member).edges
 	visitCandidate := func(next *edge) bool {
-		r.meter.countStep()
-		if r.meter.stepCount >= s.descentStep && !s.isSettled {
-			s.tryDescent()
-		}
-		return !s.isSettled && (!s.candidates.mayBeAbove(r.arena, next.group) || visit(next))
+		return s.countEdge() && (!s.candidates.mayBeAbove(r.arena, next.group) || visit(next))
 	}
 	switch {
 	case s.isDescent:
@@ -158,7 +173,13 @@ func (s *groupSearch) walkEdges(member reference, includesEnded bool, visit func
 	case includesEnded || edges.getLength(r.arena) < minSkippingEdgeCount:
 		edges.walkElements(r.arena, visitCandidate)
 	default:
-		if walk := r.walkLiveEdges(edges, visitCandidate); walk.hasSkipped {
+		walk := r.walkLiveEdges(edges, func(next *edge, edgeRank rank) bool {
+			if edgeRank < s.minRank && !s.explainsDenial() {
+				return s.countEdge()
+			}
+			return visitCandidate(next)
+		})
+		if walk.hasSkipped {
 			s.seenRanks |= 1 << rankEnded
 			s.changedIndex = max(s.changedIndex, walk.endedIndex)
 		}
@@ -176,6 +197,10 @@ func (s *groupSearch) searchEdges(member reference) (isFound bool) {
 }
 
 func (s *groupSearch) followEdge(next *edge) bool {
+	isTop := s.reader.arena.getName(next.group).edges.isEmpty()
+	if isTop && next.group != s.target && s.getGroupState(next.group).grant.rank == rankNone {
+		return false
+	}
 	membership, endedIndex := s.reader.findBest(next.memberships)
 	if membership.rank == rankNone {
 		return false

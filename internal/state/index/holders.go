@@ -62,17 +62,22 @@ func (h *holderSet) setPattern(key patternKey) {
 	h.keys, h.isComplete = append(h.keys[:0], key), true
 }
 
+// prefetchGrants also drops most of the patterns that no group holds.
 func (h *holderSet) prefetchGrants(x *Index) {
-	for position := range h.keys {
-		x.groupPatterns.prefetchEntry(h.keys[position].hash)
+	keptKeys := h.keys[:0]
+	for _, key := range h.keys {
+		if x.groupPatterns.prefetchEntry(key.hash) {
+			keptKeys = append(keptKeys, key)
+		}
 	}
+	h.keys = keptKeys
 }
 
-// findPatternTree returns the tree of the groups' grants with one of the patterns that cover path, or 0.
-func (r *reader) findPatternTree(key *patternKey, path string) reference {
+// findPatternTree returns the tree of the groups' grants with one of the patterns that cover the probe's path, or 0.
+func (r *reader) findPatternTree(key *patternKey, p *probe) reference {
 	r.meter.countStep()
 	return r.index.groupPatterns.findEntry(key.hash, func(tree reference) bool {
-		return r.hasPattern(r.arena.getLink(r.arena.getFirstLink(tree)).getGrant(), key, path)
+		return r.hasPattern(r.arena.getLink(r.arena.getFirstLink(tree)).getGrant(), key, p)
 	})
 }
 
@@ -80,7 +85,7 @@ func (h *holderSet) findTrees(r *reader, p *probe) {
 	h.trees, h.removedIndex = h.trees[:0], 0
 	heldKeys := h.keys[:0]
 	for _, key := range h.keys {
-		if tree := r.findPatternTree(&key, p.Resource); tree != 0 {
+		if tree := r.findPatternTree(&key, p); tree != 0 {
 			h.addPatternTrees(r, p, &key, tree)
 		}
 		if key.classes != 0 {
@@ -102,7 +107,9 @@ func (h *holderSet) addPatternTrees(r *reader, p *probe, key *patternKey, patter
 	}
 	if r.arena.getNode(patternTree) == nil {
 		grant := getGrantReference(patternTree)
-		for distance := range int(r.arena.getGrant(grant).linkCount) {
+		linkCount := int(r.arena.getGrant(grant).linkCount)
+		r.meter.countSteps(linkCount / linksPerStep)
+		for distance := range linkCount {
 			member := getLinkReference(grant, distance)
 			addIfMatching(member, r.arena.getLink(member).name)
 		}

@@ -15,7 +15,7 @@ func (x *Index) ListGroupsByExpiry(member string, expiresAt model.Time, at model
 	if memberRef == 0 {
 		return nil
 	}
-	r.walkLiveEdges(&r.arena.getName(memberRef).edges, func(parent *edge) bool {
+	r.walkLiveEdges(&r.arena.getName(memberRef).edges, func(parent *edge, _ rank) bool {
 		r.walkLiveLinks(parent.memberships, func(membership candidate) {
 			if expiry, _, _ := r.getExpiry(r.arena.getLink(membership.link).getGrant()); expiry == expiresAt {
 				name, _ := model.ParseGroupKey(r.arena.getName(parent.group).getText())

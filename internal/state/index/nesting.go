@@ -97,9 +97,11 @@ func (r *reader) checkMembership(member, group string) *apierror.Error {
 	if !isGroup {
 		return nil
 	}
-	ancestors := map[reference]int{}
-	depth := r.measureDepth(groupRef, ancestors)
-	if memberName == group || ancestors[memberRef] != 0 {
+	space := acquireWorkspace()
+	defer space.releaseWorkspace()
+	space.ascent.clearStates()
+	depth := int(r.measureDepth(groupRef, &space.ascent))
+	if _, isUnreached := space.ascent.getState(memberRef); memberName == group || !isUnreached {
 		return apierror.NewForField(apierror.FailedPrecondition, "member_group",
 			"adding %s to %s would form a cycle: a group cannot contain itself", model.Quote(memberName), model.Quote(group))
 	}
@@ -120,27 +122,29 @@ func (r *reader) reachesHeight(group reference, height int) bool {
 }
 
 // measureDepth returns the number of groups on the longest path that starts at group, and
-// records it in depths for each group reached. A group of 0 has no memberships.
-func (r *reader) measureDepth(group reference, depths map[reference]int) int {
+// records it in the state of each group reached. A group of 0 has no memberships.
+func (r *reader) measureDepth(group reference, states *groupStates) uint8 {
 	if group == 0 {
 		return 1
 	}
-	depth := depths[group]
-	if depth == 0 {
-		depth, depths[group] = 1, 1
-		r.walkLiveEdges(&r.arena.getName(group).edges, func(parent *edge) bool {
-			depth = max(depth, 1+r.measureDepth(parent.group, depths))
-			return true
-		})
-		depths[group] = depth
+	state, isNew := states.getState(group)
+	if !isNew {
+		return state.depth
 	}
+	depth := uint8(1)
+	r.walkLiveEdges(&r.arena.getName(group).edges, func(parent *edge, _ rank) bool {
+		depth = max(depth, 1+r.measureDepth(parent.group, states))
+		return true
+	})
+	state, _ = states.getState(group)
+	state.depth = depth
 	return depth
 }
 
 func (r *reader) isAtGroupLimit(member reference) bool {
 	groupCount := 0
 	if member != 0 && r.arena.getName(member).edges.getLength(r.arena) >= model.MaxDirectGroups {
-		r.walkLiveEdges(&r.arena.getName(member).edges, func(*edge) bool {
+		r.walkLiveEdges(&r.arena.getName(member).edges, func(*edge, rank) bool {
 			groupCount++
 			return true
 		})

@@ -39,7 +39,10 @@ func (h *hasher) hashAction(action string) uint32 {
 	return uint32(h.hashText(action))
 }
 
-func (h *hasher) hashSubtree(root string) uint64 { return h.hashText(root) ^ goldenRatio }
+// subtreeHashBit is all that the hashes of "a" and "a/**" differ in. It is part of the tag, so one bucket has both.
+const subtreeHashBit = 1 << 63
+
+func (h *hasher) hashSubtree(root string) uint64 { return h.hashText(root) ^ subtreeHashBit }
 
 // newPatternKey returns the pattern of a shape that covers path, which the shape fits.
 func (h *hasher) newPatternKey(path *splitPath, shape model.Shape) patternKey {
@@ -47,10 +50,10 @@ func (h *hasher) newPatternKey(path *splitPath, shape model.Shape) patternKey {
 	key.rootLength = uint16(len(path.getSegments(0, int(shape.SegmentCount))))
 	start := 0
 	for wildcards := shape.Wildcards; wildcards != 0; wildcards = wildcards >> start << start {
-		position := bits.TrailingZeros64(wildcards)
+		position, end := findFirstRun(wildcards)
 		key.flags = flagWildcards
 		key.hash = mixHashes(key.hash^wildcards^h.hashText(path.getSegments(start, position)), goldenRatio)
-		start = position + bits.TrailingZeros64(^(wildcards >> position))
+		start = end
 	}
 	rest := path.getSegments(start, int(shape.SegmentCount))
 	if shape.IsSubtree {
@@ -61,14 +64,19 @@ func (h *hasher) newPatternKey(path *splitPath, shape model.Shape) patternKey {
 	return key
 }
 
-// newPatternKey counts a step for every four runs of wildcards.
 func (r *reader) newPatternKey(path *splitPath, shape model.Shape) patternKey {
-	r.meter.countSteps(bits.OnesCount64(getRunStarts(shape)) / 4)
+	r.meter.countSteps(bits.OnesCount64(getRunStarts(shape.Wildcards)) / wildcardRunsPerStep)
 	return r.index.hasher.newPatternKey(path, shape)
 }
 
 // getRunStarts returns a bit for each wildcard that does not follow another.
-func getRunStarts(shape model.Shape) uint64 { return shape.Wildcards &^ (shape.Wildcards << 1) }
+func getRunStarts(wildcards uint64) uint64 { return wildcards &^ (wildcards << 1) }
+
+// findFirstRun returns the segments, [start, end), of the first run of wildcards.
+func findFirstRun(wildcards uint64) (start, end int) {
+	start = bits.TrailingZeros64(wildcards)
+	return start, start + bits.TrailingZeros64(^(wildcards >> start))
+}
 
 func (h *hasher) hashGrantPattern(grant *storedGrant) uint64 {
 	switch {

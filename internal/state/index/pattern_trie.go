@@ -79,7 +79,7 @@ func (t *patternTrie) countWildcardPattern(grant *storedGrant, delta int) {
 	var root splitPath
 	root.setText(grant.getRoot())
 	shape, blocks := grant.getShape(), t.entries.arena
-	runStarts := getRunStarts(shape)
+	runStarts := getRunStarts(shape.Wildcards)
 	getNextPrefix := func() model.Shape {
 		depth := bits.TrailingZeros64(runStarts)
 		return model.Shape{Wildcards: shape.Wildcards & (1<<depth - 1), SegmentCount: uint8(depth)}

@@ -54,8 +54,12 @@ func (r *reader) startProbe(p *probe) {
 
 func (r *reader) findSubject(p *probe) {
 	if p.subject = r.index.findName(p.Subject, p.subjectHash); p.subject != 0 {
-		r.arena.getName(p.subject).templates.prefetchRoot(r.arena)
+		r.arena.getName(p.subject).templates.prefetchRoot(r.arena, cacheLineBytes/2)
 	}
+}
+
+func (r *reader) hasGroups(p *probe) bool {
+	return p.subject != 0 && !r.arena.getName(p.subject).edges.isEmpty()
 }
 
 // collectKeys sets the probe's keys and prefetches their buckets.
@@ -70,21 +74,21 @@ func (r *reader) collectKeys(p *probe) {
 		p.keys[p.keyCount-1] = key
 		return true
 	})
-	r.prefetchBuckets(p, uint32(p.subjectHash), p.getKeys())
-}
-
-func (r *reader) prefetchBuckets(p *probe, holderHash uint32, keys []patternKey) {
-	for position := range keys {
-		for _, class := range keys[position].getClasses() {
-			r.index.chains.prefetchBucket(p.hashChain(holderHash, &keys[position], class))
+	for position := range p.getKeys() {
+		for _, class := range p.keys[position].getClasses() {
+			r.index.chains.prefetchBucket(p.hashChain(uint32(p.subjectHash), &p.keys[position], class))
 		}
 	}
 }
 
-func (r *reader) prefetchChains(p *probe, holderHash uint32, keys []patternKey) {
-	for position := range keys {
-		for _, class := range keys[position].getClasses() {
-			r.index.chains.prefetchEntry(p.hashChain(holderHash, &keys[position], class))
+// prefetchChains also drops from the probe's keys most of the classes that have no chain.
+func (r *reader) prefetchChains(p *probe) {
+	for position := range p.getKeys() {
+		key := &p.keys[position]
+		for _, class := range key.getClasses() {
+			if !r.index.chains.prefetchEntry(p.hashChain(uint32(p.subjectHash), key, class)) {
+				key.classes &^= 1 << class
+			}
 		}
 	}
 }
@@ -167,7 +171,7 @@ func (r *reader) scanPattern(p *probe, holder reference, key *patternKey, best *
 // isInChain reports whether a link has the pattern of key and this class, and in classNamed the probe's action.
 func (r *reader) isInChain(member *link, p *probe, key *patternKey, class int) bool {
 	action := r.arena.getName(member.name).getText()
-	return getActionClass(action) == class && (class != classNamed || action == p.Action) && r.hasPattern(member.getGrant(), key, p.Resource)
+	return getActionClass(action) == class && (class != classNamed || action == p.Action) && r.hasPattern(member.getGrant(), key, p)
 }
 
 // matchAction reports whether the name of a link covers the probe's action and, for an action set that does not, since which index.

@@ -62,6 +62,8 @@ type savedHeader struct {
 	suspensions       sortedList[suspension]
 	// cascadeCount starts at 1 and rises after each revocation that can revoke descendants.
 	cascadeCount atomic.Uint64
+	// hasGroupGrants is set once a group has had a grant.
+	hasGroupGrants atomic.Bool
 	// finishedRoundCount counts the times that Index.propagation has become empty.
 	finishedRoundCount atomic.Uint64
 	tableHeaders       [tableCount]tableHeader

@@ -109,7 +109,7 @@ func (s *Snapshot) FindPatternAccess(subject, action string, pattern model.Patte
 	defer space.releaseWorkspace()
 	search := groupSearch{reader: r, space: space, probe: &p, holders: &space.holders[0], recordsPath: true}
 	search.holders.setPattern(key)
-	search.finishSearch(&decision)
+	search.finishSearch(search.findHolders(), &decision)
 	return s.newAccess(decision, space.ascent.path)
 }
 
@@ -220,7 +220,7 @@ func (s *Snapshot) ListPathHolders(subject, path string) []string {
 	}
 	isListed := holders.isComplete
 	for position := 0; position < len(holders.keys) && isListed; position++ {
-		isListed = r.arena.walkTree(r.findPatternTree(&holders.keys[position], path), 0, addHolder)
+		isListed = r.arena.walkTree(r.findPatternTree(&holders.keys[position], &p), 0, addHolder)
 	}
 	return s.listHolders(subject,
 		func(next edge) bool { return !isListed || candidates.mayBeAbove(r.arena, next.group) },

@@ -86,9 +86,9 @@ func (l *sortedList[T]) getShortList(a *arena) []T {
 	return nil
 }
 
-func (l *sortedList[T]) prefetchRoot(a *arena) {
+func (l *sortedList[T]) prefetchRoot(a *arena, size uintptr) {
 	if root := l.getRoot(); root != 0 {
-		a.prefetchBlock(root, 2*cacheLineBytes)
+		a.prefetchBlock(root, size)
 	}
 }
 

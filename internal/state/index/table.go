@@ -155,17 +155,20 @@ func (t *table) prefetchBucket(hash uint64) {
 	prefetchAddress(unsafe.Pointer(t.getHomeBucket(hash)), 0)
 }
 
-// prefetchEntry reads the home bucket of hash and prefetches the block that it
-// most likely leads to, or else its overflow bucket.
-func (t *table) prefetchEntry(hash uint64) {
+// prefetchEntry reads the home bucket of hash and prefetches the block that it most likely leads
+// to, or else its overflow bucket. It returns false only if the table has no entry with this hash.
+func (t *table) prefetchEntry(hash uint64) (mayExist bool) {
+	moveCount := t.moveCount.Load()
 	home := t.getHomeBucket(hash)
-	next := home.overflow.Load()
 	if slots := home.matchSlots(getTag(hash)); slots != 0 {
-		next = home.entries[bits.TrailingZeros32(slots)].Load()
+		t.arena.prefetchBlock(reference(home.entries[bits.TrailingZeros32(slots)].Load()), t.entryBytes)
+		return true
 	}
-	if next != 0 {
-		t.arena.prefetchBlock(reference(next), t.entryBytes)
+	if overflow := reference(home.overflow.Load()); overflow != 0 {
+		t.arena.prefetchBlock(overflow, unsafe.Offsetof(home.entries))
+		return true
 	}
+	return t.moveCount.Load() != moveCount
 }
 
 // insertEntry adds an entry that is not in the table.

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -89,5 +90,36 @@ func TestReservedTableHoldsAnyNumberOfEntries(t *testing.T) {
 				t.Fatalf("with %d reserved entries, findEntry returned %d, expected %d", reservedCount, found, expected)
 			}
 		}
+	}
+}
+
+func TestHasPatternAgreesWithFormatPattern(t *testing.T) {
+	f, random, matchCount := newFixture(), rand.New(rand.NewPCG(1, 1)), 0
+	drawPath := func() (string, model.Shape) {
+		segments := make([]string, 1+random.IntN(4))
+		for position := range segments {
+			segments[position] = pickOne(random, "a", "a", "a", "ab", "*", "*a")
+		}
+		count := 1 + random.IntN(len(segments))
+		shape := model.Shape{Wildcards: 1 + random.Uint64N(1<<count-1), SegmentCount: uint8(count), IsSubtree: true}
+		return strings.Join(segments, "/"), shape
+	}
+	for range 20_000 {
+		storedPath, storedShape := drawPath()
+		stored := model.NewPattern(storedShape.FormatPattern(storedPath))
+		id := f.addRecord(model.Record{Subject: "alice", Resource: stored.Text, HasWildcards: true, Actions: []string{"read"}})
+		path, shape := drawPath()
+		r, p := newFloorReader(f.Index, model.Horizon{}), probe{Query: model.Query{Resource: path}}
+		key := r.newPatternKey(p.getPath(), shape)
+		expected := shape == stored.GetShape() && shape.FormatPattern(path) == stored.Text
+		if actual := r.hasPattern(f.arena.getGrant(f.grants.findID(id)), &key, &p); actual != expected {
+			t.Fatalf("hasPattern(%q, %+v, %q) = %v, expected %v", stored.Text, shape, path, actual, expected)
+		}
+		if expected {
+			matchCount++
+		}
+	}
+	if matchCount < 100 {
+		t.Errorf("%d patterns matched, expected at least 100", matchCount)
 	}
 }

@@ -1,13 +1,14 @@
 package index
 
 import (
+	"math/bits"
 	"sync"
 
 	"polaris.example/grantd/internal/model"
 )
 
-// maxPooledGroupStates keeps one large search from holding memory, and from spreading later searches over a large table.
-const maxPooledGroupStates = 1 << 14
+// maxPooledLength keeps one large search from holding memory.
+const maxPooledLength = 1 << 17
 
 // workspace is the memory that the group searches of one call reuse.
 type workspace struct {
@@ -24,7 +25,7 @@ var workspacePool = sync.Pool{New: func() any {
 		space.holders[position].attachBuffers()
 	}
 	for _, states := range []*groupStates{&space.ascent, &space.descent} {
-		states.slots, states.cutEdges = states.slotBuffer[:], states.cutEdgeBuffer[:0]
+		states.firstSlots, states.cutEdges = states.slotBuffer[:], states.cutEdgeBuffer[:0]
 	}
 	return space
 }}
@@ -33,7 +34,7 @@ func acquireWorkspace() *workspace { return workspacePool.Get().(*workspace) }
 
 func (w *workspace) releaseWorkspace() {
 	w.ascent.path = nil
-	if max(len(w.ascent.slots), len(w.descent.slots)) <= maxPooledGroupStates {
+	if max(cap(w.ascent.cutEdges), cap(w.subgraph), cap(w.allHolders.keys)) <= maxPooledLength {
 		workspacePool.Put(w)
 	}
 }
@@ -44,6 +45,8 @@ type groupState struct {
 	grant        candidate
 	group        reference
 	searchedRank rank
+	// depth belongs to measureDepth.
+	depth uint8
 	// isVisited belongs to reachesGrant in a search from the subject, and to collectSubgraph in one from the holders.
 	isVisited, isIrrelevant bool
 }
@@ -64,13 +67,16 @@ type groupStates struct {
 	// path has the memberships of the path found, last first, if the search records it. Its memory is not reused.
 	path []model.ID
 
+	// largeSlots has the tables that earlier searches have grown to, by the bits of their length. Each search starts in firstSlots.
+	largeSlots    [32][]groupState
+	firstSlots    []groupState
 	slotBuffer    [64]groupState
 	cutEdgeBuffer [8]cutEdge
 }
 
 func (t *groupStates) clearStates() {
 	t.generation++
-	t.path = nil
+	t.slots, t.path = t.firstSlots, nil
 	t.count, t.cutEdges = 0, t.cutEdges[:0]
 }
 
@@ -82,7 +88,7 @@ func (t *groupStates) getState(group reference) (state *groupState, isNew bool) 
 	t.count++
 	if 2*t.count > len(t.slots) {
 		old := t.slots
-		t.slots = make([]groupState, 2*len(old))
+		t.slots = t.acquireSlots(2 * len(old))
 		for _, moved := range old {
 			if moved.generation == t.generation {
 				*t.findSlot(moved.group) = moved
@@ -92,6 +98,17 @@ func (t *groupStates) getState(group reference) (state *groupState, isNew bool) 
 	}
 	*state = groupState{generation: t.generation, group: group}
 	return state, true
+}
+
+func (t *groupStates) acquireSlots(length int) []groupState {
+	if length > maxPooledLength {
+		return make([]groupState, length)
+	}
+	kept := &t.largeSlots[bits.Len(uint(length))]
+	if *kept == nil {
+		*kept = make([]groupState, length)
+	}
+	return *kept
 }
 
 func (t *groupStates) findSlot(group reference) *groupState {
