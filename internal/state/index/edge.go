@@ -87,6 +87,9 @@ func (r *reader) walkLiveEdges(edges *sortedList[edge], visit liveEdgeVisitor) (
 	return walk
 }
 
+// prefetchedEdgeCount is how far ahead of a walk the memberships are prefetched.
+const prefetchedEdgeCount = 3
+
 // walkEdgeNode reports whether all memberships below a node have ended for good, and for which readers.
 func (r *reader) walkEdgeNode(ref reference, walk *edgeWalk, visit liveEdgeVisitor) (all ending, hasEnded bool) {
 	node := r.arena.getListNode(ref)
@@ -98,6 +101,9 @@ func (r *reader) walkEdgeNode(ref reference, walk *edgeWalk, visit liveEdgeVisit
 	allItems, endedItems := uint64(1)<<node.length-1, cachedItems
 	for remaining := allItems &^ cachedItems; remaining != 0 && !walk.isStopped; remaining &= remaining - 1 {
 		position := bits.TrailingZeros64(remaining)
+		if ahead := position + prefetchedEdgeCount; node.height == 0 && remaining>>ahead&1 != 0 {
+			r.arena.prefetchBlock(getNodeItems[edge](node)[ahead].memberships, cacheLineBytes)
+		}
 		if item, hasEnded := r.walkEdgeItem(node, position, walk, visit); hasEnded {
 			all.addEnding(item)
 			endedItems |= 1 << position

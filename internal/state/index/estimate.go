@@ -38,5 +38,8 @@ func (e Estimator) CountHolderPathSteps(member string, grantID model.ID) int {
 
 // CountAscentSteps returns the steps of one visit to every group above member, a subject or a group key.
 func (e Estimator) CountAscentSteps(member string) int {
-	return e.countSteps(func(r *reader) { r.measureDepth(r.findName(member), map[reference]int{}) })
+	space := acquireWorkspace()
+	defer space.releaseWorkspace()
+	space.ascent.clearStates()
+	return e.countSteps(func(r *reader) { r.measureDepth(r.findName(member), &space.ascent) })
 }
