@@ -9,6 +9,9 @@ The [glossary](../docs/glossary.md) defines the terms, Polaris among them. An en
 |  | [racing-checks](racing-checks.md) | How short can the wait of a check that races a write be? |
 |  | [lease-stall](lease-stall.md) | How long must writes and racing checks wait for a failed holder? |
 |  | [revoke-latency](revoke-latency.md) | Which part of a revoke's latency can be avoided? |
+|  | [early-commit](early-commit.md) | Can a follower commit without a round trip to the leader? |
+|  | [protocol-cpu](protocol-cpu.md) | What do the log and the leases cost a replica that answers no check? |
+|  | [bulk-pacing](bulk-pacing.md) | How fast may writes enter the log before a lease is lost or a revoke is late? |
 |  | [lagging-replica](lagging-replica.md) | When should a slow replica refuse checks? |
 |  | [partial-partitions](partial-partitions.md) | Which voter must lead when only some links are broken? |
 |  | [failover](failover.md) | What made a short stall at peak load last, and elections slow? |
