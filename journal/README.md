@@ -48,6 +48,7 @@ The [glossary](../docs/glossary.md) defines the terms, Polaris among them. An en
 |  | [storage](storage.md) | How are the log, the state and transfers stored and sent? |
 |  | [write-cost](write-cost.md) | What does an applied write cost, and how is that kept away from checks? |
 |  | [churn](churn.md) | Do memory, disk and apply latency stay flat for hours? |
+|  | [background-work](background-work.md) | How are sealing, compactions and checkpoints kept cheap, and behind other work? |
 |  | [restart](restart.md) | Where does the time of a restart or a restore go, and how is the index saved while it changes? |
 |  | [cluster-format](cluster-format.md) | How do the rules of apply change during a rolling upgrade? |
 | Features | [group-writes](group-writes.md) | How are memberships, action sets and issuers stored and verified, so that nothing widens? |

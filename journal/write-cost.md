@@ -70,6 +70,7 @@ with a fixed computation for each. Runs of 60 s, side by side:
 Pacing thus removes a quarter of the p99, and may cost 0.06 cores in wake-ups. A graceful stop can wait a few seconds for a paced flush.
 
 The pacer was later removed, because a real replica gained nothing from it ([cpu-per-check.md](cpu-per-check.md)).
+That was wrong at full size, and [another pacer](background-work.md#pacing) replaces it.
 
 ## Still open
 
