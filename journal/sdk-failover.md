@@ -101,3 +101,20 @@ The replicas of a site tied in cost, and the overdue threshold grew with the lat
 ## Two waiting checks are no stall
 
 When a holder died, checks of a busy key waited at every replica. Two of them made a quiet client call its healthy replica stalled, move new checks to another site, and report `UNREACHABLE`. A replica reads its stream in order, so an answered heartbeat now clears the checks before it. A replica that answers only heartbeats still loses the tie within its site.
+
+## Late checks after the loss of a site under `may-freeze`
+
+On separate machines, cutting off the leader's site made 4,000 to 8,700 of 40,000 checks/s late in 4 of 12 trials. The guess was that an idle standby's last heartbeat
+was too old for its replica to use the lease. `grantd bench --may-freeze` with three such faults failed no check, so a throwaway program cut site b off every 8 s, with
+50 clients and 4,000 checks/s. Four dev clusters ran side by side, on four cores each. The figures cover the 1.5 s after the cut. There were three causes.
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| The standby's last heartbeat is up to 2 s old, so the first checks take a quorum round | A heartbeat every 400 ms | p99 111 to 113 ms | 35 to 37 ms |
+| The lost site's last clock evidence is over 50 ms more precise than a survivor's. It stays in the estimate for 750 ms, and no later round is proven meanwhile. | The evidence of a voter that has been silent for 120 ms is left out, if the rest suffices | With 90 ms between a and c: p99 114 to 127 ms, or 184 ms and 14 to 18 late checks with old heartbeats | 35 to 36 ms, or 128 ms and none late |
+| The site had no leases when it was cut off, as after repeated stalls. It answers heartbeats but holds every check for 600 ms. Hedges went to its other replica, or exceeded the budget. | After 100 ms without a result, checks are hedged to a replica that decides, outside the budget | 575 late checks in one trial; 725 to 927 in six with `--disable-leases` | 125; 155 to 183 |
+
+The guess was right about a slower failover, but that alone made no check late. Only the third cause gives the observed share of late checks, and it struck in 1 of 4 to 1 of 6
+trials. That it was also the cause on separate machines is an inference. Its figures are without the first change.
+
+Frequent heartbeats on every standby would add 5,000 messages a second to Polaris's 40,000, so a replica asks for them only if it may freeze, and a client sends them only while it has checks.
