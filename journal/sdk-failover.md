@@ -118,3 +118,6 @@ The guess was right about a slower failover, but that alone made no check late. 
 trials. That it was also the cause on separate machines is an inference. Its figures are without the first change.
 
 Frequent heartbeats on every standby would add 5,000 messages a second to Polaris's 40,000, so a replica asks for them only if it may freeze, and a client sends them only while it has checks.
+
+With all three changes, 12 cuts in a row on busy cores had no late check in six trials, and 47 to 72 in the other six. Those were sent in the first 110 ms, before a client can
+know that a site without leases has stopped. Inspecting a hedge 150 ms after the start of its check gave 25 to 95, and was not kept.
