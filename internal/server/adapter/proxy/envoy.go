@@ -8,9 +8,9 @@ import (
 	corepb "github.com/envoyproxy/go-control-plane/envoy/config/core/v3"
 	authpb "github.com/envoyproxy/go-control-plane/envoy/service/auth/v3"
 	typepb "github.com/envoyproxy/go-control-plane/envoy/type/v3"
+	statuspb "google.golang.org/genproto/googleapis/rpc/status"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
@@ -51,14 +51,14 @@ func registerEnvoyService(api *server.Server) {
 }
 
 func (s *envoyService) answerCheck(ctx context.Context, encodedRequest []byte) (*authpb.CheckResponse, error) {
-	request := &authpb.CheckRequest{}
-	if err := proto.Unmarshal(encodedRequest, request); err != nil {
+	request, parseError := parseCheckRequest(encodedRequest)
+	if parseError != nil {
 		return newDenialResponse(
 			verdict{statusCode: http.StatusForbidden, reason: apierror.InvalidArgument},
-			status.New(codes.InvalidArgument, err.Error()),
+			codes.InvalidArgument, parseError.Error(),
 		), nil
 	}
-	result, err := decideRequest(ctx, s.api, parseAttributes(request.GetAttributes()))
+	result, err := decideRequest(ctx, s.api, request)
 	if err != nil {
 		return nil, err
 	}
@@ -67,11 +67,11 @@ func (s *envoyService) answerCheck(ctx context.Context, encodedRequest []byte) (
 
 // DecodeCheck leaves a request that names no valid check to answerCheck.
 func (*envoyService) DecodeCheck(data []byte, checks []protocol.Check) ([]protocol.Check, *apierror.Error) {
-	request := &authpb.CheckRequest{}
-	if proto.Unmarshal(data, request) != nil {
+	request, parseError := parseCheckRequest(data)
+	if parseError != nil {
 		return checks, errNoCheck
 	}
-	query, refusal, err := mapRequest(parseAttributes(request.GetAttributes()))
+	query, refusal, err := mapRequest(request)
 	if err != nil || refusal != (verdict{}) {
 		return checks, errNoCheck
 	}
@@ -93,7 +93,7 @@ func newResponse(result verdict) *authpb.CheckResponse {
 	if result.statusCode == http.StatusOK {
 		return newAllowResponse(result)
 	}
-	return newDenialResponse(result, status.New(codes.PermissionDenied, result.reason))
+	return newDenialResponse(result, codes.PermissionDenied, result.reason)
 }
 
 // EncodeError turns a failure into an explicit denial, whether it arose in answerCheck
@@ -101,49 +101,20 @@ func newResponse(result verdict) *authpb.CheckResponse {
 func (*envoyService) EncodeError(err *apierror.Error) any {
 	return newDenialResponse(
 		verdict{statusCode: http.StatusServiceUnavailable, reason: err.Reason},
-		status.New(codes.Unavailable, strings.ToValidUTF8(err.Error(), "?")),
+		codes.Unavailable, err.Error(),
 	)
-}
-
-func parseAttributes(attributes *authpb.AttributeContext) proxiedRequest {
-	settings, request := attributes.GetContextExtensions(), attributes.GetRequest().GetHttp()
-	result := proxiedRequest{
-		resourcePrefix: settings[resourcePrefixSetting],
-		subjectPrefix:  settings[subjectPrefixSetting],
-		identities:     []string{attributes.GetSource().GetPrincipal()},
-		method:         request.GetMethod(),
-		target:         request.GetPath(),
-	}
-	if name, isSet := settings[subjectHeaderSetting]; isSet {
-		result.identities = getHeaderValues(request, strings.ToLower(name))
-	}
-	return result
-}
-
-// getHeaderValues reads both forms of the headers; encode_raw_headers selects the second.
-func getHeaderValues(request *authpb.AttributeContext_HttpRequest, name string) []string {
-	if joined, found := request.GetHeaders()[name]; found {
-		return strings.Split(joined, ",") // Envoy joins the values of a repeated header.
-	}
-	var values []string
-	for _, header := range request.GetHeaderMap().GetHeaders() {
-		if header.GetKey() == name {
-			values = append(values, string(header.GetRawValue()))
-		}
-	}
-	return values
 }
 
 func newAllowResponse(result verdict) *authpb.CheckResponse {
 	return &authpb.CheckResponse{
-		Status:       status.New(codes.OK, result.reason).Proto(),
+		Status:       &statuspb.Status{Message: result.reason},
 		HttpResponse: &authpb.CheckResponse_OkResponse{OkResponse: &authpb.OkHttpResponse{Headers: newHeaders(grantIDHeader, result.grantID)}},
 	}
 }
 
-func newDenialResponse(result verdict, cause *status.Status) *authpb.CheckResponse {
+func newDenialResponse(result verdict, code codes.Code, message string) *authpb.CheckResponse {
 	return &authpb.CheckResponse{
-		Status: cause.Proto(),
+		Status: &statuspb.Status{Code: int32(code), Message: strings.ToValidUTF8(message, "?")},
 		HttpResponse: &authpb.CheckResponse_DeniedResponse{DeniedResponse: &authpb.DeniedHttpResponse{
 			Status:  &typepb.HttpStatus{Code: typepb.StatusCode(result.statusCode)},
 			Headers: newHeaders(reasonHeader, result.reason),

@@ -1,0 +1,140 @@
+package proxy
+
+import (
+	"iter"
+	"strings"
+	"unicode/utf8"
+
+	authpb "github.com/envoyproxy/go-control-plane/envoy/service/auth/v3"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// Envoy sends every header of the proxied request, and proto.Unmarshal allocates for each. This file reads the few
+// fields that a check needs from the encoding itself. journal/unary-grpc.md has the measurements.
+
+// The field numbers of envoy.service.auth.v3.CheckRequest and of the messages in it.
+const (
+	fieldAttributes                                      = 1
+	fieldSource, fieldRequest, fieldExtensions           = 1, 4, 10
+	fieldPrincipal                                       = 4
+	fieldHTTP                                            = 2
+	fieldMethod, fieldHeaders, fieldPath, fieldHeaderMap = 2, 3, 4, 13
+	fieldRawHeaders, fieldRawValue                       = 1, 3
+	fieldKey, fieldValue                                 = 1, 2
+)
+
+const maxPlainDepth = 32
+
+var checkRequestDescriptor = (&authpb.CheckRequest{}).ProtoReflect().Descriptor()
+
+// parseCheckRequest accepts exactly what proto.Unmarshal accepts.
+func parseCheckRequest(data []byte) (proxiedRequest, error) {
+	if isPlainMessage(data, checkRequestDescriptor, maxPlainDepth) {
+		return parsePlainCheckRequest(data), nil
+	}
+	request := &authpb.CheckRequest{}
+	if err := proto.Unmarshal(data, request); err != nil {
+		return proxiedRequest{}, err
+	}
+	data, err := proto.Marshal(request)
+	return parsePlainCheckRequest(data), err
+}
+
+func parsePlainCheckRequest(message plainMessage) proxiedRequest {
+	attributes := message.getField(fieldAttributes)
+	request := attributes.getField(fieldRequest).getField(fieldHTTP)
+	result := proxiedRequest{method: string(request.getField(fieldMethod)), target: string(request.getField(fieldPath))}
+	result.resourcePrefix, _ = attributes.findMapValue(fieldExtensions, resourcePrefixSetting)
+	result.subjectPrefix, _ = attributes.findMapValue(fieldExtensions, subjectPrefixSetting)
+	if name, isSet := attributes.findMapValue(fieldExtensions, subjectHeaderSetting); isSet {
+		result.identities = getHeaderValues(request, strings.ToLower(name))
+	} else {
+		result.identities = []string{string(attributes.getField(fieldSource).getField(fieldPrincipal))}
+	}
+	return result
+}
+
+// getHeaderValues reads both forms of the headers; encode_raw_headers selects the second.
+func getHeaderValues(request plainMessage, name string) []string {
+	if joined, found := request.findMapValue(fieldHeaders, name); found {
+		return strings.Split(joined, ",") // Envoy joins the values of a repeated header.
+	}
+	var values []string
+	for header := range request.getField(fieldHeaderMap).listFields(fieldRawHeaders) {
+		if string(header.getField(fieldKey)) == name {
+			values = append(values, string(header.getField(fieldRawValue)))
+		}
+	}
+	return values
+}
+
+// isPlainMessage reports whether data is a plainMessage of the type descriptor, nested less than maxDepth deep. It may err toward false.
+func isPlainMessage(data []byte, descriptor protoreflect.MessageDescriptor, maxDepth int) bool {
+	fields := descriptor.Fields()
+	var seenSet uint64
+	for len(data) > 0 {
+		number, wireType, length := protowire.ConsumeField(data)
+		if length < 0 || !number.IsValid() || wireType == protowire.StartGroupType || maxDepth == 0 {
+			return false
+		}
+		if field := fields.ByNumber(number); field != nil && wireType == protowire.BytesType {
+			bit := uint64(1) << (field.Index() % 64)
+			isDuplicate := seenSet&bit != 0 && field.Cardinality() != protoreflect.Repeated
+			if isDuplicate || !isPlainValue(getFieldContent(data), field, maxDepth) {
+				return false
+			}
+			seenSet |= bit
+		}
+		data = data[length:]
+	}
+	return true
+}
+
+func isPlainValue(content []byte, field protoreflect.FieldDescriptor, maxDepth int) bool {
+	if kind := field.Kind(); kind != protoreflect.MessageKind {
+		return kind == protoreflect.BytesKind || kind == protoreflect.StringKind && utf8.Valid(content)
+	}
+	return isPlainMessage(content, field.Message(), maxDepth-1)
+}
+
+// getFieldContent returns the content of the length-delimited field with which data starts.
+func getFieldContent(data []byte) []byte {
+	_, _, tagLength := protowire.ConsumeTag(data)
+	content, _ := protowire.ConsumeBytes(data[tagLength:])
+	return content
+}
+
+// plainMessage is a valid encoding in which no singular field is repeated, so that nothing must be merged.
+type plainMessage []byte
+
+// listFields yields the content of each length-delimited field that has number.
+func (m plainMessage) listFields(number protowire.Number) iter.Seq[plainMessage] {
+	return func(yield func(plainMessage) bool) {
+		for rest := m; len(rest) > 0; {
+			nextNumber, wireType, length := protowire.ConsumeField(rest)
+			if nextNumber == number && wireType == protowire.BytesType && !yield(getFieldContent(rest)) {
+				return
+			}
+			rest = rest[length:]
+		}
+	}
+}
+
+func (m plainMessage) getField(number protowire.Number) plainMessage {
+	for content := range m.listFields(number) {
+		return content
+	}
+	return nil
+}
+
+// findMapValue returns the last value of key in the map field that has number.
+func (m plainMessage) findMapValue(number protowire.Number, key string) (value string, found bool) {
+	for entry := range m.listFields(number) {
+		if string(entry.getField(fieldKey)) == key {
+			value, found = string(entry.getField(fieldValue)), true
+		}
+	}
+	return value, found
+}
