@@ -52,6 +52,11 @@ func generateCall(random *rand.Rand, isPlain bool) (headers []string, request []
 		headers, request = listCallHeaders(healthpb.Health_Check_FullMethodName), encodeGRPCMessage(&healthpb.HealthCheckRequest{})
 	case 1:
 		headers[len(headers)-1] = "application/grpc+proto"
+	case 2:
+		batch := &pb.BatchCheckRequest{
+			Checks: []*pb.CheckRequest{newCheckRequest("allowed/x"), newCheckRequest(pickElement(random, testResources))},
+		}
+		headers, request = listCallHeaders(pb.PermissionService_BatchCheck_FullMethodName), encodeGRPCMessage(batch)
 	}
 	for range random.IntN(3) {
 		if added := pickElement(random, plainHeaders); !slices.Contains(headers, added[0]) {
@@ -71,6 +76,10 @@ func generateCall(random *rand.Rand, isPlain bool) (headers []string, request []
 			random,
 			[][]byte{nil, request[:3], request[:len(request)-1], append([]byte{1}, request[1:]...), slices.Repeat(request, 2)},
 		)
+	case 3:
+		// The request fits a frame, and the response does not.
+		batch := &pb.BatchCheckRequest{Checks: slices.Repeat([]*pb.CheckRequest{newCheckRequest("allowed/x")}, 400)}
+		headers, request = listCallHeaders(pb.PermissionService_BatchCheck_FullMethodName), encodeGRPCMessage(batch)
 	default:
 		headers = append(headers, pickElement(random, unusualHeaders)...)
 	}

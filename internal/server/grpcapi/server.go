@@ -105,6 +105,8 @@ func (s *Server) registerAPI() {
 	s.loopMethods[pb.PermissionService_Check_FullMethodName] = &loopMethod{
 		handler: s.newUnaryHandler(s.api.Methods["Check"]), checkCodec: codec.Protobuf{},
 	}
+	s.loopMethods[pb.PermissionService_BatchCheck_FullMethodName] = &loopMethod{handler: s.newUnaryHandler(s.api.Methods["BatchCheck"])}
+	s.loopMethods[pb.AdminService_GetStatus_FullMethodName] = &loopMethod{handler: s.newUnaryHandler(s.api.Methods["GetStatus"])}
 }
 
 // AddConnection serves a stream that an authn.Listener has delivered.
