@@ -3,7 +3,7 @@ package agent
 import (
 	"context"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"polaris.example/grantd/client"
@@ -15,6 +15,8 @@ import (
 
 // reasonNoScope is why an agent without a LocalDecider forwards a check.
 const reasonNoScope = "no_scope"
+
+var errForwardTimeout = apierror.New(apierror.Unreachable, "no replica decided the check before the call's deadline")
 
 // ObserveCaller ignores the stamp, because the SDK sends the agent's own clock, on the caller's machine.
 func (*backend) ObserveCaller(*clock.CallerTimebase, int64) clock.Stamp { return clock.Stamp{} }
@@ -31,30 +33,73 @@ func (b *backend) TryChecks(batch *protocol.CheckBatch) (isDone bool) {
 	return forwardedCount == 0
 }
 
-// WaitForChecks forwards the undecided checks on the SDK's streams, whose CheckTimeout bounds the wait.
+// WaitForChecks forwards the undecided checks on the SDK's streams. The SDK's CheckTimeout and the deadline of ctx bound the wait.
 func (b *backend) WaitForChecks(ctx context.Context, batch *protocol.CheckBatch, resume func()) {
-	checks, startedAt := batch.Checks, time.Now()
-	var targets []*protocol.Check
+	f := &forwardedBatch{backend: b, ctx: ctx, batch: batch, resume: resume, startedAt: time.Now()}
 	var queries []client.Query
-	for index := range checks {
-		if check := &checks[index]; !check.Decided {
-			targets, queries = append(targets, check), append(queries, newQuery(check))
+	for index := range batch.Checks {
+		if check := &batch.Checks[index]; !check.Decided {
+			f.targets, queries = append(f.targets, check), append(queries, newQuery(check))
 		}
 	}
-	var resultCount atomic.Int32
-	b.client.CheckAllAsync(queries, func(index int, decision client.Decision, err error) {
-		storeResult(targets[index], &decision, err)
-		switch {
-		case int(resultCount.Add(1)) < len(targets):
-		case len(checks) > 1 && hasExpiredAllow(checks, time.Since(startedAt)):
-			go func() {
-				b.repeatBatch(ctx, checks)
-				resume()
-			}()
-		default:
-			resume()
-		}
-	})
+	f.remainingCount = len(queries)
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		f.timeout = time.AfterFunc(deadline.Sub(f.startedAt), f.handleTimeout)
+	}
+	b.client.CheckAllAsync(queries, f.handleResult)
+}
+
+// forwardedBatch is one call of WaitForChecks.
+type forwardedBatch struct {
+	backend   *backend
+	ctx       context.Context
+	batch     *protocol.CheckBatch
+	resume    func()
+	startedAt time.Time
+	// targets are the forwarded checks of batch.
+	targets []*protocol.Check
+	// timeout is nil if ctx has no deadline.
+	timeout *time.Timer
+
+	// mutex guards remainingCount, and batch while that is positive.
+	mutex          sync.Mutex
+	remainingCount int
+}
+
+func (f *forwardedBatch) handleResult(index int, decision client.Decision, err error) {
+	f.mutex.Lock()
+	isLast := f.remainingCount == 1
+	if f.remainingCount > 0 {
+		f.remainingCount--
+		storeResult(f.targets[index], &decision, err)
+	}
+	f.mutex.Unlock()
+	if !isLast {
+		return
+	}
+	if f.timeout != nil {
+		f.timeout.Stop()
+	}
+	checks := f.batch.Checks
+	if len(checks) == 1 || !hasExpiredAllow(checks, time.Since(f.startedAt)) {
+		f.resume()
+		return
+	}
+	go func() {
+		f.backend.repeatBatch(f.ctx, checks)
+		f.resume()
+	}()
+}
+
+func (f *forwardedBatch) handleTimeout() {
+	f.mutex.Lock()
+	isWaiting := f.remainingCount > 0
+	f.remainingCount = 0
+	f.mutex.Unlock()
+	if isWaiting {
+		f.batch.Fail(errForwardTimeout)
+		f.resume()
+	}
 }
 
 // hasExpiredAllow reports whether an allow may have expired while it waited for the other checks of its batch.

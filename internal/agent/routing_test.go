@@ -6,9 +6,12 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"path"
 	"path/filepath"
 	"testing"
+	"time"
 
+	authpb "github.com/envoyproxy/go-control-plane/envoy/service/auth/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/protobuf/proto"
@@ -23,7 +26,7 @@ import (
 	"polaris.example/grantd/test/fakereplica"
 )
 
-// transport calls a method of the PermissionService.
+// transport calls a method of the PermissionService. Over gRPC, method can also be a whole path.
 type transport func(ctx context.Context, method string, request, response proto.Message) error
 
 // startAgent runs a scoped agent in this process, and returns its transports by name once a valid grant gets readyIndex.
@@ -54,7 +57,10 @@ func startAgent(t *testing.T, hostClock string, readyIndex uint64) map[string]tr
 	return map[string]transport{
 		"JSON": jsonClient.CallMethod,
 		"gRPC": func(ctx context.Context, method string, request, response proto.Message) error {
-			return connection.Invoke(ctx, fmt.Sprintf("/%s/%s", pb.PermissionService_ServiceDesc.ServiceName, method), request, response)
+			if !path.IsAbs(method) {
+				method = fmt.Sprintf("/%s/%s", pb.PermissionService_ServiceDesc.ServiceName, method)
+			}
+			return connection.Invoke(ctx, method, request, response)
 		},
 	}
 }
@@ -112,6 +118,21 @@ func TestBatchReturnsNoAllowThatExpiredDuringTheCall(t *testing.T) {
 		requireAnswer(t, name+": expiring grant", response.Results[0], pb.Reason_EXPIRED, fakereplica.ForwardedIndex)
 		requireAnswer(t, name+": slow check", response.Results[1], pb.Reason_ALLOWED, fakereplica.ForwardedIndex)
 	}
+}
+
+// After its timeout, Envoy admits the request if it has failure_mode_allow.
+func TestForwardedCheckEndsBeforeEnvoysTimeout(t *testing.T) {
+	callMethod := startAgent(t, config.HostClockMayFreeze, fakereplica.ForwardedIndex)["gRPC"]
+	directory, name := path.Split(fakereplica.UnansweredResource)
+	request := &authpb.CheckRequest{Attributes: &authpb.AttributeContext{
+		Source: &authpb.AttributeContext_Peer{Principal: "user:a"}, ContextExtensions: map[string]string{"resource_prefix": path.Clean(directory)},
+		Request: &authpb.AttributeContext_Request{Http: &authpb.AttributeContext_HttpRequest{Method: "GET", Path: "/" + name}},
+	}}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	response := &authpb.CheckResponse{}
+	testutil.RequireNoError(t, callMethod(ctx, authpb.Authorization_Check_FullMethodName, request, response))
+	testutil.RequireEqual(t, "status", int(response.GetDeniedResponse().GetStatus().GetCode()), http.StatusServiceUnavailable)
 }
 
 func TestAgentWhoseClockMayFreezeForwardsEveryCheck(t *testing.T) {

@@ -24,6 +24,8 @@ func (s *checkService) decideCheck(request *pb.CheckRequest) *pb.CheckResponse {
 	case AllowedResource:
 	case SlowResource:
 		time.Sleep(time.Until(s.getExpiry()))
+	case UnansweredResource:
+		time.Sleep(unansweredDelay)
 	case ExpiringResource:
 		response.ExpiresAt = timestamppb.New(s.getExpiry())
 		if time.Now().After(s.getExpiry()) {

@@ -40,9 +40,14 @@ const (
 	ExpiringResource = "mail/expiring"
 	// SlowResource is answered only after that expiry.
 	SlowResource = "mail/slow"
+	// UnansweredResource is answered only after the SDK's default CheckTimeout.
+	UnansweredResource = "mail/unanswered"
 )
 
-const expiryDelay = 300 * time.Millisecond
+const (
+	expiryDelay     = 300 * time.Millisecond
+	unansweredDelay = 4 * time.Second
+)
 
 // StartReplica returns the configuration of a client of a new replica.
 func StartReplica(t testing.TB) client.Config {
