@@ -39,12 +39,21 @@ type Options struct {
 	Logger                            *slog.Logger
 }
 
+// coresPerLoop is high because an agent shares its machine with its callers. Few loops stay busy and so keep their
+// processors, whereas many would each pass through Go's scheduler for most checks. journal/unary-grpc.md has the cost.
+const coresPerLoop = 8
+
+// GetLoopCount returns the number of event loops of an agent with coreCount cores.
+func GetLoopCount(coreCount int) int {
+	return server.GetLoopCount((coreCount + coresPerLoop - 1) / coresPerLoop)
+}
+
 // NewServer returns a server without TLS, for listeners on Unix sockets or loopback addresses.
 func NewServer(options Options) (*server.Server, error) {
 	b := &backend{client: options.Client, local: options.Local, routes: newRouteCounters()}
 	apiServer, err := server.New(b, server.Options{
 		IdentifySocket: newUserList(options.AllowedUserIDs).identifySocket,
-		CoreCount:      options.CoreCount, ReservedProcessorCount: options.ReservedProcessorCount,
+		CoreCount:      options.CoreCount, LoopCount: GetLoopCount(options.CoreCount), ReservedProcessorCount: options.ReservedProcessorCount,
 		DecisionLog: options.DecisionLog, Logger: options.Logger,
 	})
 	if err != nil {

@@ -92,7 +92,9 @@ func newCheckServerWithoutBackend(options Options) (s *CheckServer, err error) {
 	s.Checks = &check.Pipeline{
 		Admission: controller, Metrics: registry, DecisionLog: options.DecisionLog, GetShutdownError: s.shutdownError.Load,
 	}
-	loopOptions := eventloop.Options{LoopCount: GetLoopCount(coreCount), HasReservedProcessors: options.ReservedProcessorCount > 0}
+	loopOptions := eventloop.Options{
+		LoopCount: cmp.Or(options.LoopCount, GetLoopCount(coreCount)), HasReservedProcessors: options.ReservedProcessorCount > 0,
+	}
 	if s.loops, err = eventloop.StartGroup(loopOptions); err != nil {
 		return nil, err
 	}

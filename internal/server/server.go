@@ -39,7 +39,9 @@ type Backend interface {
 type Options struct {
 	// CoreCount is how many requests may use a processor at once. The default is GOMAXPROCS.
 	CoreCount int
-	// ReservedProcessorCount is how many of GOMAXPROCS the process has added for event loops. It is 0 or GetLoopCount(CoreCount).
+	// LoopCount is the number of event loops. The default is GetLoopCount(CoreCount).
+	LoopCount int
+	// ReservedProcessorCount is how many of GOMAXPROCS the process has added for event loops. It is 0 or their number.
 	ReservedProcessorCount int
 	// MemoryBytes bounds the memory of requests in progress. The default follows from CoreCount.
 	MemoryBytes int

@@ -41,7 +41,7 @@ func RunAgent(ctx context.Context, options AgentOptions) error {
 	defer stopSignals()
 	logger := slog.New(slog.NewJSONHandler(options.LogOutput, nil)).With("process", "agent")
 	logger.Info("starting", "version", version.Get(), "site", options.Client.Site)
-	TuneRuntime(ctx)
+	tuneRuntime(ctx, agent.GetLoopCount(coreCount), minHeapGrowthBytes)
 
 	hostClock := hostclock.New()
 	sockets := ReplicaOptions{ProfileSocket: options.ProfileSocket, FaultSocket: options.FaultSocket, FaultFile: options.FaultFile}

@@ -43,13 +43,13 @@ var reservedProcessorCount int
 
 // TuneRuntime prepares the Go runtime for serving checks, until ctx ends. The
 // GOMAXPROCS and GOGC environment variables take precedence.
-func TuneRuntime(ctx context.Context) { tuneRuntime(ctx, minHeapGrowthBytes) }
+func TuneRuntime(ctx context.Context) { tuneRuntime(ctx, server.GetLoopCount(coreCount), minHeapGrowthBytes) }
 
 // tuneCheckProcess is TuneRuntime for a process that allocates little, and whose threads all work in short bursts.
 // With a short time slice, the kernel lets them preempt the replica's threads as soon as they wake up.
 // That needs no privilege and changes no share of the processors. A kernel before 6.12 ignores it.
 func tuneCheckProcess(ctx context.Context) error {
-	tuneRuntime(ctx, checkHeapGrowthBytes)
+	tuneRuntime(ctx, server.GetLoopCount(coreCount), checkHeapGrowthBytes)
 	return threads.ConfigureAll(func(threadID int) error {
 		attributes, err := unix.SchedGetAttr(threadID, 0)
 		if err != nil || attributes.Policy != unix.SCHED_NORMAL {
@@ -60,9 +60,9 @@ func tuneCheckProcess(ctx context.Context) error {
 	})
 }
 
-func tuneRuntime(ctx context.Context, minGrowthBytes uint64) {
+func tuneRuntime(ctx context.Context, loopCount int, minGrowthBytes uint64) {
 	if os.Getenv("GOMAXPROCS") == "" {
-		reservedProcessorCount = server.GetLoopCount(coreCount)
+		reservedProcessorCount = loopCount
 		runtime.GOMAXPROCS(coreCount + spareProcessorCount + reservedProcessorCount)
 	}
 	if os.Getenv("GOGC") == "" {
