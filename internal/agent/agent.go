@@ -54,7 +54,7 @@ func NewServer(options Options) (*server.Server, error) {
 	apiServer, err := server.New(b, server.Options{
 		IdentifySocket: newUserList(options.AllowedUserIDs).identifySocket,
 		CoreCount:      options.CoreCount, LoopCount: GetLoopCount(options.CoreCount), ReservedProcessorCount: options.ReservedProcessorCount,
-		RunsPostsInline: true, DecisionLog: options.DecisionLog, Logger: options.Logger,
+		DecisionLog: options.DecisionLog, Logger: options.Logger,
 	})
 	if err != nil {
 		return nil, err

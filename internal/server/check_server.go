@@ -94,7 +94,6 @@ func newCheckServerWithoutBackend(options Options) (s *CheckServer, err error) {
 	}
 	loopOptions := eventloop.Options{
 		LoopCount: cmp.Or(options.LoopCount, GetLoopCount(coreCount)), HasReservedProcessors: options.ReservedProcessorCount > 0,
-		RunsPostsInline: options.RunsPostsInline,
 	}
 	if s.loops, err = eventloop.StartGroup(loopOptions); err != nil {
 		return nil, err

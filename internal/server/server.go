@@ -43,8 +43,6 @@ type Options struct {
 	LoopCount int
 	// ReservedProcessorCount is how many of GOMAXPROCS the process has added for event loops. It is 0 or their number.
 	ReservedProcessorCount int
-	// RunsPostsInline is that of eventloop.Options.
-	RunsPostsInline bool
 	// MemoryBytes bounds the memory of requests in progress. The default follows from CoreCount.
 	MemoryBytes int
 	// CAFile holds the authorities that issue client certificates, and CertFile

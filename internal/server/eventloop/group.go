@@ -24,10 +24,6 @@ type Options struct {
 	// HasReservedProcessors declares that GOMAXPROCS includes a processor for each loop. A busy
 	// loop then keeps its processor while it waits, and so never waits for Go's scheduler.
 	HasReservedProcessors bool
-	// RunsPostsInline lets Connection.Post run the turn itself while the loop sleeps, which saves a wake-up. Every goroutine that
-	// posts must then hold no lock and have a turn to spare. That is so at an agent, but a replica posts from its protocol's
-	// goroutine. journal/unary-grpc.md has the gain.
-	RunsPostsInline bool
 }
 
 // Group spreads connections over its loops.
@@ -49,7 +45,7 @@ func StartGroup(options Options) (*Group, error) {
 	g := &Group{}
 	g.lifetime, g.endLifetime = context.WithCancel(context.Background())
 	for range options.LoopCount {
-		l, err := newLoop(options)
+		l, err := newLoop(options.HasReservedProcessors)
 		if err != nil {
 			g.Shutdown(context.Background())
 			return nil, err

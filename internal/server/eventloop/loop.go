@@ -13,8 +13,6 @@ const (
 	turnDuration = 100 * time.Microsecond
 	// sweepInterval is the precision of the connections' timeouts.
 	sweepInterval = time.Second
-	// burstInterval is the longest time between two posts of one burst.
-	burstInterval = 10 * time.Microsecond
 )
 
 var processStart = time.Now()
@@ -30,36 +28,33 @@ type task struct {
 
 // loop is one thread's connections.
 type loop struct {
-	poller          *poller
-	runsPostsInline bool
-	assignedCount   atomic.Int32
+	poller        *poller
+	assignedCount atomic.Int32
 
 	// mutex guards inbox and isStopped.
 	mutex     sync.Mutex
 	inbox     []task
 	isStopped bool
-	// thread is held by the loop's goroutine unless that sleeps or has ended. A task of another goroutine can then take it.
+	// thread is held by the loop's goroutine, and after its end by a late task.
 	thread sync.Mutex
 
-	// The remaining fields belong to the holder of thread.
+	// The remaining fields belong to the loop's goroutine.
 	isStopping  bool
 	connections map[int32]*Connection
 	scheduler   scheduler
 	// now is the time of the last poll or step.
-	now time.Duration
-	// nextInlineAt is the earliest time for another inline turn.
-	nextInlineAt time.Duration
-	spareInbox   []task
+	now        time.Duration
+	spareInbox []task
 	// output is that of the present turn.
 	output []byte
 }
 
-func newLoop(options Options) (*loop, error) {
-	p, err := newPoller(options.HasReservedProcessors)
+func newLoop(hasReservedProcessor bool) (*loop, error) {
+	p, err := newPoller(hasReservedProcessor)
 	if err != nil {
 		return nil, err
 	}
-	return &loop{poller: p, runsPostsInline: options.RunsPostsInline, connections: map[int32]*Connection{}, scheduler: newScheduler()}, nil
+	return &loop{poller: p, connections: map[int32]*Connection{}, scheduler: newScheduler()}, nil
 }
 
 func (l *loop) runUntilStopped() {
@@ -85,14 +80,11 @@ func (l *loop) runUntilStopped() {
 }
 
 func (l *loop) pollSockets() {
-	var events []unix.EpollEvent
-	if l.scheduler.isIdle() {
-		l.thread.Unlock()
-		events = l.poller.waitForEvents(sweepInterval)
-		l.thread.Lock()
-	} else {
-		events = l.poller.waitForEvents(0)
+	timeout := sweepInterval
+	if !l.scheduler.isIdle() {
+		timeout = 0
 	}
+	events := l.poller.waitForEvents(timeout)
 	l.now = ReadClock()
 	hasTasks := false
 	for _, event := range events {
@@ -119,35 +111,8 @@ func (l *loop) runTurn() {
 	l.scheduler.endTurn(caller, l.now-deadline)
 }
 
-// tryInlineTurn runs t, which has a connection, on the calling goroutine if the loop sleeps.
-func (l *loop) tryInlineTurn(t task) (isAccepted bool) {
-	if !l.thread.TryLock() {
-		return false
-	}
-	defer l.thread.Unlock()
-	l.mutex.Lock()
-	hasEarlierTask := len(l.inbox) > 0
-	l.mutex.Unlock()
-	c := t.connection
-	l.now = ReadClock()
-	if hasEarlierTask || c.state != stateOnLoop || l.now < l.nextInlineAt {
-		return false
-	}
-	c.tasks, c.position.queuedAt = append(c.tasks, t.run), l.now
-	c.runSteps(l.now + turnDuration)
-	// The rest of a burst goes to the loop, where the answers of a connection share a write.
-	l.nextInlineAt = l.now + burstInterval
-	if c.hasStep() {
-		l.postTask(task{run: c.scheduleIfReady})
-	}
-	return true
-}
-
 // postTask may be called from any goroutine.
 func (l *loop) postTask(t task) {
-	if l.runsPostsInline && t.connection != nil && l.tryInlineTurn(t) {
-		return
-	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.isStopped {
