@@ -125,8 +125,11 @@ func TestForwardedCheckEndsBeforeEnvoysTimeout(t *testing.T) {
 	callMethod := startAgent(t, config.HostClockMayFreeze, fakereplica.ForwardedIndex)["gRPC"]
 	directory, name := path.Split(fakereplica.UnansweredResource)
 	request := &authpb.CheckRequest{Attributes: &authpb.AttributeContext{
-		Source: &authpb.AttributeContext_Peer{Principal: "user:a"}, ContextExtensions: map[string]string{"resource_prefix": path.Clean(directory)},
-		Request: &authpb.AttributeContext_Request{Http: &authpb.AttributeContext_HttpRequest{Method: "GET", Path: "/" + name}},
+		Source: &authpb.AttributeContext_Peer{
+			Principal: "user:a",
+		},
+		ContextExtensions: map[string]string{"resource_prefix": path.Clean(directory)},
+		Request:           &authpb.AttributeContext_Request{Http: &authpb.AttributeContext_HttpRequest{Method: "GET", Path: "/" + name}},
 	}}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"encoding/binary"
 	"io"
 	"math"
@@ -11,11 +12,13 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+	"google.golang.org/grpc/metadata"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/server/pki"
+	"polaris.example/grantd/internal/wire"
 )
 
 func startFrameFixture(t testing.TB, settings ...http2.Setting) (*fixture, *testClient, *frameClient) {
@@ -157,6 +160,32 @@ func TestLoopServesNoAnonymousCall(t *testing.T) {
 	_, err := f.newClientWithChain().Check(t.Context(), newCheckRequest("allowed/x"))
 	requireReason(t, err, apierror.Unauthenticated)
 	f.newClient("service:a").requireHandOverCount(1)
+}
+
+func TestLoopIdentifiesEachCallByItsToken(t *testing.T) {
+	f := newFixture(t)
+	f.options.VerifyToken = func(ctx context.Context, token string) (*wire.Caller, *apierror.Error) {
+		// The key of the token "rotated" must be fetched, for which a loop cannot wait.
+		if token == "forged" || token == "rotated" && ctx.Err() != nil {
+			return nil, apierror.New(apierror.Unauthenticated, "invalid token")
+		}
+		return &wire.Caller{Subject: "user:" + token, NotAfterUnixNanos: math.MaxInt64}, nil
+	}
+	client := f.startServer(f.backend).newClientWithChain()
+	for _, token := range []string{"a", "b", "forged", "rotated", "", "a"} {
+		ctx := t.Context()
+		if token != "" {
+			ctx = metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+token, "authorization", "Bearer ignored")
+		}
+		_, err := client.Check(ctx, newCheckRequest("allowed/x"))
+		if token == "forged" || token == "" {
+			requireReason(t, err, apierror.Unauthenticated)
+			continue
+		}
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "caller", f.backend.lastCaller.Load().GetSubject(), "user:"+token)
+	}
+	f.newClient("service:a").requireHandOverCount(0)
 }
 
 func TestLoopLimitsPings(t *testing.T) {

@@ -43,7 +43,9 @@ var reservedProcessorCount int
 
 // TuneRuntime prepares the Go runtime for serving checks, until ctx ends. The
 // GOMAXPROCS and GOGC environment variables take precedence.
-func TuneRuntime(ctx context.Context) { tuneRuntime(ctx, server.GetLoopCount(coreCount), minHeapGrowthBytes) }
+func TuneRuntime(ctx context.Context) {
+	tuneRuntime(ctx, server.GetLoopCount(coreCount), minHeapGrowthBytes)
+}
 
 // tuneCheckProcess is TuneRuntime for a process that allocates little, and whose threads all work in short bursts.
 // With a short time slice, the kernel lets them preempt the replica's threads as soon as they wake up.
