@@ -15,7 +15,7 @@ type Format uint32
 const (
 	// Format1 is that of the first release.
 	Format1 Format = 1
-	// Format2 is that of the second release. docs/formats.md lists what each format adds.
+	// Format2 is that of the second release. docs/contributing/formats.md lists what each format adds.
 	Format2 Format = 2
 	// Format3 is that of the third release.
 	Format3 Format = 3

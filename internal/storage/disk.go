@@ -7,7 +7,7 @@
 // the current state store, so one atomic write replaces both (see Install).
 //
 // The package uses other goroutines only within Open, reads no clock and does I/O only through
-// kv.Volume and Options.Checkpoint, so the simulator runs it unchanged. docs/formats.md has the layout.
+// kv.Volume and Options.Checkpoint, so the simulator runs it unchanged. docs/contributing/formats.md has the layout.
 package storage
 
 import (

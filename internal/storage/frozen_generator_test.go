@@ -74,7 +74,7 @@ func runFrozenWrite(t *testing.T, disk *storage.Disk, caller string, write *pb.W
 	return result
 }
 
-// TestGenerateFrozenFixture is the generator; see docs/formats.md. A fixture is never generated twice.
+// TestGenerateFrozenFixture is the generator; see docs/contributing/formats.md. A fixture is never generated twice.
 func TestGenerateFrozenFixture(t *testing.T) {
 	if !*generateFixture {
 		t.Skip("needs -generate-fixture")

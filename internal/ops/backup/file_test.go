@@ -26,7 +26,7 @@ func writeFrozenDisk(t *testing.T, writer io.Writer, formatVersion uint32) error
 	return writeDirectory(writer, directory, storage.Identity{ClusterID: "frozen", Node: "a1"})
 }
 
-// TestGenerateFrozenBackup is the generator; see docs/formats.md.
+// TestGenerateFrozenBackup is the generator; see docs/contributing/formats.md.
 func TestGenerateFrozenBackup(t *testing.T) {
 	if !*generateFixture {
 		t.Skip("needs -generate-fixture")
