@@ -57,7 +57,7 @@ func (m *Machine) Apply(entries []Entry) (applied Applied, err error) {
 func (m *Machine) applyTransaction(entries []Entry, applied *Applied) []Entry {
 	t := m.newTransaction()
 	t.costs = applied.Costs
-	firstStep := t.getStepCount()
+	t.writerStepCount = t.index.GetWriterStepCount()
 	// Reclamation scans the store, so it runs while nothing is uncommitted.
 	m.reclaimer.reclaimEnded(sweeper{t}, m.options.ReclaimBudget+countWrites(entries))
 	m.purged.rotateGenerations(t.summary.Floor)
@@ -77,7 +77,7 @@ func (m *Machine) applyTransaction(entries []Entry, applied *Applied) []Entry {
 		m.failure = fmt.Errorf("apply after index %d: %w", m.GetSummary().Index, err)
 	}
 	applied.Summary, applied.Costs = t.summary, t.costs
-	applied.StepCount += t.getStepCount() - firstStep
+	applied.StepCount += t.getStepCount()
 	return entries
 }
 

@@ -2,6 +2,7 @@ package state
 
 import (
 	"slices"
+	"strings"
 
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
@@ -79,6 +80,7 @@ func (w grantWriter) recordShape(g storedGrant) {
 	if !g.HasWildcards {
 		return
 	}
+	w.meter.CountSteps(stepsPerSegment * strings.Count(g.Resource, "/"))
 	l := newListing(listingOfShapes, g.Subject)
 	stored := w.grants.getShapes(l)
 	if shape := findOrAddShape(stored, g.getPattern()); shape.Bucket < g.Bucket {

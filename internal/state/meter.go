@@ -10,6 +10,8 @@ const (
 	stepsPerChange  = 8
 	// stepsPerAction is the cost of sorting one action of an expanded set, or of looking it up in the check index.
 	stepsPerAction = 2
+	// stepsPerSegment is the cost of parsing and indexing one segment of a pattern with wildcards.
+	stepsPerSegment = 3
 	// bytesPerStep applies to the values that are decoded or encoded.
 	bytesPerStep = 32
 	// stepsPerSlice is the work of a Reader between two calls of its yield function.

@@ -20,6 +20,8 @@ type transaction struct {
 	imports          importTable
 	costs            []WriteCost
 	recentOperations *recentOperations
+	// writerStepCount is the last result of index.GetWriterStepCount.
+	writerStepCount int
 	// Each is true once that part of summary is a copy that may be modified.
 	ownsAccess, ownsEntitlements bool
 }

@@ -83,5 +83,12 @@ func (e *execution) recordCost(key CostKey, firstStep int) {
 	e.costs[last].StepCount += e.getStepCount() - firstStep
 }
 
-// getStepCount includes the steps of all earlier changes to the check index, so only a difference of two results has a meaning.
-func (t *transaction) getStepCount() int { return t.meter.stepCount + t.index.GetWriterStepCount() }
+// getStepCount returns the transaction's steps so far, including those of its changes to the check index.
+func (t *transaction) getStepCount() int {
+	addedStepCount := t.index.GetWriterStepCount() - t.writerStepCount
+	t.writerStepCount += addedStepCount
+	if addedStepCount >= index.MinCountedSteps {
+		t.meter.CountSteps(addedStepCount)
+	}
+	return t.meter.stepCount
+}

@@ -11,8 +11,8 @@ import (
 // The time to apply a write can depend on the state, so each is weighed by an estimate of its steps, or by
 // those that its caller's recent writes of the same kind took at the leader, whichever is higher. See journal/bounded-work.md.
 const (
-	// A usual write takes under freeStepCount steps. Each stepsPerWeight beyond that count as one more write.
-	freeStepCount  = 300
+	// A grant or a revoke takes under freeStepCount steps. Each stepsPerWeight beyond that count as one more write.
+	freeStepCount  = 100
 	stepsPerWeight = 40
 	// unmeasuredWeight applies until one of the caller's writes of that kind has been applied.
 	unmeasuredWeight = 16

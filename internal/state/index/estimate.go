@@ -14,6 +14,9 @@ func (e Estimator) countSteps(search func(*reader)) int {
 	defer e.Index.leaveEpoch(e.Index.enterEpoch())
 	r := newFloorReader(e.Index, e.Horizon)
 	r.meter.runInSlices(func() bool { return r.meter.stepCount <= e.MaxStepCount }, func() { search(&r) })
+	if r.meter.stepCount < MinCountedSteps {
+		return 0
+	}
 	return r.meter.stepCount
 }
 

@@ -7,8 +7,8 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 )
 
-// minCountedSteps hides the steps of a usual search. They vary with the hash seed, which must not affect a simulation.
-const minCountedSteps = 256
+// MinCountedSteps hides the steps of a usual search. They vary with the hash seed, which must not affect a simulation.
+const MinCountedSteps = 256
 
 // StepCounter receives the steps of a Metered. It may block, which delays only the reuse of memory.
 type StepCounter interface {
@@ -28,7 +28,7 @@ func (x *Index) NewMetered(counter StepCounter) Metered { return Metered{x, coun
 func (x *Index) GetWriterStepCount() int { return x.arena.graphStepCount }
 
 func (m Metered) countSearch(r *reader) {
-	if r.meter.stepCount >= minCountedSteps {
+	if r.meter.stepCount >= MinCountedSteps {
 		m.counter.CountSteps(r.meter.stepCount)
 	}
 }
