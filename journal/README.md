@@ -43,6 +43,7 @@ The [glossary](../docs/glossary.md) defines the terms, Polaris among them. An en
 |  | [adapters](adapters.md) | How do other systems' requests map safely onto checks? |
 | Overload | [saturation](saturation.md) | What limits the checks per second of one replica? |
 |  | [overload](overload.md) | What happens at three times the capacity? |
+|  | [bounded-work](bounded-work.md) | What keeps one caller's writes, queries and snapshots from delaying the others? |
 |  | [admission](admission.md) | How is one caller kept from hurting the others? |
 |  | [anonymous-callers](anonymous-callers.md) | What can a caller without a credential hold, and when is a connection closed? |
 |  | [state-bounds](state-bounds.md) | What keeps one caller from filling every replica, and how does a revoked tree leave the state? |
