@@ -3,6 +3,7 @@ package protocol
 import (
 	"time"
 
+	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/continuity"
 	"polaris.example/grantd/internal/protocol/recovery"
 	"polaris.example/grantd/internal/state"
@@ -63,6 +64,9 @@ func (n *Node) observeLinkHeader(from string, envelope *wire.Envelope) bool {
 		FromEpoch: envelope.FromEpoch, ToEpoch: envelope.ToEpoch, Counter: envelope.LinkCounter,
 		RunTime: time.Duration(envelope.RunTimeNanos), NeverResumes: envelope.NeverResumes,
 	}
+	if heartbeat := envelope.GetLinkHeartbeat(); heartbeat != nil {
+		header.Timebases = clock.Reading{Host: time.Duration(heartbeat.HostNanos), Counter: time.Duration(heartbeat.CounterNanos)}
+	}
 	isTrusted := n.links.ObserveMessage(from, header, getMessageKind(envelope), n.readSample(), n.sentRound)
 	if n.member != nil && envelope.GetLeaseReply() != nil {
 		n.member.discardRepliesOfImages()
@@ -99,7 +103,10 @@ func (n *Node) tickLinks() {
 // sendLinkHeartbeats saves the counters before Flush sends them.
 func (n *Node) sendLinkHeartbeats() {
 	n.environment.WriteLinks(n.links.EncodeState())
-	body := &wire.Envelope_LinkHeartbeat{LinkHeartbeat: &wire.LinkHeartbeat{}}
+	timebases := n.links.GetTimebases(n.readSample())
+	body := &wire.Envelope_LinkHeartbeat{LinkHeartbeat: &wire.LinkHeartbeat{
+		HostNanos: int64(timebases.Host), CounterNanos: int64(timebases.Counter),
+	}}
 	for _, node := range n.links.ListPeers() {
 		n.queueEnvelope(node, &wire.Envelope{Body: body})
 	}

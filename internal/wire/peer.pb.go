@@ -496,7 +496,10 @@ func (*Envelope_AppendConflict) isEnvelope_Body() {}
 
 // LinkHeartbeat says that the sender has saved the envelope's link_counter, so the recipient may increment it.
 type LinkHeartbeat struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The progress of the sender's two timebases. Only differences within an epoch are meaningful.
+	HostNanos     int64 `protobuf:"varint,1,opt,name=host_nanos,json=hostNanos,proto3" json:"host_nanos,omitempty"`
+	CounterNanos  int64 `protobuf:"varint,2,opt,name=counter_nanos,json=counterNanos,proto3" json:"counter_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -529,6 +532,20 @@ func (x *LinkHeartbeat) ProtoReflect() protoreflect.Message {
 // Deprecated: Use LinkHeartbeat.ProtoReflect.Descriptor instead.
 func (*LinkHeartbeat) Descriptor() ([]byte, []int) {
 	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LinkHeartbeat) GetHostNanos() int64 {
+	if x != nil {
+		return x.HostNanos
+	}
+	return 0
+}
+
+func (x *LinkHeartbeat) GetCounterNanos() int64 {
+	if x != nil {
+		return x.CounterNanos
+	}
+	return 0
 }
 
 // AppendConflict tells a leader that its log contradicts an entry that it has sent before, or that is committed.
@@ -2085,8 +2102,11 @@ const file_grantd_wire_v1_peer_proto_rawDesc = "" +
 	"exitNotice\x12F\n" +
 	"\x0elink_heartbeat\x18\x1b \x01(\v2\x1d.grantd.wire.v1.LinkHeartbeatH\x00R\rlinkHeartbeat\x12I\n" +
 	"\x0fappend_conflict\x18\x1c \x01(\v2\x1e.grantd.wire.v1.AppendConflictH\x00R\x0eappendConflictB\x06\n" +
-	"\x04body\"\x0f\n" +
-	"\rLinkHeartbeat\"\x10\n" +
+	"\x04body\"S\n" +
+	"\rLinkHeartbeat\x12\x1d\n" +
+	"\n" +
+	"host_nanos\x18\x01 \x01(\x03R\thostNanos\x12#\n" +
+	"\rcounter_nanos\x18\x02 \x01(\x03R\fcounterNanos\"\x10\n" +
 	"\x0eAppendConflict\"A\n" +
 	"\fRelayRequest\x12\x16\n" +
 	"\x06append\x18\x01 \x01(\fR\x06append\x12\x19\n" +

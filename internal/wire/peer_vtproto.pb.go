@@ -487,6 +487,16 @@ func (m *LinkHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CounterNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CounterNanos))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.HostNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HostNanos))
+		i--
+		dAtA[i] = 0x8
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -2098,6 +2108,12 @@ func (m *LinkHeartbeat) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.HostNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HostNanos))
+	}
+	if m.CounterNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CounterNanos))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3524,6 +3540,44 @@ func (m *LinkHeartbeat) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: LinkHeartbeat: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostNanos", wireType)
+			}
+			m.HostNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HostNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CounterNanos", wireType)
+			}
+			m.CounterNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CounterNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

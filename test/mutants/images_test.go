@@ -236,4 +236,28 @@ var imageMutants = []mutant{
 		scenario:        "TestTwoFastNodesCostNoRaftID",
 		expectedFailure: `the Raft IDs are|` + healthyNodeRefuses + `|RECOVERING`,
 	},
+	{
+		name:            "host clock step never refuted",
+		edits:           []edit{{"protocol/continuity/host_step.go", "case t.isHostStepRefuted():", "case false:"}},
+		scenario:        "TestHostClockStepFailsNoCheck",
+		expectedFailure: `the Raft IDs are`,
+	},
+	{
+		name:            "two voters refute a host clock step",
+		edits:           []edit{{"protocol/continuity/host_step.go", "bothTimebasesCount >= judgeCount", "bothTimebasesCount >= 2"}},
+		scenario:        "TestSuspensionIsNotTakenForAHostClockStep",
+		expectedFailure: imageFormsMajority,
+	},
+	{
+		name:            "three counters refute a host clock step",
+		edits:           []edit{{"protocol/continuity/host_step.go", "counterCount > judgeCount", "counterCount >= judgeCount"}},
+		scenario:        "TestSuspensionIsNotTakenForAHostClockStep",
+		expectedFailure: imageFormsMajority,
+	},
+	{
+		name:            "host clock step lost in a restart",
+		edits:           []edit{{"protocol/continuity/saved.go", ".addHostStep(t.timer.pendingStep)", ""}},
+		scenario:        "TestSuspensionIsNotTakenForAHostClockStep",
+		expectedFailure: imageFormsMajority,
+	},
 }

@@ -3,6 +3,8 @@ package continuity
 import (
 	"math/rand/v2"
 	"time"
+
+	"polaris.example/grantd/internal/protocol/clock"
 )
 
 // roundTripIncrement is the most by which a peer's counter exceeds the last one received.
@@ -13,6 +15,8 @@ type Header struct {
 	FromEpoch, ToEpoch, Counter uint64
 	// RunTime is how long the sender's machine is known to have run. Only differences within an epoch are meaningful.
 	RunTime time.Duration
+	// Timebases is the result of the sender's Table.GetTimebases. Only a heartbeat has it.
+	Timebases clock.Reading
 	// NeverResumes is true if the sender cannot continue from a memory image.
 	NeverResumes bool
 }

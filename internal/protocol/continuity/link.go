@@ -46,13 +46,16 @@ type link struct {
 	// connectedRound is the highest lease round that this process had sent at connectedAt, when State became Connected.
 	connectedRound uint64
 	connectedAt    clock.Ticks
+	// latestReading is from the latest increment, and readingBeforeStep from the latest without a pending step of the host clock.
+	latestReading, readingBeforeStep peerReading
 }
 
 // event is the local state at the arrival of a message.
 type event struct {
 	instant
-	tick      clock.Ticks
-	sentRound uint64
+	tick           clock.Ticks
+	sentRound      uint64
+	hasPendingStep bool
 }
 
 func (l *link) restartTimeout(now clock.Reading) {
@@ -91,6 +94,10 @@ func (t *Table) matchEpochs(l *link, header Header, now clock.Reading) {
 
 func (t *Table) recordIncrement(l *link, header Header, now event) {
 	l.Counter.Received = header.Counter
+	l.latestReading = peerReading{counter: l.Counter, timebases: header.Timebases}
+	if !now.hasPendingStep {
+		l.readingBeforeStep = l.latestReading
+	}
 	copy(l.IncrementedAt[1:], l.IncrementedAt[:])
 	l.IncrementedAt[0] = now.Timebases
 	switch {

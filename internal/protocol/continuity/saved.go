@@ -28,7 +28,7 @@ type stateHeader struct {
 // EncodeState returns the links for the next process. It must directly follow NewTable or Tick.
 func (t *Table) EncodeState() []byte {
 	// Append fails only for a type of variable size.
-	data, _ := binary.Append(nil, binary.BigEndian, stateHeader{Format: stateFormat, Total: t.timer.total})
+	data, _ := binary.Append(nil, binary.BigEndian, stateHeader{Format: stateFormat, Total: t.timer.total.addHostStep(t.timer.pendingStep)})
 	records := make([]record, min(len(t.peerNames), (MaxStateSize-len(data))/binary.Size(record{})))
 	for index := range records {
 		records[index] = t.links[t.peerNames[index]].record

@@ -58,6 +58,8 @@ type Table struct {
 	confirmedRound uint64
 	isRolledBack   bool
 	step           witnessStep
+	// hostStepAt is the tick that found timer.pendingStep.
+	hostStepAt clock.Ticks
 }
 
 // NewTable returns a Table without peers.
@@ -109,6 +111,7 @@ func (t *Table) ListVoters() []string { return t.peerNames[:len(t.voterLinks)] }
 // Tick must be called every clock.TickInterval. It reports whether the machine was just stopped for longer than the timeout.
 func (t *Table) Tick(now Sample, hasQuorum bool) (wasStopped bool) {
 	t.tick++
+	t.judgeHostStep()
 	stall := t.timer.recordTick(now)
 	t.judgeMissedTime(hasQuorum)
 	return stall > t.config.Timeout
@@ -133,7 +136,7 @@ func (t *Table) ObserveMessage(node string, header Header, kind Kind, sample Sam
 	if l == nil {
 		return false
 	}
-	now := event{instant: t.timer.getInstant(sample), tick: t.tick, sentRound: sentRound}
+	now := event{instant: t.timer.getInstant(sample), tick: t.tick, sentRound: sentRound, hasPendingStep: t.timer.getPendingStep(sample) > 0}
 	if t.isExpired(l, now.Timebases) {
 		l.markInterrupted()
 	}
@@ -145,7 +148,7 @@ func (t *Table) ObserveMessage(node string, header Header, kind Kind, sample Sam
 	}
 	// A check replica is part of no majority, so its image can undo nothing.
 	isExempt := l.neverResumes || !slices.Contains(t.voterLinks, l)
-	return (isExempt || isValid && l.State == Trusted) && !t.isRolledBack && !t.HasUnexplainedStep()
+	return (isExempt || isValid && l.State == Trusted && !now.hasPendingStep) && !t.isRolledBack && !t.HasUnexplainedStep()
 }
 
 // observeHeader reports whether header continues the link.

@@ -38,6 +38,8 @@ type timer struct {
 	lastTick Sample
 	// previousTick precedes lastTick.
 	previousTick clock.Reading
+	// pendingStep is the step of the host clock that total omits (host_step.go).
+	pendingStep time.Duration
 }
 
 func getStep(start, end time.Duration) time.Duration {
@@ -67,13 +69,19 @@ func (t *timer) getInstant(now Sample) instant {
 	default:
 		result.Measured += min(faster, clock.TickInterval)
 	}
-	return result
+	return result.addHostStep(-t.getHostStep(now))
 }
 
 // recordTick returns the time since the previous tick for which nothing shows that the machine ran.
 func (t *timer) recordTick(now Sample) (stall time.Duration) {
 	previous := t.total
 	t.total = t.getInstant(now)
+	// The heartbeats that refute one step say nothing of a later one.
+	isSecondStep := t.pendingStep > 0 && t.getHostStep(now) > 0
+	t.pendingStep = t.getPendingStep(now)
+	if isSecondStep {
+		t.countPendingStep()
+	}
 	t.previousTick, t.lastTick = t.lastTick.Reading, now
 	return t.total.Timebases.MinElapsedSince(previous.Timebases) - (t.total.RunTime - previous.RunTime)
 }

@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestHostClockStepFailsNoCheck(t *testing.T) {
+	for _, test := range []struct{ steppedNames, deadNames []string }{
+		{[]string{"a1"}, nil},
+		{[]string{"b1", "b2"}, nil},
+		{[]string{"a1"}, []string{"b2"}},
+		{nodeNames[:voterCount], nil},
+	} {
+		for _, step := range []time.Duration{minImageAge, 48 * time.Hour, -48 * time.Hour} {
+			t.Run(fmt.Sprintf("%v/%+v", step, test), func(t *testing.T) {
+				s := newScenario(t, Options{Seed: 1, CheckReplicaCount: 1})
+				dead := s.getMachines(test.deadNames...)
+				for _, m := range dead {
+					m.killProcess()
+				}
+				running := s.getOthers(dead...)
+				s.requireGrant(running[0], time.Hour)
+				s.runFor(failoverTimeout)
+				previousIDs := listRaftIDs(running)
+				for _, m := range append(s.getMachines(test.steppedNames...), s.machines[voterCount]) {
+					m.hostClock.BaseValue += step
+				}
+				// A step ahead ends all clock evidence.
+				s.runFor(300 * time.Millisecond)
+				s.streamChecks(running, 4*time.Second, s.expectAllowed)
+				s.runFor(4 * time.Second)
+				s.verifyService(running)
+				s.expectRaftIDs(running, previousIDs)
+			})
+		}
+	}
+}
+
+// Only the host clock of a1 counts its suspension, which therefore looks like a step. The two images show no gap.
+func TestSuspensionIsNotTakenForAHostClockStep(t *testing.T) {
+	for name, test := range map[string]struct{ suspendedNames, frozenHostNames []string }{
+		"a2 is suspended too":        {[]string{"a1", "a2"}, nil},
+		"a2 has a frozen host clock": {[]string{"a1"}, []string{"a2"}},
+	} {
+		for _, restarts := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/restart=", restarts), func(t *testing.T) {
+				s := newShortTimeoutScenario(t)
+				b2, suspended := s.getMachine("b2"), s.getMachines(test.suspendedNames...)
+				target := s.requireGrant(b2, time.Hour)
+				for _, m := range s.getMachines(test.frozenHostNames...) {
+					m.setHostRate(0)
+				}
+				s.isolateNodes("a1", "a2")
+				suspendedAt := s.now
+				for _, m := range suspended {
+					m.clockFaulty, m.process.paused = true, true
+					m.stopTimebases()
+				}
+				resumeB1, resumeC1 := takeMemoryImage(s.getMachine("b1"), false), takeMemoryImage(s.getMachine("c1"), false)
+				s.requireRevoke(b2, target)
+				s.runFor(longSilence)
+				s.network.partitionMachines(s.getMachines("b1"), s.getMachines("c1"))
+				s.isolateNodes("b2")
+				resumeB1()
+				resumeC1()
+				for _, m := range suspended {
+					m.startTimebases()
+					m.hostClock.BaseValue += s.now - suspendedAt
+					m.process.resumeExecution()
+				}
+				if restarts {
+					s.runFor(60 * time.Millisecond)
+					restartProcesses(suspended...)
+				}
+				s.expectNoMajority(s.getOthers(b2), target)
+				s.requireRevokeSurvives()
+			})
+		}
+	}
+}

@@ -1,0 +1,88 @@
+package continuity
+
+import (
+	"time"
+
+	"polaris.example/grantd/internal/protocol/clock"
+)
+
+// A step of the host clock looks like a suspension that the counter has missed. The node ignores its peers while it
+// compares their timebases. If those refute the step, it is discarded. Otherwise it counts as a silence of every peer.
+
+const (
+	// maxHostStep is the part of a step that counts at once. A voter refutes the rest by having measured less.
+	maxHostStep = 3 * time.Second
+	// hostStepTimeout is how long the voters have to refute a step.
+	hostStepTimeout = 1000 / clock.MillisecondsPerTick
+)
+
+// peerReading is the timebases in a heartbeat, and its counter.
+type peerReading struct {
+	counter   counter
+	timebases clock.Reading
+}
+
+// getHostStep returns the progress of the host clock since lastTick that the totals omit.
+// A host clock that steps before every tick is fast, and counts in full.
+func (t *timer) getHostStep(now Sample) time.Duration {
+	if getStep(t.lastTick.Counter, now.Counter) > minPause || t.lastTick.MaxElapsedSince(t.previousTick) > minPause {
+		return 0
+	}
+	return max(0, getStep(t.lastTick.Host, now.Host)-maxHostStep)
+}
+
+func (t *timer) getPendingStep(now Sample) time.Duration { return t.pendingStep + t.getHostStep(now) }
+
+func (i instant) addHostStep(step time.Duration) instant {
+	i.Timebases.Host += step
+	i.Measured += step
+	return i
+}
+
+// GetTimebases returns Header.Timebases for a heartbeat. It includes a step that is not yet refuted.
+func (t *Table) GetTimebases(now Sample) clock.Reading {
+	return t.timer.getInstant(now).addHostStep(t.timer.getPendingStep(now)).Timebases
+}
+
+// getProgressAcrossStep returns the progress of the peer's timebases over a period that encloses the pending step.
+func (l *link) getProgressAcrossStep() (progress clock.Reading, found bool) {
+	before, after := l.readingBeforeStep, l.latestReading
+	isSameCounter := before.counter.Epoch == after.counter.Epoch && before.counter.PeerEpoch == after.counter.PeerEpoch
+	// The first increment after the step may have been in a socket buffer.
+	if !isSameCounter || after.counter.Received < before.counter.Received+2*roundTripIncrement {
+		return clock.Reading{}, false
+	}
+	return clock.Reading{Host: after.timebases.Host - before.timebases.Host, Counter: after.timebases.Counter - before.timebases.Counter}, true
+}
+
+// isHostStepRefuted reports whether a correct timebase shows no gap. Two voters can be images, so one of judgeCount
+// voters has such a timebase. With one more voter, three counters are of no image, and at most two of them are faulty.
+func (t *Table) isHostStepRefuted() bool {
+	var counterCount, bothTimebasesCount int
+	for _, l := range t.voterLinks {
+		progress, found := l.getProgressAcrossStep()
+		if found && progress.Counter <= maxHostStep {
+			counterCount++
+			if progress.Host <= maxHostStep {
+				bothTimebasesCount++
+			}
+		}
+	}
+	return bothTimebasesCount >= judgeCount || counterCount > judgeCount
+}
+
+// judgeHostStep must precede timer.recordTick, which can find a new step.
+func (t *Table) judgeHostStep() {
+	switch {
+	case t.timer.pendingStep == 0:
+		t.hostStepAt = t.tick
+	case t.isHostStepRefuted():
+		t.timer.pendingStep = 0
+	case t.tick-t.hostStepAt > hostStepTimeout:
+		t.timer.countPendingStep()
+	}
+}
+
+func (t *timer) countPendingStep() {
+	t.total, t.pendingStep = t.total.addHostStep(t.pendingStep), 0
+}
