@@ -31,8 +31,8 @@ type checkConnection struct {
 
 // checkBuffers are pooled, so that an idle connection holds none.
 type checkBuffers struct {
-	batch protocol.CheckBatch
-	body  []byte
+	batch             protocol.CheckBatch
+	body, headerLines []byte
 }
 
 var checkBufferPool = sync.Pool{New: func() any { return &checkBuffers{} }}
@@ -72,7 +72,7 @@ func (c *checkConnection) HandleInput(input []byte) (consumedCount int) {
 
 // handleRequest consumes nothing if the first request is incomplete, or if net/http must serve it.
 func (c *checkConnection) handleRequest(input []byte) (consumedCount int, isCheck bool) {
-	if !mayStartCheck(input) {
+	if !mayStartWith(input, checkRequestLine) && !mayStartWith(input, c.server.subrequestPrefix) {
 		return 0, false
 	}
 	headSize := findHeadEnd(input)
@@ -100,15 +100,15 @@ func (c *checkConnection) setHead(text []byte) bool {
 	return c.head.request != nil && !c.server.isCrossOrigin(c.head.request, c.hasTLS)
 }
 
-// startCheck returns false, and has no effect, unless the caller is verified and body is valid.
+// startCheck returns false, and has no effect, unless the caller is verified and the check is valid.
 func (c *checkConnection) startCheck(body []byte) bool {
 	buffers := checkBufferPool.Get().(*checkBuffers)
 	defer buffers.releaseBuffers()
 	credentials := authn.Credentials{Connection: c.socket, Authorization: c.head.request.Header.Get("Authorization")}
 	batch, pipeline, startedAt := &buffers.batch, c.server.api.Checks, c.GetReadyTime()
-	checks, err := codec.JSON{}.DecodeCheck(body, batch.Checks)
+	checks, isValid := c.decodeCheck(body, batch.Checks)
 	batch.Caller, batch.Checks = credentials.FindVerifiedCaller(), checks
-	if batch.Caller == nil || err != nil {
+	if batch.Caller == nil || !isValid {
 		return false
 	}
 	if !pipeline.StartChecks(batch) {
@@ -127,29 +127,53 @@ func (c *checkConnection) startCheck(body []byte) bool {
 	return true
 }
 
+func (c *checkConnection) isSubrequest() bool { return c.head.request.Method == http.MethodGet }
+
+func (c *checkConnection) decodeCheck(body []byte, checks []protocol.Check) (_ []protocol.Check, isValid bool) {
+	if c.isSubrequest() {
+		query, isValid := c.server.subrequests.ParseQuery(c.head.request)
+		return append(checks, protocol.Check{Query: query}), isValid
+	}
+	checks, err := codec.JSON{}.DecodeCheck(body, checks)
+	return checks, err == nil
+}
+
+func (b *checkBuffers) addHeader(name, value string) {
+	for _, part := range [...]string{name, ": ", value, "\r\n"} {
+		b.headerLines = append(b.headerLines, part...)
+	}
+}
+
 func (c *checkConnection) sendResult(buffers *checkBuffers, check *protocol.Check, startedAt time.Duration) {
-	statusCode := http.StatusOK
-	if check.Err == nil {
-		buffers.body = codec.JSON{}.AppendCheck(buffers.body[:0], check)
-	} else {
-		statusCode, buffers.body = check.Err.GetHTTPStatus(), encodeError(check.Err)
+	statusCode, err := http.StatusOK, check.Err
+	buffers.body, buffers.headerLines = buffers.body[:0], buffers.headerLines[:0]
+	if c.isSubrequest() {
+		statusCode, err = c.server.subrequests.DescribeCheck(check, buffers.addHeader)
+	} else if err == nil {
+		buffers.body = codec.JSON{}.AppendCheck(buffers.body, check)
+	}
+	if err != nil {
+		statusCode, buffers.body = err.GetHTTPStatus(), encodeError(err)
+	}
+	if len(buffers.body) > 0 {
+		buffers.headerLines = append(buffers.headerLines, jsonHeaderLines...)
+	}
+	for _, requestID := range c.head.request.Header[requestIDHeader] {
+		buffers.addHeader(requestIDHeader, requestID)
 	}
 	c.AppendOutput(func(output []byte) []byte {
-		return appendResponse(output, statusCode, c.head.request.Header[requestIDHeader], buffers.body)
+		return appendResponse(output, statusCode, buffers.headerLines, buffers.body)
 	})
 	c.server.checkDuration.Observe((eventloop.ReadClock() - startedAt).Seconds())
 }
 
-// appendResponse appends what net/http sends for writeJSON.
-func appendResponse(output []byte, statusCode int, requestIDs []string, body []byte) []byte {
+// appendResponse appends a response, with the headers that net/http would add.
+func appendResponse(output []byte, statusCode int, headerLines, body []byte) []byte {
 	output = strconv.AppendInt(append(output, "HTTP/1.1 "...), int64(statusCode), 10)
 	output = append(append(output, ' '), http.StatusText(statusCode)...)
 	output = time.Now().UTC().AppendFormat(append(output, "\r\nDate: "...), http.TimeFormat)
 	output = strconv.AppendInt(append(output, "\r\nContent-Length: "...), int64(len(body)), 10)
-	for _, requestID := range requestIDs {
-		output = append(append(output, "\r\n"+requestIDHeader+": "...), requestID...)
-	}
-	output = append(append(output, "\r\n"...), jsonHeaderLines...)
+	output = append(append(output, "\r\n"...), headerLines...)
 	return append(append(output, "\r\n"...), body...)
 }
 

@@ -19,13 +19,13 @@ var contentLengthLine = regexp.MustCompile(`(?i)\r\ncontent-length: (\d+)\r\n`)
 type requestHead struct {
 	// request is nil if the head is not one for a checkConnection.
 	request *http.Request
-	// prefix and suffix surround the digits of the Content-Length.
+	// prefix and suffix surround the digits of the Content-Length. They are nil for a subrequest.
 	prefix, suffix []byte
 }
 
-func mayStartCheck(input []byte) bool {
-	size := min(len(input), len(checkRequestLine))
-	return string(input[:size]) == checkRequestLine[:size]
+func mayStartWith(input []byte, prefix string) bool {
+	size := min(len(input), len(prefix))
+	return size > 0 && string(input[:size]) == prefix[:size]
 }
 
 // findHeadEnd returns the offset after the first empty line, or 0. Like net/http, it accepts a line feed without a carriage return.
@@ -38,9 +38,11 @@ func findHeadEnd(input []byte) (offset int) {
 	return 0
 }
 
-// isLoopRequest reports whether request has a body of known length, and leaves the connection as it is.
+// isLoopRequest reports whether request is a POST with a body of known length or a GET without one, and leaves the connection as it is.
 func isLoopRequest(request *http.Request) bool {
-	return request.Proto == "HTTP/1.1" && request.ContentLength > 0 && !request.Close && request.Header["Expect"] == nil
+	hasExpectedBody := request.Method == http.MethodPost && request.ContentLength > 0 ||
+		request.Method == http.MethodGet && request.ContentLength == 0
+	return request.Proto == "HTTP/1.1" && hasExpectedBody && !request.Close && request.Header["Expect"] == nil
 }
 
 // parseHead accepts only what http.Server would: it adds that type's validation to the same parser.
@@ -55,6 +57,9 @@ func parseHead(text []byte) requestHead {
 			return requestHead{}
 		}
 	}
+	if request.Method == http.MethodGet {
+		return requestHead{request: request}
+	}
 	// The parser merges equal Content-Length lines, which reuseRequest could let differ.
 	match := contentLengthLine.FindSubmatchIndex(text)
 	if match == nil || bytes.Count(bytes.ToLower(text), []byte("\ncontent-length:")) != 1 {
@@ -68,7 +73,7 @@ func parseHead(text []byte) requestHead {
 func (h *requestHead) reuseRequest(text []byte) bool {
 	rest, hasPrefix := bytes.CutPrefix(text, h.prefix)
 	digits, hasSuffix := bytes.CutSuffix(rest, h.suffix)
-	if h.request == nil || !hasPrefix || !hasSuffix {
+	if h.prefix == nil || !hasPrefix || !hasSuffix {
 		return false
 	}
 	length, err := strconv.ParseUint(string(digits), 10, 31)

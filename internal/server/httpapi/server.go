@@ -66,6 +66,9 @@ type Server struct {
 	endLifetime   context.CancelFunc
 	loops         *eventloop.Group
 	checkDuration prometheus.Observer
+	// subrequests, unless nil, serves the requests that start with subrequestPrefix.
+	subrequests      SubrequestHandler
+	subrequestPrefix string
 }
 
 // New returns a Server for api, the probes and the metrics. Connections that send checks move to loops.

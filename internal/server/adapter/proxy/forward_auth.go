@@ -7,6 +7,7 @@ import (
 
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/server"
 )
 
@@ -20,7 +21,7 @@ var settingNames = []string{resourcePrefixSetting, subjectHeaderSetting, subject
 
 type forwardAuthHandler struct{ api *server.Server }
 
-func (h forwardAuthHandler) serveSubrequest(writer http.ResponseWriter, subrequest *http.Request) error {
+func (h forwardAuthHandler) ServeSubrequest(writer http.ResponseWriter, subrequest *http.Request) error {
 	request, err := parseSubrequest(subrequest)
 	if err != nil {
 		return err
@@ -29,14 +30,36 @@ func (h forwardAuthHandler) serveSubrequest(writer http.ResponseWriter, subreque
 	if err != nil {
 		return err
 	}
-	writer.Header().Set("Cache-Control", "no-store")
-	writer.Header().Set(reasonHeader, result.reason)
-	if result.grantID != "" {
-		writer.Header().Set(grantIDHeader, result.grantID)
-	}
+	result.setHeaders(writer.Header().Set)
 	// Without a body, nginx can reuse the connection.
+	writer.Header().Set("Content-Length", "0")
 	writer.WriteHeader(result.statusCode)
 	return nil
+}
+
+func (forwardAuthHandler) ParseQuery(subrequest *http.Request) (query model.Query, isValid bool) {
+	request, err := parseSubrequest(subrequest)
+	if err != nil {
+		return model.Query{}, false
+	}
+	query, refusal, err := mapRequest(request)
+	return query, err == nil && refusal == verdict{}
+}
+
+func (forwardAuthHandler) DescribeCheck(check *protocol.Check, setHeader func(name, value string)) (statusCode int, err *apierror.Error) {
+	result, err := getVerdict(check)
+	if err == nil {
+		result.setHeaders(setHeader)
+	}
+	return result.statusCode, err
+}
+
+func (v verdict) setHeaders(setHeader func(name, value string)) {
+	setHeader("Cache-Control", "no-store")
+	setHeader(reasonHeader, v.reason)
+	if v.grantID != "" {
+		setHeader(grantIDHeader, v.grantID)
+	}
 }
 
 // parseSubrequest refuses a repeated header or setting. A proxy that appends to

@@ -48,7 +48,7 @@ type verdict struct {
 
 // Register adds the forward-auth route and the ext_authz service to api.
 func Register(api *server.Server) {
-	api.HTTP.HandleHTTP(http.MethodGet, forwardAuthPath, forwardAuthHandler{api}.serveSubrequest)
+	api.HTTP.HandleSubrequests(forwardAuthPath, forwardAuthHandler{api})
 	registerEnvoyService(api)
 }
 
