@@ -44,7 +44,6 @@ type Controller struct {
 	accounts map[string]*account
 	// sequence numbers the requests and the waits.
 	sequence uint64
-	load     recentLoad
 	memory   memoryPool
 	short    shortScheduler
 	long     longScheduler
@@ -119,9 +118,6 @@ func (c *Controller) StartRequest(subject string, class Class) (Request, *apierr
 	}
 	holder.referenceCount++
 	c.sequence++
-	c.load.requestCount++
-	holder.short[class].load.decayTo(c.load.period)
-	holder.short[class].load.requestCount++
 	r := Request{controller: c, account: holder, class: class, sequence: c.sequence}
 	err := r.addMemory(requestBytes)
 	return r, err
@@ -164,7 +160,6 @@ func (r *Request) endStep(extraCost time.Duration) {
 	now := c.getTime()
 	c.mutex.Lock()
 	cost, f := now-r.stepStart+extraCost, &r.account.short[r.class]
-	c.throttleDominantFlow(r, now, cost)
 	if r.step == shortStep {
 		c.short.endStep(f, r.class, cost)
 	} else {

@@ -187,23 +187,6 @@ func TestLargeRequestsOfOneCallerRunInSequence(t *testing.T) {
 	})
 }
 
-func TestDominantCallerLeavesHeadroomForTheRequestsOfOthers(t *testing.T) {
-	for requestsPerSecond, expected := range map[time.Duration]float64{1000: 2, 6000: 1, 20_000: 0.5} {
-		runWithController(t, 2, func(t *testing.T, c *Controller) {
-			go func() {
-				for range 3 * requestsPerSecond {
-					request, _ := c.StartRequest("quiet", Check)
-					request.Finish()
-					time.Sleep(time.Second / requestsPerSecond)
-				}
-			}()
-			if actual := measureShares(c, 3*time.Second, worker{"noisy", Check, 8, timeSlice})[0]; math.Abs(actual-expected) > 0.1 {
-				t.Errorf("beside %d requests/s: %.2f processors, expected %.2f", requestsPerSecond, actual, expected)
-			}
-		})
-	}
-}
-
 func TestOnlyOrdinaryCheckBatchesAreDecodedWithoutThrottling(t *testing.T) {
 	const stepCount, stepDuration = 2000, time.Millisecond
 	for _, testCase := range []struct {

@@ -72,7 +72,6 @@ func (r *Request) ContinueLongStep(ctx context.Context, isExpensive bool) *apier
 	c.mutex.Lock()
 	// The waiter comes first, so that the request competes for the processor that it gives up.
 	w := r.addLongWaiter(isExpensive)
-	c.throttleDominantFlow(r, now, now-r.stepStart)
 	c.endLongStep(r, now, now-r.stepStart)
 	r.step = noStep
 	return r.waitForLongStep(ctx, w)

@@ -20,10 +20,6 @@ const (
 	// maxShortCheckBytes is the largest request of class Check that is decoded in a short step. It covers a full stream message
 	// and a typical batch of 1,000. As long steps, they would be throttled to minShare by the caller's own checks.
 	maxShortCheckBytes = 192 << 10
-	// requestOverhead is the estimated processor time of a request outside its steps, and busyShare the part of the
-	// processors above which requests accumulate in the run queues. Below it, a yield only costs wake-ups.
-	requestOverhead = 15 * time.Microsecond
-	busyShare       = 0.4
 	// congestionDelay is how long a caller's input must have been waiting before it is read by rank, not by arrival.
 	congestionDelay = 20 * time.Millisecond
 )
@@ -43,8 +39,6 @@ type shortScheduler struct {
 	// virtualTime is the usage of the class that was served last.
 	virtualTime time.Duration
 	classes     [classCount]classQueue
-	// usageSinceYield is the time charged since a step last yielded to the Go scheduler.
-	usageSinceYield time.Duration
 }
 
 type classQueue struct {
@@ -63,8 +57,6 @@ type flow struct {
 	congestedAt time.Duration
 	isInHeap    bool
 	heapIndex   int
-	load        recentLoad
-	throttle    throttle
 }
 
 // StartStep waits for a processor, for work of about timeSlice at most. Within a short step
@@ -103,18 +95,14 @@ func (c *Controller) PaceInput(ctx context.Context, input Input) *apierror.Error
 
 // startShortStep has no timeout if that is 0.
 func (r *Request) startShortStep(ctx context.Context, rank int64, timeout time.Duration) *apierror.Error {
-	hasUsedSlice := r.step == shortStep
+	mustYield := r.step == shortStep
 	r.EndStep()
 	if err := getContextError(ctx); err != nil {
 		return err
 	}
 	c, f := r.controller, &r.account.short[r.class]
 	c.mutex.Lock()
-	mustYield := c.short.usageSinceYield >= timeSlice && (hasUsedSlice || c.isBusy())
-	if mustYield {
-		c.short.usageSinceYield = 0
-	}
-	if c.short.freeCount > 0 && !f.throttle.isSuspended {
+	if c.short.freeCount > 0 {
 		c.short.takeProcessor(f, r.class)
 		c.mutex.Unlock()
 	} else if err := r.waitForProcessor(ctx, rank, timeout); err != nil {
@@ -129,14 +117,6 @@ func (r *Request) startShortStep(ctx context.Context, rank int64, timeout time.D
 	}
 	r.step, r.stepStart = shortStep, c.getTime()
 	return nil
-}
-
-// isBusy requires the mutex.
-func (c *Controller) isBusy() bool {
-	now := c.getTime()
-	c.load.decayTo(int64(now / loadHalfLife))
-	usage := c.load.usage + time.Duration(c.load.requestCount)*requestOverhead
-	return float64(usage) > busyShare*c.coreCount*float64(loadHalfLife+now%loadHalfLife)
 }
 
 // waitForProcessor is called with the mutex, and releases it.
@@ -164,10 +144,10 @@ func (r *Request) waitForProcessor(ctx context.Context, rank int64, timeout time
 	})
 }
 
-// updateFlow keeps f in the heap of its class exactly while it has a waiter that may run.
+// updateFlow keeps f in the heap of its class exactly while it has a waiter.
 func (s *shortScheduler) updateFlow(f *flow, class Class) {
 	queue, wasInHeap := &s.classes[class], f.isInHeap
-	switch f.isInHeap = len(f.waiters) > 0 && !f.throttle.isSuspended; {
+	switch f.isInHeap = len(f.waiters) > 0; {
 	case f.isInHeap && wasInHeap:
 		heap.Fix(&queue.flows, f.heapIndex)
 	case f.isInHeap:
@@ -189,7 +169,6 @@ func (s *shortScheduler) takeProcessor(f *flow, class Class) {
 // endStep charges cost, and passes the processor to the next waiter.
 func (s *shortScheduler) endStep(f *flow, class Class, cost time.Duration) {
 	f.usage += cost
-	s.usageSinceYield += cost
 	s.classes[class].usage += cost * costFactors[class]
 	s.freeCount++
 	s.updateFlow(f, class)
