@@ -12,6 +12,9 @@ import (
 // RetryWindow is how long a grant exists after its expiry, measured on the time floor.
 const RetryWindow = time.Hour
 
+// CertificateBackdating makes a new certificate valid for a verifier whose clock is behind the issuer's.
+const CertificateBackdating = time.Hour
+
 // reclaimDelay keeps ended grants for checks that are answered as of a slightly older index.
 const reclaimDelay = time.Minute
 

@@ -25,6 +25,7 @@ func (l loader) loadAccess(format Format) *access.Policy {
 	l.loadNames(prefixRevokedCertificate, policy.RevokeCertificate)
 	l.loadNames(prefixSuspension, policy.SuspendSubject)
 	l.loadNames(prefixRetiredAuthority, policy.RetireAuthority)
+	l.loadReuses(policy)
 	policy.SetRecoveryCertificate(l.loadRecoveryCertificate(format))
 	return policy
 }

@@ -27,6 +27,18 @@ func (r *storeReader) getSubjectHistory(subject string) *wire.StoredSubjectHisto
 	return history
 }
 
+func (l loader) loadReuses(policy *access.Policy) {
+	prefix := newDirectoryInfixKey(infixSubjectHistory, "")
+	l.scanPrefix(prefix, func(key, value []byte) bool {
+		var history wire.StoredSubjectHistory
+		isDecoded := l.decodeValue(key, value, &history)
+		if history.ReusedIndex != 0 {
+			policy.RecordReuse(string(key[len(prefix):]), access.Reuse{Index: history.ReusedIndex, Time: model.Time(history.ReusedUnixNanos)})
+		}
+		return isDecoded
+	})
+}
+
 // hasFormerHolder reports whether the subject that user is about to get belonged to someone else.
 // Of a user that was renamed or deleted in format 2, only the suspension remains.
 func (w userWriter) hasFormerHolder(user *pb.DirectoryEntry) bool {
@@ -58,6 +70,7 @@ func (w userWriter) checkReuse(subject string) *apierror.Error {
 func (w userWriter) resetSubject(subject string) {
 	history := &wire.StoredSubjectHistory{ReusedIndex: w.summary.Index, ReusedUnixNanos: int64(w.summary.Floor)}
 	w.putValue(newDirectoryInfixKey(infixSubjectHistory, subject), history)
+	w.getMutableAccess().RecordReuse(subject, access.Reuse{Index: w.summary.Index, Time: w.summary.Floor})
 	w.removeRoles(subject)
 	for _, source := range w.listEntitlementsOfSubject(subject) {
 		w.removeFromEntitlement(subject, source)
@@ -127,7 +140,7 @@ func (w userWriter) removeFromEntitlement(subject string, source entitlement) {
 
 // isFormerAdministrator reports whether subject was reused after group appointed it.
 func (t groupTable) isFormerAdministrator(subject string, group *pb.Group) bool {
-	reusedIndex := t.getSubjectHistory(subject).ReusedIndex
+	reusedIndex := t.summary.Access.GetReuse(subject).Index
 	if reusedIndex < group.CreatedIndex {
 		return false
 	}
@@ -156,9 +169,28 @@ func (t *transaction) recordAppointment(group string) {
 	}
 }
 
+// isIssuedBy reports whether the present holder of subject issued g.
+func (t grantTable) isIssuedBy(g storedGrant, subject string) bool {
+	return g.Issuer == subject && !t.summary.Access.IsBeforeReuse(g.id, subject)
+}
+
+// isRequestedBy reports whether the present holder of subject made q.
+func (t requestTable) isRequestedBy(q storedRequest, subject string) bool {
+	return q.Requester == subject && !t.summary.Access.IsBeforeReuse(q.id, subject)
+}
+
+// isApprovedBy reports whether the present holder of subject has approved q.
+func (t requestTable) isApprovedBy(q storedRequest, subject string) bool {
+	policy := t.summary.Access
+	return slices.ContainsFunc(q.Approvals, func(approval *pb.Review) bool {
+		isByFormerHolder := policy.IsBeforeReuse(q.id, subject) && model.TimeFromProto(approval.Time) <= policy.GetReuse(subject).Time
+		return approval.Subject == subject && !isByFormerHolder
+	})
+}
+
 // excludeFormerHolders returns a request that starts after the last reuse of the caller's subject, unless the caller is an auditor.
 func (r *Reader) excludeFormerHolders(caller *wire.Caller, request *pb.QueryAuditRequest) *pb.QueryAuditRequest {
-	reusedAt := model.Time(r.getSubjectHistory(caller.GetSubject()).ReusedUnixNanos)
+	reusedAt := r.summary.Access.GetReuse(caller.GetSubject()).Time
 	if reusedAt == 0 || r.isAuditor(caller) || request.GetStartTime() != nil && model.TimeFromProto(request.StartTime) > reusedAt {
 		return request
 	}

@@ -80,7 +80,7 @@ func (o renewOperation) findTarget(e *execution) (storedGrant, *apierror.Error) 
 	}
 	subject := e.caller.GetSubject()
 	target, refusal := e.grants.findPermittedGrant(e.caller, grantIDField, o.GrantId, func(g storedGrant) bool {
-		return g.Issuer == subject || e.grants.canSeeGrant(e.caller, g)
+		return e.grants.isIssuedBy(g, subject) || e.grants.canSeeGrant(e.caller, g)
 	})
 	switch {
 	case refusal != nil:

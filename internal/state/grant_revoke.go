@@ -24,7 +24,8 @@ func (o revokeOperation) validate() *apierror.Error {
 func (o revokeOperation) execute(e *execution) *apierror.Error {
 	subject := e.caller.GetSubject()
 	target, refusal := e.grants.findPermittedGrant(e.caller, grantIDField, o.GrantId, func(g storedGrant) bool {
-		return e.summary.Access.CoversScope(e.caller, access.RoleIssuer, g.getPattern()) || g.Issuer == subject || e.grants.isHeldBy(g, subject)
+		return e.summary.Access.CoversScope(e.caller, access.RoleIssuer, g.getPattern()) ||
+			e.grants.isIssuedBy(g, subject) || e.grants.isHeldBy(g, subject)
 	})
 	if refusal != nil {
 		return refusal

@@ -3,7 +3,6 @@ package state
 import (
 	"cmp"
 	"iter"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -37,10 +36,6 @@ func (q storedRequest) getBucket() bucket {
 func (q storedRequest) getGrantID() model.ID {
 	id, _ := grantIDKind.parseID(q.GrantId)
 	return id
-}
-
-func (q storedRequest) isApprovedBy(subject string) bool {
-	return slices.ContainsFunc(q.Approvals, func(approval *pb.Review) bool { return approval.Subject == subject })
 }
 
 func (q storedRequest) toChange() *pb.Change {
@@ -111,7 +106,7 @@ func (t requestTable) findVisibleRequest(caller *wire.Caller, text string) (stor
 	q, exists := t.findRequest(id)
 	subject, isAuditor := caller.GetSubject(), t.summary.Access.HasRole(caller, access.RoleAuditor)
 	switch {
-	case exists && (isAuditor || q.Requester == subject || q.isApprovedBy(subject) || t.isApprover(caller, q)):
+	case exists && (isAuditor || t.isRequestedBy(q, subject) || t.isApprovedBy(q, subject) || t.isApprover(caller, q)):
 		return q, nil
 	case isAuditor:
 		failure = apierror.NewForField(apierror.NotFound, requestIDField, "request %s does not exist, or ended more than %s ago", text,
@@ -201,7 +196,8 @@ func (r *Reader) selectRequests(
 	switch scope {
 	case pb.ListRequestsRequest_APPROVABLE:
 		return r.listings.mergeListing(r.listings.listBuckets(getLastEndedBucket(floor)), pendingListing, after), func(q storedRequest) bool {
-			return q.State == pb.AccessRequest_PENDING && q.Requester != subject && !q.isApprovedBy(subject) && r.requests.isApprover(caller, q)
+			return q.State == pb.AccessRequest_PENDING && q.Requester != subject &&
+				!r.requests.isApprovedBy(q, subject) && r.requests.isApprover(caller, q)
 		}
 	case pb.ListRequestsRequest_ALL:
 		return func(yield func(model.ID) bool) {
@@ -217,6 +213,6 @@ func (r *Reader) selectRequests(
 			r.listings.listBuckets(ended),
 			newListing(listingByRequester, subject),
 			after,
-		), func(q storedRequest) bool { return q.Requester == subject }
+		), func(q storedRequest) bool { return r.requests.isRequestedBy(q, subject) }
 	}
 }

@@ -121,7 +121,7 @@ func (o requestAccessOperation) findEarlierRequest(e *execution) (storedRequest,
 		return storedRequest{}, nil
 	}
 	id, _ := requestIDKind.parseID(o.EarlierRequestId)
-	if earlier, exists := e.requests.findRequest(id); exists && earlier.Requester == e.caller.GetSubject() {
+	if earlier, exists := e.requests.findRequest(id); exists && e.requests.isRequestedBy(earlier, e.caller.GetSubject()) {
 		return earlier, nil
 	}
 	return storedRequest{}, apierror.NewForField(apierror.NotFound, earlierRequestField,

@@ -128,14 +128,15 @@ func (o approveRequestOperation) execute(e *execution) *apierror.Error {
 	return nil
 }
 
-// dropVoidApprovals removes the approvals of suspended subjects, of revoked certificates and of former members of a stored group.
+// dropVoidApprovals removes the approvals of suspended or reused subjects, of revoked certificates and of former members of a stored group.
 func (w requestWriter) dropVoidApprovals(q storedRequest) {
 	policy := w.summary.Access
 	for position := len(q.Approvals) - 1; position >= 0; position-- {
 		approval := q.Approvals[position]
 		hasLeftGroup := approval.StoredGroup != "" &&
 			!w.groups.isPrincipalAtFloor(&pb.Principals{StoredGroups: []string{approval.StoredGroup}}, &wire.Caller{Subject: approval.Subject})
-		if hasLeftGroup || policy.IsSuspended(approval.Subject) || policy.IsCertificateRevoked(q.stored.ApproverSerials[position]) {
+		if hasLeftGroup || !w.requests.isApprovedBy(q, approval.Subject) ||
+			policy.IsSuspended(approval.Subject) || policy.IsCertificateRevoked(q.stored.ApproverSerials[position]) {
 			q.Approvals = slices.Delete(q.Approvals, position, position+1)
 			q.stored.ApproverSerials = slices.Delete(q.stored.ApproverSerials, position, position+1)
 		}
@@ -151,7 +152,7 @@ func (w requestWriter) checkApprovable(q storedRequest) *apierror.Error {
 		return newRefusal("the approval_deadline %s of request %s may have passed", deadline, q.RequestId)
 	case w.requests.getMembershipEnd(q) <= w.interval.Latest:
 		return newRefusal("the membership of %s in group %s may have ended", model.Quote(q.Requester), model.Quote(q.StoredGroup))
-	case q.isApprovedBy(w.caller.GetSubject()):
+	case w.requests.isApprovedBy(q, w.caller.GetSubject()):
 		return newRefusal("%s has already approved request %s", model.Quote(w.caller.GetSubject()), q.RequestId)
 	case w.summary.Access.IsCertificateRevoked(q.stored.RequesterSerial):
 		return newRefusal("request %s was made with the certificate %s, which is revoked", q.RequestId, q.stored.RequesterSerial)

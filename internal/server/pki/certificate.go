@@ -19,6 +19,8 @@ import (
 	"net/url"
 	"os"
 	"time"
+
+	"polaris.example/grantd/internal/model"
 )
 
 const (
@@ -28,8 +30,6 @@ const (
 
 	// authorityLifetime also bounds the certificates that the authority issues.
 	authorityLifetime = 10 * 365 * 24 * time.Hour
-	// backdating makes a new certificate valid for a verifier whose clock is behind the issuer's.
-	backdating = time.Hour
 )
 
 // ErrNoAuthority reports that a key is not that of any authority in a file.
@@ -137,7 +137,7 @@ func createKeyPair(template *x509.Certificate, issuer *Authority) (KeyPair, erro
 	if issuer == nil {
 		issuer = &Authority{KeyPair{Certificate: template, Key: key}}
 	}
-	template.NotBefore = time.Now().Add(-backdating)
+	template.NotBefore = time.Now().Add(-model.CertificateBackdating)
 	encoded, err := x509.CreateCertificate(rand.Reader, template, issuer.Certificate, key.Public(), issuer.Key)
 	if err != nil {
 		return KeyPair{}, err

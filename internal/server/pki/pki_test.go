@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"polaris.example/grantd/internal/model"
 )
 
 func newTestAuthority(t *testing.T) (*Authority, *x509.CertPool) {
@@ -39,7 +41,9 @@ func TestServerCertificateCoversItsHostsOnly(t *testing.T) {
 	for host, isValid := range map[string]bool{
 		ServerName: true, "a1.polaris.example": true, "127.0.0.1": true, "localhost": true, "a2.polaris.example": false,
 	} {
-		_, err := pair.Certificate.Verify(x509.VerifyOptions{Roots: roots, DNSName: host, CurrentTime: time.Now().Add(-backdating / 2)})
+		_, err := pair.Certificate.Verify(
+			x509.VerifyOptions{Roots: roots, DNSName: host, CurrentTime: time.Now().Add(-model.CertificateBackdating / 2)},
+		)
 		if (err == nil) != isValid {
 			t.Errorf("verify for %s: %v, expected valid = %t", host, err, isValid)
 		}

@@ -19,6 +19,7 @@ type Policy struct {
 	// The role maps have no empty sets. At least one subject that is not suspended is an admin.
 	rolesBySubject, rolesByGroup      shardedMap[string, roleSet]
 	revokedSerials, suspendedSubjects shardedMap[string, bool]
+	reusesBySubject                   shardedMap[string, Reuse]
 	// scopes has an entry for each binding of a scoped role. Its slices are replaced, never modified.
 	scopes shardedMap[binding, []*pb.RoleScope]
 	// retiredAuthorities holds key fingerprints.
@@ -51,7 +52,8 @@ func (p *Policy) Authenticate(caller *wire.Caller, interval model.Interval) *api
 	return nil
 }
 
-// AuthenticateByFloor accepts a caller unless it is suspended, or its credential is revoked or ended at or before floor.
+// AuthenticateByFloor accepts a caller unless it is suspended, or its credential is revoked,
+// belongs to a former holder of its subject, or ended at or before floor.
 func (p *Policy) AuthenticateByFloor(caller *wire.Caller, floor model.Time) *apierror.Error {
 	if p.IsQuarantined() && !p.IsRecoveryCaller(caller) {
 		return ErrQuarantined
@@ -78,7 +80,7 @@ func (p *Policy) AuthenticateForRecovery(caller *wire.Caller, floor model.Time) 
 	if notAfter := model.Time(caller.GetNotAfterUnixNanos()); notAfter <= floor {
 		return apierror.New(apierror.Unauthenticated, "the credential of %s expired at %s", model.Quote(caller.GetSubject()), notAfter)
 	}
-	return nil
+	return p.checkPresentHolder(caller)
 }
 
 // IsCredentialValid reports whether caller's credential lasts beyond instant, unrevoked. Unlike a suspension

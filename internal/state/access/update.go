@@ -19,6 +19,7 @@ func (p *Policy) Clone() *Policy {
 	clone.scopes.markShared()
 	clone.revokedSerials.markShared()
 	clone.suspendedSubjects.markShared()
+	clone.reusesBySubject.markShared()
 	clone.retiredAuthorities = maps.Clone(p.retiredAuthorities)
 	return &clone
 }
@@ -70,6 +71,11 @@ func (p *Policy) SuspendSubject(subject string) {
 // ReinstateSubject undoes SuspendSubject.
 func (p *Policy) ReinstateSubject(subject string) {
 	p.suspendedSubjects.deleteKey(subject)
+}
+
+// RecordReuse refuses the earlier certificates of subject.
+func (p *Policy) RecordReuse(subject string, reuse Reuse) {
+	p.reusesBySubject.setValue(subject, reuse)
 }
 
 // SetRecoveryCertificate starts a quarantine or, if serialNumber is empty, ends it. An empty subject matches any.

@@ -1,0 +1,42 @@
+package access
+
+import (
+	"time"
+
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/wire"
+)
+
+// issuerClockTolerance keeps a certificate that is issued just after a reuse valid if its issuer's clock is behind.
+const issuerClockTolerance = time.Minute
+
+// Reuse is the write that passed a subject from one user of the directory to another.
+type Reuse struct {
+	Index uint64
+	Time  model.Time
+}
+
+// GetReuse returns the last reuse of subject, or the zero value.
+func (p *Policy) GetReuse(subject string) Reuse { return p.reusesBySubject.getValue(subject) }
+
+// IsBeforeReuse reports whether the grant or request with id was created while subject belonged to a former holder.
+func (p *Policy) IsBeforeReuse(id model.ID, subject string) bool {
+	return id.GetIndex() < p.GetReuse(subject).Index
+}
+
+// checkPresentHolder refuses a certificate that was issued before the last reuse of its subject, and outlasts it. Other
+// certificates must stay valid, because a lowered floor can leave a reuse in the future. A token expires soon, and may have no start.
+func (p *Policy) checkPresentHolder(caller *wire.Caller) *apierror.Error {
+	reuse := p.GetReuse(caller.GetSubject())
+	if reuse.Index == 0 || caller.GetCertificateSerial() == "" {
+		return nil
+	}
+	earliestStart := reuse.Time.Add(-model.CertificateBackdating - issuerClockTolerance)
+	if model.Time(caller.GetNotBeforeUnixNanos()) >= earliestStart || model.Time(caller.GetNotAfterUnixNanos()) <= reuse.Time {
+		return nil
+	}
+	return apierror.New(apierror.Unauthenticated,
+		"the certificate of %s was issued before that subject passed to another user at %s; issue a new one",
+		model.Quote(caller.GetSubject()), reuse.Time)
+}
