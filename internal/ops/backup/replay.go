@@ -71,6 +71,7 @@ func ReplayAudit(ctx context.Context, cluster Cluster, export io.Reader) (Replay
 func collectRevocations(ctx context.Context, present *history, export io.Reader, report *ReplayReport) ([]*pb.Write, error) {
 	var revocations []*pb.Write
 	var verifier audit.Verifier
+	var renames renameFinder
 	decoder := audit.NewDecoder(export)
 	for {
 		record, err := decoder.Decode()
@@ -95,6 +96,7 @@ func collectRevocations(ctx context.Context, present *history, export io.Reader,
 		verifier.RequiresComplete = true
 		report.LostRecordCount++
 		revocations = appendRevocations(revocations, record)
+		revocations = renames.appendDeactivations(revocations, record)
 	}
 	if report.LostRecordCount == 0 {
 		return nil, present.checkEndsAtLoss(ctx, verifier.GetReport())
@@ -113,6 +115,29 @@ func appendRevocations(revocations []*pb.Write, record *pb.AuditRecord) []*pb.Wr
 				// The restored cluster may lack the extension, and still have its grant under the extended request.
 				revoke := &pb.RevokeRequest{GrantId: event.Change.GrantId, Reason: event.Write.GetCancelRequest().GetReason()}
 				revocations = append(revocations, &pb.Write{Operation: &pb.Write_Revoke{Revoke: revoke}})
+			}
+		}
+	}
+	return revocations
+}
+
+// renameFinder matches the change of a directory user with the suspension that it caused. That has
+// the same operation ID and comes first, in another record because it is a security event.
+type renameFinder struct{ lastSuspension *pb.SuspensionRequest }
+
+// appendDeactivations deactivates each user that record renames. The restored entry has the old subject,
+// which another user may have taken. If the entry stayed active, a reinstatement would give that user its groups.
+func (f *renameFinder) appendDeactivations(revocations []*pb.Write, record *pb.AuditRecord) []*pb.Write {
+	for _, call := range record.GetCalls() {
+		for _, event := range call.GetEvents() {
+			suspension, put := event.GetWrite().GetSuspendSubject(), event.GetWrite().GetPutDirectoryEntry()
+			switch {
+			case event.GetErrorReason() != "":
+			case suspension != nil:
+				f.lastSuspension = suspension
+			case put != nil && put.GetOperationId() == f.lastSuspension.GetOperationId():
+				request := &pb.DeprovisionRequest{Kind: pb.DirectoryEntry_USER, EntryId: put.GetEntry().GetEntryId(), KeepEntry: true}
+				revocations = append(revocations, &pb.Write{Operation: &pb.Write_Deprovision{Deprovision: request}})
 			}
 		}
 	}
@@ -140,9 +165,10 @@ func newRepetition(event *pb.AuditEvent) *pb.Write {
 			Entitlement: event.GetChange().GetEntitlementId(), Reason: operation.UpdateEntitlement.GetReason(),
 		}}
 	case *pb.Write_PutActionSet:
-		// Only the part that removed authority is repeated.
-		operation.PutActionSet.Actions = event.GetChange().GetRemovedActions()
-		write.Operation = &pb.Write_RemoveActions{RemoveActions: operation.PutActionSet}
+		// Only the part that removed authority is repeated, and a removal has no precondition.
+		write.Operation = &pb.Write_RemoveActions{RemoveActions: &pb.ActionSetRequest{
+			Name: operation.PutActionSet.GetName(), Actions: event.GetChange().GetRemovedActions(), Reason: operation.PutActionSet.GetReason(),
+		}}
 	case *pb.Write_RevokeCertificate:
 		// Earlier releases accepted a serial number of over 20 octets without the prefix.
 		request := operation.RevokeCertificate

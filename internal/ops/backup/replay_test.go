@@ -82,7 +82,9 @@ func TestReplayAcceptsGapsOnlyBeforeTheLoss(t *testing.T) {
 }
 
 func TestReplayRepeatsOnlyWhatAChangeOfAnActionSetRemoved(t *testing.T) {
-	put := &pb.Write{Operation: &pb.Write_PutActionSet{PutActionSet: &pb.ActionSetRequest{Name: "viewer", Actions: []string{"get", "new"}}}}
+	put := &pb.Write{Operation: &pb.Write_PutActionSet{PutActionSet: &pb.ActionSetRequest{
+		Name: "viewer", Actions: []string{"get", "new"}, ExpectedChangedIndex: 7,
+	}}}
 	events := []*pb.AuditEvent{{Write: put, Change: &pb.Change{}}, {Write: put, Change: &pb.Change{RemovedActions: []string{"list"}}}}
 	writes := appendRevocations(nil, &pb.AuditRecord{Calls: []*pb.AuditCall{{Events: events}}})
 	expected := &pb.ActionSetRequest{Name: "viewer", Actions: []string{"list"}}
