@@ -11,7 +11,7 @@ import (
 	"polaris.example/grantd/internal/base/operationid"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
-	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/server/operationtime"
 )
 
 const (
@@ -49,21 +49,12 @@ func deriveOperationID(operationID string, offset time.Duration) string {
 	return id.String()
 }
 
-// getMetadataTime returns the zero time if failure has no such key.
-func getMetadataTime(failure *apierror.Error, key string) time.Time {
-	instant, _ := time.Parse(time.RFC3339Nano, failure.Metadata[key])
-	return instant
-}
-
 // renewOperationID returns a new ID that the cluster admits, or "" unless failure is about the timestamp of an ID.
 func renewOperationID(failure *apierror.Error) string {
-	if failure == nil || failure.Reason != apierror.OperationIDSkewed && failure.Reason != apierror.RetryWindowClosed {
-		return ""
+	if admitted, isFound := operationtime.FindAdmittedTime(failure); isFound {
+		return operationid.New(admitted)
 	}
-	if minTime := getMetadataTime(failure, state.MetadataMinOperationTime); !minTime.IsZero() {
-		return operationid.New(minTime.Add(time.Millisecond - 1)) // An ID holds whole milliseconds.
-	}
-	return operationid.New(getMetadataTime(failure, state.MetadataClusterTime))
+	return ""
 }
 
 // runWrite calls write with a new ID. No earlier submission has used that ID, so it may be replaced.
@@ -85,8 +76,8 @@ func runFormWrite(formID string, write writeFunc) (*pb.WriteResult, error) {
 	for operationID := formID; ; operationID = deriveOperationID(operationID, operationIDStep) {
 		result, err := write(operationID)
 		failure := apierror.From(err)
-		if failure == nil || failure.Reason != apierror.OperationIDSkewed ||
-			!getOperationTime(operationID).Before(getMetadataTime(failure, state.MetadataClusterTime)) {
+		admitted, isFound := operationtime.FindAdmittedTime(failure)
+		if !isFound || failure.Reason != apierror.OperationIDSkewed || !getOperationTime(operationID).Before(admitted) {
 			return result, err
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"time"
 	"unicode/utf8"
 
 	"google.golang.org/grpc"
@@ -15,6 +16,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/model/writekind"
+	"polaris.example/grantd/internal/server/operationtime"
 )
 
 const (
@@ -38,7 +40,7 @@ func newAPIClient(connection grpc.ClientConnInterface, hasFormat3 func() bool) a
 }
 
 // runWrites sends every write, and returns the first refusal that isExpected, which may be nil, does not accept.
-// It sends a write again whose log entry had no capacity for it.
+// It sends a write again whose log entry had no capacity for it, or whose new operation ID a data loss has closed.
 func (c apiClient) runWrites(ctx context.Context, isExpected func(error) bool, writes ...*pb.Write) (firstRefusal error) {
 	if len(writes) == 0 {
 		return nil
@@ -48,8 +50,7 @@ func (c apiClient) runWrites(ctx context.Context, isExpected func(error) bool, w
 		return err
 	}
 	for _, write := range writes {
-		_, operationID := writekind.GetRequest(write)
-		*operationID = operationid.New(caller.GetTimeFloor().AsTime())
+		setOperationID(write, caller.GetTimeFloor().AsTime())
 	}
 	for len(writes) > 0 {
 		batch := writes[:min(len(writes), batchSize)]
@@ -59,8 +60,13 @@ func (c apiClient) runWrites(ctx context.Context, isExpected func(error) bool, w
 			return err
 		}
 		for index, result := range response.GetResults() {
-			switch refusal := apierror.FromProto(result.GetError()); {
+			refusal := apierror.FromProto(result.GetError())
+			admittedTime, needsNewID := operationtime.FindAdmittedTime(refusal)
+			switch {
 			case refusal == nil || isExpected != nil && isExpected(refusal):
+			case needsNewID:
+				setOperationID(batch[index], admittedTime)
+				writes = append(writes, batch[index])
 			case refusal.Reason == apierror.Overloaded:
 				writes = append(writes, batch[index])
 			default:
@@ -69,6 +75,11 @@ func (c apiClient) runWrites(ctx context.Context, isExpected func(error) bool, w
 		}
 	}
 	return firstRefusal
+}
+
+func setOperationID(write *pb.Write, timestamp time.Time) {
+	_, operationID := writekind.GetRequest(write)
+	*operationID = operationid.New(timestamp)
 }
 
 func newEntryWrite(entry *pb.DirectoryEntry) *pb.Write {

@@ -45,6 +45,8 @@ type fixture struct {
 	handler http.Handler
 	// beforeCall, if set, precedes each API call of the handler. Its error fails that call.
 	beforeCall func() error
+	// elapsed is added to testTime in the next entries.
+	elapsed time.Duration
 	// alice and sre are paths.
 	aliceID, sreID, alice, sre string
 }
@@ -111,8 +113,9 @@ func (f *fixture) finishSetup() *fixture {
 func (f *fixture) raiseFormat() { f.applyEntry(&wire.LogEntry{ClusterFormat: uint32(state.Format3)}) }
 
 func (f *fixture) applyEntry(data *wire.LogEntry) state.Applied {
+	now := int64(testTime.Add(f.elapsed))
 	data.Clock = &wire.ClockRecord{
-		EarliestUnixNanos: int64(testTime), LatestUnixNanos: int64(testTime), Evidence: []*wire.Evidence{{Observation: &wire.Observation{}}},
+		EarliestUnixNanos: now, LatestUnixNanos: now, Evidence: []*wire.Evidence{{Observation: &wire.Observation{}}},
 	}
 	applied, err := f.machine.Apply([]state.Entry{{Index: f.machine.GetSummary().Index + 1, Term: 1, Data: data}})
 	testutil.RequireNoError(f.T, err)

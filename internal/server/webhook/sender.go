@@ -15,6 +15,7 @@ import (
 	"polaris.example/grantd/internal/base/operationid"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/server/operationtime"
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/wire"
 )
@@ -214,7 +215,15 @@ func (s *Sender) readDueRequests(ctx context.Context) (due []*pb.AccessRequest, 
 func (s *Sender) recordDelivery(ctx context.Context, requestID string, clusterTime time.Time) error {
 	ctx, cancel := context.WithTimeout(ctx, replicaTimeout)
 	defer cancel()
-	request := &pb.RecordNotificationRequest{OperationId: operationid.New(clusterTime), RequestId: requestID}
+	err := s.writeNotification(ctx, requestID, clusterTime)
+	if admittedTime, needsNewID := operationtime.FindAdmittedTime(apierror.From(err)); needsNewID {
+		return s.writeNotification(ctx, requestID, admittedTime)
+	}
+	return err
+}
+
+func (s *Sender) writeNotification(ctx context.Context, requestID string, operationTime time.Time) error {
+	request := &pb.RecordNotificationRequest{OperationId: operationid.New(operationTime), RequestId: requestID}
 	results, err := s.replica.Write(ctx, s.caller, []*pb.Write{{Operation: &pb.Write_RecordNotification{RecordNotification: request}}})
 	if err == nil && results[0].GetError() != nil {
 		return apierror.FromProto(results[0].Error)
