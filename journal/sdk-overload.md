@@ -32,9 +32,18 @@ the backlog. They also pass the client's own queues, so the same rule relieves a
 The fourth row shows no gain, because no check reached its timeout of 3 s. It stays for longer overloads, in which a stream was also replaced, with a handshake, for one
 check that was 8 s old. The last row was removed again.
 
-**Wrong guess: during a backlog, later hedges are always better.** In one pair of 36 s runs of `storm-outage`, with 2,000 connections and a median latency of 63 to 77 ms, the
-failover had 4,025 late checks with the factor of four and 207 before any change. The backlog was also added to the overdue delay, so new checks kept going to the dead site.
-The factor is now 1.5, and the overdue delay uses the larger of the latency and the backlog.
+**The best delay of a hedge is not settled.** In one pair of 36 s runs of `storm-outage`, with 2,000 connections and a median latency of 63 to 77 ms throughout, 5,779 checks were
+late with the factor of four and 756 before any change. The failover had 4,025 and 207 of them. The likely cause is that the backlog was also added to the overdue delay, so new
+checks kept going to the dead site. The factor is now 1.5, and the overdue delay uses the larger of the latency and the backlog. `storm-outage` was not repeated, and the
+throwaway program does not separate the two:
+
+| Version | Five replicas, 240,000/s: in time, thousands/s | Failed checks in the second after a pause of c1, at 140,000/s |
+|---|---|---|
+| No change | 176, 158, 149 | 756, 331, 8,433 |
+| Factor of four | 235, 216, 240 | 95, 542, 1,817 |
+| **Factor of 1.5** | 166, 228, 240 | 1,381, 6,493, 806 |
+
+The smaller factor stays because the larger one alone makes a hedge late from a backlog of 40 ms on.
 
 Four busy clients that offered one replica 1.8M checks a second got 1.14M in time before and 1.25M after, and had their last failure within 20 ms of the end (one run each).
 
