@@ -62,5 +62,5 @@ A check that a later one has overtaken is hedged only after 150 ms. Tests cover 
 ## Redials
 
 The first redial was immediate. It now waits for up to 2 s while another replica works. When 1,250 clients in one process lost all 5,000 connections at once, 4,552 and 3,520
-of their own checks were late before, and 6,192 and 2,930 after. **That is no gain**: the process's four cores were over 80% busy with its own handshakes in both cases. The effect on
+of their own checks were late before, and 6,192 and 2,930 after. **That is no gain**: the process's four cores were 74 to 84% busy in all four runs, against 30% before the handshakes. The effect on
 other callers of the replicas, for whom the change is meant, was not measured.
