@@ -32,6 +32,7 @@ The [glossary](../docs/glossary.md) defines the terms, Polaris among them. An en
 |  | [cpu-per-check](cpu-per-check.md) | Where does a replica's CPU go, and what stalls unary calls and a write storm? |
 | Clients and transports | [sdk-failover](sdk-failover.md) | How does the SDK batch checks and leave a silent replica? |
 |  | [sdk-overload](sdk-overload.md) | How does the SDK avoid prolonging an overload? |
+|  | [unary-grpc](unary-grpc.md) | How do unary gRPC checks avoid grpc-go, and what does a check cost an agent? |
 |  | [sdk-cpu](sdk-cpu.md) | What does a check cost the SDK, and what is the least that it could? |
 |  | [direct-stream](direct-stream.md) | Why do the SDK's checks bypass HTTP/2? |
 |  | [server-transport](server-transport.md) | What do gRPC and JSON cost, and how is overload shed? |

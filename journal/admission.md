@@ -41,6 +41,7 @@ failed, but the p99 was 13 ms beside batches of checks, 15 ms beside unary calls
   scheduler gave the rest to the noisy caller, and the others' system calls then queued in the kernel. The dominant caller is now throttled by the
   request rate of the others. Beside batches, unary calls and invalid JSON the p99 became 3.5, 6.7 and 7.0 ms (one run). The noisy caller
   had also moved to its own process, so the gain of the throttle alone is not established. Its price: a legitimate dominant caller gets a quarter of a busy replica.
+  It was [later removed](unary-grpc.md#admission).
 - **Large gRPC messages** were held twice, in a pooled buffer that was cleared without a preemption point. With one copy in an uncleared pool, and the throttle, 93 ms became 4.9 ms.
 - **Slices shared one arrival round**, so later slices were counted as quorum reads and 35% of checks seemed to have lost their lease. Each slice now starts afresh.
 - **The first `reconnect` measured the generator**, which ran 299 ms late. The noisy caller moved to its own process.

@@ -66,7 +66,7 @@ A call allocates 4.3 KB, 95% of it inside grpc-go, so a replica collected every 
 The no-op server has 1.2 ms, so the target of twice that is missed. The growth follows the rate of these checks and not all allocation, which would raise
 the peak RSS of every bulk load. This trades memory and does not remove the cause. On paper I tried answering `Check` frames in front of grpc-go. That must
 transcode HPACK, share the connection's flow-control window without a deadlock, and answer pings that grpc-go would count as abuse. It is most of a second
-HTTP/2 server, reachable before authentication, so I did not build it.
+HTTP/2 server, reachable before authentication, so I did not build it. A [smaller design](unary-grpc.md) later replaced this growth.
 
 ## A write storm
 
