@@ -41,6 +41,8 @@ type CheckBatch struct {
 	Checks []Check
 	// Yield, if set, lets TryChecks decide expensive checks, as index.Budget describes.
 	Yield func() (shouldContinue bool)
+	// HasExceededBudget is set by whoever first sets Yield, and stays set.
+	HasExceededBudget bool
 	// WaitDeadline ends the waits of the batch. Whoever waits sets it the first time.
 	WaitDeadline time.Time
 
@@ -237,8 +239,11 @@ func evaluateGroup(view *View, index uint64, interval model.Interval, group []*C
 	}
 	horizon := model.Horizon{Index: index, Floor: view.floor}
 	budget := checkindex.Budget{Yield: batch.Yield}
+	if batch.Yield == nil {
+		budget.MaxStepCount = maxGroupStepCount
+	}
 	overBudgetCount := view.checkIndex.DecideWithinBudget(queries[:len(group)], horizon, interval, decisions[:len(group)], &budget)
-	wait.isExpensive = overBudgetCount > 0 || batch.Yield == nil && budget.StepCount > maxGroupStepCount
+	wait.isExpensive = overBudgetCount > 0
 	for position, check := range group {
 		check.Decision, check.Index = decisions[position], view.releasedIndex
 		switch {

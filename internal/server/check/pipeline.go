@@ -89,7 +89,13 @@ func (p *Pipeline) DecideForwardedChecks(ctx context.Context, batch *protocol.Ch
 	defer request.Finish()
 	if cmp.Or(err, addCheckMemory(&request, len(batch.Checks))) != nil {
 		batch.Fail(errShedCheck)
-	} else if !p.tryChecks(ctx, &request, batch) {
+		return
+	}
+	tryChecks := p.tryChecks
+	if batch.HasExceededBudget {
+		tryChecks = p.tryExpensiveChecks
+	}
+	if !tryChecks(ctx, &request, batch) {
 		p.finishChecks(ctx, &request, batch)
 	}
 }
@@ -107,10 +113,13 @@ func (p *Pipeline) tryChecks(ctx context.Context, request *admission.Request, ba
 	initial, progress, isDone := *batch, *batch, true
 	var err *apierror.Error
 	for checks := range slices.Chunk(initial.Checks, SliceCheckCount) {
-		if len(initial.Checks) > maxUnscheduledCheckCount {
-			if err = request.StartStep(ctx); err != nil {
-				break
-			}
+		if initial.Yield != nil {
+			err = request.StartLongStep(ctx)
+		} else if len(initial.Checks) > maxUnscheduledCheckCount {
+			err = request.StartStep(ctx)
+		}
+		if err != nil {
+			break
 		}
 		*batch = initial
 		batch.Checks = checks
@@ -141,13 +150,16 @@ func (p *Pipeline) finishChecks(ctx context.Context, request *admission.Request,
 	}
 }
 
-// tryExpensiveChecks is tryChecks without a budget. Each further slice of a check is a long step of its caller.
+// tryExpensiveChecks is tryChecks without a budget. Each slice of a check, also the first, is a long step of its caller.
 func (p *Pipeline) tryExpensiveChecks(ctx context.Context, request *admission.Request, batch *protocol.CheckBatch) bool {
 	ctx, cancel := context.WithTimeoutCause(ctx, expensiveTimeout, errExpensiveTimeout)
 	defer cancel()
 	var err *apierror.Error
+	batch.HasExceededBudget = true
 	batch.Yield = func() bool {
-		err = request.StartLongStep(ctx)
+		if err == nil {
+			err = request.ContinueLongStep(ctx, true)
+		}
 		return err == nil
 	}
 	isDone := p.tryChecks(ctx, request, batch)

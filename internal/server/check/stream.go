@@ -41,6 +41,8 @@ type Stream struct {
 	startedAt      time.Duration
 	nextID         uint64
 	remainingCount int
+	// The next isolatedCount checks are each a slice of their own.
+	isolatedCount int
 }
 
 // sliceBuffers are pooled rather than kept per stream, so that an idle stream holds none.
@@ -113,14 +115,13 @@ func (s *Stream) AnswerSlice(rest []byte) []byte {
 	buffers := slicePool.Get().(*sliceBuffers)
 	defer buffers.releaseBuffers()
 	batch := &buffers.batch
-	batch.Caller, batch.Stamp = s.caller, s.stamp
-	batch.Checks, rest = codec.DecodeStreamChecks(rest, batch.Checks, SliceCheckCount)
+	rest, isDone := s.startSlice(batch, rest)
 	for range batch.Checks {
 		buffers.ids = append(buffers.ids, s.nextID)
 		s.nextID++
 	}
 	s.remainingCount -= len(batch.Checks)
-	if !s.pipeline.StartChecks(batch) {
+	if !isDone {
 		s.deferUndecidedChecks(buffers)
 	}
 	if len(batch.Checks) > 0 {
@@ -135,6 +136,25 @@ func (s *Stream) AnswerSlice(rest []byte) []byte {
 	s.duration.Observe((now - s.startedAt).Seconds())
 	s.utilization.observeWork(s.startedAt, now)
 	return nil
+}
+
+// startSlice decodes the next checks of message into batch, and makes the first attempt at them. A message
+// has the checks of unrelated subjects, so a slice that exceeds its budget is repeated one check at a time.
+func (s *Stream) startSlice(batch *protocol.CheckBatch, message []byte) (rest []byte, isDone bool) {
+	checkCount := SliceCheckCount
+	if s.isolatedCount > 0 {
+		checkCount = 1
+		s.isolatedCount--
+	}
+	*batch = protocol.CheckBatch{Caller: s.caller, Stamp: s.stamp, Checks: batch.Checks[:0]}
+	batch.Checks, rest = codec.DecodeStreamChecks(message, batch.Checks, checkCount)
+	isDone = s.pipeline.StartChecks(batch)
+	if isDone || len(batch.Checks) == 1 || !batch.Wait.IsExpensive() {
+		return rest, isDone
+	}
+	s.isolatedCount = len(batch.Checks)
+	clear(batch.Checks)
+	return s.startSlice(batch, message)
 }
 
 // deferUndecidedChecks makes them a pending batch, or sheds them. Either way, the checks that remain in buffers are decided.

@@ -15,6 +15,8 @@ type ForwardRequest struct {
 	Caller *wire.Caller
 	Stamp  rawValue[clock.Stamp]
 	Checks []forwardedCheck
+	// HasExceededBudget spares the replica an attempt that no scheduler limits.
+	HasExceededBudget bool
 }
 
 type forwardedCheck struct {
@@ -38,7 +40,7 @@ type forwardedResult struct {
 }
 
 func newForwardRequest(batch *protocol.CheckBatch) *ForwardRequest {
-	request := &ForwardRequest{Caller: batch.Caller, Stamp: rawValue[clock.Stamp]{batch.Stamp}}
+	request := &ForwardRequest{Caller: batch.Caller, Stamp: rawValue[clock.Stamp]{batch.Stamp}, HasExceededBudget: batch.HasExceededBudget}
 	for _, check := range batch.Checks {
 		if !check.Decided {
 			request.Checks = append(request.Checks, forwardedCheck{check.Query, check.Quorum})
@@ -48,7 +50,7 @@ func newForwardRequest(batch *protocol.CheckBatch) *ForwardRequest {
 }
 
 func (r *ForwardRequest) newBatch() *protocol.CheckBatch {
-	batch := &protocol.CheckBatch{Caller: r.Caller, Stamp: r.Stamp.value}
+	batch := &protocol.CheckBatch{Caller: r.Caller, Stamp: r.Stamp.value, HasExceededBudget: r.HasExceededBudget}
 	for _, check := range r.Checks {
 		batch.Checks = append(batch.Checks, protocol.Check{Query: check.Query, Quorum: check.Quorum})
 	}

@@ -26,6 +26,8 @@ type Budget struct {
 	Yield func() (shouldContinue bool)
 	// StepCount rises by the steps of each call.
 	StepCount int
+	// MaxStepCount, unless 0, is the work of one call after which its remaining queries are abandoned.
+	MaxStepCount int
 }
 
 // IsOverBudget reports whether decision is that of an abandoned query. It is neither an allow nor a denial.
@@ -47,7 +49,8 @@ func (x *Index) DecideWithinBudget(
 			continue
 		}
 		for position := start; position < end; position++ {
-			if !r.meter.runInSlices(budget.Yield, func() { r.decideQuery(&queries[position], nil, &decisions[position]) }) {
+			isExhausted := budget.MaxStepCount > 0 && r.meter.stepCount > budget.MaxStepCount
+			if isExhausted || !r.meter.runInSlices(budget.Yield, func() { r.decideQuery(&queries[position], nil, &decisions[position]) }) {
 				decisions[position] = model.Decision{}
 				overBudgetCount++
 			}

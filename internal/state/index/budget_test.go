@@ -1,6 +1,7 @@
 package index
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -38,6 +39,13 @@ func TestOnlyTheExpensiveQueryIsOverBudget(t *testing.T) {
 	testutil.RequireEqual(t, "IsOverBudget", IsOverBudget(decisions[1]), true)
 	testutil.RequireEqual(t, "whole slices", budget.StepCount/StepsPerSlice, 2)
 	testutil.RequireEqual(t, "reason after an abandoned scan", f.decideQuery(expensive).Reason, pb.Reason_ALLOWED)
+}
+
+func TestCallStartsNoQueryAfterItsMaxStepCount(t *testing.T) {
+	f, budget := newFixture(), Budget{MaxStepCount: 2 * StepsPerSlice}
+	_, overBudgetCount := f.decideWithinBudget(&budget, slices.Repeat([]model.Query{f.addExpensiveQuery()}, batchWidth)...)
+	testutil.RequireEqual(t, "overBudgetCount", overBudgetCount, batchWidth)
+	testutil.RequireEqual(t, "whole slices", budget.StepCount/StepsPerSlice, 2)
 }
 
 func TestExpensiveQueryYieldsAfterEachSlice(t *testing.T) {

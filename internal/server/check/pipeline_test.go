@@ -1,0 +1,41 @@
+package check
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/protocol"
+	"polaris.example/grantd/internal/server/admission"
+)
+
+// countingBackend decides every check at its first attempt.
+type countingBackend struct {
+	Backend
+	attemptCount int
+}
+
+func (b *countingBackend) TryChecks(batch *protocol.CheckBatch) bool {
+	b.attemptCount++
+	return batch.Fail(errShedCheck)
+}
+
+// Thousands of first slices, each on its own goroutine, would keep the processors from the replica's leases.
+func TestExpensiveCheckDoesNoWorkBeforeItsCallersTurn(t *testing.T) {
+	for _, checkCount := range []int{1, SliceCheckCount + 1} {
+		backend := &countingBackend{}
+		p := &Pipeline{Backend: backend, Admission: admission.NewController(1, admission.GetDefaultMemoryBytes(1))}
+		running, _ := p.Admission.StartRequest("user:mallory", admission.Check)
+		waiting, _ := p.Admission.StartRequest("user:mallory", admission.Check)
+		testutil.RequireEqual(t, "error of the first long step", running.StartLongStep(t.Context()), nil)
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+		p.tryExpensiveChecks(ctx, &waiting, &protocol.CheckBatch{Checks: make([]protocol.Check, checkCount)})
+		cancel()
+		testutil.RequireEqual(t, "attempts during another step of the caller", backend.attemptCount, 0)
+
+		running.Finish()
+		p.tryExpensiveChecks(t.Context(), &waiting, &protocol.CheckBatch{Checks: make([]protocol.Check, checkCount)})
+		testutil.RequireEqual(t, "attempts after that step", backend.attemptCount, 1+checkCount/SliceCheckCount)
+	}
+}
