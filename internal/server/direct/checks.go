@@ -9,6 +9,7 @@ import (
 	"polaris.example/grantd/internal/server/check"
 	"polaris.example/grantd/internal/server/eventloop"
 	"polaris.example/grantd/internal/server/rpc"
+	"polaris.example/grantd/internal/wire"
 	"polaris.example/grantd/internal/wire/directstream"
 	"polaris.example/grantd/internal/wire/frame"
 )
@@ -65,7 +66,11 @@ func (c *checkConnection) startMessage(input []byte) (consumedCount int, failure
 		return 0, c.checks.GetShutdownError()
 	}
 	header := frame.ParseHeader(input)
-	caller := c.credentials.FindVerifiedCaller()
+	var caller *wire.Caller
+	// Verifying a token on an anonymous connection asks the Validator, which in a check process waits for the replica.
+	if !c.credentials.HasToken() || !c.credentials.Connection.IsAnonymous() {
+		caller = c.credentials.FindVerifiedCaller()
+	}
 	if caller == nil || !c.admitFrame(header.Size) {
 		c.LeaveLoop(c.receiveMessage)
 		return 0, nil
