@@ -14,10 +14,13 @@ import (
 func newDevFaultCommand() *cobra.Command {
 	return newGroupCommand("fault", "Inject a fault into the running cluster, or end one",
 		newNodeFaultCommand("kill", "Send SIGKILL to the replica", (*devcluster.Cluster).Kill),
+		newNodeFaultCommand("kill-checks", "Send SIGKILL to the replica's check process", (*devcluster.Cluster).KillCheckProcess),
 		newNodeFaultCommand("kill-witness", "Send SIGKILL to the witness", (*devcluster.Cluster).KillWitness),
 		newNodeFaultCommand("stop", "Send SIGTERM to the replica and wait for its exit", (*devcluster.Cluster).Stop),
 		newNodeFaultCommand("start", "Start the replica and the witness, each unless it is running", (*devcluster.Cluster).Start),
 		newNodeFaultCommand("pause", "Send SIGSTOP to the replica and its check process", (*devcluster.Cluster).Pause),
+		newNodeFaultCommand("pause-replica", "Send SIGSTOP to the replica alone", (*devcluster.Cluster).PauseReplica),
+		newNodeFaultCommand("pause-checks", "Send SIGSTOP to the check process alone", (*devcluster.Cluster).PauseCheckProcess),
 		newNodeFaultCommand("resume", "Send SIGCONT to the replica and its check process", (*devcluster.Cluster).Resume),
 		newNodeFaultCommand("reboot", "Kill and start the replica and its witness", (*devcluster.Cluster).Reboot),
 		newNodeFaultCommand("backup-disk", "Make a crash-consistent copy of the node's data", (*devcluster.Cluster).BackupDisk),

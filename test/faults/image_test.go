@@ -16,27 +16,32 @@ import (
 
 var catchUpImagePattern = regexp.MustCompile(`received a transfer.*catch-up.*image`)
 
-// A replica that has fallen behind the log drops its check index while the probes are waiting for it.
-func TestReplicaBehindTheLogInstallsAnImage(t *testing.T) {
+// overflowLog makes the log drop the entries that an isolated replica needs, and returns the last write.
+func (s *scenario) overflowLog() *pb.Write {
 	// Retries fill the log but not the state. These exceed the 64 MiB that a replica retains and the 8 MiB between flushes.
 	const retryCount, resourceLength = 22, 1900
+	writes := newBatch(batchSize, func() *pb.Write {
+		write := newGrant(newSubject(), time.Hour)
+		write.GetGrant().Resource = strings.Repeat("x", resourceLength)
+		return write
+	})
+	for range retryCount {
+		if _, failure := s.requireOutcome("b1", writes...); failure != nil {
+			s.t.Fatalf("a batch of %d writes: %v", batchSize, failure)
+		}
+	}
+	return writes[batchSize-1]
+}
+
+// A replica that has fallen behind the log drops its check index while the probes are waiting for it.
+func TestReplicaBehindTheLogInstallsAnImage(t *testing.T) {
 	runScenario(t, scenarioOptions{}, func(s *scenario) {
 		previousIDs := s.getRaftIDs("c1")
 		target := s.requireGrant("c1")
 		s.requireReason(target, pb.Reason_ALLOWED, "c1")
 		s.isolate("c1")
 		s.requireWrite("a1", newRevoke(target))
-		writes := newBatch(batchSize, func() *pb.Write {
-			write := newGrant(newSubject(), time.Hour)
-			write.GetGrant().Resource = strings.Repeat("x", resourceLength)
-			return write
-		})
-		for range retryCount {
-			if _, failure := s.requireOutcome("b1", writes...); failure != nil {
-				t.Fatalf("a batch of %d writes: %v", batchSize, failure)
-			}
-		}
-		last := writes[batchSize-1]
+		last := s.overflowLog()
 		result := s.requireWrite("b1", last)
 		s.inject("heal")
 		s.requireReason(target, pb.Reason_REVOKED, "c1")

@@ -33,6 +33,12 @@ var (
 		{"partition --one-way NODE OTHERS", "heal"},
 		{"partition --one-way OTHERS NODE", "heal"},
 	}
+	// checkProcessFaults are crash faults of one of a replica's two processes.
+	checkProcessFaults = []nodeFault{
+		{"kill-checks NODE", "start NODE"},
+		{"pause-checks NODE", "resume NODE"},
+		{"pause-replica NODE", "resume NODE"},
+	}
 	// hostClockFaults are safe on a node whose witness is healthy.
 	hostClockFaults = []nodeFault{
 		{"host-clock --offset=1h NODE", "host-clock NODE"},
@@ -60,19 +66,26 @@ func (s *scenario) injectTemplate(template, node string) {
 }
 
 // runEachSeed fixes the faults and their delays. The scheduling of the processes still varies.
-func runEachSeed(t *testing.T, test func(*scenario, *rand.Rand)) {
+// Two in five seeds run a second time, with checkProcessFaults as about half of the crash faults.
+func runEachSeed(t *testing.T, test func(s *scenario, random *rand.Rand, crashFaults []nodeFault)) {
 	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+	runSeed := func(name string, seed uint64, faults []nodeFault) {
+		t.Run(fmt.Sprint(name, seed), func(t *testing.T) {
 			options := devcluster.Options{MayFreeze: seed%3 == 0, DisableLeases: seed%5 == 0}
 			if seed%2 == 0 {
 				options.RoundTrips = devcluster.DefaultRoundTrips
 			}
 			runScenario(t, scenarioOptions{cluster: options}, func(s *scenario) {
 				s.injectEach("backup-disk", voters...)
-				test(s, rand.New(rand.NewPCG(seed, 0)))
+				test(s, rand.New(rand.NewPCG(seed, 0)), faults)
 			})
 		})
+	}
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		runSeed("seed ", seed, crashFaults)
+		if seed%5 == 2 || seed%5 == 3 {
+			runSeed("check process seed ", seed, slices.Concat(crashFaults, checkProcessFaults, checkProcessFaults))
+		}
 	}
 }
 
@@ -87,7 +100,7 @@ func drawTwoVoters(random *rand.Rand) []string {
 
 func TestAnyTwoFaultyNodesStopNoOther(t *testing.T) {
 	const roundCount = 6
-	runEachSeed(t, func(s *scenario, random *rand.Rand) {
+	runEachSeed(t, func(s *scenario, random *rand.Rand, crashFaults []nodeFault) {
 		allFaults := slices.Concat(crashFaults, hostClockFaults, minorityFaults)
 		for range roundCount {
 			faulty := drawTwoVoters(random)
@@ -108,7 +121,7 @@ func TestAnyTwoFaultyNodesStopNoOther(t *testing.T) {
 // Faults overlap on any number of nodes and interrupt each other's recovery, so service is required only at the end.
 func TestOverlappingFaultsGiveNoWrongAnswer(t *testing.T) {
 	const stepCount, maxStepDelay = 60, 500 * time.Millisecond
-	runEachSeed(t, func(s *scenario, random *rand.Rand) {
+	runEachSeed(t, func(s *scenario, random *rand.Rand, crashFaults []nodeFault) {
 		minority := drawTwoVoters(random)
 		repairsByNode := map[string]string{}
 		for range stepCount {

@@ -41,4 +41,30 @@ var checkProcessMutants = []mutant{
 		scenario:        "TestCheckProcessRefusesAnExpiredCredential",
 		expectedFailure: "the check process answered: true",
 	},
+	{
+		name:            "expensive check confirmed by the clocks from before it",
+		edits:           []edit{{"protocol/check.go", "after = c.getLatestProof(batch)", "after = before"}},
+		scenario:        "TestExpensiveCheckOutlastsItsLease",
+		expectedFailure: "expected EXPIRED",
+	},
+	{
+		name:            "expensive check confirmed under the lease from before it",
+		edits:           []edit{{"protocol/check.go", "after = c.getLatestProof(batch)", "after = c.getProof(view, batch)"}},
+		scenario:        "TestExpensiveCheckOutlastsItsLease",
+		expectedFailure: "expected ALLOWED",
+	},
+	{
+		name:            "check process without the lifetime pipe",
+		edits:           []edit{{"server/checkprocess/child.go", "append(files, options.LifetimePipe)", "files"}},
+		testPackage:     "../test/faults",
+		scenario:        "TestCheckProcessEndsBeforeItsReplicaIsReportedGone",
+		expectedFailure: "has the lifetime pipe is false",
+	},
+	{
+		name:            "check process without the VMClock fence",
+		edits:           []edit{{"server/checkprocess/backend.go", "b.generation.CheckGeneration()", ""}},
+		testPackage:     "../test/faults",
+		scenario:        "TestCheckProcessAnswersNothingAfterASnapshot",
+		expectedFailure: "a check was decided|the check process has exited",
+	},
 }

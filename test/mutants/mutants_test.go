@@ -141,6 +141,7 @@ func buildTests(t *testing.T, testPackage string, edits []edit) string {
 		"test",
 		"-c",
 		"-vet=off",
+		"-tags=integration",
 		"-ldflags=-s",
 		"-overlay",
 		overlayPath,

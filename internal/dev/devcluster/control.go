@@ -39,6 +39,11 @@ const (
 	verbWipeDisk    verb = "wipe-disk"
 	verbWitness     verb = "witness"
 	verbHostClock   verb = "host-clock"
+
+	// These verbs affect only one of a replica's two processes.
+	verbKillChecks   verb = "kill-checks"
+	verbPauseChecks  verb = "pause-checks"
+	verbPauseReplica verb = "pause-replica"
 )
 
 // request is the one JSON value that a client sends on a control connection.
@@ -124,12 +129,27 @@ func (c *Cluster) Start(ctx context.Context, node string) error {
 	return c.sendRequest(ctx, request{Verb: verbStart, Node: node})
 }
 
-// Pause sends SIGSTOP to the replica and waits until all of its threads have stopped.
+// Pause sends SIGSTOP to the replica and its check process, and waits until all threads of the replica have stopped.
 func (c *Cluster) Pause(ctx context.Context, node string) error {
 	return c.sendRequest(ctx, request{Verb: verbPause, Node: node})
 }
 
-// Resume sends SIGCONT to the replica.
+// PauseReplica is Pause, except that the check process keeps running.
+func (c *Cluster) PauseReplica(ctx context.Context, node string) error {
+	return c.sendRequest(ctx, request{Verb: verbPauseReplica, Node: node})
+}
+
+// PauseCheckProcess sends SIGSTOP to the replica's check process, if it has one.
+func (c *Cluster) PauseCheckProcess(ctx context.Context, node string) error {
+	return c.sendRequest(ctx, request{Verb: verbPauseChecks, Node: node})
+}
+
+// KillCheckProcess sends SIGKILL to the replica's check process, if it has one.
+func (c *Cluster) KillCheckProcess(ctx context.Context, node string) error {
+	return c.sendRequest(ctx, request{Verb: verbKillChecks, Node: node})
+}
+
+// Resume sends SIGCONT to the replica and its check process.
 func (c *Cluster) Resume(ctx context.Context, node string) error {
 	return c.sendRequest(ctx, request{Verb: verbResume, Node: node})
 }

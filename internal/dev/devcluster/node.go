@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 
 	"polaris.example/grantd/internal/ops/daemon"
 	"polaris.example/grantd/internal/ops/deployment"
@@ -79,6 +80,12 @@ func (n *supervisedNode) handleRequest(ctx context.Context, call request) error 
 		return n.replica.stop()
 	case verbPause:
 		return n.replica.pause()
+	case verbPauseReplica:
+		return n.replica.pauseWithoutChildren()
+	case verbPauseChecks:
+		return n.replica.signalChildren(syscall.SIGSTOP)
+	case verbKillChecks:
+		return n.replica.signalChildren(syscall.SIGKILL)
 	case verbResume:
 		return n.resume(ctx)
 	case verbReboot:

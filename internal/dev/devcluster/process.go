@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -141,13 +142,21 @@ func (p *process) stop() error {
 }
 
 // pause returns once every thread has stopped, and so has finished its writes to files.
-func (p *process) pause() error {
+func (p *process) pause() error { return p.sendPause(true) }
+
+func (p *process) pauseWithoutChildren() error { return p.sendPause(false) }
+
+func (p *process) sendPause(includesChildren bool) error {
 	running := p.getRunning()
 	if running == nil {
 		return fmt.Errorf("%s is not running", p.name)
 	}
 	running.isPaused = true
-	err := unix.Kill(-running.command.Process.Pid, unix.SIGSTOP)
+	target := running.command.Process.Pid
+	if includesChildren {
+		target = -target // That names the process group.
+	}
+	err := unix.Kill(target, unix.SIGSTOP)
 	for err == nil || errors.Is(err, unix.EINTR) {
 		if err = unix.Waitid(
 			unix.P_PID,
@@ -169,6 +178,29 @@ func (p *process) resume() error {
 	}
 	running.isPaused = false
 	return unix.Kill(-running.command.Process.Pid, unix.SIGCONT)
+}
+
+func (p *process) signalChildren(signal syscall.Signal) error {
+	pid, err := p.getPID()
+	if err != nil {
+		return err
+	}
+	childPIDs, err := ListChildPIDs(pid)
+	for _, childPID := range childPIDs {
+		_ = unix.Kill(childPID, signal) // It may have exited since.
+	}
+	return err
+}
+
+// ListChildPIDs returns the children of the process parentPID that have not exited. A replica's only child is its check process.
+func ListChildPIDs(parentPID int) (childPIDs []int, err error) {
+	processes, err := procfs.AllProcs()
+	for _, candidate := range processes {
+		if stat, err := candidate.Stat(); err == nil && stat.PPID == parentPID && stat.State != "Z" {
+			childPIDs = append(childPIDs, candidate.PID)
+		}
+	}
+	return childPIDs, err
 }
 
 // pinThread restricts the calling thread to coreCount CPUs from firstCore, unless coreCount is 0.
