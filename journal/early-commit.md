@@ -48,6 +48,9 @@ The conditional commit replaces the empty append that announced the commit, and 
 
 In the last row, the three runs with under 2% of steal time had 524, 541 and 598 ms.
 
+One run of `polaris` at 3M grants, for 120 s over 300 connections and with 7% of steal time, had a revoke p99 of 124 ms and no failed check. It included the release's other changes.
+Over 5,000 connections the same four load cores were too few: the generator was 35 ms late at p99, 1.5M checks were late, and the revoke p99 was 459 ms. That run had no control.
+
 A check replica completes no majority, so a cluster with any gains nothing, and still pays for the longer interval. Its relay could pass the commit on, which is not built.
 
 ## What it broke
