@@ -89,8 +89,9 @@ type Request struct {
 	account    *account
 	class      Class
 	// sequence orders the requests by their arrival.
-	sequence uint64
-	memory   memoryUsage
+	sequence   uint64
+	memory     memoryUsage
+	hasBacklog bool
 
 	step      stepKind
 	stepStart time.Duration
@@ -118,13 +119,16 @@ func (c *Controller) StartRequest(subject string, class Class) (Request, *apierr
 	}
 	holder.referenceCount++
 	c.sequence++
-	r := Request{controller: c, account: holder, class: class, sequence: c.sequence}
+	r := Request{controller: c, account: holder, class: class, sequence: c.sequence, hasBacklog: len(holder.long.waiters) > 0}
 	err := r.addMemory(requestBytes)
 	return r, err
 }
 
 // GetSubject returns the subject of a Request that is not finished.
 func (r *Request) GetSubject() string { return r.account.subject }
+
+// HasBacklog reports whether long steps of the caller were waiting when r started.
+func (r *Request) HasBacklog() bool { return r.hasBacklog }
 
 // Finish ends any step and releases the memory. It does nothing for a zero or finished Request.
 func (r *Request) Finish() {

@@ -20,7 +20,7 @@ import (
 const (
 	// SliceCheckCount checks are decided without giving up the processor.
 	SliceCheckCount = 64
-	// maxUnscheduledCheckCount checks cost less than scheduling them would.
+	// maxUnscheduledCheckCount checks cost less than scheduling them would, unless their caller sends expensive ones.
 	maxUnscheduledCheckCount = 16
 	// checkBytes is the memory of a decoded check and of its result.
 	checkBytes = 320
@@ -115,7 +115,7 @@ func (p *Pipeline) tryChecks(ctx context.Context, request *admission.Request, ba
 	for checks := range slices.Chunk(initial.Checks, SliceCheckCount) {
 		if initial.Yield != nil {
 			err = request.StartLongStep(ctx)
-		} else if len(initial.Checks) > maxUnscheduledCheckCount {
+		} else if len(initial.Checks) > maxUnscheduledCheckCount || request.HasBacklog() {
 			err = request.StartStep(ctx)
 		}
 		if err != nil {

@@ -39,3 +39,27 @@ func TestExpensiveCheckDoesNoWorkBeforeItsCallersTurn(t *testing.T) {
 		testutil.RequireEqual(t, "attempts after that step", backend.attemptCount, 1+checkCount/SliceCheckCount)
 	}
 }
+
+// The attempt that finds a check to be expensive costs as much as a hundred cheap checks.
+func TestSingleCheckOfACallerWithABacklogWaitsForAProcessor(t *testing.T) {
+	backend := &countingBackend{}
+	p := &Pipeline{Backend: backend, Admission: admission.NewController(1, admission.GetDefaultMemoryBytes(1))}
+	startRequest := func() *admission.Request {
+		request, _ := p.Admission.StartRequest("user:mallory", admission.Check)
+		return &request
+	}
+	tryCheck := func() {
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+		defer cancel()
+		p.tryChecks(ctx, startRequest(), &protocol.CheckBatch{Checks: make([]protocol.Check, 1)})
+	}
+	testutil.RequireEqual(t, "error of the short step", startRequest().StartStep(t.Context()), nil)
+	testutil.RequireEqual(t, "error of the long step", startRequest().StartLongStep(t.Context()), nil)
+	tryCheck()
+	testutil.RequireEqual(t, "attempts without a backlog", backend.attemptCount, 1)
+
+	go func() { _ = startRequest().StartLongStep(t.Context()) }()
+	testutil.WaitUntil(t, time.Minute, "the caller has a backlog", func() bool { return startRequest().HasBacklog() })
+	tryCheck()
+	testutil.RequireEqual(t, "attempts with a backlog", backend.attemptCount, 1)
+}
