@@ -46,7 +46,7 @@ func (n *Node) getFenceReport(local recovery.Local) (recovery.Report, bool) {
 	report := recovery.Report{Phase: recovery.PhaseRecovering, OperatorAction: "Start or reconnect the other voters."}
 	switch {
 	case n.links.HasUnexplainedStep():
-		report.WaitingFor = fmt.Sprintf("three other voters: the witness is over %v ahead of this node's timebases, "+
+		report.WaitingFor = fmt.Sprintf("three other voters without a step, or all four: the witness is over %v ahead of this node's timebases, "+
 			"so this machine may have resumed from a memory image", continuity.MaxGap)
 		report.OperatorAction = "Correct the witness if it is wrong, or start or reconnect the other voters."
 	case local.IsFenced:

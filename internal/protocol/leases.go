@@ -7,6 +7,7 @@ import (
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/lease"
 	"polaris.example/grantd/internal/protocol/membership"
+	"polaris.example/grantd/internal/protocol/recovery"
 	"polaris.example/grantd/internal/protocol/relay"
 	"polaris.example/grantd/internal/protocol/sublease"
 	"polaris.example/grantd/internal/wire"
@@ -27,6 +28,7 @@ type leaseExchange struct {
 	reporter    lease.Reporter
 	propagation lease.Propagation
 	relayed     relay.Progress
+	coverage    recovery.Coverage
 	timing      reportTiming
 
 	// Each is at most the applied index, and acknowledgedIndex <= releasedIndex.
@@ -111,7 +113,7 @@ func (l *leaseExchange) handleLeaseRequest(from sender, request *wire.LeaseReque
 	}
 	reply := l.grantor.HandleRequest(l.node.getLeaseClock(), from.HolderID, decoded)
 	now := l.node.environment.ReadClocks()
-	l.member.sendTo(from.Node, from.raftID, &wire.Envelope{Body: &wire.Envelope_LeaseReply{LeaseReply: &wire.LeaseReply{
+	message := &wire.LeaseReply{
 		HolderIncarnation: from.Incarnation,
 		Round:             reply.Round,
 		BarrierIndex:      reply.BarrierIndex,
@@ -119,7 +121,9 @@ func (l *leaseExchange) handleLeaseRequest(from sender, request *wire.LeaseReque
 		Progress:          l.getProgress(),
 		Evidence:          l.node.tracker.GetLocalEvidence(now),
 		Baseline:          l.node.tracker.GetBaseline(now),
-	}}})
+	}
+	l.member.attachLogPosition(message)
+	l.member.sendTo(from.Node, from.raftID, &wire.Envelope{Body: &wire.Envelope_LeaseReply{LeaseReply: message}})
 }
 
 func (l *leaseExchange) handleLeaseReply(from sender, reply *wire.LeaseReply) {
@@ -129,6 +133,9 @@ func (l *leaseExchange) handleLeaseReply(from sender, reply *wire.LeaseReply) {
 		return
 	}
 	l.holder.ObserveReply(from.raftID, lease.Reply{Round: reply.Round, BarrierIndex: reply.BarrierIndex, Granted: reply.Granted})
+	if l.node.links.HasUntrustedVoter() {
+		l.coverage.ObserveReply(from.raftID, reply)
+	}
 	// A refused renewal means that writes wait for this replica. Returning the
 	// lease ends their wait now instead of at its expiry.
 	if !reply.Granted && l.holder.HasLease(from.raftID) {

@@ -60,18 +60,30 @@ func (n *Node) observeLinkHeader(from string, envelope *wire.Envelope) bool {
 	if from == n.config.Node {
 		return true
 	}
+	now := n.readSample()
 	header := continuity.Header{
 		FromEpoch: envelope.FromEpoch, ToEpoch: envelope.ToEpoch, Counter: envelope.LinkCounter,
 		RunTime: time.Duration(envelope.RunTimeNanos), NeverResumes: envelope.NeverResumes,
 	}
 	if heartbeat := envelope.GetLinkHeartbeat(); heartbeat != nil {
 		header.Timebases = clock.Reading{Host: time.Duration(heartbeat.HostNanos), Counter: time.Duration(heartbeat.CounterNanos)}
+		header.HasUnexplainedStep = heartbeat.HasUnexplainedStep
+		n.tracker.ObserveReplacement(from, heartbeat.Baseline, now.Reading)
 	}
-	isTrusted := n.links.ObserveMessage(from, header, getMessageKind(envelope), n.readSample(), n.sentRound)
+	isTrusted := n.links.ObserveMessage(from, header, getMessageKind(envelope), now, n.sentRound)
 	if n.member != nil && envelope.GetLeaseReply() != nil {
 		n.member.discardRepliesOfImages()
 	}
-	return isTrusted
+	return isTrusted && !n.isEarlierReleaseBehind(envelope, now.Reading)
+}
+
+// isEarlierReleaseBehind applies the rule of the second release to its messages, which have time bounds in place of a run time.
+func (n *Node) isEarlierReleaseBehind(envelope *wire.Envelope, now clock.Reading) bool {
+	// A baseline that contradicts the witness may be wrong, and must not keep this node from learning of an accepted time.
+	if envelope.LinkCounter != 0 || envelope.LatestUnixNanos == 0 || n.tracker.GetSavedBaseline().GetRefusingStep() {
+		return false
+	}
+	return envelope.LatestUnixNanos < n.tracker.GetBaseline(now).GetEarliestUnixNanos()-int64(continuity.MaxGap)
 }
 
 // discardRepliesOfImages keeps a reply that reveals an image from completing a majority with that image.
@@ -80,6 +92,31 @@ func (m *raftMember) discardRepliesOfImages() {
 		if member.Role != wire.Member_LEARNER && m.node.links.IsBehind(member.Node) {
 			m.leases.holder.DiscardReplies(member.RaftId)
 		}
+	}
+}
+
+func (m *raftMember) attachLogPosition(reply *wire.LeaseReply) {
+	if c := m.consensus; c != nil {
+		reply.LastIndex = c.lastIndex
+		reply.Term, reply.LeaderRaftId = c.leader.Term, c.leader.RaftID
+	} else {
+		reply.LastIndex, _ = m.node.disk.getLogPosition()
+		reply.Term = m.node.disk.GetMetadata().Term
+	}
+}
+
+// restoreTrust trusts the ignored voters that can no longer undo an entry by what they may have forgotten.
+func (m *raftMember) restoreTrust() {
+	if !m.node.links.HasUntrustedVoter() {
+		return
+	}
+	covered := m.leases.coverage.AdvanceRound(m.quorum, m.node.summary.Index)
+	switch {
+	case covered.Round == 0:
+	case covered.CoversAll:
+		m.node.links.TrustPeers(covered.Round - 1)
+	case covered.LeaderID != 0:
+		m.node.links.TrustPeer(m.findNodeName(covered.LeaderID), covered.Round-1)
 	}
 }
 
@@ -103,9 +140,11 @@ func (n *Node) tickLinks() {
 // sendLinkHeartbeats saves the counters before Flush sends them.
 func (n *Node) sendLinkHeartbeats() {
 	n.environment.WriteLinks(n.links.EncodeState())
-	timebases := n.links.GetTimebases(n.readSample())
+	now := n.readSample()
+	timebases := n.links.GetTimebases(now)
 	body := &wire.Envelope_LinkHeartbeat{LinkHeartbeat: &wire.LinkHeartbeat{
 		HostNanos: int64(timebases.Host), CounterNanos: int64(timebases.Counter),
+		HasUnexplainedStep: n.links.HasUnexplainedStep(), Baseline: n.tracker.GetBaseline(now.Reading),
 	}}
 	for _, node := range n.links.ListPeers() {
 		n.queueEnvelope(node, &wire.Envelope{Body: body})

@@ -231,6 +231,10 @@ func (n *Node) ObservePoll(poll clock.Poll) {
 		n.member.leases.returnLeases()
 	}
 	n.witnessBootID = poll.BootID
+	// Until the voters have explained a step, the old baseline is what shows it.
+	if !n.links.HasUnexplainedStep() {
+		n.tracker.AdoptReplacement()
+	}
 	n.tracker.ObserveLocal(poll, n.summary.Floor)
 	_, isAhead := n.tracker.GetTimeAfterForwardStep()
 	n.links.SetWitnessAhead(isAhead, n.sentRound)

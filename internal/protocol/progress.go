@@ -62,6 +62,7 @@ func (l *leaseExchange) advanceRelease(now time.Duration) {
 		l.node.links.ObserveConfirmedRound(round)
 	}
 	l.confirmedRound = round
+	l.member.restoreTrust()
 }
 
 // getReadIndex returns the index as of which checks are decided. It includes the membership whose majority they count.

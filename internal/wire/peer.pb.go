@@ -498,8 +498,12 @@ func (*Envelope_AppendConflict) isEnvelope_Body() {}
 type LinkHeartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The progress of the sender's two timebases. Only differences within an epoch are meaningful.
-	HostNanos     int64 `protobuf:"varint,1,opt,name=host_nanos,json=hostNanos,proto3" json:"host_nanos,omitempty"`
-	CounterNanos  int64 `protobuf:"varint,2,opt,name=counter_nanos,json=counterNanos,proto3" json:"counter_nanos,omitempty"`
+	HostNanos    int64 `protobuf:"varint,1,opt,name=host_nanos,json=hostNanos,proto3" json:"host_nanos,omitempty"`
+	CounterNanos int64 `protobuf:"varint,2,opt,name=counter_nanos,json=counterNanos,proto3" json:"counter_nanos,omitempty"`
+	// The sender's witness shows time that its timebases may have missed.
+	HasUnexplainedStep bool `protobuf:"varint,3,opt,name=has_unexplained_step,json=hasUnexplainedStep,proto3" json:"has_unexplained_step,omitempty"`
+	// Unset while the sender has none.
+	Baseline      *Baseline `protobuf:"bytes,4,opt,name=baseline,proto3" json:"baseline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -546,6 +550,20 @@ func (x *LinkHeartbeat) GetCounterNanos() int64 {
 		return x.CounterNanos
 	}
 	return 0
+}
+
+func (x *LinkHeartbeat) GetHasUnexplainedStep() bool {
+	if x != nil {
+		return x.HasUnexplainedStep
+	}
+	return false
+}
+
+func (x *LinkHeartbeat) GetBaseline() *Baseline {
+	if x != nil {
+		return x.Baseline
+	}
+	return nil
 }
 
 // AppendConflict tells a leader that its log contradicts an entry that it has sent before, or that is committed.
@@ -1160,7 +1178,11 @@ type LeaseReply struct {
 	Progress          *Progress              `protobuf:"bytes,5,opt,name=progress,proto3" json:"progress,omitempty"`
 	Evidence          *Evidence              `protobuf:"bytes,6,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	// Unset while the sender has none, and by the first release.
-	Baseline      *Baseline `protobuf:"bytes,14,opt,name=baseline,proto3" json:"baseline,omitempty"`
+	Baseline *Baseline `protobuf:"bytes,14,opt,name=baseline,proto3" json:"baseline,omitempty"`
+	// The sender's Raft state; last_index includes unsynced entries. All are 0 from the first two releases.
+	LastIndex     uint64 `protobuf:"varint,15,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	Term          uint64 `protobuf:"varint,16,opt,name=term,proto3" json:"term,omitempty"`
+	LeaderRaftId  uint64 `protobuf:"fixed64,17,opt,name=leader_raft_id,json=leaderRaftId,proto3" json:"leader_raft_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1242,6 +1264,27 @@ func (x *LeaseReply) GetBaseline() *Baseline {
 		return x.Baseline
 	}
 	return nil
+}
+
+func (x *LeaseReply) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *LeaseReply) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LeaseReply) GetLeaderRaftId() uint64 {
+	if x != nil {
+		return x.LeaderRaftId
+	}
+	return 0
 }
 
 // LeaseReturn voids the sender's leases up to and including round.
@@ -2102,11 +2145,13 @@ const file_grantd_wire_v1_peer_proto_rawDesc = "" +
 	"exitNotice\x12F\n" +
 	"\x0elink_heartbeat\x18\x1b \x01(\v2\x1d.grantd.wire.v1.LinkHeartbeatH\x00R\rlinkHeartbeat\x12I\n" +
 	"\x0fappend_conflict\x18\x1c \x01(\v2\x1e.grantd.wire.v1.AppendConflictH\x00R\x0eappendConflictB\x06\n" +
-	"\x04body\"S\n" +
+	"\x04body\"\xbb\x01\n" +
 	"\rLinkHeartbeat\x12\x1d\n" +
 	"\n" +
 	"host_nanos\x18\x01 \x01(\x03R\thostNanos\x12#\n" +
-	"\rcounter_nanos\x18\x02 \x01(\x03R\fcounterNanos\"\x10\n" +
+	"\rcounter_nanos\x18\x02 \x01(\x03R\fcounterNanos\x120\n" +
+	"\x14has_unexplained_step\x18\x03 \x01(\bR\x12hasUnexplainedStep\x124\n" +
+	"\bbaseline\x18\x04 \x01(\v2\x18.grantd.wire.v1.BaselineR\bbaseline\"\x10\n" +
 	"\x0eAppendConflict\"A\n" +
 	"\fRelayRequest\x12\x16\n" +
 	"\x06append\x18\x01 \x01(\fR\x06append\x12\x19\n" +
@@ -2153,7 +2198,7 @@ const file_grantd_wire_v1_peer_proto_rawDesc = "" +
 	"\x10exit_grace_nanos\x18\b \x01(\x03R\x0eexitGraceNanos\x12'\n" +
 	"\x0funlinked_voters\x18\x10 \x03(\tR\x0eunlinkedVoters\x12<\n" +
 	"\x1aoutside_connected_majority\x18\x11 \x01(\bR\x18outsideConnectedMajority\x12A\n" +
-	"\rcommit_timing\x18\x12 \x01(\v2\x1c.grantd.wire.v1.CommitTimingR\fcommitTiming\"\xb2\x02\n" +
+	"\rcommit_timing\x18\x12 \x01(\v2\x1c.grantd.wire.v1.CommitTimingR\fcommitTiming\"\x8b\x03\n" +
 	"\n" +
 	"LeaseReply\x12-\n" +
 	"\x12holder_incarnation\x18\x01 \x01(\x06R\x11holderIncarnation\x12\x14\n" +
@@ -2162,7 +2207,11 @@ const file_grantd_wire_v1_peer_proto_rawDesc = "" +
 	"\agranted\x18\x04 \x01(\bR\agranted\x124\n" +
 	"\bprogress\x18\x05 \x01(\v2\x18.grantd.wire.v1.ProgressR\bprogress\x124\n" +
 	"\bevidence\x18\x06 \x01(\v2\x18.grantd.wire.v1.EvidenceR\bevidence\x124\n" +
-	"\bbaseline\x18\x0e \x01(\v2\x18.grantd.wire.v1.BaselineR\bbaseline\"#\n" +
+	"\bbaseline\x18\x0e \x01(\v2\x18.grantd.wire.v1.BaselineR\bbaseline\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x0f \x01(\x04R\tlastIndex\x12\x12\n" +
+	"\x04term\x18\x10 \x01(\x04R\x04term\x12$\n" +
+	"\x0eleader_raft_id\x18\x11 \x01(\x06R\fleaderRaftId\"#\n" +
 	"\vLeaseReturn\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\"_\n" +
 	"\x0fProposalRefusal\x12-\n" +
@@ -2287,8 +2336,8 @@ var file_grantd_wire_v1_peer_proto_goTypes = []any{
 	(*DiskEvidence)(nil),      // 19: grantd.wire.v1.DiskEvidence
 	(*TransferRequest)(nil),   // 20: grantd.wire.v1.TransferRequest
 	(*Proposal)(nil),          // 21: grantd.wire.v1.Proposal
-	(*Evidence)(nil),          // 22: grantd.wire.v1.Evidence
-	(*Baseline)(nil),          // 23: grantd.wire.v1.Baseline
+	(*Baseline)(nil),          // 22: grantd.wire.v1.Baseline
+	(*Evidence)(nil),          // 23: grantd.wire.v1.Evidence
 	(*Caller)(nil),            // 24: grantd.wire.v1.Caller
 	(*Membership)(nil),        // 25: grantd.wire.v1.Membership
 	(*grantdv1.Node)(nil),     // 26: grantd.v1.Node
@@ -2307,30 +2356,31 @@ var file_grantd_wire_v1_peer_proto_depIdxs = []int32{
 	9,  // 10: grantd.wire.v1.Envelope.exit_notice:type_name -> grantd.wire.v1.ExitNotice
 	2,  // 11: grantd.wire.v1.Envelope.link_heartbeat:type_name -> grantd.wire.v1.LinkHeartbeat
 	3,  // 12: grantd.wire.v1.Envelope.append_conflict:type_name -> grantd.wire.v1.AppendConflict
-	8,  // 13: grantd.wire.v1.Progress.forwarded:type_name -> grantd.wire.v1.ForwardedProgress
-	7,  // 14: grantd.wire.v1.LeaseRequest.progress:type_name -> grantd.wire.v1.Progress
-	6,  // 15: grantd.wire.v1.LeaseRequest.commit_timing:type_name -> grantd.wire.v1.CommitTiming
-	7,  // 16: grantd.wire.v1.LeaseReply.progress:type_name -> grantd.wire.v1.Progress
-	22, // 17: grantd.wire.v1.LeaseReply.evidence:type_name -> grantd.wire.v1.Evidence
-	23, // 18: grantd.wire.v1.LeaseReply.baseline:type_name -> grantd.wire.v1.Baseline
-	0,  // 19: grantd.wire.v1.Offer.condition:type_name -> grantd.wire.v1.DiskCondition
-	24, // 20: grantd.wire.v1.Offer.recovery_caller:type_name -> grantd.wire.v1.Caller
-	14, // 21: grantd.wire.v1.RecoveryProbe.offers:type_name -> grantd.wire.v1.Offer
-	25, // 22: grantd.wire.v1.RecoveryStatus.membership:type_name -> grantd.wire.v1.Membership
-	0,  // 23: grantd.wire.v1.RecoveryStatus.condition:type_name -> grantd.wire.v1.DiskCondition
-	14, // 24: grantd.wire.v1.RecoveryStatus.offer:type_name -> grantd.wire.v1.Offer
-	24, // 25: grantd.wire.v1.RecoveryStatus.recovery_caller:type_name -> grantd.wire.v1.Caller
-	26, // 26: grantd.wire.v1.RecoveryStatus.nodes:type_name -> grantd.v1.Node
-	19, // 27: grantd.wire.v1.RecoveryStatus.evidence:type_name -> grantd.wire.v1.DiskEvidence
-	17, // 28: grantd.wire.v1.RecoveryStatus.confirmed_rounds:type_name -> grantd.wire.v1.ConfirmedRound
-	18, // 29: grantd.wire.v1.RecoveryStatus.staged_nodes:type_name -> grantd.wire.v1.StagedNode
-	26, // 30: grantd.wire.v1.StagedNode.node:type_name -> grantd.v1.Node
-	24, // 31: grantd.wire.v1.StagedNode.caller:type_name -> grantd.wire.v1.Caller
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	22, // 13: grantd.wire.v1.LinkHeartbeat.baseline:type_name -> grantd.wire.v1.Baseline
+	8,  // 14: grantd.wire.v1.Progress.forwarded:type_name -> grantd.wire.v1.ForwardedProgress
+	7,  // 15: grantd.wire.v1.LeaseRequest.progress:type_name -> grantd.wire.v1.Progress
+	6,  // 16: grantd.wire.v1.LeaseRequest.commit_timing:type_name -> grantd.wire.v1.CommitTiming
+	7,  // 17: grantd.wire.v1.LeaseReply.progress:type_name -> grantd.wire.v1.Progress
+	23, // 18: grantd.wire.v1.LeaseReply.evidence:type_name -> grantd.wire.v1.Evidence
+	22, // 19: grantd.wire.v1.LeaseReply.baseline:type_name -> grantd.wire.v1.Baseline
+	0,  // 20: grantd.wire.v1.Offer.condition:type_name -> grantd.wire.v1.DiskCondition
+	24, // 21: grantd.wire.v1.Offer.recovery_caller:type_name -> grantd.wire.v1.Caller
+	14, // 22: grantd.wire.v1.RecoveryProbe.offers:type_name -> grantd.wire.v1.Offer
+	25, // 23: grantd.wire.v1.RecoveryStatus.membership:type_name -> grantd.wire.v1.Membership
+	0,  // 24: grantd.wire.v1.RecoveryStatus.condition:type_name -> grantd.wire.v1.DiskCondition
+	14, // 25: grantd.wire.v1.RecoveryStatus.offer:type_name -> grantd.wire.v1.Offer
+	24, // 26: grantd.wire.v1.RecoveryStatus.recovery_caller:type_name -> grantd.wire.v1.Caller
+	26, // 27: grantd.wire.v1.RecoveryStatus.nodes:type_name -> grantd.v1.Node
+	19, // 28: grantd.wire.v1.RecoveryStatus.evidence:type_name -> grantd.wire.v1.DiskEvidence
+	17, // 29: grantd.wire.v1.RecoveryStatus.confirmed_rounds:type_name -> grantd.wire.v1.ConfirmedRound
+	18, // 30: grantd.wire.v1.RecoveryStatus.staged_nodes:type_name -> grantd.wire.v1.StagedNode
+	26, // 31: grantd.wire.v1.StagedNode.node:type_name -> grantd.v1.Node
+	24, // 32: grantd.wire.v1.StagedNode.caller:type_name -> grantd.wire.v1.Caller
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_grantd_wire_v1_peer_proto_init() }

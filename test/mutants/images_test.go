@@ -106,8 +106,8 @@ var imageMutants = []mutant{
 		name: "absence timed from a majority",
 		edits: []edit{{
 			"protocol/continuity/table.go",
-			"t.TrustPeers(round - 1)",
-			"t.TrustPeers(round - 1); for _, l := range t.voterLinks { l.restartTimeout(t.timer.total.Timebases) }",
+			"max(t.confirmedRound, round)",
+			"max(t.confirmedRound, round); for _, l := range t.voterLinks { l.restartTimeout(t.timer.total.Timebases) }",
 		}},
 		scenario:        "TestImageOlderThanTheTimeoutFormsNoMajority/healthy_site_a",
 		expectedFailure: imageIsAnswered,
@@ -120,7 +120,7 @@ var imageMutants = []mutant{
 	},
 	{
 		name:            "confirmed round restores no trust",
-		edits:           []edit{{"protocol/continuity/table.go", "t.TrustPeers(round - 1)", ""}},
+		edits:           []edit{{"protocol/progress.go", "l.member.restoreTrust()", ""}},
 		scenario:        "TestLongBrokenLinkCostsNoRaftID",
 		expectedFailure: serviceDoesNotReturn,
 	},
@@ -259,5 +259,47 @@ var imageMutants = []mutant{
 		edits:           []edit{{"protocol/continuity/saved.go", ".addHostStep(t.timer.pendingStep)", ""}},
 		scenario:        "TestSuspensionIsNotTakenForAHostClockStep",
 		expectedFailure: imageFormsMajority,
+	},
+	{
+		name:            "confirmed round alone restores trust",
+		edits:           []edit{{"protocol/progress.go", "l.member.restoreTrust()", "if round > 0 { l.node.links.TrustPeers(round - 1) }"}},
+		scenario:        "TestImageIsNotTrustedWhileItsAcknowledgementCounts",
+		expectedFailure: imageFormsMajority,
+	},
+	{
+		name:            "trust restored before the logs are applied",
+		edits:           []edit{{"protocol/recovery/coverage.go", "reply.LastIndex <= appliedIndex", "true"}},
+		scenario:        "TestImageIsNotTrustedWhileItsAcknowledgementCounts",
+		expectedFailure: imageFormsMajority,
+	},
+	{
+		name:            "frozen voter explains a step",
+		edits:           []edit{{"protocol/continuity/missed_time.go", " && !l.latestReading.hasUnexplainedStep", ""}},
+		scenario:        "TestTwoImagesFormNoMajorityWithAFrozenSite",
+		expectedFailure: imageFormsMajority,
+	},
+	{
+		name:            "consecutive pauses taken for fast timebases",
+		edits:           []edit{{"protocol/continuity/timer.go", "witnessRunTime > maxWitnessSilence", "false"}},
+		scenario:        "TestConsecutivePausesHideNoMemoryImage/healthy_clocks",
+		expectedFailure: imageFormsMajority,
+	},
+	{
+		name:            "consecutive pauses not measured without a witness",
+		edits:           []edit{{"protocol/continuity/timer.go", "t.witnessSilence > maxWitnessSilence", "false"}},
+		scenario:        "TestConsecutivePausesHideNoMemoryImage/dead_witnesses",
+		expectedFailure: imageFormsMajority,
+	},
+	{
+		name:            "time bounds of the second release ignored",
+		edits:           []edit{{"protocol/links.go", " && !n.isEarlierReleaseBehind(envelope, now.Reading)", ""}},
+		scenario:        "TestImageOfTheSecondReleaseFormsNoMajority",
+		expectedFailure: imageFormsMajority,
+	},
+	{
+		name:            "baseline in a heartbeat ignored",
+		edits:           []edit{{"protocol/node.go", "n.tracker.AdoptReplacement()", ""}},
+		scenario:        "TestServiceReturnsAfterFreezesInTurnAndTwoReboots",
+		expectedFailure: serviceDoesNotReturn,
 	},
 }

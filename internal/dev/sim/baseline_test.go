@@ -57,3 +57,22 @@ func TestFrozenBaselinesBindNoRebootedMachine(t *testing.T) {
 		})
 	}
 }
+
+// No frozen machine can rejoin before b2, which has the only correct baseline, reboots.
+func TestServiceReturnsAfterFreezesInTurnAndTwoReboots(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, MayFreeze: true})
+	s.getMachine("c1").killProcess()
+	for _, m := range s.getMachines("a1", "a2", "b1") {
+		m.clockFaulty, m.process.paused = true, true
+		m.stopTimebases()
+		s.runFor(minImageAge)
+		m.startTimebases()
+		m.process.resumeExecution()
+	}
+	for _, m := range s.getMachines("b2", "c1") {
+		m.bootMachine()
+	}
+	s.requireReady(s.machines...)
+	s.runFor(failoverTimeout)
+	s.verifyService(s.machines)
+}

@@ -38,7 +38,7 @@ const (
 	startTime = model.Time(1_893_456_000 * time.Second)
 )
 
-var nodeNames = []string{"a1", "a2", "b1", "b2", "c1", "a3", "c2", "a4", "a5"}
+var nodeNames = []string{"a1", "a2", "b1", "b2", "c1", "a3", "c2", "a4", "a5", "b3", "b4", "b5", "b6", "c3", "c4", "c5", "c6"}
 
 // Options selects the cluster of a run.
 type Options struct {

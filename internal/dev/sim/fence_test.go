@@ -117,3 +117,54 @@ func TestLongBrokenLinkCostsNoRaftID(t *testing.T) {
 	s.verifyService(running)
 	s.expectRaftIDs(running, previousIDs)
 }
+
+// Each partition lasts about as long as the lowest timeout of a link.
+func TestFlappingLinksStopNoOtherVoter(t *testing.T) {
+	runWithSeveralSeeds(t, func(t *testing.T, seed uint64) {
+		s := newScenario(t, Options{Seed: seed, MaxFloorAge: time.Millisecond})
+		flapping, healthy := s.getMachines("b1", "b2"), s.getMachines("a1", "a2", "c1")
+		for range 6 {
+			s.network.partitionMachines(flapping, healthy)
+			s.runFor(s.drawDuration(4500*time.Millisecond, 5500*time.Millisecond))
+			s.requireGrant(healthy[0], time.Hour)
+			s.network.healPartitions()
+			s.runFor(s.drawDuration(0, 3*time.Second))
+		}
+		s.requireReady(s.machines...)
+	})
+}
+
+func TestConsecutivePausesCostNoRaftID(t *testing.T) {
+	for _, duration := range []time.Duration{1500 * time.Millisecond, 4 * time.Second, 7 * time.Second} {
+		t.Run(duration.String(), func(t *testing.T) {
+			s := newScenario(t, Options{Seed: 1})
+			running := s.getMachines("b1", "b2", "c1")
+			previousIDs := listRaftIDs(running)
+			for _, m := range s.getOthers(running...) {
+				m.killProcess()
+			}
+			for range 8 {
+				resume := pauseProcess(running[2])
+				s.runFor(duration)
+				resume()
+				s.runFor(time.Millisecond)
+			}
+			s.runFor(failoverTimeout)
+			s.verifyService(running)
+			s.expectRaftIDs(running, previousIDs)
+		})
+	}
+}
+
+// The witness page has room for the links of ten check replicas.
+func TestRollingRestartCostsNoRaftIDOfManyCheckReplicas(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, RetainLog: true, CheckReplicaCount: 12})
+	previousIDs := listRaftIDs(s.machines)
+	for _, m := range s.machines[:voterCount] {
+		restartProcesses(m)
+		s.runFor(time.Second)
+	}
+	s.runFor(failoverTimeout)
+	s.verifyService(s.machines)
+	s.expectRaftIDs(s.machines, previousIDs)
+}

@@ -52,22 +52,9 @@ func TestSuspensionIsNotTakenForAHostClockStep(t *testing.T) {
 				for _, m := range s.getMachines(test.frozenHostNames...) {
 					m.setHostRate(0)
 				}
-				s.isolateNodes("a1", "a2")
-				suspendedAt := s.now
+				duration := s.resumeTwoImagesAfterAStop(suspended, target)
 				for _, m := range suspended {
-					m.clockFaulty, m.process.paused = true, true
-					m.stopTimebases()
-				}
-				resumeB1, resumeC1 := takeMemoryImage(s.getMachine("b1"), false), takeMemoryImage(s.getMachine("c1"), false)
-				s.requireRevoke(b2, target)
-				s.runFor(longSilence)
-				s.network.partitionMachines(s.getMachines("b1"), s.getMachines("c1"))
-				s.isolateNodes("b2")
-				resumeB1()
-				resumeC1()
-				for _, m := range suspended {
-					m.startTimebases()
-					m.hostClock.BaseValue += s.now - suspendedAt
+					m.hostClock.BaseValue += duration
 					m.process.resumeExecution()
 				}
 				if restarts {

@@ -30,7 +30,6 @@ func takeMemoryImage(image *machine, advancesClocks bool) (resume func()) {
 	}
 	if !advancesClocks {
 		image.stopTimebases()
-		image.witness.wasStopped = true
 	}
 	c.machines[index] = later
 	later.startProcess()
@@ -69,7 +68,7 @@ const drainDuration = 100 * time.Millisecond
 // with faulty clocks. The others were cut off before, or at some time since, and one can have a faulty host clock.
 func resumeImageBehindPartition(m *machine) func() {
 	c := m.cluster
-	isFaulty := func(other *machine) bool { return other.clockFaulty || hasLostTime(other) || hasLostDisk(other) }
+	isFaulty := func(other *machine) bool { return other.clockFaulty || hasLostDisk(other) }
 	if c.options.MarkBeyondRestore || c.hasRestoredMajority || len(c.staleMachines) > 0 || slices.ContainsFunc(c.machines, isFaulty) {
 		return nil
 	}
@@ -130,25 +129,12 @@ func (m *machine) repairImageClocks() {
 	m.cluster.scheduleEvent(evidenceLifetime, func() { m.clockFaulty = false })
 }
 
-// hasLostTime reports whether the baseline of m may still be behind after a long stop.
-func hasLostTime(m *machine) bool {
-	if m.isReady() && !m.clockFaulty {
-		m.witness.wasStopped = false
-	}
-	return m.witness.wasStopped
-}
-
 // freezeMachineLikeAnImage freezes m for so long that it looks like a memory image, although it forgets nothing.
-// Three such baselines and two reboots would be indistinguishable from a step of all witnesses.
 func freezeMachineLikeAnImage(m *machine) func() {
-	if !canAffect(m, hasLostTime) {
-		return nil
-	}
 	repair := freezeMachine(m)
 	if repair == nil {
 		return nil
 	}
-	m.witness.wasStopped = true
 	m.cluster.scheduleFaultStep(minImageAge, repair)
 	return func() {}
 }

@@ -30,8 +30,6 @@ type witnessState struct {
 	counterOffset time.Duration
 	// uptime is the machine's monotonic clock, which drives the device.
 	uptime clock.LinearClock
-	// wasStopped is true from a stop of uptime for over continuity.MaxGap until hasLostTime finds the node ready.
-	wasStopped bool
 }
 
 // signMessage stands in for Ed25519, which would dominate the cost of a run.

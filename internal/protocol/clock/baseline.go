@@ -78,6 +78,31 @@ func (t *Tracker) GetTimeAfterForwardStep() (model.Time, bool) {
 	return model.Time(t.lastAnswer.GetLatestUnixNanos()), t.localError == errSteppedForward
 }
 
+// ObserveReplacement retains the baseline in a heartbeat of node if it admits the local witness's forward step. A frozen
+// machine gets no lease reply until it has rejoined, and by then every voter with a correct baseline may have rebooted.
+func (t *Tracker) ObserveReplacement(node string, message *wire.Baseline, now Reading) {
+	if t.localError != errSteppedForward {
+		t.replacement = baseline{}
+		return
+	}
+	if origin := t.findSource(node); origin == nil || !origin.isVoter || message == nil {
+		return
+	}
+	// The candidate is behind by the transit time, which the step limit admits.
+	candidate := baseline{isSet: true, interval: decodeBaseline(message), reading: now}
+	if candidate.checkStep(getSignedInterval(t.lastAnswer), now) == nil {
+		t.replacement = candidate
+	}
+}
+
+// AdoptReplacement makes the result of ObserveReplacement the baseline, if there is one.
+func (t *Tracker) AdoptReplacement() {
+	if t.replacement.isSet && t.localError == errSteppedForward {
+		t.baseline = t.replacement
+	}
+	t.replacement = baseline{}
+}
+
 // SetAcceptedTime sets the time that an operator last accepted; 0 if none has.
 func (t *Tracker) SetAcceptedTime(acceptedTime model.Time) { t.acceptedTime = acceptedTime }
 

@@ -65,6 +65,8 @@ type Tracker struct {
 	baseline      baseline
 	savedBaseline *wire.SavedBaseline
 	acceptedTime  model.Time
+	// replacement is a voter's baseline that admitted the forward step that the local witness still shows.
+	replacement baseline
 	// wasRefusingStep is true if the previous process ended while its witness contradicted its baseline.
 	wasRefusingStep bool
 	// firstReplyAt is when the first lease reply of another node arrived, if hasReply is true.

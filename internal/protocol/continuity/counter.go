@@ -17,6 +17,8 @@ type Header struct {
 	RunTime time.Duration
 	// Timebases is the result of the sender's Table.GetTimebases. Only a heartbeat has it.
 	Timebases clock.Reading
+	// HasUnexplainedStep is the result of the sender's Table.HasUnexplainedStep. Only a heartbeat has it.
+	HasUnexplainedStep bool
 	// NeverResumes is true if the sender cannot continue from a memory image.
 	NeverResumes bool
 }

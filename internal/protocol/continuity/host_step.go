@@ -20,6 +20,8 @@ const (
 type peerReading struct {
 	counter   counter
 	timebases clock.Reading
+	// hasUnexplainedStep is true if both timebases may have been frozen.
+	hasUnexplainedStep bool
 }
 
 // getHostStep returns the progress of the host clock since lastTick that the totals omit.
@@ -61,7 +63,7 @@ func (t *Table) isHostStepRefuted() bool {
 	var counterCount, bothTimebasesCount int
 	for _, l := range t.voterLinks {
 		progress, found := l.getProgressAcrossStep()
-		if found && progress.Counter <= maxHostStep {
+		if found && progress.Counter <= maxHostStep && !l.latestReading.hasUnexplainedStep {
 			counterCount++
 			if progress.Host <= maxHostStep {
 				bothTimebasesCount++

@@ -22,7 +22,7 @@ const (
 	Interrupted State = iota
 	// Connected means that the peer may have resumed from an image before the latest interruption ended.
 	Connected
-	// Trusted means that this node holds every write that was acknowledged before that interruption ended.
+	// Trusted means that this node holds every entry that can commit by what the peer sent before that interruption ended.
 	Trusted
 )
 
@@ -94,7 +94,7 @@ func (t *Table) matchEpochs(l *link, header Header, now clock.Reading) {
 
 func (t *Table) recordIncrement(l *link, header Header, now event) {
 	l.Counter.Received = header.Counter
-	l.latestReading = peerReading{counter: l.Counter, timebases: header.Timebases}
+	l.latestReading = peerReading{counter: l.Counter, timebases: header.Timebases, hasUnexplainedStep: header.HasUnexplainedStep}
 	if !now.hasPendingStep {
 		l.readingBeforeStep = l.latestReading
 	}

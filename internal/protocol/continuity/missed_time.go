@@ -45,11 +45,18 @@ func (t *Table) HasMissedTime() bool {
 
 // canJudgeStep reports whether judgeCount voters have answered since an unexplained step.
 func (t *Table) canJudgeStep() bool {
-	// The first increment after the step may have been in the image's socket buffers.
-	hasAnswered := func(l *link) bool {
-		return l.State != Interrupted && l.IncrementedAt[1].MaxElapsedSince(t.step.start) > 0
-	}
-	return t.HasUnexplainedStep() && t.countVoters(hasAnswered) >= judgeCount
+	return t.HasUnexplainedStep() && t.countVoters(t.hasAnsweredSinceStep) >= judgeCount
+}
+
+// hasAnsweredSinceStep omits the first increment, which may have been in the image's socket buffers.
+func (t *Table) hasAnsweredSinceStep(l *link) bool {
+	return l.State != Interrupted && l.IncrementedAt[1].MaxElapsedSince(t.step.start) > 0
+}
+
+// canExplainStep reports whether a voter that has answered would show a gap. Two images and a voter that was frozen too would not.
+func (t *Table) canExplainStep() bool {
+	isJudge := func(l *link) bool { return t.hasAnsweredSinceStep(l) && !l.latestReading.hasUnexplainedStep }
+	return t.canJudgeStep() && (t.countVoters(isJudge) >= judgeCount || t.countVoters(t.hasAnsweredSinceStep) > judgeCount)
 }
 
 // ConfirmContinuity records an operator's statement that no machine had resumed from a memory image by the time of sentRound.
@@ -85,7 +92,7 @@ func (t *Table) judgeMissedTime(hasQuorum bool) {
 			l.aheadAt = 0
 		}
 	}
-	if t.canJudgeStep() && !t.HasMissedTime() {
+	if t.canExplainStep() && !t.HasMissedTime() {
 		t.step.isExplained = true
 	}
 }

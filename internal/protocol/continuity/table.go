@@ -172,18 +172,27 @@ func (t *Table) observeHeader(l *link, header Header, kind Kind, now event) bool
 	return !t.isBehind(l) && (order != outdated || kind != Append)
 }
 
-// ObserveConfirmedRound records that this node holds every write that was acknowledged before it sent round.
+// ObserveConfirmedRound records that a majority has answered round.
 func (t *Table) ObserveConfirmedRound(round uint64) {
 	t.confirmedRound = max(t.confirmedRound, round)
-	t.TrustPeers(round - 1)
+}
+
+// HasUntrustedVoter reports whether the link to some voter is Connected.
+func (t *Table) HasUntrustedVoter() bool {
+	return t.countVoters(func(l *link) bool { return l.State == Connected }) > 0
 }
 
 // TrustPeers trusts the voters that connected before this process sent the round after sentRound.
 func (t *Table) TrustPeers(sentRound uint64) {
-	for _, l := range t.voterLinks {
-		if l.State == Connected && l.connectedRound <= sentRound {
-			l.State = Trusted
-		}
+	for _, voter := range t.ListVoters() {
+		t.TrustPeer(voter, sentRound)
+	}
+}
+
+// TrustPeer is TrustPeers for one node.
+func (t *Table) TrustPeer(node string, sentRound uint64) {
+	if l := t.links[node]; l != nil && l.State == Connected && l.connectedRound <= sentRound {
+		l.State = Trusted
 	}
 }
 

@@ -79,6 +79,7 @@ func (m *testMachine) acceptsMessage(from *testMachine, kind Kind) bool {
 func (m *testMachine) confirmRound() {
 	m.sentRound++
 	m.ObserveConfirmedRound(m.sentRound)
+	m.TrustPeers(m.sentRound - 1)
 }
 
 func exchangeHeartbeats(machines ...*testMachine) {
@@ -117,7 +118,7 @@ func TestOnlyARoundAfterTheConnectionGivesTrust(t *testing.T) {
 	voter, peer := newTestMachine("a", random), newTestMachine("b", random)
 	voter.confirmRound()
 	exchangeHeartbeats(voter, peer)
-	voter.ObserveConfirmedRound(voter.sentRound)
+	voter.TrustPeers(voter.sentRound - 1)
 	if voter.acceptsMessage(peer, Unordered) {
 		t.Fatal("a round from before the connection made the peer trusted")
 	}

@@ -10,6 +10,8 @@ import (
 const (
 	// minPause is the time between two ticks above which the process was paused, or a timebase is fast.
 	minPause = time.Second
+	// maxWitnessSilence is twice the interval at which a witness advances its run time.
+	maxWitnessSilence = 500 * time.Millisecond
 	// maxStep keeps the steps of a faulty timebase from overflowing the totals.
 	maxStep = 365 * 24 * time.Hour
 )
@@ -38,6 +40,8 @@ type timer struct {
 	lastTick Sample
 	// previousTick precedes lastTick.
 	previousTick clock.Reading
+	// witnessSilence counts the ticks since the witness's run time last advanced.
+	witnessSilence time.Duration
 	// pendingStep is the step of the host clock that total omits (host_step.go).
 	pendingStep time.Duration
 }
@@ -49,21 +53,27 @@ func getStep(start, end time.Duration) time.Duration {
 func (t *timer) getInstant(now Sample) instant {
 	host, counter := getStep(t.lastTick.Host, now.Host), getStep(t.lastTick.Counter, now.Counter)
 	slower, faster := min(host, counter), max(host, counter)
+	witnessRunTime := getStep(t.lastTick.WitnessRunTime, now.WitnessRunTime)
 	result := t.total
 	result.Timebases.Host += host
 	result.Timebases.Counter += counter
 
 	// Some hypervisors advance the clocks of a resumed image. Only a witness that ran tells this from a pause of the replica.
 	if faster > MaxGap {
-		result.RunTime += min(slower, getStep(t.lastTick.WitnessRunTime, now.WitnessRunTime))
+		result.RunTime += min(slower, witnessRunTime)
 	} else {
 		result.RunTime += slower
 	}
 
-	// A timebase that shows a pause before every tick is fast, and would make every peer appear to be behind.
+	// A timebase that shows a pause before every tick may be fast, and would make every peer appear to be behind.
 	switch {
 	case t.lastTick.MaxElapsedSince(t.previousTick) <= minPause:
 		result.Measured += faster
+	case witnessRunTime > maxWitnessSilence && slower <= MaxGap:
+		result.Measured += min(faster, witnessRunTime)
+	case t.witnessSilence > maxWitnessSilence:
+		// Without a witness, the counter follows the monotonic clock.
+		result.Measured += counter
 	case t.lastTick.MinElapsedSince(t.previousTick) <= minPause || slower > MaxGap:
 		result.Measured += slower
 	default:
@@ -81,6 +91,10 @@ func (t *timer) recordTick(now Sample) (stall time.Duration) {
 	t.pendingStep = t.getPendingStep(now)
 	if isSecondStep {
 		t.countPendingStep()
+	}
+	t.witnessSilence += clock.TickInterval
+	if now.WitnessRunTime != t.lastTick.WitnessRunTime {
+		t.witnessSilence = 0
 	}
 	t.previousTick, t.lastTick = t.lastTick.Reading, now
 	return t.total.Timebases.MinElapsedSince(previous.Timebases) - (t.total.RunTime - previous.RunTime)

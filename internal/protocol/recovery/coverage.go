@@ -1,0 +1,77 @@
+package recovery
+
+import (
+	"polaris.example/grantd/internal/protocol/membership"
+	"polaris.example/grantd/internal/wire"
+)
+
+// A leader still counts the acknowledgements that a memory image has forgotten, and a candidate its vote. A lease
+// round covers only applied entries, so it does not show that a replica may form a majority with that image.
+
+// Coverage finds the lease rounds before which no forgotten message can matter to this replica. The zero value is ready for use.
+type Coverage struct {
+	// By Raft ID, covered holds the latest reply whose whole log is applied here, and pending the next.
+	covered, pending map[uint64]*wire.LeaseReply
+}
+
+// ObserveReply records a reply. A pending one with a shorter log stays, so that a replica that constantly trails advances too.
+func (c *Coverage) ObserveReply(raftID uint64, reply *wire.LeaseReply) {
+	if c.pending == nil {
+		c.covered, c.pending = map[uint64]*wire.LeaseReply{}, map[uint64]*wire.LeaseReply{}
+	}
+	previous := c.pending[raftID]
+	if reply.Round > max(previous.GetRound(), c.covered[raftID].GetRound()) && (previous == nil || reply.LastIndex <= previous.LastIndex) {
+		c.pending[raftID] = &wire.LeaseReply{Round: reply.Round, LastIndex: reply.LastIndex, Term: reply.Term, LeaderRaftId: reply.LeaderRaftId}
+	}
+}
+
+// CoveredRound is a round that a majority has answered with logs that are applied here.
+type CoveredRound struct {
+	Round uint64
+	// LeaderID is the leader of that majority's highest term, or 0. It can be trusted, because no other node counts its messages.
+	LeaderID uint64
+	// CoversAll is true if every other voter can be trusted too.
+	CoversAll bool
+}
+
+// AdvanceRound returns the highest covered round as of the previous call, because newer replies would hide that the log has grown.
+func (c *Coverage) AdvanceRound(quorum membership.Quorum, appliedIndex uint64) CoveredRound {
+	result := c.findRound(quorum, appliedIndex)
+	for raftID, reply := range c.pending {
+		if reply.LastIndex <= appliedIndex {
+			c.covered[raftID] = reply
+			delete(c.pending, raftID)
+		}
+	}
+	return result
+}
+
+func (c *Coverage) findRound(quorum membership.Quorum, appliedIndex uint64) CoveredRound {
+	rounds := membership.Values{}
+	for raftID, reply := range c.covered {
+		rounds[raftID] = reply.Round
+	}
+	result := CoveredRound{Round: quorum.GetMajorityValue(rounds)}
+	var term uint64
+	var replyCount int
+	var hasEarlierRelease bool
+	for _, reply := range c.covered {
+		if reply.Round < result.Round {
+			continue
+		}
+		replyCount++
+		hasEarlierRelease = hasEarlierRelease || reply.Term == 0
+		if reply.Term > term || reply.Term == term && reply.LeaderRaftId > result.LeaderID {
+			term, result.LeaderID = reply.Term, reply.LeaderRaftId
+		}
+	}
+	// An entry that the leader appended after its reply follows all that it can commit, and defeats every earlier candidate.
+	leader := c.covered[result.LeaderID]
+	hasLaterEntry := leader != nil && leader.Round >= result.Round && leader.Term == term && appliedIndex > leader.LastIndex
+	// Without a clock, an idle leader appends nothing. The second release does not report its log.
+	result.CoversAll = hasLaterEntry || result.LeaderID != 0 && replyCount >= otherVoterCount || hasEarlierRelease
+	return result
+}
+
+// otherVoterCount is the number of voters besides an ignored one.
+const otherVoterCount = 4
