@@ -19,6 +19,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/dev/devcluster"
+	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/ops/deployment"
 	"polaris.example/grantd/internal/server/config"
 	"polaris.example/grantd/internal/server/scim"
@@ -88,6 +89,9 @@ func (p scimProvider) requireAccess(expected bool, userNames ...string) {
 			var decision client.Decision
 			harness.WaitUntil(p.t, func() (err error) {
 				decision, err = p.sdksByNode[node].Check(p.t.Context(), client.Query{Subject: "scim:" + name, Action: "read", Resource: "scim"})
+				if err != nil && apierror.From(err).Reason != apierror.Unreachable {
+					p.t.Fatalf("the check of %s at %s returned %v, expected a decision", name, node, err)
+				}
 				return err
 			})
 			if decision.Allowed != expected {

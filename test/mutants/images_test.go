@@ -11,9 +11,6 @@ const (
 	serviceDoesNotReturn = `is not ready|a write through the healthy \w+ failed`
 )
 
-// trustOnReconnection is also part of the other mutants whose effect the distrust of a rebooted node would mask.
-var trustOnReconnection = edit{"protocol/continuity/link.go", "l.State = Connected", "l.State = Trusted"}
-
 var imageMutants = []mutant{
 	{
 		name:            "links lost in a restart",
@@ -114,7 +111,7 @@ var imageMutants = []mutant{
 	},
 	{
 		name:            "peer trusted on reconnection",
-		edits:           []edit{trustOnReconnection},
+		edits:           []edit{{"protocol/continuity/link.go", "l.State = Connected", "l.State = Trusted"}},
 		scenario:        "TestTwoImagesFormNoMajorityWithTwoVoters",
 		expectedFailure: imageFormsMajority,
 	},

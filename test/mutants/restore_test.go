@@ -28,7 +28,7 @@ var restoreMutants = []mutant{
 	},
 	{
 		name:            "lagging saved mark proves a disk current",
-		edits:           []edit{{"protocol/recovery/saved_mark.go", "if saved.IsLatest {", "if pageMark == nil {"}, trustOnReconnection},
+		edits:           []edit{{"protocol/recovery/saved_mark.go", "if saved.IsLatest {", "if pageMark == nil {"}},
 		scenario:        "TestSavedMarkProvesNoRestoredDiskCurrent",
 		expectedFailure: `answered ALLOWED, expected that it cannot decide`,
 	},

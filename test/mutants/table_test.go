@@ -204,7 +204,7 @@ var recoveryMutants = []mutant{
 		edits: []edit{{"protocol/recovery/mark.go", "previousToken Token) DiskStatus {", `previousToken Token) DiskStatus {
 			if raftID != 0 {
 				return Current
-			}`}, trustOnReconnection},
+			}`}},
 		scenario:        "TestRestoredVoterFormsNoMajority",
 		expectedFailure: revokedGrantAllowed,
 	},
@@ -220,7 +220,7 @@ var recoveryMutants = []mutant{
 					return
 				}
 			}
-			diskStatus := recovery.ClassifyDiskByBothMarks(`}, trustOnReconnection},
+			diskStatus := recovery.ClassifyDiskByBothMarks(`}},
 		scenario:        "TestRestoredVoterFormsNoMajority",
 		expectedFailure: revokedGrantAllowed + `|` + validGrantDenied,
 	},
@@ -366,7 +366,7 @@ var regressionMutants = []mutant{
 	},
 	{
 		name:            "leader cost ignores the replica's own lag",
-		edits:           []edit{{"protocol/election/cost.go", " || !hasQuorum {", " {"}, trustOnReconnection},
+		edits:           []edit{{"protocol/election/cost.go", " || !hasQuorum {", " {"}},
 		scenario:        "TestLeaderWithAHungDiskHandsOver",
 		expectedFailure: `is not ready: RECOVERING, rejoining`,
 	},

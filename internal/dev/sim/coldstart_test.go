@@ -89,10 +89,14 @@ func TestColdStartEndsAJointMembershipWithoutAMajority(t *testing.T) {
 }
 
 func TestRestoredVoterFormsNoMajority(t *testing.T) {
+	runWithAndWithoutVMClock(t, restoreVoterBehindAPartition)
+}
+
+func restoreVoterBehindAPartition(t *testing.T, hasVMClock bool) {
 	runWithSeveralSeeds(t, func(t *testing.T, seed uint64) {
 		for backupIndex, name := range []string{"image from init", "image from before the revoke"} {
 			t.Run(name, func(t *testing.T) {
-				s := newScenario(t, Options{Seed: seed, RetainLog: true})
+				s := newScenario(t, Options{Seed: seed, RetainLog: true, HasVMClock: hasVMClock})
 				a1, restored, uninformed := s.getMachine("a1"), s.getMachine("b1"), s.getMachines("b2", "c1")
 				target := s.requireGrant(a1, time.Hour)
 				s.runFor(200 * time.Millisecond)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/wire"
 )
 
 // requireOneConfirmation fails unless running waits for an operator, and confirms the disks at one node only.
@@ -16,11 +17,13 @@ func (s scenario) requireOneConfirmation(running []*machine) {
 	if slices.ContainsFunc(running, (*machine).isReady) {
 		s.t.Fatal("a node is ready, expected a wait for an operator")
 	}
-	if failure := running[0].process.node.ConfirmDisks(
-		newCaller(adminSubject),
-	); failure == nil ||
-		failure.Reason != apierror.PermissionDenied {
-		s.t.Fatalf("ConfirmDisks by an admin returned %v, expected PERMISSION_DENIED", failure)
+	withoutCertificate := newCaller(running[0].getStatus().RecoverySubject)
+	withoutCertificate.CertificateSerial = ""
+	for _, caller := range []*wire.Caller{newCaller(adminSubject), newCaller("user:without-a-role"), withoutCertificate} {
+		failure := running[0].process.node.ConfirmDisks(caller)
+		if failure == nil || failure.Reason != apierror.PermissionDenied {
+			s.t.Fatalf("ConfirmDisks by {%v} returned %v, expected PERMISSION_DENIED", caller, failure)
+		}
 	}
 	if failure := s.confirmDisks(running[0]); failure != nil {
 		s.t.Fatal(failure)

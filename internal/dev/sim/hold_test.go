@@ -216,9 +216,13 @@ func TestThreeNodesSufficeWithAMarkBeyondRestore(t *testing.T) {
 
 // The backup is as recent as a saved mark that lags, but lacks the revoke.
 func TestSavedMarkProvesNoRestoredDiskCurrent(t *testing.T) {
+	runWithAndWithoutVMClock(t, restoreDiskWithItsSavedMark)
+}
+
+func restoreDiskWithItsSavedMark(t *testing.T, hasVMClock bool) {
 	for name, isBeyondRestore := range map[string]bool{"restorable": false, "beyond restore": true} {
 		t.Run(name, func(t *testing.T) {
-			s := newScenario(t, Options{Seed: 1, MarkBeyondRestore: isBeyondRestore})
+			s := newScenario(t, Options{Seed: 1, MarkBeyondRestore: isBeyondRestore, HasVMClock: hasVMClock})
 			a1, b1, uninformed := s.getMachine("a1"), s.getMachine("b1"), s.getMachines("b2", "c1")
 			target := s.requireGrant(a1, time.Hour)
 			previousSave := b1.savedMark.savedAt

@@ -65,7 +65,11 @@ func TestLeaderReachesEveryVoter(t *testing.T) {
 // Raft keeps a leader whose own disk hangs, because the followers commit without
 // it. It applies nothing, so it would never complete a rejoin or drain its window.
 func TestLeaderWithAHungDiskHandsOver(t *testing.T) {
-	s := newScenario(t, Options{Seed: 1})
+	runWithAndWithoutVMClock(t, rebootBesideAHungLeader)
+}
+
+func rebootBesideAHungLeader(t *testing.T, hasVMClock bool) {
+	s := newScenario(t, Options{Seed: 1, HasVMClock: hasVMClock})
 	hung, rebooted := s.getLeader(), s.getMachine("c1")
 	hung.process.minTaskDelay = time.Hour
 	s.runFor(time.Second)

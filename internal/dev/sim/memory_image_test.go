@@ -233,6 +233,12 @@ func TestShortFreezeHidesNoMemoryImage(t *testing.T) {
 
 // resumeImageAfterLostTime calls loseTime for a1. That call must take one second less than minImageAge.
 func resumeImageAfterLostTime(t *testing.T, hearsImageFirst bool, loseTime func(scenario, *machine)) {
+	for _, isDrained := range []bool{false, true} {
+		t.Run(fmt.Sprint("drained=", isDrained), func(t *testing.T) { readAfterLostTime(t, hearsImageFirst, isDrained, loseTime) })
+	}
+}
+
+func readAfterLostTime(t *testing.T, hearsImageFirst, isDrained bool, loseTime func(scenario, *machine)) {
 	s := newScenario(t, Options{Seed: 1, MayFreeze: true})
 	minority, siteB := s.getMachines("c1", "a1", "a2"), s.getMachines("b1", "b2")
 	a1 := minority[1]
@@ -240,8 +246,10 @@ func resumeImageAfterLostTime(t *testing.T, hearsImageFirst bool, loseTime func(
 	resume := takeMemoryImage(minority[0], false)
 	target := s.requireGrant(siteB[0], time.Hour)
 	loseTime(s, a1)
-	// A message from site b that is in flight at the resume would reveal the image by its counter.
-	s.network.partitionMachines(minority, siteB)
+	// A message from site b that is in flight at the resume reveals the image by its counter.
+	if isDrained {
+		s.network.partitionMachines(minority, siteB)
+	}
 	if hearsImageFirst {
 		s.network.partitionMachines(minority[1:2], minority[2:])
 	}

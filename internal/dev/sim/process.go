@@ -99,7 +99,7 @@ func (m *machine) startProcess() {
 		Config: protocol.Config{
 			ClusterID: clusterID, Node: m.name, Nodes: c.nodes, Admins: []string{adminSubject},
 			MayFreeze: c.options.MayFreeze, DisableLeases: c.options.DisableLeases, MaxUncertainty: maxUncertainty, Logger: logger,
-			MaxFloorAge: c.options.MaxFloorAge,
+			MaxFloorAge: c.options.MaxFloorAge, HasGenerationCounter: c.options.HasVMClock,
 		},
 		Environment: p, Disk: disk, Incarnation: incarnation, Mark: m.witness.mark, SavedMark: m.savedMark.SavedMark,
 		Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), Verify: verifySignature, Links: m.readLinks(),

@@ -49,6 +49,13 @@ func runWithSeveralSeeds(t *testing.T, test func(t *testing.T, seed uint64)) {
 	}
 }
 
+// runWithAndWithoutVMClock is for a rule whose absence the distrust of a rebooted node would mask.
+func runWithAndWithoutVMClock(t *testing.T, test func(t *testing.T, hasVMClock bool)) {
+	for _, hasVMClock := range []bool{false, true} {
+		t.Run(fmt.Sprint("VMClock=", hasVMClock), func(t *testing.T) { test(t, hasVMClock) })
+	}
+}
+
 func (s scenario) requireReady(machines ...*machine) {
 	s.t.Helper()
 	if !s.waitUntilReady(machines) {
