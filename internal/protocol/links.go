@@ -5,12 +5,16 @@ import (
 
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/continuity"
+	"polaris.example/grantd/internal/protocol/lease"
 	"polaris.example/grantd/internal/protocol/recovery"
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/wire"
 )
 
 // This file connects package continuity, which keeps a resumed memory image out of every majority, to the Node.
+
+// forgottenLeaseLifetime outlasts the leases that an image has granted and forgotten.
+const forgottenLeaseLifetime = clock.Ticks(lease.MaxHonoredDuration / TickInterval)
 
 func (n *Node) readSample() continuity.Sample {
 	return continuity.Sample{Reading: n.environment.ReadClocks(), WitnessRunTime: n.environment.GetWitnessRunTime()}
@@ -111,12 +115,10 @@ func (m *raftMember) restoreTrust() {
 		return
 	}
 	covered := m.leases.coverage.AdvanceRound(m.quorum, m.node.summary.Index)
-	switch {
-	case covered.Round == 0:
-	case covered.CoversAll:
-		m.node.links.TrustPeers(covered.Round - 1)
-	case covered.LeaderID != 0:
-		m.node.links.TrustPeer(m.findNodeName(covered.LeaderID), covered.Round-1)
+	for _, voter := range m.node.links.ListVoters() {
+		if covered.CoversAll || covered.LeaderID != 0 && voter == m.findNodeName(covered.LeaderID) {
+			m.node.links.RestoreTrust(voter, covered.Round, forgottenLeaseLifetime)
+		}
 	}
 }
 

@@ -299,4 +299,10 @@ var imageMutants = []mutant{
 		scenario:        "TestServiceReturnsAfterFreezesInTurnAndTwoReboots",
 		expectedFailure: serviceDoesNotReturn,
 	},
+	{
+		name:            "image trusted while its leases run",
+		edits:           []edit{{"protocol/continuity/table.go", " && t.tick > l.ignoredUntil", ""}},
+		scenario:        "TestImageIsNotTrustedWhileItsForgottenLeasesRun",
+		expectedFailure: imageIsAnswered,
+	},
 }

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/protocol/lease"
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/wire"
 )
@@ -51,7 +52,7 @@ func TestImageIsNotTrustedWhileItsAcknowledgementCounts(t *testing.T) {
 			s.network.intercept = func(path link, envelope *wire.Envelope) bool {
 				return holdEntries(path, envelope) || s.decodeRaftMessage(envelope).GetType() == raftpb.MsgPreVote
 			}
-			s.runFor(800 * time.Millisecond)
+			s.runFor(2 * lease.MaxHonoredDuration)
 
 			minority := s.getOthers(siteB...)
 			s.network.partitionMachines(siteB, minority)
@@ -154,4 +155,25 @@ func TestImageOfTheSecondReleaseFormsNoMajority(t *testing.T) {
 	resume()
 	s.expectNoMajority(s.getMachines("a1", "a2", "c1"), target)
 	s.requireRevokeSurvives()
+}
+
+// a2 granted leases until the instant of its resume, and would clear a write without waiting for their holders.
+func TestImageIsNotTrustedWhileItsForgottenLeasesRun(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, MayFreeze: true})
+	s.network.partitionMachines(s.getMachines("a1"), s.getMachines("a2"))
+	resume := takeMemoryImage(s.getMachine("a2"), false)
+	s.runFor(minImageAge)
+	s.network.partitionMachines(s.getMachines("a2"), s.machines)
+	leasesEndAt := s.now + lease.MaxHonoredDuration
+	s.runFor(drainDuration / 2)
+	s.network.healPartitions()
+	s.network.partitionMachines(s.getMachines("a2"), s.getMachines("b1", "b2", "c1"))
+	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
+		if path == (link{"a1", "a2"}) && envelope.GetLeaseReply() != nil && s.now < leasesEndAt {
+			s.recordFailure("a1 answered a lease request from a memory image, %v before its leases end", leasesEndAt-s.now)
+		}
+		return false
+	}
+	resume()
+	s.runFor(time.Second)
 }

@@ -46,6 +46,8 @@ type link struct {
 	// connectedRound is the highest lease round that this process had sent at connectedAt, when State became Connected.
 	connectedRound uint64
 	connectedAt    clock.Ticks
+	// ignoredUntil need not be saved, because a new process clears no write for as long as a lease lasts.
+	ignoredUntil clock.Ticks
 	// latestReading is from the latest increment, and readingBeforeStep from the latest without a pending step of the host clock.
 	latestReading, readingBeforeStep peerReading
 }

@@ -148,7 +148,8 @@ func (t *Table) ObserveMessage(node string, header Header, kind Kind, sample Sam
 	}
 	// A check replica is part of no majority, so its image can undo nothing.
 	isExempt := l.neverResumes || !slices.Contains(t.voterLinks, l)
-	return (isExempt || isValid && l.State == Trusted && !now.hasPendingStep) && !t.isRolledBack && !t.HasUnexplainedStep()
+	isTrusted := l.State == Trusted && t.tick > l.ignoredUntil && !now.hasPendingStep
+	return (isExempt || isValid && isTrusted) && !t.isRolledBack && !t.HasUnexplainedStep()
 }
 
 // observeHeader reports whether header continues the link.
@@ -184,15 +185,17 @@ func (t *Table) HasUntrustedVoter() bool {
 
 // TrustPeers trusts the voters that connected before this process sent the round after sentRound.
 func (t *Table) TrustPeers(sentRound uint64) {
-	for _, voter := range t.ListVoters() {
-		t.TrustPeer(voter, sentRound)
+	for _, l := range t.voterLinks {
+		if l.State == Connected && l.connectedRound <= sentRound {
+			l.State = Trusted
+		}
 	}
 }
 
-// TrustPeer is TrustPeers for one node.
-func (t *Table) TrustPeer(node string, sentRound uint64) {
-	if l := t.links[node]; l != nil && l.State == Connected && l.connectedRound <= sentRound {
-		l.State = Trusted
+// RestoreTrust trusts a node of ListVoters if it connected before this process sent round. Its messages count from delay after it connected.
+func (t *Table) RestoreTrust(voter string, round uint64, delay clock.Ticks) {
+	if l := t.links[voter]; l.State == Connected && l.connectedRound < round {
+		l.State, l.ignoredUntil = Trusted, l.connectedAt+delay
 	}
 }
 

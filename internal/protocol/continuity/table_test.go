@@ -118,7 +118,7 @@ func TestOnlyARoundAfterTheConnectionGivesTrust(t *testing.T) {
 	voter, peer := newTestMachine("a", random), newTestMachine("b", random)
 	voter.confirmRound()
 	exchangeHeartbeats(voter, peer)
-	voter.TrustPeers(voter.sentRound - 1)
+	voter.RestoreTrust(voter.ListVoters()[0], voter.sentRound, 0)
 	if voter.acceptsMessage(peer, Unordered) {
 		t.Fatal("a round from before the connection made the peer trusted")
 	}
