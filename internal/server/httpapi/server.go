@@ -118,8 +118,11 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, request *http.Request) {
 	if request.ProtoMajor == 1 && request.URL.Path != watchPath && s.findPageHandler(request.URL.Path) == nil {
 		// net/http cancels a request whose client has closed only its own direction, and still awaits the response.
 		// A call ends by itself, so only a response without an end needs that signal.
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(request.Context()), 2*transferTimeout)
+		ctx, cancel := context.WithCancel(context.WithoutCancel(request.Context()))
 		defer cancel()
+		// A deadline would count as the caller's, and replace an agent's --timeout.
+		timeout := time.AfterFunc(2*transferTimeout, cancel)
+		defer timeout.Stop()
 		defer context.AfterFunc(s.lifetime, cancel)()
 		request = request.WithContext(ctx)
 	}
