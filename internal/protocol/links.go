@@ -95,6 +95,7 @@ func (m *raftMember) discardRepliesOfImages() {
 	for _, member := range m.membership.Members {
 		if member.Role != wire.Member_LEARNER && m.node.links.IsBehind(member.Node) {
 			m.leases.holder.DiscardReplies(member.RaftId)
+			m.leases.coverage.DiscardReplies(member.RaftId)
 		}
 	}
 }

@@ -17,7 +17,7 @@ var clockStepMutants = []mutant{
 	{
 		name:            "a frozen replica keeps its baseline",
 		edits:           []edit{{"protocol/clock/baseline.go", "if other.isSet &&", "if false &&"}},
-		scenario:        "TestServiceReturnsAfterAFreezeOfManyMachines",
+		scenario:        "TestFrozenMajorityNeedsNoBaselineInAHeartbeat",
 		expectedFailure: clockStillRefuses,
 	},
 	{

@@ -218,13 +218,13 @@ var imageMutants = []mutant{
 	{
 		name:            "two voters vouch for a gap",
 		edits:           []edit{{"protocol/continuity/missed_time.go", "judgeCount = 3", "judgeCount = 2"}},
-		scenario:        "TestMemoryImageFormsNoMajorityWithAFrozenSite",
+		scenario:        "TestTwoImagesFormNoMajorityWithAFrozenSite",
 		expectedFailure: minorityDecidesWrite,
 	},
 	{
 		name:            "cold start after a gap has no time",
 		edits:           []edit{{"protocol/recover.go", "d.tracker.GetTimeAfterForwardStep()", "0, false"}},
-		scenario:        "TestMemoryImageFormsNoMajorityWithAFrozenSite",
+		scenario:        "TestFrozenMajorityNeedsNoBaselineInAHeartbeat",
 		expectedFailure: `waiting for the time of three witnesses`,
 	},
 	{

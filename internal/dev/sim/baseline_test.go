@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"polaris.example/grantd/internal/replica/witness"
+	"polaris.example/grantd/internal/wire"
 )
 
 func TestWrongCounterDuringARestartMovesNoBaseline(t *testing.T) {
@@ -75,4 +76,17 @@ func TestServiceReturnsAfterFreezesInTurnAndTwoReboots(t *testing.T) {
 	s.requireReady(s.machines...)
 	s.runFor(failoverTimeout)
 	s.verifyService(s.machines)
+}
+
+// The second release sends its baseline only in lease replies, so the cold start must not wait for one.
+func TestFrozenMajorityNeedsNoBaselineInAHeartbeat(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, MayFreeze: true})
+	s.network.intercept = func(_ link, envelope *wire.Envelope) bool {
+		if heartbeat := envelope.GetLinkHeartbeat(); heartbeat != nil {
+			heartbeat.Baseline = nil
+		}
+		return false
+	}
+	s.freezeMachines(s.machines[:3], time.Minute)
+	s.requireReady(s.machines...)
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/replica/witness"
 	"polaris.example/grantd/internal/wire"
 )
@@ -75,7 +76,7 @@ func TestUncorrectedFreezeHidesNoMemoryImage(t *testing.T) {
 	}
 }
 
-// a1 was frozen, so it accepts the younger image until it hears a2. A round of those three would make it trust the older image.
+// a1 was frozen, so it accepts the younger image until it hears a2. The reply of a2 would complete a round of those three.
 func TestEarlierRepliesOfAnImageConfirmNoRound(t *testing.T) {
 	runWithSeveralSeeds(t, func(t *testing.T, seed uint64) {
 		s := newScenario(t, Options{Seed: seed, MayFreeze: true})
@@ -99,10 +100,15 @@ func TestEarlierRepliesOfAnImageConfirmNoRound(t *testing.T) {
 		s.network.intercept = func(path link, _ *wire.Envelope) bool { return path == link{"c1", "b1"} }
 		resumeOlder()
 		resumeYounger()
-		s.runFor(time.Second)
+		s.expectNoRead(a1, target, time.Second)
 		s.network.healPartitions()
 		s.network.partitionMachines(s.getMachines("b2"), s.machines)
-		s.expectNoRead(a1, target, time.Second)
+		for range 10 {
+			s.expectNoRead(a1, target, 100*time.Millisecond)
+			if a1.getStatus().GetError().GetReason() != apierror.NoQuorum {
+				t.Fatal("a1 confirmed a round through a majority that includes the image")
+			}
+		}
 	})
 }
 

@@ -192,7 +192,8 @@ func (t *Table) TrustPeers(sentRound uint64) {
 	}
 }
 
-// RestoreTrust trusts a node of ListVoters if it connected before this process sent round. Its messages count from delay after it connected.
+// RestoreTrust trusts a node of ListVoters if it connected before this process sent round.
+// Its messages count from delay after it connected.
 func (t *Table) RestoreTrust(voter string, round uint64, delay clock.Ticks) {
 	if l := t.links[voter]; l.State == Connected && l.connectedRound < round {
 		l.State, l.ignoredUntil = Trusted, l.connectedAt+delay

@@ -25,6 +25,12 @@ func (c *Coverage) ObserveReply(raftID uint64, reply *wire.LeaseReply) {
 	}
 }
 
+// DiscardReplies forgets the replies of a voter that has turned out to be a possible image.
+func (c *Coverage) DiscardReplies(raftID uint64) {
+	delete(c.covered, raftID)
+	delete(c.pending, raftID)
+}
+
 // CoveredRound is a round that a majority has answered with logs that are applied here.
 type CoveredRound struct {
 	Round uint64
