@@ -185,3 +185,63 @@ without the removal, and none took over 152 ms with it.
 On `45ebf59` these also passed again: the eight conditions of the throttle, 100 new random logs in both versions, the eight old
 scenarios against new replicas, and a subset of the end-to-end tests against old replicas. No check of 112,833 failed during the rolling upgrade and
 rollback, nor of 110,324 on `d2fbc7d`. The two new probes lengthen three scenarios on two cores from 47 and 50 s to 49 and 55 s.
+
+## The third check: changes since `eba8a79`
+
+The promises were P1 to P6 and A, the fault model's rows for clocks, and the three conditions under which two machines may resume from memory images.
+Findings 2 to 6 came from reading the code and scripting the sequence. Tens of thousands of random seeds had reached none of them.
+
+### Findings
+
+Each protocol fix has a scenario, and a mutant that the scenario catches.
+
+| # | Sequence | Effect | Fix |
+|---|---|---|---|
+| 1 | The host clock steps ahead by 6 s or 48 h. | The node distrusted every peer, refused checks and rejoined. | The other voters' timebases refute the step. |
+| 2 | c1 syncs a revoke and resumes from a 6 s image. Site a confirms a round with a voter that has not applied the revoke, and trusts c1. | **An acknowledged revoke was lost**, with one image and no other faulty clock. If the leader counted the acknowledgement later, the log forked. | Trust needs the logs of a majority and a later entry of its leader (`recovery/coverage.go`). |
+| 3 | An image resumes 50 ms after the machine granted a lease. | It was trusted 546 ms before that lease's honored time ended. No stale answer was scripted. | It is ignored for 800 ms. |
+| 4 | The replicas of site a run for one tick between pauses of 1.2 s. | They took each pause for fast timebases, so a 24 s image forked the log. | The witness's run time confirms a pause. |
+| 5 | Two images resume beside a frozen site, whose witnesses are right. | The images and the second frozen voter explained the step, and the log forked. | A voter with an unexplained step is no judge, unless all four answer. |
+| 6 | An image of the second release reaches two upgraded voters. | Only T applied, whereas that release noticed 5 s. | Its time bounds are compared again. |
+| 7 | Three machines freeze in turn, and the other two reboot. | All five refused the time. | Heartbeats carry the baseline. |
+| 8 | An agent's parent pauses during an HTTP/1.1 write. | The call ignored `--timeout`. An existing process test found it. | The server's own limit is no longer a context deadline. |
+
+For 1, discarding every step that the counter does not show is simpler. But a suspended machine reads the same, so a suspended site would accept an image of any age.
+Three voters' counters do not suffice either: two can be images, and the third suspended too.
+
+For 2, waiting for the logs of a majority is not enough, because the entry may be only at the leader and the image. The later entry is also meant to defeat a candidate that holds a
+forgotten vote. That part is reasoned, not scripted, and `spec/continuity.pml` does not model it. A reply of the second release has no log position, so a majority with one has the weaker rule.
+
+The fixes have two prices. In the simulator, a first form of the wait in 3 raised the time from a reboot to readiness from 0.9-1.3 s to 1.3-1.6 s. With 5, two or more
+witnesses that step ahead at once while a voter is missing need `confirm-disks`, because that run is identical to the one with two images.
+
+### The limit on freezes
+
+After 7 was first seen, the random freeze was limited to two unrecovered machines. The second release promised that three or four frozen machines recover by themselves, and in these
+runs they had heard a voter with a correct baseline. The limit is therefore removed. One case stays documented: the other two reboot before any frozen machine hears them. Every
+clock then reads as after a step of all witnesses and two reboots, for which the second release promised and tested a refusal.
+
+### What held
+
+- Links that flap at T = 5 s stopped no other voter, and consecutive pauses of 1.5 to 7 s cost no Raft ID while a site was down.
+- `confirm-disks` refused an admin, a caller without a role, and the recovery subject without a certificate.
+- Twelve check replicas, two more than the witness page has links for, kept their Raft IDs through a rolling restart. After a restart of all five voters at once, some rejoined, and all were ready in 3.5 s.
+- Reading the exit grace, the leader cost, early commits, retained clock evidence and the pacer found nothing. They got no new scenario, and neither did images beside agents or a machine replacement.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| `MajorityOfMemoryImagesWaitsForAnOperator` | Stricter: it also requires the refusal of `confirm-disks`. |
+| `resumeImageAfterLostTime` drains the network first | Harder, but it dropped the earlier timing. Both run now. |
+| Seeds 1 to 4 instead of 1 | A superset |
+| Four mutants that also trusted on reconnection | Weaker: no scenario failed without the disk mark alone. Their scenarios now also run with VMClock devices, and the second edit is gone. |
+| The mutants of `clock/gap.go` | Each has a successor. The other edited patterns only follow the code. |
+| The operator confirms only a cold start | As strict: it does not help a fenced voter. |
+| One of two streams uses the check process | As strict: both paths have the same oracles. |
+| A fifth of the seeds end with a partial partition | It has the existing timeout of a broken link. Those seeds have fewer other permanent faults. |
+| The interceptor of the joint membership's election also drops conditional commits | The same state as before |
+| `RollingUpgradeAndRollbackFailNoCheck` | As strict, from the second release. No process test now upgrades from the first. |
+| The retry in `MixedVersionsOffboardThroughSCIM` | Weaker: it accepted any error for 90 s. It now retries only `UNREACHABLE`. |
+
+The fixes masked four mutants. Three now name other scenarios, and `EarlierRepliesOfAnImageConfirmNoRound` also asserts that no round is confirmed.

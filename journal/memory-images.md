@@ -139,7 +139,7 @@ Sending the hash of the new entries would have been simpler, but the leader send
 The random image fault now takes one or two images with faulty clocks, and a new fault freezes a machine for 6 s. The first sweep had 40,000 seeds, a quarter each
 with agents and with groups. None gave a wrong answer, and three ended with five nodes refusing the time. In each, three machines had been frozen in turn while no
 majority served, and the other two had lost their baselines. That state looks like a step of all witnesses, and needs `accept-time`. The freeze now counts its machine
-as faulty until it serves again, as a restored disk does. Baselines in recovery statuses would shorten that period; this was not tried.
+as faulty until it serves again, as a restored disk does. The [independent check](independent-check.md#the-third-check-changes-since-eba8a79) later removed that limit, and tightened several of these rules.
 
 After that change, 16,000 plain seeds, 8,000 with agents and 7,500 with groups passed. `TestImageSeeds` passed 5,000 seeds before it and 4,000 more after it.
 
