@@ -200,7 +200,7 @@ Each protocol fix has a scenario, and a mutant that the scenario catches.
 | 1 | The host clock steps ahead by 6 s or 48 h. | The node distrusted every peer, refused checks and rejoined. | The other voters' timebases refute the step. |
 | 2 | c1 syncs a revoke and resumes from a 6 s image. Site a confirms a round with a voter that has not applied the revoke, and trusts c1. | **An acknowledged revoke was lost**, with one image and no other faulty clock. If the leader counted the acknowledgement later, the log forked. | Trust needs the logs of a majority and a later entry of its leader (`recovery/coverage.go`). |
 | 3 | An image resumes 50 ms after the machine granted a lease. | It was trusted 546 ms before that lease's honored time ended. No stale answer was scripted. | It is ignored for 800 ms. |
-| 4 | The replicas of site a run for one tick between pauses of 1.2 s. | They took each pause for fast timebases, so a 24 s image forked the log. | The witness's run time confirms a pause. |
+| 4 | The replicas of site a run for one tick between pauses of 1.2 s. | They took each pause for fast timebases, so a 24 s image forked the log. | A pause counts unless the witness's run time contradicts it. |
 | 5 | Two images resume beside a frozen site, whose witnesses are right. | The images and the second frozen voter explained the step, and the log forked. | A voter with an unexplained step is no judge, unless all four answer. |
 | 6 | An image of the second release reaches two upgraded voters. | Only T applied, whereas that release noticed 5 s. | Its time bounds are compared again. |
 | 7 | Three machines freeze in turn, and the other two reboot. | All five refused the time. | Heartbeats carry the baseline. |
@@ -212,7 +212,8 @@ Three voters' counters do not suffice either: two can be images, and the third s
 For 2, waiting for the logs of a majority is not enough, because the entry may be only at the leader and the image. The later entry is also meant to defeat a candidate that holds a
 forgotten vote. That part is reasoned, not scripted, and `spec/continuity.pml` does not model it. A reply of the second release has no log position, so a majority with one has the weaker rule.
 
-The fixes have two prices. In the simulator, a first form of the wait in 3 raised the time from a reboot to readiness from 0.9-1.3 s to 1.3-1.6 s. With 5, two or more
+The fixes have three prices. With 4, a real node whose two timebases both gain over 1 s per tick can distrust its peers and rejoin. The simulator does not show
+that, because its witness's run time advances continuously and not every 250 ms. In the simulator, a first form of the wait in 3 raised the time from a reboot to readiness from 0.9-1.3 s to 1.3-1.6 s. With 5, two or more
 witnesses that step ahead at once while a voter is missing need `confirm-disks`, because that run is identical to the one with two images.
 
 ### The limit on freezes

@@ -284,7 +284,7 @@ var imageMutants = []mutant{
 	{
 		name:            "consecutive pauses not measured without a witness",
 		edits:           []edit{{"protocol/continuity/timer.go", "t.witnessSilence > maxWitnessSilence", "false"}},
-		scenario:        "TestConsecutivePausesHideNoMemoryImage/dead_witnesses",
+		scenario:        "TestConsecutivePausesHideNoMemoryImage/both_faults",
 		expectedFailure: imageFormsMajority,
 	},
 	{
@@ -304,5 +304,11 @@ var imageMutants = []mutant{
 		edits:           []edit{{"protocol/continuity/table.go", " && t.tick > l.ignoredUntil", ""}},
 		scenario:        "TestImageIsNotTrustedWhileItsForgottenLeasesRun",
 		expectedFailure: imageIsAnswered,
+	},
+	{
+		name:            "consecutive pauses not measured as the witness dies",
+		edits:           []edit{{"protocol/continuity/timer.go", " || witnessRunTime == 0", ""}},
+		scenario:        "TestConsecutivePausesHideNoMemoryImage/witnesses_die_late",
+		expectedFailure: imageFormsMajority,
 	},
 }

@@ -104,6 +104,8 @@ func TestConsecutivePausesHideNoMemoryImage(t *testing.T) {
 	for name, injectFault := range map[string]func(*machine){
 		"healthy clocks":     func(*machine) {},
 		"dead witnesses":     (*machine).killWitness,
+		"witnesses die late": func(m *machine) { m.cluster.scheduleEvent(4*time.Second, m.killWitness) },
+		"both faults":        func(m *machine) { m.killWitness(); m.setHostRate(0) },
 		"frozen host clocks": func(m *machine) { m.setHostRate(0) },
 	} {
 		t.Run(name, func(t *testing.T) {

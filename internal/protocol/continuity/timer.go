@@ -74,7 +74,7 @@ func (t *timer) getInstant(now Sample) instant {
 	case t.witnessSilence > maxWitnessSilence:
 		// Without a witness, the counter follows the monotonic clock.
 		result.Measured += counter
-	case t.lastTick.MinElapsedSince(t.previousTick) <= minPause || slower > MaxGap:
+	case t.lastTick.MinElapsedSince(t.previousTick) <= minPause || slower > MaxGap || witnessRunTime == 0:
 		result.Measured += slower
 	default:
 		result.Measured += min(faster, clock.TickInterval)
