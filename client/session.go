@@ -135,7 +135,9 @@ func (s *session) joinMonitor() {
 	unregister := context.AfterFunc(s.client.lifetime, func() { s.cancel(errClosed) })
 	context.AfterFunc(s.ctx, func() {
 		unregister()
-		s.client.sessions.removeSession(s)
-		s.expiryTimer.Stop()
+		s.client.sessions.enqueueUpdate(func() {
+			s.client.sessions.removeSession(s)
+			s.expiryTimer.Stop()
+		})
 	})
 }

@@ -91,21 +91,24 @@ func (s *session) repeatCheck(impact model.Impact) {
 		s.cancel(newDenial(s.query, decision.Reason))
 		return
 	}
-	monitor := &s.client.sessions
-	monitor.mutex.Lock()
-	defer monitor.mutex.Unlock()
-	if s.isChecking, s.checkError = false, AsError(err); err != nil {
+	s.client.sessions.enqueueUpdate(func() { s.finishCheck(allow{decision, sentAt}, err, impact) })
+}
+
+// finishCheck records a result of repeatCheck other than a denial.
+func (s *session) finishCheck(result allow, err error, impact model.Impact) {
+	s.isChecking, s.checkError = false, AsError(err)
+	if err != nil {
 		s.impact = model.EndsAnyAllow
 		s.scheduleExpiryCheck(readClock())
 		return
 	}
-	s.confirmedAt = sentAt
-	monitor.latestAllow = allow{decision, sentAt}
+	s.confirmedAt = result.sentAt
+	s.client.sessions.latestAllow = result
 	// A check names the oldest allowing grant, which can be about to expire after another has
 	// taken over. The session keeps its deadline for as long as Explain may need to find that one again.
-	s.adoptAllow(monitor.latestAllow, sentAt+explainDuration)
-	needsOrigin := impact == model.EndsDelegatedAllow && decision.GrantID != s.origin.grantID
-	if !s.isExplaining && (needsOrigin || s.deadline-sentAt <= maxExpiryLead) {
+	s.adoptAllow(result, result.sentAt+explainDuration)
+	needsOrigin := impact == model.EndsDelegatedAllow && result.GrantID != s.origin.grantID
+	if !s.isExplaining && (needsOrigin || s.deadline-result.sentAt <= maxExpiryLead) {
 		s.isExplaining = true
 		go s.explainCheck()
 	}

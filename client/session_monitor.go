@@ -32,6 +32,10 @@ type sessionMonitor struct {
 	// initialExplains has the calls of waitForLatestAllow, by query.
 	initialExplains singleflight.Group
 
+	// updateMutex guards updates, which wait for mutex.
+	updateMutex sync.Mutex
+	updates     []func()
+
 	mutex sync.Mutex
 	index sessionIndex
 	// filter is the query of all sessions since the monitor started, or nil if they differ.
@@ -43,6 +47,29 @@ type sessionMonitor struct {
 	watchedAt time.Duration
 	// latestAllow is the latest reading of the cluster's time.
 	latestAllow allow
+}
+
+// enqueueUpdate runs update under m.mutex, together with the others that arrive until that is free. When all sessions are
+// checked at once, the watch would otherwise wait behind each of them, and its delay would cause further checks.
+func (m *sessionMonitor) enqueueUpdate(update func()) {
+	m.updateMutex.Lock()
+	defer m.updateMutex.Unlock()
+	m.updates = append(m.updates, update)
+	if len(m.updates) == 1 {
+		go m.runUpdates()
+	}
+}
+
+func (m *sessionMonitor) runUpdates() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.updateMutex.Lock()
+	updates := m.updates
+	m.updates = nil
+	m.updateMutex.Unlock()
+	for _, update := range updates {
+		update()
+	}
 }
 
 func (m *sessionMonitor) addSession(s *session) {
@@ -64,9 +91,8 @@ func (m *sessionMonitor) addSession(s *session) {
 	s.advanceState(readClock(), m.watchedAt)
 }
 
+// removeSession requires m.mutex.
 func (m *sessionMonitor) removeSession(s *session) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
 	m.index.removeSession(s)
 	if len(m.index.all) == 0 {
 		m.stopMonitor()

@@ -61,3 +61,22 @@ func TestSessionIsCheckedOnlyWhenItCanHaveEnded(t *testing.T) {
 		testutil.RequireEqual(t, name+": a check has started", s.checkedAt != checkedAt, test.expectsCheck)
 	}
 }
+
+// The watch would otherwise queue for the lock behind the check of every session.
+func TestFinishedCheckDoesNotWaitForTheMonitor(t *testing.T) {
+	c := &Client{}
+	s := &session{client: c, recheckState: recheckState{isChecking: true}}
+	s.ctx, s.cancel = context.WithCancelCause(t.Context())
+	s.cancel(nil)
+	c.sessions.mutex.Lock()
+	unlockTimer := time.AfterFunc(10*time.Second, c.sessions.mutex.Unlock)
+	s.repeatCheck(s.impact)
+	if !unlockTimer.Stop() {
+		t.Fatal("repeatCheck has waited for the lock of the monitor")
+	}
+	for deadline := time.Now().Add(10 * time.Second); s.isChecking && time.Now().Before(deadline); c.sessions.mutex.Lock() {
+		c.sessions.mutex.Unlock()
+		time.Sleep(time.Millisecond)
+	}
+	testutil.RequireEqual(t, "the result is recorded", s.checkError != nil, true)
+}
