@@ -87,7 +87,7 @@ under 5 s old forked the log without any partition. The last patch had a fault o
 one unready for good after a freeze of 1.5 s. Each sweep found one more threshold, so the design had stopped converging.
 
 No rule can be complete ([proof](../docs/guarantees.md#memory-images)). The aim became a guarantee that the other nodes enforce with their
-own clocks. [Architecture](../docs/architecture.md#memory-images) lists the rules. These variants are mutants in `test/mutants/images_test.go` or in `spec/continuity.pml`:
+own clocks. [The protocol](../docs/contributing/protocol.md#memory-images) lists the rules. These variants are mutants in `test/mutants/images_test.go` or in `spec/continuity.pml`:
 
 | Variant | Result |
 |---|---|

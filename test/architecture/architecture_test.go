@@ -1,4 +1,4 @@
-// Package architecture checks the source tree against the rules in docs/architecture.md.
+// Package architecture checks the source tree against the rules in docs/contributing/code.md.
 package architecture
 
 import (
@@ -103,7 +103,7 @@ func getLayerIndex(t *testing.T, directory string) int {
 			return index
 		}
 	}
-	t.Fatalf("%s is in no layer; add it to layers and to docs/architecture.md", directory)
+	t.Fatalf("%s is in no layer; add it to layers and to docs/contributing/code.md", directory)
 	return 0
 }
 

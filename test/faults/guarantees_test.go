@@ -20,14 +20,14 @@ func TestGuaranteesNameExistingTests(t *testing.T) {
 			sources.WriteString(testutil.ReadFile(t, path))
 		}
 	}
-	_, section, _ := strings.Cut(testutil.ReadFile(t, "../../docs/guarantees.md"), "\n## Tests\n")
+	_, section, _ := strings.Cut(testutil.ReadFile(t, "../../docs/contributing/promise-tests.md"), "\n## Tests\n")
 	matches := regexp.MustCompile("`(?:Test)?([A-Z][a-z][^`]+)`").FindAllStringSubmatch(strings.ReplaceAll(section, "`Test`", ""), -1)
 	if len(matches) == 0 {
-		t.Fatal("docs/guarantees.md names no test")
+		t.Fatal("docs/contributing/promise-tests.md names no test")
 	}
 	for _, match := range matches {
 		if !strings.Contains(sources.String(), "func Test"+match[1]+"(") {
-			t.Errorf("docs/guarantees.md names Test%s, which does not exist", match[1])
+			t.Errorf("docs/contributing/promise-tests.md names Test%s, which does not exist", match[1])
 		}
 	}
 }
