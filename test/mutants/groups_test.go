@@ -53,4 +53,25 @@ var groupMutants = []mutant{
 		scenario:        "TestBundlesUnderFaults",
 		expectedFailure: "no valid path leads to the named grant",
 	},
+	{
+		name:            "denial that ignores the removals that it skips",
+		edits:           []edit{{"state/index/group_search.go", "s.changedIndex = max(s.changedIndex, walk.endedIndex)", ""}},
+		testPackage:     "state/index",
+		scenario:        "TestDenialDependsOnTheEndedMembershipsThatItSkips",
+		expectedFailure: "ChangedIndex of the denial",
+	},
+	{
+		name:            "denial that ignores cached removals",
+		edits:           []edit{{"state/index/edge.go", "max(walk.endedIndex, all.minIndex)", "walk.endedIndex"}},
+		testPackage:     "state/index",
+		scenario:        "TestDenialDependsOnTheEndedMembershipsThatItSkips",
+		expectedFailure: "ChangedIndex of the denial",
+	},
+	{
+		name:            "cached removals used before their index",
+		edits:           []edit{{"state/index/edge.go", "r.horizon.Index < required.minIndex || ", ""}},
+		testPackage:     "state/index",
+		scenario:        "TestDenialDependsOnTheEndedMembershipsThatItSkips",
+		expectedFailure: "reason before the revocations",
+	},
 }

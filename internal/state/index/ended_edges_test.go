@@ -1,0 +1,44 @@
+package index
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/model"
+)
+
+func TestDenialDependsOnTheEndedMembershipsThatItSkips(t *testing.T) {
+	const createdIndex, revokedIndex = 1, 2
+	x, query, recordCount := New(), newQuery("alice", "read", "a"), 0
+	addRecord := func(record model.Record) model.ID {
+		record.ID, record.ExpiresAt = newTestID(createdIndex, recordCount), startTime.Add(time.Hour)
+		recordCount++
+		x.Add(record)
+		return record.ID
+	}
+	// This grant outranks every ended path, so no later pass visits the skipped memberships.
+	addRecord(model.Record{Subject: query.Subject, Actions: []string{query.Action}, Resource: query.Resource, NotBefore: startTime.Add(1)})
+	var memberships []model.ID
+	for number := range minSkippingEdgeCount {
+		group := fmt.Sprint("team", number)
+		addRecord(model.Record{Subject: model.GetGroupKey(group), Actions: []string{query.Action}, Resource: query.Resource})
+		memberships = append(memberships, addRecord(model.Record{Subject: query.Subject, MemberOf: group}))
+	}
+	for _, id := range memberships {
+		x.Revoke(id, revokedIndex)
+	}
+	decideAt := func(index uint64) model.Decision {
+		return x.Decide(query, model.Horizon{Index: index, Floor: startTime}, model.Interval{Earliest: startTime, Latest: startTime})
+	}
+
+	// The first check fills the cache of ended edges, and the second reads it.
+	for range 2 {
+		denial := decideAt(revokedIndex)
+		testutil.RequireEqual(t, "reason", denial.Reason, pb.Reason_NOT_YET_VALID)
+		testutil.RequireEqual(t, "ChangedIndex of the denial", denial.ChangedIndex, revokedIndex)
+	}
+	testutil.RequireEqual(t, "reason before the revocations", decideAt(createdIndex).Reason, pb.Reason_ALLOWED)
+}
