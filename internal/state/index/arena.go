@@ -52,6 +52,12 @@ func (a *arena) getAddress(ref reference) unsafe.Pointer {
 	return unsafe.Add(a.chunks[ref>>chunkBits], uintptr(ref&(1<<chunkBits-1))*wordBytes)
 }
 
+// setAddress precedes the atomic store that leads readers to target. In a shared index that store is
+// outside the Go heap, where the race detector ignores synchronization and so would report this write.
+//
+//go:norace
+func setAddress(target *unsafe.Pointer, address unsafe.Pointer) { *target = address }
+
 // getSizeClass returns the words allocated for size bytes: exact up to 16
 // words, and then in steps of at most an eighth.
 func getSizeClass(size int) uint32 {
@@ -108,7 +114,7 @@ func (a *arena) addChunk(minWordCount uint32) block {
 	// The first word is skipped, so that no block has the nil reference.
 	added := block{reference(a.chunkCount)<<chunkBits + 1, uint32(a.chunkBytes/wordBytes) - 1}
 	offset := getSharedOffset(added.start - 1)
-	a.chunks[a.chunkCount] = a.memory.allocateRegion(offset, a.chunkBytes)
+	setAddress(&a.chunks[a.chunkCount], a.memory.allocateRegion(offset, a.chunkBytes))
 	if a.chunkBytes >= hugePageBytes {
 		a.memory.prepareRange(offset, wordBytes)
 	}

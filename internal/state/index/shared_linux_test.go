@@ -305,3 +305,29 @@ func BenchmarkDecideShared(b *testing.B) {
 		})
 	}
 }
+
+// A replica reads its own shared index, and tests of its process fail at any report of the race detector.
+func TestSharedIndexGrowsBesideItsOwnReader(t *testing.T) {
+	const grantCount = 5000
+	x, query := newSharedIndex(t), newQuery("user0", "read", "a")
+	addGrant := func(number int) {
+		x.Add(model.Record{
+			ID: newTestID(uint64(1+number), 0), Subject: fmt.Sprint("user", number), Actions: []string{query.Action},
+			Resource: query.Resource, ExpiresAt: startTime.Add(time.Hour),
+		})
+	}
+	addGrant(0)
+	finished := make(chan struct{}, 1)
+	go func() {
+		for number := 1; number < grantCount; number++ {
+			addGrant(number)
+		}
+		finished <- struct{}{}
+	}()
+	for number := 0; len(finished) == 0; number = (number + 1) % grantCount {
+		decision := x.Decide(newQuery(fmt.Sprint("user", number), query.Action, query.Resource),
+			model.Horizon{Index: 1, Floor: startTime}, model.Interval{Earliest: startTime, Latest: startTime})
+		testutil.RequireEqual(t, "is allowed", decision.Reason == pb.Reason_ALLOWED, number == 0)
+	}
+	<-finished
+}

@@ -75,7 +75,7 @@ func (t *table) reserveBuckets(entryCount uint64) {
 
 // addSegment allocates the segment that starts at bucket number first, which is 0 or a power of two.
 func (t *table) addSegment(first uint32) {
-	t.segments[bits.Len32(first)] = t.arena.memory.allocateRegion(t.getSharedOffset(first), int(max(first, 1))*cacheLineBytes)
+	setAddress(&t.segments[bits.Len32(first)], t.arena.memory.allocateRegion(t.getSharedOffset(first), int(max(first, 1))*cacheLineBytes))
 }
 
 func getTag(hash uint64) uint8 { return max(uint8(hash>>56), 1) }
