@@ -30,6 +30,7 @@ The [glossary](../docs/glossary.md) defines the terms, Polaris among them. An en
 |  | [shared-index](shared-index.md) | How does another process read the index, without a copy or a lock? |
 |  | [check-latency](check-latency.md) | Where does the latency of a check go? |
 |  | [cpu-per-check](cpu-per-check.md) | Where does a replica's CPU go, and what stalls unary calls and a write storm? |
+|  | [check-plane-review](check-plane-review.md) | What did an independent review of the event loops, the check process and the group search find? |
 | Clients and transports | [sdk-failover](sdk-failover.md) | How does the SDK batch checks and leave a silent replica? |
 |  | [sdk-overload](sdk-overload.md) | How does the SDK avoid prolonging an overload? |
 |  | [unary-grpc](unary-grpc.md) | How do unary gRPC checks avoid grpc-go, and what does a check cost an agent? |
