@@ -55,8 +55,9 @@ var clockStepMutants = []mutant{
 	{
 		name:            "an inherited baseline keeps its negative width",
 		edits:           []edit{{"protocol/clock/baseline.go", "expected.GetWidth() < 0", "false"}},
-		scenario:        "TestRepeatedRebootsMoveNoBaseline",
-		expectedFailure: clockStillRefuses,
+		scenario:        "TestEstimateRepairsAnInheritedBaselineOfNegativeWidth",
+		testPackage:     "protocol/clock",
+		expectedFailure: `expected the estimate`,
 	},
 	{
 		name:            "a single baseline is inherited",

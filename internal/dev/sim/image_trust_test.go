@@ -109,28 +109,33 @@ func TestConsecutivePausesHideNoMemoryImage(t *testing.T) {
 		"frozen host clocks": func(m *machine) { m.setHostRate(0) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newScenario(t, Options{Seed: 1, MayFreeze: true})
-			a1, a2, b1 := s.getMachine("a1"), s.getMachine("a2"), s.getMachine("b1")
-			target := s.requireGrant(b1, time.Hour)
-			injectFault(a1)
-			injectFault(a2)
-			s.runFor(time.Second)
-			s.isolateNodes("a1", "a2")
-			resume := takeMemoryImage(s.getMachine("c1"), true)
-			s.requireRevoke(b1, target)
-			for range 20 {
-				resumeA1, resumeA2 := pauseProcess(a1), pauseProcess(a2)
-				s.runFor(1200 * time.Millisecond)
-				resumeA1()
-				resumeA2()
-				s.runFor(time.Millisecond)
-			}
-			s.isolateNodes("b1", "b2")
-			resume()
-			s.expectNoMajority(s.getMachines("a1", "a2", "c1"), target)
-			s.requireRevokeSurvives()
+			t.Run("old clocks", func(t *testing.T) { resumeImageAfterConsecutivePauses(t, false, injectFault) })
+			t.Run("advanced clocks", func(t *testing.T) { resumeImageAfterConsecutivePauses(t, true, injectFault) })
 		})
 	}
+}
+
+func resumeImageAfterConsecutivePauses(t *testing.T, advancesClocks bool, injectFault func(*machine)) {
+	s := newScenario(t, Options{Seed: 1, MayFreeze: true})
+	a1, a2, b1 := s.getMachine("a1"), s.getMachine("a2"), s.getMachine("b1")
+	target := s.requireGrant(b1, time.Hour)
+	injectFault(a1)
+	injectFault(a2)
+	s.runFor(time.Second)
+	s.isolateNodes("a1", "a2")
+	resume := takeMemoryImage(s.getMachine("c1"), advancesClocks)
+	s.requireRevoke(b1, target)
+	for range 20 {
+		resumeA1, resumeA2 := pauseProcess(a1), pauseProcess(a2)
+		s.runFor(1200 * time.Millisecond)
+		resumeA1()
+		resumeA2()
+		s.runFor(time.Millisecond)
+	}
+	s.isolateNodes("b1", "b2")
+	resume()
+	s.expectNoMajority(s.getMachines("a1", "a2", "c1"), target)
+	s.requireRevokeSurvives()
 }
 
 // The links of c1 carry what those of the second release do: time bounds, and no counter or run time.
