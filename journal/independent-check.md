@@ -245,4 +245,15 @@ clock then reads as after a step of all witnesses and two reboots, for which the
 | `RollingUpgradeAndRollbackFailNoCheck` | As strict, from the second release. No process test now upgrades from the first. |
 | The retry in `MixedVersionsOffboardThroughSCIM` | Weaker: it accepted any error for 90 s. It now retries only `UNREACHABLE`. |
 
-The fixes masked four mutants. Three now name other scenarios, and `EarlierRepliesOfAnImageConfirmNoRound` also asserts that no round is confirmed.
+The fixes masked five existing mutants. Three now name other scenarios, one names a new unit test, and `EarlierRepliesOfAnImageConfirmNoRound` also asserts that no round is confirmed.
+
+### Runs after the last fix
+
+They ran at `eaacc8d`, on otherwise idle machines with 8 cores.
+
+| Suite | Result |
+|---|---|
+| `test/faults`, with the upgrades from `eba8a79` | All passed. 170 histories had 1,963,960 checks and 568,802 writes, and no violation. |
+| The simulator's scenarios | All passed. |
+| 4,800 new seeds: 1,200 with images, 1,200 with agents, 600 with groups | All passed. So had 21,200 during the fixes, also without the limit on freezes. That is too few to exclude the documented case. |
+| 178 mutants | 176 were caught, and the other two after their tests were extended. |
