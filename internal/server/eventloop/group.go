@@ -13,9 +13,11 @@ package eventloop
 import (
 	"cmp"
 	"context"
+	"math"
 	"net"
 	"slices"
 	"sync"
+	"time"
 )
 
 // Options configures a Group.
@@ -24,6 +26,19 @@ type Options struct {
 	// HasReservedProcessors declares that GOMAXPROCS includes a processor for each loop. A busy
 	// loop then keeps its processor while it waits, and so never waits for Go's scheduler.
 	HasReservedProcessors bool
+}
+
+// getBusyTimeout lets the first loop keep its processor permanently. Go's monitor thread sleeps while all processors
+// are idle, and polls every 20 µs after each system call that wakes it, which costs far more than that loop's wake-ups.
+func (o Options) getBusyTimeout(loopIndex int) time.Duration {
+	switch {
+	case !o.HasReservedProcessors:
+		return 0
+	case loopIndex == 0:
+		return math.MaxInt64
+	default:
+		return time.Second
+	}
 }
 
 // Group spreads connections over its loops.
@@ -44,8 +59,8 @@ type Group struct {
 func StartGroup(options Options) (*Group, error) {
 	g := &Group{}
 	g.lifetime, g.endLifetime = context.WithCancel(context.Background())
-	for range options.LoopCount {
-		l, err := newLoop(options.HasReservedProcessors)
+	for index := range options.LoopCount {
+		l, err := newLoop(options.getBusyTimeout(index))
 		if err != nil {
 			g.Shutdown(context.Background())
 			return nil, err

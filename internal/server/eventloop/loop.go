@@ -30,6 +30,8 @@ type task struct {
 type loop struct {
 	poller        *poller
 	assignedCount atomic.Int32
+	// busyTimeout is how long after its last event the loop keeps its processor while it waits.
+	busyTimeout time.Duration
 
 	// mutex guards inbox and isStopped.
 	mutex     sync.Mutex
@@ -43,18 +45,19 @@ type loop struct {
 	connections map[int32]*Connection
 	scheduler   scheduler
 	// now is the time of the last poll or step.
-	now        time.Duration
-	spareInbox []task
+	now         time.Duration
+	lastEventAt time.Duration
+	spareInbox  []task
 	// output is that of the present turn.
 	output []byte
 }
 
-func newLoop(hasReservedProcessor bool) (*loop, error) {
-	p, err := newPoller(hasReservedProcessor)
+func newLoop(busyTimeout time.Duration) (*loop, error) {
+	p, err := newPoller()
 	if err != nil {
 		return nil, err
 	}
-	return &loop{poller: p, connections: map[int32]*Connection{}, scheduler: newScheduler()}, nil
+	return &loop{poller: p, busyTimeout: busyTimeout, connections: map[int32]*Connection{}, scheduler: newScheduler()}, nil
 }
 
 func (l *loop) runUntilStopped() {
@@ -84,8 +87,11 @@ func (l *loop) pollSockets() {
 	if !l.scheduler.isIdle() {
 		timeout = 0
 	}
-	events := l.poller.waitForEvents(timeout)
+	events := l.poller.waitForEvents(timeout, l.now-l.lastEventAt < l.busyTimeout)
 	l.now = ReadClock()
+	if len(events) > 0 {
+		l.lastEventAt = l.now
+	}
 	hasTasks := false
 	for _, event := range events {
 		if c := l.connections[event.Fd]; c != nil {

@@ -11,8 +11,6 @@ import (
 
 const (
 	maxEventCount = 256
-	// busyTimeout is how long a loop waits with its processor before it gives that up.
-	busyTimeout = 5 * time.Millisecond
 	// socketEvents are edge-triggered, so that a backlog of ready sockets adds nothing to a poll.
 	socketEvents = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET
 )
@@ -20,11 +18,10 @@ const (
 // poller is an epoll instance that another goroutine can wake.
 type poller struct {
 	descriptor, wakeupDescriptor int
-	hasReservedProcessor         bool
 	events                       [maxEventCount]unix.EpollEvent
 }
 
-func newPoller(hasReservedProcessor bool) (*poller, error) {
+func newPoller() (*poller, error) {
 	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("epoll_create1: %w", err)
@@ -33,7 +30,7 @@ func newPoller(hasReservedProcessor bool) (*poller, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("eventfd: %w", err), unix.Close(descriptor))
 	}
-	p := &poller{descriptor: descriptor, wakeupDescriptor: wakeupDescriptor, hasReservedProcessor: hasReservedProcessor}
+	p := &poller{descriptor: descriptor, wakeupDescriptor: wakeupDescriptor}
 	// Each write is an edge, so the counter is never read.
 	if err := p.addDescriptor(wakeupDescriptor, unix.EPOLLIN|unix.EPOLLET); err != nil {
 		p.closeDescriptors()
@@ -61,18 +58,16 @@ func (p *poller) wakeUp() {
 }
 
 // waitForEvents may return none before the timeout. The result is valid until the next call.
-func (p *poller) waitForEvents(timeout time.Duration) []unix.EpollEvent {
-	if timeout == 0 || p.hasReservedProcessor {
-		// The runtime's signal for a preemption interrupts the call, so it delays no collection.
-		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor), uintptr(unsafe.Pointer(&p.events)),
-			maxEventCount, uintptr(min(timeout, busyTimeout).Milliseconds()), 0, 0)
-		if errno != 0 {
-			return nil
-		}
-		if count > 0 || timeout == 0 {
-			return p.events[:count]
-		}
+func (p *poller) waitForEvents(timeout time.Duration, keepsProcessor bool) []unix.EpollEvent {
+	if timeout > 0 && !keepsProcessor {
+		count, _ := unix.EpollWait(p.descriptor, p.events[:], int(timeout.Milliseconds())) // Only a signal makes it fail.
+		return p.events[:max(count, 0)]
 	}
-	count, _ := unix.EpollWait(p.descriptor, p.events[:], int(timeout.Milliseconds())) // Only a signal makes it fail.
-	return p.events[:max(count, 0)]
+	// The runtime's signal for a preemption interrupts the call, so it delays no collection.
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor), uintptr(unsafe.Pointer(&p.events)),
+		maxEventCount, uintptr(timeout.Milliseconds()), 0, 0)
+	if errno != 0 {
+		return nil
+	}
+	return p.events[:count]
 }
