@@ -128,6 +128,7 @@ func (s *Server) Serve(ctx context.Context, grpcSockets, httpSockets net.Listene
 	transports.Go(func() {
 		for wait.Sleep(ctx, healthInterval) == nil {
 			s.updateHealth()
+			s.Checks.ReportActivity()
 		}
 	})
 	s.maintainCredentials(ctx, grpcListener, httpListener)

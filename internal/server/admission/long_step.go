@@ -10,7 +10,7 @@ import (
 
 const (
 	// For throttlePeriod after a check, the long steps of each caller are limited to minShare.
-	throttlePeriod = 100 * time.Millisecond
+	throttlePeriod = 250 * time.Millisecond
 	// maxLongDebt is how far a caller may run ahead of that share, so an occasional query is not delayed.
 	maxLongDebt = 100 * time.Millisecond
 	// Callers are ranked by the time of their long steps, which is halved in each longUsageHalfLife. Those above
@@ -49,6 +49,13 @@ type longUsage struct {
 
 func newLongScheduler(coreCount int) longScheduler {
 	return longScheduler{freeCount: max(coreCount, 2), freeExpensiveCount: max(coreCount-1, 1), callerLimit: max(coreCount/2, 1)}
+}
+
+// ObserveChecks reports checks that took no step. They throttle long steps as the others do.
+func (c *Controller) ObserveChecks() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.long.throttledUntil = c.getTime() + throttlePeriod
 }
 
 // StartLongStep waits for a processor, for work that can take much longer than timeSlice.

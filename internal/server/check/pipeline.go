@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -53,6 +54,8 @@ type Pipeline struct {
 	DecisionLog *decisionlog.Log
 	// GetShutdownError returns nil until the server is stopping.
 	GetShutdownError func() *apierror.Error
+	// hasNewChecks is true if a check was recorded since the last ReportActivity.
+	hasNewChecks atomic.Bool
 }
 
 // GetReadiness returns nil while the server should receive checks.
@@ -193,8 +196,18 @@ func markPending(checks []protocol.Check) bool {
 	return true
 }
 
+// ReportActivity tells the admission control of checks since the last call, because most never reach it.
+func (p *Pipeline) ReportActivity() {
+	if p.hasNewChecks.Swap(false) {
+		p.Admission.ObserveChecks()
+	}
+}
+
 // RecordChecks counts and logs the checks of batch, which are about to be answered.
 func (p *Pipeline) RecordChecks(batch *protocol.CheckBatch) {
+	if !p.hasNewChecks.Load() {
+		p.hasNewChecks.Store(true)
+	}
 	p.Metrics.CountChecks(batch.Checks)
 	if p.DecisionLog == nil {
 		return

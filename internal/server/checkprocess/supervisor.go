@@ -11,6 +11,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"polaris.example/grantd/internal/base/wait"
+	"polaris.example/grantd/internal/server/admission"
 	"polaris.example/grantd/internal/server/authn"
 	"polaris.example/grantd/internal/server/check"
 	"polaris.example/grantd/internal/server/metrics"
@@ -21,7 +22,8 @@ const (
 	stableLifetime                   = 10 * time.Second
 	minRestartDelay, maxRestartDelay = 10 * time.Millisecond, 5 * time.Second
 	// passTimeout is how long a connection waits for a child. After that the replica serves it.
-	passTimeout = 500 * time.Millisecond
+	passTimeout      = 500 * time.Millisecond
+	activityInterval = 100 * time.Millisecond
 )
 
 // RunOptions configures Host.Run.
@@ -37,6 +39,7 @@ type RunOptions struct {
 
 // Run keeps one child running until ctx ends, and returns once that has exited.
 func (h *Host) Run(ctx context.Context, options RunOptions) {
+	go h.reportActivity(ctx, options.Checks.Admission)
 	for delay := minRestartDelay; ; delay = min(2*delay, maxRestartDelay) {
 		startedAt := time.Now()
 		err := h.runChild(ctx, options)
@@ -48,6 +51,16 @@ func (h *Host) Run(ctx context.Context, options RunOptions) {
 		}
 		h.restartCount.Add(1)
 		h.logger.Error("restarting the check process", "error", err)
+	}
+}
+
+// reportActivity is check.Pipeline.ReportActivity for the checks of the children. It returns when ctx ends.
+func (h *Host) reportActivity(ctx context.Context, controller *admission.Controller) {
+	for reportedCount := uint64(0); wait.Sleep(ctx, activityInterval) == nil; {
+		if count := h.GetLeaseCheckCount(); count != reportedCount {
+			reportedCount = count
+			controller.ObserveChecks()
+		}
 	}
 }
 
