@@ -122,6 +122,11 @@ func RunCheckProcess(ctx context.Context, input io.Reader, logOutput io.Writer) 
 	if err := tuneCheckProcess(ctx); err != nil {
 		logger.Warn("cannot shorten the time slice, so other work on this machine can delay checks", "error", err)
 	}
+	go func() {
+		if err := adjustPriority(ctx); err != nil {
+			logger.Info("keeping the normal priority; LimitNICE=-10 would shorten the delays of checks beside a bulk load", "error", err)
+		}
+	}()
 	if closeSockets, err := openLocalSockets(ReplicaOptions{ProfileSocket: settings.ProfileSocket}, nil, logger); err != nil {
 		logger.Warn("cannot open the profile socket", "error", err)
 	} else {
