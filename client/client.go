@@ -42,6 +42,8 @@ type Client struct {
 	// minOperationTime is the earliest Unix time in nanoseconds that the cluster
 	// admits in a new operation ID, as reported after a recovery with data loss.
 	minOperationTime atomic.Int64
+	// These count the writes of unanswered batches, for each of the leader's two queues.
+	batchedOrdinaryCount, batchedRevocationCount atomic.Int64
 
 	// lifetime ends with Close.
 	lifetime   context.Context

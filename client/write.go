@@ -12,7 +12,8 @@ import (
 	"polaris.example/grantd/internal/model/writekind"
 )
 
-// batchWriteDelayPerItem postpones the hedge of a batch by the time that it can wait in a paced bulk load.
+// batchWriteDelayPerItem postpones the hedge of a batch by the time that it can wait in a paced bulk load. It also
+// counts for the items of the client's earlier batches, because a hedge joins the same queue and is applied in full.
 const batchWriteDelayPerItem = 5 * time.Millisecond
 
 // Grant issues a root grant.
@@ -172,8 +173,14 @@ func (c *Client) sendBatch(ctx context.Context, items []batchItem) callOutcome[p
 	for i := range items {
 		request.Writes[i] = items[i].write
 	}
+	pendingCount := &c.batchedOrdinaryCount
+	if writekind.AreRevocations(request.GetWrites()) {
+		pendingCount = &c.batchedRevocationCount
+	}
+	queueLength := pendingCount.Add(int64(len(items)))
+	defer pendingCount.Add(-int64(len(items)))
 	hedging := callHedging
-	hedging.slowDelay += time.Duration(len(items)) * batchWriteDelayPerItem
+	hedging.slowDelay += time.Duration(queueLength) * batchWriteDelayPerItem
 	outcome := invokeCall[pb.BatchWriteResponse](ctx, c, call{
 		method: pb.PermissionService_BatchWrite_FullMethodName, request: request, hedging: hedging, isRepeated: true,
 	})

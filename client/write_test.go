@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/google/uuid"
+	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
@@ -220,5 +221,41 @@ func TestEveryKindOfWriteGetsAnOperationID(t *testing.T) {
 	requireReason(t, err, client.ReasonLimitExceeded)
 	for _, write := range request.GetWrites() {
 		getOperationTime(t, client.GetOperationID(write))
+	}
+}
+
+func TestBatchIsNotHedgedWhileItQueuesBehindTheClientsOwn(t *testing.T) {
+	grant := &pb.Write{Operation: &pb.Write_Grant{Grant: &pb.GrantRequest{}}}
+	revoke := &pb.Write{Operation: &pb.Write_Revoke{Revoke: &pb.RevokeRequest{}}}
+	for name, test := range map[string]struct {
+		earlier, later   *pb.Write
+		expectedIsHedged bool
+	}{
+		"grants behind grants":   {grant, grant, false},
+		"revokes behind revokes": {revoke, revoke, false},
+		"revokes beside grants":  {grant, revoke, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := newFakeCluster(t)
+			batchSizes := make(chan int, 8)
+			holdBatch := func(request *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
+				batchSizes <- len(request.GetWrites())
+				<-t.Context().Done()
+				return nil, errOutcomeUnknown
+			}
+			cluster.addReplica("a1").onBatch = holdBatch
+			cluster.addReplica("a2").onBatch = holdBatch
+			sdk := cluster.newReadyClient()
+			startBatch := func(write *pb.Write, writeCount int) {
+				request := proto.CloneOf(&pb.BatchWriteRequest{Writes: slices.Repeat([]*pb.Write{write}, writeCount)})
+				go func() { _, _ = sdk.BatchWrite(t.Context(), request) }() // It fails when the test ends.
+				testutil.RequireEqual(t, "the size of the received batch", <-batchSizes, writeCount)
+			}
+			startBatch(test.earlier, 2000)
+			startBatch(test.later, 2)
+			time.Sleep(time.Second)
+			testutil.RequireEqual(t, "the later batch is hedged", len(batchSizes) > 0, test.expectedIsHedged)
+		})
 	}
 }
