@@ -49,6 +49,8 @@ func newAuditQuery(policy *access.Policy, caller *wire.Caller, request *pb.Query
 	}
 	query := auditlog.Query{Request: request, Subject: request.GetSubject(), PageSize: pageSize}
 	if query.IsRestricted = !policy.HasRole(caller, access.RoleAuditor); query.IsRestricted {
+		// After a restore has lowered the floor, a former holder's record can have a later time than the reuse.
+		query.MinIndex = policy.GetReuse(caller.GetSubject()).Index + 1
 		if query.Subject = cmp.Or(query.Subject, caller.GetSubject()); query.Subject != caller.GetSubject() {
 			failure = cmp.Or(failure, policy.RequireRole(caller, access.RoleAuditor, "read the audit events of other subjects"))
 		}

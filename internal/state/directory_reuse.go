@@ -27,13 +27,22 @@ func (r *storeReader) getSubjectHistory(subject string) *wire.StoredSubjectHisto
 	return history
 }
 
+func decodeReuse(history *wire.StoredSubjectHistory) access.Reuse {
+	return access.Reuse{Index: history.ReusedIndex, Time: model.Time(history.ReusedUnixNanos)}
+}
+
+func (t *transaction) putReuse(subject string, history *wire.StoredSubjectHistory) {
+	t.putValue(newDirectoryInfixKey(infixSubjectHistory, subject), history)
+	t.getMutableAccess().RecordReuse(subject, decodeReuse(history))
+}
+
 func (l loader) loadReuses(policy *access.Policy) {
 	prefix := newDirectoryInfixKey(infixSubjectHistory, "")
 	l.scanPrefix(prefix, func(key, value []byte) bool {
 		var history wire.StoredSubjectHistory
 		isDecoded := l.decodeValue(key, value, &history)
 		if history.ReusedIndex != 0 {
-			policy.RecordReuse(string(key[len(prefix):]), access.Reuse{Index: history.ReusedIndex, Time: model.Time(history.ReusedUnixNanos)})
+			policy.RecordReuse(string(key[len(prefix):]), decodeReuse(&history))
 		}
 		return isDecoded
 	})
@@ -68,9 +77,7 @@ func (w userWriter) checkReuse(subject string) *apierror.Error {
 // resetSubject takes from a suspended subject what its former holder left. The groups that it
 // administers are too many to search, so groupTable compares them with the index of the reuse.
 func (w userWriter) resetSubject(subject string) {
-	history := &wire.StoredSubjectHistory{ReusedIndex: w.summary.Index, ReusedUnixNanos: int64(w.summary.Floor)}
-	w.putValue(newDirectoryInfixKey(infixSubjectHistory, subject), history)
-	w.getMutableAccess().RecordReuse(subject, access.Reuse{Index: w.summary.Index, Time: w.summary.Floor})
+	w.putReuse(subject, &wire.StoredSubjectHistory{ReusedIndex: w.summary.Index, ReusedUnixNanos: int64(w.summary.Floor)})
 	w.removeRoles(subject)
 	for _, source := range w.listEntitlementsOfSubject(subject) {
 		w.removeFromEntitlement(subject, source)

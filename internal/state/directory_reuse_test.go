@@ -1,12 +1,15 @@
 package state
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/audit"
+	"polaris.example/grantd/internal/state/auditlog"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -95,4 +98,60 @@ func TestReuseDoesNotReviveTheCertificateOfAFormerHolder(t *testing.T) {
 		expectAuthentication(&wire.Caller{Subject: "dana", NotAfterUnixNanos: former.NotAfterUnixNanos}, succeeded)
 		f.reopen(Options{})
 	}
+}
+
+func TestLowerFloorKeepsTheHoldersOfAReusedSubjectApart(t *testing.T) {
+	const clockOffset = 30 * 24 * time.Hour
+	for _, lifetime := range []time.Duration{clockOffset / 2, 2 * clockOffset} {
+		t.Run(lifetime.String(), func(t *testing.T) {
+			f := newFixture(t).provisionUser(0)
+			former := f.issueCertificate("dana")
+			former.NotAfterUnixNanos = int64(f.now.Add(lifetime))
+			lastCorrectTime := f.now
+			f.advanceTime(clockOffset)
+			f.reuseSubject()
+			f.now = lastCorrectTime.Add(time.Hour)
+			f.restore(lastCorrectTime)
+			f.acceptGrantsAsRecovery()
+
+			present := f.issueCertificate("dana")
+			present.NotAfterUnixNanos = int64(f.now.Add(lifetime))
+			policy := f.machine.GetSummary().Access
+			requireReason(t, policy.Authenticate(former, f.getInterval()), apierror.Unauthenticated, "another user")
+			requireReason(t, policy.Authenticate(present, f.getInterval()), succeeded)
+		})
+	}
+}
+
+// singleSegmentArchive answers searches from one segment.
+type singleSegmentArchive struct {
+	auditlog.NoArchive
+	segment []byte
+}
+
+func (a singleSegmentArchive) FindSpan(_, _ uint64) auditlog.Span {
+	header, _ := audit.ReadSegmentHeader(bytes.NewReader(a.segment))
+	return auditlog.Span{SegmentHeader: header}
+}
+
+func (a singleSegmentArchive) SearchSegment(_ *wire.SegmentHeader, _ audit.SearchKeys, text []byte) ([]*wire.SegmentRecord, int, error) {
+	return audit.SearchSegment(a.segment, text)
+}
+
+// Sealed records keep the floor of their write, which a restore can leave after the time of a later reuse.
+func TestLowerFloorRevealsNoAuditEventOfAFormerHolder(t *testing.T) {
+	f := newFixture(t).provisionUser(0)
+	lastCorrectTime := f.now
+	f.advanceTime(24 * time.Hour)
+	f.issueGrant("dana", time.Hour)
+	f.now = lastCorrectTime.Add(time.Hour)
+	f.restore(lastCorrectTime)
+	f.acceptGrantsAsRecovery()
+	f.reuseSubject()
+	f.advanceTime(time.Second)
+	f.expectWrite("admin", f.newRevokeSubject("dana"), succeeded)
+
+	segment := f.sealSegment(&audit.SegmentBuilder{}, f.newReader(), 1, 1<<30)
+	f.reopen(Options{AuditArchive: &singleSegmentArchive{segment: segment}})
+	requireEqual(t, "visible events", f.queryAudit("dana", &pb.QueryAuditRequest{}), "revoke_subject:dana")
 }

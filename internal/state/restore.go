@@ -47,6 +47,7 @@ func (m *Machine) Restore(restore Restore, hash [32]byte) (endedGrantCount int, 
 	e.cluster.startQuarantine(restore.Admin)
 	if restore.LastCorrectTime != 0 {
 		e.closeReclaimedIDs(restore.LastCorrectTime, restore.PresentTime)
+		e.lowerReuseTimes(restore.PresentTime)
 		endedGrantCount = e.lowerFloor(restore.LastCorrectTime)
 	}
 	entry := &wire.LogEntry{ColdStart: &wire.ColdStart{DataLoss: true, Admins: []string{restore.Admin.GetSubject()}}}
@@ -91,6 +92,16 @@ func (r restorer) storeRequestEnds() {
 		} else if q.State != pb.AccessRequest_ACTIVE {
 			r.putValue(newRequestKey(id), q.stored)
 		}
+	}
+}
+
+// lowerReuseTimes moves each reuse after presentTime to presentTime. A reuse
+// in the future would refuse the present holder's new certificates until then.
+func (r restorer) lowerReuseTimes(presentTime model.Time) {
+	for _, subject := range r.summary.Access.ListSubjectsReusedAfter(presentTime) {
+		history := r.getSubjectHistory(subject)
+		history.ReusedUnixNanos = int64(presentTime)
+		r.putReuse(subject, history)
 	}
 }
 

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"slices"
 	"time"
 
 	"polaris.example/grantd/internal/model"
@@ -20,20 +21,26 @@ type Reuse struct {
 // GetReuse returns the last reuse of subject, or the zero value.
 func (p *Policy) GetReuse(subject string) Reuse { return p.reusesBySubject.getValue(subject) }
 
+// ListSubjectsReusedAfter returns, in lexical order, the subjects whose last reuse has a time after instant.
+func (p *Policy) ListSubjectsReusedAfter(instant model.Time) []string {
+	subjects := slices.Sorted(p.reusesBySubject.walkKeys)
+	return slices.DeleteFunc(subjects, func(subject string) bool { return p.GetReuse(subject).Time <= instant })
+}
+
 // IsBeforeReuse reports whether the grant or request with id was created while subject belonged to a former holder.
 func (p *Policy) IsBeforeReuse(id model.ID, subject string) bool {
 	return id.GetIndex() < p.GetReuse(subject).Index
 }
 
-// checkPresentHolder refuses a certificate that was issued before the last reuse of its subject, and outlasts it. Other
-// certificates must stay valid, because a lowered floor can leave a reuse in the future. A token expires soon, and may have no start.
+// checkPresentHolder refuses a certificate that was issued before the last reuse of its subject.
+// A token expires soon, and may have no start.
 func (p *Policy) checkPresentHolder(caller *wire.Caller) *apierror.Error {
 	reuse := p.GetReuse(caller.GetSubject())
 	if reuse.Index == 0 || caller.GetCertificateSerial() == "" {
 		return nil
 	}
 	earliestStart := reuse.Time.Add(-model.CertificateBackdating - issuerClockTolerance)
-	if model.Time(caller.GetNotBeforeUnixNanos()) >= earliestStart || model.Time(caller.GetNotAfterUnixNanos()) <= reuse.Time {
+	if model.Time(caller.GetNotBeforeUnixNanos()) >= earliestStart {
 		return nil
 	}
 	return apierror.New(apierror.Unauthenticated,

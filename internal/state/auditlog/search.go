@@ -65,6 +65,8 @@ type Query struct {
 	PageSize int
 	// IsRestricted is true for a caller that is not an auditor. Subject is then its own.
 	IsRestricted bool
+	// MinIndex excludes the records of earlier log entries.
+	MinIndex uint64
 	// StartsByGroup has the groups of Subject whose changes match too.
 	StartsByGroup map[string]GroupStart
 }
@@ -198,7 +200,8 @@ func (s *search) searchSegment(span Span) {
 // searchRecord adds the matches of record in reverse, and returns false if the page has no room for one.
 func (s *search) searchRecord(record *wire.SegmentRecord) bool {
 	sequence, floor := record.Record.Sequence, int64(model.TimeFromProto(record.Record.TimeFloor))
-	if s.skipTo(sequence); s.Request.GetSecurityOnly() && !record.Record.Security {
+	s.skipTo(sequence)
+	if record.Record.Index < s.MinIndex || s.Request.GetSecurityOnly() && !record.Record.Security {
 		return true
 	}
 	if record.HasUnknownCascade && s.Subject != "" {
