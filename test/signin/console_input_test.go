@@ -4,6 +4,7 @@ package signin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
 	"path"
@@ -93,16 +94,23 @@ func (s *consoleSession) newPress(target point) chromedp.Action[chromedp.Void] {
 		return chromedp.MouseClickXY(target.X, target.Y)
 	}
 	return chromedp.Func(func(ctx context.Context, _ *chromedp.Target) error {
-		_, err := chromedp.Call(ctx, input.DispatchTouchEvent, input.DispatchTouchEventParams{
-			Type: input.DispatchTouchEventTypeTouchStart, TouchPoints: []*input.TouchPoint{{X: target.X, Y: target.Y}},
-		})
-		if err == nil {
-			_, err = chromedp.Call(ctx, input.DispatchTouchEvent, input.DispatchTouchEventParams{
-				Type: input.DispatchTouchEventTypeTouchEnd, TouchPoints: []*input.TouchPoint{},
-			})
-		}
-		return err
+		return errors.Join(
+			sendTouchEvent(ctx, input.DispatchTouchEventParams{
+				Type: input.DispatchTouchEventTypeTouchStart, TouchPoints: []*input.TouchPoint{{X: target.X, Y: target.Y}},
+			}),
+			sendTouchEvent(ctx, input.DispatchTouchEventParams{Type: input.DispatchTouchEventTypeTouchEnd, TouchPoints: []*input.TouchPoint{}}),
+		)
 	})
+}
+
+// sendTouchEvent waits only briefly for the acknowledgement, which an event does not get if a page load replaces its page.
+func sendTouchEvent(ctx context.Context, event input.DispatchTouchEventParams) error {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	if _, err := chromedp.Call(ctx, input.DispatchTouchEvent, event); !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	return nil
 }
 
 // pressAndSettle presses at target, and waits long enough for a write that this might cause.
