@@ -30,6 +30,8 @@ The [glossary](../docs/glossary.md) defines the terms, Polaris among them. An en
 |  | [shared-index](shared-index.md) | How does another process read the index, without a copy or a lock? |
 |  | [check-latency](check-latency.md) | Where does the latency of a check go? |
 |  | [cpu-per-check](cpu-per-check.md) | Where does a replica's CPU go, and what stalls unary calls and a write storm? |
+|  | [event-loops](event-loops.md) | What drives a connection, and what is the least that a check can cost? |
+|  | [check-process](check-process.md) | Do checks need a process of their own? |
 |  | [check-plane-review](check-plane-review.md) | What did an independent review of the event loops, the check process and the group search find? |
 | Clients and transports | [sdk-failover](sdk-failover.md) | How does the SDK batch checks and leave a silent replica? |
 |  | [sdk-overload](sdk-overload.md) | How does the SDK avoid prolonging an overload? |
