@@ -86,7 +86,7 @@ func (l loader) loadGrants(store kv.Store, target *index.Index) {
 	loaders := make([]loader, min(runtime.GOMAXPROCS(0), maxLoaderCount))
 	var group sync.WaitGroup
 	for number := range loaders {
-		loaders[number] = loader{newStoreReader(l.reader, nil, l.summary)}
+		loaders[number] = loader{newStoreReader(store, nil, l.summary)}
 		group.Go(func() {
 			batch := target.NewBatch()
 			for r := range ranges {
