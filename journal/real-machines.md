@@ -133,7 +133,82 @@ with the same keys it keeps voting, so its disk counts as lost until the new one
 A run of 100,000 found one more in the product: compaction followed the state machine's applied index, which can be ahead of Raft's,
 and Raft panicked when it looked for the entries between the two. Only the simulator's small log is short enough for that.
 
-## Not fixed
+## After the event loops and the check process
+
+Two clusters ran on separate virtual machines, each with five 2-core replicas under `may-freeze` and three or five 8-core load machines. Unless stated, the build was
+b2af9a7 with `CGO_ENABLED=0`, and the load was 40,000 checks/s over 100,000 grants with 400 writes/s. The witnesses used the `simulated` source, on clocks that were set to within 0.5 ms.
+Each load machine verified its own history, and none had a violation. The hosts stole up to half a core of a replica, and the tunnel took another 0.6.
+
+Without a fault, none of 10.4M checks through the SDK failed in 260 s. The sites' p99 was 10.5 to 11.9 ms, and their revoke p99 135 to 154 ms. In 20 s on the other cluster, the no-op server's p99 was 6.0 to 9.1 ms.
+None of the four targets below was met in full.
+
+### Losses of the leader's site
+
+The target is at most 400 late checks in each trial. Every 18 s, both replicas of the leader's site were cut off from all other machines for 5 s. The leadership had returned before each trial. The counts include the heal.
+
+| Build | Late checks in each trial | Longest revoke |
+|---|---|---|
+| b2af9a7 | 57, 17, 289, 70, 82, 114, 227, 132, 88, 216, 95, 97 | 0.98 s |
+| e990829 | 72, 82, 110, 19, 261, 72, 12, 39, **905**, 27, 55, 91 | 0.99 s |
+
+No check got an error. Before the trial with 905, neither replica of the site had a lease, 13 s after the last heal. That fits the backoff in `lease/lag.go`, which grows to 30 s with repeated stalls.
+Their checks took a quorum round of 50 ms, so about 800 were in flight at the cut. The survivors kept their leases and half an idle core. This resembles the third cause in
+[sdk-failover](sdk-failover.md#late-checks-after-the-loss-of-a-site-under-may-freeze). I did not find why the hedges came too late in this trial only.
+
+### Unary gRPC and JSON
+
+The target is no failed check. Each figure is one run of 30 s, or 15 s for the no-op server, over 20,000 grants. Where a cell has several, the first had three load machines and the third used e990829. All others had five.
+
+| Interface | Checks/s | Failed | Failed at the no-op server | p50 of the worst load machine, ms |
+|---|---|---|---|---|
+| Unary gRPC | 40,000 | 1.5%, 7.9%, 1.6% | 0.2%, 0 | 75, 103, 73 |
+| Unary gRPC | 20,000 | 168 | | 61 |
+| JSON | 40,000 | 99.8%, 85%, 56% | 94, 0.7% | Over 200 |
+| JSON | 20,000 | 8.5% | | 94 |
+| JSON | 10,000 | 99 | | 56 |
+| Unary gRPC to a forwarding agent | 40,000 | 0 | | 5.7, with a p99 of 15 |
+| JSON to a forwarding agent | 40,000 | 0 | | 6.3, with a p99 of 18 |
+
+Unary gRPC at the full rate left a replica 11 to 46% of a core idle. A check needs 45 to 55 ms even at a quarter of that rate, because of its quorum round, so short queues make checks late.
+
+JSON collapses. HTTP/1.1 needs a connection for each waiting check, which is 480 at a replica for 8,000 checks/s at 60 ms. The first run allowed exactly that many, and I took that for the cause.
+With four times as many it still collapsed, and TLS handshakes took 35% of a replica's profile against 24% for its loops. Most likely, a longer wait makes the clients open
+connections, a timeout closes them, and the handshakes lengthen the wait. Such callers need an agent.
+
+### A bulk load beside the checks
+
+The target is no failed check and no lost lease. A second generator loaded grants in 12 concurrent batches of 1,000. It was too slow for 3M in one run, so two runs of 11 minutes cover
+two ranges. Its own grants were not read back. Leases were sampled once a second.
+
+| Stored grants | Late checks | Samples without a lease | Median one-second p99 at a, b and c, ms | p99 of the run, ms | Revoke p99, ms | Loaded per second; in the last 3 minutes |
+|---|---|---|---|---|---|---|
+| 0.2M, the minute before the load | 0 | 0 | 8.6, 9.1, 5.2 | | | |
+| 0.2M to 1.3M | 434 of 26M | 2 | 16, 17, 23 | 17, 18, 34 | 373 | 1,300; 480 |
+| 2.3M to 3.5M, with the later hedge below | 5,676 of 26M | 41, at three replicas | 14, 19, 20 | 16, 20, 115 | 410 | 1,410; 740 |
+
+Of those 5,676, 5,389 were at the site with one replica in the first 36 s. That replica had lost its lease repeatedly in the lone load just before.
+
+- **A lone load costs leases.** Without checks or other writes it ran at up to 15,000 grants/s. One replica then had no lease in 45 of 91 samples, and in a second period two others in 22 and 26 of 93.
+  The first trailed by at most ten entries, and once stayed without a lease for 6 s while it was idle and current. The pacer allows 175 ms of queue and a lease allows 300 ms of lag,
+  so I infer that brief peaks pass the limit, and that the backoff extends each to seconds. A smaller allowance is not tried.
+- **The SDK sent batches twice.** It hedged a batch of 1,000 after 5.3 s, but twelve of them queued for longer, and a hedge is applied in full. About 820 batches took 1,450 calls.
+  The delay now counts the client's earlier batches, and a sample of 24 s had 39 calls for about 40 batches. The mean rate hardly rose, although the two runs differ in size.
+- **The rate still fell after nine minutes,** and I did not find why. A batch that times out is also sent again, which could have the same effect.
+- **Checkpoints run during a paced load,** because it stays below the 5,000 grants/s that postpone them. One took 9% of a replica's profile of 8 s.
+
+### Power loss of one replica
+
+The target is about a second. Four replicas with 4.6M grants lost their processes and unsynced writes in turn, under load, and were started 5 s later. The kernel did not reboot.
+
+| Seconds from the start until | First | Second | Third, the leader | Fourth |
+|---|---|---|---|---|
+| The index is loaded | 3.3 | 2.2 | 2.7 | 2.1 |
+| The replica is ready | 5.2 | 5.2 | 4.0 | 4.2 |
+
+The checkpoint was valid every time. The remainder is the rejoin under a new Raft ID, since the disk mark ended with the witness. `saved_mark_beyond_restore` avoids a rejoin, and was not measured.
+Of 8.0M checks, 85 were late, all in the second of a power loss.
+
+## Not fixed in the earlier runs
 
 - A bulk load saturates 2-core replicas, and checks beside it are late: 249,000 of 480,000 in one minute at the site with one replica.
   Nothing gives checks priority over apply. Loading 3M grants took 137 to 182 s in four runs, and 336 s in one.
