@@ -257,3 +257,10 @@ They ran at `eaacc8d`, on otherwise idle machines with 8 cores.
 | The simulator's scenarios | All passed. |
 | 4,800 new seeds: 1,200 with images, 1,200 with agents, 600 with groups | All passed. So had 21,200 during the fixes, also without the limit on freezes. That is too few to exclude the documented case. |
 | 178 mutants | 176 were caught, and the other two after their tests were extended. |
+
+### Review of those fixes
+
+`image_combinations_test.go` adds images beside agents, beside a replacement, and from before a swap. All three scenarios pass, and fail if a peer is trusted on reconnection.
+The third at first passed under that mutant too, until the link between its two images was drained before the resume.
+
+Reading `recovery/coverage.go` left one doubt, which no scenario reproduces. `findRound` counts replies by Raft ID, so during a swap the two IDs of one node can count as two of the four other voters.

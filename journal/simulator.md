@@ -190,3 +190,24 @@ Passing the seeds that prompted a fix proved little: the next range found a seco
 
 Seed 1058529 was [fixed later](partial-partitions.md). The leader's failing disk ends its process 4.6 s after the last fault is injected. The next leader has a broken link to c1,
 and hands over after the usual 3 s. c1 therefore still refuses calls at the simulator's limit of 7 s. No answer is wrong.
+
+## The sweep after the stricter rules for images
+
+It ran at 2d9fd81 on 640 cores, in under four minutes.
+
+| Seeds | Failures |
+|---|---|
+| `TestSeeds`, 1 to 100,000 | 34590, 76354 and 81929 |
+| With agents, 1,000,000,000 to 1,000,004,999 | None |
+| With `-groups`, 1 to 5,000 | None |
+| `TestImageSeeds`, 1 to 5,000 | None |
+
+No answer was wrong. None of the three is fixed or has a scenario yet, so they are [known defects](../docs/guarantees.md#known-defects).
+
+- **76354.** b1 and b2 are restored while the swap of a1 is in its joint membership. a1 has applied index 56, and the joint entry is 57, so it takes itself for a learner.
+  It still names c1 as the leader 16 s after the last repair, although c1 has stepped down, presumably because a learner has no election timeout. `recovery.Machine.Tick` returns
+  early at a replica that has a leader, and a1 is the coordinator, so no cold start begins. After a restart of a1, all nodes were ready in 2.7 s. A fix should expire a silent leader at a learner.
+- **34590.** a2 leaves a cold start without trusting the founder b2. Then its messages to a1 and b1 are blocked. Trust needs a round with a majority that excludes b2, and only c1 answers.
+  Why the cold start did not restore that trust is not established.
+- **81929.** The leader's disk is slow, and its term does not change. Eight retries of one suspended caller stay undecided, and a further attempt gets `UNAUTHENTICATED`. Presumably they were
+  resent to the same leader, and a refusal of a resent write counts as an unknown outcome. The workload allows a second attempt only after a change of term.
