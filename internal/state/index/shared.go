@@ -100,6 +100,9 @@ func (x *Index) GetRetiredBytes() int64 {
 // The writer has to tell it which horizons have been reached. It is safe for concurrent use.
 type Reader struct{ index *Index }
 
+// GetReader returns a Reader for the writer's own process.
+func (x *Index) GetReader() Reader { return Reader{x} }
+
 // OpenReader reads an index that NewShared has created in a process of the same executable, and whose load has finished.
 // The caller keeps shared mapped for as long as it uses the reader.
 func OpenReader(shared SharedMemory) (*Reader, error) {

@@ -1,4 +1,0 @@
-package index
-
-// GetReader returns a Reader for the writer's own process.
-func (x *Index) GetReader() Reader { return Reader{x} }
