@@ -110,7 +110,8 @@ func (m *raftMember) handleRaftMessage(from sender, encoded []byte, precedingHas
 		m.node.logger.Warn("dropped a malformed Raft message", "from", from.Node, "error", err)
 		return
 	}
-	if from.raftID == m.consensus.leader.RaftID {
+	// A leader that asks for a pre-vote has stepped down. Its requests would otherwise hide its loss from a learner.
+	if from.raftID == m.consensus.leader.RaftID && message.GetType() != raftpb.MsgPreVote {
 		m.consensus.leader.HeardAt = m.node.tick
 	}
 	if message.GetType() == raftpb.MsgSnap {

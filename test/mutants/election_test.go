@@ -4,6 +4,12 @@ package mutants
 
 var electionMutants = []mutant{
 	{
+		name:            "a pre-vote counts as a message from the leader",
+		edits:           []edit{{"protocol/consensus.go", " && message.GetType() != raftpb.MsgPreVote", ""}},
+		scenario:        "TestPreVotesOfAFormerLeaderPostponeNoColdStart",
+		expectedFailure: "no cold start began",
+	},
+	{
 		name:            "leader cost counts every linked voter alike",
 		edits:           []edit{{"protocol/election/cost.go", "unreachableCost - connectivityUnit", "0"}},
 		scenario:        "TestConnectedMajorityServesBesideAPartlyConnectedLeader",

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -95,4 +96,42 @@ func TestElectionSucceedsWhenOnlyTheNewVoterHasLeftTheJointMembership(t *testing
 	}
 	s.runFor(failoverTimeout)
 	s.verifyService(append(uninformed, rejoined))
+}
+
+// a1 coordinates cold starts. It still takes itself for a learner when two more
+// nodes reboot, and its former leader keeps asking it for pre-votes.
+func TestPreVotesOfAFormerLeaderPostponeNoColdStart(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			s := newScenario(t, Options{Seed: seed, RetainLog: true})
+			coordinator := s.getMachine("a1")
+			s.runFor(3 * time.Second)
+			leader := s.getLeader()
+			s.requireRevoke(leader, s.requireGrant(leader, time.Hour))
+			coordinator.bootMachine()
+			s.requireCondition("a learner", func() bool { return len(leader.getMembership().Members) > voterCount })
+			learnerIndex, isSwapping := leader.getMembership().Index, false
+			s.network.intercept = func(path link, envelope *wire.Envelope) bool {
+				isSwapping = isSwapping || slices.ContainsFunc(s.decodeRaftMessage(envelope).GetEntries(), func(entry *raftpb.Entry) bool {
+					return entry.GetType() == raftpb.EntryConfChangeV2 && entry.GetIndex() > learnerIndex
+				})
+				return isSwapping && path.to == coordinator.name
+			}
+			s.requireCondition("a joint membership", func() bool { return membership.IsJoint(leader.getMembership()) })
+			for _, m := range s.getOthers(coordinator, leader)[:2] {
+				m.bootMachine()
+			}
+			s.runFor(2 * time.Second)
+			s.network.intercept = nil
+			if membership.IsJoint(coordinator.getMembership()) {
+				t.Fatal("the coordinator has entered the joint membership")
+			}
+			s.runFor(time.Second)
+			if s.counts["replica: retired the Raft ID cause=cold-start"] == 0 {
+				t.Error("no cold start began within a second of the repair")
+			}
+			s.requireReady(s.machines...)
+			s.expectReasonAt(s.machines, pb.Reason_REVOKED)
+		})
+	}
 }
