@@ -202,11 +202,12 @@ It ran at 2d9fd81 on 640 cores, in under four minutes.
 | With `-groups`, 1 to 5,000 | None |
 | `TestImageSeeds`, 1 to 5,000 | None |
 
-No answer was wrong. None of the three is fixed or has a scenario yet, so they are [known defects](../docs/guarantees.md#known-defects).
+No answer was wrong. The first below is fixed. In a second sweep of the 100,000 only the other two failed, and they are [known defects](../docs/guarantees.md#known-defects).
 
 - **76354.** b1 and b2 are restored while the swap of a1 is in its joint membership. a1 has applied index 56, and the joint entry is 57, so it takes itself for a learner.
-  It still names c1 as the leader 16 s after the last repair, although c1 has stepped down, presumably because a learner has no election timeout. `recovery.Machine.Tick` returns
-  early at a replica that has a leader, and a1 is the coordinator, so no cold start begins. After a restart of a1, all nodes were ready in 2.7 s. A fix should expire a silent leader at a learner.
+  It still names c1 as the leader 16 s after the last repair, and as the coordinator it begins no cold start. The first guess was that a learner has no timeout for its leader, which is wrong.
+  It has one, but c1's pre-votes kept restarting it. That the seed passed after the fix proved nothing, because its trace changed from 9.6 s on. With the fix enabled only after the hang had begun,
+  the trace stayed the same, and the cold start followed. Without the fix, three of the eight cases of `TestPreVotesOfAFormerLeaderPostponeNoColdStart` fail.
 - **34590.** a2 leaves a cold start without trusting the founder b2. Then its messages to a1 and b1 are blocked. Trust needs a round with a majority that excludes b2, and only c1 answers.
   Why the cold start did not restore that trust is not established.
 - **81929.** The leader's disk is slow, and its term does not change. Eight retries of one suspended caller stay undecided, and a further attempt gets `UNAUTHENTICATED`. Presumably they were
