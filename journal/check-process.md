@@ -71,3 +71,19 @@ machine. A flood of checks at nine times the weight would starve them too, so th
 - Beside a bulk load the p99 is 2.3 times the idle one, and the target is 2.
 - The two designs have not been compared over 240 s at full size, nor under `teams` and `noisy`.
 - JSON and gRPC checks get neither the slice nor the priority. A forwarding agent gives them both.
+
+## At full size
+
+`polaris` at 3M grants for 240 s, with faa74ae and aa159ba alternating, in the order of the runs. No check failed, and none was wrong.
+
+| Version | Steal | p99, ms | p99.9 | Worst second's p99 | Revoke p99 | CPU per check, µs | Load, s |
+|---|---|---|---|---|---|---|---|
+| aa159ba | 0.3% | 0.85 | 17.9 | 25 | 141 | 124 | 74 |
+| Now | 0.3% | 0.76 | 3.4 | 4.0 | 118 | 95 | 78 |
+| aa159ba | 0.6% | 0.87 | 18.2 | 41 | 143 | 125 | 73 |
+| Now | 31% | 13.6 | 36 | 55 | 190 | 112 | 76 |
+| aa159ba | 44% | 16.4 | 42 | 62 | 246 | 144 | 86 |
+| Now | 35% | 9.6 | 31 | 68 | 176 | 118 | 86 |
+
+The no-op server had 0.65 ms and 51 µs after the quiet run. The steal began at about the time of two simulator sweeps on hundreds of other virtual cores, which may have shared the host.
+That is a guess, but a sweep should not overlap a measurement again. One quiet run establishes little, so the comparison must be repeated, with eba8a79 and over 20 minutes.

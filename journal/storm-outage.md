@@ -71,3 +71,12 @@ A quorum round takes at least 30 ms, so the replica also kept its lease. The ben
 
 The server's change was not kept. Its refusals let the generator send most of the 2.9M checks/s that its limit had held back, and the generator then fell behind.
 The answers, timely or late, did not rise either: 524,000 and 633,000/s, against 525,000 and 755,000. So the runs show no gain, and cannot rule one out.
+
+## At full size
+
+One run at 33bb311 with 3M grants and 5,000 connections, 144 s, 18 cores for the generator, 7% of steal and the leader's site down: 69 checks were late in the failover, 2 in the burst,
+and none of the other 8.2M. The longest revoke took 688 ms in the failover, and 365 ms after it. The failures at 2,000 connections above were thus probably those of the four generator cores.
+The survivors are still nearly saturated: their worst second's p99 is 54 to 116 ms. The other two sites, and the earlier releases, were not run at this size.
+
+The machine's steal then rose to between 8 and 39%, and stayed there. A search for the stream capacity ended at 150,000 checks/s, with 29% of steal and the generator 7 ms late at its p99, and is void.
+JSON at 40,000 checks/s failed checks with the no-op server too. In three alternating pairs of 8 s, eba8a79 failed checks in three runs and this version in two, so that is no regression.

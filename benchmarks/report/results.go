@@ -28,7 +28,7 @@ type results map[string][]*run
 // elementNameKeys gives the key that names the elements of each array. Other arrays are skipped.
 var elementNameKeys = map[string][]string{
 	"sites": {"site"}, "faults": {"name"}, "saturation": {"interface"}, "overload": {"load"}, "operations": {"operation", "interface"},
-	"curve": {"offered_rate"},
+	"curve": {"offered_rate"}, "outage/phases": {"name"}, "noisy": {"scenario"},
 }
 
 // loadResults reads the files SET.SYSTEM.RUN.json, and merges the files SET.SYSTEM.RUN.SITE.json of a run's load machines.
