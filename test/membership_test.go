@@ -16,8 +16,8 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/dev/devcluster"
-	"polaris.example/grantd/internal/server/config"
 	"polaris.example/grantd/test/harness"
 )
 

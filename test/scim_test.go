@@ -17,10 +17,10 @@ import (
 	"testing"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/dev/devcluster"
-	"polaris.example/grantd/internal/server/config"
-	"polaris.example/grantd/internal/server/pki"
-	"polaris.example/grantd/internal/server/scim"
+	"polaris.example/grantd/internal/integration/scim"
+	"polaris.example/grantd/internal/pki"
 	"polaris.example/grantd/test/harness"
 )
 

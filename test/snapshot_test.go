@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"polaris.example/grantd/internal/base/testutil"
-	"polaris.example/grantd/internal/server/config"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/test/harness"
 )
 

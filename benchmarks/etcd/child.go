@@ -21,7 +21,7 @@ import (
 
 	"polaris.example/grantd/internal/dev/delayproxy"
 	"polaris.example/grantd/internal/dev/devcluster"
-	"polaris.example/grantd/internal/server/pki"
+	"polaris.example/grantd/internal/pki"
 )
 
 // The subcommands that the benchmark starts.

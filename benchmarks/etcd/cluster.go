@@ -19,7 +19,7 @@ import (
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/dev/bench"
 	"polaris.example/grantd/internal/dev/devcluster"
-	"polaris.example/grantd/internal/server/pki"
+	"polaris.example/grantd/internal/pki"
 )
 
 const (

@@ -20,9 +20,9 @@ import (
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/agent"
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/dev/apiclient"
 	"polaris.example/grantd/internal/ops/daemon"
-	"polaris.example/grantd/internal/server/config"
 	"polaris.example/grantd/test/fakereplica"
 )
 

@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/ops/daemon"
-	"polaris.example/grantd/internal/server/config"
 	"polaris.example/grantd/internal/state/feed"
 )
 

@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"polaris.example/grantd/internal/server/config"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/state/audit"
 )
 

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/internal/server/pki"
+	"polaris.example/grantd/internal/pki"
 )
 
 // defaultMinIdleDuration covers a caller that runs every hour.

@@ -14,8 +14,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/dev/bench"
-	"polaris.example/grantd/internal/server/config"
 )
 
 // minBenchConnections is the lower limit when --grants scales the default of --connections.

@@ -20,9 +20,9 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/model/apierror"
-	"polaris.example/grantd/internal/server/config"
-	"polaris.example/grantd/internal/server/pki"
+	"polaris.example/grantd/internal/pki"
 )
 
 // fakeAPI is the node a1 of a cluster whose other node, b1, is down.

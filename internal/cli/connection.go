@@ -15,8 +15,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/ops/login"
-	"polaris.example/grantd/internal/server/config"
 )
 
 // implicitDirectory is used if it exists and --directory is not given.

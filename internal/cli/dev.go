@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/dev/devcluster"
 	"polaris.example/grantd/internal/ops/deployment"
-	"polaris.example/grantd/internal/server/config"
 )
 
 func newDevCommand() *cobra.Command {

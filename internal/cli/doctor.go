@@ -10,9 +10,9 @@ import (
 
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/agent"
+	"polaris.example/grantd/internal/doctor"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/ops/agentdoctor"
-	"polaris.example/grantd/internal/server/doctor"
 )
 
 func newDoctorCommand() *cobra.Command {

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/ops/deployment"
-	"polaris.example/grantd/internal/server/config"
 )
 
 func newInitCommand() *cobra.Command {

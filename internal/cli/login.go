@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/ops/login"
-	"polaris.example/grantd/internal/server/config"
 )
 
 // signInTimeout is how long a person may take to sign in.

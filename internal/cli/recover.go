@@ -13,9 +13,9 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/ops/backup"
 	"polaris.example/grantd/internal/ops/deployment"
-	"polaris.example/grantd/internal/server/config"
 )
 
 func newRecoverCommand() *cobra.Command {

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"polaris.example/grantd/client"
-	"polaris.example/grantd/internal/server/doctor"
+	"polaris.example/grantd/internal/doctor"
 )
 
 func newStatusCommand() *cobra.Command {

@@ -11,7 +11,7 @@ import (
 
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
-	"polaris.example/grantd/internal/server/pki"
+	"polaris.example/grantd/internal/pki"
 )
 
 // newNamedTemplate uses name as the URI name if it is a SPIFFE ID, and otherwise as the Common Name.

@@ -17,7 +17,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
-	"polaris.example/grantd/internal/server/pki"
+	"polaris.example/grantd/internal/pki"
 	"polaris.example/grantd/internal/wire"
 )
 

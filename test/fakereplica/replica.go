@@ -18,8 +18,8 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/pki"
 	"polaris.example/grantd/internal/replica/witness"
-	"polaris.example/grantd/internal/server/pki"
 	"polaris.example/grantd/internal/wire/directstream"
 )
 

@@ -13,9 +13,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/dev/history"
 	"polaris.example/grantd/internal/ops/deployment"
-	"polaris.example/grantd/internal/server/config"
 	"polaris.example/grantd/test/harness"
 )
 

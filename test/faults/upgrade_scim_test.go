@@ -18,11 +18,11 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/dev/devcluster"
+	"polaris.example/grantd/internal/integration/scim"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/ops/deployment"
-	"polaris.example/grantd/internal/server/config"
-	"polaris.example/grantd/internal/server/scim"
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/test/harness"
 )

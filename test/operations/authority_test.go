@@ -9,7 +9,7 @@ import (
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/dev/devcluster"
 	"polaris.example/grantd/internal/ops/deployment"
-	"polaris.example/grantd/internal/server/pki"
+	"polaris.example/grantd/internal/pki"
 	"polaris.example/grantd/test/harness"
 )
 

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"polaris.example/grantd/internal/dev/devcluster"
-	"polaris.example/grantd/internal/server/doctor"
+	"polaris.example/grantd/internal/doctor"
 	"polaris.example/grantd/test/harness"
 )
 

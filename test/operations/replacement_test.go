@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 	"reflect"
 
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/dev/devcluster"
-	"polaris.example/grantd/internal/server/config"
 	"polaris.example/grantd/test/harness"
 )
 

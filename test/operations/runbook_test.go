@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/dev/devcluster"
 	"polaris.example/grantd/internal/replica/witness"
-	"polaris.example/grantd/internal/server/config"
 	"polaris.example/grantd/test/harness"
 )
 

@@ -14,7 +14,7 @@ import (
 	"syscall"
 	"testing"
 
-	"polaris.example/grantd/internal/server/config"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/test/harness"
 )
 

@@ -17,11 +17,11 @@ import (
 	"github.com/chromedp/cdproto/network"
 	"github.com/chromedp/chromedp"
 
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/dev/devcluster"
+	"polaris.example/grantd/internal/integration/console"
 	"polaris.example/grantd/internal/ops/deployment"
 	"polaris.example/grantd/internal/replica/witness"
-	"polaris.example/grantd/internal/server/config"
-	"polaris.example/grantd/internal/server/console"
 	"polaris.example/grantd/test/harness"
 )
 

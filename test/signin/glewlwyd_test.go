@@ -19,7 +19,7 @@ import (
 	"strings"
 	"testing"
 
-	"polaris.example/grantd/internal/server/config"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/test/harness"
 )
 

@@ -17,10 +17,10 @@ import (
 	"testing"
 
 	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/dev/devcluster"
+	"polaris.example/grantd/internal/integration/console"
 	"polaris.example/grantd/internal/ops/deployment"
-	"polaris.example/grantd/internal/server/config"
-	"polaris.example/grantd/internal/server/console"
 	"polaris.example/grantd/test/harness"
 	"polaris.example/grantd/test/oidcprovider"
 )

@@ -13,7 +13,7 @@ import (
 
 	"polaris.example/grantd/internal/agent"
 	"polaris.example/grantd/internal/base/wait"
-	"polaris.example/grantd/internal/server/config"
+	"polaris.example/grantd/internal/config"
 )
 
 const maxAgentCount = 2000

@@ -17,12 +17,12 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/dev/devcluster"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/ops/daemon"
+	"polaris.example/grantd/internal/pki"
 	"polaris.example/grantd/internal/server"
-	"polaris.example/grantd/internal/server/config"
-	"polaris.example/grantd/internal/server/pki"
 )
 
 // noopTarget is one process per node that runs the production transports without a replica: the roofline.

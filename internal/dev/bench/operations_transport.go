@@ -13,8 +13,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/dev/apiclient"
-	"polaris.example/grantd/internal/server/config"
 )
 
 // interfaceCLI starts one process per call, so its latency includes the start-up and the TLS handshake.

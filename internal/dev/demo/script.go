@@ -10,10 +10,10 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/base/wait"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/dev/devcluster"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/replica/witness"
-	"polaris.example/grantd/internal/server/config"
 )
 
 const (

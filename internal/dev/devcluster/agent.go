@@ -9,7 +9,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/agent"
-	"polaris.example/grantd/internal/server/config"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/state/feed"
 )
 

@@ -9,8 +9,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/ops/deployment"
-	"polaris.example/grantd/internal/server/config"
 )
 
 // Down and Up may be days apart, so Up confirms the disks as an operator would. It does not if a

@@ -5,7 +5,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"polaris.example/grantd/internal/server/config"
+	"polaris.example/grantd/internal/config"
 )
 
 const consoleKeyFileName = "console.key"

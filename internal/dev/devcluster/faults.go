@@ -5,9 +5,9 @@ import (
 	"path/filepath"
 	"strings"
 
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/replica/hostclock"
 	"polaris.example/grantd/internal/replica/witness"
-	"polaris.example/grantd/internal/server/config"
 )
 
 // A fault file's name is the node's name and one of these suffixes.

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/replica/hostclock"
 	"polaris.example/grantd/internal/replica/witness"
-	"polaris.example/grantd/internal/server/config"
 )
 
 func TestListClockFaultsOmitsClearedFaults(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/ops/deployment"
-	"polaris.example/grantd/internal/server/config"
 )
 
 // writeClusterFiles creates the nodes that the directory lacks, and writes the

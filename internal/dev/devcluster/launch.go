@@ -13,8 +13,8 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/ops/deployment"
-	"polaris.example/grantd/internal/server/config"
 )
 
 // startTimeout allows for a cold start with millions of grants.

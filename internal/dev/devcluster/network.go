@@ -6,9 +6,9 @@ import (
 	"strconv"
 	"time"
 
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/dev/delayproxy"
 	"polaris.example/grantd/internal/ops/deployment"
-	"polaris.example/grantd/internal/server/config"
 )
 
 // link is the connections that one replica dials to another. A replica sends

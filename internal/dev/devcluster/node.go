@@ -10,11 +10,11 @@ import (
 	"sync"
 	"syscall"
 
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/ops/daemon"
 	"polaris.example/grantd/internal/ops/deployment"
 	"polaris.example/grantd/internal/replica/hostclock"
 	"polaris.example/grantd/internal/replica/witness"
-	"polaris.example/grantd/internal/server/config"
 )
 
 // supervisedNode is one simulated machine. Its paths are relative to the cluster directory.

@@ -9,7 +9,7 @@ import (
 	"net"
 	"strconv"
 
-	"polaris.example/grantd/internal/server/config"
+	"polaris.example/grantd/internal/config"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"polaris.example/grantd/internal/server/config"
+	"polaris.example/grantd/internal/config"
 )
 
 // Entries of the cluster directory, beside those of package deployment.

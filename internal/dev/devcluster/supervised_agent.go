@@ -11,8 +11,8 @@ import (
 	"sync"
 
 	"polaris.example/grantd/internal/agent"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/dev/delayproxy"
-	"polaris.example/grantd/internal/server/config"
 )
 
 // agentSet holds the agents of a supervisor. They do not outlive it.

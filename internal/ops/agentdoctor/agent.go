@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"polaris.example/grantd/internal/agent"
-	"polaris.example/grantd/internal/server/doctor"
+	"polaris.example/grantd/internal/doctor"
 )
 
 const (

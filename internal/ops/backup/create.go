@@ -11,9 +11,9 @@ import (
 	"google.golang.org/grpc"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/server/authn"
-	"polaris.example/grantd/internal/server/config"
 	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/wire"
 )

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/server/authn"
-	"polaris.example/grantd/internal/server/config"
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/storage"
 )

@@ -9,9 +9,9 @@ import (
 	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/config"
+	"polaris.example/grantd/internal/pki"
 	"polaris.example/grantd/internal/protocol/membership"
-	"polaris.example/grantd/internal/server/config"
-	"polaris.example/grantd/internal/server/pki"
 )
 
 // NodesFromBackup is the RestoreOptions.NodesFrom that selects the backup's own node list.

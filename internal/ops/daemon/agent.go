@@ -11,9 +11,9 @@ import (
 	"polaris.example/grantd/internal/agent"
 	"polaris.example/grantd/internal/agent/local"
 	"polaris.example/grantd/internal/base/version"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/replica/hostclock"
 	"polaris.example/grantd/internal/server"
-	"polaris.example/grantd/internal/server/config"
 )
 
 // AgentOptions configures RunAgent.

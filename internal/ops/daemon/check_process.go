@@ -14,11 +14,11 @@ import (
 	"sync"
 	"syscall"
 
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/replica/hostclock"
 	"polaris.example/grantd/internal/replica/witness"
 	"polaris.example/grantd/internal/server"
 	"polaris.example/grantd/internal/server/checkprocess"
-	"polaris.example/grantd/internal/server/config"
 	"polaris.example/grantd/internal/server/oidc"
 )
 

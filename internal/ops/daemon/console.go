@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/net/netutil"
 
+	"polaris.example/grantd/internal/config"
+	"polaris.example/grantd/internal/integration/console"
 	"polaris.example/grantd/internal/server"
-	"polaris.example/grantd/internal/server/config"
-	"polaris.example/grantd/internal/server/console"
 	"polaris.example/grantd/internal/server/oidc"
 	"polaris.example/grantd/internal/server/service"
 )

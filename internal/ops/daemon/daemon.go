@@ -18,7 +18,9 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/version"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/ops/backup"
+	"polaris.example/grantd/internal/pki"
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/replica"
 	"polaris.example/grantd/internal/replica/auditarchive"
@@ -27,8 +29,6 @@ import (
 	"polaris.example/grantd/internal/replica/resources"
 	"polaris.example/grantd/internal/replica/witness"
 	"polaris.example/grantd/internal/server"
-	"polaris.example/grantd/internal/server/config"
-	"polaris.example/grantd/internal/server/pki"
 	"polaris.example/grantd/internal/server/service"
 	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/storage/pebblekv"

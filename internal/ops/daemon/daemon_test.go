@@ -16,9 +16,9 @@ import (
 
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/ops/deployment"
 	"polaris.example/grantd/internal/replica/hostclock"
-	"polaris.example/grantd/internal/server/config"
 )
 
 // createNode writes a deployment and returns the configuration file of a node

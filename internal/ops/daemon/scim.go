@@ -6,9 +6,9 @@ import (
 	"log/slog"
 	"strings"
 
+	"polaris.example/grantd/internal/config"
+	"polaris.example/grantd/internal/integration/scim"
 	"polaris.example/grantd/internal/server"
-	"polaris.example/grantd/internal/server/config"
-	"polaris.example/grantd/internal/server/scim"
 	"polaris.example/grantd/internal/server/service"
 	"polaris.example/grantd/internal/state"
 )

@@ -16,8 +16,8 @@ import (
 	"syscall"
 	"time"
 
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/replica/hostclock"
-	"polaris.example/grantd/internal/server/config"
 )
 
 const (

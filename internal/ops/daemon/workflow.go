@@ -11,11 +11,11 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
+	"polaris.example/grantd/internal/config"
+	"polaris.example/grantd/internal/integration/console"
+	"polaris.example/grantd/internal/integration/webhook"
 	"polaris.example/grantd/internal/server"
-	"polaris.example/grantd/internal/server/config"
-	"polaris.example/grantd/internal/server/console"
 	"polaris.example/grantd/internal/server/service"
-	"polaris.example/grantd/internal/server/webhook"
 )
 
 // readSecretFile returns the text at path without a byte order mark or surrounding white space. field names the setting.

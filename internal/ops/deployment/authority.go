@@ -12,8 +12,8 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/internal/server/config"
-	"polaris.example/grantd/internal/server/pki"
+	"polaris.example/grantd/internal/config"
+	"polaris.example/grantd/internal/pki"
 )
 
 // A rotation of the certificate authority has three steps: BeginAuthorityRotation, ActivateAuthority

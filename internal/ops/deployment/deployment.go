@@ -22,9 +22,9 @@ import (
 	"path/filepath"
 	"time"
 
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/model"
-	"polaris.example/grantd/internal/server/config"
-	"polaris.example/grantd/internal/server/pki"
+	"polaris.example/grantd/internal/pki"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 	"strings"
 	"testing"
 
-	"polaris.example/grantd/internal/server/config"
-	"polaris.example/grantd/internal/server/pki"
+	"polaris.example/grantd/internal/config"
+	"polaris.example/grantd/internal/pki"
 )
 
 func newTestSpec() Spec {

@@ -15,8 +15,8 @@ import (
 	"strconv"
 	"strings"
 
-	"polaris.example/grantd/internal/server/config"
-	"polaris.example/grantd/internal/server/pki"
+	"polaris.example/grantd/internal/config"
+	"polaris.example/grantd/internal/pki"
 	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/storage/pebblekv"
 )

@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 
 	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/internal/server/config"
+	"polaris.example/grantd/internal/config"
 )
 
 const operationFileName = "operation.json"

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/internal/server/config"
+	"polaris.example/grantd/internal/config"
 )
 
 // AdoptSettings writes into the template the settings that a new machine for the node name

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"polaris.example/grantd/internal/server/config"
+	"polaris.example/grantd/internal/config"
 )
 
 func TestSelectSettingsOfNodesThatDiffer(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"polaris.example/grantd/internal/server/config"
+	"polaris.example/grantd/internal/config"
 )
 
 const temporaryCertificateLifetime = 24 * time.Hour

@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"polaris.example/grantd/internal/server/config"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/server/oidc"
 )
 

@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/oauth2"
 
-	"polaris.example/grantd/internal/server/config"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/server/oidc"
 )
 

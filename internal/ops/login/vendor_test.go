@@ -19,7 +19,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"polaris.example/grantd/internal/base/testutil"
-	"polaris.example/grantd/internal/server/config"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/server/oidc"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
-	"polaris.example/grantd/internal/server/pki"
+	"polaris.example/grantd/internal/pki"
 	"polaris.example/grantd/internal/wire"
 )
 

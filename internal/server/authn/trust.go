@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"polaris.example/grantd/internal/model/apierror"
-	"polaris.example/grantd/internal/server/pki"
+	"polaris.example/grantd/internal/pki"
 	"polaris.example/grantd/internal/wire"
 )
 

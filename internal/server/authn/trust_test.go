@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"polaris.example/grantd/internal/base/testutil"
-	"polaris.example/grantd/internal/server/pki"
+	"polaris.example/grantd/internal/pki"
 )
 
 func requireValue[Value any](value Value, err error) Value {

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"polaris.example/grantd/internal/server/config"
+	"polaris.example/grantd/internal/config"
 )
 
 // clientClaimNames are the claims that name the client to which a token was issued:

@@ -10,8 +10,8 @@ import (
 	gooidc "github.com/coreos/go-oidc/v3/oidc"
 	"github.com/go-jose/go-jose/v4/jwt"
 
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/model"
-	"polaris.example/grantd/internal/server/config"
 	"polaris.example/grantd/internal/wire"
 )
 

@@ -3,8 +3,8 @@ package oidc
 import (
 	"testing"
 
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/model/apierror"
-	"polaris.example/grantd/internal/server/config"
 )
 
 func TestTokensOfOtherClientsAreRefused(t *testing.T) {

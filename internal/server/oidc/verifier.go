@@ -10,8 +10,8 @@ import (
 
 	"github.com/go-jose/go-jose/v4"
 
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/model/apierror"
-	"polaris.example/grantd/internal/server/config"
 	"polaris.example/grantd/internal/wire"
 )
 

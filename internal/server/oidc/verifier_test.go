@@ -18,8 +18,8 @@ import (
 
 	"github.com/go-jose/go-jose/v4"
 
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/model/apierror"
-	"polaris.example/grantd/internal/server/config"
 )
 
 // fixture is a Verifier and an issuer that signs any claims, which a real provider would not.

@@ -6,9 +6,9 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/pki"
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/server/authn"
-	"polaris.example/grantd/internal/server/pki"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/wire"
 )

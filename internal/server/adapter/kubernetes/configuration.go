@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"polaris.example/grantd/internal/server/pki"
+	"polaris.example/grantd/internal/pki"
 )
 
 const configurationFileName = "authorization.yaml"

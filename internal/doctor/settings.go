@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"polaris.example/grantd/internal/server/config"
+	"polaris.example/grantd/internal/config"
 )
 
 // examineSettings names the nodes whose settings differ from those of most nodes of their version.

@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/oauth2"
 
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/model/apierror"
-	"polaris.example/grantd/internal/server/config"
 	"polaris.example/grantd/internal/server/oidc"
 	"polaris.example/grantd/internal/wire"
 )

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/internal/server/doctor"
+	"polaris.example/grantd/internal/doctor"
 )
 
 const (
