@@ -22,12 +22,12 @@ func newAuthorityListCommand() *cobra.Command {
 	bindOperands(command)
 	return newClientCommand(command, func(ctx context.Context, s *session) (err error) {
 		var states map[string]string
-		if s.files.HasTemplate() {
-			if states, err = s.files.GetAuthorityStates(); err != nil {
+		if s.cluster.Files.HasTemplate() {
+			if states, err = s.cluster.Files.GetAuthorityStates(); err != nil {
 				return err
 			}
 		}
-		statuses, unanswered := s.collectEveryStatus(ctx)
+		statuses, unanswered := s.cluster.CollectEveryStatus(ctx)
 		t := s.newTable()
 		if !s.isJSON {
 			t.addRow("NODE", "AUTHORITY", "STATE", "EXPIRES", "SERVER CERTIFICATE", "SUBJECTS", "GROUPS", "IDLE", "LAST CALLER")
@@ -61,7 +61,7 @@ func newAuthorityRotateCommand() *cobra.Command {
 The present authority issues until "authority activate", and is trusted until
 "authority retire". docs/membership.md has the whole procedure.`,
 	}
-	return newAuthorityStepCommand(command, func(_ context.Context, s *session) error { return s.files.BeginAuthorityRotation() },
+	return newAuthorityStepCommand(command, func(_ context.Context, s *session) error { return s.cluster.Files.BeginAuthorityRotation() },
 		"Copy %s over ca.crt on every node, and run `grantd authority activate`.")
 }
 
@@ -74,11 +74,7 @@ func newAuthorityActivateCommand() *cobra.Command {
 It changes nothing unless every node answers and trusts that authority.`,
 	}
 	return newAuthorityStepCommand(command, func(ctx context.Context, s *session) error {
-		statuses, err := s.collectEveryStatus(ctx)
-		if err != nil {
-			return err
-		}
-		return s.files.ActivateAuthority(statuses)
+		return s.cluster.ActivateAuthority(ctx)
 	}, "Give every client %s and a new certificate. Then run `grantd node rotate NAME --keys tls` for each node, and "+
 		"`grantd authority retire`.")
 }
@@ -90,7 +86,33 @@ func newAuthorityStepCommand(command *cobra.Command, run func(context.Context, *
 		if err := run(ctx, s); err != nil {
 			return err
 		}
-		result := map[string]string{"ca_file": s.files.GetCAPath()}
-		return s.printValue(result, func(t *table) { t.addRow(fmt.Sprintf(instructions, s.files.GetCAPath())) })
+		result := map[string]string{"ca_file": s.cluster.Files.GetCAPath()}
+		return s.printValue(result, func(t *table) { t.addRow(fmt.Sprintf(instructions, s.cluster.Files.GetCAPath())) })
 	})
+}
+
+// defaultMinIdleDuration covers a caller that runs every hour.
+const defaultMinIdleDuration = 2 * time.Hour
+
+func newAuthorityRetireCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "retire",
+		Short: "Make the cluster refuse the previous authority for good",
+		Long: `Make the cluster refuse the previous authority for good, whatever a node's ca.crt
+holds. Then remove it from the directory's ca.crt, and delete its key.
+
+It changes nothing unless every node answers, has a server certificate of another
+authority, and has seen no certificate of the previous one for --min-idle.
+With --certificate, it retires that authority instead, and skips nodes that do not answer.`,
+	}
+	flags := command.Flags()
+	minIdleDuration := flags.Duration("min-idle", defaultMinIdleDuration,
+		"how long the authority must have been unused; 0s if its key was stolen")
+	certificateFile := flags.String("certificate", "", "PEM `file` with the certificate of an authority that this directory does not manage")
+	return newAuthorityStepCommand(command, func(ctx context.Context, s *session) error {
+		if flags.Changed("certificate") {
+			return s.cluster.RetireOtherAuthority(ctx, *certificateFile, *minIdleDuration)
+		}
+		return s.cluster.RetireAuthority(ctx, *minIdleDuration)
+	}, "The cluster refuses the authority. Copy %s, without it, over ca.crt on every node and client.")
 }

@@ -16,6 +16,7 @@ import (
 
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/config"
+	"polaris.example/grantd/internal/ops/admin"
 	"polaris.example/grantd/internal/ops/login"
 )
 
@@ -113,20 +114,14 @@ func listNodeField(description *config.Description, getField func(config.NodeEnd
 	return slices.Compact(values)
 }
 
-// target is a replica that the flags select. Its name is empty for an --endpoint.
-type target struct {
-	name string
-	client.Endpoint
-}
-
-func (f *connectionFlags) selectTargets(description *config.Description) ([]target, error) {
-	var targets []target
+func (f *connectionFlags) selectTargets(description *config.Description) ([]admin.Target, error) {
+	var targets []admin.Target
 	if len(f.endpoints) > 0 {
 		if f.node != "" {
 			return nil, fmt.Errorf("--node %q and --endpoint exclude each other", f.node)
 		}
 		for _, address := range f.endpoints {
-			targets = append(targets, target{Endpoint: client.Endpoint{Address: address}})
+			targets = append(targets, admin.Target{Endpoint: client.Endpoint{Address: address}})
 		}
 		return targets, nil
 	}
@@ -139,7 +134,10 @@ func (f *connectionFlags) selectTargets(description *config.Description) ([]targ
 	}
 	for _, node := range description.Nodes {
 		if f.node == "" || f.node == node.Name {
-			targets = append(targets, target{name: node.Name, Endpoint: client.Endpoint{Address: node.GetGRPCAddress(f.site), Site: node.Site}})
+			targets = append(
+				targets,
+				admin.Target{Name: node.Name, Endpoint: client.Endpoint{Address: node.GetGRPCAddress(f.site), Site: node.Site}},
+			)
 		}
 	}
 	if len(targets) == 0 {

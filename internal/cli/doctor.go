@@ -27,15 +27,15 @@ The command changes nothing. It exits with 0 if it finds no problem, and with 1 
 	agentAddress := command.Flags().String("agent", "", "examine the agent that serves HTTP at `ADDRESS`, instead of the cluster")
 	newClientCommand(command, func(ctx context.Context, s *session) error {
 		var observations []doctor.Observation
-		for _, report := range s.collectClusterStatuses(ctx) {
-			observation := doctor.Observation{Node: report.getName(), Status: report.status}
-			if report.err != nil {
-				observation.Err = apierror.From(report.err)
+		for _, report := range s.cluster.CollectClusterStatuses(ctx) {
+			observation := doctor.Observation{Node: report.GetName(), Status: report.Status}
+			if report.Err != nil {
+				observation.Err = apierror.From(report.Err)
 			}
 			observations = append(observations, observation)
 		}
 		input := doctor.Input{Observations: observations, Now: time.Now()}
-		if certificates := s.config.TLSConfig.Certificates; len(certificates) > 0 {
+		if certificates := s.cluster.Config.TLSConfig.Certificates; len(certificates) > 0 {
 			input.CredentialExpiresAt = certificates[0].Leaf.NotAfter
 		}
 		return s.printDiagnosis(doctor.Diagnose(input))

@@ -3,12 +3,10 @@ package cli
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/spf13/cobra"
 
-	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/internal/ops/deployment"
+	"polaris.example/grantd/internal/ops/admin"
 )
 
 func newNodeCommand() *cobra.Command {
@@ -41,7 +39,7 @@ func newNodeListCommand() *cobra.Command {
 					node.GetSite(),
 					formatBool(node.GetVoter()),
 					formatBool(nodeStatus.GetReachable()),
-					formatBool(isRotating(node)),
+					formatBool(admin.IsRotating(node)),
 					node.GetPeerAddress(),
 					node.GetGrpcAddress(),
 					node.GetHttpUrl(),
@@ -53,14 +51,12 @@ func newNodeListCommand() *cobra.Command {
 
 func newNodeRemoveCommand() *cobra.Command {
 	command := &cobra.Command{Use: "remove NAME", Short: "Remove a check replica"}
-	return newNodeChangeCommand(command, func(ctx context.Context, change *nodeChange) error {
-		request := &pb.RemoveNodeRequest{OperationId: change.operationID, Name: change.name}
-		result, err := change.client.RemoveNode(ctx, request)
-		if change.operationID = request.GetOperationId(); err != nil {
-			return addRetryHint(err, change.operationID)
+	return newNodeChangeCommand(command, func(ctx context.Context, s *session, request admin.NodeRequest) error {
+		result, err := s.cluster.RemoveNode(ctx, request)
+		if err != nil {
+			return err
 		}
-		change.nodes = slices.DeleteFunc(change.nodes, func(node *pb.Node) bool { return node.GetName() == change.name })
-		return change.reportResult(result, fmt.Sprintf("Removed %s. Stop its processes and delete its directory.", change.name))
+		return s.printNodeResult(result, fmt.Sprintf("Removed %s. Stop its processes and delete its directory.", request.Name))
 	})
 }
 
@@ -75,15 +71,6 @@ config.json, and needs one other voter there to be current. No restart is needed
 		Args: cobra.MinimumNArgs(1),
 	}
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
-		change, err := beginNodeChange(ctx, s, "")
-		if err != nil {
-			return err
-		}
-		for _, path := range command.Flags().Args() {
-			if err := deployment.RecordNodesInConfig(path, change.status.GetClusterId(), change.nodes); err != nil {
-				return err
-			}
-		}
-		return nil
+		return s.cluster.SyncConfigFiles(ctx, command.Flags().Args())
 	})
 }

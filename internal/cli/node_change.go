@@ -1,202 +1,44 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/proto"
 
-	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/ops/admin"
 	"polaris.example/grantd/internal/ops/deployment"
-	"polaris.example/grantd/internal/protocol/membership"
-	"polaris.example/grantd/internal/protocol/recovery"
 )
-
-// nodeChange is one command's change of the cluster's nodes. It keeps the
-// files of the deployment directory, if there is one, equal to the cluster's.
-type nodeChange struct {
-	*session
-	name   string
-	status *pb.GetStatusResponse
-	nodes  []*pb.Node
-	// reports has the nodes that answered. Only beginNodeCreation sets it.
-	reports []statusReport
-	// operationID is that of --operation-id, or empty.
-	operationID string
-}
 
 // newNodeChangeCommand gives command the operand NAME and --operation-id, and makes it call run.
 // Call it after defining the command's own flags.
-func newNodeChangeCommand(command *cobra.Command, run func(context.Context, *nodeChange) error) *cobra.Command {
-	return newNodeChangeCommandWith(command, beginNodeChange, run)
-}
-
-func newNodeChangeCommandWith(
-	command *cobra.Command, begin func(context.Context, *session, string) (*nodeChange, error), run func(context.Context, *nodeChange) error,
-) *cobra.Command {
-	name := command.Flags().String("name", "", "the `name` of the node")
-	var operationID string
-	addOperationIDFlag(command, &operationID)
+func newNodeChangeCommand(command *cobra.Command, run func(context.Context, *session, admin.NodeRequest) error) *cobra.Command {
+	var request admin.NodeRequest
+	command.Flags().StringVar(&request.Name, "name", "", "the `name` of the node")
+	addOperationIDFlag(command, &request.OperationID)
 	bindOperands(command, "name")
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
-		change, err := begin(ctx, s, *name)
-		if err != nil {
-			return err
+		err := run(ctx, s, request)
+		if writeError, found := errors.AsType[*admin.WriteError](err); found {
+			return addRetryHint(err, writeError.OperationID)
 		}
-		change.operationID = operationID
-		return run(ctx, change)
-	})
-}
-
-func beginNodeChange(ctx context.Context, s *session, name string) (*nodeChange, error) {
-	status, err := s.client.GetStatus(ctx)
-	if err != nil {
-		return nil, err
-	}
-	// Any other replica may list retired keys, which PutNode would admit again.
-	if status.GetPhase() != recovery.PhaseServing {
-		return nil, fmt.Errorf(
-			"node %q is in phase %q, so its list of nodes may be outdated: repeat the command, or select another with --node",
-			status.GetNode(),
-			status.GetPhase(),
-		)
-	}
-	change := newNodeChange(s, name, status)
-	return change, change.recordNodes()
-}
-
-func newNodeChange(s *session, name string, status *pb.GetStatusResponse) *nodeChange {
-	change := &nodeChange{session: s, name: name, status: status}
-	for _, node := range status.GetNodes() {
-		change.nodes = append(change.nodes, node.GetNode())
-	}
-	return change
-}
-
-// beginNodeCreation is beginNodeChange for a command that writes a node's directory. It asks every
-// node, and if none serves, uses the status of the one that has applied most.
-func beginNodeCreation(ctx context.Context, s *session, name string) (*nodeChange, error) {
-	reports := s.collectClusterStatuses(ctx)
-	firstError := reports[0].err
-	if reports = slices.DeleteFunc(reports, func(report statusReport) bool { return report.err != nil }); len(reports) == 0 {
-		return nil, firstError
-	}
-	candidates := slices.DeleteFunc(slices.Clone(reports), func(report statusReport) bool {
-		return report.status.GetPhase() != recovery.PhaseServing
-	})
-	if len(candidates) == 0 {
-		candidates = reports
-	}
-	change := newNodeChange(s, name, slices.MaxFunc(candidates, func(a, b statusReport) int {
-		return cmp.Compare(a.status.GetAppliedIndex(), b.status.GetAppliedIndex())
-	}).status)
-	if change.reports = reports; !change.hasQuorum() {
-		// The template may be newer than this list.
-		return change, nil
-	}
-	return change, change.recordNodes()
-}
-
-func (c *nodeChange) hasQuorum() bool { return c.status.GetPhase() == recovery.PhaseServing }
-
-// adoptSettings gives the template the settings of the running nodes, and returns notes for the operator.
-func (c *nodeChange) adoptSettings() ([]string, error) {
-	var statuses []*pb.GetStatusResponse
-	for _, report := range c.reports {
-		statuses = append(statuses, report.status)
-	}
-	return c.files.AdoptSettings(c.name, statuses)
-}
-
-func (c *nodeChange) recordNodes() error {
-	if !c.files.HasTemplate() {
-		return nil
-	}
-	return c.files.RecordNodes(c.status.GetClusterId(), c.nodes)
-}
-
-// findNode returns a copy of the named node's entry.
-func (c *nodeChange) findNode() (*pb.Node, error) {
-	node := membership.FindNode(c.nodes, c.name)
-	if node == nil {
-		return nil, fmt.Errorf("the cluster has no node %q", c.name)
-	}
-	return proto.CloneOf(node), nil
-}
-
-// requireMajorityWithout refuses a change that disconnects a voter unless the
-// other reachable voters are a majority, which its rejoin needs.
-func (c *nodeChange) requireMajorityWithout(node *pb.Node) error {
-	var reachable, unreachable []string
-	for _, other := range c.status.GetNodes() {
-		switch name := other.GetNode().GetName(); {
-		case !other.GetNode().GetVoter() || name == node.GetName():
-		case other.GetReachable():
-			reachable = append(reachable, name)
-		default:
-			unreachable = append(unreachable, name)
-		}
-	}
-	if node.GetVoter() && len(reachable) <= len(unreachable)+1 {
-		return fmt.Errorf("voters %q are unreachable, so the cluster would have no majority without %q", unreachable, node.GetName())
-	}
-	return nil
-}
-
-// putNode replicates node's entry, and prints instructions if that succeeds.
-func (c *nodeChange) putNode(ctx context.Context, node *pb.Node, instructions ...string) error {
-	request := &pb.PutNodeRequest{OperationId: c.operationID, Node: node}
-	result, err := c.client.PutNode(ctx, request)
-	if c.operationID = request.GetOperationId(); err != nil {
-		return addRetryHint(err, c.operationID)
-	}
-	if index := slices.Index(c.nodes, membership.FindNode(c.nodes, c.name)); index >= 0 {
-		c.nodes[index] = node
-	} else {
-		c.nodes = append(c.nodes, node)
-	}
-	return c.reportResult(result, instructions...)
-}
-
-// putNodeWithFiles is putNode for the entry that writeFiles returns after it has created
-// outputDirectory. A retry of the same operation ID repeats the request that is
-// saved there instead, because other keys would make it another request.
-func (c *nodeChange) putNodeWithFiles(
-	ctx context.Context,
-	outputDirectory string,
-	writeFiles func() (*pb.Node, error),
-	instructions ...string,
-) error {
-	node, err := deployment.LoadSavedNode(outputDirectory, c.operationID, c.name)
-	if err == nil && node == nil {
-		if node, err = writeFiles(); err == nil {
-			err = deployment.SaveNode(outputDirectory, c.operationID, node)
-		}
-	}
-	if err != nil {
 		return err
-	}
-	hasOperationID := c.operationID != ""
-	if err = c.putNode(ctx, node, instructions...); !hasOperationID {
-		// The SDK has chosen one.
-		err = errors.Join(err, deployment.SaveNode(outputDirectory, c.operationID, node))
-	}
-	return err
+	})
 }
 
-func (c *nodeChange) reportResult(result *pb.WriteResult, instructions ...string) error {
-	if err := c.recordNodes(); err != nil {
-		return fmt.Errorf("the cluster made the change, but its directory was not updated: %w", err)
-	}
-	return c.printResult(result, func(t *table) {
-		for _, line := range instructions {
+func (p printer) printNodeResult(result *admin.NodeResult, instructions ...string) error {
+	return p.printResult(result.Write, func(t *table) {
+		for _, line := range slices.Concat(instructions, result.Notes) {
 			t.addRow(line)
 		}
-		t.addField("Operation ID", c.operationID)
+		if len(result.StagedOn) > 0 {
+			t.addRow(fmt.Sprintf("The cluster has no quorum, so %s hold the change in memory, and commit it once all five voters run.",
+				strings.Join(result.StagedOn, ", ")))
+		}
+		t.addField("Operation ID", result.OperationID)
 	})
 }
 
@@ -213,4 +55,76 @@ func addOutputFlag(command *cobra.Command) *string {
 	registerCompletion(command, "output", cobra.FixedCompletions(nil, cobra.ShellCompDirectiveFilterDirs))
 	requireFlags(command, "output")
 	return outputDirectory
+}
+
+func newNodeAddCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "add NAME --site SITE --host HOST[:PORT]",
+		Short: "Write the directory of a new check replica and admit it to the cluster",
+		Long: `Write the directory of a new check replica and admit it to the cluster.
+
+--directory must be the output of init, with its CA key. The replica joins by
+itself once it runs. If the cluster could not be reached, repeat the command.`,
+		Example: "  grantd node add r1 --site east --host 10.0.1.3 --directory prod",
+	}
+	// This takes the place of the connection flag, which accepts only existing sites.
+	site := command.Flags().String("site", "", "the `name` of its site, which may be new")
+	address := addHostFlag(command)
+	requireFlags(command, "site", "host")
+	return newNodeChangeCommand(command, func(ctx context.Context, s *session, request admin.NodeRequest) error {
+		result, err := s.cluster.AddNode(ctx, request, *site, *address)
+		if err != nil {
+			return err
+		}
+		summary := fmt.Sprintf("Added %s. Copy %s to %s.", request.Name, s.cluster.Files.GetNodeDirectory(request.Name), result.Host)
+		return s.printNodeResult(result, summary, nodeStartInstructions)
+	})
+}
+
+func newNodeReplaceCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "replace NAME --output DIRECTORY",
+		Short: "Give a node's name to a new machine, with new keys",
+		Long: `Give a node's name to a new machine, with new keys.
+
+The cluster refuses the old machine's keys at once. The new machine fetches the
+state by itself. Without --host it has the old address. If the outcome is
+unknown, repeat the command with the same --output and its --operation-id.
+
+It gets the settings of the running nodes. The command also works without a quorum,
+for up to two voters that are gone: the cluster commits them once all five run.`,
+		Example: "  grantd node replace b2 --host 10.0.2.9 --output b2 --directory prod",
+	}
+	address, outputDirectory := addHostFlag(command), addOutputFlag(command)
+	return newNodeChangeCommand(command, func(ctx context.Context, s *session, request admin.NodeRequest) error {
+		result, err := s.cluster.ReplaceNode(ctx, request, *address, *outputDirectory)
+		if err != nil {
+			return err
+		}
+		summary := fmt.Sprintf("Replaced %s. Copy %s to %s.", request.Name, *outputDirectory, result.Host)
+		return s.printNodeResult(result, summary, nodeStartInstructions)
+	})
+}
+
+func newNodeMoveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "move NAME --host HOST[:PORT] --output DIRECTORY",
+		Short: "Change the address of a node that keeps its keys and its disk",
+		Long: `Change the address of a node that keeps its keys and its disk.
+
+Open connections stay, and new ones go to the new address. The output directory
+receives a server certificate for the new host.`,
+		Example: "  grantd node move b2 --host 10.0.2.9 --output b2 --directory prod",
+	}
+	address, outputDirectory := addHostFlag(command), addOutputFlag(command)
+	requireFlags(command, "host")
+	return newNodeChangeCommand(command, func(ctx context.Context, s *session, request admin.NodeRequest) error {
+		result, err := s.cluster.MoveNode(ctx, request, *address, *outputDirectory)
+		if err != nil {
+			return err
+		}
+		return s.printNodeResult(result,
+			fmt.Sprintf("Moved %s. Copy the files in %s over those in its directory.", request.Name, *outputDirectory),
+			"If its ports changed, set grpc_listen, http_listen and peer_listen in its config.json and restart `grantd serve`.")
+	})
 }

@@ -4,18 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 
 	"github.com/spf13/cobra"
 
-	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/ops/admin"
 	"polaris.example/grantd/internal/ops/deployment"
 )
-
-// isRotating reports whether the cluster accepts an old and a new key of node.
-func isRotating(node *pb.Node) bool {
-	return len(node.GetPeerKeys()) > 1 || len(node.GetWitnessKeys()) > 1
-}
 
 func newNodeRotateCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -29,33 +23,22 @@ that may be stolen, use "node replace", which refuses the old ones at once.`,
 	}
 	kinds := command.Flags().StringSlice("keys", []string{"peer", "witness", "tls"}, "the `kinds` of key to rotate")
 	outputDirectory := addOutputFlag(command)
-	return newNodeChangeCommand(command, func(ctx context.Context, change *nodeChange) error {
-		rotation, rotationError := parseRotation(*kinds)
-		node, nodeError := change.findNode()
-		if err := errors.Join(rotationError, nodeError); err != nil {
-			return err
-		}
-		needsRestart := rotation.PeerKey || rotation.WitnessKey
-		host, _, err := net.SplitHostPort(node.GetGrpcAddress())
+	return newNodeChangeCommand(command, func(ctx context.Context, s *session, request admin.NodeRequest) error {
+		rotation, err := parseRotation(*kinds)
 		if err != nil {
 			return err
 		}
-		writeFiles := func() (*pb.Node, error) {
-			if needsRestart && isRotating(node) {
-				return nil, fmt.Errorf(
-					"node %q has an unfinished rotation: install its keys and run \"node retire-keys\", or run \"node replace\" if they are lost",
-					change.name,
-				)
-			}
-			return node, change.files.WriteRotation(node, host, rotation, *outputDirectory)
+		result, err := s.cluster.RotateNode(ctx, request, rotation, *outputDirectory)
+		if err != nil {
+			return err
 		}
-		instructions := []string{fmt.Sprintf("Copy the files in %s over those in the directory of %s.", *outputDirectory, change.name)}
-		if needsRestart {
+		instructions := []string{fmt.Sprintf("Copy the files in %s over those in the directory of %s.", *outputDirectory, request.Name)}
+		if rotation.HasKeys() {
 			instructions = append(instructions,
 				"Restart `grantd witness`, wait for /readyz, and restart `grantd serve`.",
-				fmt.Sprintf("Then run `grantd node retire-keys %s`.", change.name))
+				fmt.Sprintf("Then run `grantd node retire-keys %s`.", request.Name))
 		}
-		return change.putNodeWithFiles(ctx, *outputDirectory, writeFiles, instructions...)
+		return s.printNodeResult(result, instructions...)
 	})
 }
 
@@ -81,19 +64,12 @@ func newNodeRetireKeysCommand() *cobra.Command {
 
 A node that still uses them refuses checks until it restarts with the new ones.`,
 	}
-	return newNodeChangeCommand(command, func(ctx context.Context, change *nodeChange) error {
-		node, err := change.findNode()
+	return newNodeChangeCommand(command, func(ctx context.Context, s *session, request admin.NodeRequest) error {
+		result, err := s.cluster.RetireNodeKeys(ctx, request)
 		if err != nil {
 			return err
 		}
-		if err := change.requireMajorityWithout(node); err != nil {
-			return err
-		}
-		node.PeerKeys, node.WitnessKeys = node.PeerKeys[len(node.PeerKeys)-1:], node.WitnessKeys[len(node.WitnessKeys)-1:]
-		return change.putNode(
-			ctx,
-			node,
-			fmt.Sprintf("The cluster accepts only the newest keys of %s. Run `grantd node sync` on every node's config.json.", change.name),
-		)
+		return s.printNodeResult(result,
+			fmt.Sprintf("The cluster accepts only the newest keys of %s. Run `grantd node sync` on every node's config.json.", request.Name))
 	})
 }

@@ -1,21 +1,17 @@
 package cli
 
 import (
+	"cmp"
 	"context"
-	"crypto/tls"
-	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/client"
-	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/ops/backup"
-	"polaris.example/grantd/internal/ops/deployment"
 )
 
 func newRecoverCommand() *cobra.Command {
@@ -47,9 +43,9 @@ The command fails unless a cold start is waiting for it.`,
 	bindOperands(command)
 	return newClientCommand(command, func(ctx context.Context, s *session) (err error) {
 		if *pathPrefix == "" {
-			err = s.acceptDataLoss(ctx)
+			err = s.cluster.AcceptDataLoss(ctx)
 		} else {
-			err = s.acceptDataLossWithNewCertificate(ctx, *pathPrefix)
+			err = s.cluster.AcceptDataLossWithNewCertificate(ctx, *pathPrefix)
 		}
 		if err != nil {
 			return err
@@ -58,64 +54,6 @@ The command fails unless a cold start is waiting for it.`,
 			t.addRow(`Data loss accepted. With the recovery certificate, follow the cold start with "grantd status".`)
 		})
 	})
-}
-
-func (s *session) acceptDataLoss(ctx context.Context) error {
-	return s.sendConsent(ctx, (*client.Client).AcceptDataLoss)
-}
-
-// sendConsent asks every replica, because one consent is enough and only one may accept the caller.
-func (s *session) sendConsent(ctx context.Context, call func(*client.Client, context.Context) error) error {
-	failures := s.callEachNode(s.targets, func(_ int, c *client.Client) error { return call(c, ctx) })
-	if slices.Contains(failures, nil) {
-		return nil
-	}
-	refusalIndex := slices.IndexFunc(failures, func(err error) bool { return !client.AsError(err).IsRetryable() })
-	return failures[max(refusalIndex, 0)]
-}
-
-// acceptDataLossWithNewCertificate issues the certificate that one waiting replica requires, and presents it there.
-func (s *session) acceptDataLossWithNewCertificate(ctx context.Context, pathPrefix string) error {
-	reports := s.collectStatuses(ctx, s.targets)
-	index := slices.IndexFunc(reports, func(report statusReport) bool { return report.status.GetRecoverySubject() != "" })
-	if index < 0 {
-		return errors.New(`no node reports a cold start that waits for the acceptance of data loss; see "grantd status"`)
-	}
-	credentials, err := s.files.IssueCredentials(reports[index].status.GetRecoverySubject(), deployment.DefaultCertificateLifetime, pathPrefix)
-	if err != nil {
-		return err
-	}
-	asRecovery, err := s.withRecoveryCertificate(reports[index].target, credentials)
-	if err != nil {
-		return err
-	}
-	if err = asRecovery.acceptDataLoss(ctx); err == nil {
-		return nil
-	}
-	switch client.AsError(err).Reason {
-	case client.ReasonFailedPrecondition, client.ReasonPermissionDenied, client.ReasonUnauthenticated:
-		return errors.Join(err, os.Remove(credentials.CertFile), os.Remove(credentials.KeyFile))
-	default:
-		return fmt.Errorf(
-			"%w\nThe loss may have been accepted, so keep %s and %s until \"grantd status\" shows otherwise",
-			err,
-			credentials.CertFile,
-			credentials.KeyFile,
-		)
-	}
-}
-
-// withRecoveryCertificate returns a session that presents credentials to node alone.
-func (s *session) withRecoveryCertificate(node target, credentials config.Credentials) (*session, error) {
-	certificate, err := tls.LoadX509KeyPair(credentials.CertFile, credentials.KeyFile)
-	if err != nil {
-		return nil, err
-	}
-	asRecovery := *s
-	asRecovery.targets, asRecovery.config.GetToken = []target{node}, nil
-	asRecovery.config.TLSConfig = s.config.TLSConfig.Clone()
-	asRecovery.config.TLSConfig.Certificates, asRecovery.config.TLSConfig.GetClientCertificate = []tls.Certificate{certificate}, nil
-	return &asRecovery, nil
 }
 
 func newAcceptGrantsCommand() *cobra.Command {
@@ -133,10 +71,7 @@ the authorities in the directory's ca-retired.crt again.`,
 	addReasonFlag(command, &request.Reason)
 	bindOperands(command)
 	return newSessionWriteCommand(command, &request.OperationId, func(ctx context.Context, s *session) (*pb.WriteResult, error) {
-		if err := s.repeatRetirements(ctx); err != nil {
-			return nil, err
-		}
-		return s.client.AcceptGrants(ctx, request)
+		return s.cluster.AcceptGrants(ctx, request)
 	})
 }
 
@@ -172,5 +107,69 @@ writes nothing unless FILE is intact and continues the cluster's own audit log.`
 			t.addRow()
 			t.addRow(`Repeat any later revocations, then run "grantd recover accept-grants".`)
 		})
+	})
+}
+
+func newConfirmDisksCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "confirm-disks",
+		Short: "State that no machine was restored, so that service returns after a long outage",
+		Long: `State that no machine was restored, so that service returns after a long outage.
+
+After minutes without power the nodes cannot tell their disks from snapshots of
+whole machines. While a voter is missing, they also cannot tell a machine that
+was stopped or cut off from one that resumed from a memory image. One run of this
+command covers all nodes.
+
+A false confirmation revives revoked grants. If a snapshot was restored, or you
+cannot tell, start all five voters, and run "grantd recover accept-data-loss" if
+they still wait.
+
+A restored disk may lack the removal of an admin, so the command issues itself a
+temporary certificate with the CA key in --directory. With another CA, pass a
+certificate for a node's recovery_subject. It fails unless a node is waiting for it.`,
+		Example: "  grantd recover confirm-disks --directory prod",
+	}
+	bindOperands(command)
+	return newClientCommand(command, func(ctx context.Context, s *session) error {
+		if err := s.cluster.ConfirmDisks(ctx); err != nil {
+			return err
+		}
+		return s.printResult(&pb.ConfirmDisksResponse{}, func(t *table) {
+			t.addRow(`Disks confirmed. Follow the recovery with "grantd status".`)
+		})
+	})
+}
+
+func newAcceptTimeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "accept-time",
+		Short: "Confirm a large step of the witnesses",
+		Long: `Confirm a large step of the witnesses.
+
+Replicas refuse a witness that steps by more than a few seconds, also after a
+restart. If the new time is right, this command makes them admit the witnesses
+that are at most 10 s behind and 1 min ahead of --time. The time floor then moves
+there, and the grants that end before it expire permanently. So take the time
+from a clock that does not follow the witnesses' time servers.
+
+Machines that were resumed from memory snapshots show the same step, and lack
+every later revoke. Do not run the command then; see docs/runbook.md.
+
+The command needs the admin role. It fails unless a node then has that time.`,
+	}
+	request := &pb.AcceptTimeRequest{}
+	var presentTime timeValue
+	command.Flags().Var(&presentTime, "time", "the present time (default: this machine's clock)")
+	addReasonFlag(command, &request.Reason)
+	bindOperands(command)
+	// It has no --operation-id, because each run can send another time, and repeating it is safe.
+	return newClientCommand(command, func(ctx context.Context, s *session) error {
+		request.Time = cmp.Or(presentTime.timestamp, timestamppb.Now())
+		result, err := s.cluster.AcceptTime(ctx, request)
+		if err != nil {
+			return err
+		}
+		return s.printResult(result, func(t *table) { t.addField("Accepted time", request.Time.AsTime().Format(time.RFC3339)) })
 	})
 }

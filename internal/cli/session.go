@@ -10,19 +10,18 @@ import (
 
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/ops/admin"
 	"polaris.example/grantd/internal/ops/deployment"
 )
 
 // session is what a client command works with.
 type session struct {
 	printer
-	client  *client.Client
-	targets []target
+	cluster *admin.Cluster
+	// client is that of cluster.
+	client *client.Client
 	// isSingleNode is true with --node.
 	isSingleNode bool
-	config       client.Config
-	// files is the directory of --directory, which need not be the output of init.
-	files deployment.Deployment
 }
 
 func (f *connectionFlags) openSession(output printer) (*session, error) {
@@ -36,8 +35,8 @@ func (f *connectionFlags) openConfiguredSession(output printer, base client.Conf
 	if err != nil {
 		return nil, err
 	}
-	s := &session{printer: output, isSingleNode: f.node != "", files: deployment.Deployment(cmp.Or(f.directory, implicitDirectory))}
-	if s.targets, err = f.selectTargets(description); err != nil {
+	targets, err := f.selectTargets(description)
+	if err != nil {
 		return nil, err
 	}
 	caFile := cmp.Or(f.caFile, description.CAFile)
@@ -49,24 +48,21 @@ func (f *connectionFlags) openConfiguredSession(output printer, base client.Conf
 		return nil, err
 	}
 	timeout := time.Duration(f.timeout)
-	s.config = base
-	s.config.Site, s.config.CallTimeout, s.config.GetToken = f.site, timeout, getToken
+	base.Site = f.site
+	base.CallTimeout = timeout
+	base.GetToken = getToken
 	if f.set.Changed("timeout") {
-		s.config.CheckTimeout = timeout
+		base.CheckTimeout = timeout
 	}
-	if s.config.TLSConfig, err = client.NewTLSConfig(caFile, credentials.CertFile, credentials.KeyFile); err != nil {
+	base.TLSConfig, err = client.NewTLSConfig(caFile, credentials.CertFile, credentials.KeyFile)
+	if err != nil {
 		return nil, err
 	}
-	s.client, err = s.newClient(s.targets...)
-	return s, err
-}
-
-func (s *session) newClient(targets ...target) (*client.Client, error) {
-	clientConfig := s.config
-	for _, selected := range targets {
-		clientConfig.Endpoints = append(clientConfig.Endpoints, selected.Endpoint)
+	cluster, err := admin.OpenCluster(base, targets, deployment.Deployment(cmp.Or(f.directory, implicitDirectory)))
+	if err != nil {
+		return nil, err
 	}
-	return client.New(clientConfig)
+	return &session{printer: output, cluster: cluster, client: cluster.Client, isSingleNode: f.node != ""}, nil
 }
 
 // newClientCommand adds the connection flags and --json to command, and makes it

@@ -11,6 +11,7 @@ import (
 
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/doctor"
+	"polaris.example/grantd/internal/ops/admin"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -30,41 +31,41 @@ With --json, print the status of one replica: the first to answer, or --node.`,
 			}
 			return s.printJSON(status)
 		}
-		var reports []statusReport
+		var reports []admin.StatusReport
 		if s.isSingleNode {
-			reports = s.collectStatuses(ctx, s.targets)
+			reports = s.cluster.CollectTargetStatuses(ctx)
 		} else {
-			reports = s.collectClusterStatuses(ctx)
+			reports = s.cluster.CollectClusterStatuses(ctx)
 		}
 		t := s.newTable()
 		t.addStatusRows(reports)
-		if err := t.flush(); err != nil || slices.ContainsFunc(reports, func(r statusReport) bool { return r.err == nil }) {
+		if err := t.flush(); err != nil || slices.ContainsFunc(reports, func(r admin.StatusReport) bool { return r.Err == nil }) {
 			return err
 		}
 		return exitError(exitFailed)
 	})
 }
 
-func (t *table) addStatusRows(reports []statusReport) {
-	slices.SortFunc(reports, func(a, b statusReport) int { return strings.Compare(a.getName(), b.getName()) })
+func (t *table) addStatusRows(reports []admin.StatusReport) {
+	slices.SortFunc(reports, func(a, b admin.StatusReport) int { return strings.Compare(a.GetName(), b.GetName()) })
 	t.addRow("NODE", "SITE", "PHASE", "READY", "LEADER", "TERM", "APPLIED", "RELEASED", "LEASE", "UNCERTAINTY", "GRANTS", "FORMAT")
 	var notes []string
 	for _, report := range reports {
-		status := report.status
+		status := report.Status
 		if status == nil {
-			t.addRow(report.getName(), report.Site, "unknown", "no", "", "", "", "", "", "", "", "")
+			t.addRow(report.GetName(), report.Site, "unknown", "no", "", "", "", "", "", "", "", "")
 		} else {
 			var uncertainty time.Duration
 			if interval := status.GetInterval(); interval != nil {
 				uncertainty = interval.GetLatest().AsTime().Sub(interval.GetEarliest().AsTime())
 			}
-			t.addRow(report.getName(), status.GetSite(), status.GetPhase(), formatBool(status.GetReady()), status.GetLeader(),
+			t.addRow(report.GetName(), status.GetSite(), status.GetPhase(), formatBool(status.GetReady()), status.GetLeader(),
 				formatIndex(status.GetTerm()), formatIndex(status.GetAppliedIndex()), formatIndex(status.GetReleasedIndex()),
 				formatDuration(status.GetLeaseRemaining().AsDuration()), formatDuration(uncertainty), fmt.Sprint(status.GetGrantCount()),
 				fmt.Sprint(doctor.GetClusterFormat(status)))
 		}
-		for _, note := range report.listNotes() {
-			notes = append(notes, report.getName()+": "+note)
+		for _, note := range listStatusNotes(report) {
+			notes = append(notes, report.GetName()+": "+note)
 		}
 	}
 	if len(notes) > 0 {
@@ -76,20 +77,20 @@ func (t *table) addStatusRows(reports []statusReport) {
 }
 
 // listNotes returns what an operator needs to know beyond the node's row.
-func (r statusReport) listNotes() (notes []string) {
-	if r.err != nil {
-		return []string{client.AsError(r.err).Error()}
+func listStatusNotes(r admin.StatusReport) (notes []string) {
+	if r.Err != nil {
+		return []string{client.AsError(r.Err).Error()}
 	}
-	if r.status.GetError() != nil {
-		notes = append(notes, formatError(r.status.GetError()))
+	if r.Status.GetError() != nil {
+		notes = append(notes, formatError(r.Status.GetError()))
 	}
-	if r.status.GetWaitingFor() != "" {
-		notes = append(notes, "waiting for: "+r.status.GetWaitingFor())
+	if r.Status.GetWaitingFor() != "" {
+		notes = append(notes, "waiting for: "+r.Status.GetWaitingFor())
 	}
-	if r.status.GetOperatorAction() != "" {
-		notes = append(notes, "operator action: "+r.status.GetOperatorAction())
+	if r.Status.GetOperatorAction() != "" {
+		notes = append(notes, "operator action: "+r.Status.GetOperatorAction())
 	}
-	if r.status.GetGrantsSuspended() {
+	if r.Status.GetGrantsSuspended() {
 		notes = append(notes, `grants are suspended after a data loss; see "grantd recover accept-grants --help"`)
 	}
 	return notes

@@ -112,6 +112,9 @@ func (d Deployment) WriteMove(spec NodeSpec, outputDirectory string) error {
 // Rotation selects the secrets of a node that WriteRotation renews.
 type Rotation struct{ PeerKey, WitnessKey, Certificate bool }
 
+// HasKeys reports whether r renews a key that the cluster lists, which the node uses only after a restart.
+func (r Rotation) HasKeys() bool { return r.PeerKey || r.WitnessKey }
+
 // WriteRotation writes the selected files to outputDirectory, under the names that they have in
 // a node's directory. It appends the new public keys to those of node. host names the certificate.
 func (d Deployment) WriteRotation(node *pb.Node, host string, rotation Rotation, outputDirectory string) error {

@@ -1,0 +1,186 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/ops/deployment"
+	"polaris.example/grantd/internal/protocol/membership"
+)
+
+// NodeRequest identifies a change of one node.
+type NodeRequest struct {
+	Name string
+	// OperationID is that of an earlier attempt. If it is empty, the SDK chooses one.
+	OperationID string
+}
+
+// NodeResult describes a change that the cluster has accepted.
+type NodeResult struct {
+	Write       *pb.WriteResult
+	OperationID string
+	// Host is the machine of an added or replaced node.
+	Host string
+	// Notes describe the settings that such a node has taken from the running nodes.
+	Notes []string
+	// StagedOn names the nodes that keep a replacement in memory, because there is no quorum to commit it.
+	StagedOn []string
+}
+
+// WriteError is the failure of a change's write. OperationID repeats that write.
+type WriteError struct {
+	OperationID string
+	Err         error
+}
+
+func (e *WriteError) Error() string { return e.Err.Error() }
+func (e *WriteError) Unwrap() error { return e.Err }
+
+// nodeChange is one change of the cluster's nodes. It keeps the files
+// of the deployment directory, if there is one, equal to the cluster's.
+type nodeChange struct {
+	cluster *Cluster
+	name    string
+	status  *pb.GetStatusResponse
+	nodes   []*pb.Node
+	// responders and statuses are those of the nodes that answered. Only beginNodeCreation sets them.
+	responders []Target
+	statuses   []*pb.GetStatusResponse
+	result     NodeResult
+}
+
+func (c *Cluster) newNodeChange(request NodeRequest, status *pb.GetStatusResponse) *nodeChange {
+	change := &nodeChange{cluster: c, name: request.Name, status: status, result: NodeResult{OperationID: request.OperationID}}
+	for _, node := range status.GetNodes() {
+		change.nodes = append(change.nodes, node.GetNode())
+	}
+	return change
+}
+
+func (c *Cluster) beginNodeChange(ctx context.Context, request NodeRequest) (*nodeChange, error) {
+	status, err := c.Client.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := requireCurrentNodeList(status); err != nil {
+		return nil, err
+	}
+	change := c.newNodeChange(request, status)
+	return change, change.recordNodes()
+}
+
+// beginNodeUpdate is beginNodeChange for a node that must exist. It also returns a copy of its entry.
+func (c *Cluster) beginNodeUpdate(ctx context.Context, request NodeRequest) (*nodeChange, *pb.Node, error) {
+	change, err := c.beginNodeChange(ctx, request)
+	if err != nil {
+		return nil, nil, err
+	}
+	node, err := change.findNode()
+	return change, node, err
+}
+
+// beginNodeCreation is beginNodeChange for a change that writes a node's directory. It asks every node, and needs none to serve.
+func (c *Cluster) beginNodeCreation(ctx context.Context, request NodeRequest) (*nodeChange, error) {
+	reports := c.CollectClusterStatuses(ctx)
+	var responders []Target
+	var statuses []*pb.GetStatusResponse
+	for _, report := range reports {
+		if report.Err == nil {
+			responders = append(responders, Target{report.GetName(), report.Endpoint})
+			statuses = append(statuses, report.Status)
+		}
+	}
+	if len(statuses) == 0 {
+		return nil, reports[0].Err
+	}
+	change := c.newNodeChange(request, selectNewestStatus(statuses))
+	change.responders, change.statuses = responders, statuses
+	if !isServing(change.status) {
+		// The template may be newer than this list.
+		return change, nil
+	}
+	return change, change.recordNodes()
+}
+
+// adoptSettings gives the template the settings of the running nodes, before the directory of the node spec is written.
+func (c *nodeChange) adoptSettings(spec deployment.NodeSpec) (err error) {
+	c.result.Host = spec.Host
+	c.result.Notes, err = c.cluster.Files.AdoptSettings(c.name, c.statuses)
+	return err
+}
+
+func (c *nodeChange) recordNodes() error {
+	if !c.cluster.Files.HasTemplate() {
+		return nil
+	}
+	return c.cluster.Files.RecordNodes(c.status.GetClusterId(), c.nodes)
+}
+
+// findNode returns a copy of the named node's entry.
+func (c *nodeChange) findNode() (*pb.Node, error) {
+	node := membership.FindNode(c.nodes, c.name)
+	if node == nil {
+		return nil, fmt.Errorf("the cluster has no node %q", c.name)
+	}
+	return proto.CloneOf(node), nil
+}
+
+// setNode replaces or appends the named node's entry in c.nodes.
+func (c *nodeChange) setNode(node *pb.Node) {
+	if index := slices.Index(c.nodes, membership.FindNode(c.nodes, c.name)); index >= 0 {
+		c.nodes[index] = node
+	} else {
+		c.nodes = append(c.nodes, node)
+	}
+}
+
+// putNode replicates node's entry.
+func (c *nodeChange) putNode(ctx context.Context, node *pb.Node) (*NodeResult, error) {
+	request := &pb.PutNodeRequest{OperationId: c.result.OperationID, Node: node}
+	write, err := c.cluster.Client.PutNode(ctx, request)
+	c.result.OperationID = request.GetOperationId()
+	if err != nil {
+		return nil, &WriteError{c.result.OperationID, err}
+	}
+	c.setNode(node)
+	return c.finishChange(write)
+}
+
+// putNodeWithFiles is putNode for the entry that writeFiles returns after it has created
+// outputDirectory. A retry of the same operation ID repeats the request that is
+// saved there instead, because other keys would make it another request.
+func (c *nodeChange) putNodeWithFiles(
+	ctx context.Context,
+	outputDirectory string,
+	writeFiles func() (*pb.Node, error),
+) (*NodeResult, error) {
+	node, err := deployment.LoadSavedNode(outputDirectory, c.result.OperationID, c.name)
+	if err == nil && node == nil {
+		if node, err = writeFiles(); err == nil {
+			err = deployment.SaveNode(outputDirectory, c.result.OperationID, node)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	hasOperationID := c.result.OperationID != ""
+	result, err := c.putNode(ctx, node)
+	if !hasOperationID {
+		// The SDK has chosen one.
+		err = errors.Join(err, deployment.SaveNode(outputDirectory, c.result.OperationID, node))
+	}
+	return result, err
+}
+
+func (c *nodeChange) finishChange(write *pb.WriteResult) (*NodeResult, error) {
+	if err := c.recordNodes(); err != nil {
+		return nil, fmt.Errorf("the cluster made the change, but its directory was not updated: %w", err)
+	}
+	c.result.Write = write
+	return &c.result, nil
+}

@@ -1,0 +1,71 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/ops/deployment"
+	"polaris.example/grantd/internal/protocol/recovery"
+)
+
+func isServing(status *pb.GetStatusResponse) bool { return status.GetPhase() == recovery.PhaseServing }
+
+// requireCurrentNodeList refuses the status of a replica that does not serve.
+// It may list retired keys, which PutNode would admit again.
+func requireCurrentNodeList(status *pb.GetStatusResponse) error {
+	if !isServing(status) {
+		return fmt.Errorf(
+			"node %q is in phase %q, so its list of nodes may be outdated: repeat the command, or select another with --node",
+			status.GetNode(),
+			status.GetPhase(),
+		)
+	}
+	return nil
+}
+
+// selectNewestStatus returns the status with the highest applied index among the serving
+// nodes, or among all if none serves. statuses must not be empty.
+func selectNewestStatus(statuses []*pb.GetStatusResponse) *pb.GetStatusResponse {
+	candidates := slices.DeleteFunc(slices.Clone(statuses), func(status *pb.GetStatusResponse) bool { return !isServing(status) })
+	if len(candidates) == 0 {
+		candidates = statuses
+	}
+	return slices.MaxFunc(candidates, func(a, b *pb.GetStatusResponse) int { return cmp.Compare(a.GetAppliedIndex(), b.GetAppliedIndex()) })
+}
+
+// requireMajorityWithout refuses a change that disconnects a voter unless the
+// other reachable voters are a majority, which its rejoin needs.
+func requireMajorityWithout(node *pb.Node, status *pb.GetStatusResponse) error {
+	var reachable, unreachable []string
+	for _, other := range status.GetNodes() {
+		switch name := other.GetNode().GetName(); {
+		case !other.GetNode().GetVoter() || name == node.GetName():
+		case other.GetReachable():
+			reachable = append(reachable, name)
+		default:
+			unreachable = append(unreachable, name)
+		}
+	}
+	if node.GetVoter() && len(reachable) <= len(unreachable)+1 {
+		return fmt.Errorf("voters %q are unreachable, so the cluster would have no majority without %q", unreachable, node.GetName())
+	}
+	return nil
+}
+
+// IsRotating reports whether the cluster accepts an old and a new key of node.
+func IsRotating(node *pb.Node) bool {
+	return len(node.GetPeerKeys()) > 1 || len(node.GetWitnessKeys()) > 1
+}
+
+// requireFinishedRotation refuses new keys for a node that still has two. A certificate can be renewed at any time.
+func requireFinishedRotation(node *pb.Node, next deployment.Rotation) error {
+	if next.HasKeys() && IsRotating(node) {
+		return fmt.Errorf(
+			"node %q has an unfinished rotation: install its keys and run \"node retire-keys\", or run \"node replace\" if they are lost",
+			node.GetName(),
+		)
+	}
+	return nil
+}

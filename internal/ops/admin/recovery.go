@@ -1,0 +1,125 @@
+package admin
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/config"
+	"polaris.example/grantd/internal/ops/deployment"
+)
+
+// consentMethod is the call with which the operator lets a cold start proceed.
+type consentMethod func(*client.Client, context.Context) error
+
+// sendConsent asks every target, because one consent is enough and only one may accept the caller.
+func sendConsent(ctx context.Context, clientConfig client.Config, targets []Target, method consentMethod) error {
+	return selectConsentError(callEachNode(clientConfig, targets, func(_ int, node *client.Client) error { return method(node, ctx) }))
+}
+
+// selectConsentError returns nil if any node accepted. Otherwise it prefers a refusal to a failure that can be retried.
+func selectConsentError(failures []error) error {
+	if slices.Contains(failures, nil) {
+		return nil
+	}
+	refusalIndex := slices.IndexFunc(failures, func(err error) bool { return !client.AsError(err).IsRetryable() })
+	return failures[max(refusalIndex, 0)]
+}
+
+// sendConsentWithCertificate presents credentials instead of the operator's own, to target alone.
+func (c *Cluster) sendConsentWithCertificate(
+	ctx context.Context,
+	credentials config.Credentials,
+	target Target,
+	method consentMethod,
+) error {
+	certificate, err := tls.LoadX509KeyPair(credentials.CertFile, credentials.KeyFile)
+	if err != nil {
+		return err
+	}
+	clientConfig := c.Config
+	clientConfig.GetToken = nil
+	clientConfig.TLSConfig = c.Config.TLSConfig.Clone()
+	clientConfig.TLSConfig.Certificates = []tls.Certificate{certificate}
+	clientConfig.TLSConfig.GetClientCertificate = nil
+	return sendConsent(ctx, clientConfig, []Target{target}, method)
+}
+
+// ConfirmDisks states that no machine was restored. It fails unless a node waits for that.
+func (c *Cluster) ConfirmDisks(ctx context.Context) error {
+	reports := c.CollectTargetStatuses(ctx)
+	index := slices.IndexFunc(reports, func(report StatusReport) bool { return report.Status.GetDisksUnverified() })
+	if index < 0 {
+		return errors.New(`no node waits for the confirmation of the disks; see "grantd status"`)
+	}
+	// The operator's own certificate may be a recovery certificate of another CA.
+	if sendConsent(ctx, c.Config, c.Targets, (*client.Client).ConfirmDisks) == nil {
+		return nil
+	}
+	subject := reports[index].Status.GetRecoverySubject()
+	err := c.Files.UseTemporaryCredentials(subject, func(credentials config.Credentials) error {
+		return c.sendConsentWithCertificate(ctx, credentials, reports[index].Target, (*client.Client).ConfirmDisks)
+	})
+	if err != nil {
+		return fmt.Errorf("confirm the disks with a new certificate for %q: %w", subject, err)
+	}
+	return nil
+}
+
+// AcceptDataLoss lets a cold start proceed. The operator's own certificate must be the recovery certificate.
+func (c *Cluster) AcceptDataLoss(ctx context.Context) error {
+	return sendConsent(ctx, c.Config, c.Targets, (*client.Client).AcceptDataLoss)
+}
+
+// AcceptDataLossWithNewCertificate writes the certificate that one waiting replica requires to pathPrefix, and presents it there.
+func (c *Cluster) AcceptDataLossWithNewCertificate(ctx context.Context, pathPrefix string) error {
+	reports := c.CollectTargetStatuses(ctx)
+	index := slices.IndexFunc(reports, func(report StatusReport) bool { return report.Status.GetRecoverySubject() != "" })
+	if index < 0 {
+		return errors.New(`no node reports a cold start that waits for the acceptance of data loss; see "grantd status"`)
+	}
+	credentials, err := c.Files.IssueCredentials(reports[index].Status.GetRecoverySubject(), deployment.DefaultCertificateLifetime, pathPrefix)
+	if err != nil {
+		return err
+	}
+	if err := c.sendConsentWithCertificate(ctx, credentials, reports[index].Target, (*client.Client).AcceptDataLoss); err != nil {
+		return removeRefusedCredentials(credentials, err)
+	}
+	return nil
+}
+
+// removeRefusedCredentials deletes the recovery certificate only if failure proves that the
+// loss was not accepted, because after an acceptance the cluster admits no other caller.
+func removeRefusedCredentials(credentials config.Credentials, failure error) error {
+	switch client.AsError(failure).Reason {
+	case client.ReasonFailedPrecondition, client.ReasonPermissionDenied, client.ReasonUnauthenticated:
+		return errors.Join(failure, os.Remove(credentials.CertFile), os.Remove(credentials.KeyFile))
+	default:
+		return fmt.Errorf(
+			"%w\nThe loss may have been accepted, so keep %s and %s until \"grantd status\" shows otherwise",
+			failure,
+			credentials.CertFile,
+			credentials.KeyFile,
+		)
+	}
+}
+
+// AcceptGrants reinstates what a recovery with data loss suspended. It first retires the
+// authorities that the deployment directory lists as retired, because those writes may be lost.
+func (c *Cluster) AcceptGrants(ctx context.Context, request *pb.AcceptGrantsRequest) (*pb.WriteResult, error) {
+	retired, err := c.Files.ListRetiredAuthorities()
+	if err != nil {
+		return nil, err
+	}
+	for _, authority := range retired {
+		if err := c.sendRetirement(ctx, authority); err != nil {
+			return nil, err
+		}
+	}
+	return c.Client.AcceptGrants(ctx, request)
+}

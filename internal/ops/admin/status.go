@@ -1,0 +1,79 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/client"
+)
+
+// statusTimeout keeps one silent node from delaying the reports of the others.
+const statusTimeout = time.Second
+
+// StatusReport is one node's status, or the error of its request.
+type StatusReport struct {
+	Target
+	Status *pb.GetStatusResponse
+	Err    error
+}
+
+// GetName returns the node's name, or its address if the name is unknown.
+func (r StatusReport) GetName() string { return cmp.Or(r.Status.GetNode(), r.Name, r.Address) }
+
+// CollectTargetStatuses asks each of the Targets.
+func (c *Cluster) CollectTargetStatuses(ctx context.Context) []StatusReport {
+	return c.collectStatuses(ctx, c.Targets)
+}
+
+// CollectClusterStatuses asks the Targets, and then the other nodes that they name.
+func (c *Cluster) CollectClusterStatuses(ctx context.Context) []StatusReport {
+	reports := c.CollectTargetStatuses(ctx)
+	return append(reports, c.collectStatuses(ctx, listUnaskedNodes(reports))...)
+}
+
+// CollectEveryStatus returns the status of each node that answers, and an error that names the others.
+func (c *Cluster) CollectEveryStatus(ctx context.Context) (statuses []*pb.GetStatusResponse, err error) {
+	for _, report := range c.CollectClusterStatuses(ctx) {
+		if report.Err != nil {
+			err = errors.Join(err, fmt.Errorf("node %q gives no status: %w", report.GetName(), report.Err))
+		} else {
+			statuses = append(statuses, report.Status)
+		}
+	}
+	return statuses, err
+}
+
+func (c *Cluster) collectStatuses(ctx context.Context, targets []Target) []StatusReport {
+	ctx, cancel := context.WithTimeout(ctx, min(statusTimeout, c.Config.CallTimeout))
+	defer cancel()
+	reports := make([]StatusReport, len(targets))
+	failures := callEachNode(c.Config, targets, func(index int, node *client.Client) (err error) {
+		reports[index].Status, err = node.GetStatus(ctx)
+		return err
+	})
+	for index, err := range failures {
+		reports[index].Target, reports[index].Err = targets[index], err
+	}
+	return reports
+}
+
+// listUnaskedNodes returns the members that the reports name and that have no report.
+func listUnaskedNodes(reports []StatusReport) (targets []Target) {
+	isKnown := make(map[string]bool)
+	for _, report := range reports {
+		isKnown[report.GetName()], isKnown[report.Address] = true, true
+	}
+	for _, report := range reports {
+		for _, nodeStatus := range report.Status.GetNodes() {
+			if node := nodeStatus.GetNode(); !isKnown[node.GetName()] && !isKnown[node.GetGrpcAddress()] {
+				isKnown[node.GetName()] = true
+				targets = append(targets, Target{node.GetName(), client.Endpoint{Address: node.GetGrpcAddress(), Site: node.GetSite()}})
+			}
+		}
+	}
+	return targets
+}
