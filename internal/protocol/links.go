@@ -115,7 +115,7 @@ func (m *raftMember) restoreTrust() {
 	if !m.node.links.HasUntrustedVoter() {
 		return
 	}
-	covered := m.leases.coverage.AdvanceRound(m.quorum, m.node.summary.Index)
+	covered := m.leases.coverage.AdvanceRound(m.membership, m.node.summary.Index)
 	for _, voter := range m.node.links.ListVoters() {
 		if covered.CoversAll || covered.LeaderID != 0 && voter == m.findNodeName(covered.LeaderID) {
 			m.node.links.RestoreTrust(voter, covered.Round, forgottenLeaseLifetime)

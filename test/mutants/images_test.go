@@ -264,6 +264,13 @@ var imageMutants = []mutant{
 		expectedFailure: imageFormsMajority,
 	},
 	{
+		name:            "both Raft IDs of a node count toward trust",
+		edits:           []edit{{"protocol/recovery/coverage.go", ".GetRole() == wire.Member_VOTER", ".GetRole() >= 0"}},
+		testPackage:     "protocol/recovery",
+		scenario:        "TestCoverageCountsANodeOnceDuringItsSwap",
+		expectedFailure: `expected round 1 for the leader only`,
+	},
+	{
 		name:            "trust restored before the logs are applied",
 		edits:           []edit{{"protocol/recovery/coverage.go", "reply.LastIndex <= appliedIndex", "true"}},
 		scenario:        "TestImageIsNotTrustedWhileItsAcknowledgementCounts",

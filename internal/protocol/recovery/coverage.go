@@ -41,8 +41,8 @@ type CoveredRound struct {
 }
 
 // AdvanceRound returns the highest covered round as of the previous call, because newer replies would hide that the log has grown.
-func (c *Coverage) AdvanceRound(quorum membership.Quorum, appliedIndex uint64) CoveredRound {
-	result := c.findRound(quorum, appliedIndex)
+func (c *Coverage) AdvanceRound(current *wire.Membership, appliedIndex uint64) CoveredRound {
+	result := c.findRound(current, appliedIndex)
 	for raftID, reply := range c.pending {
 		if reply.LastIndex <= appliedIndex {
 			c.covered[raftID] = reply
@@ -52,20 +52,23 @@ func (c *Coverage) AdvanceRound(quorum membership.Quorum, appliedIndex uint64) C
 	return result
 }
 
-func (c *Coverage) findRound(quorum membership.Quorum, appliedIndex uint64) CoveredRound {
+func (c *Coverage) findRound(current *wire.Membership, appliedIndex uint64) CoveredRound {
 	rounds := membership.Values{}
 	for raftID, reply := range c.covered {
 		rounds[raftID] = reply.Round
 	}
-	result := CoveredRound{Round: quorum.GetMajorityValue(rounds)}
+	result := CoveredRound{Round: membership.NewQuorum(current).GetMajorityValue(rounds)}
 	var term uint64
-	var replyCount int
+	var voterCount int
 	var hasEarlierRelease bool
-	for _, reply := range c.covered {
+	for raftID, reply := range c.covered {
 		if reply.Round < result.Round {
 			continue
 		}
-		replyCount++
+		// A node can have replied under two Raft IDs. At most one has this role, and neither has during a swap.
+		if membership.FindMember(current, raftID).GetRole() == wire.Member_VOTER {
+			voterCount++
+		}
 		hasEarlierRelease = hasEarlierRelease || reply.Term == 0
 		if reply.Term > term || reply.Term == term && reply.LeaderRaftId > result.LeaderID {
 			term, result.LeaderID = reply.Term, reply.LeaderRaftId
@@ -75,7 +78,7 @@ func (c *Coverage) findRound(quorum membership.Quorum, appliedIndex uint64) Cove
 	leader := c.covered[result.LeaderID]
 	hasLaterEntry := leader != nil && leader.Round >= result.Round && leader.Term == term && appliedIndex > leader.LastIndex
 	// Without a clock, an idle leader appends nothing. The second release does not report its log.
-	result.CoversAll = hasLaterEntry || result.LeaderID != 0 && replyCount >= otherVoterCount || hasEarlierRelease
+	result.CoversAll = hasLaterEntry || result.LeaderID != 0 && voterCount >= otherVoterCount || hasEarlierRelease
 	return result
 }
 

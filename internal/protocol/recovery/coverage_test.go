@@ -1,0 +1,39 @@
+package recovery
+
+import (
+	"testing"
+
+	"polaris.example/grantd/internal/protocol/membership"
+	"polaris.example/grantd/internal/wire"
+)
+
+// The leader appends nothing, so the ignored voter e is trusted only once the four other nodes have reported their logs.
+func TestCoverageCountsANodeOnceDuringItsSwap(t *testing.T) {
+	const leaderID, oldID, newID, lastIndex = 1, 3, 6, 10
+	for name, swapMembers := range map[string][]*wire.Member{
+		"learner":  {{RaftId: oldID, Node: "c", Role: wire.Member_VOTER}, {RaftId: newID, Node: "c", Role: wire.Member_LEARNER}},
+		"joint":    {{RaftId: oldID, Node: "c", Role: wire.Member_LEAVING}, {RaftId: newID, Node: "c", Role: wire.Member_ENTERING}},
+		"complete": {{RaftId: newID, Node: "c", Role: wire.Member_VOTER}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			current := &wire.Membership{Members: swapMembers}
+			for raftID, node := range map[uint64]string{leaderID: "a", 2: "b", 4: "d", 5: "e"} {
+				current.Members = append(current.Members, &wire.Member{RaftId: raftID, Node: node, Role: wire.Member_VOTER})
+			}
+			var coverage Coverage
+			observeReplies := func(raftIDs ...uint64) CoveredRound {
+				for _, raftID := range raftIDs {
+					coverage.ObserveReply(raftID, &wire.LeaseReply{Round: 1, LastIndex: lastIndex, Term: 1, LeaderRaftId: leaderID})
+				}
+				coverage.AdvanceRound(current, lastIndex)
+				return coverage.AdvanceRound(current, lastIndex)
+			}
+			if covered := observeReplies(leaderID, 2, oldID, newID); covered.Round != 1 || covered.CoversAll {
+				t.Errorf("without a reply of d: %+v, expected round 1 for the leader only", covered)
+			}
+			if covered, expected := observeReplies(4), !membership.IsJoint(current); covered.CoversAll != expected {
+				t.Errorf("with the reply of d: %+v, expected CoversAll = %t", covered, expected)
+			}
+		})
+	}
+}
