@@ -118,6 +118,9 @@ func TestChainValidityIsReportedAndNotJudgedByWallClock(t *testing.T) {
 				NotBeforeUnixNanos: test.notBefore,
 				NotAfterUnixNanos:  test.notAfter,
 			}
+			if leafStart := getYearStart(test.leafYears[0]).UnixNano(); leafStart != test.notBefore {
+				expected.LeafNotBeforeUnixNanos = &leafStart
+			}
 			expected.IssuerKeyFingerprints = [][]byte{
 				pki.GetKeyFingerprint(intermediate.Certificate), pki.GetKeyFingerprint(root.Certificate),
 			}

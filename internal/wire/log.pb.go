@@ -260,9 +260,11 @@ type Caller struct {
 	// The SHA-256 of the public key of each authority in the certificate's chain.
 	IssuerKeyFingerprints [][]byte `protobuf:"bytes,10,rep,name=issuer_key_fingerprints,json=issuerKeyFingerprints,proto3" json:"issuer_key_fingerprints,omitempty"`
 	// The caller is a replica itself. No credential sets this.
-	IsNode        bool `protobuf:"varint,11,opt,name=is_node,json=isNode,proto3" json:"is_node,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsNode bool `protobuf:"varint,11,opt,name=is_node,json=isNode,proto3" json:"is_node,omitempty"`
+	// The start of the client certificate itself. It is set only if an authority in its chain starts later.
+	LeafNotBeforeUnixNanos *int64 `protobuf:"fixed64,12,opt,name=leaf_not_before_unix_nanos,json=leafNotBeforeUnixNanos,proto3,oneof" json:"leaf_not_before_unix_nanos,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Caller) Reset() {
@@ -342,6 +344,13 @@ func (x *Caller) GetIsNode() bool {
 		return x.IsNode
 	}
 	return false
+}
+
+func (x *Caller) GetLeafNotBeforeUnixNanos() int64 {
+	if x != nil && x.LeafNotBeforeUnixNanos != nil {
+		return *x.LeafNotBeforeUnixNanos
+	}
+	return 0
 }
 
 // Membership maps Raft IDs to nodes.
@@ -612,7 +621,7 @@ const file_grantd_wire_v1_log_proto_rawDesc = "" +
 	"request_id\x18\x02 \x01(\x04R\trequestId\x12.\n" +
 	"\x06caller\x18\x03 \x01(\v2\x16.grantd.wire.v1.CallerR\x06caller\x12(\n" +
 	"\x06writes\x18\x04 \x03(\v2\x10.grantd.v1.WriteR\x06writes\x12\x16\n" +
-	"\x06format\x18\x0f \x01(\rR\x06format\"\x9e\x02\n" +
+	"\x06format\x18\x0f \x01(\rR\x06format\"\xfe\x02\n" +
 	"\x06Caller\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\tR\x06groups\x12-\n" +
@@ -621,7 +630,9 @@ const file_grantd_wire_v1_log_proto_rawDesc = "" +
 	"\x14not_after_unix_nanos\x18\x05 \x01(\x10R\x11notAfterUnixNanos\x126\n" +
 	"\x17issuer_key_fingerprints\x18\n" +
 	" \x03(\fR\x15issuerKeyFingerprints\x12\x17\n" +
-	"\ais_node\x18\v \x01(\bR\x06isNode\"T\n" +
+	"\ais_node\x18\v \x01(\bR\x06isNode\x12?\n" +
+	"\x1aleaf_not_before_unix_nanos\x18\f \x01(\x10H\x00R\x16leafNotBeforeUnixNanos\x88\x01\x01B\x1d\n" +
+	"\x1b_leaf_not_before_unix_nanos\"T\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +
@@ -699,6 +710,7 @@ func file_grantd_wire_v1_log_proto_init() {
 		return
 	}
 	file_grantd_wire_v1_clock_proto_init()
+	file_grantd_wire_v1_log_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

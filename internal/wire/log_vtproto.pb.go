@@ -223,6 +223,12 @@ func (m *Caller) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeafNotBeforeUnixNanos != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.LeafNotBeforeUnixNanos))
+		i--
+		dAtA[i] = 0x61
+	}
 	if m.IsNode {
 		i--
 		if m.IsNode {
@@ -633,6 +639,9 @@ func (m *Caller) SizeVT() (n int) {
 	}
 	if m.IsNode {
 		n += 2
+	}
+	if m.LeafNotBeforeUnixNanos != nil {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1355,6 +1364,17 @@ func (m *Caller) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsNode = bool(v != 0)
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeafNotBeforeUnixNanos", wireType)
+			}
+			var v int64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.LeafNotBeforeUnixNanos = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -344,6 +344,13 @@ var regressionMutants = []mutant{
 		expectedFailure: `a certificate of the retired authority issued a grant`,
 	},
 	{
+		name:            "a reuse compares the start of the whole chain",
+		edits:           []edit{{"state/access/reuse.go", "caller.LeafNotBeforeUnixNanos != nil", "false"}},
+		testPackage:     "server/authn",
+		scenario:        "TestRenewedAuthorityRevivesNoCertificateOfAFormerHolder",
+		expectedFailure: `has the error <nil>, expected accepted = false`,
+	},
+	{
 		name: "Raft restarts from the stored commit index",
 		edits: []edit{
 			{"protocol/consensus.go", "max(metadata.Commit, s.appliedIndex)", "metadata.Commit"},

@@ -63,6 +63,9 @@ func newCaller(chain []*x509.Certificate, authority pki.TrustedAuthority) (*wire
 		}
 	}
 	caller.NotBeforeUnixNanos, caller.NotAfterUnixNanos = int64(notBefore), int64(notAfter)
+	if leafNotBefore := model.NewTime(leaf.NotBefore); leafNotBefore < notBefore {
+		caller.LeafNotBeforeUnixNanos = new(int64(leafNotBefore))
+	}
 	if !authority.Subjects.MatchesName(caller.Subject) {
 		return nil, apierror.New(apierror.Unauthenticated, "the authority %q may not name %s: no grantd-subject line in ca_file permits it",
 			authority.Certificate.Subject, model.Quote(caller.Subject))

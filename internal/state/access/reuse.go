@@ -40,10 +40,18 @@ func (p *Policy) checkPresentHolder(caller *wire.Caller) *apierror.Error {
 		return nil
 	}
 	earliestStart := reuse.Time.Add(-model.CertificateBackdating - issuerClockTolerance)
-	if model.Time(caller.GetNotBeforeUnixNanos()) >= earliestStart {
+	if getLeafStart(caller) >= earliestStart {
 		return nil
 	}
 	return apierror.New(apierror.Unauthenticated,
 		"the certificate of %s was issued before that subject passed to another user at %s; issue a new one",
 		model.Quote(caller.GetSubject()), reuse.Time)
+}
+
+// getLeafStart returns the start of the caller's own certificate. That of its chain advances when an authority is renewed.
+func getLeafStart(caller *wire.Caller) model.Time {
+	if caller.LeafNotBeforeUnixNanos != nil {
+		return model.Time(*caller.LeafNotBeforeUnixNanos)
+	}
+	return model.Time(caller.NotBeforeUnixNanos)
 }
