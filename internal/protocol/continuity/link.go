@@ -10,7 +10,8 @@ const (
 	// incrementsPerWindow is the number of increments that enclose two round trips. One round trip
 	// would not suffice, because a repeated heartbeat can be in flight when an image resumes.
 	incrementsPerWindow = 3
-	// minIdleDuration precedes a change of the peer's epoch, so that two machines with one name do not keep interrupting each other.
+	// minIdleDuration precedes a change of either epoch, so that a working link is not interrupted
+	// by a delayed message of an earlier boot, or by a second machine with the peer's name.
 	minIdleDuration = 250 * time.Millisecond
 )
 
@@ -81,12 +82,15 @@ func (t *Table) isExpired(l *link, now clock.Reading) bool {
 
 // matchEpochs restarts the counter if header shows that either node has lost it.
 func (t *Table) matchEpochs(l *link, header Header, now clock.Reading) {
+	isInUse := l.Counter.hasTwoRoundTrips() && now.MaxElapsedSince(l.IncrementedAt[0]) <= minIdleDuration
+	if isInUse {
+		return
+	}
 	previous := l.Counter
 	if header.ToEpoch > l.Counter.Epoch {
 		l.Counter.raiseEpoch(header.ToEpoch, t.config.Random)
 	}
-	isInUse := l.Counter.hasTwoRoundTrips() && now.MaxElapsedSince(l.IncrementedAt[0]) <= minIdleDuration
-	if header.FromEpoch > l.Counter.PeerEpoch && !isInUse {
+	if header.FromEpoch > l.Counter.PeerEpoch {
 		l.Counter.adoptPeerEpoch(header.FromEpoch)
 	}
 	if l.Counter != previous && !l.IsUpgrading {
