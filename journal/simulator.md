@@ -202,13 +202,19 @@ It ran at 2d9fd81 on 640 cores, in under four minutes.
 | With `-groups`, 1 to 5,000 | None |
 | `TestImageSeeds`, 1 to 5,000 | None |
 
-No answer was wrong. The first below is fixed. In a second sweep of the 100,000 only the other two failed, and they are [known defects](../docs/guarantees.md#known-defects).
+No answer was wrong, and all three are fixed. In a second sweep of the 100,000, after the first fix, only the other two failed.
 
 - **76354.** b1 and b2 are restored while the swap of a1 is in its joint membership. a1 has applied index 56, and the joint entry is 57, so it takes itself for a learner.
   It still names c1 as the leader 16 s after the last repair, and as the coordinator it begins no cold start. The first guess was that a learner has no timeout for its leader, which is wrong.
   It has one, but c1's pre-votes kept restarting it. That the seed passed after the fix proved nothing, because its trace changed from 9.6 s on. With the fix enabled only after the hang had begun,
   the trace stayed the same, and the cold start followed. Without the fix, three of the eight cases of `TestPreVotesOfAFormerLeaderPostponeNoColdStart` fail.
 - **34590.** a2 leaves a cold start without trusting the founder b2. Then its messages to a1 and b1 are blocked. Trust needs a round with a majority that excludes b2, and only c1 answers.
-  Why the cold start did not restore that trust is not established.
-- **81929.** The leader's disk is slow, and its term does not change. Eight retries of one suspended caller stay undecided, and a further attempt gets `UNAUTHENTICATED`. Presumably they were
-  resent to the same leader, and a refusal of a resent write counts as an unknown outcome. The workload allows a second attempt only after a change of term.
+  The first guess was that the cold start had omitted b2, but a log of each link's state showed all links trusted. A second later b2 received a duplicate from before both had rebooted.
+  It was addressed to b2's previous epoch, which happened to be higher than the new one, so b2 restarted the counter. Only a change of the peer's epoch waited for an idle link; now both do.
+  `TestMessageOfAnEarlierBootCostsNoTrust` shows it. Epochs that rise across boots were rejected, because a restored disk has no counter to derive them from.
+- **81929.** The leader's disk is slow, and its term does not change. Eight retries of one suspended caller stay undecided, and a further attempt gets `UNAUTHENTICATED`. Each was sent to the same leader again
+  after 750 ms, and an unrecorded refusal of a write with two copies counts as an unknown outcome. The leader now confirms the proposals that it has, so none is sent twice (`TestSlowWriteKeepsItsRefusal`).
+  Two options were rejected. A leader that sequences each proposal once in its term would leave an origin without a result that a transfer has skipped. An inquiry before each copy needs three messages to repair one loss.
+
+Receipts were first separate messages, which shifted the random draws of `TestBulkLoadCostsASlowVoterNoLease`, and it failed. Over seeds 1 to 6 its load took 5.3 to 6.5 s with them and 5.4 to 6.4 s without,
+and the test allows 6 s. So the pacer reaches 74% to 90% of a slow voter's rate, and the test's 80% holds only for some seeds. That is not fixed. Receipts now travel in messages that are sent anyway.

@@ -15,6 +15,9 @@ All three faults need a restore that lowers the time floor, because the rules fo
 
 Moving the reuse to the last correct time instead would revive the certificates that were issued between that time and the reuse. Approvals also compare times, but a restore cancels pending requests.
 
+A fourth fault was found by reading, and reproduced later. A credential's start is the latest in its chain, so an external authority that renewed its own certificate with the same key
+after a reuse made the former holder's certificate valid again. `wire.Caller` now also has the leaf's start. `TestRenewedAuthorityRevivesNoCertificateOfAFormerHolder`
+
 ## What held
 
 | Area | Method and result |
@@ -35,6 +38,5 @@ Neither matters: voters compare the hashes of records, and `refused_bytes` only 
 
 These come from reading, and none was reproduced.
 
-- A certificate's start is the latest in its chain. If an external authority renews its own certificate with the same key after a reuse, the former holder's certificate is accepted again. A fix needs the leaf's start in `wire.Caller`.
 - After a restore, a former holder's certificate that was issued by a clock that ran ahead is accepted once its start arrives. It looks like a certificate that is issued then.
 - With `continuous` on a machine that freezes, which is a wrong setting, retained evidence can hide a freeze shorter than a reply's round trip from a unary check for about 750 ms. Only expiries are affected.

@@ -34,6 +34,9 @@ type leadership struct {
 	sequencer    *sequencer.Sequencer
 	handover     *election.Handover
 	earlyCommits earlycommit.Leader
+	// scheduledReceipts is in the order of dueAt. dueReceipts waits for the next message to each Raft ID.
+	scheduledReceipts []scheduledReceipt
+	dueReceipts       map[uint64][]*wire.ProposalReceipt
 	// syncedIndexes is the buffer of sendConditionalCommits.
 	syncedIndexes membership.Values
 	// replicas is the buffer of observeProgress.
@@ -50,6 +53,7 @@ func newLeadership(member *raftMember) *leadership {
 		node: member.node, member: member, raft: member.consensus.raft,
 		sequencer: sequencer.New(member.node.machine.EstimateSteps),
 		handover:  election.NewHandover(member.node.tick), syncedIndexes: membership.Values{},
+		dueReceipts: map[uint64][]*wire.ProposalReceipt{},
 	}
 }
 
@@ -73,13 +77,6 @@ func (l *leadership) considerHandover() {
 	if successor, cause := l.handover.SelectSuccessor(l.node.getElectionInput(), leader); successor != nil {
 		l.node.logger.Info("handing over the leadership", "successor", successor.Node, "cause", cause)
 		l.raft.TransferLeader(successor.RaftId)
-	}
-}
-
-func (l *leadership) handleProposal(from sender, proposal *wire.Proposal) {
-	if !l.sequencer.AdmitProposal(proposal) {
-		refusal := &wire.ProposalRefusal{OriginIncarnation: proposal.OriginIncarnation, RequestId: proposal.RequestId}
-		l.member.sendTo(from.Node, from.raftID, &wire.Envelope{Body: &wire.Envelope_ProposalRefusal{ProposalRefusal: refusal}})
 	}
 }
 

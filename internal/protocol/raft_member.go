@@ -112,6 +112,9 @@ func (m *raftMember) findNodeName(raftID uint64) string {
 // sendTo queues envelope for the process of node that has raftID.
 func (m *raftMember) sendTo(node string, raftID uint64, envelope *wire.Envelope) {
 	envelope.FromRaftId, envelope.FromIncarnation, envelope.ToRaftId = m.raftID, m.holderIncarnation, raftID
+	if m.isLeader() {
+		envelope.ProposalReceipts = m.leadership.takeReceipts(raftID)
+	}
 	m.node.queueEnvelope(node, envelope)
 }
 
@@ -119,6 +122,7 @@ func (m *raftMember) handleEnvelope(from string, envelope *wire.Envelope) {
 	peer := m.node.peers.GetPeer(from)
 	peer.RaftID, peer.Incarnation = envelope.FromRaftId, envelope.FromIncarnation
 	sender := sender{raftID: envelope.FromRaftId, HolderID: lease.HolderID{Node: from, Incarnation: envelope.FromIncarnation}}
+	m.node.forwarder.HandleReceipts(m.node.tick, envelope.ProposalReceipts)
 	switch body := envelope.Body.(type) {
 	case *wire.Envelope_Raft:
 		m.handleRaftMessage(sender, body.Raft, envelope.PrecedingHash)
@@ -169,6 +173,7 @@ func (m *raftMember) advanceTimers() {
 	if m.isLeader() {
 		m.leadership.considerHandover()
 		m.leadership.advanceMembership()
+		m.leadership.collectReceipts()
 	}
 }
 

@@ -106,6 +106,8 @@ type Envelope struct {
 	SupportedFormat uint32 `protobuf:"varint,30,opt,name=supported_format,json=supportedFormat,proto3" json:"supported_format,omitempty"`
 	// The sender is short of disk space or memory.
 	ResourcesLow bool `protobuf:"varint,40,opt,name=resources_low,json=resourcesLow,proto3" json:"resources_low,omitempty"`
+	// Only a leader sends these. The second release ignores them.
+	ProposalReceipts []*ProposalReceipt `protobuf:"bytes,41,rep,name=proposal_receipts,json=proposalReceipts,proto3" json:"proposal_receipts,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Envelope_Raft
@@ -254,6 +256,13 @@ func (x *Envelope) GetResourcesLow() bool {
 		return x.ResourcesLow
 	}
 	return false
+}
+
+func (x *Envelope) GetProposalReceipts() []*ProposalReceipt {
+	if x != nil {
+		return x.ProposalReceipts
+	}
+	return nil
 }
 
 func (x *Envelope) GetBody() isEnvelope_Body {
@@ -1332,6 +1341,59 @@ func (x *LeaseReturn) GetRound() uint64 {
 	return 0
 }
 
+// ProposalReceipt says that the leader has a proposal, which is not released yet.
+type ProposalReceipt struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	OriginIncarnation uint64                 `protobuf:"fixed64,1,opt,name=origin_incarnation,json=originIncarnation,proto3" json:"origin_incarnation,omitempty"`
+	RequestId         uint64                 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ProposalReceipt) Reset() {
+	*x = ProposalReceipt{}
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProposalReceipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProposalReceipt) ProtoMessage() {}
+
+func (x *ProposalReceipt) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProposalReceipt.ProtoReflect.Descriptor instead.
+func (*ProposalReceipt) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ProposalReceipt) GetOriginIncarnation() uint64 {
+	if x != nil {
+		return x.OriginIncarnation
+	}
+	return 0
+}
+
+func (x *ProposalReceipt) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
 // ProposalRefusal reports that the leader's queue had no room for a proposal.
 type ProposalRefusal struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -1343,7 +1405,7 @@ type ProposalRefusal struct {
 
 func (x *ProposalRefusal) Reset() {
 	*x = ProposalRefusal{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[12]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1417,7 @@ func (x *ProposalRefusal) String() string {
 func (*ProposalRefusal) ProtoMessage() {}
 
 func (x *ProposalRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[12]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1430,7 @@ func (x *ProposalRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposalRefusal.ProtoReflect.Descriptor instead.
 func (*ProposalRefusal) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{12}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ProposalRefusal) GetOriginIncarnation() uint64 {
@@ -1403,7 +1465,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[13]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1477,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[13]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1490,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{13}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Offer) GetNode() string {
@@ -1507,7 +1569,7 @@ type RecoveryProbe struct {
 
 func (x *RecoveryProbe) Reset() {
 	*x = RecoveryProbe{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[14]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1581,7 @@ func (x *RecoveryProbe) String() string {
 func (*RecoveryProbe) ProtoMessage() {}
 
 func (x *RecoveryProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[14]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1594,7 @@ func (x *RecoveryProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryProbe.ProtoReflect.Descriptor instead.
 func (*RecoveryProbe) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{14}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RecoveryProbe) GetSequence() uint64 {
@@ -1625,7 +1687,7 @@ type RecoveryStatus struct {
 
 func (x *RecoveryStatus) Reset() {
 	*x = RecoveryStatus{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[15]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1699,7 @@ func (x *RecoveryStatus) String() string {
 func (*RecoveryStatus) ProtoMessage() {}
 
 func (x *RecoveryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[15]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1712,7 @@ func (x *RecoveryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStatus.ProtoReflect.Descriptor instead.
 func (*RecoveryStatus) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{15}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RecoveryStatus) GetProberIncarnation() uint64 {
@@ -1839,7 +1901,7 @@ type ConfirmedRound struct {
 
 func (x *ConfirmedRound) Reset() {
 	*x = ConfirmedRound{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[16]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +1913,7 @@ func (x *ConfirmedRound) String() string {
 func (*ConfirmedRound) ProtoMessage() {}
 
 func (x *ConfirmedRound) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[16]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +1926,7 @@ func (x *ConfirmedRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmedRound.ProtoReflect.Descriptor instead.
 func (*ConfirmedRound) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{16}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ConfirmedRound) GetIncarnation() uint64 {
@@ -1893,7 +1955,7 @@ type StagedNode struct {
 
 func (x *StagedNode) Reset() {
 	*x = StagedNode{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[17]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +1967,7 @@ func (x *StagedNode) String() string {
 func (*StagedNode) ProtoMessage() {}
 
 func (x *StagedNode) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[17]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +1980,7 @@ func (x *StagedNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedNode.ProtoReflect.Descriptor instead.
 func (*StagedNode) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{17}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StagedNode) GetNode() *grantdv1.Node {
@@ -1959,7 +2021,7 @@ type DiskEvidence struct {
 
 func (x *DiskEvidence) Reset() {
 	*x = DiskEvidence{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[18]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2033,7 @@ func (x *DiskEvidence) String() string {
 func (*DiskEvidence) ProtoMessage() {}
 
 func (x *DiskEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[18]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2046,7 @@ func (x *DiskEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskEvidence.ProtoReflect.Descriptor instead.
 func (*DiskEvidence) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{18}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DiskEvidence) GetProved() bool {
@@ -2034,7 +2096,7 @@ type TransferRequest struct {
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[19]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2046,7 +2108,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_peer_proto_msgTypes[19]
+	mi := &file_grantd_wire_v1_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2059,7 +2121,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{19}
+	return file_grantd_wire_v1_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TransferRequest) GetAppliedIndex() uint64 {
@@ -2108,7 +2170,7 @@ var File_grantd_wire_v1_peer_proto protoreflect.FileDescriptor
 
 const file_grantd_wire_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19grantd/wire/v1/peer.proto\x12\x0egrantd.wire.v1\x1a\x17grantd/v1/cluster.proto\x1a\x1agrantd/wire/v1/clock.proto\x1a\x18grantd/wire/v1/log.proto\"\xd1\v\n" +
+	"\x19grantd/wire/v1/peer.proto\x12\x0egrantd.wire.v1\x1a\x17grantd/v1/cluster.proto\x1a\x1agrantd/wire/v1/clock.proto\x1a\x18grantd/wire/v1/log.proto\"\x9f\f\n" +
 	"\bEnvelope\x12 \n" +
 	"\ffrom_raft_id\x18\x01 \x01(\x06R\n" +
 	"fromRaftId\x12)\n" +
@@ -2126,7 +2188,8 @@ const file_grantd_wire_v1_peer_proto_rawDesc = "" +
 	"\rnever_resumes\x18\x1a \x01(\bR\fneverResumes\x12%\n" +
 	"\x0epreceding_hash\x18\x1d \x01(\x06R\rprecedingHash\x12)\n" +
 	"\x10supported_format\x18\x1e \x01(\rR\x0fsupportedFormat\x12#\n" +
-	"\rresources_low\x18( \x01(\bR\fresourcesLow\x12\x14\n" +
+	"\rresources_low\x18( \x01(\bR\fresourcesLow\x12L\n" +
+	"\x11proposal_receipts\x18) \x03(\v2\x1f.grantd.wire.v1.ProposalReceiptR\x10proposalReceipts\x12\x14\n" +
 	"\x04raft\x18\x04 \x01(\fH\x00R\x04raft\x12C\n" +
 	"\rlease_request\x18\x05 \x01(\v2\x1c.grantd.wire.v1.LeaseRequestH\x00R\fleaseRequest\x12=\n" +
 	"\vlease_reply\x18\x06 \x01(\v2\x1a.grantd.wire.v1.LeaseReplyH\x00R\n" +
@@ -2214,6 +2277,10 @@ const file_grantd_wire_v1_peer_proto_rawDesc = "" +
 	"\x0eleader_raft_id\x18\x11 \x01(\x06R\fleaderRaftId\"#\n" +
 	"\vLeaseReturn\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\"_\n" +
+	"\x0fProposalReceipt\x12-\n" +
+	"\x12origin_incarnation\x18\x01 \x01(\x06R\x11originIncarnation\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\x04R\trequestId\"_\n" +
 	"\x0fProposalRefusal\x12-\n" +
 	"\x12origin_incarnation\x18\x01 \x01(\x06R\x11originIncarnation\x12\x1d\n" +
 	"\n" +
@@ -2312,7 +2379,7 @@ func file_grantd_wire_v1_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_grantd_wire_v1_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_grantd_wire_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_grantd_wire_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_grantd_wire_v1_peer_proto_goTypes = []any{
 	(DiskCondition)(0),        // 0: grantd.wire.v1.DiskCondition
 	(*Envelope)(nil),          // 1: grantd.wire.v1.Envelope
@@ -2327,60 +2394,62 @@ var file_grantd_wire_v1_peer_proto_goTypes = []any{
 	(*LeaseRequest)(nil),      // 10: grantd.wire.v1.LeaseRequest
 	(*LeaseReply)(nil),        // 11: grantd.wire.v1.LeaseReply
 	(*LeaseReturn)(nil),       // 12: grantd.wire.v1.LeaseReturn
-	(*ProposalRefusal)(nil),   // 13: grantd.wire.v1.ProposalRefusal
-	(*Offer)(nil),             // 14: grantd.wire.v1.Offer
-	(*RecoveryProbe)(nil),     // 15: grantd.wire.v1.RecoveryProbe
-	(*RecoveryStatus)(nil),    // 16: grantd.wire.v1.RecoveryStatus
-	(*ConfirmedRound)(nil),    // 17: grantd.wire.v1.ConfirmedRound
-	(*StagedNode)(nil),        // 18: grantd.wire.v1.StagedNode
-	(*DiskEvidence)(nil),      // 19: grantd.wire.v1.DiskEvidence
-	(*TransferRequest)(nil),   // 20: grantd.wire.v1.TransferRequest
-	(*Proposal)(nil),          // 21: grantd.wire.v1.Proposal
-	(*Baseline)(nil),          // 22: grantd.wire.v1.Baseline
-	(*Evidence)(nil),          // 23: grantd.wire.v1.Evidence
-	(*Caller)(nil),            // 24: grantd.wire.v1.Caller
-	(*Membership)(nil),        // 25: grantd.wire.v1.Membership
-	(*grantdv1.Node)(nil),     // 26: grantd.v1.Node
+	(*ProposalReceipt)(nil),   // 13: grantd.wire.v1.ProposalReceipt
+	(*ProposalRefusal)(nil),   // 14: grantd.wire.v1.ProposalRefusal
+	(*Offer)(nil),             // 15: grantd.wire.v1.Offer
+	(*RecoveryProbe)(nil),     // 16: grantd.wire.v1.RecoveryProbe
+	(*RecoveryStatus)(nil),    // 17: grantd.wire.v1.RecoveryStatus
+	(*ConfirmedRound)(nil),    // 18: grantd.wire.v1.ConfirmedRound
+	(*StagedNode)(nil),        // 19: grantd.wire.v1.StagedNode
+	(*DiskEvidence)(nil),      // 20: grantd.wire.v1.DiskEvidence
+	(*TransferRequest)(nil),   // 21: grantd.wire.v1.TransferRequest
+	(*Proposal)(nil),          // 22: grantd.wire.v1.Proposal
+	(*Baseline)(nil),          // 23: grantd.wire.v1.Baseline
+	(*Evidence)(nil),          // 24: grantd.wire.v1.Evidence
+	(*Caller)(nil),            // 25: grantd.wire.v1.Caller
+	(*Membership)(nil),        // 26: grantd.wire.v1.Membership
+	(*grantdv1.Node)(nil),     // 27: grantd.v1.Node
 }
 var file_grantd_wire_v1_peer_proto_depIdxs = []int32{
-	10, // 0: grantd.wire.v1.Envelope.lease_request:type_name -> grantd.wire.v1.LeaseRequest
-	11, // 1: grantd.wire.v1.Envelope.lease_reply:type_name -> grantd.wire.v1.LeaseReply
-	12, // 2: grantd.wire.v1.Envelope.lease_return:type_name -> grantd.wire.v1.LeaseReturn
-	7,  // 3: grantd.wire.v1.Envelope.progress:type_name -> grantd.wire.v1.Progress
-	21, // 4: grantd.wire.v1.Envelope.proposal:type_name -> grantd.wire.v1.Proposal
-	13, // 5: grantd.wire.v1.Envelope.proposal_refusal:type_name -> grantd.wire.v1.ProposalRefusal
-	15, // 6: grantd.wire.v1.Envelope.recovery_probe:type_name -> grantd.wire.v1.RecoveryProbe
-	16, // 7: grantd.wire.v1.Envelope.recovery_status:type_name -> grantd.wire.v1.RecoveryStatus
-	4,  // 8: grantd.wire.v1.Envelope.relay_request:type_name -> grantd.wire.v1.RelayRequest
-	5,  // 9: grantd.wire.v1.Envelope.conditional_commit:type_name -> grantd.wire.v1.ConditionalCommit
-	9,  // 10: grantd.wire.v1.Envelope.exit_notice:type_name -> grantd.wire.v1.ExitNotice
-	2,  // 11: grantd.wire.v1.Envelope.link_heartbeat:type_name -> grantd.wire.v1.LinkHeartbeat
-	3,  // 12: grantd.wire.v1.Envelope.append_conflict:type_name -> grantd.wire.v1.AppendConflict
-	22, // 13: grantd.wire.v1.LinkHeartbeat.baseline:type_name -> grantd.wire.v1.Baseline
-	8,  // 14: grantd.wire.v1.Progress.forwarded:type_name -> grantd.wire.v1.ForwardedProgress
-	7,  // 15: grantd.wire.v1.LeaseRequest.progress:type_name -> grantd.wire.v1.Progress
-	6,  // 16: grantd.wire.v1.LeaseRequest.commit_timing:type_name -> grantd.wire.v1.CommitTiming
-	7,  // 17: grantd.wire.v1.LeaseReply.progress:type_name -> grantd.wire.v1.Progress
-	23, // 18: grantd.wire.v1.LeaseReply.evidence:type_name -> grantd.wire.v1.Evidence
-	22, // 19: grantd.wire.v1.LeaseReply.baseline:type_name -> grantd.wire.v1.Baseline
-	0,  // 20: grantd.wire.v1.Offer.condition:type_name -> grantd.wire.v1.DiskCondition
-	24, // 21: grantd.wire.v1.Offer.recovery_caller:type_name -> grantd.wire.v1.Caller
-	14, // 22: grantd.wire.v1.RecoveryProbe.offers:type_name -> grantd.wire.v1.Offer
-	25, // 23: grantd.wire.v1.RecoveryStatus.membership:type_name -> grantd.wire.v1.Membership
-	0,  // 24: grantd.wire.v1.RecoveryStatus.condition:type_name -> grantd.wire.v1.DiskCondition
-	14, // 25: grantd.wire.v1.RecoveryStatus.offer:type_name -> grantd.wire.v1.Offer
-	24, // 26: grantd.wire.v1.RecoveryStatus.recovery_caller:type_name -> grantd.wire.v1.Caller
-	26, // 27: grantd.wire.v1.RecoveryStatus.nodes:type_name -> grantd.v1.Node
-	19, // 28: grantd.wire.v1.RecoveryStatus.evidence:type_name -> grantd.wire.v1.DiskEvidence
-	17, // 29: grantd.wire.v1.RecoveryStatus.confirmed_rounds:type_name -> grantd.wire.v1.ConfirmedRound
-	18, // 30: grantd.wire.v1.RecoveryStatus.staged_nodes:type_name -> grantd.wire.v1.StagedNode
-	26, // 31: grantd.wire.v1.StagedNode.node:type_name -> grantd.v1.Node
-	24, // 32: grantd.wire.v1.StagedNode.caller:type_name -> grantd.wire.v1.Caller
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	13, // 0: grantd.wire.v1.Envelope.proposal_receipts:type_name -> grantd.wire.v1.ProposalReceipt
+	10, // 1: grantd.wire.v1.Envelope.lease_request:type_name -> grantd.wire.v1.LeaseRequest
+	11, // 2: grantd.wire.v1.Envelope.lease_reply:type_name -> grantd.wire.v1.LeaseReply
+	12, // 3: grantd.wire.v1.Envelope.lease_return:type_name -> grantd.wire.v1.LeaseReturn
+	7,  // 4: grantd.wire.v1.Envelope.progress:type_name -> grantd.wire.v1.Progress
+	22, // 5: grantd.wire.v1.Envelope.proposal:type_name -> grantd.wire.v1.Proposal
+	14, // 6: grantd.wire.v1.Envelope.proposal_refusal:type_name -> grantd.wire.v1.ProposalRefusal
+	16, // 7: grantd.wire.v1.Envelope.recovery_probe:type_name -> grantd.wire.v1.RecoveryProbe
+	17, // 8: grantd.wire.v1.Envelope.recovery_status:type_name -> grantd.wire.v1.RecoveryStatus
+	4,  // 9: grantd.wire.v1.Envelope.relay_request:type_name -> grantd.wire.v1.RelayRequest
+	5,  // 10: grantd.wire.v1.Envelope.conditional_commit:type_name -> grantd.wire.v1.ConditionalCommit
+	9,  // 11: grantd.wire.v1.Envelope.exit_notice:type_name -> grantd.wire.v1.ExitNotice
+	2,  // 12: grantd.wire.v1.Envelope.link_heartbeat:type_name -> grantd.wire.v1.LinkHeartbeat
+	3,  // 13: grantd.wire.v1.Envelope.append_conflict:type_name -> grantd.wire.v1.AppendConflict
+	23, // 14: grantd.wire.v1.LinkHeartbeat.baseline:type_name -> grantd.wire.v1.Baseline
+	8,  // 15: grantd.wire.v1.Progress.forwarded:type_name -> grantd.wire.v1.ForwardedProgress
+	7,  // 16: grantd.wire.v1.LeaseRequest.progress:type_name -> grantd.wire.v1.Progress
+	6,  // 17: grantd.wire.v1.LeaseRequest.commit_timing:type_name -> grantd.wire.v1.CommitTiming
+	7,  // 18: grantd.wire.v1.LeaseReply.progress:type_name -> grantd.wire.v1.Progress
+	24, // 19: grantd.wire.v1.LeaseReply.evidence:type_name -> grantd.wire.v1.Evidence
+	23, // 20: grantd.wire.v1.LeaseReply.baseline:type_name -> grantd.wire.v1.Baseline
+	0,  // 21: grantd.wire.v1.Offer.condition:type_name -> grantd.wire.v1.DiskCondition
+	25, // 22: grantd.wire.v1.Offer.recovery_caller:type_name -> grantd.wire.v1.Caller
+	15, // 23: grantd.wire.v1.RecoveryProbe.offers:type_name -> grantd.wire.v1.Offer
+	26, // 24: grantd.wire.v1.RecoveryStatus.membership:type_name -> grantd.wire.v1.Membership
+	0,  // 25: grantd.wire.v1.RecoveryStatus.condition:type_name -> grantd.wire.v1.DiskCondition
+	15, // 26: grantd.wire.v1.RecoveryStatus.offer:type_name -> grantd.wire.v1.Offer
+	25, // 27: grantd.wire.v1.RecoveryStatus.recovery_caller:type_name -> grantd.wire.v1.Caller
+	27, // 28: grantd.wire.v1.RecoveryStatus.nodes:type_name -> grantd.v1.Node
+	20, // 29: grantd.wire.v1.RecoveryStatus.evidence:type_name -> grantd.wire.v1.DiskEvidence
+	18, // 30: grantd.wire.v1.RecoveryStatus.confirmed_rounds:type_name -> grantd.wire.v1.ConfirmedRound
+	19, // 31: grantd.wire.v1.RecoveryStatus.staged_nodes:type_name -> grantd.wire.v1.StagedNode
+	27, // 32: grantd.wire.v1.StagedNode.node:type_name -> grantd.v1.Node
+	25, // 33: grantd.wire.v1.StagedNode.caller:type_name -> grantd.wire.v1.Caller
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_grantd_wire_v1_peer_proto_init() }
@@ -2413,7 +2482,7 @@ func file_grantd_wire_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_wire_v1_peer_proto_rawDesc), len(file_grantd_wire_v1_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

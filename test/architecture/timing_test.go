@@ -104,6 +104,10 @@ var timingRules = []struct{ inequality, reason string }{
 	{"protocol.maxPacedSilence < sequencer.stallTimeout", "bulk writes wait less for a dead replica than for a hung one"},
 	{"lease.MaxHonoredDuration + clock.maxTickLead < toDuration(sequencer.shedDelay)", "one silent holder causes no grant to be refused"},
 	{"protocol.entryInterval + 4*protocol.maxTimedDelay < toDuration(sequencer.throughputPeriod)", "distance alone limits no write"},
+	{
+		"toDuration(2*protocol.receiptInterval+protocol.roundInterval) + 2*protocol.maxTimedDelay < toDuration(forwarder.resendInterval)",
+		"a slow write is not sent again, even if one receipt is lost",
+	},
 	{"forwarder.batchResendInterval < forwarder.writeTimeout", "a lost batch is sent again before it fails"},
 }
 

@@ -58,6 +58,7 @@ var mutants = slices.Concat(
 	recoveryMutants,
 	restoreMutants,
 	regressionMutants,
+	availabilityMutants,
 	groupMutants,
 	checkpointMutants,
 	localAnswerMutants,

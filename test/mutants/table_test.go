@@ -168,7 +168,7 @@ var clockMutants = []mutant{
 		name: "clock read before queueing",
 		edits: []edit{
 			{"protocol/leadership.go", "type leadership struct {", "type leadership struct {\nrecord *wire.ClockRecord"},
-			{"protocol/leadership.go", "proposal *wire.Proposal) {", `proposal *wire.Proposal) {
+			{"protocol/proposals.go", "proposal *wire.Proposal) {", `proposal *wire.Proposal) {
 				if l.record == nil {
 					l.record, _ = l.node.tracker.NewRecord(l.node.environment.ReadClocks(), l.node.summary.Floor)
 				}`},

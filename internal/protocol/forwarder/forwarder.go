@@ -21,7 +21,7 @@ const (
 	// writeTimeout bounds a write from its arrival to its release. For a batch that
 	// is sequenced in parts, it starts again with each part but the last, also of the caller's earlier batches.
 	writeTimeout = 5000 / clock.MillisecondsPerTick
-	// resendInterval is how long a write waits to be applied before it is sent
+	// resendInterval is how long a write waits for its result or a receipt before it is sent
 	// to the same leader again. Operation IDs make duplicates harmless.
 	resendInterval = 750 / clock.MillisecondsPerTick
 	// A proposal of more than maxSmallWriteCount writes is a batch. Batches wait in the leader's
@@ -170,6 +170,15 @@ func (f *Forwarder) HandleRefusal(refusal *wire.ProposalRefusal) {
 	if position, found := f.findPosition(refusal.RequestId); found && refusal.OriginIncarnation == f.incarnation {
 		f.pending[position].reportFailure(errQueueFull, 1)
 		f.pending = slices.Delete(f.pending, position, position+1)
+	}
+}
+
+// HandleReceipts postpones the next copy of the calls that the leader has.
+func (f *Forwarder) HandleReceipts(now clock.Ticks, receipts []*wire.ProposalReceipt) {
+	for _, receipt := range receipts {
+		if position, found := f.findPosition(receipt.RequestId); found && receipt.OriginIncarnation == f.incarnation {
+			f.pending[position].sentAt = now
+		}
 	}
 }
 

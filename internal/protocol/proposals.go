@@ -1,0 +1,58 @@
+package protocol
+
+import (
+	"polaris.example/grantd/internal/protocol/clock"
+	"polaris.example/grantd/internal/wire"
+)
+
+const (
+	// receiptInterval is how often the leader tells the origin of an unreleased proposal that it has it. The origin
+	// would otherwise send a second copy, and could then no longer report a refusal of the first as final.
+	receiptInterval = 250 / clock.MillisecondsPerTick
+	// maxReceiptCount bounds the receipts in one message. The origin of any further proposal sends it again.
+	maxReceiptCount = 10_000
+)
+
+// scheduledReceipt is due for the member raftID at dueAt, unless its proposal is released by then.
+type scheduledReceipt struct {
+	raftID, originIncarnation, requestID uint64
+	dueAt                                clock.Ticks
+}
+
+func (l *leadership) handleProposal(from sender, proposal *wire.Proposal) {
+	if l.sequencer.IsAdmitted(proposal.OriginIncarnation, proposal.RequestId) {
+		return
+	}
+	if !l.sequencer.AdmitProposal(proposal) {
+		refusal := &wire.ProposalRefusal{OriginIncarnation: proposal.OriginIncarnation, RequestId: proposal.RequestId}
+		l.member.sendTo(from.Node, from.raftID, &wire.Envelope{Body: &wire.Envelope_ProposalRefusal{ProposalRefusal: refusal}})
+		return
+	}
+	l.scheduleReceipt(scheduledReceipt{raftID: from.raftID, originIncarnation: proposal.OriginIncarnation, requestID: proposal.RequestId})
+}
+
+func (l *leadership) scheduleReceipt(receipt scheduledReceipt) {
+	receipt.dueAt = l.node.tick + receiptInterval
+	l.scheduledReceipts = append(l.scheduledReceipts, receipt)
+}
+
+// collectReceipts fills dueReceipts. They need no message of their own, because every member gets a lease reply in each round.
+func (l *leadership) collectReceipts() {
+	for len(l.scheduledReceipts) > 0 && l.scheduledReceipts[0].dueAt <= l.node.tick {
+		due := l.scheduledReceipts[0]
+		l.scheduledReceipts = l.scheduledReceipts[1:]
+		if !l.sequencer.IsAdmitted(due.originIncarnation, due.requestID) {
+			continue
+		}
+		if receipts := l.dueReceipts[due.raftID]; len(receipts) < maxReceiptCount {
+			l.dueReceipts[due.raftID] = append(receipts, &wire.ProposalReceipt{OriginIncarnation: due.originIncarnation, RequestId: due.requestID})
+		}
+		l.scheduleReceipt(due)
+	}
+}
+
+func (l *leadership) takeReceipts(raftID uint64) []*wire.ProposalReceipt {
+	receipts := l.dueReceipts[raftID]
+	delete(l.dueReceipts, raftID)
+	return receipts
+}

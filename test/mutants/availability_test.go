@@ -1,0 +1,18 @@
+//go:build integration
+
+package mutants
+
+var availabilityMutants = []mutant{
+	{
+		name:            "message of an earlier boot interrupts a working link",
+		edits:           []edit{{"protocol/continuity/link.go", "if isInUse {", "if isInUse && header.ToEpoch <= l.Counter.Epoch {"}},
+		scenario:        "TestMessageOfAnEarlierBootCostsNoTrust",
+		expectedFailure: healthyNodeRefuses,
+	},
+	{
+		name:            "leader sends no receipts",
+		edits:           []edit{{"protocol/raft_member.go", "m.leadership.collectReceipts()", ""}},
+		scenario:        "TestSlowWriteKeepsItsRefusal",
+		expectedFailure: `returned error OUTCOME_UNKNOWN`,
+	},
+}
