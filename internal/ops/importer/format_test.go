@@ -9,6 +9,8 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/model"
 )
 
 const (
@@ -141,5 +143,31 @@ func FuzzValidate(f *testing.F) {
 	f.Add(cleanHeader + cleanRow)
 	f.Add(cleanObject)
 	f.Add("subject;resource;actions;not_before;ttl\na;b;c;1 Feb 2030 3:04 PM +01;7d")
-	f.Fuzz(func(t *testing.T, input string) { describeInput(t, Format{Location: time.UTC}, input) })
+	f.Add(cleanHeader + cleanRow + "a,b,read,2001-01-01T00:00:00Z\n,b,read,2030-01-01T00:00:00Z\n")
+	f.Fuzz(func(t *testing.T, input string) {
+		var expected Summary
+		importer := &Importer{Format: Format{Location: time.UTC}, Now: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)}
+		importer.ReportError = func(line int, err error) {
+			expected.InvalidCount++
+			if line < 1 || line > len(input) {
+				t.Errorf("%q is reported for line %d of an input of %d bytes", err, line, len(input))
+			}
+		}
+		err := importer.Validate(t.Context(), strings.NewReader(input), func(request Request) error {
+			expected.UnsentCount++
+			if !request.GetExpiresAt().AsTime().After(importer.Now) {
+				t.Errorf("the expired request %v is accepted", request)
+			}
+			if grant, isGrant := request.(*pb.GrantRequest); isGrant && model.ValidateResourcePattern("resource", grant.Resource) != nil {
+				t.Errorf("the invalid resource %q is accepted", grant.Resource)
+			}
+			return nil
+		})
+		if err == nil {
+			// No row is dropped: each is accepted, reported or counted as expired.
+			expected.ExpiredCount = importer.GetSummary().ExpiredCount
+			expected.RowCount = expected.UnsentCount + expected.InvalidCount + expected.ExpiredCount
+			testutil.RequireEqual(t, "summary", importer.GetSummary(), expected)
+		}
+	})
 }
