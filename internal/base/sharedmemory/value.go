@@ -10,6 +10,7 @@ import (
 // instruction thus leaves a complete value and blocks no reader, and no reader blocks the writer.
 //
 // T must have the alignment of a uint64, and any pointer in it must be nil. The zero Value holds the zero T.
+// The witness page contains a Value, so its layout must stay the same across releases.
 type Value[T any] struct {
 	generation atomic.Uint64
 	slots      [2]T

@@ -3,7 +3,6 @@ package witness
 import (
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"runtime"
 	"sync/atomic"
@@ -12,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"polaris.example/grantd/internal/base/sharedmemory"
 	"polaris.example/grantd/internal/protocol/clock"
 )
 
@@ -35,11 +35,7 @@ type pageLayout struct {
 	format, bootID uint64
 
 	// Written by the witness.
-	counterGeneration atomic.Uint64
-	counters          [2]struct {
-		baseReference, baseValue atomic.Int64
-		rateBits                 atomic.Uint64
-	}
+	counter sharedmemory.Value[clock.LinearClock]
 
 	// Read and written by the holder of the lock. The padding gives the counter, which every
 	// check reads, a cache line of its own.
@@ -121,12 +117,7 @@ func mapPage(file *os.File) (*page, error) {
 }
 
 func (p *page) writeCounter(counter clock.LinearClock) {
-	generation := p.layout.counterGeneration.Load() + 1
-	slot := &p.layout.counters[generation%2]
-	slot.baseReference.Store(int64(counter.BaseReference))
-	slot.baseValue.Store(int64(counter.BaseValue))
-	slot.rateBits.Store(math.Float64bits(counter.Rate))
-	p.layout.counterGeneration.Store(generation)
+	p.layout.counter.Store(&counter)
 	runtime.KeepAlive(p)
 }
 
@@ -135,21 +126,10 @@ func (p *page) readCounter(monotonic time.Duration) time.Duration {
 	return p.readCounterClock().GetValue(monotonic)
 }
 
-// readCounterClock retries only if a write completed meanwhile.
-func (p *page) readCounterClock() clock.LinearClock {
-	for {
-		generation := p.layout.counterGeneration.Load()
-		slot := &p.layout.counters[generation%2]
-		counter := clock.LinearClock{
-			BaseReference: time.Duration(slot.baseReference.Load()),
-			BaseValue:     time.Duration(slot.baseValue.Load()),
-			Rate:          math.Float64frombits(slot.rateBits.Load()),
-		}
-		if p.layout.counterGeneration.Load() == generation {
-			runtime.KeepAlive(p)
-			return counter
-		}
-	}
+func (p *page) readCounterClock() (counter clock.LinearClock) {
+	p.layout.counter.Load(&counter)
+	runtime.KeepAlive(p)
+	return counter
 }
 
 func (p *page) writeMark(mark []byte) {
