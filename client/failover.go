@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"polaris.example/grantd/internal/base/wait"
 )
 
 // The delay before the replicas are asked again after all of them have failed.
@@ -133,12 +135,11 @@ func (f *failover) removeAttempt(target *replica) {
 	f.outstanding = slices.DeleteFunc(f.outstanding, func(r *replica) bool { return r == target })
 }
 
-// backoff is an exponentially growing delay. The zero value starts at the minimum.
-type backoff struct{ delay time.Duration }
+// backoff is a wait.Backoff with jitter.
+type backoff struct{ base wait.Backoff }
 
 func (b *backoff) getNextDelay(minDelay, maxDelay time.Duration) time.Duration {
-	b.delay = min(max(2*b.delay, minDelay), maxDelay)
-	return addJitter(b.delay)
+	return addJitter(b.base.GetNextDelay(minDelay, maxDelay))
 }
 
 // addJitter returns between half and one and a half times duration, so that

@@ -48,19 +48,16 @@ func (c *Client) newOperation(id *string) operation {
 // operation has a new ID. An ID that may have taken effect is never replaced,
 // because the write could then run twice.
 func (c *Client) correctOperationID(o *operation, err *Error) bool {
-	if err.Reason != apierror.OperationIDSkewed && err.Reason != apierror.RetryWindowClosed {
-		return false
-	}
-	clusterTime, clusterTimeErr := time.Parse(time.RFC3339Nano, err.Metadata["cluster_time"])
-	if clusterTimeErr == nil {
+	failure := &apierror.Error{Reason: err.Reason, Metadata: err.Metadata}
+	clusterTime, hasClusterTime := apierror.FindClusterTime(failure)
+	if hasClusterTime {
 		c.clusterEpoch.Store(clusterTime.Add(-readClock()).UnixNano())
 	}
-	minTime, minTimeErr := time.Parse(time.RFC3339Nano, err.Metadata["min_operation_time"])
-	if minTimeErr == nil {
-		// An ID holds whole milliseconds, so round up.
-		c.minOperationTime.Store(minTime.Add(time.Millisecond - 1).UnixNano())
+	minTime, hasMinTime := apierror.FindMinOperationTime(failure)
+	if hasMinTime {
+		c.minOperationTime.Store(minTime.UnixNano())
 	}
-	if clusterTimeErr != nil && minTimeErr != nil || o.correctionCount == 0 || o.isAmbiguous {
+	if !hasClusterTime && !hasMinTime || o.correctionCount == 0 || o.isAmbiguous {
 		return false
 	}
 	*o.id = c.mintOperationID()

@@ -12,9 +12,6 @@ import (
 	"polaris.example/grantd/internal/server/metrics"
 )
 
-// groupSize is how many lookups overlap their cache misses.
-const groupSize = 16
-
 // LocalDecider answers the checks of a scope without the network.
 type LocalDecider struct {
 	*local.Decider
@@ -47,7 +44,7 @@ func (d *LocalDecider) addMetrics(registry *metrics.Registry) {
 
 // tryChecks decides the undecided checks that it can prove, and calls countForward for each of the others.
 func (d *LocalDecider) tryChecks(checks []protocol.Check, countForward func(reason string)) {
-	var storage [groupSize]*protocol.Check
+	var storage [model.QueryGroupSize]*protocol.Check
 	group := storage[:0]
 	for position := range checks {
 		switch check := &checks[position]; {
@@ -55,7 +52,7 @@ func (d *LocalDecider) tryChecks(checks []protocol.Check, countForward func(reas
 		case check.Quorum:
 			countForward(string(mirror.CauseQuorum))
 		default:
-			if group = append(group, check); len(group) == groupSize {
+			if group = append(group, check); len(group) == model.QueryGroupSize {
 				d.tryGroup(group, countForward)
 				group = group[:0]
 			}
@@ -67,9 +64,9 @@ func (d *LocalDecider) tryChecks(checks []protocol.Check, countForward func(reas
 }
 
 func (d *LocalDecider) tryGroup(group []*protocol.Check, countForward func(reason string)) {
-	var queries [groupSize]model.Query
-	var decisions [groupSize]model.Decision
-	var causes [groupSize]mirror.Cause
+	var queries [model.QueryGroupSize]model.Query
+	var decisions [model.QueryGroupSize]model.Decision
+	var causes [model.QueryGroupSize]mirror.Cause
 	for position, check := range group {
 		queries[position] = check.Query
 	}

@@ -24,6 +24,9 @@ func GetReclaimTime(floor Time) Time { return floor.Add(-RetryWindow - reclaimDe
 // Query asks whether Subject may perform Action on the exact path Resource.
 type Query struct{ Subject, Action, Resource string }
 
+// QueryGroupSize is the number of queries whose cache misses the check index overlaps.
+const QueryGroupSize = 16
+
 // Record is what the index needs to know about a grant or a membership.
 type Record struct {
 	// Parent is zero for a root grant and for a membership.

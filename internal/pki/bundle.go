@@ -39,13 +39,18 @@ func ParseCertificates(content []byte) (certificates []*x509.Certificate, err er
 
 // LoadCertificates is ParseCertificates for the file at path.
 func LoadCertificates(path string) ([]*x509.Certificate, error) {
+	return parseFile(path, ParseCertificates)
+}
+
+// parseFile calls parse with the content of the file at path, and adds path to its error.
+func parseFile[T any](path string, parse func([]byte) ([]T, error)) ([]T, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	certificates, err := ParseCertificates(content)
+	values, err := parse(content)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return certificates, nil
+	return values, nil
 }

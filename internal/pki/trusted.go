@@ -7,7 +7,6 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 )
@@ -117,13 +116,5 @@ func (a *TrustedAuthority) parseLines(text string) error {
 
 // LoadAuthorities is ParseAuthorities for the file at path.
 func LoadAuthorities(path string) ([]TrustedAuthority, error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	authorities, err := ParseAuthorities(content)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return authorities, nil
+	return parseFile(path, ParseAuthorities)
 }

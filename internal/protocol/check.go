@@ -192,12 +192,9 @@ func (c *Checker) TryChecks(batch *CheckBatch) bool {
 	return isDone
 }
 
-// groupSize is how many lookups overlap their cache misses.
-const groupSize = 16
-
 // evaluateChecks gives a provisional decision to each check that is proved current and whose answer is released.
 func evaluateChecks(view *View, batch *CheckBatch, before proof, anySubject bool) {
-	var storage [groupSize]*Check
+	var storage [model.QueryGroupSize]*Check
 	group := storage[:0]
 	for position := range batch.Checks {
 		check := &batch.Checks[position]
@@ -212,7 +209,7 @@ func evaluateChecks(view *View, batch *CheckBatch, before proof, anySubject bool
 			evaluateGroup(view, view.releasedIndex, before.interval, []*Check{check}, batch)
 		default:
 			check.readIndex = cmp.Or(check.readIndex, view.readIndex)
-			if group = append(group, check); len(group) == groupSize {
+			if group = append(group, check); len(group) == model.QueryGroupSize {
 				evaluateGroup(view, view.readIndex, before.interval, group, batch)
 				group = group[:0]
 			}
@@ -226,14 +223,15 @@ func evaluateChecks(view *View, batch *CheckBatch, before proof, anySubject bool
 // maxGroupStepCount is the work of one group after which the rest of its batch counts as expensive.
 const maxGroupStepCount = 2 * checkindex.StepsPerSlice
 
-// evaluateGroup looks up at most groupSize checks of batch as of index, and extends its Wait for those that get no released answer.
+// evaluateGroup looks up at most model.QueryGroupSize checks of batch as of index,
+// and extends its Wait for those that get no released answer.
 func evaluateGroup(view *View, index uint64, interval model.Interval, group []*Check, batch *CheckBatch) {
 	wait := &batch.Wait
 	if wait.isExpensive {
 		return
 	}
-	var queries [groupSize]model.Query
-	var decisions [groupSize]model.Decision
+	var queries [model.QueryGroupSize]model.Query
+	var decisions [model.QueryGroupSize]model.Decision
 	for position, check := range group {
 		queries[position] = check.Query
 	}

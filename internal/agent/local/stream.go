@@ -84,14 +84,15 @@ func (d *Decider) advanceTimers() {
 // followParents receives from one parent after another until ctx ends.
 func (d *Decider) followParents(ctx context.Context) {
 	var address string
-	for delay := minRedialDelay; ; delay = min(2*delay, maxRedialDelay) {
+	var backoff wait.Backoff
+	for {
 		var err error
 		address, err = d.followParent(ctx, address)
 		if d.endStream(err) && ctx.Err() == nil {
 			d.options.Logger.Warn("lost the feed; forwarding checks until a replica provides it", "parent", address, "error", err)
-			delay = minRedialDelay
+			backoff = wait.Backoff{}
 		}
-		if wait.Sleep(ctx, rand.N(delay)) != nil {
+		if wait.Sleep(ctx, rand.N(backoff.GetNextDelay(minRedialDelay, maxRedialDelay))) != nil {
 			return
 		}
 	}

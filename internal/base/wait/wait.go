@@ -1,4 +1,4 @@
-// Package wait has the sleep that a context can interrupt.
+// Package wait has the sleep that a context can interrupt, and the delay between retries.
 package wait
 
 import (

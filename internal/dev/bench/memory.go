@@ -2,16 +2,12 @@ package bench
 
 import (
 	"context"
-	"os"
 	"runtime/debug"
 	"runtime/metrics"
-	"strconv"
-	"strings"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"polaris.example/grantd/internal/base/wait"
+	"polaris.example/grantd/internal/replica/resources"
 )
 
 const (
@@ -26,7 +22,11 @@ const (
 // connections one collection delays checks by up to 200 ms (journal/load-generator.md).
 // It sets a memory limit instead of GOGC, with which Go also collects every two minutes.
 func reduceGCFrequency(ctx context.Context, processCount int) {
-	heapBytes := min(getMemoryLimit()/heapDivisor, maxHeapBytes) / uint64(processCount)
+	limitBytes, err := resources.ReadMemoryLimit()
+	if err != nil {
+		return // Without /proc, the runtime's default frequency applies.
+	}
+	heapBytes := min(limitBytes/heapDivisor, maxHeapBytes) / uint64(processCount)
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(heapBytes)))
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
@@ -37,16 +37,4 @@ func reduceGCFrequency(ctx context.Context, processCount int) {
 			debug.SetMemoryLimit(int64(heapBytes))
 		}
 	}
-}
-
-// getMemoryLimit returns the size of RAM or the container's limit, whichever is lower.
-func getMemoryLimit() uint64 {
-	var system unix.Sysinfo_t
-	_ = unix.Sysinfo(&system) // It fails only for an invalid pointer.
-	limit := system.Totalram * uint64(system.Unit)
-	text, _ := os.ReadFile("/sys/fs/cgroup/memory.max") // It is missing or "max" without a limit.
-	if containerLimit, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64); err == nil {
-		return min(limit, containerLimit)
-	}
-	return limit
 }

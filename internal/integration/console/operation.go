@@ -11,7 +11,6 @@ import (
 	"polaris.example/grantd/internal/base/operationid"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
-	"polaris.example/grantd/internal/server/operationtime"
 )
 
 const (
@@ -51,7 +50,7 @@ func deriveOperationID(operationID string, offset time.Duration) string {
 
 // renewOperationID returns a new ID that the cluster admits, or "" unless failure is about the timestamp of an ID.
 func renewOperationID(failure *apierror.Error) string {
-	if admitted, isFound := operationtime.FindAdmittedTime(failure); isFound {
+	if admitted, isFound := apierror.FindAdmittedTime(failure); isFound {
 		return operationid.New(admitted)
 	}
 	return ""
@@ -76,7 +75,7 @@ func runFormWrite(formID string, write writeFunc) (*pb.WriteResult, error) {
 	for operationID := formID; ; operationID = deriveOperationID(operationID, operationIDStep) {
 		result, err := write(operationID)
 		failure := apierror.From(err)
-		admitted, isFound := operationtime.FindAdmittedTime(failure)
+		admitted, isFound := apierror.FindAdmittedTime(failure)
 		if !isFound || failure.Reason != apierror.OperationIDSkewed || !getOperationTime(operationID).Before(admitted) {
 			return result, err
 		}

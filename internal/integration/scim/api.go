@@ -16,7 +16,6 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/model/writekind"
-	"polaris.example/grantd/internal/server/operationtime"
 )
 
 const (
@@ -61,7 +60,7 @@ func (c apiClient) runWrites(ctx context.Context, isExpected func(error) bool, w
 		}
 		for index, result := range response.GetResults() {
 			refusal := apierror.FromProto(result.GetError())
-			admittedTime, needsNewID := operationtime.FindAdmittedTime(refusal)
+			admittedTime, needsNewID := apierror.FindAdmittedTime(refusal)
 			switch {
 			case refusal == nil || isExpected != nil && isExpected(refusal):
 			case needsNewID:

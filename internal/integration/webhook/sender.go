@@ -13,9 +13,9 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/operationid"
+	"polaris.example/grantd/internal/base/wait"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
-	"polaris.example/grantd/internal/server/operationtime"
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/wire"
 )
@@ -59,7 +59,7 @@ type delivery struct {
 	isInFlight bool
 	// isPosted is true once only the recording remains.
 	isPosted    bool
-	retryDelay  time.Duration
+	backoff     wait.Backoff
 	nextAttempt time.Time
 }
 
@@ -185,8 +185,7 @@ func (s *Sender) finishAttempt(result attemptResult) {
 	if pausedUntil := time.Now().Add(result.retryAfter); pausedUntil.After(result.limiter.pausedUntil) {
 		result.limiter.pausedUntil = pausedUntil
 	}
-	result.retryDelay = min(max(2*result.retryDelay, minRetryDelay), maxRetryDelay)
-	result.nextAttempt = time.Now().Add(result.retryDelay)
+	result.nextAttempt = time.Now().Add(result.backoff.GetNextDelay(minRetryDelay, maxRetryDelay))
 	s.unfinished[result.requestID] = result.delivery
 	s.failureCount.Add(1)
 	s.options.Logger.Warn("webhook attempt failed", "request_id", result.requestID, "is_posted", result.isPosted, "error", result.err)
@@ -216,7 +215,7 @@ func (s *Sender) recordDelivery(ctx context.Context, requestID string, clusterTi
 	ctx, cancel := context.WithTimeout(ctx, replicaTimeout)
 	defer cancel()
 	err := s.writeNotification(ctx, requestID, clusterTime)
-	if admittedTime, needsNewID := operationtime.FindAdmittedTime(apierror.From(err)); needsNewID {
+	if admittedTime, needsNewID := apierror.FindAdmittedTime(apierror.From(err)); needsNewID {
 		return s.writeNotification(ctx, requestID, admittedTime)
 	}
 	return err

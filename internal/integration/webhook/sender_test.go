@@ -11,7 +11,6 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
-	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -24,7 +23,7 @@ type recoveredReplica struct {
 func (r recoveredReplica) Write(_ context.Context, _ *wire.Caller, writes []*pb.Write) ([]*pb.WriteResult, error) {
 	result, id := &pb.WriteResult{}, uuid.MustParse(writes[0].GetRecordNotification().OperationId)
 	if time.Unix(id.Time().UnixTime()).Before(r.minOperationTime) {
-		metadata := map[string]string{state.MetadataMinOperationTime: r.minOperationTime.Format(time.RFC3339Nano)}
+		metadata := map[string]string{apierror.MetadataMinOperationTime: r.minOperationTime.Format(time.RFC3339Nano)}
 		result.Error = &pb.Error{Reason: apierror.RetryWindowClosed, Metadata: metadata}
 	}
 	return []*pb.WriteResult{result}, nil

@@ -1,6 +1,7 @@
 package resources
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
@@ -10,8 +11,19 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-// readMemoryCapacity describes the machine or the process's enclosing cgroup v2, whichever has the least available.
+// ReadMemoryLimit returns the size of RAM, or the lowest limit of the process's cgroups if that is less.
+func ReadMemoryLimit() (uint64, error) {
+	capacity, err := findLowestCapacity("/", func(a, b Capacity) int { return cmp.Compare(a.TotalBytes, b.TotalBytes) })
+	return capacity.TotalBytes, err
+}
+
+// readMemoryCapacity describes the machine or the process's enclosing cgroup, whichever has the least available.
 func readMemoryCapacity(root string) (Capacity, error) {
+	return findLowestCapacity(root, func(a, b Capacity) int { return cmp.Compare(a.AvailableBytes, b.AvailableBytes) })
+}
+
+// findLowestCapacity returns the minimum by compare of the machine and each enclosing cgroup v2 that has a limit.
+func findLowestCapacity(root string, compare func(a, b Capacity) int) (Capacity, error) {
 	proc, err := procfs.NewFS(filepath.Join(root, "proc"))
 	if err != nil {
 		return Capacity{}, err
@@ -23,7 +35,7 @@ func readMemoryCapacity(root string) (Capacity, error) {
 	capacity := Capacity{*machine.MemTotalBytes, *machine.MemAvailableBytes}
 	for group := filepath.Join("/", readField(filepath.Join(root, "proc/self/cgroup"), "0::")); ; group = filepath.Dir(group) {
 		limited := readGroupCapacity(filepath.Join(root, "sys/fs/cgroup", group))
-		if limited.TotalBytes > 0 && limited.AvailableBytes < capacity.AvailableBytes {
+		if limited.TotalBytes > 0 && compare(limited, capacity) < 0 {
 			capacity = limited
 		}
 		if group == "/" {

@@ -40,13 +40,14 @@ type RunOptions struct {
 // Run keeps one child running until ctx ends, and returns once that has exited.
 func (h *Host) Run(ctx context.Context, options RunOptions) {
 	go h.reportActivity(ctx, options.Checks.Admission)
-	for delay := minRestartDelay; ; delay = min(2*delay, maxRestartDelay) {
+	var backoff wait.Backoff
+	for {
 		startedAt := time.Now()
 		err := h.runChild(ctx, options)
 		if time.Since(startedAt) > stableLifetime {
-			delay = minRestartDelay
+			backoff = wait.Backoff{}
 		}
-		if wait.Sleep(ctx, delay) != nil {
+		if wait.Sleep(ctx, backoff.GetNextDelay(minRestartDelay, maxRestartDelay)) != nil {
 			return
 		}
 		h.restartCount.Add(1)

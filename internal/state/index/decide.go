@@ -6,7 +6,7 @@ import (
 )
 
 // batchWidth is the number of queries or records whose cache misses are overlapped.
-const batchWidth = 16
+const batchWidth = model.QueryGroupSize
 
 // Decide answers a valid query as of a horizon that the writer has reached, at a
 // time within interval. interval.Earliest must be at least at.Floor. It neither
