@@ -19,7 +19,7 @@ func (c *checker) verifyCheck(check *Check) {
 }
 
 // findFaultInCheck requires that the named grant justifies the reason, no other grant outranks it, and the interval is honest.
-func (c *checker) findFaultInCheck(check *Check, before revelation) *finding {
+func (c *checker) findFaultInCheck(check *Check, before releaseProof) *finding {
 	found := c.findFaultInNamedGrant(check, before)
 	if found == nil || found.kind == WrongReason {
 		if outranking := c.findOutrankingGrant(check, before); outranking != nil {
@@ -71,7 +71,7 @@ func (c *checker) findFaultInInterval(check *Check) *finding {
 	return nil
 }
 
-func (c *checker) findFaultInNamedGrant(check *Check, before revelation) *finding {
+func (c *checker) findFaultInNamedGrant(check *Check, before releaseProof) *finding {
 	if check.Reason == pb.Reason_NO_GRANT && check.GrantID == "" {
 		return nil
 	}
@@ -92,7 +92,7 @@ func (c *checker) findFaultInNamedGrant(check *Check, before revelation) *findin
 }
 
 // findFaultInGrant returns nil if g, with the given terms, can give the check's reason.
-func (c *checker) findFaultInGrant(check *Check, before revelation, g *grant, granted *terms) *finding {
+func (c *checker) findFaultInGrant(check *Check, before releaseProof, g *grant, granted *terms) *finding {
 	kind := getKindForReason(check.Reason)
 	switch {
 	case !granted.matchesCheck(check):
@@ -145,7 +145,7 @@ func (c *checker) isReasonPossible(check *Check) bool {
 	return isPossible
 }
 
-func (c *checker) findFaultInAllow(check *Check, before revelation, g *grant, granted *terms) *finding {
+func (c *checker) findFaultInAllow(check *Check, before releaseProof, g *grant, granted *terms) *finding {
 	switch {
 	case g.revoked.last <= check.Index:
 		return newFinding(WrongAllow, "the grant was revoked at the check's index", g.creation, g.revoker)
@@ -162,10 +162,10 @@ func (c *checker) findFaultInAllow(check *Check, before revelation, g *grant, gr
 }
 
 // findOutrankingGrant looks for a grant that certainly gives a higher reason, at the check's index or at the frontier.
-func (c *checker) findOutrankingGrant(check *Check, before revelation) *finding {
+func (c *checker) findOutrankingGrant(check *Check, before releaseProof) *finding {
 	var found *finding
 	c.visitOutrankingGrants(check, func(g *grant, reason pb.Reason) {
-		for _, position := range [...]revelation{{}, before} {
+		for _, position := range [...]releaseProof{{}, before} {
 			index := max(check.Index, position.index)
 			if g.creation.effect.last > index || (found != nil && found.kind == WrongRefusal) {
 				continue

@@ -8,38 +8,59 @@ import (
 	"strings"
 )
 
-// revelation is a response that proved a log index released.
-type revelation struct {
+// releaseProof is a response that proved a log index released.
+type releaseProof struct {
 	Call
 	index uint64
 }
 
-func (r revelation) describe() Event {
+func (r releaseProof) describe() Event {
 	if r.index == 0 {
 		return Event{}
 	}
-	return Event{r.Call, fmt.Sprintf("a response reveals index %d", r.index)}
+	return Event{r.Call, fmt.Sprintf("a response proves the release of index %d", r.index)}
 }
 
-// frontier maps a time to the highest index that a response had revealed before it.
+// frontier maps a time to the highest index that a response had proved released before it.
 type frontier struct {
-	steps      []revelation // increasing in End and in index
-	orderError Time
+	steps []releaseProof // increasing in End and in index
+	// earliestWrites has each acknowledged write whose index is below that of all that started later, latest first.
+	earliestWrites []*operation
+	orderError     Time
 }
 
-func (f *frontier) getBefore(start Time) revelation {
+func (f *frontier) getBefore(start Time) releaseProof {
 	count := sort.Search(len(f.steps), func(i int) bool { return f.steps[i].End+f.orderError >= start })
 	if count == 0 {
-		return revelation{}
+		return releaseProof{}
 	}
 	return f.steps[count-1]
+}
+
+// getLastPossibleIndex bounds the index that any replica had applied at end. The result is below never.
+func (f *frontier) getLastPossibleIndex(end Time) uint64 {
+	count := sort.Search(len(f.earliestWrites), func(i int) bool { return f.earliestWrites[i].Start <= end+f.orderError })
+	if count == 0 {
+		return never - 1
+	}
+	return f.earliestWrites[count-1].effect.last - 1
+}
+
+func (f *frontier) setEarliestWrites(operations []*operation) {
+	lowestIndex := never
+	for _, op := range slices.SortedFunc(slices.Values(operations), func(a, b *operation) int { return cmp.Compare(b.Start, a.Start) }) {
+		if op.outcome == succeeded && op.effect.last < lowestIndex {
+			lowestIndex = op.effect.last
+			f.earliestWrites = append(f.earliestWrites, op)
+		}
+	}
 }
 
 func compareCalls(a, b Call) int {
 	return cmp.Or(cmp.Compare(a.End, b.End), cmp.Compare(a.Start, b.Start), cmp.Compare(a.Node, b.Node))
 }
 
-// earliestCalls holds the first response that revealed each index.
+// earliestCalls holds the first response that proved the release of each index.
 type earliestCalls map[uint64]Call
 
 func (e earliestCalls) addCall(index uint64, call Call) {
@@ -75,19 +96,20 @@ func (c *checker) buildFrontier() {
 		})
 	})
 
-	var revelations []revelation
+	var proofs []releaseProof
 	for _, part := range parts {
 		c.report.CheckCount += part.checkCount
 		for index, call := range part.calls {
-			revelations = append(revelations, revelation{call, index})
+			proofs = append(proofs, releaseProof{call, index})
 		}
 	}
-	slices.SortFunc(revelations, func(a, b revelation) int {
+	slices.SortFunc(proofs, func(a, b releaseProof) int {
 		return cmp.Or(compareCalls(a.Call, b.Call), cmp.Compare(b.index, a.index))
 	})
 	c.frontier.orderError = Time(c.history.orderError)
+	c.frontier.setEarliestWrites(c.operations)
 	var highestIndex uint64
-	for _, candidate := range revelations {
+	for _, candidate := range proofs {
 		if candidate.index > highestIndex {
 			highestIndex = candidate.index
 			c.frontier.steps = append(c.frontier.steps, candidate)

@@ -17,10 +17,12 @@ type graphBound struct {
 	isLower          bool
 	index            uint64
 	earliest, latest Time
+	// lastIndex, if above index, adds the links up to it to an upper bound.
+	lastIndex uint64
 }
 
 func (b graphBound) isAdded(op *operation) bool {
-	return op.effect.last <= b.index || !b.isLower && op.effect.first <= b.index
+	return op.effect.last <= b.index || !b.isLower && op.effect.first <= max(b.index, b.lastIndex)
 }
 
 func (b graphBound) isValid(l *link) bool {
@@ -34,12 +36,15 @@ func (b graphBound) hasValidDependencies(l *link) bool {
 	return (l.parent == nil || b.isValid(l.parent)) && !slices.ContainsFunc(l.path, func(step *link) bool { return !b.isValid(step) })
 }
 
-// listHolders returns member and every group that valid memberships lead to from it.
-func (b graphBound) listHolders(member holder) []holder {
-	holders, isListed := []holder{member}, map[string]bool{member.group: true}
+// linkFilter selects the links that a path may use.
+type linkFilter func(*link) bool
+
+// appendGroups appends every group that usable memberships lead to from one of holders.
+func (g *graph) appendGroups(holders []holder, isUsable linkFilter) []holder {
+	isListed := map[string]bool{}
 	for next := 0; next < len(holders); next++ {
-		for _, l := range b.memberships[holders[next]] {
-			if !isListed[l.group] && b.isValid(l) {
+		for _, l := range g.memberships[holders[next]] {
+			if !isListed[l.group] && isUsable(l) {
 				holders, isListed[l.group] = append(holders, holder{group: l.group}), true
 			}
 		}
@@ -65,16 +70,15 @@ func (l *link) coversPath(path string) bool {
 	})
 }
 
-// findAllowingGrant returns a grant that allows check and, unless grantID is empty, may have that ID.
-func (b graphBound) findAllowingGrant(check *Check, grantID string) *link {
+// findMatchingGrant returns a usable grant that covers check, that usable memberships lead to, and that isAccepted accepts.
+func (b graphBound) findMatchingGrant(check *Check, isUsable, isAccepted linkFilter) *link {
 	var holders []holder
 	for _, l := range b.patterns.appendCandidates(nil, check.Resource) {
-		isNamed := grantID == "" || l.id == "" || l.id == grantID
-		if !isNamed || !b.isValid(l) || !l.coversPath(check.Resource) || !b.coversAction(l, check.Action) {
+		if !isAccepted(l) || !isUsable(l) || !l.coversPath(check.Resource) || !b.coversAction(l, check.Action) {
 			continue
 		}
 		if holders == nil {
-			holders = b.listHolders(holder{subject: check.Subject})
+			holders = b.appendGroups([]holder{{subject: check.Subject}}, isUsable)
 		}
 		if slices.Contains(holders, l.holder) {
 			return l
@@ -83,30 +87,43 @@ func (b graphBound) findAllowingGrant(check *Check, grantID string) *link {
 	return nil
 }
 
+func acceptAnyLink(*link) bool { return true }
+
+func (c *Check) mayNameLink(l *link) bool { return l.id == "" || l.id == c.GrantID }
+
 // findFaultInGraphCheck holds the answer to the graph at the check's index, and at the frontier.
-// It does not distinguish the reasons of a denial, other than VALIDITY_UNCERTAIN.
-func (c *checker) findFaultInGraphCheck(check *Check, before revelation) *finding {
-	for _, position := range [...]revelation{{}, before} {
-		index := max(check.Index, position.index)
-		lower, upper := graphBound{&c.graph, true, index, check.Earliest, check.Latest}, graphBound{graph: &c.graph, index: index}
-		if check.Reason == pb.Reason_ALLOWED {
-			// The path must also last until the end that the answer states.
-			if upper.earliest, upper.latest = check.Earliest, check.ExpiresAt-1; upper.latest < check.Latest ||
-				upper.findAllowingGrant(check, check.GrantID) == nil {
-				return newFinding(WrongAllow, fmt.Sprintf("no valid path leads to the named grant at index %d", index), position)
-			}
-			continue
-		}
-		if l := lower.findAllowingGrant(check, ""); l != nil {
-			return newFinding(WrongRefusal, fmt.Sprintf("a valid path leads to a matching grant at index %d", index), l.creation, position)
-		}
-		// With its ends exchanged, the interval selects the links that are valid in any part of it.
-		upper.earliest, upper.latest = check.Latest, check.Earliest
-		if check.Reason == pb.Reason_VALIDITY_UNCERTAIN && upper.findAllowingGrant(check, "") == nil {
-			return newFinding(NeedlessUncertainty, fmt.Sprintf("no path is valid in a part of the interval at index %d", index), position)
+func (c *checker) findFaultInGraphCheck(check *Check, before releaseProof) *finding {
+	positions := []releaseProof{{}, before}
+	if before.index <= check.Index {
+		positions = positions[:1]
+	}
+	for _, position := range positions {
+		if found := c.graph.findFaultAtPosition(check, position); found != nil {
+			return found
 		}
 	}
-	return c.findFaultInInterval(check)
+	return cmp.Or(c.findFaultInDenialCause(check), c.findFaultInInterval(check))
+}
+
+func (g *graph) findFaultAtPosition(check *Check, position releaseProof) *finding {
+	upper := graphBound{graph: g, index: max(check.Index, position.index)}
+	if check.Reason == pb.Reason_ALLOWED {
+		// The path must also last until the end that the answer states.
+		upper.earliest, upper.latest = check.Earliest, check.ExpiresAt-1
+		if upper.latest < check.Latest || upper.findMatchingGrant(check, upper.isValid, check.mayNameLink) == nil {
+			return newFinding(WrongAllow, fmt.Sprintf("no valid path leads to the named grant at index %d", upper.index), position)
+		}
+		return nil
+	}
+	if found := g.findOutrankingPath(check, position); found != nil {
+		return found
+	}
+	// With its ends exchanged, the interval selects the links that are valid in any part of it.
+	upper.earliest, upper.latest = check.Latest, check.Earliest
+	if check.Reason == pb.Reason_VALIDITY_UNCERTAIN && upper.findMatchingGrant(check, upper.isValid, acceptAnyLink) == nil {
+		return newFinding(NeedlessUncertainty, fmt.Sprintf("no path is valid in a part of the interval at index %d", upper.index), position)
+	}
+	return nil
 }
 
 // verifyGraphWrites checks each successful write against the links that it depends on.
@@ -128,6 +145,7 @@ func (g *graph) findFaultInWrite(op *operation, write *pb.Write, result *pb.Writ
 	}
 	expiresAt := toTime(cmp.Or(result.GetGrant().GetExpiresAt(), result.GetMembership().GetExpiresAt()))
 	endsEarlier := func(other *link) bool { return other != nil && !other.mayLastUntil(expiresAt, op) }
+	lower := graphBound{graph: g, isLower: true, index: op.effect.last, earliest: floor, latest: floor}
 	switch {
 	case write.GetRenew() != nil && !l.mayLastUntil(floor+1, op):
 		return "a renewal revives what had ended"
@@ -136,9 +154,7 @@ func (g *graph) findFaultInWrite(op *operation, write *pb.Write, result *pb.Writ
 	case write.GetDelegate() != nil && l.parent != nil && len(l.path) == len(result.Grant.MembershipIds) &&
 		!l.hasPath(op.caller, l.parent.holder):
 		return "the memberships of a delegation do not lead from its issuer to its parent"
-	case write.GetAddMember() != nil && slices.Contains(graphBound{
-		g, true, op.effect.last, floor, floor,
-	}.listHolders(holder{group: l.group}), l.holder):
+	case write.GetAddMember() != nil && slices.Contains(g.appendGroups([]holder{{group: l.group}}, lower.isValid), l.holder):
 		return "a membership closes a cycle"
 	case mayGrant(op):
 		return g.elevations.findFaultInGrant(op, l)

@@ -1,6 +1,9 @@
 package history
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -11,43 +14,131 @@ func newGroupScenario() (*scenario, *pb.Grant) {
 	s := newScenario()
 	g := s.addGrant("", GraphPrefix+"*")
 	g.HasWildcards, s.getLastWrite().Request.GetGrant().Group = true, "sre"
-	request := &pb.AddMemberRequest{OperationId: s.newOperationID(), Group: "sre", Subject: "alice"}
-	result := s.addWrite(&pb.Write{Operation: &pb.Write_AddMember{AddMember: request}}).Result
-	result.Membership = &pb.Membership{MembershipId: "membership", NotBefore: result.TimeFloor, ExpiresAt: toTimestamp(s.now + 30*second)}
-	return s, &pb.Grant{GrantId: g.GrantId, Subject: "alice", Resource: GraphPrefix + "a", ExpiresAt: result.Membership.ExpiresAt}
+	membership := s.addMembership(alice, "sre", 30*second)
+	return s, &pb.Grant{GrantId: g.GrantId, Subject: "alice", Resource: GraphPrefix + "a", ExpiresAt: membership.ExpiresAt}
 }
 
-func TestGraphChecksLieBetweenTheBounds(t *testing.T) {
-	removeAlice := func(s *scenario, _ *pb.Grant) {
-		request := &pb.RemoveMemberRequest{OperationId: s.newOperationID(), Group: "sre", Subject: "alice"}
-		s.addWrite(&pb.Write{Operation: &pb.Write_RemoveMember{RemoveMember: request}})
+func (s *scenario) addMembership(member holder, group string, ttl Time) *pb.Membership {
+	request := &pb.AddMemberRequest{OperationId: s.newOperationID(), Group: group, Subject: member.subject, MemberGroup: member.group}
+	result := s.addWrite(&pb.Write{Operation: &pb.Write_AddMember{AddMember: request}}).Result
+	result.Membership = &pb.Membership{
+		MembershipId: fmt.Sprint("membership-", s.index), NotBefore: result.TimeFloor, ExpiresAt: toTimestamp(s.now + ttl),
 	}
-	for _, test := range []struct {
-		name              string
-		editScenario      func(s *scenario, named *pb.Grant)
-		mayAllow, mayDeny bool
-	}{
-		{"member", func(*scenario, *pb.Grant) {}, true, false},
-		{"removed member", removeAlice, false, true},
-		{"removal with an unknown outcome", func(s *scenario, named *pb.Grant) {
-			removeAlice(s, named)
-			s.getLastWrite().Err = errUnknown
-		}, true, true},
-		{"expired membership", func(s *scenario, _ *pb.Grant) { s.now += 31 * second }, false, true},
-		{
-			"end after that of the membership", func(s *scenario, named *pb.Grant) { named.ExpiresAt = toTimestamp(s.now + 40*second) },
-			false, false,
-		},
-		{"other subject", func(_ *scenario, named *pb.Grant) { named.Subject = "sre" }, false, true},
-		{"two segments for one wildcard", func(_ *scenario, named *pb.Grant) { named.Resource += "/b" }, false, true},
-	} {
-		for reason, isPermitted := range map[pb.Reason]bool{pb.Reason_ALLOWED: test.mayAllow, pb.Reason_REVOKED: test.mayDeny} {
+	return result.Membership
+}
+
+func (s *scenario) addRemoveMember(member holder, group string) *Write {
+	request := &pb.RemoveMemberRequest{OperationId: s.newOperationID(), Group: group, Subject: member.subject, MemberGroup: member.group}
+	return s.addWrite(&pb.Write{Operation: &pb.Write_RemoveMember{RemoveMember: request}})
+}
+
+var alice = holder{subject: "alice"}
+
+// graphCases edit newGroupScenario. Each lists all reasons that a check may then give for the named grant.
+var graphCases = []struct {
+	name, permittedReasons string
+	editScenario           func(s *scenario, named *pb.Grant)
+}{
+	{"member", "ALLOWED", func(*scenario, *pb.Grant) {}},
+	{"removed member", "REVOKED", func(s *scenario, _ *pb.Grant) { s.addRemoveMember(alice, "sre") }},
+	{"revoked grant", "REVOKED", func(s *scenario, named *pb.Grant) { s.addRevoke(named) }},
+	{"revoked subject", "REVOKED", func(s *scenario, _ *pb.Grant) { s.addRevokeSubject("alice") }},
+	{"deleted group", "REVOKED", func(s *scenario, _ *pb.Grant) {
+		request := &pb.DeleteGroupRequest{OperationId: s.newOperationID(), Group: "sre"}
+		s.addWrite(&pb.Write{Operation: &pb.Write_DeleteGroup{DeleteGroup: request}})
+	}},
+	{"unknown outcome", "ALLOWED REVOKED", func(s *scenario, _ *pb.Grant) { s.addRemoveMember(alice, "sre").Err = errUnknown }},
+	{"expired membership", "EXPIRED", func(s *scenario, _ *pb.Grant) { s.now += 31 * second }},
+	{"expired grant", "EXPIRED", func(s *scenario, named *pb.Grant) {
+		named.Subject = "bob"
+		s.addMembership(holder{subject: "bob"}, "sre", 90*second)
+		s.now += 61 * second
+	}},
+	{"future membership", "NOT_YET_VALID", func(s *scenario, _ *pb.Grant) {
+		s.addRemoveMember(alice, "sre")
+		s.addMembership(alice, "sre", 30*second).NotBefore = toTimestamp(s.now + 10*second)
+	}},
+	{"removed nested group", "REVOKED", func(s *scenario, named *pb.Grant) {
+		named.Subject = "bob"
+		s.addMembership(holder{subject: "bob"}, "on-call", 30*second)
+		s.addMembership(holder{group: "on-call"}, "sre", 30*second)
+		s.addRemoveMember(holder{group: "on-call"}, "sre")
+	}},
+	{"expired member of a nested group", "EXPIRED", func(s *scenario, named *pb.Grant) {
+		named.Subject = "bob"
+		s.addMembership(holder{subject: "bob"}, "on-call", second)
+		s.addMembership(holder{group: "on-call"}, "sre", 30*second)
+		s.now += 2 * second
+	}},
+	{"removal from an unrelated group", "EXPIRED", func(s *scenario, _ *pb.Grant) {
+		s.addMembership(alice, "other", 90*second)
+		s.addRemoveMember(alice, "other")
+		s.now += 31 * second
+	}},
+	{"expiry in an unrelated group", "REVOKED", func(s *scenario, _ *pb.Grant) {
+		s.addMembership(alice, "other", second)
+		s.addRemoveMember(alice, "sre")
+		s.now += 2 * second
+	}},
+	{"removal after a renewal", "REVOKED", func(s *scenario, _ *pb.Grant) {
+		request := &pb.RenewRequest{OperationId: s.newOperationID(), MembershipId: "membership-2"}
+		renewal := s.addWrite(&pb.Write{Operation: &pb.Write_Renew{Renew: request}})
+		renewal.Result.Membership = &pb.Membership{MembershipId: request.MembershipId, ExpiresAt: toTimestamp(s.now + 50*second)}
+		s.addRemoveMember(alice, "sre")
+		s.now += 31 * second
+	}},
+	{"removed and expired", "REVOKED EXPIRED", func(s *scenario, _ *pb.Grant) {
+		s.addRemoveMember(alice, "sre")
+		s.now += 31 * second
+	}},
+	{"past the retention", "EXPIRED NO_GRANT", func(s *scenario, _ *pb.Grant) { s.now += retention + 31*second }},
+	{"end after that of the membership", "", func(s *scenario, named *pb.Grant) { named.ExpiresAt = toTimestamp(s.now + 40*second) }},
+	{"other grant ID", "", func(s *scenario, named *pb.Grant) {
+		s.addRevoke(named)
+		named.GrantId = s.addGrant("bob", GraphPrefix+"a").GrantId
+	}},
+	{"other subject", "NO_GRANT", func(s *scenario, named *pb.Grant) {
+		s.addRevoke(named)
+		named.Subject = "sre"
+	}},
+	{"subject with the group's name", "NO_GRANT", func(_ *scenario, named *pb.Grant) { named.Subject = "sre" }},
+	{"two segments for one wildcard", "NO_GRANT", func(_ *scenario, named *pb.Grant) { named.Resource += "/b" }},
+}
+
+func TestGraphCheckHasOnlyThePermittedReasons(t *testing.T) {
+	for _, test := range graphCases {
+		for _, reason := range []pb.Reason{
+			pb.Reason_ALLOWED, pb.Reason_VALIDITY_UNCERTAIN, pb.Reason_NOT_YET_VALID, pb.Reason_REVOKED, pb.Reason_EXPIRED, pb.Reason_NO_GRANT,
+		} {
 			s, named := newGroupScenario()
 			test.editScenario(s, named)
-			s.addAnswer(named, reason)
+			check := s.addAnswer(named, reason)
+			if reason == pb.Reason_NO_GRANT {
+				check.GrantID, check.ExpiresAt = "", 0
+			}
+			isPermitted := slices.Contains(strings.Fields(test.permittedReasons), reason.String())
 			if err := s.newHistory(Options{}).Verify().Err(); (err == nil) != isPermitted {
 				t.Errorf("%s, %s: error = %v, expected success = %t", test.name, reason, err, isPermitted)
 			}
+		}
+	}
+}
+
+func TestGraphDenialShowsNoRevocationFromTheFuture(t *testing.T) {
+	for _, test := range []struct{ hasExpired, isConcurrent, isPermitted bool }{
+		{true, true, true}, {true, false, false}, {false, true, false},
+	} {
+		s, named := newGroupScenario()
+		if test.hasExpired {
+			s.now += 31 * second
+		}
+		check := s.addAnswer(named, pb.Reason_REVOKED)
+		revoke := s.addRevoke(named)
+		if test.isConcurrent {
+			revoke.Start = check.Start
+		}
+		if err := s.newHistory(Options{}).Verify().Err(); (err == nil) != test.isPermitted {
+			t.Errorf("%+v: error = %v", test, err)
 		}
 	}
 }

@@ -5,7 +5,7 @@
 // linearization, which is infeasible for tens of millions of calls. It verifies
 // the one that the responses propose: a write takes effect at its log index, and
 // a check at the larger of its own index and the frontier, the highest index that
-// any response had revealed before the check started. That order respects real
+// any response had proved released before the check started. That order respects real
 // time by construction, so a history passes only if it is linearizable, whatever
 // indexes the server reports.
 //

@@ -374,7 +374,8 @@ func TestViolationListsOnlyTheCallsInvolved(t *testing.T) {
 	lines := strings.Split(s.newHistory(Options{}).Verify().Err().Error(), "\n")
 	expectedLines := []string{
 		"1 violations", "wrong allow: the revocation was visible", `grant grant-1 to "alice"`,
-		"revoke grant-1 (operation operation-2): acknowledged at index 3", "[b1] a response reveals index 3", "ALLOWED at index 2",
+		"revoke grant-1 (operation operation-2): acknowledged at index 3", "[b1] a response proves the release of index 3",
+		"ALLOWED at index 2",
 	}
 	if len(lines) != len(expectedLines) {
 		t.Fatalf("report has %d lines, expected %d: %q", len(lines), len(expectedLines), lines)

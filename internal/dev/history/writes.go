@@ -267,7 +267,7 @@ func (c *checker) verifyOperations() {
 		}
 		switch {
 		case op.outcome == succeeded && op.effect.last <= before.index:
-			c.addViolation(WriteOrder, "a write takes an index that was revealed before it started", op, before)
+			c.addViolation(WriteOrder, "a write takes an index that was released before it started", op, before)
 		case target == nil:
 		case op.outcome == succeeded && op.kind == grantOperation:
 			c.verifyDelegation(op, target)
