@@ -1,6 +1,7 @@
 package sessions
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -33,21 +34,33 @@ func (f *fixture) createEntitlement(definition *pb.Entitlement) entitlement {
 	}
 }
 
-func (e entitlement) requestAndApprove(request *pb.RequestAccessRequest) *pb.WriteResult {
+func (e entitlement) tryRequestAndApprove(request *pb.RequestAccessRequest) (*pb.WriteResult, error) {
 	request.Justification = "incident 1"
-	requestID := e.requireResult(e.requester.RequestAccess(e.t.Context(), request)).GetRequest().GetRequestId()
-	return e.requireResult(e.approver.ApproveRequest(e.t.Context(), &pb.ReviewRequest{RequestId: requestID}))
+	result, err := e.requester.RequestAccess(e.t.Context(), request)
+	if err != nil {
+		return nil, err
+	}
+	return e.approver.ApproveRequest(e.t.Context(), &pb.ReviewRequest{RequestId: result.GetRequest().GetRequestId()})
+}
+
+func (e entitlement) requestAndApprove(request *pb.RequestAccessRequest) *pb.WriteResult {
+	return e.requireResult(e.tryRequestAndApprove(request))
 }
 
 func TestSessionFollowsAnExtensionAndTheEntitlement(t *testing.T) {
-	const ttl = 4 * time.Second
 	t.Parallel()
-	f := newFixture(t, harness.GetSharedCluster(t))
-	e := f.createEntitlement(&pb.Entitlement{Resource: f.query.Resource, Actions: []string{f.query.Action}})
-	first := e.requestAndApprove(&pb.RequestAccessRequest{Entitlement: e.id, Ttl: durationpb.New(ttl)}).GetRequest()
-	session := f.startSession(f.newClient(f.credentials), f.query)
-	e.requestAndApprove(&pb.RequestAccessRequest{EarlierRequestId: first.GetRequestId(), Extend: true, Ttl: durationpb.New(time.Hour)})
-	f.requireOpen(session, ttl)
-	f.requireResult(f.admin.RevokeEntitlement(t.Context(), &pb.RevokeEntitlementRequest{Entitlement: e.id}))
-	f.requireDenial(session, client.Revoked)
+	var e entitlement
+	s := newFixture(t, harness.GetSharedCluster(t)).setUpBeforeExpiry(func(s *expiringSession) error {
+		e = s.createEntitlement(&pb.Entitlement{Resource: s.query.Resource, Actions: []string{s.query.Action}})
+		first := e.requestAndApprove(&pb.RequestAccessRequest{Entitlement: e.id, Ttl: durationpb.New(shortTTL)})
+		s.expiresAt = first.GetGrant().GetExpiresAt()
+		sessionError := s.openSession(0)
+		_, err := e.tryRequestAndApprove(&pb.RequestAccessRequest{
+			EarlierRequestId: first.GetRequest().GetRequestId(), Extend: true, Ttl: durationpb.New(time.Hour),
+		})
+		return errors.Join(sessionError, err)
+	})
+	s.requireOpen(s.ctx, shortTTL)
+	s.requireResult(s.admin.RevokeEntitlement(t.Context(), &pb.RevokeEntitlementRequest{Entitlement: e.id}))
+	s.requireDenial(s.ctx, client.Revoked)
 }

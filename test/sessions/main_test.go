@@ -82,11 +82,26 @@ func (f *fixture) revokeGrant(grant *pb.Grant) {
 	f.requireResult(f.admin.Revoke(f.t.Context(), &pb.RevokeRequest{GrantId: grant.GetGrantId()}))
 }
 
+// tryStartSession repeats the first check while the cluster cannot decide, which a busy test machine can cause at any time.
+func (f *fixture) tryStartSession(sdk *client.Client, query client.Query) (session context.Context, err error) {
+	f.t.Helper()
+	harness.WaitUntil(f.t, func() error {
+		var cancel context.CancelFunc
+		session, cancel, err = sdk.StartSession(harness.NewContext(f.t), query)
+		if err == nil {
+			f.t.Cleanup(cancel)
+		} else if client.AsError(err).IsRetryable() {
+			return err
+		}
+		return nil
+	})
+	return session, err
+}
+
 func (f *fixture) startSession(sdk *client.Client, query client.Query) context.Context {
 	f.t.Helper()
-	session, cancel, err := sdk.StartSession(harness.NewContext(f.t), query)
+	session, err := f.tryStartSession(sdk, query)
 	harness.RequireNoError(f.t, err)
-	f.t.Cleanup(cancel)
 	return session
 }
 

@@ -115,50 +115,55 @@ func TestEveryRemovalEndsOnlyItsSession(t *testing.T) {
 }
 
 func TestSessionLifetime(t *testing.T) {
-	const ttl = 4 * time.Second
 	runConcurrently(t, map[string]func(*fixture){
 		"no grant": func(f *fixture) {
-			_, _, err := f.newClient(f.credentials).StartSession(f.t.Context(), f.query)
+			_, err := f.tryStartSession(f.newClient(f.credentials), f.query)
 			testutil.RequireEqual(f.t, "matches ErrDenied", errors.Is(err, client.ErrDenied), true)
 			testutil.RequireEqual(f.t, "reason", client.AsError(err).Reason, "NO_GRANT")
 		},
 		"expiry": func(f *fixture) {
 			f.expiryMargin = 3 * time.Second
-			expiresAt := f.grantAccess(ttl + f.expiryMargin).GetExpiresAt().AsTime()
+			expiresAt := f.grantAccess(shortTTL + f.expiryMargin).GetExpiresAt().AsTime()
 			f.requireDenial(f.startSession(f.newClient(f.credentials), f.query), client.Expired)
 			if lead := time.Until(expiresAt); lead <= 0 {
 				f.t.Fatalf("the session ended %s after the expiry", -lead)
 			}
 		},
 		"renewal": func(f *fixture) {
-			grant := f.grantAccess(ttl)
-			session := f.startSession(f.newClient(f.credentials), f.query)
-			f.requireOpen(session, settleDuration)
-			f.requireResult(f.admin.Renew(f.t.Context(), &pb.RenewRequest{GrantId: grant.GetGrantId(), Ttl: durationpb.New(time.Hour)}))
-			f.requireOpen(session, ttl)
+			s := f.setUpBeforeExpiry(func(s *expiringSession) error {
+				grant := s.grantAccess(shortTTL)
+				s.expiresAt = grant.GetExpiresAt()
+				sessionError := s.openSession(settleDuration)
+				_, err := s.admin.Renew(s.t.Context(), &pb.RenewRequest{GrantId: grant.GetGrantId(), Ttl: durationpb.New(time.Hour)})
+				return errors.Join(sessionError, err)
+			})
+			s.requireOpen(s.ctx, shortTTL)
 		},
 		"a later grant takes over": func(f *fixture) {
-			f.grantAccess(ttl)
-			session := f.startSession(f.newClient(f.credentials), f.query)
-			f.requireOpen(session, settleDuration)
-			second, third := f.grantAccess(time.Hour), f.grantAccess(time.Hour)
-			f.requireOpen(session, ttl)
-			f.revokeGrant(second)
-			f.requireOpen(session, settleDuration)
-			f.revokeGrant(third)
-			f.requireDenial(session, client.Revoked)
+			var second, third *pb.Grant
+			s := f.setUpBeforeExpiry(func(s *expiringSession) error {
+				s.expiresAt = s.grantAccess(shortTTL).GetExpiresAt()
+				err := s.openSession(settleDuration)
+				second, third = s.grantAccess(time.Hour), s.grantAccess(time.Hour)
+				return err
+			})
+			s.requireOpen(s.ctx, shortTTL)
+			s.revokeGrant(second)
+			s.requireOpen(s.ctx, settleDuration)
+			s.revokeGrant(third)
+			s.requireDenial(s.ctx, client.Revoked)
 		},
 		"a longer membership takes over": func(f *fixture) {
 			f.requireResult(f.admin.CreateGroup(f.t.Context(), &pb.CreateGroupRequest{Group: f.name}))
 			f.createGrant(&pb.GrantRequest{Group: f.name, Resource: f.query.Resource, Actions: []string{"read"}, Ttl: durationpb.New(time.Hour)})
-			for _, lifetime := range []time.Duration{ttl, time.Hour} {
+			for _, lifetime := range []time.Duration{shortTTL, time.Hour} {
 				request := &pb.AddMemberRequest{Group: f.name, Subject: f.query.Subject, Ttl: durationpb.New(lifetime)}
 				f.requireResult(f.admin.AddMember(f.t.Context(), request))
 			}
-			f.requireOpen(f.startSession(f.newClient(f.credentials), f.query), ttl+settleDuration)
+			f.requireOpen(f.startSession(f.newClient(f.credentials), f.query), shortTTL+settleDuration)
 		},
 		"sessions start throughout a takeover": func(f *fixture) {
-			sdk, expiresAt := f.newClient(f.credentials), f.grantAccess(ttl).GetExpiresAt().AsTime()
+			sdk, expiresAt := f.newClient(f.credentials), f.grantAccess(shortTTL).GetExpiresAt().AsTime()
 			f.grantAccess(time.Hour)
 			time.Sleep(time.Until(expiresAt) - time.Second)
 			var sessions []context.Context
@@ -171,12 +176,14 @@ func TestSessionLifetime(t *testing.T) {
 			}
 		},
 		"the later grant is revoked first": func(f *fixture) {
-			f.grantAccess(ttl)
-			later := f.grantAccess(time.Hour)
-			session := f.startSession(f.newClient(f.credentials), f.query)
-			f.requireOpen(session, settleDuration)
-			f.revokeGrant(later)
-			f.requireDenial(session, client.Expired)
+			s := f.setUpBeforeExpiry(func(s *expiringSession) error {
+				s.expiresAt = s.grantAccess(shortTTL).GetExpiresAt()
+				later := s.grantAccess(time.Hour)
+				err := s.openSession(settleDuration)
+				s.revokeGrant(later)
+				return err
+			})
+			s.requireDenial(s.ctx, client.Expired)
 		},
 		"a second query widens the watch": func(f *fixture) {
 			sdk, firstGrant := f.newClient(f.credentials), f.grantAccess(time.Hour)
@@ -194,7 +201,7 @@ func TestSessionLifetime(t *testing.T) {
 		},
 		"a caller without a role": func(f *fixture) {
 			grant := f.grantAccess(time.Hour)
-			_, _, err := f.newClient(f.issueCredentials("other:"+f.name)).StartSession(f.t.Context(), f.query)
+			_, err := f.tryStartSession(f.newClient(f.issueCredentials("other:"+f.name)), f.query)
 			testutil.RequireEqual(f.t, "reason for another subject", client.AsError(err).Reason, client.ReasonPermissionDenied)
 			session := f.startSession(f.newClient(f.issueCredentials(f.query.Subject)), f.query)
 			f.requireOpen(session, 2*settleDuration)
