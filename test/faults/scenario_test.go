@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -17,17 +16,10 @@ import (
 	"polaris.example/grantd/test/harness"
 )
 
-const (
-	// expiryWait exceeds the lifetimes of a granted lease (800 ms) and of an observation (1 s).
-	expiryWait = 1200 * time.Millisecond
-	// coresPerCluster keeps parallel tests from starving each other's leases.
-	coresPerCluster = 3
-)
+// expiryWait exceeds the lifetimes of a granted lease (800 ms) and of an observation (1 s).
+const expiryWait = 1200 * time.Millisecond
 
-var (
-	voters       = devcluster.Voters
-	clusterSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerCluster))
-)
+var voters = devcluster.Voters
 
 // scenarioOptions configures a scenario. The zero value is a default cluster under the default load.
 type scenarioOptions struct {
@@ -51,10 +43,7 @@ type scenario struct {
 // runScenario runs test in parallel with other scenarios. When test returns it
 // must have ended its faults: all nodes must then serve, and the history is verified.
 func runScenario(t *testing.T, options scenarioOptions, test func(*scenario)) {
-	t.Parallel()
-	clusterSlots <- struct{}{}
-	t.Cleanup(func() { <-clusterSlots })
-
+	harness.RunInParallel(t)
 	options.cluster.RoundTrips = cmp.Or(options.cluster.RoundTrips, harness.ShortRoundTrips)
 	cluster := harness.StartCluster(t, options.cluster)
 	s := &scenario{recorder: newRecorder(t, cluster, options.cluster.Executable == ""), t: t, cluster: cluster}

@@ -17,7 +17,9 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -34,7 +36,7 @@ const (
 	pollInterval = 25 * time.Millisecond
 )
 
-// Main runs the tests, or one grantd command, and exits.
+// Main runs the tests, or one grantd command, and exits. The tests start once other packages leave enough cores for a cluster.
 func Main(m *testing.M) {
 	if os.Getenv(commandVariable) != "" {
 		os.Exit(cli.Run(os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
@@ -43,11 +45,17 @@ func Main(m *testing.M) {
 	if err := errors.Join(os.Setenv(commandVariable, "1"), os.Setenv("GORACE", "atexit_sleep_ms=0 "+os.Getenv("GORACE"))); err != nil {
 		panic(err)
 	}
+	// The test binaries of one `go test` command are in its process group.
+	var err error
+	if slots, err = joinSlotPool(strconv.Itoa(syscall.Getpgrp()), getSlotCount()); err != nil {
+		panic(err)
+	}
 	exitCode := m.Run()
 	if err := stopIdleSharedCluster(); err != nil {
 		fmt.Fprintln(os.Stderr, "FAIL: the shared cluster:", err)
 		exitCode = 1
 	}
+	slots.releaseOwnSlot()
 	os.Exit(exitCode)
 }
 

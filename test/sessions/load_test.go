@@ -26,7 +26,7 @@ import (
 )
 
 func TestSessionsEndAfterTheGracePeriodWithoutAQuorum(t *testing.T) {
-	t.Parallel()
+	harness.RunInParallel(t)
 	f := newFixture(t, harness.StartCluster(t, devcluster.Options{RoundTrips: harness.ShortRoundTrips}))
 	grant := f.grantAccess(time.Hour)
 	session := f.startSession(f.newClient(f.credentials), f.query)

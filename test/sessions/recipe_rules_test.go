@@ -18,7 +18,7 @@ import (
 
 // startElevatedHost returns a host on which alice has one grant.
 func startElevatedHost(t *testing.T, action, resource string) (*fixture, *host, *pb.Grant) {
-	t.Parallel()
+	harness.RunInParallel(t)
 	f := newFixture(t, harness.StartCluster(t, devcluster.Options{RoundTrips: harness.ShortRoundTrips}))
 	f.query = client.Query{Subject: engineerSubject, Action: action, Resource: resource}
 	return f, f.startHost("a"), f.grantAccess(time.Hour)

@@ -73,7 +73,7 @@ func waitForEnds(t *testing.T, connections map[string]func(), event string, even
 }
 
 func TestEngineerLosesSSHAndPostgreSQL(t *testing.T) {
-	t.Parallel()
+	harness.RunInParallel(t)
 	f := newFixture(t, harness.StartCluster(t, devcluster.Options{RoundTrips: devcluster.DefaultRoundTrips}))
 	f.query.Subject = engineerSubject
 	// Site c has one replica, so its failure moves the sessions to another site.

@@ -10,7 +10,7 @@ import (
 )
 
 func TestConsoleOutcomes(t *testing.T) {
-	t.Parallel()
+	harness.RunInParallel(t)
 	s := startConsoleSession(t, harness.GetSharedCluster(t), false)
 	s.runAtEachWidth("back after a typo", testBackAfterTypo)
 	s.runAtEachWidth("back to an edit", testBackToEdit)

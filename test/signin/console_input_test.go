@@ -36,7 +36,7 @@ type consoleSession struct {
 
 // runOnEachDevice runs test with a mouse at desktop width, and with a touch screen at phone width.
 func runOnEachDevice(t *testing.T, test func(*testing.T, *consoleSession)) {
-	t.Parallel()
+	harness.RunInParallel(t)
 	for name, isPhone := range map[string]bool{"desktop": false, "phone": true} {
 		t.Run(name, func(t *testing.T) { test(t, startConsoleSession(t, harness.GetSharedCluster(t), isPhone)) })
 	}
@@ -309,7 +309,7 @@ func TestExplanationChecksNamesAsTyped(t *testing.T) {
 }
 
 func TestClusterPageIsCurrentOrSaysThatItIsNot(t *testing.T) {
-	t.Parallel()
+	harness.RunInParallel(t)
 	cluster := harness.StartCluster(t, devcluster.Options{RoundTrips: harness.ShortRoundTrips})
 	sessions := []*consoleSession{startConsoleSession(t, cluster, false), startConsoleSession(t, cluster, true)}
 	for _, s := range sessions {

@@ -20,7 +20,7 @@ import (
 
 // TestConsolePages shares one cluster and one browser between its subtests.
 func TestConsolePages(t *testing.T) {
-	t.Parallel()
+	harness.RunInParallel(t)
 	s := startConsoleSession(t, harness.GetSharedCluster(t), false)
 	s.runAtEachWidth("grant search", testGrantSearch)
 	s.runAtEachWidth("pagination", testPagination)
