@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -117,9 +116,8 @@ func findLatestAllow(response *pb.ExplainResponse) (decision Decision, isFinal b
 		if len(candidate.GetChain()) == 0 {
 			continue
 		}
-		// A replica of the first release sends no end for the candidate, and has no memberships that could shorten it.
 		grant := candidate.GetChain()[0]
-		expiresAt := cmp.Or(candidate.GetExpiresAt(), grant.GetExpiresAt()).AsTime()
+		expiresAt := candidate.GetExpiresAt().AsTime()
 		endsLater := expiresAt.After(decision.ExpiresAt)
 		switch reason := candidate.GetReason(); {
 		case reason == Allowed && endsLater:

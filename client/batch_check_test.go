@@ -18,11 +18,12 @@ import (
 func (r *fakeReplica) Explain(ctx context.Context, check *pb.CheckRequest) (*pb.ExplainResponse, error) {
 	decision, err := r.Check(ctx, check)
 	response := &pb.ExplainResponse{Decision: decision, Candidates: []*pb.ExplainedGrant{
-		{Reason: decision.GetReason(), Chain: []*pb.Grant{{GrantId: decision.GetGrantId(), ExpiresAt: decision.GetExpiresAt()}}},
+		{Reason: decision.GetReason(), ExpiresAt: decision.GetExpiresAt(), Chain: []*pb.Grant{{GrantId: decision.GetGrantId()}}},
 	}}
 	if check.GetSubject() == "user:renewed" {
-		renewal := &pb.Grant{GrantId: "renewal", ExpiresAt: timestamppb.New(time.Now().Add(24 * time.Hour))}
-		response.Candidates = append(response.Candidates, &pb.ExplainedGrant{Reason: pb.Reason_ALLOWED, Chain: []*pb.Grant{renewal}})
+		response.Candidates = append(response.Candidates, &pb.ExplainedGrant{
+			Reason: pb.Reason_ALLOWED, ExpiresAt: timestamppb.New(time.Now().Add(24 * time.Hour)), Chain: []*pb.Grant{{GrantId: "renewal"}},
+		})
 	}
 	return response, err
 }

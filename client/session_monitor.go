@@ -129,8 +129,6 @@ func (m *sessionMonitor) runWatch(ctx context.Context, cursor string, filter *Qu
 		var err *Error
 		switch cursor, err = m.followReplica(ctx, request); {
 		case isFailoverError(err):
-		case err.Reason == ReasonInvalidArgument && filter != nil:
-			filter = nil // The first release has no filter.
 		case cursor != "":
 			cursor = ""
 		default:

@@ -235,10 +235,9 @@ func printBenchReport(
 func newBenchVerifyCommand() *cobra.Command {
 	var isJSON bool
 	command := &cobra.Command{
-		Use:     "verify FILE...",
-		Aliases: []string{"judge"},
-		Short:   "Merge the histories of one run's load machines, and verify them together",
-		Args:    cobra.MinimumNArgs(1),
+		Use:   "verify FILE...",
+		Short: "Merge the histories of one run's load machines, and verify them together",
+		Args:  cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
 			record, err := bench.MergeHistoryFiles(paths)
 			if err != nil {

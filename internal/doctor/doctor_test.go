@@ -51,6 +51,9 @@ func TestDiagnoseWhatADevClusterCannotInject(t *testing.T) {
 			input.CredentialExpiresAt = input.Now
 		},
 		"warning mixed_versions a1; warning mixed_versions a2,b1,b2,c1": func(_ *Input, a1 *pb.GetStatusResponse) { a1.Version = "new" },
+		"critical skipped_release a2,b1,b2,c1": func(_ *Input, a1 *pb.GetStatusResponse) {
+			a1.ClusterFormat, a1.Nodes[0].SupportedFormat = 1, 3
+		},
 		"warning old_cluster_format a2,b1,b2,c1": func(_ *Input, a1 *pb.GetStatusResponse) {
 			a1.ClusterFormat, a1.Nodes[0].SupportedFormat = 1, 2
 		},

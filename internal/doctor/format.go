@@ -22,7 +22,12 @@ func (e *examination) examineFormat() {
 		newestFormat = max(newestFormat, getSupportedFormat(status))
 	}
 	for _, status := range e.statuses {
-		if e.ClusterFormat < newestFormat && getSupportedFormat(status) < newestFormat {
+		switch format := getSupportedFormat(status); {
+		case format+1 < newestFormat:
+			e.AddFinding(Critical, "skipped_release", status.GetNode(),
+				fmt.Sprintf("These nodes support only format %d, so the nodes of format %d refuse their messages.", format, newestFormat),
+				fmt.Sprintf("Upgrade them to the release with format %d first.", format+1)+formatRunbookReference("Rolling upgrade"))
+		case e.ClusterFormat < newestFormat && format < newestFormat:
 			e.AddFinding(Warning, "old_cluster_format", status.GetNode(),
 				fmt.Sprintf("The cluster stays at format %d, because these nodes do not support format %d.", e.ClusterFormat, newestFormat),
 				"Upgrade them. After the last one, no node can be rolled back."+formatRunbookReference("Rolling upgrade"))

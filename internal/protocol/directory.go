@@ -16,13 +16,13 @@ type directory struct {
 	nodes []*pb.Node
 	// index is 0 for the configuration's nodes.
 	index uint64
-	// term is that of the entry at index, or 0 from a replica of an earlier version.
+	// term is that of the entry at index.
 	term uint64
 }
 
 // isNewerThan compares terms first, because a history that a data loss abandoned can have a higher index.
 func (d directory) isNewerThan(other directory) bool {
-	if d.term != other.term && d.term != 0 && other.term != 0 {
+	if d.term != other.term {
 		return d.term > other.term
 	}
 	return d.index > other.index

@@ -7,7 +7,4 @@ func TestDirectoryOfAnAbandonedHistoryIsOlder(t *testing.T) {
 	if abandoned.isNewerThan(recovered) || !recovered.isNewerThan(abandoned) {
 		t.Errorf("%+v does not rank above %+v", recovered, abandoned)
 	}
-	if withoutTerm := (directory{index: 901}); !withoutTerm.isNewerThan(abandoned) {
-		t.Errorf("%+v, from an earlier version, does not rank above %+v", withoutTerm, abandoned)
-	}
 }

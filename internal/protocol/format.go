@@ -1,6 +1,50 @@
 package protocol
 
-import "polaris.example/grantd/internal/state"
+import (
+	"slices"
+	"strings"
+
+	"polaris.example/grantd/internal/protocol/membership"
+	"polaris.example/grantd/internal/protocol/recovery"
+	"polaris.example/grantd/internal/state"
+)
+
+// minPeerFormat is the format of the oldest release whose messages this one accepts.
+const minPeerFormat = state.Format2
+
+const upgradeAction = "Upgrade every node to the second release (commit eba8a79) before any node runs this version."
+
+// admitFormat records the format in a message of node, and reports whether that message may be used.
+func (n *Node) admitFormat(node string, format state.Format) bool {
+	peer := n.peers.GetPeer(node)
+	if format < minPeerFormat && format != peer.SupportedFormat {
+		n.logger.Error("refusing the messages of a peer that runs the first release", "peer", node, "action", upgradeAction)
+	}
+	peer.SupportedFormat = format
+	return format >= minPeerFormat
+}
+
+// verifiesDisks reports whether coordinator is known to start cold only from verified disks.
+// The second release omits that check while any voter runs the first.
+func (n *Node) verifiesDisks(coordinator string) bool {
+	mayRunFirstRelease := func(voter string) bool { return n.getSupportedFormat(voter) < minPeerFormat }
+	return n.getSupportedFormat(coordinator) > state.Format2 || !slices.ContainsFunc(membership.ListVoterNames(n.nodes), mayRunFirstRelease)
+}
+
+// getFormatReport returns false unless this node lacks a quorum while it refuses the messages of a voter.
+func (n *Node) getFormatReport(local recovery.Local) (recovery.Report, bool) {
+	refused := slices.DeleteFunc(membership.ListVoterNames(n.nodes), func(voter string) bool {
+		return n.getSupportedFormat(voter) != state.Format1
+	})
+	if local.HasQuorum || len(refused) == 0 {
+		return recovery.Report{}, false
+	}
+	return recovery.Report{
+		Phase:          recovery.PhaseRecovering,
+		WaitingFor:     "the upgrade of " + strings.Join(refused, ", ") + ": this version refuses peers of the first release",
+		OperatorAction: upgradeAction,
+	}, true
+}
 
 // getSupportedFormat returns the format in the latest message of node, or 0.
 func (n *Node) getSupportedFormat(node string) state.Format {

@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"cmp"
 	"time"
 
 	"polaris.example/grantd/internal/protocol/clock"
@@ -105,11 +104,11 @@ func (l *leaseExchange) handleLeaseRequest(from sender, request *wire.LeaseReque
 		return
 	}
 	decoded := lease.Request{
-		Round: request.Round, ReportedIndex: request.Progress.GetReportedIndex(), AppliedIndex: getAppliedIndex(request.Progress),
+		Round: request.Round, ReportedIndex: request.Progress.GetReportedIndex(), AppliedIndex: request.Progress.GetAppliedIndex(),
 		ExitGrace: time.Duration(request.ExitGraceNanos),
 	}
 	if request.LeaseRequested && membership.FindMember(l.member.membership, from.raftID) != nil {
-		decoded.HonoredDuration = cmp.Or(time.Duration(request.HonoredNanos), lease.MaxHonoredDuration)
+		decoded.HonoredDuration = time.Duration(request.HonoredNanos)
 	}
 	reply := l.grantor.HandleRequest(l.node.getLeaseClock(), from.HolderID, decoded)
 	now := l.node.environment.ReadClocks()

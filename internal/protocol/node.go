@@ -253,13 +253,15 @@ func (n *Node) getLeaseClock() time.Duration { return n.timebases.Advance(n.envi
 
 // Receive handles a message from the authenticated node from.
 func (n *Node) Receive(from string, envelope *wire.Envelope) {
+	if !n.admitFormat(from, state.DecodeFormat(envelope.SupportedFormat)) {
+		return
+	}
 	peer := n.peers.GetPeer(from)
-	peer.HeardAt, peer.SupportedFormat = n.tick, state.DecodeFormat(envelope.SupportedFormat)
-	peer.ResourcesLow = envelope.ResourcesLow
+	peer.HeardAt, peer.ResourcesLow = n.tick, envelope.ResourcesLow
 	isTrusted := n.observeLinkHeader(from, envelope)
 	switch body := envelope.Body.(type) {
 	case *wire.Envelope_RecoveryProbe:
-		if n.started {
+		if n.started && (body.RecoveryProbe.Attempt == 0 || n.verifiesDisks(from)) {
 			status := n.recovery.HandleProbe(n.driver.getRecoveryInput(), from, envelope.FromIncarnation, body.RecoveryProbe)
 			n.attachDirectory(status)
 			n.queueEnvelope(from, &wire.Envelope{Body: &wire.Envelope_RecoveryStatus{RecoveryStatus: status}})

@@ -21,14 +21,9 @@ func (l *leaseExchange) getProgress() *wire.Progress {
 	}
 }
 
-// getAppliedIndex also reads the progress of the first release.
-func getAppliedIndex(progress *wire.Progress) uint64 {
-	return max(progress.GetAppliedIndex(), progress.GetReportedIndex())
-}
-
 func (l *leaseExchange) handleProgress(from sender, progress *wire.Progress) {
 	now, peer := l.node.getLeaseClock(), l.node.peers.GetPeer(from.Node)
-	peer.AppliedIndex, peer.MaxRoundTrip = getAppliedIndex(progress), time.Duration(progress.GetMaxRoundTripNanos())
+	peer.AppliedIndex, peer.MaxRoundTrip = progress.GetAppliedIndex(), time.Duration(progress.GetMaxRoundTripNanos())
 	peer.SubleaseDelay = time.Duration(progress.GetSubleaseDelayNanos())
 	l.lag.observeApplied(from.raftID, peer.AppliedIndex)
 	l.observeReport(now, from.HolderID, progress.GetReportedIndex(), progress.GetHolding(), peer)
@@ -80,7 +75,7 @@ func (l *leaseExchange) isProgressDue(now time.Duration) bool {
 		!slices.Equal(l.promise.Incarnations, sent.GetHonoredIncarnations()) {
 		return true
 	}
-	isClearedNeeded := l.clearedIndex != sent.GetClearedIndex() && (l.promise.Index == 0 || l.hasOldPeers())
+	isClearedNeeded := l.clearedIndex != sent.GetClearedIndex() && l.promise.Index == 0
 	return (isClearedNeeded || l.relayed.HasForwarded()) && l.hasIntervalPassed(now, l.sentAt, FlushInterval)
 }
 

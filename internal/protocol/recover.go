@@ -89,9 +89,12 @@ var retirementReasons = map[string]string{
 func (d recoveryDriver) getReport() recovery.Report {
 	local := d.getRecoveryInput()
 	fenceReport, awaitsTrust := d.getFenceReport(local)
+	formatReport, awaitsUpgrade := d.getFormatReport(local)
 	switch m := d.member; {
 	case !d.started:
 		return recovery.Report{Phase: recovery.PhaseStarting, WaitingFor: "the replay of the log", OperatorAction: recovery.NoAction}
+	case awaitsUpgrade:
+		return formatReport
 	case m == nil:
 		report := d.recovery.GetReport(local)
 		if reason := retirementReasons[d.retirementCause]; reason != "" {

@@ -8,7 +8,6 @@ import (
 	"polaris.example/grantd/internal/protocol/lease"
 	"polaris.example/grantd/internal/protocol/peers"
 	"polaris.example/grantd/internal/protocol/sublease"
-	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -122,8 +121,7 @@ func (l *leaseExchange) observeReport(now time.Duration, holder lease.HolderID, 
 // nothing can be released, so a further report would only make more checks wait for its lease to end.
 func (l *leaseExchange) advanceReport(now time.Duration) {
 	overdueIndex := l.reporter.FindOverdueIndex(l.releasedIndex, now-getOneWayDelay(l.timing.maxRoundTrip)-silenceMargin)
-	// The first release would take a held report for lag.
-	l.holding = overdueIndex != 0 && l.timing.isEnabled && !l.hasOldPeers() && l.grantor.IsReportMissing(overdueIndex)
+	l.holding = overdueIndex != 0 && l.timing.isEnabled && l.grantor.IsReportMissing(overdueIndex)
 	if !l.holding {
 		l.reportedIndex = l.reporter.AdvanceReported(now, l.node.parent.limitReport(l.node.summary.Index))
 		// A report that is already due waits for a sublease, whose end has its own timer.
@@ -134,8 +132,6 @@ func (l *leaseExchange) advanceReport(now time.Duration) {
 	self := lease.HolderID{Node: l.node.config.Node, Incarnation: l.member.holderIncarnation}
 	l.observeReport(now, self, l.reportedIndex, l.holding, &peers.Peer{MaxRoundTrip: l.timing.maxRoundTrip})
 }
-
-func (l *leaseExchange) hasOldPeers() bool { return l.node.summary.GetClusterFormat() < state.Format2 }
 
 // advanceAcknowledged follows releasedIndex once the other voters are predicted to know of it.
 func (l *leaseExchange) advanceAcknowledged(now time.Duration) {

@@ -92,7 +92,7 @@ type Envelope struct {
 	// The sender's bounds on the time of sending, by its own timebases; 0 if unknown. Only the second release reads them.
 	EarliestUnixNanos int64 `protobuf:"fixed64,20,opt,name=earliest_unix_nanos,json=earliestUnixNanos,proto3" json:"earliest_unix_nanos,omitempty"`
 	LatestUnixNanos   int64 `protobuf:"fixed64,21,opt,name=latest_unix_nanos,json=latestUnixNanos,proto3" json:"latest_unix_nanos,omitempty"`
-	// The counter that the two nodes share, and the epochs that identify it. The first two releases send none of these five fields.
+	// The counter that the two nodes share, and the epochs that identify it. The second release sends none of these five fields.
 	LinkCounter uint64 `protobuf:"varint,22,opt,name=link_counter,json=linkCounter,proto3" json:"link_counter,omitempty"`
 	FromEpoch   uint64 `protobuf:"varint,23,opt,name=from_epoch,json=fromEpoch,proto3" json:"from_epoch,omitempty"`
 	ToEpoch     uint64 `protobuf:"varint,24,opt,name=to_epoch,json=toEpoch,proto3" json:"to_epoch,omitempty"`
@@ -102,7 +102,7 @@ type Envelope struct {
 	NeverResumes bool `protobuf:"varint,26,opt,name=never_resumes,json=neverResumes,proto3" json:"never_resumes,omitempty"`
 	// In an append, the first 8 bytes of the log's hash at the preceding index; 0 if unknown.
 	PrecedingHash uint64 `protobuf:"fixed64,29,opt,name=preceding_hash,json=precedingHash,proto3" json:"preceding_hash,omitempty"`
-	// The newest cluster format that the sender can apply; 0 means format 1.
+	// The newest cluster format that the sender can apply. The first release sends 0, and is refused.
 	SupportedFormat uint32 `protobuf:"varint,30,opt,name=supported_format,json=supportedFormat,proto3" json:"supported_format,omitempty"`
 	// The sender is short of disk space or memory.
 	ResourcesLow bool `protobuf:"varint,40,opt,name=resources_low,json=resourcesLow,proto3" json:"resources_low,omitempty"`
@@ -792,16 +792,15 @@ func (x *CommitTiming) GetReportNanos() int64 {
 
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// No later check at the sender reads below this index. The first release reports its applied index.
+	// No later check at the sender reads below this index.
 	ReportedIndex uint64 `protobuf:"varint,1,opt,name=reported_index,json=reportedIndex,proto3" json:"reported_index,omitempty"`
 	ClearedIndex  uint64 `protobuf:"varint,2,opt,name=cleared_index,json=clearedIndex,proto3" json:"cleared_index,omitempty"`
 	ReleasedIndex uint64 `protobuf:"varint,3,opt,name=released_index,json=releasedIndex,proto3" json:"released_index,omitempty"`
 	// From a check replica to its relay: pass reported_index on to the other voters.
 	ForwardingRequested bool `protobuf:"varint,4,opt,name=forwarding_requested,json=forwardingRequested,proto3" json:"forwarding_requested,omitempty"`
 	// From a relay to the other voters.
-	Forwarded []*ForwardedProgress `protobuf:"bytes,5,rep,name=forwarded,proto3" json:"forwarded,omitempty"`
-	// The first release sends none of the remaining fields.
-	AppliedIndex uint64 `protobuf:"varint,6,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	Forwarded    []*ForwardedProgress `protobuf:"bytes,5,rep,name=forwarded,proto3" json:"forwarded,omitempty"`
+	AppliedIndex uint64               `protobuf:"varint,6,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// Every holder other than these incarnations gets a barrier of at least promised_index from the sender. 0 promises nothing.
 	PromisedIndex       uint64   `protobuf:"varint,7,opt,name=promised_index,json=promisedIndex,proto3" json:"promised_index,omitempty"`
 	HonoredIncarnations []uint64 `protobuf:"fixed64,8,rep,packed,name=honored_incarnations,json=honoredIncarnations,proto3" json:"honored_incarnations,omitempty"`
@@ -811,7 +810,7 @@ type Progress struct {
 	Holding bool `protobuf:"varint,10,opt,name=holding,proto3" json:"holding,omitempty"`
 	// How much the sender's subleases delay its reports. The other holders delay theirs alike.
 	SubleaseDelayNanos int64 `protobuf:"varint,11,opt,name=sublease_delay_nanos,json=subleaseDelayNanos,proto3" json:"sublease_delay_nanos,omitempty"`
-	// The first 8 bytes of the log's hash at applied_index. The first two releases send 0.
+	// The first 8 bytes of the log's hash at applied_index. The second release sends 0.
 	AppliedHash   uint64 `protobuf:"fixed64,15,opt,name=applied_hash,json=appliedHash,proto3" json:"applied_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1057,7 +1056,7 @@ type LeaseRequest struct {
 	LeaderCostNanos int64 `protobuf:"varint,5,opt,name=leader_cost_nanos,json=leaderCostNanos,proto3" json:"leader_cost_nanos,omitempty"`
 	// The voter through which a check replica asks for the leader's appends; 0 for none.
 	RelayRaftId uint64 `protobuf:"fixed64,6,opt,name=relay_raft_id,json=relayRaftId,proto3" json:"relay_raft_id,omitempty"`
-	// How long the grantor must honor the lease. 0 selects the longest duration, which the first release always uses.
+	// How long the grantor must honor the lease.
 	HonoredNanos int64 `protobuf:"varint,7,opt,name=honored_nanos,json=honoredNanos,proto3" json:"honored_nanos,omitempty"`
 	// How long the grantor must still honor the lease after an ExitNotice.
 	ExitGraceNanos int64 `protobuf:"varint,8,opt,name=exit_grace_nanos,json=exitGraceNanos,proto3" json:"exit_grace_nanos,omitempty"`
@@ -1186,7 +1185,7 @@ type LeaseReply struct {
 	Granted           bool                   `protobuf:"varint,4,opt,name=granted,proto3" json:"granted,omitempty"`
 	Progress          *Progress              `protobuf:"bytes,5,opt,name=progress,proto3" json:"progress,omitempty"`
 	Evidence          *Evidence              `protobuf:"bytes,6,opt,name=evidence,proto3" json:"evidence,omitempty"`
-	// Unset while the sender has none, and by the first release.
+	// Unset while the sender has none.
 	Baseline *Baseline `protobuf:"bytes,14,opt,name=baseline,proto3" json:"baseline,omitempty"`
 	// The sender's Raft state; last_index includes unsynced entries. All are 0 from the first two releases.
 	LastIndex     uint64 `protobuf:"varint,15,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
@@ -1662,10 +1661,9 @@ type RecoveryStatus struct {
 	// The nodes in the sender's state and its applied index; unset if its disk is old or empty.
 	Nodes      []*grantdv1.Node `protobuf:"bytes,14,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	NodesIndex uint64           `protobuf:"varint,15,opt,name=nodes_index,json=nodesIndex,proto3" json:"nodes_index,omitempty"`
-	// The term of the entry at nodes_index. An earlier version sends 0.
-	NodesTerm uint64 `protobuf:"varint,20,opt,name=nodes_term,json=nodesTerm,proto3" json:"nodes_term,omitempty"`
-	// An earlier version sends none.
-	Evidence *DiskEvidence `protobuf:"bytes,21,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	// The term of the entry at nodes_index.
+	NodesTerm uint64        `protobuf:"varint,20,opt,name=nodes_term,json=nodesTerm,proto3" json:"nodes_term,omitempty"`
+	Evidence  *DiskEvidence `protobuf:"bytes,21,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	// The XOR of the voters' incarnations when an operator told this node that no disk was restored, or 0.
 	ConfirmedIncarnations uint64 `protobuf:"fixed64,22,opt,name=confirmed_incarnations,json=confirmedIncarnations,proto3" json:"confirmed_incarnations,omitempty"`
 	// recovery_caller accepted a loss that the disk conditions do not show.

@@ -184,7 +184,7 @@ func (m *Machine) foundCluster() {
 	}
 	recoveryCaller, hasLoss := findLoss(offers)
 	if hasLoss && recoveryCaller == nil {
-		// A coordinator of an earlier version proceeds without a recovery certificate.
+		// The founder does not rely on the coordinator for this, because the entry would record no loss.
 		return
 	}
 	m.effects.BootstrapCluster(m.candidate.raftID, getFoundingTerm(offers), members, recoveryCaller)

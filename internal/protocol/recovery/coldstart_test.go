@@ -41,7 +41,7 @@ func newTestCluster(disks ...Local) testCluster {
 	cluster := testCluster{}
 	for index, name := range voterNames {
 		voter := &testVoter{cluster: &cluster, name: name, local: disks[index]}
-		voter.local.Nodes = nodes
+		voter.local.Nodes, voter.local.Evidence = nodes, &wire.DiskEvidence{}
 		voter.machine = NewMachine(name, uint64(index), rand.New(rand.NewPCG(1, uint64(index))), voter)
 		cluster[name] = voter
 	}

@@ -39,10 +39,6 @@ func getMinRecentFloor(statuses []*wire.RecoveryStatus) (minFloor int64, isKnown
 func listUnverifiedDisks(statuses []*wire.RecoveryStatus) []int {
 	var newestFloor int64
 	for _, status := range statuses {
-		if status.Evidence == nil {
-			// A voter of an earlier version cannot take part in a hold.
-			return nil
-		}
 		newestFloor = max(newestFloor, status.Evidence.FloorUnixNanos)
 	}
 	if newestFloor == 0 {
