@@ -80,7 +80,7 @@ func (f *failover) selectHedge(current *replica, now, waited time.Duration) *rep
 		isSuspect && !target.isRefusing() ||
 		f.hedging.isHedgedNearby && target.getCost(now) <= offSiteCost
 	isMoved := stall >= failedStallDuration && (len(f.tried) == 1 || !target.isDialed()) ||
-		hasStopped && stall == 0 && target.holdingSince.Load() == 0 && !target.isRefusing()
+		hasStopped && stall == 0 && target.overdueSince.Load() == 0 && !target.isRefusing()
 	if isDue && (f.hedging.isBudgetExempt || isMoved || f.router.hedgeBudget.admitAttempt(now)) {
 		return f.addAttempt(target)
 	}
@@ -92,7 +92,7 @@ func (f *failover) selectHedgeTarget(now time.Duration, mustDecide bool) *replic
 	best := f.router.selectReplica(now, f.tried)
 	excluded := slices.Clip(f.tried)
 	for target := best; mustDecide && target != nil && !target.isRefusing(); target = f.router.selectReplica(now, excluded) {
-		if target.holdingSince.Load() == 0 && target.isDialed() {
+		if target.overdueSince.Load() == 0 && target.isDialed() {
 			return target
 		}
 		excluded = append(excluded, target)

@@ -82,8 +82,8 @@ func TestChecksLeaveASiteThatDecidesNothingWithoutABudget(t *testing.T) {
 	neighbor.stream.Store(&checkStream{})
 	neighbor.isLocal.Store(true)
 	template.router.replicas.Store(&[]*replica{remote, neighbor, local})
-	local.holdingSince.Store(int64(start))
-	neighbor.holdingSince.Store(int64(start))
+	local.overdueSince.Store(int64(start))
+	neighbor.overdueSince.Store(int64(start))
 	for index := range 10 * minExtraAttemptCount {
 		f := *template
 		f.addAttempt(local)

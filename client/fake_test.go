@@ -76,8 +76,8 @@ func newFakeCluster(t testing.TB) *fakeCluster {
 // addReplica starts a replica and adds it to the configuration. Its site is the first letter of name.
 func (c *fakeCluster) addReplica(name string) *fakeReplica {
 	r := &fakeReplica{cluster: c, name: name, address: "127.0.0.1:0"}
-	r.start()
-	c.t.Cleanup(func() { r.stop() })
+	r.startServer()
+	c.t.Cleanup(func() { r.stopServer() })
 	c.config.Endpoints = append(c.config.Endpoints, client.Endpoint{Address: r.address, Site: name[:1]})
 	return r
 }
@@ -126,7 +126,7 @@ type fakeReplica struct {
 	streamCount, messageCount, heartbeatCount, checkCount atomic.Int64
 }
 
-func (r *fakeReplica) start() {
+func (r *fakeReplica) startServer() {
 	listener, err := net.Listen("tcp", r.address)
 	testutil.RequireNoError(r.cluster.t, err)
 	r.address = listener.Addr().String()
@@ -144,7 +144,7 @@ func (r *fakeReplica) start() {
 	go func() { _ = server.Serve(listener) }()
 }
 
-func (r *fakeReplica) stop() {
+func (r *fakeReplica) stopServer() {
 	r.stopDirectStreams()
 	r.server.Stop()
 }
@@ -202,7 +202,7 @@ func (r *fakeReplica) waitWhilePaused(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (r *fakeReplica) decide(id uint64, check *pb.CheckRequest, now time.Time) *pb.CheckStreamResult {
+func (r *fakeReplica) decideCheck(id uint64, check *pb.CheckRequest, now time.Time) *pb.CheckStreamResult {
 	result := &pb.CheckStreamResult{Id: id, Reason: pb.Reason_NO_GRANT}
 	switch refusal := r.refusal.Load(); {
 	case refusal != nil:
@@ -261,7 +261,7 @@ func (r *fakeReplica) serveStream(ctx context.Context, stream fakeStream, author
 		r.checkCount.Add(int64(len(request.GetChecks())))
 		var results []*pb.CheckStreamResult
 		for i, check := range request.GetChecks() {
-			result := r.decide(request.GetFirstId()+uint64(i), check, now)
+			result := r.decideCheck(request.GetFirstId()+uint64(i), check, now)
 			if check.GetAction() == "expensive" {
 				sendMutex.Lock()
 				_ = stream.Send(&pb.CheckStreamResponse{ExpensiveIds: []uint64{result.Id}})
@@ -291,7 +291,7 @@ func (r *fakeReplica) Check(ctx context.Context, check *pb.CheckRequest) (*pb.Ch
 	}
 	r.checkCount.Add(1)
 	now := time.Now()
-	result := r.decide(1, check, now)
+	result := r.decideCheck(1, check, now)
 	if result.GetError() != nil {
 		return nil, apierror.FromProto(result.GetError())
 	}

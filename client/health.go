@@ -50,9 +50,9 @@ type health struct {
 	stalledSince atomic.Int64
 	// answeredAt is when the latest result or heartbeat answer arrived, and resultAt when the latest result did.
 	answeredAt, resultAt atomic.Int64
-	// holdingSince is when the second overdue check since the latest result was queued; 0 without one. Unlike
-	// a stall, holding continues while the replica answers heartbeats.
-	holdingSince atomic.Int64
+	// overdueSince is when the second overdue check since the latest result was queued; 0 without one. Unlike
+	// stalledSince, it stays set while the replica answers heartbeats.
+	overdueSince atomic.Int64
 	// refusal is why the replica cannot decide checks; nil if it can.
 	refusal atomic.Pointer[Error]
 }
@@ -79,8 +79,8 @@ func (h *health) getCost(now time.Duration) time.Duration {
 
 // isSlowerThan breaks a tie in cost, so it moves requests within a site and never to a farther one.
 func (h *health) isSlowerThan(other *health, margin time.Duration) bool {
-	if isHolding := h.holdingSince.Load() != 0; isHolding != (other.holdingSince.Load() != 0) {
-		return isHolding
+	if isOverdue := h.overdueSince.Load() != 0; isOverdue != (other.overdueSince.Load() != 0) {
+		return isOverdue
 	}
 	return h.latency.Load() > 2*other.latency.Load()+int64(margin)
 }
@@ -95,7 +95,7 @@ func (h *health) getStall(now time.Duration) time.Duration {
 
 // hasStoppedDeciding holds for a replica without a lease that has lost its quorum and does not refuse yet.
 func (h *health) hasStoppedDeciding(now time.Duration) bool {
-	since := time.Duration(h.holdingSince.Load())
+	since := time.Duration(h.overdueSince.Load())
 	return since != 0 && now-since >= failedStallDuration+2*h.getBacklog()
 }
 

@@ -122,7 +122,7 @@ func (r *replica) runCurrentStream() (hasSuccessor bool) {
 	ended := make(chan struct{})
 	r.client.goroutines.Go(func() {
 		defer close(ended)
-		stream.run()
+		stream.runStream()
 	})
 	for {
 		select {

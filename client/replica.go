@@ -86,8 +86,8 @@ func (r *replica) getCost(now time.Duration) time.Duration {
 	return r.health.getCost(now)
 }
 
-// dial starts connecting, once. The caller holds router.mutex.
-func (r *replica) dial() {
+// dialConnection starts connecting, once. The caller holds router.mutex.
+func (r *replica) dialConnection() {
 	if r.isDialed() {
 		return
 	}

@@ -63,7 +63,7 @@ func (r *router) selectReplica(now time.Duration, excluded []*replica) *replica 
 func (r *router) getStream(target *replica) *checkStream {
 	if !target.isDialed() {
 		r.mutex.Lock()
-		target.dial()
+		target.dialConnection()
 		r.mutex.Unlock()
 		// The own site did not suffice, so measure which other site is nearest.
 		if r.client.config.Site != "" && !r.needsStandbys.Swap(true) {
@@ -99,7 +99,7 @@ func (r *router) connectReplicas() {
 	for _, i := range rand.Perm(len(replicas)) {
 		member := replicas[i]
 		if !member.isDialed() && (member.isLocal.Load() || r.needsStandbys.Load() && !isConnected[getGroup(member)]) {
-			member.dial()
+			member.dialConnection()
 			isConnected[getGroup(member)] = true
 		}
 	}

@@ -20,7 +20,7 @@ var faults = []struct {
 	name           string
 	inject, repair func(*fakeReplica)
 }{
-	{"killed", (*fakeReplica).stop, (*fakeReplica).start},
+	{"killed", (*fakeReplica).stopServer, (*fakeReplica).startServer},
 	{"paused", func(r *fakeReplica) { r.isPaused.Store(true) }, func(r *fakeReplica) { r.isPaused.Store(false) }},
 	{"refusing", func(r *fakeReplica) { r.refusal.Store(errNoQuorum) }, func(r *fakeReplica) { r.refusal.Store(nil) }},
 }
@@ -162,7 +162,7 @@ func TestWaitingCheckDoesNotDivertOthers(t *testing.T) {
 func TestRefusalOfEveryReplicaIsReported(t *testing.T) {
 	runForEachTransport(t, func(t *testing.T, cluster *fakeCluster) {
 		replicas := []*fakeReplica{cluster.addReplica("a1"), cluster.addReplica("a2"), cluster.addReplica("b1")}
-		cluster.addReplica("c1").stop()
+		cluster.addReplica("c1").stopServer()
 		sdk := cluster.newReadyClient()
 		for _, r := range replicas {
 			r.refusal.Store(errNoQuorum)
@@ -224,7 +224,7 @@ func TestRemoteSitesAreDialedOnDemand(t *testing.T) {
 	if getAnsweringReplica(t, sdk); b1.streamCount.Load() != 0 {
 		t.Error("b1 was dialed while a1 was healthy")
 	}
-	a1.stop()
+	a1.stopServer()
 	if name := getAnsweringReplica(t, sdk); name != "b1" {
 		t.Errorf("%s answered, expected b1", name)
 	}

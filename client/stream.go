@@ -170,8 +170,8 @@ func (s *checkStream) getOpenMessage(now time.Duration) *message {
 	return m
 }
 
-// run opens the stream and delivers its results until it ends.
-func (s *checkStream) run() {
+// runStream opens the stream and delivers its results until it ends.
+func (s *checkStream) runStream() {
 	transport, err := s.replica.openTransport(s.ctx)
 	if err == nil {
 		s.mutex.Lock()
@@ -183,11 +183,11 @@ func (s *checkStream) run() {
 	if errors.Is(err, io.EOF) {
 		err = newError(ReasonUnreachable, "the replica ended the stream")
 	}
-	s.close(s.replica.convertError(err))
+	s.closeStream(s.replica.convertError(err))
 }
 
-// close moves the unanswered checks to other replicas.
-func (s *checkStream) close(failure *Error) {
+// closeStream moves the unanswered checks to other replicas.
+func (s *checkStream) closeStream(failure *Error) {
 	s.cancel()
 	s.mutex.Lock()
 	s.failure = failure

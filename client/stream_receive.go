@@ -94,7 +94,7 @@ func (s *checkStream) removeAnswered(response *streamResponse, answered []answer
 		s.throttle.observeResults(now, latency, roundTrip, len(answered)-shedCount, response.header.Saturated || shedCount > 0)
 	}
 	s.replica.answeredAt.Store(int64(now))
-	s.replica.holdingSince.Store(0)
+	s.replica.overdueSince.Store(0)
 	s.lastResultAt = now
 	s.replica.stalledSince.Store(0)
 	s.postponeWatchdog(now)

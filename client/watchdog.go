@@ -119,11 +119,11 @@ func (s *checkStream) updateStall(now time.Duration) (stallStart time.Duration, 
 	if stallStart > overdueBefore {
 		stallStart = 0
 	}
-	holdStart := s.findSecondCheckAfter(s.lastResultAt)
-	if holdStart > overdueBefore {
-		holdStart = 0
+	overdueStart := s.findSecondCheckAfter(s.lastResultAt)
+	if overdueStart > overdueBefore {
+		overdueStart = 0
 	}
-	s.replica.holdingSince.Store(int64(holdStart))
+	s.replica.overdueSince.Store(int64(overdueStart))
 	return stallStart, s.replica.stalledSince.Swap(int64(stallStart)) == 0 && stallStart != 0
 }
 

@@ -65,7 +65,7 @@ func (c *Client) AcceptTime(ctx context.Context, request *pb.AcceptTimeRequest) 
 	return c.runWrite(ctx, &pb.Write{Operation: &pb.Write_AcceptTime{AcceptTime: request}})
 }
 
-// RetireAuthority makes the cluster refuse every client certificate of one authority, for good.
+// RetireAuthority makes the cluster permanently refuse every client certificate of one authority.
 func (c *Client) RetireAuthority(ctx context.Context, request *pb.RetireAuthorityRequest) (*pb.WriteResult, error) {
 	return c.runWrite(ctx, &pb.Write{Operation: &pb.Write_RetireAuthority{RetireAuthority: request}})
 }

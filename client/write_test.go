@@ -129,7 +129,7 @@ func TestWriteRetries(t *testing.T) {
 
 func TestWriteThatWasNeverSentHasAKnownOutcome(t *testing.T) {
 	cluster := newFakeCluster(t)
-	cluster.addReplica("a1").stop()
+	cluster.addReplica("a1").stopServer()
 	cluster.config.CallTimeout = 100 * time.Millisecond
 	_, err := cluster.newClient().Revoke(t.Context(), &pb.RevokeRequest{GrantId: "g"})
 	requireReason(t, err, client.ReasonUnreachable)
@@ -239,13 +239,13 @@ func TestBatchIsNotHedgedWhileItQueuesBehindTheClientsOwn(t *testing.T) {
 			t.Parallel()
 			cluster := newFakeCluster(t)
 			batchSizes := make(chan int, 8)
-			holdBatch := func(request *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
+			blockBatch := func(request *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
 				batchSizes <- len(request.GetWrites())
 				<-t.Context().Done()
 				return nil, errOutcomeUnknown
 			}
-			cluster.addReplica("a1").onBatch = holdBatch
-			cluster.addReplica("a2").onBatch = holdBatch
+			cluster.addReplica("a1").onBatch = blockBatch
+			cluster.addReplica("a2").onBatch = blockBatch
 			sdk := cluster.newReadyClient()
 			startBatch := func(write *pb.Write, writeCount int) {
 				request := proto.CloneOf(&pb.BatchWriteRequest{Writes: slices.Repeat([]*pb.Write{write}, writeCount)})

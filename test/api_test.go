@@ -63,17 +63,17 @@ func TestRevokeCascadesThroughDelegations(t *testing.T) {
 	cluster := harness.GetSharedCluster(t)
 	runOnEachInterface(t, func(t *testing.T, kind harness.Interface) {
 		admin := harness.NewCaller(t, kind, cluster, "a1", cluster.Admin)
-		holderCheck, delegateCheck := harness.NewCheckRequest(t), harness.NewCheckRequest(t)
+		delegatorCheck, delegateCheck := harness.NewCheckRequest(t), harness.NewCheckRequest(t)
 		root := admin.RequireWrite(&pb.GrantRequest{
-			Subject:         holderCheck.GetSubject(),
+			Subject:         delegatorCheck.GetSubject(),
 			Resource:        "reports/**",
 			Actions:         []string{"read", "write"},
 			Ttl:             durationpb.New(time.Hour),
 			DelegationDepth: 1,
 		}).GetGrant()
 
-		holder := harness.NewCaller(t, kind, cluster, "c1", issueCredentials(t, cluster, holderCheck.GetSubject()))
-		child := holder.RequireWrite(&pb.DelegateRequest{
+		delegator := harness.NewCaller(t, kind, cluster, "c1", issueCredentials(t, cluster, delegatorCheck.GetSubject()))
+		child := delegator.RequireWrite(&pb.DelegateRequest{
 			ParentGrantId: root.GetGrantId(), Subject: delegateCheck.GetSubject(), Resource: "reports/q1/**", Actions: []string{"read"},
 		}).GetGrant()
 		if !proto.Equal(child.GetExpiresAt(), root.GetExpiresAt()) || child.GetParentGrantId() != root.GetGrantId() {
@@ -86,7 +86,7 @@ func TestRevokeCascadesThroughDelegations(t *testing.T) {
 		admin.RequireCheck(&pb.CheckRequest{Subject: delegateCheck.GetSubject(), Action: "read", Resource: "reports/q10"}, pb.Reason_NO_GRANT)
 
 		admin.RequireWrite(&pb.RevokeRequest{GrantId: root.GetGrantId()})
-		holder.RequireCheck(holderCheck, pb.Reason_REVOKED)
+		delegator.RequireCheck(delegatorCheck, pb.Reason_REVOKED)
 		admin.RequireCheck(delegateCheck, pb.Reason_REVOKED)
 	})
 }

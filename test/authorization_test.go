@@ -90,10 +90,10 @@ func newAuthorizationFixture(t *testing.T, cluster *devcluster.Cluster) *authori
 	f.credentials[roleGroupAdmin] = requireValue(cluster.IssueCredentials(getRoleSubject(roleGroupAdmin), "other", adminGroup))(t)
 	f.owner = connectClient(t, cluster, f.credentials[roleOwner])
 	requireValue(f.admin.AddRole(ctx, &pb.RoleRequest{Group: adminGroup, Role: "admin"}))(t)
-	for holder, role := range map[string]string{
+	for caller, role := range map[string]string{
 		roleAdmin: "admin", roleSuspended: "admin", roleRevoked: "admin", roleAuditor: "auditor", roleChecker: "checker",
 	} {
-		requireValue(f.admin.AddRole(ctx, &pb.RoleRequest{Subject: getRoleSubject(holder), Role: role}))(t)
+		requireValue(f.admin.AddRole(ctx, &pb.RoleRequest{Subject: getRoleSubject(caller), Role: role}))(t)
 	}
 	serial := requireValue(connectClient(t, cluster, f.credentials[roleRevoked]).WhoAmI(ctx))(t).GetCertificateSerial()
 	requireValue(f.admin.RevokeCertificate(ctx, &pb.RevokeCertificateRequest{SerialNumber: serial}))(t)
@@ -222,19 +222,19 @@ func (f *authorizationFixture) listCases() []authorizationCase {
 // listGroupCases uses a group that approver administers and that owner joins.
 func (f *authorizationFixture) listGroupCases() []authorizationCase {
 	name, owner, ttl := "authorization-"+client.NewOperationID(), getRoleSubject(roleOwner), durationpb.New(2*time.Hour)
-	appointment := &pb.GroupAdminRequest{Group: name, Subject: getRoleSubject(roleApprover)}
+	adminRequest := &pb.GroupAdminRequest{Group: name, Subject: getRoleSubject(roleApprover)}
 	actionSet := &pb.ActionSetRequest{Name: name, Actions: []string{"read"}}
 	return []authorizationCase{
 		{"Renew", &pb.RenewRequest{GrantId: f.grantID, Ttl: ttl}, admins},
 		{"CreateGroup", &pb.CreateGroupRequest{Group: name}, admins},
-		{"AddGroupAdmin", appointment, admins},
+		{"AddGroupAdmin", adminRequest, admins},
 		{"AddMember", &pb.AddMemberRequest{Group: name, Subject: owner, Ttl: ttl}, withAdmins(roleApprover)},
 		{"ListGroups", &pb.ListGroupsRequest{}, withAdmins(roleAuditor)},
 		{"ListGrants", &pb.ListGrantsRequest{Group: name}, withAdmins(roleAuditor, roleApprover, roleOwner)},
 		{"ListMemberships", &pb.ListMembershipsRequest{Group: name}, withAdmins(roleAuditor, roleApprover)},
 		{"ListMemberships", &pb.ListMembershipsRequest{Subject: owner}, withAdmins(roleAuditor, roleOwner)},
 		{"RemoveMember", &pb.RemoveMemberRequest{Group: name, Subject: owner}, withAdmins(roleApprover, roleOwner)},
-		{"RemoveGroupAdmin", appointment, admins},
+		{"RemoveGroupAdmin", adminRequest, admins},
 		{"DeleteGroup", &pb.DeleteGroupRequest{Group: name}, admins},
 		{"PutDirectoryEntry", &pb.PutDirectoryEntryRequest{
 			Entry: &pb.DirectoryEntry{Kind: pb.DirectoryEntry_GROUP, EntryId: name, Name: name, Target: name},

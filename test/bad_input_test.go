@@ -124,7 +124,7 @@ func TestWideningDelegationIsRefusedNotTrimmed(t *testing.T) {
 		rootRequest := harness.NewGrantRequest(harness.NewCheckRequest(t))
 		rootRequest.Resource, rootRequest.DelegationDepth = "reports/**", 1
 		root := harness.NewCaller(t, kind, cluster, "a1", cluster.Admin).RequireWrite(rootRequest).GetGrant()
-		holder := harness.NewCaller(t, kind, cluster, "b1", issueCredentials(t, cluster, root.GetSubject()))
+		delegator := harness.NewCaller(t, kind, cluster, "b1", issueCredentials(t, cluster, root.GetSubject()))
 
 		for _, test := range []struct {
 			widening  *pb.DelegateRequest
@@ -138,7 +138,7 @@ func TestWideningDelegationIsRefusedNotTrimmed(t *testing.T) {
 		} {
 			request := &pb.DelegateRequest{ParentGrantId: root.GetGrantId(), Subject: "user:bob", Resource: "reports/q1", Actions: []string{"read"}}
 			proto.Merge(request, test.widening)
-			expectRefusal(t, holder.Call(request, &pb.WriteResult{}), apierror.DelegationWidens, test.fragments...)
+			expectRefusal(t, delegator.Call(request, &pb.WriteResult{}), apierror.DelegationWidens, test.fragments...)
 		}
 		expectNoGrants(t, cluster, &pb.ListGrantsRequest{ParentGrantId: root.GetGrantId()})
 	})

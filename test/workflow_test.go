@@ -41,7 +41,19 @@ func writeSecretFile(t *testing.T, text string) string {
 func TestBundleSurvivesAnUpdateAndAnExtensionButNotLeavingTheGroup(t *testing.T) {
 	const alice, name = "bundle:alice", "bundle-prod"
 	cluster := harness.GetSharedCluster(t)
-	admin, requester, stranger := newCommandLine(t, cluster, ""), newCommandLine(t, cluster, alice), newCommandLine(t, cluster, "bundle:carol")
+	admin, requester, unauthorizedCaller := newCommandLine(
+		t,
+		cluster,
+		"",
+	), newCommandLine(
+		t,
+		cluster,
+		alice,
+	), newCommandLine(
+		t,
+		cluster,
+		"bundle:carol",
+	)
 	callers := harness.NewCallers(t, harness.GRPC, cluster)
 	expectEverywhere := func(expected pb.Reason) {
 		for action, resource := range map[string]string{"login": "bundle/ssh/web1", "write": "bundle/db"} {
@@ -53,7 +65,7 @@ func TestBundleSurvivesAnUpdateAndAnExtensionButNotLeavingTheGroup(t *testing.T)
 	admin.requireOutput(join...)
 	admin.requireOutput("entitlement", "create", name, "login", "bundle/ssh/**", "--add-resource", "read, write=bundle/db",
 		"--requester-stored-group", name, "--approver", "bundle:bob")
-	stranger.expectExit(2, "not one of its requesters", "request", name, "curious")
+	unauthorizedCaller.expectExit(2, "not one of its requesters", "request", name, "curious")
 	first := requester.requireRequest("request", name, "incident 1")
 	newCommandLine(t, cluster, "bundle:bob").expectExit(0, "read,write on bundle/db", "approve", first.RequestId)
 	expectEverywhere(pb.Reason_ALLOWED)
@@ -63,7 +75,12 @@ func TestBundleSurvivesAnUpdateAndAnExtensionButNotLeavingTheGroup(t *testing.T)
 	admin.expectExit(2, "ACTIONS=RESOURCE", "entitlement", "update", name, "--add-resource", "bundle/new")
 	extension := requester.requireRequest("requests", "extend", name)
 	admin.requireOutput("entitlement", "update", name, "--add-approver", "bundle:carol", "--add-resource", "read=bundle/new")
-	testutil.RequireEqual(t, "extended request", stranger.requireRequest("approve", extension.RequestId).ExtendedRequestId, first.RequestId)
+	testutil.RequireEqual(
+		t,
+		"extended request",
+		unauthorizedCaller.requireRequest("approve", extension.RequestId).ExtendedRequestId,
+		first.RequestId,
+	)
 	requester.expectExit(0, "EXTENDED", "requests", "get", first.RequestId)
 	expectEverywhere(pb.Reason_ALLOWED)
 	callers[0].RequireCheck(&pb.CheckRequest{Subject: alice, Action: "read", Resource: "bundle/new"}, pb.Reason_NO_GRANT)
@@ -73,7 +90,7 @@ func TestBundleSurvivesAnUpdateAndAnExtensionButNotLeavingTheGroup(t *testing.T)
 	requester.expectExit(2, "not one of its requesters", "requests", "repeat", name)
 	admin.requireOutput(join...)
 	expectEverywhere(pb.Reason_REVOKED)
-	stranger.expectExit(2, "no request of the caller", "requests", "repeat", first.RequestId)
+	unauthorizedCaller.expectExit(2, "no request of the caller", "requests", "repeat", first.RequestId)
 	caller := harness.NewCaller(t, harness.JSON, cluster, "b1", issueCredentials(t, cluster, alice))
 	for _, repeated := range []*pb.AccessRequest{
 		caller.RequireWrite(&pb.RequestAccessRequest{EarlierRequestId: first.RequestId}).GetRequest(),

@@ -939,7 +939,7 @@ type QueryAuditRequest struct {
 	PageToken string `protobuf:"bytes,7,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// Selects only security events, which is much faster.
 	SecurityOnly bool `protobuf:"varint,8,opt,name=security_only,json=securityOnly,proto3" json:"security_only,omitempty"`
-	// A stored group that the change concerns: as the holder of a grant, or on either side of a membership.
+	// A stored group that the change concerns: as the grantee of a grant, or on either side of a membership.
 	Group string `protobuf:"bytes,20,opt,name=group,proto3" json:"group,omitempty"`
 	// Also selects the changes to the grants and the nesting of the groups that subject is in now, directly or not.
 	// A caller that is not an auditor gets only those since it joined, without their writes and reasons.

@@ -370,7 +370,7 @@ type Entitlement struct {
 	ActionSets []string `protobuf:"bytes,20,rep,name=action_sets,json=actionSets,proto3" json:"action_sets,omitempty"`
 	// Set by the cluster: each "*" segment of resource matches any one segment.
 	HasWildcards bool `protobuf:"varint,21,opt,name=has_wildcards,json=hasWildcards,proto3" json:"has_wildcards,omitempty"`
-	// Set by the cluster if the author was not an admin: the holder of the issuer role that it used.
+	// Set by the cluster if the author was not an admin: the subject or group with the issuer role that it used.
 	// Requests are granted only while that role covers the entitlement.
 	Issuer *Principals `protobuf:"bytes,22,opt,name=issuer,proto3" json:"issuer,omitempty"`
 	// Up to 15 further resources that one request and its approvals also cover. Cannot be combined with action_sets.

@@ -1517,11 +1517,11 @@ type AdminServiceClient interface {
 	RevokeCertificate(ctx context.Context, in *RevokeCertificateRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// Lists revoked client certificates.
 	ListRevokedCertificates(ctx context.Context, in *ListRevokedCertificatesRequest, opts ...grpc.CallOption) (*ListRevokedCertificatesResponse, error)
-	// Refuses for good every client certificate whose chain has this authority, whatever a node's CA file holds.
+	// Permanently refuses every client certificate whose chain has this authority, whatever a node's CA file holds.
 	RetireAuthority(ctx context.Context, in *RetireAuthorityRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// Ends a subject's grants and requests, and refuses its credentials and new grants to it.
 	SuspendSubject(ctx context.Context, in *SuspensionRequest, opts ...grpc.CallOption) (*WriteResult, error)
-	// Ends a suspension. It revives no grant or request. An active user of the directory joins its assigned groups again.
+	// Ends a suspension. It revives no grant or request. An active user of the SCIM directory joins its assigned groups again.
 	ReinstateSubject(ctx context.Context, in *SuspensionRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// Lists suspended subjects.
 	ListSuspendedSubjects(ctx context.Context, in *ListSuspendedSubjectsRequest, opts ...grpc.CallOption) (*ListSuspendedSubjectsResponse, error)
@@ -1765,11 +1765,11 @@ type AdminServiceServer interface {
 	RevokeCertificate(context.Context, *RevokeCertificateRequest) (*WriteResult, error)
 	// Lists revoked client certificates.
 	ListRevokedCertificates(context.Context, *ListRevokedCertificatesRequest) (*ListRevokedCertificatesResponse, error)
-	// Refuses for good every client certificate whose chain has this authority, whatever a node's CA file holds.
+	// Permanently refuses every client certificate whose chain has this authority, whatever a node's CA file holds.
 	RetireAuthority(context.Context, *RetireAuthorityRequest) (*WriteResult, error)
 	// Ends a subject's grants and requests, and refuses its credentials and new grants to it.
 	SuspendSubject(context.Context, *SuspensionRequest) (*WriteResult, error)
-	// Ends a suspension. It revives no grant or request. An active user of the directory joins its assigned groups again.
+	// Ends a suspension. It revives no grant or request. An active user of the SCIM directory joins its assigned groups again.
 	ReinstateSubject(context.Context, *SuspensionRequest) (*WriteResult, error)
 	// Lists suspended subjects.
 	ListSuspendedSubjects(context.Context, *ListSuspendedSubjectsRequest) (*ListSuspendedSubjectsResponse, error)

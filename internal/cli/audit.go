@@ -103,13 +103,13 @@ func getChangeID(change *pb.Change) string {
 }
 
 func formatChangeSubject(change *pb.Change) string {
-	return formatHolder(change.GetSubject(), cmp.Or(change.GetMemberGroup(), change.GetGroup()))
+	return formatGrantee(change.GetSubject(), cmp.Or(change.GetMemberGroup(), change.GetGroup()))
 }
 
 // formatChangeTarget returns the resource, the group of a membership, or an action set.
 func formatChangeTarget(change *pb.Change) string {
 	if change.GetGroup() != "" && change.GetSubject()+change.GetMemberGroup() != "" {
-		return formatHolder("", change.GetGroup())
+		return formatGrantee("", change.GetGroup())
 	}
 	return cmp.Or(change.GetResource(), formatActions(nil, change.GetActionSets()))
 }

@@ -108,5 +108,5 @@ func (f *auditVerifyFlags) verifyFiles(command *cobra.Command, paths []string) (
 	t.addField("Verified signatures", fmt.Sprint(report.SignatureCount))
 	t.addField("Records without a clock", fmt.Sprint(report.ClocklessRecordCount))
 	t.addField("Recoveries with data loss", fmt.Sprint(report.DataLossCount))
-	return t.flush()
+	return t.flushRows()
 }

@@ -48,7 +48,7 @@ func newAuthorityListCommand() *cobra.Command {
 					authority.GetIdleDuration().AsDuration().Truncate(time.Second).String(), authority.GetLastCaller())
 			}
 		}
-		return errors.Join(err, t.flush(), unanswered)
+		return errors.Join(err, t.flushRows(), unanswered)
 	})
 }
 
@@ -97,8 +97,8 @@ const defaultMinIdleDuration = 2 * time.Hour
 func newAuthorityRetireCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "retire",
-		Short: "Make the cluster refuse the previous authority for good",
-		Long: `Make the cluster refuse the previous authority for good, whatever a node's ca.crt
+		Short: "Make the cluster refuse the previous authority permanently",
+		Long: `Make the cluster refuse the previous authority permanently, whatever a node's ca.crt
 holds. Then remove it from the directory's ca.crt, and delete its key.
 
 It changes nothing unless every node answers, has a server certificate of another

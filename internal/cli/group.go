@@ -174,7 +174,7 @@ func newMembersCommand() *cobra.Command {
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
 		addHeader := func(t *table) { t.addRow("MEMBERSHIP ID", "GROUP", "MEMBER", "EXPIRES AT", "REMOVED") }
 		return printItems(s.printer, "memberships", s.client.ListAllMemberships(ctx, request), addHeader, func(t *table, m *pb.Membership) {
-			t.addRow(m.GetMembershipId(), m.GetGroup(), formatHolder(m.GetSubject(), m.GetMemberGroup()),
+			t.addRow(m.GetMembershipId(), m.GetGroup(), formatGrantee(m.GetSubject(), m.GetMemberGroup()),
 				formatTimestamp(m.GetExpiresAt()), formatBool(m.GetRevokedIndex() != 0))
 		})
 	})
@@ -183,7 +183,7 @@ func newMembersCommand() *cobra.Command {
 func (t *table) addMembershipFields(m *pb.Membership) {
 	t.addField("Membership ID", m.GetMembershipId())
 	t.addField("Group", m.GetGroup())
-	t.addField("Member", formatHolder(m.GetSubject(), m.GetMemberGroup()))
+	t.addField("Member", formatGrantee(m.GetSubject(), m.GetMemberGroup()))
 	t.addField("Not before", formatTimestamp(m.GetNotBefore()))
 	t.addField("Expires at", formatTimestamp(m.GetExpiresAt()))
 	t.addField("Issuer", m.GetIssuer())

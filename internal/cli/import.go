@@ -251,5 +251,5 @@ func (r *importRun) printSummary(isSending bool) error {
 	if !isSending || summary.UnsentCount > 0 {
 		t.addRow("Left to import", strconv.Itoa(summary.UnsentCount))
 	}
-	return t.flush()
+	return t.flushRows()
 }

@@ -66,7 +66,7 @@ func printItems[Item proto.Message](
 		}
 		addRow(t, item)
 	}
-	return t.flush()
+	return t.flushRows()
 }
 
 // printItemsJSON streams all pages as one object, which an error leaves incomplete.

@@ -33,7 +33,7 @@ func (p printer) printResult(message proto.Message, addRows func(*table)) error 
 	}
 	t := p.newTable()
 	addRows(t)
-	return t.flush()
+	return t.flushRows()
 }
 
 func (p printer) printJSON(message proto.Message) error {
@@ -64,7 +64,7 @@ func (t *table) addRow(cells ...string) {
 	_, err := fmt.Fprintln(t.writer, strings.Join(escaped, "\t"))
 	t.err = cmp.Or(t.err, err)
 	if t.rowCount++; t.rowCount%tableFlushRowCount == 0 {
-		t.err = t.flush()
+		t.err = t.flushRows()
 	}
 }
 
@@ -75,7 +75,7 @@ func (t *table) addField(name, value string) {
 	}
 }
 
-func (t *table) flush() error { return cmp.Or(t.err, t.writer.Flush()) }
+func (t *table) flushRows() error { return cmp.Or(t.err, t.writer.Flush()) }
 
 // escapeText replaces control, formatting and other unprintable characters with Go
 // escape sequences, so that stored text cannot drive the terminal or forge a row.
@@ -113,8 +113,8 @@ func formatBool(value bool) string {
 	return "no"
 }
 
-// formatHolder returns subject or, without one, group.
-func formatHolder(subject, group string) string {
+// formatGrantee returns subject or, without one, group.
+func formatGrantee(subject, group string) string {
 	if subject == "" && group != "" {
 		return "group " + group
 	}
@@ -152,7 +152,7 @@ func (t *table) addGrantHeader() {
 }
 
 func (t *table) addGrantRow(grant *pb.Grant) {
-	t.addRow(grant.GetGrantId(), formatHolder(grant.GetSubject(), grant.GetGroup()),
+	t.addRow(grant.GetGrantId(), formatGrantee(grant.GetSubject(), grant.GetGroup()),
 		formatActions(grant.GetActions(), grant.GetActionSets()), grant.GetResource(),
 		formatTimestamp(grant.GetExpiresAt()), formatBool(grant.GetRevokedIndex() != 0), grant.GetParentGrantId())
 }

@@ -39,7 +39,7 @@ With --json, print the status of one replica: the first to answer, or --node.`,
 		}
 		t := s.newTable()
 		t.addStatusRows(reports)
-		if err := t.flush(); err != nil || slices.ContainsFunc(reports, func(r admin.StatusReport) bool { return r.Err == nil }) {
+		if err := t.flushRows(); err != nil || slices.ContainsFunc(reports, func(r admin.StatusReport) bool { return r.Err == nil }) {
 			return err
 		}
 		return exitError(exitFailed)

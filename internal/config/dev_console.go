@@ -8,7 +8,7 @@ import (
 // DevConsoleKeyPath is the URL path at which a browser presents the dev console's key.
 const DevConsoleKeyPath = "/console/sign-in/key"
 
-// DevConsole configures the console of a dev cluster, at which the holder of a key can be any subject.
+// DevConsole configures the console of a dev cluster, at which anyone with a key can be any subject.
 type DevConsole struct {
 	// Listen is a loopback address for plain HTTP. If it is empty, there is no dev console.
 	Listen  string

@@ -62,8 +62,8 @@ func (o *OIDC) SetDefaults() {
 	}
 }
 
-// validate accepts nil, and empty optional fields.
-func (o *OIDC) validate() error {
+// validateFields accepts nil, and empty optional fields.
+func (o *OIDC) validateFields() error {
 	if o == nil {
 		return nil
 	}

@@ -27,7 +27,8 @@ func TestOIDCValidationNamesTheField(t *testing.T) {
 	} {
 		settings := &OIDC{Issuer: "https://id.example", ClientID: "grantd"}
 		test.edit(settings)
-		if err := settings.validate(); (err == nil) != (test.fragment == "") || err != nil && !strings.Contains(err.Error(), test.fragment) {
+		if err := settings.validateFields(); (err == nil) != (test.fragment == "") ||
+			err != nil && !strings.Contains(err.Error(), test.fragment) {
 			t.Errorf("%+v: got %v, expected %q", settings, err, test.fragment)
 		}
 	}

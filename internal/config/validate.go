@@ -29,9 +29,9 @@ func (c *Config) Validate() error {
 		validateAddress("grpc_listen", c.GRPCListen),
 		validateAddress("http_listen", c.HTTPListen),
 		validateNodes(c.Nodes),
-		c.OIDC.validate(),
-		c.Webhook.validate(),
-		c.SCIM.validate(c.OIDC),
+		c.OIDC.validateFields(),
+		c.Webhook.validateFields(),
+		c.SCIM.validateFields(c.OIDC),
 	}
 	for _, field := range append(c.listPathFields(), pathField{"cluster_id", &c.ClusterID}) {
 		if *field.value == "" {
@@ -64,7 +64,7 @@ func validateNodes(nodes []Node) error {
 	// would count one clock twice in the quorum interval.
 	ownerByValue := map[string]string{}
 	for _, node := range nodes {
-		if err := node.validate(); err != nil {
+		if err := node.validateFields(); err != nil {
 			return fmt.Errorf("node %q: %w", node.Name, err)
 		}
 		for _, value := range []string{
@@ -92,7 +92,7 @@ func validateNodes(nodes []Node) error {
 	return nil
 }
 
-func (n Node) validate() error {
+func (n Node) validateFields() error {
 	var urlProblem error
 	if parsed, err := url.Parse(n.HTTPURL); err != nil || parsed.Scheme != "https" || parsed.Host == "" {
 		urlProblem = fmt.Errorf("http_url is %q, expected https://HOST:PORT", n.HTTPURL)

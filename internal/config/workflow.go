@@ -22,8 +22,8 @@ type Webhook struct {
 	SecretFile string `json:"secret_file"`
 }
 
-// validate accepts nil.
-func (w *Webhook) validate() error {
+// validateFields accepts nil.
+func (w *Webhook) validateFields() error {
 	if w != nil && (w.URLFile == "" || w.SecretFile == "") {
 		return errors.New("webhook.url_file and webhook.secret_file are both required")
 	}
@@ -43,8 +43,8 @@ type SCIM struct {
 	KeyFile  string `json:"key_file,omitempty"`
 }
 
-// validate accepts nil.
-func (s *SCIM) validate(signIn *OIDC) error {
+// validateFields accepts nil.
+func (s *SCIM) validateFields(signIn *OIDC) error {
 	switch {
 	case s == nil:
 		return nil

@@ -71,8 +71,8 @@ type Replica struct {
 	// resourceStatus is nil until the first measurement.
 	resourceStatus atomic.Pointer[pb.ResourceStatus]
 
-	// mutex is the Node's thread. Whichever goroutine has an event runs the
-	// Node itself, which saves the wake-up of a dedicated one.
+	// mutex serializes the calls of node, so "the Node's thread" is the goroutine that has locked it.
+	// A goroutine with an event calls node itself, which saves the wake-up of a dedicated goroutine.
 	mutex    sync.Mutex
 	node     *protocol.Node
 	cooldown *time.Timer

@@ -525,7 +525,7 @@ func (x *MembershipChange) GetMembers() []*Member {
 type ColdStart struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Members []*Member              `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
-	// The node directory and the admins of an empty state; ignored by any other.
+	// The node list and the admins of an empty state; ignored by any other.
 	Nodes  []*grantdv1.Node `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Admins []string         `protobuf:"bytes,3,rep,name=admins,proto3" json:"admins,omitempty"`
 	// Acknowledged writes may be missing: close all retry windows and suspend all grants.

@@ -654,7 +654,7 @@ func (x *StoredEvidenceReference) GetMaxAgeNanos() int64 {
 	return 0
 }
 
-// StoredNodes is the node directory.
+// StoredNodes is the node list.
 type StoredNodes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nodes         []*grantdv1.Node       `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
@@ -1086,7 +1086,7 @@ func (x *StoredAssignments) GetMigrated() bool {
 	return false
 }
 
-// StoredSubjectHistory exists for a subject that a user of the directory has given up.
+// StoredSubjectHistory exists for a subject that a user of the SCIM directory has given up.
 type StoredSubjectHistory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// That user, unless another has had the subject since.

@@ -63,7 +63,7 @@ func TestNoRestartAdmitsALargeStepOfAllWitnesses(t *testing.T) {
 			time.Sleep(expiryWait)
 			s.requireUndecidedChecks(s.live, voters...)
 		}
-		// A step of over max_unconfirmed_outage would hold the cold start, so that no baseline is tested.
+		// A step of over max_unconfirmed_outage would block the cold start, so that no baseline is tested.
 		s.setWitnessFaults(witness.Fault{Offset: 20 * time.Second}, voters...)
 		s.injectEach("reboot", "a1", "b1", "c1")
 		// A revoke needs no clock, so its success shows that the cold start is complete.

@@ -110,15 +110,15 @@ func TestTwoLyingWitnessesStopNoOtherNode(t *testing.T) {
 		t.Run(strings.Join(offsets[:], " and "), func(t *testing.T) {
 			runOnLeaderAndFollower(t, scenarioOptions{}, func(s *scenario, node string) {
 				falsetickers := []string{node, listOtherVoters(node, s.getLeader())[0]}
-				honest := listOtherVoters(falsetickers...)
+				truechimers := listOtherVoters(falsetickers...)
 				for index, falseticker := range falsetickers {
 					s.inject("witness --offset=%s %s", offsets[index], falseticker)
 				}
 				// After the reboot, the falsetickers have no earlier interval that contradicts them.
 				for _, verb := range []string{"start", "reboot"} {
 					s.injectEach(verb, falsetickers...)
-					s.requireService(honest...)
-					s.requireExpiry(honest...)
+					s.requireService(truechimers...)
+					s.requireExpiry(truechimers...)
 					s.requireUndecidedChecks(s.live, falsetickers...)
 				}
 				s.injectEach("witness", falsetickers...)

@@ -101,7 +101,7 @@ func TestMachineThatMissedTimeFormsNoMajority(t *testing.T) {
 }
 
 // takeMemoryImage kills the replica of node, and copies its disk, its saved mark and its witness's
-// page. resume restores all three, so that the mark vouches for the old disk, and starts the replica.
+// page. resume restores all three, so that the mark matches the old disk, and starts the replica.
 func (s *scenario) takeMemoryImage(node string) (resume func()) {
 	s.t.Helper()
 	s.inject("kill %s", node)

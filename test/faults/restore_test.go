@@ -80,21 +80,21 @@ func TestColdStartKeepsTheLastCopyOfARevoke(t *testing.T) {
 		t.Run(restoreVerb, func(t *testing.T) {
 			runScenario(t, scenarioOptions{}, func(s *scenario) {
 				// The cold start's coordinator, a1, is among the nodes that miss the revoke.
-				missed, restored, lastHolder := []string{"a1", "a2"}, []string{"b1", "b2"}, "c1"
+				missed, restored, lastCopyNode := []string{"a1", "a2"}, []string{"b1", "b2"}, "c1"
 				target := s.requireGrant("a1")
 				s.injectEach("backup-disk", restored...)
 				s.injectEach("kill", missed...)
 				revoke := newRevoke(target)
-				result := s.requireWrite(lastHolder, revoke)
+				result := s.requireWrite(lastCopyNode, revoke)
 				s.injectEach("kill", listOtherVoters(missed...)...)
 
 				s.injectEach(restoreVerb, restored...)
 				s.injectEach("reboot", missed...)
 				s.requireExplanation("a1", "no answer from c1", "Start or reconnect c1")
 				time.Sleep(expiryWait)
-				s.requireUndecided(target, listOtherVoters(lastHolder)...)
+				s.requireUndecided(target, listOtherVoters(lastCopyNode)...)
 
-				s.inject("reboot %s", lastHolder)
+				s.inject("reboot %s", lastCopyNode)
 				s.requireReason(target, pb.Reason_REVOKED, voters...)
 				s.requireRetry(revoke, result, voters...)
 			})

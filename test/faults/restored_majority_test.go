@@ -91,7 +91,7 @@ func TestThreeDisksRestoredAcrossARebootAreDetected(t *testing.T) {
 	})
 }
 
-func TestLongOutageHoldsTheColdStart(t *testing.T) {
+func TestLongOutageBlocksTheColdStart(t *testing.T) {
 	runScenario(t, scenarioOptions{}, func(s *scenario) {
 		// No outage is this short.
 		s.updateConfigs(func(c *config.Config) { c.MaxUnconfirmedOutage = new(config.Duration(time.Millisecond)) })

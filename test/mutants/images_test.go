@@ -152,7 +152,7 @@ var imageMutants = []mutant{
 		expectedFailure: serviceDoesNotReturn,
 	},
 	{
-		name:            "memory images vouch for each other",
+		name:            "memory images confirm each other",
 		edits:           []edit{{"protocol/links.go", "n.isDiskProved = false", ""}},
 		scenario:        "TestMajorityOfMemoryImagesWaitsForAnOperator",
 		expectedFailure: revokedGrantAllowed,
@@ -216,7 +216,7 @@ var imageMutants = []mutant{
 		expectedFailure: imageAnswersRead,
 	},
 	{
-		name:            "two voters vouch for a gap",
+		name:            "two voters confirm a gap",
 		edits:           []edit{{"protocol/continuity/missed_time.go", "judgeCount = 3", "judgeCount = 2"}},
 		scenario:        "TestTwoImagesFormNoMajorityWithAFrozenSite",
 		expectedFailure: minorityDecidesWrite,

@@ -231,19 +231,19 @@ func TestDoubleClickRevokesOneGrantAfterConfirmation(t *testing.T) {
 
 func TestFirstRevokeButtonIsForTheGrantInTheURL(t *testing.T) {
 	runOnEachDevice(t, func(t *testing.T, s *consoleSession) {
-		holder, grandchild := s.subject+"-holder", s.subject+"-job"
-		childID := s.delegateGrant(t, s.subject, s.createGrant("app/**"), holder, "app/web/**", "1")
-		s.delegateGrant(t, holder, childID, grandchild, "app/web/canary", "0")
+		grantee, grandchild := s.subject+"-grantee", s.subject+"-job"
+		childID := s.delegateGrant(t, s.subject, s.createGrant("app/**"), grantee, "app/web/**", "1")
+		s.delegateGrant(t, grantee, childID, grandchild, "app/web/canary", "0")
 		s.openURL(s.getDevURL(0, "grants/"+childID))
 		s.clickAndLoad(".tree .danger")
 		s.requireCheckReason(s.subject, "app/web", "ALLOWED")
-		s.requireCheckReason(holder, "app/web", "ALLOWED")
-		s.waitForText("#confirmation", holder, "app/web/**", grandchild)
+		s.requireCheckReason(grantee, "app/web", "ALLOWED")
+		s.waitForText("#confirmation", grantee, "app/web/**", grandchild)
 		s.saveScreenshot("revoke-" + path.Base(t.Name()))
 		s.clickAndLoad("#confirmation .danger")
-		s.waitForText(".tree .selected", holder, "revoked")
+		s.waitForText(".tree .selected", grantee, "revoked")
 		s.requireCheckReason(s.subject, "app/web", "ALLOWED")
-		s.requireCheckReason(holder, "app/web", "REVOKED")
+		s.requireCheckReason(grantee, "app/web", "REVOKED")
 	})
 }
 

@@ -187,17 +187,17 @@ func TestShorterMembershipIsNotReportedAsTheNewEnd(t *testing.T) {
 
 func TestGroupDeletionCountsAllThatEnds(t *testing.T) {
 	s, team := startAdminSession(t)
-	parent, member, outsider := team+"-parent", "user:"+team, "user:"+team+"-outsider"
-	for group, subject := range map[string]string{team: member, parent: outsider} {
+	parent, member, nonMember := team+"-parent", "user:"+team, "user:"+team+"-nonmember"
+	for group, subject := range map[string]string{team: member, parent: nonMember} {
 		s.runAsAdmin(t, "group", "create", group)
 		s.runAsAdmin(t, "group", "add-member", group, subject, "--ttl", "2h")
 		s.runAsAdmin(t, "entitlement", "create", group, "read", group, "--requester-stored-group", group, "--break-glass")
 	}
 	s.runAsAdmin(t, "group", "add-member", parent, "--member-group", team, "--ttl", "2h")
-	s.runAsAdmin(t, "entitlement", "create", team+"-reviewed", "read", "db", "--requester", outsider, "--approver-stored-group", team)
+	s.runAsAdmin(t, "entitlement", "create", team+"-reviewed", "read", "db", "--requester", nonMember, "--approver-stored-group", team)
 	parentGrantID := findGrantID(t, s.runAsAdmin(t, "grant", "--group", parent, "read", "logs", "--ttl", "1h", "--delegation-depth", "1"))
 	s.runAs(member, "request", team, "--justification", "incident")
-	for _, subject := range []string{member, outsider} {
+	for _, subject := range []string{member, nonMember} {
 		s.runAs(subject, "request", parent, "--justification", "incident")
 		s.runAs(subject, "delegate", parentGrantID, subject+"-job", "read", "logs")
 	}
@@ -205,7 +205,7 @@ func TestGroupDeletionCountsAllThatEnds(t *testing.T) {
 	requireText(t, s.getPage("group/delete?group="+team), "2 running elevations, 1 delegation, 0 grants and 1 membership",
 		team+" names this group. Nobody can request it", team+"-reviewed names this group. No request can be approved")
 	requireText(t, s.getCommandOutput("group", "delete", team), `entitlement "`+team+`-reviewed" names the deleted group`)
-	for subject, expected := range map[string]string{member: "REVOKED", outsider: "ALLOWED"} {
+	for subject, expected := range map[string]string{member: "REVOKED", nonMember: "ALLOWED"} {
 		requireText(t, s.getCommandOutput("check", subject, "read", parent), expected)
 		requireText(t, s.getCommandOutput("check", subject+"-job", "read", "logs"), expected)
 	}
@@ -221,8 +221,8 @@ func TestSuspensionCountsDelegationsAndNamesWhatRemains(t *testing.T) {
 	s.runAs(name, "grant", name+"-friend", "read", "db/orders", "--ttl", "5m")
 	s.runAsAdmin(t, "group", "create", name, "--admin", name)
 	s.runAsAdmin(t, "group", "add-member", name, name, "--ttl", "2h")
-	for _, holderFlag := range []string{"--subject", "--group"} {
-		rootID := findGrantID(t, s.runAsAdmin(t, "grant", holderFlag, name, "read", "logs", "--ttl", "1h", "--delegation-depth", "2"))
+	for _, granteeFlag := range []string{"--subject", "--group"} {
+		rootID := findGrantID(t, s.runAsAdmin(t, "grant", granteeFlag, name, "read", "logs", "--ttl", "1h", "--delegation-depth", "2"))
 		childID := findGrantID(t, s.runAs(name, "delegate", rootID, name+"-pipeline", "read", "logs", "--delegation-depth", "1"))
 		s.runAs(name+"-pipeline", "delegate", childID, name+"-job", "read", "logs")
 	}

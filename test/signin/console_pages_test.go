@@ -158,18 +158,18 @@ func testSuspension(s *consoleSession) {
 	s.requirePage("subject", "Reinstate", "Delegation quota")
 	s.openPage("explain?action=deploy&resource=other&subject=" + leaked)
 	s.waitForText("#verdict", "the subject is suspended")
-	s.clickAndLoad("#verdict .holder")
+	s.clickAndLoad("#verdict .grantee")
 	s.clickAndLoad(`a[href*="reinstate"]`)
 	s.submitValues()
 	s.runAsAdmin(s.t, "grant", leaked, "deploy", "app", "--ttl", "1h")
 }
 
 func testExplanation(s *consoleSession) {
-	name, holder := newUniqueName(), s.subject+"-pipeline"
+	name, grantee := newUniqueName(), s.subject+"-pipeline"
 	s.runAsAdmin(s.t, "role", "add", s.subject, "auditor")
 	parentID := s.createGrant(name + "/**")
-	s.delegateGrant(s.t, s.subject, parentID, holder, name+"/orders/**", "0")
-	explanationPath := "explain?action=deploy&resource=" + name + "/orders/1&subject=" + holder
+	s.delegateGrant(s.t, s.subject, parentID, grantee, name+"/orders/**", "0")
+	explanationPath := "explain?action=deploy&resource=" + name + "/orders/1&subject=" + grantee
 	for correct, typo := range map[string]string{"deploy": "Deploy", "orders": "ordres", "pipeline": "pipline"} {
 		s.openPage(strings.Replace(explanationPath, correct, typo, 1))
 		s.requirePage("typo", "Did you mean")

@@ -201,8 +201,8 @@ func TestDevConsoleInChromium(t *testing.T) {
 }
 
 // delegateGrant returns the new grant's ID.
-func (f *fixture) delegateGrant(t *testing.T, holder, parentID, subject, resource, depth string) string {
-	credentials, err := f.cluster.IssueCredentials(holder)
+func (f *fixture) delegateGrant(t *testing.T, delegator, parentID, subject, resource, depth string) string {
+	credentials, err := f.cluster.IssueCredentials(delegator)
 	harness.RequireNoError(t, err)
 	return findMatch(
 		t,

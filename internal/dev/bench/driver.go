@@ -202,7 +202,7 @@ func (d *Driver) runLoadAtRate(ctx context.Context, checkRate float64) *Measurem
 // startLoad starts the traffic of window. Its checks also go to phase, unless that is nil.
 func (d *Driver) startLoad(ctx context.Context, window window, checkRate float64, phase *phaseMeter) (waitForEnd func() *Measurement) {
 	waitForRecord := d.startRecordedLoad(ctx, window, checkRate, phase)
-	return func() *Measurement { return waitForRecord().summarize() }
+	return func() *Measurement { return waitForRecord().summarizeLoad() }
 }
 
 func (d *Driver) startRecordedLoad(ctx context.Context, window window, checkRate float64, phase *phaseMeter) func() *loadRecord {

@@ -58,16 +58,16 @@ func runFaults(
 	duration time.Duration,
 ) (records []FaultRecord, skipped []string, err error) {
 	slot := duration / time.Duration(len(faults))
-	holdTime := slot * 2 / 5
+	faultDuration := slot * 2 / 5
 	for i, fault := range faults {
 		if wait.Sleep(ctx, time.Until(start.Add(slot*time.Duration(i)+slot/5))) != nil {
 			return records, skipped, ctx.Err()
 		}
-		if time.Since(start)+holdTime > duration {
+		if time.Since(start)+faultDuration > duration {
 			skipped = append(skipped, fault.Name)
 			continue
 		}
-		record, err := holdFault(ctx, fault, start, holdTime)
+		record, err := injectAndRepairFault(ctx, fault, start, faultDuration)
 		if err != nil {
 			return records, skipped, err
 		}
@@ -76,14 +76,14 @@ func runFaults(
 	return records, skipped, nil
 }
 
-// holdFault injects fault, and repairs it after holdTime. The times of the record count from start.
-func holdFault(ctx context.Context, fault Fault, start time.Time, holdTime time.Duration) (FaultRecord, error) {
+// injectAndRepairFault injects fault, and repairs it after faultDuration. The times of the record count from start.
+func injectAndRepairFault(ctx context.Context, fault Fault, start time.Time, faultDuration time.Duration) (FaultRecord, error) {
 	record := FaultRecord{Name: fault.Name, StartSecond: time.Since(start).Seconds()}
 	nodes, repair, err := fault.Inject(ctx)
 	if err != nil {
 		return record, fmt.Errorf("inject fault %q: %w", fault.Name, err)
 	}
-	_ = wait.Sleep(ctx, holdTime)
+	_ = wait.Sleep(ctx, faultDuration)
 	record.Nodes, record.RepairSecond = nodes, time.Since(start).Seconds()
 	// An interrupted run must not leave the cluster faulty.
 	repairContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), recoveryTimeout)

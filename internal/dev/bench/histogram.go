@@ -67,7 +67,7 @@ func (h *histogram) addHistogram(other *histogram) {
 	h.failedCount.Add(other.failedCount.Load())
 }
 
-func (h *histogram) summarize() Latency {
+func (h *histogram) summarizeLatency() Latency {
 	failedCount := h.failedCount.Load()
 	count := failedCount
 	for i := range h.buckets {

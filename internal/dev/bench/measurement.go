@@ -96,7 +96,7 @@ type loadRecord struct {
 	usage  usage
 }
 
-func (l *loadRecord) summarize() *Measurement {
+func (l *loadRecord) summarizeLoad() *Measurement {
 	used := l.usage
 	m := &Measurement{
 		StartTime: time.Unix(0, int64(l.window.start)).UTC(), DurationSeconds: max(used.elapsed, 0).Seconds(),
@@ -127,8 +127,12 @@ func (l *loadRecord) summarize() *Measurement {
 	m.ChecksPerSecond = computeRatio(float64(m.CheckCount-m.FailedCheckCount), m.DurationSeconds)
 	m.WritesPerSecond = computeRatio(float64(writeCount-m.FailedWriteCount), m.DurationSeconds)
 	m.DeniedShare, m.ContendedShare = computeRatio(deniedCount, m.CheckCount), computeRatio(contendedCount, m.CheckCount)
-	m.ServerUsage = total.summarize(m.CheckCount)
-	m.Generator = GeneratorUsage{lateness.summarize(), computeRatio(used.generatorCPUTime.Seconds(), m.DurationSeconds), used.generatorGCCount}
+	m.ServerUsage = total.summarizeUsage(m.CheckCount)
+	m.Generator = GeneratorUsage{
+		lateness.summarizeLatency(),
+		computeRatio(used.generatorCPUTime.Seconds(), m.DurationSeconds),
+		used.generatorGCCount,
+	}
 	return m
 }
 
@@ -147,9 +151,9 @@ func (m *Measurement) addSite(site SiteMeasurement) {
 
 func newSiteMeasurement(meter *siteMeter, servers *siteUsage) SiteMeasurement {
 	site := SiteMeasurement{
-		Site: meter.name, Uncontended: meter.classes[uncontendedClass].summarize(),
-		Contended: meter.classes[contendedClass].summarize(), AfterAck: meter.classes[afterAcknowledgementClass].summarize(),
-		Grants: meter.grants.summarize(), Retries: meter.retries.summarize(),
+		Site: meter.name, Uncontended: meter.classes[uncontendedClass].summarizeLatency(),
+		Contended: meter.classes[contendedClass].summarizeLatency(), AfterAck: meter.classes[afterAcknowledgementClass].summarizeLatency(),
+		Grants: meter.grants.summarizeLatency(), Retries: meter.retries.summarizeLatency(),
 		LongestOutage: toMilliseconds(meter.getLongestOutage()),
 	}
 	var total secondMeter
@@ -158,7 +162,7 @@ func newSiteMeasurement(meter *siteMeter, servers *siteUsage) SiteMeasurement {
 		total.checks.addHistogram(&second.checks)
 		total.lateChecks.addHistogram(&second.lateChecks)
 		total.revokes.addHistogram(&second.revokes)
-		checks := second.checks.summarize()
+		checks := second.checks.summarizeLatency()
 		site.WorstSecondP99 = max(site.WorstSecondP99, checks.P99)
 		site.Series = append(site.Series, SecondMeasurement{
 			i,
@@ -166,18 +170,18 @@ func newSiteMeasurement(meter *siteMeter, servers *siteUsage) SiteMeasurement {
 			checks.FailedCount,
 			checks.P50,
 			checks.P99,
-			second.revokes.summarize().Max,
+			second.revokes.summarizeLatency().Max,
 			computeRatio(servers.residentBytes[i], mebibyte),
 			second.summarizeWithoutDeadline().P99,
 		})
 	}
-	site.Checks, site.Revokes = total.checks.summarize(), total.revokes.summarize()
+	site.Checks, site.Revokes = total.checks.summarizeLatency(), total.revokes.summarizeLatency()
 	site.NoDeadline = total.summarizeWithoutDeadline()
-	site.ServerUsage = servers.summarize(site.Checks.Count)
+	site.ServerUsage = servers.summarizeUsage(site.Checks.Count)
 	return site
 }
 
-func (u *siteUsage) summarize(checkCount uint64) ServerUsage {
+func (u *siteUsage) summarizeUsage(checkCount uint64) ServerUsage {
 	return ServerUsage{
 		LeaseShare:  computeRatio(u.leaseCheckCount, u.leaseCheckCount+u.quorumCheckCount),
 		CPUPerCheck: computeRatio(uint64(u.cpuTime.Microseconds()), checkCount),

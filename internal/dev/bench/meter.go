@@ -75,8 +75,8 @@ func (s *secondMeter) summarizeWithoutDeadline() Latency {
 	var merged histogram
 	merged.addHistogram(&s.checks)
 	merged.addHistogram(&s.lateChecks)
-	merged.failedCount.Add(-s.lateChecks.summarize().Count)
-	return merged.summarize()
+	merged.failedCount.Add(-s.lateChecks.summarizeLatency().Count)
+	return merged.summarizeLatency()
 }
 
 func newSiteMeter(name string, w window) *siteMeter {

@@ -19,7 +19,7 @@ import (
 // The scenarios of this file make single checks or writes expensive, with groups and action sets that an admin prepares.
 const (
 	noisyTeamCount, noisyDepartmentCount, noisyApplicationCount = 20_000, 200, 2000
-	// shapesPerGroup is the most that one caller may delegate to a holder.
+	// shapesPerGroup is the most that one caller may delegate to a grantee.
 	shapesPerGroup = 16
 	fullBatchSize  = 10_000
 )

@@ -29,7 +29,7 @@ func (c *noisyCaller) repeatReads(ctx context.Context, read noisyAction, isDone 
 	for {
 		select {
 		case <-isDone:
-			return latencies.summarize()
+			return latencies.summarizeLatency()
 		case <-time.After(neighborReadInterval):
 			start := time.Now()
 			err := read(c, ctx)

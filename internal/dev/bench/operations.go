@@ -64,7 +64,10 @@ func measureOperations(ctx context.Context, driver *Driver, options *Options, re
 	})
 	err = group.Wait()
 	for _, cell := range cells {
-		result.Operations = append(result.Operations, OperationLatency{cell.operation.name, cell.transport.name, cell.latencies.summarize()})
+		result.Operations = append(
+			result.Operations,
+			OperationLatency{cell.operation.name, cell.transport.name, cell.latencies.summarizeLatency()},
+		)
 	}
 	return err
 }

@@ -68,7 +68,7 @@ func runOutage(ctx context.Context, fault Fault, start time.Time, schedule outag
 	if err := wait.Sleep(ctx, time.Until(start.Add(schedule.fault))); err != nil {
 		return nil, err
 	}
-	record, err := holdFault(ctx, fault, start, schedule.end-schedule.fault)
+	record, err := injectAndRepairFault(ctx, fault, start, schedule.end-schedule.fault)
 	if err != nil {
 		return nil, err
 	}

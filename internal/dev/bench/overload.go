@@ -112,7 +112,7 @@ func runOverloadPhases(ctx context.Context, neighbor *Driver, capacity float64, 
 	waitForPeak, waitForRecovery := start(peak, overloadFactor*capacity), start(recovery, recoveryFactor*capacity)
 	result := OverloadResult{Capacity: capacity, Caller: waitForPeak(), Neighbor: waitForNeighbor()}
 	waitForRecovery()
-	result.Peak, result.Recovery = peak.summarize(), recovery.summarize()
+	result.Peak, result.Recovery = peak.summarizePhase(), recovery.summarizePhase()
 	return result
 }
 

@@ -60,9 +60,9 @@ func (m *phaseMeter) addCall(scheduled history.Time, latency time.Duration, fail
 	}
 }
 
-func (m *phaseMeter) summarize() OverloadPhase {
+func (m *phaseMeter) summarizePhase() OverloadPhase {
 	phase := OverloadPhase{
-		Successes: m.successes.summarize(), Refusals: m.refusals.summarize(),
+		Successes: m.successes.summarizeLatency(), Refusals: m.refusals.summarizeLatency(),
 		UnsentCount: m.unsentCount.Load(), ErrorCount: m.errorCount.Load(), LastFailure: Milliseconds(m.lastFailure.Load()),
 	}
 	seconds, completedCount := time.Duration(m.end-m.start).Seconds(), phase.Successes.Count-m.overrunCount.Load()

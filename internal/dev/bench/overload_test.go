@@ -43,7 +43,7 @@ func TestGoodputCountsOnlyTimelySuccessesWithinThePhase(t *testing.T) {
 	for _, failure := range []string{apierror.Overloaded, generatorLimit, apierror.NoQuorum} {
 		meter.addCall(100*millisecond, 0, failure)
 	}
-	phase := meter.summarize()
+	phase := meter.summarizePhase()
 	expected := OverloadPhase{
 		OfferedRate: 6,
 		Throughput:  2,

@@ -180,7 +180,7 @@ func (p *population) newGrantWrite(n grantNumber, lifetime time.Duration, now hi
 	if isSubtree(n) {
 		resource += "/**"
 	}
-	subject, group := p.getHolder(n)
+	subject, group := p.getGrantee(n)
 	if parent == 0 {
 		actions, sets := p.getRootActions(n)
 		request := &pb.GrantRequest{

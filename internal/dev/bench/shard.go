@@ -167,7 +167,7 @@ func (d *shardedDriver) runLoadAtRate(ctx context.Context, checkRate float64) *M
 			load.meters[i].addSnapshot(snapshot)
 		}
 	}
-	return load.summarize()
+	return load.summarizeLoad()
 }
 
 func (d *shardedDriver) ReadBack(context.Context) error {

@@ -116,8 +116,8 @@ func (p *population) getMembership(n grantNumber) *membershipState {
 	return &memberships[p.hashValue(uint64(n), traitGroup)>>32%uint64(len(memberships))]
 }
 
-// getHolder returns either the subject or the group of a grant. Each level of nesting is half as likely as the one below it.
-func (p *population) getHolder(n grantNumber) (subject, group string) {
+// getGrantee returns either the subject or the group of a grant. Each level of nesting is half as likely as the one below it.
+func (p *population) getGrantee(n grantNumber) (subject, group string) {
 	membership := p.getMembership(n)
 	if membership == nil {
 		return p.getSubject(n), ""

@@ -117,7 +117,7 @@ func (q *delayQueue) takeDueChunks() (buffers net.Buffers, isLast bool) {
 	return buffers, isLast
 }
 
-// discardChunks wakes both goroutines for good.
+// discardChunks wakes both goroutines, which never wait again.
 func (q *delayQueue) discardChunks() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

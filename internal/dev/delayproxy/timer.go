@@ -24,7 +24,7 @@ func sleepUntil(ctx context.Context, deadline time.Time) bool {
 		return true
 	}
 	if timer, err := acquireTimer(); err == nil {
-		keepOpen := context.AfterFunc(ctx, timer.close)
+		keepOpen := context.AfterFunc(ctx, timer.closeTimer)
 		err = timer.sleepUntil(deadline)
 		if keepOpen() {
 			releaseTimer(timer)
@@ -50,7 +50,7 @@ func releaseTimer(timer preciseTimer) {
 	select {
 	case idleTimers <- timer:
 	default:
-		timer.close()
+		timer.closeTimer()
 	}
 }
 
@@ -86,4 +86,4 @@ func (t preciseTimer) sleepUntil(deadline time.Time) error {
 	return errors.Join(err, setError)
 }
 
-func (t preciseTimer) close() { _ = t.file.Close() }
+func (t preciseTimer) closeTimer() { _ = t.file.Close() }

@@ -77,7 +77,7 @@ func (t *demoRun) showGrant(ctx context.Context) *pb.Grant {
 
 func (t *demoRun) showDelegation(ctx context.Context, parent *pb.Grant) {
 	t.printHeading("Delegate", "Alice passes on a part of her grant. She cannot pass on more than she has.")
-	holder := t.connectClient(ctx, func() (*client.Client, error) {
+	delegator := t.connectClient(ctx, func() (*client.Client, error) {
 		credentials, err := t.cluster.IssueCredentials(alice)
 		if err != nil {
 			return nil, err
@@ -85,7 +85,7 @@ func (t *demoRun) showDelegation(ctx context.Context, parent *pb.Grant) {
 		return t.cluster.NewClient("b", credentials)
 	})
 	delegateAction := func(action string) (*pb.WriteResult, error) {
-		return holder.Delegate(
+		return delegator.Delegate(
 			ctx,
 			&pb.DelegateRequest{ParentGrantId: parent.GetGrantId(), Subject: robot, Resource: "repo/build/**", Actions: []string{action}},
 		)

@@ -174,8 +174,8 @@ func (c *Cluster) WaitUntilReady(ctx context.Context, names ...string) error {
 	return c.waitForNodes(ctx, names, func(string, string) error { return nil })
 }
 
-// waitForNodes calls handleHold each time that a node reports unverified disks.
-func (c *Cluster) waitForNodes(ctx context.Context, names []string, handleHold func(name, recoverySubject string) error) error {
+// waitForNodes calls handleUnverifiedDisks each time that a node reports unverified disks.
+func (c *Cluster) waitForNodes(ctx context.Context, names []string, handleUnverifiedDisks func(name, recoverySubject string) error) error {
 	for _, name := range names {
 		err := pollUntilDone(ctx, func() (bool, error) {
 			// A node can be waiting for another one that has exited.
@@ -189,8 +189,8 @@ func (c *Cluster) waitForNodes(ctx context.Context, names []string, handleHold f
 				return false, fmt.Errorf("node %s is not ready: %w", name, err)
 			}
 			if status.GetDisksUnverified() {
-				hold := fmt.Errorf("node %s waits for %s. %s", name, status.GetWaitingFor(), status.GetOperatorAction())
-				return false, errors.Join(hold, handleHold(name, status.GetRecoverySubject()))
+				blocked := fmt.Errorf("node %s waits for %s. %s", name, status.GetWaitingFor(), status.GetOperatorAction())
+				return false, errors.Join(blocked, handleUnverifiedDisks(name, status.GetRecoverySubject()))
 			}
 			if !status.GetReady() {
 				return false, fmt.Errorf(

@@ -43,7 +43,7 @@ func areDisksUnchanged(directory string) bool {
 	return errors.Is(err, fs.ErrNotExist) || err == nil && bytes.Equal(stoppedMarks, readSavedMarks(directory))
 }
 
-// waitForVoters waits until they are ready. If canConfirm is true, it ends a hold of their cold start.
+// waitForVoters waits until they are ready. If canConfirm is true, it unblocks their cold start.
 func (c *Cluster) waitForVoters(ctx context.Context, canConfirm bool) error {
 	err := c.waitForNodes(ctx, Voters, func(name, recoverySubject string) error {
 		if !canConfirm {

@@ -49,7 +49,7 @@ func startNetwork(options Options) (*network, error) {
 		err = config.WriteJSON(portsPath, ports.portsByName)
 	}
 	if err != nil {
-		n.close()
+		n.closeProxies()
 		return nil, err
 	}
 	return n, nil
@@ -146,13 +146,13 @@ func (n *network) blockLinks(from, to []string) {
 	}
 }
 
-func (n *network) heal() {
+func (n *network) healPartitions() {
 	for _, proxy := range n.proxiesByLink {
 		proxy.SetBlocked(false)
 	}
 }
 
-func (n *network) close() {
+func (n *network) closeProxies() {
 	for _, proxy := range n.proxies {
 		_ = proxy.Close()
 	}

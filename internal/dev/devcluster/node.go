@@ -65,21 +65,21 @@ func (n *supervisedNode) handleRequest(ctx context.Context, call request) error 
 	switch call.Verb {
 	case verbUp:
 		if n.replica.isPaused() {
-			return errors.Join(n.start(), n.resume(ctx))
+			return errors.Join(n.startNode(), n.resumeNode(ctx))
 		}
-		return n.start()
+		return n.startNode()
 	case verbStart:
-		return n.start()
+		return n.startNode()
 	case verbKill:
-		n.replica.kill()
+		n.replica.killProcess()
 		return nil
 	case verbKillWitness:
-		n.witness.kill()
+		n.witness.killProcess()
 		return nil
 	case verbStop:
-		return n.replica.stop()
+		return n.replica.stopProcess()
 	case verbPause:
-		return n.replica.pause()
+		return n.replica.pauseProcess()
 	case verbPauseReplica:
 		return n.replica.pauseWithoutChildren()
 	case verbPauseChecks:
@@ -87,15 +87,15 @@ func (n *supervisedNode) handleRequest(ctx context.Context, call request) error 
 	case verbKillChecks:
 		return n.replica.signalChildren(syscall.SIGKILL)
 	case verbResume:
-		return n.resume(ctx)
+		return n.resumeNode(ctx)
 	case verbReboot:
-		return n.reboot(func() error { return nil })
+		return n.rebootNode(func() error { return nil })
 	case verbBackupDisk:
 		return n.backUpDisk()
 	case verbRestoreDisk:
 		return n.restoreDisk()
 	case verbWipeDisk:
-		return n.reboot(n.emptyDataDirectory)
+		return n.rebootNode(n.emptyDataDirectory)
 	case verbWitness:
 		return n.setWitnessFault(ctx, call.WitnessFault)
 	case verbHostClock:
@@ -105,35 +105,35 @@ func (n *supervisedNode) handleRequest(ctx context.Context, call request) error 
 	}
 }
 
-func (n *supervisedNode) start() error {
+func (n *supervisedNode) startNode() error {
 	if n.replica.getRunning() == nil {
 		n.pendingHostClockFault = nil // A new process reads the fault file.
 	}
-	return errors.Join(n.witness.start(), n.replica.start())
+	return errors.Join(n.witness.startProcess(), n.replica.startProcess())
 }
 
-func (n *supervisedNode) resume(ctx context.Context) error {
-	if err := n.replica.resume(); err != nil || n.pendingHostClockFault == nil {
+func (n *supervisedNode) resumeNode(ctx context.Context) error {
+	if err := n.replica.resumeProcess(); err != nil || n.pendingHostClockFault == nil {
 		return err
 	}
 	return n.setHostClockFault(ctx, *n.pendingHostClockFault)
 }
 
-// reboot calls changeDisk while neither process is running.
-func (n *supervisedNode) reboot(changeDisk func() error) error {
-	n.replica.kill()
-	n.witness.kill()
+// rebootNode calls changeDisk while neither process is running.
+func (n *supervisedNode) rebootNode(changeDisk func() error) error {
+	n.replica.killProcess()
+	n.witness.killProcess()
 	if err := changeDisk(); err != nil {
 		return err
 	}
-	return n.start()
+	return n.startNode()
 }
 
 // shutDown stops the witness last, because a stopping replica still writes its disk mark.
 func (n *supervisedNode) shutDown() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if err := errors.Join(n.replica.stop(), n.witness.stop()); err != nil {
+	if err := errors.Join(n.replica.stopProcess(), n.witness.stopProcess()); err != nil {
 		slog.Warn("a node did not stop gracefully", "error", err)
 	}
 }
@@ -152,10 +152,10 @@ func (n *supervisedNode) backUpDisk() error {
 // copyDataDirectory copies the files as a crash at one instant would leave them.
 func (n *supervisedNode) copyDataDirectory(destination string) (err error) {
 	if n.replica.getRunning() != nil && !n.replica.isPaused() {
-		if err := n.replica.pause(); err != nil {
+		if err := n.replica.pauseProcess(); err != nil {
 			return err
 		}
-		defer func() { err = errors.Join(err, n.replica.resume()) }()
+		defer func() { err = errors.Join(err, n.replica.resumeProcess()) }()
 	}
 	return os.CopyFS(destination, os.DirFS(n.dataDirectory))
 }
@@ -164,7 +164,7 @@ func (n *supervisedNode) restoreDisk() error {
 	if isAbsent(n.backupPath) {
 		return errors.New("the node has no backup; make one with backup-disk")
 	}
-	return n.reboot(func() error {
+	return n.rebootNode(func() error {
 		if err := n.emptyDataDirectory(); err != nil {
 			return err
 		}

@@ -76,8 +76,8 @@ func (p *process) isPaused() bool {
 	return running != nil && running.isPaused
 }
 
-// start does nothing if the process is running or has no arguments.
-func (p *process) start() error {
+// startProcess does nothing if the process is running or has no arguments.
+func (p *process) startProcess() error {
 	if p.getRunning() != nil || p.arguments == nil {
 		return nil
 	}
@@ -115,16 +115,16 @@ func (p *process) start() error {
 	return nil
 }
 
-// kill returns once the process is not running.
-func (p *process) kill() {
+// killProcess returns once the process is not running.
+func (p *process) killProcess() {
 	if running := p.getRunning(); running != nil {
 		_ = running.command.Process.Kill() // It may have exited since.
 		<-running.exited
 	}
 }
 
-// stop returns once the process is not running, with an error if that took SIGKILL.
-func (p *process) stop() error {
+// stopProcess returns once the process is not running, with an error if that took SIGKILL.
+func (p *process) stopProcess() error {
 	running := p.getRunning()
 	if running == nil {
 		return nil
@@ -136,13 +136,13 @@ func (p *process) stop() error {
 	case <-running.exited:
 		return nil
 	case <-time.After(stopTimeout):
-		p.kill()
+		p.killProcess()
 		return fmt.Errorf("%s was killed because it did not exit within %s of SIGTERM", p.name, stopTimeout)
 	}
 }
 
-// pause returns once every thread has stopped, and so has finished its writes to files.
-func (p *process) pause() error { return p.sendPause(true) }
+// pauseProcess returns once every thread has stopped, and so has finished its writes to files.
+func (p *process) pauseProcess() error { return p.sendPause(true) }
 
 func (p *process) pauseWithoutChildren() error { return p.sendPause(false) }
 
@@ -171,7 +171,7 @@ func (p *process) sendPause(includesChildren bool) error {
 	return fmt.Errorf("pause %s: %w", p.name, err)
 }
 
-func (p *process) resume() error {
+func (p *process) resumeProcess() error {
 	running := p.getRunning()
 	if running == nil {
 		return fmt.Errorf("%s is not running", p.name)

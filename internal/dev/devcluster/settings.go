@@ -75,7 +75,7 @@ func (o Options) getSaved() Options {
 	return o
 }
 
-func (o Options) validate() error {
+func (o Options) validateFields() error {
 	for _, roundTrip := range o.RoundTrips {
 		if roundTrip < 0 || roundTrip > maxRoundTrip {
 			return fmt.Errorf("a round trip is %s, expected 0s to %s", roundTrip, maxRoundTrip)

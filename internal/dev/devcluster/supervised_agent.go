@@ -60,7 +60,7 @@ func (s *agentSet) startAgent(options AgentOptions) (Agent, error) {
 		return Agent{}, err
 	}
 	s.agentsByName[options.Name] = a
-	return a.sockets, a.start()
+	return a.sockets, a.startNode()
 }
 
 // prepareAgent creates the agent's files and proxies, and sets its command line.

@@ -64,7 +64,7 @@ func Supervise(ctx context.Context, directory string) error {
 	if s.network, err = startNetwork(options); err != nil {
 		return err
 	}
-	defer s.network.close()
+	defer s.network.closeProxies()
 	if err := writeClusterFiles(directory, options, s.network); err != nil {
 		return err
 	}
@@ -164,7 +164,7 @@ func (s *supervisor) handleRequest(ctx context.Context, call request, result *re
 	case verbPartition:
 		return s.partitionGroups(call.From, call.To, call.IsOneWay)
 	case verbHeal:
-		s.network.heal()
+		s.network.healPartitions()
 		s.agents.setBlocked(s.agents.listNames(), s.network.listNodeNames(), false)
 		return nil
 	case verbAgent:

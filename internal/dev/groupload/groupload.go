@@ -113,8 +113,8 @@ func (g *Generator) drawTTL() *durationpb.Duration {
 	return durationpb.New(time.Duration(g.random.Int64N(int64(maxTTL))) + 1)
 }
 
-// drawHolder returns subject, or with the given probability a group.
-func (g *Generator) drawHolder(subject string, groupProbability float64) (drawnSubject, group string) {
+// drawGrantee returns subject, or with the given probability a group.
+func (g *Generator) drawGrantee(subject string, groupProbability float64) (drawnSubject, group string) {
 	if g.random.Float64() < groupProbability {
 		return "", drawElement(g.random, g.groups)
 	}
@@ -137,7 +137,7 @@ func (g *Generator) drawMembershipChange(step *Step) {
 	switch {
 	case kind < 55 || target == nil:
 		request := &pb.AddMemberRequest{Group: drawElement(g.random, g.groups), Ttl: g.drawTTL()}
-		request.Subject, request.MemberGroup = g.drawHolder(step.Query.Subject, 0.35)
+		request.Subject, request.MemberGroup = g.drawGrantee(step.Query.Subject, 0.35)
 		step.Write.Operation = &pb.Write_AddMember{AddMember: request}
 		return
 	case kind < 80:
@@ -154,7 +154,7 @@ func (g *Generator) drawGrantChange(step *Step) {
 	switch {
 	case kind < 35 || target == nil:
 		request := &pb.GrantRequest{Resource: history.GraphPrefix + drawElement(g.random, patterns), Ttl: g.drawTTL(), DelegationDepth: 2}
-		if request.Subject, request.Group = g.drawHolder(step.Query.Subject, 0.8); kind%2 == 0 {
+		if request.Subject, request.Group = g.drawGrantee(step.Query.Subject, 0.8); kind%2 == 0 {
 			request.Actions = actions
 		} else {
 			request.ActionSets = []string{drawElement(g.random, actionSets)}
@@ -165,7 +165,7 @@ func (g *Generator) drawGrantChange(step *Step) {
 			ParentGrantId: target.GrantId, Resource: target.Resource, Actions: target.Actions, ActionSets: target.ActionSets,
 			DelegationDepth: max(target.DelegationDepth, 1) - 1,
 		}
-		request.Subject, request.Group = g.drawHolder(step.Query.Subject, 0.2)
+		request.Subject, request.Group = g.drawGrantee(step.Query.Subject, 0.2)
 		step.Caller, step.Write.Operation = g.drawDelegator(target), &pb.Write_Delegate{Delegate: request}
 	case kind < 80:
 		step.Write.Operation = &pb.Write_Revoke{Revoke: &pb.RevokeRequest{GrantId: target.GrantId}}
@@ -176,14 +176,14 @@ func (g *Generator) drawGrantChange(step *Step) {
 
 // drawDelegator prefers a subject that holds parent, or has recently joined its group.
 func (g *Generator) drawDelegator(parent *pb.Grant) string {
-	holder := parent.Subject
+	grantee := parent.Subject
 	for _, membership := range g.memberships {
 		if membership.Group == parent.Group {
-			holder = membership.Subject
+			grantee = membership.Subject
 		}
 	}
-	if slices.Contains(g.delegators, holder) {
-		return holder
+	if slices.Contains(g.delegators, grantee) {
+		return grantee
 	}
 	return drawElement(g.random, g.delegators)
 }

@@ -19,16 +19,16 @@ func TestTwoLyingWitnessesStopNothing(t *testing.T) {
 				t.Run(fmt.Sprint(nodeNames[first], nodeNames[second], offsets), func(t *testing.T) {
 					s := newScenario(t, Options{Seed: 1})
 					falsetickers := []*machine{s.machines[first], s.machines[second]}
-					honest := s.getOthers(falsetickers...)
-					s.requireGrant(honest[0], 2*time.Second)
+					truechimers := s.getOthers(falsetickers...)
+					s.requireGrant(truechimers[0], 2*time.Second)
 					for index, m := range falsetickers {
 						m.setWitnessFault(witness.Fault{Offset: offsets[index]})
 					}
-					s.streamChecks(honest, 1500*time.Millisecond, s.expectAllowed)
+					s.streamChecks(truechimers, 1500*time.Millisecond, s.expectAllowed)
 					s.streamChecks(falsetickers, 2500*time.Millisecond, ignoreCheck)
 					s.runFor(2500 * time.Millisecond)
-					s.expectReasonAt(honest, pb.Reason_EXPIRED)
-					s.verifyService(honest)
+					s.expectReasonAt(truechimers, pb.Reason_EXPIRED)
+					s.verifyService(truechimers)
 					s.setAllWitnessFaults(witness.Fault{})
 					s.requireReady(s.machines...)
 				})

@@ -97,14 +97,14 @@ func restoreVoterBehindAPartition(t *testing.T, hasVMClock bool) {
 		for backupIndex, name := range []string{"image from init", "image from before the revoke"} {
 			t.Run(name, func(t *testing.T) {
 				s := newScenario(t, Options{Seed: seed, RetainLog: true, HasVMClock: hasVMClock})
-				a1, restored, uninformed := s.getMachine("a1"), s.getMachine("b1"), s.getMachines("b2", "c1")
+				a1, restored, staleNodes := s.getMachine("a1"), s.getMachine("b1"), s.getMachines("b2", "c1")
 				target := s.requireGrant(a1, time.Hour)
 				s.runFor(200 * time.Millisecond)
 				restored.backUpDisk()
-				s.network.partitionMachines(uninformed, s.getOthers(uninformed...))
+				s.network.partitionMachines(staleNodes, s.getOthers(staleNodes...))
 				s.requireRevoke(a1, target)
 
-				isolated := append([]*machine{restored}, uninformed...)
+				isolated := append([]*machine{restored}, staleNodes...)
 				s.network.healPartitions()
 				s.network.partitionMachines(isolated, s.getOthers(isolated...))
 				restored.replaceDisk(restored.backups[backupIndex])

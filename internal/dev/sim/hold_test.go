@@ -165,13 +165,13 @@ func TestColdStartWaitsForTheTimeOfThreeWitnesses(t *testing.T) {
 // The old machine of c1 is one of the three that acknowledge a revoke, after its replacement has fetched the state.
 func TestUnfinishedReplacementCountsAsALostDisk(t *testing.T) {
 	s := newScenario(t, Options{Seed: 1})
-	a1, stale, uninformed := s.getMachine("a1"), s.getMachine("c1"), s.getMachines("b1", "b2")
+	a1, stale, staleNodes := s.getMachine("a1"), s.getMachine("c1"), s.getMachines("b1", "b2")
 	target := s.requireGrant(a1, time.Hour)
 	stopStaleMachine := replaceMachine(stale)
 	fresh := s.getMachine("c1")
 	s.requireCondition("the transfer", func() bool { return fresh.getStatus().RaftId != "" })
 	fresh.killProcess()
-	s.network.partitionMachines(uninformed, s.getOthers(uninformed...))
+	s.network.partitionMachines(staleNodes, s.getOthers(staleNodes...))
 	s.requireRevoke(a1, target)
 
 	stopStaleMachine()
@@ -223,15 +223,15 @@ func restoreDiskWithItsSavedMark(t *testing.T, hasVMClock bool) {
 	for name, isBeyondRestore := range map[string]bool{"restorable": false, "beyond restore": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, Options{Seed: 1, MarkBeyondRestore: isBeyondRestore, HasVMClock: hasVMClock})
-			a1, b1, uninformed := s.getMachine("a1"), s.getMachine("b1"), s.getMachines("b2", "c1")
+			a1, b1, staleNodes := s.getMachine("a1"), s.getMachine("b1"), s.getMachines("b2", "c1")
 			target := s.requireGrant(a1, time.Hour)
 			previousSave := b1.savedMark.savedAt
 			s.requireCondition("a saved mark", func() bool { return b1.savedMark.savedAt != previousSave })
 			backup := b1.takeSnapshot()
-			s.network.partitionMachines(uninformed, s.getOthers(uninformed...))
+			s.network.partitionMachines(staleNodes, s.getOthers(staleNodes...))
 			s.requireRevoke(a1, target)
 
-			isolated := slices.Concat(uninformed, []*machine{b1})
+			isolated := slices.Concat(staleNodes, []*machine{b1})
 			s.network.healPartitions()
 			s.network.partitionMachines(isolated, s.getOthers(isolated...))
 			b1.restoreSnapshot(backup, !isBeyondRestore)

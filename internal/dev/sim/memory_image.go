@@ -74,18 +74,18 @@ func resumeImageBehindPartition(m *machine) func() {
 	}
 	inside, outside := splitMachines(m, maxFaultyCount+1)
 	imageCount := 1 + c.random.IntN(maxFaultyCount)
-	images, uninformed, faulty := inside[:imageCount], inside[imageCount:], inside[:imageCount]
+	images, staleNodes, faulty := inside[:imageCount], inside[imageCount:], inside[:imageCount]
 	isUnsuitable := func(image *machine) bool {
 		return !image.isReady() || image.process.paused || !image.hasRunningCallerClock()
 	}
 	if slices.ContainsFunc(images, isUnsuitable) {
 		return nil
 	}
-	isolateUninformed := func() { c.network.partitionMachines(uninformed, slices.Concat(outside, images)) }
+	isolateStaleNodes := func() { c.network.partitionMachines(staleNodes, slices.Concat(outside, images)) }
 	if c.drawChance(0.7) {
-		isolateUninformed()
+		isolateStaleNodes()
 	} else {
-		c.scheduleFaultStep(c.drawDuration(0, minImageAge), isolateUninformed)
+		c.scheduleFaultStep(c.drawDuration(0, minImageAge), isolateStaleNodes)
 	}
 	var resumeFunctions []func()
 	for _, image := range images {
@@ -95,8 +95,8 @@ func resumeImageBehindPartition(m *machine) func() {
 	}
 	if imageCount < maxFaultyCount && c.drawChance(0.5) {
 		faulty = inside[:maxFaultyCount]
-		uninformed[0].clockFaulty = true
-		uninformed[0].setHostRate(drawRate(c))
+		staleNodes[0].clockFaulty = true
+		staleNodes[0].setHostRate(drawRate(c))
 	}
 	if c.drawChance(0.7) {
 		c.scheduleFaultStep(minImageAge-drainDuration, func() { c.network.partitionMachines(images, c.machines) })

@@ -43,7 +43,7 @@ func TestRestoreCannotResurrectARevokedGrant(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, Options{Seed: 1})
-			a1, restored, uninformed := s.getMachine("a1"), s.getMachines(testCase.restored...), s.getMachines("b2", "c1")
+			a1, restored, staleNodes := s.getMachine("a1"), s.getMachines(testCase.restored...), s.getMachines("b2", "c1")
 			oldRequest := newGrantWrite(s.newOperationID(), productionQuery, 24*time.Hour)
 			target := s.requireWrite(a1, oldRequest).Grant
 			for _, m := range restored {
@@ -51,11 +51,11 @@ func TestRestoreCannotResurrectARevokedGrant(t *testing.T) {
 			}
 			s.advanceHistory(2 * time.Hour)
 
-			s.network.partitionMachines(uninformed, s.getOthers(uninformed...))
+			s.network.partitionMachines(staleNodes, s.getOthers(staleNodes...))
 			revoke := newRevokeWrite(s.newOperationID(), target.GrantId)
 			original := s.requireWrite(a1, revoke)
 
-			isolated := slices.Concat(uninformed, restored)
+			isolated := slices.Concat(staleNodes, restored)
 			s.network.healPartitions()
 			s.network.partitionMachines(isolated, s.getOthers(isolated...))
 			for _, m := range restored {
@@ -92,13 +92,13 @@ func TestInterruptedRejoinKeepsTheLastCopy(t *testing.T) {
 	for delay := time.Duration(0); delay < 900*time.Millisecond; delay += 60 * time.Millisecond {
 		t.Run(delay.String(), func(t *testing.T) {
 			s := newScenario(t, Options{Seed: 1})
-			a1, uninformed := s.getMachine("a1"), s.getMachines("b2", "c1")
+			a1, staleNodes := s.getMachine("a1"), s.getMachines("b2", "c1")
 			target := s.requireGrant(a1, time.Hour)
-			s.network.partitionMachines(uninformed, s.getOthers(uninformed...))
+			s.network.partitionMachines(staleNodes, s.getOthers(staleNodes...))
 			s.requireRevoke(a1, target)
 			// b2 lets the leader commit the rejoin, and is one of the two disks that are lost.
 			s.network.healPartitions()
-			s.network.partitionMachines(uninformed[1:], s.machines)
+			s.network.partitionMachines(staleNodes[1:], s.machines)
 			s.getMachine("b1").bootMachine()
 			s.runFor(delay)
 			for _, m := range s.getMachines("a1", "b2") {

@@ -8,7 +8,7 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 )
 
-// The images vouch for each other, so only a stall or the remaining voter shows that they have missed time.
+// The images confirm each other, so only a stall or the remaining voter shows that they have missed time.
 func TestMajorityOfMemoryImagesWaitsForAnOperator(t *testing.T) {
 	for _, test := range []struct {
 		imageCount     int

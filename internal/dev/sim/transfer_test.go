@@ -63,7 +63,7 @@ func TestTransferThatRaftOvertakesIsDiscarded(t *testing.T) {
 // majority of the outgoing half, until they learn the commit index from it.
 func TestElectionSucceedsWhenOnlyTheNewVoterHasLeftTheJointMembership(t *testing.T) {
 	s := newScenario(t, Options{Seed: 1, RetainLog: true})
-	rejoined, uninformed := s.getMachine("c1"), s.getMachines("a1", "a2")
+	rejoined, staleNodes := s.getMachine("c1"), s.getMachines("a1", "a2")
 	target := s.requireGrant(rejoined, time.Hour)
 	rejoined.bootMachine()
 	s.requireCondition("a joint membership", func() bool { return membership.IsJoint(s.getLeader().getMembership()) })
@@ -91,11 +91,11 @@ func TestElectionSucceedsWhenOnlyTheNewVoterHasLeftTheJointMembership(t *testing
 		m.killProcess()
 	}
 	s.network.intercept = nil
-	if slices.ContainsFunc(uninformed, func(m *machine) bool { return !membership.IsJoint(m.getMembership()) }) {
+	if slices.ContainsFunc(staleNodes, func(m *machine) bool { return !membership.IsJoint(m.getMembership()) }) {
 		t.Fatal("a survivor in site a has left the joint membership")
 	}
 	s.runFor(failoverTimeout)
-	s.verifyService(append(uninformed, rejoined))
+	s.verifyService(append(staleNodes, rejoined))
 }
 
 // a1 coordinates cold starts. It still takes itself for a learner when two more

@@ -12,7 +12,7 @@ import (
 	"polaris.example/grantd/internal/replica/witness"
 )
 
-// witnessUncertainty is the half-width of an honest observation.
+// witnessUncertainty is the half-width of a correct observation.
 const witnessUncertainty = time.Millisecond
 
 // witnessState is a machine's production witness device, and its shared page.

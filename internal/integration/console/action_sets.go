@@ -137,7 +137,7 @@ func (p *page) addActionSetUsage(view *form, name string) error {
 	grantsNote := note{LinkLabel: "List the grants", LinkURL: formatURL("grants", "action_set", name)}
 	if len(grants.Items) > 0 {
 		grantsNote.Text = "It is granted to " + formatExamples(grants.Items, func(g *pb.Grant) string {
-			return formatHolder(g) + " on " + escapeInvisible(g.GetResource())
+			return formatGrantee(g) + " on " + escapeInvisible(g.GetResource())
 		}) + ". "
 	}
 	if grants.NextPageToken != "" {

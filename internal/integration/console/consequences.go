@@ -11,12 +11,12 @@ import (
 // maxCascadeReadCount bounds the lists that one cascadeSearch reads.
 const maxCascadeReadCount = 500
 
-// cascadeSearch finds the grants of others that end with the holdings of a subject or a group.
+// cascadeSearch finds the grants of others that end with the accessRecords of a subject or a group.
 type cascadeSearch struct {
 	page *page
 	// isEnding has the IDs of the grants and memberships that were found to end.
 	isEnding map[string]bool
-	// ancestorGroups are the groups that the holder is in, directly or not.
+	// ancestorGroups are the groups that the grantee is in, directly or not.
 	ancestorGroups                  []string
 	delegationCount, elevationCount int
 
@@ -53,7 +53,7 @@ func (s *cascadeSearch) dependsOnEnding(g *pb.Grant) bool {
 	return !isEnding(g.GetGrantId()) && (isEnding(g.GetParentGrantId()) || slices.ContainsFunc(g.GetMembershipIds(), isEnding))
 }
 
-// addMemberships takes the holder's own memberships, and finds the groups above them.
+// addMemberships takes the grantee's own memberships, and finds the groups above them.
 func (s *cascadeSearch) addMemberships(memberships []*pb.Membership) {
 	for _, m := range memberships {
 		s.isEnding[m.GetMembershipId()] = true
@@ -66,7 +66,7 @@ func (s *cascadeSearch) addMemberships(memberships []*pb.Membership) {
 	}
 }
 
-// countDelegations searches below the holder's own grants, and below those of its groups.
+// countDelegations searches below the grantee's own grants, and below those of its groups.
 func (s *cascadeSearch) countDelegations(ownGrants []*pb.Grant) {
 	for _, g := range ownGrants {
 		s.isEnding[g.GetGrantId()] = true
@@ -109,9 +109,9 @@ func (s *cascadeSearch) formatCount(count int, noun string) string {
 	return formatCount(count, noun)
 }
 
-// addEndingCounts counts all that ends with the holdings of either a subject or a group.
+// addEndingCounts counts all that ends with the accessRecords of either a subject or a group.
 func (p *page) addEndingCounts(view *form, subject, group string) error {
-	current, err := p.fetchHoldings(subject, group)
+	current, err := p.fetchAccessRecords(subject, group)
 	if err != nil {
 		return err
 	}

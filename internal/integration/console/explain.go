@@ -25,9 +25,9 @@ const (
 type explanationView struct {
 	*pb.ExplainResponse
 	IsSuspended bool
-	// HasNoHoldings means that the subject has no grant and no membership.
-	HasNoHoldings  bool
-	AllowedActions []string
+	// HasNoAccessRecords means that the subject has no grant and no membership.
+	HasNoAccessRecords bool
+	AllowedActions     []string
 	// Suggestions differ from the query by a probable typo. They are links, and never replace it.
 	Suggestions []model.Query
 	// TypoSearchLimits has a count such as "10000 subjects" for each search for suggestions that stopped early.
@@ -117,11 +117,11 @@ func (p *page) addSuggestions(view *explanationView, query model.Query) error {
 
 // addPastGrants searches the audit log, because the state retains an ended grant for only an hour.
 func (p *page) addPastGrants(view *explanationView, query model.Query) error {
-	current, err := p.fetchHoldings(query.Subject, "")
+	current, err := p.fetchAccessRecords(query.Subject, "")
 	if err != nil {
 		return err
 	}
-	view.HasNoHoldings = len(current.Grants.Items)+len(current.Memberships.Items) == 0
+	view.HasNoAccessRecords = len(current.Grants.Items)+len(current.Memberships.Items) == 0
 	search := &auditSearch{page: p, query: &pb.QueryAuditRequest{Subject: query.Subject, Resource: query.Resource}}
 	matches, err := fetchList("", maxListedCount, search.fetchPage)
 	view.PastGrants = selectPastGrants(matches.Items, query, p.Now)

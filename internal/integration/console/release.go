@@ -19,11 +19,11 @@ const (
 func (p *page) describeRelease(request *pb.AccessRequest) notice {
 	switch remaining, isComplete := p.findRemainingAccess(request); {
 	case remaining != nil:
-		holder := "another grant"
+		grantee := "another grant"
 		if path := remaining.GetPath(); len(path) > 0 {
-			holder = "a grant of the group " + escapeInvisible(path[len(path)-1].GetGroup())
+			grantee = "a grant of the group " + escapeInvisible(path[len(path)-1].GetGroup())
 		}
-		return notice{fmt.Sprintf("Request released, but %s still allows access to %s.", holder, escapeInvisible(remaining.GetResource())), true}
+		return notice{fmt.Sprintf("Request released, but %s still allows access to %s.", grantee, escapeInvisible(remaining.GetResource())), true}
 	case isComplete:
 		return notice{Text: "Access released. No replica allows it any more."}
 	default:

@@ -9,7 +9,7 @@ import (
 
 // subjectView has all that must be reviewed when a subject leaves.
 type subjectView struct {
-	holdings
+	accessRecords
 	Subject           string
 	IsSuspended       bool
 	Roles             []*pb.RoleBinding
@@ -55,7 +55,7 @@ func showSubject(p *page) error {
 }
 
 func (p *page) addSubjectAccess(view *subjectView) (err error) {
-	if view.holdings, err = p.fetchHoldings(view.Subject, ""); err != nil {
+	if view.accessRecords, err = p.fetchAccessRecords(view.Subject, ""); err != nil {
 		return err
 	}
 	if view.Accesses, err = fetchList("", pageSize, p.newAccessFetcher(view.Subject, "", "")); err != nil {

@@ -7,14 +7,14 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 )
 
-// holdings is what a subject or a group has that has not ended.
-type holdings struct {
+// accessRecords is what a subject or a group has that has not ended.
+type accessRecords struct {
 	Grants      list[*pb.Grant]
 	Memberships list[*pb.Membership]
 }
 
-// fetchHoldings takes either a subject or a group.
-func (p *page) fetchHoldings(subject, group string) (result holdings, err error) {
+// fetchAccessRecords takes either a subject or a group.
+func (p *page) fetchAccessRecords(subject, group string) (result accessRecords, err error) {
 	if subject+group == "" {
 		return result, apierror.New(apierror.InvalidArgument, "the URL names no subject or group")
 	}
@@ -39,7 +39,7 @@ var suspensionForm = formHandler{
 	describeForm: func(p *page) (*form, error) {
 		view := p.newConfirmation(
 			"Suspend this subject?",
-			"Its grants, delegations, memberships and requests end for good. Its credentials are refused until it is reinstated.",
+			"Its grants, delegations, memberships and requests end permanently. Its credentials are refused until it is reinstated.",
 			"Suspend",
 			"subject",
 		)

@@ -25,7 +25,7 @@ var pageNames = []string{
 var getTemplates = sync.OnceValue(func() map[string]*template.Template {
 	functions := template.FuncMap{
 		"escapeInvisible": escapeInvisible, "formatDuration": formatDuration, "formatTime": formatTime, "formatName": formatName,
-		"formatHolder": formatHolder, "listActions": listActions, "join": strings.Join, "formatURL": formatURL,
+		"formatGrantee": formatGrantee, "listActions": listActions, "join": strings.Join, "formatURL": formatURL,
 		"listParts": listParts, "listChanges": listChanges, "listEventDetails": listEventDetails, "formatOutcome": formatOutcome,
 		"rewordMessage": rewordMessage, "capitalizeText": capitalizeText, "formatCount": formatCount, "formatCommands": formatCommands,
 		"quoteName": quoteName, "bind": func(p *page, item any) binding { return binding{p, item} },
@@ -54,8 +54,8 @@ func escapeInvisible(name string) string {
 	return name
 }
 
-// formatHolder returns the subject or the group of g. No subject can pass for a group, because its U+00A0 would be escaped.
-func formatHolder(g *pb.Grant) string {
+// formatGrantee returns the subject or the group of g. No subject can pass for a group, because its U+00A0 would be escaped.
+func formatGrantee(g *pb.Grant) string {
 	if g.GetGroup() != "" {
 		return "group\u00a0" + escapeInvisible(g.GetGroup())
 	}

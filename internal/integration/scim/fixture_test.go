@@ -79,7 +79,7 @@ func newFixture(t *testing.T) *fixture {
 	return f.finishSetup()
 }
 
-// newFormat2Fixture has the writes with which the second release provisioned the same directory.
+// newFormat2Fixture has the writes with which the second release provisioned the same SCIM directory.
 func newFormat2Fixture(t *testing.T) *fixture {
 	f := newEmptyFixture(t, state.Format2)
 	f.aliceID, f.sreID = "u1", "g1"
@@ -97,7 +97,7 @@ func newUpgradedFixture(t *testing.T) *fixture {
 	return f
 }
 
-// runOnBothOrigins runs test on a directory that format 3 has stored, and on one from format 2.
+// runOnBothOrigins runs test on a SCIM directory that format 3 has stored, and on one from format 2.
 func runOnBothOrigins(t *testing.T, test func(*fixture)) {
 	t.Run("new", func(t *testing.T) { test(newFixture(t)) })
 	t.Run("upgraded", func(t *testing.T) { test(newUpgradedFixture(t)) })

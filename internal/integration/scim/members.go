@@ -9,7 +9,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 )
 
-// member is a direct member of a group. One that is not in the directory has only a kind and a target.
+// member is a direct member of a group. One that is not in the SCIM directory has only a kind and a target.
 type member struct {
 	*pb.DirectoryEntry
 	// isSynchronized is true if adding the member again would change nothing.

@@ -121,7 +121,7 @@ func appendRevocations(revocations []*pb.Write, record *pb.AuditRecord) []*pb.Wr
 	return revocations
 }
 
-// renameFinder matches the change of a directory user with the suspension that it caused. That has
+// renameFinder matches the change of a SCIM user with the suspension that it caused. That has
 // the same operation ID and comes first, in another record because it is a security event.
 type renameFinder struct{ lastSuspension *pb.SuspensionRequest }
 

@@ -72,7 +72,7 @@ func startDevConsole(ctx context.Context, api *server.Server, settings *config.C
 		return fmt.Errorf("--dev-console: %w", err)
 	}
 	listener = netutil.LimitListener(listener, maxDevConsoleConnections)
-	logger.Warn("serving the dev console, at which the holder of its key can be any subject", "address", listener.Addr().String())
+	logger.Warn("serving the dev console, at which anyone with its key can be any subject", "address", listener.Addr().String())
 	httpServer := &http.Server{
 		Handler:      console.New(api.API.NewLocalConnection, signIn),
 		ReadTimeout:  devConsoleTimeout,

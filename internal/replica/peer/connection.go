@@ -37,9 +37,9 @@ func (t *Transport) newConnection(conn *tls.Conn) *connection {
 	return c
 }
 
-// abort closes the connection and discards what the kernel has not sent, which
+// abortConnection closes the connection and discards what the kernel has not sent, which
 // would otherwise arrive long after newer messages.
-func (c *connection) abort(cause error) {
+func (c *connection) abortConnection(cause error) {
 	if socket, ok := c.NetConn().(interface{ SetLinger(seconds int) error }); ok {
 		_ = socket.SetLinger(0) // fails only if the socket is already closed
 	}

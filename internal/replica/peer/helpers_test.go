@@ -75,7 +75,7 @@ func describeNode(name string, node *testNode) *pb.Node {
 	return &pb.Node{Name: name, PeerAddress: node.GetAddress(), PeerKeys: [][]byte{deriveKey(name).Public().(ed25519.PublicKey)}}
 }
 
-// introduceNodes gives both a directory that lists them as "a" and "b".
+// introduceNodes gives both a node list that has them as "a" and "b".
 func introduceNodes(a, b *testNode) {
 	nodes := []*pb.Node{describeNode("a", a), describeNode("b", b)}
 	b.SetNodes(nodes)
@@ -120,7 +120,7 @@ func sendUntilReceived(t testing.TB, a, b *testNode, envelope *wire.Envelope) (o
 }
 
 // blackHoleProxy forwards to a loopback address. A direction of a connection that
-// meets a partition stays silent for good, and closes are not forwarded during one.
+// meets a partition stays silent permanently, and closes are not forwarded during one.
 type blackHoleProxy struct {
 	net.Listener
 	dropsRequests, dropsReplies atomic.Bool

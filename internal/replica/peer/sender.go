@@ -93,7 +93,7 @@ func (t *Transport) runConnection(r *remote, channel wire.Hello_Channel, q *queu
 	reader.Go(func() {
 		// The listener sends only heartbeats, so any byte shows that it is alive.
 		_, err := io.Copy(io.Discard, timeoutReader{c, readTimeout})
-		c.abort(errors.Join(errors.New("heartbeats ended"), err))
+		c.abortConnection(errors.Join(errors.New("heartbeats ended"), err))
 	})
 	err := t.writeQueue(c, q)
 	if err == nil {
@@ -101,7 +101,7 @@ func (t *Transport) runConnection(r *remote, channel wire.Hello_Channel, q *queu
 		err = c.CloseWrite()
 	}
 	if err != nil {
-		c.abort(err)
+		c.abortConnection(err)
 		t.options.Logger.Debug("lost connection to peer", "peer", r.name, "channel", channel, "error", c.explainError(err))
 	}
 	q.setConnected(false, time.Now())

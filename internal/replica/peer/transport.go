@@ -88,7 +88,7 @@ type Transport struct {
 	inbound     map[inboundKey]*connection // the newest active one of each sender and channel
 }
 
-// remote is a node of the directory.
+// remote is an entry of the node list.
 type remote struct {
 	name   string
 	ctx    context.Context // ends when the node is removed
@@ -131,7 +131,7 @@ func New(options Options) (*Transport, error) {
 // GetAddress returns the address that the transport listens on.
 func (t *Transport) GetAddress() string { return t.listener.Addr().String() }
 
-// SetNodes replaces the directory of addresses and pinned keys, and closes the
+// SetNodes replaces the list of addresses and pinned keys, and closes the
 // connections of keys that are no longer pinned. A node is dialed once something is sent to it.
 func (t *Transport) SetNodes(nodes []*pb.Node) {
 	t.mutex.Lock()

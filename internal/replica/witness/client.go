@@ -96,7 +96,7 @@ func (c *Client) Attach(ctx context.Context) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	witness.close()
+	witness.closeConnection()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return slices.Clone(c.mark), nil
@@ -111,7 +111,7 @@ func (c *Client) Run(ctx context.Context, deliver func(clock.Poll)) {
 			return
 		}
 		err = c.pollWitness(ctx, witness, bootID, deliver)
-		witness.close()
+		witness.closeConnection()
 		if ctx.Err() != nil || errors.Is(err, errClientClosed) {
 			return
 		}
@@ -131,7 +131,7 @@ func (c *Client) waitForWitness(ctx context.Context, failIfLocked bool) (*connec
 			if bootID, err = c.attachPage(witness); err == nil {
 				return witness, bootID, nil
 			}
-			witness.close()
+			witness.closeConnection()
 		}
 		if errors.Is(err, errClientClosed) || (failIfLocked && errors.Is(err, ErrLocked)) {
 			return nil, 0, err
@@ -181,9 +181,9 @@ func (c *Client) attachPage(witness *connection) (uint64, error) {
 			next.writeMark(c.mark)
 		}
 		if c.page != nil {
-			// The old page gets no more marks, so it must never vouch for a disk again.
+			// The old page gets no more marks, so it must never again prove a disk current.
 			c.page.writeMark(nil)
-			c.lock.release()
+			c.lock.releaseLock()
 		}
 		c.page, c.lock = next, lock
 	}
@@ -255,7 +255,7 @@ func (c *Client) Close() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.page != nil {
-		c.lock.release()
+		c.lock.releaseLock()
 	}
 	c.page, c.isClosed = nil, true
 	c.switchCounter(nil)

@@ -43,7 +43,7 @@ func dialWitness(ctx context.Context, socketPath string) (*connection, error) {
 	return &connection{socket: socket, stopWatching: context.AfterFunc(ctx, func() { socket.Close() })}, nil
 }
 
-func (c *connection) close() {
+func (c *connection) closeConnection() {
 	c.stopWatching()
 	c.socket.Close()
 }
@@ -117,7 +117,7 @@ func SetFault(ctx context.Context, socketPath string, fault Fault) error {
 	if err != nil {
 		return err
 	}
-	defer witness.close()
+	defer witness.closeConnection()
 	_, _, err = witness.sendRequest(&wire.WitnessRequest{Body: &wire.WitnessRequest_Fault{Fault: encoded}})
 	return err
 }

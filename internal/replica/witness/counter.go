@@ -50,12 +50,12 @@ func (r *CounterReader) Attach(ctx context.Context) (waitForExit func() error, e
 	}
 	attached, err := requestMappedPage(witness)
 	if err != nil {
-		witness.close()
+		witness.closeConnection()
 		return nil, err
 	}
 	r.page.Store(attached)
 	return func() error {
-		defer witness.close()
+		defer witness.closeConnection()
 		defer r.page.Store(nil)
 		_, _, err := rawsocket.ReceivePacket(witness.socket, witness.buffer[:])
 		return err

@@ -52,7 +52,7 @@ func (c *Client) RegisterExitMessage(ctx context.Context, message *wire.ExitMess
 	if err != nil {
 		return err
 	}
-	defer witness.close()
+	defer witness.closeConnection()
 	controlError := rawSocket.Control(func(descriptor uintptr) {
 		_, _, err = witness.sendRequest(
 			&wire.WitnessRequest{Body: &wire.WitnessRequest_ExitMessage{ExitMessage: message}},

@@ -37,7 +37,7 @@ type pageLayout struct {
 	// Written by the witness.
 	counter sharedmemory.Value[clock.LinearClock]
 
-	// Read and written by the holder of the lock. The padding gives the counter, which every
+	// Read and written by the owner of the lock. The padding gives the counter, which every
 	// check reads, a cache line of its own.
 	_              [56]byte
 	markGeneration atomic.Uint64
@@ -51,7 +51,7 @@ type pageLayout struct {
 	// Written by the witness, in nanoseconds of the monotonic clock.
 	heartbeatAt, totalStall atomic.Int64
 
-	// Read and written by the holder of the lock.
+	// Read and written by the owner of the lock.
 	linkGeneration atomic.Uint64
 	links          [2]linkSlot
 }
@@ -169,8 +169,8 @@ func lockPage(file *os.File) (pageLock, error) {
 	return pageLock{file: private}, nil
 }
 
-// release unlocks explicitly, because a forked child shares the description until it calls exec.
-func (l pageLock) release() {
+// releaseLock unlocks explicitly, because a forked child shares the description until it calls exec.
+func (l pageLock) releaseLock() {
 	_ = unix.Flock(int(l.file.Fd()), unix.LOCK_UN)
 	l.file.Close()
 }

@@ -164,7 +164,7 @@ func loadFault(options Options) (Fault, error) {
 func listenOwnerOnly(ctx context.Context, socketPath string) (*net.UnixListener, error) {
 	if info, err := os.Lstat(socketPath); err == nil && info.Mode().Type() == fs.ModeSocket {
 		if other, err := dialWitness(ctx, socketPath); err == nil {
-			other.close()
+			other.closeConnection()
 			return nil, fmt.Errorf("another witness is listening at %s", socketPath)
 		}
 		if err := os.Remove(socketPath); err != nil {

@@ -75,11 +75,11 @@ func NewController(coreCount, memoryBytes int) *Controller {
 func (c *Controller) getTime() time.Duration { return time.Since(c.epoch) }
 
 // releaseAccount needs the mutex.
-func (c *Controller) releaseAccount(holder *account) {
-	if holder.referenceCount--; holder.referenceCount == 0 {
-		delete(c.accounts, holder.subject)
-		*holder = account{}
-		accountPool.Put(holder)
+func (c *Controller) releaseAccount(caller *account) {
+	if caller.referenceCount--; caller.referenceCount == 0 {
+		delete(c.accounts, caller.subject)
+		*caller = account{}
+		accountPool.Put(caller)
 	}
 }
 
@@ -112,14 +112,14 @@ const (
 func (c *Controller) StartRequest(subject string, class Class) (Request, *apierror.Error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	holder := c.accounts[subject]
-	if holder == nil {
-		holder = accountPool.Get().(*account)
-		holder.subject, c.accounts[subject] = subject, holder
+	caller := c.accounts[subject]
+	if caller == nil {
+		caller = accountPool.Get().(*account)
+		caller.subject, c.accounts[subject] = subject, caller
 	}
-	holder.referenceCount++
+	caller.referenceCount++
 	c.sequence++
-	r := Request{controller: c, account: holder, class: class, sequence: c.sequence, hasBacklog: len(holder.long.waiters) > 0}
+	r := Request{controller: c, account: caller, class: class, sequence: c.sequence, hasBacklog: len(caller.long.waiters) > 0}
 	err := r.addMemory(requestBytes)
 	return r, err
 }

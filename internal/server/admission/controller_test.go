@@ -98,8 +98,8 @@ func TestProcessorsAreSharedByMeasuredTime(t *testing.T) {
 func TestCongestedInputIsReadByRank(t *testing.T) {
 	for delay, expected := range map[time.Duration]string{0: "[0 1 2]", 2 * congestionDelay: "[2 1 0]", 2 * time.Second: "[]"} {
 		runWithController(t, 1, func(t *testing.T, c *Controller) {
-			holder, _ := c.StartRequest("a", Check)
-			_ = holder.StartStep(t.Context())
+			running, _ := c.StartRequest("a", Check)
+			_ = running.StartStep(t.Context())
 			go func() { _ = c.PaceInput(t.Context(), Input{Subject: "a", Class: Check}) }()
 			synctest.Wait()
 			time.Sleep(delay)
@@ -116,7 +116,7 @@ func TestCongestedInputIsReadByRank(t *testing.T) {
 				synctest.Wait()
 			}
 			time.Sleep(delay)
-			holder.Finish()
+			running.Finish()
 			if readers.Wait(); fmt.Sprint(order) != expected {
 				t.Errorf("order after %s = %v, expected %s", delay, order, expected)
 			}
@@ -127,8 +127,8 @@ func TestCongestedInputIsReadByRank(t *testing.T) {
 func TestAbandonedWorkGetsNoProcessor(t *testing.T) {
 	for _, startStep := range []func(*Request, context.Context) *apierror.Error{(*Request).StartStep, (*Request).StartLongStep} {
 		runWithController(t, 1, func(t *testing.T, c *Controller) {
-			holder, _ := c.StartRequest("a", Check)
-			_ = startStep(&holder, t.Context())
+			running, _ := c.StartRequest("a", Check)
+			_ = startStep(&running, t.Context())
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
 			request, _ := c.StartRequest("a", Check)
@@ -138,7 +138,7 @@ func TestAbandonedWorkGetsNoProcessor(t *testing.T) {
 				if err := startStep(&request, ctx); err == nil || err.Code != codes.DeadlineExceeded {
 					t.Errorf("error = %v, expected DEADLINE_EXCEEDED", err)
 				}
-				holder.Finish()
+				running.Finish()
 			}
 		})
 	}

@@ -97,11 +97,11 @@ func (r *Request) addLongWaiter(isExpensive bool) *waiter {
 
 // waitForLongStep is called with the mutex, and releases it.
 func (r *Request) waitForLongStep(ctx context.Context, w *waiter) *apierror.Error {
-	c, holder := r.controller, r.account
+	c, caller := r.controller, r.account
 	c.long.grantProcessors()
 	err := c.waitForGrant(ctx, w, func() {
-		if holder.long.waiters = removeElement(holder.long.waiters, w); len(holder.long.waiters) == 0 {
-			c.long.accounts = removeElement(c.long.accounts, holder)
+		if caller.long.waiters = removeElement(caller.long.waiters, w); len(caller.long.waiters) == 0 {
+			c.long.accounts = removeElement(c.long.accounts, caller)
 		}
 		// The caller's next waiter may need no expensive processor.
 		c.long.grantProcessors()
@@ -131,17 +131,17 @@ func (u *longUsage) getRank() time.Duration {
 
 // selectAccount returns the account whose waiter runs next, or nil.
 func (s *longScheduler) selectAccount() (best *account) {
-	for _, holder := range s.accounts {
-		usage := &holder.long
+	for _, caller := range s.accounts {
+		usage := &caller.long
 		if usage.throttle.isSuspended || usage.runningCount == s.callerLimit || usage.getNextWaiter().isExpensive && s.freeExpensiveCount == 0 {
 			continue
 		}
 		usage.load.decayTo(s.period)
 		if usage.getRank() == 0 {
-			return holder
+			return caller
 		}
 		if best == nil || cmp.Or(cmp.Compare(usage.getRank(), best.long.getRank()), cmp.Compare(usage.turn, best.long.turn)) < 0 {
-			best = holder
+			best = caller
 		}
 	}
 	return best
@@ -149,11 +149,11 @@ func (s *longScheduler) selectAccount() (best *account) {
 
 func (s *longScheduler) grantProcessors() {
 	for s.freeCount > 0 {
-		holder := s.selectAccount()
-		if holder == nil {
+		caller := s.selectAccount()
+		if caller == nil {
 			return
 		}
-		usage, next := &holder.long, holder.long.getNextWaiter()
+		usage, next := &caller.long, caller.long.getNextWaiter()
 		s.freeCount--
 		if next.isExpensive {
 			s.freeExpensiveCount--
@@ -164,9 +164,9 @@ func (s *longScheduler) grantProcessors() {
 		}
 		usage.runningCount++
 		usage.waiters.grantNext()
-		s.accounts = removeElement(s.accounts, holder)
+		s.accounts = removeElement(s.accounts, caller)
 		if len(usage.waiters) > 0 {
-			s.accounts = append(s.accounts, holder)
+			s.accounts = append(s.accounts, caller)
 		}
 	}
 }

@@ -24,9 +24,9 @@ func (t *throttle) addDebt(start, cost time.Duration, coreCount float64) {
 	t.repaidAt = max(t.repaidAt, start) + time.Duration(float64(cost)/coreCount)
 }
 
-// updateThrottle suspends t while its debt exceeds maxDebt, and keeps holder while
+// updateThrottle suspends t while its debt exceeds maxDebt, and keeps caller while
 // it has any. It calls onChange, with the mutex, after each change of t.isSuspended.
-func (c *Controller) updateThrottle(t *throttle, holder *account, now, maxDebt time.Duration, onChange func()) {
+func (c *Controller) updateThrottle(t *throttle, caller *account, now, maxDebt time.Duration, onChange func()) {
 	delay, wasSuspended := t.repaidAt-now, t.isSuspended
 	if t.isSuspended = delay > maxDebt+timerResolution; t.isSuspended {
 		delay -= maxDebt
@@ -38,13 +38,13 @@ func (c *Controller) updateThrottle(t *throttle, holder *account, now, maxDebt t
 		return
 	}
 	if t.timer == nil || !t.timer.Stop() {
-		holder.referenceCount++
+		caller.referenceCount++
 	}
 	t.timer = time.AfterFunc(delay, func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		c.updateThrottle(t, holder, c.getTime(), maxDebt, onChange)
-		c.releaseAccount(holder)
+		c.updateThrottle(t, caller, c.getTime(), maxDebt, onChange)
+		c.releaseAccount(caller)
 	})
 }
 

@@ -150,7 +150,7 @@ func (l *Listener) listConnections() (connections []*Connection) {
 	return connections
 }
 
-// CloseStaleConnections closes the connections whose certificate is refused for good, or is about
+// CloseStaleConnections closes the connections whose certificate is refused permanently, or is about
 // to expire. A client presents its certificate only in a handshake, so it would never present the next.
 func (l *Listener) CloseStaleConnections() {
 	for _, c := range l.listConnections() {

@@ -15,7 +15,7 @@ import (
 // its SETTINGS and WINDOW_UPDATE, the acknowledgement of the replayed SETTINGS, and the RST_STREAM of the table's block.
 const replayResponseFrameCount = 4
 
-// handOver passes the connection to grpc-go for good, once the present step has ended. grpc-go first reads frames that
+// handOver passes the connection to grpc-go permanently, once the present step has ended. grpc-go first reads frames that
 // bring it to the connection's state. They repeat the unanswered calls, so the next call waits for none of those.
 func (c *loopConnection) handOver() {
 	if c.phase != phaseServing {

@@ -73,7 +73,7 @@ type Configuration struct {
 // into outputDirectory, and returns the path of the former. The files refer to
 // each other and to the PEM files by absolute paths.
 func (c Configuration) WriteFiles(outputDirectory string) (string, error) {
-	if err := c.validate(); err != nil {
+	if err := c.validateFields(); err != nil {
 		return "", err
 	}
 	for _, path := range []*string{&outputDirectory, &c.CAFile, &c.CertFile, &c.KeyFile} {
@@ -100,7 +100,7 @@ func (c Configuration) WriteFiles(outputDirectory string) (string, error) {
 	return configurationPath, os.WriteFile(configurationPath, configuration, 0o644)
 }
 
-func (c Configuration) validate() error {
+func (c Configuration) validateFields() error {
 	if err := validateClusterName(c.Cluster); err != nil {
 		return err
 	}

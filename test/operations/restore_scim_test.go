@@ -60,7 +60,7 @@ func TestRestoreRevivesNothingThatTheProviderEndedAfterTheBackup(t *testing.T) {
 	harness.RequireCommand(t, append([]string{"recover", "accept-grants"}, asRecovery...)...)
 	harness.RequireNoError(t, cluster.WaitUntilReady(ctx))
 
-	// The restored directory still has the former holder under this subject.
+	// The restored SCIM directory still has the former user under this subject.
 	harness.RequireCommand(t, "reinstate-subject", "reused")
 	harness.RequireCommand(t, "check", "kept", "read", "db")
 	for _, user := range endedUsers {
