@@ -18,7 +18,7 @@ func (c *checker) verifyCheck(check *Check) {
 	}
 }
 
-// findFaultInCheck requires that the named grant justifies the reason, no other grant outranks it, and the interval is honest.
+// findFaultInCheck requires that the named grant justifies the reason, no other grant outranks it, and the interval is correct.
 func (c *checker) findFaultInCheck(check *Check, before releaseProof) *finding {
 	found := c.findFaultInNamedGrant(check, before)
 	if found == nil || found.kind == WrongReason {
@@ -221,7 +221,7 @@ func (c *checker) visitMatchingGrants(check *Check, visit func(*grant)) {
 
 // verifyReads compares each grant that was read back with the writes.
 func (c *checker) verifyReads() {
-	c.history.reads.scan(func(input *decoder) {
+	c.history.reads.scanRecords(func(input *decoder) {
 		read := input.readRead()
 		c.report.ReadCount++
 		if found := c.findFaultInRead(&read); found != nil {

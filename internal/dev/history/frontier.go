@@ -14,7 +14,7 @@ type releaseProof struct {
 	index uint64
 }
 
-func (r releaseProof) describe() Event {
+func (r releaseProof) describeEvent() Event {
 	if r.index == 0 {
 		return Event{}
 	}
@@ -78,7 +78,7 @@ func (c *checker) buildFrontier() {
 			fromWrites.addCall(op.effect.last, op.Call)
 		}
 	}
-	c.history.reads.scan(func(input *decoder) {
+	c.history.reads.scanRecords(func(input *decoder) {
 		read := input.readRead()
 		fromWrites.addCall(max(read.Grant.GetCreatedIndex(), read.Grant.GetRevokedIndex()), read.Call)
 	})
@@ -119,7 +119,7 @@ func (c *checker) buildFrontier() {
 
 // verifyFloors checks P6 and sorts c.floors.
 func (c *checker) verifyFloors() {
-	c.history.floors.scan(func(input *decoder) { c.floors = append(c.floors, input.readFloor()) })
+	c.history.floors.scanRecords(func(input *decoder) { c.floors = append(c.floors, input.readFloor()) })
 	slices.SortFunc(c.floors, func(a, b Floor) int {
 		return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(a.Floor, b.Floor), cmp.Compare(a.ObservedAt, b.ObservedAt))
 	})

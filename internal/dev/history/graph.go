@@ -28,15 +28,15 @@ func isGraphWrite(write *pb.Write) bool {
 	}
 }
 
-// holder is a subject or a group.
-type holder struct{ subject, group string }
+// grantee is a subject or a group.
+type grantee struct{ subject, group string }
 
 // link is one condition of an allow: a grant, a membership, or the presence of an action in a set from one write on.
 type link struct {
 	// id is empty for an action, and if the creation's outcome is unknown.
 	id       string
 	creation *operation
-	holder   holder
+	grantee  grantee
 	// group is set for a membership.
 	group string
 	// These four are set for a grant.
@@ -72,7 +72,7 @@ func (l *link) addRemoval(op *operation) {
 // graph has every link that exists or may exist.
 type graph struct {
 	linksByID           map[string]*link
-	grants, memberships map[holder][]*link
+	grants, memberships map[grantee][]*link
 	patterns            patternTrie
 	// actionsBySet has one link for each action of each write that put the set.
 	actionsBySet map[string][]*link
@@ -85,7 +85,7 @@ type graph struct {
 func (c *checker) buildGraph() {
 	g := &c.graph
 	*g = graph{
-		linksByID: map[string]*link{}, grants: map[holder][]*link{}, memberships: map[holder][]*link{}, actionsBySet: map[string][]*link{},
+		linksByID: map[string]*link{}, grants: map[grantee][]*link{}, memberships: map[grantee][]*link{}, actionsBySet: map[string][]*link{},
 	}
 	for _, op := range c.operations {
 		if op.graphWrite != nil && op.effect.first != never {
@@ -115,17 +115,17 @@ func newEnd(op *operation, expiresAt *timestamppb.Timestamp) linkEnd {
 func (g *graph) addLinks(op *operation, write *pb.Write, result *pb.WriteResult) {
 	if request, issued := toDelegateRequest(write), result.GetGrant(); request != nil {
 		l := g.newLink(op, issued.GetGrantId(), issued.GetNotBefore(), issued.GetExpiresAt())
-		l.holder, l.resource, l.hasWildcards = holder{request.Subject, request.Group}, request.Resource, issued == nil || issued.HasWildcards
+		l.grantee, l.resource, l.hasWildcards = grantee{request.Subject, request.Group}, request.Resource, issued == nil || issued.HasWildcards
 		if l.actions, l.actionSets = request.Actions, request.ActionSets; issued != nil && request.ParentGrantId != "" {
 			l.actions, l.actionSets = issued.Actions, nil
 		}
-		g.grants[l.holder] = append(g.grants[l.holder], l)
+		g.grants[l.grantee] = append(g.grants[l.grantee], l)
 		g.patterns.addGrant(l)
 	}
 	if request, added := write.GetAddMember(), result.GetMembership(); request != nil {
 		l := g.newLink(op, added.GetMembershipId(), added.GetNotBefore(), added.GetExpiresAt())
-		l.holder, l.group = holder{request.Subject, request.MemberGroup}, request.Group
-		g.memberships[l.holder] = append(g.memberships[l.holder], l)
+		l.grantee, l.group = grantee{request.Subject, request.MemberGroup}, request.Group
+		g.memberships[l.grantee] = append(g.memberships[l.grantee], l)
 	}
 	for _, action := range write.GetPutActionSet().GetActions() {
 		l, name := g.newLink(op, "", nil, nil), write.GetPutActionSet().Name
@@ -140,7 +140,7 @@ func (c *checker) resolveGraph() {
 	for _, links := range slices.Concat(slices.Collect(maps.Values(g.grants)), slices.Collect(maps.Values(g.memberships))) {
 		for _, l := range links {
 			g.resolveDependencies(l)
-			for _, op := range slices.Concat(c.revokes[l.id], c.subjectRevokes[l.holder.subject]) {
+			for _, op := range slices.Concat(c.revokes[l.id], c.subjectRevokes[l.grantee.subject]) {
 				l.addRemoval(op)
 			}
 			for _, other := range g.elevations.grants[l.id] {
@@ -198,9 +198,9 @@ func (g *graph) listRemovedLinks(write *pb.Write) []*link {
 	switch operation := write.GetOperation().(type) {
 	case *pb.Write_RemoveMember:
 		request := operation.RemoveMember
-		return selectLinks(g.memberships[holder{request.Subject, request.MemberGroup}], func(l *link) bool { return l.group == request.Group })
+		return selectLinks(g.memberships[grantee{request.Subject, request.MemberGroup}], func(l *link) bool { return l.group == request.Group })
 	case *pb.Write_DeleteGroup:
-		deleted := holder{group: operation.DeleteGroup.Group}
+		deleted := grantee{group: operation.DeleteGroup.Group}
 		return slices.Concat(g.grants[deleted], g.memberships[deleted])
 	case *pb.Write_PutActionSet:
 		request := operation.PutActionSet

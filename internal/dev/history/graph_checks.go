@@ -39,17 +39,17 @@ func (b graphBound) hasValidDependencies(l *link) bool {
 // linkFilter selects the links that a path may use.
 type linkFilter func(*link) bool
 
-// appendGroups appends every group that usable memberships lead to from one of holders.
-func (g *graph) appendGroups(holders []holder, isUsable linkFilter) []holder {
+// appendGroups appends every group that usable memberships lead to from one of grantees.
+func (g *graph) appendGroups(grantees []grantee, isUsable linkFilter) []grantee {
 	isListed := map[string]bool{}
-	for next := 0; next < len(holders); next++ {
-		for _, l := range g.memberships[holders[next]] {
+	for next := 0; next < len(grantees); next++ {
+		for _, l := range g.memberships[grantees[next]] {
 			if !isListed[l.group] && isUsable(l) {
-				holders, isListed[l.group] = append(holders, holder{group: l.group}), true
+				grantees, isListed[l.group] = append(grantees, grantee{group: l.group}), true
 			}
 		}
 	}
-	return holders
+	return grantees
 }
 
 func (b graphBound) coversAction(l *link, action string) bool {
@@ -72,15 +72,15 @@ func (l *link) coversPath(path string) bool {
 
 // findMatchingGrant returns a usable grant that covers check, that usable memberships lead to, and that isAccepted accepts.
 func (b graphBound) findMatchingGrant(check *Check, isUsable, isAccepted linkFilter) *link {
-	var holders []holder
+	var grantees []grantee
 	for _, l := range b.patterns.appendCandidates(nil, check.Resource) {
 		if !isAccepted(l) || !isUsable(l) || !l.coversPath(check.Resource) || !b.coversAction(l, check.Action) {
 			continue
 		}
-		if holders == nil {
-			holders = b.appendGroups([]holder{{subject: check.Subject}}, isUsable)
+		if grantees == nil {
+			grantees = b.appendGroups([]grantee{{subject: check.Subject}}, isUsable)
 		}
-		if slices.Contains(holders, l.holder) {
+		if slices.Contains(grantees, l.grantee) {
 			return l
 		}
 	}
@@ -152,9 +152,9 @@ func (g *graph) findFaultInWrite(op *operation, write *pb.Write, result *pb.Writ
 	case endsEarlier(l.parent) || slices.ContainsFunc(l.path, endsEarlier):
 		return "a delegation outlasts its parent or a membership"
 	case write.GetDelegate() != nil && l.parent != nil && len(l.path) == len(result.Grant.MembershipIds) &&
-		!l.hasPath(op.caller, l.parent.holder):
+		!l.hasPath(op.caller, l.parent.grantee):
 		return "the memberships of a delegation do not lead from its issuer to its parent"
-	case write.GetAddMember() != nil && slices.Contains(g.appendGroups([]holder{{group: l.group}}, lower.isValid), l.holder):
+	case write.GetAddMember() != nil && slices.Contains(g.appendGroups([]grantee{{group: l.group}}, lower.isValid), l.grantee):
 		return "a membership closes a cycle"
 	case mayGrant(op):
 		return g.elevations.findFaultInGrant(op, l)
@@ -169,13 +169,13 @@ func (l *link) mayLastUntil(instant Time, op *operation) bool {
 	})
 }
 
-func (l *link) hasPath(subject string, target holder) bool {
-	reached := holder{subject: subject}
+func (l *link) hasPath(subject string, target grantee) bool {
+	reached := grantee{subject: subject}
 	for _, step := range l.path {
-		if step.holder != reached {
+		if step.grantee != reached {
 			return false
 		}
-		reached = holder{group: step.group}
+		reached = grantee{group: step.group}
 	}
 	return reached == target
 }

@@ -81,17 +81,17 @@ func (b graphBound) hasDenyingPath(check *Check, isAccepted linkFilter, reasons 
 		return slices.ContainsFunc(reasons, func(reason pb.Reason) bool { return b.mayGiveReason(l, reason) })
 	}
 	// deniedGroups are those to which a path with such a membership leads.
-	var deniedGroups []holder
-	for _, member := range b.appendGroups([]holder{{subject: check.Subject}}, mayExist) {
+	var deniedGroups []grantee
+	for _, member := range b.appendGroups([]grantee{{subject: check.Subject}}, mayExist) {
 		for _, l := range b.memberships[member] {
 			if mayExist(l) && isCause(l) {
-				deniedGroups = append(deniedGroups, holder{group: l.group})
+				deniedGroups = append(deniedGroups, grantee{group: l.group})
 			}
 		}
 	}
 	deniedGroups = b.appendGroups(deniedGroups, mayExist)
 	return b.findMatchingGrant(check, mayExist, func(l *link) bool {
-		return isAccepted(l) && (isCause(l) || slices.Contains(deniedGroups, l.holder))
+		return isAccepted(l) && (isCause(l) || slices.Contains(deniedGroups, l.grantee))
 	}) != nil
 }
 

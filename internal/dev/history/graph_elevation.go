@@ -124,8 +124,8 @@ func (g *graph) addBundle(op *operation, request *pb.AccessRequest) {
 	for position, part := range listParts(request, "") {
 		id := granted[min(position, len(granted)-1)].GrantId
 		l := g.newLink(op, id, issued.GetNotBefore(), issued.GetExpiresAt())
-		l.holder, l.resource, l.actions, l.hasWildcards = holder{subject: request.Requester}, part.Resource, part.Actions, true
-		g.grants[l.holder] = append(g.grants[l.holder], l)
+		l.grantee, l.resource, l.actions, l.hasWildcards = grantee{subject: request.Requester}, part.Resource, part.Actions, true
+		g.grants[l.grantee] = append(g.grants[l.grantee], l)
 		g.patterns.addGrant(l)
 		g.resolvePath(l)
 		links, ids = append(links, l), append(ids, id)
@@ -175,7 +175,7 @@ func (m *graphElevations) findFaultInGrant(op *operation, l *link) string {
 	case l.creation != op && !l.mayLastUntil(floor+1, op):
 		return "an extension revives what had ended"
 	case request.GetStoredGroup() != "" && len(l.path) == len(result.Grant.MembershipIds) &&
-		!l.hasPath(request.Requester, holder{group: request.StoredGroup}):
+		!l.hasPath(request.Requester, grantee{group: request.StoredGroup}):
 		return "the memberships of an elevation do not lead from its requester to its group"
 	case !slices.ContainsFunc(m.definitions[request.GetEntitlementId()], permitsRequest):
 		return "an elevation exceeds its entitlement or lacks approvals"

@@ -14,7 +14,7 @@ func (c *checker) findFaultInGraphRead(read *Read) *finding {
 		mayExplain := func(l *link) bool {
 			return l.id == "" && l.resource == actual.Resource && l.creation.effect.first <= actual.CreatedIndex
 		}
-		if slices.ContainsFunc(c.graph.grants[holder{actual.Subject, actual.Group}], mayExplain) {
+		if slices.ContainsFunc(c.graph.grants[grantee{actual.Subject, actual.Group}], mayExplain) {
 			return nil
 		}
 		return newFinding(UnexplainedGrant, "no write explains the grant, or one write created two")
@@ -42,7 +42,7 @@ func (l *link) hasTerms(actual *pb.Grant) bool {
 	isSameSet := func(requested, stored []string) bool {
 		return slices.Equal(slices.Compact(slices.Sorted(slices.Values(requested))), slices.Sorted(slices.Values(stored)))
 	}
-	return l.holder == holder{actual.Subject, actual.Group} && l.resource == actual.Resource && l.notBefore == toTime(actual.NotBefore) &&
+	return l.grantee == grantee{actual.Subject, actual.Group} && l.resource == actual.Resource && l.notBefore == toTime(actual.NotBefore) &&
 		l.creation.effect.last == actual.CreatedIndex && isSameSet(l.actions, actual.Actions) && isSameSet(l.actionSets, actual.ActionSets)
 }
 

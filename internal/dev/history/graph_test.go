@@ -18,7 +18,7 @@ func newGroupScenario() (*scenario, *pb.Grant) {
 	return s, &pb.Grant{GrantId: g.GrantId, Subject: "alice", Resource: GraphPrefix + "a", ExpiresAt: membership.ExpiresAt}
 }
 
-func (s *scenario) addMembership(member holder, group string, ttl Time) *pb.Membership {
+func (s *scenario) addMembership(member grantee, group string, ttl Time) *pb.Membership {
 	request := &pb.AddMemberRequest{OperationId: s.newOperationID(), Group: group, Subject: member.subject, MemberGroup: member.group}
 	result := s.addWrite(&pb.Write{Operation: &pb.Write_AddMember{AddMember: request}}).Result
 	result.Membership = &pb.Membership{
@@ -27,12 +27,12 @@ func (s *scenario) addMembership(member holder, group string, ttl Time) *pb.Memb
 	return result.Membership
 }
 
-func (s *scenario) addRemoveMember(member holder, group string) *Write {
+func (s *scenario) addRemoveMember(member grantee, group string) *Write {
 	request := &pb.RemoveMemberRequest{OperationId: s.newOperationID(), Group: group, Subject: member.subject, MemberGroup: member.group}
 	return s.addWrite(&pb.Write{Operation: &pb.Write_RemoveMember{RemoveMember: request}})
 }
 
-var alice = holder{subject: "alice"}
+var alice = grantee{subject: "alice"}
 
 // graphCases edit newGroupScenario. Each lists all reasons that a check may then give for the named grant.
 var graphCases = []struct {
@@ -51,7 +51,7 @@ var graphCases = []struct {
 	{"expired membership", "EXPIRED", func(s *scenario, _ *pb.Grant) { s.now += 31 * second }},
 	{"expired grant", "EXPIRED", func(s *scenario, named *pb.Grant) {
 		named.Subject = "bob"
-		s.addMembership(holder{subject: "bob"}, "sre", 90*second)
+		s.addMembership(grantee{subject: "bob"}, "sre", 90*second)
 		s.now += 61 * second
 	}},
 	{"future membership", "NOT_YET_VALID", func(s *scenario, _ *pb.Grant) {
@@ -60,14 +60,14 @@ var graphCases = []struct {
 	}},
 	{"removed nested group", "REVOKED", func(s *scenario, named *pb.Grant) {
 		named.Subject = "bob"
-		s.addMembership(holder{subject: "bob"}, "on-call", 30*second)
-		s.addMembership(holder{group: "on-call"}, "sre", 30*second)
-		s.addRemoveMember(holder{group: "on-call"}, "sre")
+		s.addMembership(grantee{subject: "bob"}, "on-call", 30*second)
+		s.addMembership(grantee{group: "on-call"}, "sre", 30*second)
+		s.addRemoveMember(grantee{group: "on-call"}, "sre")
 	}},
 	{"expired member of a nested group", "EXPIRED", func(s *scenario, named *pb.Grant) {
 		named.Subject = "bob"
-		s.addMembership(holder{subject: "bob"}, "on-call", second)
-		s.addMembership(holder{group: "on-call"}, "sre", 30*second)
+		s.addMembership(grantee{subject: "bob"}, "on-call", second)
+		s.addMembership(grantee{group: "on-call"}, "sre", 30*second)
 		s.now += 2 * second
 	}},
 	{"removal from an unrelated group", "EXPIRED", func(s *scenario, _ *pb.Grant) {

@@ -14,7 +14,7 @@ type observation struct {
 	event Event
 }
 
-func (o observation) describe() Event { return o.event }
+func (o observation) describeEvent() Event { return o.event }
 
 func (o observation) isBefore(other observation) bool {
 	return cmp.Or(
@@ -29,7 +29,7 @@ func (c *checker) inferGrants() {
 	if len(c.pendingGrants) == 0 {
 		return
 	}
-	c.history.reads.scan(func(input *decoder) {
+	c.history.reads.scanRecords(func(input *decoder) {
 		if read := input.readRead(); read.Grant != nil && c.grantsByID[read.GrantID] == nil {
 			c.attributeRead(&read)
 		}
@@ -179,14 +179,14 @@ func (c *checker) inferRevocations() {
 		if index < g.revoked.first || index >= g.revoked.last {
 			return
 		}
-		observed := observation{index, call.describe()}
+		observed := observation{index, call.describeEvent()}
 		c.inferenceMutex.Lock()
 		defer c.inferenceMutex.Unlock()
 		if known, found := c.observedRevocations[g]; !found || observed.isBefore(known) {
 			c.observedRevocations[g] = observed
 		}
 	}
-	c.history.reads.scan(func(input *decoder) {
+	c.history.reads.scanRecords(func(input *decoder) {
 		read := input.readRead()
 		if g := c.grantsByID[read.GrantID]; g != nil {
 			observe(g, read.Grant.GetRevokedIndex(), &read)

@@ -71,8 +71,8 @@ func (l *recordLog) addBlocks(blocks [][]byte) {
 	l.shards[0].blocks = append(l.shards[0].blocks, blocks...)
 }
 
-// scan calls visit once per record, in a fixed order. visit consumes the record from the decoder.
-func (l *recordLog) scan(visit func(*decoder)) {
+// scanRecords calls visit once per record, in a fixed order. visit consumes the record from the decoder.
+func (l *recordLog) scanRecords(visit func(*decoder)) {
 	var input decoder
 	for _, block := range l.getBlocks() {
 		input.scanBlock(block, visit)

@@ -155,7 +155,7 @@ func getPrecedence(reason pb.Reason) int {
 	}
 }
 
-func (o *operation) describe() Event {
+func (o *operation) describeEvent() Event {
 	if o == nil {
 		return Event{}
 	}

@@ -82,7 +82,7 @@ func (r *Report) Err() error {
 
 // describer is a call that can appear in a violation.
 type describer interface {
-	describe() Event
+	describeEvent() Event
 }
 
 // collector builds a Report from concurrent workers, independently of their interleaving.
@@ -93,13 +93,13 @@ type collector struct {
 
 // addViolation blames verified. Context entries whose description is empty are skipped.
 func (c *collector) addViolation(kind Kind, summary string, verified describer, context ...describer) {
-	violation := Violation{Kind: kind, Summary: summary, Events: []Event{verified.describe()}}
+	violation := Violation{Kind: kind, Summary: summary, Events: []Event{verified.describeEvent()}}
 	violation.provenAt = violation.Events[0].End
 	for _, call := range context {
 		if call == nil {
 			continue
 		}
-		if event := call.describe(); event.Description != "" && !slices.Contains(violation.Events, event) {
+		if event := call.describeEvent(); event.Description != "" && !slices.Contains(violation.Events, event) {
 			violation.Events = append(violation.Events, event)
 		}
 	}
@@ -119,7 +119,7 @@ func (c *collector) addViolation(kind Kind, summary string, verified describer, 
 	c.report.Violations = examples[:min(len(examples), maxExampleCount)]
 }
 
-func (c *Check) describe() Event {
+func (c *Check) describeEvent() Event {
 	text := fmt.Sprintf(
 		"check %q %q %q: %s at index %d, interval [%s, %s]",
 		c.Subject,
@@ -136,17 +136,17 @@ func (c *Check) describe() Event {
 	return Event{c.Call, text}
 }
 
-func (w *Write) describe() Event {
+func (w *Write) describeEvent() Event {
 	return Event{w.Call, fmt.Sprintf("write by %q {%v}: {%v}", w.Caller, w.Request, w.Result)}
 }
 
-func (r *Read) describe() Event {
+func (r *Read) describeEvent() Event {
 	if r.Grant == nil {
 		return Event{r.Call, fmt.Sprintf("read %s: not found", r.GrantID)}
 	}
 	return Event{r.Call, fmt.Sprintf("read %s: {%v}", r.GrantID, r.Grant)}
 }
 
-func (f Floor) describe() Event {
+func (f Floor) describeEvent() Event {
 	return Event{Call{Start: f.ObservedAt, End: f.ObservedAt}, fmt.Sprintf("index %d has floor %s", f.Index, f.Floor)}
 }

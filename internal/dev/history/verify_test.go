@@ -161,12 +161,12 @@ func TestVerifyRevocation(t *testing.T) {
 			s.addRevoke(g)
 			s.addAnswer(g, allowed)
 		}},
-		{"stale allow with an honest index", WrongAllow, func(s *scenario, g *pb.Grant) {
+		{"stale allow with a correct index", WrongAllow, func(s *scenario, g *pb.Grant) {
 			s.addRevoke(g)
 			s.addAnswer(g, allowed).Index = 1
 		}},
 		{
-			"stale refusal with an honest index",
+			"stale refusal with a correct index",
 			WrongRefusal,
 			func(s *scenario, _ *pb.Grant) { s.addCheck("alice", "docs", noGrant, nil).Index = 0 },
 		},

@@ -21,7 +21,7 @@ type operationKey struct{ caller, id string }
 // readOperations groups the recorded attempts into operations, and checks P5.
 func (c *checker) readOperations() {
 	operations := map[operationKey]*operation{}
-	c.history.writes.scan(func(input *decoder) {
+	c.history.writes.scanRecords(func(input *decoder) {
 		write := input.readWrite()
 		attempt := newOperation(&write)
 		if attempt.outcome == succeeded {
