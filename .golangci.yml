@@ -22,6 +22,12 @@ linters:
   exclusions:
     presets:
       - std-error-handling
+    rules:
+      # As in a test file, a helper whose name says what it does needs no comment.
+      - path: internal/state/statetest/
+        linters:
+          - revive
+        text: should have comment
 formatters:
   enable:
     - gofmt

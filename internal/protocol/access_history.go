@@ -2,8 +2,8 @@ package protocol
 
 import (
 	"polaris.example/grantd/internal/model"
-	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -19,7 +19,7 @@ type accessVersion struct {
 }
 
 // addSummary returns the list after the state has gone from the index appliedIndex to summary. v may be nil.
-func (v *accessVersion) addSummary(appliedIndex uint64, summary *state.Summary) *accessVersion {
+func (v *accessVersion) addSummary(appliedIndex uint64, summary *tables.Summary) *accessVersion {
 	switch {
 	case v == nil:
 		v = &accessVersion{}

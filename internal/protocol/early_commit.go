@@ -6,7 +6,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"polaris.example/grantd/internal/protocol/earlycommit"
-	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -14,7 +14,7 @@ import (
 var localHeartbeatContext = []byte("local")
 
 // canCommitEarly reports whether every node understands a conditional commit.
-func (n *Node) canCommitEarly() bool { return n.summary.GetClusterFormat() >= state.Format3 }
+func (n *Node) canCommitEarly() bool { return n.summary.GetClusterFormat() >= tables.Format3 }
 
 func (l *leadership) sendConditionalCommits() {
 	if !l.node.canCommitEarly() {

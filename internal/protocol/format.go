@@ -6,16 +6,16 @@ import (
 
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/protocol/recovery"
-	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/tables"
 )
 
 // minPeerFormat is the format of the oldest release whose messages this one accepts.
-const minPeerFormat = state.Format2
+const minPeerFormat = tables.Format2
 
 const upgradeAction = "Upgrade every node to the second release (commit eba8a79) before any node runs this version."
 
 // admitFormat records the format in a message of node, and reports whether that message may be used.
-func (n *Node) admitFormat(node string, format state.Format) bool {
+func (n *Node) admitFormat(node string, format tables.Format) bool {
 	peer := n.peers.GetPeer(node)
 	if format < minPeerFormat && format != peer.SupportedFormat {
 		n.logger.Error("refusing the messages of a peer that runs the first release", "peer", node, "action", upgradeAction)
@@ -28,13 +28,13 @@ func (n *Node) admitFormat(node string, format state.Format) bool {
 // The second release omits that check while any voter runs the first.
 func (n *Node) verifiesDisks(coordinator string) bool {
 	mayRunFirstRelease := func(voter string) bool { return n.getSupportedFormat(voter) < minPeerFormat }
-	return n.getSupportedFormat(coordinator) > state.Format2 || !slices.ContainsFunc(membership.ListVoterNames(n.nodes), mayRunFirstRelease)
+	return n.getSupportedFormat(coordinator) > tables.Format2 || !slices.ContainsFunc(membership.ListVoterNames(n.nodes), mayRunFirstRelease)
 }
 
 // getFormatReport returns false unless this node lacks a quorum while it refuses the messages of a voter.
 func (n *Node) getFormatReport(local recovery.Local) (recovery.Report, bool) {
 	refused := slices.DeleteFunc(membership.ListVoterNames(n.nodes), func(voter string) bool {
-		return n.getSupportedFormat(voter) != state.Format1
+		return n.getSupportedFormat(voter) != tables.Format1
 	})
 	if local.HasQuorum || len(refused) == 0 {
 		return recovery.Report{}, false
@@ -47,9 +47,9 @@ func (n *Node) getFormatReport(local recovery.Local) (recovery.Report, bool) {
 }
 
 // getSupportedFormat returns the format in the latest message of node, or 0.
-func (n *Node) getSupportedFormat(node string) state.Format {
+func (n *Node) getSupportedFormat(node string) tables.Format {
 	if node == n.config.Node {
-		return state.LatestFormat
+		return tables.LatestFormat
 	}
 	return n.peers.GetPeer(node).SupportedFormat
 }
@@ -57,7 +57,7 @@ func (n *Node) getSupportedFormat(node string) state.Format {
 // getFormatChange returns LogEntry.ClusterFormat for the next entry: the newest format that
 // every node supports, check replicas included, or 0 if the cluster already has it.
 func (n *Node) getFormatChange() uint32 {
-	format := state.LatestFormat
+	format := tables.LatestFormat
 	if n.summary.GetClusterFormat() < format {
 		for _, node := range n.nodes {
 			format = min(format, n.getSupportedFormat(node.Name))

@@ -7,7 +7,7 @@ import (
 	"polaris.example/grantd/internal/protocol/continuity"
 	"polaris.example/grantd/internal/protocol/lease"
 	"polaris.example/grantd/internal/protocol/recovery"
-	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -41,7 +41,7 @@ func (n *Node) attachLinkHeader(node string, envelope *wire.Envelope) {
 	envelope.NeverResumes = header.NeverResumes
 
 	// A node of the second release that has missed time waits for these bounds.
-	if n.peers.GetPeer(node).SupportedFormat == state.Format2 {
+	if n.peers.GetPeer(node).SupportedFormat == tables.Format2 {
 		baseline := n.tracker.GetBaseline(now.Reading)
 		envelope.EarliestUnixNanos, envelope.LatestUnixNanos = baseline.GetEarliestUnixNanos(), baseline.GetLatestUnixNanos()
 	}

@@ -15,6 +15,7 @@ import (
 	"polaris.example/grantd/internal/protocol/peers"
 	"polaris.example/grantd/internal/protocol/recovery"
 	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/wire"
 )
@@ -88,7 +89,7 @@ type Node struct {
 	// machine and summary are the applied state that this thread knows of. The
 	// machine itself may be ahead. It is nil while an image is installed.
 	machine *state.Machine
-	summary *state.Summary
+	summary *tables.Summary
 	// loadedIndex is the lowest index as of which the check index can answer.
 	loadedIndex uint64
 	nodes       []*pb.Node
@@ -168,7 +169,7 @@ func (n *Node) adoptDiskState() {
 	n.loadedIndex = n.summary.Index
 }
 
-func (n *Node) setSummary(summary *state.Summary) {
+func (n *Node) setSummary(summary *tables.Summary) {
 	n.summary = summary
 	n.tracker.SetAcceptedTime(summary.AcceptedTime)
 	n.updateNodes()
@@ -253,7 +254,7 @@ func (n *Node) getLeaseClock() time.Duration { return n.timebases.Advance(n.envi
 
 // Receive handles a message from the authenticated node from.
 func (n *Node) Receive(from string, envelope *wire.Envelope) {
-	if !n.admitFormat(from, state.DecodeFormat(envelope.SupportedFormat)) {
+	if !n.admitFormat(from, tables.DecodeFormat(envelope.SupportedFormat)) {
 		return
 	}
 	peer := n.peers.GetPeer(from)
@@ -282,7 +283,7 @@ func (n *Node) Receive(from string, envelope *wire.Envelope) {
 }
 
 func (n *Node) queueEnvelope(node string, envelope *wire.Envelope) {
-	envelope.SupportedFormat, envelope.ResourcesLow = uint32(state.LatestFormat), n.resourcesLow
+	envelope.SupportedFormat, envelope.ResourcesLow = uint32(tables.LatestFormat), n.resourcesLow
 	if node != n.config.Node {
 		n.attachLinkHeader(node, envelope)
 	}

@@ -4,7 +4,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol/clock"
-	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/queries"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -12,7 +12,7 @@ import (
 type Read struct {
 	Caller *wire.Caller
 	// Query runs once. Without a clock, its interval runs from the floor to the end of time.
-	Query func(*state.Reader, model.Interval) error
+	Query func(*queries.Reader, model.Interval) error
 
 	// Err is the outcome once TryRead has returned true.
 	Err error

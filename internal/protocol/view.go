@@ -10,6 +10,7 @@ import (
 	"polaris.example/grantd/internal/protocol/lease"
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/index"
+	"polaris.example/grantd/internal/state/tables"
 )
 
 // View is an immutable snapshot of what checks and reads need from a Node.
@@ -21,7 +22,7 @@ type View struct {
 	delay *apierror.Error
 
 	machine *state.Machine
-	summary *state.Summary
+	summary *tables.Summary
 	// checkIndex is that of machine. It and accessHistory are set unless refusal is.
 	checkIndex    index.Reader
 	accessHistory *accessVersion
@@ -60,7 +61,7 @@ var (
 func (c *Checker) GetView() *View { return c.view.Load() }
 
 // GetSummary returns the applied state.
-func (v *View) GetSummary() *state.Summary { return v.summary }
+func (v *View) GetSummary() *tables.Summary { return v.summary }
 
 // GetReleasedIndex returns 0 while the replica can decide nothing.
 func (v *View) GetReleasedIndex() uint64 { return v.releasedIndex }

@@ -3,12 +3,12 @@ package replica
 import (
 	"io"
 
-	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/queries"
 	"polaris.example/grantd/internal/wire"
 )
 
 // NewReader implements auditarchive.Cluster.
-func (e processEnvironment) NewReader() *state.Reader {
+func (e processEnvironment) NewReader() *queries.Reader {
 	view := e.node.GetView()
 	if view.GetRefusal() != nil {
 		return nil

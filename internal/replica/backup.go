@@ -6,15 +6,15 @@ import (
 
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
-	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/queries"
 	"polaris.example/grantd/internal/wire"
 )
 
 // ReadAsAdmin returns once caller is known to be an admin, the replica has applied
 // every write that was acknowledged before the call, and all that it had applied is released.
 func (r *Replica) ReadAsAdmin(ctx context.Context, caller *wire.Caller) error {
-	return r.Read(ctx, caller, func(reader *state.Reader, _ model.Interval) error {
+	return r.Read(ctx, caller, func(reader *queries.Reader, _ model.Interval) error {
 		if !reader.GetSummary().Access.HasRole(caller, access.RoleAdmin) {
 			return apierror.New(apierror.PermissionDenied, "a backup requires the admin role")
 		}

@@ -10,7 +10,8 @@ import (
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/forwarder"
-	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/queries"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -47,7 +48,7 @@ func (r *Replica) WaitForChecks(ctx context.Context, batch *protocol.CheckBatch,
 }
 
 // Read runs query on linearizable state, and returns once that state is released.
-func (r *Replica) Read(ctx context.Context, caller *wire.Caller, query func(*state.Reader, model.Interval) error) error {
+func (r *Replica) Read(ctx context.Context, caller *wire.Caller, query func(*queries.Reader, model.Interval) error) error {
 	read := &protocol.Read{Caller: caller, Query: query}
 	if r.node.TryRead(read) {
 		return read.Err
@@ -120,7 +121,7 @@ func (r *Replica) GetReadiness() *apierror.Error {
 }
 
 // GetSummary returns the applied state, which is not proved current.
-func (r *Replica) GetSummary() *state.Summary { return r.node.GetView().GetSummary() }
+func (r *Replica) GetSummary() *tables.Summary { return r.node.GetView().GetSummary() }
 
 // AcceptDataLoss lets a cold start proceed although three or more disks are old, empty or unverified.
 func (r *Replica) AcceptDataLoss(caller *wire.Caller) error {

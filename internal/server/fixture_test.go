@@ -29,8 +29,8 @@ import (
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/server/service"
-	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -130,8 +130,8 @@ func (b *fakeBackend) ObserveCaller(_ *clock.CallerTimebase, stamp int64) clock.
 
 func (b *fakeBackend) GetReadiness() *apierror.Error { return b.readiness.Load() }
 
-func (b *fakeBackend) GetSummary() *state.Summary {
-	return &state.Summary{Access: &access.Policy{}, Floor: model.Time(b.floor.Load())}
+func (b *fakeBackend) GetSummary() *tables.Summary {
+	return &tables.Summary{Access: &access.Policy{}, Floor: model.Time(b.floor.Load())}
 }
 
 // fixture is a Server on loopback listeners.

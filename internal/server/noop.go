@@ -8,14 +8,15 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/protocol/clock"
-	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/queries"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
 var (
 	errNoState  = apierror.New(apierror.FailedPrecondition, "the no-op backend has no state")
-	noopSummary = &state.Summary{Membership: &wire.Membership{}, Access: &access.Policy{}}
+	noopSummary = &tables.Summary{Membership: &wire.Membership{}, Access: &access.Policy{}}
 )
 
 // NoopBackend answers every check with NO_GRANT at once and stores nothing. A
@@ -44,7 +45,7 @@ func (NoopBackend) Write(context.Context, *wire.Caller, []*pb.Write) ([]*pb.Writ
 }
 
 // Read refuses.
-func (NoopBackend) Read(context.Context, *wire.Caller, func(*state.Reader, model.Interval) error) error {
+func (NoopBackend) Read(context.Context, *wire.Caller, func(*queries.Reader, model.Interval) error) error {
 	return errNoState
 }
 
@@ -60,7 +61,7 @@ func (NoopBackend) GetReadiness() *apierror.Error { return nil }
 func (NoopBackend) StageNode(*wire.StagedNode) error { return errNoState }
 
 // GetSummary returns an empty state.
-func (NoopBackend) GetSummary() *state.Summary { return noopSummary }
+func (NoopBackend) GetSummary() *tables.Summary { return noopSummary }
 
 // ConfirmDisks refuses.
 func (NoopBackend) ConfirmDisks(*wire.Caller) error { return errNoState }

@@ -21,6 +21,8 @@ import (
 	"polaris.example/grantd/internal/server/decisionlog"
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/kv"
+	"polaris.example/grantd/internal/state/queries"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/storage/memorykv"
 	"polaris.example/grantd/internal/wire"
 )
@@ -45,9 +47,9 @@ func startWatchFixture(t *testing.T) (*fixture, *machineBackend) {
 	return newFixture(t).startServer(backend), backend
 }
 
-func (b *machineBackend) GetSummary() *state.Summary { return b.machine.GetSummary() }
+func (b *machineBackend) GetSummary() *tables.Summary { return b.machine.GetSummary() }
 
-func (b *machineBackend) Read(_ context.Context, caller *wire.Caller, query func(*state.Reader, model.Interval) error) error {
+func (b *machineBackend) Read(_ context.Context, caller *wire.Caller, query func(*queries.Reader, model.Interval) error) error {
 	if !strings.HasPrefix(caller.GetSubject(), "\x00") {
 		b.watcherReadCount.Add(1)
 	}

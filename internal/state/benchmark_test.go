@@ -1,11 +1,8 @@
-package state
+package state_test
 
 import (
 	"bytes"
-	"crypto/sha256"
-	"crypto/sha512"
 	"fmt"
-	"log/slog"
 	"runtime/debug"
 	"slices"
 	"testing"
@@ -14,9 +11,10 @@ import (
 	"github.com/prometheus/procfs"
 
 	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/internal/model"
-	"polaris.example/grantd/internal/storage/pebblekv"
-	"polaris.example/grantd/internal/wire"
+	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/queries"
+	"polaris.example/grantd/internal/state/statetest"
 )
 
 const (
@@ -26,36 +24,25 @@ const (
 	largeSubject = "service:large"
 )
 
-func newPebbleFixture(b *testing.B) *fixture {
-	volume, err := pebblekv.OpenVolume(b.TempDir(), pebblekv.Options{Logger: slog.New(slog.DiscardHandler)})
-	requireNoError(b, err)
-	store := openStore(b, volume)
-	b.Cleanup(func() {
-		requireNoError(b, store.Close())
-		requireNoError(b, volume.Close())
-	})
-	return newFixtureOnStore(b, store)
-}
-
 // loadGrants issues grants with random subjects, resources and lifetimes at
 // 40,000 a second of cluster time, and returns the time spent in Apply.
-func (f *fixture) loadGrants(grantCount int) (applyTime time.Duration) {
+func loadGrants(f *statetest.Fixture, grantCount int) (applyTime time.Duration) {
 	// Like most replicas, the machine has no caller that waits for the results.
-	f.reopen(Options{Incarnation: 1})
+	f.ReopenMachine(state.Options{Incarnation: 1})
 	lifetimes := []time.Duration{15 * time.Minute, time.Hour, 12 * time.Hour, 7 * 24 * time.Hour}
 	for ; grantCount > 0; grantCount -= benchmarkEntryLength {
-		f.now = f.now.Add(25 * time.Millisecond)
+		f.Now = f.Now.Add(25 * time.Millisecond)
 		writes := make([]*pb.Write, min(grantCount, benchmarkEntryLength))
 		for number := range writes {
-			lifetime := time.Minute + time.Duration(f.random.Int64N(int64(lifetimes[f.random.IntN(len(lifetimes))])))
-			writes[number] = f.newGrant(fmt.Sprintf("user:%d@polaris.example", f.random.IntN(benchmarkSubjectCount)), lifetime)
+			lifetime := time.Minute + time.Duration(f.Random.Int64N(int64(lifetimes[f.Random.IntN(len(lifetimes))])))
+			writes[number] = f.NewGrant(fmt.Sprintf("user:%d@polaris.example", f.Random.IntN(benchmarkSubjectCount)), lifetime)
 			if number%16 == 0 {
 				writes[number].GetGrant().Subject = largeSubject
 			}
-			writes[number].GetGrant().Resource = fmt.Sprintf("projects/%d/datasets/%d", f.random.IntN(10_000), f.random.IntN(100))
+			writes[number].GetGrant().Resource = fmt.Sprintf("projects/%d/datasets/%d", f.Random.IntN(10_000), f.Random.IntN(100))
 		}
 		start := time.Now()
-		f.apply(f.newEntry(newCaller("admin"), writes...))
+		f.ApplyEntry(f.NewEntry(statetest.NewCaller("admin"), writes...))
 		applyTime += time.Since(start)
 	}
 	return applyTime
@@ -64,12 +51,12 @@ func (f *fixture) loadGrants(grantCount int) (applyTime time.Duration) {
 // BenchmarkLoad loads b.N grants and then times the operations on that state.
 // Run it with -benchtime 3000000x for a full-size state.
 func BenchmarkLoad(b *testing.B) {
-	f := newPebbleFixture(b)
-	b.ReportMetric(float64(f.loadGrants(b.N))/float64(b.N), "apply-ns/grant")
-	requireNoError(b, f.store.Flush())
+	f := statetest.NewPebbleFixture(b)
+	b.ReportMetric(float64(loadGrants(f, b.N))/float64(b.N), "apply-ns/grant")
+	testutil.RequireNoError(b, f.Store.Flush())
 	b.StopTimer()
 	var image bytes.Buffer
-	requireNoError(b, f.store.Export(&image))
+	testutil.RequireNoError(b, f.Store.Export(&image))
 	b.ReportMetric(float64(image.Len())/(1<<20), "image-MiB")
 
 	reportLatency := func(unit string, repeatCount int, run func()) {
@@ -79,22 +66,23 @@ func BenchmarkLoad(b *testing.B) {
 		}
 		b.ReportMetric(float64(time.Since(start).Microseconds())/float64(repeatCount), unit)
 	}
-	reportLatency("open-µs", 1, func() { f.reopen(Options{}) })
-	reportLatency("tick-µs", 1000, func() { f.advanceTime(time.Millisecond) })
+	reportLatency("open-µs", 1, func() { f.ReopenMachine(state.Options{}) })
+	reportLatency("tick-µs", 1000, func() { f.AdvanceTime(time.Millisecond) })
 
-	reader := f.newReader()
-	targets := []*pb.Grant{f.issueGrant("alice", time.Hour)}
+	reader := f.NewReader()
+	targets := []*pb.Grant{f.IssueGrant("alice", time.Hour)}
 	reportLatency("list-µs", 100, func() {
-		request := &pb.ListGrantsRequest{Subject: fmt.Sprintf("user:%d@polaris.example", f.random.IntN(benchmarkSubjectCount))}
-		response, err := reader.ListGrants(newCaller("auditor"), request)
-		requireNoError(b, err)
+		request := &pb.ListGrantsRequest{Subject: fmt.Sprintf("user:%d@polaris.example", f.Random.IntN(benchmarkSubjectCount))}
+		response, err := reader.ListGrants(statetest.NewCaller("auditor"), request)
+		testutil.RequireNoError(b, err)
 		targets = append(targets, response.Grants...)
 	})
 	reportLatency("list-large-µs", 3, func() {
-		for request := (&pb.ListGrantsRequest{Subject: largeSubject, PageSize: maxPageSize}); ; {
-			response, err := reader.ListGrants(newCaller("auditor"), request)
-			requireNoError(b, err)
-			if request.PageToken = response.GetNextPageToken(); request.PageToken == "" {
+		for request := (&pb.ListGrantsRequest{Subject: largeSubject, PageSize: queries.MaxPageSize}); ; {
+			response, err := reader.ListGrants(statetest.NewCaller("auditor"), request)
+			testutil.RequireNoError(b, err)
+			request.PageToken = response.GetNextPageToken()
+			if request.PageToken == "" {
 				return
 			}
 		}
@@ -102,86 +90,64 @@ func BenchmarkLoad(b *testing.B) {
 	reportLatency("list-subjects-µs", 300, func() {
 		request := &pb.ListSubjectsRequest{
 			Action:   "read",
-			Resource: fmt.Sprintf("projects/%d/datasets/%d", f.random.IntN(10_000), f.random.IntN(100)),
+			Resource: fmt.Sprintf("projects/%d/datasets/%d", f.Random.IntN(10_000), f.Random.IntN(100)),
 		}
-		requireReason(b, getError(reader.ListSubjects(newCaller("auditor"), request, f.getInterval())), succeeded)
+		statetest.RequireReason(
+			b,
+			statetest.GetError(reader.ListSubjects(statetest.NewCaller("auditor"), request, f.GetInterval())),
+			statetest.Succeeded,
+		)
 	})
 	reportLatency("list-resources-µs", 300, func() {
-		request := &pb.ListResourcesRequest{Action: "read", Subject: fmt.Sprintf("user:%d@polaris.example", f.random.IntN(benchmarkSubjectCount))}
-		requireReason(b, getError(reader.ListResources(newCaller("auditor"), request, f.getInterval())), succeeded)
+		request := &pb.ListResourcesRequest{Action: "read", Subject: fmt.Sprintf("user:%d@polaris.example", f.Random.IntN(benchmarkSubjectCount))}
+		statetest.RequireReason(
+			b,
+			statetest.GetError(reader.ListResources(statetest.NewCaller("auditor"), request, f.GetInterval())),
+			statetest.Succeeded,
+		)
 	})
 	reportLatency("revoke-µs", len(targets), func() {
-		f.expectWrite("admin", f.newRevoke(targets[0]), succeeded)
+		f.ExpectWrite("admin", f.NewRevoke(targets[0]), statetest.Succeeded)
 		targets = targets[1:]
 	})
 }
 
-// newEvidence returns that of five witnesses, each of which signs an observation every 100 ms.
-func newEvidence(now model.Time) (evidence []*wire.Evidence) {
-	const pollInterval = model.Time(100 * time.Millisecond)
-	for number := range 5 {
-		age := (now + model.Time(number)*pollInterval/5) % pollInterval
-		signedAt := int64(now - age)
-		signature := sha512.Sum512(fmt.Append(nil, number, signedAt))
-		nonce := sha256.Sum256(signature[:])
-		evidence = append(evidence, &wire.Evidence{MinAgeNanos: int64(age), MaxAgeNanos: int64(age) + 1e6, Observation: &wire.Observation{
-			ClusterId:         "polaris-0123456789abcdef",
-			Node:              fmt.Sprint("a", number),
-			BootId:            1,
-			Sequence:          uint64(signedAt) / 1e8 % 1e6,
-			Nonce:             nonce[:16],
-			EarliestUnixNanos: signedAt,
-			LatestUnixNanos:   signedAt + 1e6,
-			CounterNanos:      signedAt % 1e15,
-			Signature:         signature[:],
-		}})
-	}
-	return evidence
-}
-
-// applyWithEvidence applies an entry whose clock record has a realistic size.
-func (f *fixture) applyWithEvidence(subject string, writes ...*pb.Write) []*pb.WriteResult {
-	entry := f.newEntry(newCaller(subject), writes...)
-	entry.Clock.Evidence = newEvidence(f.now)
-	return f.apply(entry).Results[0].Writes
-}
-
 // BenchmarkSingleWrites applies 400 grants a second of cluster time, each in an entry of its own.
 func BenchmarkSingleWrites(b *testing.B) {
-	f := newPebbleFixture(b)
+	f := statetest.NewPebbleFixture(b)
 	for b.Loop() {
-		f.now = f.now.Add(2500 * time.Microsecond)
-		f.applyWithEvidence("admin", f.newGrant(fmt.Sprintf("user:%d@polaris.example", f.random.IntN(benchmarkSubjectCount)), time.Hour))
+		f.Now = f.Now.Add(2500 * time.Microsecond)
+		f.ApplyWithEvidence("admin", f.NewGrant(fmt.Sprintf("user:%d@polaris.example", f.Random.IntN(benchmarkSubjectCount)), time.Hour))
 	}
-	status, _ := f.exportAudit(0)
+	status, _ := f.ExportAudit(0)
 	b.ReportMetric(float64(status.RetainedBytes)/float64(status.LastSequence-status.FirstSequence+1), "audit-B/record")
 }
 
 // BenchmarkPurge delegates 100,000 grants, revokes their parent and purges them, four times.
 func BenchmarkPurge(b *testing.B) {
 	const roundCount, batchCount, batchSize = 4, 100, 1000
-	f := newPebbleFixture(b)
+	f := statetest.NewPebbleFixture(b)
 	for round := range roundCount {
-		parent := f.issueGrant("alice", lastingTTL)
+		parent := f.IssueGrant("alice", statetest.LastingTTL)
 		start := time.Now()
 		for range batchCount {
-			f.repeatWrite("alice", batchSize, func() *pb.Write { return f.newDelegation(parent, fmt.Sprintf("%0400d", f.random.Uint64())) })
+			f.RepeatWrite("alice", batchSize, func() *pb.Write { return f.NewDelegation(parent, fmt.Sprintf("%0400d", f.Random.Uint64())) })
 		}
 		delegationTime := time.Since(start) / (batchCount * batchSize)
-		f.expectWrite("admin", f.newRevoke(parent), succeeded)
-		f.startPurge()
+		f.ExpectWrite("admin", f.NewRevoke(parent), statetest.Succeeded)
+		f.StartPurge()
 		entryCount, start := 0, time.Now()
-		for ; f.isPurging(); entryCount++ {
-			f.advanceTime(100 * time.Millisecond)
+		for ; f.IsPurging(); entryCount++ {
+			f.AdvanceTime(100 * time.Millisecond)
 		}
 		entryTime := time.Since(start) / time.Duration(entryCount)
 		debug.FreeOSMemory()
 		process, err := procfs.Self()
-		requireNoError(b, err)
+		testutil.RequireNoError(b, err)
 		status, err := process.NewStatus()
-		requireNoError(b, err)
+		testutil.RequireNoError(b, err)
 		b.Logf("round %d: %s a delegation; purged in %d entries of %s; %d grants remain; RSS %d MiB",
-			round, delegationTime, entryCount, entryTime, f.machine.GetGrantCount(), status.VmRSS>>20)
+			round, delegationTime, entryCount, entryTime, f.Machine.GetGrantCount(), status.VmRSS>>20)
 	}
 }
 
@@ -189,19 +155,19 @@ func BenchmarkPurge(b *testing.B) {
 func BenchmarkGroupChanges(b *testing.B) {
 	for _, memberCount := range []int{1000, 100_000} {
 		b.Run(fmt.Sprint(memberCount), func(b *testing.B) {
-			f, number := newPebbleFixture(b), 0
-			f.runWrite("admin", `create_group {group: "large"}`)
-			f.runWrite("admin", `create_group {group: "parent"}`)
+			f, number := statetest.NewPebbleFixture(b), 0
+			f.RunWrite("admin", `create_group {group: "large"}`)
+			f.RunWrite("admin", `create_group {group: "parent"}`)
 			for number < memberCount {
-				f.repeatWrite("admin", benchmarkEntryLength, func() *pb.Write {
+				f.RepeatWrite("admin", benchmarkEntryLength, func() *pb.Write {
 					number++
-					return f.parseWrite(`add_member {group: "large" subject: "user:%d" ttl {seconds: 3600}}`, number)
+					return f.ParseWrite(`add_member {group: "large" subject: "user:%d" ttl {seconds: 3600}}`, number)
 				})
 			}
 			durations := map[string][]time.Duration{}
 			timeWrite := func(name, format string, arguments ...any) string {
-				write, start := f.parseWrite(format, arguments...), time.Now()
-				result := f.expectWrite("admin", write, succeeded)
+				write, start := f.ParseWrite(format, arguments...), time.Now()
+				result := f.ExpectWrite("admin", write, statetest.Succeeded)
 				durations[name] = append(durations[name], time.Since(start))
 				return result.Grant.GetGrantId()
 			}
@@ -209,7 +175,7 @@ func BenchmarkGroupChanges(b *testing.B) {
 			for number = 1; b.Loop(); number++ {
 				timeWrite("revoke", revocation, timeWrite("grant", `grant {subject: "other:%d" %s}`, number, content))
 				grantID := timeWrite("grant-to-group", `grant {group: "large" %s}`, content)
-				timeWrite("renew", renewalFormat, grantID, 86400)
+				timeWrite("renew", statetest.RenewalFormat, grantID, 86400)
 				timeWrite("nest", `add_member {group: "parent" member_group: "large" ttl {seconds: 60}}`)
 				timeWrite("unnest", `remove_member {group: "parent" member_group: "large"}`)
 				timeWrite("remove-member", `remove_member {group: "large" subject: "user:%d"}`, 1+number%memberCount)

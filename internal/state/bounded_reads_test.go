@@ -1,4 +1,4 @@
-package state
+package state_test
 
 import (
 	"reflect"
@@ -8,15 +8,21 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
 
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/auditlog"
+	"polaris.example/grantd/internal/state/metering"
+	"polaris.example/grantd/internal/state/queries"
+	"polaris.example/grantd/internal/state/statetest"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
 // The bounds of a read of one record, of a page that follows its size, and of one that may examine maxExaminedGrants.
 const (
 	pointReadStepCount  = constantStepCount
-	pageReadStepCount   = 200 * defaultPageSize
-	searchReadStepCount = 40 * maxExaminedGrants
+	pageReadStepCount   = 200 * queries.DefaultPageSize
+	searchReadStepCount = 40 * tables.MaxExaminedGrants
 )
 
 type boundedRead struct {
@@ -53,18 +59,19 @@ var boundedReads = []boundedRead{
 
 // runRead returns the steps of the read, and its error.
 func (s *expensiveState) runRead(read boundedRead, yield func(isExpensive bool) error) (int, error) {
-	reader := s.newReader()
+	snapshot := s.OpenTables()
+	reader := queries.NewReader(snapshot, auditlog.NoArchive{})
 	reader.SetYield(yield)
 	method := reflect.ValueOf(reader).MethodByName(read.method)
 	request := reflect.New(method.Type().In(1).Elem())
-	requireNoError(s, prototext.Unmarshal([]byte(s.expandPlaceholders(read.request)), request.Interface().(proto.Message)))
-	arguments := []reflect.Value{reflect.ValueOf(newCaller(read.caller)), request, reflect.ValueOf(s.getInterval())}
+	testutil.RequireNoError(s, prototext.Unmarshal([]byte(s.expandPlaceholders(read.request)), request.Interface().(proto.Message)))
+	arguments := []reflect.Value{reflect.ValueOf(statetest.NewCaller(read.caller)), request, reflect.ValueOf(s.GetInterval())}
 	err, _ := method.Call(arguments[:method.Type().NumIn()])[1].Interface().(error)
-	return reader.meter.stepCount, err
+	return snapshot.Meter.GetStepCount(), err
 }
 
 func TestEveryQueryDeclaresABound(t *testing.T) {
-	for method := range reflect.TypeFor[*Reader]().Methods() {
+	for method := range reflect.TypeFor[*queries.Reader]().Methods() {
 		isQuery := method.Type.NumIn() > 1 && method.Type.In(1) == reflect.TypeFor[*wire.Caller]()
 		if isQuery && !slices.ContainsFunc(boundedReads, func(read boundedRead) bool { return read.method == method.Name }) {
 			t.Errorf("%s has no row in boundedReads", method.Name)
@@ -81,7 +88,7 @@ func TestEveryQueryStaysWithinItsBoundAndStopsAtAFailedYield(t *testing.T) {
 				yieldCount++
 				return nil
 			})
-			if err != nil || stepCount > read.maxStepCount || yieldCount < stepCount/(3*stepsPerSlice) {
+			if err != nil || stepCount > read.maxStepCount || yieldCount < stepCount/(3*metering.StepsPerSlice) {
 				s.Errorf("%v took %d steps and yielded %d times, with the error %v", read, stepCount, yieldCount, err)
 			}
 			for failedIndex := range yieldCount {
@@ -93,7 +100,7 @@ func TestEveryQueryStaysWithinItsBoundAndStopsAtAFailedYield(t *testing.T) {
 					}
 					return nil
 				})
-				if apierror.From(err) != errCanceled || stepCount > 3*stepsPerSlice*(failedIndex+1) {
+				if apierror.From(err) != errCanceled || stepCount > 3*metering.StepsPerSlice*(failedIndex+1) {
 					s.Errorf("%v took %d steps and returned %v, expected to stop at yield %d with its error", read, stepCount, err, failedIndex)
 				}
 			}

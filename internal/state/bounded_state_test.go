@@ -1,4 +1,4 @@
-package state
+package state_test
 
 import (
 	"fmt"
@@ -8,6 +8,8 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/statetest"
+	"polaris.example/grantd/internal/state/validation"
 )
 
 const (
@@ -18,7 +20,7 @@ const (
 // expensiveState has at least 1,500 of everything that a write must not visit: ended memberships,
 // descendants and members of the group "top", grants of one subject, and children of one grant.
 type expensiveState struct {
-	*fixture
+	*statetest.Fixture
 	// reachedCount is the number of groups above the subject "wide", and assignedCount that of the user "dana".
 	reachedCount, assignedCount int
 	// placeholders alternates the names that the tests' texts use with their values.
@@ -29,7 +31,7 @@ func runOnExpensiveStates(t *testing.T, test func(*expensiveState)) {
 	for seed := range uint64(expensiveSeedCount) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			s, random := &expensiveState{fixture: newFixture(t)}, rand.New(rand.NewPCG(seed, 0))
+			s, random := &expensiveState{Fixture: statetest.NewFixture(t)}, rand.New(rand.NewPCG(seed, 0))
 			s.addGroups(random)
 			s.addGrants(random)
 			s.addEntitlements(random)
@@ -47,11 +49,11 @@ func (s *expensiveState) applyAll(caller string, writeCount int, formatWrite fun
 	s.Helper()
 	writes := make([]*pb.Write, writeCount)
 	for index := range writes {
-		writes[index] = s.parseWrite("%s", formatWrite(index))
+		writes[index] = s.ParseWrite("%s", formatWrite(index))
 	}
-	results := s.applyWrites(caller, writes...)
+	results := s.ApplyWrites(caller, writes...)
 	for _, result := range results {
-		requireReason(s, apierror.FromProto(result.Error), succeeded)
+		statetest.RequireReason(s, apierror.FromProto(result.Error), statetest.Succeeded)
 	}
 	return results[writeCount-1]
 }
@@ -59,7 +61,7 @@ func (s *expensiveState) applyAll(caller string, writeCount int, formatWrite fun
 func (s *expensiveState) addGroups(random *rand.Rand) {
 	teamCount, directCount := 1500+random.IntN(1000), 100+random.IntN(200)
 	for _, name := range []string{"top", "other"} {
-		s.runWrite("admin", `create_group {group: %q admins {subjects: "lead"}}`, name)
+		s.RunWrite("admin", `create_group {group: %q admins {subjects: "lead"}}`, name)
 	}
 	s.applyAll("admin", teamCount, func(index int) string { return fmt.Sprintf(`create_group {group: "team%d"}`, index) })
 	fanOut := 3 + random.IntN(40)
@@ -84,21 +86,21 @@ func (s *expensiveState) addGroups(random *rand.Rand) {
 		return `remove_member {group: "top" subject: "churned"}`
 	})
 	s.assignedCount = 20 + random.IntN(60)
-	s.provisionUser(s.assignedCount)
+	s.ProvisionUser(s.assignedCount)
 }
 
 func (s *expensiveState) addGrants(random *rand.Rand) {
 	var sets strings.Builder
-	s.applyAll("admin", maxActionSetCount, func(setIndex int) string {
+	s.applyAll("admin", validation.MaxActionSetCount, func(setIndex int) string {
 		fmt.Fprintf(&sets, ` action_sets: "set%d"`, setIndex)
 		var actions strings.Builder
-		for index := range maxSetActionCount - 1 {
-			fmt.Fprintf(&actions, ` actions: "%0*d"`, 64+random.IntN(64), setIndex*maxSetActionCount+index)
+		for index := range validation.MaxSetActionCount - 1 {
+			fmt.Fprintf(&actions, ` actions: "%0*d"`, 64+random.IntN(64), setIndex*validation.MaxSetActionCount+index)
 		}
 		return fmt.Sprintf(`put_action_set {name: "set%d" actions: "read" %s}`, setIndex, &actions)
 	})
 	issueParent := func(placeholder, fields string) string {
-		id := s.runWrite("admin", `grant {resource: "docs/**" delegation_depth: 2 %s %s}`, fields, dayTTL).Grant.GrantId
+		id := s.RunWrite("admin", `grant {resource: "docs/**" delegation_depth: 2 %s %s}`, fields, dayTTL).Grant.GrantId
 		s.placeholders = append(s.placeholders, placeholder, id)
 		return id
 	}
@@ -118,7 +120,7 @@ func (s *expensiveState) addEntitlements(random *rand.Rand) {
 	}).Entitlement
 	s.placeholders = append(s.placeholders, "LAST_ENTITLEMENT", fmt.Sprintf("entitlement_id: %q name: %q", last.EntitlementId, last.Name))
 	for index := range 3 {
-		result := s.runWrite("user0", `request_access {entitlement: "access%d" actions: "read" justification: "incident"}`, index)
+		result := s.RunWrite("user0", `request_access {entitlement: "access%d" actions: "read" justification: "incident"}`, index)
 		s.placeholders = append(s.placeholders, fmt.Sprint("REQUEST", index), result.Request.RequestId)
 	}
 }

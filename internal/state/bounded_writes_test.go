@@ -1,6 +1,7 @@
-package state
+package state_test
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -11,9 +12,18 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/model/writekind"
+	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/metering"
+	"polaris.example/grantd/internal/state/statetest"
+	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/state/validation"
+	"polaris.example/grantd/internal/state/writes/cluster"
 )
 
 // workBound is what the steps of a write may grow with, beyond constantStepCount.
@@ -23,7 +33,7 @@ const (
 	constantWork workBound = 0
 	// byReachedGroups is a search of the groups above one member.
 	byReachedGroups workBound = 1 << iota
-	// byAssignedGroups is one change for each group of a directory user.
+	// byAssignedGroups is one change for each group of a provisioned user.
 	byAssignedGroups
 	// byDecodedSets is one decoding, for a whole log entry, of the action sets that its writes name.
 	byDecodedSets
@@ -38,8 +48,8 @@ func (s *expensiveState) computeMaxStepCount(bound workBound, writeCount int) in
 	for part, partStepCount := range map[workBound]int{
 		byReachedGroups:  100 * s.reachedCount,
 		byAssignedGroups: 300 * s.assignedCount,
-		byDecodedSets:    maxActionSetCount * maxSetActionCount * model.MaxActionBytes / bytesPerStep,
-		byExpandedSets:   maxActionSetCount * maxSetActionCount * stepsPerAction,
+		byDecodedSets:    validation.MaxActionSetCount * validation.MaxSetActionCount * model.MaxActionBytes / metering.BytesPerStep,
+		byExpandedSets:   validation.MaxActionSetCount * validation.MaxSetActionCount * metering.StepsPerAction,
 	} {
 		if bound&part != 0 {
 			stepCount += partStepCount
@@ -60,57 +70,63 @@ type boundedWrite struct {
 func (s *expensiveState) listBoundedWrites() []boundedWrite {
 	const delegation = `delegate {subject: "job" resource: "docs/a" `
 	return []boundedWrite{
-		{"admin", `grant {subject: "job" resource: "docs/a" actions: "read" DAY}`, 1, constantWork, succeeded},
-		{"admin", `grant {group: "top" resource: "docs/*/b" ALL_SETS DAY}`, 100, byDecodedSets, succeeded},
-		{"holder", delegation + `parent_grant_id: "TREE_GRANT" actions: "read"}`, 1, constantWork, succeeded},
-		{"wide", delegation + `parent_grant_id: "GROUP_GRANT" actions: "read"}`, 100, byReachedGroups, succeeded},
+		{"admin", `grant {subject: "job" resource: "docs/a" actions: "read" DAY}`, 1, constantWork, statetest.Succeeded},
+		{"admin", `grant {group: "top" resource: "docs/*/b" ALL_SETS DAY}`, 100, byDecodedSets, statetest.Succeeded},
+		{"holder", delegation + `parent_grant_id: "TREE_GRANT" actions: "read"}`, 1, constantWork, statetest.Succeeded},
+		{"wide", delegation + `parent_grant_id: "GROUP_GRANT" actions: "read"}`, 100, byReachedGroups, statetest.Succeeded},
 		{"churned", delegation + `parent_grant_id: "GROUP_GRANT" actions: "read"}`, 1, constantWork, apierror.PermissionDenied},
-		{"holder", delegation + `parent_grant_id: "SETS_GRANT" actions: "read"}`, 100, byDecodedSets, succeeded},
+		{"holder", delegation + `parent_grant_id: "SETS_GRANT" actions: "read"}`, 100, byDecodedSets, statetest.Succeeded},
 		{"holder", delegation + `parent_grant_id: "SETS_GRANT" actions: "other"}`, 100, byDecodedSets, apierror.DelegationWidens},
 		{"holder", delegation + `parent_grant_id: "SETS_GRANT" ALL_SETS}`, 1, byDecodedSets | byExpandedSets, apierror.LimitExceeded},
-		{"admin", `renew {grant_id: "TREE_GRANT" ttl {seconds: 90000}}`, 1, constantWork, succeeded},
-		{"admin", `create_group {group: "new"}`, 1, constantWork, succeeded},
-		{"admin", `add_group_admin {group: "top" subject: "deputy"}`, 1, constantWork, succeeded},
-		{"admin", `remove_group_admin {group: "top" subject: "deputy"}`, 1, constantWork, succeeded},
-		{"lead", `add_member {group: "top" subject: "churned" DAY}`, 1, constantWork, succeeded},
-		{"churned", `remove_member {group: "top" subject: "churned"}`, 2, constantWork, succeeded},
-		{"wide", `remove_member {group: "top" subject: "wide"}`, 100, byReachedGroups, succeeded},
-		{"lead", `add_member {group: "other" member_group: "top" DAY}`, 1, constantWork, succeeded},
+		{"admin", `renew {grant_id: "TREE_GRANT" ttl {seconds: 90000}}`, 1, constantWork, statetest.Succeeded},
+		{"admin", `create_group {group: "new"}`, 1, constantWork, statetest.Succeeded},
+		{"admin", `add_group_admin {group: "top" subject: "deputy"}`, 1, constantWork, statetest.Succeeded},
+		{"admin", `remove_group_admin {group: "top" subject: "deputy"}`, 1, constantWork, statetest.Succeeded},
+		{"lead", `add_member {group: "top" subject: "churned" DAY}`, 1, constantWork, statetest.Succeeded},
+		{"churned", `remove_member {group: "top" subject: "churned"}`, 2, constantWork, statetest.Succeeded},
+		{"wide", `remove_member {group: "top" subject: "wide"}`, 100, byReachedGroups, statetest.Succeeded},
+		{"lead", `add_member {group: "other" member_group: "top" DAY}`, 1, constantWork, statetest.Succeeded},
 		{"admin", `add_member {group: "team1000" member_group: "top" DAY}`, 1, constantWork, apierror.FailedPrecondition},
-		{"lead", `remove_member {group: "other" member_group: "top"}`, 1, constantWork, succeeded},
-		{"admin", `create_entitlement {entitlement {name: "new" ` + expensiveDefinition + `}}`, 1, byDecodedSets, succeeded},
-		{"admin", `update_entitlement {entitlement {LAST_ENTITLEMENT ` + expensiveDefinition + `}}`, 1, byDecodedSets, succeeded},
-		{"wide", `request_access {entitlement: "new" actions: "read" justification: "x"}`, 1, byReachedGroups | byDecodedSets, succeeded},
+		{"lead", `remove_member {group: "other" member_group: "top"}`, 1, constantWork, statetest.Succeeded},
+		{"admin", `create_entitlement {entitlement {name: "new" ` + expensiveDefinition + `}}`, 1, byDecodedSets, statetest.Succeeded},
+		{"admin", `update_entitlement {entitlement {LAST_ENTITLEMENT ` + expensiveDefinition + `}}`, 1, byDecodedSets, statetest.Succeeded},
+		{
+			"wide",
+			`request_access {entitlement: "new" actions: "read" justification: "x"}`,
+			1,
+			byReachedGroups | byDecodedSets,
+			statetest.Succeeded,
+		},
 		{"user1", `request_access {entitlement: "new" justification: "x"}`, 1, byDecodedSets | byExpandedSets, apierror.LimitExceeded},
-		{"wide", `approve_request {request_id: "REQUEST0"}`, 1, byReachedGroups, succeeded},
-		{"wide", `deny_request {request_id: "REQUEST1"}`, 1, byReachedGroups, succeeded},
-		{"admin", `record_notification {request_id: "REQUEST2"}`, 1, constantWork, succeeded},
-		{"user0", `cancel_request {request_id: "REQUEST2"}`, 1, constantWork, succeeded},
-		{"admin", `revoke_entitlement {entitlement: "access0"}`, 1, constantWork, succeeded},
-		{"admin", `remove_actions {name: "set0" actions: "read"}`, 1, byExpandedSets, succeeded},
-		{"admin", `put_action_set {name: "set1" actions: "read"}`, 1, byExpandedSets, succeeded},
-		{"admin", `delete_action_set {name: "set2"}`, 1, byExpandedSets, succeeded},
-		{"scim", fmt.Sprintf("remove_directory_member "+memberIDsFormat, 0, "u"), 1, constantWork, succeeded},
-		{"scim", fmt.Sprintf("add_directory_member "+memberIDsFormat, 0, "u"), 1, constantWork, succeeded},
-		{"admin", `suspend_subject {subject: "dana"}`, 1, constantWork, succeeded},
-		{"admin", `reinstate_subject {subject: "dana"}`, 1, byAssignedGroups, succeeded},
-		{"scim", fmt.Sprintf(putUserFormat, "u", "erin", 1), 1, byAssignedGroups, succeeded},
-		{"scim", `deprovision {kind: USER entry_id: "u" keep_entry: true}`, 1, constantWork, succeeded},
-		{"scim", `delete_directory_entry {kind: USER entry_id: "u"}`, 1, byAssignedGroups, succeeded},
-		{"admin", `add_role {subject: "job" role: "checker"}`, 1, constantWork, succeeded},
-		{"admin", `remove_role {subject: "job" role: "checker"}`, 1, constantWork, succeeded},
-		{"admin", `revoke_certificate {serial_number: "ff"}`, 1, constantWork, succeeded},
-		{"admin", `set_quota {subject: "holder" limit {grant_count: 1}}`, 1, constantWork, succeeded},
-		{"admin", prototext.Format(s.newRetireAuthority("old")), 1, constantWork, succeeded},
-		{"admin", prototext.Format(s.newAcceptTime(s.now)), 1, constantWork, succeeded},
-		{"admin", prototext.Format(s.newAuditRetention(time.Hour, minAuditBytes)), 1, constantWork, succeeded},
-		{"admin", prototext.Format(s.newPutNode(newNode("c8", false, 8))), 1, constantWork, succeeded},
-		{"admin", `remove_node {name: "c8"}`, 1, constantWork, succeeded},
-		{"admin", `accept_grants {}`, 1, constantWork, succeeded},
-		{"admin", `revoke {grant_id: "TREE_GRANT"}`, 1, constantWork, succeeded},
-		{"job", `revoke_subject {subject: "job"}`, 1, constantWork, succeeded},
-		{"admin", `suspend_subject {subject: "wide"}`, 1, constantWork, succeeded},
-		{"admin", `delete_group {group: "top"}`, 1, constantWork, succeeded},
+		{"wide", `approve_request {request_id: "REQUEST0"}`, 1, byReachedGroups, statetest.Succeeded},
+		{"wide", `deny_request {request_id: "REQUEST1"}`, 1, byReachedGroups, statetest.Succeeded},
+		{"admin", `record_notification {request_id: "REQUEST2"}`, 1, constantWork, statetest.Succeeded},
+		{"user0", `cancel_request {request_id: "REQUEST2"}`, 1, constantWork, statetest.Succeeded},
+		{"admin", `revoke_entitlement {entitlement: "access0"}`, 1, constantWork, statetest.Succeeded},
+		{"admin", `remove_actions {name: "set0" actions: "read"}`, 1, byExpandedSets, statetest.Succeeded},
+		{"admin", `put_action_set {name: "set1" actions: "read"}`, 1, byExpandedSets, statetest.Succeeded},
+		{"admin", `delete_action_set {name: "set2"}`, 1, byExpandedSets, statetest.Succeeded},
+		{"scim", fmt.Sprintf("remove_directory_member "+statetest.MemberIDsFormat, 0, "u"), 1, constantWork, statetest.Succeeded},
+		{"scim", fmt.Sprintf("add_directory_member "+statetest.MemberIDsFormat, 0, "u"), 1, constantWork, statetest.Succeeded},
+		{"admin", `suspend_subject {subject: "dana"}`, 1, constantWork, statetest.Succeeded},
+		{"admin", `reinstate_subject {subject: "dana"}`, 1, byAssignedGroups, statetest.Succeeded},
+		{"scim", fmt.Sprintf(statetest.PutUserFormat, "u", "erin", 1), 1, byAssignedGroups, statetest.Succeeded},
+		{"scim", `deprovision {kind: USER entry_id: "u" keep_entry: true}`, 1, constantWork, statetest.Succeeded},
+		{"scim", `delete_directory_entry {kind: USER entry_id: "u"}`, 1, byAssignedGroups, statetest.Succeeded},
+		{"admin", `add_role {subject: "job" role: "checker"}`, 1, constantWork, statetest.Succeeded},
+		{"admin", `remove_role {subject: "job" role: "checker"}`, 1, constantWork, statetest.Succeeded},
+		{"admin", `revoke_certificate {serial_number: "ff"}`, 1, constantWork, statetest.Succeeded},
+		{"admin", `set_quota {subject: "holder" limit {grant_count: 1}}`, 1, constantWork, statetest.Succeeded},
+		{"admin", prototext.Format(s.NewRetireAuthority("old")), 1, constantWork, statetest.Succeeded},
+		{"admin", prototext.Format(s.NewAcceptTime(s.Now)), 1, constantWork, statetest.Succeeded},
+		{"admin", prototext.Format(s.NewAuditRetention(time.Hour, cluster.MinAuditBytes)), 1, constantWork, statetest.Succeeded},
+		{"admin", prototext.Format(s.NewPutNode(statetest.NewNode("c8", false, 8))), 1, constantWork, statetest.Succeeded},
+		{"admin", `remove_node {name: "c8"}`, 1, constantWork, statetest.Succeeded},
+		{"admin", `accept_grants {}`, 1, constantWork, statetest.Succeeded},
+		{"admin", `revoke {grant_id: "TREE_GRANT"}`, 1, constantWork, statetest.Succeeded},
+		{"job", `revoke_subject {subject: "job"}`, 1, constantWork, statetest.Succeeded},
+		{"admin", `suspend_subject {subject: "wide"}`, 1, constantWork, statetest.Succeeded},
+		{"admin", `delete_group {group: "top"}`, 1, constantWork, statetest.Succeeded},
 	}
 }
 
@@ -120,16 +136,26 @@ func TestEveryKindOfWriteStaysWithinItsBound(t *testing.T) {
 		for _, row := range s.listBoundedWrites() {
 			var writes []*pb.Write
 			for range row.writeCount {
-				writes = append(writes, s.parseWrite("%s", s.expandPlaceholders(row.text)))
+				writes = append(writes, s.ParseWrite("%s", s.expandPlaceholders(row.text)))
 			}
-			applied := s.apply(s.newEntry(newCaller(row.caller), writes...))
+			applied := s.ApplyEntry(s.NewEntry(statetest.NewCaller(row.caller), writes...))
 			cost, failure := applied.Costs[0], applied.Results[0].Writes[0].GetError()
 			for _, repeats := range applied.Costs[1:] {
 				cost.WriteCount += repeats.WriteCount
 				cost.StepCount += repeats.StepCount
-				requireEqual(s, "repeats take constant work", repeats.IsRepeat && repeats.StepCount <= constantStepCount*repeats.WriteCount, true)
+				testutil.RequireEqual(
+					s,
+					"repeats take constant work",
+					repeats.IsRepeat && repeats.StepCount <= constantStepCount*repeats.WriteCount,
+					true,
+				)
 			}
-			requireEqual(s, "cost", cost, WriteCost{CostKey{row.caller, writekind.GetKind(writes[0]), false}, row.writeCount, cost.StepCount})
+			testutil.RequireEqual(
+				s,
+				"cost",
+				cost,
+				state.WriteCost{state.CostKey{row.caller, writekind.GetKind(writes[0]), false}, row.writeCount, cost.StepCount},
+			)
 			maxStepCount := s.computeMaxStepCount(row.bound, row.writeCount)
 			if cost.StepCount > maxStepCount || failure.GetReason() != row.reason {
 				s.Errorf("%s took %d steps with the error {%v}, expected at most %d and %q",
@@ -169,7 +195,7 @@ func TestEstimateTellsAnExpensiveSearchFromACheapOne(t *testing.T) {
 			{"lead", `add_member {group: "other" member_group: "new" DAY}`, true},
 			{"lead", `add_member {group: "top" member_group: "new" DAY}`, false},
 		} {
-			stepCount := s.machine.EstimateSteps(CostKey{Subject: row.caller}, s.parseWrite("%s", s.expandPlaceholders(row.text)))
+			stepCount := s.Machine.EstimateSteps(state.CostKey{Subject: row.caller}, s.ParseWrite("%s", s.expandPlaceholders(row.text)))
 			if (stepCount > constantStepCount) != row.isExpensive {
 				s.Errorf("the estimate of %+v is %d steps", row, stepCount)
 			}
@@ -178,60 +204,62 @@ func TestEstimateTellsAnExpensiveSearchFromACheapOne(t *testing.T) {
 }
 
 func TestPurgeAndReclamationStayWithinTheBoundOfAnEntry(t *testing.T) {
-	const maxStepCount = 200*basePurgeStepCount + 20*defaultReclaimBudget
+	const maxStepCount = 200*tables.BasePurgeStepCount + 20*state.DefaultReclaimBudget
 	runOnExpensiveStates(t, func(s *expensiveState) {
-		s.runWrite("admin", `revoke_subject {subject: "holder"}`)
-		s.runWrite("admin", `delete_group {group: "top"}`)
-		for _, skipped := range []time.Duration{purgeDelay, 72 * time.Hour} {
-			s.advanceTime(skipped)
-			recordCount := s.countKeys(prefixGrant)
+		s.RunWrite("admin", `revoke_subject {subject: "holder"}`)
+		s.RunWrite("admin", `delete_group {group: "top"}`)
+		for _, skipped := range []time.Duration{tables.PurgeDelay, 72 * time.Hour} {
+			s.AdvanceTime(skipped)
+			recordCount := s.CountKeys(keyspace.PrefixGrant)
 			for range 100 {
-				s.now = s.now.Add(purgePause)
-				if stepCount := s.apply(s.newEntry(nil)).StepCount; stepCount > maxStepCount {
+				s.Now = s.Now.Add(tables.PurgePause)
+				if stepCount := s.ApplyEntry(s.NewEntry(nil)).StepCount; stepCount > maxStepCount {
 					s.Fatalf("an entry without writes took %d steps, expected at most %d", stepCount, maxStepCount)
 				}
 			}
-			reader := s.newReader()
-			for _, stored := range newStoreReader(s.store, nil, reader.summary).listings.listBuckets(0) {
-				requireEqual(s, "a query knows the stored bucket", slices.Contains(reader.listings.listBuckets(0), stored), true)
-			}
-			requireEqual(s, "records were deleted after "+skipped.String(), s.countKeys(prefixGrant) < recordCount, true)
+			knownBuckets := s.OpenTables().Listings.ListBuckets(0)
+			testutil.RequireNoError(s, s.Store.Scan([]byte{keyspace.PrefixListing}, []byte{keyspace.PrefixListing + 1}, func(key, _ []byte) bool {
+				stored := keyspace.Bucket(binary.BigEndian.Uint64(key[1:]))
+				testutil.RequireEqual(s, "a query knows the stored bucket", slices.Contains(knownBuckets, stored), true)
+				return true
+			}))
+			testutil.RequireEqual(s, "records were deleted after "+skipped.String(), s.CountKeys(keyspace.PrefixGrant) < recordCount, true)
 		}
 	})
 }
 
-// The stored outcomes of earlier releases came from expandActions, so the shortcuts must give the same.
+// The stored outcomes of earlier releases came from ExpandActions, so the shortcuts must give the same.
 func TestShortcutsAgreeWithExpandedActionSets(t *testing.T) {
-	f, random := newFixture(t), rand.New(rand.NewPCG(1, 0))
+	f, random := statetest.NewFixture(t), rand.New(rand.NewPCG(1, 0))
 	drawActions := func(maxCount int) (actions []string) {
 		for range 1 + random.IntN(maxCount) {
 			actions = append(actions, strings.Repeat([]string{"a", "b", "é"}[random.IntN(3)], 1+random.IntN(1+random.IntN(64))))
 		}
-		return sortDistinct(actions)
+		return entity.SortDistinct(actions)
 	}
 	for range 300 {
 		sets := []string{"x", "y", "z"}[:random.IntN(4)]
 		for _, name := range sets {
-			f.runWrite("admin", `put_action_set {name: %q actions: ["%s"]}`, name, strings.Join(drawActions(40), `", "`))
+			f.RunWrite("admin", `put_action_set {name: %q actions: ["%s"]}`, name, strings.Join(drawActions(40), `", "`))
 		}
 		actions, required := drawActions(3), drawActions(3)
 		if random.IntN(10) == 0 {
-			actions = sortDistinct(append(actions, model.AllActions))
+			actions = entity.SortDistinct(append(actions, model.AllActions))
 		}
-		table := f.newReader().actionSets
-		expanded := table.expandActions(actions, sets)
-		requireEqual(t, "quoted actions", table.quoteActions(actions, sets), model.Quote(strings.Join(expanded, ", ")))
-		requireEqual(t, "index of the missing action", table.findMissingAction(actions, sets, required),
+		table := f.OpenTables().ActionSets
+		expanded := table.ExpandActions(actions, sets)
+		testutil.RequireEqual(t, "quoted actions", table.QuoteActions(actions, sets), model.Quote(strings.Join(expanded, ", ")))
+		testutil.RequireEqual(t, "index of the missing action", table.FindMissingAction(actions, sets, required),
 			slices.IndexFunc(required, func(action string) bool { return !model.CoversActions(expanded, []string{action}) }))
 	}
 }
 
 func TestDelegationSeesAChangeOfItsActionSetInTheSameEntry(t *testing.T) {
-	f := newFixture(t)
-	f.runWrite("admin", `put_action_set {name: "viewer" actions: ["read", "list"]}`)
-	parent := f.runWrite("admin", `grant {subject: "admin" resource: "docs/**" action_sets: "viewer" delegation_depth: 1 %s}`, dayTTL).Grant
-	results := f.applyWrites("admin",
-		f.newDelegation(parent, "bob"), f.parseWrite(`remove_actions {name: "viewer" actions: "read"}`), f.newDelegation(parent, "bob"))
-	requireReason(t, apierror.FromProto(results[0].Error), succeeded)
-	requireReason(t, apierror.FromProto(results[2].Error), apierror.DelegationWidens)
+	f := statetest.NewFixture(t)
+	f.RunWrite("admin", `put_action_set {name: "viewer" actions: ["read", "list"]}`)
+	parent := f.RunWrite("admin", `grant {subject: "admin" resource: "docs/**" action_sets: "viewer" delegation_depth: 1 %s}`, dayTTL).Grant
+	results := f.ApplyWrites("admin",
+		f.NewDelegation(parent, "bob"), f.ParseWrite(`remove_actions {name: "viewer" actions: "read"}`), f.NewDelegation(parent, "bob"))
+	statetest.RequireReason(t, apierror.FromProto(results[0].Error), statetest.Succeeded)
+	statetest.RequireReason(t, apierror.FromProto(results[2].Error), apierror.DelegationWidens)
 }

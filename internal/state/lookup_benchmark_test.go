@@ -1,4 +1,4 @@
-package state
+package state_test
 
 import (
 	"fmt"
@@ -9,7 +9,9 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/statetest"
 )
 
 const (
@@ -20,11 +22,11 @@ const (
 )
 
 // loadTeams adds the groups of the workload teams, with grantCount grants on subtrees among them.
-func (f *fixture) loadTeams(grantCount int) {
+func loadTeams(f *statetest.Fixture, grantCount int) {
 	var writes []*pb.Write
 	flushWrites := func() {
-		for _, result := range f.applyWrites("admin", writes...) {
-			requireReason(f, apierror.FromProto(result.Error), succeeded)
+		for _, result := range f.ApplyWrites("admin", writes...) {
+			statetest.RequireReason(f, apierror.FromProto(result.Error), statetest.Succeeded)
 		}
 		writes = nil
 	}
@@ -35,11 +37,11 @@ func (f *fixture) loadTeams(grantCount int) {
 		writes = append(writes, write)
 	}
 	for group := range benchmarkGroupCount {
-		addWrite(f.parseWrite(`create_group {group: "team%d"}`, group))
+		addWrite(f.ParseWrite(`create_group {group: "team%d"}`, group))
 		if group >= benchmarkRootCount {
-			addWrite(f.parseWrite(`add_member {group: "team%d" member_group: "team%d" %s}`, (group-benchmarkRootCount)/3, group, dayTTL))
+			addWrite(f.ParseWrite(`add_member {group: "team%d" member_group: "team%d" %s}`, (group-benchmarkRootCount)/3, group, dayTTL))
 		} else {
-			addWrite(f.parseWrite(`grant {group: "team%d" resource: "roots/%d" actions: "read" %s}`, group, group, dayTTL))
+			addWrite(f.ParseWrite(`grant {group: "team%d" resource: "roots/%d" actions: "read" %s}`, group, group, dayTTL))
 		}
 	}
 	for subject := range min(benchmarkSubjectCount, grantCount+1) {
@@ -49,15 +51,15 @@ func (f *fixture) loadTeams(grantCount int) {
 		}
 		for range directCount {
 			addWrite(&pb.Write{Operation: &pb.Write_AddMember{AddMember: &pb.AddMemberRequest{
-				OperationId: f.newID(), Subject: fmt.Sprintf("user:%d@polaris.example", subject), Ttl: durationpb.New(7 * 24 * time.Hour),
-				Group: fmt.Sprint("team", int(f.random.Float64()*f.random.Float64()*benchmarkGroupCount)),
+				OperationId: f.NewID(), Subject: fmt.Sprintf("user:%d@polaris.example", subject), Ttl: durationpb.New(7 * 24 * time.Hour),
+				Group: fmt.Sprint("team", int(f.Random.Float64()*f.Random.Float64()*benchmarkGroupCount)),
 			}}})
 		}
 	}
 	for range grantCount {
-		write := f.newGrant("", time.Hour+time.Duration(f.random.Int64N(int64(7*24*time.Hour))))
-		write.GetGrant().Group = fmt.Sprint("team", f.random.IntN(benchmarkGroupCount))
-		write.GetGrant().Resource = fmt.Sprintf("projects/%d/datasets/%d/**", f.random.IntN(10_000), f.random.IntN(100))
+		write := f.NewGrant("", time.Hour+time.Duration(f.Random.Int64N(int64(7*24*time.Hour))))
+		write.GetGrant().Group = fmt.Sprint("team", f.Random.IntN(benchmarkGroupCount))
+		write.GetGrant().Resource = fmt.Sprintf("projects/%d/datasets/%d/**", f.Random.IntN(10_000), f.Random.IntN(100))
 		addWrite(write)
 	}
 	flushWrites()
@@ -65,17 +67,17 @@ func (f *fixture) loadTeams(grantCount int) {
 
 // BenchmarkGroupLookups times first pages on b.N grants, half of which groups hold. Run it with -benchtime 3000000x.
 func BenchmarkGroupLookups(b *testing.B) {
-	f := newPebbleFixture(b)
-	f.loadTeams(b.N / 2)
-	f.loadGrants(b.N / 2)
-	requireNoError(b, f.store.Flush())
+	f := statetest.NewPebbleFixture(b)
+	loadTeams(f, b.N/2)
+	loadGrants(f, b.N/2)
+	testutil.RequireNoError(b, f.Store.Flush())
 	b.StopTimer()
-	reader, auditor := f.newReader(), newCaller("auditor")
+	reader, auditor := f.NewReader(), statetest.NewCaller("auditor")
 	reportLatencies := func(name string, readPage func(index int) *apierror.Error) {
 		latencies := make([]time.Duration, 100)
 		for index := range latencies {
 			start := time.Now()
-			requireReason(b, readPage(index), succeeded)
+			statetest.RequireReason(b, readPage(index), statetest.Succeeded)
 			latencies[index] = time.Since(start)
 		}
 		slices.Sort(latencies)
@@ -84,16 +86,16 @@ func BenchmarkGroupLookups(b *testing.B) {
 	}
 	reportLatencies("root-subjects", func(index int) *apierror.Error {
 		request := &pb.ListSubjectsRequest{Action: "read", Resource: fmt.Sprint("roots/", index%benchmarkRootCount)}
-		return getError(reader.ListSubjects(auditor, request, f.getInterval()))
+		return statetest.GetError(reader.ListSubjects(auditor, request, f.GetInterval()))
 	})
 	reportLatencies("subjects", func(index int) *apierror.Error {
 		request := &pb.ListSubjectsRequest{Action: "read", Resource: fmt.Sprintf("projects/%d/datasets/0", index)}
-		return getError(reader.ListSubjects(auditor, request, f.getInterval()))
+		return statetest.GetError(reader.ListSubjects(auditor, request, f.GetInterval()))
 	})
 	for offset, name := range []string{"wide-resources", "resources"} {
 		reportLatencies(name, func(index int) *apierror.Error {
 			request := &pb.ListResourcesRequest{Action: "read", Subject: fmt.Sprintf("user:%d@polaris.example", index*wideSubjectPeriod+offset)}
-			return getError(reader.ListResources(auditor, request, f.getInterval()))
+			return statetest.GetError(reader.ListResources(auditor, request, f.GetInterval()))
 		})
 	}
 }

@@ -1,69 +1,77 @@
-package state
+package state_test
 
 import (
 	"testing"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/idempotency"
+	"polaris.example/grantd/internal/state/statetest"
 )
 
 // The clocks run a day ahead for three hours. The outcomes of the first two are reclaimed, and so are their audit records.
 func TestLowerFloorRerunsNoOperationWithoutAnAuditRecord(t *testing.T) {
-	f := newFixture(t)
-	f.expectWrite("admin", f.newAuditRetention(time.Hour, 0), succeeded)
-	lastCorrectTime := f.now
-	f.advanceTime(24 * time.Hour)
-	wrongTime, oldGrant := f.now, f.newGrant("revoked", 72*time.Hour)
-	f.expectWrite("admin", f.newRevoke(f.expectWrite("admin", oldGrant, succeeded).Grant), succeeded)
+	f := statetest.NewFixture(t)
+	f.ExpectWrite("admin", f.NewAuditRetention(time.Hour, 0), statetest.Succeeded)
+	lastCorrectTime := f.Now
+	f.AdvanceTime(24 * time.Hour)
+	wrongTime, oldGrant := f.Now, f.NewGrant("revoked", 72*time.Hour)
+	f.ExpectWrite("admin", f.NewRevoke(f.ExpectWrite("admin", oldGrant, statetest.Succeeded).Grant), statetest.Succeeded)
 	for range 18 {
-		f.advanceTime(10 * time.Minute)
-		f.issueGrant("other", time.Minute)
+		f.AdvanceTime(10 * time.Minute)
+		f.IssueGrant("other", time.Minute)
 	}
-	f.now = lastCorrectTime.Add(3 * time.Hour)
-	f.restore(lastCorrectTime)
-	f.acceptGrantsAsRecovery()
-	f.issueGrant("before", time.Hour)
+	f.Now = lastCorrectTime.Add(3 * time.Hour)
+	f.RestoreState(lastCorrectTime)
+	f.AcceptGrantsAsRecovery()
+	f.IssueGrant("before", time.Hour)
 
-	f.advanceTime(wrongTime.Sub(f.now))
-	f.reopen(Options{})
-	f.expectWrite("admin", oldGrant, apierror.RetryWindowClosed, "time was corrected")
-	f.expectCheck("revoked", "docs/a", pb.Reason_NO_GRANT) // The revoked grant has been purged.
+	f.AdvanceTime(wrongTime.Sub(f.Now))
+	f.ReopenMachine(state.Options{})
+	f.ExpectWrite("admin", oldGrant, apierror.RetryWindowClosed, "time was corrected")
+	f.ExpectCheck("revoked", "docs/a", pb.Reason_NO_GRANT) // The revoked grant has been purged.
 
 	// A new operation follows the refusal's metadata, as the SDK does, and can be retried.
-	newGrant := f.newGrant("during", time.Hour)
-	refusal := f.expectWrite("admin", newGrant, apierror.RetryWindowClosed).Error
-	minTime, err := time.Parse(time.RFC3339Nano, refusal.Metadata[MetadataMinOperationTime])
-	requireNoError(t, err)
-	newGrant.GetGrant().OperationId = f.newIDAt(model.NewTime(minTime))
-	issued := f.expectWrite("admin", newGrant, succeeded).Grant
-	requireEqual(t, "grant of a retry", f.expectWrite("admin", newGrant, succeeded).Grant.GrantId, issued.GrantId)
-	f.expectWrite("admin", f.newRevoke(issued), succeeded)
+	newGrant := f.NewGrant("during", time.Hour)
+	refusal := f.ExpectWrite("admin", newGrant, apierror.RetryWindowClosed).Error
+	minTime, err := time.Parse(time.RFC3339Nano, refusal.Metadata[idempotency.MetadataMinOperationTime])
+	testutil.RequireNoError(t, err)
+	newGrant.GetGrant().OperationId = f.NewIDAt(model.NewTime(minTime))
+	issued := f.ExpectWrite("admin", newGrant, statetest.Succeeded).Grant
+	testutil.RequireEqual(t, "grant of a retry", f.ExpectWrite("admin", newGrant, statetest.Succeeded).Grant.GrantId, issued.GrantId)
+	f.ExpectWrite("admin", f.NewRevoke(issued), statetest.Succeeded)
 
 	// That ID is far ahead of true time, and a data loss closes it nevertheless.
-	f.restore(0)
-	retried := f.apply(f.newEntry(recoveryCaller, newGrant)).Results[0].Writes[0]
-	requireReason(t, apierror.FromProto(retried.Error), apierror.RetryWindowClosed, "time was corrected")
+	f.RestoreState(0)
+	retried := f.ApplyEntry(f.NewEntry(statetest.RecoveryCaller, newGrant)).Results[0].Writes[0]
+	statetest.RequireReason(t, apierror.FromProto(retried.Error), apierror.RetryWindowClosed, "time was corrected")
 
-	f.advanceTime(model.NewTime(minTime).Add(10 * time.Minute).Sub(f.now))
-	f.acceptGrantsAsRecovery()
-	f.issueGrant("after", time.Hour)
+	f.AdvanceTime(model.NewTime(minTime).Add(10 * time.Minute).Sub(f.Now))
+	f.AcceptGrantsAsRecovery()
+	f.IssueGrant("after", time.Hour)
 }
 
 func TestLowerFloorLetsNoRepeatedImportReviveAGrant(t *testing.T) {
-	f := newFixture(t)
-	f.expectWrite("admin", f.newRevoke(f.expectWrite("admin", f.newImport("alice", 48*time.Hour), succeeded).Grant), succeeded)
-	lastCorrectTime := f.now
-	f.skipDays(3)
-	f.now = lastCorrectTime.Add(time.Minute)
-	f.restore(lastCorrectTime)
-	f.acceptGrantsAsRecovery()
-	f.reopen(Options{})
+	f := statetest.NewFixture(t)
+	f.ExpectWrite(
+		"admin",
+		f.NewRevoke(f.ExpectWrite("admin", f.NewImport("alice", 48*time.Hour), statetest.Succeeded).Grant),
+		statetest.Succeeded,
+	)
+	lastCorrectTime := f.Now
+	f.SkipDays(3)
+	f.Now = lastCorrectTime.Add(time.Minute)
+	f.RestoreState(lastCorrectTime)
+	f.AcceptGrantsAsRecovery()
+	f.ReopenMachine(state.Options{})
 
-	f.expectWrite("admin", f.newImport("alice", 48*time.Hour), apierror.SubjectRevoked, "floor was lowered")
-	f.expectCheck("alice", "docs/a", pb.Reason_NO_GRANT)
-	f.expectWrite("admin", f.newImport("bob", importLifetime), succeeded)
+	f.ExpectWrite("admin", f.NewImport("alice", 48*time.Hour), apierror.SubjectRevoked, "floor was lowered")
+	f.ExpectCheck("alice", "docs/a", pb.Reason_NO_GRANT)
+	f.ExpectWrite("admin", f.NewImport("bob", statetest.ImportLifetime), statetest.Succeeded)
 	includeRevoked := func(request *pb.GrantRequest) { request.ImportOptions.IncludeRevokedSubjects = true }
-	f.expectWrite("admin", f.newImport("carol", 48*time.Hour, includeRevoked), succeeded)
+	f.ExpectWrite("admin", f.NewImport("carol", 48*time.Hour, includeRevoked), statetest.Succeeded)
 }

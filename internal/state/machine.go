@@ -1,16 +1,3 @@
-// Package state is the replicated state machine. Every replica applies the same
-// log entries and must reach the same results, so nothing here reads a clock:
-// time arrives inside the entries, and all I/O goes through a kv.Store. Only
-// Open uses other goroutines than the caller's.
-//
-// The store is the source of truth. The check index and the Summary are derived
-// from it by Open and maintained by Apply. What exists is defined by the time
-// floor alone: a grant exists until the floor is one retry window past its
-// expiry, and an outcome until the watermark passes its operation ID. Deleting
-// the bytes comes later, at a pace that differs between replicas, and therefore
-// changes no result. A revoked grant ceases to exist earlier, by the replicated steps of purge.go.
-//
-// keys.go describes the stored layout, and operation.go how to add an operation.
 package state
 
 import (
@@ -20,14 +7,13 @@ import (
 	"sync"
 	"sync/atomic"
 
-	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/internal/model"
-	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/auditlog"
+	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/feed"
 	"polaris.example/grantd/internal/state/index"
 	"polaris.example/grantd/internal/state/kv"
-	"polaris.example/grantd/internal/wire"
+	"polaris.example/grantd/internal/state/queries"
+	"polaris.example/grantd/internal/state/tables"
 )
 
 // Options tunes a Machine. No option changes the replicated state, and the zero
@@ -48,61 +34,21 @@ type Options struct {
 	LoadIndex func(cursor feed.Cursor) *index.Index
 }
 
-// Summary is the small part of the state, as of one log index. It is immutable.
-type Summary struct {
-	Index, Term uint64
-	// Hash is the hash chain's value at Index.
-	Hash  [32]byte
-	Floor model.Time
-	// AcceptedTime is the time in the last AcceptTime, or 0.
-	AcceptedTime model.Time
-	// Membership and Access are never nil. They and Nodes keep their identity
-	// while they are unchanged.
-	Membership *wire.Membership
-	Nodes      []*pb.Node
-	Access     *access.Policy
-	// GrantsSuspended is true from a data loss until AcceptGrants.
-	GrantsSuspended bool
-
-	// AccessChangedIndex is the index of the last change to Access.
-	AccessChangedIndex uint64
-	// PreviousAccessChangedIndex is that of the change before it, or 0 if it precedes Open.
-	PreviousAccessChangedIndex uint64
-
-	dataLoss     dataLoss
-	closedIDs    []*wire.StoredClosedIDs
-	entitlements entitlementSet
-	audit        auditlog.Chain
-	purge        purgeProgress
-	buckets      bucketSet
-	// These two are nil or immutable.
-	defaultQuota *pb.QuotaAmount
-	quotaPeak    *wire.StoredQuotaPeak
-	// historyID is part of the hash of the first cold start, or of the last one that lost data.
-	historyID uint64
-	// clusterFormat is 0 until an entry raises it.
-	clusterFormat uint32
-}
-
 // Machine applies log entries to a store. Apply belongs to one goroutine; the
 // other methods may be called from any.
 type Machine struct {
-	store   kv.Store
-	options Options
-	index   *index.Index
-	// recordedIndex is how Apply writes to index.
-	recordedIndex *feed.Index
+	database *tables.Database
+	options  Options
+	index    *index.Index
+	feedLog  *feed.Log
 
 	// commitMutex makes a commit and the publication of its summary one step for NewReader.
 	commitMutex sync.Mutex
-	summary     atomic.Pointer[Summary]
-	purged      purgedGrants
+	summary     atomic.Pointer[tables.Summary]
 
-	// applyMutex guards the remaining fields, and makes its holder the writer of index.
-	applyMutex       sync.Mutex
-	workspace        *workspace
-	reclaimer        reclaimer
-	recentOperations *recentOperations
+	// applyMutex guards the remaining fields, and the goroutine that has locked it is the writer of index.
+	applyMutex sync.Mutex
+	buffers    execution.Buffers
 	// failure is permanent, because memory may be ahead of the store after a failed Apply.
 	failure error
 }
@@ -114,27 +60,32 @@ func Open(store kv.Store, options Options) (*Machine, error) {
 		options.NewIndex = index.New
 	}
 	options.ReclaimBudget = cmp.Or(options.ReclaimBudget, defaultReclaimBudget)
-	source := loader{newStoreReader(store, nil, nil)}
 	options.AuditArchive = cmp.Or[auditlog.Archive](options.AuditArchive, auditlog.NoArchive{})
-	source.summary = source.loadSummary()
-	machine := &Machine{store: store, options: options, workspace: newWorkspace()}
-	if options.LoadIndex != nil && source.err == nil {
-		machine.index = options.LoadIndex(source.summary.GetCursor())
+	machine := &Machine{options: options}
+	if err := machine.loadState(store); err != nil {
+		return nil, fmt.Errorf("open state: %w", err)
 	}
-	if machine.index == nil {
-		machine.index = source.loadCheckIndex(store, options.NewIndex())
-	}
-	machine.recordedIndex = feed.NewIndex(
-		machine.index,
-		feed.NewLog(source.summary.GetCursor(), cmp.Or(options.FeedLogSize, feed.DefaultLogSize)),
-	)
-	machine.recentOperations = source.loadRecentOperations()
-	machine.reclaimer.archive = options.AuditArchive
-	if source.err != nil {
-		return nil, fmt.Errorf("open state: %w", source.err)
-	}
-	machine.summary.Store(source.summary)
 	return machine, nil
+}
+
+func (m *Machine) loadState(store kv.Store) error {
+	summary, err := tables.LoadSummary(store)
+	if err != nil {
+		return err
+	}
+	m.summary.Store(summary)
+	if m.options.LoadIndex != nil {
+		m.index = m.options.LoadIndex(summary.GetCursor())
+	}
+	if m.index == nil {
+		m.index = m.options.NewIndex()
+		if err := tables.LoadCheckIndex(store, summary, m.index); err != nil {
+			return err
+		}
+	}
+	m.feedLog = feed.NewLog(summary.GetCursor(), cmp.Or(m.options.FeedLogSize, feed.DefaultLogSize))
+	m.database, err = tables.OpenDatabase(store, feed.NewIndex(m.index, m.feedLog), m.options.AuditArchive)
+	return err
 }
 
 // errNoIndex is the failure of a Machine from OpenSummary.
@@ -143,16 +94,17 @@ var errNoIndex = errors.New("the check index is not loaded")
 // OpenSummary is Open without the check index, which takes most of the time and
 // the memory. GetIndex returns nil, and Apply and NewReader fail.
 func OpenSummary(store kv.Store) (*Machine, error) {
-	source, machine := loader{newStoreReader(store, nil, nil)}, &Machine{failure: errNoIndex}
-	machine.summary.Store(source.loadSummary())
-	if source.err != nil {
-		return nil, fmt.Errorf("open state: %w", source.err)
+	summary, err := tables.LoadSummary(store)
+	if err != nil {
+		return nil, fmt.Errorf("open state: %w", err)
 	}
+	machine := &Machine{failure: errNoIndex}
+	machine.summary.Store(summary)
 	return machine, nil
 }
 
 // GetSummary returns the summary of the last successful Apply.
-func (m *Machine) GetSummary() *Summary { return m.summary.Load() }
+func (m *Machine) GetSummary() *tables.Summary { return m.summary.Load() }
 
 // GetIndex returns the check index, which is at or ahead of GetSummary.
 func (m *Machine) GetIndex() *index.Index { return m.index }
@@ -166,7 +118,7 @@ func (m *Machine) RunBetweenApplies(action func()) error {
 }
 
 // GetFeedLog returns the recent changes of the check index, up to GetSummary at least.
-func (m *Machine) GetFeedLog() *feed.Log { return m.recordedIndex.GetLog() }
+func (m *Machine) GetFeedLog() *feed.Log { return m.feedLog }
 
 // GetGrantCount returns the number of grants in the check index, or 0 without one.
 func (m *Machine) GetGrantCount() int {
@@ -176,71 +128,25 @@ func (m *Machine) GetGrantCount() int {
 	return m.index.GetGrantCount()
 }
 
-// GetCursor returns the position of the summary in its history.
-func (s *Summary) GetCursor() feed.Cursor { return feed.Cursor{Index: s.Index, Hash: s.Hash} }
-
-func (s *Summary) encodeProgress() *wire.StoredProgress {
-	return &wire.StoredProgress{
-		Index:                  s.Index,
-		Term:                   s.Term,
-		Hash:                   s.Hash[:],
-		FloorUnixNanos:         int64(s.Floor),
-		AcceptedUnixNanos:      int64(s.AcceptedTime),
-		ClosedIds:              s.closedIDs,
-		AccessChangedIndex:     s.AccessChangedIndex,
-		SuspendedBeforeIndex:   s.dataLoss.suspendedBeforeIndex,
-		SuspensionChangedIndex: s.dataLoss.suspensionChangedIndex,
-		DataLossUnixNanos:      int64(s.dataLoss.latestTime),
-		DataLossTimePending:    s.dataLoss.timePending,
-		Audit:                  s.audit.ToStored(),
-		Purge:                  s.purge.toStored(),
-		DefaultQuota:           s.defaultQuota,
-		QuotaPeak:              s.quotaPeak,
-		HistoryId:              s.historyID,
-		ClusterFormat:          s.clusterFormat,
+func (m *Machine) openSnapshot() (*tables.Snapshot, error) {
+	if m.index == nil {
+		return nil, errNoIndex
 	}
+	m.commitMutex.Lock()
+	defer m.commitMutex.Unlock()
+	return m.database.OpenSnapshot(m.GetSummary())
 }
 
-// putProgress stores the summary, and the size of the check index for the next Open.
-func (t *transaction) putProgress() {
-	progress, size := t.summary.encodeProgress(), t.index.GetSize()
-	progress.GrantCountHint, progress.ChainCountHint = size.GrantCount, size.ChainCount
-	t.putValue(progressKey, progress)
-}
-
-func (l loader) loadSummary() *Summary {
-	var progress wire.StoredProgress
-	var directory wire.StoredNodes
-	membership := &wire.Membership{}
-	l.getValue(progressKey, &progress)
-	l.getValue(nodesKey, &directory)
-	l.getValue(membershipKey, membership)
-	summary := &Summary{
-		Index:              progress.Index,
-		Term:               progress.Term,
-		Floor:              model.Time(progress.FloorUnixNanos),
-		AcceptedTime:       model.Time(progress.AcceptedUnixNanos),
-		closedIDs:          progress.ClosedIds,
-		Membership:         membership,
-		Nodes:              directory.Nodes,
-		Access:             l.loadAccess(DecodeFormat(progress.ClusterFormat)),
-		GrantsSuspended:    progress.SuspendedBeforeIndex != 0,
-		AccessChangedIndex: progress.AccessChangedIndex,
-		entitlements:       l.loadEntitlements(),
-		audit:              auditlog.DecodeChain(progress.Audit),
-		purge:              decodePurgeProgress(progress.Purge),
-		buckets:            l.listings.listBuckets(0),
-		defaultQuota:       progress.DefaultQuota,
-		quotaPeak:          progress.QuotaPeak,
-		historyID:          progress.HistoryId,
-		clusterFormat:      progress.ClusterFormat,
-		dataLoss: dataLoss{
-			suspendedBeforeIndex:   progress.SuspendedBeforeIndex,
-			suspensionChangedIndex: progress.SuspensionChangedIndex,
-			latestTime:             model.Time(progress.DataLossUnixNanos),
-			timePending:            progress.DataLossTimePending,
-		},
+// NewReader returns a Reader of the last applied state. The caller must close it.
+func (m *Machine) NewReader() (*queries.Reader, error) {
+	snapshot, err := m.openSnapshot()
+	if err != nil {
+		return nil, err
 	}
-	copy(summary.Hash[:], progress.Hash)
-	return summary
+	return queries.NewReader(snapshot, m.options.AuditArchive), nil
 }
+
+// GetClusterFormat returns the format of the last applied state.
+func (m *Machine) GetClusterFormat() tables.Format { return m.GetSummary().GetClusterFormat() }
+
+const defaultReclaimBudget = 256

@@ -1,14 +1,17 @@
-package state
+package state_test
 
 import (
 	"testing"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/statetest"
 )
 
 func TestPaddedNameGetsNoAuthority(t *testing.T) {
-	f := newFixture(t)
+	f := statetest.NewFixture(t)
 	const entitlementStart = `create_entitlement {entitlement {name: "e" resource: "r" actions: "a" `
 	for _, format := range []string{
 		`grant {subject: %q resource: "r" actions: "a" ttl {seconds: 1}}`,
@@ -28,15 +31,15 @@ func TestPaddedNameGetsNoAuthority(t *testing.T) {
 		`put_action_set {name: %q actions: "a"}`,
 		`put_action_set {name: "n" actions: %q}`,
 	} {
-		requireReason(t, ValidateWrite(f.parseWrite(format, "two words")), succeeded)
+		statetest.RequireReason(t, state.ValidateWrite(f.ParseWrite(format, "two words")), statetest.Succeeded)
 		for _, name := range []string{" ", "x ", " x", "x\u00a0", "x\u200b", "\ufeffx"} {
-			requireReason(t, ValidateWrite(f.parseWrite(format, name)), apierror.InvalidArgument, "white space")
+			statetest.RequireReason(t, state.ValidateWrite(f.ParseWrite(format, name)), apierror.InvalidArgument, "white space")
 		}
 	}
 	for _, text := range []string{
 		`put_action_set {name: "n" actions: "get, list"}`, `grant {subject: "s" resource: "r" actions: "get,list" ttl {seconds: 1}}`,
 	} {
-		requireReason(t, ValidateWrite(f.parseWrite("%s", text)), apierror.InvalidArgument, "actions[0]", "comma")
+		statetest.RequireReason(t, state.ValidateWrite(f.ParseWrite("%s", text)), apierror.InvalidArgument, "actions[0]", "comma")
 	}
 }
 
@@ -45,15 +48,15 @@ func TestPaddedNamesOfAnEarlierReleaseWorkAndCanBeRemoved(t *testing.T) {
 		`remove_member {group: " " subject: "alice "}`, `delete_group {group: " "}`, `revoke_subject {subject: "alice "}`,
 		`remove_actions {name: "a, b" actions: ["get, list"]}`, `delete_action_set {name: "a, b"}`,
 	} {
-		f := newFixture(t)
+		f := statetest.NewFixture(t)
 		for _, text := range []string{
 			`create_group {group: " "}`, `put_action_set {name: "a, b" actions: ["read", "get, list"]}`,
 			`add_member {group: " " subject: "alice " ttl {seconds: 900}}`,
 			`grant {group: " " resource: "docs " action_sets: "a, b" ttl {seconds: 900}}`,
 		} {
-			f.expectWrite("admin", f.parseWrite("%s", text), succeeded)
+			f.ExpectWrite("admin", f.ParseWrite("%s", text), statetest.Succeeded)
 		}
-		f.expectStoredCheck("alice ", "docs ", pb.Reason_ALLOWED)
-		requireEqual(t, "matched of "+removal, f.runWrite("admin", "%s", removal).GetRemoval().GetMatched(), true)
+		f.ExpectStoredCheck("alice ", "docs ", pb.Reason_ALLOWED)
+		testutil.RequireEqual(t, "matched of "+removal, f.RunWrite("admin", "%s", removal).GetRemoval().GetMatched(), true)
 	}
 }

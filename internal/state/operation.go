@@ -4,123 +4,101 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
-	"polaris.example/grantd/internal/wire"
+	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/idempotency"
+	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/validation"
+	"polaris.example/grantd/internal/state/writes/accesscontrol"
+	"polaris.example/grantd/internal/state/writes/actionsets"
+	"polaris.example/grantd/internal/state/writes/cluster"
+	"polaris.example/grantd/internal/state/writes/elevation"
+	"polaris.example/grantd/internal/state/writes/grants"
+	"polaris.example/grantd/internal/state/writes/groups"
+	"polaris.example/grantd/internal/state/writes/provisioning"
+	"polaris.example/grantd/internal/state/writes/quota"
 )
 
-// maxReasonBytes bounds the free text that a write may carry.
-const maxReasonBytes = 1024
-
-// operation is one kind of write. Authentication, operation IDs, the clock,
-// outcomes and the audit log are handled by execution.applyWrite, so a new kind
-// needs only its declaration in write.proto, these methods and a case in newOperation.
-type operation interface {
-	GetOperationId() string
-	// validate checks what can be checked without the state.
-	validate() *apierror.Error
-	// execute authorizes the caller and changes the state. If it returns a
-	// refusal, it has changed nothing.
-	execute(e *execution) *apierror.Error
-}
-
-// describer is an operation whose result has more than an index and a floor.
-type describer interface {
-	// describeResult completes result. It must not read the state, which makes the
-	// result of a retry equal to the original whatever happened in between.
-	describeResult(e *execution, result *pb.WriteResult, outcome *wire.StoredOutcome)
-}
-
-// proposalValidator is an operation with rules that are newer than entries in existing logs, so Apply must not check them.
-type proposalValidator interface {
-	validateProposal() *apierror.Error
-}
-
-// removalDescriber is an operation that fills WriteResult.Removal. Every revocation is one.
-type removalDescriber interface {
-	// describeRemoval returns nil if the outcome was stored in format 1 without the necessary part.
-	describeRemoval(r *removalReporter, result *pb.WriteResult) *pb.Removal
-}
-
 // newOperation returns nil for a write that has no known operation.
-func newOperation(write *pb.Write) operation {
+func newOperation(write *pb.Write) execution.Operation {
 	switch request := write.GetOperation().(type) {
 	case *pb.Write_Grant:
-		return grantOperation{request.Grant}
+		return grants.NewGrant(request.Grant)
 	case *pb.Write_Delegate:
-		return delegateOperation{request.Delegate}
+		return grants.NewDelegate(request.Delegate)
 	case *pb.Write_Revoke:
-		return revokeOperation{request.Revoke}
+		return grants.NewRevoke(request.Revoke)
 	case *pb.Write_RevokeSubject:
-		return revokeSubjectOperation{request.RevokeSubject}
+		return grants.NewRevokeSubject(request.RevokeSubject)
 	case *pb.Write_AddRole:
-		return addRoleOperation{request.AddRole}
+		return accesscontrol.NewAddRole(request.AddRole)
 	case *pb.Write_RemoveRole:
-		return removeRoleOperation{request.RemoveRole}
+		return accesscontrol.NewRemoveRole(request.RemoveRole)
 	case *pb.Write_RevokeCertificate:
-		return revokeCertificateOperation{request.RevokeCertificate}
+		return accesscontrol.NewRevokeCertificate(request.RevokeCertificate)
 	case *pb.Write_RetireAuthority:
-		return retireAuthorityOperation{request.RetireAuthority}
+		return accesscontrol.NewRetireAuthority(request.RetireAuthority)
 	case *pb.Write_AcceptGrants:
-		return acceptGrantsOperation{request.AcceptGrants}
+		return cluster.NewAcceptGrants(request.AcceptGrants)
 	case *pb.Write_AcceptTime:
-		return acceptTimeOperation{request.AcceptTime}
+		return cluster.NewAcceptTime(request.AcceptTime)
 	case *pb.Write_PutNode:
-		return putNodeOperation{request.PutNode}
+		return cluster.NewPutNode(request.PutNode)
 	case *pb.Write_RemoveNode:
-		return removeNodeOperation{request.RemoveNode}
+		return cluster.NewRemoveNode(request.RemoveNode)
 	case *pb.Write_SuspendSubject:
-		return suspendSubjectOperation{suspensionOperation{request.SuspendSubject}}
+		return provisioning.NewSuspendSubject(request.SuspendSubject)
 	case *pb.Write_ReinstateSubject:
-		return reinstateSubjectOperation{suspensionOperation{request.ReinstateSubject}}
+		return provisioning.NewReinstateSubject(request.ReinstateSubject)
 	case *pb.Write_CreateEntitlement:
-		return createEntitlementOperation{request.CreateEntitlement}
+		return elevation.NewCreateEntitlement(request.CreateEntitlement)
 	case *pb.Write_UpdateEntitlement:
-		return updateEntitlementOperation{request.UpdateEntitlement}
+		return elevation.NewUpdateEntitlement(request.UpdateEntitlement)
 	case *pb.Write_RecordNotification:
-		return recordNotificationOperation{request.RecordNotification}
+		return elevation.NewRecordNotification(request.RecordNotification)
 	case *pb.Write_RevokeEntitlement:
-		return revokeEntitlementOperation{request.RevokeEntitlement}
+		return elevation.NewRevokeEntitlement(request.RevokeEntitlement)
 	case *pb.Write_RequestAccess:
-		return requestAccessOperation{request.RequestAccess}
+		return elevation.NewRequestAccess(request.RequestAccess)
 	case *pb.Write_ApproveRequest:
-		return approveRequestOperation{reviewOperation{request.ApproveRequest}}
+		return elevation.NewApproveRequest(request.ApproveRequest)
 	case *pb.Write_DenyRequest:
-		return denyRequestOperation{reviewOperation{request.DenyRequest}}
+		return elevation.NewDenyRequest(request.DenyRequest)
 	case *pb.Write_CancelRequest:
-		return cancelRequestOperation{reviewOperation{request.CancelRequest}}
+		return elevation.NewCancelRequest(request.CancelRequest)
 	case *pb.Write_PutDirectoryEntry:
-		return putDirectoryEntryOperation{request.PutDirectoryEntry}
+		return provisioning.NewPutDirectoryEntry(request.PutDirectoryEntry)
 	case *pb.Write_DeleteDirectoryEntry:
-		return deleteDirectoryEntryOperation{request.DeleteDirectoryEntry}
+		return provisioning.NewDeleteDirectoryEntry(request.DeleteDirectoryEntry)
 	case *pb.Write_Deprovision:
-		return deprovisionOperation{request.Deprovision}
+		return provisioning.NewDeprovision(request.Deprovision)
 	case *pb.Write_AddDirectoryMember:
-		return addDirectoryMemberOperation{directoryMemberOperation{request.AddDirectoryMember}}
+		return provisioning.NewAddDirectoryMember(request.AddDirectoryMember)
 	case *pb.Write_RemoveDirectoryMember:
-		return removeDirectoryMemberOperation{directoryMemberOperation{request.RemoveDirectoryMember}}
+		return provisioning.NewRemoveDirectoryMember(request.RemoveDirectoryMember)
 	case *pb.Write_SetQuota:
-		return setQuotaOperation{request.SetQuota}
+		return quota.NewSetQuota(request.SetQuota)
 	case *pb.Write_SetAuditRetention:
-		return setAuditRetentionOperation{request.SetAuditRetention}
+		return cluster.NewSetAuditRetention(request.SetAuditRetention)
 	case *pb.Write_Renew:
-		return renewOperation{request.Renew}
+		return grants.NewRenew(request.Renew)
 	case *pb.Write_CreateGroup:
-		return createGroupOperation{request.CreateGroup}
+		return groups.NewCreateGroup(request.CreateGroup)
 	case *pb.Write_DeleteGroup:
-		return deleteGroupOperation{request.DeleteGroup}
+		return groups.NewDeleteGroup(request.DeleteGroup)
 	case *pb.Write_AddGroupAdmin:
-		return addGroupAdminOperation{groupAdminOperation{request.AddGroupAdmin}}
+		return groups.NewAddGroupAdmin(request.AddGroupAdmin)
 	case *pb.Write_RemoveGroupAdmin:
-		return removeGroupAdminOperation{groupAdminOperation{request.RemoveGroupAdmin}}
+		return groups.NewRemoveGroupAdmin(request.RemoveGroupAdmin)
 	case *pb.Write_AddMember:
-		return addMemberOperation{request.AddMember}
+		return groups.NewAddMember(request.AddMember)
 	case *pb.Write_RemoveMember:
-		return removeMemberOperation{request.RemoveMember}
+		return groups.NewRemoveMember(request.RemoveMember)
 	case *pb.Write_PutActionSet:
-		return putActionSetOperation{actionSetOperation{request.PutActionSet}}
+		return actionsets.NewPutActionSet(request.PutActionSet)
 	case *pb.Write_RemoveActions:
-		return removeActionsOperation{actionSetOperation{request.RemoveActions}}
+		return actionsets.NewRemoveActions(request.RemoveActions)
 	case *pb.Write_DeleteActionSet:
-		return deleteActionSetOperation{request.DeleteActionSet}
+		return actionsets.NewDeleteActionSet(request.DeleteActionSet)
 	default:
 		return nil
 	}
@@ -132,27 +110,27 @@ func ValidateWrite(write *pb.Write) *apierror.Error {
 	if _, failure := validateOperation(op); failure != nil {
 		return failure
 	}
-	if failure := validateNewNames(write); failure != nil {
+	if failure := validation.ValidateNewNames(write); failure != nil {
 		return failure
 	}
-	if validator, isValidator := op.(proposalValidator); isValidator {
-		return validator.validateProposal()
+	if validator, isValidator := op.(execution.ProposalValidator); isValidator {
+		return validator.ValidateProposal()
 	}
 	return nil
 }
 
-func validateOperation(op operation) (operationID, *apierror.Error) {
+func validateOperation(op execution.Operation) (keyspace.OperationID, *apierror.Error) {
 	if op == nil {
-		return operationID{}, apierror.NewInvalid("operation", "a write must set one operation, such as grant, delegate or revoke")
+		return keyspace.OperationID{}, apierror.NewInvalid("operation", "a write must set one operation, such as grant, delegate or revoke")
 	}
-	id, failure := parseOperationID(op.GetOperationId())
+	id, failure := idempotency.ParseOperationID(op.GetOperationId())
 	if failure != nil {
 		return id, failure
 	}
 	if reasoned, hasReason := op.(interface{ GetReason() string }); hasReason {
-		if failure := model.ValidateText("reason", reasoned.GetReason(), maxReasonBytes); failure != nil {
+		if failure := model.ValidateText("reason", reasoned.GetReason(), validation.MaxReasonBytes); failure != nil {
 			return id, failure
 		}
 	}
-	return id, op.validate()
+	return id, op.ValidateRequest()
 }

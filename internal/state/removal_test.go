@@ -1,4 +1,4 @@
-package state
+package state_test
 
 import (
 	"testing"
@@ -7,62 +7,70 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/statetest"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/storage/memorykv"
 	"polaris.example/grantd/internal/wire"
 )
 
-func (f *fixture) applyRemoval(write *pb.Write) *pb.Removal {
-	results := f.applyWrites("admin", write)
-	f.machine.ReportRemovals([]*pb.Write{write}, results)
+func applyRemoval(f *statetest.Fixture, write *pb.Write) *pb.Removal {
+	results := f.ApplyWrites("admin", write)
+	f.Machine.ReportRemovals([]*pb.Write{write}, results)
 	return results[0].GetRemoval()
 }
 
 func TestRemovalCountsUnexpiredGrantsAndSurvivesTheirExpiry(t *testing.T) {
-	f := newFixture(t)
-	expired := f.issueGrant("alice", time.Minute)
-	f.issueGrant("alice", 3*time.Minute)
-	f.advanceTime(2 * time.Minute)
-	requireEqual(t, "matched for an expired grant", f.applyRemoval(f.newRevoke(expired)).GetMatched(), false)
-	write := f.newRevokeSubject("alice")
-	original := f.applyRemoval(write)
-	requireEqual(t, "grant count", original.GetGrantCount(), 1)
-	f.issueGrant("alice", time.Hour)
-	f.advanceTime(59 * time.Minute)
-	if retried := f.applyRemoval(write); !proto.Equal(retried, original) {
+	f := statetest.NewFixture(t)
+	expired := f.IssueGrant("alice", time.Minute)
+	f.IssueGrant("alice", 3*time.Minute)
+	f.AdvanceTime(2 * time.Minute)
+	testutil.RequireEqual(t, "matched for an expired grant", applyRemoval(f, f.NewRevoke(expired)).GetMatched(), false)
+	write := f.NewRevokeSubject("alice")
+	original := applyRemoval(f, write)
+	testutil.RequireEqual(t, "grant count", original.GetGrantCount(), 1)
+	f.IssueGrant("alice", time.Hour)
+	f.AdvanceTime(59 * time.Minute)
+	if retried := applyRemoval(f, write); !proto.Equal(retried, original) {
 		t.Errorf("the retry reports %v, expected %v", retried, original)
 	}
 }
 
 func TestRemovalMarksATruncatedCount(t *testing.T) {
-	f := newFixture(t)
-	writes := make([]*pb.Write, maxExaminedGrants+1)
+	f := statetest.NewFixture(t)
+	writes := make([]*pb.Write, tables.MaxExaminedGrants+1)
 	for index := range writes {
-		writes[index] = f.newGrant("alice", time.Hour)
+		writes[index] = f.NewGrant("alice", time.Hour)
 	}
-	f.applyWrites("admin", writes...)
-	if removal := f.applyRemoval(f.newRevokeSubject("alice")); !removal.GetTruncated() || removal.GetGrantCount() != maxExaminedGrants {
-		t.Errorf("removal = %v, expected a truncated count of %d", removal, maxExaminedGrants)
+	f.ApplyWrites("admin", writes...)
+	if removal := applyRemoval(
+		f,
+		f.NewRevokeSubject("alice"),
+	); !removal.GetTruncated() ||
+		removal.GetGrantCount() != tables.MaxExaminedGrants {
+		t.Errorf("removal = %v, expected a truncated count of %d", removal, tables.MaxExaminedGrants)
 	}
 }
 
 // Replicas of the first release store no report, and all replicas must store the same outcome.
 func TestFormat1StoresNoRemoval(t *testing.T) {
-	f := newFixture(t)
-	f.store = openStore(t, memorykv.NewVolume())
-	f.reopen(Options{})
-	f.apply(&wire.LogEntry{ColdStart: newFirstEntry().ColdStart})
-	if removal := f.expectWrite("admin", f.newRemoveRole("dana", "admin"), succeeded).GetRemoval(); removal != nil {
+	f := statetest.NewFixture(t)
+	f.Store = statetest.OpenStore(t, memorykv.NewVolume())
+	f.ReopenMachine(state.Options{})
+	f.ApplyEntry(&wire.LogEntry{ColdStart: statetest.NewFirstEntry().ColdStart})
+	if removal := f.ExpectWrite("admin", f.NewRemoveRole("dana", "admin"), statetest.Succeeded).GetRemoval(); removal != nil {
 		t.Errorf("removal = %v, expected none", removal)
 	}
 }
 
 func TestLoggedGrantWithALiteralAsteriskStillApplies(t *testing.T) {
-	f := newFixture(t)
-	write := f.newGrant("alice", time.Hour)
+	f := statetest.NewFixture(t)
+	write := f.NewGrant("alice", time.Hour)
 	write.GetGrant().Resource = "reports-*"
-	requireReason(t, ValidateWrite(write), apierror.InvalidArgument, "not a wildcard")
-	f.expectWrite("admin", write, succeeded)
-	f.expectCheck("alice", "reports-*", pb.Reason_ALLOWED)
-	f.expectCheck("alice", "reports-1", pb.Reason_NO_GRANT)
+	statetest.RequireReason(t, state.ValidateWrite(write), apierror.InvalidArgument, "not a wildcard")
+	f.ExpectWrite("admin", write, statetest.Succeeded)
+	f.ExpectCheck("alice", "reports-*", pb.Reason_ALLOWED)
+	f.ExpectCheck("alice", "reports-1", pb.Reason_NO_GRANT)
 }

@@ -1,4 +1,4 @@
-package state
+package state_test
 
 import (
 	"math"
@@ -7,72 +7,51 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/audit"
+	"polaris.example/grantd/internal/state/statetest"
 	"polaris.example/grantd/internal/wire"
 )
 
-var recoveryCaller = &wire.Caller{Subject: "recovery", CertificateSerial: "ec", NotAfterUnixNanos: math.MaxInt64}
-
-// restore restores the state, reopens it, and applies the cold start that follows.
-func (f *fixture) restore(lastCorrectTime model.Time) (endedGrantCount int) {
-	f.Helper()
-	restore := Restore{Nodes: []*pb.Node{newNode("a1", true, 7)}, Admin: recoveryCaller, LastCorrectTime: lastCorrectTime}
-	restore.PresentTime = f.now
-	endedGrantCount, err := f.machine.Restore(restore, [32]byte{0xff})
-	requireNoError(f, err)
-	f.reopen(Options{})
-	requireEqual(f, "IsRestoredBy", f.machine.GetSummary().IsRestoredBy(recoveryCaller), true)
-	f.apply(newDataLossEntry())
-	f.advanceTime(0)
-	// New operation IDs are admitted again after this.
-	f.advanceTime(maxSkew + time.Second)
-	return endedGrantCount
-}
-
-func (f *fixture) acceptGrantsAsRecovery() {
-	f.Helper()
-	result := f.apply(f.newEntry(recoveryCaller, f.newAcceptGrants())).Results[0].Writes[0]
-	requireReason(f, apierror.FromProto(result.Error), succeeded)
-}
-
 func TestRestoreAcceptsOnlyTheRecoveryCertificateUntilAcceptGrants(t *testing.T) {
-	f := newFixture(t)
-	f.issueGrant("alice", 24*time.Hour)
-	pending := f.requestAccess(1)
-	historyID := f.machine.GetSummary().historyID
-	f.restore(0)
+	f := statetest.NewFixture(t)
+	f.IssueGrant("alice", 24*time.Hour)
+	pending := f.RequestAccess(1)
+	historyID := f.Machine.GetSummary().GetHistoryID()
+	f.RestoreState(0)
 
-	summary := f.machine.GetSummary()
-	requireEqual(t, "node count", len(summary.Nodes), 1)
-	requireEqual(t, "has the same history ID", summary.historyID == historyID, false)
-	f.expectCheck("alice", "docs/a", pb.Reason_REVOKED)
-	for _, write := range []*pb.Write{f.newAcceptGrants(), f.newGrant("bob", time.Hour), f.newRemoveRole("recovery", "admin")} {
-		f.expectWrite("admin", write, apierror.Recovering, "recovery certificate")
+	summary := f.Machine.GetSummary()
+	testutil.RequireEqual(t, "node count", len(summary.Nodes), 1)
+	testutil.RequireEqual(t, "has the same history ID", summary.GetHistoryID() == historyID, false)
+	f.ExpectCheck("alice", "docs/a", pb.Reason_REVOKED)
+	for _, write := range []*pb.Write{f.NewAcceptGrants(), f.NewGrant("bob", time.Hour), f.NewRemoveRole("recovery", "admin")} {
+		f.ExpectWrite("admin", write, apierror.Recovering, "recovery certificate")
 		// The subject with another certificate.
-		f.expectWrite("recovery", write, apierror.Recovering)
+		f.ExpectWrite("recovery", write, apierror.Recovering)
 	}
 	token := &wire.Caller{Subject: "recovery", NotAfterUnixNanos: math.MaxInt64}
-	requireReason(t, summary.Access.Authenticate(token, f.getInterval()), apierror.Recovering)
+	statetest.RequireReason(t, summary.Access.Authenticate(token, f.GetInterval()), apierror.Recovering)
 
-	f.acceptGrantsAsRecovery()
-	f.reopen(Options{})
-	f.expectCheck("alice", "docs/a", pb.Reason_ALLOWED)
-	f.expectState(pending, pb.AccessRequest_CANCELED)
-	f.issueGrant("bob", time.Hour)
+	f.AcceptGrantsAsRecovery()
+	f.ReopenMachine(state.Options{})
+	f.ExpectCheck("alice", "docs/a", pb.Reason_ALLOWED)
+	f.ExpectState(pending, pb.AccessRequest_CANCELED)
+	f.IssueGrant("bob", time.Hour)
 }
 
 func TestRestoreRefusesWhatCouldNotServe(t *testing.T) {
-	f := newFixture(t)
-	f.expectWrite("admin", f.newRevokeCertificate("bad"), succeeded)
-	for fragment, restore := range map[string]Restore{
+	f := statetest.NewFixture(t)
+	f.ExpectWrite("admin", f.NewRevokeCertificate("bad"), statetest.Succeeded)
+	for fragment, restore := range map[string]state.Restore{
 		"is revoked":             {Admin: &wire.Caller{Subject: "recovery", CertificateSerial: "bad", NotAfterUnixNanos: math.MaxInt64}},
 		"expired":                {Admin: &wire.Caller{Subject: "recovery", CertificateSerial: "ec"}},
 		"not a certificate":      {Admin: &wire.Caller{Subject: "recovery"}},
-		"expected a time before": {Admin: recoveryCaller, LastCorrectTime: f.now},
+		"expected a time before": {Admin: statetest.RecoveryCaller, LastCorrectTime: f.Now},
 	} {
-		if _, err := f.machine.Restore(restore, [32]byte{}); err == nil || !strings.Contains(err.Error(), fragment) {
+		if _, err := f.Machine.Restore(restore, [32]byte{}); err == nil || !strings.Contains(err.Error(), fragment) {
 			t.Errorf("error = %v, expected %q", err, fragment)
 		}
 	}
@@ -81,57 +60,57 @@ func TestRestoreRefusesWhatCouldNotServe(t *testing.T) {
 // The clocks run a day ahead for three hours, long enough to reclaim grants and outcomes.
 func TestLowerFloorRevivesNothing(t *testing.T) {
 	const offset, day = 24 * time.Hour, 24 * time.Hour
-	f := newFixture(t)
-	long := f.issueGrant("long", 30*day)
-	f.delegateGrant(long, "child")
-	f.issueGrant("reclaimed", 2*time.Hour)
-	f.issueGrant("revoked", 3*time.Hour)
-	f.expectWrite("admin", f.newRevokeSubject("revoked"), succeeded)
-	f.issueGrant("expired", offset+150*time.Minute)
-	timedOut := f.requestAccess(1)
-	lastCorrectTime := f.now
+	f := statetest.NewFixture(t)
+	long := f.IssueGrant("long", 30*day)
+	f.DelegateGrant(long, "child")
+	f.IssueGrant("reclaimed", 2*time.Hour)
+	f.IssueGrant("revoked", 3*time.Hour)
+	f.ExpectWrite("admin", f.NewRevokeSubject("revoked"), statetest.Succeeded)
+	f.IssueGrant("expired", offset+150*time.Minute)
+	timedOut := f.RequestAccess(1)
+	lastCorrectTime := f.Now
 
-	f.advanceTime(offset)
-	wrongTime, addRole := f.now, f.newAddRole("mallory", "admin")
-	f.expectWrite("admin", addRole, succeeded)
-	f.expectWrite("admin", f.newRemoveRole("mallory", "admin"), succeeded)
-	f.issueGrant("future", 30*day)
-	f.delegateGrant(long, "future-child")
+	f.AdvanceTime(offset)
+	wrongTime, addRole := f.Now, f.NewAddRole("mallory", "admin")
+	f.ExpectWrite("admin", addRole, statetest.Succeeded)
+	f.ExpectWrite("admin", f.NewRemoveRole("mallory", "admin"), statetest.Succeeded)
+	f.IssueGrant("future", 30*day)
+	f.DelegateGrant(long, "future-child")
 	for range 18 {
-		f.advanceTime(10 * time.Minute)
+		f.AdvanceTime(10 * time.Minute)
 	}
-	f.expectWrite("admin", addRole, apierror.RetryWindowClosed)
-	f.expectCheck("expired", "docs/a", pb.Reason_EXPIRED)
+	f.ExpectWrite("admin", addRole, apierror.RetryWindowClosed)
+	f.ExpectCheck("expired", "docs/a", pb.Reason_EXPIRED)
 
-	f.now = lastCorrectTime.Add(time.Minute)
-	requireEqual(t, "ended grant count", f.restore(lastCorrectTime), 3)
-	f.acceptGrantsAsRecovery()
-	f.issueGrant("new", 30*day)
-	request := f.expectWrite("alice", f.newRequest("docs"), succeeded).Request
-	f.expectWrite("bob", f.newApproval(request), succeeded)
-	f.expectCheck("alice", "docs/a", pb.Reason_ALLOWED)
-	_, err := f.newReader().GetRequest(newCaller("admin"), &pb.GetRequestRequest{RequestId: timedOut.RequestId})
-	requireReason(t, apierror.From(err), apierror.NotFound)
+	f.Now = lastCorrectTime.Add(time.Minute)
+	testutil.RequireEqual(t, "ended grant count", f.RestoreState(lastCorrectTime), 3)
+	f.AcceptGrantsAsRecovery()
+	f.IssueGrant("new", 30*day)
+	request := f.ExpectWrite("alice", f.NewRequest("docs"), statetest.Succeeded).Request
+	f.ExpectWrite("bob", f.NewApproval(request), statetest.Succeeded)
+	f.ExpectCheck("alice", "docs/a", pb.Reason_ALLOWED)
+	_, err := f.NewReader().GetRequest(statetest.NewCaller("admin"), &pb.GetRequestRequest{RequestId: timedOut.RequestId})
+	statetest.RequireReason(t, apierror.From(err), apierror.NotFound)
 
 	// The answers hold now, and when true time reaches the wrong one.
-	for _, now := range []model.Time{f.now, wrongTime} {
-		f.advanceTime(now.Sub(f.now))
-		f.reopen(Options{})
+	for _, now := range []model.Time{f.Now, wrongTime} {
+		f.AdvanceTime(now.Sub(f.Now))
+		f.ReopenMachine(state.Options{})
 		for subject, expected := range map[string]pb.Reason{
 			"long": pb.Reason_ALLOWED, "child": pb.Reason_ALLOWED, "new": pb.Reason_ALLOWED,
 			"reclaimed": pb.Reason_NO_GRANT, "revoked": pb.Reason_NO_GRANT,
 			"expired": pb.Reason_REVOKED, "future": pb.Reason_REVOKED, "future-child": pb.Reason_REVOKED,
 		} {
-			f.expectCheck(subject, "docs/a", expected)
+			f.ExpectCheck(subject, "docs/a", expected)
 		}
-		f.expectWrite("admin", addRole, apierror.RetryWindowClosed, "time was corrected")
+		f.ExpectWrite("admin", addRole, apierror.RetryWindowClosed, "time was corrected")
 	}
 
-	export, err := f.newReader().ExportAudit(newCaller("admin"), &pb.ExportAuditRequest{})
-	requireNoError(t, err)
+	export, err := f.NewReader().ExportAudit(statetest.NewCaller("admin"), &pb.ExportAuditRequest{})
+	testutil.RequireNoError(t, err)
 	var verifier audit.Verifier
 	for _, record := range export.Records {
-		requireNoError(t, verifier.AddRecord(record))
+		testutil.RequireNoError(t, verifier.AddRecord(record))
 	}
-	requireEqual(t, "exported record count", uint64(len(export.Records)), export.LastSequence)
+	testutil.RequireEqual(t, "exported record count", uint64(len(export.Records)), export.LastSequence)
 }

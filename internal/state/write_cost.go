@@ -4,7 +4,10 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/writekind"
+	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/index"
+	"polaris.example/grantd/internal/state/metering"
+	"polaris.example/grantd/internal/state/validation"
 )
 
 const (
@@ -19,7 +22,7 @@ func (m *Machine) EstimateSteps(key CostKey, write *pb.Write) int {
 	if m.index == nil {
 		return 0
 	}
-	estimator := index.Estimator{Index: m.index, Horizon: m.GetSummary().getHorizon(), MaxStepCount: maxTriedStepCount}
+	estimator := index.Estimator{Index: m.index, Horizon: m.GetSummary().GetHorizon(), MaxStepCount: maxTriedStepCount}
 	var searchStepCount, expandedSetCount int
 	switch request := write.GetOperation().(type) {
 	case *pb.Write_Delegate:
@@ -30,15 +33,16 @@ func (m *Machine) EstimateSteps(key CostKey, write *pb.Write) int {
 		// The usual delegation of one set is not charged for the largest.
 		expandedSetCount = max(len(request.Delegate.GetActionSets())-1, 0)
 	case *pb.Write_RemoveMember:
-		searchStepCount = estimator.CountPathSteps(getMember(request.RemoveMember), request.RemoveMember.GetGroup())
+		searchStepCount = estimator.CountPathSteps(entity.GetMember(request.RemoveMember), request.RemoveMember.GetGroup())
 	case *pb.Write_AddMember:
 		if request.AddMember.GetMemberGroup() != "" {
 			searchStepCount = estimator.CountAscentSteps(model.GetGroupKey(request.AddMember.GetGroup()))
 		}
 	case *pb.Write_RequestAccess:
-		searchStepCount, expandedSetCount = estimator.CountAscentSteps(key.Subject), maxActionSetCount
+		searchStepCount = estimator.CountAscentSteps(key.Subject)
+		expandedSetCount = validation.MaxActionSetCount
 		if request.RequestAccess.GetEarlierRequestId() == "" {
-			source, _ := m.GetSummary().entitlements.findEntitlement(request.RequestAccess.GetEntitlement())
+			source, _ := m.GetSummary().FindEntitlement(request.RequestAccess.GetEntitlement())
 			expandedSetCount = len(source.GetActionSets())
 		}
 	case *pb.Write_ApproveRequest, *pb.Write_DenyRequest, *pb.Write_CancelRequest:
@@ -48,7 +52,7 @@ func (m *Machine) EstimateSteps(key CostKey, write *pb.Write) int {
 	if searchStepCount > maxTriedStepCount {
 		searchStepCount = abandonedStepCount
 	}
-	return searchStepCount + expandedSetCount*maxSetActionCount*stepsPerAction
+	return searchStepCount + expandedSetCount*validation.MaxSetActionCount*metering.StepsPerAction
 }
 
 // CostKey identifies writes that tend to take equal work.
@@ -72,23 +76,13 @@ type WriteCost struct {
 	WriteCount, StepCount int
 }
 
-// recordCost charges the steps from firstStep on to one write.
-func (e *execution) recordCost(key CostKey, firstStep int) {
-	last := len(e.costs) - 1
-	if last < 0 || e.costs[last].CostKey != key {
-		e.costs = append(e.costs, WriteCost{CostKey: key})
+// recordCost charges stepCount to one write.
+func (a *Applied) recordCost(key CostKey, stepCount int) {
+	last := len(a.Costs) - 1
+	if last < 0 || a.Costs[last].CostKey != key {
+		a.Costs = append(a.Costs, WriteCost{CostKey: key})
 		last++
 	}
-	e.costs[last].WriteCount++
-	e.costs[last].StepCount += e.getStepCount() - firstStep
-}
-
-// getStepCount returns the transaction's steps so far, including those of its changes to the check index.
-func (t *transaction) getStepCount() int {
-	addedStepCount := t.index.GetWriterStepCount() - t.writerStepCount
-	t.writerStepCount += addedStepCount
-	if addedStepCount >= index.MinCountedSteps {
-		t.meter.CountSteps(addedStepCount)
-	}
-	return t.meter.stepCount
+	a.Costs[last].WriteCount++
+	a.Costs[last].StepCount += stepCount
 }

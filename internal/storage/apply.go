@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -93,7 +94,7 @@ func DecodeEntryData(entry *raftpb.Entry) (*wire.LogEntry, error) {
 }
 
 // ApplyCommitted applies the log up to Metadata.Commit, under the rules of Apply.
-func (d *Disk) ApplyCommitted() (*state.Summary, error) {
+func (d *Disk) ApplyCommitted() (*tables.Summary, error) {
 	commitIndex := d.GetMetadata().Commit
 	for appliedIndex := d.getAppliedIndex(); appliedIndex < commitIndex; appliedIndex = d.getAppliedIndex() {
 		entries, err := d.Entries(appliedIndex+1, commitIndex+1, readBatchSize)

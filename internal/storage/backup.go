@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 	"polaris.example/grantd/internal/wire/frame"
 )
@@ -31,7 +32,7 @@ func (d *Disk) WriteLogTail(writer io.Writer) error {
 	if err := frame.Write(writer, encodeMessage(header)); err != nil {
 		return err
 	}
-	if err := d.writeEntries(writer, base, &state.Summary{Index: last.index, Hash: last.hash}); err != nil {
+	if err := d.writeEntries(writer, base, &tables.Summary{Index: last.index, Hash: last.hash}); err != nil {
 		return err
 	}
 	return frame.Write(writer, encodeMessage(&wire.TransferTrailer{SourceTerm: d.GetMetadata().Term}))

@@ -10,9 +10,9 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model"
-	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/audit"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/storage/pebblekv"
 	"polaris.example/grantd/internal/wire"
@@ -37,21 +37,21 @@ type frozenFormat struct {
 	verifyAdditions                   func(*testing.T, *storage.Disk)
 }
 
-var frozenFormats = map[state.Format]frozenFormat{
-	state.Format1: {},
-	state.Format2: {addedEntryCount: format2EntryCount, addedRecordCount: format2RecordCount, verifyAdditions: verifyFormat2State},
-	state.Format3: {addedEntryCount: format3EntryCount, addedRecordCount: format3RecordCount, verifyAdditions: verifyFormat3State},
+var frozenFormats = map[tables.Format]frozenFormat{
+	tables.Format1: {},
+	tables.Format2: {addedEntryCount: format2EntryCount, addedRecordCount: format2RecordCount, verifyAdditions: verifyFormat2State},
+	tables.Format3: {addedEntryCount: format3EntryCount, addedRecordCount: format3RecordCount, verifyAdditions: verifyFormat3State},
 }
 
 // TestFrozenFixturesStayReadable must pass with every later version. If it fails,
 // fix the program or add a migration: the fixtures stand for the disks of users.
 func TestFrozenFixturesStayReadable(t *testing.T) {
-	for format := state.Format1; format <= state.LatestFormat; format++ {
+	for format := tables.Format1; format <= tables.LatestFormat; format++ {
 		name := fmt.Sprint("format-", format)
 		t.Run(name, func(t *testing.T) {
 			directory := t.TempDir()
 			err := os.CopyFS(directory, os.DirFS("testdata/"+name))
-			if errors.Is(err, fs.ErrNotExist) && format == state.LatestFormat {
+			if errors.Is(err, fs.ErrNotExist) && format == tables.LatestFormat {
 				t.Skip("the newest format is not frozen yet")
 			}
 			testutil.RequireNoError(t, err)
@@ -63,10 +63,10 @@ func TestFrozenFixturesStayReadable(t *testing.T) {
 func TestGeneratedFixtureIsReadable(t *testing.T) {
 	directory := t.TempDir()
 	writeFixture(t, directory)
-	verifyFixture(t, directory, state.LatestFormat)
+	verifyFixture(t, directory, tables.LatestFormat)
 }
 
-func verifyFixture(t *testing.T, directory string, format state.Format) {
+func verifyFixture(t *testing.T, directory string, format tables.Format) {
 	expected := frozenFormats[format]
 	appliedIndex := 18 + expected.addedEntryCount
 	volume, err := pebblekv.OpenVolume(directory, pebblekv.Options{})

@@ -22,6 +22,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/storage/checkpoint"
 	"polaris.example/grantd/internal/storage/memorykv"
@@ -58,7 +59,12 @@ func newCheckpointFixture(t *testing.T, seed uint64) *checkpointFixture {
 		StepSize:       4096,
 	}
 	f.openDisk()
-	commitEntries(t, f.disk, newFoundingEntry(), newEntry(2, 1, storage.EncodeEntryData(&wire.LogEntry{ClusterFormat: uint32(state.Format2)})))
+	commitEntries(
+		t,
+		f.disk,
+		newFoundingEntry(),
+		newEntry(2, 1, storage.EncodeEntryData(&wire.LogEntry{ClusterFormat: uint32(tables.Format2)})),
+	)
 	f.commitWrites(100)
 	return f
 }

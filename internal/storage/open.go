@@ -14,6 +14,7 @@ import (
 	"polaris.example/grantd/internal/state/feed"
 	"polaris.example/grantd/internal/state/index"
 	"polaris.example/grantd/internal/state/kv"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/storage/checkpoint"
 	"polaris.example/grantd/internal/wire"
 )
@@ -69,7 +70,7 @@ func Open(volume kv.Volume, options Options) (*Disk, error) {
 	return d, nil
 }
 
-func (d *Disk) newManifest(stateName string, format state.Format, retainOlderStores bool) *wire.DiskManifest {
+func (d *Disk) newManifest(stateName string, format tables.Format, retainOlderStores bool) *wire.DiskManifest {
 	return &wire.DiskManifest{
 		FormatVersion: uint32(format), ClusterId: d.options.Identity.ClusterID, Node: d.options.Identity.Node,
 		StateStore: stateName, RetainOlderStores: retainOlderStores,
@@ -91,7 +92,7 @@ func (d *Disk) createStores(condition wire.DiskCondition, retainOlderStores bool
 		return err
 	}
 	batch := store.NewBatch()
-	putMessage(batch, manifestKey, d.newManifest(stateName, state.Format1, retainOlderStores))
+	putMessage(batch, manifestKey, d.newManifest(stateName, tables.Format1, retainOlderStores))
 	putMessage(batch, metadataKey, encodeMetadata(Metadata{Condition: condition}))
 	putMessage(batch, baseKey, position{}.toProto())
 	return errors.Join(batch.Commit(true), store.Close())

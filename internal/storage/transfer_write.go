@@ -6,7 +6,7 @@ import (
 	"io"
 	"slices"
 
-	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 	"polaris.example/grantd/internal/wire/frame"
 )
@@ -55,7 +55,7 @@ func (d *Disk) WriteTransfer(writer io.Writer, request *wire.TransferRequest) er
 	return frame.Write(writer, encodeMessage(&wire.TransferTrailer{SourceTerm: d.GetMetadata().Term}))
 }
 
-func checkTransferRequest(request *wire.TransferRequest, summary *state.Summary) error {
+func checkTransferRequest(request *wire.TransferRequest, summary *tables.Summary) error {
 	if summary.Index < request.GetMinIndex() {
 		return fmt.Errorf("%w: applied index %d is below min_index %d", ErrTransferRefused, summary.Index, request.GetMinIndex())
 	}
@@ -67,7 +67,7 @@ func checkTransferRequest(request *wire.TransferRequest, summary *state.Summary)
 }
 
 // findTransferBase returns the requester's prefix if the log continues it up to summary within maxSize.
-func (d *Disk) findTransferBase(request *wire.TransferRequest, summary *state.Summary, maxSize uint64) (position, bool) {
+func (d *Disk) findTransferBase(request *wire.TransferRequest, summary *tables.Summary, maxSize uint64) (position, bool) {
 	requested := decodePosition(&wire.LogPosition{Index: request.GetAppliedIndex(), Hash: request.GetAppliedHash()})
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
@@ -77,7 +77,7 @@ func (d *Disk) findTransferBase(request *wire.TransferRequest, summary *state.Su
 		d.index.getSize(base.index, summary.Index) <= maxSize
 }
 
-func (d *Disk) writeEntries(writer io.Writer, last position, summary *state.Summary) error {
+func (d *Disk) writeEntries(writer io.Writer, last position, summary *tables.Summary) error {
 	var buffer []byte
 	for last.index < summary.Index {
 		records, err := d.readRecords(last.index+1, summary.Index+1, readBatchSize)

@@ -27,7 +27,8 @@ var pureDirectories = []string{"internal/protocol", "internal/state", "internal/
 // layers lists directories from the top down. A package is in the layer of its nearest
 // listed directory, and imports only from that layer and those below it.
 var layers = []string{
-	"test", "cmd", "internal/cli", "internal/dev", "internal/ops", "internal/integration", "internal/doctor",
+	"test", "internal/state/statetest",
+	"cmd", "internal/cli", "internal/dev", "internal/ops", "internal/integration", "internal/doctor",
 	"internal/agent", "internal/server", "internal/config", "internal/pki",
 	"localcheck", "internal/agent/local", "client", "internal/replica",
 	"internal/protocol", "internal/storage", "internal/state", "internal/wire/directstream", "internal/model",

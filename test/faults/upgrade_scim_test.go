@@ -23,7 +23,7 @@ import (
 	"polaris.example/grantd/internal/integration/scim"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/ops/deployment"
-	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/test/harness"
 )
 
@@ -133,7 +133,7 @@ func TestMixedVersionsOffboardThroughSCIM(t *testing.T) {
 		s.requireSameAuditChain()
 
 		s.restartWithExecutable(harness.GetExecutable(t), voters[2:]...)
-		s.requireClusterFormat(state.LatestFormat, voters...)
+		s.requireClusterFormat(tables.LatestFormat, voters...)
 		p.requirePatch(http.StatusOK, users["renamed"], "replace", "userName", `"renamed3"`)
 		p.requireAccess(true, "renamed3")
 		p.requireAccess(false, "deactivated", "deleted", "removed", "renamed2")

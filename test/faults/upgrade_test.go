@@ -17,7 +17,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/dev/devcluster"
-	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/test/harness"
 )
 
@@ -28,7 +28,7 @@ var previousExecutable = flag.String(
 )
 
 // previousFormat is the latest cluster format of the previous release.
-const previousFormat = state.Format2
+const previousFormat = tables.Format2
 
 // selectExecutable sets the binary of every process that starts from now on.
 func (s *scenario) selectExecutable(path string) {
@@ -73,7 +73,7 @@ func (s *scenario) restartWithExecutable(path string, nodes ...string) {
 	s.requireResumed(previousIDs, s.cluster.ListNodeNames()...)
 }
 
-func (s *scenario) requireClusterFormat(expected state.Format, nodes ...string) {
+func (s *scenario) requireClusterFormat(expected tables.Format, nodes ...string) {
 	s.t.Helper()
 	for _, node := range nodes {
 		s.waitForStatus(node, fmt.Sprint("cluster format ", expected), func(status *pb.GetStatusResponse) bool {
@@ -89,7 +89,7 @@ func (s *scenario) requireRollbackRefused(node string) {
 	s.inject("stop %s", node)
 	configPath := filepath.Join(s.cluster.Directory, "nodes", node, "config.json")
 	output, err := exec.CommandContext(harness.NewContext(s.t), *previousExecutable, "serve", "--config", configPath).CombinedOutput()
-	if expected := fmt.Sprint("format version ", state.LatestFormat); err == nil || !bytes.Contains(output, []byte(expected)) {
+	if expected := fmt.Sprint("format version ", tables.LatestFormat); err == nil || !bytes.Contains(output, []byte(expected)) {
 		s.t.Fatalf("the previous release ended with %v, expected an error that contains %q:\n%s", err, expected, output)
 	}
 	s.inject("start %s", node)
@@ -114,7 +114,7 @@ func TestRollingUpgradeAndRollbackFailNoCheck(t *testing.T) {
 		// A voter is last, so the format rises while that voter catches up.
 		s.restartWithExecutable(harness.GetExecutable(t), checkReplica)
 		s.restartWithExecutable(harness.GetExecutable(t), voters...)
-		s.requireClusterFormat(state.LatestFormat, s.cluster.ListNodeNames()...)
+		s.requireClusterFormat(tables.LatestFormat, s.cluster.ListNodeNames()...)
 		s.requireRollbackRefused("c1")
 		s.requireService(s.cluster.ListNodeNames()...)
 		s.requireSameAuditChain()
@@ -180,7 +180,7 @@ func TestMixedVersionsKeepTheRulesOfThePreviousFormat(t *testing.T) {
 		s.restartWithExecutable(harness.GetExecutable(t), voters[:3]...)
 		harness.RequireNoError(t, requestAfterUpdate("before"))
 		s.restartWithExecutable(harness.GetExecutable(t), voters[3:]...)
-		s.requireClusterFormat(state.LatestFormat, voters...)
+		s.requireClusterFormat(tables.LatestFormat, voters...)
 		if err := requestAfterUpdate("after"); !strings.Contains(fmt.Sprint(err), "may no longer issue it") {
 			t.Errorf("the request after the upgrade returned %v, expected a refusal", err)
 		}

@@ -7,7 +7,7 @@ var groupMutants = []mutant{
 	{
 		name: "a delegation outlives the membership that it came through",
 		edits: []edit{
-			{"state/grant.go", "g.getPath(),\n\t}", "nil,\n\t}"},
+			{"state/entity/grant.go", "g.GetPath(),\n\t}", "nil,\n\t}"},
 		},
 		hasGroups:       true,
 		expectedFailure: "no valid path leads to the named grant",
@@ -15,7 +15,7 @@ var groupMutants = []mutant{
 	{
 		name: "a renewal revives an expired grant",
 		edits: []edit{
-			{"state/grant_renew.go", "cmp.Or(o.checkLive(e, target), refusal,", "cmp.Or(refusal,"},
+			{"state/writes/grants/renew.go", "cmp.Or(o.checkLive(e, target), refusal,", "cmp.Or(refusal,"},
 		},
 		hasGroups:       true,
 		expectedFailure: "a renewal revives what had ended",
@@ -39,7 +39,7 @@ var groupMutants = []mutant{
 	{
 		name: "an elevation outlives the membership that it came through",
 		edits: []edit{
-			{"state/grant.go", "func (g storedGrant) toRecord() model.Record {", "func (g storedGrant) toRecord() model.Record {\n" +
+			{"state/entity/grant.go", "func (g Grant) ToRecord() model.Record {", "func (g Grant) ToRecord() model.Record {\n" +
 				"if len(g.RequestKey) > 0 { defer func(keys [][]byte) { g.PathKeys = keys }(g.PathKeys); g.PathKeys = nil }"},
 		},
 		scenario:        "TestBundlesUnderFaults",
@@ -48,7 +48,7 @@ var groupMutants = []mutant{
 	{
 		name: "a release ends only the first grant of a bundle",
 		edits: []edit{
-			{"state/request_grant.go", "w.grantWriter.revokeRecord(other)", "_ = other"},
+			{"state/writes/grants/revoke.go", "e.RevokeRecord(other, e.NewRevocation())", "_ = other"},
 		},
 		scenario:        "TestBundlesUnderFaults",
 		expectedFailure: "no valid path leads to the named grant",

@@ -88,7 +88,7 @@ var sdkMutants = []mutant{
 	{
 		name: "a truncated explanation has the newest grants",
 		edits: []edit{
-			{"state/explain.go", "cmp.Compare(b.getExpiry(), a.getExpiry())", "0"},
+			{"state/queries/explain.go", "cmp.Compare(b.getExpiry(), a.getExpiry())", "0"},
 		},
 		testPackage:     "state",
 		scenario:        "TestTruncatedExplanationHasTheGrantThatEndsLast",

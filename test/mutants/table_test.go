@@ -182,16 +182,17 @@ var clockMutants = []mutant{
 	{
 		name: "witness sequence checked at apply",
 		edits: []edit{
-			{"state/machine.go", "type Summary struct {", "type Summary struct {\nevidence []*wire.Evidence"},
-			{"state/apply.go", "t.summary.Floor = max(t.summary.Floor, interval.Earliest)", `for _, previous := range t.summary.evidence {
+			{"state/tables/summary.go", "type Summary struct {", "type Summary struct {\nevidence []*wire.Evidence"},
+			{"state/tables/transaction.go", "t.Summary.Floor = max(t.Summary.Floor, interval.Earliest)", `
+				for _, previous := range t.Summary.evidence {
 					for _, next := range data.Clock.Evidence {
 						if next.Observation.BootId == previous.Observation.BootId && next.Observation.Sequence < previous.Observation.Sequence {
 							return model.Interval{}, apierror.New(apierror.ClockRolledBack, "the sequence decreased")
 						}
 					}
 				}
-				t.summary.evidence = data.Clock.Evidence
-				t.summary.Floor = max(t.summary.Floor, interval.Earliest)`},
+				t.Summary.evidence = data.Clock.Evidence
+				t.Summary.Floor = max(t.Summary.Floor, interval.Earliest)`},
 		},
 		scenario:        "TestWritesSucceedAcrossALeaderChange",
 		expectedFailure: `a write across the leader change failed: \w+`,

@@ -8,7 +8,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol"
-	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/queries"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -17,7 +17,7 @@ import (
 func (s scenario) callAs(m *machine, caller *wire.Caller, isRead bool, done func(*apierror.Error)) {
 	p := m.process
 	batch := &protocol.CheckBatch{Caller: caller, Checks: []protocol.Check{{Query: productionQuery}}}
-	read := &protocol.Read{Caller: caller, Query: func(reader *state.Reader, _ model.Interval) error {
+	read := &protocol.Read{Caller: caller, Query: func(reader *queries.Reader, _ model.Interval) error {
 		_, err := reader.ListRoles(caller, &pb.ListRolesRequest{})
 		return err
 	}}

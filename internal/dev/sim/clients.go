@@ -14,7 +14,7 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/protocol/clock"
-	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/queries"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -246,7 +246,7 @@ func (cl *clients) recordCheck(extent history.Call, check protocol.Check) {
 func (cl *clients) readGrant(m *machine, grantID string, done func(decided bool)) {
 	var response *pb.GetGrantResponse
 	read := &protocol.Read{Caller: newCaller(adminSubject)}
-	read.Query = func(reader *state.Reader, _ model.Interval) (err error) {
+	read.Query = func(reader *queries.Reader, _ model.Interval) (err error) {
 		response, err = reader.GetGrant(read.Caller, &pb.GetGrantRequest{GrantId: grantID})
 		return err
 	}

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -36,7 +36,7 @@ func TestNoColdStartUnderTheSecondReleaseBesideTheFirst(t *testing.T) {
 			s.network.intercept = func(path link, envelope *wire.Envelope) bool {
 				switch path {
 				case link{"a1", "b1"}:
-					envelope.SupportedFormat = uint32(state.Format2)
+					envelope.SupportedFormat = uint32(tables.Format2)
 				case link{"c1", "b1"}:
 					envelope.SupportedFormat = 0
 					return !isHeard

@@ -9,7 +9,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/protocol/lease"
-	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -147,7 +147,7 @@ func TestImageOfTheSecondReleaseFormsNoMajority(t *testing.T) {
 		}
 		envelope.FromEpoch, envelope.ToEpoch = 0, 0
 		envelope.LinkCounter, envelope.RunTimeNanos = 0, 0
-		envelope.SupportedFormat = uint32(state.Format2)
+		envelope.SupportedFormat = uint32(tables.Format2)
 		return envelope.GetLinkHeartbeat() != nil
 	}
 	s.runFor(10 * time.Second)

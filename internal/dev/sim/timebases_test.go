@@ -8,7 +8,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/replica/witness"
-	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/queries"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -147,7 +147,7 @@ func TestReadAfterAFreezeGetsANewInterval(t *testing.T) {
 	s.scheduleEvent(500*time.Millisecond, func() { c1.repairClocks(); s.network.intercept = nil })
 	for range 150 {
 		startedAt, read := s.getTrueTime(), &protocol.Read{Caller: newCaller(adminSubject)}
-		read.Query = func(_ *state.Reader, interval model.Interval) error {
+		read.Query = func(_ *queries.Reader, interval model.Interval) error {
 			if interval.Latest < startedAt {
 				s.recordFailure("c1 read with an interval that misses true time by %v", startedAt.Sub(interval.Latest))
 			}

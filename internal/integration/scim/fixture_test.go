@@ -22,6 +22,7 @@ import (
 	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/kv"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/storage/memorykv"
 	"polaris.example/grantd/internal/wire"
 )
@@ -55,7 +56,7 @@ func newCaller(subject string) *wire.Caller {
 	return &wire.Caller{Subject: subject, NotAfterUnixNanos: math.MaxInt64}
 }
 
-func newEmptyFixture(t *testing.T, format state.Format) *fixture {
+func newEmptyFixture(t *testing.T, format tables.Format) *fixture {
 	store, err := memorykv.NewVolume().Open("state", kv.ProfileState)
 	testutil.RequireNoError(t, err)
 	f := &fixture{T: t}
@@ -66,14 +67,14 @@ func newEmptyFixture(t *testing.T, format state.Format) *fixture {
 	}})
 	f.runWrite("admin", `add_role {subject: %q role: "provisioner"}`, Subject)
 	f.handler, err = NewHandler(func(*wire.Caller) grpc.ClientConnInterface { return f }, Options{
-		Tokens: []string{testToken}, SubjectPrefix: "user:", HasFormat3: func() bool { return f.machine.GetClusterFormat() >= state.Format3 },
+		Tokens: []string{testToken}, SubjectPrefix: "user:", HasFormat3: func() bool { return f.machine.GetClusterFormat() >= tables.Format3 },
 	})
 	testutil.RequireNoError(t, err)
 	return f
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := newEmptyFixture(t, state.Format3)
+	f := newEmptyFixture(t, tables.Format3)
 	f.aliceID = f.createResource("Users", `{"userName": "alice", "externalId": "x-alice"}`)
 	f.sreID = f.createResource("Groups", `{"displayName": "sre", "members": [{"value": %q}]}`, f.aliceID)
 	return f.finishSetup()
@@ -81,7 +82,7 @@ func newFixture(t *testing.T) *fixture {
 
 // newFormat2Fixture has the writes with which the second release provisioned the same SCIM directory.
 func newFormat2Fixture(t *testing.T) *fixture {
-	f := newEmptyFixture(t, state.Format2)
+	f := newEmptyFixture(t, tables.Format2)
 	f.aliceID, f.sreID = "u1", "g1"
 	f.runWrite(Subject, `put_directory_entry {entry {kind: USER entry_id: "u1" name: "alice" external_id: "x-alice"
 		target: "user:alice" active: true}}`)
@@ -110,7 +111,7 @@ func (f *fixture) finishSetup() *fixture {
 	return f
 }
 
-func (f *fixture) raiseFormat() { f.applyEntry(&wire.LogEntry{ClusterFormat: uint32(state.Format3)}) }
+func (f *fixture) raiseFormat() { f.applyEntry(&wire.LogEntry{ClusterFormat: uint32(tables.Format3)}) }
 
 func (f *fixture) applyEntry(data *wire.LogEntry) state.Applied {
 	now := int64(testTime.Add(f.elapsed))
@@ -129,7 +130,7 @@ func (f *fixture) applyWrites(subject string, writes ...*pb.Write) ([]*pb.WriteR
 			return nil, failure
 		}
 	}
-	proposal := &wire.Proposal{Caller: newCaller(subject), Writes: writes, Format: uint32(state.LatestFormat)}
+	proposal := &wire.Proposal{Caller: newCaller(subject), Writes: writes, Format: uint32(tables.LatestFormat)}
 	return f.applyEntry(&wire.LogEntry{Proposals: []*wire.Proposal{proposal}}).Results[0].Writes, nil
 }
 

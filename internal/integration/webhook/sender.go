@@ -16,7 +16,7 @@ import (
 	"polaris.example/grantd/internal/base/wait"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
-	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/queries"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -37,7 +37,7 @@ const (
 // Replica is the part of *replica.Replica, which documents the methods, that a Sender needs.
 type Replica interface {
 	Write(ctx context.Context, caller *wire.Caller, writes []*pb.Write) ([]*pb.WriteResult, error)
-	Read(ctx context.Context, caller *wire.Caller, query func(*state.Reader, model.Interval) error) error
+	Read(ctx context.Context, caller *wire.Caller, query func(*queries.Reader, model.Interval) error) error
 	GetStatus() *pb.GetStatusResponse
 }
 
@@ -196,7 +196,7 @@ func (s *Sender) readDueRequests(ctx context.Context) (due []*pb.AccessRequest, 
 	ctx, cancel := context.WithTimeout(ctx, replicaTimeout)
 	defer cancel()
 	now := time.Now()
-	err = s.replica.Read(ctx, s.caller, func(reader *state.Reader, interval model.Interval) (err error) {
+	err = s.replica.Read(ctx, s.caller, func(reader *queries.Reader, interval model.Interval) (err error) {
 		if interval.Earliest == 0 {
 			return apierror.New(apierror.ClockEvidenceMissing, "the node has no time to sign")
 		}

@@ -14,6 +14,7 @@ import (
 	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -78,7 +79,7 @@ func (f *Forwarder) AddWrites(now clock.Ticks, caller *wire.Caller, writes []*pb
 			RequestId:         f.lastRequestID,
 			Caller:            caller,
 			Writes:            writes,
-			Format:            uint32(state.LatestFormat),
+			Format:            uint32(tables.LatestFormat),
 		},
 		done:         done,
 		progressedAt: now,

@@ -12,8 +12,8 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/replica/hostclock"
-	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/feed"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -68,7 +68,7 @@ func TestMirrorUsesOnlyASubleaseThatItCanTrust(t *testing.T) {
 		"ended":               {func(u *wire.FeedUpdate) { u.Sublease.DurationNanos = 0 }, CauseNoSublease},
 		"unreleased snapshot": {func(u *wire.FeedUpdate) { u.Sublease.ReleasedIndex-- }, CauseUnreleased},
 		"frozen agent":        {func(u *wire.FeedUpdate) { u.Sublease.AnchorAgeNanos = int64(time.Second) }, CauseClock},
-		"later format":        {func(u *wire.FeedUpdate) { u.ClusterFormat = uint32(state.LatestFormat) + 1 }, CauseNoSnapshot},
+		"later format":        {func(u *wire.FeedUpdate) { u.ClusterFormat = uint32(tables.LatestFormat) + 1 }, CauseNoSnapshot},
 		"unknown change":      {func(u *wire.FeedUpdate) { u.Changes = [][]byte{nil} }, CauseNoSnapshot},
 	} {
 		m := newMirror(t, 1, func() clock.Reading { return clock.Reading{} })

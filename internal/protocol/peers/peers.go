@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"polaris.example/grantd/internal/protocol/clock"
-	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -35,7 +35,7 @@ type Peer struct {
 	// RelayRaftID is the voter through which the node asks for appends, or 0.
 	RelayRaftID uint64
 	// SupportedFormat is 0 until the first message.
-	SupportedFormat state.Format
+	SupportedFormat tables.Format
 	// ResourcesLow is true while the node is short of disk space or memory.
 	ResourcesLow bool
 }

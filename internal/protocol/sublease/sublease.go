@@ -20,6 +20,7 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/tables"
 )
 
 // The difference of the two is the delay that a sublease can suffer without a gap
@@ -38,7 +39,7 @@ type Offer struct {
 
 	// Machine has applied at least Summary.
 	Machine *state.Machine
-	Summary *state.Summary
+	Summary *tables.Summary
 	// HasLease is true if the replica could promise a sublease.
 	HasLease bool
 	// Terms is nil unless it did.

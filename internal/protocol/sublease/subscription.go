@@ -7,9 +7,9 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol/clock"
-	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/feed"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -58,7 +58,7 @@ func (s *Subscription) HandleHeartbeat(heartbeat *wire.FeedHeartbeat, now clock.
 func (s *Subscription) NeedsSublease() bool { return s.isSubleaseRequested && s.cursor.Index != 0 }
 
 // Authorize returns nil if the agent may read its scope of the state that summary describes.
-func (s *Subscription) Authorize(summary *state.Summary) *apierror.Error {
+func (s *Subscription) Authorize(summary *tables.Summary) *apierror.Error {
 	if failure := summary.Access.AuthenticateByFloor(s.caller, summary.Floor); failure != nil {
 		return failure
 	}

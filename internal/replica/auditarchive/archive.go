@@ -22,8 +22,8 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/background"
 	"polaris.example/grantd/internal/model"
-	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/auditlog"
+	"polaris.example/grantd/internal/state/queries"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -43,7 +43,7 @@ type Options struct {
 // Cluster is the replica around an Archive.
 type Cluster interface {
 	// NewReader returns nil while the state is not known to be the cluster's.
-	NewReader() *state.Reader
+	NewReader() *queries.Reader
 	// OpenTransfer streams WriteSegments from the node source.
 	OpenTransfer(source string, request *wire.TransferRequest) (io.ReadCloser, error)
 }

@@ -13,9 +13,9 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/replica/resources"
-	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/audit"
 	"polaris.example/grantd/internal/state/auditlog"
+	"polaris.example/grantd/internal/state/tables"
 )
 
 const (
@@ -50,7 +50,7 @@ type maintainer struct {
 	lastError      string
 
 	// The remaining fields are as of the current step.
-	summary *state.Summary
+	summary *tables.Summary
 	backlog auditlog.Backlog
 }
 

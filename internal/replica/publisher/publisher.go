@@ -9,7 +9,7 @@ import (
 
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol/sublease"
-	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -20,7 +20,7 @@ var errTooManyAgents = apierror.New(apierror.Overloaded, "this replica already f
 
 // Node is the replica that a Publisher serves. Its methods are safe for concurrent use.
 type Node interface {
-	GetSummary() *state.Summary
+	GetSummary() *tables.Summary
 	// OfferSublease returns the present offer, which has terms only if isRequested.
 	OfferSublease(isRequested bool) *sublease.Offer
 	// ObserveHeartbeat passes heartbeat to subscription.

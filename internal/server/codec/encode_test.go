@@ -12,7 +12,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol"
-	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/queries"
 )
 
 // newRandomTime covers every number of fractional digits, and times before 1970.
@@ -43,7 +43,7 @@ func newRandomDecisions(random *rand.Rand, count int) []protocol.Check {
 func newBatchCheckResponse(checks []protocol.Check) *pb.BatchCheckResponse {
 	response := &pb.BatchCheckResponse{}
 	for _, check := range checks {
-		response.Results = append(response.Results, state.NewCheckResponse(check.Decision, check.Index, check.Interval))
+		response.Results = append(response.Results, queries.NewCheckResponse(check.Decision, check.Index, check.Interval))
 	}
 	return response
 }

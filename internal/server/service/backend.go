@@ -19,7 +19,8 @@ import (
 	"polaris.example/grantd/internal/server/metrics"
 	"polaris.example/grantd/internal/server/rpc"
 	"polaris.example/grantd/internal/server/watch"
-	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/queries"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -27,9 +28,9 @@ import (
 type Replica interface {
 	check.Backend
 	Write(ctx context.Context, caller *wire.Caller, writes []*pb.Write) ([]*pb.WriteResult, error)
-	Read(ctx context.Context, caller *wire.Caller, query func(*state.Reader, model.Interval) error) error
+	Read(ctx context.Context, caller *wire.Caller, query func(*queries.Reader, model.Interval) error) error
 	GetStatus() *pb.GetStatusResponse
-	GetSummary() *state.Summary
+	GetSummary() *tables.Summary
 	StageNode(staged *wire.StagedNode) error
 	AcceptDataLoss(caller *wire.Caller) error
 	ConfirmDisks(caller *wire.Caller) error
@@ -108,7 +109,7 @@ func (s *service) AuthenticateCaller(ctx context.Context, caller *wire.Caller) *
 	if refusal == nil {
 		return nil
 	}
-	failure := apierror.From(s.readState(ctx, caller, func(*state.Reader, model.Interval) error { return nil }))
+	failure := apierror.From(s.readState(ctx, caller, func(*queries.Reader, model.Interval) error { return nil }))
 	if failure == nil || failure.IsRetryable() {
 		return failure
 	}

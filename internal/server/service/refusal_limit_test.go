@@ -12,8 +12,8 @@ import (
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/server/admission"
-	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -23,7 +23,7 @@ type constantReplica struct {
 	result *pb.WriteResult
 }
 
-func (constantReplica) GetSummary() *state.Summary { return &state.Summary{Access: &access.Policy{}} }
+func (constantReplica) GetSummary() *tables.Summary { return &tables.Summary{Access: &access.Policy{}} }
 
 func (r constantReplica) Write(_ context.Context, _ *wire.Caller, writes []*pb.Write) ([]*pb.WriteResult, error) {
 	return slices.Repeat([]*pb.WriteResult{r.result}, len(writes)), nil

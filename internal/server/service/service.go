@@ -17,6 +17,8 @@ import (
 	"polaris.example/grantd/internal/server/codec"
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/queries"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -74,28 +76,28 @@ func (s *service) Explain(ctx context.Context, request *pb.CheckRequest) (*pb.Ex
 	if err := codec.NewCheck(request).Err; err != nil {
 		return nil, err
 	}
-	return runTimedQuery(ctx, s, (*state.Reader).ExplainCheck, request)
+	return runTimedQuery(ctx, s, (*queries.Reader).ExplainCheck, request)
 }
 
 func (s *service) ListSubjects(ctx context.Context, request *pb.ListSubjectsRequest) (*pb.ListSubjectsResponse, error) {
-	return runTimedQuery(ctx, s, (*state.Reader).ListSubjects, request)
+	return runTimedQuery(ctx, s, (*queries.Reader).ListSubjects, request)
 }
 
 func (s *service) ListResources(ctx context.Context, request *pb.ListResourcesRequest) (*pb.ListResourcesResponse, error) {
-	return runTimedQuery(ctx, s, (*state.Reader).ListResources, request)
+	return runTimedQuery(ctx, s, (*queries.Reader).ListResources, request)
 }
 
 func (s *service) ListActions(ctx context.Context, request *pb.ListActionsRequest) (*pb.ListActionsResponse, error) {
-	return runTimedQuery(ctx, s, (*state.Reader).ListActions, request)
+	return runTimedQuery(ctx, s, (*queries.Reader).ListActions, request)
 }
 
 // runTimedQuery is runQuery for a query that needs a decision interval.
 func runTimedQuery[Request, Response any](ctx context.Context, s *service,
-	query func(*state.Reader, *wire.Caller, Request, model.Interval) (Response, error), request Request,
+	query func(*queries.Reader, *wire.Caller, Request, model.Interval) (Response, error), request Request,
 ) (Response, error) {
 	var response Response
 	caller := authn.GetCaller(ctx)
-	err := s.readState(ctx, caller, func(reader *state.Reader, interval model.Interval) (err error) {
+	err := s.readState(ctx, caller, func(reader *queries.Reader, interval model.Interval) (err error) {
 		if interval.Latest == model.MaxTime {
 			return cmp.Or(s.Replica.GetReadiness(), errNoInterval)
 		}
@@ -106,26 +108,26 @@ func runTimedQuery[Request, Response any](ctx context.Context, s *service,
 }
 
 func (s *service) GetGrant(ctx context.Context, request *pb.GetGrantRequest) (*pb.GetGrantResponse, error) {
-	return runQuery(ctx, s, (*state.Reader).GetGrant, request)
+	return runQuery(ctx, s, (*queries.Reader).GetGrant, request)
 }
 
 func (s *service) ListGrants(ctx context.Context, request *pb.ListGrantsRequest) (*pb.ListGrantsResponse, error) {
-	return runQuery(ctx, s, (*state.Reader).ListGrants, request)
+	return runQuery(ctx, s, (*queries.Reader).ListGrants, request)
 }
 
 func (s *service) ListQuotas(ctx context.Context, request *pb.ListQuotasRequest) (*pb.ListQuotasResponse, error) {
-	return runQuery(ctx, s, (*state.Reader).ListQuotas, request)
+	return runQuery(ctx, s, (*queries.Reader).ListQuotas, request)
 }
 
 func (s *service) ListRoles(ctx context.Context, request *pb.ListRolesRequest) (*pb.ListRolesResponse, error) {
-	return runQuery(ctx, s, (*state.Reader).ListRoles, request)
+	return runQuery(ctx, s, (*queries.Reader).ListRoles, request)
 }
 
 func (s *service) ListRevokedCertificates(
 	ctx context.Context,
 	request *pb.ListRevokedCertificatesRequest,
 ) (*pb.ListRevokedCertificatesResponse, error) {
-	return runQuery(ctx, s, (*state.Reader).ListRevokedCertificates, request)
+	return runQuery(ctx, s, (*queries.Reader).ListRevokedCertificates, request)
 }
 
 func (s *service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
@@ -149,11 +151,11 @@ func (s *service) AcceptDataLoss(ctx context.Context, _ *pb.AcceptDataLossReques
 }
 
 func runQuery[Request, Response any](ctx context.Context, s *service,
-	query func(*state.Reader, *wire.Caller, Request) (Response, error), request Request,
+	query func(*queries.Reader, *wire.Caller, Request) (Response, error), request Request,
 ) (Response, error) {
 	var response Response
 	caller := authn.GetCaller(ctx)
-	err := s.readState(ctx, caller, func(reader *state.Reader, _ model.Interval) (err error) {
+	err := s.readState(ctx, caller, func(reader *queries.Reader, _ model.Interval) (err error) {
 		response, err = query(reader, caller, request)
 		return err
 	})
@@ -161,13 +163,13 @@ func runQuery[Request, Response any](ctx context.Context, s *service,
 }
 
 // readState runs a linearizable query in slices, each a long step of caller.
-func (s *service) readState(ctx context.Context, caller *wire.Caller, query func(*state.Reader, model.Interval) error) error {
+func (s *service) readState(ctx context.Context, caller *wire.Caller, query func(*queries.Reader, model.Interval) error) error {
 	request, err := s.Admission.StartRequest(caller.GetSubject(), admission.Bulk)
 	defer request.Finish()
 	if err = cmp.Or(err, request.AddMemory(readBytes)); err != nil {
 		return err
 	}
-	return s.Replica.Read(ctx, caller, func(reader *state.Reader, interval model.Interval) error {
+	return s.Replica.Read(ctx, caller, func(reader *queries.Reader, interval model.Interval) error {
 		ctx, cancel := context.WithTimeoutCause(ctx, queryTimeout, errQueryTimeout)
 		defer cancel()
 		if err := request.StartLongStep(ctx); err != nil {
@@ -187,21 +189,21 @@ func (s *service) readState(ctx context.Context, caller *wire.Caller, query func
 // validateWrite also refuses a write that needs a later cluster format. This replica may lag,
 // so that takes a linearizable read, whose summary it keeps in confirmed for the rest of a batch.
 func (s *service) validateWrite(
-	ctx context.Context, request *admission.Request, caller *wire.Caller, write *pb.Write, confirmed **state.Summary,
+	ctx context.Context, request *admission.Request, caller *wire.Caller, write *pb.Write, confirmed **tables.Summary,
 ) *apierror.Error {
-	if failure := state.ValidateWrite(write); failure != nil || s.Replica.GetSummary().CheckFormat(write) == nil {
+	if failure := state.ValidateWrite(write); failure != nil || state.CheckFormat(s.Replica.GetSummary(), write) == nil {
 		return failure
 	}
 	if *confirmed == nil {
 		request.EndStep()
-		if err := s.readState(ctx, caller, func(reader *state.Reader, _ model.Interval) error {
+		if err := s.readState(ctx, caller, func(reader *queries.Reader, _ model.Interval) error {
 			*confirmed = reader.GetSummary()
 			return nil
 		}); err != nil {
 			return apierror.From(err)
 		}
 	}
-	return (*confirmed).CheckFormat(write)
+	return state.CheckFormat(*confirmed, write)
 }
 
 // chargeRemovalReports paces a caller that repeats the revocation of its own grants.
@@ -235,7 +237,7 @@ func (s *service) runWrites(ctx context.Context, caller *wire.Caller, writes []*
 		return nil, overloadError
 	}
 	results := make([]*pb.WriteResult, len(writes))
-	var confirmed *state.Summary
+	var confirmed *tables.Summary
 	validWrites := make([]*pb.Write, 0, len(writes))
 	for index, write := range writes {
 		if err := request.StartStep(ctx); err != nil {

@@ -12,8 +12,8 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/server/codec"
-	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/queries"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -39,7 +39,7 @@ var feedCaller = &wire.Caller{Subject: "\x00watch", NotBeforeUnixNanos: math.Min
 // encoded at most once for each transport.
 type Page struct {
 	eventCount                   int
-	start, end                   state.Cursor
+	start, end                   queries.Cursor
 	EncodeProtobuf, EncodeAsLine func() ([]byte, error)
 	// revocations are the events that can end an allow.
 	revocations []*pb.WatchEvent
@@ -58,7 +58,7 @@ func NewPage(response *pb.WatchResponse) *Page {
 	}
 }
 
-func newEventPage(start, end state.Cursor, events []*pb.WatchEvent) *Page {
+func newEventPage(start, end queries.Cursor, events []*pb.WatchEvent) *Page {
 	page := NewPage(&pb.WatchResponse{Events: events, Cursor: end.String(), ExpiredBefore: end.GetExpiredBefore().ToProto()})
 	page.start, page.end, page.eventCount = start, end, len(events)
 	for _, event := range events {
@@ -110,7 +110,7 @@ type feedState struct {
 	wakeLocks sync.Map
 }
 
-func (f *feedState) findPage(start state.Cursor) *Page {
+func (f *feedState) findPage(start queries.Cursor) *Page {
 	for _, page := range slices.Backward(f.pages) {
 		if page.start == start {
 			return page
@@ -142,7 +142,7 @@ type feed struct {
 // Hub runs a feed while there are watchers.
 type Hub struct {
 	// Read runs a linearizable query. ReadForCaller also subjects it to admission control.
-	Read, ReadForCaller func(ctx context.Context, caller *wire.Caller, query func(*state.Reader, model.Interval) error) error
+	Read, ReadForCaller func(ctx context.Context, caller *wire.Caller, query func(*queries.Reader, model.Interval) error) error
 	// GetShutdownError returns nil until the server is stopping.
 	GetShutdownError func() *apierror.Error
 
@@ -194,10 +194,10 @@ func (h *Hub) runFeed(ctx context.Context, f *feed) error {
 	var heartbeatAt time.Time
 	for h.GetShutdownError() == nil {
 		previous, next := f.current.Load(), &feedState{}
-		var start, end, limit state.Cursor
+		var start, end, limit queries.Cursor
 		var events []*pb.WatchEvent
-		err := h.Read(ctx, feedCaller, func(reader *state.Reader, interval model.Interval) (err error) {
-			limit, next.access, next.interval = reader.GetSummary().GetEndCursor(), reader.GetSummary().Access, interval
+		err := h.Read(ctx, feedCaller, func(reader *queries.Reader, interval model.Interval) (err error) {
+			limit, next.access, next.interval = queries.GetEndCursor(reader.GetSummary()), reader.GetSummary().Access, interval
 			if start = limit; len(previous.pages) > 0 {
 				start = previous.pages[len(previous.pages)-1].end
 			}

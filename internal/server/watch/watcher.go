@@ -11,7 +11,7 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/server/admission"
 	"polaris.example/grantd/internal/server/authn"
-	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/queries"
 )
 
 const (
@@ -29,7 +29,7 @@ type watcher struct {
 	hub             *Hub
 	credentials     authn.Credentials
 	send            func(*Page) error
-	cursor          state.Cursor
+	cursor          queries.Cursor
 	holdsStoredPage bool
 	// filter is nil for a watcher of all events.
 	filter   *model.Query
@@ -48,12 +48,12 @@ func (h *Hub) Watch(ctx context.Context, credentials authn.Credentials, request 
 	}
 	if request.GetCursor() != "" {
 		var failure *apierror.Error
-		if w.cursor, failure = state.ParseCursor(request.GetCursor()); failure != nil {
+		if w.cursor, failure = queries.ParseCursor(request.GetCursor()); failure != nil {
 			return failure
 		}
 	}
 	// This read proves that the cursor is valid and not ahead of the replica.
-	err := w.sendStoredPage(ctx, func(end state.Cursor) state.Cursor {
+	err := w.sendStoredPage(ctx, func(end queries.Cursor) queries.Cursor {
 		if request.GetCursor() == "" {
 			w.cursor = end
 		}
@@ -122,7 +122,7 @@ func (w *watcher) sendNextPage(ctx context.Context, latest *feedState) (isCurren
 	}
 	// Stopping at the next end of a page makes the following page a shared one.
 	index := slices.IndexFunc(latest.pages, func(page *Page) bool { return !w.cursor.HasReached(page.end) })
-	return false, w.sendStoredPage(ctx, func(state.Cursor) state.Cursor { return latest.pages[index].end })
+	return false, w.sendStoredPage(ctx, func(queries.Cursor) queries.Cursor { return latest.pages[index].end })
 }
 
 // sendPage authorizes by the latest state, however old page is.
@@ -158,18 +158,18 @@ func (w *watcher) chargeStoredPage(byteCount int) error {
 }
 
 // sendStoredPage reads a page for this watcher alone, up to the cursor that selectLimit derives from the end of the state.
-func (w *watcher) sendStoredPage(ctx context.Context, selectLimit func(end state.Cursor) state.Cursor) error {
+func (w *watcher) sendStoredPage(ctx context.Context, selectLimit func(end queries.Cursor) queries.Cursor) error {
 	caller, failure := w.credentials.IdentifyCaller(ctx)
 	if failure != nil {
 		return failure
 	}
 	var page *Page
 	var byteCount int
-	err := w.hub.ReadForCaller(ctx, caller, func(reader *state.Reader, _ model.Interval) error {
+	err := w.hub.ReadForCaller(ctx, caller, func(reader *queries.Reader, _ model.Interval) error {
 		if failure := reader.GetSummary().Access.AuthorizeWatch(caller); failure != nil {
 			return failure
 		}
-		limit := selectLimit(reader.GetSummary().GetEndCursor())
+		limit := selectLimit(queries.GetEndCursor(reader.GetSummary()))
 		events, end, err := reader.ReadChanges(w.cursor, limit)
 		page, byteCount = newEventPage(w.cursor, end, events), (&pb.WatchResponse{Events: events}).SizeVT()
 		return err

@@ -12,7 +12,7 @@ import (
 // issuerClockTolerance keeps a certificate that is issued just after a reuse valid if its issuer's clock is behind.
 const issuerClockTolerance = time.Minute
 
-// Reuse is the write that passed a subject from one user of the directory to another.
+// Reuse is the write that passed a subject from one provisioned user to another.
 type Reuse struct {
 	Index uint64
 	Time  model.Time

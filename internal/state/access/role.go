@@ -25,7 +25,7 @@ const (
 	RoleIssuer
 	// RoleAgent holds a copy of the check index for its scopes.
 	RoleAgent
-	// RoleProvisioner acts for an identity provider: it keeps the directory, creates groups and suspends subjects.
+	// RoleProvisioner acts for an identity provider: it provisions users, creates groups and suspends subjects.
 	RoleProvisioner
 )
 
@@ -79,7 +79,8 @@ func (p Principal) String() string {
 func (p *Policy) ListBindings(subject string) (bindings []*pb.RoleBinding) {
 	subjects, groups := []string{subject}, []string(nil)
 	if subject == "" {
-		subjects, groups = slices.Sorted(p.rolesBySubject.walkKeys), slices.Sorted(p.rolesByGroup.walkKeys)
+		subjects = slices.Sorted(p.rolesBySubject.walkKeys)
+		groups = slices.Sorted(p.rolesByGroup.walkKeys)
 	}
 	for _, subject := range subjects {
 		for _, name := range p.rolesBySubject.getValue(subject).listNames() {

@@ -67,7 +67,8 @@ func (b *SegmentBuilder) Reset(historyID uint64) {
 	b.records, b.recordEnds = b.records[:0], b.recordEnds[:0]
 	b.cascades = nil
 	b.filter.reset()
-	b.columns.afterMessage, b.verifiedColumns.afterMessage = b.countMessage, b.countMessage
+	b.columns.afterMessage = b.countMessage
+	b.verifiedColumns.afterMessage = b.countMessage
 }
 
 // SetLastHash sets the hash of the last record.
@@ -139,7 +140,8 @@ func (b *SegmentBuilder) Encode() ([]byte, error) {
 	descriptor := (*wire.SegmentRecord)(nil).ProtoReflect().Descriptor()
 	b.visitRecords(func(record []byte) { b.columns.addMessage(&b.columns.root, descriptor, record) })
 	var err error
-	if b.compressed, err = b.compressor.appendColumns(b.compressed[:0], &b.columns, b.FinishStep); err != nil {
+	b.compressed, err = b.compressor.appendColumns(b.compressed[:0], &b.columns, b.FinishStep)
+	if err != nil {
 		return nil, err
 	}
 	blocks := b.filter.buildBlocks(b.FinishStep)

@@ -108,7 +108,8 @@ func (c *columnSet) addMessage(parent *field, descriptor protoreflect.MessageDes
 			c.isInvalid = true
 			return
 		}
-		value, key := encoded[tagSize:tagSize+valueSize], protowire.EncodeTag(number, wireType)
+		value := encoded[tagSize : tagSize+valueSize]
+		key := protowire.EncodeTag(number, wireType)
 		encoded = encoded[tagSize+valueSize:]
 		var nested protoreflect.MessageDescriptor
 		if wireType == protowire.BytesType {
@@ -150,7 +151,8 @@ func (c *columnSet) finishMessage() {
 }
 
 func (f *field) addInteger(value uint64) {
-	f.data, f.previousInteger = binary.AppendVarint(f.data, int64(value-f.previousInteger)), value
+	f.data = binary.AppendVarint(f.data, int64(value-f.previousInteger))
+	f.previousInteger = value
 }
 
 func (f *field) addBytes(value []byte) {
@@ -262,7 +264,8 @@ func (c *columnSet) decompressColumns(compressed []byte, afterStep func()) error
 			if size < 0 {
 				return errMalformedColumns
 			}
-			if f.buffers[position], err = decompressor.DecodeAll(value, buffer[:0]); err != nil {
+			f.buffers[position], err = decompressor.DecodeAll(value, buffer[:0])
+			if err != nil {
 				return fmt.Errorf("decompress a column: %w", err)
 			}
 			compressed = compressed[size:]

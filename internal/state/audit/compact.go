@@ -31,7 +31,8 @@ func OmitRepeatedFields(record *pb.AuditRecord) {
 // RestoreRepeatedFields is the inverse of OmitRepeatedFields.
 func RestoreRepeatedFields(record *pb.AuditRecord) {
 	visitNewGrants(record, func(change *pb.Change, request grantRequest) {
-		change.Subject, change.Resource = cmp.Or(change.Subject, request.GetSubject()), cmp.Or(change.Resource, request.GetResource())
+		change.Subject = cmp.Or(change.Subject, request.GetSubject())
+		change.Resource = cmp.Or(change.Resource, request.GetResource())
 		if len(change.Actions) == 0 {
 			change.Actions = request.GetActions()
 		}

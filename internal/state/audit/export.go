@@ -69,7 +69,8 @@ func NewDecoder(reader io.Reader) *Decoder {
 	scanner.Buffer(nil, maxLineBytes)
 	d := &Decoder{scanner: scanner}
 	scanner.Split(func(data []byte, isAtEnd bool) (advance int, line []byte, err error) {
-		if advance, line, err = bufio.ScanLines(data, isAtEnd); advance > 0 {
+		advance, line, err = bufio.ScanLines(data, isAtEnd)
+		if advance > 0 {
 			d.isUnterminated = data[advance-1] != '\n'
 		}
 		return advance, line, err

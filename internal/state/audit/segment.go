@@ -47,10 +47,12 @@ func SearchSegment(segment, text []byte) (records []*wire.SegmentRecord, searche
 	}
 	var encoded []byte
 	for range header.LastSequence - header.FirstSequence + 1 {
-		if encoded = columns.appendMessage(encoded[:0], &columns.root); columns.isInvalid {
+		encoded = columns.appendMessage(encoded[:0], &columns.root)
+		if columns.isInvalid {
 			return nil, 0, errMalformedColumns
 		}
-		if searchedBytes += len(encoded); bytes.Contains(encoded, text) {
+		searchedBytes += len(encoded)
+		if bytes.Contains(encoded, text) {
 			record, err := decodeSegmentRecord(encoded)
 			if err != nil {
 				return nil, 0, err

@@ -80,7 +80,9 @@ func (v *Verifier) AddRecord(record *pb.AuditRecord) error {
 		r.CompleteSequence = record.GetSequence()
 	}
 	r.HasRoutineRecord = r.HasRoutineRecord || !record.GetSecurity()
-	v.last, r.LastSequence, r.LastHash = record, record.GetSequence(), record.GetHash()
+	v.last = record
+	r.LastSequence = record.GetSequence()
+	r.LastHash = record.GetHash()
 	r.RecordCount++
 	for _, call := range record.GetCalls() {
 		r.EventCount += len(call.GetEvents())
@@ -108,7 +110,8 @@ func verifyHash(record *pb.AuditRecord) error {
 
 func (v *Verifier) verifyLink(record *pb.AuditRecord) error {
 	last := v.last
-	followsGap, securityHash := record.GetSequence() > last.GetSequence()+1, last.GetPreviousSecurityHash()
+	followsGap := record.GetSequence() > last.GetSequence()+1
+	securityHash := last.GetPreviousSecurityHash()
 	if last.GetSecurity() {
 		securityHash = last.GetHash()
 	}
@@ -143,7 +146,8 @@ func (v *Verifier) verifyEvidence(record *pb.AuditRecord) error {
 	if len(v.WitnessKeys) == 0 || record.GetInterval() == nil && len(record.GetEvidence()) == 0 {
 		return nil
 	}
-	earliest, latest := model.TimeFromProto(record.GetInterval().GetEarliest()), model.TimeFromProto(record.GetInterval().GetLatest())
+	earliest := model.TimeFromProto(record.GetInterval().GetEarliest())
+	latest := model.TimeFromProto(record.GetInterval().GetLatest())
 	if floor := model.TimeFromProto(record.GetTimeFloor()); floor != earliest {
 		return fmt.Errorf("has the time_floor %s, expected the start of its interval, %s", floor, earliest)
 	}
@@ -152,7 +156,8 @@ func (v *Verifier) verifyEvidence(record *pb.AuditRecord) error {
 		if err := v.verifySignature(signed); err != nil {
 			return err
 		}
-		minAge, maxAge := time.Duration(signed.GetMinAgeNanos()), time.Duration(signed.GetMaxAgeNanos())
+		minAge := time.Duration(signed.GetMinAgeNanos())
+		maxAge := time.Duration(signed.GetMaxAgeNanos())
 		if minAge < 0 || maxAge < minAge || maxAge >= evidence.Lifetime {
 			return fmt.Errorf(
 				"has evidence of node %q with an age of %s to %s, expected less than %s",
@@ -172,7 +177,8 @@ func (v *Verifier) verifyEvidence(record *pb.AuditRecord) error {
 }
 
 func (v *Verifier) verifySignature(signed *pb.ClockEvidence) error {
-	node, message := signed.GetNode(), evidence.EncodeSignedFields(toObservation(signed))
+	node := signed.GetNode()
+	message := evidence.EncodeSignedFields(toObservation(signed))
 	signedMessage := slices.Concat(message, signed.GetSignature())
 	if !bytes.Equal(v.verified[node], signedMessage) {
 		keys := v.WitnessKeys[node]

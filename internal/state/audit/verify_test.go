@@ -39,7 +39,8 @@ func newRecords() []*pb.AuditRecord {
 func sealChain(records []*pb.AuditRecord) []*pb.AuditRecord {
 	var previousHash, previousSecurityHash []byte
 	for _, record := range records {
-		record.PreviousHash, record.PreviousSecurityHash = previousHash, previousSecurityHash
+		record.PreviousHash = previousHash
+		record.PreviousSecurityHash = previousSecurityHash
 		_ = SealRecord(record)
 		if record.Security {
 			previousSecurityHash = record.Hash

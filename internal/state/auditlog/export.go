@@ -10,7 +10,8 @@ import (
 // ExportPage returns one page of whole records, oldest first.
 func (r *Reader) ExportPage(request *pb.ExportAuditRequest) (*pb.ExportAuditResponse, *apierror.Error) {
 	chain := r.Chain
-	stored, firstSecurity := r.findFirstRecord(r.getReadableWindow(), 0), r.findFirstRecord(&chain.security, 0)
+	stored := r.findFirstRecord(r.getReadableWindow(), 0)
+	firstSecurity := r.findFirstRecord(&chain.security, 0)
 	first := r.Archive.FindCompleteSequence(r.HistoryID, stored.sequence)
 	response := &pb.ExportAuditResponse{
 		FirstSequence: first, LastSequence: chain.lastSequence, LastHash: chain.lastHash, Retention: chain.getRetention(),

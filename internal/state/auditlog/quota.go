@@ -55,7 +55,8 @@ func (c *Chain) ChargeQuota(event *pb.AuditEvent, caller *wire.Caller, floor mod
 	if sizeBytes >= quotaBytes {
 		return false
 	}
-	if sizeBytes += uint64(event.SizeVT() + caller.SizeVT() + recordOverheadBytes); sizeBytes >= quotaBytes {
+	sizeBytes += uint64(event.SizeVT() + caller.SizeVT() + recordOverheadBytes)
+	if sizeBytes >= quotaBytes {
 		event.RefusalsOmittedUntil = c.refusalPeriodEnd.ToProto()
 	}
 	c.refusalUsages = slices.Clone(usages)

@@ -87,7 +87,8 @@ func (r *Reader) SearchPage(query Query) (*pb.QueryAuditResponse, *apierror.Erro
 	if request.GetEndTime() != nil {
 		s.endTime = model.TimeFromProto(request.GetEndTime())
 	}
-	if s.searchSpans(); s.next.sequence > 0 {
+	s.searchSpans()
+	if s.next.sequence > 0 {
 		s.response.NextPageToken = fmt.Sprintf(tokenFormat, s.next.sequence, s.next.eventCount)
 	}
 	return s.response, nil
@@ -96,7 +97,8 @@ func (r *Reader) SearchPage(query Query) (*pb.QueryAuditResponse, *apierror.Erro
 // searchSpans reads each record from the best source that has it: a segment, the complete window, or the security window.
 func (s *search) searchSpans() {
 	complete, security := s.getReadableWindow(), &s.Chain.security
-	stored, firstSecurity := s.findFirstRecord(complete, 0), s.findFirstRecord(security, 0)
+	stored := s.findFirstRecord(complete, 0)
+	firstSecurity := s.findFirstRecord(security, 0)
 	if firstSecurity.offset == 0 {
 		firstSecurity.sequence = 1 // No security record has been dropped.
 	}
@@ -151,7 +153,8 @@ func (s *search) searchWindow(w *window, first uint64) {
 	if lower, upper := records.getKeyBounds(); records.first <= records.last {
 		s.setError(s.Store.ScanReverse(lower, upper, func(key, value []byte) bool {
 			s.skipTo(parseRecordKey(key).sequence)
-			if isDone = !s.isPageFull(); !isDone {
+			isDone = !s.isPageFull()
+			if !isDone {
 				return false
 			}
 			s.searchedBytes += len(value)
@@ -199,7 +202,8 @@ func (s *search) searchSegment(span Span) {
 
 // searchRecord adds the matches of record in reverse, and returns false if the page has no room for one.
 func (s *search) searchRecord(record *wire.SegmentRecord) bool {
-	sequence, floor := record.Record.Sequence, int64(model.TimeFromProto(record.Record.TimeFloor))
+	sequence := record.Record.Sequence
+	floor := int64(model.TimeFromProto(record.Record.TimeFloor))
 	s.skipTo(sequence)
 	if record.Record.Index < s.MinIndex || s.Request.GetSecurityOnly() && !record.Record.Security {
 		return true
@@ -262,7 +266,9 @@ func (s *search) matchesSubject(event searchedEvent) bool {
 }
 
 func (s *search) matchesEvent(event searchedEvent) bool {
-	change, resource, group := event.GetChange(), s.Request.GetResource(), s.Request.GetGroup()
+	change := event.GetChange()
+	resource := s.Request.GetResource()
+	group := s.Request.GetGroup()
 	return (event.throughGroup != "" || s.matchesSubject(event)) &&
 		(resource == "" || s.matchesResource(change) || slices.ContainsFunc(event.GetAdditionalChanges(), s.matchesResource)) &&
 		(group == "" || change.GetGroup() == group || change.GetMemberGroup() == group) &&

@@ -72,7 +72,8 @@ func (w *window) isRetained(position recordPosition) bool {
 
 // setBounds keeps a bound that is not set.
 func (w *window) setBounds(maxAge *durationpb.Duration, maxBytes uint64) {
-	w.maxAge, w.maxBytes = cmp.Or(maxAge.AsDuration(), w.maxAge), cmp.Or(maxBytes, w.maxBytes)
+	w.maxAge = cmp.Or(maxAge.AsDuration(), w.maxAge)
+	w.maxBytes = cmp.Or(maxBytes, w.maxBytes)
 }
 
 // recordPosition is the key of a record. All three fields ascend along a window,

@@ -102,14 +102,17 @@ func commitRandomBatch(t *testing.T, random *rand.Rand, store kv.Store, model ma
 
 func TestReadsMatchModel(t *testing.T) {
 	runOnEachVolume(t, func(t *testing.T, volume fixture) {
-		random, store := rand.New(rand.NewPCG(1, 1)), openStore(t, volume, "a", kv.ProfileState)
+		random := rand.New(rand.NewPCG(1, 1))
+		store := openStore(t, volume, "a", kv.ProfileState)
 		var model map[string]string
 		for step := range 300 {
 			model = commitRandomBatch(t, random, store, model, false)
 			if step%50 == 0 {
 				testutil.RequireNoError(t, store.Flush())
 			}
-			lower, upper, limit := drawKey(random), drawKey(random), 1+random.IntN(20)
+			lower := drawKey(random)
+			upper := drawKey(random)
+			limit := 1 + random.IntN(20)
 			value, found, err := store.Get([]byte(lower))
 			if expected, exists := model[lower]; err != nil || found != exists || string(value) != expected {
 				t.Fatalf("Get(%q) is %q, %v, %v, expected %q, %v", lower, value, found, err, expected, exists)
@@ -132,7 +135,8 @@ func TestReadsMatchModel(t *testing.T) {
 
 func TestGetEachVisitsTheExistingKeys(t *testing.T) {
 	runOnEachVolume(t, func(t *testing.T, volume fixture) {
-		random, store := rand.New(rand.NewPCG(3, 3)), openStore(t, volume, "a", kv.ProfileState)
+		random := rand.New(rand.NewPCG(3, 3))
+		store := openStore(t, volume, "a", kv.ProfileState)
 		var model map[string]string
 		for step := range 200 {
 			model = commitRandomBatch(t, random, store, model, false)
@@ -220,7 +224,8 @@ func TestCrashRetainsPrefixWithAllDurableBatches(t *testing.T) {
 
 func TestSnapshotOutlivesCloseAndRemove(t *testing.T) {
 	runOnEachVolume(t, func(t *testing.T, volume fixture) {
-		random, store := rand.New(rand.NewPCG(3, 3)), openStore(t, volume, "a", kv.ProfileState)
+		random := rand.New(rand.NewPCG(3, 3))
+		store := openStore(t, volume, "a", kv.ProfileState)
 		model := commitRandomBatch(t, random, store, commitRandomBatch(t, random, store, nil, false), false)
 		snapshot, err := store.NewSnapshot()
 		testutil.RequireNoError(t, err)
@@ -250,7 +255,8 @@ func TestSnapshotOutlivesCloseAndRemove(t *testing.T) {
 
 func TestImportIsDurableAndAtomic(t *testing.T) {
 	runOnEachVolume(t, func(t *testing.T, volume fixture) {
-		random, store := rand.New(rand.NewPCG(4, 4)), openStore(t, volume, "a", kv.ProfileState)
+		random := rand.New(rand.NewPCG(4, 4))
+		store := openStore(t, volume, "a", kv.ProfileState)
 		var model map[string]string
 		for range 20 {
 			model = commitRandomBatch(t, random, store, model, false)
@@ -284,7 +290,8 @@ func TestImportIsDurableAndAtomic(t *testing.T) {
 func TestEstimateSizeIsProportionalToTheRange(t *testing.T) {
 	runOnEachVolume(t, func(t *testing.T, volume fixture) {
 		const keyCount, valueSize = 100, 20_000
-		store, random := openStore(t, volume, "a", kv.ProfileState), rand.NewChaCha8([32]byte{})
+		store := openStore(t, volume, "a", kv.ProfileState)
+		random := rand.NewChaCha8([32]byte{})
 		batch, value := store.NewBatch(), make([]byte, valueSize)
 		for key := range byte(keyCount) {
 			_, _ = random.Read(value)

@@ -1,0 +1,142 @@
+package execution
+
+import (
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/model/writekind"
+	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/wire"
+)
+
+// Context is the context of the write that is being applied.
+type Context struct {
+	*tables.Transaction
+	// Interval is valid only if ClockFailure is nil.
+	Interval     model.Interval
+	ClockFailure *apierror.Error
+	Caller       *wire.Caller
+	// ProposalFormat is the latest format of the replica that validated the write.
+	ProposalFormat tables.Format
+	// position counts the entry's writes, and their additional records, from 1. Position 0 stands for the entry itself.
+	position int
+	// expansionStepCount is the entry's use of MaxExpansionStepCount.
+	expansionStepCount int
+	writeContext
+	// records are the entry's so far. call is the current proposal's in the last of them, or nil.
+	records []*pb.AuditRecord
+	call    *pb.AuditCall
+
+	buffers *Buffers
+}
+
+// writeContext is the part of an execution that a derived write replaces.
+type writeContext struct {
+	Write       *pb.Write
+	OperationID keyspace.OperationID
+	// Outcome is recorded if the operation succeeds. The operation may add to it.
+	Outcome *wire.StoredOutcome
+	// Change is audited, also after a refusal. The operation completes it, but
+	// only with what the caller may see, and sets its kind if it succeeds.
+	Change *pb.Change
+	// AdditionalParts are the other parts of the bundle that change concerns.
+	AdditionalParts []*pb.ResourceAccess
+	// IsSecurityEvent keeps the write in the security window if it succeeds. The operation may set it.
+	IsSecurityEvent bool
+	// HasNoEffect is set by a write that succeeds without a change, such as a repeated revocation.
+	HasNoEffect bool
+}
+
+// NewContext returns the context for the writes of one log entry.
+func NewContext(t *tables.Transaction, buffers *Buffers) *Context {
+	return &Context{Transaction: t, buffers: buffers}
+}
+
+// NewRecoveryContext returns the context of the changes that a recovery makes as caller, without a clock.
+func NewRecoveryContext(t *tables.Transaction, caller *wire.Caller) *Context {
+	return &Context{Transaction: t, Caller: caller, ClockFailure: access.ErrQuarantined}
+}
+
+// BeginProposal precedes the writes of proposal.
+func (e *Context) BeginProposal(proposal *wire.Proposal) {
+	e.Caller = proposal.GetCaller()
+	e.ProposalFormat = tables.DecodeFormat(proposal.GetFormat())
+	e.call = nil
+}
+
+// GetPosition returns the current position within the log entry.
+func (e *Context) GetPosition() int { return e.position }
+
+// AdvancePosition precedes each write, and each additional record of a write.
+func (e *Context) AdvancePosition() { e.position++ }
+
+// RunOperation executes op as the current write, stores its outcome and audits it. The outcome is valid until the next call.
+func (e *Context) RunOperation(op Operation, kind *writekind.Kind, requestHash []byte) *wire.StoredOutcome {
+	e.buffers.outcome = wire.StoredOutcome{Index: e.Summary.Index, FloorUnixNanos: int64(e.Summary.Floor)}
+	audited := &e.buffers.writes.AllocateElements(1)[0]
+	e.Outcome = &e.buffers.outcome
+	e.Change = &audited.change
+	e.IsSecurityEvent = kind.Audit == pb.WriteDeclaration_SECURITY
+	e.AdditionalParts = nil
+	describeRequest(e.Change, op)
+	if refusal := op.ExecuteWrite(e); refusal != nil {
+		e.Outcome = NewFailedOutcome(refusal)
+	}
+	e.Outcome.RequestHash = requestHash
+	e.PutOutcome(e.OperationID, e.Caller.GetSubject(), e.Outcome)
+	e.auditWrite(&audited.event, e.Write)
+	return e.Outcome
+}
+
+// NewFailedOutcome returns the outcome of a write that failure has stopped.
+func NewFailedOutcome(failure *apierror.Error) *wire.StoredOutcome {
+	return &wire.StoredOutcome{Error: failure.ToProto()}
+}
+
+// NewGrantID returns the ID of the current write's position in the log.
+func (e *Context) NewGrantID() model.ID {
+	return model.NewID(e.Summary.Index, e.position, e.OperationID)
+}
+
+// NewRevocation describes the current write, or returns nil before Format2.
+func (e *Context) NewRevocation() *wire.StoredRevocation {
+	if !e.HasFormat2() {
+		return nil
+	}
+	revocation := &wire.StoredRevocation{Revoker: e.Caller.GetSubject(), FloorUnixNanos: int64(e.Summary.Floor)}
+	request, _ := writekind.GetRequest(e.Write)
+	if explained, hasReason := request.(interface{ GetReason() string }); hasReason {
+		revocation.Reason = explained.GetReason()
+	}
+	return revocation
+}
+
+// ParsePattern returns the meaning of a resource in the current write. The first release accepted a "*" as literal,
+// and a proposal of it can be sequenced after the format has risen.
+func (e *Context) ParsePattern(resource string) model.Pattern {
+	if e.ProposalFormat < tables.Format2 {
+		return model.Pattern{Text: resource}
+	}
+	return model.NewPattern(resource)
+}
+
+// RecordRemoval stores in the outcome the part of a report that cannot be read from a later state.
+func (e *Context) RecordRemoval(removal *pb.Removal) {
+	if !e.HasFormat2() {
+		return
+	}
+	if e.Outcome.Result == nil {
+		e.Outcome.Result = &pb.WriteResult{}
+	}
+	e.Outcome.Result.Removal = removal
+}
+
+// RequireAdminOrProvisioner names only the admin role, which is the one for people. action completes the error message.
+func RequireAdminOrProvisioner(e *Context, action string) *apierror.Error {
+	if e.Summary.Access.HasRole(e.Caller, access.RoleProvisioner) {
+		return nil
+	}
+	return e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, action)
+}

@@ -1,0 +1,53 @@
+package idempotency
+
+import (
+	"bytes"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/wire"
+)
+
+// DescribeFailedOutcome marks the error of a recorded outcome. Only those have a request hash.
+func DescribeFailedOutcome(outcome *wire.StoredOutcome) *pb.Error {
+	failure := apierror.FromProto(outcome.Error)
+	failure.IsRecorded = len(outcome.RequestHash) > 0
+	return failure.ToProto()
+}
+
+// FindOutcome returns nil if the caller has not used the current operation ID.
+func FindOutcome(e *execution.Context, requestHash []byte) *wire.StoredOutcome {
+	recorded := e.GetOutcome(e.OperationID, e.Caller.GetSubject())
+	if recorded == nil {
+		return nil
+	}
+	if !bytes.Equal(recorded.RequestHash, requestHash) {
+		return execution.NewFailedOutcome(apierror.NewForField(apierror.OperationIDReused, OperationIDField,
+			"it was already used for a different request; a retry must repeat the request exactly, and a new request needs a new ID"))
+	}
+	return recorded
+}
+
+// AdmitOperation decides whether an operation without a recorded outcome may run in this entry.
+func AdmitOperation(e *execution.Context, class pb.WriteDeclaration_Class) *apierror.Error {
+	if e.GetPosition() > model.MaxPosition || e.HasFormat2() && e.GetPosition()+entity.MaxBundleSize > model.MaxPosition {
+		return apierror.New(apierror.Overloaded, "the log entry has more than %d writes; retry with the same operation_id", model.MaxPosition)
+	}
+	if class == pb.WriteDeclaration_TIMED {
+		if e.ClockFailure != nil {
+			return e.ClockFailure
+		}
+		if failure := e.Summary.Access.Authenticate(e.Caller, e.Interval); failure != nil {
+			return failure
+		}
+	}
+	if e.ClockFailure == nil && !isOpenID(e) {
+		if failure := checkSkew(e, class); failure != nil {
+			return failure
+		}
+	}
+	return checkClosedIDs(e, class)
+}

@@ -1,0 +1,104 @@
+package keyspace
+
+import (
+	"encoding/binary"
+
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/auditlog"
+)
+
+// The key layout. Integers are big-endian, so that keys sort numerically.
+//
+//	A name                             wire.StoredActionSet
+//	D kind                             wire.StoredDirectorySize
+//	D kind attribute value             pb.DirectoryEntry
+//	D a, D g, D m, D s, D x            see directory.go
+//	E sequence                         wire.StoredRevocation: that of the v key with this sequence
+//	G name                             pb.Group
+//	H name                             wire.StoredGroupAnchor
+//	Q subject                          wire.StoredQuota
+//	R due second(8) ID                 wire.StoredPurgeFrame: a revocation to purge
+//	W hash(8)                          wire.StoredShapes
+//	a subject 0x00 role                wire.StoredRoleBinding
+//	b bucket kind hash(8) grant ID     empty: a listing entry
+//	c serial number                    empty: a revoked certificate
+//	d group 0x00 role                  wire.StoredRoleBinding: that of a credential's group
+//	e name                             pb.Entitlement
+//	g grant ID                         wire.StoredGrant: a grant or a membership
+//	i, j, m i, m I                     see grant_import.go
+//	k sequence floor offset            wire.StoredAuditRecord: the security window
+//	l sequence floor offset            wire.StoredAuditRecord: the complete window
+//	m m                                wire.Membership
+//	m n                                wire.StoredNodes
+//	m p                                wire.StoredProgress
+//	m r                                wire.Caller: the recovery certificate, during a quarantine
+//	n sequence position                wire.Observation: the evidence of l records
+//	o operation ID(16) caller          wire.StoredOutcome
+//	p subject                          wire.StoredPendingRequests
+//	q subject                          wire.StoredRequestQuota
+//	r request ID                       wire.StoredRequest
+//	s subject                          wire.StoredSuspension
+//	t key fingerprint                  empty: a retired certificate authority
+//	v bucket grant ID                  wire.StoredSubjectRevocation
+//	x expiry grant ID                  empty: the order of expiries, for watches
+//
+// Grant IDs and operation IDs both grow with time, so g and o are appended to,
+// and a range delete removes old outcomes. Listing entries are the only random
+// inserts. They are partitioned by expiry, so a range delete removes them too,
+// and a bucket doubles as the list of the grants to delete.
+// journal/state-layout.md has the alternatives.
+const (
+	PrefixActionSet          = 'A'
+	PrefixProvisioning       = 'D'
+	PrefixRevoker            = 'E'
+	PrefixGroup              = 'G'
+	PrefixGroupRoot          = 'H'
+	PrefixQuota              = 'Q'
+	PrefixPurge              = 'R'
+	PrefixShapes             = 'W'
+	PrefixRole               = 'a'
+	PrefixListing            = 'b'
+	PrefixRevokedCertificate = 'c'
+	PrefixGroupRole          = 'd'
+	PrefixEntitlement        = 'e'
+	PrefixGrant              = 'g'
+	PrefixSecurityAudit      = auditlog.PrefixSecurity
+	PrefixAudit              = auditlog.PrefixComplete
+	PrefixMetadata           = 'm'
+	PrefixObservation        = auditlog.PrefixObservation
+	PrefixOutcome            = 'o'
+	PrefixPendingRequests    = 'p'
+	PrefixRequestQuota       = 'q'
+	PrefixRequest            = 'r'
+	PrefixSuspension         = 's'
+	PrefixRetiredAuthority   = 't'
+	PrefixSubjectRevocation  = 'v'
+	PrefixExpiry             = 'x'
+)
+
+// An import can be repeated at any time, by any admin and from any file, because
+// an imported grant leaves a key that is derived from its content alone. The key
+// outlives the grant's expiry, after which the same request is refused as expired.
+//
+// A row that an interrupted import had not reached has no key. So that resuming
+// does not undo a revocation of its subject, such a revocation leaves an import block until
+// the import horizon: the latest expiry of any row of any import that has begun.
+// journal/import.md has the alternatives.
+//
+//	i expires_at hash(16)    wire.StoredImport
+//	j subject                wire.StoredImportHorizon: a revoked subject's block
+//	m i                      wire.StoredImportHorizon
+//	m I                      wire.StoredImportHorizon: the latest expiry whose keys and blocks a wrong floor may have reclaimed
+const (
+	PrefixImport         = 'i'
+	PrefixRevokedSubject = 'j'
+)
+
+// NewExpiryKey returns the position of a grant or a membership in the order of expiries.
+func NewExpiryKey(expiresAt model.Time, id model.ID) []byte {
+	key := append(make([]byte, 0, 1+8+model.KeyLength), PrefixExpiry)
+	return id.AppendKey(binary.BigEndian.AppendUint64(key, uint64(max(expiresAt, 0))))
+}
+
+// ParseExpiryTime returns the expiresAt of NewExpiryKey.
+func ParseExpiryTime(key []byte) model.Time { return model.Time(binary.BigEndian.Uint64(key[1:])) }

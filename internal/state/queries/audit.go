@@ -1,0 +1,88 @@
+package queries
+
+import (
+	"cmp"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/auditlog"
+	"polaris.example/grantd/internal/state/cascade"
+	"polaris.example/grantd/internal/state/validation"
+	"polaris.example/grantd/internal/wire"
+)
+
+// OpenAuditLog returns a reader of the snapshot's audit log, which authorizes nothing. It is valid until r is closed.
+func (r *Reader) OpenAuditLog() *auditlog.Reader {
+	log := r.view.NewAuditReader(r.archive)
+	log.Cascades = cascade.NewResolver(r.view)
+	return log
+}
+
+// QueryAudit returns one page of audit events, newest first.
+func (r *Reader) QueryAudit(caller *wire.Caller, request *pb.QueryAuditRequest) (*pb.QueryAuditResponse, error) {
+	query, refusal := newAuditQuery(r.summary.Access, caller, r.excludeFormerUsers(caller, request))
+	if refusal == nil && request.GetIncludeInherited() {
+		query.StartsByGroup, refusal = r.findAuditedGroups(query)
+	}
+	if refusal != nil {
+		return nil, r.finishQuery(0, refusal)
+	}
+	log := r.OpenAuditLog()
+	response, refusal := log.SearchPage(query)
+	r.view.SetError(log.GetError())
+	// Records never change, so the page waits only for the release of its newest.
+	var newestIndex uint64
+	if len(response.GetMatches()) > 0 {
+		newestIndex = response.Matches[0].Index
+	}
+	return response, r.finishQuery(newestIndex, refusal)
+}
+
+func newAuditQuery(policy *access.Policy, caller *wire.Caller, request *pb.QueryAuditRequest) (auditlog.Query, *apierror.Error) {
+	pageSize, failure := resolvePageSize(request.GetPageSize())
+	failure = cmp.Or(failure, validateFilters(request.GetSubject(), request.GetResource()),
+		validation.ValidateTimestamp("start_time", request.GetStartTime()), validation.ValidateTimestamp("end_time", request.GetEndTime()))
+	if request.GetGroup() != "" {
+		failure = cmp.Or(failure, validation.ValidateStoredName(validation.GroupField, request.GetGroup()))
+	}
+	query := auditlog.Query{Request: request, Subject: request.GetSubject(), PageSize: pageSize}
+	query.IsRestricted = !policy.HasRole(caller, access.RoleAuditor)
+	if query.IsRestricted {
+		// After a restore has lowered the floor, a former user's record can have a later time than the reuse.
+		query.MinIndex = policy.GetReuse(caller.GetSubject()).Index + 1
+		query.Subject = cmp.Or(query.Subject, caller.GetSubject())
+		if query.Subject != caller.GetSubject() {
+			failure = cmp.Or(failure, policy.RequireRole(caller, access.RoleAuditor, "read the audit events of other subjects"))
+		}
+	}
+	return query, failure
+}
+
+// ExportAudit returns one page of whole records, oldest first.
+func (r *Reader) ExportAudit(caller *wire.Caller, request *pb.ExportAuditRequest) (*pb.ExportAuditResponse, error) {
+	if refusal := r.summary.Access.RequireRole(caller, access.RoleAuditor, "export the audit log"); refusal != nil {
+		return nil, r.finishQuery(0, refusal)
+	}
+	log := r.OpenAuditLog()
+	response, refusal := log.ExportPage(request)
+	r.view.SetError(log.GetError())
+	if err := r.finishQuery(r.summary.Index, refusal); err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+// excludeFormerUsers returns a request that starts after the last reuse of the caller's subject, unless the caller is an auditor.
+func (r *Reader) excludeFormerUsers(caller *wire.Caller, request *pb.QueryAuditRequest) *pb.QueryAuditRequest {
+	reusedAt := r.summary.Access.GetReuse(caller.GetSubject()).Time
+	if reusedAt == 0 || r.isAuditor(caller) || request.GetStartTime() != nil && model.TimeFromProto(request.StartTime) > reusedAt {
+		return request
+	}
+	limited := proto.CloneOf(request)
+	limited.StartTime = (reusedAt + 1).ToProto()
+	return limited
+}

@@ -1,0 +1,64 @@
+package queries
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/metering"
+	"polaris.example/grantd/internal/wire"
+)
+
+// ListEntitlements returns one page of entitlements, sorted by name.
+func (r *Reader) ListEntitlements(caller *wire.Caller, request *pb.ListEntitlementsRequest) (*pb.ListEntitlementsResponse, error) {
+	pageSize, refusal := resolvePageSize(request.GetPageSize())
+	caller, denial := r.resolveListedCaller(caller, "subject", request.GetSubject())
+	if request.GetSubject() != "" && request.GetScope() == pb.ListEntitlementsRequest_SCOPE_UNSPECIFIED {
+		refusal = apierror.NewInvalid("subject", "requires the scope REQUESTABLE or APPROVABLE")
+	}
+	if refusal = cmp.Or(refusal, denial); refusal != nil {
+		return nil, r.finishQuery(0, refusal)
+	}
+	var matches []*pb.Entitlement
+	selected, _ := r.summary.FindEntitlement(request.GetEntitlement())
+	for candidate := range r.summary.WalkEntitlements() {
+		if !r.view.Meter.CountAccess(metering.StepsPerNextKey, nil) {
+			break
+		}
+		if candidate.Name > request.GetPageToken() && (request.GetEntitlement() == "" || candidate == selected) &&
+			r.isInScope(caller, candidate, request.GetScope()) {
+			matches = append(matches, candidate.Entitlement)
+		}
+	}
+	slices.SortFunc(matches, func(a, b *pb.Entitlement) int { return strings.Compare(a.Name, b.Name) })
+
+	response, pageBytes := &pb.ListEntitlementsResponse{}, 0
+	for count, match := range matches {
+		if count == pageSize || pageBytes >= maxPageBytes {
+			response.NextPageToken = matches[count-1].Name
+			break
+		}
+		response.Entitlements = append(response.Entitlements, match)
+		pageBytes += match.SizeVT()
+	}
+	return response, r.finishQuery(r.summary.Index, nil)
+}
+
+func (r *Reader) isInScope(caller *wire.Caller, candidate entity.Entitlement, scope pb.ListEntitlementsRequest_Scope) bool {
+	isIncluded := func(principals *pb.Principals) bool { return r.view.Groups.IsPrincipalAtFloor(principals, caller) }
+	switch scope {
+	case pb.ListEntitlementsRequest_REQUESTABLE:
+		return isIncluded(candidate.Requesters)
+	case pb.ListEntitlementsRequest_APPROVABLE:
+		return isIncluded(candidate.Approvers)
+	default:
+		return r.isAuditor(caller) || isIncluded(candidate.Requesters) || isIncluded(candidate.Approvers) ||
+			!slices.ContainsFunc(candidate.ListParts(), func(part *pb.ResourceAccess) bool {
+				return !r.summary.Access.CoversScope(caller, access.RoleIssuer, entity.GetPartPattern(part))
+			})
+	}
+}

@@ -1,0 +1,9 @@
+package queries
+
+const (
+	LookupTokenLifetime = lookupTokenLifetime
+	MaxAncestorCount    = maxAncestorCount
+	MaxCandidateCount   = maxCandidateCount
+	MaxExpiryCount      = maxExpiryCount
+	MaxLookupSteps      = maxLookupSteps
+)

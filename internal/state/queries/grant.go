@@ -1,0 +1,216 @@
+package queries
+
+import (
+	"cmp"
+	"iter"
+	"math"
+	"slices"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/validation"
+	"polaris.example/grantd/internal/wire"
+)
+
+// shortListingLength is the number of grants that cost about as much to read as choosing a shorter listing does.
+const shortListingLength = 256
+
+const coveredPathField = "covered_path"
+
+// grantFilter is a validated and authorized ListGrantsRequest. Zero fields match everything.
+type grantFilter struct {
+	subject, resource string
+	parent            model.ID
+	includeInactive   bool
+	// actionSet and issuedBy have no listing, so they only narrow the candidates of the other fields.
+	actionSet, issuedBy string
+	// coveringPatterns has every resource of a grant that may cover coveredPath.
+	coveredPath      string
+	coveringPatterns []string
+	// issuer, if set, limits the result to that caller's own grants and those in its scopes.
+	issuer *wire.Caller
+	// delegator, if set, limits the children of a group's grant to those that this caller may see.
+	delegator *wire.Caller
+	// grantees, if set, has subject and the groups that it inherits from.
+	grantees []string
+}
+
+// ListGrants returns one page of grants in creation order. A caller that is not an auditor lists
+// its own grants, those of its groups and issuer scopes, or the children of a grant that it may see.
+func (r *Reader) ListGrants(caller *wire.Caller, request *pb.ListGrantsRequest) (*pb.ListGrantsResponse, error) {
+	result, pageRefusal := newPage[*pb.Grant](request.GetPageSize())
+	after, refusal := validateListRequest(request)
+	if refusal = cmp.Or(pageRefusal, refusal); refusal != nil {
+		return nil, r.finishQuery(0, refusal)
+	}
+	filter, refusal := r.authorizeFilter(caller, request)
+	if refusal == nil && request.GetIncludeInherited() {
+		filter.grantees, refusal = r.listAncestors(filter.subject)
+	}
+	if refusal != nil {
+		return nil, r.finishQuery(0, refusal)
+	}
+	snapshot := r.view.Graph.OpenSnapshot(r.summary.GetHorizon(), model.Interval{})
+	defer snapshot.Close()
+	if filter.coveredPath != "" {
+		filter.coveringPatterns, refusal = listCoveringPatterns(snapshot, coveredPathField, filter.coveredPath)
+		if refusal != nil {
+			return nil, r.finishQuery(0, refusal)
+		}
+	}
+
+	for g := range r.walkCandidates(filter, after) {
+		isMatch := r.matchesFilter(g, filter) && (request.GetAction() == "" || snapshot.HasAction(g.ID, request.Action))
+		// A candidate that does not match counts too: its revocation may be why, and it may become the page token.
+		if !result.addCandidate(g.ToProto(r.observeGrant(g)), filter.formatPageToken(g.ID), isMatch) {
+			break
+		}
+	}
+	if err := r.finishQuery(max(filter.parent.GetIndex(), snapshot.GetChangedIndex()), nil); err != nil {
+		return nil, err
+	}
+	return &pb.ListGrantsResponse{Grants: result.items, NextPageToken: result.nextToken, Index: r.GetChangedIndex()}, nil
+}
+
+// formatPageToken returns the token that resumes after id. A delegator gets only the position, not the ID of another member's grant.
+func (f grantFilter) formatPageToken(id model.ID) string {
+	if f.delegator != nil {
+		id = model.IDFromParts(id.GetSequence(), math.MaxUint32)
+	}
+	return id.String()
+}
+
+// validateListRequest returns the ID after which the page starts.
+func validateListRequest(request *pb.ListGrantsRequest) (after model.ID, failure *apierror.Error) {
+	if token := request.GetPageToken(); token != "" {
+		var err error
+		after, err = model.ParseID(token)
+		if err != nil {
+			return after, apierror.NewInvalid("page_token", "%s is not a next_page_token", model.Quote(token))
+		}
+	}
+	if request.GetGroup() != "" {
+		failure = validation.ValidateGrantee(request.GetSubject(), validation.GroupField, request.GetGroup())
+	}
+	if request.GetIncludeInherited() && request.GetParentGrantId() != "" {
+		failure = apierror.NewInvalid(includeInheritedField, "cannot be combined with parent_grant_id")
+	}
+	if request.GetAction() != "" {
+		failure = cmp.Or(failure, model.ValidateCheckedAction(request.Action))
+	}
+	if request.GetCoveredPath() != "" {
+		failure = cmp.Or(failure, model.ValidateResourcePath(coveredPathField, request.CoveredPath))
+		if request.Resource != "" {
+			failure = apierror.NewInvalid(coveredPathField, "cannot be combined with resource")
+		}
+	}
+	return after, cmp.Or(failure, validateFilters(request.GetSubject(), request.GetResource()))
+}
+
+// validateFilters accepts empty values, which match everything.
+func validateFilters(subject, resource string) (failure *apierror.Error) {
+	if subject != "" {
+		failure = model.ValidateSubject("subject", subject)
+	}
+	if resource != "" {
+		failure = cmp.Or(failure, model.ValidateResourcePattern("resource", resource))
+	}
+	return failure
+}
+
+func (r *Reader) authorizeFilter(caller *wire.Caller, request *pb.ListGrantsRequest) (grantFilter, *apierror.Error) {
+	filter := grantFilter{
+		subject: entity.JoinGrantee(request.GetSubject(), request.GetGroup()), resource: request.GetResource(),
+		includeInactive: request.GetIncludeInactive(), coveredPath: request.GetCoveredPath(),
+		actionSet: request.GetActionSet(), issuedBy: request.GetIssuer(),
+	}
+	switch {
+	case request.GetParentGrantId() != "":
+		isVisible := func(g entity.Grant) bool { return r.canReadGrant(caller, g) }
+		parent, refusal := r.view.Grants.FindPermittedGrant(caller, validation.ParentField, request.GetParentGrantId(), isVisible)
+		filter.parent = parent.ID
+		if refusal == nil && !r.view.Grants.CanSeeGrant(caller, parent) {
+			filter.delegator = caller
+		}
+		return filter, refusal
+	case r.isAuditor(caller), filter.subject == caller.GetSubject():
+	case request.GetGroup() != "" && r.canSeeGroupGrants(caller, request.GetGroup()):
+	case r.summary.Access.HasRole(caller, access.RoleIssuer) && !request.GetIncludeInherited(): // An issuer may not read memberships.
+		filter.issuer = caller
+	case filter.subject == "":
+		filter.subject = caller.GetSubject()
+	default:
+		return filter, r.summary.Access.RequireRole(caller, access.RoleAuditor, "list the grants of other subjects")
+	}
+	return filter, nil
+}
+
+// matchesFilter counts a suspended grant as active, so that an admin can review it before accepting it.
+func (r *Reader) matchesFilter(g entity.Grant, filter grantFilter) bool {
+	return r.view.Grants.IsRetained(g) && g.MemberOf == "" &&
+		(filter.subject == "" || g.Subject == filter.subject || slices.Contains(filter.grantees, g.Subject)) &&
+		(filter.delegator == nil || r.view.Grants.CanSeeGrant(filter.delegator, g)) &&
+		(filter.resource == "" || g.Resource == filter.resource) &&
+		(filter.actionSet == "" || slices.Contains(g.ActionSets, filter.actionSet)) &&
+		(filter.issuedBy == "" || g.Issuer == filter.issuedBy) &&
+		(filter.coveredPath == "" || g.GetPattern().Covers(model.Pattern{Text: filter.coveredPath})) &&
+		(filter.parent.IsZero() || g.GetParentID() == filter.parent) &&
+		(filter.includeInactive || g.GetValidity().ExpiresAt > r.summary.Floor && r.view.Grants.GetRevokedIndex(g.ID) == 0) &&
+		(filter.issuer == nil || g.Subject == filter.issuer.GetSubject() ||
+			r.summary.Access.CoversScope(filter.issuer, access.RoleIssuer, g.GetPattern()))
+}
+
+// walkCandidates yields, in ID order, a superset of the grants above after that
+// match filter. The parent takes precedence over the subject, and the subject
+// over the resource, as in authorizeFilter: a page token is the ID of a
+// candidate, so the caller must be allowed to see each one.
+func (r *Reader) walkCandidates(filter grantFilter, after model.ID) iter.Seq[entity.Grant] {
+	if filter.parent.IsZero() && filter.subject == "" && filter.resource == "" && filter.coveredPath == "" {
+		return r.view.WalkAllGrants(after)
+	}
+	buckets := r.view.Listings.ListSearchedBuckets(filter.includeInactive)
+	byResource := keyspace.NewListing(keyspace.ListingByResource, filter.resource)
+	switch {
+	case !filter.parent.IsZero():
+		return r.view.WalkGrants(
+			r.view.Listings.MergeListing(buckets, keyspace.NewListing(keyspace.ListingByParent, filter.parent.String()), after),
+		)
+	case len(filter.grantees) > 0:
+		return r.view.WalkGrants(
+			r.view.Listings.MergeListings(buckets, after, keyspace.NewListings(keyspace.ListingBySubject, filter.grantees)...),
+		)
+	case filter.subject == "" && filter.coveredPath != "":
+		return r.view.WalkGrants(
+			r.view.Listings.MergeListings(buckets, after, keyspace.NewListings(keyspace.ListingByResource, filter.coveringPatterns)...),
+		)
+	case filter.subject == "":
+		return r.view.WalkGrants(r.view.Listings.MergeListing(buckets, byResource, after))
+	case filter.resource != "":
+		// A short resource listing saves walking a large subject. Other subjects' grants are not yielded.
+		if ids := r.view.Listings.CollectListedIDs(buckets, after, shortListingLength+1, byResource); len(ids) <= shortListingLength {
+			return func(yield func(entity.Grant) bool) {
+				r.view.WalkGrants(slices.Values(ids))(func(g entity.Grant) bool { return g.Subject != filter.subject || yield(g) })
+			}
+		}
+	}
+	return r.view.WalkGrants(r.view.Listings.MergeListing(buckets, keyspace.NewListing(keyspace.ListingBySubject, filter.subject), after))
+}
+
+// GetGrant returns one grant, including an ended one that is still retained.
+func (r *Reader) GetGrant(caller *wire.Caller, request *pb.GetGrantRequest) (*pb.GetGrantResponse, error) {
+	found, refusal := r.view.Grants.FindPermittedGrant(caller, validation.GrantIDField, request.GetGrantId(), func(g entity.Grant) bool {
+		return r.canReadGrant(caller, g)
+	})
+	if refusal != nil {
+		return nil, r.finishQuery(0, refusal)
+	}
+	revokedIndex := r.observeGrant(found)
+	if err := r.finishQuery(0, nil); err != nil {
+		return nil, err
+	}
+	return &pb.GetGrantResponse{Grant: found.ToProto(revokedIndex), Index: r.changedIndex}, nil
+}

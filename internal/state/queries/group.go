@@ -1,0 +1,200 @@
+package queries
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"strings"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/validation"
+	"polaris.example/grantd/internal/wire"
+)
+
+// maxSearchedGroupCount bounds the groups that one page examines for an administrator.
+const maxSearchedGroupCount = 250_000
+
+// canSeeGroupGrants accepts a group's administrators, and its members, who need a grant's ID to delegate it.
+func (r *Reader) canSeeGroupGrants(caller *wire.Caller, group string) bool {
+	r.changedIndex = r.summary.Index
+	_, isMember := r.view.Groups.FindPathAtFloor(caller.GetSubject(), group)
+	return isMember || r.view.Groups.IsAdministrator(caller, r.view.Groups.GetGroup(group))
+}
+
+// canReadGrant is CanSeeGrant, and also accepts the grants of the caller's groups.
+func (r *Reader) canReadGrant(caller *wire.Caller, g entity.Grant) bool {
+	_, group := g.SplitGrantee()
+	return r.view.Grants.CanSeeGrant(caller, g) || group != "" && r.canSeeGroupGrants(caller, group)
+}
+
+// authorizeGroupList returns the caller whose administered groups the request selects, or nil.
+func (r *Reader) authorizeGroupList(caller *wire.Caller, request *pb.ListGroupsRequest) (*wire.Caller, *apierror.Error) {
+	switch {
+	case request.GetAdministrator() != "":
+		return r.resolveListedCaller(caller, "administrator", request.Administrator)
+	case r.summary.Access.HasRole(caller, access.RoleIssuer),
+		r.view.Groups.IsAdministrator(caller, r.view.Groups.GetGroup(request.GetGroup())):
+		return nil, nil
+	default:
+		return nil, r.summary.Access.RequireRole(caller, access.RoleAuditor, "list groups other than those that it administers")
+	}
+}
+
+// ListGroups returns one page of groups, sorted by name.
+func (r *Reader) ListGroups(caller *wire.Caller, request *pb.ListGroupsRequest) (*pb.ListGroupsResponse, error) {
+	result, refusal := newPage[*pb.Group](request.GetPageSize())
+	if name := request.GetGroup(); name != "" {
+		refusal = cmp.Or(refusal, validation.ValidateStoredName(validation.GroupField, name))
+	}
+	administrator, denial := r.authorizeGroupList(caller, request)
+	if refusal = cmp.Or(refusal, denial); refusal != nil {
+		return nil, r.finishQuery(0, refusal)
+	}
+	skippedCount := 0
+	r.view.Groups.ScanGroups(request.GetGroup(), request.GetPageToken(), func(group *pb.Group) bool {
+		// A page token is the name of a candidate, so a group of others must not become one.
+		if administrator != nil && !r.view.Groups.IsListedAdministrator(administrator, group) {
+			skippedCount++
+			return skippedCount <= maxSearchedGroupCount
+		}
+		return result.addCandidate(group, group.Name, group.DeletedIndex == 0)
+	})
+	if skippedCount > maxSearchedGroupCount {
+		return nil, r.finishQuery(0, apierror.NewForField(apierror.LimitExceeded, "administrator",
+			"cannot be searched among more than %d groups; give the name of a group", maxSearchedGroupCount))
+	}
+	for _, group := range result.items {
+		r.view.Groups.DropFormerAdministrators(group)
+	}
+	return &pb.ListGroupsResponse{Groups: result.items, NextPageToken: result.nextToken}, r.finishQuery(r.summary.Index, nil)
+}
+
+// membershipFilter is a validated ListMembershipsRequest. Empty fields match everything.
+type membershipFilter struct {
+	member, group, issuer string
+	// memberText is in lower case.
+	memberText string
+	// ancestors, if set, has member and the groups that it is in.
+	ancestors []string
+	after     model.ID
+}
+
+func newMembershipFilter(caller *wire.Caller, request *pb.ListMembershipsRequest) (membershipFilter, *apierror.Error) {
+	filter := membershipFilter{
+		member: entity.GetMember(request), group: request.GetGroup(), issuer: request.GetIssuer(),
+		memberText: strings.ToLower(request.GetMemberContains()),
+	}
+	var failure *apierror.Error
+	if filter.member != "" {
+		failure = validation.ValidateGrantee(request.GetSubject(), validation.MemberGroupField, request.GetMemberGroup())
+	}
+	switch {
+	case filter.group != "" && request.GetIncludeInherited():
+		failure = apierror.NewInvalid(includeInheritedField, "cannot be combined with group; give subject or member_group")
+	case filter.group != "":
+		failure = cmp.Or(failure, validation.ValidateStoredName(validation.GroupField, filter.group))
+	case filter.issuer == "":
+		filter.member = cmp.Or(filter.member, caller.GetSubject())
+	}
+	if token, isValid := request.GetPageToken(), false; token != "" {
+		filter.after, isValid = entity.MembershipIDKind.ParseID(token)
+		if !isValid {
+			failure = cmp.Or(failure, apierror.NewInvalid("page_token", "%s is not a next_page_token", model.Quote(token)))
+		}
+	}
+	return filter, failure
+}
+
+func (f membershipFilter) matchesRecord(g entity.Grant) bool {
+	subject, memberGroup := g.SplitGrantee()
+	return g.MemberOf != "" && (f.member == "" || g.Subject == f.member || slices.Contains(f.ancestors, g.Subject)) &&
+		(f.group == "" || g.MemberOf == f.group) && (f.issuer == "" || g.Issuer == f.issuer) &&
+		strings.Contains(strings.ToLower(subject+memberGroup), f.memberText)
+}
+
+// canListMemberships reports whether caller may read the memberships of member, a result of JoinGrantee, in group. Either may be empty.
+func (r *Reader) canListMemberships(caller *wire.Caller, member, group string) bool {
+	memberGroup, isGroup := model.ParseGroupKey(member)
+	return member == caller.GetSubject() || r.isAuditor(caller) ||
+		member+group != "" && r.summary.Access.HasRole(caller, access.RoleProvisioner) ||
+		r.view.Groups.IsAdministrator(
+			caller,
+			r.view.Groups.GetGroup(group),
+		) || isGroup && r.view.Groups.IsAdministrator(caller, r.view.Groups.GetGroup(memberGroup))
+}
+
+// authorizeMembershipList also lets a member list what its group inherits, which is a part of what it inherits itself.
+func (r *Reader) authorizeMembershipList(caller *wire.Caller, request *pb.ListMembershipsRequest, filter membershipFilter) *apierror.Error {
+	if r.canListMemberships(caller, filter.member, filter.group) ||
+		request.GetIncludeInherited() && request.GetMemberGroup() != "" && r.canSeeGroupGrants(caller, request.MemberGroup) {
+		return nil
+	}
+	return r.summary.Access.RequireRole(caller, access.RoleAuditor, "list the memberships of other subjects and groups")
+}
+
+// walkMembershipCandidates yields, in ID order, a superset of the memberships that match filter.
+func (r *Reader) walkMembershipCandidates(filter membershipFilter, includeInactive bool) iter.Seq[entity.Grant] {
+	var listings []keyspace.Listing
+	switch {
+	case len(filter.ancestors) > 0:
+		listings = keyspace.NewListings(keyspace.ListingByMember, filter.ancestors)
+	case filter.member != "":
+		listings = []keyspace.Listing{keyspace.NewListing(keyspace.ListingByMember, filter.member)}
+	case filter.group != "":
+		listings = []keyspace.Listing{keyspace.NewListing(keyspace.ListingByGroup, filter.group)}
+	default:
+		return r.view.WalkAllGrants(filter.after)
+	}
+	return r.view.WalkGrants(r.view.Listings.MergeListings(r.view.Listings.ListSearchedBuckets(includeInactive), filter.after, listings...))
+}
+
+// resolveMembershipFilter validates and authorizes request.
+func (r *Reader) resolveMembershipFilter(caller *wire.Caller, request *pb.ListMembershipsRequest) (membershipFilter, *apierror.Error) {
+	filter, refusal := newMembershipFilter(caller, request)
+	if refusal == nil {
+		refusal = r.authorizeMembershipList(caller, request, filter)
+	}
+	switch {
+	case refusal != nil:
+	case request.GetIncludeInherited() && filter.issuer != "": // The filter would reveal a redacted issuer.
+		refusal = apierror.NewInvalid(includeInheritedField, "cannot be combined with issuer")
+	case request.GetIncludeInherited():
+		filter.ancestors, refusal = r.listAncestors(filter.member)
+	case filter.member == "" && filter.group != "" && r.view.Groups.GetGroup(filter.group).CreatedIndex == 0:
+		_, refusal = r.view.Groups.FindLiveGroup(validation.GroupField, filter.group)
+	}
+	return filter, refusal
+}
+
+// ListMemberships returns one page of memberships in creation order.
+func (r *Reader) ListMemberships(caller *wire.Caller, request *pb.ListMembershipsRequest) (*pb.ListMembershipsResponse, error) {
+	result, pageRefusal := newPage[*pb.Membership](request.GetPageSize())
+	filter, refusal := r.resolveMembershipFilter(caller, request)
+	if refusal = cmp.Or(pageRefusal, refusal); refusal != nil {
+		return nil, r.finishQuery(0, refusal)
+	}
+	group := &pb.Group{}
+	for g := range r.walkMembershipCandidates(filter, request.GetIncludeInactive()) {
+		var membership *pb.Membership
+		isMatch := r.view.Grants.IsRetained(g) && filter.matchesRecord(g)
+		if isMatch {
+			if group.Name != g.MemberOf {
+				group = r.view.Groups.GetGroup(g.MemberOf)
+			}
+			membership = g.ToMembership(cmp.Or(r.view.Grants.GetRevokedIndex(g.ID), group.DeletedIndex))
+			isMatch = request.GetIncludeInactive() || membership.RevokedIndex == 0 && g.GetValidity().ExpiresAt > r.summary.Floor
+		}
+		if isMatch && request.GetIncludeInherited() && !r.canListMemberships(caller, g.Subject, g.MemberOf) {
+			membership.Issuer, membership.Reason = "", ""
+		}
+		if !result.addCandidate(membership, entity.MembershipIDKind.FormatID(g.ID), isMatch) {
+			break
+		}
+	}
+	return &pb.ListMembershipsResponse{Memberships: result.items, NextPageToken: result.nextToken}, r.finishQuery(r.summary.Index, nil)
+}

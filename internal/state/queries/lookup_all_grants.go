@@ -1,0 +1,91 @@
+package queries
+
+import (
+	"slices"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/index"
+)
+
+// allGrantsLookup makes a lookup judge each grant by itself, so that it lists those that a check would not choose.
+type allGrantsLookup struct {
+	reader *Reader
+	// grant is the one that the lookup is at, and actions are its present ones.
+	grant   entity.Grant
+	actions []string
+}
+
+// newAllGrantsLookup returns nil unless isRequested.
+func newAllGrantsLookup(r *Reader, isRequested bool) *allGrantsLookup {
+	if !isRequested {
+		return nil
+	}
+	r.changedIndex = r.summary.Index
+	return &allGrantsLookup{reader: r}
+}
+
+func validateLookupAction(action string, listsAllGrants bool) *apierror.Error {
+	if action == "" && listsAllGrants {
+		return nil
+	}
+	return model.ValidateCheckedAction(action)
+}
+
+// listTokenFields leaves the tokens of other lookups as the previous release makes them.
+func listTokenFields(listsAllGrants bool, fields ...string) []string {
+	if listsAllGrants {
+		return append(fields, "all_grants")
+	}
+	return fields
+}
+
+// selectGrant moves the lookup to the grant with id, and returns the action to judge it by: requested, or else any
+// of its own. It returns "" for a membership, and for a grant without a present action.
+func (p *lookupPage) selectGrant(id model.ID, requested string) string {
+	l := p.allGrants
+	l.actions = nil
+	g, exists := l.reader.view.Grants.FindGrant(id)
+	if !exists {
+		return ""
+	}
+	l.grant = g
+	for _, action := range l.reader.view.ActionSets.ExpandActions(g.Actions, g.ActionSets) {
+		if p.current.HasAction(id, action) {
+			l.actions = append(l.actions, action)
+		}
+	}
+	p.remainingSteps -= len(g.ActionSets)
+	if requested == "" && len(l.actions) > 0 {
+		return l.actions[0]
+	}
+	return requested
+}
+
+// findAccess returns what the selected grant alone allows to subject, which is its grantee or a member of that.
+func (l *allGrantsLookup) findAccess(s *index.Snapshot, subject, action string) index.Access {
+	if len(l.actions) == 0 {
+		return index.Access{}
+	}
+	grantee, _, isValid := s.FindValidGrant(l.grant.ID, action)
+	if !isValid {
+		return index.Access{}
+	}
+	found := findPathToGrantee(s, subject, grantee)
+	found.GrantID = l.grant.ID
+	found.ExpiresAt = min(found.ExpiresAt, l.grant.GetValidity().ExpiresAt)
+	return found
+}
+
+// describeAccess sets the fields of result that only all_grants has.
+func (p *lookupPage) describeAccess(result *pb.Access) {
+	result.Actions = p.allGrants.actions
+	if len(result.Path) == 0 {
+		return
+	}
+	groups, examinedCount := p.current.ListDirectGroupsBelow(result.Subject, result.Path[len(result.Path)-1].Group)
+	result.OtherGroups = slices.DeleteFunc(groups, func(group string) bool { return group == result.Path[0].Group })
+	p.remainingSteps -= examinedCount
+}

@@ -1,0 +1,166 @@
+package queries
+
+import (
+	"encoding/base64"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/index"
+	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/metering"
+	"polaris.example/grantd/internal/wire"
+)
+
+const (
+	pageTokenField = "page_token"
+	// lookupTokenLifetime is below the retry window, so everything that was valid at the first page is still stored.
+	lookupTokenLifetime = 30 * time.Minute
+	// maxLookupSteps bounds the grants, memberships and listing buckets that one page examines.
+	maxLookupSteps = 2500
+)
+
+// lookupPage collects one page of a lookup.
+//
+// A subject can have many paths to a resource. To list it once without remembering earlier pages,
+// every page walks the state of the first page, and takes a result only at the path that a check
+// would have chosen then. It lists the result if a check also allows it now.
+type lookupPage struct {
+	first, current *index.Snapshot
+	meter          *metering.Meter
+	// token is the position to start at, and then that of the next page.
+	token   *wire.LookupToken
+	buckets []keyspace.Bucket
+	// allGrants is nil unless the request has all_grants.
+	allGrants *allGrantsLookup
+
+	results                                          []*pb.Access
+	remainingResults, remainingSteps, remainingBytes int
+	isFull                                           bool
+}
+
+// openLookupPage starts the page that encodedToken names, for a request with these fields. The caller must close it.
+func openLookupPage(
+	r *Reader,
+	interval model.Interval,
+	pageSize uint32,
+	encodedToken string,
+	fields ...string,
+) (*lookupPage, *apierror.Error) {
+	resultCount, refusal := resolvePageSize(pageSize)
+	token := &wire.LookupToken{
+		RequestHash: xxhash.Sum64String(strings.Join(fields, "\x00")),
+		Index:       r.summary.Index, EarliestUnixNanos: int64(interval.Earliest), LatestUnixNanos: int64(interval.Latest),
+	}
+	if refusal == nil && encodedToken != "" {
+		token, refusal = decodeLookupToken(encodedToken, token)
+	}
+	if refusal != nil {
+		return nil, refusal
+	}
+	firstInterval := model.Interval{Earliest: model.Time(token.EarliestUnixNanos), Latest: model.Time(token.LatestUnixNanos)}
+	p := &lookupPage{
+		first: r.view.Graph.OpenSnapshot(model.Horizon{Index: token.Index, Floor: min(r.summary.Floor, firstInterval.Earliest)}, firstInterval),
+		meter: &r.view.Meter, token: token, buckets: r.view.Listings.ListBuckets(keyspace.GetLastEndedBucket(firstInterval.Earliest)),
+		remainingResults: resultCount, remainingSteps: maxLookupSteps, remainingBytes: maxPageBytes,
+	}
+	p.current = p.first
+	if encodedToken != "" {
+		p.current = r.view.Graph.OpenSnapshot(r.summary.GetHorizon(), interval)
+	}
+	return p, nil
+}
+
+// decodeLookupToken checks a token against fresh, which a first page of the same request would have now.
+func decodeLookupToken(encoded string, fresh *wire.LookupToken) (*wire.LookupToken, *apierror.Error) {
+	token := &wire.LookupToken{}
+	switch data, err := base64.RawURLEncoding.DecodeString(encoded); {
+	case err != nil || token.UnmarshalVT(data) != nil || token.RequestHash != fresh.RequestHash:
+		return nil, apierror.NewInvalid(pageTokenField, "%s is not a next_page_token of this request", model.Quote(encoded))
+	case model.Time(token.EarliestUnixNanos).Add(lookupTokenLifetime) < model.Time(fresh.EarliestUnixNanos):
+		return nil, apierror.NewForField(apierror.FailedPrecondition, pageTokenField,
+			"the first page is more than %s old; start again without a token", lookupTokenLifetime)
+	case token.Index > fresh.Index:
+		return nil, apierror.NewForField(apierror.Lagging, pageTokenField,
+			"the first page was read at index %d, and this replica has applied %d", token.Index, fresh.Index)
+	}
+	return token, nil
+}
+
+// getGrantBefore returns an ID just below that of the first grant to examine.
+func (p *lookupPage) getGrantBefore() model.ID {
+	return model.IDFromParts(max(entity.ParseOptionalID(p.token.GrantKey).GetSequence(), 1)-1, 1<<32-1)
+}
+
+// takeSteps accounts for the work at one position. If the page is full, it returns false and the next page starts there.
+func (p *lookupPage) takeSteps(stepCount int, grantee string, grant model.ID, memberPosition []uint64) bool {
+	isCanceled := !p.meter.CountAccess(metering.StepsPerNextKey, nil)
+	p.isFull = isCanceled || min(p.remainingResults, p.remainingSteps, p.remainingBytes) <= 0
+	if p.isFull {
+		p.token.Holder = grantee
+		p.token.GrantKey = grant.AppendKey(nil)
+		p.token.MemberPosition = memberPosition
+	}
+	p.remainingSteps -= stepCount
+	return !p.isFull
+}
+
+// addIfChosen lists what findAccess allows now, if isChosen accepts what it allowed at the first page.
+func (p *lookupPage) addIfChosen(subject, action string, findAccess func(*index.Snapshot) index.Access, isChosen func(index.Access) bool) {
+	found := findAccess(p.first)
+	if found.Reason != pb.Reason_ALLOWED || !isChosen(found) {
+		return
+	}
+	if p.current != p.first {
+		found = findAccess(p.current)
+	}
+	if found.Reason != pb.Reason_ALLOWED {
+		return
+	}
+	_, pattern, _ := p.current.FindValidGrant(found.GrantID, action)
+	result := &pb.Access{
+		Subject: subject, Resource: pattern.Text, HasWildcards: pattern.HasWildcards,
+		GrantId: found.GrantID.String(), Path: convertPath(found.Path), ExpiresAt: found.ExpiresAt.ToProto(),
+	}
+	if p.allGrants != nil {
+		p.describeAccess(result)
+	}
+	p.results = append(p.results, result)
+	p.remainingResults--
+	p.remainingBytes -= result.SizeVT()
+}
+
+func convertPath(path []index.Link) (links []*pb.PathLink) {
+	for _, link := range path {
+		links = append(
+			links,
+			&pb.PathLink{Group: link.Group, MembershipId: entity.MembershipIDKind.FormatID(link.ID), ExpiresAt: link.ExpiresAt.ToProto()},
+		)
+	}
+	return links
+}
+
+func (p *lookupPage) closeSnapshots() {
+	p.first.Close()
+	if p.current != p.first {
+		p.current.Close()
+	}
+}
+
+// finishPage returns the token of the next page, if there is one.
+func (p *lookupPage) finishPage(r *Reader) (nextToken string, err error) {
+	if p.first.IsOutdated() {
+		return "", r.finishQuery(0, apierror.NewForField(apierror.FailedPrecondition, pageTokenField,
+			"an action set has changed since the first page; start again without a token"))
+	}
+	if p.isFull {
+		data, _ := p.token.MarshalVT() // The generated encoder has no failing case for this message.
+		nextToken = base64.RawURLEncoding.EncodeToString(data)
+	}
+	return nextToken, r.finishQuery(max(p.first.GetChangedIndex(), p.current.GetChangedIndex()), nil)
+}

@@ -1,0 +1,49 @@
+package queries
+
+import (
+	"cmp"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/validation"
+	"polaris.example/grantd/internal/wire"
+)
+
+const maxFilterValueCount = 1000
+
+func validateEntryFilter(request *pb.ListDirectoryEntriesRequest) *apierror.Error {
+	switch attribute, valueCount := request.GetAttribute(), len(request.GetValues()); {
+	case attribute < 0 || attribute > pb.DirectoryEntry_TARGET || attribute == 0 && valueCount > 0:
+		return apierror.NewInvalid("attribute", "is %s, expected ENTRY_ID, NAME, EXTERNAL_ID or TARGET", attribute)
+	case valueCount > maxFilterValueCount:
+		return apierror.NewForField(apierror.LimitExceeded, "values", "has %d elements, and the limit is %d", valueCount, maxFilterValueCount)
+	case request.GetAssignedGroup() != "" && request.GetKind() != pb.DirectoryEntry_USER:
+		return apierror.NewInvalid("assigned_group", "needs the kind USER, and the kind is %s", request.GetKind())
+	}
+	return validation.ValidateEntryKind("kind", request.GetKind())
+}
+
+// ListDirectoryEntries returns one page of the entries of a kind.
+func (r *Reader) ListDirectoryEntries(
+	caller *wire.Caller,
+	request *pb.ListDirectoryEntriesRequest,
+) (*pb.ListDirectoryEntriesResponse, error) {
+	pageSize, refusal := resolvePageSize(request.GetPageSize())
+	refusal = cmp.Or(refusal, validateEntryFilter(request))
+	if !r.isAuditor(caller) {
+		refusal = cmp.Or(refusal, r.summary.Access.RequireRole(caller, access.RoleProvisioner, "read the directory"))
+	}
+	if refusal != nil {
+		return nil, r.finishQuery(0, refusal)
+	}
+	entries := r.view.GetEntryTable(request.Kind)
+	listPage := entries.ListAllEntries
+	if request.Attribute != pb.DirectoryEntry_ATTRIBUTE_UNSPECIFIED {
+		listPage = entries.ListEntriesByValue
+	} else if request.AssignedGroup != "" {
+		listPage = entries.ListAssignedEntries
+	}
+	response := listPage(request, pageSize)
+	return response, r.finishQuery(r.summary.Index, nil)
+}

@@ -1,0 +1,105 @@
+package queries
+
+import (
+	"cmp"
+	"iter"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/validation"
+	"polaris.example/grantd/internal/wire"
+)
+
+// redactRequest returns what caller may read of a request that is visible to it.
+func (r *Reader) redactRequest(caller *wire.Caller, q entity.Request) *pb.AccessRequest {
+	if r.isAuditor(caller) {
+		return q.AccessRequest
+	}
+	return entity.HideSuspensionReason(q.AccessRequest)
+}
+
+// GetRequest returns one access request.
+func (r *Reader) GetRequest(caller *wire.Caller, request *pb.GetRequestRequest) (*pb.GetRequestResponse, error) {
+	found, refusal := r.view.Requests.FindVisibleRequest(caller, request.GetRequestId())
+	if err := r.finishQuery(r.summary.Index, refusal); err != nil {
+		return nil, err
+	}
+	return &pb.GetRequestResponse{Request: r.redactRequest(caller, found)}, nil
+}
+
+// ListRequests returns one page of access requests in creation order.
+func (r *Reader) ListRequests(caller *wire.Caller, request *pb.ListRequestsRequest) (*pb.ListRequestsResponse, error) {
+	result, refusal := newPage[*pb.AccessRequest](request.GetPageSize())
+	var after model.ID
+	if refusal == nil && request.GetPageToken() != "" {
+		after, refusal = validation.ParseRequestID("page_token", request.GetPageToken())
+	}
+	if request.GetScope() == pb.ListRequestsRequest_ALL {
+		refusal = cmp.Or(refusal, r.summary.Access.RequireRole(caller, access.RoleAuditor, "list all requests"))
+		if request.GetSubject() != "" {
+			refusal = apierror.NewInvalid("subject", "cannot be combined with the scope ALL")
+		}
+	}
+	listed, denial := r.resolveListedCaller(caller, "subject", request.GetSubject())
+	if refusal = cmp.Or(refusal, denial); refusal != nil {
+		return nil, r.finishQuery(0, refusal)
+	}
+
+	candidates, isInScope := r.selectRequests(listed, request.GetScope(), after)
+	for id := range candidates {
+		q, exists := r.view.Requests.FindRequest(id)
+		if !result.addCandidate(r.redactRequest(caller, q), entity.RequestIDKind.FormatID(id), exists && isInScope(q)) {
+			break
+		}
+	}
+	return &pb.ListRequestsResponse{Requests: result.items, NextPageToken: result.nextToken}, r.finishQuery(r.summary.Index, nil)
+}
+
+// selectRequests returns a superset of the IDs above after that are in scope, and the exact test.
+func (r *Reader) selectRequests(
+	caller *wire.Caller,
+	scope pb.ListRequestsRequest_Scope,
+	after model.ID,
+) (iter.Seq[model.ID], func(entity.Request) bool) {
+	subject, floor := caller.GetSubject(), r.summary.Floor
+	switch scope {
+	case pb.ListRequestsRequest_APPROVABLE:
+		return r.view.Listings.MergeListing(
+				r.view.Listings.ListBuckets(keyspace.GetLastEndedBucket(floor)),
+				keyspace.PendingListing,
+				after,
+			), func(q entity.Request) bool {
+				return q.State == pb.AccessRequest_PENDING && q.Requester != subject &&
+					!r.view.Requests.IsApprovedBy(q, subject) && r.view.Requests.IsApprover(caller, q)
+			}
+	case pb.ListRequestsRequest_ALL:
+		return r.view.Requests.WalkIDs(after), func(entity.Request) bool { return true }
+	default:
+		ended := keyspace.GetLastEndedBucket(floor.Add(-model.RetryWindow))
+		return r.view.Listings.MergeListing(
+			r.view.Listings.ListBuckets(ended),
+			keyspace.NewListing(keyspace.ListingByRequester, subject),
+			after,
+		), func(q entity.Request) bool { return r.view.Requests.IsRequestedBy(q, subject) }
+	}
+}
+
+// ListUnnotifiedRequests returns the oldest requests of the webhook's queue for which isDue accepts the ID: at most limit
+// with break_glass, and at most limit without. It authorizes nobody, and is not part of the API.
+func (r *Reader) ListUnnotifiedRequests(limit int, isDue func(requestID string) bool) (requests []*pb.AccessRequest, _ error) {
+	countsByBreakGlass := map[bool]int{}
+	for id := range r.view.Listings.MergeListing(r.view.Listings.ListSearchedBuckets(true), keyspace.UnnotifiedListing, model.ID{}) {
+		if !isDue(entity.RequestIDKind.FormatID(id)) {
+			continue
+		}
+		if q, exists := r.view.Requests.FindRequest(id); exists && q.NeedsNotification() && countsByBreakGlass[q.BreakGlass] < limit {
+			countsByBreakGlass[q.BreakGlass]++
+			requests = append(requests, q.AccessRequest)
+		}
+	}
+	return requests, r.finishQuery(r.summary.Index, nil)
+}

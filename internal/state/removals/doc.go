@@ -1,0 +1,2 @@
+// Package removals describes to its caller what a revocation has ended.
+package removals

@@ -1,0 +1,122 @@
+package removals
+
+import (
+	"fmt"
+	"slices"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/tables"
+)
+
+// Describer is an operation that fills WriteResult.Removal. Every revocation is one.
+type Describer interface {
+	// DescribeRemoval returns nil if the outcome was stored in format 1 without the necessary part.
+	DescribeRemoval(r *Reporter, result *pb.WriteResult) *pb.Removal
+}
+
+// maxRemovalReadCount bounds the listing reads of one ReportRemovals, which delay its call's answer.
+const maxRemovalReadCount = 200_000
+
+// Reporter describes the removals of one call from one view, with a bounded number of reads.
+type Reporter struct {
+	*tables.View
+	// buckets is nil until the first count.
+	buckets            []keyspace.Bucket
+	remainingReadCount int
+}
+
+// NewReporter returns a reporter that reads view.
+func NewReporter(view *tables.View) *Reporter {
+	return &Reporter{View: view, remainingReadCount: maxRemovalReadCount}
+}
+
+// ReportRemoval returns the complete form of result.Removal, or nil if the view precedes result or cannot be read.
+func (r *Reporter) ReportRemoval(describer Describer, result *pb.WriteResult) *pb.Removal {
+	if r.Summary.Index < result.GetIndex() {
+		return nil
+	}
+	removal := describer.DescribeRemoval(r, result)
+	if r.GetError() != nil {
+		return nil
+	}
+	return removal
+}
+
+// DescribeMatch marks removal as having ended something, sets its description, and returns it.
+func DescribeMatch(removal *pb.Removal, format string, arguments ...any) *pb.Removal {
+	removal.Matched, removal.Description = true, fmt.Sprintf(format, arguments...)
+	return removal
+}
+
+// DescribeNoMatch returns the report of a revocation that ended nothing.
+func DescribeNoMatch(format string, arguments ...any) *pb.Removal {
+	return &pb.Removal{Description: "matched nothing: " + fmt.Sprintf(format, arguments...)}
+}
+
+// FindUnexpiredGrant returns a grant or a membership that had not expired by the floor of result.
+func (r *Reporter) FindUnexpiredGrant(id model.ID, result *pb.WriteResult) (entity.Grant, bool) {
+	g, exists := r.Grants.FindRecord(id)
+	return g, exists && g.GetValidity().ExpiresAt > model.TimeFromProto(result.GetTimeFloor())
+}
+
+// CountRevokedGrants sets in removal the number of subject's grants that ended at the index of result.
+func (r *Reporter) CountRevokedGrants(subject string, result *pb.WriteResult, removal *pb.Removal) {
+	if r.buckets == nil {
+		r.buckets = r.Listings.ListSearchedBuckets(true)
+	}
+	start, _ := slices.BinarySearch(r.buckets, keyspace.GetLastEndedBucket(model.TimeFromProto(result.GetTimeFloor()))+1)
+	r.remainingReadCount -= len(r.buckets[start:])
+	if r.remainingReadCount < 0 {
+		removal.Truncated = true
+		return
+	}
+	examinedCount := 0
+	for id := range r.Listings.MergeListing(r.buckets[start:], keyspace.NewListing(keyspace.ListingBySubject, subject), model.ID{}) {
+		if id.GetIndex() > result.GetIndex() {
+			break
+		}
+		removal.Truncated = examinedCount == tables.MaxExaminedGrants
+		if removal.Truncated {
+			break
+		}
+		examinedCount++
+		if r.Grants.GetRevokedIndex(id) != result.GetIndex() {
+			continue
+		}
+		if g, isUnexpired := r.FindUnexpiredGrant(id, result); !isUnexpired || g.Subject != subject {
+			continue
+		} else if g.MemberOf != "" {
+			removal.MembershipCount++
+		} else {
+			removal.GrantCount++
+		}
+	}
+	r.remainingReadCount -= examinedCount
+}
+
+// HasEndedAccess reports whether CountRevokedGrants found a grant or a membership, or may have missed one.
+func HasEndedAccess(removal *pb.Removal) bool {
+	return removal.GrantCount > 0 || removal.MembershipCount > 0 || removal.Truncated
+}
+
+// FormatCount returns count with the singular or the plural of noun.
+func FormatCount(count uint32, noun string) string {
+	if count == 1 {
+		return "1 " + noun
+	}
+	return fmt.Sprintf("%d %ss", count, noun)
+}
+
+// FormatGrantCount returns the text for the result of CountRevokedGrants.
+func FormatGrantCount(removal *pb.Removal) string {
+	if removal.Truncated {
+		return fmt.Sprintf("all grants (counting stopped at %d)", removal.GrantCount)
+	}
+	if removal.MembershipCount > 0 {
+		return FormatCount(removal.MembershipCount, "membership") + " and " + FormatCount(removal.GrantCount, "grant")
+	}
+	return FormatCount(removal.GrantCount, "grant")
+}

@@ -1,0 +1,101 @@
+package tables
+
+import (
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/wire"
+)
+
+func (l loader) loadAccess(format Format) *access.Policy {
+	policy := access.NewPolicy()
+	for _, prefix := range []byte{keyspace.PrefixRole, keyspace.PrefixGroupRole} {
+		l.scanPrefix([]byte{prefix}, func(key, value []byte) bool {
+			principal, name := parseRoleKey(key)
+			role, failure := access.ParseRole(name)
+			if failure != nil {
+				l.setDecodingError(key, failure)
+				return false
+			}
+			var stored wire.StoredRoleBinding
+			isDecoded := l.decodeValue(key, value, &stored)
+			policy.AddRole(access.Principal{Name: principal, IsGroup: prefix == keyspace.PrefixGroupRole}, role, stored.Scopes)
+			return isDecoded
+		})
+	}
+	l.loadNames(keyspace.PrefixRevokedCertificate, policy.RevokeCertificate)
+	l.loadNames(keyspace.PrefixSuspension, policy.SuspendSubject)
+	l.loadNames(keyspace.PrefixRetiredAuthority, policy.RetireAuthority)
+	l.loadReuses(policy)
+	policy.SetRecoveryCertificate(l.loadRecoveryCertificate(format))
+	return policy
+}
+
+// loadNames calls addName with each key under prefix, without that byte.
+func (l loader) loadNames(prefix byte, addName func(string)) {
+	l.scanPrefix([]byte{prefix}, func(key, _ []byte) bool {
+		addName(string(key[1:]))
+		return true
+	})
+}
+
+// getMutableAccess copies the policy at most once for each transaction.
+func (t *Transaction) getMutableAccess() *access.Policy {
+	if !t.ownsAccess {
+		t.Summary.Access, t.ownsAccess = t.Summary.Access.Clone(), true
+	}
+	if s := t.Summary; s.AccessChangedIndex != s.Index {
+		s.PreviousAccessChangedIndex, s.AccessChangedIndex = s.AccessChangedIndex, s.Index
+	}
+	return t.Summary.Access
+}
+
+// AddRole creates the binding of principal to role, or replaces its scopes.
+func (t *Transaction) AddRole(principal access.Principal, role access.Role, scopes ...*pb.RoleScope) {
+	t.getMutableAccess().AddRole(principal, role, scopes)
+	t.putValue(newRoleKey(principal, role), &wire.StoredRoleBinding{Scopes: scopes})
+}
+
+// RemoveRole reports whether principal had the role.
+func (t *Transaction) RemoveRole(principal access.Principal, role access.Role) bool {
+	t.deleteKey(newRoleKey(principal, role))
+	return t.getMutableAccess().RemoveRole(principal, role)
+}
+
+// RetireAuthority refuses all certificates of the authority whose key has this fingerprint.
+func (t *Transaction) RetireAuthority(fingerprint []byte) {
+	t.getMutableAccess().RetireAuthority(string(fingerprint))
+	t.putKey(append([]byte{keyspace.PrefixRetiredAuthority}, fingerprint...))
+}
+
+// RevokeCertificate takes the form of wire.Caller.CertificateSerial.
+func (t *Transaction) RevokeCertificate(serialNumber string) {
+	t.getMutableAccess().RevokeCertificate(serialNumber)
+	t.putKey(newRevokedCertificateKey(serialNumber))
+}
+
+// PutSuspension suspends subject. An admin's suspension replaces a provisioner's, and never the reverse.
+func (t *Transaction) PutSuspension(subject string, isByProvisioner bool) {
+	if !isByProvisioner || !t.Summary.Access.IsSuspended(subject) {
+		t.putValue(newSuspensionKey(subject), &wire.StoredSuspension{ByProvisioner: isByProvisioner})
+	}
+	t.getMutableAccess().SuspendSubject(subject)
+}
+
+// DeleteSuspension reinstates subject.
+func (t *Transaction) DeleteSuspension(subject string) {
+	t.getMutableAccess().ReinstateSubject(subject)
+	t.deleteValue(newSuspensionKey(subject))
+}
+
+// IsSuspendedByProvisioner reports whether only a provisioner has suspended subject.
+func (v *View) IsSuspendedByProvisioner(subject string) bool {
+	var suspension wire.StoredSuspension
+	v.getValue(newSuspensionKey(subject), &suspension)
+	return suspension.ByProvisioner
+}
+
+// IsSuspendedByAdmin reports whether subject has a suspension that no provisioner can end.
+func (v *View) IsSuspendedByAdmin(subject string) bool {
+	return v.Summary.Access.IsSuspended(subject) && !v.IsSuspendedByProvisioner(subject)
+}

@@ -1,0 +1,54 @@
+package tables
+
+import (
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/wire"
+)
+
+// SetMembers replaces the members of the Raft group as of the current entry.
+func (t *Transaction) SetMembers(members []*wire.Member) {
+	t.Summary.Membership = &wire.Membership{Index: t.Summary.Index, Members: members}
+	t.putValue(membershipKey, t.Summary.Membership)
+}
+
+// SetNodes replaces the list of nodes, and retains nodes.
+func (t *Transaction) SetNodes(nodes []*pb.Node) {
+	t.Summary.Nodes = nodes
+	t.putValue(nodesKey, &wire.StoredNodes{Nodes: nodes})
+}
+
+// recoveryKey holds the wire.Caller of the recovery certificate while the cluster is quarantined.
+var recoveryKey = []byte{keyspace.PrefixMetadata, 'r'}
+
+func (l loader) loadRecoveryCertificate(format Format) (serial, subject string) {
+	var caller wire.Caller
+	l.getValue(recoveryKey, &caller)
+	if format == Format1 {
+		return caller.CertificateSerial, ""
+	}
+	return caller.CertificateSerial, caller.Subject
+}
+
+// bindRecoverySubject stops another authority from issuing the recovery certificate's
+// serial number to a subject of its own. Format 1 compares only the serial number.
+func (t *Transaction) bindRecoverySubject() {
+	if policy := t.Summary.Access; policy.IsQuarantined() && policy.GetRecoverySubject() == "" && t.HasFormat2() {
+		t.getMutableAccess().SetRecoveryCertificate(loader{t.View}.loadRecoveryCertificate(Format2))
+	}
+}
+
+// PutRecoveryCaller makes the certificate of caller the only credential.
+func (t *Transaction) PutRecoveryCaller(caller *wire.Caller) {
+	t.getMutableAccess().SetRecoveryCertificate(caller.GetCertificateSerial(), "")
+	t.putValue(recoveryKey, caller)
+	t.bindRecoverySubject()
+}
+
+// EndQuarantine undoes PutRecoveryCaller.
+func (t *Transaction) EndQuarantine() {
+	if t.Summary.Access.IsQuarantined() {
+		t.getMutableAccess().SetRecoveryCertificate("", "")
+		t.deleteKey(recoveryKey)
+	}
+}

@@ -1,0 +1,5 @@
+package tables
+
+const SubjectTag = subjectTag
+
+var NewGrantKey = newGrantKey

@@ -1,0 +1,136 @@
+package tables
+
+import (
+	"encoding/binary"
+	"iter"
+
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/validation"
+	"polaris.example/grantd/internal/wire"
+)
+
+// GrantTable reads grants by ID.
+type GrantTable struct{ *View }
+
+// FindRecord returns a grant or a membership. It decides existence by the floor, whether or not reclamation has run.
+func (t GrantTable) FindRecord(id model.ID) (entity.Grant, bool) {
+	result := entity.Grant{ID: id, StoredGrant: &wire.StoredGrant{}}
+	exists := !id.IsZero() && t.getValue(newGrantKey(id), result.StoredGrant) && t.IsRetained(result)
+	return result, exists
+}
+
+// FindGrant is FindRecord, but does not find a membership.
+func (t GrantTable) FindGrant(id model.ID) (entity.Grant, bool) {
+	result, exists := t.FindRecord(id)
+	return result, exists && result.MemberOf == ""
+}
+
+// FindMembership is FindRecord, but does not find a grant.
+func (t GrantTable) FindMembership(id model.ID) (entity.Grant, bool) {
+	result, exists := t.FindRecord(id)
+	return result, exists && result.MemberOf != ""
+}
+
+// IsRetained is false for an entitlement's root, which the API never shows.
+func (t GrantTable) IsRetained(g entity.Grant) bool {
+	return g.Subject != entity.EntitlementRootSubject && g.GetValidity().ExpiresAt > t.Summary.Floor.Add(-model.RetryWindow)
+}
+
+// GetRevokedIndex returns the index that revoked the record with id, its grantee or a record that it depends on, or 0.
+func (t GrantTable) GetRevokedIndex(id model.ID) uint64 {
+	revokedIndex := t.Index.GetRevokedIndex(id, t.Summary.Index)
+	if revokedIndex == 0 && t.purged != nil {
+		if purgedIndex := t.purged.getRevokedIndex(id); purgedIndex <= t.Summary.Index {
+			return purgedIndex
+		}
+	}
+	return revokedIndex
+}
+
+// WalkChain yields g and then its ancestors, at most model.MaxDelegationDepth of them.
+func (t GrantTable) WalkChain(g entity.Grant) iter.Seq[entity.Grant] {
+	return func(yield func(entity.Grant) bool) {
+		for exists := true; exists && yield(g); {
+			g, exists = t.FindGrant(g.GetParentID())
+		}
+	}
+}
+
+// IsHeldBy reports whether subject holds g or one of its ancestors, or has delegated one of them from a group's grant.
+func (t GrantTable) IsHeldBy(g entity.Grant, subject string) bool {
+	for link := range t.WalkChain(g) {
+		if link.Subject == subject || len(link.PathKeys) > 0 && len(link.RequestKey) == 0 && link.Issuer == subject {
+			return true
+		}
+	}
+	return false
+}
+
+// CanSeeGrant shows an auditor every grant, an issuer those in its scopes, and anyone their own and those delegated from them.
+func (t GrantTable) CanSeeGrant(caller *wire.Caller, g entity.Grant) bool {
+	policy := t.Summary.Access
+	return policy.HasRole(caller, access.RoleAuditor) || policy.CoversScope(caller, access.RoleIssuer, g.GetPattern()) ||
+		t.IsHeldBy(g, caller.GetSubject())
+}
+
+// FindPermittedGrant returns the grant that the request field names, if
+// isPermitted accepts it. A caller that may not read all grants gets the same
+// refusal for a missing grant as for someone else's.
+func (t GrantTable) FindPermittedGrant(
+	caller *wire.Caller,
+	field, text string,
+	isPermitted func(entity.Grant) bool,
+) (entity.Grant, *apierror.Error) {
+	id, failure := validation.ParseGrantID(field, text)
+	if failure != nil {
+		return entity.Grant{}, failure
+	}
+	result, exists := t.FindGrant(id)
+	switch {
+	case exists && isPermitted(result):
+		return result, nil
+	case !t.Summary.Access.HasRole(caller, access.RoleAuditor):
+		failure = apierror.NewForField(apierror.PermissionDenied, field, "grant %s does not exist or does not belong to %s", id,
+			model.Quote(caller.GetSubject()))
+	case exists:
+		failure = apierror.NewForField(
+			apierror.PermissionDenied,
+			field,
+			"grant %s belongs to %s, not to %s",
+			id,
+			entity.QuoteGrantee(result.Subject),
+			model.Quote(caller.GetSubject()),
+		)
+	default:
+		failure = apierror.NewForField(apierror.GrantNotFound, field,
+			"grant %s does not exist, or expired more than %s ago, or was revoked that long ago", id, model.RetryWindow)
+	}
+	return entity.Grant{}, failure
+}
+
+// FindStoredRecord is FindRecord, but also returns a hidden root, and a record that is not yet reclaimed.
+func (t GrantTable) FindStoredRecord(id model.ID) (entity.Grant, bool) {
+	result := entity.Grant{ID: id, StoredGrant: &wire.StoredGrant{}}
+	return result, t.getValue(newGrantKey(id), result.StoredGrant)
+}
+
+// GetSubjectRevocation describes the revocation of a subject whose ID has sequence. It is empty for one of format 1.
+func (t GrantTable) GetSubjectRevocation(sequence uint64) *wire.StoredRevocation {
+	revocation := &wire.StoredRevocation{}
+	t.getValue(newRevokerKey(sequence), revocation)
+	return revocation
+}
+
+// ScanExpiries visits, in order, the expiries with keys in [lower, upper).
+func (t GrantTable) ScanExpiries(lower, upper []byte, visit func(expiresAt model.Time, id model.ID) bool) {
+	t.scanRange(lower, upper, func(key, _ []byte) bool { return visit(keyspace.ParseExpiryTime(key), parseTrailingID(key)) })
+}
+
+// newRevokerKey takes the sequence of the ID that ends the key of a subject's revocation.
+func newRevokerKey(sequence uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{keyspace.PrefixRevoker}, sequence)
+}

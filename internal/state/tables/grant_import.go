@@ -1,0 +1,132 @@
+package tables
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/wire"
+)
+
+const importHashLength = 16
+
+var importHorizonKey, reclaimedImportsKey = []byte{keyspace.PrefixMetadata, 'i'}, []byte{keyspace.PrefixMetadata, 'I'}
+
+func newImportPrefix(expiresAt model.Time) []byte {
+	return binary.BigEndian.AppendUint64([]byte{keyspace.PrefixImport}, uint64(max(expiresAt, 0)))
+}
+
+// ImportedRequest is a grant or the addition of a member.
+type ImportedRequest interface {
+	entity.ValidityRequest
+	GetImportOptions() *pb.ImportOptions
+	// GetImportContent returns what identifies the row beside its validity. It ignores the
+	// reason and the order of the actions. The first field is the grantee, and none contains a zero byte.
+	GetImportContent() (delegationDepth uint32, fields []string)
+}
+
+// NewImportKey returns the key that identifies an imported row by its content, and the row's grantee.
+func NewImportKey(request ImportedRequest) (key []byte, grantee string) {
+	delegationDepth, fields := request.GetImportContent()
+	content := binary.BigEndian.AppendUint64(make([]byte, 0, 256), uint64(model.TimeFromProto(request.GetNotBefore())))
+	content = binary.BigEndian.AppendUint32(content, delegationDepth)
+	for _, field := range fields {
+		content = append(append(content, field...), 0)
+	}
+	hash := sha256.Sum256(content)
+	return append(newImportPrefix(model.TimeFromProto(request.GetExpiresAt())), hash[:importHashLength]...), fields[0]
+}
+
+func newRevokedSubjectKey(subject string) []byte {
+	return append([]byte{keyspace.PrefixRevokedSubject}, subject...)
+}
+
+// FindImport returns the record that the import of the row with key created.
+func (v *View) FindImport(key []byte) (model.ID, bool) {
+	stored := &wire.StoredImport{}
+	if !v.getValue(key, stored) {
+		return model.ID{}, false
+	}
+	return model.IDFromKey(stored.GrantKey), true
+}
+
+// PutImport stores that the row with key created the record with id, and raises the import horizon to at least horizon.
+func (t *Transaction) PutImport(key []byte, id model.ID, horizon model.Time) {
+	t.putValue(key, &wire.StoredImport{GrantKey: id.AppendKey(nil)})
+	if imports := t.getImportCache(); horizon > imports.horizon {
+		imports.horizon = horizon
+		t.putValue(importHorizonKey, &wire.StoredImportHorizon{UnixNanos: int64(horizon)})
+	}
+}
+
+// IsImportBlocked reports whether a block from BlockImports applies to subject.
+func (t *Transaction) IsImportBlocked(subject string) bool {
+	return t.getImportCache().hasBlocks && t.getImportHorizon(newRevokedSubjectKey(subject)) > t.Summary.Floor
+}
+
+// GetReclaimedImportHorizon returns the latest expiry whose import keys and blocks a wrong floor may have reclaimed.
+func (t *Transaction) GetReclaimedImportHorizon() model.Time {
+	return t.getImportCache().reclaimedHorizon
+}
+
+// importCache saves two of the three reads of each imported row.
+type importCache struct {
+	horizon, reclaimedHorizon model.Time
+	// hasBlocks is false only if no subject has a block.
+	hasBlocks bool
+}
+
+func (t *Transaction) getImportCache() *importCache {
+	if t.importCache == nil {
+		t.importCache = &importCache{horizon: t.getImportHorizon(importHorizonKey), reclaimedHorizon: t.getImportHorizon(reclaimedImportsKey)}
+		t.scanPrefix([]byte{keyspace.PrefixRevokedSubject}, func(_, _ []byte) bool {
+			t.importCache.hasBlocks = true
+			return false
+		})
+	}
+	return t.importCache
+}
+
+// getImportHorizon returns 0 if key is absent.
+func (t *Transaction) getImportHorizon(key []byte) model.Time {
+	var stored wire.StoredImportHorizon
+	t.getValue(key, &stored)
+	return model.Time(stored.UnixNanos)
+}
+
+// BlockImports keeps unfinished imports from giving grants to subject.
+func (t *Transaction) BlockImports(subject string) {
+	if imports := t.getImportCache(); imports.horizon > t.Summary.Floor {
+		imports.hasBlocks = true
+		t.putValue(newRevokedSubjectKey(subject), &wire.StoredImportHorizon{UnixNanos: int64(imports.horizon)})
+	}
+}
+
+// recordReclaimedImports must precede the lowering of the floor, which lets rows that expire by the old one be imported again.
+func (t *Transaction) recordReclaimedImports() {
+	imports := t.getImportCache()
+	if expiresAt := min(imports.horizon, t.Summary.Floor); expiresAt > imports.reclaimedHorizon {
+		t.putValue(reclaimedImportsKey, &wire.StoredImportHorizon{UnixNanos: int64(expiresAt)})
+	}
+}
+
+// deleteImportKeys deletes the keys and blocks that can no longer affect a write.
+func (s sweeper) deleteImportKeys() {
+	reclaimTime := model.GetReclaimTime(s.Summary.Floor)
+	s.deleteOccupiedRange([]byte{keyspace.PrefixImport}, newImportPrefix(reclaimTime))
+	// No block is later than the horizon.
+	if s.getImportCache().horizon <= reclaimTime {
+		s.deleteOccupiedRange([]byte{keyspace.PrefixRevokedSubject}, []byte{keyspace.PrefixRevokedSubject + 1})
+	}
+}
+
+// deleteOccupiedRange starts at the first key in [lower, upper), so that its range tombstones do not pile up.
+func (s sweeper) deleteOccupiedRange(lower, upper []byte) {
+	s.scanRange(lower, upper, func(first, _ []byte) bool {
+		s.batch.DeleteRange(first, upper)
+		return false
+	})
+}

@@ -1,0 +1,70 @@
+package tables
+
+import (
+	"time"
+
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/wire"
+)
+
+// AddRoot stores an entitlement's root or a group's root. Neither is listed while it is live.
+func (t *Transaction) AddRoot(root entity.Grant) {
+	t.putValue(newGrantKey(root.ID), root.StoredGrant)
+	t.Index.Add(root.ToRecord())
+}
+
+// RevokeRoot ends the grants that depend on root, none of which lasts longer than longestTTL.
+// The root then ends with the last of them, and is reclaimed like one.
+func (t *Transaction) RevokeRoot(root entity.Grant, longestTTL time.Duration, revocation *wire.StoredRevocation) {
+	end := t.Summary.Floor.Add(longestTTL)
+	root.ExpiresAtUnixNanos = int64(end)
+	root.RevokedIndex = t.Summary.Index
+	root.Revocation = revocation
+	t.putValue(newGrantKey(root.ID), root.StoredGrant)
+	t.putKey(
+		newListingKey(
+			keyspace.ChooseBucket(t.Summary.Floor, end),
+			keyspace.NewListing(keyspace.ListingBySubject, entity.EntitlementRootSubject),
+			root.ID,
+		),
+	)
+	t.schedulePurge(&wire.StoredPurgeFrame{IdKey: root.ID.AppendKey(nil), IsEntitlement: true})
+	t.Index.Revoke(root.ID, t.Summary.Index)
+}
+
+// newGroupRoot returns a hidden record that is on the path of every elevation through group.
+// Deleting a group revokes none of its members' memberships, so it revokes the root.
+func newGroupRoot(id model.ID, group string) entity.Grant {
+	return entity.Grant{
+		ID: id,
+		StoredGrant: &wire.StoredGrant{
+			Subject:            entity.EntitlementRootSubject,
+			ExpiresAtUnixNanos: int64(entity.MaxGrantTime),
+			AnchoredGroup:      group,
+		},
+	}
+}
+
+func newGroupRootKey(group string) []byte { return []byte(string(keyspace.PrefixGroupRoot) + group) }
+
+// GetRootID returns the zero ID for a group through which nobody has been elevated.
+func (t GroupTable) GetRootID(group string) model.ID {
+	var stored wire.StoredGroupAnchor
+	t.getValue(newGroupRootKey(group), &stored)
+	return entity.ParseOptionalID(stored.IdKey)
+}
+
+// AddGroupRoot stores the root of a group that has none.
+func (t *Transaction) AddGroupRoot(id model.ID, group string) {
+	t.putValue(newGroupRootKey(group), &wire.StoredGroupAnchor{IdKey: id.AppendKey(nil)})
+	t.AddRoot(newGroupRoot(id, group))
+}
+
+// RevokeGroupRoot ends every elevation through group.
+func (t *Transaction) RevokeGroupRoot(group string, revocation *wire.StoredRevocation) {
+	if id := t.Groups.GetRootID(group); !id.IsZero() {
+		t.RevokeRoot(newGroupRoot(id, group), entity.MaxMaxTTL, revocation)
+	}
+}

@@ -1,0 +1,106 @@
+package tables
+
+import (
+	"slices"
+	"strings"
+
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/metering"
+	"polaris.example/grantd/internal/wire"
+)
+
+// A check probes once for each shape of a grantee's patterns with wildcards, so their number is limited.
+// Delegations have a lower limit, so that they cannot use up what a root grant or an access request needs.
+const (
+	MaxIssuedShapeCount    = 128
+	MaxDelegatedShapeCount = 64
+)
+
+// MaxShapeCountPerIssuer keeps one delegator or scoped issuer from using up the shapes of another subject.
+const MaxShapeCountPerIssuer = 16
+
+func newShapesKey(l keyspace.Listing) []byte { return append([]byte{keyspace.PrefixShapes}, l[1:]...) }
+
+// getShapes returns the shapes that a grantee's retained grants may have.
+func (t GrantTable) getShapes(l keyspace.Listing) *wire.StoredShapes {
+	stored := &wire.StoredShapes{}
+	ended := keyspace.GetLastEndedBucket(t.Summary.Floor.Add(-model.RetryWindow))
+	t.getValue(newShapesKey(l), stored)
+	stored.Shapes = slices.DeleteFunc(
+		stored.Shapes,
+		func(shape *wire.StoredShapes_Shape) bool { return keyspace.Bucket(shape.Bucket) <= ended },
+	)
+	return stored
+}
+
+// findOrAddShape returns the element for pattern. A new one has the bucket 0.
+func findOrAddShape(stored *wire.StoredShapes, pattern model.Pattern) *wire.StoredShapes_Shape {
+	shape := pattern.GetShape()
+	for _, other := range stored.Shapes {
+		if other.Wildcards == shape.Wildcards && other.SegmentCount == uint32(shape.SegmentCount) && other.Subtree == shape.IsSubtree {
+			return other
+		}
+	}
+	added := &wire.StoredShapes_Shape{Wildcards: shape.Wildcards, SegmentCount: uint32(shape.SegmentCount), Subtree: shape.IsSubtree}
+	stored.Shapes = append(stored.Shapes, added)
+	return added
+}
+
+// CheckShape refuses a pattern whose shape is new to a grantee that has maxCount.
+func (t GrantTable) CheckShape(grantee string, pattern model.Pattern, maxCount int) *apierror.Error {
+	if !pattern.HasWildcards {
+		return nil
+	}
+	stored := t.getShapes(keyspace.NewListing(keyspace.ListingOfShapes, grantee))
+	if len(stored.Shapes) < maxCount || findOrAddShape(stored, pattern).Bucket != 0 {
+		return nil
+	}
+	return apierror.NewForField(apierror.LimitExceeded, "resource",
+		`%s would be a new shape (the number of segments and the positions of "*") for %s, whose grants have the limit of %d shapes`,
+		model.Quote(pattern.Text), entity.QuoteGrantee(grantee), maxCount)
+}
+
+// CheckIssuerShape refuses a pattern whose shape is new to a grantee that has MaxShapeCountPerIssuer from the caller. An admin is exempt.
+func (t GrantTable) CheckIssuerShape(caller *wire.Caller, grantee string, pattern model.Pattern) *apierror.Error {
+	if !pattern.HasWildcards || t.Summary.Access.HasRole(caller, access.RoleAdmin) {
+		return nil
+	}
+	stored, shapeCount := t.getShapes(keyspace.NewListing(keyspace.ListingOfShapes, grantee)), 0
+	for _, shape := range stored.Shapes {
+		if shape.Issuer == caller.GetSubject() {
+			shapeCount++
+		}
+	}
+	if shapeCount < MaxShapeCountPerIssuer || findOrAddShape(stored, pattern).Bucket != 0 {
+		return nil
+	}
+	return apierror.NewForField(apierror.LimitExceeded, "resource",
+		`%s would be a new shape (the number of segments and the positions of "*") for %s, which has the limit of %d shapes from %s`,
+		model.Quote(pattern.Text), entity.QuoteGrantee(grantee), MaxShapeCountPerIssuer, model.Quote(caller.GetSubject()))
+}
+
+// recordShape counts the shape of a grant for as long as its bucket is retained.
+func (t *Transaction) recordShape(g entity.Grant) {
+	if !g.HasWildcards {
+		return
+	}
+	t.Meter.CountSteps(metering.StepsPerSegment * strings.Count(g.Resource, "/"))
+	l := keyspace.NewListing(keyspace.ListingOfShapes, g.Subject)
+	stored := t.Grants.getShapes(l)
+	if shape := findOrAddShape(stored, g.GetPattern()); shape.Bucket < g.Bucket {
+		shape.Bucket, shape.Issuer = g.Bucket, g.Issuer
+		t.putValue(newShapesKey(l), stored)
+		t.putKey(newListingKey(keyspace.Bucket(g.Bucket), l, model.ID{}))
+	}
+}
+
+// deleteEndedShapes deletes a grantee's shapes unless one is still retained.
+func (s sweeper) deleteEndedShapes(l keyspace.Listing) {
+	if len(s.Grants.getShapes(l).Shapes) == 0 {
+		s.deleteKey(newShapesKey(l))
+	}
+}

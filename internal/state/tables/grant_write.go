@@ -1,0 +1,68 @@
+package tables
+
+import (
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/wire"
+)
+
+// AddRecord creates a grant or a membership.
+func (t *Transaction) AddRecord(created entity.Grant) {
+	t.putRecord(created)
+	t.Index.Add(created.ToRecord())
+}
+
+// putRecord stores g with the keys that depend on its expiry.
+func (t *Transaction) putRecord(g entity.Grant) {
+	expiresAt := g.GetValidity().ExpiresAt
+	b := keyspace.ChooseBucket(t.Summary.Floor, expiresAt)
+	if t.HasFormat2() {
+		g.Bucket = uint64(b)
+	}
+	t.putValue(newGrantKey(g.ID), g.StoredGrant)
+	g.VisitListings(func(l keyspace.Listing) { t.putKey(newListingKey(b, l, g.ID)) })
+	t.putKey(keyspace.NewExpiryKey(expiresAt, g.ID))
+	t.recordShape(g)
+}
+
+// unlistGrant deletes the keys that putRecord added beside the value.
+func (t *Transaction) unlistGrant(g entity.Grant) {
+	expiresAt, buckets := g.GetValidity().ExpiresAt, []keyspace.Bucket{keyspace.Bucket(g.Bucket)}
+	if g.Bucket == 0 {
+		buckets = keyspace.ListPossibleBuckets(expiresAt)
+	}
+	for _, b := range buckets {
+		g.VisitListings(func(l keyspace.Listing) { t.deleteKey(newListingKey(b, l, g.ID)) })
+	}
+	t.deleteKey(keyspace.NewExpiryKey(expiresAt, g.ID))
+}
+
+// RenewRecord moves the end of a grant or a membership to a later time.
+func (t *Transaction) RenewRecord(target entity.Grant, expiresAt model.Time) {
+	t.unlistGrant(target)
+	target.ExpiresAtUnixNanos = int64(expiresAt)
+	target.RenewedIndex = t.Summary.Index
+	target.RenewedUnixNanos = int64(t.Summary.Floor)
+	t.putRecord(target)
+	t.Index.Renew(target.ID, t.Summary.Index, expiresAt)
+}
+
+// RevokeRecord ends a grant or a membership that is not yet revoked.
+func (t *Transaction) RevokeRecord(target entity.Grant, revocation *wire.StoredRevocation) {
+	target.RevokedIndex, target.Revocation = t.Summary.Index, revocation
+	t.putValue(newGrantKey(target.ID), target.StoredGrant)
+	t.schedulePurge(&wire.StoredPurgeFrame{IdKey: target.ID.AppendKey(nil)})
+	t.Index.Revoke(target.ID, t.Summary.Index)
+}
+
+// RevokeGrantee ends the grants and memberships that a subject or a group's key has at the position of through.
+func (t *Transaction) RevokeGrantee(grantee string, through model.ID, revocation *wire.StoredRevocation) {
+	key := newSubjectRevocationKey(keyspace.GetLastEndedBucket(t.Summary.Floor), through)
+	t.putValue(key, &wire.StoredSubjectRevocation{Subject: grantee, Index: t.Summary.Index})
+	t.schedulePurge(&wire.StoredPurgeFrame{IdKey: through.AppendKey(nil), Holder: grantee})
+	if revocation != nil {
+		t.putValue(newRevokerKey(through.GetSequence()), revocation)
+	}
+	t.Index.RevokeSubject(grantee, t.Summary.Index, through)
+}

@@ -1,0 +1,84 @@
+package tables
+
+import (
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/validation"
+	"polaris.example/grantd/internal/wire"
+)
+
+// GroupTable reads groups, and follows memberships in the check index.
+type GroupTable struct{ *View }
+
+func newGroupKey(name string) []byte { return []byte(string(keyspace.PrefixGroup) + name) }
+
+// GetGroup returns an empty value for a name that no group has had.
+func (t GroupTable) GetGroup(name string) *pb.Group {
+	group := &pb.Group{}
+	t.getValue(newGroupKey(name), group)
+	return group
+}
+
+// FindLiveGroup returns the group that the request's field names, and a refusal if it does not exist or is deleted.
+func (t GroupTable) FindLiveGroup(field, name string) (*pb.Group, *apierror.Error) {
+	switch group := t.GetGroup(name); {
+	case group.CreatedIndex == 0:
+		return group, apierror.NewForField(apierror.NotFound, field, "there is no group %s", model.Quote(name))
+	case group.DeletedIndex != 0:
+		return group, apierror.NewForField(apierror.NotFound, field, "group %s was deleted at index %d", model.Quote(name), group.DeletedIndex)
+	default:
+		return group, nil
+	}
+}
+
+// IsAdministrator reports whether caller is an admin, or one of the administrators of group.
+func (t GroupTable) IsAdministrator(caller *wire.Caller, group *pb.Group) bool {
+	return t.Summary.Access.HasRole(caller, access.RoleAdmin) || t.IsListedAdministrator(caller, group)
+}
+
+// RequireAdministrator tells only an administrator whether the group exists.
+func (t GroupTable) RequireAdministrator(caller *wire.Caller, field, name string) *apierror.Error {
+	group, refusal := t.FindLiveGroup(field, name)
+	if !t.IsAdministrator(caller, group) {
+		return apierror.NewForField(apierror.PermissionDenied, field,
+			"group %s does not exist, or %s is not one of its administrators", model.Quote(name), model.Quote(caller.GetSubject()))
+	}
+	return refusal
+}
+
+// AuthorizeMembership accepts a caller that may add a member to group. Nesting lets the
+// administrators of memberGroup choose members of group, so it needs an administrator of both.
+func (t GroupTable) AuthorizeMembership(caller *wire.Caller, group, memberGroup string) *apierror.Error {
+	if refusal := t.RequireAdministrator(caller, validation.GroupField, group); refusal != nil || memberGroup == "" {
+		return refusal
+	}
+	return t.RequireAdministrator(caller, validation.MemberGroupField, memberGroup)
+}
+
+// FindPath returns memberships that lead from member, a result of JoinGrantee, to group throughout interval.
+func (t GroupTable) FindPath(member, group string, interval model.Interval) (model.Path, bool) {
+	return t.Graph.FindPath(member, group, t.Summary.GetHorizon(), interval)
+}
+
+// FindPathAtFloor is FindPath for a caller without a clock.
+func (t GroupTable) FindPathAtFloor(member, group string) (model.Path, bool) {
+	return t.FindPath(member, group, model.Interval{Earliest: t.Summary.Floor, Latest: t.Summary.Floor})
+}
+
+// ScanGroups visits the group with name or, if that is empty, the groups whose names follow after. It includes deleted ones.
+func (t GroupTable) ScanGroups(name, after string, visit func(*pb.Group) bool) {
+	lower, upper := getKeyAfter(newGroupKey(after)), []byte{keyspace.PrefixGroup + 1}
+	if name != "" {
+		lower, upper = newGroupKey(name), getKeyAfter(newGroupKey(name))
+	}
+	t.scanRange(lower, upper, func(key, value []byte) bool {
+		group := &pb.Group{}
+		return t.decodeValue(key, value, group) && visit(group)
+	})
+}
+
+// PutGroup creates or replaces a group.
+func (t *Transaction) PutGroup(group *pb.Group) { t.putValue(newGroupKey(group.Name), group) }

@@ -1,0 +1,80 @@
+package tables_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/kv"
+	"polaris.example/grantd/internal/state/statetest"
+	"polaris.example/grantd/internal/state/tables"
+)
+
+// estimatingStore multiplies the size estimates of a store.
+type estimatingStore struct {
+	kv.Store
+	factor uint64
+}
+
+func (s estimatingStore) EstimateSize(lower, upper []byte) (uint64, error) {
+	size, err := s.Store.EstimateSize(lower, upper)
+	return size * s.factor, err
+}
+
+// Each entry renews a key of the earlier ones and is followed by a delegation,
+// so the decisions depend on the order in which the ranges enter the index.
+func TestOpenGivesTheSameDecisionsForAnySizeEstimate(t *testing.T) {
+	const entryCount, subjectCount = 40, 200
+	// These subjects exceed maxLoadBatchBytes if all grants are in one range.
+	getSubject := func(number int) string { return fmt.Sprint(strings.Repeat("s", 500), number) }
+	f := statetest.NewFixture(t)
+	for entry := range entryCount {
+		writes := make([]*pb.Write, subjectCount)
+		for number := range writes {
+			writes[number] = f.NewGrant(getSubject(number), time.Hour)
+			request := writes[number].GetGrant()
+			request.Actions = []string{"admin", "read", "write"}[f.Random.IntN(3):]
+			request.DelegationDepth = 1
+		}
+		parent := f.ApplyWrites("admin", writes...)[entry].Grant
+		delegation := f.NewDelegation(parent, getSubject(subjectCount+entry))
+		delegation.GetDelegate().Actions = parent.Actions
+		f.ExpectWrite(parent.Subject, delegation, statetest.Succeeded)
+		if entry%3 == 0 {
+			f.ExpectWrite("admin", f.NewRevoke(parent), statetest.Succeeded)
+		}
+	}
+	decideAll := func() (decisions []model.Decision) {
+		for number := range subjectCount + entryCount {
+			decisions = append(decisions, f.DecideCheck(getSubject(number), "docs/a"))
+		}
+		return decisions
+	}
+	store := f.Store
+	expectedSize := f.Machine.GetIndex().GetSize()
+	expected := decideAll()
+	for _, factor := range []uint64{0, 1, 1000} {
+		f.Store = estimatingStore{store, factor}
+		f.ReopenMachine(state.Options{})
+		testutil.RequireEqual(t, "index size", f.Machine.GetIndex().GetSize(), expectedSize)
+		for number, decision := range decideAll() {
+			testutil.RequireEqual(t, fmt.Sprintf("decision %d with factor %d", number, factor), decision, expected[number])
+		}
+	}
+}
+
+func TestOpenReportsAGrantThatDoesNotDecode(t *testing.T) {
+	f := statetest.NewFixture(t)
+	batch := f.Store.NewBatch()
+	batch.Set(tables.NewGrantKey(model.NewID(1, 1, [16]byte{})), []byte{byte(tables.SubjectTag), 5, 'a'})
+	testutil.RequireNoError(t, batch.Commit(false))
+	if _, err := state.Open(f.Store, state.Options{}); !errors.Is(err, kv.ErrCorrupt) {
+		t.Fatalf("Open returned %v, expected kv.ErrCorrupt", err)
+	}
+}

@@ -1,0 +1,106 @@
+package tables
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+	"strings"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/wire"
+)
+
+// operationsPerGeneration exceeds the writes that can overtake one between its caller and the log.
+const operationsPerGeneration = 1 << 15
+
+// recentOperations shows that a new operation ID has no stored outcome, which a read of the store would search
+// every level for. IDs grow with time, so the latest ones suffice. It changes no result, and is not replicated.
+type recentOperations struct {
+	// generations, the newer first, have every ID above watermark that has an outcome.
+	watermark   keyspace.OperationID
+	generations [2]operationGeneration
+}
+
+type operationGeneration struct {
+	hashes map[uint64]struct{}
+	maxID  keyspace.OperationID
+}
+
+func newRecentOperations() *recentOperations {
+	recent := &recentOperations{}
+	for position := range recent.generations {
+		recent.generations[position].hashes = map[uint64]struct{}{}
+	}
+	return recent
+}
+
+func (l loader) loadRecentOperations() *recentOperations {
+	recent := newRecentOperations()
+	l.SetError(l.reader.ScanReverse([]byte{keyspace.PrefixOutcome}, []byte{keyspace.PrefixOutcome + 1}, func(key, _ []byte) bool {
+		copy(recent.watermark[:], key[1:])
+		return false
+	}))
+	return recent
+}
+
+func (r *recentOperations) addID(id keyspace.OperationID) {
+	newer, older := &r.generations[0], &r.generations[1]
+	if len(newer.hashes) == operationsPerGeneration {
+		if older.maxID.IsAfter(r.watermark) {
+			r.watermark = older.maxID
+		}
+		clear(older.hashes)
+		*newer, *older = *older, *newer
+	}
+	newer.hashes[id.GetHash()] = struct{}{}
+	if id.IsAfter(newer.maxID) {
+		newer.maxID = id
+	}
+}
+
+func (r *recentOperations) mayHaveOutcome(id keyspace.OperationID) bool {
+	_, isInNewer := r.generations[0].hashes[id.GetHash()]
+	_, isInOlder := r.generations[1].hashes[id.GetHash()]
+	return isInNewer || isInOlder || !id.IsAfter(r.watermark)
+}
+
+// PutOutcome is the only way to store an outcome.
+func (t *Transaction) PutOutcome(id keyspace.OperationID, caller string, outcome *wire.StoredOutcome) {
+	t.database.recentOperations.addID(id)
+	t.putValue(newOutcomeKey(id, caller), outcome)
+}
+
+// GetOutcome returns nil if caller has not used id.
+func (t *Transaction) GetOutcome(id keyspace.OperationID, caller string) *wire.StoredOutcome {
+	if !t.database.recentOperations.mayHaveOutcome(id) {
+		return nil
+	}
+	recorded := &wire.StoredOutcome{}
+	if !t.getValue(newOutcomeKey(id, caller), recorded) {
+		return nil
+	}
+	return recorded
+}
+
+// ListClosedIDs returns the ranges of operation IDs that a lowered floor has closed. The caller must not modify them.
+func (s *Summary) ListClosedIDs() []*wire.StoredClosedIDs { return s.closedIDs }
+
+// AddClosedIDs closes a range of operation IDs permanently.
+func (t *Transaction) AddClosedIDs(closed *wire.StoredClosedIDs) {
+	t.Summary.closedIDs = append(slices.Clip(t.Summary.closedIDs), closed)
+}
+
+// requestHashLength suffices because only a caller's own requests are compared.
+const requestHashLength = 16
+
+// HashRequest ignores the letter case of id, the operation ID of write. A Write has no map
+// fields, so its encoding is deterministic.
+func (t *Transaction) HashRequest(write *pb.Write, id string) []byte {
+	encoded := t.encodeValue(write)
+	if lowercaseID := strings.ToLower(id); id != lowercaseID {
+		encoded = bytes.Replace(encoded, []byte(id), []byte(lowercaseID), 1)
+	}
+	hash := sha256.Sum256(encoded)
+	return t.copyBytes(hash[:requestHashLength])
+}

@@ -1,0 +1,211 @@
+package tables
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/validation"
+	"polaris.example/grantd/internal/wire"
+)
+
+// Provisioned entries hold what an identity provider has sent. Beside the entries, format 3 stores the keys below.
+// journal/scim.md has the alternatives.
+//
+//	D a group                  wire.StoredAdminsChange
+//	D g entry_id               wire.StoredAssignments
+//	D m group 0x00 entry_id    empty: an assignment
+//	D s subject                wire.StoredSubjectHistory
+//	D x external_id            wire.StoredSuspendedUser
+const (
+	infixAdminsChange   = 'a'
+	infixAssignments    = 'g'
+	infixAssignment     = 'm'
+	infixSubjectHistory = 's'
+	infixSuspendedUser  = 'x'
+)
+
+// maxEntryCount applies to each kind. It also bounds the keys that one page skips.
+const maxEntryCount = 250_000
+
+func newProvisioningKey(infix byte, name string) []byte {
+	return append([]byte{keyspace.PrefixProvisioning, infix}, name...)
+}
+
+func newEntryCountKey(kind pb.DirectoryEntry_Kind) []byte {
+	return []byte{keyspace.PrefixProvisioning, byte(kind)}
+}
+
+func newEntryKey(kind pb.DirectoryEntry_Kind, attribute pb.DirectoryEntry_Attribute, value string) []byte {
+	if attribute == pb.DirectoryEntry_NAME {
+		value = lowercaseASCII(value)
+	}
+	return append([]byte{keyspace.PrefixProvisioning, byte(kind), byte(attribute)}, value...)
+}
+
+// lowercaseASCII does not depend on the Unicode tables, which can differ between the releases in one cluster.
+func lowercaseASCII(text string) string {
+	return strings.Map(func(character rune) rune {
+		if 'A' <= character && character <= 'Z' {
+			return character - 'A' + 'a'
+		}
+		return character
+	}, text)
+}
+
+// listEntryKeys returns the keys that each hold a copy of entry.
+func listEntryKeys(entry *pb.DirectoryEntry) (keys [][]byte) {
+	for attribute, value := range []string{
+		pb.DirectoryEntry_ENTRY_ID: entry.EntryId, pb.DirectoryEntry_NAME: entry.Name,
+		pb.DirectoryEntry_EXTERNAL_ID: entry.ExternalId, pb.DirectoryEntry_TARGET: entry.Target,
+	} {
+		if value != "" {
+			keys = append(keys, newEntryKey(entry.Kind, pb.DirectoryEntry_Attribute(attribute), value))
+		}
+	}
+	return keys
+}
+
+// EntryTable reads the entries of one kind.
+type EntryTable struct {
+	*View
+	kind pb.DirectoryEntry_Kind
+}
+
+// GetEntryTable returns the provisioned entries of kind.
+func (v *View) GetEntryTable(kind pb.DirectoryEntry_Kind) EntryTable {
+	return EntryTable{v, kind}
+}
+
+// GetUserTable returns the provisioned users.
+func (v *View) GetUserTable() EntryTable { return EntryTable{v, pb.DirectoryEntry_USER} }
+
+// GetEntry returns an empty value, whose revision is 0, if none matches.
+func (t EntryTable) GetEntry(attribute pb.DirectoryEntry_Attribute, value string) *pb.DirectoryEntry {
+	entry := &pb.DirectoryEntry{}
+	t.getValue(newEntryKey(t.kind, attribute, value), entry)
+	return entry
+}
+
+func (t EntryTable) getEntryCount() uint32 {
+	var size wire.StoredDirectorySize
+	t.getValue(newEntryCountKey(t.kind), &size)
+	return size.EntryCount
+}
+
+// FindEntry returns a refusal if there is no entry with the ID that the request's field holds.
+func (t EntryTable) FindEntry(field, id string) (*pb.DirectoryEntry, *apierror.Error) {
+	entry := t.GetEntry(pb.DirectoryEntry_ENTRY_ID, id)
+	if entry.Revision == 0 {
+		return entry, apierror.NewForField(apierror.NotFound, field, "the directory has no %s with the entry_id %s", t.kind, model.Quote(id))
+	}
+	return entry, nil
+}
+
+// PutProvisionedEntry replaces previous, whose revision is 0 for a new entry, and sets the revision of entry.
+func (t *Transaction) PutProvisionedEntry(previous, entry *pb.DirectoryEntry) {
+	if previous.Revision == 0 {
+		entryCount := t.GetEntryTable(entry.Kind).getEntryCount()
+		t.putValue(newEntryCountKey(entry.Kind), &wire.StoredDirectorySize{EntryCount: entryCount + 1})
+	}
+	entry.Revision = previous.Revision + 1
+	for _, key := range listEntryKeys(previous) {
+		t.deleteValue(key)
+	}
+	for _, key := range listEntryKeys(entry) {
+		t.putValue(key, entry)
+	}
+}
+
+// DeleteProvisionedEntry also deletes a user's assignments, and records that its subject is free.
+func (t *Transaction) DeleteProvisionedEntry(entry *pb.DirectoryEntry) {
+	for _, key := range listEntryKeys(entry) {
+		t.deleteValue(key)
+	}
+	entryCount := t.GetEntryTable(entry.Kind).getEntryCount()
+	t.putValue(newEntryCountKey(entry.Kind), &wire.StoredDirectorySize{EntryCount: entryCount - 1})
+	if entry.Kind == pb.DirectoryEntry_USER {
+		t.deleteAssignments(entry.EntryId)
+		t.recordDeletion(entry)
+	}
+}
+
+// CheckEntry refuses a lost update, a duplicate attribute, and an entry beyond the limit.
+func (t EntryTable) CheckEntry(previous, entry *pb.DirectoryEntry) *apierror.Error {
+	if entry.Revision != previous.Revision {
+		return apierror.NewForField(apierror.FailedPrecondition, "entry.revision",
+			"is %d, expected %d; read the entry again and repeat the change", entry.Revision, previous.Revision)
+	}
+	for _, key := range listEntryKeys(entry) {
+		if other := (&pb.DirectoryEntry{}); t.getValue(key, other) && other.EntryId != entry.EntryId {
+			return apierror.NewForField(apierror.FailedPrecondition, "entry",
+				"has the name, external_id or target of %s, whose entry_id is %s", model.Quote(other.Name), model.Quote(other.EntryId))
+		}
+	}
+	if previous.Revision == 0 && t.getEntryCount() >= maxEntryCount {
+		return apierror.NewForField(apierror.LimitExceeded, "entry", "the directory has the limit of %d of its kind", maxEntryCount)
+	}
+	return nil
+}
+
+// ChooseGroupName appends the log index to the name of a deleted stored group, or of one whose entry has been renamed.
+// Entitlements and scripts can still refer to that name, and must not reach the new group.
+func (t EntryTable) ChooseGroupName(name string) string {
+	if t.Groups.GetGroup(name).DeletedIndex == 0 && t.GetEntry(pb.DirectoryEntry_TARGET, name).Revision == 0 {
+		return name
+	}
+	suffix := "~" + strconv.FormatUint(t.Summary.Index, 10)
+	return strings.ToValidUTF8(name[:min(len(name), validation.MaxStoredNameBytes-len(suffix))], "") + suffix
+}
+
+// ListAllEntries returns one page of all entries, sorted by entry_id.
+func (t EntryTable) ListAllEntries(request *pb.ListDirectoryEntriesRequest, pageSize int) *pb.ListDirectoryEntriesResponse {
+	response := &pb.ListDirectoryEntriesResponse{TotalCount: t.getEntryCount()}
+	var skippedCount uint32
+	t.scanPrefix(newEntryKey(t.kind, pb.DirectoryEntry_ENTRY_ID, ""), func(key, value []byte) bool {
+		if skippedCount < request.Offset {
+			skippedCount++
+			return true
+		}
+		entry := &pb.DirectoryEntry{}
+		t.decodeValue(key, value, entry)
+		response.Entries = append(response.Entries, entry)
+		return len(response.Entries) < pageSize
+	})
+	return response
+}
+
+// ListEntriesByValue returns one page of the entries that have one of the request's values, in the order of those.
+func (t EntryTable) ListEntriesByValue(request *pb.ListDirectoryEntriesRequest, pageSize int) *pb.ListDirectoryEntriesResponse {
+	response := &pb.ListDirectoryEntriesResponse{}
+	for _, value := range request.Values {
+		entry := t.GetEntry(request.Attribute, value)
+		if entry.Revision == 0 || request.AssignedGroup != "" && !slices.Contains(t.GetAssignments(entry.EntryId).Groups, request.AssignedGroup) {
+			continue
+		}
+		response.TotalCount++
+		if response.TotalCount > request.Offset && len(response.Entries) < pageSize {
+			response.Entries = append(response.Entries, entry)
+		}
+	}
+	return response
+}
+
+// ListAssignedEntries returns one page of the users that are assigned to the request's group, sorted by entry_id.
+func (t EntryTable) ListAssignedEntries(request *pb.ListDirectoryEntriesRequest, pageSize int) *pb.ListDirectoryEntriesResponse {
+	response := &pb.ListDirectoryEntriesResponse{}
+	prefix := newAssignmentKey(request.AssignedGroup, "")
+	t.scanRange(getKeyAfter(newAssignmentKey(request.AssignedGroup, request.AfterEntryId)), getPrefixEnd(prefix), func(key, _ []byte) bool {
+		// The keys of a deleted group remain until its purge, and can outlast their users.
+		if entry := t.GetEntry(pb.DirectoryEntry_ENTRY_ID, string(key[len(prefix):])); entry.Revision != 0 {
+			response.Entries = append(response.Entries, entry)
+			response.TotalCount++
+		}
+		return len(response.Entries) < pageSize
+	})
+	return response
+}

@@ -1,0 +1,72 @@
+package tables
+
+import (
+	"slices"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/wire"
+)
+
+// An assignment is the provider's statement that a user, by its entry_id, belongs to a stored group. It gives no access and outlasts
+// suspensions and renames. Apply cannot scan, so it reads each user's list; queries scan the keys of a group.
+
+func newAssignmentKey(group, userID string) []byte {
+	return newProvisioningKey(infixAssignment, group+"\x00"+userID)
+}
+
+// GetAssignments returns an empty value for a user without assignments.
+func (v *View) GetAssignments(userID string) *wire.StoredAssignments {
+	assignments := &wire.StoredAssignments{}
+	v.getValue(newProvisioningKey(infixAssignments, userID), assignments)
+	return assignments
+}
+
+// PutAssignments replaces the list of a user. A new element also needs IndexAssignment.
+func (t *Transaction) PutAssignments(userID string, assignments *wire.StoredAssignments) {
+	t.putValue(newProvisioningKey(infixAssignments, userID), assignments)
+}
+
+// IndexAssignment lets queries find a user by group. It accompanies PutAssignments.
+func (t *Transaction) IndexAssignment(group, userID string) {
+	t.putKey(newAssignmentKey(group, userID))
+}
+
+// RemoveAssignment accompanies every removal of a member, so that no later activation undoes it.
+func (t *Transaction) RemoveAssignment(subject, group string) (isRemoved bool) {
+	user := t.GetUserTable().GetEntry(pb.DirectoryEntry_TARGET, subject)
+	if user.Revision == 0 {
+		return false
+	}
+	assignments := t.GetAssignments(user.EntryId)
+	index := slices.Index(assignments.Groups, group)
+	if index < 0 {
+		return false
+	}
+	assignments.Groups = slices.Delete(assignments.Groups, index, index+1)
+	t.PutAssignments(user.EntryId, assignments)
+	t.deleteKey(newAssignmentKey(group, user.EntryId))
+	return true
+}
+
+func (t *Transaction) deleteAssignments(userID string) {
+	if !t.HasFormat3() {
+		return
+	}
+	for _, group := range t.GetAssignments(userID).Groups {
+		t.deleteKey(newAssignmentKey(group, userID))
+	}
+	t.deleteValue(newProvisioningKey(infixAssignments, userID))
+}
+
+// HasProvisionedMembership reports whether the member has a membership in the group that has started and never expires.
+func (t GroupTable) HasProvisionedMembership(targets entity.MemberRequest) bool {
+	return slices.ContainsFunc(
+		t.Graph.ListMemberships(entity.GetMember(targets), targets.GetGroup(), t.Summary.GetHorizon()),
+		func(id model.ID) bool {
+			membership, exists := t.Grants.FindMembership(id)
+			return exists && membership.GetValidity().NotBefore <= t.Summary.Floor && membership.GetValidity().ExpiresAt == entity.MaxGrantTime
+		},
+	)
+}

@@ -1,0 +1,118 @@
+package tables
+
+import (
+	"slices"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/wire"
+)
+
+// GetSubjectHistory returns an empty value for a subject that no user has released.
+func (v *View) GetSubjectHistory(subject string) *wire.StoredSubjectHistory {
+	history := &wire.StoredSubjectHistory{}
+	v.getValue(newProvisioningKey(infixSubjectHistory, subject), history)
+	return history
+}
+
+func decodeReuse(history *wire.StoredSubjectHistory) access.Reuse {
+	return access.Reuse{Index: history.ReusedIndex, Time: model.Time(history.ReusedUnixNanos)}
+}
+
+// PutReuse stores a history whose reuse is new or has moved, and applies it to the access policy.
+func (t *Transaction) PutReuse(subject string, history *wire.StoredSubjectHistory) {
+	t.putValue(newProvisioningKey(infixSubjectHistory, subject), history)
+	t.getMutableAccess().RecordReuse(subject, decodeReuse(history))
+}
+
+func (l loader) loadReuses(policy *access.Policy) {
+	prefix := newProvisioningKey(infixSubjectHistory, "")
+	l.scanPrefix(prefix, func(key, value []byte) bool {
+		var history wire.StoredSubjectHistory
+		isDecoded := l.decodeValue(key, value, &history)
+		if history.ReusedIndex != 0 {
+			policy.RecordReuse(string(key[len(prefix):]), decodeReuse(&history))
+		}
+		return isDecoded
+	})
+}
+
+// ReleaseSubject does nothing for the empty entry that precedes a new user.
+func (t *Transaction) ReleaseSubject(user *pb.DirectoryEntry) {
+	if user.Revision != 0 {
+		history := t.GetSubjectHistory(user.Target)
+		history.FormerEntryId = user.EntryId
+		t.putValue(newProvisioningKey(infixSubjectHistory, user.Target), history)
+	}
+}
+
+// recordDeletion keeps what a later user with the same subject or external ID is judged by.
+func (t *Transaction) recordDeletion(user *pb.DirectoryEntry) {
+	if !t.HasFormat3() {
+		return
+	}
+	t.ReleaseSubject(user)
+	if user.ExternalId != "" && t.IsSuspendedByAdmin(user.Target) {
+		t.putValue(newProvisioningKey(infixSuspendedUser, user.ExternalId), &wire.StoredSuspendedUser{Subject: user.Target})
+	}
+}
+
+// GetSuspendedUserSubject returns the subject of the user with externalID that was deleted during an admin's suspension, or "".
+func (v *View) GetSuspendedUserSubject(externalID string) string {
+	var deleted wire.StoredSuspendedUser
+	v.getValue(newProvisioningKey(infixSuspendedUser, externalID), &deleted)
+	return deleted.Subject
+}
+
+// isFormerAdministrator reports whether subject was reused after it became an administrator of group.
+func (t GroupTable) isFormerAdministrator(subject string, group *pb.Group) bool {
+	reusedIndex := t.Summary.Access.GetReuse(subject).Index
+	if reusedIndex < group.CreatedIndex {
+		return false
+	}
+	var change wire.StoredAdminsChange
+	t.getValue(newProvisioningKey(infixAdminsChange, group.Name), &change)
+	return reusedIndex >= change.Index
+}
+
+// IsListedAdministrator reports whether the administrators of group include caller.
+func (t GroupTable) IsListedAdministrator(caller *wire.Caller, group *pb.Group) bool {
+	subject := caller.GetSubject()
+	return slices.Contains(group.GetAdmins().GetSubjects(), subject) && !t.isFormerAdministrator(subject, group) ||
+		entity.IncludesCaller(&pb.Principals{Groups: group.GetAdmins().GetGroups()}, caller)
+}
+
+// DropFormerAdministrators removes from group, in memory, the subjects that were reused after they became administrators.
+func (t GroupTable) DropFormerAdministrators(group *pb.Group) {
+	if admins := group.Admins; admins != nil {
+		admins.Subjects = slices.DeleteFunc(admins.Subjects, func(subject string) bool { return t.isFormerAdministrator(subject, group) })
+	}
+}
+
+// RecordAdminsChange accompanies the storing of a group that has passed DropFormerAdministrators.
+func (t *Transaction) RecordAdminsChange(group string) {
+	if t.HasFormat3() {
+		t.putValue(newProvisioningKey(infixAdminsChange, group), &wire.StoredAdminsChange{Index: t.Summary.Index})
+	}
+}
+
+// IsIssuedBy reports whether the present user of subject issued g.
+func (t GrantTable) IsIssuedBy(g entity.Grant, subject string) bool {
+	return g.Issuer == subject && !t.Summary.Access.IsBeforeReuse(g.ID, subject)
+}
+
+// IsRequestedBy reports whether the present user of subject made q.
+func (t RequestTable) IsRequestedBy(q entity.Request, subject string) bool {
+	return q.Requester == subject && !t.Summary.Access.IsBeforeReuse(q.ID, subject)
+}
+
+// IsApprovedBy reports whether the present user of subject has approved q.
+func (t RequestTable) IsApprovedBy(q entity.Request, subject string) bool {
+	policy := t.Summary.Access
+	return slices.ContainsFunc(q.Approvals, func(approval *pb.Review) bool {
+		isByFormerUser := policy.IsBeforeReuse(q.ID, subject) && model.TimeFromProto(approval.Time) <= policy.GetReuse(subject).Time
+		return approval.Subject == subject && !isByFormerUser
+	})
+}

@@ -1,0 +1,235 @@
+package tables
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/wire"
+)
+
+// A revoked grant, and everything that ended with it, is purged one retry window after the revocation.
+// Unlike the reclamation of expired grants, that changes results, so it is part of the replicated state:
+// each log entry advances a depth-first traversal by a fixed number of steps. A grant is removed
+// only after its descendants, because the check index derives their revocation from it at a restart.
+const (
+	PurgeDelay = model.RetryWindow + time.Minute
+	// An entry takes BasePurgeStepCount steps, and purgeStepsPerWrite more for each of its writes.
+	BasePurgeStepCount = 128
+	purgeStepsPerWrite = 2
+	// A revocation without a clock is scheduled by a stale floor. When the floor then jumps by more than
+	// maxFloorJump, purging pauses for PurgePause, so that the revocation is released and archived first.
+	maxFloorJump = model.RetryWindow / 2
+	PurgePause   = time.Minute
+)
+
+// purgeProgress is the replicated position of the purge. Its slices are replaced, never modified.
+type purgeProgress struct {
+	// nextKey is the lowest key of the queue, or nil if that is empty.
+	nextKey     []byte
+	pausedUntil model.Time
+	// stack is the path from the revocation that is being purged to the present record, and buckets those that existed at its start.
+	stack   []*wire.StoredPurgeFrame
+	buckets []uint64
+}
+
+func (p *purgeProgress) toStored() *wire.StoredPurge {
+	if p.nextKey == nil && p.pausedUntil == 0 && p.stack == nil {
+		return nil
+	}
+	return &wire.StoredPurge{NextKey: p.nextKey, PausedUntilUnixNanos: int64(p.pausedUntil), Stack: p.stack, Buckets: p.buckets}
+}
+
+func decodePurgeProgress(stored *wire.StoredPurge) purgeProgress {
+	return purgeProgress{stored.GetNextKey(), model.Time(stored.GetPausedUntilUnixNanos()), stored.GetStack(), stored.GetBuckets()}
+}
+
+func (p *purgeProgress) isDue(floor model.Time) bool {
+	return floor >= p.pausedUntil && (p.stack != nil || p.nextKey != nil && parseBucket(p.nextKey) <= keyspace.GetLastEndedBucket(floor))
+}
+
+// IsPurgeDue reports whether the next entry has purge steps to take, and must therefore start a transaction.
+func (s *Summary) IsPurgeDue() bool { return s.purge.isDue(s.Floor) }
+
+func (p *purgeProgress) observeFloor(previous, floor model.Time) {
+	if p.nextKey != nil && floor.Sub(previous) > maxFloorJump {
+		p.pausedUntil = floor.Add(PurgePause)
+	}
+}
+
+// schedulePurge queues the revocation that root describes.
+func (t *Transaction) schedulePurge(root *wire.StoredPurgeFrame) {
+	if !t.HasFormat2() {
+		return
+	}
+	key := append(newBucketPrefix(keyspace.PrefixPurge, keyspace.GetLastEndedBucket(t.Summary.Floor.Add(PurgeDelay))), root.IdKey...)
+	t.addChange(key, t.encodeValue(root))
+	if progress := &t.Summary.purge; progress.nextKey == nil || bytes.Compare(key, progress.nextKey) < 0 {
+		progress.nextKey = key
+	}
+}
+
+// purger runs the steps of one entry.
+type purger struct {
+	*Transaction
+	*purgeProgress
+	purged *purgedGrants
+}
+
+// PurgeRevoked must precede the transaction's first entry, because scans do not see uncommitted keys.
+func (t *Transaction) PurgeRevoked(writeCount int) {
+	p, floor := purger{t, &t.Summary.purge, &t.database.purged}, t.Summary.Floor
+	for stepCount := BasePurgeStepCount + purgeStepsPerWrite*writeCount; stepCount > 0 && p.isDue(floor) && t.err == nil; stepCount-- {
+		if p.stack == nil {
+			p.dequeueRevocation()
+		} else {
+			p.advanceTraversal()
+		}
+	}
+}
+
+func (p purger) dequeueRevocation() {
+	key, root := p.nextKey, &wire.StoredPurgeFrame{}
+	p.getValue(key, root)
+	p.deleteKey(key)
+	p.nextKey = nil
+	p.scanRange(getKeyAfter(key), []byte{keyspace.PrefixPurge + 1}, func(next, _ []byte) bool {
+		p.nextKey = bytes.Clone(next)
+		return false
+	})
+	if root.Holder != "" || root.IsEntitlement || root.SweepsGroups {
+		p.pushFrame(root)
+	} else {
+		p.visitRecord(parseTrailingID(key))
+	}
+}
+
+func (p purger) pushFrame(frame *wire.StoredPurgeFrame) {
+	if p.stack == nil {
+		for _, b := range p.Listings.ListSearchedBuckets(true) {
+			p.buckets = append(p.buckets, uint64(b))
+		}
+	}
+	p.stack = append(slices.Clip(p.stack), frame)
+}
+
+// visitRecord removes a revoked record that can have no descendant, or starts to traverse it.
+func (p purger) visitRecord(id model.ID) {
+	switch g, exists := p.Grants.FindRecord(id); {
+	case !exists || p.Grants.GetRevokedIndex(id) == 0:
+	case g.DelegationDepth > 0 || g.MemberOf != "":
+		p.pushFrame(&wire.StoredPurgeFrame{IdKey: id.AppendKey(nil)})
+	default:
+		p.removeRecord(g)
+	}
+}
+
+// advanceTraversal reads one listing entry for the top frame, or ends that frame after its last bucket.
+func (p purger) advanceTraversal() {
+	last := len(p.stack) - 1
+	frame := proto.CloneOf(p.stack[last])
+	p.stack = append(p.stack[:last:last], frame)
+	if frame.SweepsGroups {
+		p.advanceGroupSweep(frame)
+		return
+	}
+	// The entries of a released bucket differ between replicas.
+	position, _ := slices.BinarySearch(p.buckets, max(frame.Bucket, uint64(p.Summary.getLastReleasedBucket())+1))
+	if position == len(p.buckets) {
+		p.popFrame()
+		return
+	}
+	if frame.Bucket != p.buckets[position] {
+		frame.Bucket, frame.AfterKey = p.buckets[position], nil
+	}
+	id := entity.ParseOptionalID(frame.IdKey)
+	dependents := keyspace.NewListing(keyspace.ListingByParent, id.String())
+	if frame.Holder != "" {
+		dependents = keyspace.NewListing(keyspace.ListingBySubject, frame.Holder)
+	} else if frame.MemberOf != "" {
+		dependents = keyspace.NewListing(keyspace.ListingByGroup, frame.MemberOf)
+	}
+	next := p.Listings.appendListedIDs(nil, keyspace.Bucket(frame.Bucket), dependents, entity.ParseOptionalID(frame.AfterKey), 1)
+	if len(next) == 0 || frame.Holder != "" && next[0].Compare(id) > 0 {
+		frame.Bucket, frame.AfterKey = frame.Bucket+1, nil
+		return
+	}
+	frame.AfterKey = next[0].AppendKey(nil)
+	if frame.MemberOf == "" {
+		p.visitRecord(next[0])
+	} else if membership, exists := p.Grants.FindMembership(next[0]); exists && membership.MemberOf == frame.MemberOf {
+		p.pushFrame(&wire.StoredPurgeFrame{IdKey: frame.AfterKey})
+	}
+}
+
+func (p purger) popFrame() {
+	frame := p.stack[len(p.stack)-1]
+	p.stack = p.stack[:len(p.stack)-1]
+	if len(p.stack) == 0 {
+		p.stack, p.buckets = nil, nil
+	}
+	if group, isGroup := model.ParseGroupKey(frame.Holder); isGroup && p.HasFormat3() {
+		p.pushGroupMembers(group)
+	}
+	// An entitlement's root stays until its end, because its grants from format 1 are not listed under it.
+	if frame.Holder == "" && !frame.IsEntitlement {
+		if g, exists := p.Grants.FindRecord(entity.ParseOptionalID(frame.IdKey)); exists {
+			p.removeRecord(g)
+		}
+	}
+}
+
+func (p purger) removeRecord(g entity.Grant) {
+	if len(g.RequestKey) > 0 {
+		// The request's state was derived from its grant.
+		if q, exists := p.Requests.FindRequest(entity.ParseOptionalID(g.RequestKey)); exists {
+			p.PutRequest(q)
+		}
+	}
+	p.releaseQuotas(g)
+	p.unlistGrant(g)
+	p.deleteValue(newGrantKey(g.ID))
+	p.purged.addGrant(g.ID, p.Grants.GetRevokedIndex(g.ID))
+	p.Index.Remove(g.ID)
+}
+
+// purgedGrants remembers the revocations of the grants purged in the last minute or two.
+// A Reader's snapshot can still have such a grant, which the shared check index no longer knows.
+type purgedGrants struct {
+	mutex           sync.RWMutex
+	recent, earlier map[model.ID]uint64
+	// nextRotation belongs to the goroutine that calls Apply.
+	nextRotation model.Time
+}
+
+func (p *purgedGrants) addGrant(id model.ID, revokedIndex uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.recent == nil {
+		p.recent = map[model.ID]uint64{}
+	}
+	p.recent[id] = revokedIndex
+}
+
+func (p *purgedGrants) rotateGenerations(floor model.Time) {
+	if floor < p.nextRotation {
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.earlier = p.recent
+	p.recent = nil
+	p.nextRotation = floor.Add(time.Minute)
+}
+
+func (p *purgedGrants) getRevokedIndex(id model.ID) uint64 {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return max(p.recent[id], p.earlier[id])
+}

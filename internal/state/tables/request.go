@@ -1,0 +1,193 @@
+package tables
+
+import (
+	"cmp"
+	"iter"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/validation"
+	"polaris.example/grantd/internal/wire"
+)
+
+// RequestTable reads access requests.
+type RequestTable struct{ *View }
+
+// FindRequest decides existence by the floor, whether or not reclamation has run.
+func (t RequestTable) FindRequest(id model.ID) (entity.Request, bool) {
+	stored := &wire.StoredRequest{}
+	if !t.getValue(newRequestKey(id), stored) {
+		return entity.Request{}, false
+	}
+	q := entity.Request{ID: id, AccessRequest: stored.GetRequest(), Stored: stored}
+	if model.TimeFromProto(cmp.Or(q.ExpiresAt, q.ApprovalDeadline)) <= t.Summary.Floor.Add(-model.RetryWindow) {
+		return entity.Request{}, false
+	}
+	q.State = t.resolveState(q)
+	return q, true
+}
+
+// resolveState applies the endings that no write stores in the request: time, and revocations.
+func (t RequestTable) resolveState(q entity.Request) pb.AccessRequest_State {
+	isPending := q.State == pb.AccessRequest_PENDING
+	isActive := q.State == pb.AccessRequest_ACTIVE
+	source, hasEntitlement := t.Summary.FindEntitlement(q.EntitlementId)
+	switch {
+	case isPending && (!hasEntitlement || q.EntitlementRevision < source.NarrowedRevision),
+		isActive && t.Grants.GetRevokedIndex(q.ParseGrantID()) != 0:
+		return pb.AccessRequest_REVOKED
+	case isPending && model.TimeFromProto(q.ApprovalDeadline) <= t.Summary.Floor:
+		return pb.AccessRequest_TIMED_OUT
+	case isPending && t.HasFormat3() && t.isSuperseded(q):
+		return pb.AccessRequest_SUPERSEDED
+	case isPending && min(t.GetMembershipEnd(q), t.GetExtensionDeadline(q)) <= t.Summary.Floor:
+		return pb.AccessRequest_REVOKED
+	case isActive && model.TimeFromProto(q.ExpiresAt) <= t.Summary.Floor:
+		return pb.AccessRequest_EXPIRED
+	default:
+		return q.State
+	}
+}
+
+// IsApprover reports whether caller is, at the floor, an approver of the entitlement of q.
+func (t RequestTable) IsApprover(caller *wire.Caller, q entity.Request) bool {
+	source, _ := t.Summary.FindEntitlement(q.EntitlementId)
+	return t.Groups.IsPrincipalAtFloor(source.GetApprovers(), caller)
+}
+
+// FindVisibleRequest gives a caller that is not an auditor the same refusal for
+// a missing request as for one that it may not see.
+func (t RequestTable) FindVisibleRequest(caller *wire.Caller, text string) (entity.Request, *apierror.Error) {
+	id, failure := validation.ParseRequestID(validation.RequestIDField, text)
+	if failure != nil {
+		return entity.Request{}, failure
+	}
+	q, exists := t.FindRequest(id)
+	subject := caller.GetSubject()
+	isAuditor := t.Summary.Access.HasRole(caller, access.RoleAuditor)
+	switch {
+	case exists && (isAuditor || t.IsRequestedBy(q, subject) || t.IsApprovedBy(q, subject) || t.IsApprover(caller, q)):
+		return q, nil
+	case isAuditor:
+		failure = apierror.NewForField(apierror.NotFound, validation.RequestIDField, "request %s does not exist, or ended more than %s ago", text,
+			model.RetryWindow)
+	default:
+		failure = apierror.NewForField(apierror.PermissionDenied, validation.RequestIDField,
+			"request %s does not exist, or %s is neither its requester nor an approver", text, model.Quote(subject))
+	}
+	return entity.Request{}, failure
+}
+
+// ListPendingRequests returns at most maxPendingRequestCount requests, oldest first.
+func (t RequestTable) ListPendingRequests(subject string) []entity.Request {
+	var candidates wire.StoredPendingRequests
+	t.getValue(newPendingRequestsKey(subject), &candidates)
+	var pending []entity.Request
+	for _, key := range candidates.RequestKeys {
+		if q, exists := t.FindRequest(model.IDFromKey(key)); exists && q.State == pb.AccessRequest_PENDING {
+			pending = append(pending, q)
+		}
+	}
+	return pending
+}
+
+// WalkIDs yields the stored IDs above after, in order. Some of their requests may no longer exist.
+func (t RequestTable) WalkIDs(after model.ID) iter.Seq[model.ID] {
+	return func(yield func(model.ID) bool) {
+		t.scanRange(getKeyAfter(newRequestKey(after)), []byte{keyspace.PrefixRequest + 1}, func(key, _ []byte) bool {
+			return yield(parseTrailingID(key))
+		})
+	}
+}
+
+// ScanStoredRequests visits every stored request with its stored state, which can be outdated.
+func (t RequestTable) ScanStoredRequests(visit func(entity.Request)) {
+	t.scanPrefix([]byte{keyspace.PrefixRequest}, func(key, value []byte) bool {
+		stored := &wire.StoredRequest{}
+		if t.decodeValue(key, value, stored) {
+			visit(entity.Request{ID: parseTrailingID(key), AccessRequest: stored.Request, Stored: stored})
+		}
+		return true
+	})
+}
+
+// PutRequest creates or replaces a request.
+func (t *Transaction) PutRequest(q entity.Request) { t.putValue(newRequestKey(q.ID), q.Stored) }
+
+// AddToListing lets l find q.
+func (t *Transaction) AddToListing(q entity.Request, l keyspace.Listing) {
+	t.putKey(newListingKey(q.GetBucket(), l, q.ID))
+}
+
+// RemoveFromListing undoes AddToListing.
+func (t *Transaction) RemoveFromListing(q entity.Request, l keyspace.Listing) {
+	t.deleteKey(newListingKey(q.GetBucket(), l, q.ID))
+}
+
+// PutPendingRequests replaces the candidates of ListPendingRequests for subject.
+func (t *Transaction) PutPendingRequests(subject string, requests []entity.Request) {
+	var candidates wire.StoredPendingRequests
+	for _, request := range requests {
+		candidates.RequestKeys = append(candidates.RequestKeys, request.ID.AppendKey(nil))
+	}
+	t.putValue(newPendingRequestsKey(subject), &candidates)
+}
+
+// GetRequestQuota returns the token buckets of subject. The empty value is full.
+func (t RequestTable) GetRequestQuota(subject string) *wire.StoredRequestQuota {
+	quota := &wire.StoredRequestQuota{}
+	t.getValue(newRequestQuotaKey(subject), quota)
+	return quota
+}
+
+// PutRequestQuota replaces the token buckets of subject.
+func (t *Transaction) PutRequestQuota(subject string, quota *wire.StoredRequestQuota) {
+	t.putValue(newRequestQuotaKey(subject), quota)
+}
+
+func newRequestQuotaKey(subject string) []byte {
+	return []byte(string(keyspace.PrefixRequestQuota) + subject)
+}
+
+// GetMembershipEnd returns when the requester leaves q.StoredGroup: 0 if it was removed, and MaxGrantTime without a group.
+func (t RequestTable) GetMembershipEnd(q entity.Request) model.Time {
+	if q.StoredGroup != "" && t.Groups.GetGroup(q.StoredGroup).DeletedIndex != 0 {
+		return 0
+	}
+	end := entity.MaxGrantTime
+	for _, key := range q.Stored.PathKeys {
+		membership, exists := t.Grants.FindMembership(entity.ParseOptionalID(key))
+		if !exists || t.Grants.GetRevokedIndex(membership.ID) != 0 {
+			return 0
+		}
+		end = min(end, membership.GetValidity().ExpiresAt)
+	}
+	return end
+}
+
+// FindRequestOfGrant returns the request that created or last extended g.
+func (t RequestTable) FindRequestOfGrant(g entity.Grant) (entity.Request, bool) {
+	if len(g.RequestKey) == 0 {
+		return entity.Request{}, false
+	}
+	return t.FindRequest(entity.ParseOptionalID(g.RequestKey))
+}
+
+// ListRequestIDs includes the requests of this transaction, which a scan does not see,
+// because replicas divide the log into transactions differently. An ID can occur twice.
+func (t *Transaction) ListRequestIDs() (ids []model.ID) {
+	t.scanPrefix([]byte{keyspace.PrefixRequest}, func(key, _ []byte) bool {
+		ids = append(ids, parseTrailingID(key))
+		return true
+	})
+	for _, c := range t.changes {
+		if c.key[0] == keyspace.PrefixRequest {
+			ids = append(ids, parseTrailingID(c.key))
+		}
+	}
+	return ids
+}

@@ -1,0 +1,59 @@
+package tables
+
+import (
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/entity"
+)
+
+// An extension is a request of its own, with its own approvals. Granting it renews
+// the grants of the extended request, which keep their IDs, and moves them to it.
+
+// FindExtendedRequest returns the request whose grants q extends.
+func (t RequestTable) FindExtendedRequest(q entity.Request) (entity.Request, bool) {
+	if q.ExtendedRequestId == "" {
+		return entity.Request{}, false
+	}
+	id, _ := entity.RequestIDKind.ParseID(q.ExtendedRequestId)
+	return t.FindRequest(id)
+}
+
+// GetExtensionDeadline returns the time from which q can no longer renew the grants
+// that it extends: 0 if they have ended, and MaxGrantTime if q is not an extension.
+func (t RequestTable) GetExtensionDeadline(q entity.Request) model.Time {
+	switch extended, _ := t.FindExtendedRequest(q); {
+	case q.ExtendedRequestId == "":
+		return entity.MaxGrantTime
+	case extended.GetState() == pb.AccessRequest_ACTIVE:
+		return model.TimeFromProto(extended.ExpiresAt).Add(-entity.MinRenewalMargin)
+	default:
+		return 0
+	}
+}
+
+// isSuperseded reports whether q is an extension of a request that another one has extended.
+func (t RequestTable) isSuperseded(q entity.Request) bool {
+	extended, _ := t.FindExtendedRequest(q)
+	return extended.GetState() == pb.AccessRequest_EXTENDED
+}
+
+// FindActiveExtension returns the request that now has the grants of q, after any number of extensions.
+func (t RequestTable) FindActiveExtension(q entity.Request) (latest entity.Request, isActive bool) {
+	if g, exists := t.Grants.FindGrant(q.ParseGrantID()); exists {
+		latest, _ = t.FindRequestOfGrant(g)
+	}
+	return latest, latest.GetState() == pb.AccessRequest_ACTIVE
+}
+
+// FindUnextendedAccess returns the active request whose grants q asked to extend, if q was not granted.
+// A repetition of q extends those, because second grants would outlive their release.
+func (t RequestTable) FindUnextendedAccess(q entity.Request) (running entity.Request, isRunning bool) {
+	if q.GetExtendedRequestId() == "" || q.GrantId != "" {
+		return entity.Request{}, false
+	}
+	extended, exists := t.FindExtendedRequest(q)
+	if !exists {
+		return entity.Request{}, false
+	}
+	return t.FindActiveExtension(extended)
+}

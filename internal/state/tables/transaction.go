@@ -1,0 +1,175 @@
+package tables
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"unsafe"
+
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/model/evidence"
+	"polaris.example/grantd/internal/state/index"
+	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/kv"
+	"polaris.example/grantd/internal/state/metering"
+	"polaris.example/grantd/internal/wire"
+)
+
+// Transaction is the changes of one Apply. Its summary is private until the commit.
+type Transaction struct {
+	*View
+	*workspace
+	database *Database
+	// batch receives range deletes directly, so they precede every element of changes.
+	batch kv.Batch
+	// importCache is nil until getImportCache.
+	importCache *importCache
+
+	// writerStepCount is the last result of index.GetWriterStepCount.
+	writerStepCount int
+	// Each is true once that part of summary is a copy that may be modified.
+	ownsAccess, ownsEntitlements bool
+}
+
+// change sets or deletes one key.
+type change struct {
+	key, value []byte
+	isDelete   bool
+}
+
+// changeRank orders most changes without a read of their keys, and is cheaper to move than a change.
+type changeRank struct {
+	// high and low are the first 16 bytes of the key, padded with zeros.
+	high, low uint64
+	// position is that in workspace.changes. It also orders the changes of one key.
+	position int
+}
+
+// NewTransaction returns a transaction on a copy of the summary. It invalidates the previous one.
+func (d *Database) NewTransaction(summary *Summary) *Transaction {
+	d.workspace.reset()
+	t := &Transaction{
+		View:            newStoreReader(d.store, d.index, new(*summary)),
+		workspace:       d.workspace,
+		database:        d,
+		batch:           d.store.NewBatch(),
+		writerStepCount: d.index.GetWriterStepCount(),
+	}
+	t.uncommitted = d.workspace.values
+	return t
+}
+
+// BeginEntry moves the summary to the next log entry.
+func (t *Transaction) BeginEntry(index, term uint64, hash [32]byte) {
+	t.Summary.Index = index
+	t.Summary.Term = term
+	t.Summary.Hash = hash
+}
+
+// FinishEntry publishes the entry's changes of the check index to the feed.
+func (t *Transaction) FinishEntry() { t.Index.FinishEntry(t.Summary.GetCursor()) }
+
+// FinishBatch ends the transaction. It returns the batch to commit, or the first storage failure.
+func (t *Transaction) FinishBatch() (kv.Batch, error) {
+	t.putProgress()
+	if t.err != nil {
+		return nil, t.err
+	}
+	t.fillBatch()
+	return t.batch, nil
+}
+
+// encodeValue returns bytes that are valid until the transaction ends.
+func (t *Transaction) encodeValue(value Message) []byte {
+	encoded := t.bytes.AllocateElements(value.SizeVT())
+	_, err := value.MarshalToSizedBufferVT(encoded)
+	t.SetError(err)
+	return encoded
+}
+
+// putValue stores a value that later writes of the same transaction can get.
+func (t *Transaction) putValue(key []byte, value Message) {
+	added := t.addChange(key, t.encodeValue(value))
+	t.uncommitted[unsafe.String(unsafe.SliceData(added.key), len(added.key))] = added.value
+}
+
+// putKey stores a key without a value. Such keys are only read by scans.
+func (t *Transaction) putKey(key []byte) {
+	if key[0] == keyspace.PrefixListing {
+		t.Summary.buckets.addBucket(parseBucket(key))
+	}
+	t.addChange(key, nil)
+}
+
+// deleteKey is not visible to getValue before the commit.
+func (t *Transaction) deleteKey(key []byte) { t.addChange(key, nil).isDelete = true }
+
+// deleteValue is a deleteKey that later writes of the same transaction see.
+func (t *Transaction) deleteValue(key []byte) {
+	t.deleteKey(key)
+	t.uncommitted[string(key)] = []byte(deletedValue)
+}
+
+// addChange copies key, so that the caller can build it on the stack, and retains value.
+func (t *Transaction) addChange(key, value []byte) *change {
+	t.Meter.CountAccess(metering.StepsPerChange, value)
+	t.changes = append(t.changes, change{key: t.copyBytes(key), value: value})
+	return &t.changes[len(t.changes)-1]
+}
+
+// fillBatch adds the changes in key order. Pebble's memtable searches for a key
+// from the position of the previous one, so a run of adjacent keys skips the search.
+func (t *Transaction) fillBatch() {
+	t.ranks = t.ranks[:0]
+	for position := range t.changes {
+		var prefix [16]byte
+		copy(prefix[:], t.changes[position].key)
+		t.ranks = append(t.ranks, changeRank{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:]), position})
+	}
+	slices.SortFunc(t.ranks, func(a, b changeRank) int {
+		if a.high != b.high {
+			return cmp.Compare(a.high, b.high)
+		}
+		if a.low != b.low {
+			return cmp.Compare(a.low, b.low)
+		}
+		return cmp.Or(bytes.Compare(t.changes[a.position].key, t.changes[b.position].key), a.position-b.position)
+	})
+	for _, rank := range t.ranks {
+		if c := &t.changes[rank.position]; c.isDelete {
+			t.batch.Delete(c.key)
+		} else {
+			t.batch.Set(c.key, c.value)
+		}
+	}
+}
+
+// AdvanceFloor returns the entry's decision interval, which starts at the new
+// floor, or the reason why the entry has none.
+func (t *Transaction) AdvanceFloor(data *wire.LogEntry) (model.Interval, *apierror.Error) {
+	if data.GetClock() == nil {
+		reason := cmp.Or(data.GetClockFailure(), apierror.ClockEvidenceMissing)
+		return model.Interval{}, apierror.New(reason, "the leader had no valid clock evidence; retry with the same operation_id")
+	}
+	interval, failure := evidence.ValidateRecord(data.GetClock(), t.Summary.Floor)
+	if failure != nil {
+		return model.Interval{}, failure
+	}
+	t.Summary.purge.observeFloor(t.Summary.Floor, interval.Earliest)
+	t.Summary.Floor = max(t.Summary.Floor, interval.Earliest)
+	interval.Earliest = t.Summary.Floor
+	t.Summary.dataLoss.observeInterval(interval)
+	return interval, nil
+}
+
+// GetStepCount returns the transaction's steps so far, including those of its changes to the check index.
+func (t *Transaction) GetStepCount() int {
+	addedStepCount := t.Index.GetWriterStepCount() - t.writerStepCount
+	t.writerStepCount += addedStepCount
+	if addedStepCount >= index.MinCountedSteps {
+		t.Meter.CountSteps(addedStepCount)
+	}
+	return t.Meter.GetStepCount()
+}

@@ -1,0 +1,113 @@
+package tables
+
+import (
+	"fmt"
+
+	"polaris.example/grantd/internal/state/feed"
+	"polaris.example/grantd/internal/state/index"
+	"polaris.example/grantd/internal/state/kv"
+	"polaris.example/grantd/internal/state/metering"
+	"polaris.example/grantd/internal/wire"
+)
+
+// deletedValue is not the encoding of any message.
+const deletedValue = "\x00"
+
+// Message is a stored value.
+type Message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT(buffer []byte) (int, error)
+	UnmarshalVT(data []byte) error
+}
+
+// View reads the state as of summary. Writes and queries share it, so they agree
+// on what exists and who may see it.
+//
+// A storage failure is kept in err, and the failed read reports "not found".
+// The owner of a View checks err before it lets any result escape. Operations
+// thus return only refusals, which are replicated outcomes, and cannot record a
+// local failure as one.
+type View struct {
+	reader  kv.Reader
+	Index   *feed.Index
+	Summary *Summary
+	// Meter counts the work of reader and of graph, which searches index.
+	Meter metering.Meter
+	Graph index.Metered
+	// actionSetsByName is the cache of GetSet.
+	actionSetsByName map[string]*wire.StoredActionSet
+	// isQuery and purged are set for a Snapshot.
+	isQuery bool
+	purged  *purgedGrants
+	// uncommitted holds the values that the current Apply has put, or deletedValue. Scans do not see them.
+	uncommitted map[string][]byte
+	err         error
+
+	Grants     GrantTable
+	Listings   ListingTable
+	Requests   RequestTable
+	Groups     GroupTable
+	ActionSets ActionSetTable
+	Quotas     QuotaTable
+}
+
+func newStoreReader(reader kv.Reader, checkIndex *feed.Index, summary *Summary) *View {
+	r := &View{Index: checkIndex, Summary: summary}
+	r.reader = r.Meter.WrapReader(reader)
+	if checkIndex != nil {
+		r.Graph = checkIndex.NewMetered(&r.Meter)
+	}
+	r.Grants = GrantTable{r}
+	r.Listings = ListingTable{r}
+	r.Requests = RequestTable{r}
+	r.Groups = GroupTable{r}
+	r.ActionSets = ActionSetTable{r}
+	r.Quotas = QuotaTable{r}
+	return r
+}
+
+// GetError returns the first storage failure, or nil.
+func (v *View) GetError() error { return v.err }
+
+// SetError records err unless there is an earlier failure.
+func (v *View) SetError(err error) {
+	if v.err == nil {
+		v.err = err
+	}
+}
+
+// getValue decodes the value of key into target and reports whether there is one.
+func (v *View) getValue(key []byte, target Message) bool {
+	value, found := v.uncommitted[string(key)]
+	switch {
+	case !found:
+		var err error
+		value, found, err = v.reader.Get(key)
+		v.SetError(err)
+	case string(value) == deletedValue:
+		return false
+	default:
+		v.Meter.CountAccess(metering.StepsPerNextKey, value)
+	}
+	return found && v.decodeValue(key, value, target)
+}
+
+func (v *View) decodeValue(key, value []byte, target Message) bool {
+	if err := target.UnmarshalVT(value); err != nil {
+		v.setDecodingError(key, err)
+		return false
+	}
+	return true
+}
+
+func (v *View) setDecodingError(key []byte, err error) {
+	v.SetError(fmt.Errorf("%w: value of key %q: %w", kv.ErrCorrupt, key, err))
+}
+
+func (v *View) scanRange(lower, upper []byte, visit func(key, value []byte) bool) {
+	v.SetError(v.reader.Scan(lower, upper, visit))
+}
+
+func (v *View) scanPrefix(prefix []byte, visit func(key, value []byte) bool) {
+	v.scanRange(prefix, getPrefixEnd(prefix), visit)
+}

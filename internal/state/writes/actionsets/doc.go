@@ -1,0 +1,2 @@
+// Package actionsets implements the writes that change action sets.
+package actionsets

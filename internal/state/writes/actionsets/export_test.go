@@ -1,0 +1,3 @@
+package actionsets
+
+const ExpectedChangedIndexField = expectedChangedIndexField

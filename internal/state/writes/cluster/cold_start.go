@@ -1,0 +1,66 @@
+package cluster
+
+import (
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/state/writes/elevation"
+	"polaris.example/grantd/internal/wire"
+)
+
+// ApplyColdStart sets the members. A first start also sets the nodes and the admins, and a data loss suspends the grants.
+func ApplyColdStart(t *tables.Transaction, coldStart *wire.ColdStart) {
+	if t.Summary.Membership.GetIndex() == 0 || coldStart.GetDataLoss() {
+		t.StartHistory()
+	}
+	if t.Summary.Membership.GetIndex() == 0 {
+		t.SetNodes(coldStart.GetNodes())
+		for _, subject := range coldStart.GetAdmins() {
+			t.AddRole(access.Principal{Name: subject}, access.RoleAdmin)
+		}
+	}
+	t.SetMembers(coldStart.GetMembers())
+	if coldStart.GetDataLoss() {
+		t.RecordDataLoss()
+	}
+	if caller := coldStart.GetRecoveryCaller(); caller != nil {
+		StartQuarantine(t, caller)
+	}
+}
+
+// StartQuarantine makes the certificate of caller the only credential, and an admin,
+// until AcceptGrants: any other may have lost its validity or its roles in the missing
+// history. It cancels the pending requests, each of which may have been granted and revoked there.
+func StartQuarantine(t *tables.Transaction, caller *wire.Caller) {
+	t.PutRecoveryCaller(caller)
+	e := execution.NewRecoveryContext(t, caller)
+	for _, id := range t.ListRequestIDs() {
+		if q, exists := t.Requests.FindRequest(id); exists && q.State == pb.AccessRequest_PENDING {
+			elevation.CloseRequest(e, q, pb.AccessRequest_CANCELED, "the cluster recovered with data loss")
+			t.PutRequest(q)
+		}
+	}
+}
+
+type acceptGrantsOperation struct{ *pb.AcceptGrantsRequest }
+
+func (acceptGrantsOperation) ValidateRequest() *apierror.Error { return nil }
+
+func (acceptGrantsOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
+	if refusal := e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "accept suspended grants"); refusal != nil {
+		return refusal
+	}
+	if e.Summary.GrantsSuspended {
+		e.SuspendGrantsBefore(0)
+		e.EndQuarantine()
+		e.Change.Kind = pb.Change_GRANTS_ACCEPTED
+	}
+	return nil
+}
+
+// NewAcceptGrants returns the operation of Write.AcceptGrants.
+func NewAcceptGrants(request *pb.AcceptGrantsRequest) execution.Operation {
+	return acceptGrantsOperation{request}
+}

@@ -1,0 +1,139 @@
+package cluster
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/ed25519"
+	"net"
+	"slices"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/removals"
+	"polaris.example/grantd/internal/state/validation"
+)
+
+const (
+	maxNodeCount     = 256
+	maxNodeTextBytes = 512
+	// maxKeyCount allows the old and the new key during a rotation.
+	maxKeyCount = 2
+)
+
+func findNodeIndex(nodes []*pb.Node, name string) int {
+	return slices.IndexFunc(nodes, func(node *pb.Node) bool { return node.GetName() == name })
+}
+
+type putNodeOperation struct{ *pb.PutNodeRequest }
+
+// NewPutNode returns the operation of Write.PutNode.
+func NewPutNode(request *pb.PutNodeRequest) execution.Operation {
+	return putNodeOperation{request}
+}
+
+func (o putNodeOperation) ValidateRequest() *apierror.Error {
+	node := o.GetNode()
+	return cmp.Or(
+		validation.ValidateName("node.name", node.GetName()),
+		validation.ValidateName("node.site", node.GetSite()),
+		validateAddress("node.peer_address", node.GetPeerAddress()),
+		validateAddress("node.grpc_address", node.GetGrpcAddress()),
+		model.ValidateText("node.http_url", node.GetHttpUrl(), maxNodeTextBytes),
+		validateKeys("node.peer_keys", node.GetPeerKeys()),
+		validateKeys("node.witness_keys", node.GetWitnessKeys()),
+	)
+}
+
+func validateAddress(field, address string) *apierror.Error {
+	if host, port, err := net.SplitHostPort(address); err != nil || host == "" || port == "" {
+		return apierror.NewInvalid(field, "%s is not of the form host:port", model.Quote(address))
+	}
+	return model.ValidateText(field, address, maxNodeTextBytes)
+}
+
+func validateKeys(field string, keys [][]byte) *apierror.Error {
+	if len(keys) == 0 || len(keys) > maxKeyCount {
+		return apierror.NewInvalid(field, "has %d keys, expected 1 to %d", len(keys), maxKeyCount)
+	}
+	for _, key := range keys {
+		if len(key) != ed25519.PublicKeySize {
+			return apierror.NewInvalid(field, "a key has %d bytes, expected %d", len(key), ed25519.PublicKeySize)
+		}
+	}
+	return nil
+}
+
+// ExecuteWrite keeps the set of voters fixed: the quorum sizes and the fault model depend on it.
+func (o putNodeOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
+	if refusal := e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "change a node"); refusal != nil {
+		return refusal
+	}
+	nodes := slices.Clone(e.Summary.Nodes)
+	position := findNodeIndex(nodes, o.Node.Name)
+	if isVoter := position >= 0 && nodes[position].GetVoter(); o.Node.Voter != isVoter {
+		return apierror.NewForField(apierror.FailedPrecondition, "node.voter",
+			"is %t, expected %t for node %q: the set of voters is fixed", o.Node.Voter, isVoter, o.Node.Name)
+	}
+	if refusal := checkKeysDistinct(o.Node, nodes); refusal != nil {
+		return refusal
+	}
+	switch {
+	case position >= 0:
+		nodes[position] = o.Node
+	case len(nodes) < maxNodeCount:
+		nodes = append(nodes, o.Node)
+	default:
+		return apierror.NewForField(apierror.LimitExceeded, "node", "the cluster already has the limit of %d nodes", maxNodeCount)
+	}
+	e.SetNodes(nodes)
+	return nil
+}
+
+// checkKeysDistinct prevents one key from speaking, or counting in a quorum, as two nodes.
+func checkKeysDistinct(node *pb.Node, nodes []*pb.Node) *apierror.Error {
+	for _, other := range nodes {
+		if other.GetName() == node.GetName() {
+			continue
+		}
+		otherKeys := slices.Concat(other.GetPeerKeys(), other.GetWitnessKeys())
+		for _, key := range slices.Concat(node.GetPeerKeys(), node.GetWitnessKeys()) {
+			if slices.ContainsFunc(otherKeys, func(otherKey []byte) bool { return bytes.Equal(key, otherKey) }) {
+				return apierror.NewForField(apierror.FailedPrecondition, "node", "the key %x already belongs to node %q", key, other.GetName())
+			}
+		}
+	}
+	return nil
+}
+
+type removeNodeOperation struct{ *pb.RemoveNodeRequest }
+
+// NewRemoveNode returns the operation of Write.RemoveNode.
+func NewRemoveNode(request *pb.RemoveNodeRequest) execution.Operation {
+	return removeNodeOperation{request}
+}
+
+func (o removeNodeOperation) ValidateRequest() *apierror.Error {
+	return validation.ValidateName("name", o.GetName())
+}
+
+func (o removeNodeOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
+	if refusal := e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "remove a node"); refusal != nil {
+		return refusal
+	}
+	position := findNodeIndex(e.Summary.Nodes, o.Name)
+	if position < 0 {
+		return apierror.NewForField(apierror.NotFound, "name", "there is no node %q", o.Name)
+	}
+	if e.Summary.Nodes[position].GetVoter() {
+		return apierror.NewForField(apierror.FailedPrecondition, "name", "node %q is a voter, and the set of voters is fixed", o.Name)
+	}
+	e.SetNodes(slices.Delete(slices.Clone(e.Summary.Nodes), position, position+1))
+	return nil
+}
+
+func (o removeNodeOperation) DescribeRemoval(_ *removals.Reporter, _ *pb.WriteResult) *pb.Removal {
+	return removals.DescribeMatch(&pb.Removal{}, "removed node %q", o.Name)
+}

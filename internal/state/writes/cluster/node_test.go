@@ -1,0 +1,89 @@
+package cluster_test
+
+import (
+	"testing"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/statetest"
+	"polaris.example/grantd/internal/state/writes/cluster"
+	"polaris.example/grantd/internal/wire"
+)
+
+func TestMembershipChangeNeedsTheCurrentIndex(t *testing.T) {
+	f := statetest.NewFixture(t)
+	original := f.Machine.GetSummary().Membership
+	members := []*wire.Member{{RaftId: 2, Node: "a1", Role: wire.Member_LEARNER}}
+	f.ApplyEntry(&wire.LogEntry{MembershipChange: &wire.MembershipChange{PreviousIndex: original.Index + 1, Members: members}})
+	testutil.RequireEqual(t, "membership", f.Machine.GetSummary().Membership, original)
+
+	index := f.ApplyEntry(
+		&wire.LogEntry{MembershipChange: &wire.MembershipChange{PreviousIndex: original.Index, Members: members}},
+	).Summary.Index
+	f.ReopenMachine(state.Options{})
+	statetest.RequireSameMessage(t, f.Machine.GetSummary().Membership, &wire.Membership{Index: index, Members: members})
+}
+
+func TestLaterColdStartReplacesOnlyTheMembers(t *testing.T) {
+	f := statetest.NewFixture(t)
+	members := []*wire.Member{{RaftId: 7, Node: "a1", Role: wire.Member_VOTER}}
+	summary := f.ApplyEntry(&wire.LogEntry{ColdStart: &wire.ColdStart{Members: members, Admins: []string{"unprivileged"}}}).Summary
+	statetest.RequireSameMessage(t, summary.Membership, &wire.Membership{Index: summary.Index, Members: members})
+	testutil.RequireEqual(t, "node count", len(summary.Nodes), 3)
+	testutil.RequireEqual(
+		t,
+		"the second entry added an admin",
+		summary.Access.HasRole(statetest.NewCaller("unprivileged"), access.RoleAdmin),
+		false,
+	)
+	testutil.RequireEqual(t, "GrantsSuspended", summary.GrantsSuspended, false)
+}
+
+func TestPutNode(t *testing.T) {
+	modifyVoter := func(modify func(*pb.Node)) *pb.Node {
+		node := statetest.NewNode("a1", true, 1)
+		modify(node)
+		return node
+	}
+	const refused, invalid = apierror.FailedPrecondition, apierror.InvalidArgument
+	for _, test := range []struct {
+		name   string
+		node   *pb.Node
+		reason string
+	}{
+		{"add a check replica", statetest.NewNode("d1", false, 9), statetest.Succeeded},
+		{"move a voter", modifyVoter(func(n *pb.Node) { n.PeerAddress = "other:1" }), statetest.Succeeded},
+		{"rotate a key", modifyVoter(func(n *pb.Node) { n.PeerKeys = append(n.PeerKeys, make([]byte, 32)) }), statetest.Succeeded},
+		{"add a voter", statetest.NewNode("d1", true, 9), refused},
+		{"promote", statetest.NewNode("c9", true, 3), refused},
+		{"demote", statetest.NewNode("a1", false, 1), refused},
+		{"take another node's key", modifyVoter(func(n *pb.Node) { n.WitnessKeys = statetest.NewNode("b1", true, 2).PeerKeys }), refused},
+		{"no node", nil, invalid},
+		{"no port", modifyVoter(func(n *pb.Node) { n.GrpcAddress = "host" }), invalid},
+		{"no key", modifyVoter(func(n *pb.Node) { n.WitnessKeys = nil }), invalid},
+		{"short key", modifyVoter(func(n *pb.Node) { n.PeerKeys = [][]byte{{1}} }), invalid},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			f := statetest.NewFixture(t)
+			before := f.Machine.GetSummary().Nodes
+			f.ExpectWrite("admin", f.NewPutNode(test.node), test.reason)
+			statetest.RequireSameMessage(t, &wire.StoredNodes{Nodes: before}, &wire.StoredNodes{Nodes: statetest.NewFirstEntry().ColdStart.Nodes})
+			if test.reason == statetest.Succeeded {
+				f.ReopenMachine(state.Options{})
+				nodes := f.Machine.GetSummary().Nodes
+				statetest.RequireSameMessage(t, nodes[cluster.FindNodeIndex(nodes, test.node.Name)], test.node)
+			}
+		})
+	}
+}
+
+func TestRemoveNode(t *testing.T) {
+	f := statetest.NewFixture(t)
+	f.ExpectWrite("admin", f.NewRemoveNode("a1"), apierror.FailedPrecondition, "voter")
+	f.ExpectWrite("admin", f.NewRemoveNode("c9"), statetest.Succeeded)
+	f.ReopenMachine(state.Options{})
+	f.ExpectWrite("admin", f.NewRemoveNode("c9"), apierror.NotFound)
+}

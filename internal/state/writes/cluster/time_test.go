@@ -1,0 +1,34 @@
+package cluster_test
+
+import (
+	"testing"
+	"time"
+
+	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/statetest"
+)
+
+func TestAcceptTimeIsStoredAndMovesNoFloor(t *testing.T) {
+	f := statetest.NewFixture(t)
+	f.ClockFailure = apierror.ClockDisagreement
+	floor := f.Machine.GetSummary().Floor
+	f.ExpectWrite("admin", f.NewAcceptTime(floor.Add(time.Hour)), statetest.Succeeded)
+	f.ExpectWrite("admin", f.NewAcceptTime(floor.Add(-time.Hour)), apierror.FailedPrecondition, "before the committed time floor")
+	withoutTime := f.NewAcceptTime(0)
+	withoutTime.GetAcceptTime().Time = nil
+	f.ExpectWrite("admin", withoutTime, apierror.InvalidArgument, "time: is required")
+	f.ReopenMachine(state.Options{})
+	testutil.RequireEqual(t, "AcceptedTime", f.Machine.GetSummary().AcceptedTime, floor.Add(time.Hour))
+	testutil.RequireEqual(t, "Floor", f.Machine.GetSummary().Floor, floor)
+}
+
+// A replica of the first release does not know the operation, and records nothing for it.
+func TestAcceptTimeChangesNothingInFormat1(t *testing.T) {
+	f := statetest.NewFormat1Fixture(t)
+	before := f.Machine.GetSummary()
+	f.ExpectWrite("admin", f.NewAcceptTime(f.Now), apierror.FailedPrecondition, "cluster format 2")
+	testutil.RequireEqual(t, "AcceptedTime", f.Machine.GetSummary().AcceptedTime, 0)
+	testutil.RequireEqual(t, "audit sequence", f.Machine.GetSummary().GetLastAuditSequence(), before.GetLastAuditSequence())
+}

@@ -1,0 +1,2 @@
+// Package elevation implements the writes of entitlements, and of the access requests that they permit.
+package elevation

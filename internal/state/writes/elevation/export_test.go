@@ -1,0 +1,7 @@
+package elevation
+
+const (
+	DefaultApprovalTimeout = defaultApprovalTimeout
+	DefaultMaxTTL          = defaultMaxTTL
+	MaxPendingRequestCount = maxPendingRequestCount
+)

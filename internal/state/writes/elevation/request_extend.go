@@ -1,0 +1,51 @@
+package elevation
+
+import (
+	"slices"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/execution"
+)
+
+// linkExtension makes the new request q an extension, in memory. Its grants keep the memberships that they end with.
+func linkExtension(e *execution.Context, q, extended entity.Request, source entity.Entitlement) *apierror.Error {
+	newRefusal := func(format string, arguments ...any) *apierror.Error {
+		return apierror.NewForField(apierror.FailedPrecondition, earlierRequestField, format+"; repeat the request instead", arguments...)
+	}
+	isEligibleAsBefore := q.StoredGroup == "" || slices.Contains(source.Requesters.StoredGroups, extended.StoredGroup)
+	q.ExtendedRequestId = extended.RequestId
+	q.StoredGroup = extended.StoredGroup
+	q.Stored.PathKeys = extended.Stored.PathKeys
+	switch end := model.TimeFromProto(extended.ExpiresAt); {
+	case extended.State != pb.AccessRequest_ACTIVE:
+		return newRefusal("request %s is %s, expected ACTIVE", extended.RequestId, extended.State)
+	case e.Requests.GetExtensionDeadline(q) <= e.Interval.Latest:
+		return newRefusal("request %s expires at %s, and an extension must precede that by %s", extended.RequestId, end, entity.MinRenewalMargin)
+	case !isEligibleAsBefore:
+		return newRefusal("%s is now a requester through a stored group on which request %s does not depend",
+			model.Quote(q.Requester), extended.RequestId)
+	case e.Requests.GetMembershipEnd(q) <= end:
+		return newRefusal("request %s ends with a membership of group %s at %s", extended.RequestId, model.Quote(q.StoredGroup), end)
+	case e.Summary.Floor.Add(q.Ttl.AsDuration()) <= end:
+		return apierror.NewForField(apierror.FailedPrecondition, "ttl",
+			"%s from now is not after the present end %s, so it would extend nothing", q.Ttl.AsDuration(), end)
+	}
+	return nil
+}
+
+func extendGrants(e *execution.Context, q, extended entity.Request, expiresAt model.Time) (grants []entity.Grant) {
+	for _, id := range extended.ListGrantIDs() {
+		g, _ := e.Grants.FindGrant(id)
+		g.RequestKey, g.BreakGlass = q.ID.AppendKey(nil), g.BreakGlass || q.BreakGlass
+		// A restore can have lowered the floor since the request.
+		e.RenewRecord(g, max(expiresAt, g.GetValidity().ExpiresAt))
+		grants = append(grants, g)
+	}
+	extended.State, extended.ExtensionRequestId = pb.AccessRequest_EXTENDED, q.RequestId
+	e.PutRequest(extended)
+	grants[0].FillChange(e.Change, pb.Change_GRANT_RENEWED)
+	return grants
+}

@@ -1,0 +1,50 @@
+package elevation
+
+import (
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/validation"
+)
+
+func enqueueNotification(e *execution.Context, q entity.Request) {
+	if e.HasFormat2() && q.NeedsNotification() {
+		e.AddToListing(q, keyspace.UnnotifiedListing)
+	}
+}
+
+type recordNotificationOperation struct{ *pb.RecordNotificationRequest }
+
+// NewRecordNotification returns the operation of Write.RecordNotification.
+func NewRecordNotification(request *pb.RecordNotificationRequest) execution.Operation {
+	return recordNotificationOperation{request}
+}
+
+func (o recordNotificationOperation) ValidateRequest() *apierror.Error {
+	_, failure := validation.ParseRequestID(validation.RequestIDField, o.GetRequestId())
+	return failure
+}
+
+func (o recordNotificationOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
+	if refusal := e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "record a notification"); refusal != nil && !e.Caller.GetIsNode() {
+		return refusal
+	}
+	id, _ := entity.RequestIDKind.ParseID(o.RequestId)
+	q, exists := e.Requests.FindRequest(id)
+	if !exists {
+		return apierror.NewForField(apierror.NotFound, validation.RequestIDField,
+			"request %s does not exist, or ended more than %s ago", o.RequestId, model.RetryWindow)
+	}
+	e.Change.RequestId, e.Change.EntitlementId = q.RequestId, q.EntitlementId
+	e.HasNoEffect = q.NotifiedAt != nil
+	if !e.HasNoEffect {
+		q.NotifiedAt = e.Summary.Floor.ToProto()
+		e.RemoveFromListing(q, keyspace.UnnotifiedListing)
+		e.PutRequest(q)
+	}
+	return nil
+}

@@ -1,0 +1,2 @@
+// Package grants implements the writes that issue, import, delegate, renew and revoke grants.
+package grants

@@ -1,0 +1,142 @@
+package grants
+
+import (
+	"cmp"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/state/validation"
+	"polaris.example/grantd/internal/wire"
+)
+
+// grantRequest is what a root grant and a delegation have in common.
+type grantRequest interface {
+	entity.ValidityRequest
+	entity.Scope
+	GetSubject() string
+	GetGroup() string
+	GetActionSets() []string
+	GetDelegationDepth() uint32
+	GetReason() string
+}
+
+func validateGrantRequest(request grantRequest) *apierror.Error {
+	if depth := request.GetDelegationDepth(); depth > model.MaxDelegationDepth {
+		return apierror.NewForField(apierror.LimitExceeded, "delegation_depth", "is %d, and the limit is %d", depth, model.MaxDelegationDepth)
+	}
+	return cmp.Or(
+		validation.ValidateGrantee(request.GetSubject(), validation.GroupField, request.GetGroup()),
+		model.ValidateResourcePattern("resource", request.GetResource()),
+		validation.ValidateActionsAndSets("", request.GetActions(), request.GetActionSets()),
+		validation.ValidateValidity(request),
+	)
+}
+
+func validateGrantWildcards(request grantRequest) *apierror.Error {
+	return cmp.Or(model.ValidateSubjectWildcards("subject", request.GetSubject()), validation.ValidateScopeWildcards("", request))
+}
+
+func findGrantFeature(request grantRequest) string {
+	if request.GetGroup() != "" {
+		return validation.GroupField
+	}
+	return validation.FindScopeFeature(request.GetResource(), request.GetActionSets())
+}
+
+// deriveGrant overwrites stored with the grant that follows from a request and the current write's outcome alone.
+func deriveGrant(
+	e *execution.Context,
+	stored *wire.StoredGrant,
+	request grantRequest,
+	parent model.ID,
+	outcome *wire.StoredOutcome,
+) entity.Grant {
+	*stored = wire.StoredGrant{
+		Subject:            entity.JoinGrantee(request.GetSubject(), request.GetGroup()),
+		Resource:           request.GetResource(),
+		HasWildcards:       outcome.HasWildcards,
+		Actions:            model.CanonicalizeActions(request.GetActions()),
+		ActionSets:         model.CanonicalizeActions(request.GetActionSets()),
+		NotBeforeUnixNanos: outcome.FloorUnixNanos + outcome.NotBeforeOffsetNanos,
+		ExpiresAtUnixNanos: outcome.FloorUnixNanos + outcome.ExpiresAtOffsetNanos,
+		DelegationDepth:    request.GetDelegationDepth(),
+		Issuer:             e.Caller.GetSubject(),
+		Reason:             request.GetReason(),
+	}
+	if !parent.IsZero() {
+		stored.ParentKey = parent.AppendKey(nil)
+	}
+	return entity.Grant{ID: model.NewID(outcome.Index, int(outcome.Position), e.OperationID), StoredGrant: stored}
+}
+
+// NewGrant returns the grant for an authorized request, valid until the next write. parent is zero for a root grant.
+func newGrant(e *execution.Context, request grantRequest, parent model.ID, period entity.Validity) entity.Grant {
+	floor := e.Summary.Floor
+	e.Outcome.Position = uint32(e.GetPosition())
+	e.Outcome.HasWildcards = e.ParsePattern(request.GetResource()).HasWildcards
+	e.Outcome.NotBeforeOffsetNanos = int64(period.NotBefore.Sub(floor))
+	e.Outcome.ExpiresAtOffsetNanos = int64(period.ExpiresAt.Sub(floor))
+	return deriveGrant(e, e.GetGrantBuffer(), request, parent, e.Outcome)
+}
+
+func storeGrant(e *execution.Context, created entity.Grant) {
+	created.FillChange(e.Change, pb.Change_GRANT_CREATED)
+	e.AddRecord(created)
+}
+
+// checkGrantee refuses a suspended subject, a group that does not exist, and a grantee with too many shapes.
+func checkGrantee(e *execution.Context, request grantRequest, maxShapeCount int) *apierror.Error {
+	if request.GetGroup() != "" {
+		if _, refusal := e.Groups.FindLiveGroup(validation.GroupField, request.GetGroup()); refusal != nil {
+			return refusal
+		}
+	}
+	if subject := request.GetSubject(); e.Summary.Access.IsSuspended(subject) {
+		return apierror.NewForField(apierror.FailedPrecondition, "subject", "%s is suspended and cannot receive a grant", model.Quote(subject))
+	}
+	grantee := entity.JoinGrantee(request.GetSubject(), request.GetGroup())
+	pattern := e.ParsePattern(request.GetResource())
+	return cmp.Or(e.Grants.CheckShape(grantee, pattern, maxShapeCount), e.Grants.CheckIssuerShape(e.Caller, grantee, pattern))
+}
+
+type grantOperation struct{ *pb.GrantRequest }
+
+// NewGrant returns the operation of Write.Grant.
+func NewGrant(request *pb.GrantRequest) execution.Operation {
+	return grantOperation{request}
+}
+
+func (o grantOperation) ValidateRequest() *apierror.Error {
+	return cmp.Or(validateGrantRequest(o), validation.RequireEnd(o, "grant"), ValidateImport(o))
+}
+
+func (o grantOperation) ValidateProposal() *apierror.Error { return validateGrantWildcards(o) }
+
+func (o grantOperation) FindFormat2Feature() string { return findGrantFeature(o) }
+
+func (o grantOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
+	if refusal := cmp.Or(
+		RequireIssuerRole(e.Summary.Access, e.Caller, "issue a root grant"),
+		checkGrantee(e, o, tables.MaxIssuedShapeCount),
+		e.ActionSets.CheckNames(validation.ActionSetsField, o.ActionSets),
+	); refusal != nil {
+		return refusal
+	}
+	period, refusal := entity.ResolveValidity(o, entity.Validity{NotBefore: e.Summary.Floor}, e.Summary.Floor)
+	if refusal = cmp.Or(refusal, authorizeEnd(e, o, e.ParsePattern(o.Resource), period.ExpiresAt)); refusal != nil {
+		return refusal
+	}
+	if refusal := AdmitImport(e, o); refusal != nil {
+		return refusal
+	}
+	storeGrant(e, newGrant(e, o, model.ID{}, period))
+	return nil
+}
+
+func (o grantOperation) DescribeResult(e *execution.Context, result *pb.WriteResult, outcome *wire.StoredOutcome) {
+	result.Grant = deriveGrant(e, &wire.StoredGrant{}, o, model.ID{}, outcome).ToProto(0)
+}

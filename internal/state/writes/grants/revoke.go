@@ -1,0 +1,136 @@
+package grants
+
+import (
+	"slices"
+	"strings"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/removals"
+	"polaris.example/grantd/internal/state/validation"
+)
+
+type revokeOperation struct{ *pb.RevokeRequest }
+
+// NewRevoke returns the operation of Write.Revoke.
+func NewRevoke(request *pb.RevokeRequest) execution.Operation {
+	return revokeOperation{request}
+}
+
+func (o revokeOperation) ValidateRequest() *apierror.Error {
+	_, failure := validation.ParseGrantID(validation.GrantIDField, o.GetGrantId())
+	return failure
+}
+
+// ExecuteWrite changes one grant. Its descendants are revoked through their chains.
+func (o revokeOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
+	subject := e.Caller.GetSubject()
+	target, refusal := e.Grants.FindPermittedGrant(e.Caller, validation.GrantIDField, o.GrantId, func(g entity.Grant) bool {
+		return e.Summary.Access.CoversScope(e.Caller, access.RoleIssuer, g.GetPattern()) ||
+			e.Grants.IsIssuedBy(g, subject) || e.Grants.IsHeldBy(g, subject)
+	})
+	if refusal != nil {
+		return refusal
+	}
+	RevokeGrant(e, target)
+	return nil
+}
+
+// RevokeGrant ends target and the other grants of its access request, as the current write. The caller has authorized it.
+func RevokeGrant(e *execution.Context, target entity.Grant) {
+	target.FillChange(e.Change, pb.Change_GRANT_REVOKED)
+	e.Change.Cascades = e.Change.Cascades || target.DelegationDepth > 0
+	e.HasNoEffect = e.Grants.GetRevokedIndex(target.ID) != 0
+	if !e.HasNoEffect {
+		e.IsSecurityEvent = len(target.RequestKey) > 0
+		e.RevokeRecord(target, e.NewRevocation())
+		if len(target.RequestKey) > 0 {
+			revokeOtherParts(e, target)
+		}
+	}
+}
+
+type revokeSubjectOperation struct{ *pb.RevokeSubjectRequest }
+
+// NewRevokeSubject returns the operation of Write.RevokeSubject.
+func NewRevokeSubject(request *pb.RevokeSubjectRequest) execution.Operation {
+	return revokeSubjectOperation{request}
+}
+
+func (o revokeSubjectOperation) ValidateRequest() *apierror.Error {
+	return model.ValidateSubject("subject", o.GetSubject())
+}
+
+// ExecuteWrite revokes the grants that precede this write in the log. Later ones are unaffected.
+func (o revokeSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
+	if o.Subject != e.Caller.GetSubject() {
+		if refusal := e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "revoke the grants of another subject"); refusal != nil {
+			return refusal
+		}
+	} else if refusal := e.CheckAuditQuota(); refusal != nil {
+		return refusal
+	}
+	RevokeSubject(e, o.Subject)
+	return nil
+}
+
+// RevokeSubject ends the grants and memberships of subject, as the current write. The caller has authorized it.
+func RevokeSubject(e *execution.Context, subject string) {
+	e.BlockImports(subject)
+	e.Change.Kind, e.Change.Cascades = pb.Change_SUBJECT_REVOKED, true
+	e.RevokeGrantee(subject, e.NewGrantID(), e.NewRevocation())
+}
+
+func (o revokeOperation) DescribeRemoval(r *removals.Reporter, result *pb.WriteResult) *pb.Removal {
+	id, _ := validation.ParseGrantID(validation.GrantIDField, o.GetGrantId())
+	g, isUnexpired := r.FindUnexpiredGrant(id, result)
+	if !isUnexpired {
+		return removals.DescribeNoMatch("grant %s had already expired", id)
+	}
+	if revokedIndex := r.Grants.GetRevokedIndex(id); revokedIndex != result.GetIndex() {
+		return removals.DescribeNoMatch("grant %s was already revoked at index %d", id, revokedIndex)
+	}
+	suffix := ""
+	if g.DelegationDepth > 0 {
+		suffix = ", and any grant delegated from it"
+	}
+	removal := &pb.Removal{GrantCount: 1}
+	if q, exists := r.Requests.FindRequestOfGrant(g); exists && len(q.AdditionalResources) > 0 {
+		removal.GrantCount = uint32(1 + len(q.AdditionalResources))
+		suffix = ", and the other grants of request " + q.RequestId
+	}
+	return removals.DescribeMatch(removal, "revoked the grant of %s on %s to %s%s",
+		model.Quote(strings.Join(slices.Concat(g.Actions, g.ActionSets), ",")), model.Quote(g.Resource), entity.QuoteGrantee(g.Subject), suffix)
+}
+
+func (o revokeSubjectOperation) DescribeRemoval(r *removals.Reporter, result *pb.WriteResult) *pb.Removal {
+	removal := &pb.Removal{}
+	r.CountRevokedGrants(o.Subject, result, removal)
+	if !removals.HasEndedAccess(removal) {
+		return removals.DescribeNoMatch("%q had no active grant; subjects are matched exactly", o.Subject)
+	}
+	return removals.DescribeMatch(
+		removal,
+		"revoked %s of %q, and any grant delegated from them",
+		removals.FormatGrantCount(removal),
+		o.Subject,
+	)
+}
+
+// revokeOtherParts ends the grants that came from the same request as revoked.
+func revokeOtherParts(e *execution.Context, revoked entity.Grant) {
+	q, exists := e.Requests.FindRequestOfGrant(revoked)
+	if !exists {
+		return
+	}
+	e.AdditionalParts = slices.DeleteFunc(q.ListParts(), func(part *pb.ResourceAccess) bool { return part.GrantId == revoked.ID.String() })
+	for _, id := range q.ListGrantIDs() {
+		if other, exists := e.Grants.FindGrant(id); exists && id != revoked.ID {
+			e.RevokeRecord(other, e.NewRevocation())
+		}
+	}
+}

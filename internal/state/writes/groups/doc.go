@@ -1,0 +1,2 @@
+// Package groups implements the writes that change stored groups, their administrators and their members.
+package groups

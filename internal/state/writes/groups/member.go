@@ -1,0 +1,190 @@
+package groups
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/removals"
+	"polaris.example/grantd/internal/state/validation"
+	"polaris.example/grantd/internal/state/writes/grants"
+	"polaris.example/grantd/internal/state/writes/quota"
+	"polaris.example/grantd/internal/wire"
+)
+
+// maxParallelMembershipCount applies to one member in one group. It bounds the work of a removal.
+const maxParallelMembershipCount = 64
+
+func validateMemberRequest(request entity.MemberRequest) *apierror.Error {
+	return cmp.Or(
+		validation.ValidateStoredName(validation.GroupField, request.GetGroup()),
+		validation.ValidateGrantee(request.GetSubject(), validation.MemberGroupField, request.GetMemberGroup()),
+	)
+}
+
+type addMemberOperation struct{ *pb.AddMemberRequest }
+
+// NewAddMember returns the operation of Write.AddMember.
+func NewAddMember(request *pb.AddMemberRequest) execution.Operation {
+	return addMemberOperation{request}
+}
+
+func (o addMemberOperation) ValidateRequest() *apierror.Error {
+	return cmp.Or(validateMemberRequest(o), model.ValidateSubjectWildcards("subject", o.GetSubject()),
+		validation.ValidateValidity(o), validation.RequireEnd(o, "membership"), grants.ValidateImport(o))
+}
+
+func (o addMemberOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
+	e.Change.Group, e.Change.MemberGroup = o.Group, o.MemberGroup
+	if refusal := e.Groups.AuthorizeMembership(e.Caller, o.Group, o.MemberGroup); refusal != nil {
+		return refusal
+	}
+	period, refusal := entity.ResolveValidity(o, entity.Validity{NotBefore: e.Summary.Floor}, e.Summary.Floor)
+	if refusal = cmp.Or(refusal, CheckMember(e, o.AddMemberRequest)); refusal != nil {
+		return refusal
+	}
+	created := NewMembership(e, o.AddMemberRequest, e.Caller.GetSubject(), period)
+	quotas, refusal := quota.ChargeRecord(e, created, nil)
+	if refusal != nil {
+		return refusal
+	}
+	if refusal := grants.AdmitImport(e, o); refusal != nil {
+		return refusal
+	}
+	e.PutQuotas(quotas)
+	AddMembership(e, created)
+	return nil
+}
+
+// NewMembership returns the record for an authorized request, with the ID of the current position.
+func NewMembership(e *execution.Context, request *pb.AddMemberRequest, issuer string, period entity.Validity) entity.Grant {
+	return entity.Grant{ID: e.NewGrantID(), StoredGrant: &wire.StoredGrant{
+		Subject: entity.GetMember(
+			request,
+		),
+		MemberOf:           request.Group,
+		NotBeforeUnixNanos: int64(period.NotBefore),
+		ExpiresAtUnixNanos: int64(period.ExpiresAt),
+		Issuer:             issuer,
+		Reason:             request.Reason,
+	}}
+}
+
+// AddMembership stores created, and makes it the result and the audited change of the current write.
+func AddMembership(e *execution.Context, created entity.Grant) {
+	e.AddRecord(created)
+	e.Change = created.ToMembershipChange(pb.Change_MEMBER_ADDED)
+	e.Outcome.Result = &pb.WriteResult{Membership: created.ToMembership(0)}
+}
+
+// CheckMember refuses a suspended subject, a cycle, and a membership beyond a limit.
+func CheckMember(e *execution.Context, request *pb.AddMemberRequest) *apierror.Error {
+	member, horizon := entity.GetMember(request), e.Summary.GetHorizon()
+	switch {
+	case e.Summary.Access.IsSuspended(member):
+		return apierror.NewForField(
+			apierror.FailedPrecondition,
+			"subject",
+			"%s is suspended and cannot join a group",
+			entity.QuoteGrantee(member),
+		)
+	case len(e.Graph.ListMemberships(member, request.Group, horizon)) >= maxParallelMembershipCount:
+		return apierror.NewForField(
+			apierror.LimitExceeded,
+			validation.GroupField,
+			"%s already has the limit of %d memberships of group %s; renew one",
+			entity.QuoteGrantee(member),
+			maxParallelMembershipCount,
+			model.Quote(request.Group),
+		)
+	}
+	return e.Graph.CheckMembership(member, request.Group, horizon)
+}
+
+type removeMemberOperation struct{ *pb.RemoveMemberRequest }
+
+// NewRemoveMember returns the operation of Write.RemoveMember.
+func NewRemoveMember(request *pb.RemoveMemberRequest) execution.Operation {
+	return removeMemberOperation{request}
+}
+
+func (o removeMemberOperation) ValidateRequest() *apierror.Error { return validateMemberRequest(o) }
+
+// authorizeCaller lets a subject leave, and the administrators of either group end a nesting.
+// It accepts a deleted group, whose memberships count toward their members' limits until the purge.
+func (o removeMemberOperation) authorizeCaller(e *execution.Context) *apierror.Error {
+	group := e.Groups.GetGroup(o.Group)
+	if o.Subject == e.Caller.GetSubject() || group.CreatedIndex != 0 && e.Groups.IsAdministrator(e.Caller, group) ||
+		o.MemberGroup != "" && e.Groups.IsListedAdministrator(e.Caller, e.Groups.GetGroup(o.MemberGroup)) {
+		return nil
+	}
+	return e.Groups.RequireAdministrator(e.Caller, validation.GroupField, o.Group)
+}
+
+// ExecuteWrite changes only the member's own memberships. Checks and delegations that depend on them end through the check index.
+func (o removeMemberOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
+	e.Change.Group, e.Change.MemberGroup = o.Group, o.MemberGroup
+	if refusal := o.authorizeCaller(e); refusal != nil {
+		return refusal
+	}
+	ids := e.Graph.ListMemberships(entity.GetMember(o), o.Group, e.Summary.GetHorizon())
+	slices.SortFunc(ids, model.ID.Compare)
+	for _, id := range ids {
+		if membership, exists := e.Grants.FindMembership(id); exists {
+			e.RevokeRecord(membership, e.NewRevocation())
+		}
+	}
+	wasAssigned := e.RemoveAssignment(o.Subject, o.Group)
+	e.HasNoEffect = len(ids) == 0 && !wasAssigned
+	if len(ids) > 0 {
+		e.Change.Kind = pb.Change_MEMBER_REMOVED
+		e.Change.MembershipIds = entity.MembershipIDKind.FormatIDs(ids...)
+		e.Change.Cascades = true
+	}
+	// A caller without a role must not be able to store blocks for any number of names.
+	if len(ids) > 0 || e.Summary.Access.HasRole(e.Caller, access.RoleAdmin) {
+		e.BlockImports(grants.GetMemberBlock(o))
+	}
+	e.RecordRemoval(&pb.Removal{Matched: len(ids) > 0, MembershipCount: uint32(len(ids)), RemainingPath: o.findRemainingPath(e)})
+	return nil
+}
+
+func (o removeMemberOperation) findRemainingPath(e *execution.Context) (groups []string) {
+	remaining, _ := e.Groups.FindPathAtFloor(entity.GetMember(o), o.Group)
+	for _, id := range remaining.Memberships {
+		membership, _ := e.Grants.FindMembership(id)
+		groups = append(groups, membership.MemberOf)
+	}
+	return groups
+}
+
+func (o removeMemberOperation) DescribeRemoval(_ *removals.Reporter, result *pb.WriteResult) *pb.Removal {
+	removal, member := proto.CloneOf(result.GetRemoval()), entity.QuoteGrantee(entity.GetMember(o))
+	if removal.Matched {
+		removals.DescribeMatch(removal, "ended %s of %s in group %q, and any delegation that depended on it",
+			removals.FormatCount(removal.MembershipCount, "membership"), member, o.Group)
+	} else {
+		removal.Description = removals.DescribeNoMatch(
+			"%s was not a direct member of group %q; names are matched exactly",
+			member,
+			o.Group,
+		).Description
+	}
+	if len(removal.RemainingPath) > 0 {
+		removal.Description += fmt.Sprintf("; it is still a member through %q", strings.Join(removal.RemainingPath, " > "))
+	}
+	return removal
+}
+
+func (o addMemberOperation) GetImportContent() (uint32, []string) {
+	return 0, []string{entity.GetMember(o), "", o.Group}
+}

@@ -1,0 +1,121 @@
+package provisioning
+
+import (
+	"slices"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/validation"
+	"polaris.example/grantd/internal/state/writes/groups"
+	"polaris.example/grantd/internal/state/writes/quota"
+	"polaris.example/grantd/internal/wire"
+)
+
+// newProvisionedAddition sets the latest possible end. A provider sends only changes, so it would never renew a membership.
+func newProvisionedAddition(targets entity.MemberRequest) *pb.AddMemberRequest {
+	return &pb.AddMemberRequest{
+		Group: targets.GetGroup(), Subject: targets.GetSubject(), MemberGroup: targets.GetMemberGroup(),
+		ExpiresAt: entity.MaxGrantTime.ToProto(), Reason: provisioningReason,
+	}
+}
+
+func addAssignment(e *execution.Context, user *pb.DirectoryEntry, addition *pb.AddMemberRequest) *apierror.Error {
+	assignments := e.GetAssignments(user.EntryId)
+	isAssigned := slices.Contains(assignments.Groups, addition.Group)
+	if !isAssigned && len(assignments.Groups) >= model.MaxDirectGroups {
+		dropDeletedGroups(e, assignments)
+		if len(assignments.Groups) >= model.MaxDirectGroups {
+			return apierror.NewForField(apierror.LimitExceeded, "member_id",
+				"%s is already assigned to %d groups, which is the limit", model.Quote(user.Name), model.MaxDirectGroups)
+		}
+	}
+	needsMembership := user.Active && !e.Summary.Access.IsSuspended(user.Target) && !e.Groups.HasProvisionedMembership(addition)
+	if needsMembership {
+		if refusal := groups.NewAddMember(addition).ExecuteWrite(e); refusal != nil {
+			return refusal
+		}
+	}
+	if !isAssigned {
+		assignments.Groups = append(assignments.Groups, addition.Group)
+		assignments.Provisioner = e.Caller.GetSubject()
+		e.PutAssignments(user.EntryId, assignments)
+		e.IndexAssignment(addition.Group, user.EntryId)
+	}
+	e.HasNoEffect = isAssigned && !needsMembership
+	return nil
+}
+
+// dropDeletedGroups does what the deletion of a group omits, because that must not visit its members.
+func dropDeletedGroups(e *execution.Context, assignments *wire.StoredAssignments) {
+	e.CountExpansionSteps(len(assignments.Groups))
+	assignments.Groups = slices.DeleteFunc(assignments.Groups, func(group string) bool { return e.Groups.GetGroup(group).DeletedIndex != 0 })
+}
+
+// migrateAssignments must precede a suspension of subject. In format 2, the memberships that it ends were the only record of assignments.
+// It reads the check index and one membership, so the first suspension of a user costs little more than any other.
+func migrateAssignments(e *execution.Context, subject string) {
+	user := e.GetUserTable().GetEntry(pb.DirectoryEntry_TARGET, subject)
+	assignments := e.GetAssignments(user.EntryId)
+	if !e.HasFormat3() || user.Revision == 0 || assignments.Migrated {
+		return
+	}
+	horizon := e.Summary.GetHorizon()
+	groups := e.Index.ListGroupsByExpiry(subject, entity.MaxGrantTime, horizon)
+	for _, group := range groups {
+		e.IndexAssignment(group, user.EntryId)
+		if assignments.Provisioner == "" {
+			assignments.Provisioner = findProvisioner(e, e.Graph.ListMemberships(subject, group, horizon))
+		}
+	}
+	assignments.Groups = entity.SortDistinct(append(assignments.Groups, groups...))
+	assignments.Migrated = true
+	e.PutAssignments(user.EntryId, assignments)
+}
+
+// findProvisioner returns the issuer of the first of the memberships that SCIM added, or "".
+func findProvisioner(e *execution.Context, membershipIDs []model.ID) string {
+	for _, id := range slices.SortedFunc(slices.Values(membershipIDs), model.ID.Compare) {
+		if membership, _ := e.Grants.FindMembership(id); membership.Reason == provisioningReason {
+			return membership.Issuer
+		}
+	}
+	return ""
+}
+
+// restoreAfterReinstatement follows an admin's reinstatement of subject. The provider still lists the user in its groups, so it
+// would never add it again. The assignments of a provisioner that has been shut out are stale, and restore nothing.
+func restoreAfterReinstatement(e *execution.Context, subject string) {
+	user := e.GetUserTable().GetEntry(pb.DirectoryEntry_TARGET, subject)
+	provisioner := &wire.Caller{Subject: e.GetAssignments(user.EntryId).Provisioner}
+	if policy := e.Summary.Access; user.Active && policy.HasRole(provisioner, access.RoleProvisioner) &&
+		!policy.IsSuspended(provisioner.Subject) {
+		restoreMemberships(e, user, provisioner)
+	}
+}
+
+// restoreMemberships adds user to each assigned group that provisioner still administers. It charges the quota, and is never refused by it.
+func restoreMemberships(e *execution.Context, user *pb.DirectoryEntry, provisioner *wire.Caller) {
+	assignedGroups := e.GetAssignments(user.EntryId).Groups
+	e.CountExpansionSteps(len(assignedGroups))
+	for _, group := range assignedGroups {
+		addition := newProvisionedAddition(&pb.Membership{Group: group, Subject: user.Target})
+		if e.Groups.RequireAdministrator(provisioner, validation.GroupField, group) != nil ||
+			e.Groups.HasProvisionedMembership(addition) || groups.CheckMember(e, addition) != nil {
+			continue
+		}
+		e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_AddMember{AddMember: addition}}, func() {
+			created := groups.NewMembership(
+				e,
+				addition,
+				provisioner.Subject,
+				entity.Validity{NotBefore: e.Summary.Floor, ExpiresAt: entity.MaxGrantTime},
+			)
+			quota.ChargeWithoutLimit(e.Transaction, created)
+			groups.AddMembership(e, created)
+		})
+	}
+}

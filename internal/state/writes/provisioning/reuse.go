@@ -1,0 +1,108 @@
+package provisioning
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/state/writes/elevation"
+	"polaris.example/grantd/internal/wire"
+)
+
+// Roles, groups and entitlements name subjects. A subject is reused when it passes from one user to another, and then loses all of those.
+const (
+	reuseReason = "SCIM: the subject no longer belongs to the same user"
+	// maxReusedEntitlementCount bounds the entitlements that one reuse changes.
+	maxReusedEntitlementCount = 1000
+	// entitlementsPerStep converts a search of the entitlements, which are in memory, to expansion steps.
+	entitlementsPerStep = 32
+)
+
+// hasFormerUser reports whether the subject that user is about to get belonged to someone else.
+// Of a user that was renamed or deleted in format 2, only the suspension remains.
+func hasFormerUser(e *execution.Context, user *pb.DirectoryEntry) bool {
+	if formerID := e.GetSubjectHistory(user.Target).FormerEntryId; formerID != "" {
+		return formerID != user.EntryId
+	}
+	return e.Summary.Access.IsSuspended(user.Target)
+}
+
+func checkReuse(e *execution.Context, subject string) *apierror.Error {
+	if count := len(listEntitlementsOfSubject(e, subject)); count > maxReusedEntitlementCount {
+		return apierror.NewForField(apierror.LimitExceeded, "entry.target",
+			"%s belonged to another user, whom %d entitlements still name; the limit is %d", model.Quote(subject), count, maxReusedEntitlementCount)
+	}
+	return nil
+}
+
+// resetSubject takes from a suspended subject what its former user left. The groups that it
+// administers are too many to search, so GroupTable compares them with the index of the reuse.
+func resetSubject(e *execution.Context, subject string) {
+	e.PutReuse(subject, &wire.StoredSubjectHistory{ReusedIndex: e.Summary.Index, ReusedUnixNanos: int64(e.Summary.Floor)})
+	removeRoles(e, subject)
+	for _, source := range listEntitlementsOfSubject(e, subject) {
+		removeFromEntitlement(e, subject, source)
+	}
+	if quota := e.Quotas.GetQuota(subject); quota.Limit != nil {
+		request := &pb.SetQuotaRequest{Subject: subject, ClearLimit: true, Reason: reuseReason}
+		e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_SetQuota{SetQuota: request}}, func() {
+			quota.Limit = nil
+			e.PutQuotas([]tables.Quota{quota})
+		})
+	}
+}
+
+func removeRoles(e *execution.Context, subject string) {
+	for _, binding := range e.Summary.Access.ListBindings(subject) {
+		request := &pb.RoleRequest{Subject: subject, Role: binding.Role}
+		e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_RemoveRole{RemoveRole: request}}, func() {
+			role, _ := access.ParseRole(binding.Role)
+			e.RemoveRole(access.Principal{Name: subject}, role)
+		})
+	}
+}
+
+// listEntitlementsOfSubject returns, in creation order, those that name subject as a requester, an approver or their issuer.
+func listEntitlementsOfSubject(e *execution.Context, subject string) (matches []entity.Entitlement) {
+	e.CountExpansionSteps(e.Summary.GetEntitlementCount() / entitlementsPerStep)
+	for candidate := range e.Summary.WalkEntitlements() {
+		_, isRequester := slices.BinarySearch(candidate.GetRequesters().GetSubjects(), subject)
+		_, isApprover := slices.BinarySearch(candidate.GetApprovers().GetSubjects(), subject)
+		if isRequester || isApprover || candidate.IsIssuedBy(subject) {
+			matches = append(matches, candidate)
+		}
+	}
+	slices.SortFunc(matches, func(a, b entity.Entitlement) int { return a.ID.Compare(b.ID) })
+	return matches
+}
+
+func removeFromEntitlement(e *execution.Context, subject string, source entity.Entitlement) {
+	e.CountExpansionSteps(1)
+	if source.IsIssuedBy(subject) {
+		request := &pb.RevokeEntitlementRequest{Entitlement: source.Name, Reason: reuseReason}
+		e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_RevokeEntitlement{RevokeEntitlement: request}}, func() {
+			elevation.RevokeEntitlement(e, source)
+		})
+		return
+	}
+	narrowed := proto.CloneOf(source.Entitlement)
+	for _, principals := range []*pb.Principals{narrowed.Requesters, narrowed.Approvers} {
+		if index := slices.Index(principals.GetSubjects(), subject); index >= 0 {
+			principals.Subjects = slices.Delete(principals.Subjects, index, index+1)
+		}
+	}
+	narrowed.Revision++
+	narrowed.NarrowedRevision = narrowed.Revision
+	request := &pb.UpdateEntitlementRequest{Entitlement: narrowed, Reason: reuseReason}
+	e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_UpdateEntitlement{UpdateEntitlement: request}}, func() {
+		e.PutEntitlement(narrowed)
+		e.DescribeBundle(entity.NewEntitlementChange(pb.Change_ENTITLEMENT_NARROWED, narrowed), source)
+	})
+}

@@ -1,0 +1,94 @@
+package provisioning
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/removals"
+	"polaris.example/grantd/internal/state/writes/elevation"
+	"polaris.example/grantd/internal/state/writes/grants"
+)
+
+// suspensionOperation is what suspending and reinstating have in common.
+type suspensionOperation struct{ *pb.SuspensionRequest }
+
+func (o suspensionOperation) ValidateRequest() *apierror.Error {
+	return model.ValidateSubject("subject", o.GetSubject())
+}
+
+type suspendSubjectOperation struct{ suspensionOperation }
+
+// NewSuspendSubject returns the operation of Write.SuspendSubject.
+func NewSuspendSubject(request *pb.SuspensionRequest) execution.Operation {
+	return suspendSubjectOperation{suspensionOperation{request}}
+}
+
+// ExecuteWrite revokes the subject's grants permanently, so checks need not know about suspensions.
+func (o suspendSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
+	if refusal := execution.RequireAdminOrProvisioner(e, "suspend a subject"); refusal != nil {
+		return refusal
+	}
+	if refusal := e.Summary.Access.CheckNotLastAdmin(o.Subject); refusal != nil {
+		return refusal
+	}
+	suspendSubject(e, o.SuspensionRequest, !e.Summary.Access.HasRole(e.Caller, access.RoleAdmin))
+	return nil
+}
+
+func suspendSubject(e *execution.Context, request *pb.SuspensionRequest, isByProvisioner bool) {
+	migrateAssignments(e, request.Subject)
+	grants.RevokeSubject(e, request.Subject)
+	pending := e.Requests.ListPendingRequests(request.Subject)
+	e.RecordRemoval(&pb.Removal{Matched: len(pending) > 0, RequestCount: uint32(len(pending))})
+	for _, q := range pending {
+		elevation.CloseRequest(e, q, pb.AccessRequest_REVOKED, request.Reason)
+		e.PutRequest(q)
+	}
+	e.PutSuspension(request.Subject, isByProvisioner)
+	e.Change.Kind = pb.Change_SUBJECT_SUSPENDED
+}
+
+type reinstateSubjectOperation struct{ suspensionOperation }
+
+// NewReinstateSubject returns the operation of Write.ReinstateSubject.
+func NewReinstateSubject(request *pb.SuspensionRequest) execution.Operation {
+	return reinstateSubjectOperation{suspensionOperation{request}}
+}
+
+func (o reinstateSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
+	if refusal := e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "reinstate a subject"); refusal != nil {
+		return refusal
+	}
+	if !e.Summary.Access.IsSuspended(o.Subject) {
+		return apierror.NewForField(apierror.FailedPrecondition, "subject", "%s is not suspended", model.Quote(o.Subject))
+	}
+	reinstateSubject(e, o.Subject)
+	restoreAfterReinstatement(e, o.Subject)
+	return nil
+}
+
+func reinstateSubject(e *execution.Context, subject string) {
+	e.DeleteSuspension(subject)
+	e.Change.Kind, e.IsSecurityEvent = pb.Change_SUBJECT_REINSTATED, true
+}
+
+// suspensionRemainder ends the description of a suspension.
+const suspensionRemainder = "; the root grants that it issued, the members that it added, its roles and its group administration remain"
+
+func (o suspendSubjectOperation) DescribeRemoval(r *removals.Reporter, result *pb.WriteResult) *pb.Removal {
+	removal := proto.CloneOf(result.GetRemoval())
+	if removal == nil {
+		return nil
+	}
+	r.CountRevokedGrants(o.Subject, result, removal)
+	if !removals.HasEndedAccess(removal) && removal.RequestCount == 0 {
+		return removals.DescribeNoMatch("%q is suspended, but had no active grant or pending request; subjects are matched exactly"+
+			suspensionRemainder, o.Subject)
+	}
+	return removals.DescribeMatch(removal, "suspended %q, and ended %s and %s, and any grant that it delegated"+suspensionRemainder,
+		o.Subject, removals.FormatGrantCount(removal), removals.FormatCount(removal.RequestCount, "pending request"))
+}
