@@ -20,37 +20,37 @@ const (
 const nextStepForTimeSource = "Run `chronyc tracking` on the node, and correct its time source. The replica resumes by itself."
 
 // examineWitnesses covers the nodes that refuse because of their own clock evidence.
-func (e *examination) examineWitnesses() {
+func (s *diagnosisState) examineWitnesses() {
 	stepCount := 0
-	for _, status := range e.statuses {
+	for _, status := range s.statuses {
 		if evidence.GetCause(status.GetError().GetMetadata()) == evidence.CauseStep {
 			stepCount++
 		}
 	}
-	for _, status := range e.statuses {
+	for _, status := range s.statuses {
 		failure := status.GetError()
-		if !strings.HasPrefix(failure.GetReason(), "CLOCK_") || e.hasFinding(status.GetNode()) {
+		if !strings.HasPrefix(failure.GetReason(), "CLOCK_") || s.hasFinding(status.GetNode()) {
 			continue
 		}
-		if code, cause, nextStep := e.explainClockFailure(status, stepCount >= stepQuorum); code != "" {
-			e.AddFinding(e.faultSeverity, code, status.GetNode(), cause, nextStep)
+		if code, cause, nextStep := s.explainClockFailure(status, stepCount >= stepQuorum); code != "" {
+			s.AddFinding(s.faultSeverity, code, status.GetNode(), cause, nextStep)
 		}
 	}
 }
 
 // explainClockFailure returns no code if the cause is the evidence of other nodes.
-func (e *examination) explainClockFailure(status *pb.GetStatusResponse, hasQuorumStepped bool) (code, cause, nextStep string) {
+func (s *diagnosisState) explainClockFailure(status *pb.GetStatusResponse, hasQuorumStepped bool) (code, cause, nextStep string) {
 	reason, message := status.GetError().GetReason(), status.GetError().GetMessage()
 	detail, runbook := fmt.Sprintf(" (%s: %s).", reason, message), formatRunbookReference("Clock loss")
 	clockCause := evidence.GetCause(status.GetError().GetMetadata())
 	hasOwnEvidence := findPeer(status, status.GetNode()).GetInterval() != nil
-	switch floor := e.getHighestFloor(); {
-	case clockCause == evidence.CauseBelowFloor && floor.After(e.Now):
+	switch floor := s.getHighestFloor(); {
+	case clockCause == evidence.CauseBelowFloor && floor.After(s.Now):
 		return "floor_in_future",
 			fmt.Sprintf(
 				"The committed time floor, %s, is %s ahead of this machine's clock: three or more witnesses signed a time that was too late.",
 				floor.Format(time.RFC3339),
-				floor.Sub(e.Now).Round(time.Second),
+				floor.Sub(s.Now).Round(time.Second),
 			),
 			"Wait until then and run `grantd recover accept-time`, or lower the floor with a restore." +
 				formatRunbookReference("Floor in the future")
@@ -76,8 +76,8 @@ func (e *examination) explainClockFailure(status *pb.GetStatusResponse, hasQuoru
 	}
 }
 
-func (e *examination) getHighestFloor() (floor time.Time) {
-	for _, status := range e.statuses {
+func (s *diagnosisState) getHighestFloor() (floor time.Time) {
+	for _, status := range s.statuses {
 		if own := status.GetTimeFloor().AsTime(); own.After(floor) {
 			floor = own
 		}
@@ -86,10 +86,10 @@ func (e *examination) getHighestFloor() (floor time.Time) {
 }
 
 // examineClusterTime finds the clock faults under which a node still serves.
-func (e *examination) examineClusterTime() {
-	for _, status := range e.statuses {
-		if interval := status.GetInterval(); interval != nil && interval.GetEarliest().AsTime().Sub(e.Now).Abs() > maxClockDifference {
-			e.AddFinding(
+func (s *diagnosisState) examineClusterTime() {
+	for _, status := range s.statuses {
+		if interval := status.GetInterval(); interval != nil && interval.GetEarliest().AsTime().Sub(s.Now).Abs() > maxClockDifference {
+			s.AddFinding(
 				Critical,
 				"cluster_time_wrong",
 				status.GetNode(),
@@ -101,7 +101,7 @@ func (e *examination) examineClusterTime() {
 			)
 		}
 		if status.GetHostClockStopped() {
-			e.AddFinding(
+			s.AddFinding(
 				Warning,
 				"host_clock_stopped",
 				status.GetNode(),

@@ -18,14 +18,14 @@ const nextStepForLinks = "Check the network and the firewall on the peer port, i
 const nextStepForSilentNode = "Run `systemctl status grantd` on each of them. If it runs and is not paused, it is cut off, so leave it " +
 	"running, and check the network and the firewall in both directions. If it has stopped, `journalctl -u grantd` shows why."
 
-func (e *examination) examineFailedCalls() {
-	for _, observation := range e.Observations {
+func (s *diagnosisState) examineFailedCalls() {
+	for _, observation := range s.Observations {
 		node, failure := observation.Node, observation.Err
 		hearsNode := func(status *pb.GetStatusResponse) bool { return findPeer(status, node).GetReachable() }
 		switch {
 		case failure == nil:
 		case failure.Reason == apierror.Recovering:
-			e.AddFinding(
+			s.AddFinding(
 				Critical,
 				"quarantined",
 				node,
@@ -33,8 +33,8 @@ func (e *examination) examineFailedCalls() {
 				nextStepForQuarantine+formatRunbookReference("Repeat the lost revocations"),
 			)
 		case failure.Reason != apierror.Unreachable:
-			e.AddFinding(
-				e.faultSeverity,
+			s.AddFinding(
+				s.faultSeverity,
 				"call_refused",
 				node,
 				"The node refuses this command: "+failure.Error()+".",
@@ -42,14 +42,14 @@ func (e *examination) examineFailedCalls() {
 					"Floor in the future",
 				),
 			)
-		case slices.ContainsFunc(e.statuses, hearsNode):
-			e.AddFinding(Warning, "api_unreachable", node, "Other nodes hear from the node, but its API does not answer: "+failure.Message+".",
+		case slices.ContainsFunc(s.statuses, hearsNode):
+			s.AddFinding(Warning, "api_unreachable", node, "Other nodes hear from the node, but its API does not answer: "+failure.Message+".",
 				"Check the node's gRPC address and server certificate, and the network from this machine.")
-		case len(e.statuses) == 0:
-			e.AddFinding(Critical, "cluster_unreachable", node, "No node gives its status. The first failure is: "+e.Observations[0].Err.Message+".",
+		case len(s.statuses) == 0:
+			s.AddFinding(Critical, "cluster_unreachable", node, "No node gives its status. The first failure is: "+s.Observations[0].Err.Message+".",
 				"Check the addresses, the CA file and the network from this machine, then `systemctl status grantd` on the nodes.")
-		case e.ReadyCount == 0:
-			e.AddFinding(
+		case s.ReadyCount == 0:
+			s.AddFinding(
 				Critical,
 				"quorum_lost",
 				node,
@@ -58,7 +58,7 @@ func (e *examination) examineFailedCalls() {
 					"For a machine that is gone, run `grantd node replace`."+formatRunbookReference("Quorum loss"),
 			)
 		default:
-			e.AddFinding(Warning, "node_down", node,
+			s.AddFinding(Warning, "node_down", node,
 				"The replica is stopped, paused or cut off: neither this machine nor any node hears from it.",
 				nextStepForSilentNode+" Replace a node only if its machine is gone."+formatRunbookReference("Replacement"))
 		}
@@ -66,13 +66,13 @@ func (e *examination) examineFailedCalls() {
 }
 
 // examineLinks compares the nodes that answer. Every node exchanges messages with every voter many times a second.
-func (e *examination) examineLinks() {
+func (s *diagnosisState) examineLinks() {
 	if slices.ContainsFunc(
-		e.statuses,
-		func(status *pb.GetStatusResponse) bool { return status.GetClusterId() != e.statuses[0].GetClusterId() },
+		s.statuses,
+		func(status *pb.GetStatusResponse) bool { return status.GetClusterId() != s.statuses[0].GetClusterId() },
 	) {
-		for _, status := range e.statuses {
-			e.AddFinding(
+		for _, status := range s.statuses {
+			s.AddFinding(
 				Critical,
 				"cluster_mismatch",
 				status.GetNode(),
@@ -84,8 +84,8 @@ func (e *examination) examineLinks() {
 	}
 	// Each node is named with the voters that it has lost, unless they have lost fewer: the smaller side is the one cut off.
 	lostByNode := map[string][]string{}
-	for _, status := range e.statuses {
-		for _, other := range e.statuses {
+	for _, status := range s.statuses {
+		for _, other := range s.statuses {
 			peer, reverse := findPeer(status, other.GetNode()), findPeer(other, status.GetNode())
 			isActive := status.GetPhase() != recovery.PhaseStarting && other.GetPhase() != recovery.PhaseStarting
 			if isActive && peer.GetNode().GetVoter() && (!peer.GetReachable() || !reverse.GetReachable()) {
@@ -93,11 +93,11 @@ func (e *examination) examineLinks() {
 			}
 		}
 	}
-	for _, status := range e.statuses {
+	for _, status := range s.statuses {
 		lost := lostByNode[status.GetNode()]
 		if slices.ContainsFunc(lost, func(other string) bool { return len(lostByNode[other]) <= len(lost) }) {
-			e.AddFinding(
-				e.faultSeverity,
+			s.AddFinding(
+				s.faultSeverity,
 				"partition",
 				status.GetNode(),
 				"These nodes run, but messages between them and "+strings.Join(lost, ", ")+" do not arrive.",
@@ -108,43 +108,43 @@ func (e *examination) examineLinks() {
 }
 
 // examineRecovery covers every node that is not ready and has no finding yet.
-func (e *examination) examineRecovery() {
-	hasCause := len(e.Findings) > 0
-	for _, status := range e.statuses {
+func (s *diagnosisState) examineRecovery() {
+	hasCause := len(s.Findings) > 0
+	for _, status := range s.statuses {
 		node, isRejoining := status.GetNode(), status.GetPhase() == recovery.PhaseRejoining
 		switch {
-		case status.GetReady() || e.hasFinding(node):
+		case status.GetReady() || s.hasFinding(node):
 		case status.GetDisksUnverified():
-			e.AddFinding(Critical, "disks_unverified", node, "The node waits for "+status.GetWaitingFor()+".",
+			s.AddFinding(Critical, "disks_unverified", node, "The node waits for "+status.GetWaitingFor()+".",
 				status.GetOperatorAction()+formatRunbookReference("Confirm the disks"))
 		case status.GetPhase() == recovery.PhaseColdStart && status.GetOperatorAction() != recovery.NoAction:
-			e.AddFinding(
+			s.AddFinding(
 				Critical,
 				"data_loss",
 				node,
 				"The cold start waits for "+status.GetWaitingFor()+".",
 				status.GetOperatorAction()+formatRunbookReference("Quorum loss"),
 			)
-		case hasCause && (e.ReadyCount == 0 || !isRejoining):
+		case hasCause && (s.ReadyCount == 0 || !isRejoining):
 		case status.GetPhase() != recovery.PhaseServing:
-			e.AddFinding(e.faultSeverity, "recovering", node, "The node waits for "+status.GetWaitingFor()+".", status.GetOperatorAction())
+			s.AddFinding(s.faultSeverity, "recovering", node, "The node waits for "+status.GetWaitingFor()+".", status.GetOperatorAction())
 		default:
-			e.AddFinding(e.faultSeverity, "not_ready", node, "The node refuses checks: "+status.GetError().GetMessage()+".",
+			s.AddFinding(s.faultSeverity, "not_ready", node, "The node refuses checks: "+status.GetError().GetMessage()+".",
 				"Run this command again. If the node is still not ready, check its CPU load and the latency of its disk and network.")
 		}
 	}
 }
 
-func (e *examination) examineSuspension() {
-	for _, status := range e.statuses {
+func (s *diagnosisState) examineSuspension() {
+	for _, status := range s.statuses {
 		switch {
 		case !status.GetReady():
 		case status.GetQuarantined():
-			e.AddFinding(Critical, "quarantined", status.GetNode(),
+			s.AddFinding(Critical, "quarantined", status.GetNode(),
 				"The cluster was restored, or recovered with data loss. It allows nothing, and accepts only the recovery certificate.",
 				nextStepForQuarantine+formatRunbookReference("Repeat the lost revocations"))
 		case status.GetGrantsSuspended():
-			e.AddFinding(
+			s.AddFinding(
 				Critical,
 				"grants_suspended",
 				status.GetNode(),

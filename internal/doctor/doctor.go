@@ -59,8 +59,8 @@ type Diagnosis struct {
 	ClusterFormat uint32 `json:"cluster_format"`
 }
 
-// examination is the state of one Diagnose.
-type examination struct {
+// diagnosisState is the state of one Diagnose.
+type diagnosisState struct {
 	Input
 	Diagnosis
 	// statuses holds the answers, in the order of their nodes' names.
@@ -71,33 +71,33 @@ type examination struct {
 
 // Diagnose returns the root causes that input shows.
 func Diagnose(input Input) Diagnosis {
-	e := &examination{Input: input, Diagnosis: Diagnosis{NodeCount: len(input.Observations), Findings: []Finding{}}, faultSeverity: Critical}
-	e.Observations = slices.SortedFunc(slices.Values(input.Observations), func(a, b Observation) int { return cmp.Compare(a.Node, b.Node) })
-	for _, observation := range e.Observations {
+	s := &diagnosisState{Input: input, Diagnosis: Diagnosis{NodeCount: len(input.Observations), Findings: []Finding{}}, faultSeverity: Critical}
+	s.Observations = slices.SortedFunc(slices.Values(input.Observations), func(a, b Observation) int { return cmp.Compare(a.Node, b.Node) })
+	for _, observation := range s.Observations {
 		if observation.Status != nil {
-			e.statuses = append(e.statuses, observation.Status)
+			s.statuses = append(s.statuses, observation.Status)
 		}
 		if observation.Status.GetReady() {
-			e.ReadyCount, e.faultSeverity = e.ReadyCount+1, Warning
+			s.ReadyCount, s.faultSeverity = s.ReadyCount+1, Warning
 		}
 	}
-	e.examineFailedCalls()
-	e.examineLinks()
-	e.examineStagedNodes()
-	e.examineWitnesses()
-	return e.finishDiagnosis()
+	s.examineFailedCalls()
+	s.examineLinks()
+	s.examineStagedNodes()
+	s.examineWitnesses()
+	return s.finishDiagnosis()
 }
 
 // finishDiagnosis applies the rules that follow those for links and witnesses.
-func (e *examination) finishDiagnosis() Diagnosis {
-	e.examineRecovery()
-	e.examineClusterTime()
-	e.examineSuspension()
-	e.examineResources()
-	e.examineSettings()
-	e.examineFormat()
-	slices.SortStableFunc(e.Findings, func(a, b Finding) int { return cmp.Compare(a.Severity, b.Severity) })
-	return e.Diagnosis
+func (s *diagnosisState) finishDiagnosis() Diagnosis {
+	s.examineRecovery()
+	s.examineClusterTime()
+	s.examineSuspension()
+	s.examineResources()
+	s.examineSettings()
+	s.examineFormat()
+	slices.SortStableFunc(s.Findings, func(a, b Finding) int { return cmp.Compare(a.Severity, b.Severity) })
+	return s.Diagnosis
 }
 
 // AddFinding adds node to the finding that says the same, or adds that finding. node may be empty.
@@ -112,8 +112,8 @@ func (d *Diagnosis) AddFinding(severity Severity, code, node, cause, nextStep st
 	}
 }
 
-func (e *examination) hasFinding(node string) bool {
-	return slices.ContainsFunc(e.Findings, func(f Finding) bool { return slices.Contains(f.Nodes, node) })
+func (s *diagnosisState) hasFinding(node string) bool {
+	return slices.ContainsFunc(s.Findings, func(f Finding) bool { return slices.Contains(f.Nodes, node) })
 }
 
 // findPeer returns what status says about node, or nil.

@@ -15,21 +15,21 @@ func getSupportedFormat(status *pb.GetStatusResponse) uint32 {
 }
 
 // examineFormat names the nodes that keep the cluster format from rising.
-func (e *examination) examineFormat() {
+func (s *diagnosisState) examineFormat() {
 	var newestFormat uint32
-	for _, status := range e.statuses {
-		e.ClusterFormat = max(e.ClusterFormat, GetClusterFormat(status))
+	for _, status := range s.statuses {
+		s.ClusterFormat = max(s.ClusterFormat, GetClusterFormat(status))
 		newestFormat = max(newestFormat, getSupportedFormat(status))
 	}
-	for _, status := range e.statuses {
+	for _, status := range s.statuses {
 		switch format := getSupportedFormat(status); {
 		case format+1 < newestFormat:
-			e.AddFinding(Critical, "skipped_release", status.GetNode(),
+			s.AddFinding(Critical, "skipped_release", status.GetNode(),
 				fmt.Sprintf("These nodes support only format %d, so the nodes of format %d refuse their messages.", format, newestFormat),
 				fmt.Sprintf("Upgrade them to the release with format %d first.", format+1)+formatRunbookReference("Rolling upgrade"))
-		case e.ClusterFormat < newestFormat && format < newestFormat:
-			e.AddFinding(Warning, "old_cluster_format", status.GetNode(),
-				fmt.Sprintf("The cluster stays at format %d, because these nodes do not support format %d.", e.ClusterFormat, newestFormat),
+		case s.ClusterFormat < newestFormat && format < newestFormat:
+			s.AddFinding(Warning, "old_cluster_format", status.GetNode(),
+				fmt.Sprintf("The cluster stays at format %d, because these nodes do not support format %d.", s.ClusterFormat, newestFormat),
 				"Upgrade them. After the last one, no node can be rolled back."+formatRunbookReference("Rolling upgrade"))
 		}
 	}

@@ -26,9 +26,9 @@ func (d LocalDiagnosis) GetMargin() int { return d.HealthyVoterCount - d.QuorumS
 
 // DiagnoseLocally is [Diagnose] for a caller that cannot ask the other nodes. now is the wall clock of the node's host.
 func DiagnoseLocally(status *pb.GetStatusResponse, now time.Time) (result LocalDiagnosis) {
-	e := &examination{Input: Input{Now: now}, statuses: []*pb.GetStatusResponse{status}, faultSeverity: Critical}
-	if e.NodeCount = len(status.GetNodes()); status.GetReady() {
-		e.ReadyCount, e.faultSeverity = 1, Warning
+	s := &diagnosisState{Input: Input{Now: now}, statuses: []*pb.GetStatusResponse{status}, faultSeverity: Critical}
+	if s.NodeCount = len(status.GetNodes()); status.GetReady() {
+		s.ReadyCount, s.faultSeverity = 1, Warning
 	}
 	var lostVoters, oneWayVoters []string
 	for _, peer := range status.GetNodes() {
@@ -48,17 +48,17 @@ func DiagnoseLocally(status *pb.GetStatusResponse, now time.Time) (result LocalD
 	result.QuorumSize = result.VoterCount/2 + 1
 	result.IsInMinority = len(lostVoters)+len(oneWayVoters) > max(0, result.VoterCount-result.QuorumSize)
 	if result.IsInMinority {
-		e.AddFinding(Critical, "in_minority", status.GetNode(), describeMinority(lostVoters, oneWayVoters),
+		s.AddFinding(Critical, "in_minority", status.GetNode(), describeMinority(lostVoters, oneWayVoters),
 			"Open the console of one of them, or run `grantd doctor`, which asks every node. If they serve, check the network and the "+
 				"firewall of this site on the peer port, in both directions. If they are stopped, start them."+formatRunbookReference("Quorum loss"))
 	} else {
-		e.examineWitnesses()
+		s.examineWitnesses()
 		for _, peer := range status.GetNodes() {
-			e.examinePeer(status, peer)
+			s.examinePeer(status, peer)
 		}
 	}
-	e.examineStagedNodes()
-	result.Diagnosis = e.finishDiagnosis()
+	s.examineStagedNodes()
+	result.Diagnosis = s.finishDiagnosis()
 	return result
 }
 
@@ -74,12 +74,12 @@ func describeMinority(lostVoters, oneWayVoters []string) string {
 }
 
 // examinePeer derives from status what the peer's own status would show.
-func (e *examination) examinePeer(status *pb.GetStatusResponse, peer *pb.NodeStatus) {
+func (s *diagnosisState) examinePeer(status *pb.GetStatusResponse, peer *pb.NodeStatus) {
 	node, own, runbook := peer.GetNode().GetName(), findPeer(status, status.GetNode()), formatRunbookReference("Clock loss")
 	switch {
-	case e.hasFinding(node):
+	case s.hasFinding(node):
 	case !peer.GetReachable() && (peer.GetNode().GetVoter() || own.GetNode().GetVoter()):
-		e.AddFinding(
+		s.AddFinding(
 			Warning,
 			"node_down",
 			node,
@@ -89,13 +89,13 @@ func (e *examination) examinePeer(status *pb.GetStatusResponse, peer *pb.NodeSta
 	case !peer.GetNode().GetVoter():
 	// Clock evidence travels in replies, so without them its absence says nothing about a witness.
 	case peer.GetRepliesMissing():
-		e.AddFinding(e.faultSeverity, "partition", node, "This node hears from these nodes, but gets no replies: "+causeOfNoReply,
+		s.AddFinding(s.faultSeverity, "partition", node, "This node hears from these nodes, but gets no replies: "+causeOfNoReply,
 			"Leave them running, and run `grantd doctor`, which shows a recovery. "+nextStepForLinks)
 	case AreDisjoint(peer.GetInterval(), status.GetInterval()):
-		e.AddFinding(Warning, "clock_wrong", node, "The witness's time contradicts the cluster's.", nextStepForTimeSource+runbook)
+		s.AddFinding(Warning, "clock_wrong", node, "The witness's time contradicts the cluster's.", nextStepForTimeSource+runbook)
 	// Without its own witness, a node may be unable to date the evidence of healthy peers. While it recovers, it asks for none.
 	case peer.GetInterval() == nil && own.GetInterval() != nil && status.GetPhase() == recovery.PhaseServing:
-		e.AddFinding(e.faultSeverity, "witness_silent", node,
+		s.AddFinding(s.faultSeverity, "witness_silent", node,
 			"The node runs, but sends no clock evidence: its witness is stopped, or has a time that the node rejects.",
 			"Run `systemctl status grantd-witness`. "+nextStepForTimeSource+runbook)
 	}

@@ -14,37 +14,37 @@ const (
 	minCertificateLifetime = 30 * 24 * time.Hour
 )
 
-func (e *examination) examineResources() {
+func (s *diagnosisState) examineResources() {
 	hasMixedVersions := slices.ContainsFunc(
-		e.statuses,
-		func(status *pb.GetStatusResponse) bool { return status.GetVersion() != e.statuses[0].GetVersion() },
+		s.statuses,
+		func(status *pb.GetStatusResponse) bool { return status.GetVersion() != s.statuses[0].GetVersion() },
 	)
-	for _, status := range e.statuses {
+	for _, status := range s.statuses {
 		node := status.GetNode()
-		e.examineReserves(status)
-		e.examineCertificate(
+		s.examineReserves(status)
+		s.examineCertificate(
 			node,
 			"The server certificate",
 			status.GetServerCertificateExpiresAt().AsTime(),
 			"Replace server.crt and server.key. The replica reloads them.",
 		)
-		e.examineCertificate(
+		s.examineCertificate(
 			node,
 			"The CA certificate",
 			status.GetCaCertificateExpiresAt().AsTime(),
 			"Replace it, starting with `grantd authority rotate`.",
 		)
-		e.examineAuthorities(status)
+		s.examineAuthorities(status)
 		if hasMixedVersions {
-			e.AddFinding(Warning, "mixed_versions", node, fmt.Sprintf("These nodes run version %s, and others do not.", status.GetVersion()),
+			s.AddFinding(Warning, "mixed_versions", node, fmt.Sprintf("These nodes run version %s, and others do not.", status.GetVersion()),
 				"Finish the upgrade."+formatRunbookReference("Rolling upgrade"))
 		}
 	}
-	e.examineCertificate("", "This command's own certificate", e.CredentialExpiresAt, "Issue a new one with `grantd certificate issue`.")
+	s.examineCertificate("", "This command's own certificate", s.CredentialExpiresAt, "Issue a new one with `grantd certificate issue`.")
 }
 
 // examineReserves reports a node below a reserve as critical, like the alert GrantdResourcesLow.
-func (e *examination) examineReserves(status *pb.GetStatusResponse) {
+func (s *diagnosisState) examineReserves(status *pb.GetStatusResponse) {
 	const (
 		effect   = ", so these nodes refuse new grants with RESOURCES_LOW. All nodes do unless three voters are above their reserves."
 		diskStep = "Free space or grow the file system. A replica exits when its disk is full, " +
@@ -54,21 +54,21 @@ func (e *examination) examineReserves(status *pb.GetStatusResponse) {
 	reference := formatRunbookReference("Low disk space or memory")
 	switch {
 	case status.GetResources().GetDiskLow():
-		e.AddFinding(Critical, "resources_low", node, "The available disk space is below its reserve"+effect, diskStep+reference)
+		s.AddFinding(Critical, "resources_low", node, "The available disk space is below its reserve"+effect, diskStep+reference)
 	case status.GetDiskAvailableBytes()*100 < status.GetDiskSizeBytes()*minDiskPercent:
-		e.AddFinding(Warning, "disk_low", node,
+		s.AddFinding(Warning, "disk_low", node,
 			fmt.Sprintf("Less than %d%% of the data directory's file system is available.", minDiskPercent), diskStep)
 	}
 	if status.GetResources().GetMemoryLow() {
-		e.AddFinding(Critical, "resources_low", node, "The available memory is below its reserve"+effect,
+		s.AddFinding(Critical, "resources_low", node, "The available memory is below its reserve"+effect,
 			"Add memory or raise the cgroup's limit, or revoke the largest usage in `grantd quota list`."+reference)
 	}
 }
 
 // examineCertificate ignores an expiry that is not set.
-func (e *examination) examineCertificate(node, description string, expiresAt time.Time, nextStep string) {
-	if expiresAt.Unix() > 0 && expiresAt.Sub(e.Now) < minCertificateLifetime {
-		e.AddFinding(
+func (s *diagnosisState) examineCertificate(node, description string, expiresAt time.Time, nextStep string) {
+	if expiresAt.Unix() > 0 && expiresAt.Sub(s.Now) < minCertificateLifetime {
+		s.AddFinding(
 			Warning,
 			"certificate_expiring",
 			node,
@@ -78,15 +78,15 @@ func (e *examination) examineCertificate(node, description string, expiresAt tim
 	}
 }
 
-func (e *examination) examineAuthorities(status *pb.GetStatusResponse) {
+func (s *diagnosisState) examineAuthorities(status *pb.GetStatusResponse) {
 	for _, authority := range status.GetAuthorities() {
 		switch name := fmt.Sprintf("The authority %.16s in ca_file", authority.GetFingerprint()); {
 		case authority.GetRetired():
-			e.AddFinding(Warning, "retired_authority", status.GetNode(), name+" is retired, and the cluster refuses its certificates.",
+			s.AddFinding(Warning, "retired_authority", status.GetNode(), name+" is retired, and the cluster refuses its certificates.",
 				"Copy the current ca.crt over the node's own.")
 		// The first release reports no key fingerprint and no subjects.
 		case authority.GetKeyFingerprint() != "" && len(authority.GetSubjects()) == 0:
-			e.AddFinding(Warning, "authority_without_subjects", status.GetNode(),
+			s.AddFinding(Warning, "authority_without_subjects", status.GetNode(),
 				name+" may name no subject, so its certificates are refused.",
 				"Put a line such as `grantd-subject: partner:*` before its certificate, or remove it.")
 		}

@@ -11,10 +11,10 @@ import (
 )
 
 // examineSettings names the nodes whose settings differ from those of most nodes of their version.
-func (e *examination) examineSettings() {
+func (s *diagnosisState) examineSettings() {
 	settingsByNode := map[string]config.Settings{}
 	nodesByVersion := map[string][]string{}
-	for _, status := range e.statuses {
+	for _, status := range s.statuses {
 		if settings, err := config.ParseSettings(status.GetSettings()); err == nil {
 			settingsByNode[status.GetNode()] = normalizeSettings(settings)
 			nodesByVersion[status.GetVersion()] = append(nodesByVersion[status.GetVersion()], status.GetNode())
@@ -33,7 +33,7 @@ func (e *examination) examineSettings() {
 		reference := slices.MaxFunc(nodes, func(a, b string) int { return cmp.Compare(countEqual(a), countEqual(b)) })
 		for _, node := range nodes {
 			if differences := listDifferences(settingsByNode[node], settingsByNode[reference]); len(differences) > 0 {
-				e.AddFinding(Warning, "settings_differ", node,
+				s.AddFinding(Warning, "settings_differ", node,
 					fmt.Sprintf("These nodes run with other settings than %s: %s.", reference, strings.Join(differences, "; ")),
 					"Make the settings in config.json equal, and restart `grantd serve` on the nodes that you change, one at a time.")
 			}
@@ -66,11 +66,11 @@ func listDifferences(actual, expected config.Settings) (differences []string) {
 }
 
 // examineStagedNodes finds a replacement that a leader should have committed.
-func (e *examination) examineStagedNodes() {
-	for _, status := range e.statuses {
+func (s *diagnosisState) examineStagedNodes() {
+	for _, status := range s.statuses {
 		for _, peer := range status.GetNodes() {
-			if name := peer.GetNode().GetName(); peer.GetStaged() && status.GetLeader() != "" && !e.hasFinding(name) {
-				e.AddFinding(Warning, "replacement_staged", name,
+			if name := peer.GetNode().GetName(); peer.GetStaged() && status.GetLeader() != "" && !s.hasFinding(name) {
+				s.AddFinding(Warning, "replacement_staged", name,
 					"The node was replaced without a quorum, and its new keys are not committed yet.",
 					"Run this command again. If the finding stays, repeat `grantd node replace`.")
 			}
