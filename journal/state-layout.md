@@ -8,7 +8,7 @@ listed by subject, resource and parent, and in steady state 400 of them end ever
 leave the disk without slowing anything down.
 
 Every key costs a memtable insert now and a delete later, and a key at a random position costs
-most. The layout, documented in `internal/state/keys.go`, follows from counting keys.
+most. The layout, documented in `internal/state/keyspace/layout.go`, follows from counting keys.
 
 ## Options
 

@@ -92,19 +92,13 @@ func BenchmarkLoad(b *testing.B) {
 			Action:   "read",
 			Resource: fmt.Sprintf("projects/%d/datasets/%d", f.Random.IntN(10_000), f.Random.IntN(100)),
 		}
-		statetest.RequireReason(
-			b,
-			statetest.GetError(reader.ListSubjects(statetest.NewCaller("auditor"), request, f.GetInterval())),
-			statetest.Succeeded,
-		)
+		statetest.RequireReason(b, statetest.GetError(reader.ListSubjects(statetest.NewCaller("auditor"), request, f.GetInterval())),
+			statetest.Succeeded)
 	})
 	reportLatency("list-resources-µs", 300, func() {
 		request := &pb.ListResourcesRequest{Action: "read", Subject: fmt.Sprintf("user:%d@polaris.example", f.Random.IntN(benchmarkSubjectCount))}
-		statetest.RequireReason(
-			b,
-			statetest.GetError(reader.ListResources(statetest.NewCaller("auditor"), request, f.GetInterval())),
-			statetest.Succeeded,
-		)
+		statetest.RequireReason(b, statetest.GetError(reader.ListResources(statetest.NewCaller("auditor"), request, f.GetInterval())),
+			statetest.Succeeded)
 	})
 	reportLatency("revoke-µs", len(targets), func() {
 		f.ExpectWrite("admin", f.NewRevoke(targets[0]), statetest.Succeeded)

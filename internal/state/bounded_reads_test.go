@@ -38,7 +38,7 @@ var boundedReads = []boundedRead{
 	{"GetGrant", "user0", `grant_id: "GROUP_GRANT"`, pointReadStepCount},
 	{"GetRequest", "user1", `request_id: "REQUEST0"`, pointReadStepCount},
 	{"ListActionSets", "job", ``, pageReadStepCount},
-	{"ListActions", "holder", `subject: "holder" resource: "docs/a"`, searchReadStepCount},
+	{"ListActions", "grantee", `subject: "grantee" resource: "docs/a"`, searchReadStepCount},
 	{"ListDirectoryEntries", "scim", `kind: GROUP`, pageReadStepCount},
 	{"ListEntitlements", "wide", ``, searchReadStepCount},
 	{"ListGrants", "job", ``, pageReadStepCount},

@@ -105,9 +105,9 @@ func (s *expensiveState) addGrants(random *rand.Rand) {
 		return id
 	}
 	issueParent("GROUP_GRANT", `group: "top" actions: "read"`)
-	issueParent("SETS_GRANT", `subject: "holder"`+sets.String())
-	parentID := issueParent("TREE_GRANT", `subject: "holder" actions: "read"`)
-	s.applyAll("holder", 1500+random.IntN(1000), func(int) string {
+	issueParent("SETS_GRANT", `subject: "grantee"`+sets.String())
+	parentID := issueParent("TREE_GRANT", `subject: "grantee" actions: "read"`)
+	s.applyAll("grantee", 1500+random.IntN(1000), func(int) string {
 		return fmt.Sprintf(`delegate {parent_grant_id: %q subject: "job" resource: "docs/a" actions: "read" ttl {seconds: %d}}`,
 			parentID, 60+random.IntN(80_000))
 	})

@@ -72,12 +72,12 @@ func (s *expensiveState) listBoundedWrites() []boundedWrite {
 	return []boundedWrite{
 		{"admin", `grant {subject: "job" resource: "docs/a" actions: "read" DAY}`, 1, constantWork, statetest.Succeeded},
 		{"admin", `grant {group: "top" resource: "docs/*/b" ALL_SETS DAY}`, 100, byDecodedSets, statetest.Succeeded},
-		{"holder", delegation + `parent_grant_id: "TREE_GRANT" actions: "read"}`, 1, constantWork, statetest.Succeeded},
+		{"grantee", delegation + `parent_grant_id: "TREE_GRANT" actions: "read"}`, 1, constantWork, statetest.Succeeded},
 		{"wide", delegation + `parent_grant_id: "GROUP_GRANT" actions: "read"}`, 100, byReachedGroups, statetest.Succeeded},
 		{"churned", delegation + `parent_grant_id: "GROUP_GRANT" actions: "read"}`, 1, constantWork, apierror.PermissionDenied},
-		{"holder", delegation + `parent_grant_id: "SETS_GRANT" actions: "read"}`, 100, byDecodedSets, statetest.Succeeded},
-		{"holder", delegation + `parent_grant_id: "SETS_GRANT" actions: "other"}`, 100, byDecodedSets, apierror.DelegationWidens},
-		{"holder", delegation + `parent_grant_id: "SETS_GRANT" ALL_SETS}`, 1, byDecodedSets | byExpandedSets, apierror.LimitExceeded},
+		{"grantee", delegation + `parent_grant_id: "SETS_GRANT" actions: "read"}`, 100, byDecodedSets, statetest.Succeeded},
+		{"grantee", delegation + `parent_grant_id: "SETS_GRANT" actions: "other"}`, 100, byDecodedSets, apierror.DelegationWidens},
+		{"grantee", delegation + `parent_grant_id: "SETS_GRANT" ALL_SETS}`, 1, byDecodedSets | byExpandedSets, apierror.LimitExceeded},
 		{"admin", `renew {grant_id: "TREE_GRANT" ttl {seconds: 90000}}`, 1, constantWork, statetest.Succeeded},
 		{"admin", `create_group {group: "new"}`, 1, constantWork, statetest.Succeeded},
 		{"admin", `add_group_admin {group: "top" subject: "deputy"}`, 1, constantWork, statetest.Succeeded},
@@ -116,7 +116,7 @@ func (s *expensiveState) listBoundedWrites() []boundedWrite {
 		{"admin", `add_role {subject: "job" role: "checker"}`, 1, constantWork, statetest.Succeeded},
 		{"admin", `remove_role {subject: "job" role: "checker"}`, 1, constantWork, statetest.Succeeded},
 		{"admin", `revoke_certificate {serial_number: "ff"}`, 1, constantWork, statetest.Succeeded},
-		{"admin", `set_quota {subject: "holder" limit {grant_count: 1}}`, 1, constantWork, statetest.Succeeded},
+		{"admin", `set_quota {subject: "grantee" limit {grant_count: 1}}`, 1, constantWork, statetest.Succeeded},
 		{"admin", prototext.Format(s.NewRetireAuthority("old")), 1, constantWork, statetest.Succeeded},
 		{"admin", prototext.Format(s.NewAcceptTime(s.Now)), 1, constantWork, statetest.Succeeded},
 		{"admin", prototext.Format(s.NewAuditRetention(time.Hour, cluster.MinAuditBytes)), 1, constantWork, statetest.Succeeded},
@@ -143,19 +143,11 @@ func TestEveryKindOfWriteStaysWithinItsBound(t *testing.T) {
 			for _, repeats := range applied.Costs[1:] {
 				cost.WriteCount += repeats.WriteCount
 				cost.StepCount += repeats.StepCount
-				testutil.RequireEqual(
-					s,
-					"repeats take constant work",
-					repeats.IsRepeat && repeats.StepCount <= constantStepCount*repeats.WriteCount,
-					true,
-				)
+				testutil.RequireEqual(s, "repeats take constant work", repeats.IsRepeat && repeats.StepCount <= constantStepCount*repeats.WriteCount,
+					true)
 			}
-			testutil.RequireEqual(
-				s,
-				"cost",
-				cost,
-				state.WriteCost{state.CostKey{row.caller, writekind.GetKind(writes[0]), false}, row.writeCount, cost.StepCount},
-			)
+			testutil.RequireEqual(s, "cost", cost,
+				state.WriteCost{state.CostKey{row.caller, writekind.GetKind(writes[0]), false}, row.writeCount, cost.StepCount})
 			maxStepCount := s.computeMaxStepCount(row.bound, row.writeCount)
 			if cost.StepCount > maxStepCount || failure.GetReason() != row.reason {
 				s.Errorf("%s took %d steps with the error {%v}, expected at most %d and %q",
@@ -188,7 +180,7 @@ func TestEstimateTellsAnExpensiveSearchFromACheapOne(t *testing.T) {
 			{"user0", delegation + `parent_grant_id: "GROUP_GRANT" actions: "read"}`, false},
 			{"wide", delegation + `parent_grant_id: "TREE_GRANT" actions: "read"}`, false},
 			{"wide", delegation + `parent_grant_id: "malformed" actions: "read"}`, false},
-			{"holder", delegation + `parent_grant_id: "SETS_GRANT" ALL_SETS}`, true},
+			{"grantee", delegation + `parent_grant_id: "SETS_GRANT" ALL_SETS}`, true},
 			{"lead", `remove_member {group: "top" subject: "wide"}`, true},
 			{"lead", `remove_member {group: "top" subject: "churned"}`, false},
 			{"lead", `remove_member {group: "missing" subject: "missing"}`, false},
@@ -206,7 +198,7 @@ func TestEstimateTellsAnExpensiveSearchFromACheapOne(t *testing.T) {
 func TestPurgeAndReclamationStayWithinTheBoundOfAnEntry(t *testing.T) {
 	const maxStepCount = 200*tables.BasePurgeStepCount + 20*state.DefaultReclaimBudget
 	runOnExpensiveStates(t, func(s *expensiveState) {
-		s.RunWrite("admin", `revoke_subject {subject: "holder"}`)
+		s.RunWrite("admin", `revoke_subject {subject: "grantee"}`)
 		s.RunWrite("admin", `delete_group {group: "top"}`)
 		for _, skipped := range []time.Duration{tables.PurgeDelay, 72 * time.Hour} {
 			s.AdvanceTime(skipped)

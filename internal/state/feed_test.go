@@ -32,12 +32,8 @@ func TestCopyOfAScopeDecidesAsTheReplicaDoes(t *testing.T) {
 					// Below the present entry, ChangedIndex depends on what has been reclaimed.
 					actual.ChangedIndex = max(actual.ChangedIndex, recorded.Index-1)
 					expected.ChangedIndex = max(expected.ChangedIndex, recorded.Index-1)
-					testutil.RequireEqual(
-						t,
-						fmt.Sprintf("decision for %s in %v at index %d of seed %d", subject, c.Scope, recorded.Index, seed),
-						actual,
-						expected,
-					)
+					testutil.RequireEqual(t, fmt.Sprintf("decision for %s in %v at index %d of seed %d", subject, c.Scope, recorded.Index, seed), actual,
+						expected)
 				}
 			}
 		}

@@ -9,7 +9,6 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state"
-	"polaris.example/grantd/internal/state/idempotency"
 	"polaris.example/grantd/internal/state/statetest"
 )
 
@@ -38,7 +37,7 @@ func TestLowerFloorRerunsNoOperationWithoutAnAuditRecord(t *testing.T) {
 	// A new operation follows the refusal's metadata, as the SDK does, and can be retried.
 	newGrant := f.NewGrant("during", time.Hour)
 	refusal := f.ExpectWrite("admin", newGrant, apierror.RetryWindowClosed).Error
-	minTime, err := time.Parse(time.RFC3339Nano, refusal.Metadata[idempotency.MetadataMinOperationTime])
+	minTime, err := time.Parse(time.RFC3339Nano, refusal.Metadata[apierror.MetadataMinOperationTime])
 	testutil.RequireNoError(t, err)
 	newGrant.GetGrant().OperationId = f.NewIDAt(model.NewTime(minTime))
 	issued := f.ExpectWrite("admin", newGrant, statetest.Succeeded).Grant
@@ -57,11 +56,8 @@ func TestLowerFloorRerunsNoOperationWithoutAnAuditRecord(t *testing.T) {
 
 func TestLowerFloorLetsNoRepeatedImportReviveAGrant(t *testing.T) {
 	f := statetest.NewFixture(t)
-	f.ExpectWrite(
-		"admin",
-		f.NewRevoke(f.ExpectWrite("admin", f.NewImport("alice", 48*time.Hour), statetest.Succeeded).Grant),
-		statetest.Succeeded,
-	)
+	f.ExpectWrite("admin", f.NewRevoke(f.ExpectWrite("admin", f.NewImport("alice", 48*time.Hour), statetest.Succeeded).Grant),
+		statetest.Succeeded)
 	lastCorrectTime := f.Now
 	f.SkipDays(3)
 	f.Now = lastCorrectTime.Add(time.Minute)

@@ -43,13 +43,8 @@ func TestRetryReturnsTheOriginalBytes(t *testing.T) {
 				f.ReopenMachine(state.Options{})
 				testutil.RequireEqual(t, "retry after a restart", encodeMessage(t, f.ApplyWrites(caller, write)[0]), original)
 
-				f.ApplyWrites(
-					"admin",
-					f.NewRevoke(alice),
-					f.NewRevokeSubject("x"),
-					f.NewAddRole("unprivileged", "admin"),
-					f.NewRemoveRole("admin", "admin"),
-				)
+				f.ApplyWrites("admin", f.NewRevoke(alice), f.NewRevokeSubject("x"), f.NewAddRole("unprivileged", "admin"),
+					f.NewRemoveRole("admin", "admin"))
 				f.AdvanceTime(model.RetryWindow)
 				f.ClockFailure = apierror.ClockEvidenceStale
 				before := f.DescribeState()
@@ -105,7 +100,7 @@ func TestNewOperationIDMustBeNearTheFloor(t *testing.T) {
 		idempotency.MaxSkew + time.Millisecond:  apierror.OperationIDSkewed,
 	} {
 		if failure := f.ExpectWrite("admin", newGrantWithID(f, f.NewIDAt(f.Now.Add(offset))), reason).Error; failure != nil {
-			testutil.RequireEqual(t, "cluster time", failure.Metadata[idempotency.MetadataClusterTime], "2027-01-15T08:00:00Z")
+			testutil.RequireEqual(t, "cluster time", failure.Metadata[apierror.MetadataClusterTime], "2027-01-15T08:00:00Z")
 		}
 	}
 	f.ExpectWrite("admin", newGrantWithID(f, "ffffffff-ffff-7fff-bfff-ffffffffffff"), apierror.OperationIDSkewed)
@@ -159,17 +154,9 @@ func TestDataLossClosesEveryRetryWindow(t *testing.T) {
 	f.ExpectWrite("admin", surviving, statetest.Succeeded)
 	// These were acknowledged 20 minutes after the last surviving entry.
 	f.Now = f.Now.Add(20 * time.Minute)
-	lostRevoke := f.NewRevokeSubject(
-		"x",
-	)
-	lostGrant := f.NewGrant(
-		"x",
-		time.Hour,
-	)
-	lostFromFastClock := newGrantWithID(
-		f,
-		f.NewIDAt(f.Now.Add(idempotency.MaxSkew)),
-	)
+	lostRevoke := f.NewRevokeSubject("x")
+	lostGrant := f.NewGrant("x", time.Hour)
+	lostFromFastClock := newGrantWithID(f, f.NewIDAt(f.Now.Add(idempotency.MaxSkew)))
 	f.LoseData()
 	f.ReopenMachine(state.Options{})
 
@@ -179,7 +166,7 @@ func TestDataLossClosesEveryRetryWindow(t *testing.T) {
 
 	f.ClockFailure = ""
 	failure := f.ExpectWrite("admin", f.NewGrant("y", time.Hour), apierror.RetryWindowClosed).Error
-	minTime, err := time.Parse(time.RFC3339, failure.Metadata[idempotency.MetadataMinOperationTime])
+	minTime, err := time.Parse(time.RFC3339, failure.Metadata[apierror.MetadataMinOperationTime])
 	testutil.RequireNoError(t, err)
 	reminted := newGrantWithID(f, f.NewIDAt(model.NewTime(minTime)))
 	f.ExpectWrite("admin", reminted, apierror.Recovering)
@@ -235,12 +222,8 @@ func TestRetriesWithSkewedIDsKeepTheirOutcomesAcrossRestarts(t *testing.T) {
 			f.ReopenMachine(state.Options{})
 		}
 		for _, position := range []int{len(writes) - 1, f.Random.IntN(len(writes))} {
-			testutil.RequireEqual(
-				t,
-				"grant ID of a retry",
-				f.ExpectWrite("admin", writes[position], statetest.Succeeded).Grant.GrantId,
-				grantIDs[position],
-			)
+			testutil.RequireEqual(t, "grant ID of a retry", f.ExpectWrite("admin", writes[position], statetest.Succeeded).Grant.GrantId,
+				grantIDs[position])
 		}
 	}
 }

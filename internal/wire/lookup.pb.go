@@ -29,7 +29,7 @@ type LookupToken struct {
 	Index             uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	EarliestUnixNanos int64  `protobuf:"fixed64,3,opt,name=earliest_unix_nanos,json=earliestUnixNanos,proto3" json:"earliest_unix_nanos,omitempty"`
 	LatestUnixNanos   int64  `protobuf:"fixed64,4,opt,name=latest_unix_nanos,json=latestUnixNanos,proto3" json:"latest_unix_nanos,omitempty"`
-	// The position at which the next page starts: a holder, one of its grants, and a membership below it.
+	// The position at which the next page starts: a grantee, one of its grants, and a membership below it.
 	Holder         string   `protobuf:"bytes,5,opt,name=holder,proto3" json:"holder,omitempty"`
 	GrantKey       []byte   `protobuf:"bytes,6,opt,name=grant_key,json=grantKey,proto3" json:"grant_key,omitempty"`
 	MemberPosition []uint64 `protobuf:"varint,7,rep,packed,name=member_position,json=memberPosition,proto3" json:"member_position,omitempty"`

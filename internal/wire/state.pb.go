@@ -735,7 +735,7 @@ type StoredGrant struct {
 	IndirectIssuers []string `protobuf:"bytes,31,rep,name=indirect_issuers,json=indirectIssuers,proto3" json:"indirect_issuers,omitempty"`
 	// Accompanies revoked_index.
 	Revocation *StoredRevocation `protobuf:"bytes,25,opt,name=revocation,proto3" json:"revocation,omitempty"`
-	// Set for the anchor of a group, which is the last of the path_keys of an elevation through that group.
+	// Set for the hidden root of a group, which is the last of the path_keys of an elevation through that group.
 	AnchoredGroup string `protobuf:"bytes,26,opt,name=anchored_group,json=anchoredGroup,proto3" json:"anchored_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1239,7 +1239,7 @@ func (x *StoredAdminsChange) GetIndex() uint64 {
 	return 0
 }
 
-// StoredGroupAnchor finds the anchor of a group.
+// StoredGroupAnchor finds the hidden root of a group.
 type StoredGroupAnchor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	IdKey         []byte                 `protobuf:"bytes,1,opt,name=id_key,json=idKey,proto3" json:"id_key,omitempty"`
@@ -1345,7 +1345,7 @@ func (x *StoredRevocation) GetReason() string {
 	return ""
 }
 
-// StoredShapes has the shapes of one holder's patterns with wildcards.
+// StoredShapes has the shapes of one grantee's patterns with wildcards.
 type StoredShapes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shapes        []*StoredShapes_Shape  `protobuf:"bytes,1,rep,name=shapes,proto3" json:"shapes,omitempty"`
@@ -2158,7 +2158,7 @@ func (x *StoredPurge) GetBuckets() []uint64 {
 // StoredPurgeFrame is something revoked, and a position in the listing of the records that ended with it.
 type StoredPurgeFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The grant, membership or entitlement. With holder, the ID of the write that revoked all of the holder's records.
+	// The grant, membership or entitlement. With holder, the ID of the write that revoked all of the grantee's records.
 	IdKey         []byte `protobuf:"bytes,1,opt,name=id_key,json=idKey,proto3" json:"id_key,omitempty"`
 	Holder        string `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
 	IsEntitlement bool   `protobuf:"varint,3,opt,name=is_entitlement,json=isEntitlement,proto3" json:"is_entitlement,omitempty"`

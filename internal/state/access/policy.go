@@ -53,7 +53,7 @@ func (p *Policy) Authenticate(caller *wire.Caller, interval model.Interval) *api
 }
 
 // AuthenticateByFloor accepts a caller unless it is suspended, or its credential is revoked,
-// belongs to a former holder of its subject, or ended at or before floor.
+// belongs to a former user of its subject, or ended at or before floor.
 func (p *Policy) AuthenticateByFloor(caller *wire.Caller, floor model.Time) *apierror.Error {
 	if p.IsQuarantined() && !p.IsRecoveryCaller(caller) {
 		return ErrQuarantined
@@ -80,7 +80,7 @@ func (p *Policy) AuthenticateForRecovery(caller *wire.Caller, floor model.Time) 
 	if notAfter := model.Time(caller.GetNotAfterUnixNanos()); notAfter <= floor {
 		return apierror.New(apierror.Unauthenticated, "the credential of %s expired at %s", model.Quote(caller.GetSubject()), notAfter)
 	}
-	return p.checkPresentHolder(caller)
+	return p.checkPresentUser(caller)
 }
 
 // IsCredentialValid reports whether caller's credential lasts beyond instant, unrevoked. Unlike a suspension

@@ -27,14 +27,14 @@ func (p *Policy) ListSubjectsReusedAfter(instant model.Time) []string {
 	return slices.DeleteFunc(subjects, func(subject string) bool { return p.GetReuse(subject).Time <= instant })
 }
 
-// IsBeforeReuse reports whether the grant or request with id was created while subject belonged to a former holder.
+// IsBeforeReuse reports whether the grant or request with id was created while subject belonged to a former user.
 func (p *Policy) IsBeforeReuse(id model.ID, subject string) bool {
 	return id.GetIndex() < p.GetReuse(subject).Index
 }
 
-// checkPresentHolder refuses a certificate that was issued before the last reuse of its subject.
+// checkPresentUser refuses a certificate that was issued before the last reuse of its subject.
 // A token expires soon, and may have no start.
-func (p *Policy) checkPresentHolder(caller *wire.Caller) *apierror.Error {
+func (p *Policy) checkPresentUser(caller *wire.Caller) *apierror.Error {
 	reuse := p.GetReuse(caller.GetSubject())
 	if reuse.Index == 0 || caller.GetCertificateSerial() == "" {
 		return nil

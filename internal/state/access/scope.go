@@ -6,32 +6,32 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
-// binding identifies one role of one holder.
+// binding identifies one role of one principal.
 type binding struct {
-	holder Principal
-	role   string
+	principal Principal
+	role      string
 }
 
-// GetScopes returns the scopes of holder's role. The caller must not modify them.
-func (p *Policy) GetScopes(holder Principal, role Role) []*pb.RoleScope {
-	return p.scopes.getValue(binding{holder, role.String()})
+// GetScopes returns the scopes of principal's role. The caller must not modify them.
+func (p *Policy) GetScopes(principal Principal, role Role) []*pb.RoleScope {
+	return p.scopes.getValue(binding{principal, role.String()})
 }
 
 // FindScope returns, among the scopes of caller and its groups that cover all of pattern,
-// the one with the longest max_ttl, and its holder. The scope is nil if there is none.
-func (p *Policy) FindScope(caller *wire.Caller, role Role, pattern model.Pattern) (best *pb.RoleScope, bestHolder Principal) {
-	searchHolder := func(holder Principal) {
-		for _, scope := range p.GetScopes(holder, role) {
+// the one with the longest max_ttl, and its principal. The scope is nil if there is none.
+func (p *Policy) FindScope(caller *wire.Caller, role Role, pattern model.Pattern) (best *pb.RoleScope, bestPrincipal Principal) {
+	searchPrincipal := func(principal Principal) {
+		for _, scope := range p.GetScopes(principal, role) {
 			if (best == nil || scope.MaxTtl.AsDuration() > best.MaxTtl.AsDuration()) && model.NewPattern(scope.Resource).Covers(pattern) {
-				best, bestHolder = scope, holder
+				best, bestPrincipal = scope, principal
 			}
 		}
 	}
-	searchHolder(Principal{Name: caller.GetSubject()})
+	searchPrincipal(Principal{Name: caller.GetSubject()})
 	for _, group := range caller.GetGroups() {
-		searchHolder(Principal{Name: group, IsGroup: true})
+		searchPrincipal(Principal{Name: group, IsGroup: true})
 	}
-	return best, bestHolder
+	return best, bestPrincipal
 }
 
 // CoversScope reports whether caller is an admin, or has role with one scope that covers all of pattern.

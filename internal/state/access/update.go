@@ -24,32 +24,32 @@ func (p *Policy) Clone() *Policy {
 	return &clone
 }
 
-func (p *Policy) getRoleMap(holder Principal) *shardedMap[string, roleSet] {
-	if holder.IsGroup {
+func (p *Policy) getRoleMap(principal Principal) *shardedMap[string, roleSet] {
+	if principal.IsGroup {
 		return &p.rolesByGroup
 	}
 	return &p.rolesBySubject
 }
 
-// AddRole gives role to holder. scopes replaces those of a scoped role.
-func (p *Policy) AddRole(holder Principal, role Role, scopes []*pb.RoleScope) {
-	roles := p.getRoleMap(holder)
-	roles.setValue(holder.Name, roles.getValue(holder.Name)|1<<role)
+// AddRole gives role to principal. scopes replaces those of a scoped role.
+func (p *Policy) AddRole(principal Principal, role Role, scopes []*pb.RoleScope) {
+	roles := p.getRoleMap(principal)
+	roles.setValue(principal.Name, roles.getValue(principal.Name)|1<<role)
 	if role.IsScoped() {
-		p.scopes.setValue(binding{holder, role.String()}, scopes)
+		p.scopes.setValue(binding{principal, role.String()}, scopes)
 	}
 }
 
-// RemoveRole takes role from holder, and reports whether holder had it.
-func (p *Policy) RemoveRole(holder Principal, role Role) bool {
-	roles := p.getRoleMap(holder)
-	previous := roles.getValue(holder.Name)
+// RemoveRole takes role from principal, and reports whether principal had it.
+func (p *Policy) RemoveRole(principal Principal, role Role) bool {
+	roles := p.getRoleMap(principal)
+	previous := roles.getValue(principal.Name)
 	if remaining := previous &^ (1 << role); remaining == 0 {
-		roles.deleteKey(holder.Name)
+		roles.deleteKey(principal.Name)
 	} else {
-		roles.setValue(holder.Name, remaining)
+		roles.setValue(principal.Name, remaining)
 	}
-	p.scopes.deleteKey(binding{holder, role.String()})
+	p.scopes.deleteKey(binding{principal, role.String()})
 	return previous.contains(role)
 }
 

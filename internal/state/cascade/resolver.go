@@ -24,7 +24,7 @@ type resolver struct {
 	recordsByID map[model.ID]entity.Grant
 	// idsByEntitlement is the cache of listElevations.
 	idsByEntitlement map[string][]model.ID
-	// These two are the cache of hasRevokedGrant.
+	// subject and isRevokedIndex are the cache of hasRevokedGrant.
 	subject        string
 	isRevokedIndex map[uint64]bool
 }
@@ -77,7 +77,7 @@ func (r *resolver) resolveRecord(result *wire.SegmentRecord, subject string) {
 	}
 }
 
-// hasRevokedGrant spares the search of one subject's history the traversal of other subjects' trees.
+// hasRevokedGrant reports whether revokedIndex ended a grant of subject. If not, a search for subject skips that record's traversal.
 func (r *resolver) hasRevokedGrant(subject string, revokedIndex uint64) bool {
 	if r.subject != subject {
 		r.subject, r.isRevokedIndex = subject, map[uint64]bool{}

@@ -44,10 +44,8 @@ func verifyAudit(f *statetest.Fixture) (records []*pb.AuditRecord, report audit.
 	f.Helper()
 	var verifier audit.Verifier
 	for reader := f.NewReader(); ; {
-		page, err := reader.ExportAudit(
-			statetest.NewCaller("auditor"),
-			&pb.ExportAuditRequest{StartSequence: report.LastSequence + 1, AllowGaps: true},
-		)
+		page, err := reader.ExportAudit(statetest.NewCaller("auditor"),
+			&pb.ExportAuditRequest{StartSequence: report.LastSequence + 1, AllowGaps: true})
 		testutil.RequireNoError(f, err)
 		if len(page.Records) == 0 {
 			testutil.RequireEqual(f, "the export ends with a hash of the cluster",
@@ -113,39 +111,23 @@ func TestSecurityRetentionBoundsAgeAndSize(t *testing.T) {
 	}
 	records, report := verifyAudit(f)
 	status, _ := f.ExportAudit(0)
-	testutil.RequireEqual(
-		t,
-		"bounds of the export",
-		[2]uint64{report.FirstSequence, report.LastSequence},
-		[2]uint64{status.FirstSecuritySequence, status.LastSequence},
-	)
-	testutil.RequireEqual(
-		t,
-		"both windows have evicted records",
-		1 < report.FirstSequence && report.FirstSequence < status.FirstSequence,
-		true,
-	)
+	testutil.RequireEqual(t, "bounds of the export", [2]uint64{report.FirstSequence, report.LastSequence},
+		[2]uint64{status.FirstSecuritySequence, status.LastSequence})
+	testutil.RequireEqual(t, "both windows have evicted records", 1 < report.FirstSequence && report.FirstSequence < status.FirstSequence,
+		true)
 	testutil.RequireEqual(t, "the size is just within the bound", (2*cluster.MinAuditBytes-status.RetainedSecurityBytes) < 2048, true)
 	retainedCount := int(status.LastSequence-status.FirstSecuritySequence)/2 + 1
 	testutil.RequireEqual(t, "deletion keeps up", f.CountKeys(keyspace.PrefixSecurityAudit) <= retainedCount*9/8+3, true)
 	testutil.RequireEqual(t, "records share observations", f.CountKeys(keyspace.PrefixObservation) < f.CountKeys(keyspace.PrefixAudit)/2, true)
 	change := records[len(records)-1].Calls[0].Events[0].Change
-	testutil.RequireEqual(
-		t,
-		"restored change",
-		fmt.Sprint(change.Subject, " ", change.Resource, " ", change.Actions),
-		"alice docs/** [read write]",
-	)
+	testutil.RequireEqual(t, "restored change", fmt.Sprint(change.Subject, " ", change.Resource, " ", change.Actions),
+		"alice docs/** [read write]")
 
 	f.AdvanceTime(auditlog.DefaultMaxAge - time.Hour)
 	remaining, _ := verifyAudit(f)
 	expected := slices.DeleteFunc(records, func(record *pb.AuditRecord) bool { return !record.Security })
-	testutil.RequireEqual(
-		t,
-		"only the security records remain",
-		slices.EqualFunc(remaining, expected, func(a, b *pb.AuditRecord) bool { return proto.Equal(a, b) }),
-		true,
-	)
+	testutil.RequireEqual(t, "only the security records remain",
+		slices.EqualFunc(remaining, expected, func(a, b *pb.AuditRecord) bool { return proto.Equal(a, b) }), true)
 	f.AdvanceTime(2 * time.Hour)
 	testutil.RequireEqual(t, "events after security_max_age", f.QueryAudit("auditor", &pb.QueryAuditRequest{}), "")
 	f.AdvanceTime(time.Second)

@@ -11,7 +11,7 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
-// Context is the context of the write that is being applied.
+// Context is what an operation works with: the transaction, the time and the caller of its entry, and its own outcome and audit event.
 type Context struct {
 	*tables.Transaction
 	// Interval is valid only if ClockFailure is nil.
@@ -32,7 +32,7 @@ type Context struct {
 	buffers *Buffers
 }
 
-// writeContext is the part of an execution that a derived write replaces.
+// writeContext is the part of a Context that a derived write replaces.
 type writeContext struct {
 	Write       *pb.Write
 	OperationID keyspace.OperationID
@@ -41,7 +41,7 @@ type writeContext struct {
 	// Change is audited, also after a refusal. The operation completes it, but
 	// only with what the caller may see, and sets its kind if it succeeds.
 	Change *pb.Change
-	// AdditionalParts are the other parts of the bundle that change concerns.
+	// AdditionalParts are the other parts of the bundle that Change concerns.
 	AdditionalParts []*pb.ResourceAccess
 	// IsSecurityEvent keeps the write in the security window if it succeeds. The operation may set it.
 	IsSecurityEvent bool
@@ -133,8 +133,9 @@ func (e *Context) RecordRemoval(removal *pb.Removal) {
 	e.Outcome.Result.Removal = removal
 }
 
-// RequireAdminOrProvisioner names only the admin role, which is the one for people. action completes the error message.
-func RequireAdminOrProvisioner(e *Context, action string) *apierror.Error {
+// RequireAdminOrProvisioner accepts either role. Its refusal names only the admin role, because a provisioner is a program.
+// action completes the error message.
+func (e *Context) RequireAdminOrProvisioner(action string) *apierror.Error {
 	if e.Summary.Access.HasRole(e.Caller, access.RoleProvisioner) {
 		return nil
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // Operation is one kind of write. Authentication, operation IDs, the clock,
-// outcomes and the audit log are handled by execution.applyWrite, so a new kind
+// outcomes and the audit log are handled by package state, so a new kind
 // needs only its declaration in write.proto, these methods and a case in newOperation.
 type Operation interface {
 	GetOperationId() string

@@ -51,7 +51,7 @@ func checkClosedIDs(e *execution.Context, class pb.WriteDeclaration_Class) *apie
 			failure := apierror.NewForField(apierror.RetryWindowClosed, OperationIDField,
 				"its timestamp %s may have been used before the cluster's time was corrected; a new operation needs an ID with the timestamp %s",
 				idTime, openTime)
-			failure.Metadata[MetadataMinOperationTime] = openTime.String()
+			failure.Metadata[apierror.MetadataMinOperationTime] = openTime.String()
 			return failure
 		}
 	}

@@ -13,16 +13,6 @@ import (
 	"polaris.example/grantd/internal/state/tables"
 )
 
-// Keys of apierror.Error.Metadata. Their values are RFC 3339 timestamps.
-const (
-	// MetadataClusterTime accompanies OPERATION_ID_SKEWED, and a
-	// RETRY_WINDOW_CLOSED that is due to the ID's age.
-	MetadataClusterTime = "cluster_time"
-	// MetadataMinOperationTime accompanies a RETRY_WINDOW_CLOSED that is due to a
-	// data loss or a lowered floor. It is the lowest timestamp that a new operation ID may have.
-	MetadataMinOperationTime = "min_operation_time"
-)
-
 const (
 	// MaxSkew is how far the timestamp of a new operation ID may be from the floor.
 	MaxSkew = 5 * time.Minute
@@ -59,7 +49,7 @@ func CheckRetryWindow(e *execution.Context, class pb.WriteDeclaration_Class) *ap
 			model.RetryWindow,
 			e.Summary.Floor,
 		)
-		failure.Metadata[MetadataClusterTime] = e.Summary.Floor.String()
+		failure.Metadata[apierror.MetadataClusterTime] = e.Summary.Floor.String()
 		return failure
 	}
 	if minTime := getMinOperationTime(e.Summary, class); idTime < minTime {
@@ -71,7 +61,7 @@ func CheckRetryWindow(e *execution.Context, class pb.WriteDeclaration_Class) *ap
 			idTime,
 			minTime,
 		)
-		failure.Metadata[MetadataMinOperationTime] = minTime.String()
+		failure.Metadata[apierror.MetadataMinOperationTime] = minTime.String()
 		return failure
 	}
 	return nil
@@ -92,7 +82,7 @@ func checkSkew(e *execution.Context, class pb.WriteDeclaration_Class) *apierror.
 	}
 	failure := apierror.NewForField(apierror.OperationIDSkewed, OperationIDField,
 		"its timestamp %s is more than %s from the cluster's time %s", idTime, MaxSkew, floor)
-	failure.Metadata[MetadataClusterTime] = floor.String()
+	failure.Metadata[apierror.MetadataClusterTime] = floor.String()
 	return failure
 }
 

@@ -12,7 +12,7 @@ import (
 //	A name                             wire.StoredActionSet
 //	D kind                             wire.StoredDirectorySize
 //	D kind attribute value             pb.DirectoryEntry
-//	D a, D g, D m, D s, D x            see directory.go
+//	D a, D g, D m, D s, D x            see tables/provisioning.go
 //	E sequence                         wire.StoredRevocation: that of the v key with this sequence
 //	G name                             pb.Group
 //	H name                             wire.StoredGroupAnchor
@@ -25,7 +25,7 @@ import (
 //	d group 0x00 role                  wire.StoredRoleBinding: that of a credential's group
 //	e name                             pb.Entitlement
 //	g grant ID                         wire.StoredGrant: a grant or a membership
-//	i, j, m i, m I                     see grant_import.go
+//	i, j, m i, m I                     see tables/grant_import.go
 //	k sequence floor offset            wire.StoredAuditRecord: the security window
 //	l sequence floor offset            wire.StoredAuditRecord: the complete window
 //	m m                                wire.Membership
@@ -62,6 +62,8 @@ const (
 	PrefixGroupRole          = 'd'
 	PrefixEntitlement        = 'e'
 	PrefixGrant              = 'g'
+	PrefixImport             = 'i'
+	PrefixRevokedSubject     = 'j'
 	PrefixSecurityAudit      = auditlog.PrefixSecurity
 	PrefixAudit              = auditlog.PrefixComplete
 	PrefixMetadata           = 'm'
@@ -74,24 +76,6 @@ const (
 	PrefixRetiredAuthority   = 't'
 	PrefixSubjectRevocation  = 'v'
 	PrefixExpiry             = 'x'
-)
-
-// An import can be repeated at any time, by any admin and from any file, because
-// an imported grant leaves a key that is derived from its content alone. The key
-// outlives the grant's expiry, after which the same request is refused as expired.
-//
-// A row that an interrupted import had not reached has no key. So that resuming
-// does not undo a revocation of its subject, such a revocation leaves an import block until
-// the import horizon: the latest expiry of any row of any import that has begun.
-// journal/import.md has the alternatives.
-//
-//	i expires_at hash(16)    wire.StoredImport
-//	j subject                wire.StoredImportHorizon: a revoked subject's block
-//	m i                      wire.StoredImportHorizon
-//	m I                      wire.StoredImportHorizon: the latest expiry whose keys and blocks a wrong floor may have reclaimed
-const (
-	PrefixImport         = 'i'
-	PrefixRevokedSubject = 'j'
 )
 
 // NewExpiryKey returns the position of a grant or a membership in the order of expiries.

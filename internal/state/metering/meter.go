@@ -14,13 +14,13 @@ const (
 	StepsPerSegment = 3
 	// BytesPerStep applies to the values that are decoded or encoded.
 	BytesPerStep = 32
-	// StepsPerSlice is the work of a Reader between two calls of its yield function.
+	// StepsPerSlice is the work of a query between two calls of its yield function.
 	StepsPerSlice = 10_000
 	// A query is expensive once it has taken maxCheapStepCount, or is about to search a segment of the audit archive.
 	maxCheapStepCount = 15 * StepsPerSlice
 )
 
-// Meter counts the steps of one transaction or one Reader.
+// Meter counts the steps of one transaction or one snapshot.
 type Meter struct {
 	stepCount int
 	// yield, unless nil, is called once stepCount passes sliceEnd. Its first error stays in yieldError.

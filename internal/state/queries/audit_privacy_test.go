@@ -32,12 +32,8 @@ func TestCascadeHidesTheWriteAboutAnotherSubject(t *testing.T) {
 			response, err := f.NewReader().QueryAudit(statetest.NewCaller(caller), &pb.QueryAuditRequest{Subject: "bob"})
 			testutil.RequireNoError(t, err)
 			end := response.Matches[0]
-			testutil.RequireEqual(
-				t,
-				"end",
-				fmt.Sprint(end.Operation, end.ByCascade, end.Event.Change.GrantId),
-				fmt.Sprint(operation, true, bob.GrantId),
-			)
+			testutil.RequireEqual(t, "end", fmt.Sprint(end.Operation, end.ByCascade, end.Event.Change.GrantId),
+				fmt.Sprint(operation, true, bob.GrantId))
 			testutil.RequireEqual(t, caller+" reads the reason of "+operation, disclosesReason(response), mayRead)
 		}
 		testutil.RequireEqual(t, "explain has the reason of "+operation, disclosesReason(explainCheck(f, "bob", "bob")), false)
@@ -66,12 +62,8 @@ func TestOnlyAuditorsReadTheReasonOfASuspensionInARequest(t *testing.T) {
 
 	cancellation := f.NewCancellation(request)
 	for range 2 {
-		testutil.RequireEqual(
-			t,
-			"a cancellation's result has the reason",
-			disclosesReason(f.ExpectWrite("alice", cancellation, statetest.Succeeded)),
-			false,
-		)
+		testutil.RequireEqual(t, "a cancellation's result has the reason",
+			disclosesReason(f.ExpectWrite("alice", cancellation, statetest.Succeeded)), false)
 	}
 	testutil.RequireEqual(t, "the requester's list has the reason", disclosesReason(f.ListRequests("alice", 0)[0]), false)
 	for caller, mayRead := range map[string]bool{"alice": false, "bob": false, "auditor": true} {

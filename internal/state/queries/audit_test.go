@@ -52,12 +52,8 @@ func TestQueryAuditFiltersAndPages(t *testing.T) {
 		{"unprivileged", &pb.QueryAuditRequest{}, "grant:alice revoke:"},
 	} {
 		for _, test.request.PageSize = range []uint32{1, 2, 0} {
-			testutil.RequireEqual(
-				t,
-				fmt.Sprint("events for ", test.caller, " of ", test.request),
-				f.QueryAudit(test.caller, test.request),
-				test.expected,
-			)
+			testutil.RequireEqual(t, fmt.Sprint("events for ", test.caller, " of ", test.request), f.QueryAudit(test.caller, test.request),
+				test.expected)
 		}
 	}
 }
@@ -91,12 +87,8 @@ func TestAuditRetentionBoundsAgeAndSize(t *testing.T) {
 	}
 	status, _ := f.ExportAudit(0)
 	retainedCount := int(status.LastSequence - status.FirstSequence + 1)
-	testutil.RequireEqual(
-		t,
-		"the size is just within the bound",
-		status.RetainedBytes <= cluster.MinAuditBytes && status.RetainedBytes > cluster.MinAuditBytes-2048,
-		true,
-	)
+	testutil.RequireEqual(t, "the size is just within the bound",
+		status.RetainedBytes <= cluster.MinAuditBytes && status.RetainedBytes > cluster.MinAuditBytes-2048, true)
 	testutil.RequireEqual(t, "deletion keeps up", f.CountKeys(keyspace.PrefixAudit) <= retainedCount*9/8+3, true)
 	_, failure := f.ReadChanges(&cursor)
 	statetest.RequireReason(t, failure, apierror.CursorExpired)
@@ -128,12 +120,8 @@ func TestReadChangesReportsEachChangeAndExpiryOnce(t *testing.T) {
 	f.AdvanceTime(time.Minute - 1)
 	changes, _ := f.ReadChanges(&cursor)
 	testutil.RequireEqual(t, "change count", len(changes), grantCount+4)
-	testutil.RequireEqual(
-		t,
-		"the revoke cascades",
-		changes[len(changes)-1].Kind == pb.Change_GRANT_REVOKED && changes[len(changes)-1].Cascades,
-		true,
-	)
+	testutil.RequireEqual(t, "the revoke cascades",
+		changes[len(changes)-1].Kind == pb.Change_GRANT_REVOKED && changes[len(changes)-1].Cascades, true)
 
 	f.AdvanceTime(1)
 	f.ReopenMachine(state.Options{})

@@ -35,7 +35,7 @@ var validityExplanations = map[pb.Reason]string{
 // candidate is a grant that covers the checked path, with the answer that it alone gives.
 type candidate struct {
 	entity.Grant
-	// membership is the best path to the grant's grantee.
+	// membership is the best path to the grantee.
 	membership index.Access
 	// grantReason does not take the path into account.
 	reason, grantReason pb.Reason

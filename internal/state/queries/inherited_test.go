@@ -69,11 +69,8 @@ func TestAllGrantsNamesEveryDirectGroupThatLeadsToAGrant(t *testing.T) {
 	for _, group := range []string{"engineers", "unrelated"} {
 		f.RunWrite("admin", `add_member {group: %q subject: "alice" ttl {seconds: 60}}`, group)
 	}
-	page, err := f.NewReader().ListResources(
-		statetest.NewCaller("alice"),
-		&pb.ListResourcesRequest{Subject: "alice", AllGrants: true},
-		f.GetInterval(),
-	)
+	page, err := f.NewReader().ListResources(statetest.NewCaller("alice"), &pb.ListResourcesRequest{Subject: "alice", AllGrants: true},
+		f.GetInterval())
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "access count", len(page.Resources), 1)
 	testutil.RequireEqual(t, "direct groups", fmt.Sprint(page.Resources[0].Path[0].Group, page.Resources[0].OtherGroups), "sre[engineers]")
@@ -131,12 +128,8 @@ func TestInheritedListsEndWithTheNestingAndHideItsReason(t *testing.T) {
 	}
 	inherited := &pb.ListMembershipsRequest{Subject: "alice", IncludeInherited: true}
 	testutil.RequireEqual(t, "own", listMemberships("alice", inherited), "sre>engineers()alice>sre(lead)engineers>staff()")
-	testutil.RequireEqual(
-		t,
-		"audited",
-		listMemberships("auditor", inherited),
-		"sre>engineers(admin)alice>sre(lead)engineers>staff(adminmerger)",
-	)
+	testutil.RequireEqual(t, "audited", listMemberships("auditor", inherited),
+		"sre>engineers(admin)alice>sre(lead)engineers>staff(adminmerger)")
 	testutil.RequireEqual(t, "by issuer", listMemberships("auditor", &pb.ListMembershipsRequest{Issuer: "lead"}), "alice>sre(lead)")
 	testutil.RequireEqual(t, "by text",
 		listMemberships("auditor", &pb.ListMembershipsRequest{Group: "engineers", MemberContains: "SR"}), "sre>engineers(admin)")

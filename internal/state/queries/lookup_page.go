@@ -137,10 +137,8 @@ func (p *lookupPage) addIfChosen(subject, action string, findAccess func(*index.
 
 func convertPath(path []index.Link) (links []*pb.PathLink) {
 	for _, link := range path {
-		links = append(
-			links,
-			&pb.PathLink{Group: link.Group, MembershipId: entity.MembershipIDKind.FormatID(link.ID), ExpiresAt: link.ExpiresAt.ToProto()},
-		)
+		links = append(links,
+			&pb.PathLink{Group: link.Group, MembershipId: entity.MembershipIDKind.FormatID(link.ID), ExpiresAt: link.ExpiresAt.ToProto()})
 	}
 	return links
 }

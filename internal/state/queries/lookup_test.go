@@ -70,14 +70,8 @@ var randomPaths = []string{"a", "b", "a/a", "a/b", "b/a", "a/a/b", "b/b/b", "c/c
 // applyRandomWrite ignores refusals, such as that of a cycle.
 func applyRandomWrite(f *statetest.Fixture, random *rand.Rand) {
 	pick := func(choices ...string) string { return choices[random.IntN(len(choices))] }
-	group := fmt.Sprintf(
-		`group: "g%d"`,
-		random.IntN(randomGroupCount),
-	)
-	subject := fmt.Sprintf(
-		`subject: "s%d"`,
-		random.IntN(randomSubjectCount),
-	)
+	group := fmt.Sprintf(`group: "g%d"`, random.IntN(randomGroupCount))
+	subject := fmt.Sprintf(`subject: "s%d"`, random.IntN(randomSubjectCount))
 	member := pick(subject, fmt.Sprintf(`member_group: "g%d"`, random.IntN(randomGroupCount)))
 	ttl := 1 + random.IntN(200)
 	pattern := strings.Replace(pick(randomPaths...), pick("a", "b", "none"), "*", 1) + pick("", "", "/**")
@@ -123,11 +117,8 @@ func TestLookupsAndExplanationsAgreeWithChecks(t *testing.T) {
 		})
 		testutil.RequireEqual(t, "path among the resources", isCovered, slices.Contains(expected, subject))
 
-		actions, err := f.NewReader().ListActions(
-			statetest.NewCaller(subject),
-			&pb.ListActionsRequest{Subject: subject, Resource: path},
-			f.GetInterval(),
-		)
+		actions, err := f.NewReader().ListActions(statetest.NewCaller(subject), &pb.ListActionsRequest{Subject: subject, Resource: path},
+			f.GetInterval())
 		testutil.RequireNoError(t, err)
 		testutil.RequireEqual(t, "read among the actions", slices.Contains(actions.Actions, "read"), isCovered)
 		check := &pb.CheckRequest{Subject: subject, Action: "read", Resource: path}
@@ -135,12 +126,8 @@ func TestLookupsAndExplanationsAgreeWithChecks(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		if reason := explained.Decision.Reason; reason != pb.Reason_NO_GRANT {
 			testutil.RequireEqual(t, "first candidate", explained.Candidates[0].Reason, reason)
-			testutil.RequireEqual(
-				t,
-				"has an ending",
-				explained.Candidates[0].Ending != nil,
-				reason == pb.Reason_EXPIRED || reason == pb.Reason_REVOKED,
-			)
+			testutil.RequireEqual(t, "has an ending", explained.Candidates[0].Ending != nil,
+				reason == pb.Reason_EXPIRED || reason == pb.Reason_REVOKED)
 		}
 	}
 }
@@ -185,11 +172,8 @@ func TestLookupRefusesForeignAndOutdatedTokens(t *testing.T) {
 	listSubjectPage(f, first)
 	expectRefusal := func(r *queries.Reader, resource, token, reason, fragment string) {
 		t.Helper()
-		_, err := r.ListSubjects(
-			statetest.NewCaller("auditor"),
-			&pb.ListSubjectsRequest{Resource: resource, Action: "read", PageToken: token},
-			f.GetInterval(),
-		)
+		_, err := r.ListSubjects(statetest.NewCaller("auditor"), &pb.ListSubjectsRequest{Resource: resource, Action: "read", PageToken: token},
+			f.GetInterval())
 		statetest.RequireReason(t, apierror.From(err), reason, fragment)
 	}
 	expectRefusal(f.NewReader(), "docs/**", "", apierror.InvalidArgument, "one exact path")
@@ -210,30 +194,17 @@ func TestLookupWaitsOnlyForItsOwnWrites(t *testing.T) {
 	f, _, _ := statetest.NewGroupFixture(t)
 	removedIndex := f.RunWrite("lead", `remove_member {group: "sre" subject: "alice"}`).Index
 	f.RunWrite("admin", `grant {subject: "bob" resource: "other" actions: "read" ttl {seconds: 60}}`)
-	subjects, err := f.NewReader().ListSubjects(
-		statetest.NewCaller("auditor"),
-		&pb.ListSubjectsRequest{Resource: "docs/a", Action: "read"},
-		f.GetInterval(),
-	)
+	subjects, err := f.NewReader().ListSubjects(statetest.NewCaller("auditor"), &pb.ListSubjectsRequest{Resource: "docs/a", Action: "read"},
+		f.GetInterval())
 	testutil.RequireNoError(t, err)
-	resources, err := f.NewReader().ListResources(
-		statetest.NewCaller("alice"),
-		&pb.ListResourcesRequest{Subject: "alice", Action: "read"},
-		f.GetInterval(),
-	)
+	resources, err := f.NewReader().ListResources(statetest.NewCaller("alice"), &pb.ListResourcesRequest{Subject: "alice", Action: "read"},
+		f.GetInterval())
 	testutil.RequireNoError(t, err)
-	actions, err := f.NewReader().ListActions(
-		statetest.NewCaller("alice"),
-		&pb.ListActionsRequest{Subject: "alice", Resource: "docs/a"},
-		f.GetInterval(),
-	)
+	actions, err := f.NewReader().ListActions(statetest.NewCaller("alice"), &pb.ListActionsRequest{Subject: "alice", Resource: "docs/a"},
+		f.GetInterval())
 	testutil.RequireNoError(t, err)
-	testutil.RequireEqual(
-		t,
-		"indexes",
-		[3]uint64{subjects.Index, resources.Index, actions.Index},
-		[3]uint64{removedIndex, removedIndex, removedIndex},
-	)
+	testutil.RequireEqual(t, "indexes", [3]uint64{subjects.Index, resources.Index, actions.Index},
+		[3]uint64{removedIndex, removedIndex, removedIndex})
 }
 
 func TestExplainNamesTheLinkThatEnded(t *testing.T) {

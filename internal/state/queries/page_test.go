@@ -11,12 +11,8 @@ import (
 // FuzzPageTokens requires that no page token shows a caller without a role the grants or events of another subject.
 func FuzzPageTokens(f *testing.F) {
 	cluster := statetest.NewFixture(f)
-	results := cluster.ApplyWrites(
-		"admin",
-		cluster.NewGrant("alice", time.Hour),
-		cluster.NewGrant("bob", time.Hour),
-		cluster.NewGrant("alice", time.Hour),
-	)
+	results := cluster.ApplyWrites("admin", cluster.NewGrant("alice", time.Hour), cluster.NewGrant("bob", time.Hour),
+		cluster.NewGrant("alice", time.Hour))
 	for _, token := range []string{"", "3-2", "3--1", "18446744073709551615-0", results[0].Grant.GrantId, "g_ffffffffffffffffffffffff"} {
 		f.Add(token)
 	}

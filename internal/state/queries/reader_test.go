@@ -47,11 +47,8 @@ func TestQueriesAreAuthorized(t *testing.T) {
 	} {
 		for _, caller := range statetest.AllCallers {
 			t.Run(test.name+" by "+caller, func(t *testing.T) {
-				statetest.RequireReason(
-					t,
-					test.query(statetest.NewCaller(caller)),
-					statetest.GetExpectedReason(caller, append(test.permitted, "admin", "auditor")),
-				)
+				statetest.RequireReason(t, test.query(statetest.NewCaller(caller)),
+					statetest.GetExpectedReason(caller, append(test.permitted, "admin", "auditor")))
 			})
 		}
 	}
@@ -98,24 +95,13 @@ func TestListAndExplainDependOnlyOnTheirOwnGrants(t *testing.T) {
 		lister, explainer := f.NewReader(), f.NewReader()
 		listed, err := lister.ListGrants(statetest.NewCaller("admin"), &pb.ListGrantsRequest{Subject: "carol"})
 		testutil.RequireNoError(t, err)
-		testutil.RequireEqual(
-			t,
-			"indexes of a list",
-			[2]uint64{lister.GetChangedIndex(), listed.Index},
-			[2]uint64{expectedForList, expectedForList},
-		)
-		explained, err := explainer.ExplainCheck(
-			statetest.NewCaller("admin"),
-			&pb.CheckRequest{Subject: "carol", Action: "other", Resource: "docs/a"},
-			f.GetInterval(),
-		)
+		testutil.RequireEqual(t, "indexes of a list", [2]uint64{lister.GetChangedIndex(), listed.Index},
+			[2]uint64{expectedForList, expectedForList})
+		explained, err := explainer.ExplainCheck(statetest.NewCaller("admin"),
+			&pb.CheckRequest{Subject: "carol", Action: "other", Resource: "docs/a"}, f.GetInterval())
 		testutil.RequireNoError(t, err)
-		testutil.RequireEqual(
-			t,
-			"indexes of an explanation",
-			[2]uint64{explainer.GetChangedIndex(), explained.Decision.Index},
-			[2]uint64{expectedForExplain, expectedForExplain},
-		)
+		testutil.RequireEqual(t, "indexes of an explanation", [2]uint64{explainer.GetChangedIndex(), explained.Decision.Index},
+			[2]uint64{expectedForExplain, expectedForExplain})
 	}
 	expectChangedIndex(carol.CreatedIndex, carol.CreatedIndex)
 	// The list is now empty, but only because of this revocation.
@@ -149,19 +135,12 @@ func TestListGrantsFilters(t *testing.T) {
 		testutil.RequireEqual(t, fmt.Sprint(test.caller, " lists ", test.request), statetest.JoinSubjects(grants), test.expected)
 	}
 	for field, request := range map[string]*pb.ListGrantsRequest{"page_token": {PageToken: "x"}, "resource": {Resource: "/"}} {
-		statetest.RequireReason(
-			t,
-			statetest.GetError(f.NewReader().ListGrants(statetest.NewCaller("admin"), request)),
-			apierror.InvalidArgument,
-			field,
-		)
+		statetest.RequireReason(t, statetest.GetError(f.NewReader().ListGrants(statetest.NewCaller("admin"), request)), apierror.InvalidArgument,
+			field)
 	}
-	statetest.RequireReason(
-		t,
-		statetest.GetError(f.NewReader().ListGrants(statetest.NewCaller("admin"), &pb.ListGrantsRequest{PageSize: 1001})),
-		apierror.LimitExceeded,
-		"1000",
-	)
+	statetest.RequireReason(t,
+		statetest.GetError(f.NewReader().ListGrants(statetest.NewCaller("admin"), &pb.ListGrantsRequest{PageSize: 1001})), apierror.LimitExceeded,
+		"1000")
 }
 
 func TestListGrantsPagesInCreationOrderAcrossBuckets(t *testing.T) {
@@ -173,12 +152,8 @@ func TestListGrantsPagesInCreationOrderAcrossBuckets(t *testing.T) {
 	for _, request := range []*pb.ListGrantsRequest{{Subject: "alice", PageSize: 300}, {Resource: "docs/**", PageSize: 300}, {PageSize: 300}} {
 		grants, pageCount := f.ListAllGrants("auditor", request)
 		testutil.RequireEqual(t, "page count", pageCount, 3)
-		testutil.RequireEqual(
-			t,
-			"grants are equal",
-			slices.EqualFunc(grants, expected, func(a, b *pb.Grant) bool { return a.GrantId == b.GrantId }),
-			true,
-		)
+		testutil.RequireEqual(t, "grants are equal",
+			slices.EqualFunc(grants, expected, func(a, b *pb.Grant) bool { return a.GrantId == b.GrantId }), true)
 	}
 }
 
@@ -222,12 +197,8 @@ func TestQueriesOfALargeSubjectUseTheResourceListing(t *testing.T) {
 	for _, c := range explained.Candidates {
 		covering = append(covering, c.Chain[0].Subject+" "+c.Chain[0].Resource)
 	}
-	testutil.RequireEqual(
-		t,
-		"candidates",
-		strings.Join(slices.Sorted(slices.Values(covering)), ","),
-		"alice **,alice docs/**,alice docs/a,alice docs/a/**",
-	)
+	testutil.RequireEqual(t, "candidates", strings.Join(slices.Sorted(slices.Values(covering)), ","),
+		"alice **,alice docs/**,alice docs/a,alice docs/a/**")
 	grants, pageCount := f.ListAllGrants("alice", &pb.ListGrantsRequest{Resource: "docs/a"})
 	testutil.RequireEqual(t, "page count", pageCount, 1)
 	testutil.RequireEqual(t, "listed subjects", statetest.JoinSubjects(grants), "alice")
@@ -235,11 +206,8 @@ func TestQueriesOfALargeSubjectUseTheResourceListing(t *testing.T) {
 
 func explainCheck(f *statetest.Fixture, caller, subject string) *pb.ExplainResponse {
 	f.Helper()
-	response, err := f.NewReader().ExplainCheck(
-		statetest.NewCaller(caller),
-		&pb.CheckRequest{Subject: subject, Action: "read", Resource: "docs/a"},
-		f.GetInterval(),
-	)
+	response, err := f.NewReader().ExplainCheck(statetest.NewCaller(caller),
+		&pb.CheckRequest{Subject: subject, Action: "read", Resource: "docs/a"}, f.GetInterval())
 	testutil.RequireNoError(f, err)
 	return response
 }

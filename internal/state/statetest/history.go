@@ -40,11 +40,8 @@ func (f *Fixture) DescribeState() string {
 	grants, _ := f.ListAllGrants("auditor", &pb.ListGrantsRequest{IncludeInactive: true})
 	fmt.Fprintln(&description, grants, entitlementNames, f.ListRequests("auditor", pb.ListRequestsRequest_ALL))
 	for _, subject := range AllCallers {
-		fmt.Fprintln(
-			&description,
-			f.ListRequests(subject, pb.ListRequestsRequest_SCOPE_UNSPECIFIED),
-			f.ListRequests(subject, pb.ListRequestsRequest_APPROVABLE),
-		)
+		fmt.Fprintln(&description, f.ListRequests(subject, pb.ListRequestsRequest_SCOPE_UNSPECIFIED),
+			f.ListRequests(subject, pb.ListRequestsRequest_APPROVABLE))
 		grants, _ = f.ListAllGrants(subject, &pb.ListGrantsRequest{Subject: subject, IncludeInactive: true})
 		decision := f.DecideCheck(subject, "docs/a")
 		fmt.Fprintln(&description, JoinSubjects(grants), decision.Reason, decision.GrantID)

@@ -124,10 +124,6 @@ func (f *Fixture) ExpectUsage(subject string, directCount, indirectCount uint64)
 	response, err := f.NewReader().ListQuotas(NewCaller(subject), &pb.ListQuotasRequest{Subject: subject})
 	testutil.RequireNoError(f, err)
 	quota := response.Quotas[0]
-	testutil.RequireEqual(
-		f,
-		"usage of "+subject,
-		[2]uint64{quota.Usage.GrantCount, quota.IndirectUsage.GrantCount},
-		[2]uint64{directCount, indirectCount},
-	)
+	testutil.RequireEqual(f, "usage of "+subject, [2]uint64{quota.Usage.GrantCount, quota.IndirectUsage.GrantCount},
+		[2]uint64{directCount, indirectCount})
 }

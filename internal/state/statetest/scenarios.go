@@ -117,3 +117,5 @@ func (f *Fixture) ProvisionUser(groupCount int) *Fixture {
 	}
 	return f
 }
+
+const PutUserFormat = `put_directory_entry {entry {kind: USER entry_id: %q name: %q target: %[2]q active: true revision: %d}}`

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
@@ -127,3 +128,7 @@ func (f *Fixture) SkipDays(count time.Duration) {
 }
 
 const RenewalFormat = `renew {grant_id: %q ttl {seconds: %d}}`
+
+func NewTimestamp(sinceStart time.Duration) *timestamppb.Timestamp {
+	return StartTime.Add(sinceStart).ToProto()
+}

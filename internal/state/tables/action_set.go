@@ -13,25 +13,25 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
-// maxCachedSetCount bounds the decoded sets of one transaction or Reader to about 2 MiB.
+// maxCachedSetCount bounds the decoded sets of one View to about 2 MiB.
 const maxCachedSetCount = 4 * validation.MaxActionSetCount
 
 // ActionSetTable reads action sets.
-type ActionSetTable struct{ *View }
+type ActionSetTable struct{ view *View }
 
 func newActionSetKey(name string) []byte { return []byte(string(keyspace.PrefixActionSet) + name) }
 
 // GetSet returns an empty value for a name that no set has had. The caller must not modify the result, whose actions are sorted.
 func (t ActionSetTable) GetSet(name string) *wire.StoredActionSet {
-	if cached := t.actionSetsByName[name]; cached != nil {
+	if cached := t.view.actionSetsByName[name]; cached != nil {
 		return cached
 	}
-	if t.actionSetsByName == nil || len(t.actionSetsByName) == maxCachedSetCount {
-		t.actionSetsByName = map[string]*wire.StoredActionSet{}
+	if t.view.actionSetsByName == nil || len(t.view.actionSetsByName) == maxCachedSetCount {
+		t.view.actionSetsByName = map[string]*wire.StoredActionSet{}
 	}
 	stored := &wire.StoredActionSet{}
-	t.getValue(newActionSetKey(name), stored)
-	t.actionSetsByName[name] = stored
+	t.view.getValue(newActionSetKey(name), stored)
+	t.view.actionSetsByName[name] = stored
 	return stored
 }
 
@@ -59,13 +59,13 @@ func (t ActionSetTable) ExpandActions(actions, sets []string) []string {
 	for _, name := range sets {
 		actions = append(actions, t.GetSet(name).Actions...)
 	}
-	t.Meter.CountSteps(metering.StepsPerAction * len(actions))
+	t.view.Meter.CountSteps(metering.StepsPerAction * len(actions))
 	return entity.SortDistinct(actions)
 }
 
 // FindMissingAction returns the index of the first of required that neither sortedActions nor sets cover, or -1.
 func (t ActionSetTable) FindMissingAction(sortedActions, sets, required []string) int {
-	t.Meter.CountSteps(len(sets) * len(required))
+	t.view.Meter.CountSteps(len(sets) * len(required))
 	return slices.IndexFunc(required, func(action string) bool {
 		return !entity.HasAction(sortedActions, action) &&
 			!slices.ContainsFunc(sets, func(name string) bool { return entity.ContainsSorted(t.GetSet(name).Actions, action) })
@@ -91,9 +91,9 @@ func (t ActionSetTable) QuoteActions(actions, sets []string) string {
 
 // ScanSets visits the sets whose names follow after, deleted ones too.
 func (t ActionSetTable) ScanSets(after string, visit func(set model.ActionSet, isDeleted bool) bool) {
-	t.scanRange(getKeyAfter(newActionSetKey(after)), []byte{keyspace.PrefixActionSet + 1}, func(key, value []byte) bool {
+	t.view.scanRange(getKeyAfter(newActionSetKey(after)), []byte{keyspace.PrefixActionSet + 1}, func(key, value []byte) bool {
 		var stored wire.StoredActionSet
-		return t.decodeValue(key, value, &stored) &&
+		return t.view.decodeValue(key, value, &stored) &&
 			visit(model.ActionSet{Name: string(key[1:]), Actions: stored.Actions, ChangedIndex: stored.ChangedIndex}, stored.Deleted)
 	})
 }
@@ -103,5 +103,5 @@ func (t *Transaction) PutActionSet(name string, next *wire.StoredActionSet) {
 	next.ChangedIndex = t.Summary.Index
 	t.putValue(newActionSetKey(name), next)
 	delete(t.actionSetsByName, name)
-	t.Index.PutActionSet(model.ActionSet{Name: name, Actions: next.Actions, ChangedIndex: next.ChangedIndex})
+	t.index.PutActionSet(model.ActionSet{Name: name, Actions: next.Actions, ChangedIndex: next.ChangedIndex})
 }

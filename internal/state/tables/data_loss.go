@@ -56,5 +56,5 @@ func (t *Transaction) SuspendGrantsBefore(index uint64) {
 	t.Summary.GrantsSuspended = index != 0
 	t.Summary.dataLoss.suspendedBeforeIndex = index
 	t.Summary.dataLoss.suspensionChangedIndex = t.Summary.Index
-	t.Summary.dataLoss.publishSuspension(t.Index)
+	t.Summary.dataLoss.publishSuspension(t.index)
 }

@@ -19,7 +19,7 @@ type Database struct {
 
 // OpenDatabase takes the check index of the state in store. archive has the audit records that have left the state.
 func OpenDatabase(store kv.Store, checkIndex *feed.Index, archive auditlog.Archive) (*Database, error) {
-	source := loader{newStoreReader(store, nil, nil)}
+	source := loader{newView(store, nil, nil)}
 	d := &Database{store: store, index: checkIndex, workspace: newWorkspace(), reclaimer: reclaimer{archive: archive}}
 	d.recentOperations = source.loadRecentOperations()
 	return d, source.err
@@ -27,7 +27,7 @@ func OpenDatabase(store kv.Store, checkIndex *feed.Index, archive auditlog.Archi
 
 // LoadSummary reads the summary of the state in store. An empty store is the state at index 0.
 func LoadSummary(store kv.Store) (*Summary, error) {
-	source := loader{newStoreReader(store, nil, nil)}
+	source := loader{newView(store, nil, nil)}
 	summary := source.loadSummary()
 	return summary, source.err
 }
@@ -44,7 +44,7 @@ func (d *Database) OpenSnapshot(summary *Summary) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	view := newStoreReader(snapshot, d.index, summary)
+	view := newView(snapshot, d.index, summary)
 	view.isQuery = true
 	view.purged = &d.purged
 	return &Snapshot{view, view.Meter.WrapSnapshot(snapshot)}, nil

@@ -13,38 +13,27 @@ import (
 // entitlementSet is immutable once it is part of a published Summary.
 type entitlementSet struct {
 	byID   map[model.ID]entity.Entitlement
-	ByName map[string]entity.Entitlement
+	byName map[string]entity.Entitlement
 }
 
 func (s entitlementSet) addEntitlement(definition *pb.Entitlement) {
 	id, _ := entity.EntitlementIDKind.ParseID(definition.GetEntitlementId())
 	s.byID[id] = entity.Entitlement{ID: id, Entitlement: definition}
-	s.ByName[definition.GetName()] = entity.Entitlement{ID: id, Entitlement: definition}
-}
-
-// CountEntitlementsByCreator visits every entitlement, and counts that work.
-func (v *View) CountEntitlementsByCreator(creator string) (count int) {
-	v.Meter.CountSteps(v.Summary.GetEntitlementCount())
-	for _, candidate := range v.Summary.Entitlements.byID {
-		if candidate.Creator == creator {
-			count++
-		}
-	}
-	return count
+	s.byName[definition.GetName()] = entity.Entitlement{ID: id, Entitlement: definition}
 }
 
 // FindEntitlement takes an ID or a name.
 func (s *Summary) FindEntitlement(reference string) (result entity.Entitlement, exists bool) {
 	if id, isID := entity.EntitlementIDKind.ParseID(reference); isID {
-		result, exists = s.Entitlements.byID[id]
+		result, exists = s.entitlements.byID[id]
 	} else {
-		result, exists = s.Entitlements.ByName[reference]
+		result, exists = s.entitlements.byName[reference]
 	}
 	return result, exists
 }
 
 func (l loader) loadEntitlements() entitlementSet {
-	set := entitlementSet{byID: map[model.ID]entity.Entitlement{}, ByName: map[string]entity.Entitlement{}}
+	set := entitlementSet{byID: map[model.ID]entity.Entitlement{}, byName: map[string]entity.Entitlement{}}
 	l.scanPrefix([]byte{keyspace.PrefixEntitlement}, func(key, value []byte) bool {
 		definition := &pb.Entitlement{}
 		isDecoded := l.decodeValue(key, value, definition)
@@ -56,27 +45,27 @@ func (l loader) loadEntitlements() entitlementSet {
 
 // getMutableEntitlements copies the set at most once for each transaction.
 func (t *Transaction) getMutableEntitlements() entitlementSet {
-	if shared := t.Summary.Entitlements; !t.ownsEntitlements {
-		t.Summary.Entitlements = entitlementSet{byID: maps.Clone(shared.byID), ByName: maps.Clone(shared.ByName)}
+	if shared := t.Summary.entitlements; !t.ownsEntitlements {
+		t.Summary.entitlements = entitlementSet{byID: maps.Clone(shared.byID), byName: maps.Clone(shared.byName)}
 		t.ownsEntitlements = true
 		t.Meter.CountSteps(len(shared.byID))
 	}
-	return t.Summary.Entitlements
+	return t.Summary.entitlements
 }
 
 // GetEntitlementCount counts the entitlements that are not revoked.
-func (s *Summary) GetEntitlementCount() int { return len(s.Entitlements.byID) }
+func (s *Summary) GetEntitlementCount() int { return len(s.entitlements.byID) }
 
 // WalkEntitlements yields the entitlements in an order that differs between replicas, so the caller must sort its result.
 func (s *Summary) WalkEntitlements() iter.Seq[entity.Entitlement] {
-	return maps.Values(s.Entitlements.byID)
+	return maps.Values(s.entitlements.byID)
 }
 
 // DeleteEntitlement removes the definition. The caller revokes its root.
 func (t *Transaction) DeleteEntitlement(target entity.Entitlement) {
 	entitlements := t.getMutableEntitlements()
 	delete(entitlements.byID, target.ID)
-	delete(entitlements.ByName, target.Name)
+	delete(entitlements.byName, target.Name)
 	t.deleteKey(newEntitlementKey(target.Name))
 }
 

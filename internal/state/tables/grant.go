@@ -14,12 +14,12 @@ import (
 )
 
 // GrantTable reads grants by ID.
-type GrantTable struct{ *View }
+type GrantTable struct{ view *View }
 
 // FindRecord returns a grant or a membership. It decides existence by the floor, whether or not reclamation has run.
 func (t GrantTable) FindRecord(id model.ID) (entity.Grant, bool) {
 	result := entity.Grant{ID: id, StoredGrant: &wire.StoredGrant{}}
-	exists := !id.IsZero() && t.getValue(newGrantKey(id), result.StoredGrant) && t.IsRetained(result)
+	exists := !id.IsZero() && t.view.getValue(newGrantKey(id), result.StoredGrant) && t.IsRetained(result)
 	return result, exists
 }
 
@@ -37,14 +37,14 @@ func (t GrantTable) FindMembership(id model.ID) (entity.Grant, bool) {
 
 // IsRetained is false for an entitlement's root, which the API never shows.
 func (t GrantTable) IsRetained(g entity.Grant) bool {
-	return g.Subject != entity.EntitlementRootSubject && g.GetValidity().ExpiresAt > t.Summary.Floor.Add(-model.RetryWindow)
+	return g.Subject != entity.EntitlementRootSubject && g.GetValidity().ExpiresAt > t.view.Summary.Floor.Add(-model.RetryWindow)
 }
 
 // GetRevokedIndex returns the index that revoked the record with id, its grantee or a record that it depends on, or 0.
 func (t GrantTable) GetRevokedIndex(id model.ID) uint64 {
-	revokedIndex := t.Index.GetRevokedIndex(id, t.Summary.Index)
-	if revokedIndex == 0 && t.purged != nil {
-		if purgedIndex := t.purged.getRevokedIndex(id); purgedIndex <= t.Summary.Index {
+	revokedIndex := t.view.index.GetRevokedIndex(id, t.view.Summary.Index)
+	if revokedIndex == 0 && t.view.purged != nil {
+		if purgedIndex := t.view.purged.getRevokedIndex(id); purgedIndex <= t.view.Summary.Index {
 			return purgedIndex
 		}
 	}
@@ -72,7 +72,7 @@ func (t GrantTable) IsHeldBy(g entity.Grant, subject string) bool {
 
 // CanSeeGrant shows an auditor every grant, an issuer those in its scopes, and anyone their own and those delegated from them.
 func (t GrantTable) CanSeeGrant(caller *wire.Caller, g entity.Grant) bool {
-	policy := t.Summary.Access
+	policy := t.view.Summary.Access
 	return policy.HasRole(caller, access.RoleAuditor) || policy.CoversScope(caller, access.RoleIssuer, g.GetPattern()) ||
 		t.IsHeldBy(g, caller.GetSubject())
 }
@@ -93,18 +93,12 @@ func (t GrantTable) FindPermittedGrant(
 	switch {
 	case exists && isPermitted(result):
 		return result, nil
-	case !t.Summary.Access.HasRole(caller, access.RoleAuditor):
+	case !t.view.Summary.Access.HasRole(caller, access.RoleAuditor):
 		failure = apierror.NewForField(apierror.PermissionDenied, field, "grant %s does not exist or does not belong to %s", id,
 			model.Quote(caller.GetSubject()))
 	case exists:
-		failure = apierror.NewForField(
-			apierror.PermissionDenied,
-			field,
-			"grant %s belongs to %s, not to %s",
-			id,
-			entity.QuoteGrantee(result.Subject),
-			model.Quote(caller.GetSubject()),
-		)
+		failure = apierror.NewForField(apierror.PermissionDenied, field,
+			"grant %s belongs to %s, not to %s", id, entity.QuoteGrantee(result.Subject), model.Quote(caller.GetSubject()))
 	default:
 		failure = apierror.NewForField(apierror.GrantNotFound, field,
 			"grant %s does not exist, or expired more than %s ago, or was revoked that long ago", id, model.RetryWindow)
@@ -115,19 +109,19 @@ func (t GrantTable) FindPermittedGrant(
 // FindStoredRecord is FindRecord, but also returns a hidden root, and a record that is not yet reclaimed.
 func (t GrantTable) FindStoredRecord(id model.ID) (entity.Grant, bool) {
 	result := entity.Grant{ID: id, StoredGrant: &wire.StoredGrant{}}
-	return result, t.getValue(newGrantKey(id), result.StoredGrant)
+	return result, t.view.getValue(newGrantKey(id), result.StoredGrant)
 }
 
 // GetSubjectRevocation describes the revocation of a subject whose ID has sequence. It is empty for one of format 1.
 func (t GrantTable) GetSubjectRevocation(sequence uint64) *wire.StoredRevocation {
 	revocation := &wire.StoredRevocation{}
-	t.getValue(newRevokerKey(sequence), revocation)
+	t.view.getValue(newRevokerKey(sequence), revocation)
 	return revocation
 }
 
 // ScanExpiries visits, in order, the expiries with keys in [lower, upper).
 func (t GrantTable) ScanExpiries(lower, upper []byte, visit func(expiresAt model.Time, id model.ID) bool) {
-	t.scanRange(lower, upper, func(key, _ []byte) bool { return visit(keyspace.ParseExpiryTime(key), parseTrailingID(key)) })
+	t.view.scanRange(lower, upper, func(key, _ []byte) bool { return visit(keyspace.ParseExpiryTime(key), parseTrailingID(key)) })
 }
 
 // newRevokerKey takes the sequence of the ID that ends the key of a subject's revocation.

@@ -11,6 +11,20 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
+// An import can be repeated at any time, by any admin and from any file, because
+// an imported grant leaves a key that is derived from its content alone. The key
+// outlives the grant's expiry, after which the same request is refused as expired.
+//
+// A row that an interrupted import had not reached has no key. So that resuming
+// does not undo a revocation of its subject, such a revocation leaves an import block until
+// the import horizon: the latest expiry of any row of any import that has begun.
+// journal/import.md has the alternatives.
+//
+//	i expires_at hash(16)    wire.StoredImport
+//	j subject                wire.StoredImportHorizon: a revoked subject's block
+//	m i                      wire.StoredImportHorizon
+//	m I                      wire.StoredImportHorizon: the latest expiry whose keys and blocks a wrong floor may have reclaimed
+
 const importHashLength = 16
 
 var importHorizonKey, reclaimedImportsKey = []byte{keyspace.PrefixMetadata, 'i'}, []byte{keyspace.PrefixMetadata, 'I'}

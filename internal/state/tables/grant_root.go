@@ -12,7 +12,7 @@ import (
 // AddRoot stores an entitlement's root or a group's root. Neither is listed while it is live.
 func (t *Transaction) AddRoot(root entity.Grant) {
 	t.putValue(newGrantKey(root.ID), root.StoredGrant)
-	t.Index.Add(root.ToRecord())
+	t.index.Add(root.ToRecord())
 }
 
 // RevokeRoot ends the grants that depend on root, none of which lasts longer than longestTTL.
@@ -31,7 +31,7 @@ func (t *Transaction) RevokeRoot(root entity.Grant, longestTTL time.Duration, re
 		),
 	)
 	t.schedulePurge(&wire.StoredPurgeFrame{IdKey: root.ID.AppendKey(nil), IsEntitlement: true})
-	t.Index.Revoke(root.ID, t.Summary.Index)
+	t.index.Revoke(root.ID, t.Summary.Index)
 }
 
 // newGroupRoot returns a hidden record that is on the path of every elevation through group.
@@ -52,7 +52,7 @@ func newGroupRootKey(group string) []byte { return []byte(string(keyspace.Prefix
 // GetRootID returns the zero ID for a group through which nobody has been elevated.
 func (t GroupTable) GetRootID(group string) model.ID {
 	var stored wire.StoredGroupAnchor
-	t.getValue(newGroupRootKey(group), &stored)
+	t.view.getValue(newGroupRootKey(group), &stored)
 	return entity.ParseOptionalID(stored.IdKey)
 }
 

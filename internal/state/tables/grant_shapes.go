@@ -28,12 +28,10 @@ func newShapesKey(l keyspace.Listing) []byte { return append([]byte{keyspace.Pre
 // getShapes returns the shapes that a grantee's retained grants may have.
 func (t GrantTable) getShapes(l keyspace.Listing) *wire.StoredShapes {
 	stored := &wire.StoredShapes{}
-	ended := keyspace.GetLastEndedBucket(t.Summary.Floor.Add(-model.RetryWindow))
-	t.getValue(newShapesKey(l), stored)
-	stored.Shapes = slices.DeleteFunc(
-		stored.Shapes,
-		func(shape *wire.StoredShapes_Shape) bool { return keyspace.Bucket(shape.Bucket) <= ended },
-	)
+	ended := keyspace.GetLastEndedBucket(t.view.Summary.Floor.Add(-model.RetryWindow))
+	t.view.getValue(newShapesKey(l), stored)
+	stored.Shapes = slices.DeleteFunc(stored.Shapes,
+		func(shape *wire.StoredShapes_Shape) bool { return keyspace.Bucket(shape.Bucket) <= ended })
 	return stored
 }
 
@@ -66,7 +64,7 @@ func (t GrantTable) CheckShape(grantee string, pattern model.Pattern, maxCount i
 
 // CheckIssuerShape refuses a pattern whose shape is new to a grantee that has MaxShapeCountPerIssuer from the caller. An admin is exempt.
 func (t GrantTable) CheckIssuerShape(caller *wire.Caller, grantee string, pattern model.Pattern) *apierror.Error {
-	if !pattern.HasWildcards || t.Summary.Access.HasRole(caller, access.RoleAdmin) {
+	if !pattern.HasWildcards || t.view.Summary.Access.HasRole(caller, access.RoleAdmin) {
 		return nil
 	}
 	stored, shapeCount := t.getShapes(keyspace.NewListing(keyspace.ListingOfShapes, grantee)), 0

@@ -10,7 +10,7 @@ import (
 // AddRecord creates a grant or a membership.
 func (t *Transaction) AddRecord(created entity.Grant) {
 	t.putRecord(created)
-	t.Index.Add(created.ToRecord())
+	t.index.Add(created.ToRecord())
 }
 
 // putRecord stores g with the keys that depend on its expiry.
@@ -45,7 +45,7 @@ func (t *Transaction) RenewRecord(target entity.Grant, expiresAt model.Time) {
 	target.RenewedIndex = t.Summary.Index
 	target.RenewedUnixNanos = int64(t.Summary.Floor)
 	t.putRecord(target)
-	t.Index.Renew(target.ID, t.Summary.Index, expiresAt)
+	t.index.Renew(target.ID, t.Summary.Index, expiresAt)
 }
 
 // RevokeRecord ends a grant or a membership that is not yet revoked.
@@ -53,7 +53,7 @@ func (t *Transaction) RevokeRecord(target entity.Grant, revocation *wire.StoredR
 	target.RevokedIndex, target.Revocation = t.Summary.Index, revocation
 	t.putValue(newGrantKey(target.ID), target.StoredGrant)
 	t.schedulePurge(&wire.StoredPurgeFrame{IdKey: target.ID.AppendKey(nil)})
-	t.Index.Revoke(target.ID, t.Summary.Index)
+	t.index.Revoke(target.ID, t.Summary.Index)
 }
 
 // RevokeGrantee ends the grants and memberships that a subject or a group's key has at the position of through.
@@ -64,5 +64,5 @@ func (t *Transaction) RevokeGrantee(grantee string, through model.ID, revocation
 	if revocation != nil {
 		t.putValue(newRevokerKey(through.GetSequence()), revocation)
 	}
-	t.Index.RevokeSubject(grantee, t.Summary.Index, through)
+	t.index.RevokeSubject(grantee, t.Summary.Index, through)
 }

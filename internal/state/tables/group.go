@@ -11,14 +11,14 @@ import (
 )
 
 // GroupTable reads groups, and follows memberships in the check index.
-type GroupTable struct{ *View }
+type GroupTable struct{ view *View }
 
 func newGroupKey(name string) []byte { return []byte(string(keyspace.PrefixGroup) + name) }
 
 // GetGroup returns an empty value for a name that no group has had.
 func (t GroupTable) GetGroup(name string) *pb.Group {
 	group := &pb.Group{}
-	t.getValue(newGroupKey(name), group)
+	t.view.getValue(newGroupKey(name), group)
 	return group
 }
 
@@ -36,7 +36,7 @@ func (t GroupTable) FindLiveGroup(field, name string) (*pb.Group, *apierror.Erro
 
 // IsAdministrator reports whether caller is an admin, or one of the administrators of group.
 func (t GroupTable) IsAdministrator(caller *wire.Caller, group *pb.Group) bool {
-	return t.Summary.Access.HasRole(caller, access.RoleAdmin) || t.IsListedAdministrator(caller, group)
+	return t.view.Summary.Access.HasRole(caller, access.RoleAdmin) || t.IsListedAdministrator(caller, group)
 }
 
 // RequireAdministrator tells only an administrator whether the group exists.
@@ -60,12 +60,12 @@ func (t GroupTable) AuthorizeMembership(caller *wire.Caller, group, memberGroup 
 
 // FindPath returns memberships that lead from member, a result of JoinGrantee, to group throughout interval.
 func (t GroupTable) FindPath(member, group string, interval model.Interval) (model.Path, bool) {
-	return t.Graph.FindPath(member, group, t.Summary.GetHorizon(), interval)
+	return t.view.Graph.FindPath(member, group, t.view.Summary.GetHorizon(), interval)
 }
 
 // FindPathAtFloor is FindPath for a caller without a clock.
 func (t GroupTable) FindPathAtFloor(member, group string) (model.Path, bool) {
-	return t.FindPath(member, group, model.Interval{Earliest: t.Summary.Floor, Latest: t.Summary.Floor})
+	return t.FindPath(member, group, model.Interval{Earliest: t.view.Summary.Floor, Latest: t.view.Summary.Floor})
 }
 
 // ScanGroups visits the group with name or, if that is empty, the groups whose names follow after. It includes deleted ones.
@@ -74,9 +74,9 @@ func (t GroupTable) ScanGroups(name, after string, visit func(*pb.Group) bool) {
 	if name != "" {
 		lower, upper = newGroupKey(name), getKeyAfter(newGroupKey(name))
 	}
-	t.scanRange(lower, upper, func(key, value []byte) bool {
+	t.view.scanRange(lower, upper, func(key, value []byte) bool {
 		group := &pb.Group{}
-		return t.decodeValue(key, value, group) && visit(group)
+		return t.view.decodeValue(key, value, group) && visit(group)
 	})
 }
 

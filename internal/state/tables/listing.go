@@ -18,11 +18,11 @@ const MaxExaminedGrants = 10_000
 const mergeLength = 64
 
 // ListingTable reads the secondary indexes, which find IDs by an attribute.
-type ListingTable struct{ *View }
+type ListingTable struct{ view *View }
 
 // ListSearchedBuckets returns the buckets that can hold a grant that has not expired or, with includeInactive, that is retained.
 func (t ListingTable) ListSearchedBuckets(includeInactive bool) []keyspace.Bucket {
-	oldestExpiry := t.Summary.Floor
+	oldestExpiry := t.view.Summary.Floor
 	if includeInactive {
 		oldestExpiry = oldestExpiry.Add(-model.RetryWindow)
 	}
@@ -64,11 +64,8 @@ func (t ListingTable) MergeListings(buckets []keyspace.Bucket, after model.ID, l
 		var cursors []bucketCursor
 		insertCursor := func(c bucketCursor) {
 			if len(c.pending) > 0 {
-				position, _ := slices.BinarySearchFunc(
-					cursors,
-					c.pending[0],
-					func(other bucketCursor, id model.ID) int { return id.Compare(other.pending[0]) },
-				)
+				position, _ := slices.BinarySearchFunc(cursors, c.pending[0],
+					func(other bucketCursor, id model.ID) int { return id.Compare(other.pending[0]) })
 				cursors = slices.Insert(cursors, position, c)
 			}
 		}
@@ -110,14 +107,14 @@ func (s *Snapshot) WalkGrants(ids iter.Seq[model.ID]) iter.Seq[entity.Grant] {
 func (t GrantTable) newGrantVisitor(yield func(entity.Grant) bool) func(key, value []byte) bool {
 	return func(key, value []byte) bool {
 		g := entity.Grant{ID: parseTrailingID(key), StoredGrant: &wire.StoredGrant{}}
-		return t.decodeValue(key, value, g.StoredGrant) && yield(g)
+		return t.view.decodeValue(key, value, g.StoredGrant) && yield(g)
 	}
 }
 
-// ListBuckets returns the buckets above ended that have listing entries, in ascending order. For a Reader, some may be empty.
+// ListBuckets returns the buckets above ended that have listing entries, in ascending order. For a Snapshot, some may be empty.
 func (t ListingTable) ListBuckets(ended keyspace.Bucket) []keyspace.Bucket {
-	if t.isQuery {
-		return t.Summary.buckets.listBucketsAbove(ended)
+	if t.view.isQuery {
+		return t.view.Summary.buckets.listBucketsAbove(ended)
 	}
 	var buckets []keyspace.Bucket
 	for {
@@ -131,7 +128,7 @@ func (t ListingTable) ListBuckets(ended keyspace.Bucket) []keyspace.Bucket {
 
 // findBucket returns the lowest bucket at or above lowest that has listing entries.
 func (t ListingTable) findBucket(lowest keyspace.Bucket) (result keyspace.Bucket, found bool) {
-	t.scanRange(newBucketPrefix(keyspace.PrefixListing, lowest), []byte{keyspace.PrefixListing + 1}, func(key, _ []byte) bool {
+	t.view.scanRange(newBucketPrefix(keyspace.PrefixListing, lowest), []byte{keyspace.PrefixListing + 1}, func(key, _ []byte) bool {
 		result, found = parseBucket(key), true
 		return false
 	})
@@ -141,7 +138,7 @@ func (t ListingTable) findBucket(lowest keyspace.Bucket) (result keyspace.Bucket
 // appendListedIDs appends the lowest IDs above after in one bucket of a listing, at most limit of them.
 func (t ListingTable) appendListedIDs(ids []model.ID, b keyspace.Bucket, l keyspace.Listing, after model.ID, limit int) []model.ID {
 	end := len(ids) + limit
-	t.scanRange(getKeyAfter(newListingKey(b, l, after)), getPrefixEnd(newListingPrefix(b, l)), func(key, _ []byte) bool {
+	t.view.scanRange(getKeyAfter(newListingKey(b, l, after)), getPrefixEnd(newListingPrefix(b, l)), func(key, _ []byte) bool {
 		ids = append(ids, parseTrailingID(key))
 		return len(ids) < end
 	})

@@ -28,7 +28,7 @@ type loader struct{ *View }
 
 // LoadCheckIndex fills target, an empty index, from store, whose summary is given.
 func LoadCheckIndex(store kv.Store, summary *Summary, target *index.Index) error {
-	l := loader{newStoreReader(store, nil, summary)}
+	l := loader{newView(store, nil, summary)}
 	var progress wire.StoredProgress
 	l.getValue(ProgressKey, &progress)
 	target.Reserve(index.Size{GrantCount: progress.GrantCountHint, ChainCount: progress.ChainCountHint})
@@ -88,7 +88,7 @@ func (l loader) loadGrants(store kv.Store, target *index.Index) {
 	loaders := make([]loader, min(runtime.GOMAXPROCS(0), maxLoaderCount))
 	var group sync.WaitGroup
 	for number := range loaders {
-		loaders[number] = loader{newStoreReader(store, nil, l.Summary)}
+		loaders[number] = loader{newView(store, nil, l.Summary)}
 		group.Go(func() {
 			batch := target.NewBatch()
 			for r := range ranges {

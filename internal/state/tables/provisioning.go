@@ -2,14 +2,12 @@ package tables
 
 import (
 	"slices"
-	"strconv"
 	"strings"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/keyspace"
-	"polaris.example/grantd/internal/state/validation"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -72,7 +70,7 @@ func listEntryKeys(entry *pb.DirectoryEntry) (keys [][]byte) {
 
 // EntryTable reads the entries of one kind.
 type EntryTable struct {
-	*View
+	view *View
 	kind pb.DirectoryEntry_Kind
 }
 
@@ -87,13 +85,13 @@ func (v *View) GetUserTable() EntryTable { return EntryTable{v, pb.DirectoryEntr
 // GetEntry returns an empty value, whose revision is 0, if none matches.
 func (t EntryTable) GetEntry(attribute pb.DirectoryEntry_Attribute, value string) *pb.DirectoryEntry {
 	entry := &pb.DirectoryEntry{}
-	t.getValue(newEntryKey(t.kind, attribute, value), entry)
+	t.view.getValue(newEntryKey(t.kind, attribute, value), entry)
 	return entry
 }
 
 func (t EntryTable) getEntryCount() uint32 {
 	var size wire.StoredDirectorySize
-	t.getValue(newEntryCountKey(t.kind), &size)
+	t.view.getValue(newEntryCountKey(t.kind), &size)
 	return size.EntryCount
 }
 
@@ -141,7 +139,7 @@ func (t EntryTable) CheckEntry(previous, entry *pb.DirectoryEntry) *apierror.Err
 			"is %d, expected %d; read the entry again and repeat the change", entry.Revision, previous.Revision)
 	}
 	for _, key := range listEntryKeys(entry) {
-		if other := (&pb.DirectoryEntry{}); t.getValue(key, other) && other.EntryId != entry.EntryId {
+		if other := (&pb.DirectoryEntry{}); t.view.getValue(key, other) && other.EntryId != entry.EntryId {
 			return apierror.NewForField(apierror.FailedPrecondition, "entry",
 				"has the name, external_id or target of %s, whose entry_id is %s", model.Quote(other.Name), model.Quote(other.EntryId))
 		}
@@ -152,27 +150,17 @@ func (t EntryTable) CheckEntry(previous, entry *pb.DirectoryEntry) *apierror.Err
 	return nil
 }
 
-// ChooseGroupName appends the log index to the name of a deleted stored group, or of one whose entry has been renamed.
-// Entitlements and scripts can still refer to that name, and must not reach the new group.
-func (t EntryTable) ChooseGroupName(name string) string {
-	if t.Groups.GetGroup(name).DeletedIndex == 0 && t.GetEntry(pb.DirectoryEntry_TARGET, name).Revision == 0 {
-		return name
-	}
-	suffix := "~" + strconv.FormatUint(t.Summary.Index, 10)
-	return strings.ToValidUTF8(name[:min(len(name), validation.MaxStoredNameBytes-len(suffix))], "") + suffix
-}
-
 // ListAllEntries returns one page of all entries, sorted by entry_id.
 func (t EntryTable) ListAllEntries(request *pb.ListDirectoryEntriesRequest, pageSize int) *pb.ListDirectoryEntriesResponse {
 	response := &pb.ListDirectoryEntriesResponse{TotalCount: t.getEntryCount()}
 	var skippedCount uint32
-	t.scanPrefix(newEntryKey(t.kind, pb.DirectoryEntry_ENTRY_ID, ""), func(key, value []byte) bool {
+	t.view.scanPrefix(newEntryKey(t.kind, pb.DirectoryEntry_ENTRY_ID, ""), func(key, value []byte) bool {
 		if skippedCount < request.Offset {
 			skippedCount++
 			return true
 		}
 		entry := &pb.DirectoryEntry{}
-		t.decodeValue(key, value, entry)
+		t.view.decodeValue(key, value, entry)
 		response.Entries = append(response.Entries, entry)
 		return len(response.Entries) < pageSize
 	})
@@ -184,7 +172,8 @@ func (t EntryTable) ListEntriesByValue(request *pb.ListDirectoryEntriesRequest, 
 	response := &pb.ListDirectoryEntriesResponse{}
 	for _, value := range request.Values {
 		entry := t.GetEntry(request.Attribute, value)
-		if entry.Revision == 0 || request.AssignedGroup != "" && !slices.Contains(t.GetAssignments(entry.EntryId).Groups, request.AssignedGroup) {
+		if entry.Revision == 0 ||
+			request.AssignedGroup != "" && !slices.Contains(t.view.GetAssignments(entry.EntryId).Groups, request.AssignedGroup) {
 			continue
 		}
 		response.TotalCount++
@@ -199,13 +188,17 @@ func (t EntryTable) ListEntriesByValue(request *pb.ListDirectoryEntriesRequest, 
 func (t EntryTable) ListAssignedEntries(request *pb.ListDirectoryEntriesRequest, pageSize int) *pb.ListDirectoryEntriesResponse {
 	response := &pb.ListDirectoryEntriesResponse{}
 	prefix := newAssignmentKey(request.AssignedGroup, "")
-	t.scanRange(getKeyAfter(newAssignmentKey(request.AssignedGroup, request.AfterEntryId)), getPrefixEnd(prefix), func(key, _ []byte) bool {
-		// The keys of a deleted group remain until its purge, and can outlast their users.
-		if entry := t.GetEntry(pb.DirectoryEntry_ENTRY_ID, string(key[len(prefix):])); entry.Revision != 0 {
-			response.Entries = append(response.Entries, entry)
-			response.TotalCount++
-		}
-		return len(response.Entries) < pageSize
-	})
+	t.view.scanRange(
+		getKeyAfter(newAssignmentKey(request.AssignedGroup, request.AfterEntryId)),
+		getPrefixEnd(prefix),
+		func(key, _ []byte) bool {
+			// The keys of a deleted group remain until its purge, and can outlast their users.
+			if entry := t.GetEntry(pb.DirectoryEntry_ENTRY_ID, string(key[len(prefix):])); entry.Revision != 0 {
+				response.Entries = append(response.Entries, entry)
+				response.TotalCount++
+			}
+			return len(response.Entries) < pageSize
+		},
+	)
 	return response
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/wire"
 )
@@ -60,13 +59,7 @@ func (t *Transaction) deleteAssignments(userID string) {
 	t.deleteValue(newProvisioningKey(infixAssignments, userID))
 }
 
-// HasProvisionedMembership reports whether the member has a membership in the group that has started and never expires.
-func (t GroupTable) HasProvisionedMembership(targets entity.MemberRequest) bool {
-	return slices.ContainsFunc(
-		t.Graph.ListMemberships(entity.GetMember(targets), targets.GetGroup(), t.Summary.GetHorizon()),
-		func(id model.ID) bool {
-			membership, exists := t.Grants.FindMembership(id)
-			return exists && membership.GetValidity().NotBefore <= t.Summary.Floor && membership.GetValidity().ExpiresAt == entity.MaxGrantTime
-		},
-	)
+// ListPermanentGroups returns the groups in which subject has a membership that never expires. It reads only the check index.
+func (t *Transaction) ListPermanentGroups(subject string) []string {
+	return t.index.ListGroupsByExpiry(subject, entity.MaxGrantTime, t.Summary.GetHorizon())
 }

@@ -68,12 +68,12 @@ func (v *View) GetSuspendedUserSubject(externalID string) string {
 
 // isFormerAdministrator reports whether subject was reused after it became an administrator of group.
 func (t GroupTable) isFormerAdministrator(subject string, group *pb.Group) bool {
-	reusedIndex := t.Summary.Access.GetReuse(subject).Index
+	reusedIndex := t.view.Summary.Access.GetReuse(subject).Index
 	if reusedIndex < group.CreatedIndex {
 		return false
 	}
 	var change wire.StoredAdminsChange
-	t.getValue(newProvisioningKey(infixAdminsChange, group.Name), &change)
+	t.view.getValue(newProvisioningKey(infixAdminsChange, group.Name), &change)
 	return reusedIndex >= change.Index
 }
 
@@ -100,17 +100,17 @@ func (t *Transaction) RecordAdminsChange(group string) {
 
 // IsIssuedBy reports whether the present user of subject issued g.
 func (t GrantTable) IsIssuedBy(g entity.Grant, subject string) bool {
-	return g.Issuer == subject && !t.Summary.Access.IsBeforeReuse(g.ID, subject)
+	return g.Issuer == subject && !t.view.Summary.Access.IsBeforeReuse(g.ID, subject)
 }
 
 // IsRequestedBy reports whether the present user of subject made q.
 func (t RequestTable) IsRequestedBy(q entity.Request, subject string) bool {
-	return q.Requester == subject && !t.Summary.Access.IsBeforeReuse(q.ID, subject)
+	return q.Requester == subject && !t.view.Summary.Access.IsBeforeReuse(q.ID, subject)
 }
 
 // IsApprovedBy reports whether the present user of subject has approved q.
 func (t RequestTable) IsApprovedBy(q entity.Request, subject string) bool {
-	policy := t.Summary.Access
+	policy := t.view.Summary.Access
 	return slices.ContainsFunc(q.Approvals, func(approval *pb.Review) bool {
 		isByFormerUser := policy.IsBeforeReuse(q.ID, subject) && model.TimeFromProto(approval.Time) <= policy.GetReuse(subject).Time
 		return approval.Subject == subject && !isByFormerUser

@@ -196,11 +196,11 @@ func (p purger) removeRecord(g entity.Grant) {
 	p.unlistGrant(g)
 	p.deleteValue(newGrantKey(g.ID))
 	p.purged.addGrant(g.ID, p.Grants.GetRevokedIndex(g.ID))
-	p.Index.Remove(g.ID)
+	p.index.Remove(g.ID)
 }
 
 // purgedGrants remembers the revocations of the grants purged in the last minute or two.
-// A Reader's snapshot can still have such a grant, which the shared check index no longer knows.
+// A Snapshot can still have such a grant, which the shared check index no longer knows.
 type purgedGrants struct {
 	mutex           sync.RWMutex
 	recent, earlier map[model.ID]uint64

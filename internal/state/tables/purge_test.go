@@ -40,12 +40,8 @@ func TestRevokedTreeLeavesTheStateAndNeverAllowsMeanwhile(t *testing.T) {
 		}
 		testutil.RequireEqual(t, "the purge took several entries", entryCount >= 1000/tables.BasePurgeStepCount, true)
 		f.ExpectCheck("alice", "docs/a", pb.Reason_ALLOWED)
-		testutil.RequireEqual(
-			t,
-			"key count, which is that of one grant",
-			f.CountKeys(keyspace.PrefixGrant, keyspace.PrefixListing, keyspace.PrefixExpiry, keyspace.PrefixPurge),
-			4,
-		)
+		testutil.RequireEqual(t, "key count, which is that of one grant",
+			f.CountKeys(keyspace.PrefixGrant, keyspace.PrefixListing, keyspace.PrefixExpiry, keyspace.PrefixPurge), 4)
 	}
 }
 
@@ -94,12 +90,8 @@ func TestRevocationWithoutAClockIsNotPurgedWhenTheClockReturns(t *testing.T) {
 func TestRequestStaysRevokedAfterItsGrantIsPurged(t *testing.T) {
 	f := statetest.NewFixture(t)
 	entitlement, asked := f.NewEntitlement("docs", 0), f.NewRequest("docs")
-	entitlement.GetCreateEntitlement().Entitlement.MaxTtl = durationpb.New(
-		8 * time.Hour,
-	)
-	asked.GetRequestAccess().Ttl = durationpb.New(
-		8 * time.Hour,
-	)
+	entitlement.GetCreateEntitlement().Entitlement.MaxTtl = durationpb.New(8 * time.Hour)
+	asked.GetRequestAccess().Ttl = durationpb.New(8 * time.Hour)
 	f.ExpectWrite("admin", entitlement, statetest.Succeeded)
 	request := f.ExpectWrite("alice", asked, statetest.Succeeded).Request
 	f.ExpectWrite("admin", f.NewRevokeEntitlement("docs"), statetest.Succeeded)

@@ -82,10 +82,8 @@ func (q Quota) IsEmpty() bool { return len(q.Usages) == 0 && q.Limit == nil }
 
 // AddUsage changes q in memory. The usage is released with bucket b.
 func (q Quota) AddUsage(b keyspace.Bucket, isIndirect bool, grantCount, sizeBytes int64) {
-	position := slices.IndexFunc(
-		q.Usages,
-		func(u *wire.StoredQuotaUsage) bool { return keyspace.Bucket(u.Bucket) == b && u.Indirect == isIndirect },
-	)
+	position := slices.IndexFunc(q.Usages,
+		func(u *wire.StoredQuotaUsage) bool { return keyspace.Bucket(u.Bucket) == b && u.Indirect == isIndirect })
 	if position < 0 {
 		position = len(q.Usages)
 		q.Usages = append(q.Usages, &wire.StoredQuotaUsage{Bucket: uint64(b), Indirect: isIndirect})
@@ -135,13 +133,13 @@ func CheckQuota(quota *pb.Quota, isIndirect bool) *apierror.Error {
 }
 
 // QuotaTable reads quotas.
-type QuotaTable struct{ *View }
+type QuotaTable struct{ view *View }
 
 // GetQuota omits the usage that the floor has released.
 func (t QuotaTable) GetQuota(subject string) Quota {
 	stored := &wire.StoredQuota{}
-	t.getValue(newQuotaKey(subject), stored)
-	return newStoredQuota(t.Summary, subject, stored)
+	t.view.getValue(newQuotaKey(subject), stored)
+	return newStoredQuota(t.view.Summary, subject, stored)
 }
 
 // ListChargedQuotas returns the quota of the issuer of g, and then those for which g is indirect usage.
@@ -182,12 +180,12 @@ func (s sweeper) deleteEmptyQuotas(subject string, budget int) (nextSubject stri
 
 // ScanQuotas visits up to limit quotas from that of firstSubject on. It returns the next subject, or "" after the last.
 func (t QuotaTable) ScanQuotas(firstSubject string, limit int, visit func(Quota)) (nextSubject string) {
-	t.scanRange(newQuotaKey(firstSubject), []byte{keyspace.PrefixQuota + 1}, func(key, value []byte) bool {
+	t.view.scanRange(newQuotaKey(firstSubject), []byte{keyspace.PrefixQuota + 1}, func(key, value []byte) bool {
 		limit--
 		if limit < 0 {
 			nextSubject = string(key[1:])
-		} else if stored := (&wire.StoredQuota{}); t.decodeValue(key, value, stored) {
-			visit(newStoredQuota(t.Summary, string(key[1:]), stored))
+		} else if stored := (&wire.StoredQuota{}); t.view.decodeValue(key, value, stored) {
+			visit(newStoredQuota(t.view.Summary, string(key[1:]), stored))
 		}
 		return limit >= 0
 	})

@@ -41,7 +41,7 @@ func (t *Transaction) ReclaimEnded(budget int) {
 // advanceSweep does a bounded slice of work. Between sweeps it does not touch the store.
 func (r *reclaimer) advanceSweep(t sweeper, budget int) {
 	floor := t.Summary.Floor
-	t.Index.Reclaim(floor, budget)
+	t.index.Reclaim(floor, budget)
 	r.deleteAuditRecords(t, false)
 	if floor < r.nextSweep {
 		return

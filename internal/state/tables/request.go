@@ -15,16 +15,16 @@ import (
 )
 
 // RequestTable reads access requests.
-type RequestTable struct{ *View }
+type RequestTable struct{ view *View }
 
 // FindRequest decides existence by the floor, whether or not reclamation has run.
 func (t RequestTable) FindRequest(id model.ID) (entity.Request, bool) {
 	stored := &wire.StoredRequest{}
-	if !t.getValue(newRequestKey(id), stored) {
+	if !t.view.getValue(newRequestKey(id), stored) {
 		return entity.Request{}, false
 	}
 	q := entity.Request{ID: id, AccessRequest: stored.GetRequest(), Stored: stored}
-	if model.TimeFromProto(cmp.Or(q.ExpiresAt, q.ApprovalDeadline)) <= t.Summary.Floor.Add(-model.RetryWindow) {
+	if model.TimeFromProto(cmp.Or(q.ExpiresAt, q.ApprovalDeadline)) <= t.view.Summary.Floor.Add(-model.RetryWindow) {
 		return entity.Request{}, false
 	}
 	q.State = t.resolveState(q)
@@ -35,18 +35,18 @@ func (t RequestTable) FindRequest(id model.ID) (entity.Request, bool) {
 func (t RequestTable) resolveState(q entity.Request) pb.AccessRequest_State {
 	isPending := q.State == pb.AccessRequest_PENDING
 	isActive := q.State == pb.AccessRequest_ACTIVE
-	source, hasEntitlement := t.Summary.FindEntitlement(q.EntitlementId)
+	source, hasEntitlement := t.view.Summary.FindEntitlement(q.EntitlementId)
 	switch {
 	case isPending && (!hasEntitlement || q.EntitlementRevision < source.NarrowedRevision),
-		isActive && t.Grants.GetRevokedIndex(q.ParseGrantID()) != 0:
+		isActive && t.view.Grants.GetRevokedIndex(q.ParseGrantID()) != 0:
 		return pb.AccessRequest_REVOKED
-	case isPending && model.TimeFromProto(q.ApprovalDeadline) <= t.Summary.Floor:
+	case isPending && model.TimeFromProto(q.ApprovalDeadline) <= t.view.Summary.Floor:
 		return pb.AccessRequest_TIMED_OUT
-	case isPending && t.HasFormat3() && t.isSuperseded(q):
+	case isPending && t.view.HasFormat3() && t.isSuperseded(q):
 		return pb.AccessRequest_SUPERSEDED
-	case isPending && min(t.GetMembershipEnd(q), t.GetExtensionDeadline(q)) <= t.Summary.Floor:
+	case isPending && min(t.GetMembershipEnd(q), t.GetExtensionDeadline(q)) <= t.view.Summary.Floor:
 		return pb.AccessRequest_REVOKED
-	case isActive && model.TimeFromProto(q.ExpiresAt) <= t.Summary.Floor:
+	case isActive && model.TimeFromProto(q.ExpiresAt) <= t.view.Summary.Floor:
 		return pb.AccessRequest_EXPIRED
 	default:
 		return q.State
@@ -55,8 +55,8 @@ func (t RequestTable) resolveState(q entity.Request) pb.AccessRequest_State {
 
 // IsApprover reports whether caller is, at the floor, an approver of the entitlement of q.
 func (t RequestTable) IsApprover(caller *wire.Caller, q entity.Request) bool {
-	source, _ := t.Summary.FindEntitlement(q.EntitlementId)
-	return t.Groups.IsPrincipalAtFloor(source.GetApprovers(), caller)
+	source, _ := t.view.Summary.FindEntitlement(q.EntitlementId)
+	return t.view.Groups.IsPrincipalAtFloor(source.GetApprovers(), caller)
 }
 
 // FindVisibleRequest gives a caller that is not an auditor the same refusal for
@@ -68,7 +68,7 @@ func (t RequestTable) FindVisibleRequest(caller *wire.Caller, text string) (enti
 	}
 	q, exists := t.FindRequest(id)
 	subject := caller.GetSubject()
-	isAuditor := t.Summary.Access.HasRole(caller, access.RoleAuditor)
+	isAuditor := t.view.Summary.Access.HasRole(caller, access.RoleAuditor)
 	switch {
 	case exists && (isAuditor || t.IsRequestedBy(q, subject) || t.IsApprovedBy(q, subject) || t.IsApprover(caller, q)):
 		return q, nil
@@ -85,7 +85,7 @@ func (t RequestTable) FindVisibleRequest(caller *wire.Caller, text string) (enti
 // ListPendingRequests returns at most maxPendingRequestCount requests, oldest first.
 func (t RequestTable) ListPendingRequests(subject string) []entity.Request {
 	var candidates wire.StoredPendingRequests
-	t.getValue(newPendingRequestsKey(subject), &candidates)
+	t.view.getValue(newPendingRequestsKey(subject), &candidates)
 	var pending []entity.Request
 	for _, key := range candidates.RequestKeys {
 		if q, exists := t.FindRequest(model.IDFromKey(key)); exists && q.State == pb.AccessRequest_PENDING {
@@ -98,7 +98,7 @@ func (t RequestTable) ListPendingRequests(subject string) []entity.Request {
 // WalkIDs yields the stored IDs above after, in order. Some of their requests may no longer exist.
 func (t RequestTable) WalkIDs(after model.ID) iter.Seq[model.ID] {
 	return func(yield func(model.ID) bool) {
-		t.scanRange(getKeyAfter(newRequestKey(after)), []byte{keyspace.PrefixRequest + 1}, func(key, _ []byte) bool {
+		t.view.scanRange(getKeyAfter(newRequestKey(after)), []byte{keyspace.PrefixRequest + 1}, func(key, _ []byte) bool {
 			return yield(parseTrailingID(key))
 		})
 	}
@@ -106,9 +106,9 @@ func (t RequestTable) WalkIDs(after model.ID) iter.Seq[model.ID] {
 
 // ScanStoredRequests visits every stored request with its stored state, which can be outdated.
 func (t RequestTable) ScanStoredRequests(visit func(entity.Request)) {
-	t.scanPrefix([]byte{keyspace.PrefixRequest}, func(key, value []byte) bool {
+	t.view.scanPrefix([]byte{keyspace.PrefixRequest}, func(key, value []byte) bool {
 		stored := &wire.StoredRequest{}
-		if t.decodeValue(key, value, stored) {
+		if t.view.decodeValue(key, value, stored) {
 			visit(entity.Request{ID: parseTrailingID(key), AccessRequest: stored.Request, Stored: stored})
 		}
 		return true
@@ -140,7 +140,7 @@ func (t *Transaction) PutPendingRequests(subject string, requests []entity.Reque
 // GetRequestQuota returns the token buckets of subject. The empty value is full.
 func (t RequestTable) GetRequestQuota(subject string) *wire.StoredRequestQuota {
 	quota := &wire.StoredRequestQuota{}
-	t.getValue(newRequestQuotaKey(subject), quota)
+	t.view.getValue(newRequestQuotaKey(subject), quota)
 	return quota
 }
 
@@ -155,13 +155,13 @@ func newRequestQuotaKey(subject string) []byte {
 
 // GetMembershipEnd returns when the requester leaves q.StoredGroup: 0 if it was removed, and MaxGrantTime without a group.
 func (t RequestTable) GetMembershipEnd(q entity.Request) model.Time {
-	if q.StoredGroup != "" && t.Groups.GetGroup(q.StoredGroup).DeletedIndex != 0 {
+	if q.StoredGroup != "" && t.view.Groups.GetGroup(q.StoredGroup).DeletedIndex != 0 {
 		return 0
 	}
 	end := entity.MaxGrantTime
 	for _, key := range q.Stored.PathKeys {
-		membership, exists := t.Grants.FindMembership(entity.ParseOptionalID(key))
-		if !exists || t.Grants.GetRevokedIndex(membership.ID) != 0 {
+		membership, exists := t.view.Grants.FindMembership(entity.ParseOptionalID(key))
+		if !exists || t.view.Grants.GetRevokedIndex(membership.ID) != 0 {
 			return 0
 		}
 		end = min(end, membership.GetValidity().ExpiresAt)

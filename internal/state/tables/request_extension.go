@@ -39,21 +39,8 @@ func (t RequestTable) isSuperseded(q entity.Request) bool {
 
 // FindActiveExtension returns the request that now has the grants of q, after any number of extensions.
 func (t RequestTable) FindActiveExtension(q entity.Request) (latest entity.Request, isActive bool) {
-	if g, exists := t.Grants.FindGrant(q.ParseGrantID()); exists {
+	if g, exists := t.view.Grants.FindGrant(q.ParseGrantID()); exists {
 		latest, _ = t.FindRequestOfGrant(g)
 	}
 	return latest, latest.GetState() == pb.AccessRequest_ACTIVE
-}
-
-// FindUnextendedAccess returns the active request whose grants q asked to extend, if q was not granted.
-// A repetition of q extends those, because second grants would outlive their release.
-func (t RequestTable) FindUnextendedAccess(q entity.Request) (running entity.Request, isRunning bool) {
-	if q.GetExtendedRequestId() == "" || q.GrantId != "" {
-		return entity.Request{}, false
-	}
-	extended, exists := t.FindExtendedRequest(q)
-	if !exists {
-		return entity.Request{}, false
-	}
-	return t.FindActiveExtension(extended)
 }

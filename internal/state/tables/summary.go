@@ -11,7 +11,7 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
-// Summary is the small part of the state, as of one log index. It is immutable.
+// Summary is the small part of the state, as of one log index. Only a Transaction changes one, its own copy.
 type Summary struct {
 	Index, Term uint64
 	// Hash is the hash chain's value at Index.
@@ -29,16 +29,16 @@ type Summary struct {
 
 	// AccessChangedIndex is the index of the last change to Access.
 	AccessChangedIndex uint64
-	// PreviousAccessChangedIndex is that of the change before it, or 0 if it precedes Open.
+	// PreviousAccessChangedIndex is that of the change before it, or 0 if it precedes LoadSummary.
 	PreviousAccessChangedIndex uint64
 
 	dataLoss     dataLoss
 	closedIDs    []*wire.StoredClosedIDs
-	Entitlements entitlementSet
-	Audit        auditlog.Chain
+	entitlements entitlementSet
+	audit        auditlog.Chain
 	purge        purgeProgress
 	buckets      bucketSet
-	// These two are nil or immutable.
+	// defaultQuota and quotaPeak are nil or immutable.
 	defaultQuota *pb.QuotaAmount
 	quotaPeak    *wire.StoredQuotaPeak
 	// historyID is part of the hash of the first cold start, or of the last one that lost data.
@@ -64,7 +64,7 @@ func (s *Summary) EncodeProgress() *wire.StoredProgress {
 		SuspensionChangedIndex: s.dataLoss.suspensionChangedIndex,
 		DataLossUnixNanos:      int64(s.dataLoss.latestTime),
 		DataLossTimePending:    s.dataLoss.timePending,
-		Audit:                  s.Audit.ToStored(),
+		Audit:                  s.audit.ToStored(),
 		Purge:                  s.purge.toStored(),
 		DefaultQuota:           s.defaultQuota,
 		QuotaPeak:              s.quotaPeak,
@@ -84,9 +84,9 @@ func (t *Transaction) StartHistory() {
 	t.Summary.historyID = binary.BigEndian.Uint64(t.Summary.Hash[:])
 }
 
-// putProgress stores the summary, and the size of the check index for the next Open.
+// putProgress stores the summary, and the size of the check index for the next LoadCheckIndex.
 func (t *Transaction) putProgress() {
-	progress, size := t.Summary.EncodeProgress(), t.Index.GetSize()
+	progress, size := t.Summary.EncodeProgress(), t.index.GetSize()
 	progress.GrantCountHint, progress.ChainCountHint = size.GrantCount, size.ChainCount
 	t.putValue(ProgressKey, progress)
 }
@@ -109,8 +109,8 @@ func (l loader) loadSummary() *Summary {
 		Access:             l.loadAccess(DecodeFormat(progress.ClusterFormat)),
 		GrantsSuspended:    progress.SuspendedBeforeIndex != 0,
 		AccessChangedIndex: progress.AccessChangedIndex,
-		Entitlements:       l.loadEntitlements(),
-		Audit:              auditlog.DecodeChain(progress.Audit),
+		entitlements:       l.loadEntitlements(),
+		audit:              auditlog.DecodeChain(progress.Audit),
 		purge:              decodePurgeProgress(progress.Purge),
 		buckets:            l.Listings.ListBuckets(0),
 		defaultQuota:       progress.DefaultQuota,

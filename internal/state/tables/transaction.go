@@ -51,7 +51,7 @@ type changeRank struct {
 func (d *Database) NewTransaction(summary *Summary) *Transaction {
 	d.workspace.reset()
 	t := &Transaction{
-		View:            newStoreReader(d.store, d.index, new(*summary)),
+		View:            newView(d.store, d.index, new(*summary)),
 		workspace:       d.workspace,
 		database:        d,
 		batch:           d.store.NewBatch(),
@@ -69,7 +69,7 @@ func (t *Transaction) BeginEntry(index, term uint64, hash [32]byte) {
 }
 
 // FinishEntry publishes the entry's changes of the check index to the feed.
-func (t *Transaction) FinishEntry() { t.Index.FinishEntry(t.Summary.GetCursor()) }
+func (t *Transaction) FinishEntry() { t.index.FinishEntry(t.Summary.GetCursor()) }
 
 // FinishBatch ends the transaction. It returns the batch to commit, or the first storage failure.
 func (t *Transaction) FinishBatch() (kv.Batch, error) {
@@ -166,7 +166,7 @@ func (t *Transaction) AdvanceFloor(data *wire.LogEntry) (model.Interval, *apierr
 
 // GetStepCount returns the transaction's steps so far, including those of its changes to the check index.
 func (t *Transaction) GetStepCount() int {
-	addedStepCount := t.Index.GetWriterStepCount() - t.writerStepCount
+	addedStepCount := t.index.GetWriterStepCount() - t.writerStepCount
 	t.writerStepCount += addedStepCount
 	if addedStepCount >= index.MinCountedSteps {
 		t.Meter.CountSteps(addedStepCount)

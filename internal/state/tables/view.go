@@ -20,18 +20,18 @@ type Message interface {
 	UnmarshalVT(data []byte) error
 }
 
-// View reads the state as of summary. Writes and queries share it, so they agree
+// View reads the state as of Summary. Writes and queries share it, so they agree
 // on what exists and who may see it.
 //
 // A storage failure is kept in err, and the failed read reports "not found".
-// The owner of a View checks err before it lets any result escape. Operations
+// The owner of a View checks GetError before it lets any result escape. Operations
 // thus return only refusals, which are replicated outcomes, and cannot record a
 // local failure as one.
 type View struct {
 	reader  kv.Reader
-	Index   *feed.Index
+	index   *feed.Index
 	Summary *Summary
-	// Meter counts the work of reader and of graph, which searches index.
+	// Meter counts the work of reader and of Graph, which searches index.
 	Meter metering.Meter
 	Graph index.Metered
 	// actionSetsByName is the cache of GetSet.
@@ -39,7 +39,7 @@ type View struct {
 	// isQuery and purged are set for a Snapshot.
 	isQuery bool
 	purged  *purgedGrants
-	// uncommitted holds the values that the current Apply has put, or deletedValue. Scans do not see them.
+	// uncommitted holds the values that the current Transaction has put, or deletedValue. Scans do not see them.
 	uncommitted map[string][]byte
 	err         error
 
@@ -51,19 +51,19 @@ type View struct {
 	Quotas     QuotaTable
 }
 
-func newStoreReader(reader kv.Reader, checkIndex *feed.Index, summary *Summary) *View {
-	r := &View{Index: checkIndex, Summary: summary}
-	r.reader = r.Meter.WrapReader(reader)
+func newView(reader kv.Reader, checkIndex *feed.Index, summary *Summary) *View {
+	v := &View{index: checkIndex, Summary: summary}
+	v.reader = v.Meter.WrapReader(reader)
 	if checkIndex != nil {
-		r.Graph = checkIndex.NewMetered(&r.Meter)
+		v.Graph = checkIndex.NewMetered(&v.Meter)
 	}
-	r.Grants = GrantTable{r}
-	r.Listings = ListingTable{r}
-	r.Requests = RequestTable{r}
-	r.Groups = GroupTable{r}
-	r.ActionSets = ActionSetTable{r}
-	r.Quotas = QuotaTable{r}
-	return r
+	v.Grants = GrantTable{v}
+	v.Listings = ListingTable{v}
+	v.Requests = RequestTable{v}
+	v.Groups = GroupTable{v}
+	v.ActionSets = ActionSetTable{v}
+	v.Quotas = QuotaTable{v}
+	return v
 }
 
 // GetError returns the first storage failure, or nil.

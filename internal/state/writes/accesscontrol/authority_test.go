@@ -37,12 +37,8 @@ func TestRetiredAuthorityIsRefusedInApply(t *testing.T) {
 	f.ExpectWriteBy(newAdmin, f.NewGrant("x", time.Hour), statetest.Succeeded)
 
 	f.ExpectWriteBy(newAdmin, f.NewRetireAuthority("other intermediate"), statetest.Succeeded)
-	f.ExpectWriteBy(
-		statetest.NewIssuedCaller("admin", "other intermediate", "new"),
-		f.NewRevokeSubject("x"),
-		apierror.Unauthenticated,
-		"retired",
-	)
+	f.ExpectWriteBy(statetest.NewIssuedCaller("admin", "other intermediate", "new"), f.NewRevokeSubject("x"), apierror.Unauthenticated,
+		"retired")
 }
 
 func TestRequestThatReliesOnRetiredAuthorityCannotBeApproved(t *testing.T) {

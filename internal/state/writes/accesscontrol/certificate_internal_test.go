@@ -14,10 +14,8 @@ func FuzzParseSerialNumber(f *testing.F) {
 		if failure != nil {
 			return
 		}
-		if reparsed, failure := parseSerialNumber(
-			serialNumber,
-		); failure != nil || reparsed != serialNumber ||
-			strings.Trim(serialNumber, "0123456789abcdef") != "" {
+		reparsed, failure := parseSerialNumber(serialNumber)
+		if failure != nil || reparsed != serialNumber || strings.Trim(serialNumber, "0123456789abcdef") != "" {
 			t.Fatalf("%q parses as %q, which parses as %q, %v", text, serialNumber, reparsed, failure)
 		}
 	})

@@ -110,9 +110,6 @@ func (o removeRoleOperation) DescribeRemoval(_ *removals.Reporter, result *pb.Wr
 	if removal.Matched {
 		return removals.DescribeMatch(removal, "removed the role %s from %s", role, principal)
 	}
-	return removals.DescribeNoMatch(
-		`%s did not have the role %s; names are matched exactly, and "grantd role list" shows them`,
-		principal,
-		role,
-	)
+	return removals.DescribeNoMatch(`%s did not have the role %s; names are matched exactly, and "grantd role list" shows them`, principal,
+		role)
 }

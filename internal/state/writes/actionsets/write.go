@@ -31,13 +31,8 @@ func (o actionSetOperation) ValidateRequest() *apierror.Error {
 	case len(actions) == 0:
 		return apierror.NewInvalid("actions", "must contain at least one action")
 	case len(actions) > validation.MaxSetActionCount:
-		return apierror.NewForField(
-			apierror.LimitExceeded,
-			"actions",
-			"has %d actions, and the limit is %d",
-			len(actions),
-			validation.MaxSetActionCount,
-		)
+		return apierror.NewForField(apierror.LimitExceeded, "actions",
+			"has %d actions, and the limit is %d", len(actions), validation.MaxSetActionCount)
 	}
 	// A set lists its actions, so "*" is refused like any other asterisk.
 	for position, action := range o.GetActions() {

@@ -50,6 +50,6 @@ func (o setAuditRetentionOperation) ExecuteWrite(e *execution.Context) *apierror
 	if refusal := e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "set the audit log's retention"); refusal != nil {
 		return refusal
 	}
-	e.Summary.Audit.SetRetention(o.Retention)
+	e.GetAuditChain().SetRetention(o.Retention)
 	return nil
 }

@@ -24,11 +24,8 @@ func TestDataLossMakesTheRecoveryCertificateTheOnlyAdminUntilAcceptGrants(t *tes
 	f.ReopenMachine(state.Options{})
 	expectRecoveryWrite := func(write *pb.Write, reason string) {
 		t.Helper()
-		statetest.RequireReason(
-			t,
-			apierror.FromProto(f.ApplyEntry(f.NewEntry(statetest.RecoveryCaller, write)).Results[0].Writes[0].Error),
-			reason,
-		)
+		statetest.RequireReason(t, apierror.FromProto(f.ApplyEntry(f.NewEntry(statetest.RecoveryCaller, write)).Results[0].Writes[0].Error),
+			reason)
 	}
 
 	testutil.RequireEqual(t, "IsRestoredBy", f.Machine.GetSummary().IsRestoredBy(statetest.RecoveryCaller), false)
@@ -58,10 +55,8 @@ func TestDataLossCancelsARequestOfTheSameApply(t *testing.T) {
 		{Index: index + 2, Term: 2, Data: statetest.NewDataLossEntry()},
 	})
 	testutil.RequireNoError(t, err)
-	request, err := f.NewReader().GetRequest(
-		statetest.RecoveryCaller,
-		&pb.GetRequestRequest{RequestId: applied.Results[0].Writes[0].GetRequest().GetRequestId()},
-	)
+	request, err := f.NewReader().GetRequest(statetest.RecoveryCaller,
+		&pb.GetRequestRequest{RequestId: applied.Results[0].Writes[0].GetRequest().GetRequestId()})
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "state", request.GetRequest().GetState(), pb.AccessRequest_CANCELED)
 }

@@ -39,22 +39,14 @@ func TestRequestNeedsDistinctApproversOtherThanItsRequester(t *testing.T) {
 	lead.Groups = []string{"other", "leads"}
 	granted := f.ApplyEntry(f.NewEntry(lead, f.NewApproval(request))).Results[0].Writes[0].Grant
 	testutil.RequireEqual(t, "expiry", granted.ExpiresAt.AsTime(), f.Now.Add(elevation.DefaultMaxTTL).ToTime())
-	testutil.RequireEqual(
-		t,
-		"origin",
-		[3]string{granted.RequestId, granted.EntitlementId, granted.ParentGrantId},
-		[3]string{request.RequestId, request.EntitlementId},
-	)
+	testutil.RequireEqual(t, "origin", [3]string{granted.RequestId, granted.EntitlementId, granted.ParentGrantId},
+		[3]string{request.RequestId, request.EntitlementId})
 	f.ReopenMachine(state.Options{})
 	f.ExpectCheck("alice", "docs/a", pb.Reason_ALLOWED)
 	f.ExpectWrite("carol", f.NewApproval(request), apierror.FailedPrecondition, "ACTIVE")
 	f.ExpectWrite("alice", f.NewDelegation(granted, "x"), apierror.DelegationWidens)
-	testutil.RequireEqual(
-		t,
-		"a retry returns the original result",
-		proto.Equal(f.ExpectWrite("bob", firstApproval, statetest.Succeeded), original),
-		true,
-	)
+	testutil.RequireEqual(t, "a retry returns the original result",
+		proto.Equal(f.ExpectWrite("bob", firstApproval, statetest.Succeeded), original), true)
 	f.AdvanceTime(elevation.DefaultMaxTTL)
 	f.ExpectCheck("alice", "docs/a", pb.Reason_EXPIRED)
 	f.ExpectState(request, pb.AccessRequest_EXPIRED)
@@ -209,12 +201,8 @@ func TestPendingRequestsAreLimitedForEachSubject(t *testing.T) {
 	f.ExpectWrite("alice", f.NewRequest("emergency"), statetest.Succeeded)
 	f.ExpectWrite("bob", f.NewDenial(first), statetest.Succeeded)
 	f.ExpectWrite("alice", f.NewRequest("docs"), statetest.Succeeded)
-	testutil.RequireEqual(
-		t,
-		"own request count",
-		len(f.ListRequests("alice", pb.ListRequestsRequest_SCOPE_UNSPECIFIED)),
-		elevation.MaxPendingRequestCount+2,
-	)
+	testutil.RequireEqual(t, "own request count", len(f.ListRequests("alice", pb.ListRequestsRequest_SCOPE_UNSPECIFIED)),
+		elevation.MaxPendingRequestCount+2)
 }
 
 func TestRevokeOfAnEntitlementStoresAConstantAndIsReclaimed(t *testing.T) {

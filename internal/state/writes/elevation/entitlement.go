@@ -3,6 +3,7 @@ package elevation
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -45,10 +46,8 @@ func (o createEntitlementOperation) ValidateRequest() *apierror.Error {
 		return apierror.NewInvalid(validation.EntitlementField, "has_wildcards, issuer and author are set by the cluster and must be empty")
 	}
 	if definition.GetRevision() != 0 || definition.GetNarrowedRevision() != 0 || definition.GetUpdater() != "" {
-		return apierror.NewInvalid(
-			validation.EntitlementField,
-			"revision, narrowed_revision and updater are set by the cluster and must be empty",
-		)
+		return apierror.NewInvalid(validation.EntitlementField,
+			"revision, narrowed_revision and updater are set by the cluster and must be empty")
 	}
 	return validateDefinition(definition)
 }
@@ -136,8 +135,8 @@ func defineEntitlement(
 	return created, cmp.Or(
 		refusal,
 		e.ActionSets.CheckNames("entitlement."+validation.ActionSetsField, created.ActionSets),
-		e.Groups.CheckStoredGroups("entitlement.requesters", created.Requesters, previous.GetRequesters()),
-		e.Groups.CheckStoredGroups("entitlement.approvers", created.Approvers, previous.GetApprovers()),
+		checkStoredGroups(e, "entitlement.requesters", created.Requesters, previous.GetRequesters()),
+		checkStoredGroups(e, "entitlement.approvers", created.Approvers, previous.GetApprovers()),
 	)
 }
 
@@ -150,7 +149,7 @@ func (o createEntitlementOperation) ExecuteWrite(e *execution.Context) *apierror
 	if refusal := checkOutlastsToken(e, created); refusal != nil {
 		return refusal
 	}
-	if other, exists := e.Summary.Entitlements.ByName[o.Entitlement.Name]; exists {
+	if other, exists := e.Summary.FindEntitlement(o.Entitlement.Name); exists {
 		return apierror.NewForField(apierror.FailedPrecondition, "entitlement.name", "%q is the name of %s; revoke it or choose another name",
 			other.Name, other.EntitlementId)
 	}
@@ -158,7 +157,7 @@ func (o createEntitlementOperation) ExecuteWrite(e *execution.Context) *apierror
 		return apierror.NewForField(apierror.LimitExceeded, validation.EntitlementField, "the cluster already has the limit of %d entitlements",
 			maxEntitlementCount)
 	}
-	if created.Issuer != nil && e.CountEntitlementsByCreator(created.Creator) >= maxIssuerEntitlementCount {
+	if created.Issuer != nil && countEntitlementsByCreator(e, created.Creator) >= maxIssuerEntitlementCount {
 		return apierror.NewForField(apierror.LimitExceeded, validation.EntitlementField,
 			"%s already has the limit of %d entitlements for an issuer", model.Quote(created.Creator), maxIssuerEntitlementCount)
 	}
@@ -259,4 +258,29 @@ func validateBundle(definition *pb.Entitlement) (failure *apierror.Error) {
 			model.ValidateActions(prefix+"actions", part.GetActions()), validation.ValidateScopeWildcards(prefix, part))
 	}
 	return failure
+}
+
+// checkStoredGroups refuses a name that is not that of an existing group. A deleted group that
+// previous has may stay, so that its deletion blocks no other update of an entitlement.
+func checkStoredGroups(e *execution.Context, field string, principals, previous *pb.Principals) *apierror.Error {
+	for _, group := range principals.GetStoredGroups() {
+		if e.HasFormat3() && slices.Contains(previous.GetStoredGroups(), group) {
+			continue
+		}
+		if _, refusal := e.Groups.FindLiveGroup(field+".stored_groups", group); refusal != nil {
+			return refusal
+		}
+	}
+	return nil
+}
+
+// countEntitlementsByCreator visits every entitlement, and counts that work.
+func countEntitlementsByCreator(e *execution.Context, creator string) (count int) {
+	e.Meter.CountSteps(e.Summary.GetEntitlementCount())
+	for candidate := range e.Summary.WalkEntitlements() {
+		if candidate.Creator == creator {
+			count++
+		}
+	}
+	return count
 }

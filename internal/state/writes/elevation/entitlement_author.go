@@ -143,7 +143,7 @@ func isInactive(e *execution.Context, source entity.Entitlement) bool {
 		dependsOnCredential(source, e.Summary.Access) && !isApprovedByIssuers(source) && hasAuthorCredentialEnded(e, source.ResolveAuthor())
 }
 
-// AuthorizeIssuer returns the principals of the issuer role through which caller may issue every part for ttl, or nil for an admin.
+// authorizeIssuer returns the principals whose issuer role lets caller issue every part for ttl, or nil for an admin.
 func authorizeIssuer(
 	s entity.Entitlement,
 	policy *access.Policy,

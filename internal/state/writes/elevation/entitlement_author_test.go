@@ -116,11 +116,8 @@ func TestEntitlementOfATokenNeedsIssuersAsApprovers(t *testing.T) {
 
 	removeApproval := func(e *pb.Entitlement) { e.RequiredApprovals, e.Approvers = 0, nil }
 	f.ExpectWriteBy(newLead(f, "erin", ""), f.NewUpdate(present, removeApproval), apierror.FailedPrecondition, "token expires")
-	widened := f.ExpectWriteBy(
-		newLead(f, "erin", ""),
-		f.NewUpdate(present, func(e *pb.Entitlement) { e.Actions = []string{"*"} }),
-		statetest.Succeeded,
-	)
+	widened := f.ExpectWriteBy(newLead(f, "erin", ""), f.NewUpdate(present, func(e *pb.Entitlement) { e.Actions = []string{"*"} }),
+		statetest.Succeeded)
 	testutil.RequireEqual(t, "author", widened.Entitlement.Author.Subject, "erin")
 }
 

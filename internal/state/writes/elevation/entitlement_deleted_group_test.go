@@ -19,10 +19,7 @@ func TestEntitlementWithDeletedApproversRefusesRequestsAndCanBeUpdated(t *testin
 	f.ExpectWrite("carol", f.ParseWrite(request), apierror.FailedPrecondition, "too few approvers", "leads")
 
 	f.ExpectWrite("admin", f.NewUpdate(created, func(e *pb.Entitlement) { e.Requesters.StoredGroups = []string{"leads"} }), apierror.NotFound)
-	f.ExpectWrite(
-		"admin",
-		f.NewUpdate(created, func(e *pb.Entitlement) { e.Approvers.Subjects = []string{"bob", "dave"} }),
-		statetest.Succeeded,
-	)
+	f.ExpectWrite("admin", f.NewUpdate(created, func(e *pb.Entitlement) { e.Approvers.Subjects = []string{"bob", "dave"} }),
+		statetest.Succeeded)
 	f.RunWrite("carol", request)
 }

@@ -93,14 +93,14 @@ func (o requestAccessOperation) ExecuteWrite(e *execution.Context) *apierror.Err
 	e.DescribeBundle(q.ToChange(), q)
 	if o.Extend {
 		refusal = linkExtension(e, q, earlier, source)
-	} else if running, isRunning := e.Requests.FindUnextendedAccess(earlier); isRunning && e.HasFormat3() {
+	} else if running, isRunning := findUnextendedAccess(e, earlier); isRunning && e.HasFormat3() {
 		refusal = linkExtension(e, q, running, source)
 	}
-	quota, quotaRefusal := takeRequestTokens(e.Requests, q)
+	quota, quotaRefusal := takeRequestTokens(e, q)
 	if refusal = cmp.Or(
 		checkEntitlementActive(e, source, source.RequiredApprovals == 0),
-		checkWithinEntitlement(e.Requests, q, source, allowed), refusal, quotaRefusal,
-		e.Groups.CheckApproversExist(source.Entitlement),
+		checkWithinEntitlement(e, q, source, allowed), refusal, quotaRefusal,
+		checkApproversExist(e, source.Entitlement),
 	); refusal != nil {
 		return refusal
 	}
@@ -198,7 +198,7 @@ func (o requestAccessOperation) newRequest(
 
 // checkWithinEntitlement refuses a request for more than source allows. A request is never trimmed.
 func checkWithinEntitlement(
-	t tables.RequestTable,
+	e *execution.Context,
 	q entity.Request,
 	source entity.Entitlement,
 	allowed []*pb.ResourceAccess,
@@ -209,7 +209,7 @@ func checkWithinEntitlement(
 	}
 	for _, part := range q.ListParts() {
 		refusal = cmp.Or(refusal, checkWithinParts(part, allowed), ttlRefusal, validation.CheckExpandedActions(part.Actions),
-			t.Grants.CheckShape(q.Requester, entity.GetPartPattern(part), tables.MaxIssuedShapeCount))
+			e.Grants.CheckShape(q.Requester, entity.GetPartPattern(part), tables.MaxIssuedShapeCount))
 	}
 	return refusal
 }
@@ -239,4 +239,17 @@ func recordIssuers(e *execution.Context, q entity.Request) {
 			q.Stored.IssuerKeyFingerprints = append(q.Stored.IssuerKeyFingerprints, fingerprint)
 		}
 	}
+}
+
+// checkApproversExist refuses a request that could only time out, because the groups of its approvers were deleted.
+func checkApproversExist(e *execution.Context, source *pb.Entitlement) *apierror.Error {
+	approvers := source.GetApprovers()
+	isLive := func(group string) bool { return e.Groups.GetGroup(group).DeletedIndex == 0 }
+	if !e.HasFormat3() || len(approvers.GetSubjects()) >= int(source.RequiredApprovals) ||
+		len(approvers.GetGroups()) > 0 || slices.ContainsFunc(approvers.GetStoredGroups(), isLive) {
+		return nil
+	}
+	return apierror.NewForField(apierror.FailedPrecondition, validation.EntitlementField,
+		"%q has too few approvers since the deletion of the groups %q; an admin or an issuer must give it others",
+		source.Name, approvers.GetStoredGroups())
 }

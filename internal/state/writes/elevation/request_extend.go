@@ -49,3 +49,16 @@ func extendGrants(e *execution.Context, q, extended entity.Request, expiresAt mo
 	grants[0].FillChange(e.Change, pb.Change_GRANT_RENEWED)
 	return grants
 }
+
+// findUnextendedAccess returns the active request whose grants q asked to extend, if q was not granted.
+// A repetition of q extends those, because second grants would outlive their release.
+func findUnextendedAccess(e *execution.Context, q entity.Request) (running entity.Request, isRunning bool) {
+	if q.GetExtendedRequestId() == "" || q.GrantId != "" {
+		return entity.Request{}, false
+	}
+	extended, exists := e.Requests.FindExtendedRequest(q)
+	if !exists {
+		return entity.Request{}, false
+	}
+	return e.Requests.FindActiveExtension(extended)
+}

@@ -6,7 +6,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/entity"
-	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/validation"
 	"polaris.example/grantd/internal/wire"
 )
@@ -24,8 +24,8 @@ const (
 )
 
 // takeRequestTokens returns the requester's quota after q. The caller stores it if q succeeds.
-func takeRequestTokens(t tables.RequestTable, q entity.Request) (*wire.StoredRequestQuota, *apierror.Error) {
-	quota, floor := t.GetRequestQuota(q.Requester), t.Summary.Floor
+func takeRequestTokens(e *execution.Context, q entity.Request) (*wire.StoredRequestQuota, *apierror.Error) {
+	quota, floor := e.Requests.GetRequestQuota(q.Requester), e.Summary.Floor
 	field := &quota.RefilledUnixNanos
 	if q.BreakGlass {
 		field = &quota.BreakGlassRefilledUnixNanos

@@ -42,12 +42,8 @@ func TestFormat2KeepsItsRulesForSetsRepetitionsAndDeletedGroups(t *testing.T) {
 	f := statetest.NewFormat1Fixture(t)
 	f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(tables.Format2)})
 	creation := f.ParseWrite(`put_action_set {name: "viewer" actions: "read" create_only: true}`)
-	statetest.RequireReason(
-		t,
-		state.CheckFormat(f.Machine.GetSummary(), creation),
-		apierror.FailedPrecondition,
-		"create_only needs cluster format 3",
-	)
+	statetest.RequireReason(t, state.CheckFormat(f.Machine.GetSummary(), creation), apierror.FailedPrecondition,
+		"create_only needs cluster format 3")
 
 	f.RunWrite("admin", `create_group {group: "leads"}`)
 	f.RunWrite("admin", `add_member {group: "leads" subject: "bob" ttl {seconds: 900}}`)

@@ -71,13 +71,8 @@ func (o reviewOperation) findTarget(e *execution.Context) (entity.Request, *apie
 
 func checkPending(q entity.Request) *apierror.Error {
 	if q.State != pb.AccessRequest_PENDING {
-		return apierror.NewForField(
-			apierror.FailedPrecondition,
-			validation.RequestIDField,
-			"request %s is %s, expected PENDING",
-			q.RequestId,
-			q.State,
-		)
+		return apierror.NewForField(apierror.FailedPrecondition, validation.RequestIDField,
+			"request %s is %s, expected PENDING", q.RequestId, q.State)
 	}
 	return nil
 }
@@ -117,11 +112,8 @@ func (o approveRequestOperation) ExecuteWrite(e *execution.Context) *apierror.Er
 
 	approver, isApprover := e.Groups.MatchPrincipal(source.Approvers, e.Caller, e.Interval)
 	if !isApprover {
-		return apierror.New(
-			apierror.PermissionDenied,
-			"the membership that makes %s an approver may have ended",
-			model.Quote(e.Caller.GetSubject()),
-		)
+		return apierror.New(apierror.PermissionDenied,
+			"the membership that makes %s an approver may have ended", model.Quote(e.Caller.GetSubject()))
 	}
 	approval := newReview(e, o.Reason)
 	approval.StoredGroup = approver.Group
@@ -239,13 +231,8 @@ func (o cancelRequestOperation) DescribeRemoval(_ *removals.Reporter, result *pb
 	}
 	switch request := result.GetRequest(); {
 	case removal.GrantCount > 1:
-		return removals.DescribeMatch(
-			removal,
-			"revoked the %d grants of request %s of %q",
-			removal.GrantCount,
-			request.GetRequestId(),
-			request.GetRequester(),
-		)
+		return removals.DescribeMatch(removal, "revoked the %d grants of request %s of %q", removal.GrantCount, request.GetRequestId(),
+			request.GetRequester())
 	case removal.GrantCount > 0:
 		return removals.DescribeMatch(removal, "revoked grant %s of %q", request.GetGrantId(), request.GetRequester())
 	case removal.RequestCount > 0:

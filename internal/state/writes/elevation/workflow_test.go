@@ -91,10 +91,8 @@ func TestEveryEndingEndsAWholeBundleForGood(t *testing.T) {
 			expectAgentCheck(f, func() { f.RunWrite(test.caller, "%s", write) }, pb.Reason_REVOKED)
 			expectBundleCheck(f, pb.Reason_REVOKED)
 			expectRequestState(f, pending.Request, test.pendingState)
-			history, err := f.NewReader().QueryAudit(
-				statetest.NewCaller("auditor"),
-				&pb.QueryAuditRequest{Subject: "alice", Resource: "db/eu/orders"},
-			)
+			history, err := f.NewReader().QueryAudit(statetest.NewCaller("auditor"),
+				&pb.QueryAuditRequest{Subject: "alice", Resource: "db/eu/orders"})
 			testutil.RequireNoError(t, err)
 			if !strings.HasPrefix(write, "suspend") {
 				testutil.RequireEqual(t, "last audited change", history.Matches[0].Event.Change.Kind, pb.Change_GRANT_REVOKED)
@@ -164,11 +162,8 @@ func TestUpdateKeepsTheBoundOfAnActionSet(t *testing.T) {
 	present := f.RunWrite("admin", `create_entitlement {entitlement {name: "prod" resource: "ssh" action_sets: "viewer"
 		requesters {subjects: "alice"} approvers {subjects: "carol"} required_approvals: 1}}`).Entitlement
 	pending := f.RunWrite("alice", requestBundle)
-	f.ExpectWrite(
-		"admin",
-		f.NewUpdate(present, func(e *pb.Entitlement) { e.Approvers.Subjects = []string{"bob", "carol"} }),
-		statetest.Succeeded,
-	)
+	f.ExpectWrite("admin", f.NewUpdate(present, func(e *pb.Entitlement) { e.Approvers.Subjects = []string{"bob", "carol"} }),
+		statetest.Succeeded)
 	approveAsBob(f, pending)
 	f.ExpectCheck("alice", "ssh", pb.Reason_ALLOWED)
 	f.RunWrite("admin", `remove_actions {name: "viewer" actions: "read"}`)

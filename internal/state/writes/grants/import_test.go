@@ -15,12 +15,8 @@ import (
 
 func TestRepeatedImportNeitherDuplicatesNorRevives(t *testing.T) {
 	f := statetest.NewFixture(t)
-	results := f.ApplyWrites(
-		"admin",
-		f.NewImport("alice", statetest.ImportLifetime),
-		f.NewImport("bob", statetest.ImportLifetime),
-		f.NewImport("alice", statetest.ImportLifetime),
-	)
+	results := f.ApplyWrites("admin", f.NewImport("alice", statetest.ImportLifetime), f.NewImport("bob", statetest.ImportLifetime),
+		f.NewImport("alice", statetest.ImportLifetime))
 	statetest.RequireReason(t, apierror.FromProto(results[2].Error), apierror.AlreadyImported, results[0].Grant.GrantId)
 	f.ExpectWrite("admin", f.NewRevoke(results[0].Grant), statetest.Succeeded)
 	f.ExpectWrite("admin", f.NewAddRole("other-admin", "admin"), statetest.Succeeded)

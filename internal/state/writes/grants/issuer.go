@@ -13,7 +13,7 @@ import (
 )
 
 // AuthorizeIssuer accepts a caller that may issue access to pattern for ttl, which the request's ttlField sets.
-// It returns the principal of the issuer role that permits this, or nil for an admin.
+// It returns the principal whose issuer role permits this, or nil for an admin.
 func AuthorizeIssuer(policy *access.Policy, caller *wire.Caller, pattern model.Pattern, ttl time.Duration, ttlField string,
 ) (*pb.Principals, *apierror.Error) {
 	if policy.HasRole(caller, access.RoleAdmin) {

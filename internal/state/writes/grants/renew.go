@@ -87,12 +87,9 @@ func (o renewOperation) findTarget(e *execution.Context) (entity.Grant, *apierro
 		return target, apierror.NewForField(apierror.PermissionDenied, validation.GrantIDField,
 			"%s did not delegate grant %s, and is neither an admin nor an issuer for its resource", model.Quote(subject), target.ID)
 	case len(target.RequestKey) > 0:
-		return target, apierror.NewForField(
-			apierror.FailedPrecondition,
-			validation.GrantIDField,
+		return target, apierror.NewForField(apierror.FailedPrecondition, validation.GrantIDField,
 			"grant %s came from an access request, whose approval and max_ttl cover only its present end; request access again, or an extension",
-			target.ID,
-		)
+			target.ID)
 	}
 	target.FillChange(e.Change, pb.Change_KIND_UNSPECIFIED)
 	return target, nil
@@ -126,13 +123,8 @@ func (o renewOperation) checkLive(e *execution.Context, target entity.Grant) *ap
 	case expiresAt <= e.Interval.Earliest:
 		return apierror.New(apierror.FailedPrecondition, "%s expired at %s, and a renewal revives nothing", name, expiresAt)
 	case expiresAt <= e.Interval.Latest.Add(entity.MinRenewalMargin):
-		return apierror.New(
-			apierror.FailedPrecondition,
-			"%s expires at %s; a renewal must precede that by %s",
-			name,
-			expiresAt,
-			entity.MinRenewalMargin,
-		)
+		return apierror.New(apierror.FailedPrecondition,
+			"%s expires at %s; a renewal must precede that by %s", name, expiresAt, entity.MinRenewalMargin)
 	case e.Summary.IsSuspendedByDataLoss(target.ID):
 		return apierror.New(apierror.FailedPrecondition, "%s is suspended after a data loss, until an admin accepts the grants", name)
 	}
@@ -151,13 +143,8 @@ func (o renewOperation) checkEnd(e *execution.Context, target entity.Grant, expi
 			if link.MemberOf != "" {
 				name = "membership " + entity.MembershipIDKind.FormatID(id)
 			}
-			return newWideningError(
-				entity.GetEndField(o),
-				"the end %s is after the expires_at %s of %s",
-				expiresAt,
-				link.GetValidity().ExpiresAt,
-				name,
-			)
+			return newWideningError(entity.GetEndField(o), "the end %s is after the expires_at %s of %s", expiresAt, link.GetValidity().ExpiresAt,
+				name)
 		}
 	}
 	if target.MemberOf != "" || isDelegator(target, e.Caller.GetSubject()) {

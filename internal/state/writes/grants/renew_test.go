@@ -66,12 +66,8 @@ func TestRenewalRevivesAndShortensNothing(t *testing.T) {
 func TestPossibleBucketsIncludeTheChosenOne(t *testing.T) {
 	for ttl := time.Nanosecond; ttl < entity.MaxGrantTime.Sub(statetest.StartTime); ttl += ttl/7 + 1 {
 		expiresAt := statetest.StartTime.Add(ttl)
-		testutil.RequireEqual(
-			t,
-			ttl.String(),
-			slices.Contains(keyspace.ListPossibleBuckets(expiresAt), keyspace.ChooseBucket(statetest.StartTime, expiresAt)),
-			true,
-		)
+		testutil.RequireEqual(t, ttl.String(),
+			slices.Contains(keyspace.ListPossibleBuckets(expiresAt), keyspace.ChooseBucket(statetest.StartTime, expiresAt)), true)
 	}
 }
 

@@ -113,12 +113,8 @@ func (o revokeSubjectOperation) DescribeRemoval(r *removals.Reporter, result *pb
 	if !removals.HasEndedAccess(removal) {
 		return removals.DescribeNoMatch("%q had no active grant; subjects are matched exactly", o.Subject)
 	}
-	return removals.DescribeMatch(
-		removal,
-		"revoked %s of %q, and any grant delegated from them",
-		removals.FormatGrantCount(removal),
-		o.Subject,
-	)
+	return removals.DescribeMatch(removal, "revoked %s of %q, and any grant delegated from them", removals.FormatGrantCount(removal),
+		o.Subject)
 }
 
 // revokeOtherParts ends the grants that came from the same request as revoked.

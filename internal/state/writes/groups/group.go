@@ -42,7 +42,7 @@ func (o createGroupOperation) ValidateRequest() *apierror.Error {
 // ExecuteWrite never reuses a name: scripts and exports that refer to the old group would give access to the new one.
 func (o createGroupOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	e.Change.Group = o.Group
-	if refusal := execution.RequireAdminOrProvisioner(e, "create a group"); refusal != nil {
+	if refusal := e.RequireAdminOrProvisioner("create a group"); refusal != nil {
 		return refusal
 	}
 	if !entity.CoversPrincipals(&pb.Principals{Subjects: []string{e.Caller.GetSubject()}}, o.Admins) {

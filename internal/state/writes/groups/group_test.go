@@ -32,12 +32,8 @@ func TestEndOfAnyLinkEndsAccessAndDelegations(t *testing.T) {
 			testutil.RequireEqual(t, "end of the check", f.DecideCheck("alice", "docs/a").ExpiresAt, model.TimeFromProto(alice.ExpiresAt))
 			f.ExpectStoredCheck("carol", "docs/a", pb.Reason_ALLOWED)
 
-			testutil.RequireEqual(
-				t,
-				"matched",
-				f.RunWrite("admin", "%s", strings.Replace(removal, "GRANT", granted.GrantId, 1)).Removal.Matched,
-				true,
-			)
+			testutil.RequireEqual(t, "matched", f.RunWrite("admin", "%s", strings.Replace(removal, "GRANT", granted.GrantId, 1)).Removal.Matched,
+				true)
 			for _, subject := range []string{"carol", "bob", "alice"} {
 				f.ExpectStoredCheck(subject, "docs/a", pb.Reason_REVOKED)
 			}
@@ -67,12 +63,8 @@ func TestRemovalEndsAllDirectMembershipsAndReportsARemainingPath(t *testing.T) {
 		testutil.RequireEqual(t, "membership count", removal.MembershipCount, expectedCount)
 		testutil.RequireEqual(t, removal.Description, strings.HasSuffix(removal.Description, `still a member through "sre > engineers"`), true)
 	}
-	testutil.RequireEqual(
-		t,
-		"remaining path",
-		len(f.RunWrite("alice", `remove_member {group: "sre" subject: "alice"}`).Removal.RemainingPath),
-		0,
-	)
+	testutil.RequireEqual(t, "remaining path", len(f.RunWrite("alice", `remove_member {group: "sre" subject: "alice"}`).Removal.RemainingPath),
+		0)
 	f.ExpectCheck("alice", "docs/a", pb.Reason_REVOKED)
 }
 
@@ -113,12 +105,8 @@ func TestRefusedGroupWritesChangeNothing(t *testing.T) {
 	} {
 		f.ExpectWrite(c.caller, f.ParseWrite("%s", c.write), c.reason, c.fragment)
 	}
-	testutil.RequireEqual(
-		t,
-		"key count",
-		f.CountKeys(keyspace.PrefixGrant, keyspace.PrefixListing, keyspace.PrefixGroup, keyspace.PrefixActionSet),
-		keyCount,
-	)
+	testutil.RequireEqual(t, "key count",
+		f.CountKeys(keyspace.PrefixGrant, keyspace.PrefixListing, keyspace.PrefixGroup, keyspace.PrefixActionSet), keyCount)
 }
 
 func TestStoredGroupIsUnrelatedToSubjectsAndCredentialGroups(t *testing.T) {
@@ -159,12 +147,8 @@ func TestGroupQueriesArePagedAndAuthorized(t *testing.T) {
 		_, groupError := reader.ListGroups(statetest.NewCaller(caller), &pb.ListGroupsRequest{Group: "sre"})
 		_, groupsError := reader.ListGroups(statetest.NewCaller(caller), &pb.ListGroupsRequest{})
 		_, grantError := reader.GetGrant(statetest.NewCaller(caller), &pb.GetGrantRequest{GrantId: granted.GrantId})
-		testutil.RequireEqual(
-			t,
-			"reads of "+caller,
-			[4]bool{membersError == nil, groupError == nil, groupsError == nil, grantError == nil},
-			expected,
-		)
+		testutil.RequireEqual(t, "reads of "+caller, [4]bool{membersError == nil, groupError == nil, groupsError == nil, grantError == nil},
+			expected)
 	}
 	for caller, filter := range map[string]*pb.ListGrantsRequest{"alice": {Group: "engineers"}, "auditor": {}} {
 		grants, _ := f.ListAllGrants(caller, filter)
@@ -188,12 +172,8 @@ func TestWatchReportsMembershipsAndOnlyTheRenewedExpiry(t *testing.T) {
 	for _, event := range events {
 		actual = append(actual, fmt.Sprint(event.Change.Kind, ":", event.Change.Subject))
 	}
-	testutil.RequireEqual(
-		t,
-		"events",
-		fmt.Sprint(actual),
-		"[MEMBER_ADDED:bob MEMBERSHIP_RENEWED:bob MEMBER_REMOVED:alice MEMBERSHIP_EXPIRED:bob]",
-	)
+	testutil.RequireEqual(t, "events", fmt.Sprint(actual),
+		"[MEMBER_ADDED:bob MEMBERSHIP_RENEWED:bob MEMBER_REMOVED:alice MEMBERSHIP_EXPIRED:bob]")
 
 	f.AdvanceTime(48 * time.Hour)
 	for range 20 {

@@ -91,21 +91,12 @@ func CheckMember(e *execution.Context, request *pb.AddMemberRequest) *apierror.E
 	member, horizon := entity.GetMember(request), e.Summary.GetHorizon()
 	switch {
 	case e.Summary.Access.IsSuspended(member):
-		return apierror.NewForField(
-			apierror.FailedPrecondition,
-			"subject",
-			"%s is suspended and cannot join a group",
-			entity.QuoteGrantee(member),
-		)
+		return apierror.NewForField(apierror.FailedPrecondition, "subject",
+			"%s is suspended and cannot join a group", entity.QuoteGrantee(member))
 	case len(e.Graph.ListMemberships(member, request.Group, horizon)) >= maxParallelMembershipCount:
-		return apierror.NewForField(
-			apierror.LimitExceeded,
-			validation.GroupField,
-			"%s already has the limit of %d memberships of group %s; renew one",
-			entity.QuoteGrantee(member),
-			maxParallelMembershipCount,
-			model.Quote(request.Group),
-		)
+		return apierror.NewForField(apierror.LimitExceeded, validation.GroupField,
+			"%s already has the limit of %d memberships of group %s; renew one", entity.QuoteGrantee(member), maxParallelMembershipCount,
+			model.Quote(request.Group))
 	}
 	return e.Graph.CheckMembership(member, request.Group, horizon)
 }

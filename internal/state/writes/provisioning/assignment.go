@@ -33,7 +33,7 @@ func addAssignment(e *execution.Context, user *pb.DirectoryEntry, addition *pb.A
 				"%s is already assigned to %d groups, which is the limit", model.Quote(user.Name), model.MaxDirectGroups)
 		}
 	}
-	needsMembership := user.Active && !e.Summary.Access.IsSuspended(user.Target) && !e.Groups.HasProvisionedMembership(addition)
+	needsMembership := user.Active && !e.Summary.Access.IsSuspended(user.Target) && !hasProvisionedMembership(e, addition)
 	if needsMembership {
 		if refusal := groups.NewAddMember(addition).ExecuteWrite(e); refusal != nil {
 			return refusal
@@ -64,7 +64,7 @@ func migrateAssignments(e *execution.Context, subject string) {
 		return
 	}
 	horizon := e.Summary.GetHorizon()
-	groups := e.Index.ListGroupsByExpiry(subject, entity.MaxGrantTime, horizon)
+	groups := e.ListPermanentGroups(subject)
 	for _, group := range groups {
 		e.IndexAssignment(group, user.EntryId)
 		if assignments.Provisioner == "" {
@@ -104,18 +104,25 @@ func restoreMemberships(e *execution.Context, user *pb.DirectoryEntry, provision
 	for _, group := range assignedGroups {
 		addition := newProvisionedAddition(&pb.Membership{Group: group, Subject: user.Target})
 		if e.Groups.RequireAdministrator(provisioner, validation.GroupField, group) != nil ||
-			e.Groups.HasProvisionedMembership(addition) || groups.CheckMember(e, addition) != nil {
+			hasProvisionedMembership(e, addition) || groups.CheckMember(e, addition) != nil {
 			continue
 		}
 		e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_AddMember{AddMember: addition}}, func() {
-			created := groups.NewMembership(
-				e,
-				addition,
-				provisioner.Subject,
-				entity.Validity{NotBefore: e.Summary.Floor, ExpiresAt: entity.MaxGrantTime},
-			)
+			created := groups.NewMembership(e, addition, provisioner.Subject,
+				entity.Validity{NotBefore: e.Summary.Floor, ExpiresAt: entity.MaxGrantTime})
 			quota.ChargeWithoutLimit(e.Transaction, created)
 			groups.AddMembership(e, created)
 		})
 	}
+}
+
+// hasProvisionedMembership reports whether the member has a membership in the group that has started and never expires.
+func hasProvisionedMembership(e *execution.Context, targets entity.MemberRequest) bool {
+	return slices.ContainsFunc(
+		e.Graph.ListMemberships(entity.GetMember(targets), targets.GetGroup(), e.Summary.GetHorizon()),
+		func(id model.ID) bool {
+			membership, exists := e.Grants.FindMembership(id)
+			return exists && membership.GetValidity().NotBefore <= e.Summary.Floor && membership.GetValidity().ExpiresAt == entity.MaxGrantTime
+		},
+	)
 }

@@ -85,12 +85,8 @@ func newRandomProvisioningWrite(f *statetest.Fixture, random *rand.Rand) (caller
 	group := random.IntN(3)
 	switch choice := random.IntN(20); {
 	case choice < 5:
-		return "scim", f.ParseWrite(
-			statetest.PutUserFormat,
-			id,
-			subject,
-			f.OpenTables().GetUserTable().GetEntry(pb.DirectoryEntry_ENTRY_ID, id).Revision,
-		)
+		return "scim", f.ParseWrite(statetest.PutUserFormat, id, subject,
+			f.OpenTables().GetUserTable().GetEntry(pb.DirectoryEntry_ENTRY_ID, id).Revision)
 	case choice < 10:
 		return "scim", f.ParseWrite("add_directory_member "+statetest.MemberIDsFormat, group, id)
 	case choice < 12:

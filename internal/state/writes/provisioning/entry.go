@@ -2,6 +2,7 @@ package provisioning
 
 import (
 	"cmp"
+	"strconv"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -76,7 +77,7 @@ func (o putEntryOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 		return refusal
 	}
 	if createsGroup {
-		entry.Target = entries.ChooseGroupName(entry.Target)
+		entry.Target = chooseGroupName(e, entry.Target)
 		describeEntry(e.Change, entry)
 	}
 	refusal := entries.CheckEntry(previous, entry)
@@ -106,10 +107,8 @@ func provideStoredGroup(e *execution.Context, name string) *apierror.Error {
 		Admins: &pb.Principals{Subjects: []string{e.Caller.GetSubject()}},
 		Reason: provisioningReason,
 	}
-	_, refusal := e.ExecuteDerivedWrite(
-		&pb.Write{Operation: &pb.Write_CreateGroup{CreateGroup: request}},
-		groups.NewCreateGroup(request).ExecuteWrite,
-	)
+	_, refusal := e.ExecuteDerivedWrite(&pb.Write{Operation: &pb.Write_CreateGroup{CreateGroup: request}},
+		groups.NewCreateGroup(request).ExecuteWrite)
 	return refusal
 }
 
@@ -235,7 +234,7 @@ func (o addAssignmentOperation) ExecuteWrite(e *execution.Context) *apierror.Err
 	if o.MemberKind == pb.DirectoryEntry_USER {
 		return addAssignment(e, e.GetUserTable().GetEntry(pb.DirectoryEntry_ENTRY_ID, o.MemberId), addition)
 	}
-	if e.Groups.HasProvisionedMembership(addition) {
+	if hasProvisionedMembership(e, addition) {
 		e.HasNoEffect = true
 		return nil
 	}
@@ -252,10 +251,8 @@ func NewRemoveDirectoryMember(request *pb.DirectoryMemberRequest) execution.Oper
 func (o removeAssignmentOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	targets, refusal := o.resolveTargets(e)
 	if refusal == nil {
-		e.Outcome.Result, refusal = e.ExecuteDerivedWrite(
-			&pb.Write{Operation: &pb.Write_RemoveMember{RemoveMember: targets}},
-			groups.NewRemoveMember(targets).ExecuteWrite,
-		)
+		e.Outcome.Result, refusal = e.ExecuteDerivedWrite(&pb.Write{Operation: &pb.Write_RemoveMember{RemoveMember: targets}},
+			groups.NewRemoveMember(targets).ExecuteWrite)
 	}
 	e.HasNoEffect = !e.Outcome.Result.GetRemoval().GetMatched()
 	return refusal
@@ -276,4 +273,15 @@ func describeEntry(change *pb.Change, entry *pb.DirectoryEntry) {
 	} else {
 		change.Group = entry.Target
 	}
+}
+
+// chooseGroupName appends the log index to the name of a deleted stored group, or of one whose entry has been renamed.
+// Entitlements and scripts can still refer to that name, and must not reach the new group.
+func chooseGroupName(e *execution.Context, name string) string {
+	if e.Groups.GetGroup(name).DeletedIndex == 0 &&
+		e.GetEntryTable(pb.DirectoryEntry_GROUP).GetEntry(pb.DirectoryEntry_TARGET, name).Revision == 0 {
+		return name
+	}
+	suffix := "~" + strconv.FormatUint(e.Summary.Index, 10)
+	return strings.ToValidUTF8(name[:min(len(name), validation.MaxStoredNameBytes-len(suffix))], "") + suffix
 }

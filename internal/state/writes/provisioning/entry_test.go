@@ -24,12 +24,8 @@ func TestProvisionerLiftsOnlyItsOwnSuspension(t *testing.T) {
 		}
 		f.RunWrite("scim", statetest.PutUserFormat, "1", "alice", 0)
 		f.ExpectStoredCheck("alice", "docs/a", pb.Reason_REVOKED)
-		testutil.RequireEqual(
-			t,
-			fmt.Sprint("suspended after ", suspenders),
-			f.Machine.GetSummary().Access.IsSuspended("alice"),
-			fmt.Sprint(suspenders) != "[scim]",
-		)
+		testutil.RequireEqual(t, fmt.Sprint("suspended after ", suspenders), f.Machine.GetSummary().Access.IsSuspended("alice"),
+			fmt.Sprint(suspenders) != "[scim]")
 	}
 }
 

@@ -29,7 +29,7 @@ func NewSuspendSubject(request *pb.SuspensionRequest) execution.Operation {
 
 // ExecuteWrite revokes the subject's grants permanently, so checks need not know about suspensions.
 func (o suspendSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
-	if refusal := execution.RequireAdminOrProvisioner(e, "suspend a subject"); refusal != nil {
+	if refusal := e.RequireAdminOrProvisioner("suspend a subject"); refusal != nil {
 		return refusal
 	}
 	if refusal := e.Summary.Access.CheckNotLastAdmin(o.Subject); refusal != nil {

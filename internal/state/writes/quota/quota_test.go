@@ -23,11 +23,8 @@ func newSetQuota(f *statetest.Fixture, request *pb.SetQuotaRequest) *pb.Write {
 // setQuota sets the default if subject is empty.
 func setQuota(f *statetest.Fixture, subject string, grantCount, sizeBytes uint64) {
 	limit := &pb.QuotaAmount{GrantCount: grantCount, SizeBytes: sizeBytes}
-	f.ExpectWrite(
-		"admin",
-		newSetQuota(f, &pb.SetQuotaRequest{Subject: subject, DefaultQuota: subject == "", Limit: limit}),
-		statetest.Succeeded,
-	)
+	f.ExpectWrite("admin", newSetQuota(f, &pb.SetQuotaRequest{Subject: subject, DefaultQuota: subject == "", Limit: limit}),
+		statetest.Succeeded)
 }
 
 func TestDefaultQuotaBoundsMaximumSizeDelegations(t *testing.T) {

@@ -1,4 +1,4 @@
-package state_test
+package removals_test
 
 import (
 	"testing"
@@ -45,11 +45,8 @@ func TestRemovalMarksATruncatedCount(t *testing.T) {
 		writes[index] = f.NewGrant("alice", time.Hour)
 	}
 	f.ApplyWrites("admin", writes...)
-	if removal := applyRemoval(
-		f,
-		f.NewRevokeSubject("alice"),
-	); !removal.GetTruncated() ||
-		removal.GetGrantCount() != tables.MaxExaminedGrants {
+	removal := applyRemoval(f, f.NewRevokeSubject("alice"))
+	if !removal.GetTruncated() || removal.GetGrantCount() != tables.MaxExaminedGrants {
 		t.Errorf("removal = %v, expected a truncated count of %d", removal, tables.MaxExaminedGrants)
 	}
 }

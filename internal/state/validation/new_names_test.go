@@ -1,4 +1,4 @@
-package state_test
+package validation_test
 
 import (
 	"testing"
