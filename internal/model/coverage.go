@@ -1,9 +1,6 @@
 package model
 
-import (
-	"slices"
-	"strings"
-)
+import "slices"
 
 const (
 	// AllActions in a grant covers every action.
@@ -14,20 +11,6 @@ const (
 	// SubtreeSuffix ends a pattern that covers a path and everything below it.
 	SubtreeSuffix = "/" + AllResources
 )
-
-// CoversResource reports whether the pattern parent covers every path that
-// child, a pattern or a path, names. Both must be valid.
-func CoversResource(parent, child string) bool {
-	if parent == AllResources || parent == child {
-		return true
-	}
-	root, isSubtree := strings.CutSuffix(parent, SubtreeSuffix)
-	if !isSubtree {
-		return false
-	}
-	rest, hasRoot := strings.CutPrefix(child, root)
-	return hasRoot && (rest == "" || rest[0] == '/')
-}
 
 // ListCoveringPatterns returns every pattern that covers a valid path.
 func ListCoveringPatterns(path string) []string {

@@ -108,22 +108,6 @@ func FuzzValidators(f *testing.F) {
 	})
 }
 
-func TestCoversResource(t *testing.T) {
-	children := []string{"**", "a", "a/**", "a/b", "a/b/**", "a/b/c", "a/bc", "a/bc/**"}
-	for parent, expected := range map[string][]string{
-		"**":     children,
-		"a/b":    {"a/b"},
-		"a/b/**": {"a/b", "a/b/**", "a/b/c"},
-		"a/*":    {},
-	} {
-		for _, child := range children {
-			if actual := CoversResource(parent, child); actual != slices.Contains(expected, child) {
-				t.Errorf("CoversResource(%q, %q) = %v", parent, child, actual)
-			}
-		}
-	}
-}
-
 func TestCoversActions(t *testing.T) {
 	both := CanonicalizeActions([]string{"write", "read", "write"})
 	if !slices.Equal(both, []string{"read", "write"}) {

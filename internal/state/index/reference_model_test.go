@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -60,7 +61,7 @@ func (m *referenceModel) decideQuery(query model.Query, at model.Horizon, interv
 	best := model.Decision{Reason: pb.Reason_NO_GRANT}
 	for _, grant := range m.grants {
 		if grant.ID.GetIndex() > at.Index || at.Floor >= grant.ExpiresAt.Add(model.RetryWindow) || grant.Subject != query.Subject ||
-			!model.CoversResource(grant.Resource, query.Resource) || !model.CoversActions(grant.Actions, []string{query.Action}) {
+			!coversResource(grant.Resource, query.Resource) || !model.CoversActions(grant.Actions, []string{query.Action}) {
 			continue
 		}
 		reason := model.EvaluateValidity(grant.NotBefore, grant.ExpiresAt, interval)
@@ -221,4 +222,18 @@ func applyWrites(x *Index, writes []func(*Index)) {
 	for _, write := range writes {
 		write(x)
 	}
+}
+
+// coversResource reports whether the pattern parent covers every path that
+// child, a pattern or a path, names. Both must be valid.
+func coversResource(parent, child string) bool {
+	if parent == model.AllResources || parent == child {
+		return true
+	}
+	root, isSubtree := strings.CutSuffix(parent, model.SubtreeSuffix)
+	if !isSubtree {
+		return false
+	}
+	rest, hasRoot := strings.CutPrefix(child, root)
+	return hasRoot && (rest == "" || rest[0] == '/')
 }
