@@ -93,14 +93,17 @@ func (f *connectionFlags) fillAgentConfig(config *client.Config) error {
 	for _, selected := range targets {
 		config.Endpoints = append(config.Endpoints, selected.Endpoint)
 	}
-	if config.CAFile = cmp.Or(f.caFile, description.CAFile); config.CAFile == "" {
+	config.CAFile = cmp.Or(f.caFile, description.CAFile)
+	if config.CAFile == "" {
 		return errors.New("--ca-file is required without --directory")
 	}
 	if f.certFile == "" && f.tokenFile == "" {
 		return errors.New("an agent needs a credential of its own: give --cert-file and --key-file, or --token-file")
 	}
 	credentials, getToken, err := f.selectCredentials(description, config.CAFile)
-	config.CertFile, config.KeyFile, config.GetToken = credentials.CertFile, credentials.KeyFile, getToken
+	config.CertFile = credentials.CertFile
+	config.KeyFile = credentials.KeyFile
+	config.GetToken = getToken
 	config.Site, config.DisableDiscovery = f.site, config.DisableDiscovery || f.node != ""
 	if f.set.Changed("timeout") {
 		config.CallTimeout, config.CheckTimeout = time.Duration(f.timeout), time.Duration(f.timeout)

@@ -95,7 +95,7 @@ func statWriter(writer io.Writer) (information os.FileInfo) {
 
 func (e *auditExporter) resumeFile() error {
 	if os.SameFile(statWriter(e.file), statWriter(e.command.ErrOrStderr())) {
-		// Any message damages an export, so only an empty file gets one.
+		// A message between the records would invalidate the export, so one is written only to an empty file.
 		if statWriter(e.file).Size() > 0 {
 			return exitError(exitFailed)
 		}

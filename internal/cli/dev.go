@@ -107,7 +107,8 @@ func (f *devUpFlags) getOptions(command *cobra.Command) (devcluster.Options, err
 	if options.RoundTrips, err = parseRoundTrips(f.roundTrips); err != nil {
 		return options, err
 	}
-	if options.MayFreeze = f.hostClock == config.HostClockMayFreeze; !options.MayFreeze && f.hostClock != config.HostClockContinuous {
+	options.MayFreeze = f.hostClock == config.HostClockMayFreeze
+	if !options.MayFreeze && f.hostClock != config.HostClockContinuous {
 		return options, fmt.Errorf("--host-clock is %q, expected %q or %q", f.hostClock, config.HostClockContinuous, config.HostClockMayFreeze)
 	}
 	// Up reports a file that exists and is invalid.

@@ -129,6 +129,8 @@ func removeResources(definition *pb.Entitlement, resources []string) error {
 			return fmt.Errorf("--remove-resource %q would leave no resource; give --resource, or revoke the entitlement", resource)
 		}
 	}
-	definition.Resource, definition.Actions, definition.AdditionalResources = parts[0].Resource, parts[0].Actions, parts[1:]
+	definition.Resource = parts[0].Resource
+	definition.Actions = parts[0].Actions
+	definition.AdditionalResources = parts[1:]
 	return nil
 }

@@ -106,7 +106,9 @@ func newAddMemberCommand() *cobra.Command {
 	addReasonFlag(command, &request.Reason)
 	bindOperands(command, "group", "subject|member-group")
 	return newWriteCommand(command, &request.OperationId, func(ctx context.Context, c *client.Client) (*pb.WriteResult, error) {
-		request.Ttl, request.ExpiresAt, request.NotBefore = end.ttl.toProto(), end.expiresAt.timestamp, notBefore.timestamp
+		request.Ttl = end.ttl.toProto()
+		request.ExpiresAt = end.expiresAt.timestamp
+		request.NotBefore = notBefore.timestamp
 		result, err := c.AddMember(ctx, request)
 		if err == nil {
 			reportLongerMemberships(ctx, command, c, result.GetMembership())

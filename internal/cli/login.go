@@ -41,7 +41,8 @@ func newLoginStoreCommand(command *cobra.Command, run func(context.Context, logi
 		if target.description, err = flags.loadDescription(); err != nil {
 			return err
 		}
-		if target.caFile = cmp.Or(flags.caFile, target.description.CAFile); target.caFile == "" {
+		target.caFile = cmp.Or(flags.caFile, target.description.CAFile)
+		if target.caFile == "" {
 			return errors.New("no cluster is configured: give --directory or --ca-file")
 		}
 		if target.store, err = login.OpenStore(target.caFile); err != nil {

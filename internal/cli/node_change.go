@@ -67,7 +67,7 @@ func newNodeAddCommand() *cobra.Command {
 itself once it runs. If the cluster could not be reached, repeat the command.`,
 		Example: "  grantd node add r1 --site east --host 10.0.1.3 --directory prod",
 	}
-	// This takes the place of the connection flag, which accepts only existing sites.
+	// This flag replaces the connection flag --site, which accepts only existing sites.
 	site := command.Flags().String("site", "", "the `name` of its site, which may be new")
 	address := addHostFlag(command)
 	requireFlags(command, "site", "host")

@@ -54,7 +54,9 @@ func newQuotaListCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			all.Quotas, all.DefaultLimit, request.PageToken = append(all.Quotas, page.Quotas...), page.DefaultLimit, page.NextPageToken
+			all.Quotas = append(all.Quotas, page.Quotas...)
+			all.DefaultLimit = page.DefaultLimit
+			request.PageToken = page.NextPageToken
 		}
 		slices.SortStableFunc(all.Quotas, func(a, b *pb.Quota) int { return cmp.Compare(b.Utilization, a.Utilization) })
 		return s.printResult(all, func(t *table) {

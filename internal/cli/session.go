@@ -18,7 +18,7 @@ import (
 type session struct {
 	printer
 	cluster *admin.Cluster
-	// client is that of cluster.
+	// client is cluster.Client.
 	client *client.Client
 	// isSingleNode is true with --node.
 	isSingleNode bool

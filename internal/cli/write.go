@@ -180,7 +180,9 @@ func newRenewCommand() *cobra.Command {
 	addReasonFlag(command, &request.Reason)
 	bindOperands(command, "id")
 	return newWriteCommand(command, &request.OperationId, func(ctx context.Context, c *client.Client) (*pb.WriteResult, error) {
-		request.GrantId, request.Ttl, request.ExpiresAt = *id, end.ttl.toProto(), end.expiresAt.timestamp
+		request.GrantId = *id
+		request.Ttl = end.ttl.toProto()
+		request.ExpiresAt = end.expiresAt.timestamp
 		if strings.HasPrefix(strings.ToLower(*id), "m_") {
 			request.GrantId, request.MembershipId = "", *id
 		}

@@ -27,7 +27,8 @@ func (d LocalDiagnosis) GetMargin() int { return d.HealthyVoterCount - d.QuorumS
 // DiagnoseLocally is [Diagnose] for a caller that cannot ask the other nodes. now is the wall clock of the node's host.
 func DiagnoseLocally(status *pb.GetStatusResponse, now time.Time) (result LocalDiagnosis) {
 	s := &diagnosisState{Input: Input{Now: now}, statuses: []*pb.GetStatusResponse{status}, faultSeverity: Critical}
-	if s.NodeCount = len(status.GetNodes()); status.GetReady() {
+	s.NodeCount = len(status.GetNodes())
+	if status.GetReady() {
 		s.ReadyCount, s.faultSeverity = 1, Warning
 	}
 	var lostVoters, oneWayVoters []string
@@ -75,7 +76,9 @@ func describeMinority(lostVoters, oneWayVoters []string) string {
 
 // examinePeer derives from status what the peer's own status would show.
 func (s *diagnosisState) examinePeer(status *pb.GetStatusResponse, peer *pb.NodeStatus) {
-	node, own, runbook := peer.GetNode().GetName(), findPeer(status, status.GetNode()), formatRunbookReference("Clock loss")
+	node := peer.GetNode().GetName()
+	own := findPeer(status, status.GetNode())
+	runbook := formatRunbookReference("Clock loss")
 	switch {
 	case s.hasFinding(node):
 	case !peer.GetReachable() && (peer.GetNode().GetVoter() || own.GetNode().GetVoter()):

@@ -82,7 +82,10 @@ func findNearestPath(pattern, path string) string {
 }
 
 func (p *page) addSuggestions(view *explanationView, query model.Query) error {
-	ctx, subject, action, resource := p.request.Context(), query.Subject, query.Action, query.Resource
+	ctx := p.request.Context()
+	subject := query.Subject
+	action := query.Action
+	resource := query.Resource
 	addSuggestion := func(typed, known string, suggestion model.Query) {
 		if len(view.Suggestions) < maxHintCount && isProbableTypo(typed, known) && !slices.Contains(view.Suggestions, suggestion) {
 			view.Suggestions = append(view.Suggestions, suggestion)

@@ -147,7 +147,9 @@ func (h formHandler) renderForm(p *page, formID string, submissionError error) e
 		return err
 	}
 	p.Failure = apierror.From(err)
-	view.OperationID, view.NextURL, view.IsRemoval = formID, sanitizeNext(p.GetField(nextField)), h.isRemoval
+	view.OperationID = formID
+	view.NextURL = sanitizeNext(p.GetField(nextField))
+	view.IsRemoval = h.isRemoval
 	focusIndex := slices.IndexFunc(view.Inputs, func(i input) bool { return i.HasFocus })
 	if err != nil {
 		focusIndex = slices.IndexFunc(view.Inputs, func(i input) bool { return i.Kind != hiddenInput && p.IsInvalid(i.Name) })

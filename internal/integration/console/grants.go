@@ -97,7 +97,8 @@ func (p *page) fetchSubtree(includeInactive bool) ([]*treeNode, error) {
 		if node.Grant.GetDelegationDepth() == 0 {
 			continue
 		}
-		if node.IsTruncated = len(nodes) >= maxTreeSize; node.IsTruncated {
+		node.IsTruncated = len(nodes) >= maxTreeSize
+		if node.IsTruncated {
 			continue
 		}
 		filter := &pb.ListGrantsRequest{ParentGrantId: node.Grant.GetGrantId(), IncludeInactive: includeInactive}

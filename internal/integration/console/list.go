@@ -40,7 +40,9 @@ func fetchList[T any](pageToken string, count int, fetchPage pageFetcher[T]) (li
 		if err != nil {
 			return list[T]{}, err
 		}
-		if result.Items, result.NextPageToken = append(result.Items, items...), nextPageToken; nextPageToken == "" || len(result.Items) >= count {
+		result.Items = append(result.Items, items...)
+		result.NextPageToken = nextPageToken
+		if nextPageToken == "" || len(result.Items) >= count {
 			break
 		}
 	}
@@ -100,7 +102,9 @@ type table[T any] struct {
 
 func fetchTable[T any](p *page, fetchPage pageFetcher[T]) (result table[T], err error) {
 	query := p.request.URL.Query()
-	positions, offset, pageToken := query[positionField], 0, ""
+	positions := query[positionField]
+	offset := 0
+	pageToken := ""
 	formatPageURL := func(positions []string) string {
 		query[positionField] = positions[max(0, len(positions)-maxPreviousPageCount-1):]
 		return p.request.URL.EscapedPath() + "?" + query.Encode()
@@ -117,12 +121,18 @@ func fetchTable[T any](p *page, fetchPage pageFetcher[T]) (result table[T], err 
 		}
 	}
 	current, err := fetchList(pageToken, pageSize, fetchPage)
-	result.Items, result.FirstRow, result.LastRow = current.Items, offset+1, offset+len(current.Items)
-	if result.RowCount, result.IsCountExact = result.LastRow, current.NextPageToken == ""; result.IsCountExact {
+	result.Items = current.Items
+	result.FirstRow = offset + 1
+	result.LastRow = offset + len(current.Items)
+	result.RowCount = result.LastRow
+	result.IsCountExact = current.NextPageToken == ""
+	if result.IsCountExact {
 		return result, err
 	}
 	later, nextPageToken, err := fetchPage(current.NextPageToken, maxListedCount)
-	if result.RowCount, result.IsCountExact = result.RowCount+len(later), nextPageToken == ""; len(later) > 0 || !result.IsCountExact {
+	result.RowCount += len(later)
+	result.IsCountExact = nextPageToken == ""
+	if len(later) > 0 || !result.IsCountExact {
 		result.NextURL = formatPageURL(append(positions, fmt.Sprintf("%d.%s", result.LastRow, current.NextPageToken)))
 	}
 	return result, err

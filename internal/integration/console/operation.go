@@ -43,7 +43,9 @@ func deriveOperationID(operationID string, offset time.Duration) string {
 	const prefixBytes = 9 // The timestamp, the version and the variant end within these.
 	id := uuid.MustParse(operationid.New(getOperationTime(operationID).Add(offset)))
 	digest := sha256.Sum256([]byte(operationID))
-	id[6], id[7], id[8] = id[6]&0xf0, 0, id[8]&0xc0
+	id[6] &= 0xf0
+	id[7] = 0
+	id[8] &= 0xc0
 	copy(id[prefixBytes:], digest[:])
 	return id.String()
 }

@@ -116,7 +116,9 @@ func loadBackup(disk *storage.Disk, path string) (description Description, err e
 		return description, fmt.Errorf("backup %s: %w", path, err)
 	}
 	summary := disk.GetMachine().GetSummary()
-	description.ClusterID, description.Node, description.ProgramVersion = header.ClusterId, header.Node, header.ProgramVersion
+	description.ClusterID = header.ClusterId
+	description.Node = header.Node
+	description.ProgramVersion = header.ProgramVersion
 	description.Index, description.TimeFloor = summary.Index, summary.Floor.ToTime().UTC()
 	description.GrantCount = disk.GetMachine().GetGrantCount()
 	return description, nil

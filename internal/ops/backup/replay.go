@@ -196,7 +196,8 @@ func (h *history) findRecord(ctx context.Context, sequence uint64) (*pb.AuditRec
 	}
 	if len(h.page) == 0 {
 		response, err := h.cluster.ExportAudit(ctx, &pb.ExportAuditRequest{StartSequence: sequence, AllowGaps: true})
-		if h.page = response.GetRecords(); len(h.page) == 0 {
+		h.page = response.GetRecords()
+		if len(h.page) == 0 {
 			return nil, err
 		}
 	}

@@ -94,7 +94,7 @@ func (o RestoreOptions) checkBackup(backup Description) error {
 	if o.ClusterID == backup.ClusterID {
 		return fmt.Errorf("cluster ID %q is that of the backup, expected one that no cluster has had", o.ClusterID)
 	}
-	// The wall clock decides nothing here: it only saves a restore that could not serve.
+	// No answer depends on the wall clock here: it only refuses a restore whose cluster could not serve.
 	if o.LastCorrectTime.IsZero() && time.Until(backup.TimeFloor) > time.Minute {
 		return fmt.Errorf("the backup's time floor, %s, is ahead of this machine's clock; correct the clock, or give the last correct time",
 			backup.TimeFloor.Format(time.RFC3339))

@@ -94,7 +94,10 @@ func (d Deployment) Create(spec Spec) error {
 
 func (d Deployment) writeCluster(nodes []generatedNode) error {
 	base := nodes[0].config
-	base.Node, base.PeerListen, base.GRPCListen, base.HTTPListen = "", "", "", ""
+	base.Node = ""
+	base.PeerListen = ""
+	base.GRPCListen = ""
+	base.HTTPListen = ""
 	if err := config.WriteJSON(d.joinPath(templateFileName), base); err != nil {
 		return err
 	}

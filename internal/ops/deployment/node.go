@@ -78,7 +78,9 @@ func (s NodeSpec) SetAddresses(nodeConfig *config.Config) {
 	endpoints := s.GetEndpoints()
 	for index := range nodeConfig.Nodes {
 		if entry := &nodeConfig.Nodes[index]; entry.Name == s.Name {
-			entry.GRPCAddress, entry.HTTPURL, entry.PeerAddress = endpoints.GRPCAddress, endpoints.HTTPURL, s.GetPeerAddress()
+			entry.GRPCAddress = endpoints.GRPCAddress
+			entry.HTTPURL = endpoints.HTTPURL
+			entry.PeerAddress = s.GetPeerAddress()
 		}
 	}
 	if nodeConfig.Node == s.Name {
@@ -110,7 +112,9 @@ type generatedNode struct {
 func generateNodes(base config.Config, specs []NodeSpec, isVoter bool) ([]generatedNode, error) {
 	base.DataDirectory, base.WitnessSocket = dataDirectoryName, "witness.sock"
 	base.WitnessKeyFile, base.PeerKeyFile = witnessKeyFileName, peerKeyFileName
-	base.CAFile, base.ServerCertFile, base.ServerKeyFile = caCertFileName, serverCertFileName, serverKeyFileName
+	base.CAFile = caCertFileName
+	base.ServerCertFile = serverCertFileName
+	base.ServerKeyFile = serverKeyFileName
 	base.PeerAddressOverrides = nil
 	base.Nodes = slices.Clone(base.Nodes)
 

@@ -40,8 +40,10 @@ type header struct {
 
 func newCSVReader(input io.Reader, separator rune) *csv.Reader {
 	reader := csv.NewReader(input)
-	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = separator, -1, true
-	// With tabs, trimming would swallow the separator after an empty field.
+	reader.Comma = separator
+	reader.FieldsPerRecord = -1
+	reader.ReuseRecord = true
+	// With tabs, trimming would remove the separator after an empty field.
 	reader.TrimLeadingSpace = separator != '\t'
 	return reader
 }

@@ -65,7 +65,11 @@ func (f *Format) parseTime(text string) (_ time.Time, impliedOrder DateOrder, _ 
 	if parts == nil {
 		return time.Time{}, "", errTimeSyntax
 	}
-	dateText, timeText, meridiem, utcName, offset := parts[1], parts[2], parts[3], parts[4], parts[5]
+	dateText := parts[1]
+	timeText := parts[2]
+	meridiem := parts[3]
+	utcName := parts[4]
+	offset := parts[5]
 	if timeText == "" {
 		// The end of 2030-01-31 is not an offset.
 		dateText, offset = dateText+offset, ""

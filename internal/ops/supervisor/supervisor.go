@@ -117,7 +117,9 @@ func (s *Supervisor) startCommand(ctx context.Context, arguments []string) error
 		return err
 	}
 	command := exec.Command(arguments[0], arguments[1:]...)
-	command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr
+	command.Stdin = os.Stdin
+	command.Stdout = os.Stdout
+	command.Stderr = os.Stderr
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: s.processGroup, Pdeathsig: unix.SIGKILL}
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("%w: %w", ErrStart, err)

@@ -16,7 +16,8 @@ type terminal struct {
 }
 
 func openTerminal() (t terminal) {
-	if t.descriptor, _ = unix.Open("/dev/tty", unix.O_RDWR|unix.O_CLOEXEC, 0); t.isForeground() {
+	t.descriptor, _ = unix.Open("/dev/tty", unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if t.isForeground() {
 		t.state, _ = term.GetState(t.descriptor)
 	}
 	return t
