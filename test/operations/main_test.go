@@ -3,6 +3,7 @@
 package operations
 
 import (
+	"encoding/json"
 	"errors"
 	"strings"
 	"testing"
@@ -32,4 +33,15 @@ func waitForOutput(t *testing.T, fragment string, arguments ...string) {
 		}
 		return nil
 	})
+}
+
+func issueGrant(t *testing.T, arguments ...string) string {
+	var result struct {
+		Grant struct {
+			ID string `json:"grant_id"`
+		} `json:"grant"`
+	}
+	output := harness.RequireCommand(t, append([]string{"grant", "--json", "--action", "read", "--resource", "db"}, arguments...)...)
+	harness.RequireNoError(t, json.Unmarshal([]byte(output), &result))
+	return result.Grant.ID
 }

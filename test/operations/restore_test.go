@@ -1,8 +1,9 @@
+//go:build integration || race
+
 package operations
 
 import (
 	"crypto/tls"
-	"encoding/json"
 	"os"
 	"path/filepath"
 	"strings"
@@ -19,17 +20,6 @@ func issueCertificate(t *testing.T, cluster *devcluster.Cluster, subject string)
 	credentials, err := cluster.IssueCredentials(subject)
 	harness.RequireNoError(t, err)
 	return []string{"--cert-file", credentials.CertFile, "--key-file", credentials.KeyFile}, credentials.CertFile
-}
-
-func issueGrant(t *testing.T, arguments ...string) string {
-	var result struct {
-		Grant struct {
-			ID string `json:"grant_id"`
-		} `json:"grant"`
-	}
-	output := harness.RequireCommand(t, append([]string{"grant", "--json", "--action", "read", "--resource", "db"}, arguments...)...)
-	harness.RequireNoError(t, json.Unmarshal([]byte(output), &result))
-	return result.Grant.ID
 }
 
 func TestRestoreRevivesNothingThatWasRevokedAfterTheBackup(t *testing.T) {

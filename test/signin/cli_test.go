@@ -1,10 +1,10 @@
+//go:build integration || race
+
 package signin
 
 import (
 	"fmt"
-	"io"
 	"net/http"
-	"net/http/cookiejar"
 	"net/url"
 	"strings"
 	"testing"
@@ -77,39 +77,6 @@ func (f *fixture) testCommandWorkflow(t *testing.T) {
 	f.runAsAdmin(t, "reinstate-subject", alice)
 	requireText(t, requester.runCommand(0, nil, "logout"), "Signed out.")
 	requireText(t, requester.runCommand(2, nil, "token"), "not signed in")
-}
-
-// httpUser makes HTTPS requests with a cookie jar.
-type httpUser struct {
-	t          *testing.T
-	httpClient *http.Client
-}
-
-func (f *fixture) newHTTPUser(t *testing.T) httpUser {
-	tlsConfig, err := client.NewTLSConfig(f.cluster.CAFile, "", "")
-	harness.RequireNoError(t, err)
-	jar, _ := cookiejar.New(nil)
-	return httpUser{t, &http.Client{Jar: jar, Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}}}
-}
-
-// sendRequest posts form if it is set. It returns the status line, the headers and the body.
-func (u httpUser) sendRequest(target string, form url.Values, header http.Header) string {
-	u.t.Helper()
-	request, err := http.NewRequest(http.MethodGet, target, strings.NewReader(form.Encode()))
-	harness.RequireNoError(u.t, err)
-	for name, values := range header {
-		request.Header[name] = values
-	}
-	if form != nil {
-		request.Method = http.MethodPost
-		request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
-	}
-	response, err := u.httpClient.Do(request)
-	harness.RequireNoError(u.t, err)
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	harness.RequireNoError(u.t, err)
-	return fmt.Sprintf("status %s\n%v\n%s", response.Status, response.Header, body)
 }
 
 func (f *fixture) testConsoleGuards(t *testing.T) {
