@@ -46,7 +46,7 @@ func runScenario(t *testing.T, options scenarioOptions, test func(*scenario)) {
 	harness.RunInParallel(t)
 	options.cluster.RoundTrips = cmp.Or(options.cluster.RoundTrips, harness.ShortRoundTrips)
 	cluster := harness.StartCluster(t, options.cluster)
-	s := &scenario{recorder: newRecorder(t, cluster, options.cluster.Executable == ""), t: t, cluster: cluster}
+	s := &scenario{recorder: newRecorder(t, cluster), t: t, cluster: cluster}
 	s.load = startLoad(t, cluster, s.recorder, options)
 	s.live, s.revoked = s.requireGrant(voters[0]), s.requireGrant(voters[0])
 	s.requireWrite(voters[0], newRevoke(s.revoked))

@@ -83,8 +83,6 @@ type Options struct {
 	ClockError time.Duration
 	// MaxUncertainty is the cluster's max_clock_uncertainty. The default is 500 ms.
 	MaxUncertainty time.Duration
-	// HasOneRelease says that no node runs the first release, whose results lack a removal. A retry must then repeat it.
-	HasOneRelease bool
 }
 
 // History is an append-only record. The Record methods are safe for concurrent

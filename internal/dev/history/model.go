@@ -56,12 +56,10 @@ type operation struct {
 	target                  string
 	failure                 string
 	requestHash, resultHash uint64
-	// removalHash is 0 if no result had a removal, which a node of the first release omits.
-	removalHash uint64
-	effect      indexRange
-	grant       *grant // for grantOperation
-	elevation   *recordedWrite
-	graphWrite  *recordedWrite
+	effect                  indexRange
+	grant                   *grant // for grantOperation
+	elevation               *recordedWrite
+	graphWrite              *recordedWrite
 	// variant is the next operation that has the same caller and ID but another request.
 	variant *operation
 }

@@ -248,12 +248,9 @@ func TestVerifyWritesAndReads(t *testing.T) {
 		{"retry is rejected", RetryMismatch, func(s *scenario, g *pb.Grant) {
 			s.addRetry(s.addRevoke(g)).Err = apierror.New(apierror.GrantNotFound, "no grant")
 		}},
-		{"retry adds a removal", legal, func(s *scenario, g *pb.Grant) {
-			s.addRetry(s.addRevoke(g)).Result.Removal = &pb.Removal{Matched: true}
-		}},
 		{"retry changes the removal", RetryMismatch, func(s *scenario, g *pb.Grant) {
 			revoke := s.addRevoke(g)
-			s.addRetry(revoke).Result.Removal = &pb.Removal{Matched: true}
+			revoke.Result.Removal = &pb.Removal{Matched: true}
 			s.addRetry(revoke).Result.Removal = &pb.Removal{}
 		}},
 		{"reused ID refused", legal, func(s *scenario, _ *pb.Grant) {
@@ -387,10 +384,10 @@ func TestViolationListsOnlyTheCallsInvolved(t *testing.T) {
 	}
 }
 
-func TestRetryRepeatsTheRemovalWithinOneRelease(t *testing.T) {
+func TestRetryRepeatsTheRemoval(t *testing.T) {
 	s := newScenario()
 	s.addRetry(s.addRevoke(s.addGrant("alice", "docs"))).Result.Removal = &pb.Removal{Matched: true}
-	if report := s.newHistory(Options{HasOneRelease: true}).Verify(); report.CountByKind[RetryMismatch] != 1 {
+	if report := s.newHistory(Options{}).Verify(); report.CountByKind[RetryMismatch] != 1 {
 		t.Errorf("violations = %v, expected one RetryMismatch", report.CountByKind)
 	}
 }

@@ -1,13 +1,11 @@
 package history
 
 import (
-	"cmp"
 	"hash/maphash"
 	"slices"
 	"strings"
 
 	"google.golang.org/grpc/codes"
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -35,13 +33,12 @@ func (c *checker) readOperations() {
 			if isRetry {
 				original = other
 			}
-			if other.outcome >= rejected && attempt.outcome >= rejected && (!isRetry || !c.isSameResult(other, attempt)) {
+			if other.outcome >= rejected && attempt.outcome >= rejected && (!isRetry || other.resultHash != attempt.resultHash) {
 				c.addViolation(RetryMismatch, "one operation ID has two outcomes", &write, other)
 			}
 		}
 		if original != nil {
 			original.addAttempt(attempt)
-			original.removalHash = cmp.Or(original.removalHash, attempt.removalHash)
 			return
 		}
 		attempt.variant, operations[key] = operations[key], attempt
@@ -58,20 +55,6 @@ func (o *operation) addAttempt(attempt *operation) {
 	o.Start, o.variant = start, variant
 }
 
-func (c *checker) isSameResult(a, b *operation) bool {
-	isRemovalOmitted := !c.history.options.HasOneRelease && (a.removalHash == 0 || b.removalHash == 0)
-	return a.resultHash == b.resultHash && (a.removalHash == b.removalHash || isRemovalOmitted)
-}
-
-func hashResult(result *pb.WriteResult) (resultHash, removalHash uint64) {
-	if result.GetRemoval() != nil {
-		removalHash = maphash.Bytes(hashSeed, appendMessage(nil, result.GetRemoval()))
-		result = proto.CloneOf(result)
-		result.Removal = nil
-	}
-	return maphash.Bytes(hashSeed, appendMessage(nil, result)), removalHash
-}
-
 func newOperation(write *Write) *operation {
 	op := &operation{
 		Call:        Call{write.Start, write.End, strings.Clone(write.Node)},
@@ -83,7 +66,7 @@ func newOperation(write *Write) *operation {
 	}
 	op.resultHash = maphash.String(hashSeed, op.failure)
 	if op.outcome == succeeded {
-		op.resultHash, op.removalHash = hashResult(write.Result)
+		op.resultHash = maphash.Bytes(hashSeed, appendMessage(nil, write.Result))
 		op.effect = indexRange{first: write.Result.GetIndex(), last: write.Result.GetIndex()}
 	}
 	if isGraphWrite(write.Request) {

@@ -93,7 +93,7 @@ func newCluster(options Options) *cluster {
 	c := &cluster{
 		options:          options,
 		random:           rand.New(rand.NewPCG(options.Seed, 0)),
-		history:          history.New(history.Options{HasOneRelease: true}),
+		history:          history.New(history.Options{}),
 		appliedHashes:    map[uint64][32]byte{},
 		admissionIndexes: map[uint64]uint64{},
 		usedRaftIDs:      map[uint64]bool{},
