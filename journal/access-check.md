@@ -22,6 +22,10 @@ The first fix of the lost rename looked for its suspension in the same audit rec
 Repeating the rename itself was rejected, because it adds memberships. Repeating a suspension as the provisioner's was rejected too, because a routine
 `active: true` would then lift it for a subject that the stale directory attributes to the wrong person.
 
+A provisioner with a certificate still added members to its groups after its role was removed, because it had appointed itself. At first the manual only named `suspend-subject`. Such an appointment now counts
+only while the caller has the role (`TestProvisionerAdministersItsGroupsOnlyWithItsRole`). Deleting the appointments with the role was rejected: that work grows with the groups, and a role can come from a credential's group.
+Applying the rule to every creator was rejected too, because a former admin would lose a team that it leads.
+
 ### A mass revocation of subjects
 
 The [earlier measurement](sessions.md#a-mass-revoke) revoked grants. The revocation of a subject can end a delegation to anyone, so every session is checked until it knows its delegators.
@@ -53,7 +57,6 @@ Not repeated: scim2-tester, a load of 8,000 users, the processor time of ending 
 
 ## What remains
 
-- A provisioner that has a certificate still adds members to its groups after its role is removed. The token is shut out, and the manual names `suspend-subject`.
 - Assignments of inactive users count toward no quota. Only the limits of 250,000 users and 4,096 groups for each bound them.
 - The new holder of a name can read the former holder's ended grants until they are purged, an hour after the suspension.
 - An entitlement that the second release stored with a padded name can be narrowed only together with a correction of that name.

@@ -1194,6 +1194,52 @@ func (x *StoredSuspendedUser) GetSubject() string {
 	return ""
 }
 
+// StoredCreatorAppointment says how a group's creator became one of its administrators.
+type StoredCreatorAppointment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If false, it appointed itself as a provisioner, and administers the group only while it has that role.
+	ByAdmin       bool `protobuf:"varint,1,opt,name=by_admin,json=byAdmin,proto3" json:"by_admin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredCreatorAppointment) Reset() {
+	*x = StoredCreatorAppointment{}
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredCreatorAppointment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredCreatorAppointment) ProtoMessage() {}
+
+func (x *StoredCreatorAppointment) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredCreatorAppointment.ProtoReflect.Descriptor instead.
+func (*StoredCreatorAppointment) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *StoredCreatorAppointment) GetByAdmin() bool {
+	if x != nil {
+		return x.ByAdmin
+	}
+	return false
+}
+
 // StoredAdminsChange has the index of a group's last appointment. Its administrators include no subject that was reused before.
 type StoredAdminsChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1204,7 +1250,7 @@ type StoredAdminsChange struct {
 
 func (x *StoredAdminsChange) Reset() {
 	*x = StoredAdminsChange{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[14]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1262,7 @@ func (x *StoredAdminsChange) String() string {
 func (*StoredAdminsChange) ProtoMessage() {}
 
 func (x *StoredAdminsChange) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[14]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1275,7 @@ func (x *StoredAdminsChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredAdminsChange.ProtoReflect.Descriptor instead.
 func (*StoredAdminsChange) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{14}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StoredAdminsChange) GetIndex() uint64 {
@@ -1249,7 +1295,7 @@ type StoredGroupAnchor struct {
 
 func (x *StoredGroupAnchor) Reset() {
 	*x = StoredGroupAnchor{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[15]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1307,7 @@ func (x *StoredGroupAnchor) String() string {
 func (*StoredGroupAnchor) ProtoMessage() {}
 
 func (x *StoredGroupAnchor) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[15]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1320,7 @@ func (x *StoredGroupAnchor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredGroupAnchor.ProtoReflect.Descriptor instead.
 func (*StoredGroupAnchor) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{15}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StoredGroupAnchor) GetIdKey() []byte {
@@ -1296,7 +1342,7 @@ type StoredRevocation struct {
 
 func (x *StoredRevocation) Reset() {
 	*x = StoredRevocation{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[16]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1354,7 @@ func (x *StoredRevocation) String() string {
 func (*StoredRevocation) ProtoMessage() {}
 
 func (x *StoredRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[16]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1367,7 @@ func (x *StoredRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRevocation.ProtoReflect.Descriptor instead.
 func (*StoredRevocation) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{16}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StoredRevocation) GetRevoker() string {
@@ -1355,7 +1401,7 @@ type StoredShapes struct {
 
 func (x *StoredShapes) Reset() {
 	*x = StoredShapes{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[17]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1413,7 @@ func (x *StoredShapes) String() string {
 func (*StoredShapes) ProtoMessage() {}
 
 func (x *StoredShapes) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[17]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1426,7 @@ func (x *StoredShapes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredShapes.ProtoReflect.Descriptor instead.
 func (*StoredShapes) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{17}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StoredShapes) GetShapes() []*StoredShapes_Shape {
@@ -1402,7 +1448,7 @@ type StoredActionSet struct {
 
 func (x *StoredActionSet) Reset() {
 	*x = StoredActionSet{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[18]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1460,7 @@ func (x *StoredActionSet) String() string {
 func (*StoredActionSet) ProtoMessage() {}
 
 func (x *StoredActionSet) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[18]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1473,7 @@ func (x *StoredActionSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredActionSet.ProtoReflect.Descriptor instead.
 func (*StoredActionSet) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{18}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StoredActionSet) GetActions() []string {
@@ -1461,7 +1507,7 @@ type StoredRoleBinding struct {
 
 func (x *StoredRoleBinding) Reset() {
 	*x = StoredRoleBinding{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[19]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1519,7 @@ func (x *StoredRoleBinding) String() string {
 func (*StoredRoleBinding) ProtoMessage() {}
 
 func (x *StoredRoleBinding) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[19]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1532,7 @@ func (x *StoredRoleBinding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRoleBinding.ProtoReflect.Descriptor instead.
 func (*StoredRoleBinding) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{19}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StoredRoleBinding) GetScopes() []*grantdv1.RoleScope {
@@ -1513,7 +1559,7 @@ type StoredRequest struct {
 
 func (x *StoredRequest) Reset() {
 	*x = StoredRequest{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[20]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1571,7 @@ func (x *StoredRequest) String() string {
 func (*StoredRequest) ProtoMessage() {}
 
 func (x *StoredRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[20]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1584,7 @@ func (x *StoredRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRequest.ProtoReflect.Descriptor instead.
 func (*StoredRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{20}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StoredRequest) GetRequest() *grantdv1.AccessRequest {
@@ -1586,7 +1632,7 @@ type StoredPendingRequests struct {
 
 func (x *StoredPendingRequests) Reset() {
 	*x = StoredPendingRequests{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[21]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1644,7 @@ func (x *StoredPendingRequests) String() string {
 func (*StoredPendingRequests) ProtoMessage() {}
 
 func (x *StoredPendingRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[21]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1657,7 @@ func (x *StoredPendingRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPendingRequests.ProtoReflect.Descriptor instead.
 func (*StoredPendingRequests) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{21}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StoredPendingRequests) GetRequestKeys() [][]byte {
@@ -1632,7 +1678,7 @@ type StoredRequestQuota struct {
 
 func (x *StoredRequestQuota) Reset() {
 	*x = StoredRequestQuota{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[22]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1690,7 @@ func (x *StoredRequestQuota) String() string {
 func (*StoredRequestQuota) ProtoMessage() {}
 
 func (x *StoredRequestQuota) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[22]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1703,7 @@ func (x *StoredRequestQuota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRequestQuota.ProtoReflect.Descriptor instead.
 func (*StoredRequestQuota) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{22}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StoredRequestQuota) GetRefilledUnixNanos() int64 {
@@ -1685,7 +1731,7 @@ type StoredSubjectRevocation struct {
 
 func (x *StoredSubjectRevocation) Reset() {
 	*x = StoredSubjectRevocation{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1743,7 @@ func (x *StoredSubjectRevocation) String() string {
 func (*StoredSubjectRevocation) ProtoMessage() {}
 
 func (x *StoredSubjectRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1756,7 @@ func (x *StoredSubjectRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSubjectRevocation.ProtoReflect.Descriptor instead.
 func (*StoredSubjectRevocation) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{23}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StoredSubjectRevocation) GetSubject() string {
@@ -1750,7 +1796,7 @@ type StoredOutcome struct {
 
 func (x *StoredOutcome) Reset() {
 	*x = StoredOutcome{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1808,7 @@ func (x *StoredOutcome) String() string {
 func (*StoredOutcome) ProtoMessage() {}
 
 func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1821,7 @@ func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredOutcome.ProtoReflect.Descriptor instead.
 func (*StoredOutcome) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{24}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StoredOutcome) GetRequestHash() []byte {
@@ -1854,7 +1900,7 @@ type StoredClosedIDs struct {
 
 func (x *StoredClosedIDs) Reset() {
 	*x = StoredClosedIDs{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +1912,7 @@ func (x *StoredClosedIDs) String() string {
 func (*StoredClosedIDs) ProtoMessage() {}
 
 func (x *StoredClosedIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +1925,7 @@ func (x *StoredClosedIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredClosedIDs.ProtoReflect.Descriptor instead.
 func (*StoredClosedIDs) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{25}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StoredClosedIDs) GetStartUnixNanos() int64 {
@@ -1914,7 +1960,7 @@ type StoredQuota struct {
 
 func (x *StoredQuota) Reset() {
 	*x = StoredQuota{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +1972,7 @@ func (x *StoredQuota) String() string {
 func (*StoredQuota) ProtoMessage() {}
 
 func (x *StoredQuota) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +1985,7 @@ func (x *StoredQuota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredQuota.ProtoReflect.Descriptor instead.
 func (*StoredQuota) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{26}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StoredQuota) GetLimit() *grantdv1.QuotaAmount {
@@ -1969,7 +2015,7 @@ type StoredQuotaUsage struct {
 
 func (x *StoredQuotaUsage) Reset() {
 	*x = StoredQuotaUsage{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2027,7 @@ func (x *StoredQuotaUsage) String() string {
 func (*StoredQuotaUsage) ProtoMessage() {}
 
 func (x *StoredQuotaUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2040,7 @@ func (x *StoredQuotaUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredQuotaUsage.ProtoReflect.Descriptor instead.
 func (*StoredQuotaUsage) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{27}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StoredQuotaUsage) GetBucket() uint64 {
@@ -2037,7 +2083,7 @@ type StoredQuotaPeak struct {
 
 func (x *StoredQuotaPeak) Reset() {
 	*x = StoredQuotaPeak{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2095,7 @@ func (x *StoredQuotaPeak) String() string {
 func (*StoredQuotaPeak) ProtoMessage() {}
 
 func (x *StoredQuotaPeak) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2108,7 @@ func (x *StoredQuotaPeak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredQuotaPeak.ProtoReflect.Descriptor instead.
 func (*StoredQuotaPeak) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{28}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StoredQuotaPeak) GetSubject() string {
@@ -2099,7 +2145,7 @@ type StoredPurge struct {
 
 func (x *StoredPurge) Reset() {
 	*x = StoredPurge{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2157,7 @@ func (x *StoredPurge) String() string {
 func (*StoredPurge) ProtoMessage() {}
 
 func (x *StoredPurge) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2170,7 @@ func (x *StoredPurge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPurge.ProtoReflect.Descriptor instead.
 func (*StoredPurge) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{29}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StoredPurge) GetNextKey() []byte {
@@ -2174,7 +2220,7 @@ type StoredPurgeFrame struct {
 
 func (x *StoredPurgeFrame) Reset() {
 	*x = StoredPurgeFrame{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2232,7 @@ func (x *StoredPurgeFrame) String() string {
 func (*StoredPurgeFrame) ProtoMessage() {}
 
 func (x *StoredPurgeFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2245,7 @@ func (x *StoredPurgeFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPurgeFrame.ProtoReflect.Descriptor instead.
 func (*StoredPurgeFrame) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{30}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StoredPurgeFrame) GetIdKey() []byte {
@@ -2266,7 +2312,7 @@ type StoredShapes_Shape struct {
 
 func (x *StoredShapes_Shape) Reset() {
 	*x = StoredShapes_Shape{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2278,7 +2324,7 @@ func (x *StoredShapes_Shape) String() string {
 func (*StoredShapes_Shape) ProtoMessage() {}
 
 func (x *StoredShapes_Shape) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2291,7 +2337,7 @@ func (x *StoredShapes_Shape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredShapes_Shape.ProtoReflect.Descriptor instead.
 func (*StoredShapes_Shape) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{17, 0}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *StoredShapes_Shape) GetWildcards() uint64 {
@@ -2440,7 +2486,9 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\freused_index\x18\x02 \x01(\x04R\vreusedIndex\x12*\n" +
 	"\x11reused_unix_nanos\x18\x03 \x01(\x10R\x0freusedUnixNanos\"/\n" +
 	"\x13StoredSuspendedUser\x12\x18\n" +
-	"\asubject\x18\x01 \x01(\tR\asubject\"*\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\"5\n" +
+	"\x18StoredCreatorAppointment\x12\x19\n" +
+	"\bby_admin\x18\x01 \x01(\bR\abyAdmin\"*\n" +
 	"\x12StoredAdminsChange\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"*\n" +
 	"\x11StoredGroupAnchor\x12\x15\n" +
@@ -2532,70 +2580,71 @@ func file_grantd_wire_v1_state_proto_rawDescGZIP() []byte {
 	return file_grantd_wire_v1_state_proto_rawDescData
 }
 
-var file_grantd_wire_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_grantd_wire_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_grantd_wire_v1_state_proto_goTypes = []any{
-	(*StoredProgress)(nil),          // 0: grantd.wire.v1.StoredProgress
-	(*StoredAuditChain)(nil),        // 1: grantd.wire.v1.StoredAuditChain
-	(*StoredRefusalUsage)(nil),      // 2: grantd.wire.v1.StoredRefusalUsage
-	(*StoredAuditWindow)(nil),       // 3: grantd.wire.v1.StoredAuditWindow
-	(*StoredRecentObservation)(nil), // 4: grantd.wire.v1.StoredRecentObservation
-	(*StoredAuditRecord)(nil),       // 5: grantd.wire.v1.StoredAuditRecord
-	(*StoredEvidenceReference)(nil), // 6: grantd.wire.v1.StoredEvidenceReference
-	(*StoredNodes)(nil),             // 7: grantd.wire.v1.StoredNodes
-	(*StoredGrant)(nil),             // 8: grantd.wire.v1.StoredGrant
-	(*StoredSuspension)(nil),        // 9: grantd.wire.v1.StoredSuspension
-	(*StoredDirectorySize)(nil),     // 10: grantd.wire.v1.StoredDirectorySize
-	(*StoredAssignments)(nil),       // 11: grantd.wire.v1.StoredAssignments
-	(*StoredSubjectHistory)(nil),    // 12: grantd.wire.v1.StoredSubjectHistory
-	(*StoredSuspendedUser)(nil),     // 13: grantd.wire.v1.StoredSuspendedUser
-	(*StoredAdminsChange)(nil),      // 14: grantd.wire.v1.StoredAdminsChange
-	(*StoredGroupAnchor)(nil),       // 15: grantd.wire.v1.StoredGroupAnchor
-	(*StoredRevocation)(nil),        // 16: grantd.wire.v1.StoredRevocation
-	(*StoredShapes)(nil),            // 17: grantd.wire.v1.StoredShapes
-	(*StoredActionSet)(nil),         // 18: grantd.wire.v1.StoredActionSet
-	(*StoredRoleBinding)(nil),       // 19: grantd.wire.v1.StoredRoleBinding
-	(*StoredRequest)(nil),           // 20: grantd.wire.v1.StoredRequest
-	(*StoredPendingRequests)(nil),   // 21: grantd.wire.v1.StoredPendingRequests
-	(*StoredRequestQuota)(nil),      // 22: grantd.wire.v1.StoredRequestQuota
-	(*StoredSubjectRevocation)(nil), // 23: grantd.wire.v1.StoredSubjectRevocation
-	(*StoredOutcome)(nil),           // 24: grantd.wire.v1.StoredOutcome
-	(*StoredClosedIDs)(nil),         // 25: grantd.wire.v1.StoredClosedIDs
-	(*StoredQuota)(nil),             // 26: grantd.wire.v1.StoredQuota
-	(*StoredQuotaUsage)(nil),        // 27: grantd.wire.v1.StoredQuotaUsage
-	(*StoredQuotaPeak)(nil),         // 28: grantd.wire.v1.StoredQuotaPeak
-	(*StoredPurge)(nil),             // 29: grantd.wire.v1.StoredPurge
-	(*StoredPurgeFrame)(nil),        // 30: grantd.wire.v1.StoredPurgeFrame
-	(*StoredShapes_Shape)(nil),      // 31: grantd.wire.v1.StoredShapes.Shape
-	(*grantdv1.QuotaAmount)(nil),    // 32: grantd.v1.QuotaAmount
-	(*grantdv1.AuditRecord)(nil),    // 33: grantd.v1.AuditRecord
-	(*grantdv1.Node)(nil),           // 34: grantd.v1.Node
-	(*grantdv1.RoleScope)(nil),      // 35: grantd.v1.RoleScope
-	(*grantdv1.AccessRequest)(nil),  // 36: grantd.v1.AccessRequest
-	(*grantdv1.Error)(nil),          // 37: grantd.v1.Error
-	(*grantdv1.WriteResult)(nil),    // 38: grantd.v1.WriteResult
+	(*StoredProgress)(nil),           // 0: grantd.wire.v1.StoredProgress
+	(*StoredAuditChain)(nil),         // 1: grantd.wire.v1.StoredAuditChain
+	(*StoredRefusalUsage)(nil),       // 2: grantd.wire.v1.StoredRefusalUsage
+	(*StoredAuditWindow)(nil),        // 3: grantd.wire.v1.StoredAuditWindow
+	(*StoredRecentObservation)(nil),  // 4: grantd.wire.v1.StoredRecentObservation
+	(*StoredAuditRecord)(nil),        // 5: grantd.wire.v1.StoredAuditRecord
+	(*StoredEvidenceReference)(nil),  // 6: grantd.wire.v1.StoredEvidenceReference
+	(*StoredNodes)(nil),              // 7: grantd.wire.v1.StoredNodes
+	(*StoredGrant)(nil),              // 8: grantd.wire.v1.StoredGrant
+	(*StoredSuspension)(nil),         // 9: grantd.wire.v1.StoredSuspension
+	(*StoredDirectorySize)(nil),      // 10: grantd.wire.v1.StoredDirectorySize
+	(*StoredAssignments)(nil),        // 11: grantd.wire.v1.StoredAssignments
+	(*StoredSubjectHistory)(nil),     // 12: grantd.wire.v1.StoredSubjectHistory
+	(*StoredSuspendedUser)(nil),      // 13: grantd.wire.v1.StoredSuspendedUser
+	(*StoredCreatorAppointment)(nil), // 14: grantd.wire.v1.StoredCreatorAppointment
+	(*StoredAdminsChange)(nil),       // 15: grantd.wire.v1.StoredAdminsChange
+	(*StoredGroupAnchor)(nil),        // 16: grantd.wire.v1.StoredGroupAnchor
+	(*StoredRevocation)(nil),         // 17: grantd.wire.v1.StoredRevocation
+	(*StoredShapes)(nil),             // 18: grantd.wire.v1.StoredShapes
+	(*StoredActionSet)(nil),          // 19: grantd.wire.v1.StoredActionSet
+	(*StoredRoleBinding)(nil),        // 20: grantd.wire.v1.StoredRoleBinding
+	(*StoredRequest)(nil),            // 21: grantd.wire.v1.StoredRequest
+	(*StoredPendingRequests)(nil),    // 22: grantd.wire.v1.StoredPendingRequests
+	(*StoredRequestQuota)(nil),       // 23: grantd.wire.v1.StoredRequestQuota
+	(*StoredSubjectRevocation)(nil),  // 24: grantd.wire.v1.StoredSubjectRevocation
+	(*StoredOutcome)(nil),            // 25: grantd.wire.v1.StoredOutcome
+	(*StoredClosedIDs)(nil),          // 26: grantd.wire.v1.StoredClosedIDs
+	(*StoredQuota)(nil),              // 27: grantd.wire.v1.StoredQuota
+	(*StoredQuotaUsage)(nil),         // 28: grantd.wire.v1.StoredQuotaUsage
+	(*StoredQuotaPeak)(nil),          // 29: grantd.wire.v1.StoredQuotaPeak
+	(*StoredPurge)(nil),              // 30: grantd.wire.v1.StoredPurge
+	(*StoredPurgeFrame)(nil),         // 31: grantd.wire.v1.StoredPurgeFrame
+	(*StoredShapes_Shape)(nil),       // 32: grantd.wire.v1.StoredShapes.Shape
+	(*grantdv1.QuotaAmount)(nil),     // 33: grantd.v1.QuotaAmount
+	(*grantdv1.AuditRecord)(nil),     // 34: grantd.v1.AuditRecord
+	(*grantdv1.Node)(nil),            // 35: grantd.v1.Node
+	(*grantdv1.RoleScope)(nil),       // 36: grantd.v1.RoleScope
+	(*grantdv1.AccessRequest)(nil),   // 37: grantd.v1.AccessRequest
+	(*grantdv1.Error)(nil),           // 38: grantd.v1.Error
+	(*grantdv1.WriteResult)(nil),     // 39: grantd.v1.WriteResult
 }
 var file_grantd_wire_v1_state_proto_depIdxs = []int32{
 	1,  // 0: grantd.wire.v1.StoredProgress.audit:type_name -> grantd.wire.v1.StoredAuditChain
-	25, // 1: grantd.wire.v1.StoredProgress.closed_ids:type_name -> grantd.wire.v1.StoredClosedIDs
-	32, // 2: grantd.wire.v1.StoredProgress.default_quota:type_name -> grantd.v1.QuotaAmount
-	28, // 3: grantd.wire.v1.StoredProgress.quota_peak:type_name -> grantd.wire.v1.StoredQuotaPeak
-	29, // 4: grantd.wire.v1.StoredProgress.purge:type_name -> grantd.wire.v1.StoredPurge
+	26, // 1: grantd.wire.v1.StoredProgress.closed_ids:type_name -> grantd.wire.v1.StoredClosedIDs
+	33, // 2: grantd.wire.v1.StoredProgress.default_quota:type_name -> grantd.v1.QuotaAmount
+	29, // 3: grantd.wire.v1.StoredProgress.quota_peak:type_name -> grantd.wire.v1.StoredQuotaPeak
+	30, // 4: grantd.wire.v1.StoredProgress.purge:type_name -> grantd.wire.v1.StoredPurge
 	3,  // 5: grantd.wire.v1.StoredAuditChain.complete:type_name -> grantd.wire.v1.StoredAuditWindow
 	3,  // 6: grantd.wire.v1.StoredAuditChain.security:type_name -> grantd.wire.v1.StoredAuditWindow
 	4,  // 7: grantd.wire.v1.StoredAuditChain.recent_observations:type_name -> grantd.wire.v1.StoredRecentObservation
 	2,  // 8: grantd.wire.v1.StoredAuditChain.refusal_usages:type_name -> grantd.wire.v1.StoredRefusalUsage
-	33, // 9: grantd.wire.v1.StoredAuditRecord.record:type_name -> grantd.v1.AuditRecord
+	34, // 9: grantd.wire.v1.StoredAuditRecord.record:type_name -> grantd.v1.AuditRecord
 	6,  // 10: grantd.wire.v1.StoredAuditRecord.evidence:type_name -> grantd.wire.v1.StoredEvidenceReference
-	34, // 11: grantd.wire.v1.StoredNodes.nodes:type_name -> grantd.v1.Node
-	16, // 12: grantd.wire.v1.StoredGrant.revocation:type_name -> grantd.wire.v1.StoredRevocation
-	31, // 13: grantd.wire.v1.StoredShapes.shapes:type_name -> grantd.wire.v1.StoredShapes.Shape
-	35, // 14: grantd.wire.v1.StoredRoleBinding.scopes:type_name -> grantd.v1.RoleScope
-	36, // 15: grantd.wire.v1.StoredRequest.request:type_name -> grantd.v1.AccessRequest
-	37, // 16: grantd.wire.v1.StoredOutcome.error:type_name -> grantd.v1.Error
-	38, // 17: grantd.wire.v1.StoredOutcome.result:type_name -> grantd.v1.WriteResult
-	32, // 18: grantd.wire.v1.StoredQuota.limit:type_name -> grantd.v1.QuotaAmount
-	27, // 19: grantd.wire.v1.StoredQuota.usages:type_name -> grantd.wire.v1.StoredQuotaUsage
-	30, // 20: grantd.wire.v1.StoredPurge.stack:type_name -> grantd.wire.v1.StoredPurgeFrame
+	35, // 11: grantd.wire.v1.StoredNodes.nodes:type_name -> grantd.v1.Node
+	17, // 12: grantd.wire.v1.StoredGrant.revocation:type_name -> grantd.wire.v1.StoredRevocation
+	32, // 13: grantd.wire.v1.StoredShapes.shapes:type_name -> grantd.wire.v1.StoredShapes.Shape
+	36, // 14: grantd.wire.v1.StoredRoleBinding.scopes:type_name -> grantd.v1.RoleScope
+	37, // 15: grantd.wire.v1.StoredRequest.request:type_name -> grantd.v1.AccessRequest
+	38, // 16: grantd.wire.v1.StoredOutcome.error:type_name -> grantd.v1.Error
+	39, // 17: grantd.wire.v1.StoredOutcome.result:type_name -> grantd.v1.WriteResult
+	33, // 18: grantd.wire.v1.StoredQuota.limit:type_name -> grantd.v1.QuotaAmount
+	28, // 19: grantd.wire.v1.StoredQuota.usages:type_name -> grantd.wire.v1.StoredQuotaUsage
+	31, // 20: grantd.wire.v1.StoredPurge.stack:type_name -> grantd.wire.v1.StoredPurgeFrame
 	21, // [21:21] is the sub-list for method output_type
 	21, // [21:21] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
@@ -2614,7 +2663,7 @@ func file_grantd_wire_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_wire_v1_state_proto_rawDesc), len(file_grantd_wire_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

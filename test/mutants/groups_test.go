@@ -74,4 +74,11 @@ var groupMutants = []mutant{
 		scenario:        "TestDenialDependsOnTheEndedMembershipsThatItSkips",
 		expectedFailure: "reason before the revocations",
 	},
+	{
+		name:            "provisioner keeps its groups without its role",
+		edits:           []edit{{"state/tables/provisioning_reuse.go", " && !t.isFormerProvisioner(caller, group)", ""}},
+		testPackage:     "state/writes/provisioning",
+		scenario:        "TestProvisionerAdministersItsGroupsOnlyWithItsRole",
+		expectedFailure: `PERMISSION_DENIED`,
+	},
 }

@@ -15,16 +15,18 @@ import (
 // journal/scim.md has the alternatives.
 //
 //	D a group                  wire.StoredAdminsChange
+//	D p group                  wire.StoredCreatorAppointment
 //	D g entry_id               wire.StoredAssignments
 //	D m group 0x00 entry_id    empty: an assignment
 //	D s subject                wire.StoredSubjectHistory
 //	D x external_id            wire.StoredSuspendedUser
 const (
-	infixAdminsChange   = 'a'
-	infixAssignments    = 'g'
-	infixAssignment     = 'm'
-	infixSubjectHistory = 's'
-	infixSuspendedUser  = 'x'
+	infixAdminsChange       = 'a'
+	infixAssignments        = 'g'
+	infixAssignment         = 'm'
+	infixCreatorAppointment = 'p'
+	infixSubjectHistory     = 's'
+	infixSuspendedUser      = 'x'
 )
 
 // maxEntryCount applies to each kind. It also bounds the keys that one page skips.

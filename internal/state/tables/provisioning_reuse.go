@@ -80,7 +80,8 @@ func (t GroupTable) isFormerAdministrator(subject string, group *pb.Group) bool 
 // IsListedAdministrator reports whether the administrators of group include caller.
 func (t GroupTable) IsListedAdministrator(caller *wire.Caller, group *pb.Group) bool {
 	subject := caller.GetSubject()
-	return slices.Contains(group.GetAdmins().GetSubjects(), subject) && !t.isFormerAdministrator(subject, group) ||
+	isListed := slices.Contains(group.GetAdmins().GetSubjects(), subject)
+	return isListed && !t.isFormerAdministrator(subject, group) && !t.isFormerProvisioner(caller, group) ||
 		entity.IncludesCaller(&pb.Principals{Groups: group.GetAdmins().GetGroups()}, caller)
 }
 

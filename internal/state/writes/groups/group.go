@@ -60,6 +60,9 @@ func (o createGroupOperation) ExecuteWrite(e *execution.Context) *apierror.Error
 		Name: o.Group, Description: o.Description, Admins: entity.CanonicalizePrincipals(o.Admins),
 		Creator: e.Caller.GetSubject(), CreatedIndex: e.Summary.Index,
 	})
+	if slices.Contains(o.Admins.GetSubjects(), e.Caller.GetSubject()) {
+		e.RecordCreatorAppointment(o.Group, e.Summary.Access.HasRole(e.Caller, access.RoleAdmin))
+	}
 	e.Change.Kind = pb.Change_GROUP_CREATED
 	return nil
 }
@@ -152,11 +155,15 @@ func (o addGroupAdminOperation) ExecuteWrite(e *execution.Context) *apierror.Err
 	names := o.selectNames(group)
 	*names = entity.SortDistinct(append(*names, o.getAdministrator().Name))
 	refusal = validation.ValidatePrincipals("admins", group.Admins)
-	if refusal == nil {
-		e.PutGroup(group)
-		e.RecordAdminsChange(o.Group)
+	if refusal != nil {
+		return refusal
 	}
-	return refusal
+	e.PutGroup(group)
+	e.RecordAdminsChange(o.Group)
+	if o.Subject == group.Creator {
+		e.RecordCreatorAppointment(o.Group, true)
+	}
+	return nil
 }
 
 type removeGroupAdminOperation struct{ groupAdminOperation }

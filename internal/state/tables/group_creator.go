@@ -1,0 +1,28 @@
+package tables
+
+import (
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/wire"
+)
+
+// RecordCreatorAppointment stores whether an admin made the creator of group one of its administrators.
+// Otherwise a provisioner has appointed itself.
+func (t *Transaction) RecordCreatorAppointment(group string, isByAdmin bool) {
+	if t.HasFormat3() {
+		t.putValue(newProvisioningKey(infixCreatorAppointment, group), &wire.StoredCreatorAppointment{ByAdmin: isByAdmin})
+	}
+}
+
+// isFormerProvisioner reports whether caller made itself an administrator of group through a role that it no longer has.
+func (t GroupTable) isFormerProvisioner(caller *wire.Caller, group *pb.Group) bool {
+	if caller.GetSubject() != group.Creator || !t.view.HasFormat3() || t.view.Summary.Access.HasRole(caller, access.RoleProvisioner) {
+		return false
+	}
+	var appointment wire.StoredCreatorAppointment
+	if t.view.getValue(newProvisioningKey(infixCreatorAppointment, group.Name), &appointment) {
+		return !appointment.ByAdmin
+	}
+	// Format 2 did not record the appointment, so the rule covers its provisioned groups.
+	return t.view.GetEntryTable(pb.DirectoryEntry_GROUP).GetEntry(pb.DirectoryEntry_TARGET, group.Name).Revision != 0
+}
