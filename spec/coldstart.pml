@@ -8,7 +8,7 @@
  *
  * With LOSS, the run starts with a wiped majority. An attempt that starts while a majority is lost stands
  * for an accepted loss, which voids the earlier commits. The model assumes that the saved
- * marks or the hold expose that majority. BACKUP can then return the abandoned history.
+ * marks or the outage check expose that majority. BACKUP can then return the abandoned history.
  *
  * diskmark.pml shows that a process restart is either invisible to Raft or a retirement.
  * Raft is reduced to atomic elections and appends among nodes of the same membership.

@@ -45,15 +45,15 @@ var restoreMutants = []mutant{
 		expectedFailure: `the cluster started cold`,
 	},
 	{
-		name:            "hold judges only the newest floor",
+		name:            "the outage check judges only the newest floor",
 		edits:           []edit{{"protocol/recovery/hold.go", "if floor == 0 {", "if floor >= 0 {"}},
-		scenario:        "TestRestoredMachinesHoldTheColdStart",
+		scenario:        "TestRestoredMachinesBlockTheColdStart",
 		expectedFailure: revokedGrantAllowed,
 	},
 	{
-		name:            "hold trusts two witnesses",
+		name:            "the outage check trusts two witnesses",
 		edits:           []edit{{"protocol/recovery/hold.go", "return minFloors[maxFalsetickerCount], true", "return minFloors[1], true"}},
-		scenario:        "TestRestoredMachinesHoldTheColdStart",
+		scenario:        "TestRestoredMachinesBlockTheColdStart",
 		expectedFailure: revokedGrantAllowed,
 	},
 	{

@@ -151,19 +151,19 @@ func TestOnlyRevokesAndRetriesWorkWithoutWitnesses(t *testing.T) {
 	}
 }
 
-const holdDuration = 1500 * time.Millisecond
+const sequencerPauseDuration = 1500 * time.Millisecond
 
-// holdSequencer stops the leader's sequencer for about holdDuration.
-func (s scenario) holdSequencer() {
+// pauseSequencer stops the leader's sequencer for about sequencerPauseDuration.
+func (s scenario) pauseSequencer() {
 	leader := s.getLeader().process
-	leader.extraCooldown = holdDuration
+	leader.extraCooldown = sequencerPauseDuration
 	s.runFor(110 * time.Millisecond)
 	leader.extraCooldown = 0
 }
 
 func TestWriteHeldBeforeTheSequencerUsesNewEvidence(t *testing.T) {
 	s := newScenario(t, Options{Seed: 1})
-	s.holdSequencer()
+	s.pauseSequencer()
 	sentAt := s.getTrueTime().ToTime()
 	if age := s.requireGrant(s.machines[0], time.Second).NotBefore.AsTime().Sub(sentAt); age < time.Second {
 		t.Errorf("not_before is %v after the request, expected the time of sequencing, over a second later", age)
@@ -173,7 +173,7 @@ func TestWriteHeldBeforeTheSequencerUsesNewEvidence(t *testing.T) {
 
 func TestWriteHeldBeforeTheSequencerIsRefusedWithoutNewEvidence(t *testing.T) {
 	s := newScenario(t, Options{Seed: 1})
-	s.holdSequencer()
+	s.pauseSequencer()
 	s.setAllWitnessFaults(witness.Fault{Mode: witness.ModeSilent})
 	s.expectWriteFailure(s.getLeader(), newGrantWrite(s.newOperationID(), productionQuery, time.Hour),
 		apierror.ClockEvidenceStale, apierror.OutcomeUnknown)
@@ -186,7 +186,7 @@ func TestWriteHeldBeforeTheSequencerIsRefusedWithoutNewEvidence(t *testing.T) {
 func TestWriteHeldBehindTheLogKeepsItsValidity(t *testing.T) {
 	s := newScenario(t, Options{Seed: 1})
 	for _, m := range s.machines {
-		m.process.minTaskDelay = holdDuration
+		m.process.minTaskDelay = sequencerPauseDuration
 		s.scheduleEvent(500*time.Millisecond, func() { m.process.minTaskDelay = 0 })
 	}
 	s.streamChecks(s.machines, 3*time.Second, func(m *machine, check protocol.Check) {
@@ -216,7 +216,7 @@ func TestCheckHeldForReleaseUsesNewEvidence(t *testing.T) {
 		t.Fatalf("the check was answered %v before the release", held.Decision.Reason)
 	}
 	a1.process.paused = true
-	s.runFor(holdDuration)
+	s.runFor(sequencerPauseDuration)
 	a1.process.resumeExecution()
 	s.runFor(time.Second)
 	if !held.Decided || held.Err == nil && held.Decision.Reason != pb.Reason_EXPIRED {

@@ -45,8 +45,8 @@ func (m *machine) restoreSnapshot(source snapshot, isWhole bool) {
 	m.bootMachine()
 }
 
-// runOperator confirms the disks whenever that is true. It ignores a hold that neither
-// a short MaxFloorAge nor an unfinished replacement explains, so such a hold fails the run.
+// runOperator confirms the disks whenever that is true. It ignores a blocked cold start that neither
+// a short MaxFloorAge nor an unfinished replacement explains, so that one fails the run.
 func (c *cluster) runOperator() {
 	c.scheduleEvent(operatorInterval, c.runOperator)
 	isReplacement := func(m *machine) bool { return m.process != nil && m.process.disk.GetMetadata().AwaitsSwap }

@@ -34,11 +34,11 @@ func TestMajorityOfMemoryImagesWaitsForAnOperator(t *testing.T) {
 				resume()
 			}
 			if test.imageCount == voterCount {
-				s.requireHold("nothing shows that these disks are current")
+				s.requireBlockedColdStart("nothing shows that these disks are current")
 				return
 			}
 			// The counters of a remaining voter prove the rollback, so no operator may deny it.
-			s.requireHold("are old or empty")
+			s.requireBlockedColdStart("are old or empty")
 			if failure := s.confirmDisks(s.machines[0]); failure == nil || failure.Reason != apierror.FailedPrecondition {
 				t.Errorf("ConfirmDisks returned %v, expected FAILED_PRECONDITION", failure)
 			}

@@ -25,8 +25,8 @@ func (s scenario) cutPower(duration time.Duration) {
 	s.runFor(duration)
 }
 
-// requireHold fails unless all nodes answer no check for 5 s, and then wait for an operator because of expectedCause.
-func (s scenario) requireHold(expectedCause string) {
+// requireBlockedColdStart fails unless all nodes answer no check for 5 s, and then wait for an operator because of expectedCause.
+func (s scenario) requireBlockedColdStart(expectedCause string) {
 	s.t.Helper()
 	s.streamChecks(s.machines, 5*time.Second, ignoreCheck)
 	s.runFor(6 * time.Second)
@@ -74,7 +74,7 @@ func TestRestoredDirectoriesAreDetectedAcrossAReboot(t *testing.T) {
 					m.restoreSnapshot(snapshots[index], false)
 				}
 				s.bootAll()
-				s.requireHold("are old or empty")
+				s.requireBlockedColdStart("are old or empty")
 			}
 			if failure := s.confirmDisks(s.machines[0]); failure == nil || failure.Reason != apierror.FailedPrecondition {
 				t.Fatalf("ConfirmDisks returned %v, expected FAILED_PRECONDITION", failure)
@@ -88,7 +88,7 @@ func TestRestoredDirectoriesAreDetectedAcrossAReboot(t *testing.T) {
 	}
 }
 
-func TestRestoredMachinesHoldTheColdStart(t *testing.T) {
+func TestRestoredMachinesBlockTheColdStart(t *testing.T) {
 	const maxFloorAge = 10 * time.Second
 	for name, testCase := range map[string]struct {
 		restored            []string
@@ -114,7 +114,7 @@ func TestRestoredMachinesHoldTheColdStart(t *testing.T) {
 				m.setWitnessFault(testCase.witnessFault)
 			}
 			s.bootAll()
-			s.requireHold("last written")
+			s.requireBlockedColdStart("last written")
 			s.setAllWitnessFaults(witness.Fault{})
 			s.requireQuarantine()
 			s.expectWriteFailure(s.machines[0], newGrantWrite(s.newOperationID(), productionQuery, time.Hour), apierror.Recovering)
@@ -127,7 +127,7 @@ func TestLongPowerLossNeedsOneConfirmation(t *testing.T) {
 	s.requireGrant(s.machines[0], time.Hour)
 	s.cutPower(longOutage)
 	s.bootAll()
-	s.requireHold("last written")
+	s.requireBlockedColdStart("last written")
 
 	c1 := s.getMachine("c1")
 	subject := c1.getStatus().RecoverySubject
@@ -144,7 +144,7 @@ func TestLongPowerLossNeedsOneConfirmation(t *testing.T) {
 		}
 		if isRebooted {
 			s.getMachine("b1").bootMachine()
-			s.requireHold("last written")
+			s.requireBlockedColdStart("last written")
 		}
 	}
 	s.requireReady(s.machines...)
@@ -157,7 +157,7 @@ func TestColdStartWaitsForTheTimeOfThreeWitnesses(t *testing.T) {
 		m.setWitnessFault(witness.Fault{Mode: witness.ModeSilent})
 	}
 	s.bootAll()
-	s.requireHold("the time of three witnesses")
+	s.requireBlockedColdStart("the time of three witnesses")
 	s.machines[0].setWitnessFault(witness.Fault{})
 	s.requireReady(s.machines[0])
 }
@@ -180,7 +180,7 @@ func TestUnfinishedReplacementCountsAsALostDisk(t *testing.T) {
 	}
 	s.network.healPartitions()
 	s.bootAll()
-	s.requireHold("c1 (an unfinished replacement)")
+	s.requireBlockedColdStart("c1 (an unfinished replacement)")
 	s.requireQuarantine()
 }
 
