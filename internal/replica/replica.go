@@ -155,6 +155,8 @@ func Start(options Options) (*Replica, error) {
 // runEvent runs event on the Node's thread. It returns false, without running it, after a halt or stop.
 func (r *Replica) runEvent(event func()) bool {
 	r.mutex.Lock()
+	// The messages are written after the unlock, so that they delay no other event.
+	defer r.transport.FlushQueues()
 	defer r.mutex.Unlock()
 	if r.ctx.Err() != nil {
 		return false
@@ -227,7 +229,7 @@ func (e processEnvironment) WriteLinks(data []byte)           { e.witness.WriteL
 
 func (e processEnvironment) Send(node string, envelope *wire.Envelope) {
 	e.witness.CheckGeneration()
-	e.transport.Send(node, envelope)
+	e.transport.QueueEnvelope(node, envelope)
 }
 
 func (e processEnvironment) Run(task protocol.Task) {

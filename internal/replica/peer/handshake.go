@@ -10,7 +10,6 @@ import (
 	"net"
 	"time"
 
-	"polaris.example/grantd/internal/base/rawsocket"
 	"polaris.example/grantd/internal/wire"
 	"polaris.example/grantd/internal/wire/frame"
 )
@@ -75,7 +74,7 @@ func (t *Transport) dialRemote(ctx context.Context, r *remote, hello *wire.Hello
 	if err != nil {
 		return nil, err
 	}
-	c := t.newConnection(tls.Client(rawsocket.WrapConnection(socket), t.newTLSConfig()))
+	c := t.newConnection(socket, tls.Client)
 	defer context.AfterFunc(ctx, func() { c.cancel(ctx.Err()) })()
 	hello.FormatVersion, hello.ClusterId, hello.FromNode, hello.ToNode = FormatVersion, t.options.ClusterID, t.options.Node, r.name
 	if err := t.sendHello(c, hello); err != nil {

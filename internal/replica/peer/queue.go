@@ -2,6 +2,7 @@ package peer
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"polaris.example/grantd/internal/wire"
@@ -23,10 +24,16 @@ type message struct {
 	queuedAt time.Time
 }
 
-// queue holds the unsent messages of one channel, for one consumer.
+// queue holds the unsent messages of one channel.
 type queue struct {
 	maxSize int
-	wakeup  chan struct{} // signaled by a new message, and by the end of an idle period
+	wakeup  chan struct{} // signaled by messages that need the sender's goroutine, and by the end of an idle period
+	// consumerMutex is held from the removal of messages until they are written. It guards batch and buffer.
+	consumerMutex sync.Mutex
+	batch         []message
+	buffer        []byte
+	// connection is nil unless it can take messages.
+	connection atomic.Pointer[connection]
 
 	mutex     sync.Mutex
 	messages  []message
@@ -62,8 +69,13 @@ func (q *queue) pushMessage(added message) bool {
 	}
 	q.messages = append(q.messages, added)
 	q.size += added.size + messageOverhead
-	q.wakeConsumer()
 	return true
+}
+
+func (q *queue) getSize() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.size
 }
 
 // popBatch moves the oldest messages to batch, until they reach batchSize bytes.

@@ -9,7 +9,6 @@ import (
 	"net"
 	"time"
 
-	"polaris.example/grantd/internal/base/rawsocket"
 	"polaris.example/grantd/internal/wire"
 	"polaris.example/grantd/internal/wire/frame"
 )
@@ -42,7 +41,7 @@ func (t *Transport) acceptConnections() {
 			continue
 		}
 		t.receivers.Go(func() {
-			c := t.newConnection(tls.Server(rawsocket.WrapConnection(socket), t.newTLSConfig()))
+			c := t.newConnection(socket, tls.Server)
 			defer close(c.served)
 			hello, err := t.receiveHello(c)
 			<-handshakes
@@ -77,8 +76,7 @@ func (t *Transport) serveConnection(c *connection, hello *wire.Hello) error {
 		}
 		return t.serveTransfer(c, hello.TransferRequest)
 	}
-	// Heartbeats have their own goroutine, so back-pressure does not look like a partition.
-	t.receivers.Go(c.writeHeartbeats)
+	c.needsHeartbeats.Store(true)
 	// The first frame takes a whole round trip, and only the attempt that the sender chose has one.
 	if _, err := frame.Read(timeoutReader{c, handshakeTimeout}, nil, 0); err != nil {
 		return err
