@@ -155,8 +155,6 @@ func Start(options Options) (*Replica, error) {
 // runEvent runs event on the Node's thread. It returns false, without running it, after a halt or stop.
 func (r *Replica) runEvent(event func()) bool {
 	r.mutex.Lock()
-	// The messages are written after the unlock, so that they delay no other event.
-	defer r.transport.FlushQueues()
 	defer r.mutex.Unlock()
 	if r.ctx.Err() != nil {
 		return false
@@ -229,7 +227,7 @@ func (e processEnvironment) WriteLinks(data []byte)           { e.witness.WriteL
 
 func (e processEnvironment) Send(node string, envelope *wire.Envelope) {
 	e.witness.CheckGeneration()
-	e.transport.QueueEnvelope(node, envelope)
+	e.transport.Send(node, envelope)
 }
 
 func (e processEnvironment) Run(task protocol.Task) {

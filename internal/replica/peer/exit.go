@@ -54,7 +54,7 @@ func (t *Transport) runExitChannel(ctx context.Context, r *remote, incarnation u
 	defer c.cancel(nil)
 	// The listener sends nothing, so a read ends with its deadline or with the connection. TCP keep-alives find a rebooted peer.
 	for err = os.ErrDeadlineExceeded; errors.Is(err, os.ErrDeadlineExceeded) && ctx.Err() == nil; {
-		register(&wire.ExitMessage{Node: r.name, Token: token}, c.socket.tcp)
+		register(&wire.ExitMessage{Node: r.name, Token: token}, c.NetConn().(syscall.Conn))
 		_, err = timeoutReader{c.NetConn(), 2 * exitRedialInterval}.Read(make([]byte, 1))
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"net"
 	"time"
 
+	"polaris.example/grantd/internal/base/rawsocket"
 	"polaris.example/grantd/internal/wire"
 	"polaris.example/grantd/internal/wire/frame"
 )
@@ -74,7 +75,7 @@ func (t *Transport) dialRemote(ctx context.Context, r *remote, hello *wire.Hello
 	if err != nil {
 		return nil, err
 	}
-	c := t.newConnection(socket, tls.Client)
+	c := t.newConnection(tls.Client(rawsocket.WrapConnection(socket), t.newTLSConfig()))
 	defer context.AfterFunc(ctx, func() { c.cancel(ctx.Err()) })()
 	hello.FormatVersion, hello.ClusterId, hello.FromNode, hello.ToNode = FormatVersion, t.options.ClusterID, t.options.Node, r.name
 	if err := t.sendHello(c, hello); err != nil {

@@ -71,11 +71,6 @@ func startNode(t testing.TB, name string, edits ...func(*Options)) *testNode {
 	return node
 }
 
-func (n *testNode) Send(to string, envelope *wire.Envelope) {
-	n.QueueEnvelope(to, envelope)
-	n.FlushQueues()
-}
-
 func describeNode(name string, node *testNode) *pb.Node {
 	return &pb.Node{Name: name, PeerAddress: node.GetAddress(), PeerKeys: [][]byte{deriveKey(name).Public().(ed25519.PublicKey)}}
 }

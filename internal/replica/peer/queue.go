@@ -2,7 +2,6 @@ package peer
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"polaris.example/grantd/internal/wire"
@@ -24,16 +23,10 @@ type message struct {
 	queuedAt time.Time
 }
 
-// queue holds the unsent messages of one channel.
+// queue holds the unsent messages of one channel, for one consumer.
 type queue struct {
 	maxSize int
-	wakeup  chan struct{} // signaled by messages that need the sender's goroutine, and by the end of an idle period
-	// consumerMutex is held from the removal of messages until they are written. It guards batch and buffer.
-	consumerMutex sync.Mutex
-	batch         []message
-	buffer        []byte
-	// connection is nil unless it can take messages.
-	connection atomic.Pointer[connection]
+	wakeup  chan struct{} // signaled by a new message, and by the end of an idle period
 
 	mutex     sync.Mutex
 	messages  []message
@@ -69,13 +62,8 @@ func (q *queue) pushMessage(added message) bool {
 	}
 	q.messages = append(q.messages, added)
 	q.size += added.size + messageOverhead
+	q.wakeConsumer()
 	return true
-}
-
-func (q *queue) getSize() int {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return q.size
 }
 
 // popBatch moves the oldest messages to batch, until they reach batchSize bytes.

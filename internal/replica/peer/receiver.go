@@ -9,6 +9,7 @@ import (
 	"net"
 	"time"
 
+	"polaris.example/grantd/internal/base/rawsocket"
 	"polaris.example/grantd/internal/wire"
 	"polaris.example/grantd/internal/wire/frame"
 )
@@ -41,7 +42,7 @@ func (t *Transport) acceptConnections() {
 			continue
 		}
 		t.receivers.Go(func() {
-			c := t.newConnection(socket, tls.Server)
+			c := t.newConnection(tls.Server(rawsocket.WrapConnection(socket), t.newTLSConfig()))
 			defer close(c.served)
 			hello, err := t.receiveHello(c)
 			<-handshakes
@@ -76,7 +77,8 @@ func (t *Transport) serveConnection(c *connection, hello *wire.Hello) error {
 		}
 		return t.serveTransfer(c, hello.TransferRequest)
 	}
-	c.needsHeartbeats.Store(true)
+	// Heartbeats have their own goroutine, so back-pressure does not look like a partition.
+	t.receivers.Go(c.writeHeartbeats)
 	// The first frame takes a whole round trip, and only the attempt that the sender chose has one.
 	if _, err := frame.Read(timeoutReader{c, handshakeTimeout}, nil, 0); err != nil {
 		return err

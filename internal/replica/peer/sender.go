@@ -12,12 +12,8 @@ import (
 	"polaris.example/grantd/internal/wire/frame"
 )
 
-const (
-	// writeBatchSize is how much of a queue is coalesced into one write.
-	writeBatchSize = 256 << 10
-	// maxInlineSize is the largest queue that costs less to write than waking the sender's goroutine does.
-	maxInlineSize = 16 << 10
-)
+// writeBatchSize is how much of a queue is coalesced into one write.
+const writeBatchSize = 256 << 10
 
 // runSender keeps one channel to r connected while it is in use, and writes its queue.
 func (t *Transport) runSender(r *remote, channel wire.Hello_Channel, q *queue) {
@@ -115,25 +111,30 @@ func (t *Transport) runConnection(r *remote, channel wire.Hello_Channel, q *queu
 // writeQueue returns nil when q is empty and the connection is no longer needed.
 // Whatever accumulates during one write goes into the next, so load is batched
 // and a single message waits for nothing.
-func (t *Transport) writeQueue(c *connection, q *queue) error {
+func (t *Transport) writeQueue(c *connection, q *queue) (err error) {
 	// The first frame tells the listener which of the overlapping attempts is in use.
 	if err := frame.Write(c, nil); err != nil {
 		return err
 	}
-	c.needsHeartbeats.Store(true)
-	q.connection.Store(c)
-	defer q.connection.Store(nil)
+	// Encoding a large message must not delay heartbeats. Each Write holds whole
+	// frames and TLS serializes them, so the two goroutines cannot interleave within a frame.
+	t.senders.Go(c.writeHeartbeats)
 	ticker := time.NewTicker(idleTimeout / 10)
 	defer ticker.Stop()
+	var batch []message
+	var buffer []byte
 	for {
 		isClosing := t.isClosing() // read before the queue, which then holds all that was sent before Close
-		q.consumerMutex.Lock()
-		err := q.writeBatch(writeBatchSize, c.writeFrames)
-		q.consumerMutex.Unlock()
-		if err != nil {
-			return err
-		}
-		if q.getSize() > 0 {
+		if batch = q.popBatch(batch[:0], writeBatchSize); len(batch) > 0 {
+			if buffer, err = appendFrames(buffer[:0], batch); err != nil {
+				return err
+			}
+			if _, err := c.Write(buffer); err != nil {
+				return err
+			}
+			c.wroteMessage.Store(true)
+			clear(batch)
+			buffer = releaseLargeBuffer(buffer)
 			continue
 		}
 		if isClosing {
@@ -150,34 +151,6 @@ func (t *Transport) writeQueue(c *connection, q *queue) error {
 			}
 		}
 	}
-}
-
-// tryWriteInline writes a small queue without waiting, and reports whether nothing is left for the sender's goroutine.
-func (q *queue) tryWriteInline() bool {
-	c := q.connection.Load()
-	if c == nil || q.getSize() > maxInlineSize || !q.consumerMutex.TryLock() {
-		return false
-	}
-	defer q.consumerMutex.Unlock()
-	return c.tryWrite(func() error {
-		return q.writeBatch(maxInlineSize, func(frames []byte) error {
-			_, err := c.Write(frames)
-			c.wroteMessage.Store(true)
-			return err
-		})
-	})
-}
-
-// writeBatch removes the oldest messages and passes their frames to write. It requires consumerMutex.
-func (q *queue) writeBatch(batchSize int, write func(frames []byte) error) error {
-	q.batch = q.popBatch(q.batch[:0], batchSize)
-	defer clear(q.batch)
-	frames, err := appendFrames(q.buffer[:0], q.batch)
-	if err != nil {
-		return err
-	}
-	q.buffer = releaseLargeBuffer(frames)
-	return write(frames)
 }
 
 // appendFrames appends a frame for each message.

@@ -81,10 +81,6 @@ type Transport struct {
 	receivers   sync.WaitGroup
 	unknownLog  rate.Sometimes // limits warnings about connections that name no known node
 
-	// unflushed holds the queues that have got a message since the last FlushQueues.
-	unflushedMutex sync.Mutex
-	unflushed      []*queue
-
 	mutex       sync.RWMutex
 	closed      bool
 	remotes     map[string]*remote
@@ -129,7 +125,6 @@ func New(options Options) (*Transport, error) {
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.receivers.Go(t.acceptConnections)
-	t.receivers.Go(t.writeHeartbeats)
 	return t, nil
 }
 
@@ -191,9 +186,9 @@ func (t *Transport) isPinnedLocked(node string, key []byte) bool {
 	return r != nil && slices.ContainsFunc(r.keys, func(pinned []byte) bool { return bytes.Equal(pinned, key) })
 }
 
-// QueueEnvelope never blocks, and must be followed by FlushQueues. Nobody may modify envelope afterwards.
-// The message is lost if the node is unknown or unreachable, or if its queue is full.
-func (t *Transport) QueueEnvelope(to string, envelope *wire.Envelope) {
+// Send queues envelope, which nobody may modify afterwards, and never blocks. The
+// message is lost if the node is unknown or unreachable, or if its queue is full.
+func (t *Transport) Send(to string, envelope *wire.Envelope) {
 	r := t.getRemote(to)
 	if r == nil {
 		return
@@ -216,24 +211,6 @@ func (t *Transport) QueueEnvelope(to string, envelope *wire.Envelope) {
 		r.dialLog.Do(func() {
 			t.options.Logger.Warn("dropping peer messages: send queue is full", "peer", to, "message_size", size, "limit", selected.maxSize)
 		})
-	}
-	t.unflushedMutex.Lock()
-	defer t.unflushedMutex.Unlock()
-	if !slices.Contains(t.unflushed, selected) {
-		t.unflushed = append(t.unflushed, selected)
-	}
-}
-
-// FlushQueues starts to send the queued messages, and never waits. It writes small ones itself.
-func (t *Transport) FlushQueues() {
-	t.unflushedMutex.Lock()
-	queues := t.unflushed
-	t.unflushed = nil
-	t.unflushedMutex.Unlock()
-	for _, q := range queues {
-		if !q.tryWriteInline() {
-			q.wakeConsumer()
-		}
 	}
 }
 

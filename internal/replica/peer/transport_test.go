@@ -163,7 +163,7 @@ func TestOtherFormatVersionIsRefused(t *testing.T) {
 	introduceNodes(a, b)
 	socket, err := net.Dial("tcp", b.GetAddress())
 	testutil.RequireNoError(t, err)
-	err = a.sendHello(a.newConnection(socket, tls.Client),
+	err = a.sendHello(a.newConnection(tls.Client(socket, a.newTLSConfig())),
 		&wire.Hello{FormatVersion: 2, ClusterId: "cluster", FromNode: "a", ToNode: "b", Channel: wire.Hello_CONTROL})
 	if err == nil || !strings.Contains(err.Error(), "format version is 2, expected 1") {
 		t.Fatalf("handshake returned %v", err)
