@@ -11,7 +11,6 @@ import (
 	"os"
 	"sync"
 	"syscall"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -34,7 +33,7 @@ type transfer struct {
 	callback   func(descriptor uintptr) bool
 	buffer     []byte
 	byteCount  int
-	errno      syscall.Errno
+	err        error
 }
 
 // WrapConnection returns socket itself unless that is a TCP connection.
@@ -55,10 +54,8 @@ func WrapConnection(socket net.Conn) net.Conn {
 
 // tryTransfer returns false if the socket is not ready. A call that cannot block is never interrupted by a signal.
 func (t *transfer) tryTransfer(descriptor uintptr) bool {
-	size := uintptr(min(len(t.buffer), maxCallBytes))
-	byteCount, _, errno := unix.RawSyscall6(t.systemCall, descriptor, uintptr(unsafe.Pointer(&t.buffer[0])), size, t.flags, 0, 0)
-	t.byteCount, t.errno = int(byteCount), errno
-	return errno != unix.EAGAIN
+	t.byteCount, t.err = transferOnce(t.systemCall, int(descriptor), t.buffer, t.flags)
+	return t.err != unix.EAGAIN //nolint:errorlint // The error is never wrapped.
 }
 
 // transferBytes requires the mutex and a buffer that is not empty.
@@ -69,8 +66,8 @@ func (t *transfer) transferBytes(buffer []byte, runWhenReady func(func(uintptr) 
 	switch {
 	case err != nil:
 		return 0, err
-	case t.errno != 0:
-		return 0, &net.OpError{Op: name, Net: "tcp", Err: os.NewSyscallError(name, t.errno)}
+	case t.err != nil:
+		return 0, &net.OpError{Op: name, Net: "tcp", Err: os.NewSyscallError(name, t.err)}
 	}
 	return t.byteCount, nil
 }
