@@ -21,9 +21,10 @@ const (
 	// until initialHeartbeatCount answers have measured the round trip.
 	probeInterval         = 250 * time.Millisecond
 	initialHeartbeatCount = 3
-	// activeDuration is how long after its last result a stream also uses probeInterval. A
-	// replica that may freeze answers under its lease only if the stream had a recent message.
+	// activeDuration is how long after its last result a stream uses activeInterval. With a replica that may freeze
+	// it uses probeInterval, because that one answers under its lease only if the stream had a recent message.
 	activeDuration = time.Minute
+	activeInterval = 500 * time.Millisecond
 	// standbyInterval keeps such a replica able to take over the checks of the other streams under its lease.
 	standbyInterval = 400 * time.Millisecond
 	// streamResetDelay is how long past CheckTimeout a message may stay unanswered before it is
@@ -36,9 +37,13 @@ func (s *checkStream) getOverdueDelay() time.Duration {
 }
 
 func (s *checkStream) getNextHeartbeatTime() time.Duration {
-	isActive := len(s.messages) > 0 || s.lastResultAt != 0 && s.lastSentAt-s.lastResultAt < activeDuration
-	if isActive || s.replica.isRefusing() || s.answeredHeartbeatCount < initialHeartbeatCount {
+	isActive := s.lastResultAt != 0 && s.lastSentAt-s.lastResultAt < activeDuration
+	isProbing := len(s.messages) > 0 || s.replica.isRefusing() || s.answeredHeartbeatCount < initialHeartbeatCount
+	if isProbing || isActive && s.needsCallerClock {
 		return s.lastSentAt + probeInterval
+	}
+	if isActive {
+		return s.lastSentAt + activeInterval
 	}
 	if s.needsCallerClock && s.replica.client.router.hasResultAfter(s.lastSentAt-activeDuration) {
 		return s.lastSentAt + standbyInterval

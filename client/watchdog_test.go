@@ -25,3 +25,13 @@ func TestHeartbeatIntervalOfAStandby(t *testing.T) {
 		testutil.RequireEqual(t, name+": interval", standby.getNextHeartbeatTime()-now, test.expected)
 	}
 }
+
+func TestHeartbeatIntervalAfterACheck(t *testing.T) {
+	const now = time.Hour
+	for needsCallerClock, expected := range map[bool]time.Duration{true: probeInterval, false: activeInterval} {
+		_, local, _ := newTestFailover(leaseCheckHedging, false)
+		stream := checkStream{replica: local, lastSentAt: now, lastResultAt: now, answeredHeartbeatCount: initialHeartbeatCount}
+		stream.needsCallerClock = needsCallerClock
+		testutil.RequireEqual(t, "interval", stream.getNextHeartbeatTime()-now, expected)
+	}
+}
