@@ -3,10 +3,10 @@ package protocol
 import (
 	"math"
 
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol/clock"
-	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/index"
 	"polaris.example/grantd/internal/wire"
 )
@@ -74,8 +74,11 @@ func (s *SharedView) GetReadiness(now clock.Reading) *apierror.Error {
 	return view.getLeaseReadiness(now)
 }
 
-// credentialPolicy refuses only a credential that is outside its validity.
-var credentialPolicy access.Policy
+// isWithinValidity is the part of authentication that CallerRights cannot cache.
+func isWithinValidity(caller *wire.Caller, interval model.Interval) bool {
+	notBefore, notAfter := model.Time(caller.GetNotBeforeUnixNanos()), model.Time(caller.GetNotAfterUnixNanos())
+	return model.EvaluateValidity(notBefore, notAfter, interval) == pb.Reason_ALLOWED
+}
 
 // TryChecks decides the checks of batch that a lease lets it answer at once, and returns their number.
 // Only a Checker can decide the others. checkIndex must be that of the View.
@@ -89,7 +92,7 @@ func (s *SharedView) TryChecks(
 		return 0
 	}
 	before := view.getProof(batch, readClocks())
-	if !before.byLease || before.failure != nil || credentialPolicy.Authenticate(batch.Caller, before.interval) != nil {
+	if !before.byLease || before.failure != nil || !isWithinValidity(batch.Caller, before.interval) {
 		return 0
 	}
 	evaluateChecks(view, batch, before, rights.CanCheckAnySubject)

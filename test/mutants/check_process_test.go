@@ -37,7 +37,7 @@ var checkProcessMutants = []mutant{
 	},
 	{
 		name:            "check process that accepts an expired credential",
-		edits:           []edit{{sharedViewFile, " || credentialPolicy.Authenticate(batch.Caller, before.interval) != nil", ""}},
+		edits:           []edit{{sharedViewFile, " || !isWithinValidity(batch.Caller, before.interval)", ""}},
 		scenario:        "TestCheckProcessRefusesAnExpiredCredential",
 		expectedFailure: "the check process answered: true",
 	},
