@@ -27,9 +27,13 @@ const (
 	CauseUncertain Cause = "validity_uncertain"
 	// CauseClock: the agent's timebases disagree, or have both stopped.
 	CauseClock Cause = "clock_fault"
-	// CauseExpensive: the check exceeds its budget of work, and would delay the checks behind it.
+	// CauseExpensive: the check or its call exceeds its budget of work, and would delay the checks behind it.
 	CauseExpensive Cause = "expensive"
 )
+
+// maxCallStepCount is the work of one call after which its remaining queries are forwarded. One
+// expensive query takes two slices, first in its batch and then alone, and so forwards no other.
+const maxCallStepCount = 3 * index.StepsPerSlice
 
 // Proof is what the answers of one call have in common.
 type Proof struct {
@@ -75,7 +79,8 @@ func (m *Mirror) DecideQueries(queries []model.Query, decisions []model.Decision
 	current := m.view.Load()
 	sharedCause := current.cause
 	if sharedCause == CauseNone {
-		current.index.DecideWithinBudget(queries, current.horizon, current.proof.Interval, decisions, &index.Budget{})
+		budget := index.Budget{MaxStepCount: maxCallStepCount}
+		current.index.DecideWithinBudget(queries, current.horizon, current.proof.Interval, decisions, &budget)
 		sharedCause = current.verifySublease(m.readClocks())
 	}
 	for position := range queries {

@@ -13,6 +13,7 @@ import (
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/replica/hostclock"
 	"polaris.example/grantd/internal/state/feed"
+	"polaris.example/grantd/internal/state/index"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
@@ -39,6 +40,10 @@ func newMirror(t testing.TB, grantCount int, readClocks func() clock.Reading) *M
 			Actions: []string{query.Action}, ExpiresAt: model.Time(time.Hour),
 		})
 	}
+	return loadMirror(t, changes, readClocks)
+}
+
+func loadMirror(t testing.TB, changes changeList, readClocks func() clock.Reading) *Mirror {
 	m := New(feed.Scope{model.NewPattern("storage/**")}, readClocks)
 	snapshot := &wire.FeedUpdate{StartsSnapshot: true, Changes: changes, Cursor: &wire.FeedCursor{Index: snapshotIndex}}
 	testutil.RequireNoError(t, m.HandleUpdate(snapshot))
@@ -78,6 +83,32 @@ func TestMirrorUsesOnlyASubleaseThatItCanTrust(t *testing.T) {
 		testutil.RequireEqual(t, name+": HandleUpdate fails", m.HandleUpdate(update) != nil, test.expected == CauseNoSnapshot)
 		_, cause := decideQuery(m, newQuery(0))
 		testutil.RequireEqual(t, name+": cause", cause, test.expected)
+	}
+}
+
+func TestQueriesOfOneCallShareABudget(t *testing.T) {
+	const groupCount, expensiveCount = 2 * index.StepsPerSlice, 8
+	expensive := model.Query{Subject: "user:wide", Action: "read", Resource: "storage/wiki"}
+	var changes changeList
+	recorder := feed.NewRecorder(&changes)
+	for number := range groupCount {
+		name := strconv.Itoa(number)
+		for position, record := range []model.Record{
+			{Subject: expensive.Subject, MemberOf: "team" + name},
+			{Subject: model.GetGroupKey("holder" + name), Resource: expensive.Resource, Actions: []string{expensive.Action}},
+		} {
+			record.ID, record.ExpiresAt = model.NewID(uint64(1+number), position, [16]byte{}), model.Time(time.Hour)
+			recorder.Add(record)
+		}
+	}
+	m := loadMirror(t, changes, func() clock.Reading { return clock.Reading{} })
+	testutil.RequireNoError(t, m.HandleUpdate(newUpdate(m, time.Second)))
+
+	for count, expected := range map[int]Cause{1: CauseNone, expensiveCount: CauseExpensive} {
+		queries := append(slices.Repeat([]model.Query{expensive}, count), newQuery(0))
+		causes := make([]Cause, len(queries))
+		m.DecideQueries(queries, make([]model.Decision, len(queries)), causes)
+		testutil.RequireEqual(t, "cause of a cheap query after "+strconv.Itoa(count)+" expensive ones", causes[count], expected)
 	}
 }
 
