@@ -41,12 +41,14 @@ type CheckBatch struct {
 	Checks []Check
 	// Yield, if set, lets TryChecks decide expensive checks, as index.Budget describes.
 	Yield func() (shouldContinue bool)
-	// HasExceededBudget is set by whoever first sets Yield, and stays set.
+	// HasExceededBudget is set before the first attempt with Yield, and stays set.
 	HasExceededBudget bool
 	// WaitDeadline ends the waits of the batch. Whoever waits sets it the first time.
 	WaitDeadline time.Time
 
 	arrival arrival
+	// hasNeededRound is set once no lease has covered a check.
+	hasNeededRound bool
 	// Wait is what the undecided checks wait for.
 	Wait Wait
 }
@@ -184,7 +186,8 @@ func (c *Checker) TryChecks(batch *CheckBatch) bool {
 		return batch.Fail(after.failure)
 	}
 	confirmedCount, isDone := confirmChecks(view, batch, after)
-	if after.byRound {
+	// An expensive check outlasts rounds that it has not needed.
+	if after.byRound && (batch.Yield == nil || batch.hasNeededRound) {
 		c.checkCounts.quorum.Add(confirmedCount)
 	} else {
 		c.checkCounts.lease.Add(confirmedCount)
@@ -203,6 +206,7 @@ func evaluateChecks(view *View, batch *CheckBatch, before proof, anySubject bool
 		case check.Decided:
 		case !before.coversCheck(check):
 			batch.Wait.round = batch.arrival.firstRound
+			batch.hasNeededRound = true
 		case !anySubject && check.Query.Subject != batch.Caller.Subject:
 			check.Decided, check.Err = true, errForeignSubject
 		case check.readIndex != 0 && view.releasedIndex >= max(check.readIndex, view.loadedIndex):

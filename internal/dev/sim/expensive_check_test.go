@@ -79,6 +79,9 @@ func TestExpensiveCheckOutlastsItsLease(t *testing.T) {
 			if check := batch.Checks[0]; !check.Decided || check.Decision.Reason != test.expected || (check.Err != nil) != test.isIsolated {
 				t.Errorf("the expensive check gave %+v, expected %s", check, test.expected)
 			}
+			if count := m.getStatus().QuorumCheckCount; count != 0 {
+				t.Errorf("quorum_check_count is %d, expected 0 for a check that began under a lease", count)
+			}
 		})
 	}
 }
