@@ -86,10 +86,11 @@ func TestExpensiveChecks(t *testing.T) {
 			}
 
 			f.requireReasonEverywhere(agents, pb.Reason_NO_GRANT)
-			f.requireOnlyExpensiveChecksAreDeferred()
+			f.requireOnlyExpensiveChecksAreDeferred(pb.Consistency_CONSISTENCY_UNSPECIFIED)
+			f.requireOnlyExpensiveChecksAreDeferred(pb.Consistency_CONSISTENCY_QUORUM)
 			grant := f.admin.RequireWrite(newGroupGrantRequest(lastSearchedTeam, time.Hour)).GetGrant()
 			f.requireReasonEverywhere(agents, pb.Reason_ALLOWED)
-			f.requireOnlyExpensiveChecksAreDeferred()
+			f.requireOnlyExpensiveChecksAreDeferred(pb.Consistency_CONSISTENCY_UNSPECIFIED)
 			f.admin.RequireWrite(&pb.RevokeRequest{GrantId: grant.GetGrantId()})
 			f.requireReasonEverywhere(agents, pb.Reason_REVOKED)
 			f.requireExpiryDuringQueuedChecks()
@@ -128,7 +129,7 @@ func (f expensiveFixture) requireReasonEverywhere(agents []*harness.Agent, expec
 }
 
 // requireOnlyExpensiveChecksAreDeferred reads expensive_ids, for which the SDK sends no hedge, from a direct stream.
-func (f expensiveFixture) requireOnlyExpensiveChecksAreDeferred() {
+func (f expensiveFixture) requireOnlyExpensiveChecksAreDeferred(consistency pb.Consistency) {
 	const checkCount, expensiveID = 40, 3
 	node, err := f.cluster.FindNode("c1")
 	harness.RequireNoError(f, err)
@@ -142,28 +143,26 @@ func (f expensiveFixture) requireOnlyExpensiveChecksAreDeferred() {
 	harness.RequireNoError(f, stream.SendMessage(nil))
 	checks := slices.Repeat([]*pb.CheckRequest{harness.NewCheckRequest(f)}, checkCount)
 	checks[expensiveID-1] = newExpensiveRequest()
+	for _, check := range checks {
+		check.Consistency = consistency
+	}
 
-	// A check that first waits for a lease or for its caller's rights is not reported.
-	var expensiveIDs []uint64
-	testutil.WaitUntil(f, harness.Timeout, "a check is reported as expensive", func() bool {
-		message, err := (&pb.CheckStreamRequest{FirstId: 1, CallerNanos: int64(time.Since(start)), Checks: checks}).MarshalVT()
-		harness.RequireNoError(f, errors.Join(err, stream.SendMessage(message)))
-		var answeredIDs []uint64
-		for len(answeredIDs) < checkCount {
-			var response pb.CheckStreamResponse
-			message, err := stream.ReceiveMessage(1 << 20)
-			harness.RequireNoError(f, errors.Join(err, response.UnmarshalVT(message)))
-			expensiveIDs = append(expensiveIDs, response.GetExpensiveIds()...)
-			for _, result := range response.GetResults() {
-				answeredIDs = append(answeredIDs, result.GetId())
-				testutil.RequireEqual(f, "a cheap check is allowed", result.GetId() != expensiveID && result.GetReason() == pb.Reason_ALLOWED, false)
-			}
+	message, err := (&pb.CheckStreamRequest{FirstId: 1, CallerNanos: int64(time.Since(start)), Checks: checks}).MarshalVT()
+	harness.RequireNoError(f, errors.Join(err, stream.SendMessage(message)))
+	var answeredIDs, expensiveIDs []uint64
+	for len(answeredIDs) < checkCount {
+		var response pb.CheckStreamResponse
+		message, err := stream.ReceiveMessage(1 << 20)
+		harness.RequireNoError(f, errors.Join(err, response.UnmarshalVT(message)))
+		expensiveIDs = append(expensiveIDs, response.GetExpensiveIds()...)
+		for _, result := range response.GetResults() {
+			answeredIDs = append(answeredIDs, result.GetId())
+			testutil.RequireEqual(f, "a cheap check is allowed", result.GetId() != expensiveID && result.GetReason() == pb.Reason_ALLOWED, false)
 		}
-		for position, id := range slices.Sorted(slices.Values(answeredIDs)) {
-			testutil.RequireEqual(f, "answered ID", id, uint64(position+1))
-		}
-		return len(expensiveIDs) > 0
-	})
+	}
+	for position, id := range slices.Sorted(slices.Values(answeredIDs)) {
+		testutil.RequireEqual(f, "answered ID", id, uint64(position+1))
+	}
 	if !slices.Equal(expensiveIDs, []uint64{expensiveID}) {
 		f.Errorf("expensive_ids is %v, expected only %d", expensiveIDs, expensiveID)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strings"
 
 	"polaris.example/grantd/internal/model/apierror"
@@ -27,6 +28,8 @@ type pendingBatch struct {
 	batch    protocol.CheckBatch
 	// onDecided runs on the owner's thread.
 	onDecided func(checks []protocol.Check)
+	// onExpensive, unless nil, runs there at most once before it, with all checks. Then onDecided gets only those that were undecided.
+	onExpensive func(checks []protocol.Check)
 }
 
 // StartChecks decides the checks of batch that need neither a wait nor much work. It never blocks, and
@@ -38,6 +41,15 @@ func (p *Pipeline) StartChecks(batch *protocol.CheckBatch) (isDone bool) {
 // ContinueChecks copies the undecided checks of batch, and later passes them, decided and recorded, to onDecided on
 // the owner's thread. If the caller has no memory left for them, it returns an error instead. It never blocks.
 func (p *Pipeline) ContinueChecks(owner Owner, batch *protocol.CheckBatch, onDecided func([]protocol.Check)) *apierror.Error {
+	pending, err := p.newPendingBatch(owner, batch)
+	if err == nil {
+		pending.onDecided = onDecided
+		pending.startWait()
+	}
+	return err
+}
+
+func (p *Pipeline) newPendingBatch(owner Owner, batch *protocol.CheckBatch) (*pendingBatch, *apierror.Error) {
 	undecidedCount, textBytes := 0, 0
 	for index := range batch.Checks {
 		if check := &batch.Checks[index]; !check.Decided {
@@ -48,13 +60,12 @@ func (p *Pipeline) ContinueChecks(owner Owner, batch *protocol.CheckBatch, onDec
 	request, err := p.Admission.StartRequest(batch.Caller.GetSubject(), admission.Check)
 	if err = cmp.Or(err, request.AddMemory(undecidedCount*checkBytes+textBytes)); err != nil {
 		request.Finish()
-		return err
+		return nil, err
 	}
 	// Copying the batch keeps the progress that TryChecks stored in it.
-	pending := &pendingBatch{pipeline: p, owner: owner, request: request, batch: *batch, onDecided: onDecided}
+	pending := &pendingBatch{pipeline: p, owner: owner, request: request, batch: *batch}
 	pending.batch.Checks = copyUndecidedChecks(batch.Checks, undecidedCount, textBytes)
-	pending.startWait()
-	return nil
+	return pending, nil
 }
 
 func copyUndecidedChecks(checks []protocol.Check, undecidedCount, textBytes int) []protocol.Check {
@@ -77,6 +88,17 @@ func copyUndecidedChecks(checks []protocol.Check, undecidedCount, textBytes int)
 
 func (b *pendingBatch) startWait() {
 	ctx := b.owner.GetContext()
+	if b.onExpensive != nil && b.batch.Wait.IsExpensive() && b.batch.CountUndecided() > 1 {
+		go func() {
+			b.pipeline.tryEachCheck(ctx, &b.request, &b.batch)
+			b.owner.Post(b.reportExpensiveChecks)
+		}()
+		return
+	}
+	if b.onExpensive != nil && (b.batch.Wait.IsExpensive() || b.batch.HasExceededBudget) {
+		b.reportExpensiveChecks()
+		return
+	}
 	if !b.batch.Wait.IsExpensive() {
 		b.pipeline.Backend.WaitForChecks(ctx, &b.batch, func() { b.owner.Post(b.retryChecks) })
 		return
@@ -85,6 +107,19 @@ func (b *pendingBatch) startWait() {
 		b.pipeline.finishChecks(ctx, &b.request, &b.batch)
 		b.owner.Post(b.retryChecks)
 	}()
+}
+
+// reportExpensiveChecks hands over the decided checks, and continues with the others.
+func (b *pendingBatch) reportExpensiveChecks() {
+	if b.batch.CountUndecided() == 0 {
+		b.retryChecks()
+		return
+	}
+	checks := b.batch.Checks
+	b.batch.Checks = slices.DeleteFunc(slices.Clone(checks), func(check protocol.Check) bool { return check.Decided })
+	b.onExpensive(checks)
+	b.onExpensive = nil
+	b.startWait()
 }
 
 func (b *pendingBatch) retryChecks() {

@@ -87,6 +87,7 @@ func (p *Pipeline) DecideChecks(
 }
 
 // DecideForwardedChecks decides the checks that a check process has received. That process records them.
+// Unless batch.HasExceededBudget, it leaves the expensive ones undecided, so that the others are not answered with them.
 func (p *Pipeline) DecideForwardedChecks(ctx context.Context, batch *protocol.CheckBatch) {
 	request, err := p.Admission.StartRequest(batch.Caller.GetSubject(), admission.Check)
 	defer request.Finish()
@@ -94,12 +95,14 @@ func (p *Pipeline) DecideForwardedChecks(ctx context.Context, batch *protocol.Ch
 		batch.Fail(errShedCheck)
 		return
 	}
-	tryChecks := p.tryChecks
 	if batch.HasExceededBudget {
-		tryChecks = p.tryExpensiveChecks
+		if !p.tryExpensiveChecks(ctx, &request, batch) {
+			p.finishChecks(ctx, &request, batch)
+		}
+		return
 	}
-	if !tryChecks(ctx, &request, batch) {
-		p.finishChecks(ctx, &request, batch)
+	if !p.tryChecks(ctx, &request, batch) && !p.waitUntilExpensive(ctx, &request, batch) {
+		p.tryEachCheck(ctx, &request, batch)
 	}
 }
 
@@ -140,16 +143,41 @@ func (p *Pipeline) tryChecks(ctx context.Context, request *admission.Request, ba
 // finishChecks decides the checks that tryChecks left. It holds no processor while it waits, or when it returns.
 func (p *Pipeline) finishChecks(ctx context.Context, request *admission.Request, batch *protocol.CheckBatch) {
 	defer request.EndStep()
-	resumed := make(chan struct{}, 1)
 	for isDone := false; !isDone; {
-		if batch.Wait.IsExpensive() {
-			isDone = p.tryExpensiveChecks(ctx, request, batch)
-			continue
-		}
+		isDone = p.waitUntilExpensive(ctx, request, batch) || p.tryExpensiveChecks(ctx, request, batch)
+	}
+}
+
+// waitUntilExpensive alternates waits and attempts until a check exceeds its budget, or all are decided.
+func (p *Pipeline) waitUntilExpensive(ctx context.Context, request *admission.Request, batch *protocol.CheckBatch) (isDone bool) {
+	resumed := make(chan struct{}, 1)
+	for !isDone && !batch.Wait.IsExpensive() {
 		request.EndStep()
 		p.Backend.WaitForChecks(ctx, batch, func() { resumed <- struct{}{} })
 		<-resumed
 		isDone = p.tryChecks(ctx, request, batch)
+	}
+	return isDone
+}
+
+// tryEachCheck decides the cheap checks of a batch that has exceeded its budget, by giving each a budget of its own.
+func (p *Pipeline) tryEachCheck(ctx context.Context, request *admission.Request, batch *protocol.CheckBatch) {
+	// The checks of a larger batch are answered together anyway.
+	if batch.CountUndecided() == 1 || len(batch.Checks) > SliceCheckCount {
+		return
+	}
+	defer request.EndStep()
+	for position := range batch.Checks {
+		if batch.Checks[position].Decided {
+			continue
+		}
+		if err := request.StartStep(ctx); err != nil {
+			batch.Fail(err)
+			return
+		}
+		single := *batch
+		single.Checks = batch.Checks[position : position+1]
+		p.Backend.TryChecks(&single)
 	}
 }
 

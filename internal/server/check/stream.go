@@ -124,10 +124,7 @@ func (s *Stream) AnswerSlice(rest []byte) []byte {
 	if !isDone {
 		s.deferUndecidedChecks(buffers)
 	}
-	if len(batch.Checks) > 0 {
-		s.pipeline.RecordChecks(batch)
-		s.sendResults(buffers.ids, batch.Checks)
-	}
+	s.answerChecks(buffers)
 	if s.remainingCount > 0 {
 		return rest
 	}
@@ -159,30 +156,47 @@ func (s *Stream) startSlice(batch *protocol.CheckBatch, message []byte) (rest []
 
 // deferUndecidedChecks makes them a pending batch, or sheds them. Either way, the checks that remain in buffers are decided.
 func (s *Stream) deferUndecidedChecks(buffers *sliceBuffers) {
-	checks, ids := buffers.batch.Checks, buffers.ids
-	var pendingIDs []uint64
-	if s.pipeline.ContinueChecks(s.owner, &buffers.batch, func(decided []protocol.Check) {
-		s.pendingCount--
-		s.sendResults(pendingIDs, decided)
-	}) != nil {
+	pending, err := s.pipeline.newPendingBatch(s.owner, &buffers.batch)
+	if err != nil {
 		buffers.batch.Fail(errShedCheck)
 		return
 	}
 	s.pendingCount++
-	decidedCount := 0
+	pendingIDs := buffers.removeUndecidedChecks()
+	pending.onExpensive = func(checks []protocol.Check) {
+		cheap := sliceBuffers{batch: protocol.CheckBatch{Caller: pending.batch.Caller, Checks: checks}, ids: pendingIDs}
+		pendingIDs = cheap.removeUndecidedChecks()
+		s.owner.SendMessage(codec.AppendExpensiveIDs(nil, pendingIDs))
+		s.answerChecks(&cheap)
+	}
+	pending.onDecided = func(decided []protocol.Check) {
+		s.pendingCount--
+		s.sendResults(pendingIDs, decided)
+	}
+	pending.startWait()
+}
+
+func (b *sliceBuffers) removeUndecidedChecks() (removedIDs []uint64) {
+	checks, decidedCount := b.batch.Checks, 0
 	for index := range checks {
 		if checks[index].Decided {
-			checks[decidedCount], ids[decidedCount] = checks[index], ids[index]
+			checks[decidedCount], b.ids[decidedCount] = checks[index], b.ids[index]
 			decidedCount++
 		} else {
-			pendingIDs = append(pendingIDs, ids[index])
+			removedIDs = append(removedIDs, b.ids[index])
 		}
 	}
-	if buffers.batch.Wait.IsExpensive() {
-		s.owner.SendMessage(codec.AppendExpensiveIDs(nil, pendingIDs))
-	}
 	clear(checks[decidedCount:])
-	buffers.batch.Checks, buffers.ids = checks[:decidedCount], ids[:decidedCount]
+	b.batch.Checks, b.ids = checks[:decidedCount], b.ids[:decidedCount]
+	return removedIDs
+}
+
+// answerChecks records and sends the checks in decided, if there are any.
+func (s *Stream) answerChecks(decided *sliceBuffers) {
+	if len(decided.ids) > 0 {
+		s.pipeline.RecordChecks(&decided.batch)
+		s.sendResults(decided.ids, decided.batch.Checks)
+	}
 }
 
 // sendResults sends checks in at least one message.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/rpc"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"polaris.example/grantd/internal/base/sharedmemory"
@@ -20,11 +21,12 @@ var errNoCalls = apierror.New(apierror.FailedPrecondition, "the check process se
 
 // Backend is the server.CheckBackend of a check process.
 type Backend struct {
-	page       *page
-	hostClock  *hostclock.Clock
-	generation *hostclock.GenerationGuard
-	host       *rpc.Client
-	rights     rightsCache
+	page          *page
+	hostClock     *hostclock.Clock
+	generation    *hostclock.GenerationGuard
+	host          *rpc.Client
+	rights        rightsCache
+	lastRequestID atomic.Uint64
 
 	// indexMutex keeps the index mapped while it is read.
 	indexMutex sync.RWMutex
@@ -57,7 +59,7 @@ func (b *Backend) readClocks(state *replicaState) clock.Reading {
 
 // TryChecks implements check.Backend.
 func (b *Backend) TryChecks(batch *protocol.CheckBatch) bool {
-	if batch.Yield != nil {
+	if batch.HasExceededBudget {
 		// An expensive check is forwarded, so that it competes with no loop for this process.
 		batch.Wait = protocol.Wait{}
 		return false
@@ -77,10 +79,10 @@ func (b *Backend) TryChecks(batch *protocol.CheckBatch) bool {
 }
 
 // WaitForChecks forwards the undecided checks. The replica limits their wait.
-func (b *Backend) WaitForChecks(_ context.Context, batch *protocol.CheckBatch, resume func()) {
+func (b *Backend) WaitForChecks(ctx context.Context, batch *protocol.CheckBatch, resume func()) {
 	go func() {
 		defer resume()
-		if response, err := b.callHost(newForwardRequest(batch)); err != nil {
+		if response, err := b.callHost(ctx, newForwardRequest(batch)); err != nil {
 			batch.Fail(apierror.New(apierror.Recovering, "the check process cannot reach its replica: %v", err))
 		} else {
 			storeResults(batch, response.Results)
@@ -88,9 +90,10 @@ func (b *Backend) WaitForChecks(_ context.Context, batch *protocol.CheckBatch, r
 	}()
 }
 
-func (b *Backend) callHost(request *ForwardRequest) (*ForwardResponse, error) {
-	response := &ForwardResponse{}
-	if err := b.host.Call(serviceName+".DecideChecks", request, response); err != nil {
+func (b *Backend) callHost(ctx context.Context, request *ForwardRequest) (*ForwardResponse, error) {
+	request.ID = b.lastRequestID.Add(1)
+	response, err := forwardRequest(ctx, b.host, request)
+	if err != nil {
 		return nil, err
 	}
 	b.rights.storeRights(request.Caller, response.Rights)
@@ -125,7 +128,7 @@ func (b *Backend) IsCredentialValid(caller *wire.Caller, margin time.Duration) b
 	if rights := b.rights.findRights(caller); rights.Generation != 0 && rights.Generation == state.view.GetAccessGeneration() {
 		return true
 	}
-	response, err := b.callHost(&ForwardRequest{Caller: caller})
+	response, err := b.callHost(context.Background(), &ForwardRequest{Caller: caller})
 	return err == nil && !response.IsCredentialRevoked
 }
 

@@ -68,7 +68,7 @@ func (h *Host) runChild(ctx context.Context, options RunOptions) error {
 	lifetime, endLifetime := context.WithCancel(context.Background())
 	defer endLifetime()
 	server := rpc.NewServer()
-	if err := server.RegisterName(serviceName, hostService{lifetime, h, options.Checks}); err != nil {
+	if err := server.RegisterName(serviceName, hostService{lifetime, h, options.Checks, &runningRequests{}}); err != nil {
 		return err
 	}
 	command := options.NewCommand()

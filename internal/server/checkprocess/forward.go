@@ -1,6 +1,7 @@
 package checkprocess
 
 import (
+	"time"
 	"unsafe"
 
 	"polaris.example/grantd/internal/model"
@@ -12,10 +13,14 @@ import (
 
 // ForwardRequest holds the checks of one caller that the child could not decide. It may hold none.
 type ForwardRequest struct {
-	Caller *wire.Caller
-	Stamp  rawValue[clock.Stamp]
-	Checks []forwardedCheck
-	// HasExceededBudget spares the replica an attempt that no scheduler limits.
+	// ID is unique among the requests of one child.
+	ID uint64
+	// Timeout, unless 0, is the time until the deadline of the client's call.
+	Timeout time.Duration
+	Caller  *wire.Caller
+	Stamp   rawValue[clock.Stamp]
+	Checks  []forwardedCheck
+	// HasExceededBudget marks checks that are known to be expensive. Without it, the replica returns expensive ones undecided.
 	HasExceededBudget bool
 }
 
@@ -33,6 +38,7 @@ type ForwardResponse struct {
 }
 
 type forwardedResult struct {
+	Decided  bool
 	Decision rawValue[model.Decision]
 	Index    uint64
 	Interval model.Interval
@@ -59,17 +65,22 @@ func (r *ForwardRequest) newBatch() *protocol.CheckBatch {
 
 func listResults(batch *protocol.CheckBatch) (results []forwardedResult) {
 	for _, check := range batch.Checks {
-		results = append(results, forwardedResult{rawValue[model.Decision]{check.Decision}, check.Index, check.Interval, check.Err})
+		decision := rawValue[model.Decision]{check.Decision}
+		results = append(results, forwardedResult{check.Decided, decision, check.Index, check.Interval, check.Err})
 	}
 	return results
 }
 
-// storeResults decides the checks of batch that newForwardRequest has taken.
+// storeResults updates the checks of batch that newForwardRequest has taken. Those that stay undecided are expensive.
 func storeResults(batch *protocol.CheckBatch, results []forwardedResult) {
 	for position := range batch.Checks {
 		if check := &batch.Checks[position]; !check.Decided {
 			result := results[0]
 			results = results[1:]
+			if !result.Decided {
+				batch.HasExceededBudget = true
+				continue
+			}
 			*check = protocol.Check{
 				Query: check.Query, Decided: true, Decision: result.Decision.value, Index: result.Index, Interval: result.Interval, Err: result.Err,
 			}

@@ -115,15 +115,18 @@ func (h *Host) GetLeaseCheckCount() uint64 { return h.page.leaseCheckCount.Load(
 
 // hostService answers the calls of one child.
 type hostService struct {
-	ctx    context.Context
-	host   *Host
-	checks *check.Pipeline
+	ctx      context.Context
+	host     *Host
+	checks   *check.Pipeline
+	requests *runningRequests
 }
 
 // DecideChecks leaves it to the child to count and to log them.
 func (s hostService) DecideChecks(request *ForwardRequest, response *ForwardResponse) error {
+	ctx, finish := s.requests.startRequest(s.ctx, request)
+	defer finish()
 	batch := request.newBatch()
-	s.checks.DecideForwardedChecks(s.ctx, batch)
+	s.checks.DecideForwardedChecks(ctx, batch)
 	view := s.host.view.Load()
 	*response = ForwardResponse{
 		Results:             listResults(batch),
