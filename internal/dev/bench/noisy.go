@@ -32,7 +32,8 @@ type NoisyResult struct {
 	LeaseShare  float64      `json:"lease_share"`
 	// NeighborReads are those of a third caller at the noisy caller's replica: explanations, or snapshots beside agents.
 	NeighborReads Latency `json:"neighbor_reads"`
-	// RSSGrowth is relative to the start of the scenario.
+	// InitialRSS is that of the largest replica, and so shows what the scenario before has retained. RSSGrowth is relative to the start.
+	InitialRSS    float64 `json:"initial_rss_mib"`
 	RSSGrowth     float64 `json:"rss_growth_mib"`
 	ElectionCount uint64  `json:"election_count"`
 }
@@ -97,6 +98,7 @@ func measureScenario(ctx context.Context, driver *Driver, task noisyTask, neighb
 	initialRSS := map[string]float64{}
 	for _, sample := range driver.target.SampleServers(ctx) {
 		initialRSS[sample.Site] = max(initialRSS[sample.Site], computeRatio(sample.ResidentBytes, mebibyte))
+		row.InitialRSS = max(row.InitialRSS, initialRSS[sample.Site])
 	}
 	runContext, stopRun := context.WithCancel(ctx)
 	runErrors, start := make(chan error, 1), time.Now()
@@ -149,11 +151,11 @@ func (r *NoisyResult) addPhase(phase *Measurement, initialRSS map[string]float64
 func (r *Result) writeNoisy(w io.Writer) {
 	if len(r.Noisy) > 0 {
 		fmt.Fprintln(w, "\nSCENARIO\tSECONDS\tFAILED CHECKS\tWRITES\tCHECK P99 MS\tGRANT\tREVOKE\tREAD\tLATENESS\t"+
-			"LEASE PATH\tELECTIONS\tRSS +MIB\tNOISY CALLS")
+			"LEASE PATH\tELECTIONS\tRSS MIB\tGROWTH\tNOISY CALLS")
 	}
 	for _, n := range r.Noisy {
-		fmt.Fprintf(w, "%s\t%.1f\t%d\t%d\t%.1f\t%.0f\t%.0f\t%.1f\t%.1f\t%.2f%%\t%d\t%.0f\t%s\n", n.Scenario, n.DurationSeconds,
+		fmt.Fprintf(w, "%s\t%.1f\t%d\t%d\t%.1f\t%.0f\t%.0f\t%.1f\t%.1f\t%.2f%%\t%d\t%.0f\t%.0f\t%s\n", n.Scenario, n.DurationSeconds,
 			n.FailedCheckCount, n.FailedWriteCount, n.CheckP99, n.GrantP99, n.RevokeP99, n.NeighborReads.P99, n.LatenessP99,
-			100*n.LeaseShare, n.ElectionCount, n.RSSGrowth, strings.TrimPrefix(fmt.Sprint(n.Outcomes), "map"))
+			100*n.LeaseShare, n.ElectionCount, n.InitialRSS, n.RSSGrowth, strings.TrimPrefix(fmt.Sprint(n.Outcomes), "map"))
 	}
 }
