@@ -25,7 +25,7 @@ func GetReclaimTime(floor Time) Time { return floor.Add(-RetryWindow - reclaimDe
 type Query struct{ Subject, Action, Resource string }
 
 // QueryGroupSize is the number of queries whose cache misses the check index overlaps.
-const QueryGroupSize = 16
+const QueryGroupSize = 32
 
 // Record is what the index needs to know about a grant or a membership.
 type Record struct {

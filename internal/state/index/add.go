@@ -57,10 +57,10 @@ func (x *Index) AddBatch(batch *Batch, admitNext func()) {
 // acquireNames sets the subject and the actions of each grant.
 func acquireNames(x *Index, group []addition) {
 	for position := range group {
-		x.names.prefetchBucket(group[position].subject.hash)
+		x.names.prefetchBucket(nil, group[position].subject.hash)
 	}
 	for position := range group {
-		x.names.prefetchEntry(group[position].subject.hash)
+		x.names.prefetchEntry(nil, group[position].subject.hash)
 	}
 	for position := range group {
 		added := &group[position]
@@ -76,9 +76,9 @@ func acquireNames(x *Index, group []addition) {
 
 func prefetchIDBuckets(x *Index, group []addition) {
 	for position := range group {
-		x.grants.entries.prefetchBucket(group[position].idHash)
+		x.grants.entries.prefetchBucket(nil, group[position].idHash)
 		if parent := group[position].parent; !parent.IsZero() {
-			x.grants.entries.prefetchBucket(x.hasher.hashSequence(parent.GetSequence()))
+			x.grants.entries.prefetchBucket(nil, x.hasher.hashSequence(parent.GetSequence()))
 		}
 	}
 }
@@ -88,7 +88,7 @@ func insertIDs(x *Index, group []addition) {
 	prefetchIDBuckets(x, group)
 	for position := range group {
 		if parent := group[position].parent; !parent.IsZero() {
-			x.grants.entries.prefetchEntry(x.hasher.hashSequence(parent.GetSequence()))
+			x.grants.entries.prefetchEntry(nil, x.hasher.hashSequence(parent.GetSequence()))
 		}
 	}
 	storedCount := 0
@@ -129,7 +129,7 @@ func linkDependencies(x *Index, grant *storedGrant, added *addition) bool {
 func prefetchChainBuckets(x *Index, group []addition) {
 	for position := range group {
 		for _, action := range group[position].actions {
-			x.chains.prefetchBucket(action.chainHash)
+			x.chains.prefetchBucket(nil, action.chainHash)
 		}
 	}
 }
@@ -139,7 +139,7 @@ func appendLinks(x *Index, group []addition) {
 	prefetchChainBuckets(x, group)
 	for position := range group {
 		for _, action := range group[position].actions {
-			x.chains.prefetchEntry(action.chainHash)
+			x.chains.prefetchEntry(nil, action.chainHash)
 		}
 	}
 	for position := range group {

@@ -155,4 +155,6 @@ func (a *arena) recycleBlocks(readers *epochs, minCount int) {
 }
 
 // prefetchBlock prefetches size bytes, at most 128, from ref on.
-func (a *arena) prefetchBlock(ref reference, size uintptr) { prefetchRange(a.getAddress(ref), size) }
+func (a *arena) prefetchBlock(queue *prefetchQueue, ref reference, size uintptr) {
+	queue.addRange(a.getAddress(ref), size)
+}

@@ -30,7 +30,7 @@ func (r *reader) decideQuery(query *model.Query, path *[]model.ID, decision *mod
 	var p probe
 	p.Query = *query
 	r.startProbe(&p)
-	r.index.chains.prefetchBucket(p.hashLikelyChain())
+	r.index.chains.prefetchBucket(r.prefetches, p.hashLikelyChain())
 	if r.index.hasGroupGrants.Load() {
 		r.decideWithGroups(&p, path, decision)
 		return
@@ -42,8 +42,8 @@ func (r *reader) decideQuery(query *model.Query, path *[]model.ID, decision *mod
 }
 
 func (r *reader) prefetchLikelyBlocks(p *probe) {
-	r.index.names.prefetchEntry(p.subjectHash)
-	r.index.chains.prefetchEntry(p.hashLikelyChain())
+	r.index.names.prefetchEntry(r.prefetches, p.subjectHash)
+	r.index.chains.prefetchEntry(r.prefetches, p.hashLikelyChain())
 }
 
 // decideWithGroups alternates between the subject's side and the path's, so that their cache misses overlap.
@@ -53,11 +53,11 @@ func (r *reader) decideWithGroups(p *probe, path *[]model.ID, decision *model.De
 	search := groupSearch{reader: r, space: space, probe: p, holders: &space.holders[0], recordsPath: path != nil}
 	search.startSearch()
 	r.prefetchLikelyBlocks(p)
-	search.holders.prefetchGrants(r.index)
+	search.holders.prefetchGrants(r)
 	r.findSubject(p)
 	hasGroups := r.hasGroups(p)
 	if hasGroups {
-		r.arena.getName(p.subject).edges.prefetchRoot(r.arena, 2*cacheLineBytes)
+		r.arena.getName(p.subject).edges.prefetchRoot(r, 2*cacheLineBytes)
 	}
 	r.collectKeys(p)
 	hasHolders := hasGroups && search.findHolders()
@@ -86,24 +86,35 @@ func (x *Index) DecideBatch(queries []model.Query, at model.Horizon, interval mo
 
 // decideQueries decides up to batchWidth queries. Each pass reads what the one before it prefetched.
 func (r *reader) decideQueries(queries []model.Query, decisions []model.Decision) {
+	space := acquireWorkspace()
+	r.prefetches = &space.prefetches
+	defer func() {
+		r.prefetches = nil
+		space.releaseWorkspace()
+	}()
 	var buffer [batchWidth]probe
 	probes := buffer[:len(queries)]
 	for position := range probes {
 		buffer[position].Query = queries[position]
 		r.startProbe(&probes[position])
 	}
+	r.prefetches.issuePrefetches()
 	for position := range probes {
-		r.index.names.prefetchEntry(probes[position].subjectHash)
+		r.index.names.prefetchEntry(r.prefetches, probes[position].subjectHash)
 	}
+	r.prefetches.issuePrefetches()
 	for position := range probes {
 		r.findSubject(&probes[position])
 	}
+	r.prefetches.issuePrefetches()
 	for position := range probes {
 		r.collectKeys(&probes[position])
 	}
+	r.prefetches.issuePrefetches()
 	for position := range probes {
 		r.prefetchChains(&probes[position])
 	}
+	r.prefetches.issuePrefetches()
 	undecided := make([]int, 0, batchWidth)
 	for position := range probes {
 		p := &probes[position]
@@ -113,14 +124,12 @@ func (r *reader) decideQueries(queries []model.Query, decisions []model.Decision
 		}
 	}
 	if len(undecided) > 0 {
-		r.decideBatchByGroups(probes, undecided, decisions)
+		r.decideBatchByGroups(space, probes, undecided, decisions)
 	}
 }
 
 // decideBatchByGroups continues decideQueries for the probes at positions.
-func (r *reader) decideBatchByGroups(probes []probe, positions []int, decisions []model.Decision) {
-	space := acquireWorkspace()
-	defer space.releaseWorkspace()
+func (r *reader) decideBatchByGroups(space *workspace, probes []probe, positions []int, decisions []model.Decision) {
 	var buffer [batchWidth]groupSearch
 	searches := buffer[:len(positions)]
 	for number, position := range positions {
@@ -128,9 +137,11 @@ func (r *reader) decideBatchByGroups(probes []probe, positions []int, decisions 
 		buffer[number].space, buffer[number].holders = space, &space.holders[number]
 		searches[number].startSearch()
 	}
+	r.prefetches.issuePrefetches()
 	for number := range searches {
-		searches[number].holders.prefetchGrants(r.index)
+		searches[number].holders.prefetchGrants(r)
 	}
+	r.prefetches.issuePrefetches()
 	numbers := make([]int, 0, batchWidth)
 	for number := range searches {
 		if searches[number].findHolders() {
@@ -138,12 +149,14 @@ func (r *reader) decideBatchByGroups(probes []probe, positions []int, decisions 
 		}
 		searches[number].addRemovedIndex(&decisions[positions[number]])
 	}
-	for _, number := range numbers {
-		searches[number].findCandidates()
+	r.prefetches.issuePrefetches()
+	var paths [batchWidth]pathPrefetch
+	for position, number := range numbers {
+		search := &searches[number]
+		search.holders.setCandidates(r.index, &search.candidates)
+		paths[position] = pathPrefetch{candidates: &search.candidates, member: search.subject}
 	}
-	for _, number := range numbers {
-		searches[number].prefetchLinks()
-	}
+	r.prefetchPaths(paths[:len(numbers)])
 	for _, number := range numbers {
 		searches[number].updateDecision(&decisions[positions[number]])
 	}

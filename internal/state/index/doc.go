@@ -17,8 +17,8 @@
 //
 // Unless the subject's own grants allow, a trie gives the patterns that cover the path
 // (pattern_trie.go), and those the matching grants of all groups (holders.go). Each group
-// has a Bloom filter of its ancestors (ancestors.go), and a search from the subject follows
-// only the memberships whose filter may have a holder (group_search.go). A long search
+// has Bloom filters of its descendants and its ancestors (descendants.go, ancestors.go), and a search from
+// the subject follows only the memberships that both may connect to a holder (group_search.go). A long search
 // alternates with one from the holders (descent.go). Nothing is stored for an indirect
 // membership, so no write visits the members of a group.
 //

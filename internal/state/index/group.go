@@ -12,6 +12,8 @@ type groupNode struct {
 	// ancestors has the group and all that stored memberships lead to from it, ended ones included, except those
 	// that are still propagating (ancestors.go). It only prunes searches, so it needs no versions, and a revocation does not touch it.
 	ancestors signature
+	// descendants has the group and those that have been below it.
+	descendants descendantFilter
 	// propagationRound is the last round in which the groups below this one may have lacked it among their ancestors.
 	propagationRound atomic.Uint64
 	// subjects and subgroups are the trees of the group's direct memberships.
@@ -37,13 +39,19 @@ func (a *arena) getGroup(name reference) *groupNode {
 func (a *arena) editGroup(name reference) *groupNode { return markWritten(a, a.getGroup(name)) }
 
 // prefetchGroup prefetches a group's name, and its node without the signature.
-func (a *arena) prefetchGroup(name reference) {
-	a.prefetchBlock(name-groupWords+signatureWords, unsafe.Sizeof(groupNode{})-signatureBytes+uintptr(nameBytes))
+func (r *reader) prefetchGroup(name reference) {
+	r.arena.prefetchBlock(r.prefetches, name-groupWords+signatureWords, unsafe.Sizeof(groupNode{})-signatureBytes+uintptr(nameBytes))
+}
+
+// prefetchSignature prefetches the half of a group's signature that mayIntersect reads first.
+func (r *reader) prefetchSignature(name reference) {
+	r.arena.prefetchBlock(r.prefetches, name-groupWords+signatureWords/2, signatureBytes/2)
 }
 
 func (g *groupNode) initializeGroup(key string) {
 	g.hash, g.heightBound = uint32(xxhash.Sum64String(key)), 1
 	g.ancestors.addGroup(g.hash)
+	g.descendants.addGroup(g.hash)
 }
 
 // editMembership applies edit to the trees that have the link of a membership.
@@ -72,6 +80,7 @@ func (x *Index) editMembership(ref reference, edit treeEdit) {
 	a.inheritHeightBounds(reference(members.Load()))
 	a.raiseHeightBounds(memberName, edited, a.graphStepCount+maxExactRaiseSteps)
 	if old.memberships == 0 {
+		x.propagateDescendants(memberName, groupName)
 		x.propagateNewEdge(memberName, groupName)
 	}
 }

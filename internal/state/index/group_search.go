@@ -1,6 +1,8 @@
 package index
 
 import (
+	"math/bits"
+
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 )
@@ -41,7 +43,7 @@ type searchResult struct {
 // minSkippingEdgeCount is the number of a member's edges from which a search reads their memberships first, to skip the ended ones.
 const minSkippingEdgeCount = 128
 
-// startSearch, findHolders, findCandidates, prefetchLinks and updateDecision are the steps of a check. Each prefetches for the next.
+// startSearch, findHolders and updateDecision are the steps of a check. Each prefetches for the next.
 func (s *groupSearch) startSearch() {
 	s.holders.findPatterns(s.reader, s.probe, s.reader.meter.stepCount+maxTrieSteps)
 }
@@ -53,36 +55,9 @@ func (s *groupSearch) findHolders() (exist bool) {
 		return false
 	}
 	s.subject = s.probe.subject
-	s.reader.arena.getName(s.subject).edges.prefetchRoot(s.reader.arena, 2*cacheLineBytes)
+	s.reader.arena.getName(s.subject).edges.prefetchRoot(s.reader, 2*cacheLineBytes)
 	s.holders.listGrants(s.reader)
 	return true
-}
-
-func (s *groupSearch) findCandidates() {
-	blocks := s.reader.arena
-	s.holders.setCandidates(s.reader.index, &s.candidates)
-	for _, next := range blocks.getName(s.subject).edges.getShortList(blocks) {
-		switch s.candidates.leaf {
-		case 0:
-			blocks.prefetchBlock(next.group-groupWords+signatureWords/2, signatureBytes/2)
-		case next.group:
-			blocks.prefetchBlock(next.memberships, cacheLineBytes)
-		}
-	}
-}
-
-func (s *groupSearch) prefetchLinks() {
-	if s.candidates.leaf != 0 {
-		return
-	}
-	blocks := s.reader.arena
-	for _, next := range blocks.getName(s.subject).edges.getShortList(blocks) {
-		if s.candidates.mayBeAbove(blocks, next.group) {
-			blocks.prefetchBlock(next.memberships, cacheLineBytes)
-			blocks.prefetchGroup(next.group)
-			return
-		}
-	}
 }
 
 // addRemovedIndex makes a denial depend on the action sets that findHolders has ruled out.
@@ -97,7 +72,7 @@ func (s *groupSearch) finishSearch(hasHolders bool, decision *model.Decision) {
 	}
 	s.addRemovedIndex(decision)
 	if hasHolders {
-		s.findCandidates()
+		s.holders.setCandidates(s.reader.index, &s.candidates)
 		s.updateDecision(decision)
 	}
 }
@@ -161,7 +136,7 @@ func (s *groupSearch) countEdge() bool {
 func (s *groupSearch) walkEdges(member reference, includesEnded bool, visit func(*edge) bool) {
 	r, edges := s.reader, &s.reader.arena.getName(member).edges
 	visitCandidate := func(next *edge) bool {
-		return s.countEdge() && (!s.candidates.mayBeAbove(r.arena, next.group) || visit(next))
+		return s.countEdge() && (!s.candidates.mayBeAbove(r.arena, next) || visit(next))
 	}
 	switch {
 	case s.isDescent:
@@ -189,10 +164,23 @@ func (s *groupSearch) walkEdges(member reference, includesEnded bool, visit func
 // searchEdges reports whether a path from member gave a new best grant. A pass ends at its
 // first path, except that for ended paths, which finds the newest grant.
 func (s *groupSearch) searchEdges(member reference) (isFound bool) {
-	s.walkEdges(member, s.minRank == rankEnded, func(next *edge) bool {
+	blocks := s.reader.arena
+	visit := func(next *edge) (shouldContinue bool) {
 		isFound = s.followEdge(next) || isFound
 		return !isFound || s.minRank == rankEnded
-	})
+	}
+	edges := blocks.getName(member).edges.getShortList(blocks)
+	if edges == nil || s.isDescent {
+		s.walkEdges(member, s.minRank == rankEnded, visit)
+		return isFound
+	}
+	// Nearly every list is short. Filtering it as a whole takes no call and no branch for each edge.
+	for positions := s.candidates.selectEdges(edges); positions != 0 && s.countEdge(); positions &= positions - 1 {
+		next := &edges[bits.TrailingZeros64(positions)]
+		if s.candidates.mayBeAbove(blocks, next) && !visit(next) {
+			break
+		}
+	}
 	return isFound
 }
 

@@ -40,7 +40,7 @@ func (h *holderSet) attachBuffers() {
 func (h *holderSet) findPatterns(r *reader, p *probe, maxStepCount int) {
 	x, path := r.index, p.getPath()
 	addKey := func(key patternKey) bool {
-		x.groupPatterns.prefetchBucket(key.hash)
+		x.groupPatterns.prefetchBucket(r.prefetches, key.hash)
 		h.keys = append(h.keys, key)
 		return true
 	}
@@ -63,10 +63,10 @@ func (h *holderSet) setPattern(key patternKey) {
 }
 
 // prefetchGrants also drops most of the patterns that no group holds.
-func (h *holderSet) prefetchGrants(x *Index) {
+func (h *holderSet) prefetchGrants(r *reader) {
 	keptKeys := h.keys[:0]
 	for _, key := range h.keys {
-		if x.groupPatterns.prefetchEntry(key.hash) {
+		if r.index.groupPatterns.prefetchEntry(r.prefetches, key.hash) {
 			keptKeys = append(keptKeys, key)
 		}
 	}
@@ -133,7 +133,7 @@ func (h *holderSet) listGrants(r *reader) {
 		h.isListed = r.arena.walkNewestLinks(h.trees[position], func(member reference) bool {
 			r.meter.countStep()
 			group := r.arena.getLink(member).getGrant().subject
-			r.arena.prefetchGroup(group)
+			r.prefetchGroup(group)
 			h.grants = append(h.grants, listedGrant{group, member})
 			return len(h.grants) <= maxListedGrants
 		})
@@ -162,28 +162,4 @@ func (h *holderSet) findGroupGrant(r *reader, p *probe, group reference) (best h
 		}
 	}
 	return best
-}
-
-// candidateGroups includes the groups that a search is for.
-type candidateGroups struct {
-	mask groupMask
-	// leaf, if set, is the only candidate and has no subgroups.
-	leaf                    reference
-	hasGroups, isUnfiltered bool
-}
-
-func (c *candidateGroups) addGroup(x *Index, name reference) {
-	group := x.arena.getGroup(name)
-	c.mask.addGroup(group.hash)
-	c.isUnfiltered = c.isUnfiltered || x.isPropagating(group)
-	if !c.hasGroups && group.subgroups.Load() == 0 {
-		c.leaf = name
-	} else if c.leaf != name {
-		c.leaf = 0
-	}
-	c.hasGroups = true
-}
-
-func (c *candidateGroups) mayBeAbove(a *arena, group reference) bool {
-	return c.isUnfiltered || a.getGroup(group).ancestors.mayIntersect(&c.mask)
 }

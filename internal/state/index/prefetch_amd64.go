@@ -11,3 +11,8 @@ func prefetchAddress(address unsafe.Pointer, offset uintptr)
 //
 //go:noescape
 func prefetchRange(address unsafe.Pointer, size uintptr)
+
+// prefetchAddresses starts loading the cache line at each of addresses.
+//
+//go:noescape
+func prefetchAddresses(addresses []uintptr)

@@ -16,3 +16,20 @@ TEXT ·prefetchRange(SB), NOSPLIT, $0-16
 	SHRQ       $1, BX
 	PREFETCHT0 (AX)(BX*1)
 	RET
+
+// func prefetchAddresses(addresses []uintptr)
+TEXT ·prefetchAddresses(SB), NOSPLIT, $0-24
+	MOVQ  addresses_base+0(FP), SI
+	MOVQ  addresses_len+8(FP), CX
+	TESTQ CX, CX
+	JZ    done
+
+next:
+	MOVQ       (SI), AX
+	PREFETCHT0 (AX)
+	ADDQ       $8, SI
+	DECQ       CX
+	JNZ        next
+
+done:
+	RET

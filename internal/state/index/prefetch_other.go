@@ -8,3 +8,5 @@ import "unsafe"
 func prefetchAddress(unsafe.Pointer, uintptr) {}
 
 func prefetchRange(unsafe.Pointer, uintptr) {}
+
+func prefetchAddresses([]uintptr) {}

@@ -47,14 +47,14 @@ func (p *probe) hashLikelyChain() uint64 {
 func (r *reader) startProbe(p *probe) {
 	x := r.index
 	p.subjectHash = x.hasher.hashText(p.Subject)
-	x.names.prefetchBucket(p.subjectHash)
+	x.names.prefetchBucket(r.prefetches, p.subjectHash)
 	p.actionHash, p.pathHash = x.hasher.hashText(p.Action), x.hasher.hashText(p.Resource)
 	p.actionHashes = [classCount]uint32{uint32(p.actionHash), uint32(x.hasher.allActionsHash)}
 }
 
 func (r *reader) findSubject(p *probe) {
 	if p.subject = r.index.findName(p.Subject, p.subjectHash); p.subject != 0 {
-		r.arena.getName(p.subject).templates.prefetchRoot(r.arena, cacheLineBytes/2)
+		r.arena.getName(p.subject).templates.prefetchRoot(r, cacheLineBytes/2)
 	}
 }
 
@@ -76,7 +76,7 @@ func (r *reader) collectKeys(p *probe) {
 	})
 	for position := range p.getKeys() {
 		for _, class := range p.keys[position].getClasses() {
-			r.index.chains.prefetchBucket(p.hashChain(uint32(p.subjectHash), &p.keys[position], class))
+			r.index.chains.prefetchBucket(r.prefetches, p.hashChain(uint32(p.subjectHash), &p.keys[position], class))
 		}
 	}
 }
@@ -86,7 +86,7 @@ func (r *reader) prefetchChains(p *probe) {
 	for position := range p.getKeys() {
 		key := &p.keys[position]
 		for _, class := range key.getClasses() {
-			if !r.index.chains.prefetchEntry(p.hashChain(uint32(p.subjectHash), key, class)) {
+			if !r.index.chains.prefetchEntry(r.prefetches, p.hashChain(uint32(p.subjectHash), key, class)) {
 				key.classes &^= 1 << class
 			}
 		}

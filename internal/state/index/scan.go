@@ -32,10 +32,12 @@ type reader struct {
 	meter        stepMeter
 	// firstDescentSteps is the constant, except in tests.
 	firstDescentSteps int
+	// prefetches is nil except during the passes over a batch.
+	prefetches *prefetchQueue
 }
 
 func newReader(x *Index, at model.Horizon, interval model.Interval) reader {
-	return reader{x, &x.arena, at, interval, x.findSuspension(at.Index), false, unlimitedMeter, firstDescentSteps}
+	return reader{x, &x.arena, at, interval, x.findSuspension(at.Index), false, unlimitedMeter, firstDescentSteps, nil}
 }
 
 func (r *reader) findName(text string) reference {

@@ -66,8 +66,10 @@ type savedHeader struct {
 	hasGroupGrants atomic.Bool
 	// finishedRoundCount counts the times that Index.propagation has become empty.
 	finishedRoundCount atomic.Uint64
-	tableHeaders       [tableCount]tableHeader
-	patternHeader      patternHeader
+	// unpropagatedDescendants has the groups that the descendantFilter of an ancestor may lack.
+	unpropagatedDescendants descendantFilter
+	tableHeaders            [tableCount]tableHeader
+	patternHeader           patternHeader
 }
 
 // NewShared returns an empty index in zeroed memory, which other processes can pass to OpenReader.

@@ -223,7 +223,7 @@ func (s *Snapshot) ListPathHolders(subject, path string) []string {
 		isListed = r.arena.walkTree(r.findPatternTree(&holders.keys[position], &p), 0, addHolder)
 	}
 	return s.listHolders(subject,
-		func(next edge) bool { return !isListed || candidates.mayBeAbove(r.arena, next.group) },
+		func(next edge) bool { return !isListed || candidates.mayBeAbove(r.arena, &next) },
 		func(group reference) bool { return !isListed || isHolder[group] })
 }
 

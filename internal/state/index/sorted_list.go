@@ -86,9 +86,9 @@ func (l *sortedList[T]) getShortList(a *arena) []T {
 	return nil
 }
 
-func (l *sortedList[T]) prefetchRoot(a *arena, size uintptr) {
+func (l *sortedList[T]) prefetchRoot(r *reader, size uintptr) {
 	if root := l.getRoot(); root != 0 {
-		a.prefetchBlock(root, size)
+		r.arena.prefetchBlock(r.prefetches, root, size)
 	}
 }
 

@@ -151,21 +151,21 @@ func (t *table) findEntry(hash uint64, isMatch func(reference) bool) reference {
 	}
 }
 
-func (t *table) prefetchBucket(hash uint64) {
-	prefetchAddress(unsafe.Pointer(t.getHomeBucket(hash)), 0)
+func (t *table) prefetchBucket(queue *prefetchQueue, hash uint64) {
+	queue.addLine(unsafe.Pointer(t.getHomeBucket(hash)))
 }
 
 // prefetchEntry reads the home bucket of hash and prefetches the block that it most likely leads
 // to, or else its overflow bucket. It returns false only if the table has no entry with this hash.
-func (t *table) prefetchEntry(hash uint64) (mayExist bool) {
+func (t *table) prefetchEntry(queue *prefetchQueue, hash uint64) (mayExist bool) {
 	moveCount := t.moveCount.Load()
 	home := t.getHomeBucket(hash)
 	if slots := home.matchSlots(getTag(hash)); slots != 0 {
-		t.arena.prefetchBlock(reference(home.entries[bits.TrailingZeros32(slots)].Load()), t.entryBytes)
+		t.arena.prefetchBlock(queue, reference(home.entries[bits.TrailingZeros32(slots)].Load()), t.entryBytes)
 		return true
 	}
 	if overflow := reference(home.overflow.Load()); overflow != 0 {
-		t.arena.prefetchBlock(overflow, unsafe.Offsetof(home.entries))
+		t.arena.prefetchBlock(queue, overflow, unsafe.Offsetof(home.entries))
 		return true
 	}
 	return t.moveCount.Load() != moveCount

@@ -10,9 +10,10 @@ import (
 // maxPooledLength keeps one large search from holding memory.
 const maxPooledLength = 1 << 17
 
-// workspace is the memory that the group searches of one call reuse.
+// workspace is the memory that the batches and the group searches of one call reuse.
 type workspace struct {
-	holders [batchWidth]holderSet
+	prefetches prefetchQueue
+	holders    [batchWidth]holderSet
 	// A search from the holders runs in the middle of one from the subject, so it has its own memory.
 	ascent, descent groupStates
 	allHolders      holderSet
