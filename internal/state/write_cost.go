@@ -28,7 +28,7 @@ func (m *Machine) EstimateSteps(key CostKey, write *pb.Write) int {
 	case *pb.Write_Delegate:
 		if !key.IsRepeat {
 			parentID, _ := model.ParseID(request.Delegate.GetParentGrantId())
-			searchStepCount = estimator.CountHolderPathSteps(key.Subject, parentID)
+			searchStepCount = estimator.CountGranteePathSteps(key.Subject, parentID)
 		}
 		// The usual delegation of one set is not charged for the largest.
 		expandedSetCount = max(len(request.Delegate.GetActionSets())-1, 0)

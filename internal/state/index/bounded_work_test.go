@@ -109,7 +109,7 @@ func (s *expensiveState) nestGroups() {
 	}
 }
 
-func buildManyHolders(s *expensiveState) {
+func buildManyGrantees(s *expensiveState) {
 	s.reachGroups(pickOne(s.random, 2, 20, 500))
 	for group := range s.size {
 		s.grantToGroup(group, "/wiki/**")
@@ -120,7 +120,7 @@ func buildManyHolders(s *expensiveState) {
 	}
 	s.grantToGroup(s.size-1, "/one")
 	s.requireCheapCheck("read", "/wiki/a/b", pb.Reason_ALLOWED)
-	s.checks = nil // Both sides of that check are large, so it is cheap only while most of the subject's groups are holders.
+	s.checks = nil // Both sides of that check are large, so it is cheap only while most of the subject's groups are grantees.
 	s.requireCheapCheck("write", "/wiki/a/b", pb.Reason_NO_GRANT)
 	s.requireCheapCheck("read", "/old", pb.Reason_REVOKED)
 	s.requireCheapCheck("read", "/foreign", pb.Reason_NO_GRANT)
@@ -214,7 +214,7 @@ func TestStepsAreBoundedInRandomExpensiveStates(t *testing.T) {
 			s := &expensiveState{fixture: newFixture(), t: t, random: rand.New(rand.NewPCG(seed, 5)), prefix: "first-"}
 			s.size = 5000 + s.random.IntN(3000)
 			s.putViewerActions("read")
-			buildManyHolders(s)
+			buildManyGrantees(s)
 			for _, number := range s.random.Perm(len(builders)) {
 				s.prefix = fmt.Sprint("builder", number, "-")
 				builders[number](s)

@@ -7,8 +7,8 @@ import (
 	"polaris.example/grantd/internal/model"
 )
 
-// A chain is the tree of the grants with one holder, one pattern and one action or action set.
-// There are two classes of chains. All of one holder and pattern in the shared class have the
+// A chain is the tree of the grants with one grantee, one pattern and one action or action set.
+// There are two classes of chains. All of one grantee and pattern in the shared class have the
 // same hash, so one probe finds them, however many action sets exist.
 const (
 	classNamed  = iota // One action.
@@ -49,9 +49,9 @@ func mixHashes(left, right uint64) uint64 {
 }
 
 // hashChain combines the seeded hashes of a chain's parts.
-func hashChain(holderHash uint32, patternHash uint64, actionHash uint32) uint64 {
+func hashChain(granteeHash uint32, patternHash uint64, actionHash uint32) uint64 {
 	return mixHashes(
-		mixHashes(uint64(holderHash)<<32|uint64(actionHash), goldenRatio),
+		mixHashes(uint64(granteeHash)<<32|uint64(actionHash), goldenRatio),
 		patternHash|subtreeHashBit,
 	) ^ patternHash&subtreeHashBit
 }
@@ -114,8 +114,8 @@ func (t *table) editTree(hash uint64, old, member reference, edit treeEdit) {
 	}
 }
 
-func (x *Index) hashLink(holderHash uint32, patternHash uint64, member *link) uint64 {
-	return hashChain(holderHash, patternHash, x.hasher.hashAction(x.arena.getName(member.name).getText()))
+func (x *Index) hashLink(granteeHash uint32, patternHash uint64, member *link) uint64 {
+	return hashChain(granteeHash, patternHash, x.hasher.hashAction(x.arena.getName(member.name).getText()))
 }
 
 // editTrees applies edit to each tree that has a link of a published grant or membership.
@@ -125,10 +125,10 @@ func (x *Index) editTrees(ref reference, edit treeEdit) {
 		x.editMembership(getLinkReference(ref, 0), edit)
 		return
 	}
-	holderHash, patternHash := x.arena.getName(grant.subject).hash, x.hasher.hashGrantPattern(grant)
+	granteeHash, patternHash := x.arena.getName(grant.subject).hash, x.hasher.hashGrantPattern(grant)
 	for distance := range int(grant.linkCount) {
 		member := getLinkReference(ref, distance)
-		x.editChain(member, x.hashLink(holderHash, patternHash, x.arena.getLink(member)), edit)
+		x.editChain(member, x.hashLink(granteeHash, patternHash, x.arena.getLink(member)), edit)
 	}
 	if x.arena.getName(grant.subject).isGroup {
 		x.editGroupGrant(ref, patternHash, edit)

@@ -50,20 +50,20 @@ func (r *reader) prefetchLikelyBlocks(p *probe) {
 func (r *reader) decideWithGroups(p *probe, path *[]model.ID, decision *model.Decision) {
 	space := acquireWorkspace()
 	defer space.releaseWorkspace()
-	search := groupSearch{reader: r, space: space, probe: p, holders: &space.holders[0], recordsPath: path != nil}
+	search := groupSearch{reader: r, space: space, probe: p, grantees: &space.grantees[0], recordsPath: path != nil}
 	search.startSearch()
 	r.prefetchLikelyBlocks(p)
-	search.holders.prefetchGrants(r)
+	search.grantees.prefetchGrants(r)
 	r.findSubject(p)
 	hasGroups := r.hasGroups(p)
 	if hasGroups {
 		r.arena.getName(p.subject).edges.prefetchRoot(r, 2*cacheLineBytes)
 	}
 	r.collectKeys(p)
-	hasHolders := hasGroups && search.findHolders()
+	hasGrantees := hasGroups && search.findGrantees()
 	r.decideDirectly(p, decision)
 	if hasGroups {
-		search.finishSearch(hasHolders, decision)
+		search.finishSearch(hasGrantees, decision)
 	}
 	if path != nil {
 		*path = space.ascent.path
@@ -134,17 +134,17 @@ func (r *reader) decideBatchByGroups(space *workspace, probes []probe, positions
 	searches := buffer[:len(positions)]
 	for number, position := range positions {
 		buffer[number].reader, buffer[number].probe = r, &probes[position]
-		buffer[number].space, buffer[number].holders = space, &space.holders[number]
+		buffer[number].space, buffer[number].grantees = space, &space.grantees[number]
 		searches[number].startSearch()
 	}
 	r.prefetches.issuePrefetches()
 	for number := range searches {
-		searches[number].holders.prefetchGrants(r)
+		searches[number].grantees.prefetchGrants(r)
 	}
 	r.prefetches.issuePrefetches()
 	numbers := make([]int, 0, batchWidth)
 	for number := range searches {
-		if searches[number].findHolders() {
+		if searches[number].findGrantees() {
 			numbers = append(numbers, number)
 		}
 		searches[number].addRemovedIndex(&decisions[positions[number]])
@@ -153,7 +153,7 @@ func (r *reader) decideBatchByGroups(space *workspace, probes []probe, positions
 	var paths [batchWidth]pathPrefetch
 	for position, number := range numbers {
 		search := &searches[number]
-		search.holders.setCandidates(r.index, &search.candidates)
+		search.grantees.setCandidates(r.index, &search.candidates)
 		paths[position] = pathPrefetch{candidates: &search.candidates, member: search.subject}
 	}
 	r.prefetchPaths(paths[:len(numbers)])
@@ -164,7 +164,7 @@ func (r *reader) decideBatchByGroups(space *workspace, probes []probe, positions
 
 // decideDirectly decides by the subject's own grants.
 func (r *reader) decideDirectly(p *probe, decision *model.Decision) {
-	best := r.findHolderGrant(p, p.subject, p.getKeys(), p.keyCount <= len(p.keys))
+	best := r.findGranteeGrant(p, p.subject, p.getKeys(), p.keyCount <= len(p.keys))
 	p.directRank = best.rank
 	if best.rank == rankNone {
 		*decision = model.Decision{Reason: pb.Reason_NO_GRANT, ChangedIndex: best.endedIndex}

@@ -9,7 +9,7 @@ const (
 )
 
 // descendantFilter is a Bloom filter with one bit for each group. It only grows. An edge has its
-// group's hash, so a search tests the edge against the holders' filters without reading that group.
+// group's hash, so a search tests the edge against the grantees' filters without reading that group.
 //
 // For every stored edge between groups, each bit of the member's filter is in the group's filter or in
 // header.unpropagatedDescendants. If that one fills up, searches are pruned by the signatures alone.

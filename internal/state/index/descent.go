@@ -6,12 +6,12 @@ import (
 	"slices"
 )
 
-// A descent searches from the other side: it collects the groups below the holders, and runs the same passes on those alone.
+// A descent searches from the other side: it collects the groups below the grantees, and runs the same passes on those alone.
 // Neither side's size is known in advance. So a search that has taken firstDescentSteps gives a descent as many
 // steps, and both then alternate with doubling limits. The total is a small multiple of the smaller side.
 const firstDescentSteps = 128
 
-// subgraphEdge is an edge that leads to a holder.
+// subgraphEdge is an edge that leads to a grantee.
 type subgraphEdge struct {
 	member reference
 	edge
@@ -22,20 +22,20 @@ func (s *groupSearch) tryDescent() {
 	meter := &s.reader.meter
 	s.descentLimit = max(2*s.descentLimit, firstDescentSteps)
 	descent := groupSearch{
-		reader: s.reader, space: s.space, probe: s.probe, holders: s.holders, subject: s.subject, target: s.target,
+		reader: s.reader, space: s.space, probe: s.probe, grantees: s.grantees, subject: s.subject, target: s.target,
 		lowestRank: s.lowestRank, directSequence: s.directSequence, recordsPath: s.recordsPath, isDescent: true,
 	}
-	lacksHolders := s.target == 0 && !s.holders.isComplete
-	if lacksHolders {
-		descent.holders = &s.space.allHolders
+	lacksGrantees := s.target == 0 && !s.grantees.isComplete
+	if lacksGrantees {
+		descent.grantees = &s.space.allGrantees
 	}
 	s.isSettled = meter.runAttempt(s.descentLimit, func() {
-		if lacksHolders {
-			descent.holders.findPatterns(s.reader, s.probe, math.MaxInt)
-			descent.holders.findTrees(s.reader, s.probe)
-			descent.changedIndex = descent.holders.removedIndex
+		if lacksGrantees {
+			descent.grantees.findPatterns(s.reader, s.probe, math.MaxInt)
+			descent.grantees.findTrees(s.reader, s.probe)
+			descent.changedIndex = descent.grantees.removedIndex
 		}
-		descent.pathRank = descent.searchFromHolders()
+		descent.pathRank = descent.searchFromGrantees()
 	})
 	if s.isSettled {
 		s.searchResult, s.space.ascent.path = descent.searchResult, s.space.descent.path
@@ -47,27 +47,27 @@ func (s *groupSearch) tryDescent() {
 	}
 }
 
-func (s *groupSearch) searchFromHolders() rank {
+func (s *groupSearch) searchFromGrantees() rank {
 	s.clearSubgraph()
 	if s.target != 0 {
 		s.collectSubgraph(s.target, false)
 	} else {
-		s.collectLiveHolders()
+		s.collectLiveGrantees()
 	}
 	s.sortSubgraph()
 	if pathRank := s.runPasses(max(s.lowestRank, rankNotYetValid)); pathRank != rankNone || s.lowestRank > rankEnded {
 		return pathRank
 	}
 
-	holder, grant := s.target, candidate{}
+	grantee, grant := s.target, candidate{}
 	if s.target == 0 {
-		holder, grant = s.findNewestHolder()
+		grantee, grant = s.findNewestGrantee()
 	}
-	if holder == 0 {
+	if grantee == 0 {
 		return rankNone
 	}
 	s.clearSubgraph()
-	s.addHolder(holder, grant, true)
+	s.addGrantee(grantee, grant, true)
 	s.sortSubgraph()
 	s.minRank = rankEnded
 	if s.searchEdges(s.subject) {
@@ -81,17 +81,17 @@ func (s *groupSearch) clearSubgraph() {
 	s.space.subgraph = s.space.subgraph[:0]
 }
 
-// collectLiveHolders skips the ended grants without finding out whose they are, so a denial depends on all their revocations.
-func (s *groupSearch) collectLiveHolders() {
-	for _, tree := range s.holders.trees {
+// collectLiveGrantees skips the ended grants without finding out whose they are, so a denial depends on all their revocations.
+func (s *groupSearch) collectLiveGrantees() {
+	for _, tree := range s.grantees.trees {
 		endedIndex := s.reader.walkLiveLinks(tree, func(grant candidate) {
-			s.addHolder(s.reader.arena.getLink(grant.link).getGrant().subject, grant, false)
+			s.addGrantee(s.reader.arena.getLink(grant.link).getGrant().subject, grant, false)
 		})
 		s.changedIndex = max(s.changedIndex, endedIndex)
 	}
 }
 
-func (s *groupSearch) addHolder(group reference, grant candidate, includesEnded bool) {
+func (s *groupSearch) addGrantee(group reference, grant candidate, includesEnded bool) {
 	state, _ := s.space.descent.getState(group)
 	state.grant.keepBetter(grant)
 	s.collectSubgraph(group, includesEnded)
@@ -155,8 +155,8 @@ func (s *groupSearch) walkSubgraph(member reference, visit func(*edge) bool) {
 	}
 }
 
-// findNewestHolder returns, among the groups that memberships of any rank lead to, the one whose best grant is the newest.
-func (s *groupSearch) findNewestHolder() (holder reference, newest candidate) {
+// findNewestGrantee returns, among the groups that memberships of any rank lead to, the one whose best grant is the newest.
+func (s *groupSearch) findNewestGrantee() (grantee reference, newest candidate) {
 	r := s.reader
 	newest.sequence = s.directSequence
 	s.space.descent.clearStates()
@@ -166,22 +166,22 @@ func (s *groupSearch) findNewestHolder() (holder reference, newest candidate) {
 		if grant.sequence <= newest.sequence {
 			return false
 		}
-		if grant.subject != holder && s.containsSubject(grant.subject) {
+		if grant.subject != grantee && s.containsSubject(grant.subject) {
 			s.space.descent.clearStates()
-			if best := s.holders.findGroupGrant(r, s.probe, grant.subject); best.sequence > newest.sequence {
-				holder, newest = grant.subject, best.candidate
+			if best := s.grantees.findGroupGrant(r, s.probe, grant.subject); best.sequence > newest.sequence {
+				grantee, newest = grant.subject, best.candidate
 			}
 		}
 		return true
 	}
 	// The tree with the newest grant usually ends the walks of the others at their first link.
-	sortCounting(&r.meter, s.holders.trees, func(left, right reference) int {
+	sortCounting(&r.meter, s.grantees.trees, func(left, right reference) int {
 		return cmp.Compare(r.arena.getLastSequence(right), r.arena.getLastSequence(left))
 	})
-	for _, tree := range s.holders.trees {
+	for _, tree := range s.grantees.trees {
 		r.arena.walkNewestLinks(tree, visitGrant)
 	}
-	return holder, newest
+	return grantee, newest
 }
 
 // containsSubject reports whether memberships of any rank lead from the subject to group. It skips the groups that have a state.

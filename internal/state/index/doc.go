@@ -5,21 +5,21 @@
 //
 // Grants, memberships and interned names are blocks in an arena that the garbage
 // collector does not scan, and refer to each other by 32-bit references. Hash
-// tables lead to them: names by text, grants by ID, and chains by (holder, resource
-// pattern, action). A holder is
+// tables lead to them: names by text, grants by ID, and chains by (grantee, resource
+// pattern, action). A grantee is
 // a subject or a group, and a chain is the tree of the grants of one such key.
 //
 // A check probes only the patterns that could cover its path, and of those only the
-// ones whose length or shape the holder has been granted. Its usual cost is a bucket
+// ones whose length or shape the grantee has been granted. Its usual cost is a bucket
 // and a block for the subject, overlapped with a bucket and a block for the grant.
 //
 // # Groups
 //
 // Unless the subject's own grants allow, a trie gives the patterns that cover the path
-// (pattern_trie.go), and those the matching grants of all groups (holders.go). Each group
+// (pattern_trie.go), and those the matching grants of all groups (grantees.go). Each group
 // has Bloom filters of its descendants and its ancestors (descendants.go, ancestors.go), and a search from
-// the subject follows only the memberships that both may connect to a holder (group_search.go). A long search
-// alternates with one from the holders (descent.go). Nothing is stored for an indirect
+// the subject follows only the memberships that both may connect to a grantee (group_search.go). A long search
+// alternates with one from the grantees (descent.go). Nothing is stored for an indirect
 // membership, so no write visits the members of a group.
 //
 // # Work is done on read, once

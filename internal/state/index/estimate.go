@@ -25,16 +25,16 @@ func (e Estimator) CountPathSteps(member, group string) int {
 	return e.countSteps(func(r *reader) { r.findLatestPath(r.findName(member), r.findName(model.GetGroupKey(group))) })
 }
 
-// CountHolderPathSteps is CountPathSteps for the holder of a grant. It returns 0 unless that is a group.
-func (e Estimator) CountHolderPathSteps(member string, grantID model.ID) int {
+// CountGranteePathSteps is CountPathSteps for the grantee of a grant. It returns 0 unless that is a group.
+func (e Estimator) CountGranteePathSteps(member string, grantID model.ID) int {
 	return e.countSteps(func(r *reader) {
 		grant := r.index.grants.findID(grantID)
 		if grant == 0 {
 			return
 		}
-		holder := r.arena.getGrant(grant).subject
-		if _, isGroup := model.ParseGroupKey(r.arena.getName(holder).getText()); isGroup {
-			r.findLatestPath(r.findName(member), holder)
+		grantee := r.arena.getGrant(grant).subject
+		if _, isGroup := model.ParseGroupKey(r.arena.getName(grantee).getText()); isGroup {
+			r.findLatestPath(r.findName(member), grantee)
 		}
 	})
 }

@@ -78,8 +78,8 @@ func (s graphState) hasAction(grant *graphRecord, action string) bool {
 	return model.CoversActions(actions, []string{action}) && (grant.parent == nil || s.hasAction(grant.parent, action))
 }
 
-// rankHolders returns the rank of the best path from subject to each group, and rankAllowed for subject.
-func (s graphState) rankHolders(subject string) map[string]rank {
+// rankGrantees returns the rank of the best path from subject to each group, and rankAllowed for subject.
+func (s graphState) rankGrantees(subject string) map[string]rank {
 	ranks := map[string]rank{subject: rankAllowed}
 	for isChanged := true; isChanged; {
 		isChanged = false
@@ -102,7 +102,7 @@ func (s graphState) rankHolders(subject string) map[string]rank {
 
 // findBestGrants returns the best rank for a query, and the grants that have it, oldest first.
 func (s graphState) findBestGrants(query model.Query) (best rank, ids []model.ID) {
-	ranks := s.rankHolders(query.Subject)
+	ranks := s.rankGrantees(query.Subject)
 	for _, grant := range s.records {
 		grantRank := min(ranks[grant.Subject], ranksByReason[s.getReason(grant)])
 		pattern := model.Pattern{Text: grant.Resource, HasWildcards: grant.HasWildcards}
@@ -152,8 +152,8 @@ func (h *graphHistory) drawDuration(maxSteps int) time.Duration {
 	return graphStep * time.Duration(h.random.IntN(maxSteps+1))
 }
 
-// drawHolder gives subjects and groups the same names.
-func (h *graphHistory) drawHolder(groupPercent int) string {
+// drawGrantee gives subjects and groups the same names.
+func (h *graphHistory) drawGrantee(groupPercent int) string {
 	if h.random.IntN(100) < groupPercent {
 		return model.GetGroupKey(h.drawName("n", h.groupCount))
 	}
@@ -180,7 +180,7 @@ func (h *graphHistory) drawQuery() model.Query {
 	if grant := h.drawRecord(); grant != nil && grant.MemberOf == "" {
 		path = strings.NewReplacer("**", "s0", "*", pickOne(h.random, "*", "s1")).Replace(grant.Resource)
 	}
-	return newQuery(h.drawHolder(0), h.drawName("a", 4), path)
+	return newQuery(h.drawGrantee(0), h.drawName("a", 4), path)
 }
 
 func (h *graphHistory) drawRecord() *graphRecord {
@@ -216,10 +216,10 @@ func (h *graphHistory) drawLiveRecord(floor model.Time) *graphRecord {
 }
 
 func (h *graphHistory) addGrant(grant *graphRecord, floor model.Time) {
-	grant.Subject, grant.Resource = h.drawHolder(80), h.drawPath()+pickOne(h.random, "", "", "/**")
+	grant.Subject, grant.Resource = h.drawGrantee(80), h.drawPath()+pickOne(h.random, "", "", "/**")
 	grant.HasWildcards, grant.Actions = h.random.IntN(4) > 0, []string{pickOne(h.random, "*", h.drawName("a", 4), h.drawName("a", 4))}
 	if parent := h.drawLiveRecord(floor); parent != nil && parent.MemberOf == "" {
-		grant.Subject, grant.parent, grant.Parent, grant.dependencies = h.drawHolder(30), parent, parent.ID, []*graphRecord{parent}
+		grant.Subject, grant.parent, grant.Parent, grant.dependencies = h.drawGrantee(30), parent, parent.ID, []*graphRecord{parent}
 		grant.Actions = []string{h.drawName("a", 4), h.drawName("a", 4)}
 		if len(parent.ActionSets) == 0 && !model.CoversActions(parent.Actions, grant.Actions) {
 			grant.Actions = parent.Actions
@@ -287,9 +287,9 @@ func (h *graphHistory) appendWrite(id model.ID, floor model.Time) {
 	created.ExpiresAt = created.NotBefore.Add(graphStep + h.drawDuration(h.maxLifetimeSteps))
 	switch choice := h.random.IntN(100); {
 	case choice < 1:
-		holder := h.drawHolder(50)
-		h.revokeWhere(index, func(record *graphRecord) bool { return record.Subject == holder })
-		h.subjectRevocations = append(h.subjectRevocations, func(x *Index) { x.RevokeSubject(holder, index, id) })
+		grantee := h.drawGrantee(50)
+		h.revokeWhere(index, func(record *graphRecord) bool { return record.Subject == grantee })
+		h.subjectRevocations = append(h.subjectRevocations, func(x *Index) { x.RevokeSubject(grantee, index, id) })
 		h.addWrite(h.subjectRevocations[len(h.subjectRevocations)-1])
 	case choice < 6:
 		h.putActionSet(h.drawName("a", actionSetCount), index)
@@ -301,7 +301,7 @@ func (h *graphHistory) appendWrite(id model.ID, floor model.Time) {
 		h.renewRecord(target, index)
 	case choice < 60:
 		// Cycles are not avoided: a search meets them among ended memberships anyway.
-		created.Subject, created.MemberOf = h.drawHolder(50), h.drawName("n", h.groupCount)
+		created.Subject, created.MemberOf = h.drawGrantee(50), h.drawName("n", h.groupCount)
 		h.addRecord(created)
 	default:
 		h.addGrant(created, floor)

@@ -101,9 +101,9 @@ func BenchmarkDecideTeams(b *testing.B) {
 		{"cached", pb.Reason_ALLOWED, 100, getQuery},
 		{"no_grant", pb.Reason_NO_GRANT, *benchmarkGrantCount, func(n int) model.Query { return getQuery(*benchmarkGrantCount + n) }},
 		{"1000_groups_denied", pb.Reason_NO_GRANT, 20, varySubject("read", "closed")},
-		{"20000_holders_allowed", pb.Reason_ALLOWED, teamSubjectCount, varySubject("read", "wiki")},
-		{"20000_holders_denied", pb.Reason_NO_GRANT, teamSubjectCount, varySubject("write", "wiki")},
-		{"20000_holders_1000_groups_denied", pb.Reason_NO_GRANT, 20, varySubject("write", "wiki")},
+		{"20000_grantees_allowed", pb.Reason_ALLOWED, teamSubjectCount, varySubject("read", "wiki")},
+		{"20000_grantees_denied", pb.Reason_NO_GRANT, teamSubjectCount, varySubject("write", "wiki")},
+		{"20000_grantees_1000_groups_denied", pb.Reason_NO_GRANT, 20, varySubject("write", "wiki")},
 	} {
 		b.Run(shape.name, func(b *testing.B) {
 			measureChecks(b, f.fixture, drawQueries(shape.count, shape.getQuery), shape.expected)

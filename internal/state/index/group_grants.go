@@ -1,11 +1,11 @@
 package index
 
-// Besides the chains of its holder, a group's grant is in two kinds of trees that span all groups. Index.groupPatterns
+// Besides the chains of its grantee, a group's grant is in two kinds of trees that span all groups. Index.groupPatterns
 // has one for each pattern, of the first link of each grant. Once a pattern has had two grants at a time,
 // Index.groupChains has one for each of its actions and action sets.
 
-// anyHolderHash takes the place of the holder's hash in Index.groupChains.
-const anyHolderHash = 1
+// anyGranteeHash takes the place of the grantee's hash in Index.groupChains.
+const anyGranteeHash = 1
 
 func (x *Index) attachGroupTables() {
 	x.groupPatterns.attachTable(x, tableGroupPatterns, typicalGrantBytes, func(tree reference) uint64 {
@@ -13,7 +13,7 @@ func (x *Index) attachGroupTables() {
 	})
 	x.groupChains.attachTable(x, tableGroupChains, typicalGrantBytes, func(tree reference) uint64 {
 		first := x.arena.getLink(x.arena.getFirstLink(tree))
-		return x.hashLink(anyHolderHash, x.hasher.hashGrantPattern(first.getGrant()), first)
+		return x.hashLink(anyGranteeHash, x.hasher.hashGrantPattern(first.getGrant()), first)
 	})
 }
 
@@ -60,13 +60,13 @@ func (x *Index) editGroupGrant(ref reference, patternHash uint64, edit treeEdit)
 // hasGroupChains takes a tree of groupPatterns.
 func (x *Index) hasGroupChains(tree reference, patternHash uint64) bool {
 	only := x.arena.getLink(tree)
-	return x.arena.getNode(tree) != nil || x.findGroupChain(only, x.hashLink(anyHolderHash, patternHash, only)) != 0
+	return x.arena.getNode(tree) != nil || x.findGroupChain(only, x.hashLink(anyGranteeHash, patternHash, only)) != 0
 }
 
 func (x *Index) editGroupChains(ref reference, patternHash uint64, edit treeEdit) {
 	for distance := range int(x.arena.getGrant(ref).linkCount) {
 		member := getLinkReference(ref, distance)
-		hash := x.hashLink(anyHolderHash, patternHash, x.arena.getLink(member))
+		hash := x.hashLink(anyGranteeHash, patternHash, x.arena.getLink(member))
 		x.groupChains.editTree(hash, x.findGroupChain(x.arena.getLink(member), hash), member, edit)
 	}
 }

@@ -14,7 +14,7 @@ type groupSearch struct {
 	reader          *reader
 	space           *workspace
 	probe           *probe
-	holders         *holderSet
+	grantees        *granteeSet
 	subject, target reference
 	candidates      candidateGroups
 	// lowestRank is the lowest rank of interest, and minRank the one that the current pass requires of each link.
@@ -22,7 +22,7 @@ type groupSearch struct {
 	// seenRanks has a bit for the rank of each link that has ended a path.
 	seenRanks   uint8
 	recordsPath bool
-	// isDescent is set in a search from the holders (descent.go), and isSettled in the search that it has answered.
+	// isDescent is set in a search from the grantees (descent.go), and isSettled in the search that it has answered.
 	isDescent, isSettled bool
 	// The last descent was limited to descentLimit steps, and the next starts at the reader's step descentStep.
 	descentLimit, descentStep int
@@ -43,36 +43,36 @@ type searchResult struct {
 // minSkippingEdgeCount is the number of a member's edges from which a search reads their memberships first, to skip the ended ones.
 const minSkippingEdgeCount = 128
 
-// startSearch, findHolders and updateDecision are the steps of a check. Each prefetches for the next.
+// startSearch, findGrantees and updateDecision are the steps of a check. Each prefetches for the next.
 func (s *groupSearch) startSearch() {
-	s.holders.findPatterns(s.reader, s.probe, s.reader.meter.stepCount+maxTrieSteps)
+	s.grantees.findPatterns(s.reader, s.probe, s.reader.meter.stepCount+maxTrieSteps)
 }
 
-// findHolders reports whether any group may have a matching grant.
-func (s *groupSearch) findHolders() (exist bool) {
-	s.holders.findTrees(s.reader, s.probe)
-	if s.holders.isComplete && len(s.holders.trees) == 0 {
+// findGrantees reports whether any group may have a matching grant.
+func (s *groupSearch) findGrantees() (exist bool) {
+	s.grantees.findTrees(s.reader, s.probe)
+	if s.grantees.isComplete && len(s.grantees.trees) == 0 {
 		return false
 	}
 	s.subject = s.probe.subject
 	s.reader.arena.getName(s.subject).edges.prefetchRoot(s.reader, 2*cacheLineBytes)
-	s.holders.listGrants(s.reader)
+	s.grantees.listGrants(s.reader)
 	return true
 }
 
-// addRemovedIndex makes a denial depend on the action sets that findHolders has ruled out.
+// addRemovedIndex makes a denial depend on the action sets that findGrantees has ruled out.
 func (s *groupSearch) addRemovedIndex(denial *model.Decision) {
-	denial.ChangedIndex = max(denial.ChangedIndex, s.holders.removedIndex)
+	denial.ChangedIndex = max(denial.ChangedIndex, s.grantees.removedIndex)
 }
 
-// finishSearch runs the steps after findHolders, whose result it takes, unless the subject's own grants allow.
-func (s *groupSearch) finishSearch(hasHolders bool, decision *model.Decision) {
+// finishSearch runs the steps after findGrantees, whose result it takes, unless the subject's own grants allow.
+func (s *groupSearch) finishSearch(hasGrantees bool, decision *model.Decision) {
 	if s.probe.directRank == rankAllowed {
 		return
 	}
 	s.addRemovedIndex(decision)
-	if hasHolders {
-		s.holders.setCandidates(s.reader.index, &s.candidates)
+	if hasGrantees {
+		s.grantees.setCandidates(s.reader.index, &s.candidates)
 		s.updateDecision(decision)
 	}
 }
@@ -220,7 +220,7 @@ func (s *groupSearch) getStates() *groupStates {
 func (s *groupSearch) getGroupState(group reference) *groupState {
 	state, isNew := s.getStates().getState(group)
 	if isNew && s.target == 0 {
-		best := s.holders.findGroupGrant(s.reader, s.probe, group)
+		best := s.grantees.findGroupGrant(s.reader, s.probe, group)
 		state.grant, s.changedIndex = best.candidate, max(s.changedIndex, best.endedIndex)
 	}
 	return state

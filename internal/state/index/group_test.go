@@ -26,8 +26,8 @@ func decideWithPath(x *Index, query model.Query, s graphState, descentSteps int)
 	return access.Decision, memberships
 }
 
-// combinePath returns what a record answers through memberships, which must lead from subject to holder.
-func combinePath(t *testing.T, s graphState, subject, holder string, memberships []model.ID, decision model.Decision) model.Decision {
+// combinePath returns what a record answers through memberships, which must lead from subject to grantee.
+func combinePath(t *testing.T, s graphState, subject, grantee string, memberships []model.ID, decision model.Decision) model.Decision {
 	t.Helper()
 	for _, id := range memberships {
 		membership := s.findRecord(id)
@@ -44,8 +44,8 @@ func combinePath(t *testing.T, s graphState, subject, holder string, memberships
 		)
 		decision.Reason = slices.MaxFunc([]pb.Reason{decision.Reason, s.getReason(membership)}, model.CompareReasons)
 	}
-	if subject != holder {
-		t.Fatalf("the path %v ends at %q, expected %q", memberships, subject, holder)
+	if subject != grantee {
+		t.Fatalf("the path %v ends at %q, expected %q", memberships, subject, grantee)
 	}
 	return decision
 }
@@ -103,7 +103,7 @@ func comparePathWithGraph(t *testing.T, x *Index, s graphState, subject, group s
 		}
 		s.interval.Latest = path.ExpiresAt
 	}
-	if s.rankHolders(subject)[key] == rankAllowed {
+	if s.rankGrantees(subject)[key] == rankAllowed {
 		t.Fatalf("FindPath(%q, %q) = %+v, but a path is valid throughout %v", subject, group, path, s.interval)
 	}
 }
@@ -123,7 +123,7 @@ func TestIndexAgreesWithGraphModel(t *testing.T) {
 				s := h.drawState(index - min(index-loadedIndex, h.random.Uint64N(3)))
 				compareDecisionWithGraph(t, x, s, h.drawQuery())
 				compareDecisionWithGraph(t, x, s, h.drawQuery())
-				comparePathWithGraph(t, x, s, h.drawHolder(0), h.drawName("n", h.groupCount))
+				comparePathWithGraph(t, x, s, h.drawGrantee(0), h.drawName("n", h.groupCount))
 			}
 			x.Reclaim(startTime.Add(1000*time.Hour), 1<<20)
 			// The action sets and their four actions stay.

@@ -18,11 +18,11 @@ type name struct {
 
 	isGroup    bool
 	textLength uint16
-	// patternLengths[class] has bit n%32 set if the holder ever had a chain of that class on an exact path of
+	// patternLengths[class] has bit n%32 set if the grantee ever had a chain of that class on an exact path of
 	// n bytes, and bit 32+n%32 for a subtree whose root has n bytes. templates has the patterns with wildcards.
 	patternLengths [classCount]atomic.Uint64
 	templates      sortedList[template]
-	// edges has the groups that the holder has stored memberships of.
+	// edges has the groups that the grantee has stored memberships of.
 	edges       sortedList[edge]
 	revocations sortedList[subjectRevocation]
 	hash        uint32

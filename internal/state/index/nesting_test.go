@@ -193,9 +193,9 @@ func TestNewAncestorsAllowWhileTheyPropagate(t *testing.T) {
 	}
 	var grants []model.ID
 	for round := range 100 {
-		parent, holder := fmt.Sprint("parent", round), fmt.Sprint("holder", round)
-		grants = append(grants, f.addGrant(model.ID{}, newQuery(model.GetGroupKey(holder), "read", holder), time.Hour))
-		nestings := [][2]string{{"0", parent}, {parent, holder}}
+		parent, grantee := fmt.Sprint("parent", round), fmt.Sprint("grantee", round)
+		grants = append(grants, f.addGrant(model.ID{}, newQuery(model.GetGroupKey(grantee), "read", grantee), time.Hour))
+		nestings := [][2]string{{"0", parent}, {parent, grantee}}
 		for _, position := range random.Perm(2) {
 			f.addSubgroup(nestings[position][0], nestings[position][1])
 		}
@@ -205,7 +205,7 @@ func TestNewAncestorsAllowWhileTheyPropagate(t *testing.T) {
 		}
 		propagatingCount += min(len(f.propagation.groups), 1)
 		for number, grant := range grants {
-			decision := f.decideQuery(newQuery(fmt.Sprint("user", random.IntN(groupCount)), "read", fmt.Sprint("holder", number)))
+			decision := f.decideQuery(newQuery(fmt.Sprint("user", random.IntN(groupCount)), "read", fmt.Sprint("grantee", number)))
 			testutil.RequireEqual(t, "is allowed", decision.Reason == pb.Reason_ALLOWED && decision.GrantID == grant, true)
 		}
 		if round == 3 {

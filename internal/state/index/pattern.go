@@ -162,17 +162,17 @@ func encodeShapeEnd(shape model.Shape) int {
 	return int(shape.SegmentCount)
 }
 
-// countHolderPattern makes the checks of a grant's holder probe for its chains if delta is 1, and undoes that if it is -1.
-func countHolderPattern(a *arena, grant *storedGrant, delta int) {
-	holder, bit := a.editName(grant.subject), uint64(1)<<(grant.rootLength%32)
+// countGranteePattern makes the checks of a grant's grantee probe for its chains if delta is 1, and undoes that if it is -1.
+func countGranteePattern(a *arena, grant *storedGrant, delta int) {
+	grantee, bit := a.editName(grant.subject), uint64(1)<<(grant.rootLength%32)
 	if grant.hasFlag(flagSubtree) {
 		bit <<= 32
 	}
 	for _, member := range grant.getLinks() {
 		if class := getActionClass(a.getName(member.name).getText()); grant.hasFlag(flagWildcards) {
-			countTemplate(a, &holder.templates, grant.getShape(), 1<<class, delta)
-		} else if holder.patternLengths[class].Load()&bit == 0 {
-			holder.patternLengths[class].Or(bit)
+			countTemplate(a, &grantee.templates, grant.getShape(), 1<<class, delta)
+		} else if grantee.patternLengths[class].Load()&bit == 0 {
+			grantee.patternLengths[class].Or(bit)
 		}
 	}
 }

@@ -56,7 +56,7 @@ func (t *patternTrie) countGrant(grant *storedGrant, delta int) {
 		return
 	}
 	blocks := t.entries.arena
-	countHolderPattern(blocks, grant, delta)
+	countGranteePattern(blocks, grant, delta)
 	switch {
 	case grant.hasFlag(flagWildcards):
 		t.countWildcardPattern(grant, delta)

@@ -33,9 +33,9 @@ func (p *probe) getPath() *splitPath {
 
 func (p *probe) getKeys() []patternKey { return p.keys[:min(p.keyCount, len(p.keys))] }
 
-// hashChain returns the hash of the chains of one class for a holder and a pattern.
-func (p *probe) hashChain(holderHash uint32, key *patternKey, class int) uint64 {
-	return hashChain(holderHash, key.hash, p.actionHashes[class])
+// hashChain returns the hash of the chains of one class for a grantee and a pattern.
+func (p *probe) hashChain(granteeHash uint32, key *patternKey, class int) uint64 {
+	return hashChain(granteeHash, key.hash, p.actionHashes[class])
 }
 
 // hashLikelyChain returns the hash of the chain with the query's own subject, path and action.
@@ -94,10 +94,10 @@ func (r *reader) prefetchChains(p *probe) {
 }
 
 // walkPatterns calls visit, until it returns false, for each pattern that covers the
-// probe's path and that the holder's pattern lengths and templates do not rule out.
-func (r *reader) walkPatterns(p *probe, holder reference, visit func(patternKey) bool) {
-	holderName, hasher, path := r.arena.getName(holder), &r.index.hasher, p.Resource
-	named, shared := holderName.patternLengths[classNamed].Load(), holderName.patternLengths[classShared].Load()
+// probe's path and that the grantee's pattern lengths and templates do not rule out.
+func (r *reader) walkPatterns(p *probe, grantee reference, visit func(patternKey) bool) {
+	granteeName, hasher, path := r.arena.getName(grantee), &r.index.hasher, p.Resource
+	named, shared := granteeName.patternLengths[classNamed].Load(), granteeName.patternLengths[classShared].Load()
 	getClasses := func(bit int) uint8 { return uint8(named>>(bit&63)&1<<classNamed | shared>>(bit&63)&1<<classShared) }
 	if classes := getClasses(len(path) % 32); classes != 0 && !visit(patternKey{p.pathHash, 0, patternForm{uint16(len(path)), 0}, classes}) {
 		return
@@ -110,7 +110,7 @@ func (r *reader) walkPatterns(p *probe, holder reference, visit func(patternKey)
 			}
 		}
 	}
-	holderName.templates.walkElements(r.arena, func(held *template) bool {
+	granteeName.templates.walkElements(r.arena, func(held *template) bool {
 		r.meter.countStep()
 		if !held.shape.FitsPath(p.getPath().segmentCount) {
 			return true
@@ -121,39 +121,39 @@ func (r *reader) walkPatterns(p *probe, holder reference, visit func(patternKey)
 	})
 }
 
-// holderGrant is the best grant of one subject or group.
-type holderGrant struct {
+// granteeGrant is the best grant of one subject or group.
+type granteeGrant struct {
 	candidate
 	// endedIndex is the latest index that lowered the rank of a matching grant.
 	endedIndex uint64
 }
 
-func (g *holderGrant) addResult(found candidate, endedIndex uint64) {
+func (g *granteeGrant) addResult(found candidate, endedIndex uint64) {
 	g.keepBetter(found)
 	g.endedIndex = max(g.endedIndex, endedIndex)
 }
 
-// findHolderGrant scans the holder's chains on keys if isComplete, and otherwise on every pattern that it may hold.
-func (r *reader) findHolderGrant(p *probe, holder reference, keys []patternKey, isComplete bool) (best holderGrant) {
+// findGranteeGrant scans the grantee's chains on keys if isComplete, and otherwise on every pattern that it may hold.
+func (r *reader) findGranteeGrant(p *probe, grantee reference, keys []patternKey, isComplete bool) (best granteeGrant) {
 	if !isComplete {
-		r.walkPatterns(p, holder, func(key patternKey) bool {
-			r.scanPattern(p, holder, &key, &best)
+		r.walkPatterns(p, grantee, func(key patternKey) bool {
+			r.scanPattern(p, grantee, &key, &best)
 			return true
 		})
 		return best
 	}
 	for position := range keys {
-		r.scanPattern(p, holder, &keys[position], &best)
+		r.scanPattern(p, grantee, &keys[position], &best)
 	}
 	return best
 }
 
-func (r *reader) scanPattern(p *probe, holder reference, key *patternKey, best *holderGrant) {
+func (r *reader) scanPattern(p *probe, grantee reference, key *patternKey, best *granteeGrant) {
 	for _, class := range key.getClasses() {
 		r.meter.countStep()
-		r.index.chains.findEntry(p.hashChain(r.arena.getName(holder).hash, key, class), func(tree reference) bool {
+		r.index.chains.findEntry(p.hashChain(r.arena.getName(grantee).hash, key, class), func(tree reference) bool {
 			first := r.arena.getLink(r.arena.getFirstLink(tree))
-			if first.getGrant().subject != holder || !r.isInChain(first, p, key, class) {
+			if first.getGrant().subject != grantee || !r.isInChain(first, p, key, class) {
 				return false
 			}
 			found, endedIndex := r.findBest(tree)

@@ -107,9 +107,9 @@ func (s *Snapshot) FindPatternAccess(subject, action string, pattern model.Patte
 	r.decideDirectly(&p, &decision)
 	space := acquireWorkspace()
 	defer space.releaseWorkspace()
-	search := groupSearch{reader: r, space: space, probe: &p, holders: &space.holders[0], recordsPath: true}
-	search.holders.setPattern(key)
-	search.finishSearch(search.findHolders(), &decision)
+	search := groupSearch{reader: r, space: space, probe: &p, grantees: &space.grantees[0], recordsPath: true}
+	search.grantees.setPattern(key)
+	search.finishSearch(search.findGrantees(), &decision)
 	return s.newAccess(decision, space.ascent.path)
 }
 
@@ -138,8 +138,8 @@ func (s *Snapshot) FindMembership(subject, group string) Access {
 	return s.newAccess(best, path)
 }
 
-// FindValidGrant returns the holder and the pattern of a grant that is valid and has action.
-func (s *Snapshot) FindValidGrant(id model.ID, action string) (holder string, pattern model.Pattern, isValid bool) {
+// FindValidGrant returns the grantee and the pattern of a grant that is valid and has action.
+func (s *Snapshot) FindValidGrant(id model.ID, action string) (grantee string, pattern model.Pattern, isValid bool) {
 	grant := s.findRecord(id)
 	if grant == nil || !s.HasAction(id, action) || !s.isValid(grant) {
 		return "", pattern, false
@@ -195,39 +195,39 @@ func (s *Snapshot) ListCoveringPatterns(path string, maxCount int) (patterns []s
 	return slices.Compact(patterns), len(patterns) <= maxCount
 }
 
-// ListHolders returns subject, and then the sorted keys of its groups that may have grants.
-func (s *Snapshot) ListHolders(subject string) []string {
+// ListGrantees returns subject, and then the sorted keys of its groups that may have grants.
+func (s *Snapshot) ListGrantees(subject string) []string {
 	blocks := s.reader.arena
-	return s.listHolders(subject, s.hasValidMembership, func(group reference) bool {
-		holder := blocks.getName(group)
-		return holder.patternLengths[classNamed].Load()|holder.patternLengths[classShared].Load() != 0 || !holder.templates.isEmpty()
+	return s.listGrantees(subject, s.hasValidMembership, func(group reference) bool {
+		grantee := blocks.getName(group)
+		return grantee.patternLengths[classNamed].Load()|grantee.patternLengths[classShared].Load() != 0 || !grantee.templates.isEmpty()
 	})
 }
 
-// ListPathHolders is ListHolders for the groups, former ones too, that may have a grant of any action on a valid path.
-func (s *Snapshot) ListPathHolders(subject, path string) []string {
+// ListPathGrantees is ListGrantees for the groups, former ones too, that may have a grant of any action on a valid path.
+func (s *Snapshot) ListPathGrantees(subject, path string) []string {
 	r, p := &s.reader, probe{Query: model.Query{Subject: subject, Resource: path}}
 	r.startProbe(&p)
-	var holders holderSet
-	holders.findPatterns(r, &p, r.meter.stepCount+maxTrieSteps)
+	var grantees granteeSet
+	grantees.findPatterns(r, &p, r.meter.stepCount+maxTrieSteps)
 	var candidates candidateGroups
-	isHolder, grantCount := map[reference]bool{}, 0
-	addHolder := func(grant *storedGrant) bool {
+	isGrantee, grantCount := map[reference]bool{}, 0
+	addGrantee := func(grant *storedGrant) bool {
 		candidates.addGroup(r.index, grant.subject)
-		isHolder[grant.subject] = true
+		isGrantee[grant.subject] = true
 		grantCount++
 		return grantCount < StepsPerSlice
 	}
-	isListed := holders.isComplete
-	for position := 0; position < len(holders.keys) && isListed; position++ {
-		isListed = r.arena.walkTree(r.findPatternTree(&holders.keys[position], &p), 0, addHolder)
+	isListed := grantees.isComplete
+	for position := 0; position < len(grantees.keys) && isListed; position++ {
+		isListed = r.arena.walkTree(r.findPatternTree(&grantees.keys[position], &p), 0, addGrantee)
 	}
-	return s.listHolders(subject,
+	return s.listGrantees(subject,
 		func(next edge) bool { return !isListed || candidates.mayBeAbove(r.arena, &next) },
-		func(group reference) bool { return !isListed || isHolder[group] })
+		func(group reference) bool { return !isListed || isGrantee[group] })
 }
 
-func (s *Snapshot) listHolders(subject string, isFollowed func(edge) bool, isListed func(group reference) bool) []string {
+func (s *Snapshot) listGrantees(subject string, isFollowed func(edge) bool, isListed func(group reference) bool) []string {
 	blocks, isReached := s.reader.arena, map[reference]bool{}
 	var visitMember func(reference)
 	visitMember = func(member reference) {
@@ -242,14 +242,14 @@ func (s *Snapshot) listHolders(subject string, isFollowed func(edge) bool, isLis
 	if member := s.reader.findName(subject); member != 0 {
 		visitMember(member)
 	}
-	holders := []string{subject}
+	grantees := []string{subject}
 	for group := range maps.Keys(isReached) {
 		if isListed(group) {
-			holders = append(holders, s.copyName(group))
+			grantees = append(grantees, s.copyName(group))
 		}
 	}
-	slices.Sort(holders[1:])
-	return holders
+	slices.Sort(grantees[1:])
+	return grantees
 }
 
 // MemberVisitor receives one membership below a group. position has the sequences of the memberships

@@ -13,7 +13,7 @@ func (s *Snapshot) hasValidMembership(next edge) bool {
 
 // ListAncestors returns member, a subject or a group key, and then the sorted keys of the groups that it is in, directly or not.
 func (s *Snapshot) ListAncestors(member string) []string {
-	return s.listHolders(member, s.hasValidMembership, func(reference) bool { return true })
+	return s.listGrantees(member, s.hasValidMembership, func(reference) bool { return true })
 }
 
 // ListDirectGroupsBelow returns the sorted direct groups of subject that are group or are in it, and how many it has examined.

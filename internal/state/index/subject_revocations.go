@@ -59,19 +59,19 @@ func (a *arena) retainRevocation(grant *storedGrant) {
 func (x *Index) RevokeSubject(subject string, index uint64, through model.ID) {
 	ref := x.acquireName(subject, x.hasher.hashText(subject))
 	x.heldNames = append(x.heldNames, ref)
-	holder := x.arena.editName(ref)
-	revocation := subjectRevocation{through.GetSequence(), index, holder.unrevokedUntil, x.sweepRevocations(&holder.revocations)}
+	grantee := x.arena.editName(ref)
+	revocation := subjectRevocation{through.GetSequence(), index, grantee.unrevokedUntil, x.sweepRevocations(&grantee.revocations)}
 	if through.GetSequence() >= x.lastSequence {
-		holder.unrevokedUntil = math.MinInt64
+		grantee.unrevokedUntil = math.MinInt64
 	}
 	compare := compareWithRevocation(revocation.throughSequence, index)
-	if next := holder.revocations.findFirst(&x.arena, compare); next != nil {
+	if next := grantee.revocations.findFirst(&x.arena, compare); next != nil {
 		// Only loading inserts out of order.
 		revocation.neededUntil = next.neededUntil
 	}
-	holder.revocations.putElement(&x.arena, compare, revocation)
+	grantee.revocations.putElement(&x.arena, compare, revocation)
 	x.membershipVersion.Add(1)
-	if holder.hasDelegated {
+	if grantee.hasDelegated {
 		x.cascadeCount.Add(1)
 	}
 	x.arena.recycleBlocks(&x.readers, recycleThreshold)

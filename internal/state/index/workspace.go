@@ -13,17 +13,17 @@ const maxPooledLength = 1 << 17
 // workspace is the memory that the batches and the group searches of one call reuse.
 type workspace struct {
 	prefetches prefetchQueue
-	holders    [batchWidth]holderSet
-	// A search from the holders runs in the middle of one from the subject, so it has its own memory.
+	grantees   [batchWidth]granteeSet
+	// A search from the grantees runs in the middle of one from the subject, so it has its own memory.
 	ascent, descent groupStates
-	allHolders      holderSet
+	allGrantees     granteeSet
 	subgraph        []subgraphEdge
 }
 
 var workspacePool = sync.Pool{New: func() any {
 	space := &workspace{}
-	for position := range space.holders {
-		space.holders[position].attachBuffers()
+	for position := range space.grantees {
+		space.grantees[position].attachBuffers()
 	}
 	for _, states := range []*groupStates{&space.ascent, &space.descent} {
 		states.firstSlots, states.cutEdges = states.slotBuffer[:], states.cutEdgeBuffer[:0]
@@ -35,7 +35,7 @@ func acquireWorkspace() *workspace { return workspacePool.Get().(*workspace) }
 
 func (w *workspace) releaseWorkspace() {
 	w.ascent.path = nil
-	if max(cap(w.ascent.cutEdges), cap(w.subgraph), cap(w.allHolders.keys)) <= maxPooledLength {
+	if max(cap(w.ascent.cutEdges), cap(w.subgraph), cap(w.allGrantees.keys)) <= maxPooledLength {
 		workspacePool.Put(w)
 	}
 }
@@ -48,7 +48,7 @@ type groupState struct {
 	searchedRank rank
 	// depth belongs to measureDepth.
 	depth uint8
-	// isVisited belongs to reachesGrant in a search from the subject, and to collectSubgraph in one from the holders.
+	// isVisited belongs to reachesGrant in a search from the subject, and to collectSubgraph in one from the grantees.
 	isVisited, isIrrelevant bool
 }
 

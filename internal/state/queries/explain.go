@@ -142,7 +142,7 @@ func findPathToGrantee(snapshot *index.Snapshot, subject, grantee string) index.
 
 // walkCoveringGrants visits the grants on the path whose grantee the subject has, or had, a path to. It reports whether those were all.
 func (e *explainer) walkCoveringGrants(includeExpired bool, visit func(g entity.Grant, membership index.Access)) (isComplete bool) {
-	grantees := e.snapshot.ListPathHolders(e.query.Subject, e.query.Resource)
+	grantees := e.snapshot.ListPathGrantees(e.query.Subject, e.query.Resource)
 	ids := e.collectCandidateIDs(e.view.Listings.ListSearchedBuckets(includeExpired), grantees)
 	paths := map[string]*index.Access{}
 	for _, grantee := range grantees {

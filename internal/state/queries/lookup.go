@@ -133,7 +133,7 @@ func (r *Reader) ListResources(
 }
 
 func (p *lookupPage) addResources(listings tables.ListingTable, subject, action string, within model.Pattern) {
-	grantees := p.first.ListHolders(subject)
+	grantees := p.first.ListGrantees(subject)
 	firstGrantee := cmp.Or(p.token.Holder, subject)
 	if firstGrantee != subject {
 		skippedCount, _ := slices.BinarySearch(grantees[1:], firstGrantee)

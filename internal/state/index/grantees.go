@@ -5,15 +5,15 @@ import "polaris.example/grantd/internal/model"
 const (
 	// maxTrieSteps bounds a check's first walk of the trie. Beyond it, the subject's groups may be the smaller side.
 	maxTrieSteps = 192
-	// maxListedGrants is about the number of holders at which their filter stops pruning.
+	// maxListedGrants is about the number of grantees at which their filter stops pruning.
 	maxListedGrants = 32
 	// maxProbedPatterns is the number of held patterns above which a group's own lengths and templates select fewer.
 	maxProbedPatterns = 32
 )
 
-// holderSet finds the grants of groups that match a query. findPatterns, prefetchGrants, findTrees
+// granteeSet finds the grants of groups that match a query. findPatterns, prefetchGrants, findTrees
 // and listGrants are its steps, and each reads what the one before it prefetched.
-type holderSet struct {
+type granteeSet struct {
 	// keys has the patterns that may cover the path, and after findTrees those that have a matching grant.
 	keys []patternKey
 	// trees together have every matching grant if isComplete, and so has grants if isListed.
@@ -30,14 +30,14 @@ type holderSet struct {
 
 type listedGrant struct{ group, link reference }
 
-func (h *holderSet) attachBuffers() {
+func (h *granteeSet) attachBuffers() {
 	h.keys = h.keyBuffer[:0]
 	h.trees = h.treeBuffer[:0]
 	h.grants = h.grantBuffer[:0]
 }
 
 // findPatterns gives up once the reader's steps exceed maxStepCount.
-func (h *holderSet) findPatterns(r *reader, p *probe, maxStepCount int) {
+func (h *granteeSet) findPatterns(r *reader, p *probe, maxStepCount int) {
 	x, path := r.index, p.getPath()
 	addKey := func(key patternKey) bool {
 		x.groupPatterns.prefetchBucket(r.prefetches, key.hash)
@@ -58,12 +58,12 @@ func (h *holderSet) findPatterns(r *reader, p *probe, maxStepCount int) {
 }
 
 // setPattern takes the place of findPatterns, for a search among the grants with one pattern.
-func (h *holderSet) setPattern(key patternKey) {
+func (h *granteeSet) setPattern(key patternKey) {
 	h.keys, h.isComplete = append(h.keys[:0], key), true
 }
 
 // prefetchGrants also drops most of the patterns that no group holds.
-func (h *holderSet) prefetchGrants(r *reader) {
+func (h *granteeSet) prefetchGrants(r *reader) {
 	keptKeys := h.keys[:0]
 	for _, key := range h.keys {
 		if r.index.groupPatterns.prefetchEntry(r.prefetches, key.hash) {
@@ -81,7 +81,7 @@ func (r *reader) findPatternTree(key *patternKey, p *probe) reference {
 	})
 }
 
-func (h *holderSet) findTrees(r *reader, p *probe) {
+func (h *granteeSet) findTrees(r *reader, p *probe) {
 	h.trees, h.removedIndex = h.trees[:0], 0
 	heldKeys := h.keys[:0]
 	for _, key := range h.keys {
@@ -96,7 +96,7 @@ func (h *holderSet) findTrees(r *reader, p *probe) {
 }
 
 // addPatternTrees adds those grants of a pattern's tree that have the action, and sets their classes in key.
-func (h *holderSet) addPatternTrees(r *reader, p *probe, key *patternKey, patternTree reference) {
+func (h *granteeSet) addPatternTrees(r *reader, p *probe, key *patternKey, patternTree reference) {
 	addIfMatching := func(tree, action reference) {
 		isMatch, removedIndex := r.matchAction(p, action)
 		h.removedIndex = max(h.removedIndex, removedIndex)
@@ -117,7 +117,7 @@ func (h *holderSet) addPatternTrees(r *reader, p *probe, key *patternKey, patter
 	}
 	for class := range classCount {
 		r.meter.countStep()
-		r.index.groupChains.findEntry(p.hashChain(anyHolderHash, key, class), func(tree reference) bool {
+		r.index.groupChains.findEntry(p.hashChain(anyGranteeHash, key, class), func(tree reference) bool {
 			if first := r.arena.getLink(r.arena.getFirstLink(tree)); r.isInChain(first, p, key, class) {
 				addIfMatching(tree, first.name)
 			}
@@ -127,7 +127,7 @@ func (h *holderSet) addPatternTrees(r *reader, p *probe, key *patternKey, patter
 }
 
 // listGrants lists the matching grants if they are few.
-func (h *holderSet) listGrants(r *reader) {
+func (h *granteeSet) listGrants(r *reader) {
 	h.grants, h.isListed = h.grants[:0], h.isComplete
 	for position := 0; position < len(h.trees) && h.isListed; position++ {
 		h.isListed = r.arena.walkNewestLinks(h.trees[position], func(member reference) bool {
@@ -140,8 +140,8 @@ func (h *holderSet) listGrants(r *reader) {
 	}
 }
 
-// setCandidates fills an empty filter with the holders or, unless they are listed, with every group.
-func (h *holderSet) setCandidates(x *Index, candidates *candidateGroups) {
+// setCandidates fills an empty filter with the grantees or, unless they are listed, with every group.
+func (h *granteeSet) setCandidates(x *Index, candidates *candidateGroups) {
 	if !h.isListed {
 		candidates.isUnfiltered = true
 		return
@@ -152,9 +152,9 @@ func (h *holderSet) setCandidates(x *Index, candidates *candidateGroups) {
 }
 
 // findGroupGrant returns a group's best matching grant.
-func (h *holderSet) findGroupGrant(r *reader, p *probe, group reference) (best holderGrant) {
+func (h *granteeSet) findGroupGrant(r *reader, p *probe, group reference) (best granteeGrant) {
 	if !h.isListed {
-		return r.findHolderGrant(p, group, h.keys, h.isComplete && len(h.keys) <= maxProbedPatterns)
+		return r.findGranteeGrant(p, group, h.keys, h.isComplete && len(h.keys) <= maxProbedPatterns)
 	}
 	for _, listed := range h.grants {
 		if listed.group == group {
