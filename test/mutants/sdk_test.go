@@ -81,7 +81,7 @@ var sdkMutants = []mutant{
 		edits: []edit{
 			{"state/index/snapshot.go", "stride := model.Time(0); best.Reason == pb.Reason_ALLOWED;", "stride := model.Time(0); false;"},
 		},
-		testPackage:     "state",
+		testPackage:     "state/queries",
 		scenario:        "TestExplainShowsThePathThatEndsLast",
 		expectedFailure: "lifetime of",
 	},
@@ -90,7 +90,7 @@ var sdkMutants = []mutant{
 		edits: []edit{
 			{"state/queries/explain.go", "cmp.Compare(b.getExpiry(), a.getExpiry())", "0"},
 		},
-		testPackage:     "state",
+		testPackage:     "state/queries",
 		scenario:        "TestTruncatedExplanationHasTheGrantThatEndsLast",
 		expectedFailure: "lifetime = 4s",
 	},
