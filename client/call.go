@@ -183,8 +183,12 @@ func isAmbiguousError(err *Error) bool {
 
 // applyCallTimeout bounds a context that has no deadline by Config.CallTimeout.
 func (c *Client) applyCallTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	return applyDefaultTimeout(ctx, c.config.CallTimeout)
+}
+
+func applyDefaultTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	if _, hasDeadline := ctx.Deadline(); hasDeadline {
 		return ctx, func() {}
 	}
-	return context.WithTimeout(ctx, c.config.CallTimeout)
+	return context.WithTimeout(ctx, timeout)
 }

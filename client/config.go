@@ -67,7 +67,8 @@ type Config struct {
 
 	// CheckTimeout bounds a check, including all of its attempts.
 	CheckTimeout time.Duration
-	// CallTimeout bounds any other call whose context has no deadline.
+	// CallTimeout bounds any other call whose context has no deadline. BatchWrite
+	// gets 5 ms more for each of its writes, and for each in the client's earlier batches.
 	CallTimeout time.Duration
 	// HedgeDelay is how much longer than usual a replica may take over a check
 	// before a second replica is asked.

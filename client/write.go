@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -12,8 +13,8 @@ import (
 	"polaris.example/grantd/internal/model/writekind"
 )
 
-// batchWriteDelayPerItem postpones the hedge of a batch by the time that it can wait in a paced bulk load. It also
-// counts for the items of the client's earlier batches, because a hedge joins the same queue and is applied in full.
+// batchWriteDelayPerItem postpones the hedge and the timeout of a batch by the time that it can wait in a paced bulk load.
+// It also counts for the items of the client's earlier batches, because a second copy joins the same queue and is applied in full.
 const batchWriteDelayPerItem = 5 * time.Millisecond
 
 // Grant issues a root grant.
@@ -116,7 +117,8 @@ func (c *Client) runWrite(ctx context.Context, write *pb.Write) (*pb.WriteResult
 // An error return means that no write has a result. If its reason is
 // [ReasonOutcomeUnknown], pass the same request again.
 func (c *Client) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
-	ctx, cancel := c.applyCallTimeout(ctx)
+	queueLength := c.getBatchedCount(request).Load() + int64(len(request.GetWrites()))
+	ctx, cancel := applyDefaultTimeout(ctx, c.config.CallTimeout+time.Duration(queueLength)*batchWriteDelayPerItem)
 	defer cancel()
 	response := &pb.BatchWriteResponse{Results: make([]*pb.WriteResult, len(request.GetWrites()))}
 	remaining := make([]batchItem, len(request.GetWrites()))
@@ -168,15 +170,20 @@ type batchItem struct {
 	result **pb.WriteResult
 }
 
+// getBatchedCount returns the counter of the client's batched writes that share a queue at the leader with request.
+func (c *Client) getBatchedCount(request *pb.BatchWriteRequest) *atomic.Int64 {
+	if writekind.AreRevocations(request.GetWrites()) {
+		return &c.batchedRevocationCount
+	}
+	return &c.batchedOrdinaryCount
+}
+
 func (c *Client) sendBatch(ctx context.Context, items []batchItem) callOutcome[pb.BatchWriteResponse] {
 	request := &pb.BatchWriteRequest{Writes: make([]*pb.Write, len(items))}
 	for i := range items {
 		request.Writes[i] = items[i].write
 	}
-	pendingCount := &c.batchedOrdinaryCount
-	if writekind.AreRevocations(request.GetWrites()) {
-		pendingCount = &c.batchedRevocationCount
-	}
+	pendingCount := c.getBatchedCount(request)
 	queueLength := pendingCount.Add(int64(len(items)))
 	defer pendingCount.Add(-int64(len(items)))
 	hedging := callHedging

@@ -259,3 +259,17 @@ func TestBatchIsNotHedgedWhileItQueuesBehindTheClientsOwn(t *testing.T) {
 		})
 	}
 }
+
+func TestQueuedBatchOutlastsTheCallTimeout(t *testing.T) {
+	const writeCount = 5000
+	cluster := newFakeCluster(t)
+	cluster.config.CallTimeout = 50 * time.Millisecond
+	cluster.addReplica("a1").onBatch = func(*pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
+		time.Sleep(4 * cluster.config.CallTimeout)
+		return &pb.BatchWriteResponse{Results: slices.Repeat([]*pb.WriteResult{{}}, writeCount)}, nil
+	}
+	grant := &pb.Write{Operation: &pb.Write_Grant{Grant: &pb.GrantRequest{}}}
+	request := proto.CloneOf(&pb.BatchWriteRequest{Writes: slices.Repeat([]*pb.Write{grant}, writeCount)})
+	_, err := cluster.newReadyClient().BatchWrite(t.Context(), request)
+	testutil.RequireNoError(t, err)
+}

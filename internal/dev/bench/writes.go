@@ -19,6 +19,8 @@ import (
 
 const (
 	writeTimeout = 10 * time.Second
+	// batchTimeout lets the concurrent batches of a load wait in the leader's queue. A batch that is sent again is applied again.
+	batchTimeout = time.Minute
 	// maxWritesInFlight bounds the goroutines of one pacer. Further arrivals count as failed.
 	maxWritesInFlight = 20_000
 )
@@ -183,7 +185,11 @@ func (d *Driver) executeWrites(
 	site *siteClients,
 	writes []*plannedWrite,
 ) (unresolved []*plannedWrite, cause *apierror.Error) {
-	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	timeout := writeTimeout
+	if len(writes) > 1 {
+		timeout = batchTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	requests := make([]*pb.Write, len(writes))
 	for i, write := range writes {
