@@ -27,6 +27,8 @@ func reduceGCFrequency(ctx context.Context, processCount int) {
 		return // Without /proc, the runtime's default frequency applies.
 	}
 	heapBytes := min(limitBytes/heapDivisor, maxHeapBytes) / uint64(processCount)
+	// GOMEMLIMIT lets several generators share a machine.
+	heapBytes = min(heapBytes, uint64(debug.SetMemoryLimit(-1)))
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(heapBytes)))
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
