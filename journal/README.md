@@ -8,6 +8,7 @@ The [glossary](../docs/glossary.md) defines the terms, Polaris among them. An en
 | Consistency | [read-path](read-path.md) | How can a check be local and still linearizable? |
 |  | [racing-checks](racing-checks.md) | How short can the wait of a check that races a write be? |
 |  | [lease-stall](lease-stall.md) | How long must writes and racing checks wait for a failed holder? |
+|  | [lease-backoff](lease-backoff.md) | When does a node that has stalled writes get leases again? |
 |  | [revoke-latency](revoke-latency.md) | Which part of a revoke's latency can be avoided? |
 |  | [early-commit](early-commit.md) | Can a follower commit without a round trip to the leader? |
 |  | [protocol-cpu](protocol-cpu.md) | What do the log and the leases cost a replica that answers no check? |

@@ -26,6 +26,7 @@ func (l *leaseExchange) handleProgress(from sender, progress *wire.Progress) {
 	peer.AppliedIndex, peer.MaxRoundTrip = progress.GetAppliedIndex(), time.Duration(progress.GetMaxRoundTripNanos())
 	peer.SubleaseDelay = time.Duration(progress.GetSubleaseDelayNanos())
 	l.lag.observeApplied(from.raftID, peer.AppliedIndex)
+	l.grantor.ObserveApplied(from.HolderID, peer.AppliedIndex)
 	l.observeReport(now, from.HolderID, progress.GetReportedIndex(), progress.GetHolding(), peer)
 	promise := lease.Promise{Index: progress.GetPromisedIndex(), Incarnations: progress.GetHonoredIncarnations()}
 	l.release.ObserveGrantor(from.raftID, promise, progress.GetClearedIndex())

@@ -26,6 +26,8 @@ const (
 // reportTiming is recomputed at each tick. The zero value delays nothing.
 type reportTiming struct {
 	isEnabled bool
+	// isBulkLoad is the leader's statement that the time of an apply cannot be predicted. See journal/bulk-pacing.md.
+	isBulkLoad bool
 	// reportDelay is the time from applying an entry to reporting it.
 	reportDelay time.Duration
 	// subleaseDelay is the part of it that this replica's own subleases require.
@@ -63,9 +65,11 @@ func (l *leaseExchange) updateTiming() {
 		}
 	}
 	l.timing.commit = l.predictCommitTiming(roundTrips, slack)
+	l.timing.isBulkLoad = l.timing.commit.GetBulkLoad()
 	lead := getReportLead(l.timing.commit, 0, l.timing.maxRoundTrip, false)
 	if _, name := l.member.getLeader(); name != n.config.Node {
 		leader := n.peers.GetPeer(name)
+		l.timing.isBulkLoad = leader.CommitTiming.GetBulkLoad()
 		lead = getReportLead(leader.CommitTiming, leader.RoundTrip, leader.MaxRoundTrip, !l.member.isCheckReplica())
 	}
 	if l.member.isCheckReplica() {
@@ -92,7 +96,10 @@ func (l *leaseExchange) predictCommitTiming(roundTrips []time.Duration, slack ti
 		// A check replica completes no majority, so it waits for the leader's commit.
 		reportAt = commitAt + l.timing.maxRoundTrip/2
 	}
-	return &wire.CommitTiming{ConditionalCommitNanos: int64(conditionalCommitAt), CommitNanos: int64(commitAt), ReportNanos: int64(reportAt)}
+	return &wire.CommitTiming{
+		ConditionalCommitNanos: int64(conditionalCommitAt), CommitNanos: int64(commitAt), ReportNanos: int64(reportAt),
+		BulkLoad: l.member.isLeader() && l.member.leadership.sequencer.IsBulkLoad(l.node.tick),
+	}
 }
 
 // getReportLead returns the time from a replica's apply of an entry to the reports of the holders that are
@@ -121,9 +128,9 @@ func (l *leaseExchange) observeReport(now time.Duration, holder lease.HolderID, 
 // nothing can be released, so a further report would only make more checks wait for its lease to end.
 func (l *leaseExchange) advanceReport(now time.Duration) {
 	overdueIndex := l.reporter.FindOverdueIndex(l.releasedIndex, now-getOneWayDelay(l.timing.maxRoundTrip)-silenceMargin)
-	l.holding = overdueIndex != 0 && l.timing.isEnabled && l.grantor.IsReportMissing(overdueIndex)
+	l.holding = overdueIndex != 0 && l.timing.isEnabled && !l.timing.isBulkLoad && l.grantor.IsReportMissing(overdueIndex)
 	if !l.holding {
-		l.reportedIndex = l.reporter.AdvanceReported(now, l.node.parent.limitReport(l.node.summary.Index))
+		l.reportedIndex = l.reporter.AdvanceReported(now, l.getReportLimit())
 		// A report that is already due waits for a sublease, whose end has its own timer.
 		if dueAt, isScheduled := l.reporter.GetNextDueTime(); isScheduled && dueAt > now {
 			l.node.requestWakeup(now, dueAt)
@@ -131,6 +138,15 @@ func (l *leaseExchange) advanceReport(now time.Duration) {
 	}
 	self := lease.HolderID{Node: l.node.config.Node, Incarnation: l.member.holderIncarnation}
 	l.observeReport(now, self, l.reportedIndex, l.holding, &peers.Peer{MaxRoundTrip: l.timing.maxRoundTrip})
+}
+
+// getReportLimit keeps a replica that is slow to apply a bulk load from prolonging the waits of racing checks here.
+func (l *leaseExchange) getReportLimit() uint64 {
+	limit := l.node.parent.limitReport(l.node.summary.Index)
+	if l.timing.isBulkLoad {
+		return min(limit, l.grantor.GetCommonAppliedIndex(l.node.config.Node))
+	}
+	return limit
 }
 
 // advanceAcknowledged follows releasedIndex once the other voters are predicted to know of it.

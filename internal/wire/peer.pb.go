@@ -734,7 +734,9 @@ type CommitTiming struct {
 	ConditionalCommitNanos int64                  `protobuf:"varint,1,opt,name=conditional_commit_nanos,json=conditionalCommitNanos,proto3" json:"conditional_commit_nanos,omitempty"`
 	CommitNanos            int64                  `protobuf:"varint,2,opt,name=commit_nanos,json=commitNanos,proto3" json:"commit_nanos,omitempty"`
 	// When the holders that are farthest from each other report.
-	ReportNanos   int64 `protobuf:"varint,3,opt,name=report_nanos,json=reportNanos,proto3" json:"report_nanos,omitempty"`
+	ReportNanos int64 `protobuf:"varint,3,opt,name=report_nanos,json=reportNanos,proto3" json:"report_nanos,omitempty"`
+	// A bulk load makes the time of an apply unpredictable, so a voter reports only what the other holders have applied.
+	BulkLoad      bool `protobuf:"varint,4,opt,name=bulk_load,json=bulkLoad,proto3" json:"bulk_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -788,6 +790,13 @@ func (x *CommitTiming) GetReportNanos() int64 {
 		return x.ReportNanos
 	}
 	return 0
+}
+
+func (x *CommitTiming) GetBulkLoad() bool {
+	if x != nil {
+		return x.BulkLoad
+	}
+	return false
 }
 
 type Progress struct {
@@ -2220,11 +2229,12 @@ const file_grantd_wire_v1_peer_proto_rawDesc = "" +
 	"\x11ConditionalCommit\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\x06R\x04hash\"\x8e\x01\n" +
+	"\x04hash\x18\x03 \x01(\x06R\x04hash\"\xab\x01\n" +
 	"\fCommitTiming\x128\n" +
 	"\x18conditional_commit_nanos\x18\x01 \x01(\x03R\x16conditionalCommitNanos\x12!\n" +
 	"\fcommit_nanos\x18\x02 \x01(\x03R\vcommitNanos\x12!\n" +
-	"\freport_nanos\x18\x03 \x01(\x03R\vreportNanos\"\x90\x04\n" +
+	"\freport_nanos\x18\x03 \x01(\x03R\vreportNanos\x12\x1b\n" +
+	"\tbulk_load\x18\x04 \x01(\bR\bbulkLoad\"\x90\x04\n" +
 	"\bProgress\x12%\n" +
 	"\x0ereported_index\x18\x01 \x01(\x04R\rreportedIndex\x12#\n" +
 	"\rcleared_index\x18\x02 \x01(\x04R\fclearedIndex\x12%\n" +

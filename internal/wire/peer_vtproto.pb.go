@@ -695,6 +695,16 @@ func (m *CommitTiming) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BulkLoad {
+		i--
+		if m.BulkLoad {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.ReportNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportNanos))
 		i--
@@ -2289,6 +2299,9 @@ func (m *CommitTiming) SizeVT() (n int) {
 	}
 	if m.ReportNanos != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReportNanos))
+	}
+	if m.BulkLoad {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4199,6 +4212,26 @@ func (m *CommitTiming) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BulkLoad", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BulkLoad = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

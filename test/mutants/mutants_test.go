@@ -55,6 +55,7 @@ var mutants = slices.Concat(
 	electionMutants,
 	earlyCommitMutants,
 	pacingMutants,
+	leaseBackoffMutants,
 	recoveryMutants,
 	restoreMutants,
 	regressionMutants,

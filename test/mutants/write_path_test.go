@@ -42,6 +42,18 @@ var pacingMutants = []mutant{
 		expectedFailure: `the load is incomplete`,
 	},
 	{
+		name:            "turn exceeds the window",
+		edits:           []edit{{"protocol/sequencer/queue.go", "min(w.budget, maxTurnWeight)", "maxTurnWeight"}},
+		scenario:        "TestBulkLoadOnSlowReplicasDelaysOtherWritesLittle",
+		expectedFailure: `a write at site`,
+	},
+	{
+		name:            "reports ignore a bulk load",
+		edits:           []edit{{"protocol/sequencer/sequencer.go", "now < s.bulkLoadUntil", "false"}},
+		scenario:        "TestUnevenApplyOfABulkLoadFailsNoRacingCheck",
+		expectedFailure: `a racing check at site`,
+	},
+	{
 		name:            "single grants fill the log",
 		edits:           []edit{{"protocol/sequencer/queue.go", "w.lightWeight >= w.lightLimit", "false"}},
 		scenario:        "TestSaturatedClusterShedsGrantsAndKeepsRevoking",

@@ -65,6 +65,44 @@ func TestBulkLoadCostsASlowVoterNoLease(t *testing.T) {
 	}
 }
 
+// slowApplyBriefly makes each grant take grantApplyDuration at m, for duration in every period.
+func (s scenario) slowApplyBriefly(m *machine, grantApplyDuration, duration, period time.Duration) {
+	normal := m.process.grantApplyDuration
+	for start := period; start < 10*period; start += period {
+		s.scheduleEvent(start, func() { m.process.grantApplyDuration = grantApplyDuration })
+		s.scheduleEvent(start+duration, func() { m.process.grantApplyDuration = normal })
+	}
+}
+
+func TestUnevenApplyOfABulkLoadFailsNoRacingCheck(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, RetainLog: true})
+	slow := s.getMachine("c1")
+	slow.process.grantApplyDuration = 200 * time.Microsecond
+	isComplete := s.startBulkLoad(s.getMachine("a1"), 12_000)
+	s.runFor(500 * time.Millisecond)
+	s.slowApplyBriefly(slow, 1200*time.Microsecond, 200*time.Millisecond, 700*time.Millisecond)
+	load := s.runRacingLoad(s.machines, 1500*time.Millisecond)
+	load.expectAtMost("racing check", load.racingLatencies, 130*time.Millisecond)
+	if !s.runUntil(5*time.Second, isComplete) {
+		t.Error("the load is incomplete")
+	}
+}
+
+func TestBulkLoadOnSlowReplicasDelaysOtherWritesLittle(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, RetainLog: true})
+	for _, m := range s.machines {
+		m.process.grantApplyDuration = time.Millisecond
+	}
+	isComplete := s.startBulkLoad(s.getMachine("a1"), 6000)
+	// The window shrinks from its initial size meanwhile.
+	s.countStalls(s.machines[0], 3*time.Second)
+	load := s.runRacingLoad(s.machines, time.Second)
+	load.expectAtMost("write", load.writeLatencies, 300*time.Millisecond)
+	if !s.runUntil(5*time.Second, isComplete) {
+		t.Error("the load is incomplete")
+	}
+}
+
 func TestFaultyVoterDoesNotStopABulkLoad(t *testing.T) {
 	for name, injectFault := range map[string]func(*machine){
 		"dead":      (*machine).killProcess,

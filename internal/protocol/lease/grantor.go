@@ -35,7 +35,8 @@ type honoredLease struct {
 	// round is the highest round that was granted.
 	round                uint64
 	expiresAt, exitGrace time.Duration
-	reportedIndex        uint64
+	// The holder has reported and applied at least these.
+	reportedIndex, appliedIndex uint64
 	// barrierIndex is the applied index when the lease began. Every later promise names the holder.
 	barrierIndex uint64
 	// holding is the flag in the holder's latest progress.
@@ -58,9 +59,10 @@ type Grantor struct {
 	// incarnations lists the keys of leases in ascending order. It is replaced, never modified.
 	incarnations []uint64
 	// exited holds each node's last incarnation that is known to have ended.
-	exited  map[string]uint64
-	lag     lagMeter
-	backoff backoff
+	exited map[string]uint64
+	lag    lagMeter
+	// health has every node that has requested a lease.
+	health map[string]*nodeHealth
 }
 
 // NewGrantor returns the grantor of a replica whose log ends at lastIndex.
@@ -73,7 +75,7 @@ func NewGrantor(timebases *clock.Timebases, now time.Duration, appliedIndex, las
 		exited:         map[string]uint64{},
 		leases:         map[HolderID]*honoredLease{},
 		lag:            lagMeter{advancedAt: now},
-		backoff:        backoff{},
+		health:         map[string]*nodeHealth{},
 	}
 }
 
@@ -88,18 +90,22 @@ func (g *Grantor) HandleRequest(now time.Duration, holder HolderID, request Requ
 }
 
 func (g *Grantor) grantLease(now time.Duration, holder HolderID, request Request) bool {
-	lease := g.leases[holder]
-	if g.lag.isLagging(request.AppliedIndex) {
+	lease, health := g.leases[holder], g.health[holder.Node]
+	if health == nil {
+		health = &nodeHealth{healthySince: now}
+		g.health[holder.Node] = health
+	}
+	if health.observeRequest(now, &g.lag, request) {
 		if lease != nil {
 			g.recordLag(now, holder, lease)
 		}
 		return false
 	}
-	if g.backoff.isBlocked(now, holder.Node) {
+	if health.isBackingOff(now) || lease == nil && g.lag.isLagging(request.AppliedIndex) {
 		return false
 	}
 	if lease == nil {
-		lease = &honoredLease{reportedIndex: request.ReportedIndex, barrierIndex: g.appliedIndex}
+		lease = &honoredLease{reportedIndex: request.ReportedIndex, appliedIndex: request.AppliedIndex, barrierIndex: g.appliedIndex}
 		g.leases[holder] = lease
 		g.updateIncarnations()
 	}
@@ -114,7 +120,7 @@ func (g *Grantor) grantLease(now time.Duration, holder HolderID, request Request
 func (g *Grantor) recordLag(now time.Duration, holder HolderID, lease *honoredLease) {
 	if !lease.lagging {
 		lease.lagging = true
-		g.backoff.recordStall(now, holder.Node)
+		g.health[holder.Node].recordStall(now)
 	}
 }
 
@@ -153,6 +159,24 @@ func (g *Grantor) ObserveReport(holder HolderID, reportedIndex uint64, holding b
 	if lease := g.leases[holder]; lease != nil {
 		lease.reportedIndex, lease.holding = max(lease.reportedIndex, reportedIndex), holding
 	}
+}
+
+// ObserveApplied records the applied index of holder.
+func (g *Grantor) ObserveApplied(holder HolderID, appliedIndex uint64) {
+	if lease := g.leases[holder]; lease != nil {
+		lease.appliedIndex = max(lease.appliedIndex, appliedIndex)
+	}
+}
+
+// GetCommonAppliedIndex returns the highest index that this replica, which is ownNode, and every honored holder have applied.
+func (g *Grantor) GetCommonAppliedIndex(ownNode string) uint64 {
+	index := g.appliedIndex
+	for holder, lease := range g.leases {
+		if holder.Node != ownNode {
+			index = min(index, lease.appliedIndex)
+		}
+	}
+	return index
 }
 
 // IsReportMissing reports whether an honored holder has neither reported index nor said that it holds its reports back.

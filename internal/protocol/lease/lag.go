@@ -3,7 +3,7 @@ package lease
 import "time"
 
 const (
-	// maxLag is how far a holder may trail the log and still have its lease renewed.
+	// maxLag is how far a holder may trail the log without counting as lagging.
 	maxLag = 300 * time.Millisecond
 	// maxProgressStep is the most that one advance of the log counts for: the
 	// interval of an idle leader's tick entries.
@@ -43,30 +43,3 @@ func (m *lagMeter) recordProgress(now time.Duration, index uint64) {
 func (m *lagMeter) isAdvancing(now time.Duration) bool { return now-m.advancedAt < 2*maxProgressStep }
 
 func (m *lagMeter) isLagging(appliedIndex uint64) bool { return appliedIndex < m.requiredIndex }
-
-const (
-	initialBackoff = 2 * time.Second
-	maxBackoff     = 30 * time.Second
-	// backoffResetInterval is how long a node must cause no stall for its record to be dropped.
-	backoffResetInterval = 20 * time.Second
-)
-
-type backoffState struct {
-	blockedUntil time.Duration
-	next         time.Duration
-}
-
-// backoff withholds leases from a node that stalls writes repeatedly. The first
-// stall causes no back-off. The node still answers checks meanwhile, by quorum rounds.
-type backoff map[string]backoffState
-
-func (b backoff) recordStall(now time.Duration, node string) {
-	state, found := b[node]
-	if !found || now >= state.blockedUntil+backoffResetInterval {
-		b[node] = backoffState{blockedUntil: now, next: initialBackoff}
-		return
-	}
-	b[node] = backoffState{blockedUntil: now + state.next, next: min(2*state.next, maxBackoff)}
-}
-
-func (b backoff) isBlocked(now time.Duration, node string) bool { return now < b[node].blockedUntil }

@@ -80,7 +80,7 @@ func advanceLog(grantor *Grantor, start, duration time.Duration) time.Duration {
 
 func TestGrantorMeasuresLagInLogProgress(t *testing.T) {
 	grantor := newSettledGrantor()
-	request := Request{Round: 1, ReportedIndex: 10, AppliedIndex: 10, HonoredDuration: MaxHonoredDuration}
+	request := Request{Round: 1, ReportedIndex: 10, AppliedIndex: 10, HonoredDuration: continuousHonoredDuration}
 	grantor.SetApplied(0, 11)
 	grantor.SetApplied(time.Minute, 12)
 	expectEqual(t, "granted after an election", grantor.HandleRequest(time.Minute, holderA, request).Granted, true)

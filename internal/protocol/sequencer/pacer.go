@@ -11,17 +11,21 @@ import (
 // See journal/bulk-pacing.md.
 const (
 	// The window grows until bulk writes add this much to that time. The delay is what a replica lags, and what other writes wait.
-	maxQueueDelay       = 175 / clock.MillisecondsPerTick
+	maxQueueDelay       = 150 / clock.MillisecondsPerTick
 	maxSharedQueueDelay = 50 / clock.MillisecondsPerTick
 	// The window starts again from initialWindowWeight after it was mostly unused for windowLifetime.
 	initialWindowWeight = 1000
 	windowLifetime      = 1000 / clock.MillisecondsPerTick
+	minWindowWeight     = 100
 	// maxWindowGrowth is the share by which the window can grow in one round trip.
 	maxWindowGrowth = 0.5
 	// baseDelayGain is the weight of one sample in the average delay without a queue, and maxBaseDelay bounds a sample.
-	baseDelayGain = 0.05
+	// A load has such samples only while a stall has shrunk its window, so one stall must barely move the average.
+	baseDelayGain = 0.003
 	maxBaseDelay  = 300 / clock.MillisecondsPerTick
-	// minTurnInterval is how often bulk writes get a turn whatever the window.
+	// overestimateGain applies to a sample that is below that average in spite of a queue.
+	overestimateGain = 0.1
+	// minTurnInterval is how often bulk writes get a turn of minWindowWeight whatever the window, if all earlier ones are released.
 	minTurnInterval = 100 / clock.MillisecondsPerTick
 
 	// The pacer ignores a replica that trails the released index and has applied nothing for stallTimeout.
@@ -50,14 +54,15 @@ type pacedEntry struct {
 	weight, totalWeight int
 }
 
-// pacer bounds the weight of the writes that some replica has not applied.
+// pacer bounds the weight of the bulk writes that some replica has not applied.
 type pacer struct {
 	// entries are those writes in log order, and weight is their sum.
 	entries []pacedEntry
 	weight  int
 	window  float64
 	// baseDelay is in ticks.
-	baseDelay float64
+	baseDelay       float64
+	baseSampleCount int
 	// usedAt is the last tick at which half of the window was in use.
 	usedAt   clock.Ticks
 	replicas map[uint64]*replicaProgress
@@ -114,11 +119,19 @@ func (p *pacer) findAppliedIndex(now clock.Ticks, releasedIndex uint64, replicas
 
 // adaptWindow moves the window so that, over one round trip, it changes by the ratio of the target delay to the measured one.
 func (p *pacer) adaptWindow(entry pacedEntry, delay, queueDelay clock.Ticks) {
-	if entry.totalWeight <= maxTurnWeight {
-		p.baseDelay += baseDelayGain * (float64(min(delay, maxBaseDelay)) - p.baseDelay)
-	}
+	p.updateBaseDelay(entry, delay)
 	growth := min((p.baseDelay+float64(queueDelay))/float64(max(delay, 1))-1, maxWindowGrowth)
 	if growth < 0 || float64(2*entry.totalWeight) >= p.window {
-		p.window = min(max(p.window+growth*float64(entry.weight), maxTurnWeight), maxWindowWeight)
+		p.window = min(max(p.window+growth*float64(entry.weight), minWindowWeight), maxWindowWeight)
+	}
+}
+
+func (p *pacer) updateBaseDelay(entry pacedEntry, delay clock.Ticks) {
+	deviation := float64(min(delay, maxBaseDelay)) - p.baseDelay
+	if entry.totalWeight <= minWindowWeight {
+		p.baseSampleCount++
+		p.baseDelay += max(baseDelayGain, 1/float64(p.baseSampleCount)) * deviation
+	} else if deviation < 0 {
+		p.baseDelay += overestimateGain * deviation
 	}
 }

@@ -119,12 +119,28 @@ func (w *writeQueue) findNextFlow() int {
 	if w.windowWeight >= maxTotalWindowWeight {
 		return -1
 	}
-	isTurnDue := w.now-w.heavyTurnAt >= minTurnInterval && w.windowWeight-w.lightWeight < maxTurnWeight
+	isTurnDue := w.now-w.heavyTurnAt >= minTurnInterval && w.windowWeight == w.lightWeight
 	return slices.IndexFunc(w.turns, func(queue *callerQueue) bool {
 		canBePaced := queue.flow.isBatch || w.lightWeight < w.lightLimit
 		return canBePaced && (w.budget > 0 || isTurnDue) || w.isLight(queue)
 	})
 }
+
+func (w *writeQueue) getTurnLimit(isLight bool) int {
+	switch {
+	case isLight:
+		return maxTurnWeight
+	case w.budget > 0:
+		return min(w.budget, maxTurnWeight)
+	default:
+		return minWindowWeight
+	}
+}
+
+func (w *writeQueue) hasBatch() bool { return w.weight > w.singleWeight }
+
+// getReadyWeight estimates how much of the queue may be sequenced now.
+func (w *writeQueue) getReadyWeight() int { return min(w.weight, w.singleWeight+max(w.budget, 0)) }
 
 func (w *writeQueue) addQueuedWeight(flow flowKey, weight int) {
 	w.weight += weight
@@ -154,7 +170,7 @@ func (w *writeQueue) dequeueWrites(entry *wire.LogEntry, slot *windowEntry, cost
 		copy(w.turns[1:], w.turns[:index])
 		w.turns = w.turns[1:]
 		isLight := w.isLight(queue)
-		queuedWeight, weight := queue.dequeueTurn(entry, slot, costs)
+		queuedWeight, weight := queue.dequeueTurn(entry, slot, costs, w.getTurnLimit(isLight))
 		if !isLight {
 			w.budget -= weight
 			w.heavyTurnAt = w.now
@@ -172,8 +188,7 @@ func (w *writeQueue) dequeueWrites(entry *wire.LogEntry, slot *windowEntry, cost
 
 // dequeueTurn returns the weights of what it moved in the queue and in the window. A proposal may be split: each
 // part's request ID is that of the whole plus the offset of the part's first write.
-func (q *callerQueue) dequeueTurn(entry *wire.LogEntry, slot *windowEntry, costs *costTable) (queuedWeight, weight int) {
-	limit := maxTurnWeight
+func (q *callerQueue) dequeueTurn(entry *wire.LogEntry, slot *windowEntry, costs *costTable, limit int) (queuedWeight, weight int) {
 	for len(q.proposals) > 0 && weight < limit {
 		proposal, start := q.proposals[0], q.offset
 		for ; q.offset < len(proposal.Writes) && weight < limit; q.offset++ {

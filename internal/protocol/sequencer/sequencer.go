@@ -16,6 +16,8 @@ const (
 	maxWindowWeight = 6000
 	// For sharingPeriod after the writes of two flows have alternated, the pacer keeps a shorter queue.
 	sharingPeriod = 1000 / clock.MillisecondsPerTick
+	// bulkLoadPeriod spans the gaps between the batches of one load.
+	bulkLoadPeriod = 1000 / clock.MillisecondsPerTick
 )
 
 // Sequencer is the serial decision point of writes. It exists for one term as leader.
@@ -28,8 +30,10 @@ type Sequencer struct {
 	window      []windowEntry
 	lastFlow    flowKey
 	sharedUntil clock.Ticks
-	pacer       pacer
-	saturation  saturation
+	// bulkLoadUntil follows the last entry that left a part of a batch queued.
+	bulkLoadUntil clock.Ticks
+	pacer         pacer
+	saturation    saturation
 	// sequencedAt is the last tick at which an entry carried a clock.
 	sequencedAt clock.Ticks
 }
@@ -82,10 +86,10 @@ func (s *Sequencer) AdmitProposal(proposal *wire.Proposal) bool {
 // updateLimits sets what the flows of both queues may use at now.
 func (s *Sequencer) updateLimits(now clock.Ticks) {
 	s.ordinary.lightLimit, s.revocations.lightLimit = s.saturation.getLightLimit(), maxTotalWindowWeight
-	window := int(s.pacer.window)
-	s.ordinary.setBudget(now, min(window-s.pacer.weight, maxWindowWeight-s.ordinary.windowWeight))
+	s.ordinary.setBudget(now, min(int(s.pacer.window)-s.pacer.weight, maxWindowWeight-s.ordinary.windowWeight))
 	// The larger window lets bulk revocations displace other bulk writes.
-	s.revocations.setBudget(now, min(2*window-s.pacer.weight, 2*maxWindowWeight-s.revocations.windowWeight))
+	window := int(s.pacer.window + min(s.pacer.window, maxTurnWeight))
+	s.revocations.setBudget(now, min(window-s.pacer.weight, 2*maxWindowWeight-s.revocations.windowWeight))
 }
 
 // IsEntryDue reports whether queued writes fit into the window, or the floor must advance.
@@ -95,10 +99,13 @@ func (s *Sequencer) IsEntryDue(now clock.Ticks) bool {
 		now-s.sequencedAt >= tickEntryInterval
 }
 
-// HasBacklog reports whether the queued writes would fill an entry.
+// HasBacklog reports whether the writes that IsEntryDue has found would fill an entry.
 func (s *Sequencer) HasBacklog() bool {
-	return s.revocations.weight+s.ordinary.weight >= maxEntryWeight
+	return s.revocations.getReadyWeight()+s.ordinary.getReadyWeight() >= maxEntryWeight
 }
+
+// IsBulkLoad reports whether batches arrive faster than the replicas apply them.
+func (s *Sequencer) IsBulkLoad(now clock.Ticks) bool { return now < s.bulkLoadUntil }
 
 // FillEntry moves queued writes into entry, and reports whether the leader must append it.
 // If entry has no clock and isClockExpected, only revocations are moved.
@@ -114,6 +121,9 @@ func (s *Sequencer) FillEntry(now clock.Ticks, entry *wire.LogEntry, isClockExpe
 			s.sharedUntil = now + sharingPeriod
 		}
 		s.lastFlow = part.flow
+	}
+	if s.ordinary.hasBatch() || s.revocations.hasBatch() {
+		s.bulkLoadUntil = now + bulkLoadPeriod
 	}
 	if entry.Clock != nil {
 		s.sequencedAt = now
@@ -131,7 +141,9 @@ func (s *Sequencer) ObserveAppended(now clock.Ticks, lastIndex uint64) {
 	}
 	slot, weight := &s.window[len(s.window)-1], 0
 	for _, part := range slot.parts {
-		weight += part.weight
+		if !part.isLight {
+			weight += part.weight
+		}
 	}
 	slot.index = lastIndex
 	s.pacer.addEntry(now, lastIndex, weight)

@@ -71,7 +71,7 @@ func TestOnlyRevokesPassWhileAClockIsExpected(t *testing.T) {
 }
 
 func TestFloodHoldsNoOtherCallerAndThenIsPaced(t *testing.T) {
-	for flood, windowWeight := range map[*pb.Write]int{grantWrite: initialWindowWeight, revokeWrite: 2 * initialWindowWeight} {
+	for flood, windowWeight := range map[*pb.Write]int{grantWrite: initialWindowWeight, revokeWrite: initialWindowWeight + maxTurnWeight} {
 		s, index := New(estimateNoSteps), uint64(0)
 		fillWindow := func(subject string) (writeCount int) {
 			for s.IsEntryDue(0) {

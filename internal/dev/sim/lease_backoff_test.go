@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// expectLease fails unless each of machines has a lease throughout duration.
+func (s scenario) expectLease(machines []*machine, duration time.Duration) {
+	s.t.Helper()
+	for end := s.now + duration; s.now < end; s.runFor(10 * time.Millisecond) {
+		for _, m := range machines {
+			if m.getStatus().GetLeaseRemaining().AsDuration() <= 0 {
+				s.t.Fatalf("%s has no lease at %v of simulated time", m.name, s.now)
+			}
+		}
+	}
+}
+
+func TestSiteRegainsItsLeasesAfterEachOfRepeatedPartitions(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, MayFreeze: true, RetainLog: true})
+	site := s.getMachines("b1", "b2")
+	for range 4 {
+		s.network.partitionMachines(site, s.getOthers(site...))
+		s.runFor(2 * time.Second)
+		s.network.healPartitions()
+		s.runFor(time.Second)
+		s.expectLease(site, 11*time.Second)
+	}
+}
+
+func TestFlappingHolderGetsNoLeaseUntilItIsHealthy(t *testing.T) {
+	const flapCount, period = 10, 2 * time.Second
+	s := newScenario(t, Options{Seed: 1, RetainLog: true})
+	flapping := s.getMachines("c1")
+	for start := time.Duration(0); start < flapCount*period; start += period {
+		s.scheduleEvent(start, func() { s.network.partitionMachines(flapping, s.machines) })
+		s.scheduleEvent(start+period/2, s.network.healPartitions)
+	}
+	if stallCount := s.countStalls(s.machines[0], flapCount*period); stallCount > 2 {
+		t.Errorf("%d of %d flaps stalled a write, expected at most 2", stallCount, flapCount)
+	}
+	s.runFor(2 * time.Second)
+	s.expectLease(flapping, time.Second)
+}
+
+func TestHolderThatMayFreezeKeepsItsLeaseThroughBriefLag(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, MayFreeze: true, RetainLog: true})
+	slow := s.getMachine("c1")
+	slow.process.minTaskDelay = 450 * time.Millisecond
+	s.scheduleEvent(100*time.Millisecond, func() { slow.process.minTaskDelay = 0 })
+	s.expectLease(s.machines, 2*time.Second)
+}
+
+func TestHolderThatMayFreezeLosesItsLeaseThroughLastingLag(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, MayFreeze: true, RetainLog: true})
+	s.getMachine("c1").process.minTaskDelay = 200 * time.Millisecond
+	s.runFor(1500 * time.Millisecond)
+	if stallCount := s.countStalls(s.machines[0], 10*time.Second); stallCount > 0 {
+		t.Errorf("%d writes stalled, expected none", stallCount)
+	}
+}

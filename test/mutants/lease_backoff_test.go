@@ -1,0 +1,32 @@
+//go:build integration
+
+package mutants
+
+const leaseHealthFile = "protocol/lease/health.go"
+
+var leaseBackoffMutants = []mutant{
+	{
+		name:            "healthy period resets no back-off",
+		edits:           []edit{{leaseHealthFile, "h.backoff, h.nextBackoff = 0, 0", ""}},
+		scenario:        "TestSiteRegainsItsLeasesAfterEachOfRepeatedPartitions",
+		expectedFailure: `has no lease`,
+	},
+	{
+		name:            "back-off passes while the node is silent",
+		edits:           []edit{{leaseHealthFile, " || elapsed >= request.HonoredDuration", ""}},
+		scenario:        "TestFlappingHolderGetsNoLeaseUntilItIsHealthy",
+		expectedFailure: `flaps stalled a write`,
+	},
+	{
+		name:            "first lag ends a lease",
+		edits:           []edit{{leaseHealthFile, "h.lagDuration == maxLagDuration", "true"}},
+		scenario:        "TestHolderThatMayFreezeKeepsItsLeaseThroughBriefLag",
+		expectedFailure: `has no lease`,
+	},
+	{
+		name:            "lag does not accumulate",
+		edits:           []edit{{leaseHealthFile, "h.lagDuration+min(", "min("}},
+		scenario:        "TestHolderThatMayFreezeLosesItsLeaseThroughLastingLag",
+		expectedFailure: `writes stalled`,
+	},
+}
