@@ -65,7 +65,7 @@ func (m *raftMember) startAppend() {
 				m.node.environment.Halt(fmt.Errorf("append to the log: %w", err))
 			} else if m.consensus == c {
 				if len(batch.entries) > 0 {
-					m.leases.grantor.ObserveTruncation(batch.entries[0].GetIndex() - 1)
+					m.leases.ObserveTruncation(batch.entries[0].GetIndex() - 1)
 				}
 				deliverResponses()
 				m.startAppend()

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"polaris.example/grantd/internal/protocol/exchange"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -52,7 +53,7 @@ func (d markedDisk) findConflict(message *raftpb.Message, precedingHash uint64) 
 }
 
 // refuseConflictingAppend reports whether Raft must not see the append in message. One of the two nodes then rejoins.
-func (m *raftMember) refuseConflictingAppend(from sender, message *raftpb.Message, precedingHash uint64) bool {
+func (m *raftMember) refuseConflictingAppend(from exchange.Identity, message *raftpb.Message, precedingHash uint64) bool {
 	index, term := m.node.disk.findConflict(message, precedingHash)
 	if index == 0 {
 		return false
@@ -63,7 +64,7 @@ func (m *raftMember) refuseConflictingAppend(from sender, message *raftpb.Messag
 	}
 	m.node.logger.Warn("an append has another entry with the same index and term", "from", from.Node, "index", index, "term", term)
 	if term == message.GetTerm() || index <= status.GetCommit() {
-		m.sendTo(from.Node, from.raftID, &wire.Envelope{Body: &wire.Envelope_AppendConflict{AppendConflict: &wire.AppendConflict{}}})
+		m.sendTo(from.Node, from.RaftID, &wire.Envelope{Body: &wire.Envelope_AppendConflict{AppendConflict: &wire.AppendConflict{}}})
 	} else {
 		m.hasConflictingEntry = true
 	}

@@ -10,6 +10,7 @@ import (
 
 	"polaris.example/grantd/internal/protocol/earlycommit"
 	"polaris.example/grantd/internal/protocol/election"
+	"polaris.example/grantd/internal/protocol/exchange"
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/protocol/relay"
 	"polaris.example/grantd/internal/storage"
@@ -101,17 +102,17 @@ func (m *raftMember) startConsensus() {
 
 func (m *raftMember) stopConsensus() { m.consensus, m.leadership = nil, nil }
 
-func (m *raftMember) handleRaftMessage(from sender, encoded []byte, precedingHash uint64) {
+func (m *raftMember) handleRaftMessage(from exchange.Identity, encoded []byte, precedingHash uint64) {
 	if m.consensus == nil {
 		return
 	}
 	message := &raftpb.Message{}
-	if err := proto.Unmarshal(encoded, message); err != nil || message.GetFrom() != from.raftID {
+	if err := proto.Unmarshal(encoded, message); err != nil || message.GetFrom() != from.RaftID {
 		m.node.logger.Warn("dropped a malformed Raft message", "from", from.Node, "error", err)
 		return
 	}
 	// A leader that asks for a pre-vote has stepped down. Its requests would otherwise hide its loss from a learner.
-	if from.raftID == m.consensus.leader.RaftID && message.GetType() != raftpb.MsgPreVote {
+	if from.RaftID == m.consensus.leader.RaftID && message.GetType() != raftpb.MsgPreVote {
 		m.consensus.leader.HeardAt = m.node.tick
 	}
 	if message.GetType() == raftpb.MsgSnap {

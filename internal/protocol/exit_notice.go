@@ -24,7 +24,7 @@ func (n *Node) ObserveExit(notice *wire.ExitNotice) {
 
 // handleExitNotice spares the cluster the timeouts of a lease and of a leader.
 func (m *raftMember) handleExitNotice(notice *wire.ExitNotice) (isNew bool) {
-	if !m.leases.grantor.HandleExit(m.node.getLeaseClock(), lease.HolderID{Node: notice.Node, Incarnation: notice.Incarnation}) ||
+	if !m.leases.HandleExit(m.node.getLeaseClock(), lease.HolderID{Node: notice.Node, Incarnation: notice.Incarnation}) ||
 		!membership.IsGrantor(m.self) {
 		return false
 	}

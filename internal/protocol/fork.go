@@ -60,7 +60,7 @@ func (m *raftMember) detectFork(from string, envelope *wire.Envelope) bool {
 	}
 	m.node.logger.Error("a voter has applied another history", "peer", from, "index", progress.AppliedIndex)
 	m.node.fork = forkState{point: point, raftID: m.raftID, isPending: true}
-	m.leases.returnLeases()
+	m.leases.ReturnLeases()
 	return true
 }
 

@@ -64,11 +64,11 @@ func (l *leadership) considerHandover() {
 		return
 	}
 	leader := election.LeaderState{
-		IsStopping: l.node.stopping, HasClock: l.node.getClockFailure() == nil, HasQuorum: l.member.leases.hasQuorum(),
-		ReleasedIndex: l.member.leases.releasedIndex,
+		IsStopping: l.node.stopping, HasClock: l.node.getClockFailure() == nil, HasQuorum: l.member.hasQuorum(),
+		ReleasedIndex: l.member.leases.GetReleasedIndex(),
 	}
 	// The acknowledgement of a distant voter can arrive after the release.
-	requiredIndex := min(leader.ReleasedIndex, l.member.leases.lag.dueIndex)
+	requiredIndex := min(leader.ReleasedIndex, l.member.leases.GetDueIndex())
 	for _, other := range l.member.membership.Members {
 		if other.Role == wire.Member_VOTER && other.RaftId != l.member.raftID && l.isCaughtUp(other.RaftId, requiredIndex) {
 			leader.Candidates = append(leader.Candidates, other)
@@ -90,7 +90,7 @@ func (l *leadership) observeProgress() {
 			l.replicas = append(l.replicas, sequencer.Replica{RaftID: other.RaftId, AppliedIndex: peer.AppliedIndex})
 		}
 	}
-	l.sequencer.ObserveProgress(n.tick, l.member.leases.releasedIndex, l.replicas)
+	l.sequencer.ObserveProgress(n.tick, l.member.leases.GetReleasedIndex(), l.replicas)
 }
 
 // appendEntry appends at most one entry, and reports whether it did. It
@@ -102,7 +102,7 @@ func (l *leadership) appendEntry() bool {
 		return false
 	}
 	now := n.getLeaseClock()
-	if !l.sequencer.HasBacklog() && !l.member.leases.hasIntervalPassed(now, l.appendedAt, entryInterval) {
+	if !l.sequencer.HasBacklog() && !l.member.leases.HasIntervalPassed(now, l.appendedAt, entryInterval) {
 		return false
 	}
 	entry := &wire.LogEntry{ClusterFormat: n.getFormatChange()}

@@ -94,8 +94,8 @@ func (n *Node) isEarlierReleaseBehind(envelope *wire.Envelope, now clock.Reading
 func (m *raftMember) discardRepliesOfImages() {
 	for _, member := range m.membership.Members {
 		if member.Role != wire.Member_LEARNER && m.node.links.IsBehind(member.Node) {
-			m.leases.holder.DiscardReplies(member.RaftId)
-			m.leases.coverage.DiscardReplies(member.RaftId)
+			m.leases.DiscardReplies(member.RaftId)
+			m.coverage.DiscardReplies(member.RaftId)
 		}
 	}
 }
@@ -115,7 +115,7 @@ func (m *raftMember) restoreTrust() {
 	if !m.node.links.HasUntrustedVoter() {
 		return
 	}
-	covered := m.leases.coverage.AdvanceRound(m.membership, m.node.summary.Index)
+	covered := m.coverage.AdvanceRound(m.membership, m.node.summary.Index)
 	for _, voter := range m.node.links.ListVoters() {
 		if covered.CoversAll || covered.LeaderID != 0 && voter == m.findNodeName(covered.LeaderID) {
 			m.node.links.RestoreTrust(voter, covered.Round, forgottenLeaseLifetime)
@@ -124,7 +124,7 @@ func (m *raftMember) restoreTrust() {
 }
 
 func (n *Node) tickLinks() {
-	hasQuorum := n.member != nil && n.member.leases.hasQuorum()
+	hasQuorum := n.member != nil && n.member.hasQuorum()
 	if hasQuorum || n.member == nil {
 		n.quorumLostAt = n.tick
 	}

@@ -229,7 +229,7 @@ func (n *Node) requestWakeup(now, at time.Duration) {
 func (n *Node) ObservePoll(poll clock.Poll) {
 	// A new boot can mean that the machine was resumed from a memory image.
 	if poll.BootID != n.witnessBootID && n.member != nil {
-		n.member.leases.returnLeases()
+		n.member.leases.ReturnLeases()
 	}
 	n.witnessBootID = poll.BootID
 	// Until the voters have explained a step, the old baseline is what shows it.
@@ -302,7 +302,7 @@ func (n *Node) Flush() {
 		n.startDiskAction()
 		n.publishView()
 		if n.member != nil {
-			n.forwarder.AcknowledgeWrites(n.member.leases.acknowledgedIndex)
+			n.forwarder.AcknowledgeWrites(n.member.leases.GetAcknowledgedIndex())
 		}
 
 		outbox := n.outbox
@@ -323,7 +323,7 @@ func (n *Node) Flush() {
 func (n *Node) BeginStop() {
 	n.stopping = true
 	if n.member != nil {
-		n.member.leases.returnLeases()
+		n.member.leases.ReturnLeases()
 		if n.member.isLeader() {
 			n.member.leadership.considerHandover()
 		}

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"polaris.example/grantd/internal/protocol/clock"
+	"polaris.example/grantd/internal/protocol/exchange"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -19,16 +20,16 @@ type scheduledReceipt struct {
 	dueAt                                clock.Ticks
 }
 
-func (l *leadership) handleProposal(from sender, proposal *wire.Proposal) {
+func (l *leadership) handleProposal(from exchange.Identity, proposal *wire.Proposal) {
 	if l.sequencer.IsAdmitted(proposal.OriginIncarnation, proposal.RequestId) {
 		return
 	}
 	if !l.sequencer.AdmitProposal(proposal) {
 		refusal := &wire.ProposalRefusal{OriginIncarnation: proposal.OriginIncarnation, RequestId: proposal.RequestId}
-		l.member.sendTo(from.Node, from.raftID, &wire.Envelope{Body: &wire.Envelope_ProposalRefusal{ProposalRefusal: refusal}})
+		l.member.sendTo(from.Node, from.RaftID, &wire.Envelope{Body: &wire.Envelope_ProposalRefusal{ProposalRefusal: refusal}})
 		return
 	}
-	l.scheduleReceipt(scheduledReceipt{raftID: from.raftID, originIncarnation: proposal.OriginIncarnation, requestID: proposal.RequestId})
+	l.scheduleReceipt(scheduledReceipt{raftID: from.RaftID, originIncarnation: proposal.OriginIncarnation, requestID: proposal.RequestId})
 }
 
 func (l *leadership) scheduleReceipt(receipt scheduledReceipt) {

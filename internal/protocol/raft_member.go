@@ -3,8 +3,10 @@ package protocol
 import (
 	"go.etcd.io/raft/v3"
 
+	"polaris.example/grantd/internal/protocol/exchange"
 	"polaris.example/grantd/internal/protocol/lease"
 	"polaris.example/grantd/internal/protocol/membership"
+	"polaris.example/grantd/internal/protocol/recovery"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -28,20 +30,16 @@ type raftMember struct {
 	accessHistory *accessVersion
 	appliedIndex  uint64
 
-	leases leaseExchange
+	leases   *exchange.Exchange
+	coverage recovery.Coverage
 	// leadership is nil unless this replica leads.
 	leadership *leadership
 }
 
 // startMember makes the replica current under the Raft ID on its disk.
 func (n *Node) startMember() {
-	lastIndex, _ := n.disk.getLogPosition()
 	m := &raftMember{node: n, raftID: n.disk.GetMetadata().RaftID, holderIncarnation: n.random.Uint64()}
-	m.leases = leaseExchange{
-		node: n, member: m, release: lease.NewRelease(),
-		holder:  lease.NewHolder(n.sentRound, n.summary.Index),
-		grantor: lease.NewGrantor(&n.timebases, n.getLeaseClock(), n.summary.Index, lastIndex),
-	}
+	m.leases = m.newExchange()
 	n.member, n.isDiskProved = m, true
 	n.fork = forkState{}
 	n.recovery.ObserveCurrent()
@@ -51,7 +49,7 @@ func (n *Node) startMember() {
 	n.logger.Info("started Raft", "raft_id", membership.FormatRaftID(m.raftID), "applied_index", n.summary.Index)
 }
 
-// observeApplied passes a new summary to the lease cores.
+// observeApplied passes a new summary to the leases.
 func (m *raftMember) observeApplied() {
 	if m.membership != m.node.summary.Membership {
 		m.membership = m.node.summary.Membership
@@ -60,10 +58,10 @@ func (m *raftMember) observeApplied() {
 		m.node.logger.Info("membership changed", "index", m.membership.Index, "members", membership.Format(m.membership))
 	}
 	m.accessHistory, m.appliedIndex = m.accessHistory.addSummary(m.appliedIndex, m.node.summary), m.node.summary.Index
-	m.leases.holder.SetApplied(m.node.summary.Index)
-	now := m.node.getLeaseClock()
-	m.leases.grantor.SetApplied(now, m.node.summary.Index)
-	m.leases.reporter.ScheduleReport(m.node.summary.Index, now+m.leases.timing.reportDelay)
+	m.leases.SetApplied(m.node.getLeaseClock(), exchange.Applied{
+		Index: m.node.summary.Index, Hash: truncateHash(m.node.summary.Hash),
+		Membership: m.membership, Quorum: m.quorum, IsGrantor: membership.IsGrantor(m.self),
+	})
 }
 
 // isServing reports whether the replica may answer: it is a voter whose rejoin
@@ -121,7 +119,7 @@ func (m *raftMember) sendTo(node string, raftID uint64, envelope *wire.Envelope)
 func (m *raftMember) handleEnvelope(from string, envelope *wire.Envelope) {
 	peer := m.node.peers.GetPeer(from)
 	peer.RaftID, peer.Incarnation = envelope.FromRaftId, envelope.FromIncarnation
-	sender := sender{raftID: envelope.FromRaftId, HolderID: lease.HolderID{Node: from, Incarnation: envelope.FromIncarnation}}
+	sender := exchange.Identity{RaftID: envelope.FromRaftId, HolderID: lease.HolderID{Node: from, Incarnation: envelope.FromIncarnation}}
 	m.node.forwarder.HandleReceipts(m.node.tick, envelope.ProposalReceipts)
 	switch body := envelope.Body.(type) {
 	case *wire.Envelope_Raft:
@@ -135,15 +133,15 @@ func (m *raftMember) handleEnvelope(from string, envelope *wire.Envelope) {
 	case *wire.Envelope_RelayedAppend:
 		m.handleRelayedAppend(sender, body.RelayedAppend)
 	case *wire.Envelope_LeaseRequest:
-		m.leases.handleLeaseRequest(sender, body.LeaseRequest)
+		m.handleLeaseRequest(sender, body.LeaseRequest)
 	case *wire.Envelope_LeaseReply:
-		m.leases.handleLeaseReply(sender, body.LeaseReply)
+		m.handleLeaseReply(sender, body.LeaseReply)
 	case *wire.Envelope_LeaseReturn:
-		m.leases.grantor.HandleReturn(sender.HolderID, body.LeaseReturn.Round)
+		m.leases.HandleReturn(sender, body.LeaseReturn)
 	case *wire.Envelope_ExitNotice:
 		m.handleExitNotice(body.ExitNotice)
 	case *wire.Envelope_Progress:
-		m.leases.handleProgress(sender, body.Progress)
+		m.leases.HandleProgress(m.node.getLeaseClock(), sender, body.Progress)
 	case *wire.Envelope_Proposal:
 		if m.isLeader() {
 			m.leadership.handleProposal(sender, body.Proposal)
@@ -151,12 +149,6 @@ func (m *raftMember) handleEnvelope(from string, envelope *wire.Envelope) {
 	case *wire.Envelope_ProposalRefusal:
 		m.node.forwarder.HandleRefusal(body.ProposalRefusal)
 	}
-}
-
-// sender identifies the origin of a message.
-type sender struct {
-	lease.HolderID
-	raftID uint64
 }
 
 func (m *raftMember) advanceTimers() {
@@ -168,7 +160,7 @@ func (m *raftMember) advanceTimers() {
 		m.consensus.raft.Tick()
 	}
 	m.advanceElection()
-	m.leases.tickLeases()
+	m.tickLeases()
 	m.catchUpWithoutLeader()
 	if m.isLeader() {
 		m.leadership.considerHandover()
@@ -184,10 +176,7 @@ func (m *raftMember) flushPendingWork() {
 		}
 	}
 	m.processReady()
-	now := m.node.getLeaseClock()
-	m.leases.advanceRelease(now)
-	m.leases.reportToVoters(now)
-	m.leases.reportToCheckReplicas(now)
+	m.flushLeases()
 	if m.node.coolingDown {
 		return
 	}
@@ -195,7 +184,7 @@ func (m *raftMember) flushPendingWork() {
 	if sequenced {
 		m.processReady()
 	}
-	requested := m.leases.sendRequestedRound()
+	requested := m.sendRequestedRound()
 	if sequenced || requested {
 		m.node.coolingDown = true
 		m.node.environment.StartCooldown()

@@ -32,7 +32,7 @@ func (l *leadership) admitLearner(node string, raftID uint64) {
 func (l *leadership) advanceMembership() {
 	if membership.IsJoint(l.member.membership) {
 		// Once the entering entry is released, no holder counts the old membership alone.
-		if l.member.leases.releasedIndex >= l.member.membership.Index {
+		if l.member.leases.GetReleasedIndex() >= l.member.membership.Index {
 			l.proposeChange(membership.LeaveSwap(l.member.membership))
 		}
 		return
@@ -45,7 +45,7 @@ func (l *leadership) advanceMembership() {
 		switch {
 		case membership.FindNode(l.node.nodes, member.Node) == nil:
 			l.proposeChange(membership.RemoveLearner(l.member.membership, member))
-		case voter != nil && l.isCaughtUp(member.RaftId, l.member.leases.releasedIndex):
+		case voter != nil && l.isCaughtUp(member.RaftId, l.member.leases.GetReleasedIndex()):
 			l.proposeChange(membership.EnterSwap(l.member.membership, voter, member))
 		}
 	}

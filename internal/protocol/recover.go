@@ -31,7 +31,7 @@ func (d recoveryDriver) getRecoveryInput() recovery.Local {
 		local.RaftID, local.Leader = d.member.raftID, d.member.isLeader()
 		// A learner never campaigns, so Raft remembers its leader forever.
 		local.HasLeader = leaderID != 0 && (local.Leader || d.tick-d.member.consensus.leader.HeardAt <= leaderSilenceTimeout)
-		local.HasQuorum, local.IsFenced = d.member.leases.hasQuorum(), d.isFenced()
+		local.HasQuorum, local.IsFenced = d.member.hasQuorum(), d.isFenced()
 		// A fenced replica probes even if it hears a leader.
 		local.HasLeader = local.HasLeader && !local.IsFenced
 	}
@@ -109,7 +109,7 @@ func (d recoveryDriver) getReport() recovery.Report {
 			WaitingFor:     "the leader to swap this node's new Raft ID for its old one, which needs three of the other four voters",
 			OperatorAction: "None while three other voters are running; otherwise start or reconnect them.",
 		}
-	case !m.leases.hasQuorum() && !local.HasLeader:
+	case !m.hasQuorum() && !local.HasLeader:
 		return d.recovery.GetReport(local)
 	default:
 		return recovery.Report{Phase: recovery.PhaseServing}
@@ -155,7 +155,7 @@ func (d recoveryDriver) markDiskOld(cause string) {
 func (d recoveryDriver) stopMember(cause string) {
 	if m := d.member; m != nil {
 		d.logger.Info("retired the Raft ID", "raft_id", membership.FormatRaftID(m.raftID), "cause", cause)
-		m.leases.returnLeases()
+		m.leases.ReturnLeases()
 		m.stopConsensus()
 	}
 	// After any other cause, this node may have acknowledged more than the disk has.

@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"polaris.example/grantd/internal/protocol/exchange"
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/protocol/relay"
 	"polaris.example/grantd/internal/wire"
@@ -32,7 +33,7 @@ func (m *raftMember) selectRelay() uint64 {
 // queueForRelay reports whether it has queued message for the relay that node asked for.
 func (m *raftMember) queueForRelay(node string, message *raftpb.Message) bool {
 	// The backlog of a lagging replica would delay the relay's own appends.
-	if message.GetType() != raftpb.MsgApp || message.GetIndex() < m.leases.releasedIndex {
+	if message.GetType() != raftpb.MsgApp || message.GetIndex() < m.leases.GetReleasedIndex() {
 		return false
 	}
 	voter := membership.FindMember(m.membership, m.node.peers.GetPeer(node).RelayRaftID)
@@ -60,7 +61,7 @@ func (m *raftMember) handleRelayRequest(request *wire.RelayRequest) {
 	}
 }
 
-func (m *raftMember) handleRelayedAppend(from sender, encoded []byte) {
+func (m *raftMember) handleRelayedAppend(from exchange.Identity, encoded []byte) {
 	if m.consensus == nil || !m.isCheckReplica() {
 		return
 	}

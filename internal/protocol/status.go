@@ -45,7 +45,7 @@ func (n *Node) GetStatus() *pb.GetStatusResponse {
 	}
 	if m := n.member; m != nil {
 		_, status.Leader = m.getLeader()
-		status.RaftId, status.ReleasedIndex = membership.FormatRaftID(m.raftID), m.leases.releasedIndex
+		status.RaftId, status.ReleasedIndex = membership.FormatRaftID(m.raftID), m.leases.GetReleasedIndex()
 	}
 	for _, node := range n.nodes {
 		peer := n.peers.GetPeer(node.Name)
@@ -54,7 +54,7 @@ func (n *Node) GetStatus() *pb.GetStatusResponse {
 			Reachable:    node.Name == n.config.Node || peer.IsReachable(n.tick),
 			AppliedIndex: peer.AppliedIndex,
 			Staged:       n.staging.isActive(node.Name),
-			HoldsLease:   n.member != nil && n.member.leases.grantor.IsHonoring(node.Name),
+			HoldsLease:   n.member != nil && n.member.leases.IsHonoring(node.Name),
 
 			SupportedFormat: uint32(n.getSupportedFormat(node.Name)),
 		}

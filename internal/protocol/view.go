@@ -77,16 +77,17 @@ func (n *Node) publishView() {
 		view.refusal = errRecovering
 	case n.machine == nil:
 		view.refusal = errInstalling
-	case !m.leases.hasQuorum():
+	case !m.hasQuorum():
 		view.refusal = errNoQuorum
 	default:
-		view.releasedIndex, view.confirmedRound = m.leases.releasedIndex, m.leases.confirmedRound
-		view.leaseRound, view.leaseSentAt = m.leases.holder.GetLease(m.quorum)
+		view.releasedIndex, view.confirmedRound = m.leases.GetReleasedIndex(), m.leases.GetConfirmedRound()
+		view.leaseRound, view.leaseSentAt = m.leases.GetLease()
 		m.accessHistory = m.accessHistory.dropReleased(view.releasedIndex)
 		view.accessHistory, view.checkIndex = m.accessHistory, n.machine.GetIndex().GetReader()
-		view.loadedIndex, view.readIndex, view.durations = n.loadedIndex, m.leases.getReadIndex(), lease.GetDurations(n.config.MayFreeze)
+		view.loadedIndex, view.readIndex = n.loadedIndex, max(m.leases.GetReadIndex(), n.loadedIndex)
+		view.durations = lease.GetDurations(n.config.MayFreeze)
 		view.mayFreeze = n.config.MayFreeze || n.timebases.HasDisagreement()
-		view.delay = m.leases.predictDelay(&view)
+		view.delay = m.predictDelay(&view)
 	}
 	view.accessGeneration = getAccessGeneration(previous, view.accessHistory)
 	if previous == nil || view != *previous {

@@ -29,28 +29,28 @@ var timingRules = []struct{ inequality, reason string }{
 
 	// Leases and subleases follow each other without a gap.
 	{
-		"2*toDuration(protocol.roundInterval) + 2*protocol.maxTimedDelay < lease.continuousHeldDuration",
+		"2*toDuration(protocol.roundInterval) + 2*exchange.maxTimedDelay < lease.continuousHeldDuration",
 		"a lease survives one lost round on the longest round trip",
 	},
 	{"lease.continuousHeldDuration <= lease.mayFreezeHeldDuration", "the rules for the shorter lease cover the longer one"},
 	{"2*sublease.Interval <= sublease.MaxDuration", "a sublease survives one missed offer"},
 	{
-		"sublease.MaxDuration + toDuration(protocol.roundInterval) + 2*protocol.maxTimedDelay < lease.continuousHeldDuration",
+		"sublease.MaxDuration + toDuration(protocol.roundInterval) + 2*exchange.maxTimedDelay < lease.continuousHeldDuration",
 		"the rest of a lease always covers a whole sublease",
 	},
 	{"toDuration(sequencer.tickEntryInterval) <= lease.maxProgressStep", "the lag behind an idle leader is counted in real time"},
-	{"lease.sampleInterval + 2*protocol.maxTimedDelay < lease.maxLag", "distance alone is no lag"},
-	{"toDuration(relay.relayTimeout) + 2*protocol.maxTimedDelay < lease.maxLag", "a dead relay costs its check replicas no lease"},
+	{"lease.sampleInterval + 2*exchange.maxTimedDelay < lease.maxLag", "distance alone is no lag"},
+	{"toDuration(relay.relayTimeout) + 2*exchange.maxTimedDelay < lease.maxLag", "a dead relay costs its check replicas no lease"},
 	{"protocol.roundInterval < relay.relayTimeout", "a live relay always has a recent reply"},
 	{"lease.MaxHonoredDuration < lease.initialBackoff", "a back-off outlasts the lease that caused it"},
 	{"protocol.FlushInterval < clock.TickInterval", "a cooldown ends before the next tick"},
 
 	// A replica refuses checks before they would be late, and no sooner.
-	{"toDuration(protocol.maxRoundSilence) < lease.continuousHeldDuration", "a cut-off replica refuses before its lease ends"},
-	{"lease.mayFreezeHeldDuration < toDuration(protocol.quorumTimeout)", "a replica with a lease has a quorum"},
-	{"toDuration(protocol.quorumTimeout) < protocol.maxLeaseAge", "readiness by the clocks only adds the case of a pause"},
-	{"2*protocol.maxTimedDelay < toDuration(protocol.maxApplyLag)", "the farthest replica does not count as lagging"},
-	{"toDuration(protocol.maxApplyLag) < lease.maxLag", "a replica that lost its lease through lag refuses at once"},
+	{"toDuration(exchange.maxRoundSilence) < lease.continuousHeldDuration", "a cut-off replica refuses before its lease ends"},
+	{"lease.mayFreezeHeldDuration < toDuration(exchange.quorumTimeout)", "a replica with a lease has a quorum"},
+	{"toDuration(exchange.quorumTimeout) < protocol.maxLeaseAge", "readiness by the clocks only adds the case of a pause"},
+	{"2*exchange.maxTimedDelay < toDuration(exchange.maxApplyLag)", "the farthest replica does not count as lagging"},
+	{"toDuration(exchange.maxApplyLag) < lease.maxLag", "a replica that lost its lease through lag refuses at once"},
 	{"2*lease.MaxHonoredDuration < replica.waitTimeout", "a racing check outlasts the leases of two holders that fail in turn"},
 
 	// Clock evidence.
@@ -59,12 +59,12 @@ var timingRules = []struct{ inequality, reason string }{
 		"the evidence of a round is counted for as long as its lease is used",
 	},
 	{"clock.preferredAgeLimit + clock.TickInterval + sublease.MaxDuration < evidence.Lifetime", "an estimate lasts until the next one"},
-	{"toDuration(protocol.roundInterval) + 2*protocol.maxTimedDelay < clock.baselineTimeout", "every live voter's baseline arrives in time"},
+	{"toDuration(protocol.roundInterval) + 2*exchange.maxTimedDelay < clock.baselineTimeout", "every live voter's baseline arrives in time"},
 	{"clock.DefaultMaxUncertainty < clock.maxBackwardStep", "uncertainty alone is no step"},
 
 	// Memory images.
 	{"continuity.maxLead + continuity.maxAnchorError < continuity.MaxGap", "a voter with fast timebases makes no correct peer seem behind"},
-	{"2*(toDuration(protocol.heartbeatInterval)+protocol.maxTimedDelay) < continuity.maxAnchorError", "a healthy link renews its anchor"},
+	{"2*(toDuration(protocol.heartbeatInterval)+exchange.maxTimedDelay) < continuity.maxAnchorError", "a healthy link renews its anchor"},
 	{"witness.heartbeatInterval < continuity.maxAnchorError", "a pause of the replica alone leaves no lag"},
 	{"continuity.MaxGap == clock.maxForwardStep", "the tracker rejects every witness that shows missed time"},
 	{"2*election.RaftTimeout <= protocol.fenceDelay", "the slowest election costs no Raft ID"},
@@ -74,7 +74,7 @@ var timingRules = []struct{ inequality, reason string }{
 	{"3*protocol.heartbeatInterval <= election.LeaderTimeout", "one lost heartbeat starts no election"},
 	{"protocol.roundInterval < election.liveTimeout", "a live voter keeps its rank in the campaign order"},
 	{"election.liveTimeout < election.LeaderTimeout", "a voter that failed with the leader has no rank"},
-	{"4*protocol.maxTimedDelay <= toDuration(election.campaignSpacing)", "a pre-vote and a vote end before the next campaign"},
+	{"4*exchange.maxTimedDelay <= toDuration(election.campaignSpacing)", "a pre-vote and a vote end before the next campaign"},
 	{
 		"election.LeaderTimeout + election.campaignDelay + 2*election.campaignSpacing < election.RaftTimeout",
 		"three voters campaign in order before Raft's random timer fires",
@@ -82,7 +82,7 @@ var timingRules = []struct{ inequality, reason string }{
 	{"election.LeaderTimeout < election.isolationTimeout", "a leader gives up only after its followers have"},
 	{"protocol.roundInterval < election.successorTimeout", "a live successor always has a recent report"},
 	{
-		"peer.dialInterval + 2*(toDuration(protocol.roundInterval)+2*protocol.maxTimedDelay) <= toDuration(election.urgentDelay)",
+		"peer.dialInterval + 2*(toDuration(protocol.roundInterval)+2*exchange.maxTimedDelay) <= toDuration(election.urgentDelay)",
 		"a voter that returns causes no handover while the others learn of its links",
 	},
 	{"election.urgentDelay < election.placementDelay", "an urgent handover comes sooner"},
@@ -98,14 +98,14 @@ var timingRules = []struct{ inequality, reason string }{
 		"a write outlasts the slowest election, a silent holder and one lost copy",
 	},
 	{"protocol.FlushInterval <= protocol.entryInterval", "a backlog shortens the interval between entries"},
-	{"toDuration(sequencer.maxQueueDelay) + 2*protocol.maxTimedDelay < lease.maxLag", "a bulk load costs the farthest replica no lease"},
-	{"sequencer.maxSharedQueueDelay <= protocol.maxApplyLag", "a bulk load beside other writes makes no replica refuse checks"},
+	{"toDuration(sequencer.maxQueueDelay) + 2*exchange.maxTimedDelay < lease.maxLag", "a bulk load costs the farthest replica no lease"},
+	{"sequencer.maxSharedQueueDelay <= exchange.maxApplyLag", "a bulk load beside other writes makes no replica refuse checks"},
 	{"sequencer.stallTimeout < forwarder.batchResendInterval", "a hung replica causes no batch to be sent again"},
 	{"protocol.maxPacedSilence < sequencer.stallTimeout", "bulk writes wait less for a dead replica than for a hung one"},
 	{"lease.MaxHonoredDuration + clock.maxTickLead < toDuration(sequencer.shedDelay)", "one silent holder causes no grant to be refused"},
-	{"protocol.entryInterval + 4*protocol.maxTimedDelay < toDuration(sequencer.throughputPeriod)", "distance alone limits no write"},
+	{"protocol.entryInterval + 4*exchange.maxTimedDelay < toDuration(sequencer.throughputPeriod)", "distance alone limits no write"},
 	{
-		"toDuration(2*protocol.receiptInterval+protocol.roundInterval) + 2*protocol.maxTimedDelay < toDuration(forwarder.resendInterval)",
+		"toDuration(2*protocol.receiptInterval+protocol.roundInterval) + 2*exchange.maxTimedDelay < toDuration(forwarder.resendInterval)",
 		"a slow write is not sent again, even if one receipt is lost",
 	},
 	{"forwarder.batchResendInterval < forwarder.writeTimeout", "a lost batch is sent again before it fails"},

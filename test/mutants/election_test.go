@@ -23,7 +23,7 @@ var electionMutants = []mutant{
 	},
 	{
 		name:            "successor needs every released entry",
-		edits:           []edit{{"protocol/leadership.go", ", l.member.leases.lag.dueIndex)", ")"}},
+		edits:           []edit{{"protocol/leadership.go", ", l.member.leases.GetDueIndex())", ")"}},
 		scenario:        "TestDistantVoterWithAllLinksTakesOverUnderLoad",
 		expectedFailure: `c1 does not lead`,
 	},

@@ -117,7 +117,7 @@ var imageMutants = []mutant{
 	},
 	{
 		name:            "confirmed round restores no trust",
-		edits:           []edit{{"protocol/progress.go", "l.member.restoreTrust()", ""}},
+		edits:           []edit{{"protocol/leases.go", "m.restoreTrust()", ""}},
 		scenario:        "TestLongBrokenLinkCostsNoRaftID",
 		expectedFailure: serviceDoesNotReturn,
 	},
@@ -211,7 +211,7 @@ var imageMutants = []mutant{
 	},
 	{
 		name:            "earlier replies of an image retained",
-		edits:           []edit{{"protocol/links.go", "m.leases.holder.DiscardReplies(member.RaftId)", ""}},
+		edits:           []edit{{"protocol/links.go", "m.leases.DiscardReplies(member.RaftId)", ""}},
 		scenario:        "TestEarlierRepliesOfAnImageConfirmNoRound",
 		expectedFailure: imageAnswersRead,
 	},
@@ -259,7 +259,7 @@ var imageMutants = []mutant{
 	},
 	{
 		name:            "confirmed round alone restores trust",
-		edits:           []edit{{"protocol/progress.go", "l.member.restoreTrust()", "if round > 0 { l.node.links.TrustPeers(round - 1) }"}},
+		edits:           []edit{{"protocol/leases.go", "m.restoreTrust()", "if round := m.leases.GetConfirmedRound(); round > 0 { n.links.TrustPeers(round - 1) }"}},
 		scenario:        "TestImageIsNotTrustedWhileItsAcknowledgementCounts",
 		expectedFailure: imageFormsMajority,
 	},

@@ -19,13 +19,13 @@ var releaseMutants = []mutant{
 	},
 	{
 		name:            "check reads below the report",
-		edits:           []edit{{"protocol/progress.go", "return max(l.reportedIndex, ", "return max("}},
+		edits:           []edit{{"protocol/exchange/exchange.go", "return max(e.reportedIndex, ", "return max("}},
 		scenario:        "TestRacingCheckWaitsForOneHop",
 		expectedFailure: staleAnswer,
 	},
 	{
 		name:            "release counts applied indexes",
-		edits:           []edit{{"protocol/progress.go", "HolderID, progress.GetReportedIndex()", "HolderID, peer.AppliedIndex"}},
+		edits:           []edit{{"protocol/exchange/progress.go", "HolderID, progress.GetReportedIndex()", "HolderID, peer.AppliedIndex"}},
 		scenario:        "TestHeldReportKeepsARevokeUnreleased",
 		expectedFailure: staleAnswer,
 	},

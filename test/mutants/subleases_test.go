@@ -15,7 +15,7 @@ var subleaseMutants = []mutant{
 		edits: []edit{
 			{"protocol/sublease/ledger.go", "return l.promises[0].index", "return math.MaxUint64"},
 			// The timing of reports is only an estimate, but it would hide the missing limit.
-			{"protocol/raft_member.go", "now+m.leases.timing.reportDelay", "now"},
+			{"protocol/exchange/exchange.go", "now+e.timing.reportDelay", "now"},
 		},
 		scenario:        "TestNoWriteIsReleasedDuringASublease",
 		expectedFailure: releasedDuringSublease,
@@ -28,7 +28,7 @@ var subleaseMutants = []mutant{
 	},
 	{
 		name:            "parent's lease ends with its process",
-		edits:           []edit{{"protocol/leases.go", "int64(sublease.MaxDuration)", "int64(0 * sublease.MaxDuration)"}},
+		edits:           []edit{{"protocol/exchange/rounds.go", "int64(sublease.MaxDuration)", "int64(0 * sublease.MaxDuration)"}},
 		scenario:        "TestLeaseOfACrashedParentOutlastsItsSubleases",
 		expectedFailure: releasedDuringSublease,
 	},

@@ -13,7 +13,7 @@ var leaseMutants = []mutant{
 	{
 		// The equivalent of Raft's ReadOnlyLeaseBased: the lease lasts until the leader's ticks depose it.
 		name: "leader trusts its leadership",
-		edits: []edit{{"protocol/view.go", "= m.leases.holder.GetLease(m.quorum)", `= m.leases.holder.GetLease(m.quorum)
+		edits: []edit{{"protocol/view.go", "= m.leases.GetLease()", `= m.leases.GetLease()
 			if m.isLeader() {
 				view.leaseRound, view.leaseSentAt = view.confirmedRound, clock.Reading{Host: 1 << 62, Counter: 1 << 62}
 			}`}},
@@ -287,7 +287,7 @@ var recoveryMutants = []mutant{
 				"protocol/reconfigure.go",
 				"case voter != nil &&",
 				`case voter == nil && membership.FindNode(l.node.nodes, member.Node).Voter &&
-					l.isCaughtUp(member.RaftId, l.member.leases.releasedIndex):
+					l.isCaughtUp(member.RaftId, l.member.leases.GetReleasedIndex()):
 					l.proposeChange(membership.AddVoter(l.member.membership, member))
 				case voter != nil &&`,
 			},

@@ -45,9 +45,7 @@ func TestNoColdStartUnderTheSecondReleaseBesideTheFirst(t *testing.T) {
 			}
 			s.runFor(time.Second)
 			s.cutPower(time.Second)
-			for _, m := range s.machines {
-				m.bootMachine()
-			}
+			s.bootAll()
 			if s.runUntil(failoverTimeout, func() bool { return slices.ContainsFunc(s.machines, (*machine).isReady) }) {
 				t.Error("the cluster started cold, expected that b1 refuses")
 			}

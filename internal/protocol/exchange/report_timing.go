@@ -1,10 +1,11 @@
-package protocol
+package exchange
 
 import (
 	"slices"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/lease"
 	"polaris.example/grantd/internal/protocol/peers"
 	"polaris.example/grantd/internal/protocol/sublease"
@@ -42,63 +43,75 @@ func getOneWayDelay(roundTrip time.Duration) time.Duration {
 	return min(max(roundTrip/2, 0), maxTimedDelay)
 }
 
-func (l *leaseExchange) updateTiming() {
-	n := l.node
-	l.timing = reportTiming{}
-	if n.config.DisableLeases || n.stopping || n.timebases.HasDisagreement() || n.getClockFailure() != nil {
-		l.reporter.CancelDelays()
-		l.propagation = lease.Propagation{}
-		return
-	}
+// Topology is what the timing of reports depends on, besides the round trips.
+type Topology struct {
+	Nodes []*pb.Node
+	// Leader is empty if none is known.
+	Leader         string
+	CanCommitEarly bool
+	// These describe this replica.
+	IsCheckReplica, HasSubleases, IsSequencingBulkLoad bool
+}
+
+// DisableTiming makes reports and acknowledgements due at once, until the next UpdateTiming.
+func (e *Exchange) DisableTiming() {
+	e.timing = reportTiming{}
+	e.reporter.CancelDelays()
+	e.propagation = lease.Propagation{}
+}
+
+// UpdateTiming recomputes the delay of reports.
+func (e *Exchange) UpdateTiming(tick clock.Ticks, topology Topology) {
+	e.timing = reportTiming{}
 	// slack is how long every other voter waits for its farthest holder after this one's report has arrived.
 	slack, subleaseDelay := maxTimedDelay, time.Duration(0)
 	var roundTrips []time.Duration
-	for _, node := range n.nodes {
-		peer := n.peers.GetPeer(node.Name)
-		if peer.IsReachable(n.tick) {
+	for _, node := range topology.Nodes {
+		peer := e.peers.GetPeer(node.Name)
+		if peer.IsReachable(tick) {
 			subleaseDelay = max(subleaseDelay, peer.SubleaseDelay)
 		}
-		if peers.IsRecent(peer.RepliedAt, n.tick, quorumTimeout) {
-			l.timing.maxRoundTrip = max(l.timing.maxRoundTrip, peer.RoundTrip)
+		if peers.IsRecent(peer.RepliedAt, tick, quorumTimeout) {
+			e.timing.maxRoundTrip = max(e.timing.maxRoundTrip, peer.RoundTrip)
 			roundTrips = append(roundTrips, peer.RoundTrip)
 			slack = min(slack, getOneWayDelay(peer.MaxRoundTrip-peer.RoundTrip))
 		}
 	}
-	l.timing.commit = l.predictCommitTiming(roundTrips, slack)
-	l.timing.isBulkLoad = l.timing.commit.GetBulkLoad()
-	lead := getReportLead(l.timing.commit, 0, l.timing.maxRoundTrip, false)
-	if _, name := l.member.getLeader(); name != n.config.Node {
-		leader := n.peers.GetPeer(name)
-		l.timing.isBulkLoad = leader.CommitTiming.GetBulkLoad()
-		lead = getReportLead(leader.CommitTiming, leader.RoundTrip, leader.MaxRoundTrip, !l.member.isCheckReplica())
+	e.timing.commit = e.predictCommitTiming(topology, roundTrips, slack)
+	e.timing.isBulkLoad = e.timing.commit.GetBulkLoad()
+	lead := getReportLead(e.timing.commit, 0, e.timing.maxRoundTrip, false)
+	if topology.Leader != e.self.Node {
+		leader := e.peers.GetPeer(topology.Leader)
+		e.timing.isBulkLoad = leader.CommitTiming.GetBulkLoad()
+		lead = getReportLead(leader.CommitTiming, leader.RoundTrip, leader.MaxRoundTrip, !topology.IsCheckReplica)
 	}
-	if l.member.isCheckReplica() {
+	if topology.IsCheckReplica {
 		// Its report waits at the relay.
 		slack = 0
 	}
-	if !n.parent.ledger.IsEmpty() {
-		l.timing.subleaseDelay = max(0, sublease.MaxDuration-lead-slack/2)
+	if topology.HasSubleases {
+		e.timing.subleaseDelay = max(0, sublease.MaxDuration-lead-slack/2)
 	}
-	l.timing.isEnabled, l.timing.reportDelay = true, max(0, lead+slack/2+max(subleaseDelay, l.timing.subleaseDelay))
+	e.timing.isEnabled, e.timing.reportDelay = true, max(0, lead+slack/2+max(subleaseDelay, e.timing.subleaseDelay))
 }
 
 // predictCommitTiming returns the timing of a write under this replica as the leader, or nil without early commits.
-func (l *leaseExchange) predictCommitTiming(roundTrips []time.Duration, slack time.Duration) *wire.CommitTiming {
-	if len(roundTrips) < 2 || !l.node.canCommitEarly() {
+func (e *Exchange) predictCommitTiming(topology Topology, roundTrips []time.Duration, slack time.Duration) *wire.CommitTiming {
+	if len(roundTrips) < 2 || !topology.CanCommitEarly {
 		return nil
 	}
 	// The leader and its nearest voter lack one for a majority of five.
 	slices.Sort(roundTrips)
 	conditionalCommitAt, commitAt := roundTrips[0], roundTrips[1]
 	// The leader's site applies last, but its report may use the slack.
-	reportAt := max(conditionalCommitAt+l.timing.maxRoundTrip/2, commitAt-slack/2)
-	if slices.ContainsFunc(l.node.nodes, func(node *pb.Node) bool { return !node.Voter }) {
+	reportAt := max(conditionalCommitAt+e.timing.maxRoundTrip/2, commitAt-slack/2)
+	if slices.ContainsFunc(topology.Nodes, func(node *pb.Node) bool { return !node.Voter }) {
 		// A check replica completes no majority, so it waits for the leader's commit.
-		reportAt = commitAt + l.timing.maxRoundTrip/2
+		reportAt = commitAt + e.timing.maxRoundTrip/2
 	}
 	return &wire.CommitTiming{
 		ConditionalCommitNanos: int64(conditionalCommitAt), CommitNanos: int64(commitAt), ReportNanos: int64(reportAt),
-		BulkLoad: l.member.isLeader() && l.member.leadership.sequencer.IsBulkLoad(l.node.tick),
+		BulkLoad: topology.IsSequencingBulkLoad,
 	}
 }
 
@@ -117,42 +130,37 @@ func getReportLead(timing *wire.CommitTiming, roundTrip, maxRoundTrip time.Durat
 }
 
 // observeReport records the report of a holder that this replica reaches as peer, or of its own with a zero round trip.
-func (l *leaseExchange) observeReport(now time.Duration, holder lease.HolderID, index uint64, holding bool, peer *peers.Peer) {
-	l.grantor.ObserveReport(holder, index, holding)
-	if firstIndex := l.release.ObserveReport(holder.Incarnation, index); firstIndex != 0 && l.timing.isEnabled {
-		l.propagation.ObserveReport(firstIndex, now+getOneWayDelay(peer.MaxRoundTrip-peer.RoundTrip)+arrivalMargin)
+func (e *Exchange) observeReport(now time.Duration, holder lease.HolderID, index uint64, holding bool, peer *peers.Peer) {
+	e.grantor.ObserveReport(holder, index, holding)
+	if firstIndex := e.release.ObserveReport(holder.Incarnation, index); firstIndex != 0 && e.timing.isEnabled {
+		e.propagation.ObserveReport(firstIndex, now+getOneWayDelay(peer.MaxRoundTrip-peer.RoundTrip)+arrivalMargin)
 	}
 }
 
 // advanceReport is the only place that raises reportedIndex. While an honored holder is silent
 // nothing can be released, so a further report would only make more checks wait for its lease to end.
-func (l *leaseExchange) advanceReport(now time.Duration) {
-	overdueIndex := l.reporter.FindOverdueIndex(l.releasedIndex, now-getOneWayDelay(l.timing.maxRoundTrip)-silenceMargin)
-	l.holding = overdueIndex != 0 && l.timing.isEnabled && !l.timing.isBulkLoad && l.grantor.IsReportMissing(overdueIndex)
-	if !l.holding {
-		l.reportedIndex = l.reporter.AdvanceReported(now, l.getReportLimit())
+func (e *Exchange) advanceReport(now time.Duration, reportLimit uint64) {
+	overdueIndex := e.reporter.FindOverdueIndex(e.releasedIndex, now-getOneWayDelay(e.timing.maxRoundTrip)-silenceMargin)
+	e.isHoldingReport = overdueIndex != 0 && e.timing.isEnabled && !e.timing.isBulkLoad && e.grantor.IsReportMissing(overdueIndex)
+	if !e.isHoldingReport {
+		if e.timing.isBulkLoad {
+			// A replica that is slow to apply the load would otherwise prolong the waits of racing checks here.
+			reportLimit = min(reportLimit, e.grantor.GetCommonAppliedIndex(e.self.Node))
+		}
+		e.reportedIndex = e.reporter.AdvanceReported(now, reportLimit)
 		// A report that is already due waits for a sublease, whose end has its own timer.
-		if dueAt, isScheduled := l.reporter.GetNextDueTime(); isScheduled && dueAt > now {
-			l.node.requestWakeup(now, dueAt)
+		if dueAt, isScheduled := e.reporter.GetNextDueTime(); isScheduled && dueAt > now {
+			e.effects.RequestWakeup(now, dueAt)
 		}
 	}
-	self := lease.HolderID{Node: l.node.config.Node, Incarnation: l.member.holderIncarnation}
-	l.observeReport(now, self, l.reportedIndex, l.holding, &peers.Peer{MaxRoundTrip: l.timing.maxRoundTrip})
-}
-
-// getReportLimit keeps a replica that is slow to apply a bulk load from prolonging the waits of racing checks here.
-func (l *leaseExchange) getReportLimit() uint64 {
-	limit := l.node.parent.limitReport(l.node.summary.Index)
-	if l.timing.isBulkLoad {
-		return min(limit, l.grantor.GetCommonAppliedIndex(l.node.config.Node))
-	}
-	return limit
+	e.observeReport(now, e.self.HolderID, e.reportedIndex, e.isHoldingReport, &peers.Peer{MaxRoundTrip: e.timing.maxRoundTrip})
 }
 
 // advanceAcknowledged follows releasedIndex once the other voters are predicted to know of it.
-func (l *leaseExchange) advanceAcknowledged(now time.Duration) {
-	index, nextAt := l.propagation.GetKnownIndex(now, l.releasedIndex)
-	if l.acknowledgedIndex = index; index < l.releasedIndex && !l.node.forwarder.IsIdle() {
-		l.node.requestWakeup(now, nextAt)
+func (e *Exchange) advanceAcknowledged(now time.Duration, hasPendingWrites bool) {
+	index, nextAt := e.propagation.GetKnownIndex(now, e.releasedIndex)
+	e.acknowledgedIndex = index
+	if index < e.releasedIndex && hasPendingWrites {
+		e.effects.RequestWakeup(now, nextAt)
 	}
 }
