@@ -216,5 +216,9 @@ No answer was wrong, and all three are fixed. In a second sweep of the 100,000, 
   after 750 ms, and an unrecorded refusal of a write with two copies counts as an unknown outcome. The leader now confirms the proposals that it has, so none is sent twice (`TestSlowWriteKeepsItsRefusal`).
   Two options were rejected. A leader that sequences each proposal once in its term would leave an origin without a result that a transfer has skipped. An inquiry before each copy needs three messages to repair one loss.
 
+With `-bundles`, seed 1000000009 then showed why that leader was slow for so long. A leader handed over only after 500 ms without a confirmed round, which takes a second without an apply.
+One whose tasks took 250 or 450 ms kept leading, and since the sequencer admits writes only as the leader applies earlier ones, a burst of retries needed over 5 s. A leader now also hands over
+once it has mostly trailed a majority by 400 ms for a second (`TestLeaderWithASlowDiskHandsOver`). The 125 ms at which a replica refuses checks was rejected as the limit, because a bulk load aims at a queue of 175 ms.
+
 Receipts were first separate messages, which shifted the random draws of `TestBulkLoadCostsASlowVoterNoLease`, and it failed. Over seeds 1 to 6 its load took 5.3 to 6.5 s with them and 5.4 to 6.4 s without,
 and the test allows 6 s. So the pacer reaches 74% to 90% of a slow voter's rate, and the test's 80% holds only for some seeds. That is not fixed. Receipts now travel in messages that are sent anyway.

@@ -65,7 +65,7 @@ func (l *leadership) considerHandover() {
 	}
 	leader := election.LeaderState{
 		IsStopping: l.node.stopping, HasClock: l.node.getClockFailure() == nil, HasQuorum: l.member.hasQuorum(),
-		ReleasedIndex: l.member.leases.GetReleasedIndex(),
+		IsSlow: l.member.leases.IsSlow(), ReleasedIndex: l.member.leases.GetReleasedIndex(),
 	}
 	// The acknowledgement of a distant voter can arrive after the release.
 	requiredIndex := min(leader.ReleasedIndex, l.member.leases.GetDueIndex())

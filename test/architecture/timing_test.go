@@ -51,6 +51,7 @@ var timingRules = []struct{ inequality, reason string }{
 	{"toDuration(exchange.quorumTimeout) < protocol.maxLeaseAge", "readiness by the clocks only adds the case of a pause"},
 	{"2*exchange.maxTimedDelay < toDuration(exchange.maxApplyLag)", "the farthest replica does not count as lagging"},
 	{"toDuration(exchange.maxApplyLag) < lease.maxLag", "a replica that lost its lease through lag refuses at once"},
+	{"2*sequencer.maxQueueDelay < exchange.slowLag", "a bulk load alone makes no leader hand over"},
 	{"2*lease.MaxHonoredDuration < replica.waitTimeout", "a racing check outlasts the leases of two holders that fail in turn"},
 
 	// Clock evidence.

@@ -10,6 +10,12 @@ var availabilityMutants = []mutant{
 		expectedFailure: healthyNodeRefuses,
 	},
 	{
+		name:            "slow leader keeps leading",
+		edits:           []edit{{"protocol/election/handover.go", " || s.IsSlow", ""}},
+		scenario:        "TestLeaderWithASlowDiskHandsOver",
+		expectedFailure: `still leads`,
+	},
+	{
 		name:            "leader sends no receipts",
 		edits:           []edit{{"protocol/raft_member.go", "m.leadership.collectReceipts()", ""}},
 		scenario:        "TestSlowWriteKeepsItsRefusal",

@@ -374,7 +374,7 @@ var regressionMutants = []mutant{
 	},
 	{
 		name:            "leader cost ignores the replica's own lag",
-		edits:           []edit{{"protocol/election/cost.go", " || !hasQuorum {", " {"}},
+		edits:           []edit{{"protocol/election/cost.go", " || !isEligible {", " {"}},
 		scenario:        "TestLeaderWithAHungDiskHandsOver",
 		expectedFailure: `is not ready: RECOVERING, rejoining`,
 	},

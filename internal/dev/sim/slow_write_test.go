@@ -26,3 +26,29 @@ func TestSlowWriteKeepsItsRefusal(t *testing.T) {
 	}
 	s.runFor(callTimeout)
 }
+
+// A leader admits further writes only as it applies earlier ones, so its own disk would limit the whole cluster.
+func TestLeaderWithASlowDiskHandsOver(t *testing.T) {
+	for _, taskDelay := range []time.Duration{250 * time.Millisecond, 450 * time.Millisecond, 900 * time.Millisecond} {
+		t.Run(taskDelay.String(), func(t *testing.T) {
+			s := newScenario(t, Options{Seed: 1})
+			slow, observer := s.getLeader(), s.getMachine("a1")
+			// No successor is placed as well, so the leadership could return.
+			for _, m := range s.getMachines("b1", "b2") {
+				if m != slow {
+					m.crashProcess()
+				}
+			}
+			slow.process.minTaskDelay = taskDelay
+			s.runFor(failoverTimeout)
+			term := observer.getStatus().Term
+			if s.getLeader() == slow {
+				t.Fatalf("%s still leads, expected a handover", slow.name)
+			}
+			s.runFor(placementTimeout)
+			if laterTerm := observer.getStatus().Term; laterTerm != term {
+				t.Errorf("the term rose from %d to %d, expected no further handover", term, laterTerm)
+			}
+		})
+	}
+}

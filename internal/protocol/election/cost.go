@@ -29,9 +29,9 @@ const (
 // GetLeaderCost rates this replica as the leader. Besides the penalties for missing links, it estimates the part of
 // the worst write latency that depends on the leader's location: the commit by a majority, plus
 // the trip from the farthest origin and the one to the farthest holder.
-func (c Cluster) GetLeaderCost(hasQuorum bool) time.Duration {
+func (c Cluster) GetLeaderCost(isEligible bool) time.Duration {
 	linked, unlinked := c.splitOtherVoters(linkTimeout)
-	if len(linked) < len(unlinked) || !hasQuorum {
+	if len(linked) < len(unlinked) || !isEligible {
 		return unfitCost
 	}
 	cost := time.Duration(len(unlinked)) * unreachableCost

@@ -31,10 +31,14 @@ const (
 // LeaderState is the leader's own condition.
 type LeaderState struct {
 	IsStopping, HasClock, HasQuorum bool
-	ReleasedIndex                   uint64
+	// IsSlow is true while it applies the log much later than a majority.
+	IsSlow        bool
+	ReleasedIndex uint64
 	// Candidates are the other voters that keep up with the log.
 	Candidates []*wire.Member
 }
+
+func (s LeaderState) isLagging() bool { return !s.HasQuorum || s.IsSlow }
 
 // Handover selects the successor of a leader. It exists for one term.
 type Handover struct {
@@ -57,7 +61,7 @@ func NewHandover(now clock.Ticks) *Handover {
 func (h *Handover) GetClockValidAt() clock.Ticks { return h.clockValidAt }
 
 // SelectSuccessor returns the voter to hand over to now, or nil. A leader hands over
-// if it is stopping, has no clock, or is placed worse than another voter.
+// if it is stopping, has no clock, lags, or is placed worse than another voter.
 func (h *Handover) SelectSuccessor(cluster Cluster, leader LeaderState) (successor *wire.Member, cause string) {
 	if leader.HasClock {
 		h.clockValidAt = cluster.Now
@@ -66,7 +70,7 @@ func (h *Handover) SelectSuccessor(cluster Cluster, leader LeaderState) (success
 		h.releasedIndex, h.releasedAt = leader.ReleasedIndex, cluster.Now
 	}
 	successor, cost := h.findBestCandidate(cluster, leader.Candidates)
-	ownCost := cluster.GetLeaderCost(leader.HasQuorum)
+	ownCost := cluster.GetLeaderCost(!leader.isLagging())
 	if successor == nil || cost+placementMargin >= ownCost {
 		h.wellPlacedAt = cluster.Now
 	}
@@ -96,7 +100,7 @@ func (h *Handover) getCause(now clock.Ticks, leader LeaderState, isUrgent bool) 
 		return "clock"
 	case now-h.wellPlacedAt < delay:
 		return ""
-	case !leader.HasQuorum:
+	case leader.isLagging():
 		return "lag"
 	default:
 		return "placement"

@@ -13,15 +13,23 @@ const maxApplyLag = 125 / clock.MillisecondsPerTick
 // confirmed round and still accept checks. They would otherwise wait until quorumTimeout.
 const maxRoundSilence = 250 / clock.MillisecondsPerTick
 
+// A replica is slow once it has trailed a majority by slowLag for slowDuration longer than it has not.
+const (
+	slowLag      = 400 / clock.MillisecondsPerTick
+	slowDuration = 1000 / clock.MillisecondsPerTick
+)
+
 // applyLag compares this replica's applied index with that of a majority of voters.
 // The reference is relative, so neither an election nor a load that slows all replicas
 // counts as lag, and only a minority of voters can trail it. The zero value is usable.
 type applyLag struct {
 	appliedIndexes membership.Values
 	// majorityIndexes is a ring with one sample per tick.
-	majorityIndexes [maxApplyLag]uint64
+	majorityIndexes [slowLag]uint64
 	// dueIndex was applied by a majority maxApplyLag ago.
 	dueIndex uint64
+	// slowTicks rises at each tick with a lag of slowLag, and falls at the others.
+	slowTicks clock.Ticks
 }
 
 func (l *applyLag) observeApplied(raftID, index uint64) {
@@ -31,13 +39,22 @@ func (l *applyLag) observeApplied(raftID, index uint64) {
 	l.appliedIndexes[raftID] = index
 }
 
-func (l *applyLag) recordSample(now clock.Ticks, quorum membership.Quorum) {
-	slot := &l.majorityIndexes[now%maxApplyLag]
-	l.dueIndex, *slot = *slot, quorum.GetMajorityValue(l.appliedIndexes)
+func (l *applyLag) recordSample(now clock.Ticks, applied Applied) {
+	l.dueIndex = l.majorityIndexes[(now+slowLag-maxApplyLag)%slowLag]
+	oldest := &l.majorityIndexes[now%slowLag]
+	if applied.Index < *oldest {
+		l.slowTicks = min(l.slowTicks+1, 2*slowDuration)
+	} else if l.slowTicks > 0 {
+		l.slowTicks--
+	}
+	*oldest = applied.Quorum.GetMajorityValue(l.appliedIndexes)
 }
 
+// IsSlow reports whether this replica keeps applying the log much later than a majority does.
+func (e *Exchange) IsSlow() bool { return e.lag.slowTicks >= slowDuration }
+
 // SampleLag must be called at each tick.
-func (e *Exchange) SampleLag(tick clock.Ticks) { e.lag.recordSample(tick, e.applied.Quorum) }
+func (e *Exchange) SampleLag(tick clock.Ticks) { e.lag.recordSample(tick, e.applied) }
 
 // GetDueIndex returns the index that a replica has applied unless it lags.
 func (e *Exchange) GetDueIndex() uint64 { return e.lag.dueIndex }
