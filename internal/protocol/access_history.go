@@ -49,7 +49,8 @@ func (v *accessVersion) findAccess(caller *wire.Caller, readIndex uint64) (acces
 	for ; v.firstIndex > readIndex; v = v.previous {
 		waitIndex = v.firstIndex
 	}
-	if access = v.access; access == nil {
+	access = v.access
+	if access == nil {
 		return nil, waitIndex
 	}
 	for ; v.previous != nil; v = v.previous {

@@ -23,7 +23,9 @@ type appendQueue struct {
 func (q *appendQueue) addMessage(message *raftpb.Message) {
 	if message.Term != nil {
 		q.mustSync = q.mustSync || message.GetTerm() != q.metadata.Term || message.GetVote() != q.metadata.Vote
-		q.metadata.Term, q.metadata.Vote, q.metadata.Commit = message.GetTerm(), message.GetVote(), message.GetCommit()
+		q.metadata.Term = message.GetTerm()
+		q.metadata.Vote = message.GetVote()
+		q.metadata.Commit = message.GetCommit()
 	}
 	if len(message.Entries) > 0 {
 		keptCount := len(q.entries)

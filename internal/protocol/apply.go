@@ -36,7 +36,8 @@ func (q *applyQueue) takeBatch() []*raftpb.Entry {
 		}
 	}
 	batch := q.entries[:count:count]
-	if q.entries = q.entries[count:]; len(q.entries) == 0 {
+	q.entries = q.entries[count:]
+	if len(q.entries) == 0 {
 		q.entries = nil
 	}
 	return batch

@@ -51,9 +51,9 @@ func (n *Node) completeDiskAction(err error) {
 		return
 	}
 	n.diskWork.acting, n.started = false, true
-	// A cold start with data loss can lower the index, so a peer's directory must not outlive the recovery.
+	// A cold start with data loss can lower the index, so a peer's node list must not outlive the recovery.
 	if n.disk.GetMetadata().RaftID != 0 {
-		n.peerDirectory = directory{}
+		n.peerNodeList = nodeList{}
 	}
 	if n.disk.GetMachine().GetSummary().Index > n.summary.Index {
 		n.diskWork.catchUpCount = 0

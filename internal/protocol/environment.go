@@ -44,7 +44,7 @@ type Environment interface {
 	ReadClocks() clock.Reading
 	// Send queues envelope for another node. It may lose it.
 	Send(node string, envelope *wire.Envelope)
-	// SetNodes replaces the directory of peers.
+	// SetNodes replaces the list of peers.
 	SetNodes(nodes []*pb.Node)
 	// Run starts task.
 	Run(task Task)

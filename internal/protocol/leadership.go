@@ -59,7 +59,7 @@ func newLeadership(member *raftMember) *leadership {
 
 func (l *leadership) isHandingOver() bool { return l.raft.BasicStatus().LeadTransferee != raft.None }
 
-func (l *leadership) considerHandover() {
+func (l *leadership) evaluateHandover() {
 	if l.isHandingOver() {
 		return
 	}

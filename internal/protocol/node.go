@@ -25,7 +25,7 @@ type Config struct {
 	ClusterID string
 	Node      string
 	// Nodes and Admins found a new cluster. Once it has state, its replicated
-	// directory and roles apply; Nodes then serves only a node without usable data.
+	// node list and roles apply; Nodes then serves only a node without usable data.
 	Nodes  []*pb.Node
 	Admins []string
 	// MayFreeze says that the host can stop both local timebases unnoticed.
@@ -94,9 +94,9 @@ type Node struct {
 	loadedIndex uint64
 	nodes       []*pb.Node
 	peers       peers.Table
-	// peerDirectory is the newest directory in a recovery status. nodes is the newer of it and the stored one.
-	peerDirectory directory
-	staging       staging
+	// peerNodeList is the newest node list in a recovery status. nodes is the newer of it and the stored one.
+	peerNodeList nodeList
+	staging      staging
 
 	recovery *recovery.Machine
 	driver   recoveryDriver
@@ -112,9 +112,9 @@ type Node struct {
 	forwarder *forwarder.Forwarder
 	diskWork  diskWork
 
-	started, stopping bool
-	resourcesLow      bool
-	coolingDown       bool
+	started, stopping  bool
+	resourcesLow       bool
+	isFlushRateLimited bool
 	// wakeupAt is the lease clock at the latest wakeup that was scheduled.
 	wakeupAt time.Duration
 	// outbox holds messages until the View that they presuppose is published.
@@ -215,7 +215,7 @@ func (n *Node) Submit(caller *wire.Caller, writes []*pb.Write, done func([]*pb.W
 }
 
 // EndCooldown lets the next Flush do rate-limited work.
-func (n *Node) EndCooldown() { n.coolingDown = false }
+func (n *Node) EndCooldown() { n.isFlushRateLimited = false }
 
 // requestWakeup arranges a Flush at or before the time at on the lease clock. Each Flush must repeat its request.
 func (n *Node) requestWakeup(now, at time.Duration) {
@@ -264,11 +264,11 @@ func (n *Node) Receive(from string, envelope *wire.Envelope) {
 	case *wire.Envelope_RecoveryProbe:
 		if n.started && (body.RecoveryProbe.Attempt == 0 || n.verifiesDisks(from)) {
 			status := n.recovery.HandleProbe(n.driver.getRecoveryInput(), from, envelope.FromIncarnation, body.RecoveryProbe)
-			n.attachDirectory(status)
+			n.attachNodeList(status)
 			n.queueEnvelope(from, &wire.Envelope{Body: &wire.Envelope_RecoveryStatus{RecoveryStatus: status}})
 		}
 	case *wire.Envelope_RecoveryStatus:
-		n.observeDirectory(body.RecoveryStatus)
+		n.observeNodeList(body.RecoveryStatus)
 		n.recovery.HandleStatus(from, body.RecoveryStatus)
 	default:
 		// Raft ignores the addressee of a message, so identities are fenced here.
@@ -325,7 +325,7 @@ func (n *Node) BeginStop() {
 	if n.member != nil {
 		n.member.leases.ReturnLeases()
 		if n.member.isLeader() {
-			n.member.leadership.considerHandover()
+			n.member.leadership.evaluateHandover()
 		}
 	}
 }

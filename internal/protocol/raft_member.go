@@ -109,7 +109,9 @@ func (m *raftMember) findNodeName(raftID uint64) string {
 
 // sendTo queues envelope for the process of node that has raftID.
 func (m *raftMember) sendTo(node string, raftID uint64, envelope *wire.Envelope) {
-	envelope.FromRaftId, envelope.FromIncarnation, envelope.ToRaftId = m.raftID, m.holderIncarnation, raftID
+	envelope.FromRaftId = m.raftID
+	envelope.FromIncarnation = m.holderIncarnation
+	envelope.ToRaftId = raftID
 	if m.isLeader() {
 		envelope.ProposalReceipts = m.leadership.takeReceipts(raftID)
 	}
@@ -163,7 +165,7 @@ func (m *raftMember) advanceTimers() {
 	m.tickLeases()
 	m.catchUpWithoutLeader()
 	if m.isLeader() {
-		m.leadership.considerHandover()
+		m.leadership.evaluateHandover()
 		m.leadership.advanceMembership()
 		m.leadership.collectReceipts()
 	}
@@ -177,7 +179,7 @@ func (m *raftMember) flushPendingWork() {
 	}
 	m.processReady()
 	m.flushLeases()
-	if m.node.coolingDown {
+	if m.node.isFlushRateLimited {
 		return
 	}
 	sequenced := m.isLeader() && m.leadership.appendEntry()
@@ -186,7 +188,7 @@ func (m *raftMember) flushPendingWork() {
 	}
 	requested := m.sendRequestedRound()
 	if sequenced || requested {
-		m.node.coolingDown = true
+		m.node.isFlushRateLimited = true
 		m.node.environment.StartCooldown()
 	}
 }

@@ -165,7 +165,9 @@ func (d recoveryDriver) stopMember(cause string) {
 
 func (d recoveryDriver) RaiseTerm(term uint64, condition wire.DiskCondition) {
 	metadata := d.disk.GetMetadata()
-	metadata.Term, metadata.Vote, metadata.Condition = term, 0, condition
+	metadata.Term = term
+	metadata.Vote = 0
+	metadata.Condition = condition
 	d.runDiskAction(func() error { return d.disk.saveAndMark(metadata, nil) })
 }
 

@@ -29,9 +29,9 @@ const (
 // To the recovery protocols such a node is its old name with an empty disk. See journal/site-replacement.md.
 type staging struct {
 	nodes membership.StagedNodes
-	// active is the part of nodes that applies to the newest directory.
+	// active is the part of nodes that applies to the newest node list.
 	active []*wire.StagedNode
-	// refused holds the replacements whose PutNode failed for good.
+	// refused holds the replacements whose PutNode failed permanently.
 	refused      []*wire.StagedNode
 	isCommitting bool
 }

@@ -89,7 +89,7 @@ func (n *Node) AcceptDataLoss(caller *wire.Caller) *apierror.Error {
 }
 
 // ConfirmDisks lets a cold start proceed whose disks are unverified, or fenced voters trust each other.
-// No role permits it, because the holder of a removed role would gain most from a false confirmation.
+// No role permits it, because a caller whose role was removed would gain most from a false confirmation.
 func (n *Node) ConfirmDisks(caller *wire.Caller) *apierror.Error {
 	if failure := n.summary.Access.AuthenticateForRecovery(caller, n.summary.Floor); failure != nil {
 		return failure

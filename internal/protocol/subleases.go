@@ -47,7 +47,7 @@ func (p *Parent) ObserveHeartbeat(subscription *sublease.Subscription, heartbeat
 	subscription.HandleHeartbeat(heartbeat, p.node.environment.ReadClocks(), p.node.GetView().sentRound)
 }
 
-// expirePromises falls back on the witnesses' time if a slow timebase holds the lease clock back.
+// expirePromises falls back on the witnesses' time if a slow timebase delays the lease clock.
 func (p *Parent) expirePromises() {
 	if p.ledger.IsEmpty() {
 		return

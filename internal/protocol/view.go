@@ -120,7 +120,7 @@ func (v *View) getFailure() *apierror.Error {
 	return cmp.Or(v.refusal, v.clockFailure, v.delay)
 }
 
-// getProvenRound returns the newest round that vouches for both the state and the clock estimate.
+// getProvenRound returns the newest round that confirms both the state and the clock estimate.
 func (v *View) getProvenRound() uint64 { return min(v.confirmedRound, v.estimate.GetRound()) }
 
 // getAnchorRound returns the round before which a caller timebase needs its anchor.

@@ -217,7 +217,7 @@ var imageMutants = []mutant{
 	},
 	{
 		name:            "two voters confirm a gap",
-		edits:           []edit{{"protocol/continuity/missed_time.go", "judgeCount = 3", "judgeCount = 2"}},
+		edits:           []edit{{"protocol/continuity/missed_time.go", "confirmingVoterCount = 3", "confirmingVoterCount = 2"}},
 		scenario:        "TestTwoImagesFormNoMajorityWithAFrozenSite",
 		expectedFailure: minorityDecidesWrite,
 	},
@@ -229,7 +229,7 @@ var imageMutants = []mutant{
 	},
 	{
 		name:            "one clock proves a gap",
-		edits:           []edit{{"protocol/continuity/missed_time.go", "aheadCount >= judgeCount", "aheadCount >= 1"}},
+		edits:           []edit{{"protocol/continuity/missed_time.go", "aheadCount >= confirmingVoterCount", "aheadCount >= 1"}},
 		scenario:        "TestTwoFastNodesCostNoRaftID",
 		expectedFailure: `the Raft IDs are|` + healthyNodeRefuses + `|RECOVERING`,
 	},
@@ -241,13 +241,13 @@ var imageMutants = []mutant{
 	},
 	{
 		name:            "two voters refute a host clock step",
-		edits:           []edit{{"protocol/continuity/host_step.go", "bothTimebasesCount >= judgeCount", "bothTimebasesCount >= 2"}},
+		edits:           []edit{{"protocol/continuity/host_step.go", "bothTimebasesCount >= confirmingVoterCount", "bothTimebasesCount >= 2"}},
 		scenario:        "TestSuspensionIsNotTakenForAHostClockStep",
 		expectedFailure: imageFormsMajority,
 	},
 	{
 		name:            "three counters refute a host clock step",
-		edits:           []edit{{"protocol/continuity/host_step.go", "counterCount > judgeCount", "counterCount >= judgeCount"}},
+		edits:           []edit{{"protocol/continuity/host_step.go", "counterCount > confirmingVoterCount", "counterCount >= confirmingVoterCount"}},
 		scenario:        "TestSuspensionIsNotTakenForAHostClockStep",
 		expectedFailure: imageFormsMajority,
 	},

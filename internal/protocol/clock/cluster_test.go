@@ -37,7 +37,7 @@ type testCluster struct {
 	random      *rand.Rand
 	elapsed     time.Duration
 	nodes       []*testNode
-	directory   []*pb.Node
+	nodeList    []*pb.Node
 	floor       model.Time
 	pending     map[time.Duration][]func()
 	verifyCount int
@@ -64,7 +64,7 @@ func newTestCluster(t testing.TB, seed uint64) *testCluster {
 	c := &testCluster{t: t, random: rand.New(rand.NewPCG(seed, 0)), pending: map[time.Duration][]func(){}}
 	for index := range voterCount + 1 {
 		name := fmt.Sprint("node", index)
-		c.directory = append(c.directory, &pb.Node{Name: name, Voter: index < voterCount, WitnessKeys: [][]byte{[]byte(name)}})
+		c.nodeList = append(c.nodeList, &pb.Node{Name: name, Voter: index < voterCount, WitnessKeys: [][]byte{[]byte(name)}})
 		// Every host clock has a drift within the bound.
 		node := &testNode{name: name, host: clock.LinearClock{Rate: 1 + (c.random.Float64()-0.5)*800e-6}}
 		node.tracker = clock.NewTracker(clock.TrackerConfig{ClusterID: "test", Node: name, Verify: c.verifySignature})
@@ -73,7 +73,7 @@ func newTestCluster(t testing.TB, seed uint64) *testCluster {
 		c.nodes = append(c.nodes, node)
 	}
 	for _, node := range c.nodes {
-		node.tracker.SetNodes(c.directory)
+		node.tracker.SetNodes(c.nodeList)
 	}
 	return c
 }

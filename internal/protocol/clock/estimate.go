@@ -12,7 +12,7 @@ import (
 const (
 	// widthTolerance is the precision that an estimate gives up for a newer round.
 	widthTolerance = 50 * time.Millisecond
-	// maxSilence is how long the last reply of a voter may hold back the round of an estimate, whatever precision
+	// maxSilence is how long the last reply of a voter may delay the round of an estimate, whatever precision
 	// it adds. A quorum round waits for that round, and so does a lease that needs the caller's timebase.
 	maxSilence = 120 * time.Millisecond
 	// preferredAgeLimit leaves evidence out of an estimate shortly before it dies, if the

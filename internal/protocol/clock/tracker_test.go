@@ -168,12 +168,12 @@ func TestGetIntervalAppliesUnobservedTimeAndFloor(t *testing.T) {
 func TestSetNodesRotatesKeys(t *testing.T) {
 	c, node := newServingCluster(t)
 	setKeys := func(index int, keys ...string) {
-		c.directory[index] = proto.CloneOf(c.directory[index])
-		c.directory[index].WitnessKeys = nil
+		c.nodeList[index] = proto.CloneOf(c.nodeList[index])
+		c.nodeList[index].WitnessKeys = nil
 		for _, key := range keys {
-			c.directory[index].WitnessKeys = append(c.directory[index].WitnessKeys, []byte(key))
+			c.nodeList[index].WitnessKeys = append(c.nodeList[index].WitnessKeys, []byte(key))
 		}
-		node.tracker.SetNodes(c.directory)
+		node.tracker.SetNodes(c.nodeList)
 		c.updateEstimate(node)
 	}
 	setKeys(0, "next", "node0")

@@ -57,7 +57,7 @@ func (l *link) getProgressAcrossStep() (progress clock.Reading, found bool) {
 	return clock.Reading{Host: after.timebases.Host - before.timebases.Host, Counter: after.timebases.Counter - before.timebases.Counter}, true
 }
 
-// isHostStepRefuted reports whether a correct timebase shows no gap. Two voters can be images, so one of judgeCount
+// isHostStepRefuted reports whether a correct timebase shows no gap. Two voters can be images, so one of confirmingVoterCount
 // voters has such a timebase. With one more voter, three counters are of no image, and at most two of them are faulty.
 func (t *Table) isHostStepRefuted() bool {
 	var counterCount, bothTimebasesCount int
@@ -70,11 +70,11 @@ func (t *Table) isHostStepRefuted() bool {
 			}
 		}
 	}
-	return bothTimebasesCount >= judgeCount || counterCount > judgeCount
+	return bothTimebasesCount >= confirmingVoterCount || counterCount > confirmingVoterCount
 }
 
-// judgeHostStep must precede timer.recordTick, which can find a new step.
-func (t *Table) judgeHostStep() {
+// evaluateHostStep must precede timer.recordTick, which can find a new step.
+func (t *Table) evaluateHostStep() {
 	switch {
 	case t.timer.pendingStep == 0:
 		t.hostStepAt = t.tick

@@ -2,13 +2,13 @@ package continuity
 
 import "polaris.example/grantd/internal/protocol/clock"
 
-// A node also judges itself. The peers' rules do not depend on this, but voters that were frozen for as
+// A node also checks itself for missed time. The peers' rules do not depend on this, but voters that were frozen for as
 // long as the image is old measure no silence. Only the witnesses show that gap.
 
 const (
-	// judgeCount is how many of the four other voters must agree that this node has missed time, or that it has not.
+	// confirmingVoterCount is how many of the four other voters must agree that this node has missed time, or that it has not.
 	// Two can have wrong clocks. A write that this node acknowledged and forgot is on two, so one of those is included.
-	judgeCount = 3
+	confirmingVoterCount = 3
 	// aheadLifetime is how long a node that has a quorum counts a voter as ahead.
 	aheadLifetime = 1000 / clock.MillisecondsPerTick
 )
@@ -19,7 +19,7 @@ type witnessStep struct {
 	// startRound is the latest lease round at start.
 	start      clock.Reading
 	startRound uint64
-	// isExplained is true once judgeCount voters have shown no missed time: the witness is wrong, or all were frozen together.
+	// isExplained is true once confirmingVoterCount voters have shown no missed time: the witness is wrong, or all were frozen together.
 	isExplained bool
 }
 
@@ -34,18 +34,18 @@ func (t *Table) SetWitnessAhead(isAhead bool, sentRound uint64) {
 func (t *Table) HasUnexplainedStep() bool { return t.step.isActive && !t.step.isExplained }
 
 // HasMissedTime reports whether the machine did not run for over MaxGap. The node must then give up its Raft ID.
-// That takes judgeCount voters, because with fewer it could not rejoin, and no operator could end the outage.
+// That takes confirmingVoterCount voters, because with fewer it could not rejoin, and no operator could end the outage.
 func (t *Table) HasMissedTime() bool {
 	if t.config.HasGenerationCounter {
 		return false
 	}
 	aheadCount := t.countVoters(func(l *link) bool { return l.aheadAt != 0 })
-	return aheadCount >= judgeCount || aheadCount > 0 && t.canJudgeStep()
+	return aheadCount >= confirmingVoterCount || aheadCount > 0 && t.canEvaluateStep()
 }
 
-// canJudgeStep reports whether judgeCount voters have answered since an unexplained step.
-func (t *Table) canJudgeStep() bool {
-	return t.HasUnexplainedStep() && t.countVoters(t.hasAnsweredSinceStep) >= judgeCount
+// canEvaluateStep reports whether confirmingVoterCount voters have answered since an unexplained step.
+func (t *Table) canEvaluateStep() bool {
+	return t.HasUnexplainedStep() && t.countVoters(t.hasAnsweredSinceStep) >= confirmingVoterCount
 }
 
 // hasAnsweredSinceStep omits the first increment, which may have been in the image's socket buffers.
@@ -55,8 +55,9 @@ func (t *Table) hasAnsweredSinceStep(l *link) bool {
 
 // canExplainStep reports whether a voter that has answered would show a gap. Two images and a voter that was frozen too would not.
 func (t *Table) canExplainStep() bool {
-	isJudge := func(l *link) bool { return t.hasAnsweredSinceStep(l) && !l.latestReading.hasUnexplainedStep }
-	return t.canJudgeStep() && (t.countVoters(isJudge) >= judgeCount || t.countVoters(t.hasAnsweredSinceStep) > judgeCount)
+	canConfirm := func(l *link) bool { return t.hasAnsweredSinceStep(l) && !l.latestReading.hasUnexplainedStep }
+	return t.canEvaluateStep() &&
+		(t.countVoters(canConfirm) >= confirmingVoterCount || t.countVoters(t.hasAnsweredSinceStep) > confirmingVoterCount)
 }
 
 // ConfirmContinuity records an operator's statement that no machine had resumed from a memory image by the time of sentRound.
@@ -84,7 +85,7 @@ func (t *Table) countVoters(matches func(*link) bool) (count int) {
 	return count
 }
 
-func (t *Table) judgeMissedTime(hasQuorum bool) {
+func (t *Table) evaluateMissedTime(hasQuorum bool) {
 	for _, l := range t.voterLinks {
 		if l.aheadAt != 0 && !hasQuorum {
 			l.aheadAt = t.tick

@@ -111,9 +111,9 @@ func (t *Table) ListVoters() []string { return t.peerNames[:len(t.voterLinks)] }
 // Tick must be called every clock.TickInterval. It reports whether the machine was just stopped for longer than the timeout.
 func (t *Table) Tick(now Sample, hasQuorum bool) (wasStopped bool) {
 	t.tick++
-	t.judgeHostStep()
+	t.evaluateHostStep()
 	stall := t.timer.recordTick(now)
-	t.judgeMissedTime(hasQuorum)
+	t.evaluateMissedTime(hasQuorum)
 	return stall > t.config.Timeout
 }
 

@@ -194,7 +194,7 @@ func TestMissedTimeNeedsThreeVoters(t *testing.T) {
 	runMachines(2*MaxGap, machines[1:]...)
 	for index, voter := range machines[1:] {
 		exchangeHeartbeats(machines[0], voter)
-		if hasMissedTime := machines[0].HasMissedTime(); hasMissedTime != (index+1 == judgeCount) {
+		if hasMissedTime := machines[0].HasMissedTime(); hasMissedTime != (index+1 == confirmingVoterCount) {
 			t.Errorf("HasMissedTime = %t with %d voters ahead", hasMissedTime, index+1)
 		}
 	}

@@ -22,8 +22,8 @@ const (
 	unreachableCost = 6 * connectivityUnit
 	// outsideMajorityCost is added for each that would, but is in no connected majority.
 	outsideMajorityCost = unreachableCost - connectivityUnit
-	// unfitCost is the leader cost of a replica that lacks a majority or trails the log.
-	unfitCost = time.Hour
+	// ineligibleLeaderCost is the leader cost of a replica that lacks a majority or trails the log.
+	ineligibleLeaderCost = time.Hour
 )
 
 // GetLeaderCost rates this replica as the leader. Besides the penalties for missing links, it estimates the part of
@@ -32,7 +32,7 @@ const (
 func (c Cluster) GetLeaderCost(isEligible bool) time.Duration {
 	linked, unlinked := c.splitOtherVoters(linkTimeout)
 	if len(linked) < len(unlinked) || !isEligible {
-		return unfitCost
+		return ineligibleLeaderCost
 	}
 	cost := time.Duration(len(unlinked)) * unreachableCost
 	if !c.IsInConnectedMajority() {

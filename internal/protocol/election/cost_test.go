@@ -46,7 +46,7 @@ func TestHandoversEndAtALeaderOfEveryConnectedMajority(t *testing.T) {
 		}
 		for _, leader := range voterNames {
 			isSuccessor := func(name string) bool { return compareConnectivity(getCost(name), getCost(leader)) < 0 }
-			if getCost(leader) == unfitCost || slices.ContainsFunc(neighbors[leader], isSuccessor) {
+			if getCost(leader) == ineligibleLeaderCost || slices.ContainsFunc(neighbors[leader], isSuccessor) {
 				continue
 			}
 			if unlinked := clusters[leader].ListUnlinkedVoters(); slices.ContainsFunc(unlinked, isInTriangle) {

@@ -82,7 +82,7 @@ func collectOffers(statuses []*wire.RecoveryStatus) []*wire.Offer {
 
 // needsColdStart reports whether no leader can be elected. Counting the current
 // voters is not enough: three can be stuck in a joint membership. A candidate
-// ID counts as present, because its holder is about to fetch. A fenced voter does not.
+// ID counts as present, because its node is about to fetch. A fenced voter does not.
 func needsColdStart(statuses []*wire.RecoveryStatus) bool {
 	present := membership.Values{}
 	for _, status := range statuses {
@@ -148,7 +148,7 @@ func hasHistory(offers []*wire.Offer) bool {
 	return slices.ContainsFunc(offers, func(offer *wire.Offer) bool { return offer.LastIndex > 0 })
 }
 
-// getCommittedCondition resolves DISK_INITIALIZED for good. Otherwise a first
+// getCommittedCondition resolves DISK_INITIALIZED permanently. Otherwise a first
 // boot that stops after the winner's entry would leave four disks that count as empty.
 func getCommittedCondition(condition wire.DiskCondition, offers []*wire.Offer) wire.DiskCondition {
 	switch {

@@ -2,8 +2,8 @@
 //
 // Nothing on a disk can prove that the disk is current, and Raft loses
 // acknowledged writes if a voter forgets. So a replica speaks under its stored
-// Raft ID only if the disk mark vouches for the disk (ClassifyDisk). Otherwise it
-// retires that ID for good, and draws a candidate ID that it holds in memory.
+// Raft ID only if the disk mark proves the disk current (ClassifyDisk). Otherwise it
+// retires that ID permanently, and draws a candidate ID that it holds in memory.
 //
 // A candidate ID becomes real in one way: some current replica's applied
 // membership contains it. That membership was decided after the ID was drawn,
@@ -18,7 +18,7 @@
 //     whose membership is that set (Found). An acknowledged write is on three
 //     disks and at most two are rolled back, so that log has it.
 //
-// If more may be rolled back, the cold start waits for an operator (data_loss.go, hold.go).
+// If more may be rolled back, the cold start waits for an operator (data_loss.go, unverified_disks.go).
 // A cold start needs every voter, so its coordinator is simply the voter with
 // the first name. spec/coldstart.pml is a model of this package.
 package recovery
@@ -120,7 +120,7 @@ type Machine struct {
 	leaderlessTicks int
 	// recoveryCaller has accepted the present data loss at this replica, or is nil.
 	recoveryCaller *wire.Caller
-	// An operator has ended the present hold at this replica: with a loss, or without.
+	// These record an operator's decision on the unverified disks: a declared loss, or a confirmation.
 	lossDeclared          bool
 	confirmedIncarnations uint64
 	confirmation          confirmation
@@ -168,7 +168,9 @@ func (m *Machine) ObserveCurrent() {
 }
 
 func (m *Machine) endLeaderlessPeriod() {
-	m.coordinator, m.leaderlessTicks, m.recoveryCaller = coordinator{}, 0, nil
+	m.coordinator = coordinator{}
+	m.leaderlessTicks = 0
+	m.recoveryCaller = nil
 	m.lossDeclared, m.confirmedIncarnations = false, 0
 }
 
@@ -246,7 +248,10 @@ func (m *Machine) newStatus(local Local) *wire.RecoveryStatus {
 	}
 	switch {
 	case local.RaftID != 0:
-		status.RaftId, status.Current, status.Leader, status.Membership = local.RaftID, true, local.Leader, local.Membership
+		status.RaftId = local.RaftID
+		status.Current = true
+		status.Leader = local.Leader
+		status.Membership = local.Membership
 	case m.candidate.attempt != 0 && !local.Busy:
 		status.Committed = m.candidate.offers != nil
 		status.Offer = &wire.Offer{

@@ -88,14 +88,14 @@ func (m *Machine) GetReport(local Local) Report {
 				"all grants and credentials until `grantd recover accept-grants`.",
 			RecoverySubject: m.GetRecoverySubject(),
 		}
-	case isHeld(statuses):
-		return m.getHoldReport(voters, statuses)
+	case awaitsConfirmation(statuses):
+		return m.getUnverifiedReport(voters, statuses)
 	default:
 		return Report{Phase: PhaseColdStart, WaitingFor: "all five voters to agree on the most up-to-date log", OperatorAction: NoAction}
 	}
 }
 
-func (m *Machine) getHoldReport(voters []string, statuses []*wire.RecoveryStatus) Report {
+func (m *Machine) getUnverifiedReport(voters []string, statuses []*wire.RecoveryStatus) Report {
 	var descriptions []string
 	for _, position := range listUnverifiedDisks(statuses) {
 		descriptions = append(descriptions, fmt.Sprintf("%s (%s)", voters[position], describeDisk(statuses[position])))

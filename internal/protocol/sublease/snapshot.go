@@ -73,7 +73,8 @@ func writeSnapshots(machine *state.Machine, requests []*SnapshotRequest, pace fu
 
 func (r *SnapshotRequest) addChange(encoded []byte) {
 	r.update.Changes = append(r.update.Changes, encoded)
-	if r.updateSize += len(encoded); r.updateSize >= targetUpdateSize {
+	r.updateSize += len(encoded)
+	if r.updateSize >= targetUpdateSize {
 		r.sendUpdate()
 	}
 }

@@ -9,8 +9,8 @@ import (
 )
 
 // A restore of a whole machine also restores its saved mark, so nothing contradicts the disk.
-// It differs from a long power loss only in what an operator knows. A cold start is therefore
-// held unless all but maxLostDiskCount disks are verified: proved current, or written recently.
+// It differs from a long power loss only in what an operator knows. A cold start therefore waits
+// for one unless all but maxLostDiskCount disks are verified: proved current, or written recently.
 
 const (
 	// DefaultMaxFloorAge is how old a floor may be to count as recent. It allows for a reboot.
@@ -82,12 +82,12 @@ func isLossDeclared(statuses []*wire.RecoveryStatus) bool {
 	return slices.ContainsFunc(statuses, (*wire.RecoveryStatus).GetLossDeclared)
 }
 
-func isHeld(statuses []*wire.RecoveryStatus) bool {
+func awaitsConfirmation(statuses []*wire.RecoveryStatus) bool {
 	return hasUnverifiedDisks(statuses) && !isConfirmed(statuses) && !isLossDeclared(statuses)
 }
 
 func needsOperator(statuses []*wire.RecoveryStatus) bool {
-	return isBlockedByLoss(statuses) || isHeld(statuses)
+	return isBlockedByLoss(statuses) || awaitsConfirmation(statuses)
 }
 
 // CanConfirmDisks reports whether only unverified disks block a cold start, and no loss was declared.

@@ -2,8 +2,8 @@ package protocol
 
 import "testing"
 
-func TestDirectoryOfAnAbandonedHistoryIsOlder(t *testing.T) {
-	abandoned, recovered := directory{index: 900, term: 7}, directory{index: 100, term: 1_000_002}
+func TestNodeListOfAnAbandonedHistoryIsOlder(t *testing.T) {
+	abandoned, recovered := nodeList{index: 900, term: 7}, nodeList{index: 100, term: 1_000_002}
 	if abandoned.isNewerThan(recovered) || !recovered.isNewerThan(abandoned) {
 		t.Errorf("%+v does not rank above %+v", recovered, abandoned)
 	}

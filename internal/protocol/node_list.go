@@ -1,0 +1,77 @@
+package protocol
+
+import (
+	"slices"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/wire"
+)
+
+// nodeList is the cluster's nodes, with their addresses and keys, as of a log index.
+//
+// A replica that missed a change of address or key cannot reach the leader that it
+// would learn the change from. So recovery statuses carry the sender's node list,
+// and one known voter is enough to find the rest.
+type nodeList struct {
+	nodes []*pb.Node
+	// index is 0 for the configuration's nodes.
+	index uint64
+	// term is that of the entry at index.
+	term uint64
+}
+
+// isNewerThan compares terms first, because a history that a data loss abandoned can have a higher index.
+func (d nodeList) isNewerThan(other nodeList) bool {
+	if d.term != other.term {
+		return d.term > other.term
+	}
+	return d.index > other.index
+}
+
+// getStoredNodeList returns the node list that this replica knows without its peers.
+func (n *Node) getStoredNodeList() nodeList {
+	// The node list on a disk that is known to be old may name retired keys and addresses.
+	if len(n.summary.Nodes) == 0 || (n.member == nil && n.disk.GetMetadata().Condition != wire.DiskCondition_DISK_INTACT) {
+		return nodeList{nodes: n.config.Nodes}
+	}
+	return nodeList{nodes: n.summary.Nodes, index: n.summary.Index, term: n.summary.Term}
+}
+
+// attachNodeList adds the stored node list to status, unless it is only the configuration's.
+func (n *Node) attachNodeList(status *wire.RecoveryStatus) {
+	if stored := n.getStoredNodeList(); stored.index > 0 {
+		status.Nodes = stored.nodes
+		status.NodesIndex = stored.index
+		status.NodesTerm = stored.term
+	}
+	status.StagedNodes = n.staging.active
+}
+
+// observeNodeList adopts the node list in status if it is the newest so far. A current
+// replica trusts only another: after a data loss, a higher index can be of the lost history.
+func (n *Node) observeNodeList(status *wire.RecoveryStatus) {
+	n.adoptStagedNodes(status.StagedNodes...)
+	received := nodeList{nodes: status.Nodes, index: status.NodesIndex, term: status.NodesTerm}
+	if status.ProberIncarnation == n.incarnation && received.isNewerThan(n.peerNodeList) && (status.Current || n.member == nil) {
+		n.peerNodeList = received
+		n.updateNodes()
+	}
+}
+
+// updateNodes passes the newest known node list to the clock tracker, the links and the transport.
+func (n *Node) updateNodes() {
+	newest := n.getStoredNodeList()
+	if n.peerNodeList.isNewerThan(newest) {
+		newest = n.peerNodeList
+	}
+	var nodes []*pb.Node
+	nodes, n.staging.active = n.staging.nodes.Apply(newest.nodes)
+	if !slices.Equal(nodes, n.nodes) {
+		n.nodes = nodes
+		// The audit log must record a witness's key before any of its evidence.
+		n.tracker.SetNodes(newest.nodes)
+		n.links.SetNodes(n.nodes)
+		n.environment.SetNodes(n.nodes)
+		n.estimate = nil
+	}
+}
