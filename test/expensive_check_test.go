@@ -77,7 +77,7 @@ func TestExpensiveChecks(t *testing.T) {
 				membership := &pb.AddMemberRequest{Group: group, Subject: wideSubject, Ttl: durationpb.New(time.Hour)}
 				return &pb.Write{Operation: &pb.Write_AddMember{AddMember: membership}}
 			})
-			f.writeForEachGroup("holder", func(group string) *pb.Write {
+			f.writeForEachGroup("grantee", func(group string) *pb.Write {
 				return &pb.Write{Operation: &pb.Write_Grant{Grant: newGroupGrantRequest(group, time.Hour)}}
 			})
 			agents := []*harness.Agent{

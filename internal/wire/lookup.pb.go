@@ -30,7 +30,7 @@ type LookupToken struct {
 	EarliestUnixNanos int64  `protobuf:"fixed64,3,opt,name=earliest_unix_nanos,json=earliestUnixNanos,proto3" json:"earliest_unix_nanos,omitempty"`
 	LatestUnixNanos   int64  `protobuf:"fixed64,4,opt,name=latest_unix_nanos,json=latestUnixNanos,proto3" json:"latest_unix_nanos,omitempty"`
 	// The position at which the next page starts: a grantee, one of its grants, and a membership below it.
-	Holder         string   `protobuf:"bytes,5,opt,name=holder,proto3" json:"holder,omitempty"`
+	Grantee        string   `protobuf:"bytes,5,opt,name=grantee,proto3" json:"grantee,omitempty"`
 	GrantKey       []byte   `protobuf:"bytes,6,opt,name=grant_key,json=grantKey,proto3" json:"grant_key,omitempty"`
 	MemberPosition []uint64 `protobuf:"varint,7,rep,packed,name=member_position,json=memberPosition,proto3" json:"member_position,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -95,9 +95,9 @@ func (x *LookupToken) GetLatestUnixNanos() int64 {
 	return 0
 }
 
-func (x *LookupToken) GetHolder() string {
+func (x *LookupToken) GetGrantee() string {
 	if x != nil {
-		return x.Holder
+		return x.Grantee
 	}
 	return ""
 }
@@ -120,13 +120,13 @@ var File_grantd_wire_v1_lookup_proto protoreflect.FileDescriptor
 
 const file_grantd_wire_v1_lookup_proto_rawDesc = "" +
 	"\n" +
-	"\x1bgrantd/wire/v1/lookup.proto\x12\x0egrantd.wire.v1\"\x80\x02\n" +
+	"\x1bgrantd/wire/v1/lookup.proto\x12\x0egrantd.wire.v1\"\x82\x02\n" +
 	"\vLookupToken\x12!\n" +
 	"\frequest_hash\x18\x01 \x01(\x06R\vrequestHash\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12.\n" +
 	"\x13earliest_unix_nanos\x18\x03 \x01(\x10R\x11earliestUnixNanos\x12*\n" +
-	"\x11latest_unix_nanos\x18\x04 \x01(\x10R\x0flatestUnixNanos\x12\x16\n" +
-	"\x06holder\x18\x05 \x01(\tR\x06holder\x12\x1b\n" +
+	"\x11latest_unix_nanos\x18\x04 \x01(\x10R\x0flatestUnixNanos\x12\x18\n" +
+	"\agrantee\x18\x05 \x01(\tR\agrantee\x12\x1b\n" +
 	"\tgrant_key\x18\x06 \x01(\fR\bgrantKey\x12'\n" +
 	"\x0fmember_position\x18\a \x03(\x04R\x0ememberPositionB&Z$polaris.example/grantd/internal/wireb\x06proto3"
 

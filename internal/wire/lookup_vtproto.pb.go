@@ -76,10 +76,10 @@ func (m *LookupToken) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x32
 	}
-	if len(m.Holder) > 0 {
-		i -= len(m.Holder)
-		copy(dAtA[i:], m.Holder)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Holder)))
+	if len(m.Grantee) > 0 {
+		i -= len(m.Grantee)
+		copy(dAtA[i:], m.Grantee)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Grantee)))
 		i--
 		dAtA[i] = 0x2a
 	}
@@ -127,7 +127,7 @@ func (m *LookupToken) SizeVT() (n int) {
 	if m.LatestUnixNanos != 0 {
 		n += 9
 	}
-	l = len(m.Holder)
+	l = len(m.Grantee)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -226,7 +226,7 @@ func (m *LookupToken) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 5:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Holder", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Grantee", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -254,7 +254,7 @@ func (m *LookupToken) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Holder = string(dAtA[iNdEx:postIndex])
+			m.Grantee = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 6:
 			if wireType != 2 {

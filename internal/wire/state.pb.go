@@ -736,7 +736,7 @@ type StoredGrant struct {
 	// Accompanies revoked_index.
 	Revocation *StoredRevocation `protobuf:"bytes,25,opt,name=revocation,proto3" json:"revocation,omitempty"`
 	// Set for the hidden root of a group, which is the last of the path_keys of an elevation through that group.
-	AnchoredGroup string `protobuf:"bytes,26,opt,name=anchored_group,json=anchoredGroup,proto3" json:"anchored_group,omitempty"`
+	RootOfGroup   string `protobuf:"bytes,26,opt,name=root_of_group,json=rootOfGroup,proto3" json:"root_of_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -925,9 +925,9 @@ func (x *StoredGrant) GetRevocation() *StoredRevocation {
 	return nil
 }
 
-func (x *StoredGrant) GetAnchoredGroup() string {
+func (x *StoredGrant) GetRootOfGroup() string {
 	if x != nil {
-		return x.AnchoredGroup
+		return x.RootOfGroup
 	}
 	return ""
 }
@@ -1285,28 +1285,28 @@ func (x *StoredAdminsChange) GetIndex() uint64 {
 	return 0
 }
 
-// StoredGroupAnchor finds the hidden root of a group.
-type StoredGroupAnchor struct {
+// StoredGroupRoot finds the hidden root of a group.
+type StoredGroupRoot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	IdKey         []byte                 `protobuf:"bytes,1,opt,name=id_key,json=idKey,proto3" json:"id_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *StoredGroupAnchor) Reset() {
-	*x = StoredGroupAnchor{}
+func (x *StoredGroupRoot) Reset() {
+	*x = StoredGroupRoot{}
 	mi := &file_grantd_wire_v1_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *StoredGroupAnchor) String() string {
+func (x *StoredGroupRoot) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*StoredGroupAnchor) ProtoMessage() {}
+func (*StoredGroupRoot) ProtoMessage() {}
 
-func (x *StoredGroupAnchor) ProtoReflect() protoreflect.Message {
+func (x *StoredGroupRoot) ProtoReflect() protoreflect.Message {
 	mi := &file_grantd_wire_v1_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1318,12 +1318,12 @@ func (x *StoredGroupAnchor) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use StoredGroupAnchor.ProtoReflect.Descriptor instead.
-func (*StoredGroupAnchor) Descriptor() ([]byte, []int) {
+// Deprecated: Use StoredGroupRoot.ProtoReflect.Descriptor instead.
+func (*StoredGroupRoot) Descriptor() ([]byte, []int) {
 	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{16}
 }
 
-func (x *StoredGroupAnchor) GetIdKey() []byte {
+func (x *StoredGroupRoot) GetIdKey() []byte {
 	if x != nil {
 		return x.IdKey
 	}
@@ -2204,9 +2204,9 @@ func (x *StoredPurge) GetBuckets() []uint64 {
 // StoredPurgeFrame is something revoked, and a position in the listing of the records that ended with it.
 type StoredPurgeFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The grant, membership or entitlement. With holder, the ID of the write that revoked all of the grantee's records.
+	// The grant, membership or entitlement. With grantee, the ID of the write that revoked all of the grantee's records.
 	IdKey         []byte `protobuf:"bytes,1,opt,name=id_key,json=idKey,proto3" json:"id_key,omitempty"`
-	Holder        string `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	Grantee       string `protobuf:"bytes,2,opt,name=grantee,proto3" json:"grantee,omitempty"`
 	IsEntitlement bool   `protobuf:"varint,3,opt,name=is_entitlement,json=isEntitlement,proto3" json:"is_entitlement,omitempty"`
 	Bucket        uint64 `protobuf:"varint,4,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	AfterKey      []byte `protobuf:"bytes,5,opt,name=after_key,json=afterKey,proto3" json:"after_key,omitempty"`
@@ -2255,9 +2255,9 @@ func (x *StoredPurgeFrame) GetIdKey() []byte {
 	return nil
 }
 
-func (x *StoredPurgeFrame) GetHolder() string {
+func (x *StoredPurgeFrame) GetGrantee() string {
 	if x != nil {
-		return x.Holder
+		return x.Grantee
 	}
 	return ""
 }
@@ -2439,7 +2439,7 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\rmin_age_nanos\x18\x03 \x01(\x03R\vminAgeNanos\x12\"\n" +
 	"\rmax_age_nanos\x18\x04 \x01(\x03R\vmaxAgeNanos\"4\n" +
 	"\vStoredNodes\x12%\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x0f.grantd.v1.NodeR\x05nodes\"\xc4\x06\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x0f.grantd.v1.NodeR\x05nodes\"\xc1\x06\n" +
 	"\vStoredGrant\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x18\n" +
@@ -2470,8 +2470,8 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\x10indirect_issuers\x18\x1f \x03(\tR\x0findirectIssuers\x12@\n" +
 	"\n" +
 	"revocation\x18\x19 \x01(\v2 .grantd.wire.v1.StoredRevocationR\n" +
-	"revocation\x12%\n" +
-	"\x0eanchored_group\x18\x1a \x01(\tR\ranchoredGroup\"9\n" +
+	"revocation\x12\"\n" +
+	"\rroot_of_group\x18\x1a \x01(\tR\vrootOfGroup\"9\n" +
 	"\x10StoredSuspension\x12%\n" +
 	"\x0eby_provisioner\x18\x01 \x01(\bR\rbyProvisioner\"6\n" +
 	"\x13StoredDirectorySize\x12\x1f\n" +
@@ -2490,8 +2490,8 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\x18StoredCreatorAppointment\x12\x19\n" +
 	"\bby_admin\x18\x01 \x01(\bR\abyAdmin\"*\n" +
 	"\x12StoredAdminsChange\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\"*\n" +
-	"\x11StoredGroupAnchor\x12\x15\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"(\n" +
+	"\x0fStoredGroupRoot\x12\x15\n" +
 	"\x06id_key\x18\x01 \x01(\fR\x05idKey\"n\n" +
 	"\x10StoredRevocation\x12\x18\n" +
 	"\arevoker\x18\x01 \x01(\tR\arevoker\x12(\n" +
@@ -2558,10 +2558,10 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\bnext_key\x18\x01 \x01(\fR\anextKey\x125\n" +
 	"\x17paused_until_unix_nanos\x18\x02 \x01(\x10R\x14pausedUntilUnixNanos\x126\n" +
 	"\x05stack\x18\x03 \x03(\v2 .grantd.wire.v1.StoredPurgeFrameR\x05stack\x12\x18\n" +
-	"\abuckets\x18\x04 \x03(\x04R\abuckets\"\xdf\x01\n" +
+	"\abuckets\x18\x04 \x03(\x04R\abuckets\"\xe1\x01\n" +
 	"\x10StoredPurgeFrame\x12\x15\n" +
-	"\x06id_key\x18\x01 \x01(\fR\x05idKey\x12\x16\n" +
-	"\x06holder\x18\x02 \x01(\tR\x06holder\x12%\n" +
+	"\x06id_key\x18\x01 \x01(\fR\x05idKey\x12\x18\n" +
+	"\agrantee\x18\x02 \x01(\tR\agrantee\x12%\n" +
 	"\x0eis_entitlement\x18\x03 \x01(\bR\risEntitlement\x12\x16\n" +
 	"\x06bucket\x18\x04 \x01(\x04R\x06bucket\x12\x1b\n" +
 	"\tafter_key\x18\x05 \x01(\fR\bafterKey\x12\x1b\n" +
@@ -2598,7 +2598,7 @@ var file_grantd_wire_v1_state_proto_goTypes = []any{
 	(*StoredSuspendedUser)(nil),      // 13: grantd.wire.v1.StoredSuspendedUser
 	(*StoredCreatorAppointment)(nil), // 14: grantd.wire.v1.StoredCreatorAppointment
 	(*StoredAdminsChange)(nil),       // 15: grantd.wire.v1.StoredAdminsChange
-	(*StoredGroupAnchor)(nil),        // 16: grantd.wire.v1.StoredGroupAnchor
+	(*StoredGroupRoot)(nil),          // 16: grantd.wire.v1.StoredGroupRoot
 	(*StoredRevocation)(nil),         // 17: grantd.wire.v1.StoredRevocation
 	(*StoredShapes)(nil),             // 18: grantd.wire.v1.StoredShapes
 	(*StoredActionSet)(nil),          // 19: grantd.wire.v1.StoredActionSet

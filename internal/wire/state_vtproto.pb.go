@@ -699,10 +699,10 @@ func (m *StoredGrant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
-	if len(m.AnchoredGroup) > 0 {
-		i -= len(m.AnchoredGroup)
-		copy(dAtA[i:], m.AnchoredGroup)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AnchoredGroup)))
+	if len(m.RootOfGroup) > 0 {
+		i -= len(m.RootOfGroup)
+		copy(dAtA[i:], m.RootOfGroup)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RootOfGroup)))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -1177,7 +1177,7 @@ func (m *StoredAdminsChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *StoredGroupAnchor) MarshalVT() (dAtA []byte, err error) {
+func (m *StoredGroupRoot) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1190,12 +1190,12 @@ func (m *StoredGroupAnchor) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *StoredGroupAnchor) MarshalToVT(dAtA []byte) (int, error) {
+func (m *StoredGroupRoot) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *StoredGroupAnchor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *StoredGroupRoot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2210,10 +2210,10 @@ func (m *StoredPurgeFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if len(m.Holder) > 0 {
-		i -= len(m.Holder)
-		copy(dAtA[i:], m.Holder)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Holder)))
+	if len(m.Grantee) > 0 {
+		i -= len(m.Grantee)
+		copy(dAtA[i:], m.Grantee)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Grantee)))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -2570,7 +2570,7 @@ func (m *StoredGrant) SizeVT() (n int) {
 		l = m.Revocation.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.AnchoredGroup)
+	l = len(m.RootOfGroup)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -2696,7 +2696,7 @@ func (m *StoredAdminsChange) SizeVT() (n int) {
 	return n
 }
 
-func (m *StoredGroupAnchor) SizeVT() (n int) {
+func (m *StoredGroupRoot) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3087,7 +3087,7 @@ func (m *StoredPurgeFrame) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.Holder)
+	l = len(m.Grantee)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -5141,7 +5141,7 @@ func (m *StoredGrant) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 26:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AnchoredGroup", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RootOfGroup", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -5169,7 +5169,7 @@ func (m *StoredGrant) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.AnchoredGroup = string(dAtA[iNdEx:postIndex])
+			m.RootOfGroup = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 30:
 			if wireType != 0 {
@@ -5856,7 +5856,7 @@ func (m *StoredAdminsChange) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *StoredGroupAnchor) UnmarshalVT(dAtA []byte) error {
+func (m *StoredGroupRoot) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -5879,10 +5879,10 @@ func (m *StoredGroupAnchor) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: StoredGroupAnchor: wiretype end group for non-group")
+			return fmt.Errorf("proto: StoredGroupRoot: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: StoredGroupAnchor: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: StoredGroupRoot: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -8000,7 +8000,7 @@ func (m *StoredPurgeFrame) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Holder", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Grantee", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -8028,7 +8028,7 @@ func (m *StoredPurgeFrame) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Holder = string(dAtA[iNdEx:postIndex])
+			m.Grantee = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {

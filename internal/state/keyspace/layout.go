@@ -15,7 +15,7 @@ import (
 //	D a, D g, D m, D s, D x            see tables/provisioning.go
 //	E sequence                         wire.StoredRevocation: that of the v key with this sequence
 //	G name                             pb.Group
-//	H name                             wire.StoredGroupAnchor
+//	H name                             wire.StoredGroupRoot
 //	Q subject                          wire.StoredQuota
 //	R due second(8) ID                 wire.StoredPurgeFrame: a revocation to purge
 //	W hash(8)                          wire.StoredShapes

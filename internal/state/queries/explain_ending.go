@@ -60,8 +60,8 @@ func newEnding(cause pb.Ending_Cause, index uint64, revocation *wire.StoredRevoc
 
 func describeLink(link entity.Grant, ending *pb.Ending) *pb.Ending {
 	switch {
-	case link.AnchoredGroup != "":
-		ending.Group = link.AnchoredGroup
+	case link.RootOfGroup != "":
+		ending.Group = link.RootOfGroup
 		return ending
 	case link.Subject == entity.EntitlementRootSubject:
 		ending.EntitlementId = entity.EntitlementIDKind.FormatID(link.ID)

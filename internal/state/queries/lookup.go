@@ -134,7 +134,7 @@ func (r *Reader) ListResources(
 
 func (p *lookupPage) addResources(listings tables.ListingTable, subject, action string, within model.Pattern) {
 	grantees := p.first.ListGrantees(subject)
-	firstGrantee := cmp.Or(p.token.Holder, subject)
+	firstGrantee := cmp.Or(p.token.Grantee, subject)
 	if firstGrantee != subject {
 		skippedCount, _ := slices.BinarySearch(grantees[1:], firstGrantee)
 		grantees = grantees[1+skippedCount:]

@@ -102,7 +102,7 @@ func (p *lookupPage) takeSteps(stepCount int, grantee string, grant model.ID, me
 	isCanceled := !p.meter.CountAccess(metering.StepsPerNextKey, nil)
 	p.isFull = isCanceled || min(p.remainingResults, p.remainingSteps, p.remainingBytes) <= 0
 	if p.isFull {
-		p.token.Holder = grantee
+		p.token.Grantee = grantee
 		p.token.GrantKey = grant.AppendKey(nil)
 		p.token.MemberPosition = memberPosition
 	}

@@ -42,7 +42,7 @@ func newGroupRoot(id model.ID, group string) entity.Grant {
 		StoredGrant: &wire.StoredGrant{
 			Subject:            entity.EntitlementRootSubject,
 			ExpiresAtUnixNanos: int64(entity.MaxGrantTime),
-			AnchoredGroup:      group,
+			RootOfGroup:        group,
 		},
 	}
 }
@@ -51,14 +51,14 @@ func newGroupRootKey(group string) []byte { return []byte(string(keyspace.Prefix
 
 // GetRootID returns the zero ID for a group through which nobody has been elevated.
 func (t GroupTable) GetRootID(group string) model.ID {
-	var stored wire.StoredGroupAnchor
+	var stored wire.StoredGroupRoot
 	t.view.getValue(newGroupRootKey(group), &stored)
 	return entity.ParseOptionalID(stored.IdKey)
 }
 
 // AddGroupRoot stores the root of a group that has none.
 func (t *Transaction) AddGroupRoot(id model.ID, group string) {
-	t.putValue(newGroupRootKey(group), &wire.StoredGroupAnchor{IdKey: id.AppendKey(nil)})
+	t.putValue(newGroupRootKey(group), &wire.StoredGroupRoot{IdKey: id.AppendKey(nil)})
 	t.AddRoot(newGroupRoot(id, group))
 }
 

@@ -60,7 +60,7 @@ func (t *Transaction) RevokeRecord(target entity.Grant, revocation *wire.StoredR
 func (t *Transaction) RevokeGrantee(grantee string, through model.ID, revocation *wire.StoredRevocation) {
 	key := newSubjectRevocationKey(keyspace.GetLastEndedBucket(t.Summary.Floor), through)
 	t.putValue(key, &wire.StoredSubjectRevocation{Subject: grantee, Index: t.Summary.Index})
-	t.schedulePurge(&wire.StoredPurgeFrame{IdKey: through.AppendKey(nil), Holder: grantee})
+	t.schedulePurge(&wire.StoredPurgeFrame{IdKey: through.AppendKey(nil), Grantee: grantee})
 	if revocation != nil {
 		t.putValue(newRevokerKey(through.GetSequence()), revocation)
 	}

@@ -103,7 +103,7 @@ func (p purger) dequeueRevocation() {
 		p.nextKey = bytes.Clone(next)
 		return false
 	})
-	if root.Holder != "" || root.IsEntitlement || root.SweepsGroups {
+	if root.Grantee != "" || root.IsEntitlement || root.SweepsGroups {
 		p.pushFrame(root)
 	} else {
 		p.visitRecord(parseTrailingID(key))
@@ -150,13 +150,13 @@ func (p purger) advanceTraversal() {
 	}
 	id := entity.ParseOptionalID(frame.IdKey)
 	dependents := keyspace.NewListing(keyspace.ListingByParent, id.String())
-	if frame.Holder != "" {
-		dependents = keyspace.NewListing(keyspace.ListingBySubject, frame.Holder)
+	if frame.Grantee != "" {
+		dependents = keyspace.NewListing(keyspace.ListingBySubject, frame.Grantee)
 	} else if frame.MemberOf != "" {
 		dependents = keyspace.NewListing(keyspace.ListingByGroup, frame.MemberOf)
 	}
 	next := p.Listings.appendListedIDs(nil, keyspace.Bucket(frame.Bucket), dependents, entity.ParseOptionalID(frame.AfterKey), 1)
-	if len(next) == 0 || frame.Holder != "" && next[0].Compare(id) > 0 {
+	if len(next) == 0 || frame.Grantee != "" && next[0].Compare(id) > 0 {
 		frame.Bucket, frame.AfterKey = frame.Bucket+1, nil
 		return
 	}
@@ -174,11 +174,11 @@ func (p purger) popFrame() {
 	if len(p.stack) == 0 {
 		p.stack, p.buckets = nil, nil
 	}
-	if group, isGroup := model.ParseGroupKey(frame.Holder); isGroup && p.HasFormat3() {
+	if group, isGroup := model.ParseGroupKey(frame.Grantee); isGroup && p.HasFormat3() {
 		p.pushGroupMembers(group)
 	}
 	// An entitlement's root stays until its end, because its grants from format 1 are not listed under it.
-	if frame.Holder == "" && !frame.IsEntitlement {
+	if frame.Grantee == "" && !frame.IsEntitlement {
 		if g, exists := p.Grants.FindRecord(entity.ParseOptionalID(frame.IdKey)); exists {
 			p.removeRecord(g)
 		}
