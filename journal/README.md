@@ -11,6 +11,7 @@ The [glossary](../docs/glossary.md) defines the terms, Polaris among them. An en
 |  | [lease-backoff](lease-backoff.md) | When does a node that has stalled writes get leases again? |
 |  | [revoke-latency](revoke-latency.md) | Which part of a revoke's latency can be avoided? |
 |  | [early-commit](early-commit.md) | Can a follower commit without a round trip to the leader? |
+|  | [lease-exchange](lease-exchange.md) | What may the lease protocol depend on? |
 |  | [protocol-cpu](protocol-cpu.md) | What do the log and the leases cost a replica that answers no check? |
 |  | [bulk-pacing](bulk-pacing.md) | How fast may writes enter the log before a lease is lost or a revoke is late? |
 |  | [lagging-replica](lagging-replica.md) | When should a slow replica refuse checks? |
