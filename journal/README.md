@@ -29,6 +29,7 @@ The [glossary](../docs/glossary.md) defines the terms, Polaris among them. An en
 |  | [bounded-checks](bounded-checks.md) | What keeps one caller's grants from making a check slow? |
 |  | [group-checks](group-checks.md) | How does a check find a path through nested groups, and what does it cost? |
 |  | [smaller-side](smaller-side.md) | What bounds a check or an index write among many groups, shapes or ended records? |
+|  | [group-check-cost](group-check-cost.md) | Why does an ordinary check through groups cost more, and what made it cheaper? |
 |  | [shared-index](shared-index.md) | How does another process read the index, without a copy or a lock? |
 |  | [check-latency](check-latency.md) | Where does the latency of a check go? |
 |  | [cpu-per-check](cpu-per-check.md) | Where does a replica's CPU go, and what stalls unary calls and a write storm? |

@@ -95,13 +95,21 @@ In 38 more logs, 2.7M checks beside the running writer missed no allow.
 That test caught each of six mutants of the search. The project's tests missed three, all in the skipping of ended edges, which starts at 128 groups of one member.
 `TestDenialDependsOnTheEndedMembershipsThatItSkips` now catches them.
 
+## Later fixes
+
+| Finding | Fix | Test |
+|---|---|---|
+| Only a first attempt reported `expensive_ids`. A check that had waited or was forwarded was hedged, and held back those that waited with it. | The replica tries each check alone, and returns the expensive ones undecided. The stream answers the others, reports these, and forwards them again. One that needs a quorum thus takes two rounds. | `TestExpensiveChecks`, which no longer repeats its message until it gets a report |
+| The replica continued a forwarded check after its client had gone. | A forwarded request has its call's deadline, and the check process cancels it. | `TestForwardedCheckEndsWithItsContext` |
+| An agent's local checks had no common budget. | Each group of 32 starts no search after three slices. | `TestQueriesOfOneCallShareABudget` |
+| Only 62 to 65% of the checks in `denied-shapes` appeared to use a lease. | No lease was lost. The noisy caller's checks outlasted a round that they had not needed, and were counted as quorum checks. | `TestExpensiveCheckOutlastsItsLease` |
+
 ## What remains
 
 These follow from the code, and were not measured. None gives a wrong answer.
 
-- Only a stream's first attempt reports `expensive_ids`. A unary check, or one that first waited for a round or was forwarded, is still hedged, and the checks that waited with it are answered with it.
-- The replica continues a forwarded expensive check for up to 10 s after its client has gone.
-- An agent that answers locally gives each check of a slice its own budget, with no total.
+- A unary check cannot report that it is expensive, so it is still hedged, within the SDK's budget for hedges. The slower attempt is canceled.
+- A stream cannot cancel one check. If its client times out and stays connected, an expensive check continues for up to 10 s, in that caller's share.
 - A connection that finds no check process within 500 ms stays in the replica until it closes.
 - A restarted check process fetches the identity provider's keys anew. While the provider is down, it cannot verify tokens that its replica can.
 - A stall is detected through a call that no loop serves, so a loop that hangs alone is not noticed.
