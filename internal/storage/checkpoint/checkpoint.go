@@ -37,6 +37,8 @@ const (
 	// dropped at dropFactor times that, where their replay approaches the time of a rebuild.
 	changesSizeDivisor = 48
 	dropFactor         = 8
+	// Below half of that limit, a replacement also waits for idleFactor times the duration of writing a checkpoint.
+	idleFactor = 8
 )
 
 // Options configures a Cache. Without an FS, it does nothing.
@@ -77,6 +79,8 @@ type Cache struct {
 	excessGrowth int
 	// skippedPollCount polls remain before the next attempt.
 	skippedPollCount int
+	// idlePollCount polls have passed since the last attempt.
+	idlePollCount int
 }
 
 // NewCache does no I/O.
@@ -261,16 +265,27 @@ func (c *Cache) getMaxChangesSize() int64 {
 
 // pollIsDue reports whether a new checkpoint should start.
 func (c *Cache) pollIsDue() bool {
+	c.idlePollCount++
 	previousGrantCount := c.polledGrantCount
 	c.polledGrantCount, c.skippedPollCount = c.machine.GetGrantCount(), max(c.skippedPollCount-1, 0)
 	c.excessGrowth += c.polledGrantCount - previousGrantCount - c.options.MaxGrowthPerPoll
 	c.excessGrowth = min(max(c.excessGrowth, 0), quietPollCount*c.options.MaxGrowthPerPoll)
 	return c.skippedPollCount == 0 && c.excessGrowth == 0 && c.polledGrantCount >= c.options.MinGrantCount &&
-		(c.current == nil || c.current.size-c.current.changesOffset > c.getMaxChangesSize()) &&
+		(c.current == nil || c.isReplacementDue()) &&
 		c.options.GetSpareSize() >= c.machine.GetIndex().GetMemorySize()
 }
 
+func (c *Cache) isReplacementDue() bool {
+	limit := c.getMaxChangesSize()
+	writeDuration := time.Duration(c.current.changesOffset/int64(c.options.StepSize)) * stepInterval
+	if time.Duration(c.idlePollCount)*pollInterval < idleFactor*writeDuration {
+		limit *= dropFactor / 2
+	}
+	return c.current.size-c.current.changesOffset > limit
+}
+
 func (c *Cache) startNext() error {
+	c.idlePollCount = 0
 	created, err := c.options.FS.Create(c.getPath(nextFileName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
