@@ -24,6 +24,12 @@ var leaseBackoffMutants = []mutant{
 		expectedFailure: `has no lease`,
 	},
 	{
+		name:            "bulk load allows no lag",
+		edits:           []edit{{leaseHealthFile, "if r.IsBulkLoad {", "if false {"}},
+		scenario:        "TestUnevenApplyOfABulkLoadFailsNoRacingCheck",
+		expectedFailure: `checks failed, expected none`,
+	},
+	{
 		name:            "lag does not accumulate",
 		edits:           []edit{{leaseHealthFile, "h.lagDuration+min(", "min("}},
 		scenario:        "TestHolderThatMayFreezeLosesItsLeaseThroughLastingLag",

@@ -42,6 +42,12 @@ var pacingMutants = []mutant{
 		expectedFailure: `the load is incomplete`,
 	},
 	{
+		name:            "one entry takes the whole window",
+		edits:           []edit{{"protocol/sequencer/sequencer.go", "minEntriesPerWindow = 3", "minEntriesPerWindow = 1"}},
+		scenario:        "TestBulkLoadCostsASlowVoterNoLease",
+		expectedFailure: `the load is incomplete`,
+	},
+	{
 		name:            "turn exceeds the window",
 		edits:           []edit{{"protocol/sequencer/queue.go", "min(w.budget, maxTurnWeight)", "maxTurnWeight"}},
 		scenario:        "TestBulkLoadOnSlowReplicasDelaysOtherWritesLittle",

@@ -83,6 +83,9 @@ func TestUnevenApplyOfABulkLoadFailsNoRacingCheck(t *testing.T) {
 	s.slowApplyBriefly(slow, 1200*time.Microsecond, 200*time.Millisecond, 700*time.Millisecond)
 	load := s.runRacingLoad(s.machines, 1500*time.Millisecond)
 	load.expectAtMost("racing check", load.racingLatencies, 130*time.Millisecond)
+	if load.failedCount > 0 {
+		t.Errorf("%d checks failed, expected none", load.failedCount)
+	}
 	if !s.runUntil(5*time.Second, isComplete) {
 		t.Error("the load is incomplete")
 	}

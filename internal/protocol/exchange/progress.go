@@ -14,6 +14,8 @@ const (
 	maxPromisedHolderCount = 64
 	// minProgressInterval limits the rate of the messages that only pass on the progress of other holders.
 	minProgressInterval = 8 * time.Millisecond
+	// minAppliedInterval does the same for those that only announce an apply. A report usually comes first, and carries it.
+	minAppliedInterval = 24 * time.Millisecond
 )
 
 func (e *Exchange) getProgress() *wire.Progress {
@@ -63,6 +65,9 @@ func (e *Exchange) isProgressDue(now time.Duration, local Local) bool {
 	}
 	if e.reportedIndex != sent.GetReportedIndex() || e.isHoldingReport != sent.GetHolding() ||
 		!slices.Equal(e.promise.Incarnations, sent.GetHonoredIncarnations()) {
+		return true
+	}
+	if e.timing.isBulkLoad && e.applied.Index != sent.GetAppliedIndex() && e.HasIntervalPassed(now, e.sentAt, minAppliedInterval) {
 		return true
 	}
 	isClearedNeeded := e.clearedIndex != sent.GetClearedIndex() && e.promise.Index == 0

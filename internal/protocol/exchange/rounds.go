@@ -34,7 +34,7 @@ func (e *Exchange) HandleRequest(now time.Duration, from Identity, request *wire
 	}
 	decoded := lease.Request{
 		Round: request.Round, ReportedIndex: request.Progress.GetReportedIndex(), AppliedIndex: request.Progress.GetAppliedIndex(),
-		ExitGrace: time.Duration(request.ExitGraceNanos),
+		ExitGrace: time.Duration(request.ExitGraceNanos), IsBulkLoad: e.timing.isBulkLoad,
 	}
 	if request.LeaseRequested && membership.FindMember(e.applied.Membership, from.RaftID) != nil {
 		decoded.HonoredDuration = time.Duration(request.HonoredNanos)

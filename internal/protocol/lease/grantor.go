@@ -23,6 +23,8 @@ type Request struct {
 	HonoredDuration time.Duration
 	// ExitGrace is how long the lease must outlast the holder's process.
 	ExitGrace time.Duration
+	// IsBulkLoad is true while the grantor knows of one.
+	IsBulkLoad bool
 }
 
 // Promise says that every holder other than Incarnations gets a barrier of at least Index. It is immutable.

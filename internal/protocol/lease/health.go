@@ -27,13 +27,21 @@ type nodeHealth struct {
 	backoff, nextBackoff time.Duration
 }
 
-// observeRequest reports whether the node has lagged for too long to keep a lease. A holder
-// that stops applying thus delays writes for as long as a silent one, which is request.HonoredDuration.
+// getMaxLagDuration lets a holder that stops applying delay writes for as long as a silent one.
+// In a bulk load, peaks of lag are normal and prolong no racing check, so every holder gets the most.
+func (r Request) getMaxLagDuration() time.Duration {
+	if r.IsBulkLoad {
+		return MaxHonoredDuration - maxLag
+	}
+	return max(r.HonoredDuration-maxLag, 0)
+}
+
+// observeRequest reports whether the node has lagged for too long to keep a lease.
 func (h *nodeHealth) observeRequest(now time.Duration, meter *lagMeter, request Request) (hasLaggedTooLong bool) {
 	elapsed := meter.progress - h.requestProgress
 	h.requestProgress = meter.progress
 	if meter.isLagging(request.AppliedIndex) {
-		maxLagDuration := max(request.HonoredDuration-maxLag, 0)
+		maxLagDuration := request.getMaxLagDuration()
 		h.lagDuration = min(h.lagDuration+min(elapsed, maxProgressStep), maxLagDuration)
 		hasLaggedTooLong = h.lagDuration == maxLagDuration
 	} else {

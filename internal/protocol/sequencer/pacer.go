@@ -11,7 +11,7 @@ import (
 // See journal/bulk-pacing.md.
 const (
 	// The window grows until bulk writes add this much to that time. The delay is what a replica lags, and what other writes wait.
-	maxQueueDelay       = 150 / clock.MillisecondsPerTick
+	maxQueueDelay       = 175 / clock.MillisecondsPerTick
 	maxSharedQueueDelay = 50 / clock.MillisecondsPerTick
 	// The window starts again from initialWindowWeight after it was mostly unused for windowLifetime.
 	initialWindowWeight = 1000

@@ -16,6 +16,8 @@ const (
 	maxWindowWeight = 6000
 	// For sharingPeriod after the writes of two flows have alternated, the pacer keeps a shorter queue.
 	sharingPeriod = 1000 / clock.MillisecondsPerTick
+	// minEntriesPerWindow lets a replica apply one entry while the next ones travel.
+	minEntriesPerWindow = 3
 	// bulkLoadPeriod spans the gaps between the batches of one load.
 	bulkLoadPeriod = 1000 / clock.MillisecondsPerTick
 )
@@ -86,7 +88,11 @@ func (s *Sequencer) AdmitProposal(proposal *wire.Proposal) bool {
 // updateLimits sets what the flows of both queues may use at now.
 func (s *Sequencer) updateLimits(now clock.Ticks) {
 	s.ordinary.lightLimit, s.revocations.lightLimit = s.saturation.getLightLimit(), maxTotalWindowWeight
-	s.ordinary.setBudget(now, min(int(s.pacer.window)-s.pacer.weight, maxWindowWeight-s.ordinary.windowWeight))
+	budget := min(int(s.pacer.window)-s.pacer.weight, maxWindowWeight-s.ordinary.windowWeight)
+	if s.IsBulkLoad(now) {
+		budget = min(budget, int(s.pacer.window)/minEntriesPerWindow)
+	}
+	s.ordinary.setBudget(now, budget)
 	// The larger window lets bulk revocations displace other bulk writes.
 	window := int(s.pacer.window + min(s.pacer.window, maxTurnWeight))
 	s.revocations.setBudget(now, min(window-s.pacer.weight, 2*maxWindowWeight-s.revocations.windowWeight))
