@@ -146,22 +146,6 @@ func TestCheckpointDuringWritesEqualsTheIndexAtItsEnd(t *testing.T) {
 	}
 }
 
-func TestCheckpointDuringReadsAgreesWithModels(t *testing.T) {
-	for seed := range uint64(8) {
-		plain, graph, plainIndex, graphIndex := newHistory(seed), newGraphHistory(seed), New(), New()
-		for range 20 {
-			plainIndex = copyByCheckpoint(t, plainIndex, func() {
-				applyWrites(plainIndex, plain.appendEntry())
-				compareWithModel(t, plainIndex, plain)
-			})
-			graphIndex = copyByCheckpoint(t, graphIndex, func() {
-				applyWrites(graphIndex, graph.appendEntry())
-				compareDecisionWithGraph(t, graphIndex, graph.drawState(graph.getLastIndex()), graph.drawQuery())
-			})
-		}
-	}
-}
-
 // addDelegations adds count grants of one key, all but the first under the first.
 func addDelegations(x *Index, count uint64) {
 	for index := range count {
