@@ -81,6 +81,7 @@ The [glossary](../docs/glossary.md) defines the terms, Polaris among them. An en
 |  | [write-declarations](write-declarations.md) | Where is a kind of write declared, so that no layer can forget it? |
 | Verification | [models](models.md) | What did model checking find? |
 |  | [simulator](simulator.md) | What does the simulator cover, and can it fail? |
+|  | [test-scheduling](test-scheduling.md) | How many clusters can tests run at once, and what keeps `go test ./...` quick? |
 |  | [history-checker](history-checker.md) | How is every answer of a long run judged? |
 |  | [independent-check](independent-check.md) | Do the promises hold on real processes? |
 |  | [access-check](access-check.md) | Do sessions, SCIM and the console hold where they meet other features? |
