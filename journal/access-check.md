@@ -10,9 +10,9 @@ and then combined them with features that their tests leave out. All clusters ha
 | Remove an action from a set with a precondition, as the console does; restore an earlier backup; run `replay-audit` | The replay stopped with `INVALID_ARGUMENT` on every run, and the action was allowed again. | The removal is built from its own fields. `TestReplayRepeatsOnlyWhatAChangeOfAnActionSetRemoved` |
 | Rename a user and reuse the name; restore and replay; reinstate the name | The new holder got the former holder's groups. | The replay deactivates a user whose rename was lost. `TestRestoreRevivesNothingThatTheProviderEndedAfterTheBackup` |
 | Send a SCIM change within five minutes of a data loss | 500, because its operation ID was closed. The webhook's record of a delivery had the same fault. | Both adjust the ID, with the console's code. `TestProviderCanPushRightAfterADataLoss`, `TestDeliveryIsRecordedRightAfterADataLoss` |
-| Offboard a user that has a certificate; reuse the name | The certificate authenticated as the new holder. The manual only warned of it. | `TestReuseDoesNotReviveTheCertificateOfAFormerHolder` |
+| Offboard a user that has a certificate; reuse the name | The certificate authenticated as the new holder. The manual only warned of it. | `TestReuseDoesNotReviveTheCertificateOfAFormerUser` |
 | Approve a request; be renamed; have the name reused; approve again | One person gave both approvals. | `TestReuseDoesNotLetARenamedUserApproveTwice` |
-| Reuse the name of an admin or a requester | The new holder could revoke the grants that the former had issued, and listed its requests. | `TestReusedSubjectCannotRevokeWhatItsFormerHolderIssued`, `TestReusedSubjectHasNoRequestOfItsFormerHolder` |
+| Reuse the name of an admin or a requester | The new holder could revoke the grants that the former had issued, and listed its requests. | `TestReusedSubjectCannotRevokeWhatItsFormerUserIssued`, `TestReusedSubjectHasNoRequestOfItsFormerUser` |
 | Revoke 20,000 subjects among 100,000 sessions of one client | Revoked sessions ended up to 2 s late, and up to 6 valid ones ended. | See below. `TestFinishedCheckDoesNotWaitForTheMonitor` |
 
 The faults of a reused name have one cause: a suspension hid what the former holder had left, and the reuse lifted it. The access policy now holds the index and time of

@@ -39,3 +39,35 @@ recovery were methods of the CLI's session, between its flags and its output.
 | Two cgroup readers | `replica/resources`. The benchmark's copy had read only the root cgroup. |
 | The witness's counter and `sharedmemory.Value` | Merged. `TestPageKeepsTheReleasedLayout` passes before and after. `BenchmarkReadCounter` rose from 3.3–4.4 ns to 7.2–9.4 ns, in three alternating runs on a busy machine. That is the price of one lock-free implementation instead of two. |
 | The benchmark's and the fault tests' conversion of a decision to a history record | Kept. They record a mismatch of `Allowed` and `Reason` differently, and the history checker would have to import the SDK. |
+
+## The state machine
+
+`internal/state` was one package of 11,400 lines. Its "tables" and "writers" only wrapped one struct, so a query could reach the writer of the check index, and
+an operation could store any key. The packages that replaced it are listed in [The code](../docs/contributing/code.md#the-state-machine).
+
+| Option | Result |
+|---|---|
+| A package for each feature, with its tables, writes and queries | Not built. Grants, groups and requests read each other, and the purge changes grants, requests and quotas, so the imports would be cyclic. |
+| A low package that exports `GetValue` and `PutValue`, with the keys in each feature | Not built. Its surface is smaller, but an operation could still change the store without the check index. |
+| One package, `tables`, with typed methods and no raw access; writes by feature and all queries above it | Chosen. It costs a package of 3,600 lines with about 170 exported functions. |
+
+Three cycles between features decided where code went. Suspension is in `provisioning`, because each calls the other. Removing an assignment is a method of `tables`,
+because `groups` needs it. `grants` ends the other parts of a bundle without `elevation`.
+
+The first step exported whatever another package used, and that included the writer of the check index, for one read in `provisioning`. A test now forbids such a field.
+
+**Equal behavior.** A temporary build hashed the keys and values of every transaction and the results of every `Apply` in the 211 tests, before and after.
+201 tests, with 54,119 transactions, had equal sets of hashes. The inputs of six others had been edited. The remaining four were not compared further:
+three also differ between two runs of the old code, and one orders its writes by a map. For each of the two steps, the traces of `TestSeeds` were equal for
+six seeds in each of the three workloads.
+
+**Equal cost.** These are medians with `GOMAXPROCS=2` on a machine with other load, and their ranges.
+
+| Benchmark | Before | After |
+|---|---|---|
+| `Load`, 200,000 grants, 8 runs: apply for each grant | 12.9 µs (8.4 to 15.0), 18 allocations | 11.7 µs (9.6 to 14.9), 18 allocations |
+| `SingleWrites`, 50,000 writes, 8 runs, always the old one first | 31.3 µs (25.5 to 38.3), 112 allocations | 35.0 µs (28.9 to 40.3), 112 allocations |
+| The same, 20,000 writes, 40 runs, in both orders | 33.2 µs (22.7 to 46.0) | 33.7 µs (25.0 to 42.5) |
+| The same once under Cachegrind, on one core and without garbage collection | 5.406 billion instructions | 5.399 billion |
+
+The second row looked like a regression of 12%. The last two rows did not confirm it.

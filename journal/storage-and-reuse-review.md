@@ -9,9 +9,9 @@ All three faults need a restore that lowers the time floor, because the rules fo
 
 | Sequence | Result | Fix and test |
 |---|---|---|
-| Reuse a name while the clocks are 30 days ahead; restore; use the former holder's certificate of 15 days | **It authenticated as the new holder**, because the rule exempted certificates that end before the reuse. | The restore moves a reuse in the future to the present, and the exemption is gone. `TestLowerFloorKeepsTheHoldersOfAReusedSubjectApart` |
+| Reuse a name while the clocks are 30 days ahead; restore; use the former holder's certificate of 15 days | **It authenticated as the new holder**, because the rule exempted certificates that end before the reuse. | The restore moves a reuse in the future to the present, and the exemption is gone. `TestLowerFloorKeepsTheUsersOfAReusedSubjectApart` |
 | The same, with a new certificate of 60 days for the new holder | It was refused, with the advice to issue a new one. | The same |
-| Grant while the clocks are ahead; restore; reuse the name; seal | The new holder read the former's audit events, whose sealed records keep the wrong time. | A restricted query also starts after the index of the reuse. `TestLowerFloorRevealsNoAuditEventOfAFormerHolder` |
+| Grant while the clocks are ahead; restore; reuse the name; seal | The new holder read the former's audit events, whose sealed records keep the wrong time. | A restricted query also starts after the index of the reuse. `TestLowerFloorRevealsNoAuditEventOfAFormerUser` |
 
 Moving the reuse to the last correct time instead would revive the certificates that were issued between that time and the reuse. Approvals also compare times, but a restore cancels pending requests.
 

@@ -92,6 +92,6 @@ var sdkMutants = []mutant{
 		},
 		testPackage:     "state/queries",
 		scenario:        "TestTruncatedExplanationHasTheGrantThatEndsLast",
-		expectedFailure: "lifetime = 4s",
+		expectedFailure: "lifetime is 4s",
 	},
 }
