@@ -15,4 +15,4 @@ The table of peers is still shared, because the timing of reports needs its roun
 ## How the behavior was compared
 
 The simulator's usual trace has only log lines, which would hide a changed report. For the comparison it also printed the time, the two nodes and a checksum of every message.
-The traces of 400 plain seeds and 100 with agents were identical before and after the change.
+The traces of 400 plain seeds and 100 with agents were identical before and after the change. After a merge with the reports of a bulk load, so were those of 250 seeds.
