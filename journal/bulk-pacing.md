@@ -34,6 +34,34 @@ Each cell lists the runs, with the worst site's latency in ms. One run without a
 The pacer neither gains nor costs there. Loading 1.5M grants into five replicas that share an 8-core machine took 54, 76 and 89 s on three such machines, with an allowance of 125 ms.
 At the fixed rate it took 56, 67 and 95 s, and aa159ba took 39, 44 and 58 s. The difference to that release is thus not in the pacing.
 
+## Leases and racing checks in a load
+
+Longer loads on separate machines still [cost leases and checks](real-machines.md#a-bulk-load-beside-the-checks), and their rate fell to 500 grants/s. An execution trace showed why such a machine is
+hard to pace. Checks, the tunnel and steal left it half a core. Apply was runnable for 55% of the time and got 12% of a core, so one turn of 250 writes took 50 to 130 ms.
+
+Each row below is one run on five 2-core replicas under `may-freeze`, with 40,000 checks/s and 400 writes/s. The load ran for 45 s beside them, and then alone for at least 15 s. Each row includes the changes
+above it that were kept. The rate includes 335 other grants a second. Without a load, the revoke p99 was about 180 ms.
+
+| Change | Late checks | Replicas that lost a lease | Grants/s | Revoke p99, ms | Kept |
+|---|---|---|---|---|---|
+| None, for 60 s | 4,034 | 3 | 2,180 | 434 | |
+| [Brief lag and the new back-off](lease-backoff.md) | 8 | 0 | 2,470 | 401 | Yes |
+| A turn takes no more than the window has left, down to a window of 100. A rate limit spreads the window over the round trip. | 38 | 0 | 3,450 | 541 | The first |
+| Voters report only what every holder has applied | 0 | 0 | 2,850 | 397 | Yes |
+| A largest window of 12,000 instead of 6,000; two runs | 0, 1 | 0, 1 | 3,030, 2,860 | 393, 664 | No |
+| Without the rate limit, still with that window | 0 | 0 | 2,810 | 410 | Yes |
+| One stall barely moves the base delay | 0 | 0 | 1,540 | 311 | Yes |
+| A voter announces an apply within 24 ms | 0 | 0 | 2,170 | 332 | Yes |
+
+- **Reports.** A racing check waits from its replica's report until the slowest holder's. Reports are timed by the round trips, which fails when an apply takes 10 ms at one replica and 300 at another.
+  While batches queue, the leader therefore tells the voters to report an index only once every holder has applied it. The wait is then at most one round trip, whatever the apply takes. Each write pays one more hop, so this is off at other times.
+- **The base delay crept upward.** A stall shrinks the window, and the small entries that follow counted as samples without a queue, each with a weight of 5%. The target then stayed high for the rest of the load.
+  That is my explanation of the run with 664 ms, and of some of the higher rates above: they were bought with a longer queue. The weight is now 0.3%, and any faster entry lowers the estimate.
+- **The rate limit was a wrong guess,** at least in that form. What it had done unnoticed was to split a lone load into several entries. Without it one entry took the whole window, and the slowest replica then idled for a round trip.
+  An entry now takes at most a third of the window. In the simulator, the voter that applies 5,000 grants/s gets 24,000 in 4.99 s instead of 6.34 to 6.41, over six seeds.
+- **The fall to 500 grants/s fits the callers' timeout.** Twelve batches of 1,000 wait for 10 s at 1,200 grants/s. They then timed out, and each was sent and applied again. The SDK's timeout now grows with its queued batches, and the generator's is a minute.
+- **Checkpoints.** At 2,000 writes/s the changes reach 8 MiB in about half a minute, and writing a checkpoint of 3M grants takes 13 s. A replacement now waits for eight times that, unless the changes reach four times their limit. I did not measure that alone.
+
 ## Shedding
 
 `TestSaturatedClusterShedsGrantsAndKeepsRevoking` offers 16,000 single grants of eight callers at three times the rate of apply.

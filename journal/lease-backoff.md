@@ -22,7 +22,8 @@ The price is that a node which fails every 11 s stalls writes each time. That to
 ## Brief lag
 
 Under `may-freeze`, a silent holder may stall writes for 800 ms, but one that was alive and slow lost its lease after 300. It may now lag for the other 500 ms too. Simply raising the limit would let
-a slow disk add 700 ms to every write for good, so those 500 ms are a leaky bucket that needs 5 s to empty. Under `continuous` the difference is 10 ms, and nothing changes.
+a slow disk add 700 ms to every write for good, so those 500 ms are a leaky bucket that needs 5 s to empty. Under `continuous` the difference is 10 ms. Such a holder gets the 500 ms only
+during a bulk load, in which its lag prolongs no racing check.
 
 ## Result
 
