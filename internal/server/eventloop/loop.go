@@ -26,12 +26,10 @@ type task struct {
 	run        func()
 }
 
-// loop is one thread's connections.
+// loop is a set of connections that one thread at a time serves.
 type loop struct {
 	poller        *poller
 	assignedCount atomic.Int32
-	// busyTimeout is how long after its last event the loop keeps its processor while it waits.
-	busyTimeout time.Duration
 
 	// mutex guards inbox and isStopped.
 	mutex     sync.Mutex
@@ -40,40 +38,32 @@ type loop struct {
 	// thread is held by the loop's goroutine, and after its end by a late task.
 	thread sync.Mutex
 
-	// The remaining fields belong to the loop's goroutine.
+	// The remaining fields belong to the goroutine that runs the loop.
 	isStopping  bool
 	connections map[int32]*Connection
 	scheduler   scheduler
 	// now is the time of the last poll or step.
 	now         time.Duration
-	lastEventAt time.Duration
+	nextSweepAt time.Duration
 	spareInbox  []task
 	// output is that of the present turn.
 	output []byte
 }
 
-func newLoop(busyTimeout time.Duration) (*loop, error) {
-	p, err := newPoller()
+func newLoop(keepsProcessor bool) (*loop, error) {
+	p, err := newPoller(keepsProcessor)
 	if err != nil {
 		return nil, err
 	}
-	return &loop{poller: p, busyTimeout: busyTimeout, connections: map[int32]*Connection{}, scheduler: newScheduler()}, nil
+	return &loop{poller: p, connections: map[int32]*Connection{}, scheduler: newScheduler()}, nil
 }
 
-func (l *loop) runUntilStopped() {
+// runUntilStopped calls runIterations until the loop is stopping, and then releases its resources.
+func (l *loop) runUntilStopped(runIterations func()) {
 	l.thread.Lock()
 	defer l.thread.Unlock()
-	for nextSweep := ReadClock(); !l.isStopping; {
-		l.pollSockets()
-		if l.now >= nextSweep {
-			l.sweepConnections()
-			nextSweep = l.now + sweepInterval
-		}
-		// Callers that have become ready precede those that have used up a turn.
-		l.scheduler.resumePreemptedCallers()
-		for nextPoll := l.now + turnDuration; l.now < nextPoll && l.scheduler.hasReadyCaller(); {
-			l.runTurn()
-		}
+	for !l.isStopping {
+		runIterations()
 	}
 	l.mutex.Lock()
 	l.isStopped = true
@@ -82,26 +72,37 @@ func (l *loop) runUntilStopped() {
 	l.runInbox()
 }
 
-func (l *loop) pollSockets() {
-	timeout := sweepInterval
+// pollSockets waits only if no connection is ready. It returns the events, of which it has handled those of its own descriptors.
+func (l *loop) pollSockets(timeout time.Duration) []unix.EpollEvent {
 	if !l.scheduler.isIdle() {
 		timeout = 0
 	}
-	events := l.poller.waitForEvents(timeout, l.now-l.lastEventAt < l.busyTimeout)
+	events := l.poller.waitForEvents(timeout)
 	l.now = ReadClock()
-	if len(events) > 0 {
-		l.lastEventAt = l.now
-	}
 	hasTasks := false
 	for _, event := range events {
 		if c := l.connections[event.Fd]; c != nil {
 			c.handleEvents(event.Events)
-		} else {
+		} else if int(event.Fd) == l.poller.wakeupDescriptor {
 			hasTasks = true
 		}
 	}
 	if hasTasks {
 		l.runInbox()
+	}
+	return events
+}
+
+// runTurns does the work between two polls.
+func (l *loop) runTurns() {
+	if l.now >= l.nextSweepAt {
+		l.sweepConnections()
+		l.nextSweepAt = l.now.Truncate(sweepInterval) + sweepInterval
+	}
+	// Callers that have become ready precede those that have used up a turn.
+	l.scheduler.resumePreemptedCallers()
+	for nextPoll := l.now + turnDuration; l.now < nextPoll && l.scheduler.hasReadyCaller(); {
+		l.runTurn()
 	}
 }
 
