@@ -13,24 +13,37 @@ package eventloop
 import (
 	"cmp"
 	"context"
+	"math"
 	"net"
 	"slices"
 	"sync"
+	"time"
 )
 
 // Options configures a Group.
 type Options struct {
 	LoopCount int
-	// HasReservedProcessors declares that GOMAXPROCS includes a processor for each loop. A thread then keeps its
-	// processor while it waits, and so never waits for Go's scheduler. That also keeps Go's monitor thread from
-	// sleeping, after which it would poll every 20 µs, at a far higher cost than its regular wake-ups.
+	// HasReservedProcessors declares that GOMAXPROCS includes a processor for each loop. A busy
+	// loop then keeps its processor while it waits, and so never waits for Go's scheduler.
 	HasReservedProcessors bool
+}
+
+// getBusyTimeout lets the first loop keep its processor permanently. Go's monitor thread sleeps while all processors
+// are idle, and polls every 20 µs after each system call that wakes it, which costs far more than that loop's wake-ups.
+func (o Options) getBusyTimeout(loopIndex int) time.Duration {
+	switch {
+	case !o.HasReservedProcessors:
+		return 0
+	case loopIndex == 0:
+		return math.MaxInt64
+	default:
+		return time.Second
+	}
 }
 
 // Group spreads connections over its loops.
 type Group struct {
-	loops  []*loop
-	shared *sharedThread
+	loops []*loop
 	// lifetime ends when the connections must close.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -45,21 +58,15 @@ type Group struct {
 // StartGroup starts loops that run until Shutdown.
 func StartGroup(options Options) (*Group, error) {
 	g := &Group{}
-	for range options.LoopCount {
-		l, err := newLoop(options.HasReservedProcessors)
+	g.lifetime, g.endLifetime = context.WithCancel(context.Background())
+	for index := range options.LoopCount {
+		l, err := newLoop(options.getBusyTimeout(index))
 		if err != nil {
-			for _, created := range g.loops {
-				created.poller.closeDescriptors()
-			}
+			g.Shutdown(context.Background())
 			return nil, err
 		}
 		g.loops = append(g.loops, l)
-	}
-	g.lifetime, g.endLifetime = context.WithCancel(context.Background())
-	g.shared = newSharedThread(g.loops[0])
-	g.threads.Go(func() { g.loops[0].runUntilStopped(g.shared.runIteration) })
-	for _, l := range g.loops[1:] {
-		g.threads.Go(func() { l.runUntilStopped(newSecondaryLoop(l, g.shared).runInterval) })
+		g.threads.Go(l.runUntilStopped)
 	}
 	return g, nil
 }

@@ -26,10 +26,12 @@ type task struct {
 	run        func()
 }
 
-// loop is a set of connections that one thread at a time serves.
+// loop is one thread's connections.
 type loop struct {
 	poller        *poller
 	assignedCount atomic.Int32
+	// busyTimeout is how long after its last event the loop keeps its processor while it waits.
+	busyTimeout time.Duration
 
 	// mutex guards inbox and isStopped.
 	mutex     sync.Mutex
@@ -38,32 +40,40 @@ type loop struct {
 	// thread is held by the loop's goroutine, and after its end by a late task.
 	thread sync.Mutex
 
-	// The remaining fields belong to the goroutine that runs the loop.
+	// The remaining fields belong to the loop's goroutine.
 	isStopping  bool
 	connections map[int32]*Connection
 	scheduler   scheduler
 	// now is the time of the last poll or step.
 	now         time.Duration
-	nextSweepAt time.Duration
+	lastEventAt time.Duration
 	spareInbox  []task
 	// output is that of the present turn.
 	output []byte
 }
 
-func newLoop(keepsProcessor bool) (*loop, error) {
-	p, err := newPoller(keepsProcessor)
+func newLoop(busyTimeout time.Duration) (*loop, error) {
+	p, err := newPoller()
 	if err != nil {
 		return nil, err
 	}
-	return &loop{poller: p, connections: map[int32]*Connection{}, scheduler: newScheduler()}, nil
+	return &loop{poller: p, busyTimeout: busyTimeout, connections: map[int32]*Connection{}, scheduler: newScheduler()}, nil
 }
 
-// runUntilStopped calls runIterations until the loop is stopping, and then releases its resources.
-func (l *loop) runUntilStopped(runIterations func()) {
+func (l *loop) runUntilStopped() {
 	l.thread.Lock()
 	defer l.thread.Unlock()
-	for !l.isStopping {
-		runIterations()
+	for nextSweep := ReadClock(); !l.isStopping; {
+		l.pollSockets()
+		if l.now >= nextSweep {
+			l.sweepConnections()
+			nextSweep = l.now + sweepInterval
+		}
+		// Callers that have become ready precede those that have used up a turn.
+		l.scheduler.resumePreemptedCallers()
+		for nextPoll := l.now + turnDuration; l.now < nextPoll && l.scheduler.hasReadyCaller(); {
+			l.runTurn()
+		}
 	}
 	l.mutex.Lock()
 	l.isStopped = true
@@ -72,37 +82,26 @@ func (l *loop) runUntilStopped(runIterations func()) {
 	l.runInbox()
 }
 
-// pollSockets waits only if no connection is ready. It returns the events, of which it has handled those of its own descriptors.
-func (l *loop) pollSockets(timeout time.Duration) []unix.EpollEvent {
+func (l *loop) pollSockets() {
+	timeout := sweepInterval
 	if !l.scheduler.isIdle() {
 		timeout = 0
 	}
-	events := l.poller.waitForEvents(timeout)
+	events := l.poller.waitForEvents(timeout, l.now-l.lastEventAt < l.busyTimeout)
 	l.now = ReadClock()
+	if len(events) > 0 {
+		l.lastEventAt = l.now
+	}
 	hasTasks := false
 	for _, event := range events {
 		if c := l.connections[event.Fd]; c != nil {
 			c.handleEvents(event.Events)
-		} else if int(event.Fd) == l.poller.wakeupDescriptor {
+		} else {
 			hasTasks = true
 		}
 	}
 	if hasTasks {
 		l.runInbox()
-	}
-	return events
-}
-
-// runTurns does the work between two polls.
-func (l *loop) runTurns() {
-	if l.now >= l.nextSweepAt {
-		l.sweepConnections()
-		l.nextSweepAt = l.now.Truncate(sweepInterval) + sweepInterval
-	}
-	// Callers that have become ready precede those that have used up a turn.
-	l.scheduler.resumePreemptedCallers()
-	for nextPoll := l.now + turnDuration; l.now < nextPoll && l.scheduler.hasReadyCaller(); {
-		l.runTurn()
 	}
 }
 

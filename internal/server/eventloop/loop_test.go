@@ -53,10 +53,8 @@ type testClient struct {
 	socket  *Socket
 }
 
-func startGroup(t *testing.T) *Group { return startGroupWithLoops(t, 1) }
-
-func startGroupWithLoops(t *testing.T, loopCount int) *Group {
-	group, err := StartGroup(Options{LoopCount: loopCount})
+func startGroup(t *testing.T) *Group {
+	group, err := StartGroup(Options{LoopCount: 1})
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { group.Shutdown(t.Context()) })
 	return group

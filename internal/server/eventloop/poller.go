@@ -18,12 +18,10 @@ const (
 // poller is an epoll instance that another goroutine can wake.
 type poller struct {
 	descriptor, wakeupDescriptor int
-	// keepsProcessor is true if a wait does not notify Go's scheduler.
-	keepsProcessor bool
-	events         [maxEventCount]unix.EpollEvent
+	events                       [maxEventCount]unix.EpollEvent
 }
 
-func newPoller(keepsProcessor bool) (*poller, error) {
+func newPoller() (*poller, error) {
 	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("epoll_create1: %w", err)
@@ -32,7 +30,7 @@ func newPoller(keepsProcessor bool) (*poller, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("eventfd: %w", err), unix.Close(descriptor))
 	}
-	p := &poller{descriptor: descriptor, wakeupDescriptor: wakeupDescriptor, keepsProcessor: keepsProcessor}
+	p := &poller{descriptor: descriptor, wakeupDescriptor: wakeupDescriptor}
 	// Each write is an edge, so the counter is never read.
 	if err := p.addDescriptor(wakeupDescriptor, unix.EPOLLIN|unix.EPOLLET); err != nil {
 		p.closeDescriptors()
@@ -60,8 +58,8 @@ func (p *poller) wakeUp() {
 }
 
 // waitForEvents may return none before the timeout. The result is valid until the next call.
-func (p *poller) waitForEvents(timeout time.Duration) []unix.EpollEvent {
-	if timeout > 0 && !p.keepsProcessor {
+func (p *poller) waitForEvents(timeout time.Duration, keepsProcessor bool) []unix.EpollEvent {
+	if timeout > 0 && !keepsProcessor {
 		count, _ := unix.EpollWait(p.descriptor, p.events[:], int(timeout.Milliseconds())) // Only a signal makes it fail.
 		return p.events[:max(count, 0)]
 	}
