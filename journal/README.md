@@ -13,6 +13,7 @@ The [glossary](../docs/glossary.md) defines the terms, Polaris among them. An en
 |  | [early-commit](early-commit.md) | Can a follower commit without a round trip to the leader? |
 |  | [lease-exchange](lease-exchange.md) | What may the lease protocol depend on? |
 |  | [protocol-cpu](protocol-cpu.md) | What do the log and the leases cost a replica that answers no check? |
+|  | [halving-cpu](halving-cpu.md) | Where does the CPU time of a check go, and why did ten attempts not halve it? |
 |  | [bulk-pacing](bulk-pacing.md) | How fast may writes enter the log before a lease is lost or a revoke is late? |
 |  | [lagging-replica](lagging-replica.md) | When should a slow replica refuse checks? |
 |  | [partial-partitions](partial-partitions.md) | Which voter must lead when only some links are broken? |

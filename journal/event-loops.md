@@ -56,7 +56,7 @@ A profile of the check process at 8,000 checks/s, which used 61 µs a check on a
 | The loop, framing, codec and metrics | The rest |
 
 Two thirds are the kernel's cost of one wake-up and one packet for each check. User code can take perhaps a tenth off. Only fewer wake-ups can halve it:
-one loop at low load did that at the [agent](unary-grpc.md), from 114 to 84 µs. A replica would need to move connections between loops when the load rises, which is not built.
+one loop at low load did that at the [agent](unary-grpc.md), from 114 to 84 µs. At a replica it [saved only a tenth](halving-cpu.md).
 
 ## Two faults of the JSON path
 
