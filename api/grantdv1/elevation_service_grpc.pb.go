@@ -41,11 +41,11 @@ const (
 type ElevationServiceClient interface {
 	// Describes the caller.
 	WhoAmI(ctx context.Context, in *WhoAmIRequest, opts ...grpc.CallOption) (*WhoAmIResponse, error)
-	// Creates an entitlement. Requires the admin role.
+	// Creates an entitlement. Requires the admin role, or the issuer role for its resource.
 	CreateEntitlement(ctx context.Context, in *CreateEntitlementRequest, opts ...grpc.CallOption) (*WriteResult, error)
-	// Replaces an entitlement's definition, and changes no running access. Requires the admin role.
+	// Replaces an entitlement's definition, and changes no running access. Requires the admin role, or the issuer role for its resource.
 	UpdateEntitlement(ctx context.Context, in *UpdateEntitlementRequest, opts ...grpc.CallOption) (*WriteResult, error)
-	// Ends an entitlement, its pending requests and its grants. Requires the admin role.
+	// Ends an entitlement, its pending requests and its grants. Requires the admin role, or the issuer role for its resource.
 	RevokeEntitlement(ctx context.Context, in *RevokeEntitlementRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// Returns one page of entitlements.
 	ListEntitlements(ctx context.Context, in *ListEntitlementsRequest, opts ...grpc.CallOption) (*ListEntitlementsResponse, error)
@@ -201,11 +201,11 @@ func (c *elevationServiceClient) ListRequests(ctx context.Context, in *ListReque
 type ElevationServiceServer interface {
 	// Describes the caller.
 	WhoAmI(context.Context, *WhoAmIRequest) (*WhoAmIResponse, error)
-	// Creates an entitlement. Requires the admin role.
+	// Creates an entitlement. Requires the admin role, or the issuer role for its resource.
 	CreateEntitlement(context.Context, *CreateEntitlementRequest) (*WriteResult, error)
-	// Replaces an entitlement's definition, and changes no running access. Requires the admin role.
+	// Replaces an entitlement's definition, and changes no running access. Requires the admin role, or the issuer role for its resource.
 	UpdateEntitlement(context.Context, *UpdateEntitlementRequest) (*WriteResult, error)
-	// Ends an entitlement, its pending requests and its grants. Requires the admin role.
+	// Ends an entitlement, its pending requests and its grants. Requires the admin role, or the issuer role for its resource.
 	RevokeEntitlement(context.Context, *RevokeEntitlementRequest) (*WriteResult, error)
 	// Returns one page of entitlements.
 	ListEntitlements(context.Context, *ListEntitlementsRequest) (*ListEntitlementsResponse, error)
