@@ -96,7 +96,7 @@ func (b *Backend) callHost(ctx context.Context, request *ForwardRequest) (*Forwa
 	if err != nil {
 		return nil, err
 	}
-	b.rights.storeRights(request.Caller, response.Rights)
+	b.rights.storeRights(request.Caller.value, response.Rights)
 	return response, nil
 }
 
@@ -128,7 +128,7 @@ func (b *Backend) IsCredentialValid(caller *wire.Caller, margin time.Duration) b
 	if rights := b.rights.findRights(caller); rights.Generation != 0 && rights.Generation == state.view.GetAccessGeneration() {
 		return true
 	}
-	response, err := b.callHost(context.Background(), &ForwardRequest{Caller: caller})
+	response, err := b.callHost(context.Background(), &ForwardRequest{Caller: encodedCaller{caller}})
 	return err == nil && !response.IsCredentialRevoked
 }
 

@@ -17,7 +17,7 @@ type ForwardRequest struct {
 	ID uint64
 	// Timeout, unless 0, is the time until the deadline of the client's call.
 	Timeout time.Duration
-	Caller  *wire.Caller
+	Caller  encodedCaller
 	Stamp   rawValue[clock.Stamp]
 	Checks  []forwardedCheck
 	// HasExceededBudget marks checks that are known to be expensive. Without it, the replica returns expensive ones undecided.
@@ -46,7 +46,9 @@ type forwardedResult struct {
 }
 
 func newForwardRequest(batch *protocol.CheckBatch) *ForwardRequest {
-	request := &ForwardRequest{Caller: batch.Caller, Stamp: rawValue[clock.Stamp]{batch.Stamp}, HasExceededBudget: batch.HasExceededBudget}
+	request := &ForwardRequest{
+		Caller: encodedCaller{batch.Caller}, Stamp: rawValue[clock.Stamp]{batch.Stamp}, HasExceededBudget: batch.HasExceededBudget,
+	}
 	for _, check := range batch.Checks {
 		if !check.Decided {
 			request.Checks = append(request.Checks, forwardedCheck{check.Query, check.Quorum})
@@ -56,7 +58,7 @@ func newForwardRequest(batch *protocol.CheckBatch) *ForwardRequest {
 }
 
 func (r *ForwardRequest) newBatch() *protocol.CheckBatch {
-	batch := &protocol.CheckBatch{Caller: r.Caller, Stamp: r.Stamp.value, HasExceededBudget: r.HasExceededBudget}
+	batch := &protocol.CheckBatch{Caller: r.Caller.value, Stamp: r.Stamp.value, HasExceededBudget: r.HasExceededBudget}
 	for _, check := range r.Checks {
 		batch.Checks = append(batch.Checks, protocol.Check{Query: check.Query, Quorum: check.Quorum})
 	}
@@ -86,6 +88,16 @@ func storeResults(batch *protocol.CheckBatch, results []forwardedResult) {
 			}
 		}
 	}
+}
+
+// encodedCaller is encoded as protobuf, because gob omits an optional field whose value is zero.
+type encodedCaller struct{ value *wire.Caller }
+
+func (c *encodedCaller) GobEncode() ([]byte, error) { return c.value.MarshalVT() }
+
+func (c *encodedCaller) GobDecode(data []byte) error {
+	c.value = &wire.Caller{}
+	return c.value.UnmarshalVT(data)
 }
 
 // rawValue is encoded as its memory, which must hold no address. Both processes run the same executable.

@@ -130,8 +130,8 @@ func (s hostService) DecideChecks(request *ForwardRequest, response *ForwardResp
 	view := s.host.view.Load()
 	*response = ForwardResponse{
 		Results:             listResults(batch),
-		Rights:              view.GetCallerRights(request.Caller),
-		IsCredentialRevoked: !view.GetSummary().Access.IsCredentialValid(request.Caller, model.MinTime),
+		Rights:              view.GetCallerRights(batch.Caller),
+		IsCredentialRevoked: !view.GetSummary().Access.IsCredentialValid(batch.Caller, model.MinTime),
 	}
 	return nil
 }

@@ -92,3 +92,10 @@ func TestForwardingKeepsTheStampAndEachResult(t *testing.T) {
 		t.Errorf("checks = %v, expected %v", batch.Checks, expected)
 	}
 }
+
+// A certificate that starts at the Unix epoch has such a field. Without it, a reused subject's former certificate authenticates.
+func TestForwardingKeepsAnOptionalZeroOfTheCaller(t *testing.T) {
+	caller := &wire.Caller{Subject: "user:a", NotBeforeUnixNanos: 5, LeafNotBeforeUnixNanos: new(int64(0))}
+	forwarded := copyThroughGob(t, newForwardRequest(&protocol.CheckBatch{Caller: caller})).newBatch()
+	testutil.RequireEqual(t, "caller", forwarded.Caller.String(), caller.String())
+}
