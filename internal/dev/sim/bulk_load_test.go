@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"testing"
+	"testing/cryptotest"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -33,6 +34,16 @@ func (s scenario) startBulkLoad(origin *machine, grantCount int) (isComplete fun
 		})
 	}
 	return func() bool { return pendingCount == 0 }
+}
+
+func TestSeedsWithABulkLoad(t *testing.T) {
+	for _, seed := range []uint64{1, 2, 3, FirstAgentSeed} {
+		cryptotest.SetGlobalRandom(t, seed)
+		counts, err := RunWithBulkLoad(seed, nil)
+		if count := counts["batched write: acknowledged"]; err != nil || count == 0 {
+			t.Errorf("seed %d acknowledged %d batched writes; replay it with -bulk-load: %v", seed, count, err)
+		}
+	}
 }
 
 func TestBulkLoadCostsASlowVoterNoLease(t *testing.T) {

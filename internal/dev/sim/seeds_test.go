@@ -24,6 +24,7 @@ var (
 	processCount = flag.Int("process-count", 1, "number of processes that share the seeds of TestSeeds; 0 selects one per core")
 	hasGroups    = flag.Bool("groups", false, "add the workload on groups, action sets, wildcards and renewals to each seed")
 	hasBundles   = flag.Bool("bundles", false, "like -groups, with elevations through those groups")
+	hasBulkLoad  = flag.Bool("bulk-load", false, "add large batches to each seed, in place of -groups or -bundles")
 	traceRuns    = flag.Bool("print-trace", false, "print the faults and the replicas' logs")
 )
 
@@ -38,8 +39,8 @@ func runSeed(t *testing.T, seed uint64, trace io.Writer) Counts {
 	t.Helper()
 	cryptotest.SetGlobalRandom(t, seed)
 	report := func(failure any) {
-		t.Errorf("seed %d failed; replay it with -first-seed %d -seed-count 1 -groups=%t -bundles=%t -print-trace:\n%v",
-			seed, seed, *hasGroups, *hasBundles, failure)
+		t.Errorf("seed %d failed; replay it with -first-seed %d -seed-count 1 -groups=%t -bundles=%t -bulk-load=%t -print-trace:\n%v",
+			seed, seed, *hasGroups, *hasBundles, *hasBulkLoad, failure)
 	}
 	defer func() {
 		if failure := recover(); failure != nil {
@@ -47,9 +48,12 @@ func runSeed(t *testing.T, seed uint64, trace io.Writer) Counts {
 		}
 	}()
 	runSimulation := Run
-	if *hasBundles {
+	switch {
+	case *hasBulkLoad:
+		runSimulation = RunWithBulkLoad
+	case *hasBundles:
 		runSimulation = RunWithBundles
-	} else if *hasGroups {
+	case *hasGroups:
 		runSimulation = RunWithGroups
 	}
 	counts, err := runSimulation(seed, trace)
@@ -91,7 +95,7 @@ func runShards(t *testing.T, first, count uint64, workerCount int) Counts {
 		shards.Go(func() {
 			defer func() { <-slots }()
 			command := exec.CommandContext(t.Context(), executable, "-test.run=^TestSeeds$", "-test.v", "-test.timeout=10m",
-				fmt.Sprint("-groups=", *hasGroups), fmt.Sprint("-bundles=", *hasBundles),
+				fmt.Sprint("-groups=", *hasGroups), fmt.Sprint("-bundles=", *hasBundles), fmt.Sprint("-bulk-load=", *hasBulkLoad),
 				fmt.Sprint("-first-seed=", start), fmt.Sprint("-seed-count=", min(shardSize, first+count-start)))
 			command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400")
 			output, err := command.CombinedOutput()
