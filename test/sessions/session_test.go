@@ -168,7 +168,11 @@ func TestSessionLifetime(t *testing.T) {
 			time.Sleep(time.Until(expiresAt) - time.Second)
 			var sessions []context.Context
 			for ; time.Now().Before(expiresAt); time.Sleep(time.Millisecond) {
-				sessions = append(sessions, f.startSession(sdk, f.query))
+				// startSession would repeat a start that the near expiry has failed.
+				session, cancel, err := sdk.StartSession(harness.NewContext(f.t), f.query)
+				harness.RequireNoError(f.t, err)
+				f.t.Cleanup(cancel)
+				sessions = append(sessions, session)
 			}
 			time.Sleep(settleDuration)
 			for _, session := range sessions {

@@ -88,6 +88,29 @@ func TestGrantorMeasuresLagInLogProgress(t *testing.T) {
 	expectEqual(t, "granted while lagging", grantor.HandleRequest(now, holderA, request).Granted, false)
 }
 
+func TestHungHolderIsRefusedOnceASilentOneWouldHaveExpired(t *testing.T) {
+	const roundInterval = 50 * time.Millisecond
+	for name, test := range map[string]struct {
+		request  Request
+		expected time.Duration
+	}{
+		"continuous": {Request{HonoredDuration: continuousHonoredDuration}, continuousHonoredDuration},
+		"may-freeze": {Request{HonoredDuration: MaxHonoredDuration}, MaxHonoredDuration},
+		"bulk load":  {Request{HonoredDuration: continuousHonoredDuration, IsBulkLoad: true}, MaxHonoredDuration},
+	} {
+		grantor, request := newSettledGrantor(), test.request
+		request.AppliedIndex = grantor.appliedIndex
+		var now time.Duration
+		for now < time.Minute && grantor.HandleRequest(now, holderA, request).Granted {
+			now += roundInterval
+			grantor.SetApplied(now, grantor.appliedIndex+1)
+		}
+		if (now - test.expected).Abs() > roundInterval {
+			t.Errorf("%s: the first refusal came after %v, expected within one round of %v", name, now, test.expected)
+		}
+	}
+}
+
 func TestGrantorBacksOffFromRepeatedStalls(t *testing.T) {
 	grantor := newSettledGrantor()
 	var now time.Duration
