@@ -50,3 +50,6 @@ Four session tests needed a 4 s grant to outlast several writes. They now repeat
 Before, `go test ./...` used about 890 s of CPU time in its test binaries: 252 s in the simulator, 184 s in `test`, 120 s in `test/signin`, 72 s in `test/operations`,
 62 s in `test/faults` and 47 s in the index. The longest files got a build tag. The constraint `integration || race` keeps a test under the race detector
 without adding the other integration tests to that run.
+
+With a warm build cache, `go test -count=1 ./...` then took 310 s on two cores of a machine that was otherwise overloaded (one run). A run before the last
+eight files were tagged took 298 s, so their gain is not established.
