@@ -221,4 +221,15 @@ One whose tasks took 250 or 450 ms kept leading, and since the sequencer admits 
 once it has mostly trailed a majority by 400 ms for a second (`TestLeaderWithASlowDiskHandsOver`). The 125 ms at which a replica refuses checks was rejected as the limit, because a bulk load aims at a queue of 175 ms.
 
 Receipts were first separate messages, which shifted the random draws of `TestBulkLoadCostsASlowVoterNoLease`, and it failed. Over seeds 1 to 6 its load took 5.3 to 6.5 s with them and 5.4 to 6.4 s without,
-and the test allows 6 s. So the pacer reaches 74% to 90% of a slow voter's rate, and the test's 80% holds only for some seeds. That is not fixed. Receipts now travel in messages that are sent anyway.
+and the test allows 6 s. So the pacer reached 74% to 90% of a slow voter's rate, and met the test's 80% only for some seeds. It was [changed afterwards](bulk-pacing.md). Receipts now travel in messages that are sent anyway.
+
+## The sweep after those fixes
+
+It ran at 25fb928 on 256 cores, in under eight minutes, and no seed failed. That commit also has the lease back-off and the pipelined bulk load.
+
+| Kind | Seeds |
+|---|---|
+| `TestSeeds` | 1 to 100,000 |
+| With `-groups`, and `TestImageSeeds` | 1 to 5,000 each |
+| With `-bundles` | 1 to 2,000 |
+| With agents | 5,000 from 1,000,000,000, and the first 2,000 also with `-bundles` |
