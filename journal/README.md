@@ -99,3 +99,4 @@ The [glossary](../docs/glossary.md) defines the terms, Polaris among them. An en
 |  | [peer-comparison](peer-comparison.md) | How do checks compare with SpiceDB and OpenFGA, and the agent with OPA? |
 |  | [first-release-performance](first-release-performance.md) | What did the first release measure on one machine? |
 |  | [first-release-scaling](first-release-scaling.md) | What did it measure on separate machines? |
+|  | [second-release-machines](second-release-machines.md) | What did the second release and its agents measure there? |

@@ -4,8 +4,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,17 +20,16 @@ const failedLatency = 1e9
 type run struct {
 	numbers map[string]float64
 	// elements lists the names of each array's elements, in order.
-	elements         map[string][]string
-	version, machine string
+	elements map[string][]string
+	version  string
 }
 
 // results holds the runs of each series. A series is named SET.SYSTEM.
 type results map[string][]*run
 
 // elementNameKeys gives the key that names the elements of each array. Other arrays are skipped.
-var elementNameKeys = map[string][]string{
-	"sites": {"site"}, "faults": {"name"}, "saturation": {"interface"}, "overload": {"load"}, "operations": {"operation", "interface"},
-	"curve": {"offered_rate"}, "outage/phases": {"name"}, "noisy": {"scenario"},
+var elementNameKeys = map[string]string{
+	"faults": "name", "saturation": "interface", "overload": "load", "outage/phases": "name", "noisy": "scenario",
 }
 
 // loadResults reads the files SET.SYSTEM.RUN.json, and merges the files SET.SYSTEM.RUN.SITE.json of a run's load machines.
@@ -67,25 +68,29 @@ func (r *run) addFile(path string) error {
 	if count := object["violation_count"]; count != 0.0 {
 		return fmt.Errorf("violation_count is %v: expected 0, because a wrong answer voids the run", count)
 	}
-	r.version, r.machine = fmt.Sprint(object["version"]), fmt.Sprint(object["machine"])
+	r.version = fmt.Sprint(object["version"])
 	r.addObject("", object)
 	return nil
 }
 
-// addObject adds up the counts and rates of several load machines, and keeps the worst of their other numbers.
+// mergeNumbers adds up counts and rates, and keeps the worse of other numbers.
+func mergeNumbers(path string, first, second float64) float64 {
+	if strings.HasSuffix(path, "_count") || strings.HasSuffix(path, "_per_second") {
+		return first + second
+	}
+	return max(first, second)
+}
+
 func (r *run) addObject(prefix string, object map[string]any) {
 	for key, value := range object {
+		path := prefix + key
 		switch value := value.(type) {
 		case float64:
-			if strings.HasSuffix(key, "_count") || strings.HasSuffix(key, "_per_second") {
-				r.numbers[prefix+key] += value
-			} else {
-				r.numbers[prefix+key] = max(r.numbers[prefix+key], value)
-			}
+			r.numbers[path] = mergeNumbers(path, r.numbers[path], value)
 		case map[string]any:
-			r.addObject(prefix+key+"/", value)
+			r.addObject(path+"/", value)
 		case []any:
-			r.addArray(prefix+key, value)
+			r.addArray(path, value)
 		}
 	}
 }
@@ -93,14 +98,10 @@ func (r *run) addObject(prefix string, object map[string]any) {
 func (r *run) addArray(path string, elements []any) {
 	for _, element := range elements {
 		object, isObject := element.(map[string]any)
-		if !isObject || elementNameKeys[path] == nil {
+		if !isObject || elementNameKeys[path] == "" {
 			return
 		}
-		var words []string
-		for _, key := range elementNameKeys[path] {
-			words = append(words, fmt.Sprint(object[key]))
-		}
-		name := strings.Join(words, ", ")
+		name := fmt.Sprint(object[elementNameKeys[path]])
 		if !slices.Contains(r.elements[path], name) {
 			r.elements[path] = append(r.elements[path], name)
 		}
@@ -108,10 +109,21 @@ func (r *run) addArray(path string, elements []any) {
 	}
 }
 
-func (r results) listValues(series, path string) (sorted []float64) {
+// listValues returns one value for each run that has a path which matches the regular expression pattern.
+// Several matches in a run, such as those of "faults/kill .*/failed_check_count", are merged.
+func (r results) listValues(series, pattern string) (sorted []float64) {
+	expression := regexp.MustCompile("^(?:" + pattern + ")$")
 	for _, run := range r[series] {
-		if value, found := run.numbers[path]; found {
-			sorted = append(sorted, value)
+		var merged float64
+		hasMatch := false
+		for path, value := range run.numbers {
+			if expression.MatchString(path) {
+				merged = mergeNumbers(path, merged, value)
+				hasMatch = true
+			}
+		}
+		if hasMatch {
+			sorted = append(sorted, merged)
 		}
 	}
 	slices.Sort(sorted)
@@ -133,41 +145,40 @@ func (r results) ListSeries(sets ...string) (matching []string) {
 // ListElements returns the names in an array of the series' first run.
 func (r results) ListElements(series, array string) []string { return r[series][0].elements[array] }
 
-// DescribeSources names the distinct versions and machines of the sets' runs.
-func (r results) DescribeSources(sets ...string) string {
-	sources := map[string]bool{}
-	for _, series := range r.ListSeries(sets...) {
-		for _, run := range r[series] {
-			sources["`"+run.version+"` on "+run.machine] = true
-		}
-	}
-	return strings.Join(slices.Sorted(maps.Keys(sources)), "; ")
-}
-
 // GetSet returns the name of the series' set.
 func (results) GetSet(series string) string {
 	set, _, _ := strings.Cut(series, ".")
 	return set
 }
 
-var systemLabels = strings.NewReplacer("noop", "No-op server", "commit-", "Commit ", "-grpc", ", unary gRPC", "-json", ", JSON", "-", ", ")
+var (
+	earlierCommit = regexp.MustCompile(`^commit-[0-9a-f]+`)
+	systemLabels  = strings.NewReplacer("noop", "No-op", "-grpc", ", gRPC", "-json", ", JSON", "-", ", ", "_", " ")
+)
 
-// DescribeSystem returns the label of the series' system.
+// DescribeSystem returns the label of the series' system. DescribeRuns names its commit.
 func (results) DescribeSystem(series string) string {
 	_, system, _ := strings.Cut(series, ".")
-	return systemLabels.Replace(system)
+	return systemLabels.Replace(earlierCommit.ReplaceAllString(system, "grantd"))
 }
 
-// DescribeRuns returns the number, length and size of the series' runs.
+// DescribeRuns returns five table cells: the series' commits, number and length of runs, grants, connections and steal.
 func (r results) DescribeRuns(series string) string {
-	return fmt.Sprintf("%d × %s s, %s grants", len(r[series]), r.FormatRange(series, "duration_seconds"), r.FormatRange(series, "grant_count"))
+	var versions []string
+	for _, run := range r[series] {
+		if !slices.Contains(versions, run.version) {
+			versions = append(versions, run.version)
+		}
+	}
+	return fmt.Sprintf("%s | %d × %s s | %s", strings.Join(versions, ", "), len(r[series]),
+		r.FormatRange(series, "duration_seconds"), r.FormatCells(series, "", "grant_count connection_count steal_share"))
 }
 
-// GetMedian returns 0 if no run has the number.
-func (r results) GetMedian(series, path string) float64 {
-	values := r.listValues(series, path)
+// GetMedian returns NaN if no run has the number.
+func (r results) GetMedian(series, pattern string) float64 {
+	values := r.listValues(series, pattern)
 	if len(values) == 0 {
-		return 0
+		return math.NaN()
 	}
 	lower, upper := values[(len(values)-1)/2], values[len(values)/2]
 	if upper == failedLatency {
@@ -176,22 +187,27 @@ func (r results) GetMedian(series, path string) float64 {
 	return (lower + upper) / 2
 }
 
-// GetRatio divides the medians of two series. It returns 0 if either is missing, or if the reference failed.
-func (r results) GetRatio(series, reference, path string) float64 {
-	return computeRatio(r.GetMedian(series, path), r.GetMedian(reference, path))
+// GetMaximum returns NaN if no run has the number.
+func (r results) GetMaximum(series, pattern string) float64 {
+	values := r.listValues(series, pattern)
+	if len(values) == 0 {
+		return math.NaN()
+	}
+	return slices.Max(values)
 }
 
-// GetWorstRatio is GetRatio with the maximum of series in place of its median.
-func (r results) GetWorstRatio(series, reference, path string) float64 {
-	return computeRatio(slices.Max(append(r.listValues(series, path), 0)), r.GetMedian(reference, path))
+// GetRatio divides the median of series by that of reference.
+func (r results) GetRatio(series, reference, pattern string) float64 {
+	return r.ComputeRatio(r.GetMedian(series, pattern), r.GetMedian(reference, pattern))
 }
 
-func computeRatio(dividend, divisor float64) float64 {
+// ComputeRatio returns NaN if divisor is zero or a failed latency, because it is then no reference.
+func (results) ComputeRatio(dividend, divisor float64) float64 {
 	switch {
 	case dividend == failedLatency:
 		return failedLatency
 	case divisor == 0 || divisor == failedLatency:
-		return 0
+		return math.NaN()
 	default:
 		return dividend / divisor
 	}
@@ -213,7 +229,7 @@ func (r results) FormatRange(series, path string) string {
 	if low == high {
 		return median
 	}
-	return fmt.Sprintf("%s (%s to %s)", median, low, high)
+	return fmt.Sprintf("%s (%s–%s)", median, low, high)
 }
 
 // FormatCells returns one table cell for each space-separated key, below prefix.
@@ -225,17 +241,30 @@ func (r results) FormatCells(series, prefix, keys string) string {
 	return strings.Join(cells, " | ")
 }
 
-// FormatTarget returns the cells for an upper limit, the measured value and whether that meets the limit.
-func (results) FormatTarget(limit float64, unit string, measured float64) string {
-	switch {
-	case measured == 0:
-		return fmt.Sprintf("%v %s | Not measured |", limit, unit)
-	case measured == failedLatency:
-		return fmt.Sprintf("%v %s | failed | No", limit, unit)
-	case measured > limit:
-		return fmt.Sprintf("%v %s | %s %[2]s | No", limit, unit, formatNumber(measured))
+// FormatUpperLimit returns the cells for a target, the measured value and whether that meets the target. unit follows each number.
+func (results) FormatUpperLimit(limit float64, unit string, measured float64) string {
+	return formatTarget("≤", limit, unit, measured, measured <= limit)
+}
+
+// FormatLowerLimit is FormatUpperLimit for a target that is a minimum.
+func (results) FormatLowerLimit(limit float64, unit string, measured float64) string {
+	return formatTarget("≥", limit, unit, measured, measured >= limit)
+}
+
+func formatTarget(operator string, limit float64, unit string, measured float64, isMet bool) string {
+	target := fmt.Sprintf("%s %v%s", operator, limit, unit)
+	if limit == 0 {
+		target = "0"
 	}
-	return fmt.Sprintf("%v %s | %s %[2]s | Yes", limit, unit, formatNumber(measured))
+	switch {
+	case math.IsNaN(measured):
+		return target + " | - | Not measured"
+	case measured == failedLatency:
+		return target + " | failed | **Missed**"
+	case isMet:
+		return target + " | " + formatNumber(measured) + unit + " | Met"
+	}
+	return target + " | " + formatNumber(measured) + unit + " | **Missed**"
 }
 
 // formatNumber keeps three significant digits.
