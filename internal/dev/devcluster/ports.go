@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 
 	"polaris.example/grantd/internal/config"
@@ -15,11 +16,12 @@ import (
 const (
 	loopbackHost = "127.0.0.1"
 
-	// Ports come from [firstPort, firstEphemeralPort), below Linux's default
-	// ephemeral range, so that no outgoing connection takes the port of a replica that is down.
-	firstPort          = 10000
-	firstEphemeralPort = 32768
-	maxPortAttempts    = 1000
+	// Ports come from firstPort up to the kernel's ephemeral range, so that no outgoing connection takes the port of a replica that is down.
+	firstPort             = 10000
+	defaultEphemeralStart = 32768
+	minPortCount          = 1000
+	maxPortAttempts       = 1000
+	ephemeralRangePath    = "/proc/sys/net/ipv4/ip_local_port_range"
 )
 
 // portAllocator assigns a port to each name, and prefers the one that the name had before.
@@ -55,15 +57,26 @@ func (a *portAllocator) releasePorts() { _ = closers(a.reservations).Close() }
 // A reservation is an abstract Unix socket named after the port. Unlike a
 // listener on the port itself, it can be held while a child process uses the port.
 func ReservePorts(preferred, count int) (first int, reservation io.Closer, err error) {
+	portLimit := readPortLimit(ephemeralRangePath)
 	for attempt := range maxPortAttempts {
 		if first = preferred; first == 0 || attempt > 0 {
-			first = firstPort + rand.IntN(firstEphemeralPort-firstPort-count)
+			first = firstPort + rand.IntN(portLimit-firstPort-count)
 		}
 		if reservation, err = reserveRange(first, count); err == nil {
 			return first, reservation, nil
 		}
 	}
 	return 0, nil, fmt.Errorf("found no free loopback port in %d attempts: %w", maxPortAttempts, err)
+}
+
+// readPortLimit returns the start of the ephemeral range in the file at path, unless that leaves too few ports.
+func readPortLimit(path string) int {
+	text, _ := os.ReadFile(path) // A missing file fails the scan.
+	var ephemeralStart int
+	if _, err := fmt.Sscan(string(text), &ephemeralStart); err != nil || ephemeralStart < firstPort+minPortCount {
+		return defaultEphemeralStart
+	}
+	return ephemeralStart
 }
 
 func reserveRange(first, count int) (io.Closer, error) {
