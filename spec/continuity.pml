@@ -5,7 +5,7 @@
  * the heartbeats, reordered. Either process can restart from its witness page, and either can reboot and lose
  * its epoch. The machine's memory and page are copied to an image once, and later resumed. The properties:
  *
- *   - No node sees a skipped value unless it has resumed from an image.
+ *   - No node sees a skipped value, or round trips under a later epoch, unless it has resumed from an image.
  *   - If the voter counted three increments between the image and the resume, the image acts on no message
  *     that the voter sends after the resume, until the voter has interrupted the link.
  *   - In that case the voter accepts no append from the image either.
@@ -65,6 +65,10 @@ inline interruptLink(node) {
 }
 
 inline receiveMessage(node, message, isHeartbeat) {
+	/* The condition of hasForgottenEpoch. */
+	assert(node == MACHINE && phase == RESUMED || message.value <= 5 ||
+		!(message.toEpoch == memory[node].epoch && message.fromEpoch > memory[node].peerEpoch ||
+		message.fromEpoch == memory[node].peerEpoch && message.toEpoch > memory[node].epoch));
 	if
 	:: message.fromEpoch > memory[node].peerEpoch ->
 		memory[node].peerEpoch = message.fromEpoch;

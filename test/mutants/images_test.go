@@ -264,6 +264,12 @@ var imageMutants = []mutant{
 		expectedFailure: imageFormsMajority,
 	},
 	{
+		name:            "a reboot hides round trips from an image",
+		edits:           []edit{{"protocol/continuity/counter.go", "hasPeerRebooted || hasRebooted", "hasPeerRebooted && hasRebooted"}},
+		scenario:        "TestImageThatWasHeardAfterARebootFormsNoMajority",
+		expectedFailure: imageFormsMajority,
+	},
+	{
 		name:            "both Raft IDs of a node count toward trust",
 		edits:           []edit{{"protocol/recovery/coverage.go", ".GetRole() == wire.Member_VOTER", ".GetRole() >= 0"}},
 		testPackage:     "protocol/recovery",

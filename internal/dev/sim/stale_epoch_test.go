@@ -9,10 +9,14 @@ import (
 )
 
 // Each boot draws its epochs at random, so a delayed message can have higher ones than the present link.
+// Its other epoch then differs too, or its link has made no round trip.
 func TestMessageOfAnEarlierBootCostsNoTrust(t *testing.T) {
 	for name, raiseEpoch := range map[string]func(*wire.Envelope){
-		"of the sender":    func(envelope *wire.Envelope) { envelope.FromEpoch++ },
-		"of the recipient": func(envelope *wire.Envelope) { envelope.ToEpoch++ },
+		"of the sender":                    func(envelope *wire.Envelope) { envelope.FromEpoch++; envelope.LinkCounter = 2 },
+		"of the recipient":                 func(envelope *wire.Envelope) { envelope.ToEpoch++; envelope.LinkCounter = 2 },
+		"of both, higher at the sender":    func(envelope *wire.Envelope) { envelope.FromEpoch++; envelope.ToEpoch-- },
+		"of both, higher at the recipient": func(envelope *wire.Envelope) { envelope.FromEpoch--; envelope.ToEpoch++ },
+		"of both, higher at both":          func(envelope *wire.Envelope) { envelope.FromEpoch++; envelope.ToEpoch++ },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, Options{Seed: 1})

@@ -65,6 +65,15 @@ func (c *counter) compareHeader(header Header) order {
 	}
 }
 
+// hasForgottenEpoch reports whether header shows two round trips under a successor of one of c's epochs. Each node adopts only
+// higher epochs, so they followed c's, and a delayed message cannot complete them. If both epochs differ, their order is unknown.
+func (c *counter) hasForgottenEpoch(header Header) bool {
+	hasPeerRebooted := header.ToEpoch == c.Epoch && header.FromEpoch > c.PeerEpoch
+	hasRebooted := header.FromEpoch == c.PeerEpoch && header.ToEpoch > c.Epoch && c.hasTwoRoundTrips()
+	peer := counter{Received: max(header.Counter, 1) - 1}
+	return (hasPeerRebooted || hasRebooted) && peer.hasTwoRoundTrips()
+}
+
 // raiseEpoch restarts the counter under a random epoch above minEpoch. Peers adopt only a higher epoch.
 func (c *counter) raiseEpoch(minEpoch uint64, random *rand.Rand) {
 	c.Epoch = minEpoch + 1 + uint64(random.Uint32())

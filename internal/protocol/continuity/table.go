@@ -155,6 +155,10 @@ func (t *Table) ObserveMessage(node string, header Header, kind Kind, sample Sam
 // observeHeader reports whether header continues the link.
 func (t *Table) observeHeader(l *link, header Header, kind Kind, now event) bool {
 	l.neverResumes = header.NeverResumes
+	if l.Counter.hasForgottenEpoch(header) {
+		t.ObserveRollback()
+		return false
+	}
 	t.matchEpochs(l, header, now.Timebases)
 	order := l.Counter.compareHeader(header)
 	if order == unrelated {
