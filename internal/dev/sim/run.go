@@ -4,6 +4,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -67,7 +68,20 @@ func runWithWorkloads(seed uint64, trace io.Writer, addedWorkloads ...func(*work
 	}
 	load.stopped = true
 	c.waitForCalls()
+	c.verifyImageDetections()
 	return c.counts, c.verifyRun()
+}
+
+// verifyImageDetections fails the run if a node marked its disk as old for a memory image, although no node ran on two machines.
+func (c *cluster) verifyImageDetections() {
+	var hasDetection, hasSecondMachine bool
+	for name := range c.counts {
+		hasDetection = hasDetection || strings.HasSuffix(name, "the machine has resumed from a memory image")
+		hasSecondMachine = hasSecondMachine || strings.Contains(name, "fault: memory image") || strings.Contains(name, "fault: stale process")
+	}
+	if hasDetection && !hasSecondMachine {
+		c.recordFailure("a node detected a memory image, but the run has none")
+	}
 }
 
 // injectFaults injects faults from a random subset of kinds, so that rare combinations are frequent in some runs.
