@@ -30,6 +30,8 @@ const (
 	// keeps 1 GiB of unsealed records, and the grants that they ended for model.RetryWindow.
 	overdueBytes = 512 << 20
 	overdueAge   = 2 * maxUnsealedAge
+	// Only a bulk load leaves a backlog of bulkLoadBytes. It is limited by the processors, so its records are compressed faster.
+	bulkLoadBytes = 4 * segmentBytes
 	// The archive leaves a tenth of the file system available for the log and the state, or maxReserveBytes if that is less.
 	maxReserveBytes = 8 << 30
 )
@@ -140,6 +142,7 @@ func (m *maintainer) findInvalidSegment() (position int, cause string) {
 }
 
 func (m *maintainer) sealRecords() error {
+	m.builder.PreferSpeed = m.backlog.SizeBytes >= bulkLoadBytes
 	encoded, err := m.builder.Encode()
 	if err == nil && hasUnknownCascade(m.builder.GetCascades()) {
 		encoded, err = m.completeCascades(encoded)

@@ -25,6 +25,8 @@ const (
 type SegmentBuilder struct {
 	// AfterStep, if set, is called after each short step, so that the caller can pace the work.
 	AfterStep func()
+	// PreferSpeed selects a faster compression, whose segments are about 5% larger.
+	PreferSpeed bool
 
 	header *wire.SegmentHeader
 	// records has one wire.SegmentRecord without cascades for each record. recordEnds has their end offsets.
@@ -140,6 +142,7 @@ func (b *SegmentBuilder) Encode() ([]byte, error) {
 	descriptor := (*wire.SegmentRecord)(nil).ProtoReflect().Descriptor()
 	b.visitRecords(func(record []byte) { b.columns.addMessage(&b.columns.root, descriptor, record) })
 	var err error
+	b.compressor.selectLevel(b.PreferSpeed)
 	b.compressed, err = b.compressor.appendColumns(b.compressed[:0], &b.columns, b.FinishStep)
 	if err != nil {
 		return nil, err

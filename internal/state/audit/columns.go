@@ -213,7 +213,18 @@ func (c *columnSet) takeBytes(f *field) []byte {
 // columnCompressor compresses in steps of compressionStepBytes.
 type columnCompressor struct {
 	encoder *zstd.Encoder
+	level   zstd.EncoderLevel
 	output  bytes.Buffer
+}
+
+func (z *columnCompressor) selectLevel(preferSpeed bool) {
+	level := zstd.SpeedBetterCompression
+	if preferSpeed {
+		level = zstd.SpeedFastest
+	}
+	if level != z.level {
+		z.level, z.encoder = level, nil
+	}
 }
 
 // appendColumns appends the two columns of each field, each compressed and length-prefixed.
@@ -234,7 +245,7 @@ func (z *columnCompressor) appendColumns(buffer []byte, c *columnSet, afterStep 
 func (z *columnCompressor) compressColumn(column []byte, afterStep func()) (err error) {
 	if z.encoder == nil {
 		z.encoder, err = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20), zstd.WithEncoderCRC(false),
-			zstd.WithEncoderLevel(zstd.SpeedBetterCompression))
+			zstd.WithEncoderLevel(z.level))
 	}
 	z.output.Reset()
 	if err != nil || len(column) == 0 {

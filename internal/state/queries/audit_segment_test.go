@@ -57,6 +57,7 @@ func TestSegmentsOfARandomHistoryEqualItsExport(t *testing.T) {
 		export, failure := f.ExportAudit(0)
 		statetest.RequireReason(t, failure, statetest.Succeeded)
 		for expected := export.Records; len(expected) > 0; {
+			builder.PreferSpeed = f.Random.IntN(2) == 0
 			segment := f.SealSegment(&builder, f.NewReader(), expected[0].Sequence, 1+f.Random.IntN(20_000))
 			records, err := audit.DecodeSegment(segment)
 			testutil.RequireNoError(t, err)
