@@ -68,6 +68,8 @@ func (s *scenario) connectToCheckProcess(
 		return err
 	}
 	harness.WaitUntil(s.t, func() error {
+		// Without a lease the check process cannot answer alone, and each failed attempt is a pause that delays the next lease.
+		s.waitForStatus(node, "a lease", func(status *pb.GetStatusResponse) bool { return status.GetLeaseRemaining().AsDuration() > 0 })
 		// The replica keeps a connection that arrives while it has no check process, so each attempt opens a new one.
 		sdk = s.newNodeSDK(node, credentials)
 		// The check process forwards checks until it knows the caller's rights and, under may-freeze, the caller's clock.

@@ -4,6 +4,7 @@ package signin
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -36,6 +37,11 @@ func TestCheckProcessAcceptsATokenOnlyWhileItIsValid(t *testing.T) {
 		harness.WaitUntil(t, func() error {
 			if err := checkSubject(); err != nil {
 				return err
+			}
+			// Without a lease the check process cannot answer alone, and a pause would delay the next lease.
+			status, err := f.cluster.GetStatus(t.Context(), "c1")
+			if status.GetLeaseRemaining().AsDuration() <= 0 {
+				return errors.Join(errors.New("c1 has no lease"), err)
 			}
 			harness.RequireNoError(t, f.cluster.PauseReplica(t.Context(), "c1"))
 			defer func() { harness.RequireNoError(t, f.cluster.Resume(t.Context(), "c1")) }()
