@@ -95,7 +95,8 @@ func (c *Controller) PaceInput(ctx context.Context, input Input) *apierror.Error
 
 // startShortStep has no timeout if that is 0.
 func (r *Request) startShortStep(ctx context.Context, rank int64, timeout time.Duration) *apierror.Error {
-	mustYield := r.step == shortStep
+	// Input yields even if a processor is free. Frames and canceled calls take no step, so nothing else would occupy one.
+	mustYield := r.step == shortStep || rank != stepRank
 	r.EndStep()
 	if err := getContextError(ctx); err != nil {
 		return err
@@ -107,8 +108,6 @@ func (r *Request) startShortStep(ctx context.Context, rank int64, timeout time.D
 		c.mutex.Unlock()
 	} else if err := r.waitForProcessor(ctx, rank, timeout); err != nil {
 		return err
-	} else if rank != stepRank {
-		mustYield = true
 	}
 	if mustYield {
 		// Everything else that is runnable goes first. The requests among it find no
