@@ -53,7 +53,9 @@ func (c *Connection) runHandshake(ctx context.Context) (net.Conn, error) {
 	negotiated := stream.ConnectionState()
 	c.Protocol, c.chain = negotiated.NegotiatedProtocol, negotiated.PeerCertificates
 	// Only a valid certificate is cached, so that a connection whose calls use tokens is not closed for its certificate.
-	if verified := c.authenticator.Trust.authorities.Load().newIdentity(c.chain); c.AdmitCaller(verified.caller) {
+	verified := c.authenticator.Trust.authorities.Load().newIdentity(c.chain)
+	c.handshake.request.EndStep() // In a check process, AdmitCaller waits for the replica.
+	if c.AdmitCaller(verified.caller) {
 		c.identity.Store(verified)
 	}
 	return stream, nil

@@ -26,6 +26,7 @@ type Backend struct {
 	generation    *hostclock.GenerationGuard
 	host          *rpc.Client
 	rights        rightsCache
+	windows       sendWindows
 	lastRequestID atomic.Uint64
 
 	// indexMutex keeps the index mapped while it is read.
@@ -92,7 +93,10 @@ func (b *Backend) WaitForChecks(ctx context.Context, batch *protocol.CheckBatch,
 
 func (b *Backend) callHost(ctx context.Context, request *ForwardRequest) (*ForwardResponse, error) {
 	request.ID = b.lastRequestID.Add(1)
-	response, err := forwardRequest(ctx, b.host, request)
+	subject := request.Caller.value.GetSubject()
+	window := b.windows.acquireWindow(subject)
+	defer b.windows.releaseWindow(subject)
+	response, err := forwardRequest(ctx, b.host, window, request)
 	if err != nil {
 		return nil, err
 	}
@@ -128,8 +132,13 @@ func (b *Backend) IsCredentialValid(caller *wire.Caller, margin time.Duration) b
 	if rights := b.rights.findRights(caller); rights.Generation != 0 && rights.Generation == state.view.GetAccessGeneration() {
 		return true
 	}
-	response, err := b.callHost(context.Background(), &ForwardRequest{Caller: encodedCaller{caller}})
-	return err == nil && !response.IsCredentialRevoked
+	// The call bypasses the caller's sendWindow, because other callers' handshakes wait for it.
+	var response ForwardResponse
+	if b.host.Call(serviceName+".DecideChecks", &ForwardRequest{ID: b.lastRequestID.Add(1), Caller: encodedCaller{caller}}, &response) != nil {
+		return false
+	}
+	b.rights.storeRights(caller, response.Rights)
+	return !response.IsCredentialRevoked
 }
 
 // AuthenticateCaller implements authn.Validator.

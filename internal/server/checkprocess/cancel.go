@@ -40,22 +40,36 @@ func (s hostService) CancelChecks(id uint64, _ *struct{}) error {
 	return nil
 }
 
-// forwardRequest calls DecideChecks, and passes on the deadline and the cancellation of ctx.
-func forwardRequest(ctx context.Context, host *rpc.Client, request *ForwardRequest) (*ForwardResponse, error) {
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		request.Timeout = max(time.Until(deadline), time.Nanosecond)
-	}
+// forwardRequest calls DecideChecks within window, and passes on the deadline and the cancellation of ctx.
+func forwardRequest(ctx context.Context, host *rpc.Client, window *sendWindow, request *ForwardRequest) (*ForwardResponse, error) {
 	response := &ForwardResponse{}
-	call := host.Go(serviceName+".DecideChecks", request, response, make(chan *rpc.Call, 1))
+	var call *rpc.Call
+	window.sendWithinWindow(host, func() (weight int) {
+		if errors.Is(ctx.Err(), context.Canceled) {
+			return 0
+		}
+		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+			request.Timeout = max(time.Until(deadline), time.Nanosecond)
+		}
+		call = host.Go(serviceName+".DecideChecks", request, response, make(chan *rpc.Call, 1))
+		return request.getWeight()
+	})
+	if call == nil {
+		return nil, ctx.Err()
+	}
 	select {
 	case <-call.Done:
 		return response, call.Error
 	case <-ctx.Done():
 	}
 	for {
-		if errors.Is(ctx.Err(), context.Canceled) {
-			_ = host.Call(serviceName+".CancelChecks", request.ID, &struct{}{}) // After an error, call fails too.
-		}
+		window.sendWithinWindow(host, func() (weight int) {
+			if len(call.Done) > 0 || !errors.Is(ctx.Err(), context.Canceled) {
+				return 0
+			}
+			host.Go(serviceName+".CancelChecks", request.ID, &struct{}{}, make(chan *rpc.Call, 1)) // After an error, call fails too.
+			return 1
+		})
 		select {
 		case <-call.Done:
 			return response, call.Error

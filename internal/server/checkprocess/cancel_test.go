@@ -2,8 +2,6 @@ package checkprocess
 
 import (
 	"context"
-	"net"
-	"net/rpc"
 	"testing"
 	"time"
 
@@ -17,9 +15,11 @@ import (
 type blockingService struct {
 	hostService
 	startDelay time.Duration
+	hasArrived chan struct{}
 }
 
 func (s blockingService) DecideChecks(request *ForwardRequest, response *ForwardResponse) error {
+	close(s.hasArrived)
 	time.Sleep(s.startDelay)
 	ctx, finish := s.requests.startRequest(s.ctx, request)
 	defer finish()
@@ -40,13 +40,9 @@ func TestForwardedCheckEndsWithItsContext(t *testing.T) {
 		"deadline":                  {0, time.Millisecond, context.DeadlineExceeded},
 	} {
 		t.Run(name, func(t *testing.T) {
-			server, requests := rpc.NewServer(), &runningRequests{}
-			service := blockingService{hostService{ctx: t.Context(), requests: requests}, test.startDelay}
-			testutil.RequireNoError(t, server.RegisterName(serviceName, service))
-			hostEnd, childEnd := net.Pipe()
-			go server.ServeConn(hostEnd)
-			backend := &Backend{host: rpc.NewClient(childEnd)}
-			defer backend.host.Close()
+			requests := &runningRequests{}
+			service := blockingService{hostService{ctx: t.Context(), requests: requests}, test.startDelay, make(chan struct{})}
+			backend := newBackendWithService(t, service)
 
 			ctx, cancel := context.WithTimeout(t.Context(), test.timeout)
 			defer cancel()
@@ -54,9 +50,11 @@ func TestForwardedCheckEndsWithItsContext(t *testing.T) {
 			resumed := make(chan struct{}, 1)
 			backend.WaitForChecks(ctx, batch, func() { resumed <- struct{}{} })
 			if test.timeout == time.Hour {
+				<-service.hasArrived
 				cancel()
 			}
 			testutil.WaitUntil(t, time.Minute, "the request has ended", func() bool { return len(resumed) > 0 })
+			<-resumed
 			testutil.RequireEqual(t, "error of the replica's context", batch.Checks[0].Err.Message, test.expected.Error())
 			for id := range requests.cancels.Range {
 				t.Errorf("request %v is still registered", id)
