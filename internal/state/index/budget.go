@@ -12,6 +12,9 @@ import (
 // table, or one visit of a record, an edge or a node, and takes 5 to 100 ns. A usual query takes under 30.
 const StepsPerSlice = 1024
 
+// queriesPerSlice interleaved queries share one slice.
+const queriesPerSlice = 16
+
 // These convert smaller units of work to steps.
 const (
 	linksPerStep        = 4
@@ -27,6 +30,7 @@ type Budget struct {
 	// StepCount rises by the steps of each call.
 	StepCount int
 	// MaxStepCount, unless 0, is the work of one call after which its remaining queries are abandoned.
+	// A failed attempt at interleaved queries counts as one slice for those queries.
 	MaxStepCount int
 }
 
@@ -44,12 +48,14 @@ func (x *Index) DecideWithinBudget(
 	r := newReader(x, at, interval)
 	for start := 0; start < len(queries); start += batchWidth {
 		end := min(start+batchWidth, len(queries))
-		// Interleaved queries share one slice. If that is not enough, each is repeated with its own.
-		if end-start > 1 && r.meter.runInSlices(nil, func() { r.decideQueries(queries[start:end], decisions[start:]) }) {
+		// Interleaved queries share their slices. If those are not enough, each is repeated with its own.
+		extraStepCount := (end - start - 1) / queriesPerSlice * StepsPerSlice
+		decideAll := func() { r.decideQueries(queries[start:end], decisions[start:]) }
+		if end-start > 1 && r.meter.runWithinSteps(StepsPerSlice+extraStepCount, decideAll) {
 			continue
 		}
 		for position := start; position < end; position++ {
-			isExhausted := budget.MaxStepCount > 0 && r.meter.stepCount > budget.MaxStepCount
+			isExhausted := budget.MaxStepCount > 0 && r.meter.stepCount > budget.MaxStepCount+extraStepCount
 			if isExhausted || !r.meter.runInSlices(budget.Yield, func() { r.decideQuery(&queries[position], nil, &decisions[position]) }) {
 				decisions[position] = model.Decision{}
 				overBudgetCount++
@@ -105,6 +111,13 @@ func (m *stepMeter) setEnds(sliceEnd, attemptEnd int) {
 func (m *stepMeter) runInSlices(yield func() bool, search func()) (isComplete bool) {
 	m.yield = yield
 	m.setEnds(m.stepCount+StepsPerSlice, math.MaxInt)
+	return runUntilPanic(errOverBudget, search)
+}
+
+// runWithinSteps is runInSlices with one slice of stepCount steps.
+func (m *stepMeter) runWithinSteps(stepCount int, search func()) (isComplete bool) {
+	m.yield = nil
+	m.setEnds(m.stepCount+stepCount, math.MaxInt)
 	return runUntilPanic(errOverBudget, search)
 }
 

@@ -45,7 +45,22 @@ func TestCallStartsNoQueryAfterItsMaxStepCount(t *testing.T) {
 	f, budget := newFixture(), Budget{MaxStepCount: 2 * StepsPerSlice}
 	_, overBudgetCount := f.decideWithinBudget(&budget, slices.Repeat([]model.Query{f.addExpensiveQuery()}, batchWidth)...)
 	testutil.RequireEqual(t, "overBudgetCount", overBudgetCount, batchWidth)
-	testutil.RequireEqual(t, "whole slices", budget.StepCount/StepsPerSlice, 2)
+	testutil.RequireEqual(t, "whole slices", budget.StepCount/StepsPerSlice, batchWidth/queriesPerSlice+1)
+}
+
+func TestFullBatchOfOrdinaryQueriesIsWithinBudget(t *testing.T) {
+	f, query := newFixture(), newQuery("ada", "read", "docs/a/b")
+	for number := range maxListedGrants {
+		f.addGrant(model.ID{}, newQuery(getNumberedKey(number), "read", "docs/**"), time.Hour)
+	}
+	f.addMember("ada", "team")
+	f.addSubgroup("team", "0")
+	var single Budget
+	f.decideWithinBudget(&single, query)
+	testutil.RequireEqual(t, "a full batch exceeds one slice", single.StepCount*batchWidth > StepsPerSlice, true)
+
+	_, overBudgetCount := f.decideWithinBudget(&Budget{MaxStepCount: 2 * StepsPerSlice}, slices.Repeat([]model.Query{query}, batchWidth)...)
+	testutil.RequireEqual(t, "overBudgetCount", overBudgetCount, 0)
 }
 
 func TestExpensiveQueryYieldsAfterEachSlice(t *testing.T) {
