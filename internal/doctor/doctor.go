@@ -71,7 +71,11 @@ type diagnosisState struct {
 
 // Diagnose returns the root causes that input shows.
 func Diagnose(input Input) Diagnosis {
-	s := &diagnosisState{Input: input, Diagnosis: Diagnosis{NodeCount: len(input.Observations), Findings: []Finding{}}, faultSeverity: Critical}
+	s := &diagnosisState{
+		Input:         input,
+		Diagnosis:     Diagnosis{NodeCount: len(input.Observations), Findings: []Finding{}},
+		faultSeverity: Critical,
+	}
 	s.Observations = slices.SortedFunc(slices.Values(input.Observations), func(a, b Observation) int { return cmp.Compare(a.Node, b.Node) })
 	for _, observation := range s.Observations {
 		if observation.Status != nil {

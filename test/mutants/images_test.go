@@ -246,8 +246,10 @@ var imageMutants = []mutant{
 		expectedFailure: imageFormsMajority,
 	},
 	{
-		name:            "three counters refute a host clock step",
-		edits:           []edit{{"protocol/continuity/host_step.go", "counterCount > confirmingVoterCount", "counterCount >= confirmingVoterCount"}},
+		name: "three counters refute a host clock step",
+		edits: []edit{
+			{"protocol/continuity/host_step.go", "counterCount > confirmingVoterCount", "counterCount >= confirmingVoterCount"},
+		},
 		scenario:        "TestSuspensionIsNotTakenForAHostClockStep",
 		expectedFailure: imageFormsMajority,
 	},
@@ -258,8 +260,10 @@ var imageMutants = []mutant{
 		expectedFailure: imageFormsMajority,
 	},
 	{
-		name:            "confirmed round alone restores trust",
-		edits:           []edit{{"protocol/leases.go", "m.restoreTrust()", "if round := m.leases.GetConfirmedRound(); round > 0 { n.links.TrustPeers(round - 1) }"}},
+		name: "confirmed round alone restores trust",
+		edits: []edit{
+			{"protocol/leases.go", "m.restoreTrust()", "if round := m.leases.GetConfirmedRound(); round > 0 { n.links.TrustPeers(round - 1) }"},
+		},
 		scenario:        "TestImageIsNotTrustedWhileItsAcknowledgementCounts",
 		expectedFailure: imageFormsMajority,
 	},

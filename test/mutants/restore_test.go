@@ -51,8 +51,10 @@ var restoreMutants = []mutant{
 		expectedFailure: revokedGrantAllowed,
 	},
 	{
-		name:            "the outage check trusts two witnesses",
-		edits:           []edit{{"protocol/recovery/unverified_disks.go", "return minFloors[maxFalsetickerCount], true", "return minFloors[1], true"}},
+		name: "the outage check trusts two witnesses",
+		edits: []edit{
+			{"protocol/recovery/unverified_disks.go", "return minFloors[maxFalsetickerCount], true", "return minFloors[1], true"},
+		},
 		scenario:        "TestRestoredMachinesBlockTheColdStart",
 		expectedFailure: revokedGrantAllowed,
 	},
