@@ -25,6 +25,8 @@ type Connection struct {
 	// isAnonymous is true until a valid credential is presented.
 	isAnonymous atomic.Bool
 	usage       anonymousUsage
+	// AfterRead, if set, is called after each read of the socket that follows the handshake. An error fails that read.
+	AfterRead func(byteCount int) error
 
 	// handshake is nil once the Listener has delivered the connection.
 	handshake *handshake

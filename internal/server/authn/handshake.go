@@ -65,7 +65,7 @@ func (c *Connection) runHandshake(ctx context.Context) (net.Conn, error) {
 func (c *Connection) Read(buffer []byte) (int, error) {
 	h := c.handshake
 	if h == nil {
-		return c.Socket.Read(buffer)
+		return c.readAfterHandshake(buffer)
 	}
 	h.request.EndStep()
 	byteCount, err := c.readHandshakeInput(buffer)
@@ -79,6 +79,17 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 		h.isAdmitted = true
 	}
 	if err := h.request.StartStep(h.ctx); err != nil {
+		return 0, err
+	}
+	return byteCount, nil
+}
+
+func (c *Connection) readAfterHandshake(buffer []byte) (int, error) {
+	byteCount, err := c.Socket.Read(buffer)
+	if err != nil || c.AfterRead == nil {
+		return byteCount, err
+	}
+	if err := c.AfterRead(byteCount); err != nil {
 		return 0, err
 	}
 	return byteCount, nil

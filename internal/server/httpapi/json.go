@@ -2,28 +2,18 @@ package httpapi
 
 import (
 	"bytes"
-	"context"
 	"io"
 	"maps"
 	"net/http"
 	"strconv"
-	"time"
 
 	"github.com/go-json-experiment/json"
 
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/server/admission"
-	"polaris.example/grantd/internal/server/authn"
 	"polaris.example/grantd/internal/server/codec"
 	"polaris.example/grantd/internal/server/rpc"
-)
-
-const (
-	// requestCost is the estimated processor time of a request outside its steps.
-	requestCost = 30 * time.Microsecond
-	// pacingTimeout is long, because a refusal costs as much as an answer and lets the client send the next request.
-	pacingTimeout = 5 * time.Second
 )
 
 // jsonHeader is what every JSON response shares, and jsonHeaderLines its form in HTTP/1.1.
@@ -62,13 +52,6 @@ func (s *Server) newJSONHandler(m *rpc.Method) routeHandler {
 		}
 		return err
 	}
-}
-
-// paceInput waits until the connection of ctx may be read further. A flood over many
-// connections would otherwise wait in the run queues, in front of the lease renewals.
-func (s *Server) paceInput(ctx context.Context, subject string, class admission.Class, cost time.Duration) *apierror.Error {
-	rank := authn.FindConnection(ctx).GetRank()
-	return s.api.Admission.PaceInput(ctx, admission.Input{Subject: subject, Class: class, Rank: rank, Cost: cost, Timeout: pacingTimeout})
 }
 
 // readBody returns the body, in buffer if it fits. It reserves the memory in admitted before it reads.

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/net/http2"
 
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
@@ -97,7 +98,12 @@ func GetMethodPath(name string) string {
 }
 
 // AddConnection serves a stream that an authn.Listener has delivered.
-func (s *Server) AddConnection(stream net.Conn) { s.connections.AddConnection(stream) }
+func (s *Server) AddConnection(stream net.Conn) {
+	if socket := authn.GetConnection(stream); socket.Protocol == http2.NextProtoTLS {
+		s.paceFrames(socket)
+	}
+	s.connections.AddConnection(stream)
+}
 
 // Serve returns after Shutdown.
 func (s *Server) Serve() {
@@ -150,6 +156,8 @@ func (s *Server) newHTTPServer(logger *slog.Logger) *http.Server {
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    rpc.MaxHeaderBytes,
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxJSONCallsPerConnection, MaxReadFrameSize: maxHTTP2FrameBytes},
+		// net/http would answer "OPTIONS *" by itself, without pacing.
+		DisableGeneralOptionsHandler: true,
 		// Anonymous clients can cause these messages at will, such as by failing a handshake.
 		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 	}
@@ -160,6 +168,14 @@ func (s *Server) addRoute(httpMethod, path string, handler routeHandler) {
 		s.routes[path] = map[string]routeHandler{}
 	}
 	s.routes[path][httpMethod] = handler
+}
+
+// addAnonymousRoute adds a GET route that needs no credential.
+func (s *Server) addAnonymousRoute(path string, handler routeHandler) {
+	s.addRoute(http.MethodGet, path, func(writer http.ResponseWriter, request *http.Request) *apierror.Error {
+		s.paceConnection(request)
+		return handler(writer, request)
+	})
 }
 
 // HandleHTTP adds a route, such as an adapter's. handler runs only for
@@ -178,18 +194,18 @@ func (s *Server) HandleHTTP(httpMethod, path string, handler func(http.ResponseW
 
 // HandleDiscovery adds a GET route that serves the JSON of getDocument to anonymous callers. Call it before Serve.
 func (s *Server) HandleDiscovery(path string, getDocument func(*http.Request) any) {
-	s.addRoute(http.MethodGet, path, func(writer http.ResponseWriter, request *http.Request) *apierror.Error {
+	s.addAnonymousRoute(path, func(writer http.ResponseWriter, request *http.Request) *apierror.Error {
 		return apierror.From(WriteJSON(writer, getDocument(request)))
 	})
 }
 
 // registerOperationalRoutes adds the probes, which are anonymous, and the metrics, which are not.
 func (s *Server) registerOperationalRoutes() {
-	s.addRoute(http.MethodGet, "/healthz", func(writer http.ResponseWriter, _ *http.Request) *apierror.Error {
+	s.addAnonymousRoute("/healthz", func(writer http.ResponseWriter, _ *http.Request) *apierror.Error {
 		writeJSON(writer, http.StatusOK, []byte(`{"status":"ok"}`))
 		return nil
 	})
-	s.addRoute(http.MethodGet, "/readyz", func(writer http.ResponseWriter, _ *http.Request) *apierror.Error {
+	s.addAnonymousRoute("/readyz", func(writer http.ResponseWriter, _ *http.Request) *apierror.Error {
 		if err := s.api.Checks.GetReadiness(); err != nil {
 			// The message can describe the cluster, so an anonymous caller gets only the reason.
 			writeError(writer, http.StatusServiceUnavailable, apierror.New(err.Reason, "not ready; GET /v1/status has the cause"))
@@ -242,6 +258,10 @@ func (s *Server) routeRequest(writer http.ResponseWriter, request *http.Request)
 		err = handler(writer, request)
 	}
 	if err != nil {
+		// A handler waits before most retryable errors, but not before it refuses a credential or the form of a request.
+		if !err.IsRetryable() {
+			s.paceConnection(request)
+		}
 		s.api.Metrics.CountErrors(err.Reason, 1)
 		s.refuseRequest(writer, request, cmp.Or(statusCode, err.GetHTTPStatus()), err)
 	}
