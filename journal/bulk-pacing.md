@@ -62,6 +62,20 @@ above it that were kept. The rate includes 335 other grants a second. Without a 
 - **The fall to 500 grants/s fits the callers' timeout.** Twelve batches of 1,000 wait for 10 s at 1,200 grants/s. They then timed out, and each was sent and applied again. The SDK's timeout now grows with its queued batches, and the generator's is a minute.
 - **Checkpoints.** At 2,000 writes/s the changes reach 8 MiB in about half a minute, and writing a checkpoint of 3M grants takes 13 s. A replacement now waits for eight times that, unless the changes reach four times their limit. I did not measure that alone.
 
+## The time of a lone load
+
+Loading 3M grants on the 32-core VM, with two cores for each replica. Runs in one row followed each other. Steal is the sum over the replicas' ten cores.
+
+| Variant, s (steal, s) | aa159ba, s (steal, s) |
+|---|---|
+| Better compression of the audit records: 99.2 (43) | 82.1 (22) |
+| **Fastest compression while they have a backlog:** 81.9 (1); better compression: 86.4 (4) | 76.7 (4) |
+| Fastest compression and a largest window of 12,000: 76.8 (2) | 71.5 (1) |
+| Fastest compression: 79.5 (2); with that window: 80.8 (15) | |
+
+The load is still 7% slower than the first release's. The larger window has no established gain, and was not kept. The faster compression gained 5% in its one pair, which is about its share of a profile.
+In that profile the two cores were 15% idle. Apply took 31%, flushes and compactions with their writes 27%, and sealing the audit archive, which the first release lacks, 12%.
+
 ## Shedding
 
 `TestSaturatedClusterShedsGrantsAndKeepsRevoking` offers 16,000 single grants of eight callers at three times the rate of apply.

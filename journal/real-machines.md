@@ -208,6 +208,64 @@ The target is about a second. Four replicas with 4.6M grants lost their processe
 The checkpoint was valid every time. The remainder is the rejoin under a new Raft ID, since the disk mark ended with the witness. `saved_mark_beyond_restore` avoids a rejoin, and was not measured.
 Of 8.0M checks, 85 were late, all in the second of a power loss.
 
+## After the new back-off and pacer
+
+These runs followed the changes in [lease-backoff](lease-backoff.md) and [bulk-pacing](bulk-pacing.md#leases-and-racing-checks-in-a-load). Two sets of five 2-core replicas ran under `may-freeze`, with chrony and the kernel time source,
+at 40,000 checks/s and 400 writes/s. In the first set, b1 had only a third of a core idle at that load, and its host stole nearly as much. Each generator verified its own history, and none had a violation.
+The checks covered 50,000 grants and those issued during the run. The bulk loads' own grants were not read back.
+
+### Twelve more losses of the leader's site
+
+The method is that of the earlier trials. Each count has the 18 s of its trial, including the heal. No check got an error.
+
+| Machines | Stored | Standby connections | Late checks in each trial | Longest revoke of a trial |
+|---|---|---|---|---|
+| First set | 4.8M grants and memberships | No | **13,686**, 27, 196, 52, 73, 91, 89, 84, 72, **1,890**, 103, 55 | 0.91 to 1.29 s |
+| Second set | 3.1M grants | Yes | 54, 90, 71, 70, 34, 93, 38, 102, 92, 26, 53, 39 | 0.90 to 1.33 s |
+
+The second run meets the target of 400. In the first I had forgotten `--remote-standby`, which is the SDK's default, so the clients of the first trial waited 750 ms before they dialed another site.
+That does not explain the tenth trial. Its cut made 92 checks late, and the other 1,797 came at site b, 1 to 4 s after the heal, with a median of up to 115 ms. I suspect that all clients of that site returned
+to the slow b1 before b2 was ready. I had not kept the replicas' samples, and it did not recur on the second set.
+
+### A long load beside the checks
+
+| Machines | Loaded | Late checks | Samples without a lease, of one a second | Median one-second p99 at a, b and c: idle; worst minute of the load, ms | Revoke p99, ms |
+|---|---|---|---|---|---|
+| First set | 1.6M in 20 minutes | 1 of 50.4M | 3, all at b1 | 8.4, 14.2, 6.3; 13.6, 17.4, 18.3 | 549 |
+
+The pacer followed b1, which had 8% of its two cores idle while the others had 20 to 33%.
+
+### Revokes across a failure
+
+Neither target is met on these machines: 0.3 s across a crash, and 0.6 s across the loss of a site.
+
+| Fault | Longest revoke, ms |
+|---|---|
+| Crash of a follower; first set, second set | 438, 380; 303, 450 |
+| Crash of the leader | 606, 565; 417, 430 |
+| Loss of the leader's site under `may-freeze` | 901 to 1,327, as above |
+| The same under `continuous`, with 50,000 grants | 663, 647, 843, 655 |
+
+- **A crash** was first known at another voter 122 to 131 ms after the signal. The exit notice follows the end of a pipe, and Linux frees a process's memory before it closes its files, which is the likely cause.
+  A thread with a file table of its own could close the pipe sooner. I did not build that, because the notice's safety rests on the pipe outliving every thread.
+- **Under `may-freeze`** a silent site's leases are honored for 800 ms, so 0.6 s is impossible. [lease-stall](lease-stall.md) explains what shorter ones would cost.
+- In the simulator, 12 seeds give 540 to 582 ms for the site under `continuous`. For the leader's crash, 11 give 191 to 227 ms and one gives 442, which I did not examine.
+
+### Restarts
+
+A replica does not serve within a second either. All had a valid checkpoint.
+
+| Fault | Stored | Index loaded, s | Ready, s |
+|---|---|---|---|
+| Crash | 3.1M | 1.5, 1.3, 1.4, 1.6 | 2.1, 1.8, 2.0, 2.0 |
+| Power loss | 4.9M | 2.2, 2.6 | 3.9, 4.4 |
+| Power loss; the second under a profiler | 3.1M | 3.0, 4.4 | 4.7, 7.5 |
+| Power loss, with `saved_mark_beyond_restore` at that node only | 3.1M | 3.2 | 6.8 |
+
+- Nearly all of the processor time of loading the index was the kernel clearing new pages. These are the [cold pages](restart.md#the-checkpoint) of a virtual machine, which its host has taken back.
+- The rejoin adds 1.7 s, and 1.3 to 1.4 s in the simulator. It needs new links, three membership changes and a transfer, one after the other. By my estimate, acting on each answer instead of every 100 ms would save 0.2 s.
+- The node with the declaration resumed its Raft ID, but was fenced and rejoined after 2 s. I did not try the declaration on all nodes.
+
 ## Not fixed in the earlier runs
 
 - A bulk load saturates 2-core replicas, and checks beside it are late: 249,000 of 480,000 in one minute at the site with one replica.
