@@ -25,7 +25,7 @@ const (
 	readCost = 4 * time.Microsecond
 	// pacingCost is how much the reader causes between two waits: about 16 calls, or 100 KiB.
 	pacingCost = 256 * time.Microsecond
-	// pacingTimeout is the longest that a connection stays unread.
+	// pacingTimeout is the longest that a connection stays unread, unless many others reach it too.
 	pacingTimeout = time.Second
 )
 
@@ -50,7 +50,7 @@ func (s *Server) addLibraryConnection(stream *eventloop.ResumedStream, hiddenFra
 	result.lifetime, result.cancel = context.WithCancel(context.Background())
 	result.paceInput = func(subject string, class admission.Class) {
 		input := admission.Input{Subject: subject, Class: class, Rank: result.socket.GetRank(), Cost: pacingCost, Timeout: pacingTimeout}
-		_ = s.api.Admission.PaceInput(result.lifetime, input) // After a timeout, the reader continues too.
+		s.pacer.waitForTurn(result.lifetime, input)
 	}
 	s.connections.AddConnection(result)
 }

@@ -49,6 +49,7 @@ type Server struct {
 	grpcServer  *grpc.Server
 	health      *health.Server
 	loops       *eventloop.Group
+	pacer       readerPacer
 	// loopMethods is keyed by the path of a call.
 	loopMethods   map[string]*loopMethod
 	checkDuration prometheus.Observer
@@ -60,6 +61,7 @@ func New(api *rpc.API, loops *eventloop.Group) *Server {
 	s := &Server{
 		api: api, connections: rpc.NewConnectionQueue(), grpcServer: newGRPCServer(), health: health.NewServer(),
 		loops: loops, loopMethods: map[string]*loopMethod{}, checkDuration: api.Metrics.GetCallDurations("Check"),
+		pacer: newReaderPacer(api.Admission),
 	}
 	api.Metrics.AddCounter("grantd_grpc_hand_overs_total", "gRPC connections that have left the event loops, where a unary check costs least.",
 		func() float64 { return float64(s.handOverCount.Load()) })
