@@ -41,7 +41,33 @@ and includes the new index, the pacer and the check process. The rows with an as
 | The same beside 200 agents | Over 67 s | 14-20 s |
 
 Afterwards no other caller's check or write failed, no leader changed, and RSS grew by at most 193 MiB. The aims were a check p99 within 5 ms or twice the idle one, and revokes
-within twice theirs. The worse runs of several rows miss them here. Nothing was measured at the full rates on dedicated cores, and neither was whether RSS returns.
+within twice theirs. The worse runs of several rows miss them here.
+
+## At the full rates
+
+One later run had 3M grants, 40,000 checks/s and two cores for each replica, with 4% of steal in its worst phase. No other caller's check or write failed, and no lease or leadership was lost.
+
+| Scenario | Check p99 | Revoke p99 | RSS at its start, MiB | Growth |
+|---|---|---|---|---|
+| `idle` | 1.9 | 291 | 985 | 27 |
+| `denied-shapes-setup` | 2.1 | 166 | 994 | 24 |
+| `denied-shapes` | 2.7 | 127 | 1,017 | 43 |
+| `denied-groups` | 2.4 | 170 | 1,039 | 41 |
+| `denied-graph-setup` | 3.4 | 344 | 1,059 | 92 |
+| `denied-graph` | 2.1 | 154 | 1,103 | 69 |
+| `membership-churn` | 2.4 | 414 | 1,081 | 227 |
+| `graph-writes` | 1.6 | 516 | 1,191 | 47 |
+| `group-delegations` | 1.8 | 270 | 1,231 | 41 |
+| `graph-searches` | 1.9 | 225 | 1,226 | 26 |
+| `action-sets` | 1.4 | 242 | 1,225 | 40 |
+| `audit-neighbors` | 2.0 | 141 | 1,224 | 44 |
+| `slow-agent` | 1.5 | 124 | 1,221 | 20 |
+| `many-agents` | 1.8 | 131 | 1,223 | 4 |
+
+- **Checks meet their aim.** An earlier run had 9.9 ms in `group-delegations` and 7.4 in `action-sets`, with 39% of steal.
+- **Revokes miss theirs in five rows.** The `idle` row came straight after the load; `polaris` has 117 ms. Beside a batch, [reports take one more hop](bulk-pacing.md#leases-and-racing-checks-in-a-load), about 50 ms,
+  and the pacer aims at a queue of 50 ms, which leaves almost no margin. With an aim of 20 ms, `denied-graph` did not end within 150 s. I did not explain the rest of the three worst rows.
+- **RSS grew by under 256 MiB in each row, but had not returned** when the run ended. The rows store their data, and follow each other without a pause, so the run does not separate stored data from garbage.
 
 ## Counting steps
 
@@ -121,4 +147,4 @@ and 27% only found the expiry buckets. The summary now lists those. These are p5
 | Resources of a subject in 1,000 groups | 6.5 / 10.8 | 5.0 / 7.8 | 6.8 / 20.0 |
 
 The first two columns were taken 40 s after the load. While compactions are still behind, the p99 misses the target of 10 ms. Before this change, the large cases took 15-17 ms
-through gRPC on the shared 8-core machine, which was not measured again.
+through gRPC on the shared 8-core machine. With `teams` at 3M grants and 22% of steal, their medians there are now 12 and 14 ms, and those of the usual cases 3 to 5 ms.

@@ -68,3 +68,17 @@ The earlier and the final index ran in one process, on a seed that I had not tun
 
 `teams` gains 12 to 24% in large batches, and `polaris` 5 to 11%. A batch of two loses 0.1 µs for each check, because it clears the buffers of 32.
 **A decision with groups still costs about three times one without**, as it reads 2.8 times as many cache lines.
+
+## End to end
+
+One run each at 3M grants, on a 32-core VM with under 1% of steal. No check failed, and no answer was wrong. **The p99 is 1.53 times that of `polaris`, and misses the target of 1.2.**
+The index explains only about 1 µs of the 21 by which the CPU times differ. I did not find the rest.
+
+| | p50, ms | p99 | p99.9 | CPU per check, µs | Peak RSS, MiB |
+|---|---|---|---|---|---|
+| `polaris`, 60 s | 0.25 | 0.68 | 3.6 | 89 | 1,036 |
+| `teams`, 240 s | 0.28 | 1.04 | 4.3 | 110 | 1,351 |
+
+On eight cores `saturation` measured its own generator: 600,000 checks/s for `teams` and 325,000 for `polaris`. A temporary driver therefore replayed prepared messages of 64 checks over 16 direct
+streams, to a replica with two cores and 3M grants. It made no writes, and counted the allows without verifying them. The medians of nine periods of 3 s were 1.99M checks/s in one run
+of `polaris`, and 1.26M and 1.57M in the runs of `teams` before and after it. That is **63% and 79%, so the target of 70% is not shown.** A second run of `polaris` timed out.
