@@ -23,6 +23,8 @@ const (
 	maxJSONConnections = 4
 	// maxAgentConnections replaces it for an agent. A Unix socket needs no handshake, so callers use one per concurrent call.
 	maxAgentConnections = 64
+	// maxStreamCount is a server's limit on the concurrent calls of one gRPC connection.
+	maxStreamCount = 1024
 	// A fixed flow-control window stops grpc-go from sending a ping with each response.
 	windowSize = 1 << 20
 )
@@ -30,6 +32,7 @@ const (
 // plainClient is a generated gRPC client that takes its site's replicas in turn, without retries, failover or hedging.
 type plainClient struct {
 	connections []*grpc.ClientConn
+	queues      []*callQueue
 	callCount   atomic.Uint64
 }
 
@@ -46,6 +49,7 @@ func connectPlainClient(ctx context.Context, addresses []string, tlsConfig *tls.
 			grpc.WithStaticStreamWindowSize(windowSize), grpc.WithStaticConnWindowSize(windowSize), grpc.WithDisableRetry())
 		if err == nil {
 			c.connections = append(c.connections, connection)
+			c.queues = append(c.queues, &callQueue{transport: apiclient.NewGRPCTransport(connection), maxCallCount: maxStreamCount})
 			_, err = grpc_health_v1.NewHealthClient(connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
 		}
 		if err != nil {
@@ -64,15 +68,7 @@ func (c *plainClient) selectService() pb.PermissionServiceClient {
 }
 
 func (c *plainClient) CheckAsync(query client.Query, done func(client.Decision, error)) {
-	go sendCheck(apiclient.NewGRPCTransport(c.selectConnection()), query, done)
-}
-
-func sendCheck(transport apiclient.Transport, query client.Query, done func(client.Decision, error)) {
-	ctx, cancel := context.WithTimeout(context.Background(), checkTimeout)
-	defer cancel()
-	response := &pb.CheckResponse{}
-	err := transport(ctx, pb.PermissionService_Check_FullMethodName, apiclient.ToCheckRequest(query), response)
-	done(apiclient.ToDecision(response), err)
+	c.queues[c.callCount.Add(1)%uint64(len(c.queues))].CheckAsync(query, done)
 }
 
 func (c *plainClient) Write(ctx context.Context, writes []*pb.Write) ([]*pb.WriteResult, error) {
@@ -94,6 +90,7 @@ func (c *plainClient) Close() (err error) {
 // jsonChecker is a plain HTTPS client that takes its site's replicas in turn, without failover.
 type jsonChecker struct {
 	clients   []apiclient.JSONClient
+	queues    []*callQueue
 	callCount atomic.Uint64
 }
 
@@ -108,6 +105,7 @@ func connectJSONChecker(ctx context.Context, urls []string, tlsConfig *tls.Confi
 		}
 		transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost, transport.DisableCompression = limit, limit, true
 		c.clients = append(c.clients, apiclient.JSONClient{BaseURL: url, HTTPClient: &http.Client{Transport: transport}})
+		c.queues = append(c.queues, &callQueue{transport: c.clients[i].CallMethod, maxCallCount: limit})
 		if _, _, err := c.clients[i].Send(ctx, http.MethodGet, "/healthz", ""); err != nil {
 			return nil, errors.Join(err, c.Close())
 		}
@@ -116,7 +114,7 @@ func connectJSONChecker(ctx context.Context, urls []string, tlsConfig *tls.Confi
 }
 
 func (c *jsonChecker) CheckAsync(query client.Query, done func(client.Decision, error)) {
-	go sendCheck(c.clients[c.callCount.Add(1)%uint64(len(c.clients))].CallMethod, query, done)
+	c.queues[c.callCount.Add(1)%uint64(len(c.queues))].CheckAsync(query, done)
 }
 
 func (c *jsonChecker) Close() error {

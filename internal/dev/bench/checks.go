@@ -18,7 +18,9 @@ const (
 	checkDeadline = 200 * time.Millisecond
 	checkTimeout  = 3 * time.Second
 	// maxChecksInFlight bounds the memory of one pacer. Further arrivals count as failed.
-	maxChecksInFlight = 50_000
+	// Each client has an equal part, but at least minClientChecksInFlight, so that a stalled one takes no load from the others.
+	maxChecksInFlight       = 50_000
+	minClientChecksInFlight = 64
 	// generatorLimit is the failure reason of a call that was never sent.
 	generatorLimit = "GENERATOR_LIMIT"
 
@@ -147,10 +149,13 @@ func (d *Driver) startChecks(ctx context.Context, pacers *sync.WaitGroup, site *
 func (d *Driver) sendChecks(ctx context.Context, site *siteLoad, start, end history.Time, rate float64, random *rand.Rand) {
 	meter := site.meter
 	generator := checkGenerator{population: d.population, workload: &d.workload, random: random}
-	var inFlightCount atomic.Int64
+	inFlightCounts := make([]atomic.Int64, len(site.checkers))
+	inFlightLimit := int64(max(maxChecksInFlight/len(site.checkers), minClientChecksInFlight))
 	d.clock.paceArrivals(ctx, start, end, rate, random, func(scheduled, now history.Time) {
 		meter.addLateness(scheduled, now)
-		if inFlightCount.Load() >= maxChecksInFlight {
+		checkerIndex := random.IntN(len(site.checkers))
+		inFlightCount := &inFlightCounts[checkerIndex]
+		if inFlightCount.Load() >= inFlightLimit {
 			meter.addCheck(scheduled, 0, generatorLimit, false, uncontendedClass)
 			return
 		}
@@ -159,7 +164,7 @@ func (d *Driver) sendChecks(ctx context.Context, site *siteLoad, start, end hist
 		query.Quorum = random.Float64() < d.workload.QuorumShare
 		wasContended := check.isContended(d.population)
 		inFlightCount.Add(1)
-		site.checkers[random.IntN(len(site.checkers))].CheckAsync(query, func(decision client.Decision, err error) {
+		site.checkers[checkerIndex].CheckAsync(query, func(decision client.Decision, err error) {
 			end := d.clock.getTime()
 			failure := d.recordCheck(history.Call{Start: now, End: end, Node: site.Name}, check.query, &decision, err)
 			class := uncontendedClass
@@ -170,8 +175,10 @@ func (d *Driver) sendChecks(ctx context.Context, site *siteLoad, start, end hist
 			inFlightCount.Add(-1)
 		})
 	})
-	for inFlightCount.Load() > 0 {
-		time.Sleep(time.Millisecond)
+	for index := range inFlightCounts {
+		for inFlightCounts[index].Load() > 0 {
+			time.Sleep(time.Millisecond)
+		}
 	}
 }
 
