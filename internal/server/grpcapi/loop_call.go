@@ -41,9 +41,8 @@ type loopCall struct {
 	bufferedBytes     int
 	addedSendWindow   int
 
-	// ctx and cancel are set while the call waits for a posted function.
-	ctx    context.Context
-	cancel context.CancelFunc
+	// ctx is set while the call waits for a posted function.
+	ctx *callContext
 }
 
 var loopCallPool = sync.Pool{New: func() any { return &loopCall{} }}
@@ -193,9 +192,9 @@ func (c *loopConnection) endCall(call *loopCall) {
 	if index := slices.Index(c.blockedCalls, call); index >= 0 {
 		c.blockedCalls = slices.Delete(c.blockedCalls, index, index+1)
 	}
-	if call.cancel != nil {
+	if call.ctx != nil {
 		// Another goroutine still uses the call, so it is not pooled.
-		call.cancel()
+		call.ctx.endWithError(context.Canceled)
 		return
 	}
 	clear(call.fields)

@@ -82,17 +82,16 @@ func (c *loopConnection) sendCheck(call *loopCall, check *protocol.Check) {
 // startWait gives call a context. A timeout of 0 is none.
 func (call *loopCall) startWait(timeout time.Duration) {
 	// The end of the connection cancels each of its calls.
-	if timeout == 0 {
-		call.ctx, call.cancel = context.WithCancel(context.Background())
-	} else {
-		call.ctx, call.cancel = context.WithTimeout(context.Background(), call.startedAt+timeout-eventloop.ReadClock())
+	call.ctx = &callContext{}
+	if timeout != 0 {
+		call.ctx.deadline = time.Now().Add(call.startedAt + timeout - eventloop.ReadClock())
 	}
 }
 
 // endWait reports whether the loop must still answer call.
 func (call *loopCall) endWait() bool {
-	call.cancel()
-	call.ctx, call.cancel = nil, nil
+	call.ctx.endWithError(context.Canceled)
+	call.ctx = nil
 	return call.connection.calls[call.streamID] == call
 }
 
