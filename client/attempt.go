@@ -60,7 +60,13 @@ func (p *pendingCheck) finish(decision Decision, err error) {
 
 func (p *pendingCheck) startAttempt(target *replica, now time.Duration) {
 	p.isHedged, p.isExpensive = false, false
-	if err := target.client.router.getStream(target).submitCheck(p, now, false); err != nil {
+	router := &target.client.router
+	switch err := router.getStream(target).submitCheck(p, now, false); {
+	case err == nil:
+	case err == errQueueFull && p.attempts == nil && !router.mayRetryShedCheck(now):
+		// Most checks of an overloaded client end here, so this path allocates nothing.
+		p.finish(Decision{}, err)
+	default:
 		p.failAttempt(target, err)
 	}
 }

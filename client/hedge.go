@@ -67,12 +67,23 @@ func (b *attemptBudget) countRequests(now time.Duration, count int) {
 func (b *attemptBudget) admitAttempt(now time.Duration) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.advanceWindow(now)
-	if b.extraAttemptCount >= minExtraAttemptCount+max(b.previousRequestCount, b.requestCount)/requestsPerExtraAttempt {
+	if b.isExhausted(now) {
 		return false
 	}
 	b.extraAttemptCount++
 	return true
+}
+
+// hasAttempt reports whether admitAttempt would succeed.
+func (b *attemptBudget) hasAttempt(now time.Duration) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return !b.isExhausted(now)
+}
+
+func (b *attemptBudget) isExhausted(now time.Duration) bool {
+	b.advanceWindow(now)
+	return b.extraAttemptCount >= minExtraAttemptCount+max(b.previousRequestCount, b.requestCount)/requestsPerExtraAttempt
 }
 
 func (b *attemptBudget) advanceWindow(now time.Duration) {

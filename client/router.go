@@ -59,6 +59,11 @@ func (r *router) selectReplica(now time.Duration, excluded []*replica) *replica 
 	return best
 }
 
+// mayRetryShedCheck reports whether another replica could get a check that its first one has refused with OVERLOADED.
+func (r *router) mayRetryShedCheck(now time.Duration) bool {
+	return len(*r.replicas.Load()) > 1 && r.hedgeBudget.hasAttempt(now)
+}
+
 // getStream returns the current stream of target, which is dialed if necessary.
 func (r *router) getStream(target *replica) *checkStream {
 	if !target.isDialed() {
