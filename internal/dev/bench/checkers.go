@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"net"
 	"net/http"
+	"net/netip"
 	"sync/atomic"
 
 	"google.golang.org/grpc"
@@ -87,6 +89,24 @@ func (c *plainClient) Close() (err error) {
 	return err
 }
 
+// clientHost is the loopback address of one client, by which a server on this machine can tell its connections from the others'.
+type clientHost net.IP
+
+var clientHostCount atomic.Uint32
+
+func newClientHost() clientHost {
+	number := clientHostCount.Add(1)
+	return clientHost(net.IPv4(127, 1, byte(number>>8), byte(number)))
+}
+
+func (h clientHost) dialServer(ctx context.Context, network, address string) (net.Conn, error) {
+	var dialer net.Dialer
+	if server, err := netip.ParseAddrPort(address); err == nil && server.Addr().Is4() && server.Addr().IsLoopback() {
+		dialer.LocalAddr = &net.TCPAddr{IP: net.IP(h)}
+	}
+	return dialer.DialContext(ctx, network, address)
+}
+
 // jsonChecker is a plain HTTPS client that takes its site's replicas in turn, without failover.
 type jsonChecker struct {
 	clients   []apiclient.JSONClient
@@ -95,11 +115,11 @@ type jsonChecker struct {
 }
 
 func connectJSONChecker(ctx context.Context, urls []string, tlsConfig *tls.Config) (*jsonChecker, error) {
-	c := &jsonChecker{}
+	c, host := &jsonChecker{}, newClientHost()
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	for i, url := range urls {
-		transport, limit := &http.Transport{TLSClientConfig: tlsConfig.Clone()}, maxJSONConnections
+		transport, limit := &http.Transport{TLSClientConfig: tlsConfig.Clone(), DialContext: host.dialServer}, maxJSONConnections
 		if tlsConfig == nil {
 			transport, limit, url = agent.NewTransport(agent.Address(url)), maxAgentConnections, "http://localhost"
 		}

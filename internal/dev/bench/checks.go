@@ -138,22 +138,34 @@ func (g *checkGenerator) drawPopularGrant(now history.Time) grantNumber {
 
 // startChecks adds to pacers as many as site needs to send rate checks per second in [start, end).
 func (d *Driver) startChecks(ctx context.Context, pacers *sync.WaitGroup, site *siteLoad, start, end history.Time, rate float64) {
-	pacerCount := countPacers(rate, len(site.checkers))
-	for range int(pacerCount) {
-		random := d.newRandom()
-		pacers.Go(func() { d.sendChecks(ctx, site, start, end, rate/pacerCount, random) })
+	pacerCount := int(countPacers(rate, len(site.checkers)))
+	for index := range pacerCount {
+		random, checkers, share := d.newRandom(), site.checkers, 1/float64(pacerCount)
+		if count := len(checkers); pacerCount <= count {
+			// Pacers that share a client contend for its lock.
+			checkers = checkers[index*count/pacerCount : (index+1)*count/pacerCount]
+			share = float64(len(checkers)) / float64(count)
+		}
+		pacers.Go(func() { d.sendChecks(ctx, site.meter, checkers, start, end, rate*share, random) })
 	}
 }
 
 // sendChecks runs one pacer, and returns when all of its checks have completed.
-func (d *Driver) sendChecks(ctx context.Context, site *siteLoad, start, end history.Time, rate float64, random *rand.Rand) {
-	meter := site.meter
+func (d *Driver) sendChecks(
+	ctx context.Context, meter *siteMeter, checkers []Checker, start, end history.Time, rate float64, random *rand.Rand,
+) {
+	if shared := meter; shared.phase != nil {
+		// The pacers of a flood would contend for the counters.
+		meter = newSiteMeter(shared.name, shared.window)
+		meter.phase = shared.phase
+		defer func() { shared.addSnapshot(meter.takeSnapshot()) }()
+	}
 	generator := checkGenerator{population: d.population, workload: &d.workload, random: random}
-	inFlightCounts := make([]atomic.Int64, len(site.checkers))
-	inFlightLimit := int64(max(maxChecksInFlight/len(site.checkers), minClientChecksInFlight))
+	inFlightCounts := make([]atomic.Int64, len(checkers))
+	inFlightLimit := int64(max(maxChecksInFlight/len(checkers), minClientChecksInFlight))
 	d.clock.paceArrivals(ctx, start, end, rate, random, func(scheduled, now history.Time) {
 		meter.addLateness(scheduled, now)
-		checkerIndex := random.IntN(len(site.checkers))
+		checkerIndex := random.IntN(len(checkers))
 		inFlightCount := &inFlightCounts[checkerIndex]
 		if inFlightCount.Load() >= inFlightLimit {
 			meter.addCheck(scheduled, 0, generatorLimit, false, uncontendedClass)
@@ -164,9 +176,9 @@ func (d *Driver) sendChecks(ctx context.Context, site *siteLoad, start, end hist
 		query.Quorum = random.Float64() < d.workload.QuorumShare
 		wasContended := check.isContended(d.population)
 		inFlightCount.Add(1)
-		site.checkers[checkerIndex].CheckAsync(query, func(decision client.Decision, err error) {
+		checkers[checkerIndex].CheckAsync(query, func(decision client.Decision, err error) {
 			end := d.clock.getTime()
-			failure := d.recordCheck(history.Call{Start: now, End: end, Node: site.Name}, check.query, &decision, err)
+			failure := d.recordCheck(history.Call{Start: now, End: end, Node: meter.name}, check.query, &decision, err)
 			class := uncontendedClass
 			if wasContended || check.isContended(d.population) {
 				class = contendedClass
@@ -211,6 +223,9 @@ func (d *Driver) recordCheck(call history.Call, query client.Query, decision *cl
 			check.Reason = pb.Reason_REASON_UNSPECIFIED
 		}
 	}
-	d.history.RecordCheck(&check)
+	// The refusals of a flood have nothing to verify, and recording them would delay its other checks.
+	if check.Failure != apierror.Overloaded || d.workload.Name != Overload {
+		d.history.RecordCheck(&check)
+	}
 	return check.Failure
 }

@@ -30,6 +30,8 @@ type ClusterOptions struct {
 	// KeepRemoteStandby keeps connections to the other sites open, for runs with faults.
 	// Unary checks then go through the SDK, which fails over, instead of a generated client.
 	KeepRemoteStandby bool
+	// UsesFrameCheckers sends unary gRPC checks to the first replica of each site, without grpc-go.
+	UsesFrameCheckers bool
 	// GetRoundTrip, if set, returns the delay that the SDK's connections add between two
 	// sites. They then bypass the dev cluster's proxies, which the replicas depend on.
 	GetRoundTrip func(firstSite, secondSite string) time.Duration
@@ -166,6 +168,8 @@ func (t *ClusterTarget) NewChecker(ctx context.Context, site string, transport I
 		return t.newAgentChecker(ctx, site, transport)
 	case transport == InterfaceSDK || transport == InterfaceGRPC && t.options.KeepRemoteStandby:
 		return t.connectClient(ctx, site, transport == InterfaceGRPC)
+	case transport == InterfaceGRPC && t.options.UsesFrameCheckers:
+		return connectFrameChecker(ctx, addresses[0], t.tlsConfig)
 	}
 	return connectPlainChecker(ctx, transport, addresses, urls, t.tlsConfig)
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/cpu"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
@@ -110,7 +111,13 @@ func (d *Driver) Close() error {
 
 func (d *Driver) newRandom() *rand.Rand {
 	d.streamCount++
-	return rand.New(rand.NewPCG(d.workload.Seed, d.streamCount))
+	source := &struct {
+		rand.PCG
+		// The padding keeps the states of two pacers out of one cache line.
+		_ cpu.CacheLinePad
+	}{}
+	source.Seed(d.workload.Seed, d.streamCount)
+	return rand.New(source)
 }
 
 // LoadGrants writes the initial grants in batches. onProgress, if not nil, is called concurrently with the size of each.

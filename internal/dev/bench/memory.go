@@ -14,6 +14,8 @@ const (
 	// The heaps of the generator's processes may grow to this fraction of memory, up to maxHeapBytes, before they are collected.
 	heapDivisor  = 2
 	maxHeapBytes = 48 << 30
+	// maxSearchHeapBytes replaces maxHeapBytes at the rates of a saturation search, where page faults cost more than collections.
+	maxSearchHeapBytes = 1 << 30
 	// minGCPercent applies to a large live heap, and while the history is verified.
 	minGCPercent = 40
 )
@@ -21,7 +23,7 @@ const (
 // reduceGCFrequency makes garbage collections rare until ctx ends. With thousands of
 // connections one collection delays checks by up to 200 ms (journal/load-generator.md).
 // It sets a memory limit instead of GOGC, with which Go also collects every two minutes.
-func reduceGCFrequency(ctx context.Context, processCount int) {
+func reduceGCFrequency(ctx context.Context, workload *Workload, processCount int) {
 	limitBytes, err := resources.ReadMemoryLimit()
 	if err != nil {
 		return // Without /proc, the runtime's default frequency applies.
@@ -29,6 +31,9 @@ func reduceGCFrequency(ctx context.Context, processCount int) {
 	heapBytes := min(limitBytes/heapDivisor, maxHeapBytes) / uint64(processCount)
 	// GOMEMLIMIT lets several generators share a machine.
 	heapBytes = min(heapBytes, uint64(debug.SetMemoryLimit(-1)))
+	if workload.HasSaturationSearch() {
+		heapBytes = min(heapBytes, maxSearchHeapBytes)
+	}
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(heapBytes)))
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}

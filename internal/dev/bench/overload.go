@@ -23,6 +23,9 @@ const (
 	// capacityP99 is exceeded only by a growing queue, so the search finds the throughput and not a limit on latency.
 	capacityP99 = Milliseconds(100)
 
+	// jsonClientFactor multiplies the clients of JSON. With maxJSONConnections each, fewer could not send their share to an idle replica.
+	jsonClientFactor = 10
+
 	floodBatchSize = 100
 	// maxWriteCapacity sizes the population, in writes per second.
 	maxWriteCapacity = 100_000
@@ -47,7 +50,7 @@ type OverloadResult struct {
 // floodStarter starts one phase of a flood, together with the caller's other traffic.
 type floodStarter func(phase *phaseMeter, rate float64) (waitForMeasurement func() *Measurement)
 
-// measureOverload floods with checks through each interface, and then with grants.
+// measureOverload floods with checks through each interface, and then with grants unless one interface is selected.
 func measureOverload(ctx context.Context, driver *Driver, options *Options, result *Result) error {
 	cluster, isCluster := driver.target.(*ClusterTarget)
 	if !isCluster || cluster.options.IssueCredentials == nil {
@@ -66,6 +69,10 @@ func measureOverload(ctx context.Context, driver *Driver, options *Options, resu
 	}
 
 	for _, transport := range driver.workload.listInterfaces() {
+		driver.workload.ConnectionCount = options.Workload.ConnectionCount
+		if transport == InterfaceJSON {
+			driver.workload.ConnectionCount *= jsonClientFactor
+		}
 		search, err := findSaturation(ctx, driver, options, transport, capacityP99)
 		if err != nil {
 			return err
@@ -75,6 +82,10 @@ func measureOverload(ctx context.Context, driver *Driver, options *Options, resu
 		runFlood(string(transport), search.ChecksPerSecond, checkDeadline, func(phase *phaseMeter, rate float64) func() *Measurement {
 			return driver.startLoad(ctx, phase.window, rate, phase)
 		})
+	}
+
+	if driver.workload.Interface != "" {
+		return neighbor.ReadBack(ctx)
 	}
 
 	// The SDK would repeat refused writes, and so hide the refusals.

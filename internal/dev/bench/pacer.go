@@ -14,6 +14,9 @@ import (
 // maxSleep bounds how long a pacer takes to notice cancellation.
 const maxSleep = 50 * time.Millisecond
 
+// maxLockedRate is the rate above which a pacer rarely sleeps. A locked thread would then only make each wait for a mutex expensive.
+const maxLockedRate = 75_000
+
 // runClock is the wall time at its creation, advanced by the monotonic clock, so that recorded times never step.
 type runClock struct{ origin time.Time }
 
@@ -36,10 +39,12 @@ func (c runClock) paceArrivals(
 	if rate <= 0 {
 		return
 	}
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	// A failure leaves the default slack of 50 µs, which the reported lateness then includes.
-	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0)
+	if rate < maxLockedRate {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		// A failure leaves the default slack of 50 µs, which the reported lateness then includes.
+		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0)
+	}
 
 	for offset := random.ExpFloat64() / rate * 1e9; offset < float64(end-start); offset += random.ExpFloat64() / rate * 1e9 {
 		scheduled, now := start+history.Time(offset), c.getTime()

@@ -119,7 +119,7 @@ func Run(ctx context.Context, target Target, options Options) (*Result, error) {
 
 	var tuner sync.WaitGroup
 	tunerContext, stopTuner := context.WithCancel(ctx)
-	tuner.Go(func() { reduceGCFrequency(tunerContext, options.ShardCount) })
+	tuner.Go(func() { reduceGCFrequency(tunerContext, &w, options.ShardCount) })
 	err = runWithWatchers(ctx, target, &options, result, func() error { return measureWorkload(ctx, generator, &options, result) })
 	stopTuner()
 	tuner.Wait()

@@ -139,6 +139,7 @@ func runOnCluster(ctx context.Context, setup Setup, options Options) (*Result, e
 		Description:       *description,
 		Site:              setup.Site,
 		KeepRemoteStandby: setup.KeepRemoteStandby || len(options.Workload.FaultNames) > 0,
+		UsesFrameCheckers: options.Workload.Name == Overload,
 	}
 	switch devOptions, err := devcluster.LoadOptions(setup.Directory); {
 	case err == nil:

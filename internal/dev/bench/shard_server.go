@@ -113,7 +113,7 @@ func (s *Shard) CreateDriver(request ShardSetup, _ *bool) error {
 // LoadGrants calls that of the Driver.
 func (s *Shard) LoadGrants(bool, *bool) error {
 	err := s.driver.LoadGrants(s.ctx, func(grantCount int) { s.loadedCount.Add(int64(grantCount)) })
-	go reduceGCFrequency(s.ctx, s.driver.shardCount)
+	go reduceGCFrequency(s.ctx, &s.driver.workload, s.driver.shardCount)
 	return err
 }
 
