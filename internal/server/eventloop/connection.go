@@ -40,12 +40,15 @@ type Connection struct {
 	cancel   context.CancelFunc
 	keepOpen func() bool
 
-	state    connectionState
-	deadline time.Duration
-	queue    *callerQueue
-	rank     int64
-	isQueued bool
-	position queuePosition
+	state         connectionState
+	deadline      time.Duration
+	queue         *callerQueue
+	rank          int64
+	isQueued      bool
+	position      queuePosition
+	isMultiplexed bool
+	// wasPreempted is true if the last turn left work.
+	wasPreempted bool
 
 	input inputBuffer
 	tasks []func()
@@ -75,6 +78,10 @@ func (c *Connection) SetTimeout(timeout time.Duration) { c.deadline = c.loop.now
 // It suits a protocol whose clients queue their requests, because a refusal would cost as much as an answer.
 // As many connections as the loop can serve then stay current, whereas in arrival order every answer would be late.
 func (c *Connection) SetRank(rank int64) { c.rank = rank }
+
+// SetMultiplexed declares that the client sends requests without waiting for the earlier answers. Under a lasting
+// backlog they are then read several at a time. The lowest ranks would otherwise take two system calls for each.
+func (c *Connection) SetMultiplexed() { c.isMultiplexed = true }
 
 // AppendOutput sends what appendTo appends, at the end of the turn. No further turn follows until the socket has taken it.
 func (c *Connection) AppendOutput(appendTo func(output []byte) []byte) {

@@ -108,13 +108,14 @@ func (l *loop) pollSockets() {
 // runTurn serves the connections of the next caller.
 func (l *loop) runTurn() {
 	caller := l.scheduler.startTurn()
-	deadline := l.now + turnDuration - caller.debt
+	deadline := l.now + l.scheduler.getTurnDuration(caller, l.now) - caller.debt
 	for l.now < deadline && caller.hasReadyConnection() {
-		c := caller.takeConnection()
+		c := caller.takeConnection(l.now)
 		c.runSteps(deadline)
+		c.wasPreempted = c.hasStep()
 		c.scheduleIfReady()
 	}
-	l.scheduler.endTurn(caller, l.now-deadline)
+	l.scheduler.endTurn(caller, l.now, deadline)
 }
 
 // postTask may be called from any goroutine.

@@ -188,15 +188,15 @@ func TestCongestedCallerIsServedByRankUntilAConnectionStarves(t *testing.T) {
 	older, newer := &Connection{queue: queue, rank: 1}, &Connection{queue: queue, rank: 2}
 	s.enqueueConnection(newer, 0)
 	s.enqueueConnection(older, 0)
-	testutil.RequireEqual(t, "first rank before the congestion", queue.takeConnection().rank, 2)
+	testutil.RequireEqual(t, "first rank before the congestion", queue.takeConnection(0).rank, 2)
 
 	s.enqueueConnection(newer, 2*congestionDelay)
-	s.enqueueConnection(queue.takeConnection(), 3*congestionDelay)
-	testutil.RequireEqual(t, "first rank during the congestion", queue.takeConnection().rank, 1)
+	s.enqueueConnection(queue.takeConnection(0), 3*congestionDelay)
+	testutil.RequireEqual(t, "first rank during the congestion", queue.takeConnection(0).rank, 1)
 
 	s.enqueueConnection(older, 2*starvationDelay)
 	s.advanceStarvedConnections(2 * starvationDelay)
-	testutil.RequireEqual(t, "first rank after starvationDelay", queue.takeConnection().rank, 2)
+	testutil.RequireEqual(t, "first rank after starvationDelay", queue.takeConnection(0).rank, 2)
 }
 
 func TestPostedFunctionRunsAfterTheEnd(t *testing.T) {

@@ -7,7 +7,17 @@ import (
 
 const (
 	// congestionDelay is how long a caller must have had a backlog before its connections are served by rank, not by arrival.
-	congestionDelay = 20 * time.Millisecond
+	// It outlasts the backlog that a short stall leaves, of which the highest ranks would otherwise bear the whole delay.
+	congestionDelay = 250 * time.Millisecond
+	// Idle time cancels idleWeight times as much backlog, so a short pause of the clients does not end a congestion.
+	idleWeight        = 10
+	maxEarlierBacklog = time.Second
+	// coalescingDelay is how long a multiplexed connection of a congested caller collects requests while others have work.
+	coalescingDelay = 5 * time.Millisecond
+	// A caller that has had a backlog for minLongTurnBacklog gets longTurnDuration while no other is ready.
+	// The write that ends a turn would otherwise take a fifth of its time.
+	minLongTurnBacklog = 2 * time.Millisecond
+	longTurnDuration   = 4 * turnDuration
 	// starvationDelay is how long a connection can be passed over because of its rank.
 	starvationDelay = 4 * time.Second
 )
@@ -27,10 +37,14 @@ type callerQueue struct {
 	// isActive is true from when a connection becomes ready until a turn ends with none.
 	isActive    bool
 	activeSince time.Duration
+	// earlierBacklog is the time of the active periods before the present one, less the idle times weighted by idleWeight.
+	earlierBacklog, idleSince time.Duration
 	// debt is the time by which the caller has exceeded its turns.
 	debt     time.Duration
 	sequence uint64
 	backlog  connectionHeap
+	// coalescing holds ready connections that are not yet in backlog, in the order of their arrival.
+	coalescing []*Connection
 }
 
 func newScheduler() scheduler { return scheduler{callers: map[string]*callerQueue{}} }
@@ -57,15 +71,21 @@ func (s *scheduler) enqueueConnection(c *Connection, now time.Duration) {
 	queue := c.queue
 	if !queue.isActive {
 		queue.isActive, queue.activeSince = true, now
+		queue.earlierBacklog = max(queue.earlierBacklog-idleWeight*(now-queue.idleSince), 0)
 		s.ready.pushCaller(queue)
 	}
 	queue.sequence++
 	c.isQueued = true
 	c.position = queuePosition{sequence: queue.sequence, queuedAt: now}
-	if now-queue.activeSince > congestionDelay {
+	isCongested := queue.getBacklogDuration(now) > congestionDelay
+	if isCongested {
 		c.position.rank = c.rank
 	}
-	heap.Push(&queue.backlog, c)
+	if isCongested && c.isMultiplexed && !c.wasPreempted {
+		queue.coalescing = append(queue.coalescing, c)
+	} else {
+		heap.Push(&queue.backlog, c)
+	}
 }
 
 func (s *scheduler) hasReadyCaller() bool { return s.ready.first != nil }
@@ -74,12 +94,21 @@ func (s *scheduler) isIdle() bool { return s.ready.first == nil && s.preempted.f
 
 func (s *scheduler) startTurn() *callerQueue { return s.ready.popCaller() }
 
-func (s *scheduler) endTurn(queue *callerQueue, excess time.Duration) {
+// getTurnDuration returns the length of the turn that queue has just started.
+func (s *scheduler) getTurnDuration(queue *callerQueue, now time.Duration) time.Duration {
+	if s.isIdle() && now-queue.activeSince > minLongTurnBacklog {
+		return longTurnDuration
+	}
+	return turnDuration
+}
+
+func (s *scheduler) endTurn(queue *callerQueue, now, deadline time.Duration) {
 	if queue.hasReadyConnection() {
-		queue.debt = excess
+		queue.debt = now - deadline
 		s.preempted.pushCaller(queue)
 	} else {
 		queue.isActive, queue.debt = false, 0
+		queue.earlierBacklog, queue.idleSince = min(queue.getBacklogDuration(now), maxEarlierBacklog), now
 	}
 }
 
@@ -100,9 +129,18 @@ func (s *scheduler) advanceStarvedConnections(now time.Duration) {
 	}
 }
 
-func (q *callerQueue) hasReadyConnection() bool { return len(q.backlog) > 0 }
+func (q *callerQueue) getBacklogDuration(now time.Duration) time.Duration {
+	return q.earlierBacklog + now - q.activeSince
+}
 
-func (q *callerQueue) takeConnection() *Connection {
+func (q *callerQueue) hasReadyConnection() bool { return len(q.backlog) > 0 || len(q.coalescing) > 0 }
+
+func (q *callerQueue) takeConnection(now time.Duration) *Connection {
+	for len(q.coalescing) > 0 && (len(q.backlog) == 0 || now-q.coalescing[0].position.queuedAt >= coalescingDelay) {
+		heap.Push(&q.backlog, q.coalescing[0])
+		q.coalescing[0] = nil
+		q.coalescing = q.coalescing[1:]
+	}
 	c := heap.Pop(&q.backlog).(*Connection)
 	c.isQueued = false
 	return c
