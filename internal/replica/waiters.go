@@ -42,11 +42,8 @@ type waiter struct {
 	onEnd    func(*apierror.Error)
 }
 
-// viewSource is implemented by protocol.Node.
-type viewSource interface{ GetView() *protocol.View }
-
 // addWait calls onEnd once, with nil if wait is over before deadline and the end of ctx.
-func (s *waiterSet) addWait(ctx context.Context, wait protocol.Wait, deadline time.Time, node viewSource, onEnd func(*apierror.Error)) {
+func (s *waiterSet) addWait(ctx context.Context, wait protocol.Wait, deadline time.Time, node *protocol.Node, onEnd func(*apierror.Error)) {
 	if callDeadline, hasDeadline := ctx.Deadline(); hasDeadline && callDeadline.Before(deadline) {
 		deadline = callDeadline
 	}
