@@ -51,6 +51,7 @@ The [glossary](../docs/glossary.md) defines the terms, Polaris among them. An en
 |  | [adapters](adapters.md) | How do other systems' requests map safely onto checks? |
 | Overload | [saturation](saturation.md) | What limits the checks per second of one replica? |
 |  | [overload](overload.md) | What happens at three times the capacity? |
+|  | [overload-order](overload-order.md) | In which order is a backlog served, and why were unary checks late under `may-freeze`? |
 |  | [storm-outage](storm-outage.md) | Does a storm during the loss of a site still collapse the cluster, and what limits an overload? |
 |  | [bounded-work](bounded-work.md) | What keeps one caller's writes, queries and snapshots from delaying the others? |
 |  | [admission](admission.md) | How is one caller kept from hurting the others? |
