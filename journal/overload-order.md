@@ -57,7 +57,7 @@ The timeout of 3 s and the deadline of 200 ms are unchanged. The replica had one
 A share above 100% means that the search ended too low. Only the SDK recovered within a second in both runs.
 
 - **Service by rank defeats batching.** The first connections got two system calls for each check, and gRPC answered 77,000/s. Reading them at most every 5 ms made that 114,000, in a build that also had the 250 ms.
-- **No gain is established** for ranking by host, or for letting a congestion outlast a short pause. Both were meant for JSON.
+- **No gain is established** for ranking by host, or for letting a congestion outlast a short pause. Both were meant for JSON. The first was removed after these runs, and commit 2516a3e has it.
 - **Refusing the batches of a connection that was unread for 500 ms** gave recoveries of 4.3 and 2.9 s, against 1.7 before. It was removed.
 - **Delaying the reader of batches by 5 ms** gave 40% and 57% in time, alternating with the table's last row. It was removed.
 - **A client that queues in arrival order limits the recovery.** At half the capacity, a backlog takes twice its service time to drain, and the replica cannot see or reorder it.

@@ -19,9 +19,6 @@ type Connection struct {
 	authenticator *Authenticator
 	listener      *Listener
 	acceptedAt    time.Time
-	// host is the IP address of the peer.
-	host string
-	rank int64
 	// element is nil once the connection is closed. The listener's mutex guards it.
 	element        *list.Element
 	countedSubject string
@@ -58,8 +55,8 @@ func GetEndpoint(stream net.Conn) eventloop.Endpoint {
 // IsAnonymous reports whether no valid credential has been presented on c.
 func (c *Connection) IsAnonymous() bool { return c.isAnonymous.Load() }
 
-// GetRank returns the admission.Input.Rank of c, by which the hosts that have been connected longest go first.
-func (c *Connection) GetRank() int64 { return c.rank }
+// GetRank returns the admission.Input.Rank of c, by which older connections go first.
+func (c *Connection) GetRank() int64 { return c.acceptedAt.UnixNano() }
 
 // AcceptsTokens reports whether an Authorization header has any effect.
 func (c *Connection) AcceptsTokens() bool { return c.authenticator.VerifyToken != nil }
@@ -70,7 +67,8 @@ func (c *Connection) GetSubject() string {
 	if cached := c.identity.Load(); cached != nil && cached.caller != nil {
 		return cached.caller.GetSubject()
 	}
-	return "\x00" + c.host
+	host, _, _ := net.SplitHostPort(c.RemoteAddr().String())
+	return "\x00" + host
 }
 
 // AdmitCaller ends the anonymity of c if caller, which may be nil, has a valid credential. It decides no call.
@@ -107,7 +105,6 @@ func (c *Connection) Close() error {
 		c.listener.anonymous.Remove(c.element)
 		c.listener.authenticated.Remove(c.element)
 		c.element = nil
-		c.listener.ranks.removeConnection(c.host)
 		if counts := c.listener.subjectCounts; !c.isAnonymous.Load() {
 			if counts[c.countedSubject]--; counts[c.countedSubject] == 0 {
 				delete(counts, c.countedSubject)

@@ -123,7 +123,7 @@ func (c *Connection) Write(data []byte) (int, error) {
 func (c *Connection) admitHandshake(ctx context.Context) error {
 	c.listener.queuedCount.Add(1)
 	defer c.listener.queuedCount.Add(-1)
-	input := admission.Input{Subject: c.GetSubject(), Class: admission.Session, Rank: -c.acceptedAt.UnixNano(), Cost: acceptCost}
+	input := admission.Input{Subject: c.GetSubject(), Class: admission.Session, Rank: -c.GetRank(), Cost: acceptCost}
 	if err := c.authenticator.Admission.PaceInput(ctx, input); err != nil {
 		return err
 	}

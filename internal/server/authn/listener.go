@@ -61,7 +61,6 @@ type Listener struct {
 	anonymous, authenticated list.List
 	// subjectCounts counts the connections in authenticated.
 	subjectCounts map[string]int
-	ranks         hostRanks
 }
 
 // NewListener returns a Listener for at most connectionLimit of sockets, which offers protocols by ALPN.
@@ -69,7 +68,6 @@ func (a *Authenticator) NewListener(sockets net.Listener, connectionLimit int, p
 	l := &Listener{
 		authenticator: a, sockets: sockets, capacity: make(chan struct{}, connectionLimit),
 		anonymousLimit: min(maxAnonymousConnections, connectionLimit/2), subjectCounts: map[string]int{},
-		ranks: hostRanks{hosts: map[string]*connectedHost{}},
 	}
 	if a.Trust != nil {
 		l.tlsConfig = a.Trust.newTLSConfig(protocols)
@@ -119,7 +117,6 @@ func (l *Listener) acceptConnection(ctx context.Context) (*Connection, error) {
 		socket = passed.Conn
 	}
 	c := &Connection{Socket: eventloop.NewSocket(socket), authenticator: l.authenticator, listener: l, passedInput: passed.Received}
-	c.host, _, _ = net.SplitHostPort(socket.RemoteAddr().String()) // A Unix socket has no host.
 	c.isAnonymous.Store(true)
 	for oldest := l.tryAddConnection(c); oldest != nil; oldest = l.tryAddConnection(c) {
 		if time.Since(oldest.acceptedAt) < minAnonymousAge {
@@ -139,7 +136,6 @@ func (l *Listener) tryAddConnection(c *Connection) *Connection {
 		return l.anonymous.Front().Value.(*Connection)
 	}
 	c.acceptedAt, c.element = time.Now(), l.anonymous.PushBack(c)
-	c.rank = l.ranks.addConnection(c.host)
 	return nil
 }
 
