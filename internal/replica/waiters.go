@@ -50,13 +50,18 @@ func (s *waiterSet) addWait(ctx context.Context, wait protocol.Wait, deadline ti
 	s.mutex.Lock()
 	isOver := wait.IsOver(node.GetView())
 	if !isOver {
-		s.waiters = append(s.waiters, &waiter{ctx: ctx, wait: wait, deadline: deadline, onEnd: onEnd})
-		s.advanceTimer(deadline)
+		s.appendWaiter(&waiter{ctx: ctx, wait: wait, deadline: deadline, onEnd: onEnd})
 	}
 	s.mutex.Unlock()
 	if isOver {
 		onEnd(nil)
 	}
+}
+
+// appendWaiter needs the mutex.
+func (s *waiterSet) appendWaiter(w *waiter) {
+	s.waiters = append(s.waiters, w)
+	s.advanceTimer(w.deadline)
 }
 
 // advanceTimer makes the timer fire by deadline, and within cancellationInterval. It needs the mutex.
