@@ -63,7 +63,7 @@ type pacer struct {
 	// baseDelay is in ticks.
 	baseDelay       float64
 	baseSampleCount int
-	// usedAt is the last tick at which half of the window was in use.
+	// usedAt is the last tick at which the window was in use.
 	usedAt   clock.Ticks
 	replicas map[uint64]*replicaProgress
 }
@@ -77,9 +77,14 @@ func (p *pacer) addEntry(now clock.Ticks, index uint64, weight int) {
 	p.entries = append(p.entries, pacedEntry{index: index, appendedAt: now, weight: weight, totalWeight: p.weight})
 }
 
+// isWindowUsed holds for the weight of one full entry, because near replicas apply each before the next.
+func (p *pacer) isWindowUsed(weight int) bool {
+	return float64((minEntriesPerWindow+1)*weight) >= p.window
+}
+
 // observeProgress removes the entries that every awaited replica has applied, and adapts the window to their delays.
 func (p *pacer) observeProgress(now clock.Ticks, releasedIndex uint64, replicas []Replica, queueDelay clock.Ticks) {
-	if float64(2*p.weight) >= p.window {
+	if p.isWindowUsed(p.weight) {
 		p.usedAt = now
 	} else if now-p.usedAt >= windowLifetime {
 		p.window = initialWindowWeight
@@ -121,7 +126,7 @@ func (p *pacer) findAppliedIndex(now clock.Ticks, releasedIndex uint64, replicas
 func (p *pacer) adaptWindow(entry pacedEntry, delay, queueDelay clock.Ticks) {
 	p.updateBaseDelay(entry, delay)
 	growth := min((p.baseDelay+float64(queueDelay))/float64(max(delay, 1))-1, maxWindowGrowth)
-	if growth < 0 || float64(2*entry.totalWeight) >= p.window {
+	if growth < 0 || p.isWindowUsed(entry.totalWeight) {
 		p.window = min(max(p.window+growth*float64(entry.weight), minWindowWeight), maxWindowWeight)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"polaris.example/grantd/internal/protocol/clock"
+	"polaris.example/grantd/internal/wire"
 )
 
 func TestStallBarelyRaisesTheBaseDelay(t *testing.T) {
@@ -29,5 +30,19 @@ func TestFastEntryWithAQueueLowersTheBaseDelay(t *testing.T) {
 	}
 	if p.baseDelay > float64(loadedDelay+1) {
 		t.Errorf("base delay = %.1f ticks, expected at most %d", p.baseDelay, loadedDelay+1)
+	}
+}
+
+func TestWindowGrowsIfEachEntryIsAppliedBeforeTheNext(t *testing.T) {
+	s := New(estimateNoSteps)
+	s.AdmitProposal(newProposal("loader", 1, grantWrite, 30_000))
+	for index := uint64(1); index <= 20; index++ {
+		now := clock.Ticks(index)
+		s.FillEntry(now, &wire.LogEntry{Clock: &wire.ClockRecord{}}, true)
+		s.ObserveAppended(now, index)
+		s.ObserveProgress(now, index, nil)
+	}
+	if expected := minEntriesPerWindow * maxEntryWeight; int(s.pacer.window) < expected {
+		t.Errorf("window = %.0f, expected at least %d", s.pacer.window, expected)
 	}
 }
