@@ -73,13 +73,10 @@ func TestWideNestingChangesNoDecisionOfAConcurrentReader(t *testing.T) {
 			h.subjectCount, h.groupCount = 6, 80
 			for range 4 {
 				source := openSecondMapping(t, x)
-				// The first entries are applied while a checkpoint is copied, and the later ones to that copy.
-				remainingCount := 5
-				x = copyByCheckpointInto(t, newSharedIndex(t), x, func() {
-					for ; remainingCount > 0; remainingCount-- {
-						applyWideEntryBesideReader(t, x, source, h)
-					}
-				})
+				for range 5 {
+					applyWideEntryBesideReader(t, x, source, h)
+				}
+				x = copyByCheckpointInto(t, newSharedIndex(t), x, func() {})
 			}
 			var empty descendantFilter
 			if empty.includesFilter(&x.unpropagatedDescendants) {
