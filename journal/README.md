@@ -37,6 +37,7 @@ The [glossary](../docs/glossary.md) defines the terms, Polaris among them. An en
 |  | [event-loops](event-loops.md) | What drives a connection, and what is the least that a check can cost? |
 |  | [check-process](check-process.md) | Do checks need a process of their own? |
 |  | [check-plane-review](check-plane-review.md) | What did an independent review of the event loops, the check process and the group search find? |
+|  | [isolation-review](isolation-review.md) | Which floods of cheap requests let one caller stop the others? |
 | Clients and transports | [sdk-failover](sdk-failover.md) | How does the SDK batch checks and leave a silent replica? |
 |  | [sdk-overload](sdk-overload.md) | How does the SDK avoid prolonging an overload? |
 |  | [unary-grpc](unary-grpc.md) | How do unary gRPC checks avoid grpc-go, and what does a check cost an agent? |
