@@ -89,6 +89,7 @@ The [glossary](../docs/glossary.md) defines the terms, Polaris among them. An en
 |  | [independent-check](independent-check.md) | Do the promises hold on real processes? |
 |  | [access-check](access-check.md) | Do sessions, SCIM and the console hold where they meet other features? |
 |  | [storage-and-reuse-review](storage-and-reuse-review.md) | What did a review of reused subjects, operation IDs, sealing and early commits find? |
+|  | [lease-and-epoch-review](lease-and-epoch-review.md) | What did a review of the lease exchange, link epochs and changed tests find? |
 | Scale | [real-machines](real-machines.md) | What did separate machines, real clocks and power loss show? |
 |  | [soak](soak.md) | Do answers, memory and disk hold through two hours of faults? |
 |  | [agent-scaling](agent-scaling.md) | What do 1,000 agents cost, and where do local answers stop scaling? |
