@@ -86,7 +86,13 @@ func (s scenario) slowApplyBriefly(m *machine, grantApplyDuration, duration, per
 }
 
 func TestUnevenApplyOfABulkLoadFailsNoRacingCheck(t *testing.T) {
-	s := newScenario(t, Options{Seed: 1, RetainLog: true})
+	for seed := uint64(1); seed <= 6; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { runUnevenBulkLoad(t, seed) })
+	}
+}
+
+func runUnevenBulkLoad(t *testing.T, seed uint64) {
+	s := newScenario(t, Options{Seed: seed, RetainLog: true})
 	slow := s.getMachine("c1")
 	slow.process.grantApplyDuration = 200 * time.Microsecond
 	isComplete := s.startBulkLoad(s.getMachine("a1"), 12_000)
