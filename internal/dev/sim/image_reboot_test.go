@@ -37,8 +37,6 @@ func TestImageThatWasHeardAfterARebootFormsNoMajority(t *testing.T) {
 					return path.from == "b1" || path.to == "b1"
 				}
 				s.network.healPartitions()
-				s.isolateNodes("a1", "a2")
-				s.network.healPartitions()
 				s.expectNoMajority(s.getMachines("a1", "a2", "c1"), target)
 				b2.startProcess()
 				s.requireRevokeSurvives()
