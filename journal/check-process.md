@@ -70,6 +70,8 @@ machine. A flood of checks at nine times the weight would starve them too, so th
 
 - Beside a bulk load the p99 is 2.3 times the idle one, and the target is 2.
 - The two designs have not been compared over 240 s at full size, nor under `teams` and `noisy`.
+- The raised priority can hurt when other programs saturate the machine. On overloaded cores, 21 of 30 session tests failed with it and 9 without. My guess is that under group scheduling
+  the raised threads take the group's weight from the replica. The policy sees only the process's own utilization.
 - JSON and gRPC checks get neither the slice nor the priority. A forwarding agent gives them both.
 
 ## At full size
@@ -87,3 +89,11 @@ machine. A flood of checks at nine times the weight would starve them too, so th
 
 The no-op server had 0.65 ms and 51 µs after the quiet run. The steal began at about the time of two simulator sweeps on hundreds of other virtual cores, which may have shared the host.
 That is a guess, but a sweep should not overlap a measurement again. One quiet run establishes little, so the comparison must be repeated, with eba8a79 and over 20 minutes.
+
+## Twenty minutes
+
+`polaris` ran once for 20 minutes at b9f9ec6. None of 48M checks failed, and none was wrong. The p99 was 2.08 ms, the p99.9 6.5, the worst second 13.4 and the revoke p99 122, at 88 µs a check.
+The no-op server's minute after it had a p99 of 0.53 ms, so the target of 1.2 times that is missed. But the steal was 11% in the first and 3% in the second.
+
+The median one-second p99 of a minute ranged from 0.43 to 3.7 ms, with no trend, and was the same at the three sites to within 0.12 ms in every minute. The generator was itself 0.8 ms late at its p99, against 0.2 with the no-op server.
+That points to the host and not to a replica's background work. By mistake, an idle dev cluster also shared the replicas' cores for the first 11.5 minutes.

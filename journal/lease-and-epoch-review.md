@@ -65,7 +65,7 @@ These verdicts come from reading, and from the runs below.
 | `TestGrantorMeasuresLagInLogProgress` uses the shorter lease | Weaker for `may-freeze`, whose bound rose by design. `TestHungHolderIsRefusedOnceASilentOneWouldHaveExpired` asserts the new bounds. |
 | `TestFloodHoldsNoOtherCallerAndThenIsPaced` expects a smaller window for revocations | As strict: it is still exact. |
 | Cases for the first release's messages were removed | They went with that code. |
-| `TestMessageOfAnEarlierBootCostsNoTrust` | Changed by this review. Its two messages had one higher epoch and a current counter, which now proves an image. It has five possible headers instead, and still catches its mutant. |
+| `TestMessageOfAnEarlierBootCostsNoTrust` | Changed by this review. Its two messages had one higher epoch and a current counter, which now proves an image. It has five possible headers instead, and still catches its mutant. A second reading agreed: a node that completed two round trips under an epoch has adopted it, so only an image can receive the old headers. |
 
 ## Runs
 
