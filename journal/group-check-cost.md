@@ -82,3 +82,6 @@ The index explains only about 1 µs of the 21 by which the CPU times differ. I d
 On eight cores `saturation` measured its own generator: 600,000 checks/s for `teams` and 325,000 for `polaris`. A temporary driver therefore replayed prepared messages of 64 checks over 16 direct
 streams, to a replica with two cores and 3M grants. It made no writes, and counted the allows without verifying them. The medians of nine periods of 3 s were 1.99M checks/s in one run
 of `polaris`, and 1.26M and 1.57M in the runs of `teams` before and after it. That is **63% and 79%, so the target of 70% is not shown.** A second run of `polaris` timed out.
+
+A later `saturation` search with 20 generator cores ended at 520,000 checks/s with groups and 840,000 without, at 3M grants, which is 62%. It ran once, and a timeout
+cut off the verification of the run with groups. Loading that data took 207 s, against 90 without groups.
