@@ -211,7 +211,7 @@ Of 8.0M checks, 85 were late, all in the second of a power loss.
 ## After the new back-off and pacer
 
 These runs followed the changes in [lease-backoff](lease-backoff.md) and [bulk-pacing](bulk-pacing.md#leases-and-racing-checks-in-a-load). Two sets of five 2-core replicas ran under `may-freeze`, with chrony and the kernel time source,
-at 40,000 checks/s and 400 writes/s. In the first set, b1 had only a third of a core idle at that load, and its host stole nearly as much. Each generator verified its own history, and none had a violation.
+at 40,000 checks/s and 400 writes/s. In the first set, b1 had only a third of a core idle at that load, and its host stole nearly as much. Each generator verified its own history. None had a violation, except one with a wrong clock, which is described below.
 The checks covered 50,000 grants and those issued during the run. The bulk loads' own grants were not read back.
 
 ### Twelve more losses of the leader's site
@@ -232,8 +232,13 @@ to the slow b1 before b2 was ready. I had not kept the replicas' samples, and it
 | Machines | Loaded | Late checks | Samples without a lease, of one a second | Median one-second p99 at a, b and c: idle; worst minute of the load, ms | Revoke p99, ms |
 |---|---|---|---|---|---|
 | First set | 1.6M in 20 minutes | 1 of 50.4M | 3, all at b1 | 8.4, 14.2, 6.3; 13.6, 17.4, 18.3 | 549 |
+| The same with another machine for b1, at 578fcf8 | 2.6M in 22 minutes | 1 of 55.2M | 0 | 9.2, 9.9, 9.2; 12.9, 12.5, 22.9 | 406 |
 
-The pacer followed b1, which had 8% of its two cores idle while the others had 20 to 33%.
+In the first run the pacer followed b1, which had 8% of its two cores idle while the others had 20 to 33%. In the second, the replicas had 12 to 22% idle.
+Both runs ended before 3M. Each missed the target by one late check, and by a p99 of over twice the idle one at the site with one replica.
+
+In the second run, the generator of site b reported 8.3M violations. I had left its machine without a time server, and afterwards measured its clock 75 ms behind, where 30 were declared. The 20 retained examples all say
+that an interval does not contain true time. The others cannot be inspected, so that generator's 22M checks count as unverified. The other two generators had no violation.
 
 ### Revokes across a failure
 
