@@ -73,3 +73,52 @@ A seeded schedule injected 43 faults, one at a time: 7 kills, 4 power losses, 3 
 The availability figures are not those of a correct deployment. The witnesses used the `simulated` source, which claims 1 ms, on clocks that were
 77 ms apart after six minutes. So a1, a2 and b2 refused with `CLOCK_DISAGREEMENT` 960 times, beside the injected faults. That is the likely
 cause of the rise in failed checks, but the run was not repeated with synchronized clocks. It is too short to say anything about memory or disk.
+
+## One hour with groups, agents and synchronized clocks
+
+Five 2-core replicas ran b9f9ec6 with `CGO_ENABLED=0`, under `may-freeze`, with chrony and the kernel time source. The generators and agents ran 01e2242, which had also loaded the data.
+Only a1 had `saved_mark_beyond_restore`. The hosts stole 4 to 24% of a core from each replica.
+
+- Seven generators of the workload `teams` on three 8-core machines held 3M grants, 20,000 groups and 1.7M memberships. They sent 40,000 checks/s and 400 writes/s.
+- 15,000 checks/s went through three agents with the scope `**`, whose machines were declared `continuous`. One generator, with a sixteenth of the load, wrote and checked at all sites.
+- Of the 94 faults, 65 came from a seeded schedule, and a replica's fault waited until all five were ready. I chose the 23 partitions and 6 power losses between them.
+
+Each generator checked all its grants again and verified its own history: **148.0M checks and 6.1M writes, with no violation.** The histories were not merged. The largest had 2.1 GiB and took 14 minutes to verify, far longer than I had planned for.
+No write failed, and the longest revoke took 2.4 s.
+
+| Fault | Count | Ready after: least, median, most, s |
+|---|---|---|
+| Kill | 12 | 1.6, 3.3, 6.3 |
+| Graceful stop | 3 | 2.1, 4.8, 5.9 |
+| Reboot | 9 | 3.7, 4.9, 11 |
+| Power loss | 6 | 4.3, 7.2, 12 |
+| Empty disk | 6 | 45, 55, 69 |
+| Old disk | 6 | 44, 49, 62 |
+| Clock stepped by 3 hours | 6 | 11, 15, 19 |
+| Pause of either or both processes; kill of the check process or the witness | 17 | Within 1.4 |
+| Pause of an agent for 1 s | 6 | Not measured |
+| Partition of up to 9 s, also partial or one-way | 23 | Not measured |
+
+**Availability was much worse than in the first soak: 975,176 of 144.0M checks failed,** most of them by being late. The table assigns each to the latest fault before it, which need not be its cause.
+
+| After | Failed checks |
+|---|---|
+| Five empty or old disks at site b | 323,693, 278,420, 165,810, 44,518 and 14,771 |
+| One clock step at a1, 5 s after a partition of site b had healed | 49,711 |
+| Two partitions of c1 | 26,173 and 8,001 |
+| The six pauses of an agent, whose callers have no other | 29,055 in all |
+| Six partitions of the leader's site | 17 to 115 each |
+| The other 74 faults | About 35,000 in all; at most 400 after 65 of them |
+
+The three largest counts were at site b, while b1 rejoined from an image of b2. Then b2 alone had that site's checks, its agent and the transfer. It was also the machine with the most steal, and a third of a core idle on average.
+In one sample it was the leader and had no lease. I infer that it was saturated: a transfer's rate limit ignores its source's load, and the SDK stays with a slow replica of its own site. **This is not fixed.** I did not find the causes of the other large counts.
+
+The median second's p99 through the SDK was 10, 14 and 17 ms at the three sites, and 1.6, 5.1 and 3.6 ms through their agents. The agents answered 98, 90 and 75% of their checks locally, and peaked at 953 to 1,079 MiB.
+
+| Minutes | Grants and memberships at the end | Median RSS of the five replica processes, MiB | Highest |
+|---|---|---|---|
+| 0-20 | 5.1M | 1,112-1,333 | 1,454 |
+| 20-40 | 5.5M | 1,157-1,353 | 1,421 |
+| 40-60 | 5.8M | 1,253-1,455 | 1,550 |
+
+That leaves out the check process's own heap. Ended grants are kept for an hour, so this run cannot show that memory levels off.
