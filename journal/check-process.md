@@ -97,3 +97,6 @@ The no-op server's minute after it had a p99 of 0.53 ms, so the target of 1.2 ti
 
 The median one-second p99 of a minute ranged from 0.43 to 3.7 ms, with no trend, and was the same at the three sites to within 0.12 ms in every minute. The generator was itself 0.8 ms late at its p99, against 0.2 with the no-op server.
 That points to the host and not to a replica's background work. By mistake, an idle dev cluster also shared the replicas' cores for the first 11.5 minutes.
+
+Two single runs of 120 s at 3M grants followed, with no wrong answer. `storm` failed no check, with a p99 of 3.1 ms at 25% of steal. Commit 0368a42 had a `polaris` p99 of 17 ms, 40 failed checks,
+a revoke p99 of 164 ms and 141 µs a check, at 3% of steal.

@@ -74,3 +74,6 @@ The loaded replica had one core of an 8-core VM.
 | Other callers' failed checks while 5,000 clients connect | | 0 in three runs |
 
 The agent spends 61% of its time in system calls, and 24% in context switches alone. Halving it needs fewer wake-ups.
+
+On two cores of a 32-core VM with 3M grants, the stream capacity was 840,000 checks/s at 6a03d80 against aa159ba's 1,119,000, in one search each at 3% of steal. Their highest rates were 1.23M and 1.28M,
+so the difference is mostly where the p99 passes 10 ms. I did not investigate it.
