@@ -76,13 +76,8 @@ Loading 3M grants on the 32-core VM, with two cores for each replica. Runs in on
 The load is still 7% slower than the first release's. The larger window has no established gain, and was not kept. The faster compression gained 5% in its one pair, which is about its share of a profile.
 In that profile the two cores were 15% idle. Apply took 31%, flushes and compactions with their writes 27%, and sealing the audit archive, which the first release lacks, 12%.
 
-<<<<<<< HEAD
 On another VM of that size, one load took 133 s, and one on 8 cores did not end within 420 s. Neither was reproduced. One defect fits the first: the window grew only while half of it was in use, and an entry takes a third.
 If every replica applied each entry before the next, the window stayed at 1,500, or 21,000 writes/s. It now grows while a quarter is in use. With round trips of 2 ms that made no difference, though: 600,000 grants took 14.2 s against 14.7.
-=======
-On another VM of that size, one load took 133 s, and one on 8 cores did not end within 420 s. Neither was reproduced. One defect fits the first: the window grows only while half of it is in use, and an entry takes a third.
-If every replica applies each entry before the next, the window stays at 1,500, or 21,000 writes/s. With round trips of 2 ms, growing it from a quarter on made no difference, though: 600,000 grants took 14.2 s against 14.7.
->>>>>>> a2f0048 (Record a second long load, and two open costs of the pacer)
 
 These changes may also have a price in `noisy`. In one run, other callers' revoke p99 beside bulk writes was 344 to 516 ms, against 236 to 299 before. The additional hop of a report explains only a part of that.
 
