@@ -19,6 +19,12 @@ type format3Operation interface {
 	FindFormat3Feature() string
 }
 
+// format4Operation is an operation of an earlier format that has fields or values of format 4.
+type format4Operation interface {
+	// FindFormat4Feature names one that the request uses, or returns "".
+	FindFormat4Feature() string
+}
+
 // findUnavailableFeature names a feature of write that the cluster format lacks, and the format
 // that adds it. The name is empty if there is none.
 func findUnavailableFeature(s *tables.Summary, write *pb.Write) (feature string, required tables.Format) {
@@ -30,6 +36,9 @@ func findUnavailableFeature(s *tables.Summary, write *pb.Write) (feature string,
 		return kind.Name, tables.Format(kind.MinFormat)
 	}
 	op := newOperation(write)
+	if op, hasFeatures := op.(format4Operation); hasFeatures && current < tables.Format4 && op.FindFormat4Feature() != "" {
+		return op.FindFormat4Feature(), tables.Format4
+	}
 	if op, hasFeatures := op.(format3Operation); hasFeatures && current < tables.Format3 && op.FindFormat3Feature() != "" {
 		return op.FindFormat3Feature(), tables.Format3
 	}

@@ -14,6 +14,8 @@ const (
 	Format2 Format = 2
 	// Format3 is that of the third release.
 	Format3 Format = 3
+	// Format4 is that of the fourth release.
+	Format4 Format = 4
 	// LatestFormat is the newest format that this program can apply.
 	LatestFormat Format = model.LatestClusterFormat
 )
@@ -29,6 +31,9 @@ func (v *View) HasFormat2() bool { return v.Summary.GetClusterFormat() >= Format
 
 // HasFormat3 reports whether the rules of Format3 apply.
 func (v *View) HasFormat3() bool { return v.Summary.GetClusterFormat() >= Format3 }
+
+// HasFormat4 reports whether the rules of Format4 apply.
+func (v *View) HasFormat4() bool { return v.Summary.GetClusterFormat() >= Format4 }
 
 // RaiseClusterFormat applies an entry's cluster_format, which is 0 in most entries.
 func (t *Transaction) RaiseClusterFormat(format uint32) {
