@@ -15,6 +15,7 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/panics"
 	"polaris.example/grantd/internal/model/evidence"
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/protocol/clock"
@@ -156,6 +157,8 @@ func Start(options Options) (*Replica, error) {
 func (r *Replica) runEvent(event func()) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	// The goroutine can be that of a call, whose server would recover and leave the Node in the middle of an event.
+	defer panics.ExitOnPanic()
 	if r.ctx.Err() != nil {
 		return false
 	}

@@ -68,9 +68,9 @@ func NewCheckServer(backend CheckBackend, options Options) (*CheckServer, error)
 func newCheckServerWithoutBackend(options Options) (s *CheckServer, err error) {
 	coreCount := cmp.Or(options.CoreCount, runtime.GOMAXPROCS(0))
 	controller := admission.NewController(coreCount, cmp.Or(options.MemoryBytes, admission.GetDefaultMemoryBytes(coreCount)))
-	s = &CheckServer{
-		authenticator: authn.Authenticator{Admission: controller, IdentifySocket: options.IdentifySocket, VerifyToken: options.VerifyToken},
-		logger:        cmp.Or(options.Logger, slog.Default()),
+	s = &CheckServer{logger: cmp.Or(options.Logger, slog.Default())}
+	s.authenticator = authn.Authenticator{
+		Admission: controller, IdentifySocket: options.IdentifySocket, VerifyToken: options.VerifyToken, Logger: s.logger,
 	}
 	if options.IdentifySocket == nil {
 		if s.authenticator.Trust, err = authn.LoadTrustStore(options.CAFile, options.CertFile, options.KeyFile); err != nil {
@@ -90,10 +90,11 @@ func newCheckServerWithoutBackend(options Options) (s *CheckServer, err error) {
 			func() float64 { return float64(log.GetDroppedCount()) })
 	}
 	s.Checks = &check.Pipeline{
-		Admission: controller, Metrics: registry, DecisionLog: options.DecisionLog, GetShutdownError: s.shutdownError.Load,
+		Admission: controller, Metrics: registry, DecisionLog: options.DecisionLog, GetShutdownError: s.shutdownError.Load, Logger: s.logger,
 	}
 	loopOptions := eventloop.Options{
 		LoopCount: cmp.Or(options.LoopCount, GetLoopCount(coreCount)), HasReservedProcessors: options.ReservedProcessorCount > 0,
+		Logger: s.logger,
 	}
 	if s.loops, err = eventloop.StartGroup(loopOptions); err != nil {
 		return nil, err

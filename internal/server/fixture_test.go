@@ -144,6 +144,7 @@ type fixture struct {
 	grpcAddress, httpURL string
 	// stopServer returns once Serve has returned.
 	stopServer func()
+	panics     panicLog
 }
 
 func requireValue[Value any](value Value, err error) Value {
@@ -163,7 +164,7 @@ func newFixture(t testing.TB) *fixture {
 	directory := t.TempDir()
 	f := &fixture{t: t, backend: &fakeBackend{resumeWaiters: make(chan struct{})}, authority: requireValue(pki.NewAuthority("test"))}
 	f.options = Options{
-		Logger: slog.New(slog.DiscardHandler), CAFile: filepath.Join(directory, "ca.pem"),
+		Logger: slog.New(slog.NewTextHandler(&f.panics, nil)), CAFile: filepath.Join(directory, "ca.pem"),
 		CertFile: filepath.Join(directory, "server.pem"), KeyFile: filepath.Join(directory, "server.key"),
 	}
 	f.writeTLSFiles(f.authority)
@@ -185,6 +186,9 @@ func (f *fixture) startServer(replica service.Replica, configure ...func(*Server
 		cancel()
 		if err := <-serveErrors; err != nil {
 			t.Errorf("Serve: %v", err)
+		}
+		for _, line := range f.panics.takeLines() {
+			t.Error(line)
 		}
 	})
 	t.Cleanup(f.stopServer)

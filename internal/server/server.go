@@ -97,6 +97,7 @@ func newServer(options Options, newBackend func(service.Options) Backend) (*Serv
 	s := &Server{CheckServer: checkServer}
 	backend := newBackend(service.Options{
 		Trust: s.authenticator.Trust, Admission: s.Checks.Admission, Metrics: s.Checks.Metrics, GetShutdownError: s.shutdownError.Load,
+		Logger: s.logger,
 	})
 	s.setBackend(backend)
 	s.API = rpc.NewAPI(backend, s.Checks)

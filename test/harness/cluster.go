@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"polaris.example/grantd/internal/base/panics"
 	"polaris.example/grantd/internal/dev/devcluster"
 )
 
@@ -23,7 +24,7 @@ const (
 // ShortRoundTrips keeps tests quick, and still lets a request overtake replication.
 var ShortRoundTrips = [3]time.Duration{6 * time.Millisecond, 8 * time.Millisecond, 14 * time.Millisecond}
 
-var crashPattern = regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: )`)
+var crashPattern = regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: )|` + panics.LogMessage)
 
 // shared is the cluster of GetSharedCluster.
 var shared struct {

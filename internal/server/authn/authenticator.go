@@ -7,6 +7,7 @@ package authn
 import (
 	"context"
 	"crypto/x509"
+	"log/slog"
 	"net"
 	"strings"
 	"time"
@@ -41,6 +42,8 @@ type Authenticator struct {
 	IdentifySocket func(socket net.Conn) (*wire.Caller, *apierror.Error)
 	// VerifyToken, if set, identifies callers that send a bearer token.
 	VerifyToken TokenVerifier
+	// Logger receives the panics that end a connection.
+	Logger *slog.Logger
 }
 
 // Credentials is what a call presents, on any transport.

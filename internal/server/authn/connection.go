@@ -19,6 +19,7 @@ type Connection struct {
 	authenticator *Authenticator
 	listener      *Listener
 	acceptedAt    time.Time
+	hostSubject   string
 	// element is nil once the connection is closed. The listener's mutex guards it.
 	element        *list.Element
 	countedSubject string
@@ -67,7 +68,15 @@ func (c *Connection) GetSubject() string {
 	if cached := c.identity.Load(); cached != nil && cached.caller != nil {
 		return cached.caller.GetSubject()
 	}
-	host, _, _ := net.SplitHostPort(c.RemoteAddr().String())
+	return c.hostSubject
+}
+
+// getHostSubject accepts a nil address, which net.FileConn gives to a socket that its peer has reset.
+func getHostSubject(address net.Addr) string {
+	var host string
+	if address != nil {
+		host, _, _ = net.SplitHostPort(address.String())
+	}
 	return "\x00" + host
 }
 

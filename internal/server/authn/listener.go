@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"polaris.example/grantd/internal/base/panics"
 	"polaris.example/grantd/internal/server/eventloop"
 )
 
@@ -85,6 +86,7 @@ func (l *Listener) Serve(ctx context.Context, serveStream func(stream net.Conn))
 		switch failure, isSocketError := errors.AsType[*net.OpError](err); {
 		case err == nil:
 			go func() {
+				defer panics.ContainPanic(l.authenticator.Logger, func() { _ = c.Close() })
 				if stream, err := c.runHandshake(ctx); err != nil {
 					_ = c.Close()
 				} else {
@@ -116,7 +118,10 @@ func (l *Listener) acceptConnection(ctx context.Context) (*Connection, error) {
 	if isPassed {
 		socket = passed.Conn
 	}
-	c := &Connection{Socket: eventloop.NewSocket(socket), authenticator: l.authenticator, listener: l, passedInput: passed.Received}
+	c := &Connection{
+		Socket: eventloop.NewSocket(socket), authenticator: l.authenticator, listener: l,
+		hostSubject: getHostSubject(socket.RemoteAddr()), passedInput: passed.Received,
+	}
 	c.isAnonymous.Store(true)
 	for oldest := l.tryAddConnection(c); oldest != nil; oldest = l.tryAddConnection(c) {
 		if time.Since(oldest.acceptedAt) < minAnonymousAge {

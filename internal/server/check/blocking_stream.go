@@ -6,6 +6,7 @@ import (
 	"io"
 	"sync"
 
+	"polaris.example/grantd/internal/base/panics"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/server/admission"
 	"polaris.example/grantd/internal/server/authn"
@@ -35,7 +36,8 @@ type blockingStream struct {
 }
 
 // ServeStream answers the messages of transport until the client or an error ends the stream.
-func (p *Pipeline) ServeStream(ctx context.Context, transport Transport, credentials authn.Credentials) *apierror.Error {
+func (p *Pipeline) ServeStream(ctx context.Context, transport Transport, credentials authn.Credentials) (err *apierror.Error) {
+	defer panics.ContainPanic(p.Logger, func() { err = ErrPanicked })
 	session, err := p.StartSession(ctx, credentials)
 	defer session.Finish()
 	if err != nil {

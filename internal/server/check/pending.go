@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"polaris.example/grantd/internal/base/panics"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/server/admission"
@@ -35,6 +36,13 @@ type pendingBatch struct {
 // StartChecks decides the checks of batch that need neither a wait nor much work. It never blocks, and
 // takes at most SliceCheckCount. The caller must pass the batch to ContinueChecks unless all are decided.
 func (p *Pipeline) StartChecks(batch *protocol.CheckBatch) (isDone bool) {
+	defer panics.ContainPanic(p.Logger, func() {
+		// The backend may not have confirmed the decisions that it has stored.
+		for index := range batch.Checks {
+			batch.Checks[index] = protocol.Check{Query: batch.Checks[index].Query, Decided: true, Err: ErrPanicked}
+		}
+		isDone = true
+	})
 	return p.Backend.TryChecks(batch)
 }
 
@@ -123,7 +131,7 @@ func (b *pendingBatch) reportExpensiveChecks() {
 }
 
 func (b *pendingBatch) retryChecks() {
-	if b.batch.CountUndecided() > 0 && !b.pipeline.Backend.TryChecks(&b.batch) {
+	if b.batch.CountUndecided() > 0 && !b.pipeline.StartChecks(&b.batch) {
 		b.startWait()
 		return
 	}

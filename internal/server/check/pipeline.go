@@ -4,6 +4,7 @@ package check
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -32,6 +33,9 @@ const (
 var errExpensiveTimeout = apierror.New(apierror.Overloaded,
 	"the caller's expensive checks did not finish in its share of the processors within the limit of %s", expensiveTimeout)
 
+// ErrPanicked ends a call that changes nothing after a panic. It is retryable, because the cause can be local to this server.
+var ErrPanicked = apierror.New(apierror.Recovering, "an internal error ended the call, and is in the server's log; use another replica")
+
 // Backend decides checks. None of its methods may block.
 type Backend interface {
 	// TryChecks decides the checks that need no wait, and reports whether all are decided.
@@ -54,6 +58,8 @@ type Pipeline struct {
 	DecisionLog *decisionlog.Log
 	// GetShutdownError returns nil until the server is stopping.
 	GetShutdownError func() *apierror.Error
+	// Logger receives the panics that end a call.
+	Logger *slog.Logger
 	// hasNewChecks is true if a check was recorded since the last ReportActivity.
 	hasNewChecks atomic.Bool
 }
@@ -129,7 +135,7 @@ func (p *Pipeline) tryChecks(ctx context.Context, request *admission.Request, ba
 		}
 		*batch = initial
 		batch.Checks = checks
-		if batch.CountUndecided() > 0 && !p.Backend.TryChecks(batch) {
+		if batch.CountUndecided() > 0 && !p.StartChecks(batch) {
 			progress, isDone = *batch, false
 		}
 	}
@@ -177,7 +183,7 @@ func (p *Pipeline) tryEachCheck(ctx context.Context, request *admission.Request,
 		}
 		single := *batch
 		single.Checks = batch.Checks[position : position+1]
-		p.Backend.TryChecks(&single)
+		p.StartChecks(&single)
 	}
 }
 

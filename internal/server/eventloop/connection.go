@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"polaris.example/grantd/internal/base/panics"
 )
 
 // Handler is the protocol of one connection. Its methods run on the loop, and must not block.
@@ -112,13 +114,18 @@ func (c *Connection) Close() {
 func (c *Connection) finishHandler() {
 	c.state, c.input = stateEnded, inputBuffer{}
 	c.cancel()
-	c.handler.HandleEnd()
+	c.runAfterEnd(c.handler.HandleEnd)
 	for _, run := range c.tasks {
-		run()
+		c.runAfterEnd(run)
 	}
 	c.tasks = nil
 	c.loop.assignedCount.Add(-1)
 	c.group.connections.Done()
+}
+
+func (c *Connection) runAfterEnd(run func()) {
+	defer panics.ContainPanic(c.group.logger, nil)
+	run()
 }
 
 func (c *Connection) handleEvents(events uint32) {
@@ -174,7 +181,11 @@ func (c *Connection) runSteps(deadline time.Duration) {
 	}
 }
 
+// abortTurn discards the output, which may end within a message.
+func (c *Connection) abortTurn() { c.isClosing, c.loop.output = true, c.loop.output[:0] }
+
 func (c *Connection) runStep() {
+	defer panics.ContainPanic(c.group.logger, c.abortTurn)
 	switch {
 	case len(c.tasks) > 0:
 		run := c.tasks[0]

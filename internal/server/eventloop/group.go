@@ -13,6 +13,7 @@ package eventloop
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"math"
 	"net"
 	"slices"
@@ -26,6 +27,8 @@ type Options struct {
 	// HasReservedProcessors declares that GOMAXPROCS includes a processor for each loop. A busy
 	// loop then keeps its processor while it waits, and so never waits for Go's scheduler.
 	HasReservedProcessors bool
+	// Logger receives a handler's panic, which ends only its connection.
+	Logger *slog.Logger
 }
 
 // getBusyTimeout lets the first loop keep its processor permanently. Go's monitor thread sleeps while all processors
@@ -43,7 +46,8 @@ func (o Options) getBusyTimeout(loopIndex int) time.Duration {
 
 // Group spreads connections over its loops.
 type Group struct {
-	loops []*loop
+	loops  []*loop
+	logger *slog.Logger
 	// lifetime ends when the connections must close.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -57,7 +61,7 @@ type Group struct {
 
 // StartGroup starts loops that run until Shutdown.
 func StartGroup(options Options) (*Group, error) {
-	g := &Group{}
+	g := &Group{logger: options.Logger}
 	g.lifetime, g.endLifetime = context.WithCancel(context.Background())
 	for index := range options.LoopCount {
 		l, err := newLoop(options.getBusyTimeout(index))

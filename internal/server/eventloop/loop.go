@@ -143,11 +143,14 @@ func (l *loop) runInbox() {
 	l.inbox = l.spareInbox
 	l.mutex.Unlock()
 	for _, t := range tasks {
-		if c := t.connection; c != nil && c.state != stateEnded {
+		switch c := t.connection; {
+		case c == nil:
+			t.run()
+		case c.state == stateEnded:
+			c.runAfterEnd(t.run)
+		default:
 			c.tasks = append(c.tasks, t.run)
 			c.scheduleIfReady()
-		} else {
-			t.run()
 		}
 	}
 	clear(tasks)

@@ -3,6 +3,8 @@ package eventloop
 import (
 	"net"
 	"time"
+
+	"polaris.example/grantd/internal/base/panics"
 )
 
 // flushTimeout is how long the client of a connection that leaves its loop has to read the unsent output.
@@ -39,6 +41,7 @@ func (s *ResumedStream) Read(buffer []byte) (int, error) {
 // with the unconsumed input. Posted functions wait until the connection is back.
 func (c *Connection) LeaveLoop(work func(stream net.Conn) Outcome) {
 	c.offLoopWork = func(stream *ResumedStream) {
+		defer panics.ContainPanic(c.group.logger, func() { c.loop.postTask(task{run: c.Close}) })
 		if work(stream) == CloseConnection {
 			c.loop.postTask(task{run: c.Close})
 			return
@@ -51,6 +54,7 @@ func (c *Connection) LeaveLoop(work func(stream net.Conn) Outcome) {
 // HandOver ends the Connection once the present step has ended, and passes its open stream to newOwner on a goroutine.
 func (c *Connection) HandOver(newOwner func(stream *ResumedStream)) {
 	c.offLoopWork = func(stream *ResumedStream) {
+		defer panics.ContainPanic(c.group.logger, func() { _ = c.endpoint.Accepted.Close() })
 		isOpen := c.keepOpen()
 		c.loop.postTask(task{run: c.finishHandler})
 		if isOpen {

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/reflection"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/panics"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/server/admission"
 	"polaris.example/grantd/internal/server/authn"
@@ -153,7 +154,8 @@ func (s *Server) SetReady(isReady bool) {
 
 // newUnaryHandler serves m with request and response bytes that bypass gRPC's codec.
 func (s *Server) newUnaryHandler(m *rpc.Method) grpc.MethodHandler {
-	return func(_ any, ctx context.Context, _ func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+	return func(_ any, ctx context.Context, _ func(any) error, _ grpc.UnaryServerInterceptor) (_ any, panicError error) {
+		defer panics.ContainPanic(s.api.Checks.Logger, func() { panicError = m.GetPanicError() })
 		connection := getConnection(ctx)
 		caller, err := connection.getCredentials(ctx).IdentifyCaller(ctx)
 		if err != nil {

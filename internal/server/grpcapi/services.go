@@ -7,8 +7,10 @@ import (
 	"google.golang.org/grpc"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
+	"polaris.example/grantd/internal/base/panics"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/server/admission"
+	"polaris.example/grantd/internal/server/check"
 )
 
 // ErrorEncoder is implemented by an added service whose unary methods report every
@@ -89,13 +91,16 @@ func (s callerStream) RecvMsg(message any) error { return decodeMessage(s.ctx, m
 type anonymousServices struct{ server *Server }
 
 func (a anonymousServices) RegisterService(description *grpc.ServiceDesc, implementation any) {
-	a.server.registerWrappedService(description, implementation, func(ctx context.Context, handler func(context.Context) error) error {
-		socket := getConnection(ctx).socket
-		request, err := a.server.api.Admission.StartRequest(socket.GetSubject(), admission.Urgent)
-		defer request.Finish()
-		if err != nil {
-			return err
-		}
-		return socket.RunAnonymousCall(func() error { return handler(admission.WithRequest(ctx, &request)) })
-	})
+	a.server.registerWrappedService(description, implementation, a.runHandler)
+}
+
+func (a anonymousServices) runHandler(ctx context.Context, handler func(context.Context) error) (err error) {
+	defer panics.ContainPanic(a.server.api.Checks.Logger, func() { err = check.ErrPanicked })
+	socket := getConnection(ctx).socket
+	request, overloadError := a.server.api.Admission.StartRequest(socket.GetSubject(), admission.Urgent)
+	defer request.Finish()
+	if overloadError != nil {
+		return overloadError
+	}
+	return socket.RunAnonymousCall(func() error { return handler(admission.WithRequest(ctx, &request)) })
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/net/http2"
 
+	"polaris.example/grantd/internal/base/panics"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/server/admission"
@@ -120,6 +121,7 @@ func (s *Server) Shutdown(ctx context.Context) {
 
 // serveHTTP bounds the requests of an anonymous connection. net/http bounds the bytes that it buffers for them.
 func (s *Server) serveHTTP(writer http.ResponseWriter, request *http.Request) {
+	defer s.logPanic()
 	restoreTLSState(request)
 	if request.ProtoMajor == 1 && request.URL.Path != watchPath && s.findPageHandler(request.URL.Path) == nil {
 		// net/http cancels a request whose client has closed only its own direction, and still awaits the response.
@@ -140,6 +142,18 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, request *http.Request) {
 		s.api.Metrics.CountErrors(apierror.Overloaded, 1)
 		panic(http.ErrAbortHandler) // A response would stay open for as long as the client does not read it.
 	}
+}
+
+// logPanic must be deferred directly. net/http ends the request, but its own log has only the debug level.
+func (s *Server) logPanic() {
+	cause := recover()
+	if cause == nil {
+		return
+	}
+	if err, _ := cause.(error); !errors.Is(err, http.ErrAbortHandler) {
+		panics.LogPanic(s.api.Checks.Logger, cause)
+	}
+	panic(http.ErrAbortHandler)
 }
 
 func getCredentials(request *http.Request) authn.Credentials {

@@ -7,6 +7,7 @@ package rpc
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/panics"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/server/admission"
@@ -90,6 +92,7 @@ type Method struct {
 	handle    func(ctx context.Context, c *Call) *apierror.Error
 	admission *admission.Controller
 	duration  prometheus.Observer
+	logger    *slog.Logger
 }
 
 func (a *API) newMethod(generated grpc.MethodDesc) *Method {
@@ -99,6 +102,7 @@ func (a *API) newMethod(generated grpc.MethodDesc) *Method {
 		handle:          a.newMessageHandler(generated),
 		Class:           getClass(generated.MethodName),
 		admission:       a.Admission,
+		logger:          a.Checks.Logger,
 		duration:        a.Metrics.GetCallDurations(generated.MethodName),
 	}
 	switch m.Name {
@@ -110,6 +114,18 @@ func (a *API) newMethod(generated grpc.MethodDesc) *Method {
 		m.MaxRequestBytes = MaxBatchRequestBytes
 	}
 	return m
+}
+
+func isWriteMethod(methodName string) bool {
+	return writekind.FindByMethod(methodName) != nil || methodName == "BatchWrite"
+}
+
+// GetPanicError returns the error of a call of m that has panicked.
+func (m *Method) GetPanicError() *apierror.Error {
+	if isWriteMethod(m.Name) {
+		return apierror.New(apierror.OutcomeUnknown, "%s", check.ErrPanicked.Message)
+	}
+	return check.ErrPanicked
 }
 
 func getClass(methodName string) admission.Class {
@@ -160,7 +176,7 @@ func (a *API) handleBatchCheck(ctx context.Context, c *Call) *apierror.Error {
 // newMessageHandler serves a method with generated message types. The generated
 // handler allocates the request, and an interceptor passes it to the Backend.
 func (a *API) newMessageHandler(generated grpc.MethodDesc) func(context.Context, *Call) *apierror.Error {
-	isWrite := writekind.FindByMethod(generated.MethodName) != nil || generated.MethodName == "BatchWrite"
+	isWrite := isWriteMethod(generated.MethodName)
 	callBackend := func(ctx context.Context, request any, info *grpc.UnaryServerInfo, _ grpc.UnaryHandler) (any, error) {
 		return a.Backend.CallMethod(ctx, info.FullMethod, request.(proto.Message))
 	}
@@ -195,6 +211,7 @@ func (a *API) newMessageHandler(generated grpc.MethodDesc) func(context.Context,
 // Invoke admits the call, and only then lets receiveRequest set c.Request. That must reserve the
 // request's memory in c.Admission first. The response's memory is reserved until c.Release.
 func (m *Method) Invoke(ctx context.Context, c *Call, receiveRequest func() *apierror.Error) (err *apierror.Error) {
+	defer panics.ContainPanic(m.logger, func() { err = m.GetPanicError() })
 	if c.Admission, err = m.admission.StartRequest(c.batch.Caller.GetSubject(), m.Class); err != nil {
 		return err
 	}
@@ -220,7 +237,8 @@ func (m *Method) Invoke(ctx context.Context, c *Call, receiveRequest func() *api
 // runs it. Its context holds the caller and the admission.Request.
 func (a *API) RunHandler(
 	ctx context.Context, credentials authn.Credentials, class admission.Class, handler func(context.Context) error,
-) *apierror.Error {
+) (err *apierror.Error) {
+	defer panics.ContainPanic(a.Checks.Logger, func() { err = check.ErrPanicked })
 	caller, err := credentials.AuthenticateCaller(ctx)
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ package service
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"time"
 
 	"google.golang.org/grpc"
@@ -42,6 +43,7 @@ type Options struct {
 	Trust     *authn.TrustStore
 	Admission *admission.Controller
 	Metrics   *metrics.Registry
+	Logger    *slog.Logger
 	// GetShutdownError returns nil until the server is stopping.
 	GetShutdownError func() *apierror.Error
 	// DataDirectory is the directory whose file system the status describes.
@@ -73,7 +75,7 @@ type Backend struct {
 // NewBackend returns the backend of options.Replica, and adds its metrics.
 func NewBackend(options Options) *Backend {
 	s := &service{Options: options}
-	hub := &watch.Hub{Read: s.Replica.Read, ReadForCaller: s.readState, GetShutdownError: s.GetShutdownError}
+	hub := &watch.Hub{Read: s.Replica.Read, ReadForCaller: s.readState, GetShutdownError: s.GetShutdownError, Logger: s.Logger}
 	s.Metrics.AddStatus(s.getStatus)
 	s.Metrics.AddGauge("grantd_watchers", "Open watches.", func() float64 { return float64(hub.GetWatcherCount()) })
 	b := &Backend{Backend: s.Replica, Hub: hub, Validator: s, handlers: map[string]grpc.UnaryHandler{}}

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"context"
+	"log/slog"
 	"math"
 	"slices"
 	"sync"
@@ -9,8 +10,10 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/panics"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/server/check"
 	"polaris.example/grantd/internal/server/codec"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/queries"
@@ -145,6 +148,8 @@ type Hub struct {
 	Read, ReadForCaller func(ctx context.Context, caller *wire.Caller, query func(*queries.Reader, model.Interval) error) error
 	// GetShutdownError returns nil until the server is stopping.
 	GetShutdownError func() *apierror.Error
+	// Logger receives the panic that ends a feed.
+	Logger *slog.Logger
 
 	mutex        sync.Mutex
 	feed         *feed
@@ -189,7 +194,8 @@ func (f *feed) publishState(next *feedState) {
 
 // runFeed returns only with an error. Every read is linearizable, so a replica
 // that is cut off ends its watches instead of keeping them silent.
-func (h *Hub) runFeed(ctx context.Context, f *feed) error {
+func (h *Hub) runFeed(ctx context.Context, f *feed) (err error) {
+	defer panics.ContainPanic(h.Logger, func() { err = check.ErrPanicked })
 	ticks := time.Tick(feedInterval)
 	var heartbeatAt time.Time
 	for h.GetShutdownError() == nil {

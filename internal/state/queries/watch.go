@@ -81,6 +81,8 @@ func (r *Reader) ReadChanges(cursor, limit Cursor) ([]*pb.WatchEvent, Cursor, er
 		return nil, cursor, r.finishQuery(0, refusal)
 	}
 	var events []*pb.WatchEvent
+	// A failed yield or a failed read can leave records empty. finishQuery then returns that error.
+	var lastIndex uint64
 	for _, stored := range records {
 		record := stored.Record
 		for _, call := range record.Calls {
@@ -93,10 +95,10 @@ func (r *Reader) ReadChanges(cursor, limit Cursor) ([]*pb.WatchEvent, Cursor, er
 				}
 			}
 		}
-		cursor.sequence = record.Sequence
+		cursor.sequence, lastIndex = record.Sequence, record.Index
 	}
 	if cursor.sequence < limit.sequence {
-		return events, cursor, r.finishQuery(records[len(records)-1].Record.Index, nil)
+		return events, cursor, r.finishQuery(lastIndex, nil)
 	}
 	if !cursor.HasReached(limit) {
 		events, cursor = r.appendExpiries(events, cursor, limit)
