@@ -665,11 +665,15 @@ type AuditEvent struct {
 	// What the write created, ended or tried to.
 	Change *Change `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
 	// Set if this write exhausted its caller's quota. Its refused and repeated writes before this time have no event.
+	// If it was refused and is large, write has only the operation ID.
 	RefusalsOmittedUntil *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=refusals_omitted_until,json=refusalsOmittedUntil,proto3" json:"refusals_omitted_until,omitempty"`
 	// The same change to the other parts of a bundle.
 	AdditionalChanges []*Change `protobuf:"bytes,6,rep,name=additional_changes,json=additionalChanges,proto3" json:"additional_changes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set only in JSON, for a write that JSON cannot represent: its protobuf encoding. write then has only the operation ID.
+	// The record's hash covers the decoded write, and not this field.
+	EncodedWrite  []byte `protobuf:"bytes,7,opt,name=encoded_write,json=encodedWrite,proto3" json:"encoded_write,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuditEvent) Reset() {
@@ -740,6 +744,13 @@ func (x *AuditEvent) GetRefusalsOmittedUntil() *timestamppb.Timestamp {
 func (x *AuditEvent) GetAdditionalChanges() []*Change {
 	if x != nil {
 		return x.AdditionalChanges
+	}
+	return nil
+}
+
+func (x *AuditEvent) GetEncodedWrite() []byte {
+	if x != nil {
+		return x.EncodedWrite
 	}
 	return nil
 }
@@ -1703,7 +1714,7 @@ const file_grantd_v1_audit_proto_rawDesc = "" +
 	"\vAuditCaller\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\tR\x06groups\x12-\n" +
-	"\x12certificate_serial\x18\x03 \x01(\tR\x11certificateSerial\"\xbb\x02\n" +
+	"\x12certificate_serial\x18\x03 \x01(\tR\x11certificateSerial\"\xe0\x02\n" +
 	"\n" +
 	"AuditEvent\x12&\n" +
 	"\x05write\x18\x01 \x01(\v2\x10.grantd.v1.WriteR\x05write\x12!\n" +
@@ -1711,7 +1722,8 @@ const file_grantd_v1_audit_proto_rawDesc = "" +
 	"\rerror_message\x18\x03 \x01(\tR\ferrorMessage\x12)\n" +
 	"\x06change\x18\x04 \x01(\v2\x11.grantd.v1.ChangeR\x06change\x12P\n" +
 	"\x16refusals_omitted_until\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x14refusalsOmittedUntil\x12@\n" +
-	"\x12additional_changes\x18\x06 \x03(\v2\x11.grantd.v1.ChangeR\x11additionalChanges\"\xe6\b\n" +
+	"\x12additional_changes\x18\x06 \x03(\v2\x11.grantd.v1.ChangeR\x11additionalChanges\x12#\n" +
+	"\rencoded_write\x18\a \x01(\fR\fencodedWrite\"\xe6\b\n" +
 	"\x06Change\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.grantd.v1.Change.KindR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1a\n" +

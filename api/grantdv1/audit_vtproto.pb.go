@@ -460,6 +460,13 @@ func (m *AuditEvent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.EncodedWrite) > 0 {
+		i -= len(m.EncodedWrite)
+		copy(dAtA[i:], m.EncodedWrite)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EncodedWrite)))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if len(m.AdditionalChanges) > 0 {
 		for iNdEx := len(m.AdditionalChanges) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.AdditionalChanges[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1584,6 +1591,10 @@ func (m *AuditEvent) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.EncodedWrite)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3271,6 +3282,40 @@ func (m *AuditEvent) UnmarshalVT(dAtA []byte) error {
 			m.AdditionalChanges = append(m.AdditionalChanges, &Change{})
 			if err := m.AdditionalChanges[len(m.AdditionalChanges)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EncodedWrite", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EncodedWrite = append(m.EncodedWrite[:0], dAtA[iNdEx:postIndex]...)
+			if m.EncodedWrite == nil {
+				m.EncodedWrite = []byte{}
 			}
 			iNdEx = postIndex
 		default:

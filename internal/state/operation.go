@@ -1,6 +1,8 @@
 package state
 
 import (
+	"cmp"
+
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
@@ -110,7 +112,7 @@ func ValidateWrite(write *pb.Write) *apierror.Error {
 	if _, failure := validateOperation(op); failure != nil {
 		return failure
 	}
-	if failure := validation.ValidateNewNames(write); failure != nil {
+	if failure := cmp.Or(validation.ValidateWriteFields(write), validation.ValidateNewNames(write)); failure != nil {
 		return failure
 	}
 	if validator, isValidator := op.(execution.ProposalValidator); isValidator {

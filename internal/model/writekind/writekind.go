@@ -96,6 +96,18 @@ func GetRequest(write *pb.Write) (request proto.Message, operationID *string) {
 	return message.Interface(), reflect.ValueOf(message.Interface()).Elem().FieldByName("OperationId").Addr().Interface().(*string)
 }
 
+// OmitFields returns a write of the same kind that has only the operation ID.
+func OmitFields(write *pb.Write) *pb.Write {
+	_, operationID := GetRequest(write)
+	if operationID == nil {
+		return &pb.Write{}
+	}
+	reduced, _ := GetKind(write).NewWrite()
+	_, reducedID := GetRequest(reduced)
+	*reducedID = *operationID
+	return reduced
+}
+
 // IsRevocation reports whether write only removes authority.
 func IsRevocation(write *pb.Write) bool {
 	kind := GetKind(write)

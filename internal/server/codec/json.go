@@ -15,6 +15,7 @@ import (
 
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/audit"
 )
 
 const (
@@ -49,7 +50,7 @@ func (JSON) Decode(data []byte, message proto.Message) *apierror.Error {
 // Append implements Format. It removes the white space that protojson varies
 // between builds, so that every replica answers a retry with the same bytes.
 func (JSON) Append(buffer []byte, message proto.Message) ([]byte, error) {
-	encoded, err := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(message)
+	encoded, err := audit.MarshalJSON(protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}, message)
 	if err != nil {
 		return buffer, err
 	}

@@ -39,7 +39,7 @@ func WriteRecord(writer io.Writer, record *pb.AuditRecord) error {
 	if err := checkKnownFields(record); err != nil {
 		return fmt.Errorf("record %d %w", record.GetSequence(), err)
 	}
-	encoded, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(record)
+	encoded, err := MarshalJSON(protojson.MarshalOptions{UseProtoNames: true}, record)
 	if err != nil {
 		return fmt.Errorf("encode record %d: %w", record.GetSequence(), err)
 	}
@@ -100,7 +100,7 @@ func (d *Decoder) Decode() (*pb.AuditRecord, error) {
 			continue
 		}
 		record := &pb.AuditRecord{}
-		if err := protojson.Unmarshal(line, record); err != nil {
+		if err := unmarshalRecord(line, record); err != nil {
 			if d.isUnterminated && isTorn(line) {
 				d.tornBytes = len(d.scanner.Bytes())
 				continue

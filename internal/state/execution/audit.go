@@ -9,10 +9,14 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/wire"
 )
+
+// maxQuotaExcessBytes is the size up to which the refusal that exhausts a quota is recorded completely.
+const maxQuotaExcessBytes = 4 << 10
 
 // describeRequest sets what can be audited about request whether or not it is permitted.
 func describeRequest(change *pb.Change, request any) {
@@ -89,7 +93,11 @@ func (e *Context) admitAuditEvent(event *pb.AuditEvent) bool {
 	if !isRepeatable || !e.HasFormat2() || event.ErrorReason == "" && e.Summary.Access.HasRole(e.Caller, access.RoleAdmin) {
 		return true
 	}
-	return e.GetAuditChain().ChargeQuota(event, e.Caller, e.Summary.Floor) || !hasNoEffect
+	isCharged := e.GetAuditChain().ChargeQuota(event, e.Caller, e.Summary.Floor)
+	if event.RefusalsOmittedUntil != nil && event.ErrorReason != "" && event.SizeVT() > maxQuotaExcessBytes && e.HasFormat4() {
+		event.Write, event.AdditionalChanges = writekind.OmitFields(event.Write), nil
+	}
+	return isCharged || !hasNoEffect
 }
 
 // CheckAuditQuota bounds a repeatable write that cannot be omitted, because Apply does not know whether it changed anything.
