@@ -100,6 +100,8 @@ writes nothing unless FILE is intact and continues the cluster's own audit log.`
 			t.addField("Lost records", fmt.Sprint(report.LostRecordCount))
 			t.addField("Revocations repeated", fmt.Sprint(report.RepeatedCount))
 			t.addField("Targets that do not exist", fmt.Sprint(report.AbsentCount))
+			t.addField("Repeated by an earlier run", fmt.Sprint(report.SkippedCount))
+			t.addField("Unacknowledged writes reversed", fmt.Sprint(report.UnacknowledgedCount))
 			t.addField("Export ends at", report.EndTime.Format(time.RFC3339))
 			if report.HasTornLine {
 				t.addField("Torn last line", "ignored")

@@ -1,29 +1,26 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model/apierror"
-	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/state/audit"
 )
 
 // replayBatchLength keeps a batch of the longest revocations under the request limit.
-const replayBatchLength = 1000
+const replayBatchLength = 500
 
 // Cluster is the part of the SDK that ReplayAudit uses.
 type Cluster interface {
+	GetStatus(context.Context) (*pb.GetStatusResponse, error)
 	ExportAudit(context.Context, *pb.ExportAuditRequest) (*pb.ExportAuditResponse, error)
+	ListDirectoryEntries(context.Context, *pb.ListDirectoryEntriesRequest) (*pb.ListDirectoryEntriesResponse, error)
 	BatchWrite(context.Context, *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error)
 }
 
@@ -34,203 +31,137 @@ type ReplayReport struct {
 	RepeatedCount   int `json:"repeated_count"`
 	// AbsentCount counts the revocations whose target does not exist in the cluster.
 	AbsentCount int `json:"absent_count"`
+	// SkippedCount counts the revocations that the cluster has already executed since the loss.
+	SkippedCount int `json:"skipped_count"`
+	// UnacknowledgedCount counts the revocations of what only the unacknowledged end of a surviving log created.
+	UnacknowledgedCount int `json:"unacknowledged_count"`
 	// EndTime is the floor of the export's last record. Later revocations are unknown.
 	EndTime time.Time `json:"end_time"`
 	// HasTornLine is true if part of one more record followed, which was ignored.
 	HasTornLine bool `json:"has_torn_line"`
 }
 
-// ReplayAudit repeats the revocations in the part of an exported audit log that the
-// cluster has lost. It repeats nothing that adds authority, and it is idempotent.
-// It writes nothing unless the export is intact and continues the cluster's history without a gap.
-func ReplayAudit(ctx context.Context, cluster Cluster, export io.Reader) (ReplayReport, error) {
-	var report ReplayReport
-	revocations, err := collectRevocations(ctx, &history{cluster: cluster}, export, &report)
-	if err != nil {
-		return report, err
-	}
-	for writes := range slices.Chunk(revocations, replayBatchLength) {
-		response, err := cluster.BatchWrite(ctx, &pb.BatchWriteRequest{Writes: writes})
-		if err != nil {
-			return report, err
-		}
-		for position, result := range response.GetResults() {
-			switch result.GetError().GetReason() {
-			case "":
-				report.RepeatedCount++
-			case apierror.GrantNotFound, apierror.NotFound:
-				report.AbsentCount++
-			default:
-				return report, fmt.Errorf("repeat %v: %w", writes[position], apierror.FromProto(result.GetError()))
-			}
-		}
-	}
-	return report, nil
+// replay is one run of ReplayAudit.
+type replay struct {
+	cluster Cluster
+	status  *pb.GetStatusResponse
+	report  ReplayReport
+	lost    *lostHistory
+	own     ownHistory
+	// failures has the removals that could not be repeated. They stop no other.
+	failures []error
 }
 
-func collectRevocations(ctx context.Context, present *history, export io.Reader, report *ReplayReport) ([]*pb.Write, error) {
-	var revocations []*pb.Write
+// ReplayAudit repeats the revocations in the part of an exported audit log that the cluster has lost.
+// It repeats nothing that adds authority, and nothing that an earlier run has repeated.
+// It writes nothing unless the export is intact and continues the cluster's history without a gap.
+func ReplayAudit(ctx context.Context, cluster Cluster, export io.Reader) (report ReplayReport, err error) {
+	r := &replay{cluster: cluster, lost: newLostHistory()}
+	if err := r.readExport(ctx, export); err != nil {
+		return r.report, err
+	}
+	if r.status, err = cluster.GetStatus(ctx); err != nil {
+		return r.report, err
+	}
+	writes, err := r.planWrites(ctx)
+	if err != nil {
+		return r.report, err
+	}
+	for batch := range slices.Chunk(writes, replayBatchLength) {
+		if err := r.sendBatch(ctx, batch); err != nil {
+			return r.report, fmt.Errorf("the replay is incomplete, so run it again: %w", err)
+		}
+	}
+	if len(r.failures) > 0 {
+		return r.report, fmt.Errorf("all removals were repeated except the following; correct their causes and run the command again: %w",
+			errors.Join(r.failures...))
+	}
+	return r.report, nil
+}
+
+// readExport finds the first record that the cluster lacks, and reads both histories from there.
+func (r *replay) readExport(ctx context.Context, export io.Reader) error {
 	var verifier audit.Verifier
-	var renames renameFinder
-	decoder := audit.NewDecoder(export)
+	decoder, present := audit.NewDecoder(export), &history{cluster: r.cluster}
+	var firstLost *pb.AuditRecord
 	for {
 		record, err := decoder.Decode()
 		if errors.Is(err, io.EOF) {
-			report.HasTornLine = decoder.GetTornBytes() > 0
 			break
 		} else if err != nil {
-			return nil, err
+			return err
 		}
 		if err := verifier.AddRecord(record); err != nil {
-			return nil, fmt.Errorf("line %d: %w", decoder.GetLineNumber(), err)
+			return fmt.Errorf("line %d: %w", decoder.GetLineNumber(), err)
 		}
-		report.EndTime = record.GetTimeFloor().AsTime()
-		if report.LostRecordCount == 0 {
+		r.report.EndTime = record.GetTimeFloor().AsTime()
+		if firstLost == nil {
 			if isLost, err := present.isFirstLost(ctx, record); err != nil {
-				return nil, err
+				return err
 			} else if !isLost {
 				continue
 			}
+			// Security records alone lack the revocations of ordinary grants.
+			firstLost, verifier.RequiresComplete = record, true
 		}
-		// Security records alone lack the revocations of ordinary grants.
-		verifier.RequiresComplete = true
-		report.LostRecordCount++
-		revocations = appendRevocations(revocations, record)
-		revocations = renames.appendDeactivations(revocations, record)
+		r.report.LostRecordCount++
+		r.lost.addRecord(record)
 	}
-	if report.LostRecordCount == 0 {
-		return nil, present.checkEndsAtLoss(ctx, verifier.GetReport())
+	r.report.HasTornLine = decoder.GetTornBytes() > 0
+	if firstLost == nil {
+		return present.checkEndsAtLoss(ctx, verifier.GetReport())
 	}
-	return revocations, nil
+	var err error
+	r.own, err = present.readFromFork(ctx, firstLost, r.lost.clusterID)
+	return err
 }
 
-func appendRevocations(revocations []*pb.Write, record *pb.AuditRecord) []*pb.Write {
-	for _, call := range record.GetCalls() {
-		for _, event := range call.GetEvents() {
-			isNarrowing := len(event.GetChange().GetRemovedActions()) > 0 || event.GetChange().GetKind() == pb.Change_ENTITLEMENT_NARROWED
-			if event.GetErrorReason() == "" && (writekind.IsRevocation(event.GetWrite()) || isNarrowing) {
-				revocations = append(revocations, newRepetition(event))
-			}
-			if isReleaseOfExtension(event) {
-				// The restored cluster may lack the extension, and still have its grant under the extended request.
-				revoke := &pb.RevokeRequest{GrantId: event.Change.GrantId, Reason: event.Write.GetCancelRequest().GetReason()}
-				revocations = append(revocations, &pb.Write{Operation: &pb.Write_Revoke{Revoke: revoke}})
-			}
-		}
+// planWrites returns the writes that remain to be sent, in a form that the cluster's format accepts.
+func (r *replay) planWrites(ctx context.Context) ([]*pb.Write, error) {
+	reversals := r.listReversals()
+	r.report.UnacknowledgedCount = len(reversals)
+	deactivations, err := r.listDeactivations(ctx)
+	if err != nil {
+		return nil, err
 	}
-	return revocations
-}
-
-// renameFinder matches the change of a SCIM user with the suspension that it caused. That has
-// the same operation ID and comes first, in another record because it is a security event.
-type renameFinder struct{ lastSuspension *pb.SuspensionRequest }
-
-// appendDeactivations deactivates each user that record renames. The restored entry has the old subject,
-// which another user may have taken. If the entry stayed active, a reinstatement would give that user its groups.
-func (f *renameFinder) appendDeactivations(revocations []*pb.Write, record *pb.AuditRecord) []*pb.Write {
-	for _, call := range record.GetCalls() {
-		for _, event := range call.GetEvents() {
-			suspension, put := event.GetWrite().GetSuspendSubject(), event.GetWrite().GetPutDirectoryEntry()
-			switch {
-			case event.GetErrorReason() != "":
-			case suspension != nil:
-				f.lastSuspension = suspension
-			case put != nil && put.GetOperationId() == f.lastSuspension.GetOperationId():
-				request := &pb.DeprovisionRequest{Kind: pb.DirectoryEntry_USER, EntryId: put.GetEntry().GetEntryId(), KeepEntry: true}
-				revocations = append(revocations, &pb.Write{Operation: &pb.Write_Deprovision{Deprovision: request}})
-			}
-		}
-	}
-	return revocations
-}
-
-// isReleaseOfExtension reports whether event revoked a grant by canceling a request that is newer than the grant.
-func isReleaseOfExtension(event *pb.AuditEvent) bool {
-	change := event.GetChange()
-	// IDs have a fixed width and start with their position in the log.
-	return event.GetWrite().GetCancelRequest() != nil && change.GetKind() == pb.Change_GRANT_REVOKED &&
-		strings.TrimPrefix(change.GrantId, "g_") < strings.TrimPrefix(change.RequestId, "r_")
-}
-
-// newRepetition returns the write of event without its operation ID, whose retry window is closed.
-func newRepetition(event *pb.AuditEvent) *pb.Write {
-	write := proto.CloneOf(event.GetWrite())
-	switch operation := write.GetOperation().(type) {
-	case *pb.Write_RevokeEntitlement:
-		// In the lost history, the name may have passed to another entitlement.
-		operation.RevokeEntitlement.Entitlement = event.GetChange().GetEntitlementId()
-	case *pb.Write_UpdateEntitlement:
-		// The restored definition allows too much, and repeating the update could also add authority.
-		write.Operation = &pb.Write_RevokeEntitlement{RevokeEntitlement: &pb.RevokeEntitlementRequest{
-			Entitlement: event.GetChange().GetEntitlementId(), Reason: operation.UpdateEntitlement.GetReason(),
-		}}
-	case *pb.Write_PutActionSet:
-		// Only the part that removed authority is repeated, and a removal has no precondition.
-		write.Operation = &pb.Write_RemoveActions{RemoveActions: &pb.ActionSetRequest{
-			Name: operation.PutActionSet.GetName(), Actions: event.GetChange().GetRemovedActions(), Reason: operation.PutActionSet.GetReason(),
-		}}
-	case *pb.Write_RevokeCertificate:
-		// Earlier releases accepted a serial number of over 20 octets without the prefix.
-		request := operation.RevokeCertificate
-		request.SerialNumber = "0x" + strings.TrimPrefix(strings.ToLower(request.SerialNumber), "0x")
-	case *pb.Write_DenyRequest:
-		// Unlike a denial, a cancellation succeeds for a request that is no longer pending.
-		write.Operation = &pb.Write_CancelRequest{CancelRequest: operation.DenyRequest}
-	}
-	_, operationID := writekind.GetRequest(write)
-	*operationID = ""
-	return write
-}
-
-// history reads the cluster's audit log in ascending order, one page at a time.
-type history struct {
-	cluster Cluster
-	page    []*pb.AuditRecord
-}
-
-// findRecord returns nil for a sequence after the last. For a record that is no
-// longer retained it returns the next that is.
-func (h *history) findRecord(ctx context.Context, sequence uint64) (*pb.AuditRecord, error) {
-	for len(h.page) > 0 && h.page[0].GetSequence() < sequence {
-		h.page = h.page[1:]
-	}
-	if len(h.page) == 0 {
-		response, err := h.cluster.ExportAudit(ctx, &pb.ExportAuditRequest{StartSequence: sequence, AllowGaps: true})
-		h.page = response.GetRecords()
-		if len(h.page) == 0 {
+	var byName, byID []*pb.Write
+	for _, write := range slices.Concat(r.lost.revocations, deactivations, reversals) {
+		if write, err = r.convertToClusterFormat(ctx, write); err != nil {
 			return nil, err
 		}
+		switch {
+		case write == nil:
+		case r.own.executedWrites[newWriteKey(write)]:
+			r.report.SkippedCount++
+		case r.own.recoverySubject != "" && write.GetSuspendSubject().GetSubject() == r.own.recoverySubject:
+			r.failures = append(r.failures, fmt.Errorf(
+				"the suspension of %q would refuse the recovery certificate, so it must follow accept-grants", r.own.recoverySubject))
+		case write.GetRevoke() != nil || write.GetCancelRequest() != nil:
+			byID = append(byID, write)
+		default:
+			byName = append(byName, write)
+		}
 	}
-	return h.page[0], nil
+	// Only a write by name can affect later state, so the next run must find it even if it was refused.
+	// The refusals of the others could exhaust the audit log's quota.
+	return append(byName, byID...), nil
 }
 
-// isFirstLost reports whether the histories part at record. They must do so where the cluster lost data.
-func (h *history) isFirstLost(ctx context.Context, record *pb.AuditRecord) (bool, error) {
-	own, err := h.findRecord(ctx, record.GetSequence())
-	switch {
-	case err != nil:
-		return false, err
-	case own.GetSequence() > record.GetSequence() || bytes.Equal(own.GetHash(), record.GetHash()):
-		return false, nil
-	case own.GetColdStart().GetDataLoss() && bytes.Equal(own.GetPreviousHash(), record.GetPreviousHash()):
-		return true, nil
-	default:
-		return false, fmt.Errorf("record %d of the export does not continue the cluster's audit log: "+
-			"the export is of another cluster, or is not complete from the backup on; prepend the earlier exports", record.GetSequence())
-	}
-}
-
-// checkEndsAtLoss accepts an export without lost records only if it ends exactly where the cluster lost data.
-func (h *history) checkEndsAtLoss(ctx context.Context, export audit.Report) error {
-	if export.RecordCount == 0 {
-		return errors.New("the export has no records")
-	}
-	next, err := h.findRecord(ctx, export.LastSequence+1)
-	if err == nil && (!next.GetColdStart().GetDataLoss() || !bytes.Equal(next.GetPreviousHash(), export.LastHash)) {
-		err = fmt.Errorf(
-			"the export ends with record %d and has nothing that the cluster lacks: it is older than the backup, or of the restored cluster",
-			export.LastSequence,
-		)
+func (r *replay) sendBatch(ctx context.Context, writes []*pb.Write) error {
+	response, err := r.cluster.BatchWrite(ctx, &pb.BatchWriteRequest{Writes: writes})
+	for position, result := range response.GetResults() {
+		switch reason := result.GetError().GetReason(); {
+		case reason == "":
+			r.report.RepeatedCount++
+		case isAbsence(reason):
+			r.report.AbsentCount++
+		default:
+			r.failures = append(r.failures, fmt.Errorf("repeat %v: %w", writes[position], apierror.FromProto(result.GetError())))
+		}
 	}
 	return err
+}
+
+func isAbsence(reason string) bool {
+	return reason == apierror.GrantNotFound || reason == apierror.NotFound
 }

@@ -3,12 +3,13 @@ package backup
 import (
 	"bytes"
 	"context"
-	"polaris.example/grantd/internal/base/operationid"
-	"polaris.example/grantd/internal/state"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"polaris.example/grantd/internal/base/operationid"
+	"polaris.example/grantd/internal/state"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,6 +20,7 @@ import (
 
 // restoredCluster retains only its security records.
 type restoredCluster struct {
+	Cluster
 	records    []*pb.AuditRecord
 	writeCount int
 }
@@ -27,6 +29,16 @@ func (c *restoredCluster) ExportAudit(_ context.Context, request *pb.ExportAudit
 	return &pb.ExportAuditResponse{Records: slices.DeleteFunc(slices.Clone(c.records), func(record *pb.AuditRecord) bool {
 		return record.Sequence < request.StartSequence || !record.Security
 	})}, nil
+}
+
+func (c *restoredCluster) GetStatus(context.Context) (*pb.GetStatusResponse, error) {
+	return &pb.GetStatusResponse{}, nil
+}
+
+func collectRevocations(events ...*pb.AuditEvent) []*pb.Write {
+	lost := newLostHistory()
+	lost.addRecord(&pb.AuditRecord{Calls: []*pb.AuditCall{{Events: events}}})
+	return lost.revocations
 }
 
 func (c *restoredCluster) BatchWrite(_ context.Context, request *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
@@ -86,7 +98,7 @@ func TestReplayRepeatsOnlyWhatAChangeOfAnActionSetRemoved(t *testing.T) {
 		Name: "viewer", Actions: []string{"get", "new"}, ExpectedChangedIndex: 7,
 	}}}
 	events := []*pb.AuditEvent{{Write: put, Change: &pb.Change{}}, {Write: put, Change: &pb.Change{RemovedActions: []string{"list"}}}}
-	writes := appendRevocations(nil, &pb.AuditRecord{Calls: []*pb.AuditCall{{Events: events}}})
+	writes := collectRevocations(events...)
 	expected := &pb.ActionSetRequest{Name: "viewer", Actions: []string{"list"}}
 	if len(writes) != 1 || !proto.Equal(writes[0].GetRemoveActions(), expected) {
 		t.Errorf("writes = %v, expected one remove_actions {%v}", writes, expected)
@@ -99,7 +111,7 @@ func TestReplayRevokesAnEntitlementWhoseNarrowingWasLost(t *testing.T) {
 		{Write: update, Change: &pb.Change{Kind: pb.Change_ENTITLEMENT_UPDATED, EntitlementId: "widened"}},
 		{Write: update, Change: &pb.Change{Kind: pb.Change_ENTITLEMENT_NARROWED, EntitlementId: "narrowed"}},
 	}
-	writes := appendRevocations(nil, &pb.AuditRecord{Calls: []*pb.AuditCall{{Events: events}}})
+	writes := collectRevocations(events...)
 	if len(writes) != 1 || writes[0].GetRevokeEntitlement().GetEntitlement() != "narrowed" {
 		t.Errorf(`writes = %v, expected one revoke_entitlement of "narrowed"`, writes)
 	}
@@ -112,7 +124,7 @@ func TestReplayRevokesTheGrantOfAReleasedExtension(t *testing.T) {
 			Write:  &pb.Write{Operation: &pb.Write_CancelRequest{CancelRequest: &pb.ReviewRequest{RequestId: requestID}}},
 			Change: &pb.Change{Kind: pb.Change_GRANT_REVOKED, GrantId: grantID, RequestId: requestID},
 		}
-		writes := appendRevocations(nil, &pb.AuditRecord{Calls: []*pb.AuditCall{{Events: []*pb.AuditEvent{event}}}})
+		writes := collectRevocations(event)
 		if len(writes) != expectedCount || expectedCount == 2 && writes[1].GetRevoke().GetGrantId() != grantID {
 			t.Errorf("writes for %s = %v, expected %d", requestID, writes, expectedCount)
 		}

@@ -1,0 +1,165 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model/writekind"
+	"polaris.example/grantd/internal/state/audit"
+)
+
+// history reads the cluster's audit log in ascending order, one page at a time.
+type history struct {
+	cluster Cluster
+	page    []*pb.AuditRecord
+}
+
+// findRecord returns nil for a sequence after the last. For a record that is no
+// longer retained it returns the next that is.
+func (h *history) findRecord(ctx context.Context, sequence uint64) (*pb.AuditRecord, error) {
+	for len(h.page) > 0 && h.page[0].GetSequence() < sequence {
+		h.page = h.page[1:]
+	}
+	if len(h.page) == 0 {
+		response, err := h.cluster.ExportAudit(ctx, &pb.ExportAuditRequest{StartSequence: sequence, AllowGaps: true})
+		h.page = response.GetRecords()
+		if len(h.page) == 0 {
+			return nil, err
+		}
+	}
+	return h.page[0], nil
+}
+
+// isFirstLost reports whether the histories fork at record, the first of the export that may differ.
+func (h *history) isFirstLost(ctx context.Context, record *pb.AuditRecord) (bool, error) {
+	own, err := h.findRecord(ctx, record.GetSequence())
+	return own.GetSequence() <= record.GetSequence() && !bytes.Equal(own.GetHash(), record.GetHash()), err
+}
+
+// ownHistory is what a replay needs of the cluster's records from the fork on.
+type ownHistory struct {
+	// hasDataLoss is true from the data loss that explains the fork. The next two fields describe the records before it.
+	hasDataLoss         bool
+	clusterID           string
+	creationsBeforeLoss []*pb.AuditEvent
+	// executedWrites and changedEntryIDs describe the records after it.
+	executedWrites  map[writeKey]bool
+	changedEntryIDs map[string]bool
+	// recoverySubject is that of the recovery certificate, or empty after the quarantine.
+	recoverySubject string
+}
+
+// writeKey identifies a write without its operation ID.
+type writeKey [sha256.Size]byte
+
+func newWriteKey(write *pb.Write) writeKey {
+	write = proto.CloneOf(write)
+	if _, operationID := writekind.GetRequest(write); operationID != nil {
+		*operationID = ""
+	}
+	encoded, _ := write.MarshalVT() // The generated encoder has no failing case for this message.
+	return sha256.Sum256(encoded)
+}
+
+func (h *ownHistory) addRecord(record *pb.AuditRecord) {
+	if coldStart := record.GetColdStart(); coldStart.GetDataLoss() {
+		h.hasDataLoss, h.recoverySubject = true, cmp.Or(coldStart.Admins...)
+	}
+	if !h.hasDataLoss {
+		h.clusterID = cmp.Or(h.clusterID, getClusterID(record))
+	}
+	for event := range audit.WalkEvents(record) {
+		if h.hasDataLoss {
+			h.addEventAfterLoss(event)
+		} else if newReversal(event) != nil {
+			h.creationsBeforeLoss = append(h.creationsBeforeLoss, event)
+		}
+	}
+}
+
+func (h *ownHistory) addEventAfterLoss(event *pb.AuditEvent) {
+	write := event.GetWrite()
+	if event.ErrorReason == "" || isAbsence(event.ErrorReason) {
+		h.executedWrites[newWriteKey(write)] = true
+	}
+	switch {
+	case event.ErrorReason != "":
+	case write.GetPutDirectoryEntry() != nil:
+		h.changedEntryIDs[write.GetPutDirectoryEntry().GetEntry().GetEntryId()] = true
+	case write.GetAcceptGrants() != nil:
+		h.recoverySubject = ""
+	}
+}
+
+// getClusterID returns "" for a record without a clock.
+func getClusterID(record *pb.AuditRecord) string {
+	return cmp.Or(record.GetEvidence()...).GetClusterId()
+}
+
+// readFromFork reads the cluster's records from the sequence of firstLost on. A data loss must explain the fork:
+// one at it, one after entries that were never committed, or one just before it that both histories recorded alike.
+func (h *history) readFromFork(ctx context.Context, firstLost *pb.AuditRecord, lostClusterID string) (ownHistory, error) {
+	own := ownHistory{executedWrites: map[writeKey]bool{}, changedEntryIDs: map[string]bool{}}
+	previousHash, lastShared, err := h.readBeforeFork(ctx, firstLost.Sequence)
+	if err != nil {
+		return own, err
+	}
+	if lastShared.GetColdStart().GetDataLoss() {
+		own.addRecord(lastShared)
+	}
+	record, err := h.findRecord(ctx, firstLost.Sequence)
+	if record != nil {
+		previousHash = record.GetPreviousHash()
+	}
+	isSameCluster := lastShared != nil || record.GetColdStart().GetDataLoss()
+	for ; record != nil; record, err = h.findRecord(ctx, record.Sequence+1) {
+		own.addRecord(record)
+	}
+	// Clusters with equal names have equal records until their first write.
+	isSameCluster = isSameCluster || own.clusterID != "" && own.clusterID == lostClusterID
+	if err == nil && (!own.hasDataLoss || !isSameCluster || !bytes.Equal(previousHash, firstLost.GetPreviousHash())) {
+		err = fmt.Errorf("record %d of the export does not continue the cluster's audit log: "+
+			"the export is of another cluster, or is not complete from the backup on; prepend the earlier exports", firstLost.Sequence)
+	}
+	return own, err
+}
+
+// readBeforeFork returns the hash of the record before forkSequence, and the last record before it that has a write or a data loss.
+// Each is nil if the cluster has no such record.
+func (h *history) readBeforeFork(ctx context.Context, forkSequence uint64) (previousHash []byte, last *pb.AuditRecord, err error) {
+	for sequence := max(forkSequence, 1) - 1; sequence > 0; sequence-- {
+		h.page = nil
+		if last, err = h.findRecord(ctx, sequence); last.GetSequence() != sequence {
+			break
+		}
+		if previousHash == nil {
+			previousHash = last.GetHash()
+		}
+		if len(last.GetCalls()) > 0 || last.GetColdStart().GetDataLoss() {
+			return previousHash, last, nil
+		}
+	}
+	return previousHash, nil, err
+}
+
+// checkEndsAtLoss accepts an export without lost records only if it ends exactly where the cluster lost data.
+func (h *history) checkEndsAtLoss(ctx context.Context, export audit.Report) error {
+	if export.RecordCount == 0 {
+		return errors.New("the export has no records")
+	}
+	next, err := h.findRecord(ctx, export.LastSequence+1)
+	if err == nil && (!next.GetColdStart().GetDataLoss() || !bytes.Equal(next.GetPreviousHash(), export.LastHash)) {
+		err = fmt.Errorf(
+			"the export ends with record %d and has nothing that the cluster lacks: it is older than the backup, or of the restored cluster",
+			export.LastSequence,
+		)
+	}
+	return err
+}

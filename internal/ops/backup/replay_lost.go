@@ -1,0 +1,114 @@
+package backup
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model/writekind"
+	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/audit"
+)
+
+// lostHistory is what a replay needs of the export's records that the cluster lacks.
+type lostHistory struct {
+	revocations []*pb.Write
+	// clusterID is that of the first clock evidence.
+	clusterID   string
+	hasDataLoss bool
+	// creationIDs has the operation IDs of the writes that have a reversal.
+	creationIDs map[string]bool
+	// userVersions has each version of a SCIM user, in order.
+	userVersions []*pb.DirectoryEntry
+}
+
+func newLostHistory() *lostHistory { return &lostHistory{creationIDs: map[string]bool{}} }
+
+func (h *lostHistory) addRecord(record *pb.AuditRecord) {
+	h.clusterID = cmp.Or(h.clusterID, getClusterID(record))
+	h.hasDataLoss = h.hasDataLoss || record.GetColdStart().GetDataLoss()
+	for event := range audit.WalkEvents(record) {
+		if event.GetErrorReason() == "" {
+			h.addEvent(event)
+		}
+	}
+}
+
+func (h *lostHistory) addEvent(event *pb.AuditEvent) {
+	h.revocations = appendRevocations(h.revocations, event)
+	if newReversal(event) != nil {
+		h.creationIDs[getOperationID(event)] = true
+	}
+	if entry := event.GetWrite().GetPutDirectoryEntry().GetEntry(); entry.GetKind() == pb.DirectoryEntry_USER {
+		h.userVersions = append(h.userVersions, entry)
+	}
+	if added := event.GetWrite().GetAddRole(); isAdminBinding(added) {
+		// The subject ends as an admin, and can be the cluster's last.
+		h.revocations = slices.DeleteFunc(h.revocations, func(write *pb.Write) bool {
+			return isAdminBinding(write.GetRemoveRole()) && write.GetRemoveRole().GetSubject() == added.GetSubject()
+		})
+	}
+}
+
+func isAdminBinding(request *pb.RoleRequest) bool {
+	if request.GetSubject() == "" {
+		return false
+	}
+	role, failure := access.ParseRole(request.Role)
+	return failure == nil && role == access.RoleAdmin
+}
+
+// appendRevocations appends the writes that repeat what a successful event has removed.
+func appendRevocations(revocations []*pb.Write, event *pb.AuditEvent) []*pb.Write {
+	isNarrowing := len(event.GetChange().GetRemovedActions()) > 0 || event.GetChange().GetKind() == pb.Change_ENTITLEMENT_NARROWED
+	if write := event.GetWrite(); writekind.IsRevocation(write) || isNarrowing || write.GetDeleteDirectoryEntry() != nil {
+		revocations = append(revocations, newRepetition(event))
+	}
+	if isReleaseOfExtension(event) {
+		// The restored cluster may lack the extension, and still have its grant under the extended request.
+		revoke := &pb.RevokeRequest{GrantId: event.Change.GrantId, Reason: event.Write.GetCancelRequest().GetReason()}
+		revocations = append(revocations, &pb.Write{Operation: &pb.Write_Revoke{Revoke: revoke}})
+	}
+	return revocations
+}
+
+// isReleaseOfExtension reports whether event revoked a grant by canceling a request that is newer than the grant.
+func isReleaseOfExtension(event *pb.AuditEvent) bool {
+	change := event.GetChange()
+	// IDs have a fixed width and start with their position in the log.
+	return event.GetWrite().GetCancelRequest() != nil && change.GetKind() == pb.Change_GRANT_REVOKED &&
+		strings.TrimPrefix(change.GrantId, "g_") < strings.TrimPrefix(change.RequestId, "r_")
+}
+
+// newRepetition returns the write of event without its operation ID, whose retry window is closed.
+func newRepetition(event *pb.AuditEvent) *pb.Write {
+	write := proto.CloneOf(event.GetWrite())
+	switch operation := write.GetOperation().(type) {
+	case *pb.Write_RevokeEntitlement:
+		// In the lost history, the name may have passed to another entitlement.
+		operation.RevokeEntitlement.Entitlement = event.GetChange().GetEntitlementId()
+	case *pb.Write_UpdateEntitlement:
+		// The restored definition allows too much, and repeating the update could also add authority.
+		write.Operation = &pb.Write_RevokeEntitlement{RevokeEntitlement: &pb.RevokeEntitlementRequest{
+			Entitlement: event.GetChange().GetEntitlementId(), Reason: operation.UpdateEntitlement.GetReason(),
+		}}
+	case *pb.Write_PutActionSet:
+		// Only the part that removed authority is repeated, and a removal has no precondition.
+		write.Operation = &pb.Write_RemoveActions{RemoveActions: &pb.ActionSetRequest{
+			Name: operation.PutActionSet.GetName(), Actions: event.GetChange().GetRemovedActions(), Reason: operation.PutActionSet.GetReason(),
+		}}
+	case *pb.Write_RevokeCertificate:
+		// Earlier releases accepted a serial number of over 20 octets without the prefix.
+		request := operation.RevokeCertificate
+		request.SerialNumber = "0x" + strings.TrimPrefix(strings.ToLower(request.SerialNumber), "0x")
+	case *pb.Write_DenyRequest:
+		// Unlike a denial, a cancellation succeeds for a request that is no longer pending.
+		write.Operation = &pb.Write_CancelRequest{CancelRequest: operation.DenyRequest}
+	}
+	_, operationID := writekind.GetRequest(write)
+	*operationID = ""
+	return write
+}
