@@ -67,8 +67,7 @@ func newCaller(chain []*x509.Certificate, authority pki.TrustedAuthority) (*wire
 		caller.LeafNotBeforeUnixNanos = new(int64(leafNotBefore))
 	}
 	if !authority.Subjects.MatchesName(caller.Subject) {
-		return nil, apierror.New(apierror.Unauthenticated, "the authority %q may not name %s: no grantd-subject line in ca_file permits it",
-			authority.Certificate.Subject, model.Quote(caller.Subject))
+		return nil, newScopeError(authority.Certificate, caller)
 	}
 	// As in Kubernetes, an Organization of the certificate's subject is a group.
 	for _, group := range leaf.Subject.Organization {
@@ -83,22 +82,7 @@ func newCaller(chain []*x509.Certificate, authority pki.TrustedAuthority) (*wire
 	return caller, nil
 }
 
-// selectCaller uses the permitted chain that stays valid longest, as when the CA file holds an authority and its renewal.
-func (a *authorities) selectCaller(chains [][]*x509.Certificate) (selected *wire.Caller, root *x509.Certificate, failure *apierror.Error) {
-	for _, chain := range chains {
-		for _, authority := range a.trusted {
-			if !authority.Certificate.Equal(chain[len(chain)-1]) {
-				continue
-			}
-			if caller, err := newCaller(chain, authority); err != nil {
-				failure = err
-			} else if selected == nil || caller.NotAfterUnixNanos > selected.NotAfterUnixNanos {
-				selected, root = caller, authority.Certificate
-			}
-		}
-	}
-	if selected == nil {
-		return nil, nil, failure
-	}
-	return selected, root, nil
+func newScopeError(authority *x509.Certificate, caller *wire.Caller) *apierror.Error {
+	return apierror.New(apierror.Unauthenticated, "the authority %q may not name %s: no grantd-subject line in ca_file permits it",
+		authority.Subject, model.Quote(caller.Subject))
 }

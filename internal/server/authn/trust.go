@@ -45,9 +45,12 @@ type authorities struct {
 	pool         *x509.CertPool
 	certificates []*x509.Certificate
 	serverChain  []*x509.Certificate
-	// trusted and usages are parallel to certificates.
-	trusted []pki.TrustedAuthority
-	usages  []*authorityUsage
+	// declaredScopes is the result of collectDeclaredScopes.
+	declaredScopes map[string]pki.TrustedAuthority
+	// The remaining fields are parallel to certificates.
+	ancestorKeys [][][]byte
+	trusted      []pki.TrustedAuthority
+	usages       []*authorityUsage
 }
 
 // LoadTrustStore loads the PEM files.
@@ -105,12 +108,20 @@ func (t *TrustStore) reloadFiles() (isChanged bool, err error) {
 
 // newAuthorities continues the usage of each certificate that previous, which may be nil, has too.
 func newAuthorities(trusted []pki.TrustedAuthority, serverChain []*x509.Certificate, previous *authorities) *authorities {
+	result := &authorities{
+		pool:           x509.NewCertPool(),
+		trusted:        trusted,
+		serverChain:    serverChain,
+		declaredScopes: collectDeclaredScopes(trusted),
+	}
 	applyDefaultScopes(trusted, serverChain)
-	result := &authorities{pool: x509.NewCertPool(), trusted: trusted, serverChain: serverChain}
 	for _, authority := range trusted {
 		result.pool.AddCert(authority.Certificate)
 		result.certificates = append(result.certificates, authority.Certificate)
 		result.usages = append(result.usages, cmp.Or(previous.findUsage(authority.Certificate), newAuthorityUsage()))
+	}
+	for _, certificate := range result.certificates {
+		result.ancestorKeys = append(result.ancestorKeys, listAncestorKeys(certificate, result.certificates))
 	}
 	return result
 }
@@ -154,17 +165,19 @@ func (a *authorities) verifyChain(chain []*x509.Certificate) (*wire.Caller, *x50
 	}
 	// A chain that is valid at any time is valid at the latest NotBefore in it.
 	var failure error
+	var verifiedChains [][]*x509.Certificate
 	for _, candidate := range slices.Concat(chain, a.certificates) {
-		if candidate != leaf && !candidate.NotBefore.After(leaf.NotBefore) {
+		isIssuer := slices.ContainsFunc(chain, func(c *x509.Certificate) bool { return bytes.Equal(c.RawIssuer, candidate.RawSubject) })
+		if candidate != leaf && (!isIssuer || !candidate.NotBefore.After(leaf.NotBefore)) {
 			continue
 		}
 		// The zero time would select the wall clock.
 		options.CurrentTime = candidate.NotBefore.Add(time.Nanosecond)
-		verifiedChains, err := leaf.Verify(options)
-		if err == nil {
-			return a.selectCaller(verifiedChains)
-		}
-		failure = cmp.Or(failure, err)
+		chains, err := leaf.Verify(options)
+		verifiedChains, failure = append(verifiedChains, chains...), cmp.Or(failure, err)
+	}
+	if len(verifiedChains) > 0 {
+		return a.selectCaller(verifiedChains)
 	}
 	return nil, nil, apierror.New(apierror.Unauthenticated, "the client certificate is not trusted: %q", failure)
 }
