@@ -44,7 +44,7 @@ func (d markedDisk) downloadTransfer(source string, request *wire.TransferReques
 		return nil, err
 	}
 	defer reader.Close()
-	return d.ReadTransfer(reader)
+	return d.ReadRequestedTransfer(reader, request)
 }
 
 // installTransfer runs as a disk action.

@@ -56,7 +56,7 @@ func BenchmarkLoad(b *testing.B) {
 	testutil.RequireNoError(b, f.Store.Flush())
 	b.StopTimer()
 	var image bytes.Buffer
-	testutil.RequireNoError(b, f.Store.Export(&image))
+	testutil.RequireNoError(b, f.Store.Export(&image, nil))
 	b.ReportMetric(float64(image.Len())/(1<<20), "image-MiB")
 
 	reportLatency := func(unit string, repeatCount int, run func()) {

@@ -52,7 +52,7 @@ func TestResultsDoNotDependOnBatchingReclamationOrRestarts(t *testing.T) {
 				volume = volume.Crash(random)
 			case 1:
 				var image bytes.Buffer
-				testutil.RequireNoError(t, f.Store.Export(&image))
+				testutil.RequireNoError(t, f.Store.Export(&image, nil))
 				volume = memorykv.NewVolume()
 				testutil.RequireNoError(t, volume.Import("state", &image))
 			default:

@@ -56,7 +56,7 @@ func (d *Disk) raiseFormatVersion(version uint32) error {
 	}
 	manifest.FormatVersion = version
 	batch := d.log.NewBatch()
-	putMessage(batch, manifestKey, manifest)
+	d.putManifest(batch, manifest)
 	return d.recordFailure(batch.Commit(true))
 }
 

@@ -81,7 +81,7 @@ func (d *Disk) Restore(restore state.Restore) (endedGrantCount int, err error) {
 	batch := d.log.NewBatch()
 	deleteEntries(batch, d.index.base.index+1, d.index.getLastIndex())
 	putMessage(batch, baseKey, base.toProto())
-	_, err = d.commitLog(batch, metadata, true, func() {
+	_, err = d.commitLog(batch, metadata, base, true, func() {
 		d.index = newLogIndex(base, d.options.CacheSize)
 		d.flushedIndex.Store(base.index)
 	})

@@ -24,6 +24,7 @@ import (
 
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/kv"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/storage/checkpoint"
 	"polaris.example/grantd/internal/wire"
 )
@@ -97,9 +98,11 @@ type Disk struct {
 	checkpoints *checkpoint.Cache
 	// lastGeneration is the highest generation in any store's name.
 	lastGeneration atomic.Uint64
-	minSyncCount   atomic.Uint64
-	failure        atomic.Pointer[error]
-	abandonOnce    sync.Once
+	// formatVersion is that of the manifest.
+	formatVersion atomic.Uint32
+	minSyncCount  atomic.Uint64
+	failure       atomic.Pointer[error]
+	abandonOnce   sync.Once
 	// entryBuffer belongs to the goroutine that calls Save or Install.
 	entryBuffer []byte
 
@@ -164,12 +167,12 @@ func (d *Disk) Save(metadata Metadata, entries []*raftpb.Entry, sync bool) (Meta
 		deleteEntries(batch, previousIndex+1, lastIndex)
 	}
 	d.putEntries(batch, records)
-	return d.commitLog(batch, metadata, sync, func() { d.index.replaceSuffix(previousIndex, records) })
+	return d.commitLog(batch, metadata, getLogEnd(previous, records), sync, func() { d.index.replaceSuffix(previousIndex, records) })
 }
 
-// commitLog commits batch together with metadata, then publishes metadata and
-// the effect of updateIndex in one step.
-func (d *Disk) commitLog(batch kv.Batch, metadata Metadata, sync bool, updateIndex func()) (Metadata, error) {
+// commitLog commits batch together with metadata and logEnd, the last position after it.
+// It then publishes metadata and the effect of updateIndex in one step.
+func (d *Disk) commitLog(batch kv.Batch, metadata Metadata, logEnd position, sync bool, updateIndex func()) (Metadata, error) {
 	if err := d.getFailure(); err != nil {
 		return Metadata{}, err
 	}
@@ -186,7 +189,11 @@ func (d *Disk) commitLog(batch kv.Batch, metadata Metadata, sync bool, updateInd
 		}
 		SetSyncCount(&metadata.Token, syncCount)
 	}
-	putMessage(batch, metadataKey, encodeMetadata(metadata))
+	stored := encodeMetadata(metadata)
+	if tables.Format(d.formatVersion.Load()) >= tables.Format4 {
+		stored.LogEnd = logEnd.toProto()
+	}
+	putMessage(batch, metadataKey, stored)
 	if err := batch.Commit(sync); err != nil {
 		return Metadata{}, d.recordFailure(fmt.Errorf("write log store %q: %w", d.logName, err))
 	}

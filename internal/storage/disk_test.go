@@ -187,7 +187,7 @@ func TestCorruptDiskOpensEmptyAndIsRetainedUntilInstall(t *testing.T) {
 		"state of another history": func(v *memorykv.Volume) {
 			var image bytes.Buffer
 			store, _ := foreign.Open(firstState, kv.ProfileState)
-			testutil.RequireNoError(t, store.Export(&image))
+			testutil.RequireNoError(t, store.Export(&image, nil))
 			testutil.RequireNoError(t, v.Remove(firstState))
 			testutil.RequireNoError(t, v.Import(firstState, &image))
 		},

@@ -154,6 +154,20 @@ func chainEntries(previous position, entries []*raftpb.Entry) ([]record, error) 
 	return records, nil
 }
 
+// getLogEnd returns the last position of a log that ends with previous and records.
+func getLogEnd(previous position, records []record) position {
+	if len(records) == 0 {
+		return previous
+	}
+	return records[len(records)-1].position
+}
+
+// putManifest adds manifest to batch. If the commit fails, so does every later write.
+func (d *Disk) putManifest(batch kv.Batch, manifest *wire.DiskManifest) {
+	d.formatVersion.Store(manifest.FormatVersion)
+	putMessage(batch, manifestKey, manifest)
+}
+
 // An encoded entry is its hash, its term, its type and its data.
 const entryHeaderSize = sha256.Size + 8 + 1
 

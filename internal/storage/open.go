@@ -16,6 +16,7 @@ import (
 	"polaris.example/grantd/internal/state/kv"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/storage/checkpoint"
+	"polaris.example/grantd/internal/storage/digestkv"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -92,7 +93,7 @@ func (d *Disk) createStores(condition wire.DiskCondition, retainOlderStores bool
 		return err
 	}
 	batch := store.NewBatch()
-	putMessage(batch, manifestKey, d.newManifest(stateName, tables.Format1, retainOlderStores))
+	d.putManifest(batch, d.newManifest(stateName, tables.Format1, retainOlderStores))
 	putMessage(batch, metadataKey, encodeMetadata(Metadata{Condition: condition}))
 	putMessage(batch, baseKey, position{}.toProto())
 	return errors.Join(batch.Commit(true), store.Close())
@@ -113,6 +114,7 @@ func (d *Disk) loadStores() (err error) {
 	if err != nil {
 		return err
 	}
+	d.formatVersion.Store(manifest.FormatVersion)
 	var logLoader errgroup.Group
 	logLoader.Go(d.loadLog)
 	loaded, err := d.resumeState(manifest.StateStore)
@@ -161,11 +163,18 @@ func (d *Disk) loadLog() error {
 	}
 	d.metadata = decodeMetadata(metadata)
 	d.index = newLogIndex(decodePosition(base), d.options.CacheSize)
-	err := scanEntries(d.log, d.index.base, math.MaxUint64-1, d.index.appendUncached)
-	if err == nil && d.metadata.Commit > d.index.getLastIndex() {
+	if err := scanEntries(d.log, d.index.base, math.MaxUint64-1, d.index.appendUncached); err != nil {
+		return err
+	}
+	// Every prefix of the log is a valid chain, and the token proves only the metadata current.
+	if last, _ := d.index.getPosition(d.index.getLastIndex()); metadata.LogEnd != nil && last != decodePosition(metadata.LogEnd) {
+		return fmt.Errorf("%w: the log ends at index %d of term %d, but its last write ended at index %d of term %d",
+			kv.ErrCorrupt, last.index, last.term, metadata.LogEnd.Index, metadata.LogEnd.Term)
+	}
+	if d.metadata.Commit > d.index.getLastIndex() {
 		return fmt.Errorf("%w: commit index %d exceeds last index %d", kv.ErrCorrupt, d.metadata.Commit, d.index.getLastIndex())
 	}
-	return err
+	return nil
 }
 
 // resumeState opens an existing state store, with the check index from the checkpoint if that fits.
@@ -187,9 +196,13 @@ func (d *Disk) loadMachine(store kv.Store) (*state.Machine, error) {
 }
 
 func (d *Disk) openState(name string, openMachine func(kv.Store) (*state.Machine, error)) (*stateStore, error) {
-	store, err := d.volume.Open(name, kv.ProfileState)
+	base, err := d.volume.Open(name, kv.ProfileState)
 	if err != nil {
 		return nil, err
+	}
+	store, err := digestkv.OpenStore(base)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("verify store %q: %w", name, err), base.Close())
 	}
 	machine, err := openMachine(store)
 	if err != nil {

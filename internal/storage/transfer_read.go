@@ -85,6 +85,19 @@ func (d *Disk) ReadTransfer(reader io.Reader) (*Transfer, error) {
 	return t, nil
 }
 
+// ReadRequestedTransfer is ReadTransfer for the answer to request. It refuses an image that does not satisfy
+// the request, which a source of an earlier release sends if its files are older than its memory.
+func (d *Disk) ReadRequestedTransfer(reader io.Reader, request *wire.TransferRequest) (t *Transfer, err error) {
+	if t, err = d.ReadTransfer(reader); err != nil || !t.IsImage() {
+		return t, err
+	}
+	if err := checkTransferRequest(request, t.image.machine.GetSummary()); err != nil {
+		t.Discard()
+		return nil, fmt.Errorf("the image is outdated: %w", err)
+	}
+	return t, nil
+}
+
 func readTransferMessage(reader io.Reader, value message) error {
 	encoded, err := frame.Read(reader, nil, maxTransferMessageSize)
 	if err == nil {
@@ -182,8 +195,8 @@ func (d *Disk) installImage(t *Transfer, metadata Metadata) (Metadata, error) {
 	batch := d.log.NewBatch()
 	deleteEntries(batch, d.index.base.index+1, d.index.getLastIndex())
 	putMessage(batch, baseKey, t.base.toProto())
-	putMessage(batch, manifestKey, d.newManifest(image.name, image.machine.GetClusterFormat(), false))
-	metadata, err := d.commitLog(batch, metadata, true, func() {
+	d.putManifest(batch, d.newManifest(image.name, image.machine.GetClusterFormat(), false))
+	metadata, err := d.commitLog(batch, metadata, t.base, true, func() {
 		d.index = newLogIndex(t.base, d.options.CacheSize)
 		d.flushedIndex.Store(t.Index)
 		d.state.Store(image)
@@ -206,6 +219,6 @@ func (d *Disk) installEntries(t *Transfer, metadata Metadata) (Metadata, error) 
 	batch := d.log.NewBatch()
 	deleteEntries(batch, keptIndex+1, d.index.getLastIndex())
 	d.putEntries(batch, records)
-	putMessage(batch, manifestKey, d.newManifest(d.state.Load().name, d.GetMachine().GetClusterFormat(), false))
-	return d.commitLog(batch, metadata, true, func() { d.index.replaceSuffix(keptIndex, records) })
+	d.putManifest(batch, d.newManifest(d.state.Load().name, d.GetMachine().GetClusterFormat(), false))
+	return d.commitLog(batch, metadata, getLogEnd(kept, records), true, func() { d.index.replaceSuffix(keptIndex, records) })
 }

@@ -130,7 +130,7 @@ func TestUnusableImageLeavesTheOldStateUsable(t *testing.T) {
 	header, _ := (&wire.TransferHeader{FormatVersion: storage.FormatVersion}).MarshalVT()
 	testutil.RequireNoError(
 		t,
-		errors.Join(batch.Commit(false), frame.Write(&stream, header), store.Export(&stream), frame.Write(&stream, nil)),
+		errors.Join(batch.Commit(false), frame.Write(&stream, header), store.Export(&stream, nil), frame.Write(&stream, nil)),
 	)
 
 	target := createHistory(t, volume, 3, 1)

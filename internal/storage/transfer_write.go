@@ -6,7 +6,9 @@ import (
 	"io"
 	"slices"
 
+	"polaris.example/grantd/internal/state/kv"
 	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/storage/digestkv"
 	"polaris.example/grantd/internal/wire"
 	"polaris.example/grantd/internal/wire/frame"
 )
@@ -47,12 +49,24 @@ func (d *Disk) WriteTransfer(writer io.Writer, request *wire.TransferRequest) er
 	if sendsEntries {
 		err = d.writeEntries(writer, base, summary)
 	} else {
-		err = d.recordCorruption(current.store.Export(writer))
+		err = d.recordCorruption(current.store.Export(writer, func(image kv.Reader) error { return verifyImage(image, summary.Index) }))
 	}
 	if err != nil {
 		return err
 	}
 	return frame.Write(writer, encodeMessage(&wire.TransferTrailer{SourceTerm: d.GetMetadata().Term}))
+}
+
+// verifyImage returns kv.ErrCorrupt unless image is an intact state that includes minIndex.
+func verifyImage(image kv.Reader, minIndex uint64) error {
+	appliedIndex, err := tables.LoadAppliedIndex(image)
+	if err != nil {
+		return err
+	}
+	if appliedIndex < minIndex {
+		return fmt.Errorf("%w: the state's files end at index %d, but index %d was flushed", kv.ErrCorrupt, appliedIndex, minIndex)
+	}
+	return digestkv.VerifyDigest(image)
 }
 
 func checkTransferRequest(request *wire.TransferRequest, summary *tables.Summary) error {

@@ -110,7 +110,9 @@ type DiskMetadata struct {
 	Token         []byte                 `protobuf:"bytes,6,opt,name=token,proto3" json:"token,omitempty"`
 	PreviousToken []byte                 `protobuf:"bytes,7,opt,name=previous_token,json=previousToken,proto3" json:"previous_token,omitempty"`
 	// As in DiskEvidence.
-	AwaitsSwap    bool `protobuf:"varint,8,opt,name=awaits_swap,json=awaitsSwap,proto3" json:"awaits_swap,omitempty"`
+	AwaitsSwap bool `protobuf:"varint,8,opt,name=awaits_swap,json=awaitsSwap,proto3" json:"awaits_swap,omitempty"`
+	// The log's last position after this write. Set from format 4 on.
+	LogEnd        *LogPosition `protobuf:"bytes,15,opt,name=log_end,json=logEnd,proto3" json:"log_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +201,13 @@ func (x *DiskMetadata) GetAwaitsSwap() bool {
 		return x.AwaitsSwap
 	}
 	return false
+}
+
+func (x *DiskMetadata) GetLogEnd() *LogPosition {
+	if x != nil {
+		return x.LogEnd
+	}
+	return nil
 }
 
 // LogPosition identifies a log entry and the history that ends with it.
@@ -383,7 +392,7 @@ const file_grantd_wire_v1_storage_proto_rawDesc = "" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12\x1f\n" +
 	"\vstate_store\x18\x04 \x01(\tR\n" +
 	"stateStore\x12.\n" +
-	"\x13retain_older_stores\x18\x05 \x01(\bR\x11retainOlderStores\"\x82\x02\n" +
+	"\x13retain_older_stores\x18\x05 \x01(\bR\x11retainOlderStores\"\xb8\x02\n" +
 	"\fDiskMetadata\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x06R\x06raftId\x12;\n" +
 	"\tcondition\x18\x02 \x01(\x0e2\x1d.grantd.wire.v1.DiskConditionR\tcondition\x12\x12\n" +
@@ -393,7 +402,8 @@ const file_grantd_wire_v1_storage_proto_rawDesc = "" +
 	"\x05token\x18\x06 \x01(\fR\x05token\x12%\n" +
 	"\x0eprevious_token\x18\a \x01(\fR\rpreviousToken\x12\x1f\n" +
 	"\vawaits_swap\x18\b \x01(\bR\n" +
-	"awaitsSwap\"K\n" +
+	"awaitsSwap\x124\n" +
+	"\alog_end\x18\x0f \x01(\v2\x1b.grantd.wire.v1.LogPositionR\x06logEnd\"K\n" +
 	"\vLogPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -430,12 +440,13 @@ var file_grantd_wire_v1_storage_proto_goTypes = []any{
 }
 var file_grantd_wire_v1_storage_proto_depIdxs = []int32{
 	5, // 0: grantd.wire.v1.DiskMetadata.condition:type_name -> grantd.wire.v1.DiskCondition
-	2, // 1: grantd.wire.v1.TransferHeader.base:type_name -> grantd.wire.v1.LogPosition
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 1: grantd.wire.v1.DiskMetadata.log_end:type_name -> grantd.wire.v1.LogPosition
+	2, // 2: grantd.wire.v1.TransferHeader.base:type_name -> grantd.wire.v1.LogPosition
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_grantd_wire_v1_storage_proto_init() }

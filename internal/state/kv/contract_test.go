@@ -242,7 +242,7 @@ func TestSnapshotOutlivesCloseAndRemove(t *testing.T) {
 		requireStores(t, volume)
 		_, snapshotErr := store.NewSnapshot()
 		_, _, getErr := store.Get([]byte("00"))
-		for _, err := range []error{snapshotErr, getErr, store.Flush(), store.Export(io.Discard), store.NewBatch().Commit(false)} {
+		for _, err := range []error{snapshotErr, getErr, store.Flush(), store.Export(io.Discard, nil), store.NewBatch().Commit(false)} {
 			if !errors.Is(err, kv.ErrClosed) {
 				t.Fatalf("closed store returned %v", err)
 			}
@@ -262,7 +262,7 @@ func TestImportIsDurableAndAtomic(t *testing.T) {
 			model = commitRandomBatch(t, random, store, model, false)
 		}
 		var buffer bytes.Buffer
-		testutil.RequireNoError(t, store.Export(&buffer))
+		testutil.RequireNoError(t, store.Export(&buffer, nil))
 		image := buffer.Bytes()
 		for offset := len(image) - 1; offset >= 0; offset -= 1 + len(image)/100 {
 			damaged := bytes.Clone(image)

@@ -68,8 +68,9 @@ type Store interface {
 	// Flush makes every committed batch durable.
 	Flush() error
 	// Export streams a checksummed image that holds at least every batch
-	// committed before the call. It does not block writers.
-	Export(writer io.Writer) error
+	// committed before the call. It does not block writers. Unless verify is nil, it
+	// reads the image's contents, one call at a time, and its error leaves the image incomplete.
+	Export(writer io.Writer, verify func(image Reader) error) error
 	// Close releases the store once its snapshots and exports have ended.
 	Close() error
 }

@@ -87,8 +87,11 @@ func (s *store) NewSnapshot() (kv.Snapshot, error) {
 	return view, nil
 }
 
-func (s *store) Export(writer io.Writer) error {
+func (s *store) Export(writer io.Writer, verify func(kv.Reader) error) error {
 	view, err := s.freezeTree()
+	if err == nil && verify != nil {
+		err = verify(view)
+	}
 	if err != nil {
 		return err
 	}

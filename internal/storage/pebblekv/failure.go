@@ -3,6 +3,7 @@ package pebblekv
 import (
 	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -40,6 +41,15 @@ func (s *store) convertError(err error) error {
 	}
 	s.markCorrupt(err)
 	return fmt.Errorf("store %q: %w: %w", s.name, kv.ErrCorrupt, err)
+}
+
+// classifyFileError wraps kv.ErrCorrupt around a failure to read a database's files. Pebble does not mark
+// every error about their contents as corruption, so the test is whether the operating system reported a failure.
+func classifyFileError(err error) error {
+	if errno, failed := errors.AsType[syscall.Errno](err); err == nil || errors.Is(err, kv.ErrCorrupt) || failed && errno != syscall.ENOENT {
+		return err
+	}
+	return fmt.Errorf("%w: %w", kv.ErrCorrupt, err)
 }
 
 // markCorrupt makes every later commit and Open of the store fail with kv.ErrCorrupt.

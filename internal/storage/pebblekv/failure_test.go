@@ -148,7 +148,7 @@ func TestOpenDetectsMissingFile(t *testing.T) {
 func TestCorruptionFoundByReadIsPersistent(t *testing.T) {
 	for name, read := range map[string]func(kv.Store) error{
 		"scan":   func(store kv.Store) error { return store.Scan(nil, nil, func(_, _ []byte) bool { return true }) },
-		"export": func(store kv.Store) error { return store.Export(io.Discard) },
+		"export": func(store kv.Store) error { return store.Export(io.Discard, nil) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			volume, directory := createFilledStore(t, kv.ProfileState)

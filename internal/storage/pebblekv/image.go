@@ -9,9 +9,14 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
+	"polaris.example/grantd/internal/base/background"
+	"polaris.example/grantd/internal/state/kv"
 	"polaris.example/grantd/internal/wire/frame"
 )
 
@@ -30,7 +35,7 @@ var fileNamePattern = regexp.MustCompile(`^(\d+\.(sst|blob|log)|(MANIFEST|OPTION
 
 // Export implements kv.Store. A checkpoint consists of hard links, so the cost is
 // one flush and reading the files.
-func (s *store) Export(writer io.Writer) error {
+func (s *store) Export(writer io.Writer, verify func(kv.Reader) error) error {
 	return s.runOperation(func() error {
 		if err := s.db.Flush(); err != nil {
 			return err
@@ -38,18 +43,48 @@ func (s *store) Export(writer io.Writer) error {
 		v := s.volume
 		path := v.newTemporaryPath()
 		if err := s.db.Checkpoint(path); err != nil {
-			return err
+			return s.recordFileError(err)
 		}
-		return errors.Join(s.writeImage(writer, path), v.options.FS.RemoveAll(path))
+		return errors.Join(s.writeImage(writer, path, verify), v.options.FS.RemoveAll(path))
 	})
 }
 
-func (s *store) writeImage(writer io.Writer, directory string) error {
-	v := s.volume
-	names, err := v.options.FS.List(directory)
+// recordFileError is classifyFileError for an open store, which it marks if it is corrupt.
+func (s *store) recordFileError(err error) error {
+	if err = classifyFileError(err); errors.Is(err, kv.ErrCorrupt) {
+		s.markCorrupt(err)
+	}
+	return err
+}
+
+// writeImage inspects the checkpoint in directory while it sends the files, and ends the image only if both succeed.
+// The checkpoint's MANIFEST comes from the disk, so it may differ from what the open database holds in memory.
+func (s *store) writeImage(writer io.Writer, directory string, verify func(kv.Reader) error) error {
+	// The inspection adds a lock file, which is no part of the image.
+	names, err := s.volume.options.FS.List(directory)
 	if err != nil {
 		return err
 	}
+	var isSent atomic.Bool
+	var inspection errgroup.Group
+	inspection.Go(func() error {
+		return s.recordFileError(s.inspectDatabase(directory, func(db *pebble.DB) error {
+			if verify == nil {
+				return nil
+			}
+			return verify(&pacedReader{db: db, pacer: background.Pacer{IsUrgent: isSent.Load}})
+		}))
+	})
+	err = s.writeFiles(writer, directory, names)
+	isSent.Store(true)
+	if err := errors.Join(err, inspection.Wait()); err != nil {
+		return err
+	}
+	return frame.Write(writer, nil)
+}
+
+func (s *store) writeFiles(writer io.Writer, directory string, names []string) error {
+	v := s.volume
 	slices.Sort(names)
 	buffer := make([]byte, imageChunkSize)
 	for _, name := range names {
@@ -60,7 +95,7 @@ func (s *store) writeImage(writer io.Writer, directory string) error {
 			return fmt.Errorf("export file %s: %w", name, err)
 		}
 	}
-	return frame.Write(writer, nil)
+	return nil
 }
 
 func (s *store) writeFile(writer io.Writer, path string, buffer []byte) error {

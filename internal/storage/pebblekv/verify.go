@@ -23,20 +23,28 @@ type tableVerifier struct {
 	partial []byte
 }
 
-func (s *store) newTableVerifier(path string) (tableVerifier, error) {
+func (s *store) openTable(path string) (*sstable.Reader, error) {
 	file, err := s.volume.options.FS.Open(path)
 	if err != nil {
-		return tableVerifier{}, err
+		return nil, err
 	}
 	readable, err := sstable.NewSimpleReadable(file)
 	if err != nil {
-		return tableVerifier{}, errors.Join(err, file.Close())
+		return nil, errors.Join(err, file.Close())
 	}
 	options := s.newPebbleOptions()
 	options.EnsureDefaults()
 	table, err := sstable.NewReader(context.Background(), readable, options.MakeReaderOptions())
 	if err != nil {
-		return tableVerifier{}, errors.Join(err, readable.Close())
+		return nil, errors.Join(err, readable.Close())
+	}
+	return table, nil
+}
+
+func (s *store) newTableVerifier(path string) (tableVerifier, error) {
+	table, err := s.openTable(path)
+	if err != nil {
+		return tableVerifier{}, err
 	}
 	checksumType := table.BlockReader().ChecksumType()
 	layout, err := table.Layout()

@@ -24,7 +24,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -189,17 +188,12 @@ func (s *store) openDatabase() (err error) {
 	if _, err := v.options.FS.Stat(v.getPath(s.name, corruptFileName)); err == nil {
 		return fmt.Errorf("%w: an earlier read failed its checksum", kv.ErrCorrupt)
 	}
-	options := s.newPebbleOptions()
-	options.ErrorIfNotExists = true
-	if s.db, err = pebble.Open(v.getPath(s.name), options); err == nil {
-		return nil
+	if err = s.inspectDatabase(v.getPath(s.name), func(*pebble.DB) error { return nil }); err == nil {
+		options := s.newPebbleOptions()
+		options.ErrorIfNotExists = true
+		s.db, err = pebble.Open(v.getPath(s.name), options)
 	}
-	// Pebble does not mark every error about its files' contents as corruption,
-	// so the test is whether the operating system reported a failure.
-	if errno, failed := errors.AsType[syscall.Errno](err); failed && errno != syscall.ENOENT {
-		return err
-	}
-	return fmt.Errorf("%w: %w", kv.ErrCorrupt, err)
+	return classifyFileError(err)
 }
 
 // Remove implements kv.Volume. It does not wait for snapshots and exports.

@@ -1,0 +1,94 @@
+package digestkv
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+
+	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/state/kv"
+	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/storage/memorykv"
+	"polaris.example/grantd/internal/wire"
+)
+
+func openTestStores(t *testing.T) (base, store kv.Store) {
+	base, err := memorykv.NewVolume().Open("a", kv.ProfileState)
+	testutil.RequireNoError(t, err)
+	store, err = OpenStore(base)
+	testutil.RequireNoError(t, err)
+	return base, store
+}
+
+func commitChange(t *testing.T, store kv.Store, change func(kv.Batch)) {
+	t.Helper()
+	batch := store.NewBatch()
+	change(batch)
+	testutil.RequireNoError(t, batch.Commit(false))
+}
+
+func commitFormat(t *testing.T, store kv.Store, format tables.Format) {
+	progress, err := (&wire.StoredProgress{ClusterFormat: uint32(format)}).MarshalVT()
+	testutil.RequireNoError(t, err)
+	commitChange(t, store, func(batch kv.Batch) { batch.Set(tables.ProgressKey, progress) })
+}
+
+func TestIncrementalDigestEqualsAScan(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	drawKey := func() []byte {
+		return []byte{"Abgjklmox\xff"[random.IntN(10)], byte(random.IntN(4))}[:1+random.IntN(2)]
+	}
+	base, store := openTestStores(t)
+	for step := range 3000 {
+		if step == 100 {
+			_, isStored, _ := base.Get(digestKey)
+			testutil.RequireEqual(t, "digest is stored below format 4", isStored, false)
+			commitFormat(t, store, tables.Format4)
+		}
+		batch := store.NewBatch()
+		for range random.IntN(8) {
+			switch random.IntN(10) {
+			case 0:
+				batch.DeleteRange(drawKey(), drawKey())
+			case 1, 2:
+				batch.Delete(drawKey())
+			default:
+				batch.Set(drawKey(), drawKey()[1:])
+			}
+		}
+		if random.IntN(10) > 0 { // Otherwise the batch is abandoned.
+			testutil.RequireNoError(t, batch.Commit(false))
+		}
+		err := VerifyDigest(base)
+		if err == nil && random.IntN(10) == 0 {
+			store, err = OpenStore(base)
+		}
+		testutil.RequireNoError(t, err)
+	}
+	_, isStored, _ := base.Get(digestKey)
+	testutil.RequireEqual(t, "digest is stored", isStored, true)
+}
+
+func TestChangeThatBypassesTheDigestIsCorruption(t *testing.T) {
+	for name, damage := range map[string]func(kv.Batch){
+		"earlier value":  func(batch kv.Batch) { batch.Set([]byte("g1"), []byte("allowed")) },
+		"missing key":    func(batch kv.Batch) { batch.Delete([]byte("g1")) },
+		"revived key":    func(batch kv.Batch) { batch.Set([]byte("admin"), nil) },
+		"missing digest": func(batch kv.Batch) { batch.Delete(digestKey) },
+		"swapped values": func(batch kv.Batch) {
+			batch.Set([]byte("g1"), []byte("allowed"))
+			batch.Set([]byte("g2"), []byte("revoked"))
+		},
+	} {
+		base, store := openTestStores(t)
+		commitFormat(t, store, tables.Format4)
+		commitChange(t, store, func(batch kv.Batch) {
+			batch.Set([]byte("g1"), []byte("revoked"))
+			batch.Set([]byte("g2"), []byte("allowed"))
+		})
+		commitChange(t, base, damage)
+		if _, err := OpenStore(base); !errors.Is(err, kv.ErrCorrupt) || !errors.Is(VerifyDigest(base), kv.ErrCorrupt) {
+			t.Errorf("%s: OpenStore returned %v and VerifyDigest %v, expected kv.ErrCorrupt", name, err, VerifyDigest(base))
+		}
+	}
+}
