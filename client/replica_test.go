@@ -2,8 +2,9 @@ package client
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"polaris.example/grantd/internal/base/testutil"
 )
 
 func measureFirstRedial(t *testing.T, r *replica) time.Duration {
@@ -14,7 +15,7 @@ func measureFirstRedial(t *testing.T, r *replica) time.Duration {
 }
 
 func TestFirstRedialsAreSpread(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		const clientCount, interval = 1000, 100 * time.Millisecond
 		_, local, _ := newTestFailover(leaseCheckHedging, false)
 		local.refusal.Store(errSilent)
@@ -31,7 +32,7 @@ func TestFirstRedialsAreSpread(t *testing.T) {
 }
 
 func TestFirstRedialFollowsTheLossOfTheLastReplica(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		for range 10 {
 			_, local, remote := newTestFailover(leaseCheckHedging, false)
 			local.refusal.Store(errSilent)

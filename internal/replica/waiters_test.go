@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"polaris.example/grantd/internal/base/testutil"
@@ -11,7 +10,7 @@ import (
 )
 
 func TestSharedTimerEndsEachWaitOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		type outcome struct {
 			elapsed time.Duration
 			failure *apierror.Error

@@ -29,7 +29,7 @@ type scanFixture struct {
 }
 
 func runWithScans(t *testing.T, test func(*scanFixture)) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		f := &scanFixture{T: t, queue: snapshotQueue{runScan: writeTestUpdates}}
 		test(f)
 		f.agents.Wait()

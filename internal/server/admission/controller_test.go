@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
 )
 
@@ -20,7 +21,7 @@ const testMemoryBytes = 256 << 20
 
 // runWithController runs test on a simulated clock, and verifies that it leaves nothing held.
 func runWithController(t *testing.T, coreCount int, test func(*testing.T, *Controller)) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		c := NewController(coreCount, testMemoryBytes)
 		test(t, c)
 		time.Sleep(time.Minute)

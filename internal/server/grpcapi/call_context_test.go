@@ -3,14 +3,13 @@ package grpcapi
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"polaris.example/grantd/internal/base/testutil"
 )
 
 func TestCallContextExpiresWithoutATimer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		ctx := &callContext{deadline: time.Now().Add(time.Second)}
 		testutil.RequireNoError(t, ctx.Err())
 		time.Sleep(time.Second)
@@ -24,7 +23,7 @@ func TestCallContextExpiresWithoutATimer(t *testing.T) {
 
 func TestCallContextEndsItsChildren(t *testing.T) {
 	for cancelDelay, expected := range map[time.Duration]error{time.Millisecond: context.Canceled, time.Hour: context.DeadlineExceeded} {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunInBubble(t, func(t *testing.T) {
 			start := time.Now()
 			parent := &callContext{deadline: start.Add(time.Second)}
 			child, cancel := context.WithCancel(parent)

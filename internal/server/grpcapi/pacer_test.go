@@ -11,7 +11,7 @@ import (
 )
 
 func TestTimedOutReadersContinueAtABoundedRate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
 		const readerCount = 2 * timedOutReadsPerSecond
 		controller := admission.NewController(1, 1<<30)
 		running, _ := controller.StartRequest("user:running", admission.Check)

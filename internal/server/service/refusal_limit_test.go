@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -41,7 +40,7 @@ func TestOnlyWritesWithoutEffectAreLimited(t *testing.T) {
 		"quota":     {&pb.WriteResult{Error: apierror.New(apierror.QuotaExceeded, "").ToProto()}, callCount, callCount},
 		"no clock":  {&pb.WriteResult{Error: apierror.New(apierror.ClockUncertain, "").ToProto()}, callCount, callCount},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		testutil.RunInBubble(t, func(t *testing.T) {
 			s := &service{Options: Options{Replica: constantReplica{result: test.result}}}
 			countProposals := func(subject string, class admission.Class, writeCount int) (proposalCount int) {
 				writes := slices.Repeat([]*pb.Write{{}}, writeCount)
