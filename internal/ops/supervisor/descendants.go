@@ -9,12 +9,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// listDescendants returns the IDs of the descendants of this subreaper, parents before their children.
+// maxNewestCount bounds the IDs that killNewestDescendants tries.
+const maxNewestCount = 256
+
+// listDescendants returns the IDs of the descendants of this subreaper, parents before their children, without the subtrees of excludedIDs.
 //
 // Reading a parent costs many times as much as reading a session. A session other than this process's
 // has only descendants or none, so one process that is not a descendant rules out all of its session.
-func listDescendants() []int {
-	search := descendantSearch{relations: map[int]relation{0: unrelated, os.Getpid(): descendant}}
+func listDescendants(excludedIDs ...int) []int {
+	search := newDescendantSearch(excludedIDs)
 	ownSession, _ := unix.Getsid(0)
 	isUnrelatedSession := map[int]bool{}
 	processes, _ := procfs.AllProcs()
@@ -25,6 +28,33 @@ func listDescendants() []int {
 		}
 	}
 	return search.descendantIDs
+}
+
+// killNewestDescendants kills each of the most recently created descendants as soon as it has found it. A process that keeps
+// replacing itself by its child is gone before a scan of /proc ends. This takes less time than one fork, which a pending SIGKILL aborts.
+func killNewestDescendants(excludedIDs []int) {
+	search := newDescendantSearch(excludedIDs)
+	// The last field is the latest ID that the kernel has allocated in this PID namespace.
+	content, _ := os.ReadFile("/proc/loadavg")
+	lastID, _ := strconv.Atoi(string(bytes.TrimSpace(content[bytes.LastIndexByte(content, ' ')+1:])))
+	for id := lastID; id > max(0, lastID-maxNewestCount); id-- {
+		if id != os.Getpid() && search.findRelation(id) == descendant {
+			signalProcess(id, unix.SIGKILL)
+		}
+	}
+}
+
+// signalProcess extends SIGKILL to the process group, which is atomic with fork, if its session has only descendants.
+func signalProcess(id int, signal unix.Signal) {
+	if group, err := unix.Getpgid(id); err == nil && group > 1 && signal == unix.SIGKILL {
+		ownSession, _ := unix.Getsid(0)
+		session, err := unix.Getsid(id)
+		// The process can have left this session, and the group, since the first read.
+		if presentGroup, _ := unix.Getpgid(id); err == nil && session != ownSession && presentGroup == group {
+			_ = unix.Kill(-group, signal)
+		}
+	}
+	_ = unix.Kill(id, signal)
 }
 
 type relation int
@@ -39,6 +69,14 @@ const (
 type descendantSearch struct {
 	relations     map[int]relation
 	descendantIDs []int
+}
+
+func newDescendantSearch(excludedIDs []int) descendantSearch {
+	search := descendantSearch{relations: map[int]relation{0: unrelated, os.Getpid(): descendant}}
+	for _, id := range excludedIDs {
+		search.relations[id] = unrelated
+	}
+	return search
 }
 
 func (s *descendantSearch) findRelation(id int) relation {

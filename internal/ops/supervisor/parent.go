@@ -21,7 +21,8 @@ import (
 const (
 	// groupVariable marks the supervisor, and holds the parent's process group ID.
 	groupVariable = "GRANTD_EXEC_PROCESS_GROUP"
-	// pipeVariable holds the supervisor's end of a pipe. Each byte is a signal to relay, and its end is the parent's exit.
+	// pipeVariable holds the supervisor's end of a socket pair. Each byte is a signal to relay, and its end is the parent's exit.
+	// The supervisor writes one byte before it starts the command, and another once it has no descendant left.
 	pipeVariable = "GRANTD_EXEC_PIPE"
 	// terminalSignalFlag marks a signal that the terminal sends to the whole foreground group.
 	terminalSignalFlag = 0x80
@@ -61,15 +62,16 @@ func catchSignals() <-chan os.Signal {
 }
 
 // RunParent runs this program again, with the same arguments, as the supervisor. It returns
-// the supervisor's exit code once no descendant is left. The process must exit afterwards.
+// the supervisor's exit code once no process of the command is left. The process must exit afterwards.
 func RunParent(mode Mode) (exitCode int, err error) {
 	if err := becomeSubreaper(); err != nil {
 		return 0, err
 	}
-	reader, writer, err := os.Pipe()
+	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return 0, err
 	}
+	reader, writer := os.NewFile(uintptr(sockets[0]), pipeVariable), os.NewFile(uintptr(sockets[1]), pipeVariable)
 	defer writer.Close()
 	// ExtraFiles would replace a descriptor that the command is meant to inherit.
 	if _, err := unix.FcntlInt(reader.Fd(), unix.F_SETFD, 0); err != nil {
@@ -80,7 +82,7 @@ func RunParent(mode Mode) (exitCode int, err error) {
 		Env:         append(os.Environ(), groupVariable+"="+strconv.Itoa(unix.Getpgrp()), pipeVariable+"="+strconv.Itoa(int(reader.Fd()))),
 		SysProcAttr: &syscall.SysProcAttr{Setpgid: true},
 	}
-	signals, tty := catchSignals(), openTerminal()
+	signals, tty, inheritedIDs := catchSignals(), openTerminal(), listDescendants()
 	if err := errors.Join(child.Start(), reader.Close()); err != nil {
 		return 0, fmt.Errorf("start the supervisor: %w", err)
 	}
@@ -94,9 +96,11 @@ func RunParent(mode Mode) (exitCode int, err error) {
 			_, _ = writer.Write([]byte{message})
 		}
 	}()
-	tree := reapTree(child.Process.Pid)
+	tree := reapTree(child.Process.Pid, inheritedIDs)
 	exitCode = <-tree.rootExitCode
-	tree.killProcesses(0)
+	if byteCount, _, _ := unix.Recvfrom(sockets[1], make([]byte, 2), unix.MSG_DONTWAIT); byteCount == 1 {
+		tree.killProcesses()
+	}
 	tty.restoreState(exitCode != 0)
 	return exitCode, nil
 }

@@ -89,11 +89,13 @@ func (s *Supervisor) RunCommand(ctx context.Context, arguments []string, getKill
 	// The kernel sends Pdeathsig when the starting thread exits.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
+	s.notifyParent()
 	if err := s.startCommand(ctx, arguments); err != nil {
+		s.notifyParent()
 		return 0, err
 	}
 	s.mode.releaseStreams()
-	tree := reapTree(s.command.Pid)
+	tree := reapTree(s.command.Pid, nil)
 	select {
 	case exitCode = <-tree.rootExitCode:
 	case <-ctx.Done():
@@ -106,9 +108,14 @@ func (s *Supervisor) RunCommand(ctx context.Context, arguments []string, getKill
 			err = context.Cause(ctx)
 		}
 	}
-	tree.killProcesses(getKillDelay())
+	tree.terminateProcesses(ctx, getKillDelay)
+	tree.killProcesses()
+	s.notifyParent()
 	return exitCode, err
 }
+
+// notifyParent writes the next byte of the protocol of pipeVariable. It fails only if the parent has exited.
+func (s *Supervisor) notifyParent() { _, _ = s.parentPipe.Write([]byte{0}) }
 
 func (s *Supervisor) startCommand(ctx context.Context, arguments []string) error {
 	s.mutex.Lock()

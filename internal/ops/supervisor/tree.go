@@ -1,9 +1,12 @@
 package supervisor
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -24,16 +27,21 @@ func becomeSubreaper() error {
 	return nil
 }
 
-// processTree is all descendants of this process.
+// processTree is all descendants of this process, except the subtrees of inheritedIDs.
 type processTree struct {
 	rootExitCode chan int
-	// empty is closed once the last descendant is reaped.
-	empty chan struct{}
+	// empty is closed once the last descendant is reaped, inherited ones included.
+	empty       chan struct{}
+	reapedCount atomic.Int64
+	isKilling   atomic.Bool
+	// inheritedIDs has the unreaped descendants that an earlier program of this process has started, such as a shell.
+	inheritedIDs atomic.Pointer[[]int]
 }
 
 // reapTree starts to reap the child rootID and every orphan below it.
-func reapTree(rootID int) processTree {
-	tree := processTree{rootExitCode: make(chan int, 1), empty: make(chan struct{})}
+func reapTree(rootID int, inheritedIDs []int) *processTree {
+	tree := &processTree{rootExitCode: make(chan int, 1), empty: make(chan struct{})}
+	tree.inheritedIDs.Store(&inheritedIDs)
 	go func() {
 		defer close(tree.empty)
 		for {
@@ -42,6 +50,7 @@ func reapTree(rootID int) processTree {
 			if errors.Is(err, unix.ECHILD) {
 				return
 			}
+			tree.recordExit(id)
 			if id == rootID {
 				tree.rootExitCode <- getExitCode(status)
 				rootID = 0 // An orphan can reuse the ID.
@@ -51,6 +60,15 @@ func reapTree(rootID int) processTree {
 	return tree
 }
 
+func (t *processTree) recordExit(id int) {
+	t.reapedCount.Add(1)
+	inheritedIDs := slices.DeleteFunc(slices.Clone(*t.inheritedIDs.Load()), func(inheritedID int) bool { return inheritedID == id })
+	t.inheritedIDs.Store(&inheritedIDs)
+	if t.isKilling.Load() {
+		killNewestDescendants(inheritedIDs)
+	}
+}
+
 func getExitCode(status unix.WaitStatus) int {
 	if status.Signaled() {
 		return signalExitOffset + int(status.Signal())
@@ -58,22 +76,36 @@ func getExitCode(status unix.WaitStatus) int {
 	return status.ExitStatus()
 }
 
-// killProcesses sends SIGTERM, and SIGKILL after killDelay. It returns once the tree is empty.
-func (t processTree) killProcesses(killDelay time.Duration) {
-	if t.waitUntilEmpty(time.Millisecond) {
+// terminateProcesses sends SIGTERM, and waits for up to the result of getKillDelay, which the end of ctx can shorten.
+func (t *processTree) terminateProcesses(ctx context.Context, getKillDelay func() time.Duration) {
+	killDelay := getKillDelay()
+	killAt := time.Now().Add(killDelay)
+	if t.waitUntilEmpty(time.Millisecond) || killDelay <= 0 {
 		return
 	}
-	if killAt := time.Now().Add(killDelay); killDelay > 0 {
-		signalDescendants(unix.SIGTERM)
-		t.waitUntilEmpty(time.Until(killAt))
-	}
-	// A process can fork between a scan and its signal.
-	for timeout := time.Duration(0); !t.waitUntilEmpty(timeout); timeout = min(timeout+time.Millisecond, time.Second) {
-		signalDescendants(unix.SIGKILL)
+	t.signalProcesses(unix.SIGTERM)
+	select {
+	case <-t.empty:
+	case <-time.After(time.Until(killAt)):
+	case <-ctx.Done():
+		t.waitUntilEmpty(min(time.Until(killAt), getKillDelay()))
 	}
 }
 
-func (t processTree) waitUntilEmpty(timeout time.Duration) bool {
+// killProcesses sends SIGKILL until the tree is empty.
+func (t *processTree) killProcesses() {
+	t.isKilling.Store(true)
+	// A process can fork between a scan and its signal. One that a scan misses has a parent that is reaped meanwhile.
+	for timeout := time.Millisecond; ; timeout = min(timeout+time.Millisecond, time.Second) {
+		reapedCount := t.reapedCount.Load()
+		signaledCount := t.signalProcesses(unix.SIGKILL)
+		if t.waitUntilEmpty(timeout) || len(*t.inheritedIDs.Load()) > 0 && signaledCount == 0 && t.reapedCount.Load() == reapedCount {
+			return
+		}
+	}
+}
+
+func (t *processTree) waitUntilEmpty(timeout time.Duration) bool {
 	select {
 	case <-t.empty:
 		return true
@@ -82,9 +114,11 @@ func (t processTree) waitUntilEmpty(timeout time.Duration) bool {
 	}
 }
 
-// signalDescendants signals parents before their children, so that none starts a replacement.
-func signalDescendants(signal unix.Signal) {
-	for _, id := range listDescendants() {
-		_ = unix.Kill(id, signal)
+// signalProcesses signals parents before their children, so that none starts a replacement.
+func (t *processTree) signalProcesses(signal unix.Signal) (processCount int) {
+	ids := listDescendants(*t.inheritedIDs.Load()...)
+	for _, id := range ids {
+		signalProcess(id, signal)
 	}
+	return len(ids)
 }
