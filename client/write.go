@@ -112,7 +112,7 @@ func (c *Client) runWrite(ctx context.Context, write *pb.Write) (*pb.WriteResult
 
 // BatchWrite runs up to 10,000 independent writes and returns their results in
 // order. A write that fails has WriteResult.Error set. Writes that fail retryably
-// are sent again, and can then take effect after writes that follow them.
+// are sent again, unless a later write has run whose effect depends on their order.
 //
 // An error return means that no write has a result. If its reason is
 // [ReasonOutcomeUnknown], pass the same request again.
@@ -135,7 +135,7 @@ func (c *Client) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) 
 	retry := failover{router: &c.router}
 	for {
 		outcome := c.sendBatch(ctx, remaining)
-		if outcome.err != nil && *remaining[0].result == nil {
+		if outcome.err != nil && (len(remaining) == 0 || *remaining[0].result == nil) {
 			return nil, wrapContextError(ctx, getBatchError(outcome))
 		}
 		sentCount := len(remaining)
@@ -143,10 +143,33 @@ func (c *Client) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) 
 		if len(remaining) < sentCount && outcome.err == nil {
 			retry.handleSuccess(readClock())
 		}
+		remaining = dropOvertakenItems(request.GetWrites(), response.Results, remaining)
 		if len(remaining) == 0 || waitForBatchRetry(ctx, &retry, remaining) != nil {
 			return response, nil
 		}
 	}
+}
+
+// dropOvertakenItems returns the items that can be sent again without changing the meaning of the batch.
+// A grant, for example, would otherwise survive the revocation of its subject that follows it.
+func dropOvertakenItems(writes []*pb.Write, results []*pb.WriteResult, items []batchItem) (kept []batchItem) {
+	finished := writekind.OrderSet{}
+	for position := len(writes) - 1; len(items) > 0; position-- {
+		failure := results[position].GetError()
+		if item := items[len(items)-1]; item.result == &results[position] {
+			items = items[:len(items)-1]
+			if !finished.DependsOnOrder(item.write) {
+				kept = append(kept, item)
+				continue
+			}
+			failure.Message += "; it was not sent again, because it would take effect after a later write of the batch with the same target"
+		}
+		if failure == nil || failure.Reason == ReasonOutcomeUnknown {
+			finished.AddWrite(writes[position])
+		}
+	}
+	slices.Reverse(kept)
+	return kept
 }
 
 // waitForBatchRetry also waits for the retry budget if all items were shed and none is a revocation.

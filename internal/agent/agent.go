@@ -92,20 +92,9 @@ func (*backend) IsCredentialValid(*wire.Caller, time.Duration) bool { return tru
 func (b *backend) CallMethod(ctx context.Context, fullMethodName string, request proto.Message) (proto.Message, error) {
 	response, err := b.client.CallMethod(ctx, fullMethodName, request)
 	if batch, isBatch := request.(*pb.BatchWriteRequest); isBatch && err != nil && apierror.From(err).Reason == apierror.OutcomeUnknown {
-		return listUnknownOutcomes(batch, *apierror.From(err)), nil
+		return &pb.BatchWriteResponse{Results: writekind.ListFailedResults(batch.GetWrites(), apierror.From(err).ToProto())}, nil
 	}
 	return response, err
-}
-
-// listUnknownOutcomes gives err to each write with its operation ID, which the caller needs for a retry and may not have chosen.
-func listUnknownOutcomes(batch *pb.BatchWriteRequest, err apierror.Error) *pb.BatchWriteResponse {
-	response := &pb.BatchWriteResponse{}
-	for _, write := range batch.GetWrites() {
-		_, operationID := writekind.GetRequest(write)
-		err.Metadata = map[string]string{"operation_id": *operationID}
-		response.Results = append(response.Results, &pb.WriteResult{Error: err.ToProto()})
-	}
-	return response
 }
 
 func (b *backend) Watch(ctx context.Context, _ authn.Credentials, request *pb.WatchRequest, send func(*watch.Page) error) (err error) {

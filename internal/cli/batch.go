@@ -14,6 +14,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/server/codec"
 )
 
@@ -100,9 +101,8 @@ func runWrites(ctx context.Context, c *client.Client, writes []*pb.Write) (_ *pb
 	for chunk := range slices.Chunk(writes, batchCallWriteCount) {
 		response, err := c.BatchWrite(ctx, &pb.BatchWriteRequest{Writes: chunk})
 		if err != nil {
-			failed := &pb.WriteResult{Error: client.AsError(err).ToProto()}
 			notSent := &pb.WriteResult{Error: &pb.Error{Code: "ABORTED", Reason: "NOT_SENT", Message: "an earlier call failed"}}
-			results = append(results, slices.Repeat([]*pb.WriteResult{failed}, len(chunk))...)
+			results = append(results, writekind.ListFailedResults(chunk, client.AsError(err).ToProto())...)
 			results = append(results, slices.Repeat([]*pb.WriteResult{notSent}, len(writes)-len(results))...)
 			break
 		}

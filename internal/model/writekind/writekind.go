@@ -118,3 +118,14 @@ func IsRevocation(write *pb.Write) bool {
 func AreRevocations(writes []*pb.Write) bool {
 	return !slices.ContainsFunc(writes, func(write *pb.Write) bool { return !IsRevocation(write) })
 }
+
+// ListFailedResults gives failure to each write with its operation ID, which the caller needs for a retry and may not have chosen.
+func ListFailedResults(writes []*pb.Write, failure *pb.Error) (results []*pb.WriteResult) {
+	for _, write := range writes {
+		_, operationID := GetRequest(write)
+		result := &pb.WriteResult{Error: &pb.Error{Metadata: map[string]string{"operation_id": *operationID}}}
+		proto.Merge(result.Error, failure)
+		results = append(results, result)
+	}
+	return results
+}

@@ -1,0 +1,146 @@
+package writekind
+
+import (
+	"slices"
+
+	pb "polaris.example/grantd/api/grantdv1"
+)
+
+// target is something that writes name: a kind of object, and its name.
+type target struct{ kind, name string }
+
+// listTargets returns what write changes. Writes without a common target have the same effect in either
+// order, or one of them is refused. A write that names its object indirectly has a target without a name.
+func listTargets(write *pb.Write) []target {
+	request, _ := GetRequest(write)
+	elevation, directory := target{kind: "elevation"}, target{kind: "directory"}
+	switch r := request.(type) {
+	case *pb.GrantRequest:
+		return []target{newGranteeTarget(r.Subject, r.Group)}
+	case *pb.DelegateRequest:
+		return []target{newGranteeTarget(r.Subject, r.Group)}
+	case *pb.AddMemberRequest:
+		return []target{newGranteeTarget(r.Subject, r.MemberGroup), {"member of " + r.Group, r.Subject + r.MemberGroup}}
+	case *pb.RemoveMemberRequest:
+		return []target{{"member of " + r.Group, r.Subject + r.MemberGroup}, directory}
+	case *pb.RevokeSubjectRequest:
+		return []target{newGranteeTarget(r.Subject, ""), elevation, directory}
+	case *pb.SuspensionRequest:
+		return []target{newGranteeTarget(r.Subject, "")}
+	case *pb.CreateGroupRequest:
+		return []target{newGranteeTarget("", r.Group)}
+	case *pb.DeleteGroupRequest:
+		return []target{newGranteeTarget("", r.Group)}
+	case *pb.GroupAdminRequest:
+		return []target{{"admin of " + r.Group, r.Subject + r.CredentialGroup}}
+	case *pb.RoleRequest:
+		return []target{{"role " + r.Role, r.Subject + r.Group}}
+	case *pb.ActionSetRequest:
+		return []target{{"action set", r.Name}}
+	case *pb.DeleteActionSetRequest:
+		return []target{{"action set", r.Name}}
+	case *pb.CreateEntitlementRequest:
+		return []target{{"entitlement", r.Entitlement.GetName()}}
+	case *pb.RevokeEntitlementRequest:
+		return []target{{"entitlement", r.Entitlement}}
+	case *pb.UpdateEntitlementRequest:
+		return []target{{"entitlement", r.Entitlement.GetName()}}
+	case *pb.RequestAccessRequest:
+		return []target{{"entitlement", r.Entitlement}, elevation}
+	case *pb.ReviewRequest:
+		if IsRevocation(write) {
+			return nil
+		}
+		return []target{elevation}
+	case *pb.PutDirectoryEntryRequest:
+		return []target{{"entry", r.Entry.GetEntryId()}, newGranteeTarget(r.Entry.GetTarget(), "")}
+	case *pb.DeleteDirectoryEntryRequest:
+		return []target{{"entry", r.EntryId}}
+	case *pb.DeprovisionRequest:
+		return []target{{"entry", r.EntryId}}
+	case *pb.DirectoryMemberRequest:
+		assignment := target{"assignment to " + r.GroupId, r.MemberId}
+		if IsRevocation(write) {
+			return []target{assignment}
+		}
+		return []target{assignment, directory}
+	case *pb.PutNodeRequest, *pb.RemoveNodeRequest:
+		return []target{{kind: "node"}}
+	case *pb.SetQuotaRequest:
+		return []target{{"quota", r.Subject}}
+	case nil, *pb.RevokeRequest, *pb.RenewRequest:
+		return nil
+	default:
+		return []target{{kind: GetKind(write).Name}}
+	}
+}
+
+func newGranteeTarget(subject, group string) target {
+	if group != "" {
+		return target{"group", group}
+	}
+	return target{"subject", subject}
+}
+
+// effects is a set of the ways in which writes change a target. Two additions commute, and so do two removals.
+type effects int
+
+const (
+	addition effects = 1 << iota
+	removal
+	replacement
+)
+
+func getEffect(write *pb.Write) effects {
+	switch write.GetOperation().(type) {
+	case *pb.Write_Grant, *pb.Write_Delegate, *pb.Write_AddMember, *pb.Write_AddDirectoryMember, *pb.Write_RequestAccess,
+		*pb.Write_ApproveRequest:
+		return addition
+	}
+	if IsRevocation(write) {
+		return removal
+	}
+	return replacement
+}
+
+// OrderSet is a set of writes, by their effects on each target.
+type OrderSet map[target]effects
+
+// AddWrite adds write to the set.
+func (s OrderSet) AddWrite(write *pb.Write) {
+	for _, t := range listTargets(write) {
+		s[t] |= getEffect(write)
+	}
+}
+
+// DependsOnOrder reports whether it can matter if write runs before or after the set's writes.
+func (s OrderSet) DependsOnOrder(write *pb.Write) bool {
+	commuting := getEffect(write) &^ replacement
+	return slices.ContainsFunc(listTargets(write), func(t target) bool { return s[t]&^commuting != 0 })
+}
+
+// FindPrematureRevocations maps the position of each revocation that took effect before a write that precedes it in
+// the batch, and that it would have ended, to the position of that write. A batch that is sent twice can have them:
+// a write that failed temporarily runs in the second copy, where the revocation only returns its recorded outcome.
+func FindPrematureRevocations(writes []*pb.Write, results []*pb.WriteResult) map[int]int {
+	if !slices.ContainsFunc(writes, IsRevocation) || AreRevocations(writes) {
+		return nil
+	}
+	premature, latestByTarget := map[int]int{}, map[target]int{}
+	for position, write := range writes {
+		if results[position].GetError() != nil {
+			continue
+		}
+		for _, t := range listTargets(write) {
+			latest, exists := latestByTarget[t]
+			isEarlier := exists && results[position].GetIndex() < results[latest].GetIndex()
+			switch isRevocation := IsRevocation(write); {
+			case isRevocation && isEarlier:
+				premature[position] = latest
+			case !isRevocation && !isEarlier:
+				latestByTarget[t] = position
+			}
+		}
+	}
+	return premature
+}
