@@ -27,8 +27,19 @@ var previousExecutable = flag.String(
 	"the absolute path of the previous release's grantd, for the rolling upgrade",
 )
 
-// previousFormat is the latest cluster format of the previous release.
-const previousFormat = tables.Format2
+// getPreviousFormat returns the latest cluster format of the earlier release, or skips the test without one.
+func getPreviousFormat(t *testing.T) (format tables.Format) {
+	t.Helper()
+	if *previousExecutable == "" {
+		t.Skip("-previous-executable is not set")
+	}
+	output, err := exec.CommandContext(t.Context(), *previousExecutable, "version").Output()
+	harness.RequireNoError(t, err)
+	_, value, _ := strings.Cut(string(output), "Disk format")
+	_, err = fmt.Sscan(value, &format)
+	harness.RequireNoError(t, err)
+	return format
+}
 
 // selectExecutable sets the binary of every process that starts from now on.
 func (s *scenario) selectExecutable(path string) {
@@ -97,9 +108,7 @@ func (s *scenario) requireRollbackRefused(node string) {
 }
 
 func TestRollingUpgradeAndRollbackFailNoCheck(t *testing.T) {
-	if *previousExecutable == "" {
-		t.Skip("-previous-executable is not set")
-	}
+	previousFormat := getPreviousFormat(t)
 	runScenario(t, scenarioOptions{cluster: devcluster.Options{Executable: *previousExecutable, CheckReplicas: 1}}, func(s *scenario) {
 		parent := s.requireParent()
 		s.requireGrants(20_000, func() *pb.Write { return newDelegation(parent) })
@@ -122,9 +131,7 @@ func TestRollingUpgradeAndRollbackFailNoCheck(t *testing.T) {
 }
 
 func TestMixedVersionsRecoverLostDisks(t *testing.T) {
-	if *previousExecutable == "" {
-		t.Skip("-previous-executable is not set")
-	}
+	previousFormat := getPreviousFormat(t)
 	runScenario(t, scenarioOptions{cluster: devcluster.Options{Executable: *previousExecutable}}, func(s *scenario) {
 		parent := s.requireParent()
 		sample := s.requireGrants(100_000, func() *pb.Write { return newDelegation(parent) })
@@ -149,9 +156,7 @@ func TestMixedVersionsRecoverLostDisks(t *testing.T) {
 
 // In format 2 an admin's update revives the entitlement of a former issuer, and in format 3 it does not.
 func TestMixedVersionsKeepTheRulesOfThePreviousFormat(t *testing.T) {
-	if *previousExecutable == "" {
-		t.Skip("-previous-executable is not set")
-	}
+	previousFormat := getPreviousFormat(t)
 	runScenario(t, scenarioOptions{cluster: devcluster.Options{Executable: *previousExecutable}}, func(s *scenario) {
 		const subject = "user:issuer"
 		credentials, err := s.cluster.IssueCredentials(subject)
@@ -178,7 +183,11 @@ func TestMixedVersionsKeepTheRulesOfThePreviousFormat(t *testing.T) {
 			return err
 		}
 		s.restartWithExecutable(harness.GetExecutable(t), voters[:3]...)
-		harness.RequireNoError(t, requestAfterUpdate("before"))
+		if err := requestAfterUpdate("before"); previousFormat == tables.Format2 {
+			harness.RequireNoError(t, err)
+		} else if !strings.Contains(fmt.Sprint(err), "may no longer issue it") {
+			t.Errorf("the request during the upgrade returned %v, expected a refusal", err)
+		}
 		s.restartWithExecutable(harness.GetExecutable(t), voters[3:]...)
 		s.requireClusterFormat(tables.LatestFormat, voters...)
 		if err := requestAfterUpdate("after"); !strings.Contains(fmt.Sprint(err), "may no longer issue it") {
