@@ -70,7 +70,7 @@ func (DirectoryEntry_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_grantd_v1_directory_proto_rawDescGZIP(), []int{0, 0}
 }
 
-// Each of these fields is unique within a kind.
+// Each of these fields is unique within a kind, except the external ID of a user.
 type DirectoryEntry_Attribute int32
 
 const (
@@ -239,7 +239,9 @@ type PutDirectoryEntryRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	OperationId string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	// Its revision must be the present one, or 0 for a new entry.
-	Entry         *DirectoryEntry `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
+	Entry *DirectoryEntry `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
+	// Optional: the index of the read on which this write is based. It cannot activate a user that was deactivated after that.
+	ReadIndex     uint64 `protobuf:"varint,3,opt,name=read_index,json=readIndex,proto3" json:"read_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,6 +288,13 @@ func (x *PutDirectoryEntryRequest) GetEntry() *DirectoryEntry {
 		return x.Entry
 	}
 	return nil
+}
+
+func (x *PutDirectoryEntryRequest) GetReadIndex() uint64 {
+	if x != nil {
+		return x.ReadIndex
+	}
+	return 0
 }
 
 type DeleteDirectoryEntryRequest struct {
@@ -419,11 +428,13 @@ func (x *DeprovisionRequest) GetKeepEntry() bool {
 
 // DirectoryMemberRequest names a group and a member by entry_id, so it means the same before and after a rename.
 type DirectoryMemberRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	OperationId   string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
-	GroupId       string                 `protobuf:"bytes,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	MemberKind    DirectoryEntry_Kind    `protobuf:"varint,3,opt,name=member_kind,json=memberKind,proto3,enum=grantd.v1.DirectoryEntry_Kind" json:"member_kind,omitempty"`
-	MemberId      string                 `protobuf:"bytes,4,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	OperationId string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	GroupId     string                 `protobuf:"bytes,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	MemberKind  DirectoryEntry_Kind    `protobuf:"varint,3,opt,name=member_kind,json=memberKind,proto3,enum=grantd.v1.DirectoryEntry_Kind" json:"member_kind,omitempty"`
+	MemberId    string                 `protobuf:"bytes,4,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	// Optional: the index of the read on which an addition is based. It is refused if the member was removed after that.
+	ReadIndex     uint64 `protobuf:"varint,5,opt,name=read_index,json=readIndex,proto3" json:"read_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -484,6 +495,13 @@ func (x *DirectoryMemberRequest) GetMemberId() string {
 		return x.MemberId
 	}
 	return ""
+}
+
+func (x *DirectoryMemberRequest) GetReadIndex() uint64 {
+	if x != nil {
+		return x.ReadIndex
+	}
+	return 0
 }
 
 type ListDirectoryEntriesRequest struct {
@@ -588,7 +606,9 @@ type ListDirectoryEntriesResponse struct {
 	// In the order of values, or else of entry_id.
 	Entries []*DirectoryEntry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The matches on all pages.
-	TotalCount    uint32 `protobuf:"varint,2,opt,name=total_count,json=totalCount,proto3" json:"total_count,omitempty"`
+	TotalCount uint32 `protobuf:"varint,2,opt,name=total_count,json=totalCount,proto3" json:"total_count,omitempty"`
+	// The log index of the state that was read.
+	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -637,6 +657,13 @@ func (x *ListDirectoryEntriesResponse) GetTotalCount() uint32 {
 	return 0
 }
 
+func (x *ListDirectoryEntriesResponse) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 var File_grantd_v1_directory_proto protoreflect.FileDescriptor
 
 const file_grantd_v1_directory_proto_rawDesc = "" +
@@ -664,10 +691,12 @@ const file_grantd_v1_directory_proto_rawDesc = "" +
 	"\x04NAME\x10\x02\x12\x0f\n" +
 	"\vEXTERNAL_ID\x10\x03\x12\n" +
 	"\n" +
-	"\x06TARGET\x10\x04\"n\n" +
+	"\x06TARGET\x10\x04\"\x8d\x01\n" +
 	"\x18PutDirectoryEntryRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12/\n" +
-	"\x05entry\x18\x02 \x01(\v2\x19.grantd.v1.DirectoryEntryR\x05entry\"\x8f\x01\n" +
+	"\x05entry\x18\x02 \x01(\v2\x19.grantd.v1.DirectoryEntryR\x05entry\x12\x1d\n" +
+	"\n" +
+	"read_index\x18\x03 \x01(\x04R\treadIndex\"\x8f\x01\n" +
 	"\x1bDeleteDirectoryEntryRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x122\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1e.grantd.v1.DirectoryEntry.KindR\x04kind\x12\x19\n" +
@@ -677,13 +706,15 @@ const file_grantd_v1_directory_proto_rawDesc = "" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1e.grantd.v1.DirectoryEntry.KindR\x04kind\x12\x19\n" +
 	"\bentry_id\x18\x03 \x01(\tR\aentryId\x12\x1d\n" +
 	"\n" +
-	"keep_entry\x18\x04 \x01(\bR\tkeepEntry\"\xb4\x01\n" +
+	"keep_entry\x18\x04 \x01(\bR\tkeepEntry\"\xd3\x01\n" +
 	"\x16DirectoryMemberRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\tR\agroupId\x12?\n" +
 	"\vmember_kind\x18\x03 \x01(\x0e2\x1e.grantd.v1.DirectoryEntry.KindR\n" +
 	"memberKind\x12\x1b\n" +
-	"\tmember_id\x18\x04 \x01(\tR\bmemberId\"\xae\x02\n" +
+	"\tmember_id\x18\x04 \x01(\tR\bmemberId\x12\x1d\n" +
+	"\n" +
+	"read_index\x18\x05 \x01(\x04R\treadIndex\"\xae\x02\n" +
 	"\x1bListDirectoryEntriesRequest\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.grantd.v1.DirectoryEntry.KindR\x04kind\x12A\n" +
 	"\tattribute\x18\x02 \x01(\x0e2#.grantd.v1.DirectoryEntry.AttributeR\tattribute\x12\x16\n" +
@@ -691,11 +722,12 @@ const file_grantd_v1_directory_proto_rawDesc = "" +
 	"\tpage_size\x18\x04 \x01(\rR\bpageSize\x12\x16\n" +
 	"\x06offset\x18\x05 \x01(\rR\x06offset\x12%\n" +
 	"\x0eassigned_group\x18\x06 \x01(\tR\rassignedGroup\x12$\n" +
-	"\x0eafter_entry_id\x18\a \x01(\tR\fafterEntryId\"t\n" +
+	"\x0eafter_entry_id\x18\a \x01(\tR\fafterEntryId\"\x8a\x01\n" +
 	"\x1cListDirectoryEntriesResponse\x123\n" +
 	"\aentries\x18\x01 \x03(\v2\x19.grantd.v1.DirectoryEntryR\aentries\x12\x1f\n" +
 	"\vtotal_count\x18\x02 \x01(\rR\n" +
-	"totalCountB%Z#polaris.example/grantd/api/grantdv1b\x06proto3"
+	"totalCount\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05indexB%Z#polaris.example/grantd/api/grantdv1b\x06proto3"
 
 var (
 	file_grantd_v1_directory_proto_rawDescOnce sync.Once

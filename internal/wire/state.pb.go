@@ -936,8 +936,12 @@ func (x *StoredGrant) GetRootOfGroup() string {
 type StoredSuspension struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ByProvisioner bool                   `protobuf:"varint,1,opt,name=by_provisioner,json=byProvisioner,proto3" json:"by_provisioner,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// From format 4, the provisioner that sent SuspendSubject. No other one can end the suspension.
+	Provisioner string `protobuf:"bytes,2,opt,name=provisioner,proto3" json:"provisioner,omitempty"`
+	// The suspension began in format 4 or later, so it is no trace of a user that format 2 renamed or deleted.
+	BeganInFormat4 bool `protobuf:"varint,3,opt,name=began_in_format4,json=beganInFormat4,proto3" json:"began_in_format4,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoredSuspension) Reset() {
@@ -973,6 +977,20 @@ func (*StoredSuspension) Descriptor() ([]byte, []int) {
 func (x *StoredSuspension) GetByProvisioner() bool {
 	if x != nil {
 		return x.ByProvisioner
+	}
+	return false
+}
+
+func (x *StoredSuspension) GetProvisioner() string {
+	if x != nil {
+		return x.Provisioner
+	}
+	return ""
+}
+
+func (x *StoredSuspension) GetBeganInFormat4() bool {
+	if x != nil {
+		return x.BeganInFormat4
 	}
 	return false
 }
@@ -1094,8 +1112,10 @@ type StoredSubjectHistory struct {
 	// The index and the floor at which the subject last passed to another user.
 	ReusedIndex     uint64 `protobuf:"varint,2,opt,name=reused_index,json=reusedIndex,proto3" json:"reused_index,omitempty"`
 	ReusedUnixNanos int64  `protobuf:"fixed64,3,opt,name=reused_unix_nanos,json=reusedUnixNanos,proto3" json:"reused_unix_nanos,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// StoredEntryHistory.user_generation of the former entry when it released the subject.
+	FormerUserGeneration uint64 `protobuf:"varint,4,opt,name=former_user_generation,json=formerUserGeneration,proto3" json:"former_user_generation,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *StoredSubjectHistory) Reset() {
@@ -1149,7 +1169,95 @@ func (x *StoredSubjectHistory) GetReusedUnixNanos() int64 {
 	return 0
 }
 
-// StoredSuspendedUser is a user that was deleted during an admin's suspension.
+func (x *StoredSubjectHistory) GetFormerUserGeneration() uint64 {
+	if x != nil {
+		return x.FormerUserGeneration
+	}
+	return 0
+}
+
+// StoredEntryHistory has what later writes to a directory entry are judged by, from format 4.
+type StoredEntryHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The latest removals, oldest first, and the index of the last one that no longer fits.
+	Removals     []*StoredEntryHistory_Removal `protobuf:"bytes,1,rep,name=removals,proto3" json:"removals,omitempty"`
+	DroppedIndex uint64                        `protobuf:"varint,2,opt,name=dropped_index,json=droppedIndex,proto3" json:"dropped_index,omitempty"`
+	// The floor at which the inactive user was last activated.
+	ReactivatedUnixNanos int64 `protobuf:"fixed64,3,opt,name=reactivated_unix_nanos,json=reactivatedUnixNanos,proto3" json:"reactivated_unix_nanos,omitempty"`
+	// The user's last external ID, while the entry has none.
+	ClearedExternalId string `protobuf:"bytes,4,opt,name=cleared_external_id,json=clearedExternalId,proto3" json:"cleared_external_id,omitempty"`
+	// How often the entry has passed to another person.
+	UserGeneration uint64 `protobuf:"varint,5,opt,name=user_generation,json=userGeneration,proto3" json:"user_generation,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *StoredEntryHistory) Reset() {
+	*x = StoredEntryHistory{}
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredEntryHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredEntryHistory) ProtoMessage() {}
+
+func (x *StoredEntryHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredEntryHistory.ProtoReflect.Descriptor instead.
+func (*StoredEntryHistory) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *StoredEntryHistory) GetRemovals() []*StoredEntryHistory_Removal {
+	if x != nil {
+		return x.Removals
+	}
+	return nil
+}
+
+func (x *StoredEntryHistory) GetDroppedIndex() uint64 {
+	if x != nil {
+		return x.DroppedIndex
+	}
+	return 0
+}
+
+func (x *StoredEntryHistory) GetReactivatedUnixNanos() int64 {
+	if x != nil {
+		return x.ReactivatedUnixNanos
+	}
+	return 0
+}
+
+func (x *StoredEntryHistory) GetClearedExternalId() string {
+	if x != nil {
+		return x.ClearedExternalId
+	}
+	return ""
+}
+
+func (x *StoredEntryHistory) GetUserGeneration() uint64 {
+	if x != nil {
+		return x.UserGeneration
+	}
+	return 0
+}
+
+// StoredSuspendedUser is a deleted user. Format 3 stores only those that were deleted during an admin's suspension.
 type StoredSuspendedUser struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Subject       string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
@@ -1159,7 +1267,7 @@ type StoredSuspendedUser struct {
 
 func (x *StoredSuspendedUser) Reset() {
 	*x = StoredSuspendedUser{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[13]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1279,7 @@ func (x *StoredSuspendedUser) String() string {
 func (*StoredSuspendedUser) ProtoMessage() {}
 
 func (x *StoredSuspendedUser) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[13]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1292,7 @@ func (x *StoredSuspendedUser) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSuspendedUser.ProtoReflect.Descriptor instead.
 func (*StoredSuspendedUser) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{13}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StoredSuspendedUser) GetSubject() string {
@@ -1205,7 +1313,7 @@ type StoredCreatorAppointment struct {
 
 func (x *StoredCreatorAppointment) Reset() {
 	*x = StoredCreatorAppointment{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[14]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1325,7 @@ func (x *StoredCreatorAppointment) String() string {
 func (*StoredCreatorAppointment) ProtoMessage() {}
 
 func (x *StoredCreatorAppointment) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[14]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1338,7 @@ func (x *StoredCreatorAppointment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredCreatorAppointment.ProtoReflect.Descriptor instead.
 func (*StoredCreatorAppointment) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{14}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StoredCreatorAppointment) GetByAdmin() bool {
@@ -1250,7 +1358,7 @@ type StoredAdminsChange struct {
 
 func (x *StoredAdminsChange) Reset() {
 	*x = StoredAdminsChange{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[15]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1370,7 @@ func (x *StoredAdminsChange) String() string {
 func (*StoredAdminsChange) ProtoMessage() {}
 
 func (x *StoredAdminsChange) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[15]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1383,7 @@ func (x *StoredAdminsChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredAdminsChange.ProtoReflect.Descriptor instead.
 func (*StoredAdminsChange) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{15}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StoredAdminsChange) GetIndex() uint64 {
@@ -1295,7 +1403,7 @@ type StoredGroupRoot struct {
 
 func (x *StoredGroupRoot) Reset() {
 	*x = StoredGroupRoot{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[16]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1415,7 @@ func (x *StoredGroupRoot) String() string {
 func (*StoredGroupRoot) ProtoMessage() {}
 
 func (x *StoredGroupRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[16]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1428,7 @@ func (x *StoredGroupRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredGroupRoot.ProtoReflect.Descriptor instead.
 func (*StoredGroupRoot) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{16}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StoredGroupRoot) GetIdKey() []byte {
@@ -1342,7 +1450,7 @@ type StoredRevocation struct {
 
 func (x *StoredRevocation) Reset() {
 	*x = StoredRevocation{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[17]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1462,7 @@ func (x *StoredRevocation) String() string {
 func (*StoredRevocation) ProtoMessage() {}
 
 func (x *StoredRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[17]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1475,7 @@ func (x *StoredRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRevocation.ProtoReflect.Descriptor instead.
 func (*StoredRevocation) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{17}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StoredRevocation) GetRevoker() string {
@@ -1401,7 +1509,7 @@ type StoredShapes struct {
 
 func (x *StoredShapes) Reset() {
 	*x = StoredShapes{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[18]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1521,7 @@ func (x *StoredShapes) String() string {
 func (*StoredShapes) ProtoMessage() {}
 
 func (x *StoredShapes) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[18]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1534,7 @@ func (x *StoredShapes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredShapes.ProtoReflect.Descriptor instead.
 func (*StoredShapes) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{18}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StoredShapes) GetShapes() []*StoredShapes_Shape {
@@ -1448,7 +1556,7 @@ type StoredActionSet struct {
 
 func (x *StoredActionSet) Reset() {
 	*x = StoredActionSet{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[19]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1568,7 @@ func (x *StoredActionSet) String() string {
 func (*StoredActionSet) ProtoMessage() {}
 
 func (x *StoredActionSet) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[19]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1581,7 @@ func (x *StoredActionSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredActionSet.ProtoReflect.Descriptor instead.
 func (*StoredActionSet) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{19}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StoredActionSet) GetActions() []string {
@@ -1507,7 +1615,7 @@ type StoredRoleBinding struct {
 
 func (x *StoredRoleBinding) Reset() {
 	*x = StoredRoleBinding{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[20]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1627,7 @@ func (x *StoredRoleBinding) String() string {
 func (*StoredRoleBinding) ProtoMessage() {}
 
 func (x *StoredRoleBinding) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[20]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1640,7 @@ func (x *StoredRoleBinding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRoleBinding.ProtoReflect.Descriptor instead.
 func (*StoredRoleBinding) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{20}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StoredRoleBinding) GetScopes() []*grantdv1.RoleScope {
@@ -1559,7 +1667,7 @@ type StoredRequest struct {
 
 func (x *StoredRequest) Reset() {
 	*x = StoredRequest{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[21]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1679,7 @@ func (x *StoredRequest) String() string {
 func (*StoredRequest) ProtoMessage() {}
 
 func (x *StoredRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[21]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1692,7 @@ func (x *StoredRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRequest.ProtoReflect.Descriptor instead.
 func (*StoredRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{21}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StoredRequest) GetRequest() *grantdv1.AccessRequest {
@@ -1632,7 +1740,7 @@ type StoredPendingRequests struct {
 
 func (x *StoredPendingRequests) Reset() {
 	*x = StoredPendingRequests{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[22]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1752,7 @@ func (x *StoredPendingRequests) String() string {
 func (*StoredPendingRequests) ProtoMessage() {}
 
 func (x *StoredPendingRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[22]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1765,7 @@ func (x *StoredPendingRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPendingRequests.ProtoReflect.Descriptor instead.
 func (*StoredPendingRequests) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{22}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StoredPendingRequests) GetRequestKeys() [][]byte {
@@ -1678,7 +1786,7 @@ type StoredRequestQuota struct {
 
 func (x *StoredRequestQuota) Reset() {
 	*x = StoredRequestQuota{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1798,7 @@ func (x *StoredRequestQuota) String() string {
 func (*StoredRequestQuota) ProtoMessage() {}
 
 func (x *StoredRequestQuota) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1811,7 @@ func (x *StoredRequestQuota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRequestQuota.ProtoReflect.Descriptor instead.
 func (*StoredRequestQuota) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{23}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StoredRequestQuota) GetRefilledUnixNanos() int64 {
@@ -1731,7 +1839,7 @@ type StoredSubjectRevocation struct {
 
 func (x *StoredSubjectRevocation) Reset() {
 	*x = StoredSubjectRevocation{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1851,7 @@ func (x *StoredSubjectRevocation) String() string {
 func (*StoredSubjectRevocation) ProtoMessage() {}
 
 func (x *StoredSubjectRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1864,7 @@ func (x *StoredSubjectRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSubjectRevocation.ProtoReflect.Descriptor instead.
 func (*StoredSubjectRevocation) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{24}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StoredSubjectRevocation) GetSubject() string {
@@ -1796,7 +1904,7 @@ type StoredOutcome struct {
 
 func (x *StoredOutcome) Reset() {
 	*x = StoredOutcome{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +1916,7 @@ func (x *StoredOutcome) String() string {
 func (*StoredOutcome) ProtoMessage() {}
 
 func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +1929,7 @@ func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredOutcome.ProtoReflect.Descriptor instead.
 func (*StoredOutcome) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{25}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StoredOutcome) GetRequestHash() []byte {
@@ -1900,7 +2008,7 @@ type StoredClosedIDs struct {
 
 func (x *StoredClosedIDs) Reset() {
 	*x = StoredClosedIDs{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +2020,7 @@ func (x *StoredClosedIDs) String() string {
 func (*StoredClosedIDs) ProtoMessage() {}
 
 func (x *StoredClosedIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +2033,7 @@ func (x *StoredClosedIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredClosedIDs.ProtoReflect.Descriptor instead.
 func (*StoredClosedIDs) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{26}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StoredClosedIDs) GetStartUnixNanos() int64 {
@@ -1960,7 +2068,7 @@ type StoredQuota struct {
 
 func (x *StoredQuota) Reset() {
 	*x = StoredQuota{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2080,7 @@ func (x *StoredQuota) String() string {
 func (*StoredQuota) ProtoMessage() {}
 
 func (x *StoredQuota) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2093,7 @@ func (x *StoredQuota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredQuota.ProtoReflect.Descriptor instead.
 func (*StoredQuota) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{27}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StoredQuota) GetLimit() *grantdv1.QuotaAmount {
@@ -2015,7 +2123,7 @@ type StoredQuotaUsage struct {
 
 func (x *StoredQuotaUsage) Reset() {
 	*x = StoredQuotaUsage{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2135,7 @@ func (x *StoredQuotaUsage) String() string {
 func (*StoredQuotaUsage) ProtoMessage() {}
 
 func (x *StoredQuotaUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2148,7 @@ func (x *StoredQuotaUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredQuotaUsage.ProtoReflect.Descriptor instead.
 func (*StoredQuotaUsage) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{28}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StoredQuotaUsage) GetBucket() uint64 {
@@ -2083,7 +2191,7 @@ type StoredQuotaPeak struct {
 
 func (x *StoredQuotaPeak) Reset() {
 	*x = StoredQuotaPeak{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2203,7 @@ func (x *StoredQuotaPeak) String() string {
 func (*StoredQuotaPeak) ProtoMessage() {}
 
 func (x *StoredQuotaPeak) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2216,7 @@ func (x *StoredQuotaPeak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredQuotaPeak.ProtoReflect.Descriptor instead.
 func (*StoredQuotaPeak) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{29}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StoredQuotaPeak) GetSubject() string {
@@ -2145,7 +2253,7 @@ type StoredPurge struct {
 
 func (x *StoredPurge) Reset() {
 	*x = StoredPurge{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +2265,7 @@ func (x *StoredPurge) String() string {
 func (*StoredPurge) ProtoMessage() {}
 
 func (x *StoredPurge) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +2278,7 @@ func (x *StoredPurge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPurge.ProtoReflect.Descriptor instead.
 func (*StoredPurge) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{30}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StoredPurge) GetNextKey() []byte {
@@ -2220,7 +2328,7 @@ type StoredPurgeFrame struct {
 
 func (x *StoredPurgeFrame) Reset() {
 	*x = StoredPurgeFrame{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2232,7 +2340,7 @@ func (x *StoredPurgeFrame) String() string {
 func (*StoredPurgeFrame) ProtoMessage() {}
 
 func (x *StoredPurgeFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2245,7 +2353,7 @@ func (x *StoredPurgeFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPurgeFrame.ProtoReflect.Descriptor instead.
 func (*StoredPurgeFrame) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{31}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *StoredPurgeFrame) GetIdKey() []byte {
@@ -2297,6 +2405,59 @@ func (x *StoredPurgeFrame) GetSweepsGroups() bool {
 	return false
 }
 
+type StoredEntryHistory_Removal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The stored group that the entry has left, or empty for a deactivation.
+	Group         string `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredEntryHistory_Removal) Reset() {
+	*x = StoredEntryHistory_Removal{}
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredEntryHistory_Removal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredEntryHistory_Removal) ProtoMessage() {}
+
+func (x *StoredEntryHistory_Removal) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredEntryHistory_Removal.ProtoReflect.Descriptor instead.
+func (*StoredEntryHistory_Removal) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{13, 0}
+}
+
+func (x *StoredEntryHistory_Removal) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *StoredEntryHistory_Removal) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 type StoredShapes_Shape struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Wildcards    uint64                 `protobuf:"varint,1,opt,name=wildcards,proto3" json:"wildcards,omitempty"`
@@ -2312,7 +2473,7 @@ type StoredShapes_Shape struct {
 
 func (x *StoredShapes_Shape) Reset() {
 	*x = StoredShapes_Shape{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[32]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2324,7 +2485,7 @@ func (x *StoredShapes_Shape) String() string {
 func (*StoredShapes_Shape) ProtoMessage() {}
 
 func (x *StoredShapes_Shape) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[32]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2337,7 +2498,7 @@ func (x *StoredShapes_Shape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredShapes_Shape.ProtoReflect.Descriptor instead.
 func (*StoredShapes_Shape) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{18, 0}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *StoredShapes_Shape) GetWildcards() uint64 {
@@ -2471,20 +2632,32 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"revocation\x18\x19 \x01(\v2 .grantd.wire.v1.StoredRevocationR\n" +
 	"revocation\x12\"\n" +
-	"\rroot_of_group\x18\x1a \x01(\tR\vrootOfGroup\"9\n" +
+	"\rroot_of_group\x18\x1a \x01(\tR\vrootOfGroup\"\x85\x01\n" +
 	"\x10StoredSuspension\x12%\n" +
-	"\x0eby_provisioner\x18\x01 \x01(\bR\rbyProvisioner\"6\n" +
+	"\x0eby_provisioner\x18\x01 \x01(\bR\rbyProvisioner\x12 \n" +
+	"\vprovisioner\x18\x02 \x01(\tR\vprovisioner\x12(\n" +
+	"\x10began_in_format4\x18\x03 \x01(\bR\x0ebeganInFormat4\"6\n" +
 	"\x13StoredDirectorySize\x12\x1f\n" +
 	"\ventry_count\x18\x01 \x01(\rR\n" +
 	"entryCount\"i\n" +
 	"\x11StoredAssignments\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\tR\x06groups\x12 \n" +
 	"\vprovisioner\x18\x02 \x01(\tR\vprovisioner\x12\x1a\n" +
-	"\bmigrated\x18\x03 \x01(\bR\bmigrated\"\x8d\x01\n" +
+	"\bmigrated\x18\x03 \x01(\bR\bmigrated\"\xc3\x01\n" +
 	"\x14StoredSubjectHistory\x12&\n" +
 	"\x0fformer_entry_id\x18\x01 \x01(\tR\rformerEntryId\x12!\n" +
 	"\freused_index\x18\x02 \x01(\x04R\vreusedIndex\x12*\n" +
-	"\x11reused_unix_nanos\x18\x03 \x01(\x10R\x0freusedUnixNanos\"/\n" +
+	"\x11reused_unix_nanos\x18\x03 \x01(\x10R\x0freusedUnixNanos\x124\n" +
+	"\x16former_user_generation\x18\x04 \x01(\x04R\x14formerUserGeneration\"\xc7\x02\n" +
+	"\x12StoredEntryHistory\x12F\n" +
+	"\bremovals\x18\x01 \x03(\v2*.grantd.wire.v1.StoredEntryHistory.RemovalR\bremovals\x12#\n" +
+	"\rdropped_index\x18\x02 \x01(\x04R\fdroppedIndex\x124\n" +
+	"\x16reactivated_unix_nanos\x18\x03 \x01(\x10R\x14reactivatedUnixNanos\x12.\n" +
+	"\x13cleared_external_id\x18\x04 \x01(\tR\x11clearedExternalId\x12'\n" +
+	"\x0fuser_generation\x18\x05 \x01(\x04R\x0euserGeneration\x1a5\n" +
+	"\aRemoval\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"/\n" +
 	"\x13StoredSuspendedUser\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\"5\n" +
 	"\x18StoredCreatorAppointment\x12\x19\n" +
@@ -2580,76 +2753,79 @@ func file_grantd_wire_v1_state_proto_rawDescGZIP() []byte {
 	return file_grantd_wire_v1_state_proto_rawDescData
 }
 
-var file_grantd_wire_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_grantd_wire_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_grantd_wire_v1_state_proto_goTypes = []any{
-	(*StoredProgress)(nil),           // 0: grantd.wire.v1.StoredProgress
-	(*StoredAuditChain)(nil),         // 1: grantd.wire.v1.StoredAuditChain
-	(*StoredRefusalUsage)(nil),       // 2: grantd.wire.v1.StoredRefusalUsage
-	(*StoredAuditWindow)(nil),        // 3: grantd.wire.v1.StoredAuditWindow
-	(*StoredRecentObservation)(nil),  // 4: grantd.wire.v1.StoredRecentObservation
-	(*StoredAuditRecord)(nil),        // 5: grantd.wire.v1.StoredAuditRecord
-	(*StoredEvidenceReference)(nil),  // 6: grantd.wire.v1.StoredEvidenceReference
-	(*StoredNodes)(nil),              // 7: grantd.wire.v1.StoredNodes
-	(*StoredGrant)(nil),              // 8: grantd.wire.v1.StoredGrant
-	(*StoredSuspension)(nil),         // 9: grantd.wire.v1.StoredSuspension
-	(*StoredDirectorySize)(nil),      // 10: grantd.wire.v1.StoredDirectorySize
-	(*StoredAssignments)(nil),        // 11: grantd.wire.v1.StoredAssignments
-	(*StoredSubjectHistory)(nil),     // 12: grantd.wire.v1.StoredSubjectHistory
-	(*StoredSuspendedUser)(nil),      // 13: grantd.wire.v1.StoredSuspendedUser
-	(*StoredCreatorAppointment)(nil), // 14: grantd.wire.v1.StoredCreatorAppointment
-	(*StoredAdminsChange)(nil),       // 15: grantd.wire.v1.StoredAdminsChange
-	(*StoredGroupRoot)(nil),          // 16: grantd.wire.v1.StoredGroupRoot
-	(*StoredRevocation)(nil),         // 17: grantd.wire.v1.StoredRevocation
-	(*StoredShapes)(nil),             // 18: grantd.wire.v1.StoredShapes
-	(*StoredActionSet)(nil),          // 19: grantd.wire.v1.StoredActionSet
-	(*StoredRoleBinding)(nil),        // 20: grantd.wire.v1.StoredRoleBinding
-	(*StoredRequest)(nil),            // 21: grantd.wire.v1.StoredRequest
-	(*StoredPendingRequests)(nil),    // 22: grantd.wire.v1.StoredPendingRequests
-	(*StoredRequestQuota)(nil),       // 23: grantd.wire.v1.StoredRequestQuota
-	(*StoredSubjectRevocation)(nil),  // 24: grantd.wire.v1.StoredSubjectRevocation
-	(*StoredOutcome)(nil),            // 25: grantd.wire.v1.StoredOutcome
-	(*StoredClosedIDs)(nil),          // 26: grantd.wire.v1.StoredClosedIDs
-	(*StoredQuota)(nil),              // 27: grantd.wire.v1.StoredQuota
-	(*StoredQuotaUsage)(nil),         // 28: grantd.wire.v1.StoredQuotaUsage
-	(*StoredQuotaPeak)(nil),          // 29: grantd.wire.v1.StoredQuotaPeak
-	(*StoredPurge)(nil),              // 30: grantd.wire.v1.StoredPurge
-	(*StoredPurgeFrame)(nil),         // 31: grantd.wire.v1.StoredPurgeFrame
-	(*StoredShapes_Shape)(nil),       // 32: grantd.wire.v1.StoredShapes.Shape
-	(*grantdv1.QuotaAmount)(nil),     // 33: grantd.v1.QuotaAmount
-	(*grantdv1.AuditRecord)(nil),     // 34: grantd.v1.AuditRecord
-	(*grantdv1.Node)(nil),            // 35: grantd.v1.Node
-	(*grantdv1.RoleScope)(nil),       // 36: grantd.v1.RoleScope
-	(*grantdv1.AccessRequest)(nil),   // 37: grantd.v1.AccessRequest
-	(*grantdv1.Error)(nil),           // 38: grantd.v1.Error
-	(*grantdv1.WriteResult)(nil),     // 39: grantd.v1.WriteResult
+	(*StoredProgress)(nil),             // 0: grantd.wire.v1.StoredProgress
+	(*StoredAuditChain)(nil),           // 1: grantd.wire.v1.StoredAuditChain
+	(*StoredRefusalUsage)(nil),         // 2: grantd.wire.v1.StoredRefusalUsage
+	(*StoredAuditWindow)(nil),          // 3: grantd.wire.v1.StoredAuditWindow
+	(*StoredRecentObservation)(nil),    // 4: grantd.wire.v1.StoredRecentObservation
+	(*StoredAuditRecord)(nil),          // 5: grantd.wire.v1.StoredAuditRecord
+	(*StoredEvidenceReference)(nil),    // 6: grantd.wire.v1.StoredEvidenceReference
+	(*StoredNodes)(nil),                // 7: grantd.wire.v1.StoredNodes
+	(*StoredGrant)(nil),                // 8: grantd.wire.v1.StoredGrant
+	(*StoredSuspension)(nil),           // 9: grantd.wire.v1.StoredSuspension
+	(*StoredDirectorySize)(nil),        // 10: grantd.wire.v1.StoredDirectorySize
+	(*StoredAssignments)(nil),          // 11: grantd.wire.v1.StoredAssignments
+	(*StoredSubjectHistory)(nil),       // 12: grantd.wire.v1.StoredSubjectHistory
+	(*StoredEntryHistory)(nil),         // 13: grantd.wire.v1.StoredEntryHistory
+	(*StoredSuspendedUser)(nil),        // 14: grantd.wire.v1.StoredSuspendedUser
+	(*StoredCreatorAppointment)(nil),   // 15: grantd.wire.v1.StoredCreatorAppointment
+	(*StoredAdminsChange)(nil),         // 16: grantd.wire.v1.StoredAdminsChange
+	(*StoredGroupRoot)(nil),            // 17: grantd.wire.v1.StoredGroupRoot
+	(*StoredRevocation)(nil),           // 18: grantd.wire.v1.StoredRevocation
+	(*StoredShapes)(nil),               // 19: grantd.wire.v1.StoredShapes
+	(*StoredActionSet)(nil),            // 20: grantd.wire.v1.StoredActionSet
+	(*StoredRoleBinding)(nil),          // 21: grantd.wire.v1.StoredRoleBinding
+	(*StoredRequest)(nil),              // 22: grantd.wire.v1.StoredRequest
+	(*StoredPendingRequests)(nil),      // 23: grantd.wire.v1.StoredPendingRequests
+	(*StoredRequestQuota)(nil),         // 24: grantd.wire.v1.StoredRequestQuota
+	(*StoredSubjectRevocation)(nil),    // 25: grantd.wire.v1.StoredSubjectRevocation
+	(*StoredOutcome)(nil),              // 26: grantd.wire.v1.StoredOutcome
+	(*StoredClosedIDs)(nil),            // 27: grantd.wire.v1.StoredClosedIDs
+	(*StoredQuota)(nil),                // 28: grantd.wire.v1.StoredQuota
+	(*StoredQuotaUsage)(nil),           // 29: grantd.wire.v1.StoredQuotaUsage
+	(*StoredQuotaPeak)(nil),            // 30: grantd.wire.v1.StoredQuotaPeak
+	(*StoredPurge)(nil),                // 31: grantd.wire.v1.StoredPurge
+	(*StoredPurgeFrame)(nil),           // 32: grantd.wire.v1.StoredPurgeFrame
+	(*StoredEntryHistory_Removal)(nil), // 33: grantd.wire.v1.StoredEntryHistory.Removal
+	(*StoredShapes_Shape)(nil),         // 34: grantd.wire.v1.StoredShapes.Shape
+	(*grantdv1.QuotaAmount)(nil),       // 35: grantd.v1.QuotaAmount
+	(*grantdv1.AuditRecord)(nil),       // 36: grantd.v1.AuditRecord
+	(*grantdv1.Node)(nil),              // 37: grantd.v1.Node
+	(*grantdv1.RoleScope)(nil),         // 38: grantd.v1.RoleScope
+	(*grantdv1.AccessRequest)(nil),     // 39: grantd.v1.AccessRequest
+	(*grantdv1.Error)(nil),             // 40: grantd.v1.Error
+	(*grantdv1.WriteResult)(nil),       // 41: grantd.v1.WriteResult
 }
 var file_grantd_wire_v1_state_proto_depIdxs = []int32{
 	1,  // 0: grantd.wire.v1.StoredProgress.audit:type_name -> grantd.wire.v1.StoredAuditChain
-	26, // 1: grantd.wire.v1.StoredProgress.closed_ids:type_name -> grantd.wire.v1.StoredClosedIDs
-	33, // 2: grantd.wire.v1.StoredProgress.default_quota:type_name -> grantd.v1.QuotaAmount
-	29, // 3: grantd.wire.v1.StoredProgress.quota_peak:type_name -> grantd.wire.v1.StoredQuotaPeak
-	30, // 4: grantd.wire.v1.StoredProgress.purge:type_name -> grantd.wire.v1.StoredPurge
+	27, // 1: grantd.wire.v1.StoredProgress.closed_ids:type_name -> grantd.wire.v1.StoredClosedIDs
+	35, // 2: grantd.wire.v1.StoredProgress.default_quota:type_name -> grantd.v1.QuotaAmount
+	30, // 3: grantd.wire.v1.StoredProgress.quota_peak:type_name -> grantd.wire.v1.StoredQuotaPeak
+	31, // 4: grantd.wire.v1.StoredProgress.purge:type_name -> grantd.wire.v1.StoredPurge
 	3,  // 5: grantd.wire.v1.StoredAuditChain.complete:type_name -> grantd.wire.v1.StoredAuditWindow
 	3,  // 6: grantd.wire.v1.StoredAuditChain.security:type_name -> grantd.wire.v1.StoredAuditWindow
 	4,  // 7: grantd.wire.v1.StoredAuditChain.recent_observations:type_name -> grantd.wire.v1.StoredRecentObservation
 	2,  // 8: grantd.wire.v1.StoredAuditChain.refusal_usages:type_name -> grantd.wire.v1.StoredRefusalUsage
-	34, // 9: grantd.wire.v1.StoredAuditRecord.record:type_name -> grantd.v1.AuditRecord
+	36, // 9: grantd.wire.v1.StoredAuditRecord.record:type_name -> grantd.v1.AuditRecord
 	6,  // 10: grantd.wire.v1.StoredAuditRecord.evidence:type_name -> grantd.wire.v1.StoredEvidenceReference
-	35, // 11: grantd.wire.v1.StoredNodes.nodes:type_name -> grantd.v1.Node
-	17, // 12: grantd.wire.v1.StoredGrant.revocation:type_name -> grantd.wire.v1.StoredRevocation
-	32, // 13: grantd.wire.v1.StoredShapes.shapes:type_name -> grantd.wire.v1.StoredShapes.Shape
-	36, // 14: grantd.wire.v1.StoredRoleBinding.scopes:type_name -> grantd.v1.RoleScope
-	37, // 15: grantd.wire.v1.StoredRequest.request:type_name -> grantd.v1.AccessRequest
-	38, // 16: grantd.wire.v1.StoredOutcome.error:type_name -> grantd.v1.Error
-	39, // 17: grantd.wire.v1.StoredOutcome.result:type_name -> grantd.v1.WriteResult
-	33, // 18: grantd.wire.v1.StoredQuota.limit:type_name -> grantd.v1.QuotaAmount
-	28, // 19: grantd.wire.v1.StoredQuota.usages:type_name -> grantd.wire.v1.StoredQuotaUsage
-	31, // 20: grantd.wire.v1.StoredPurge.stack:type_name -> grantd.wire.v1.StoredPurgeFrame
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	37, // 11: grantd.wire.v1.StoredNodes.nodes:type_name -> grantd.v1.Node
+	18, // 12: grantd.wire.v1.StoredGrant.revocation:type_name -> grantd.wire.v1.StoredRevocation
+	33, // 13: grantd.wire.v1.StoredEntryHistory.removals:type_name -> grantd.wire.v1.StoredEntryHistory.Removal
+	34, // 14: grantd.wire.v1.StoredShapes.shapes:type_name -> grantd.wire.v1.StoredShapes.Shape
+	38, // 15: grantd.wire.v1.StoredRoleBinding.scopes:type_name -> grantd.v1.RoleScope
+	39, // 16: grantd.wire.v1.StoredRequest.request:type_name -> grantd.v1.AccessRequest
+	40, // 17: grantd.wire.v1.StoredOutcome.error:type_name -> grantd.v1.Error
+	41, // 18: grantd.wire.v1.StoredOutcome.result:type_name -> grantd.v1.WriteResult
+	35, // 19: grantd.wire.v1.StoredQuota.limit:type_name -> grantd.v1.QuotaAmount
+	29, // 20: grantd.wire.v1.StoredQuota.usages:type_name -> grantd.wire.v1.StoredQuotaUsage
+	32, // 21: grantd.wire.v1.StoredPurge.stack:type_name -> grantd.wire.v1.StoredPurgeFrame
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_grantd_wire_v1_state_proto_init() }
@@ -2663,7 +2839,7 @@ func file_grantd_wire_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_wire_v1_state_proto_rawDesc), len(file_grantd_wire_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
