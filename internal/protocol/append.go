@@ -14,7 +14,7 @@ type appendQueue struct {
 	// metadata has the latest term, vote and commit index.
 	metadata storage.Metadata
 	entries  []*raftpb.Entry
-	// responses may be delivered once everything queued before them is synced and marked.
+	// responses, which include vote requests, may be delivered once everything queued before them is synced and marked.
 	responses []*raftpb.Message
 	// mustSync is false if only the commit index changed; it is saved with the next entries.
 	mustSync bool

@@ -200,11 +200,14 @@ func (m *raftMember) processReady() {
 			m.leadership.earlyCommits.ObserveAppended(ready.Entries)
 		}
 		for _, message := range ready.Messages {
-			switch message.GetTo() {
-			case raft.LocalAppendThread:
+			switch {
+			case message.GetTo() == raft.LocalAppendThread:
 				c.appends.addMessage(message)
-			case raft.LocalApplyThread:
+			case message.GetTo() == raft.LocalApplyThread:
 				c.applies.addMessage(message)
+			case message.GetType() == raftpb.MsgVote:
+				// Raft defers only the candidate's own vote. Three others would elect it in a term that a crash lets it lead again.
+				c.appends.responses = append(c.appends.responses, message)
 			default:
 				m.sendRaftMessage(message)
 			}

@@ -46,6 +46,9 @@ type leadership struct {
 	// changedMembership is the base of the membership change proposed at changedAt.
 	changedMembership *wire.Membership
 	changedAt         clock.Ticks
+	// swapIndex is the released index as of swapIndexSetAt. A learner must have synced it to replace a voter.
+	swapIndex      uint64
+	swapIndexSetAt clock.Ticks
 }
 
 func newLeadership(member *raftMember) *leadership {

@@ -15,6 +15,9 @@ import (
 // be applied before it proposes one again. Raft drops some without an error.
 const changeRetryInterval = 300 / clock.MillisecondsPerTick
 
+// swapIndexLifetime is how long a learner has to acknowledge one released index. It exceeds a round trip and a sync.
+const swapIndexLifetime = 1000 / clock.MillisecondsPerTick
+
 // admitLearner takes the next step toward making raftID the only learner of node.
 func (l *leadership) admitLearner(node string, raftID uint64) {
 	if membership.FindNode(l.node.nodes, node) == nil || membership.IsJoint(l.member.membership) ||
@@ -37,6 +40,10 @@ func (l *leadership) advanceMembership() {
 		}
 		return
 	}
+	// No release waits for a learner, so the acknowledgements of a distant one never reach the latest released index.
+	if l.swapIndex == 0 || l.node.tick-l.swapIndexSetAt >= swapIndexLifetime {
+		l.swapIndex, l.swapIndexSetAt = l.member.leases.GetReleasedIndex(), l.node.tick
+	}
 	for _, member := range l.member.membership.Members {
 		if member.Role != wire.Member_LEARNER {
 			continue
@@ -45,7 +52,7 @@ func (l *leadership) advanceMembership() {
 		switch {
 		case membership.FindNode(l.node.nodes, member.Node) == nil:
 			l.proposeChange(membership.RemoveLearner(l.member.membership, member))
-		case voter != nil && l.isCaughtUp(member.RaftId, l.member.leases.GetReleasedIndex()):
+		case voter != nil && l.isCaughtUp(member.RaftId, l.swapIndex):
 			l.proposeChange(membership.EnterSwap(l.member.membership, voter, member))
 		}
 	}

@@ -30,6 +30,8 @@ type machine struct {
 	mustAnswer bool
 	// markedRaftID is the Raft ID in the machine's latest disk mark, even if a reboot erased the mark.
 	markedRaftID uint64
+	// leaderIncarnations identifies the process that led each term.
+	leaderIncarnations map[leaderTerm]uint64
 
 	// isDetached is true for a memory image that is not running, and for the machine that it has replaced.
 	isDetached bool
@@ -47,6 +49,7 @@ type machine struct {
 
 func newMachine(c *cluster, node *pb.Node) *machine {
 	m := &machine{cluster: c, node: node, name: node.Name, volume: memorykv.NewVolume(), callerClock: clock.LinearClock{Rate: 1}}
+	m.leaderIncarnations = map[leaderTerm]uint64{}
 	m.startTimebases()
 	m.restartWitness()
 	return m

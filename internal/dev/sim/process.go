@@ -218,6 +218,7 @@ func (p *process) ReadClocks() clock.Reading {
 func (p *process) Send(node string, envelope *wire.Envelope) {
 	if p.isAlive() {
 		p.verifySharedView()
+		p.verifyRaftMessage(envelope)
 		p.cluster.network.sendEnvelope(p.name, node, envelope)
 	}
 }
