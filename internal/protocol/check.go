@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -121,10 +122,16 @@ func (v *View) getProof(batch *CheckBatch, now clock.Reading) proof {
 		// The caller's clock alone invalidated the interval. A round does not depend on it.
 		return proof{}
 	}
-	if result.byLease && result.failure == nil {
+	if result.failure == nil && (result.byLease || v.hasLeaseForAll(batch, now)) {
 		result.interval = v.estimate.NarrowInterval(result.interval, now, &batch.Stamp, v.getAnchorRound(), v.mayFreeze)
 	}
 	return result
+}
+
+// hasLeaseForAll reports whether a lease covers every check of batch. The round that they waited for may have renewed it.
+func (v *View) hasLeaseForAll(batch *CheckBatch, now clock.Reading) bool {
+	hasLease, _ := v.evaluateLease(&batch.Stamp, now)
+	return hasLease && !slices.ContainsFunc(batch.Checks, func(check Check) bool { return check.Quorum })
 }
 
 func (c *Checker) getLatestProof(batch *CheckBatch) proof {

@@ -17,6 +17,8 @@ type diskWork struct {
 	acting bool
 	// nextAction waits for the running append and apply.
 	nextAction func() error
+	// afterAction, if set, runs once the action's result is durable.
+	afterAction func()
 	// catchUpCount rotates through the sources of a lagging follower.
 	catchUpCount int
 }
@@ -51,6 +53,10 @@ func (n *Node) completeDiskAction(err error) {
 		return
 	}
 	n.diskWork.acting, n.started = false, true
+	if afterAction := n.diskWork.afterAction; afterAction != nil {
+		n.diskWork.afterAction = nil
+		afterAction()
+	}
 	// A cold start with data loss can lower the index, so a peer's node list must not outlive the recovery.
 	if n.disk.GetMetadata().RaftID != 0 {
 		n.peerNodeList = nodeList{}

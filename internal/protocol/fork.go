@@ -52,16 +52,22 @@ func (m *raftMember) detectFork(from string, envelope *wire.Envelope) bool {
 	if other == nil {
 		return true
 	}
-	point := &wire.Progress{AppliedIndex: progress.AppliedIndex, AppliedHash: localHash}
 	if other.Role == wire.Member_LEARNER {
 		// It has acknowledged nothing, so only it must give up its history.
+		point := &wire.Progress{AppliedIndex: progress.AppliedIndex, AppliedHash: localHash}
 		m.sendTo(from, other.RaftId, &wire.Envelope{Body: &wire.Envelope_Progress{Progress: point}})
 		return true
 	}
-	m.node.logger.Error("a voter has applied another history", "peer", from, "index", progress.AppliedIndex)
+	m.recordFork(from, progress.AppliedIndex)
+	return true
+}
+
+// recordFork stops this member, because the voter peer has applied another entry at index.
+func (m *raftMember) recordFork(peer string, index uint64) {
+	m.node.logger.Error("a voter has applied another history", "peer", peer, "index", index)
+	point := &wire.Progress{AppliedIndex: index, AppliedHash: m.node.getAppliedHash(index)}
 	m.node.fork = forkState{point: point, raftID: m.raftID, isPending: true}
 	m.leases.ReturnLeases()
-	return true
 }
 
 // announceFork repeats this node's hash, so that every voter of the other history stops too.

@@ -156,12 +156,13 @@ func (n *Node) sendLinkHeartbeats() {
 }
 
 // retireIfDiscontinuous gives up the Raft ID if this node may have forgotten what it promised under it.
+// The links keep the evidence until that is durable, so that the next process finds it again after a failed sync.
 func (n *Node) retireIfDiscontinuous() {
 	switch {
 	case n.links.IsRolledBack():
 		n.logger.Warn("a peer has received messages that this node has forgotten, so the machine has resumed from a memory image")
 		n.driver.markDiskOld(recovery.CauseRollback)
-		n.links.ResetLinks()
+		n.diskWork.afterAction = n.links.ResetLinks
 	case n.fork.isPending:
 		n.driver.markDiskOld(recovery.CauseFork)
 		n.fork.isPending = false
@@ -171,6 +172,6 @@ func (n *Node) retireIfDiscontinuous() {
 	case n.member != nil && n.links.HasMissedTime():
 		n.logger.Warn("the machine did not run for several seconds, and may have resumed from a memory image", "max_gap", continuity.MaxGap)
 		n.driver.Retire(recovery.CauseUnobservedTime)
-		n.links.AcceptMissedTime()
+		n.diskWork.afterAction = n.links.AcceptMissedTime
 	}
 }

@@ -58,6 +58,7 @@ var mutants = slices.Concat(
 	leaseBackoffMutants,
 	recoveryMutants,
 	restoreMutants,
+	consensusMutants,
 	regressionMutants,
 	availabilityMutants,
 	groupMutants,

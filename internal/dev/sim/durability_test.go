@@ -4,10 +4,23 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/wire"
 )
 
-// The leader's neighbor campaigns first. It crashes before its term is durable, and campaigns again without site a.
+// dropRaftMessages loses the Raft messages of one kind on the selected links.
+func (s scenario) dropRaftMessages(kind raftpb.MessageType, isSelected func(link) bool) {
+	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
+		message := &raftpb.Message{}
+		return isSelected(path) && proto.Unmarshal(envelope.GetRaft(), message) == nil && message.GetType() == kind
+	}
+}
+
+// The other voter of the leader's site campaigns first.
+// It crashes before its term is durable, and campaigns again without site a.
 func TestCandidateWithAFaultyDiskLeadsNoTermTwice(t *testing.T) {
 	for name, injectFault := range map[string]func(*process){
 		"slow sync":   func(p *process) { p.minTaskDelay = 400 * time.Millisecond },
@@ -19,15 +32,18 @@ func TestCandidateWithAFaultyDiskLeadsNoTermTwice(t *testing.T) {
 			leader, siteA, c1 := s.getLeader(), s.getMachines("a1", "a2"), s.getMachine("c1")
 			candidate := s.getOthers(leader, siteA[0], siteA[1], c1)[0]
 			target := s.requireGrant(leader, time.Hour)
-			s.network.partitionMachines([]*machine{candidate}, []*machine{c1})
+			// c1 votes, but receives no entry.
+			s.dropRaftMessages(raftpb.MsgApp, func(path link) bool { return path == link{candidate.name, c1.name} })
 			injectFault(candidate.process)
 			leader.crashProcess()
 			s.runFor(150 * time.Millisecond)
 			candidate.killProcess()
 			s.isolateNodes("a1", "a2")
+			s.dropRaftMessages(raftpb.MsgPreVote, func(path link) bool { return path.from != candidate.name })
 			candidate.startProcess()
 			leader.startProcess()
 			s.requireRevoke(candidate, target)
+			s.network.intercept = nil
 			restartProcesses(candidate, leader, c1)
 			s.network.healPartitions()
 			s.requireReady(s.machines...)

@@ -78,8 +78,9 @@ func (v *testVoter) SendProbe(node string, probe *wire.RecoveryProbe) {
 func (v *testVoter) AddLearner(string, uint64) {}
 func (v *testVoter) Retire(string)             { v.local.RaftID = 0 }
 
-func (v *testVoter) TrustPeers()              {}
-func (v *testVoter) ConfirmContinuity(uint64) {}
+func (v *testVoter) TrustPeers()               {}
+func (v *testVoter) ConfirmContinuity(uint64)  {}
+func (v *testVoter) ReportFork(string, uint64) {}
 
 func (v *testVoter) RaiseTerm(term uint64, condition wire.DiskCondition) {
 	v.local.Term, v.local.Condition = term, condition

@@ -53,7 +53,7 @@ func (m *Machine) GetRecoverySubject() string {
 	return fmt.Sprintf("recovery:%016x-%d", m.incarnation, m.sequence-uint64(m.leaderlessTicks))
 }
 
-// CanAcceptLoss reports whether lost or unverified disks block a cold start, and no
+// CanAcceptLoss reports whether lost, conflicting or unverified disks block a cold start, and no
 // certificate other than that of caller has been used to accept the loss.
 func (m *Machine) CanAcceptLoss(local Local, caller *wire.Caller) bool {
 	isOther := func(other *wire.Caller) bool {
@@ -64,7 +64,8 @@ func (m *Machine) CanAcceptLoss(local Local, caller *wire.Caller) bool {
 		return false
 	}
 	hasConfirmation := isConfirmed(statuses) || m.confirmedIncarnations == combineIncarnations(statuses)
-	return (hasKnownLoss(statuses) || hasUnverifiedDisks(statuses) && !hasConfirmation) && !isOther(m.recoveryCaller) &&
+	mayHaveLoss := hasKnownLoss(statuses) || findConflict(statuses) >= 0 || hasUnverifiedDisks(statuses) && !hasConfirmation
+	return mayHaveLoss && !isOther(m.recoveryCaller) &&
 		!slices.ContainsFunc(statuses, func(status *wire.RecoveryStatus) bool { return isOther(status.RecoveryCaller) })
 }
 

@@ -88,6 +88,16 @@ func (m *Machine) GetReport(local Local) Report {
 				"all grants and credentials until `grantd recover accept-grants`.",
 			RecoverySubject: m.GetRecoverySubject(),
 		}
+	case isBlockedByConflict(statuses):
+		position := findConflict(statuses)
+		return Report{
+			Phase: PhaseColdStart,
+			WaitingFor: fmt.Sprintf("an operator: the logs of %s and %s contradict each other, so acknowledged writes may be missing from either",
+				voters[position], statuses[position].ConflictingNode),
+			OperatorAction: "Run `grantd recover accept-data-loss`, which suspends all grants and credentials " +
+				"until `grantd recover accept-grants`.",
+			RecoverySubject: m.GetRecoverySubject(),
+		}
 	case awaitsConfirmation(statuses):
 		return m.getUnverifiedReport(voters, statuses)
 	default:

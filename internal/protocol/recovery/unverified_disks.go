@@ -87,7 +87,7 @@ func awaitsConfirmation(statuses []*wire.RecoveryStatus) bool {
 }
 
 func needsOperator(statuses []*wire.RecoveryStatus) bool {
-	return isBlockedByLoss(statuses) || awaitsConfirmation(statuses)
+	return isBlockedByLoss(statuses) || isBlockedByConflict(statuses) || awaitsConfirmation(statuses)
 }
 
 // CanConfirmDisks reports whether only unverified disks block a cold start, and no loss was declared.
