@@ -30,11 +30,13 @@ type apiClient struct {
 	elevation   pb.ElevationServiceClient
 	permissions pb.PermissionServiceClient
 	hasFormat3  func() bool
+	hasFormat4  func() bool
 }
 
-func newAPIClient(connection grpc.ClientConnInterface, hasFormat3 func() bool) apiClient {
+func newAPIClient(connection grpc.ClientConnInterface, options Options) apiClient {
 	return apiClient{
-		pb.NewGroupServiceClient(connection), pb.NewElevationServiceClient(connection), pb.NewPermissionServiceClient(connection), hasFormat3,
+		pb.NewGroupServiceClient(connection), pb.NewElevationServiceClient(connection), pb.NewPermissionServiceClient(connection),
+		options.HasFormat3, options.HasFormat4,
 	}
 }
 
@@ -85,12 +87,26 @@ func newEntryWrite(entry *pb.DirectoryEntry) *pb.Write {
 	return &pb.Write{Operation: &pb.Write_PutDirectoryEntry{PutDirectoryEntry: &pb.PutDirectoryEntryRequest{Entry: entry}}}
 }
 
-func (c apiClient) putEntry(ctx context.Context, entry *pb.DirectoryEntry) error {
+func (c apiClient) putEntry(ctx context.Context, entry *pb.DirectoryEntry, readIndex uint64) error {
 	if !c.hasFormat3() {
 		return errUpgradeInProgress
 	}
-	return c.runWrites(ctx, nil, newEntryWrite(entry))
+	write := newEntryWrite(entry)
+	write.GetPutDirectoryEntry().ReadIndex = readIndex
+	return c.runWrites(ctx, nil, write)
 }
+
+// getReadIndex returns the present log index, or 0 while the cluster format has no read_index.
+func (c apiClient) getReadIndex(ctx context.Context) (uint64, error) {
+	if !c.hasFormat4() {
+		return 0, nil
+	}
+	page, err := c.groups.ListDirectoryEntries(ctx, &pb.ListDirectoryEntriesRequest{Kind: pb.DirectoryEntry_USER, PageSize: 1})
+	return page.GetIndex(), err
+}
+
+// isOvertaken reports whether a write was refused because a removal has followed its read_index.
+func isOvertaken(err error) bool { return isRefusalOf(err, apierror.FailedPrecondition, "read_index") }
 
 // updateEntry passes a copy of entry to changeAndPut, and returns that copy. After a concurrent write it repeats with the new revision.
 func (c apiClient) updateEntry(

@@ -132,7 +132,7 @@ func (c collection) planComparison(ctx context.Context, comparison *filter.Attri
 	case isUnique && isText:
 		entries, err := c.api.findEntries(ctx, c.kind, uniqueAttribute, text)
 		return filterPlan{entries, true, func(entry *pb.DirectoryEntry) (bool, error) {
-			return len(entries) > 0 && entries[0].EntryId == entry.EntryId, nil
+			return slices.ContainsFunc(entries, func(match *pb.DirectoryEntry) bool { return match.EntryId == entry.EntryId }), nil
 		}}, err
 	case attribute == membersAttribute && isText && (suffix == "" || strings.EqualFold(suffix[1:], valueAttribute)):
 		return c.planMembership(ctx, []string{text}), nil
@@ -140,6 +140,9 @@ func (c collection) planComparison(ctx context.Context, comparison *filter.Attri
 		return filterPlan{matchEntry: func(entry *pb.DirectoryEntry) (bool, error) {
 			return entry.Kind == pb.DirectoryEntry_USER && entry.Active == isActive, nil
 		}}, nil
+	case isText && strings.EqualFold(comparison.AttributePath.AttributeName, "manager"):
+		// Entra ID asks whether this reference is set. It is never stored.
+		return filterPlan{matchEntry: func(*pb.DirectoryEntry) (bool, error) { return false, nil }}, nil
 	default:
 		return filterPlan{}, errUnsupportedFilter
 	}

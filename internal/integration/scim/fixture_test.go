@@ -68,13 +68,14 @@ func newEmptyFixture(t *testing.T, format tables.Format) *fixture {
 	f.runWrite("admin", `add_role {subject: %q role: "provisioner"}`, Subject)
 	f.handler, err = NewHandler(func(*wire.Caller) grpc.ClientConnInterface { return f }, Options{
 		Tokens: []string{testToken}, SubjectPrefix: "user:", HasFormat3: func() bool { return f.machine.GetClusterFormat() >= tables.Format3 },
+		HasFormat4: func() bool { return f.machine.GetClusterFormat() >= tables.Format4 },
 	})
 	testutil.RequireNoError(t, err)
 	return f
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := newEmptyFixture(t, tables.Format3)
+	f := newEmptyFixture(t, tables.LatestFormat)
 	f.aliceID = f.createResource("Users", `{"userName": "alice", "externalId": "x-alice"}`)
 	f.sreID = f.createResource("Groups", `{"displayName": "sre", "members": [{"value": %q}]}`, f.aliceID)
 	return f.finishSetup()
@@ -111,7 +112,9 @@ func (f *fixture) finishSetup() *fixture {
 	return f
 }
 
-func (f *fixture) raiseFormat() { f.applyEntry(&wire.LogEntry{ClusterFormat: uint32(tables.Format3)}) }
+func (f *fixture) raiseFormat() {
+	f.applyEntry(&wire.LogEntry{ClusterFormat: uint32(tables.LatestFormat)})
+}
 
 func (f *fixture) applyEntry(data *wire.LogEntry) state.Applied {
 	now := int64(testTime.Add(f.elapsed))

@@ -33,7 +33,7 @@ func (s groupStore) createEntry(ctx context.Context, u *update) (*pb.DirectoryEn
 	}
 	group.Target = strings.TrimSpace(strings.ReplaceAll(group.Name, "*", "_"))
 	group.Incomplete = u.replacesMembers
-	if err := s.api.putEntry(ctx, group); err != nil {
+	if err := s.api.putEntry(ctx, group, 0); err != nil {
 		return nil, err
 	}
 	// The write may have chosen another target.
@@ -55,7 +55,7 @@ func (s groupStore) updateEntry(ctx context.Context, group *pb.DirectoryEntry, u
 	if group, err = s.changeEntry(ctx, group, u.setFields); err != nil {
 		return nil, err
 	}
-	if err := s.addMembers(ctx, group, added); err != nil {
+	if err := s.addMembers(ctx, group, added, u.readIndex); err != nil {
 		return nil, err
 	}
 	return s.changeEntry(ctx, group, func(group *pb.DirectoryEntry) { group.Incomplete = false })
@@ -72,7 +72,7 @@ func (s groupStore) changeEntry(
 		if proto.Equal(previous, group) {
 			return nil
 		}
-		return s.api.putEntry(ctx, group)
+		return s.api.putEntry(ctx, group, 0)
 	})
 }
 
@@ -124,24 +124,23 @@ func (s groupStore) removeMembers(ctx context.Context, group *pb.DirectoryEntry,
 	for _, entry := range entries {
 		request := &pb.RemoveMemberRequest{Group: group.Target, Reason: writeReason}
 		request.Subject, request.MemberGroup = splitTarget(entry)
-		write := &pb.Write{Operation: &pb.Write_RemoveMember{RemoveMember: request}}
-		writesByName = append(writesByName, write)
-		if entry.EntryId != "" {
-			write = &pb.Write{Operation: &pb.Write_RemoveDirectoryMember{RemoveDirectoryMember: newMemberRequest(group, entry)}}
-		}
+		writesByName = append(writesByName, &pb.Write{Operation: &pb.Write_RemoveMember{RemoveMember: request}})
+		write := &pb.Write{Operation: &pb.Write_RemoveDirectoryMember{RemoveDirectoryMember: newMemberRequest(group, entry)}}
 		writesByID = append(writesByID, write)
 	}
 	return s.api.runRevocations(ctx, writesByID, func() error { return s.api.runWrites(ctx, nil, writesByName...) })
 }
 
-func (s groupStore) addMembers(ctx context.Context, group *pb.DirectoryEntry, entries []*pb.DirectoryEntry) error {
+func (s groupStore) addMembers(ctx context.Context, group *pb.DirectoryEntry, entries []*pb.DirectoryEntry, readIndex uint64) error {
 	if len(entries) > 0 && !s.api.hasFormat3() {
 		return errUpgradeInProgress
 	}
 	var writes []*pb.Write
 	for _, entry := range entries {
-		writes = append(writes, &pb.Write{Operation: &pb.Write_AddDirectoryMember{AddDirectoryMember: newMemberRequest(group, entry)}})
+		request := newMemberRequest(group, entry)
+		request.ReadIndex = readIndex
+		writes = append(writes, &pb.Write{Operation: &pb.Write_AddDirectoryMember{AddDirectoryMember: request}})
 	}
-	isDeletedMember := func(err error) bool { return isRefusalOf(err, apierror.NotFound, "member_id") }
+	isDeletedMember := func(err error) bool { return isRefusalOf(err, apierror.NotFound, "member_id") || isOvertaken(err) }
 	return s.api.runWrites(ctx, isDeletedMember, writes...)
 }

@@ -165,14 +165,14 @@ func TestGroupNameIsProvisionedAgainWithoutItsGrants(t *testing.T) {
 		id := f.createResource("Groups", `{"displayName": "sre", "members": [{"value": %q}]}`, bobID)
 		f.expectMemberCount("Groups/"+id, 1)
 		f.expectAccess("bob", false)
-		group, err := newAPIClient(f, nil).findEntry(t.Context(), pb.DirectoryEntry_GROUP, id)
+		group, err := newAPIClient(f, Options{}).findEntry(t.Context(), pb.DirectoryEntry_GROUP, id)
 		testutil.RequireNoError(t, err)
 		f.runWrite("admin", `grant {group: %q resource: "prod" actions: "read" ttl {seconds: 9}}`, group.Target)
 		f.expectAccess("bob", true)
 	}
 }
 
-func TestReplacementSpansPagesAndRemovesMembersOfOtherIssuers(t *testing.T) {
+func TestReplacementSpansPagesAndKeepsMembersOfOtherIssuers(t *testing.T) {
 	f := newFixture(t)
 	f.runWrite("admin", `add_member {group: "sre" subject: "user:guest" ttl {seconds: 9}}`)
 	var members []string
@@ -181,7 +181,7 @@ func TestReplacementSpansPagesAndRemovesMembersOfOtherIssuers(t *testing.T) {
 	}
 	f.patchResource(f.sre, `{"op": "replace", "path": "members", "value": [%s]}`, strings.Join(members, ","))
 	f.expectMemberCount(f.sre, batchSize+1)
-	f.expectAccess("guest", false)
+	f.expectAccess("guest", true)
 	f.expectAccess("u0", true)
 	f.expectResponse(http.StatusOK, http.MethodPut, f.sre, `{"displayName": "sre"}`, `"members":[]`)
 }

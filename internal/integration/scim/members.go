@@ -9,7 +9,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 )
 
-// member is a direct member of a group. One that is not in the SCIM directory has only a kind and a target.
+// member is a direct member that the provider has given a group.
 type member struct {
 	*pb.DirectoryEntry
 	// isSynchronized is true if adding the member again would change nothing.
@@ -29,7 +29,7 @@ func splitTarget(entry *pb.DirectoryEntry) (subject, group string) {
 	return entry.Target, ""
 }
 
-// listMembers returns, by ID, the assigned users and whatever else has a membership. It reads the assignments last:
+// listMembers returns, by ID, the assigned users and the other entries whose membership SCIM issued. It reads the assignments last:
 // a concurrent rename or suspension can hide a user from the reads by name, but leaves it assigned.
 func (c apiClient) listMembers(ctx context.Context, group *pb.DirectoryEntry) ([]member, error) {
 	isProvisioned, err := c.listMemberships(ctx, &pb.ListMembershipsRequest{Group: group.Target})
@@ -40,29 +40,25 @@ func (c apiClient) listMembers(ctx context.Context, group *pb.DirectoryEntry) ([
 	for key := range isProvisioned {
 		targetsByKind[key.kind] = append(targetsByKind[key.kind], key.target)
 	}
-	membersByID, unresolved := map[string]member{}, maps.Clone(isProvisioned)
+	membersByID := map[string]member{}
 	for kind, targets := range targetsByKind {
 		entries, err := c.findEntries(ctx, kind, pb.DirectoryEntry_TARGET, targets...)
 		if err != nil {
 			return nil, err
 		}
 		for _, entry := range entries {
-			membersByID[entry.EntryId] = member{entry, isProvisioned[memberKey{kind, entry.Target}] && !c.hasFormat3()}
-			delete(unresolved, memberKey{kind, entry.Target})
+			membersByID[entry.EntryId] = member{entry, !c.hasFormat3()}
 		}
 	}
 	users, err := c.listAssignedUsers(ctx, group)
 	for _, user := range users {
 		membersByID[user.EntryId] = member{user, !user.Active || isProvisioned[memberKey{user.Kind, user.Target}]}
 	}
-	members := slices.SortedFunc(maps.Values(membersByID), func(a, b member) int { return cmp.Compare(a.EntryId, b.EntryId) })
-	for key := range unresolved {
-		members = append(members, member{DirectoryEntry: &pb.DirectoryEntry{Kind: key.kind, Target: key.target}})
-	}
-	return members, err
+	return slices.SortedFunc(maps.Values(membersByID), func(a, b member) int { return cmp.Compare(a.EntryId, b.EntryId) }), err
 }
 
-// listMemberships returns for each member whether SCIM issued a membership. That of another issuer has an end of its own.
+// listMemberships returns the members whose membership SCIM issued. That of another issuer has an end of its own,
+// and stays hidden, because a provider that sent it back would make it permanent.
 func (c apiClient) listMemberships(ctx context.Context, request *pb.ListMembershipsRequest) (map[memberKey]bool, error) {
 	isProvisioned := map[memberKey]bool{}
 	request.PageSize = batchSize
@@ -76,7 +72,9 @@ func (c apiClient) listMemberships(ctx context.Context, request *pb.ListMembersh
 			if membership.MemberGroup != "" {
 				key = memberKey{pb.DirectoryEntry_GROUP, membership.MemberGroup}
 			}
-			isProvisioned[key] = isProvisioned[key] || membership.Issuer == Subject
+			if membership.Issuer == Subject {
+				isProvisioned[key] = true
+			}
 		}
 		request.PageToken = page.GetNextPageToken()
 	}

@@ -38,6 +38,9 @@ func (c collection) createResource(request *http.Request) (response, error) {
 	if u.failure != nil {
 		return response{}, u.failure
 	}
+	if u.readIndex, err = c.api.getReadIndex(request.Context()); err != nil {
+		return response{}, err
+	}
 	entry, err := c.store.createEntry(request.Context(), u)
 	if err != nil {
 		return response{}, err
@@ -79,6 +82,11 @@ func (c collection) patchResource(request *http.Request) (response, error) {
 }
 
 func (c collection) updateResource(request *http.Request, parseBody func(resourceType, object) *update) (*pb.DirectoryEntry, error) {
+	// This precedes the body, whose transfer can be slow.
+	readIndex, err := c.api.getReadIndex(request.Context())
+	if err != nil {
+		return nil, err
+	}
 	body, err := readBody(request)
 	if err != nil {
 		return nil, err
@@ -87,7 +95,9 @@ func (c collection) updateResource(request *http.Request, parseBody func(resourc
 	if err != nil {
 		return nil, err
 	}
-	return c.store.updateEntry(request.Context(), entry, parseBody(c.resourceType, body))
+	u := parseBody(c.resourceType, body)
+	u.readIndex = readIndex
+	return c.store.updateEntry(request.Context(), entry, u)
 }
 
 func (c collection) deleteResource(request *http.Request) (response, error) {
@@ -158,11 +168,9 @@ func (c collection) formatResource(
 func formatMembers(request *http.Request, members []member) []object {
 	elements := []object{}
 	for _, m := range members {
-		if m.EntryId != "" {
-			elements = append(elements, object{
-				valueAttribute: m.EntryId, "display": m.Name, "type": resourceTypes[m.Kind].name, "$ref": getEntryLocation(request, m.DirectoryEntry),
-			})
-		}
+		elements = append(elements, object{
+			valueAttribute: m.EntryId, "display": m.Name, "type": resourceTypes[m.Kind].name, "$ref": getEntryLocation(request, m.DirectoryEntry),
+		})
 	}
 	return elements
 }

@@ -46,6 +46,8 @@ type Options struct {
 	UsesExternalID bool
 	// HasFormat3 reports whether the replica has applied the rise to cluster format 3.
 	HasFormat3 func() bool
+	// HasFormat4 does the same for format 4.
+	HasFormat4 func() bool
 }
 
 // response has no content if body is nil.
@@ -76,7 +78,7 @@ func NewHandler(connect func(*wire.Caller) grpc.ClientConnInterface, options Opt
 		}
 		h.tokenHashes[sha256.Sum256([]byte(token))] = true
 	}
-	api := newAPIClient(connect(&wire.Caller{Subject: Subject, NotAfterUnixNanos: math.MaxInt64}), options.HasFormat3)
+	api := newAPIClient(connect(&wire.Caller{Subject: Subject, NotAfterUnixNanos: math.MaxInt64}), options)
 	users := collection{resourceTypes[pb.DirectoryEntry_USER], api, userStore{api, options}}
 	groups := collection{resourceTypes[pb.DirectoryEntry_GROUP], api, groupStore{api}}
 	h.endpoints = newDiscoveryEndpoints()

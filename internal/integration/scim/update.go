@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -26,6 +27,9 @@ const (
 	valueAttribute      = "value"
 )
 
+// offboardingPathPattern matches a path whose first word is an attribute that can remove access, whatever its punctuation.
+var offboardingPathPattern = regexp.MustCompile(`(?i)^\W*(active|members)($|[^\w-])`)
+
 // update is what a POST, PUT or PATCH says of the stored attributes. Nil stands for no change. The other attributes are not even
 // validated, and parsing continues after an invalid part, because the rest of the request may be an offboarding.
 type update struct {
@@ -39,6 +43,8 @@ type update struct {
 	failure error
 	// mayOmitMembers is true if an invalid part may have named members, so that none is removed for being absent.
 	mayOmitMembers bool
+	// readIndex is the log index at the request's arrival. The request undoes no later deactivation or removal.
+	readIndex uint64
 }
 
 func newUpdate(t resourceType) *update {
@@ -111,9 +117,12 @@ func (u *update) applyAttribute(op, path string, value any) {
 	switch {
 	case attribute == membersAttribute && !isUser:
 		u.applyMembers(op, suffix, value)
-	case suffix != "":
-	case attribute == activeAttribute && isUser:
+	case attribute+suffix == activeAttribute && isUser:
 		u.applyActive(op, unwrapValue(value))
+	case attribute+suffix == activeAttribute, attribute == membersAttribute:
+	case offboardingPathPattern.MatchString(attribute + suffix):
+		u.addFailure(invalidPath, `the path %s is not in the syntax of RFC 7644, such as "active" or "members"`, model.Quote(path))
+	case suffix != "":
 	case attribute == externalIDAttribute:
 		u.externalID = u.parseText(op, "externalId", value)
 	case !strings.EqualFold(attribute, u.resourceType.nameAttribute):

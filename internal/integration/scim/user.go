@@ -20,7 +20,7 @@ func (s userStore) createEntry(ctx context.Context, u *update) (*pb.DirectoryEnt
 	if err := s.setFields(user, u); err != nil {
 		return nil, err
 	}
-	return user, s.api.putEntry(ctx, user)
+	return user, s.api.putEntry(ctx, user, 0)
 }
 
 // updateEntry takes one write. A deactivation is a write of its own before that, so no other attribute can prevent it.
@@ -43,7 +43,11 @@ func (s userStore) updateEntry(ctx context.Context, user *pb.DirectoryEntry, u *
 		if proto.Equal(previous, user) && (!activates || !s.api.hasFormat3()) {
 			return nil
 		}
-		return s.api.putEntry(ctx, user)
+		if err := s.api.putEntry(ctx, user, u.readIndex); !isOvertaken(err) {
+			return err
+		}
+		user.Active = false
+		return s.api.putEntry(ctx, user, 0)
 	})
 }
 

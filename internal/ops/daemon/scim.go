@@ -26,6 +26,7 @@ func startSCIM(ctx context.Context, api *server.Server, replica service.Replica,
 		Tokens: strings.Fields(tokens), SubjectPrefix: settings.SubjectPrefix,
 		UsesExternalID: settings.SubjectAttribute == config.SubjectFromExternalID,
 		HasFormat3:     func() bool { return replica.GetSummary().GetClusterFormat() >= tables.Format3 },
+		HasFormat4:     func() bool { return replica.GetSummary().GetClusterFormat() >= tables.Format4 },
 	})
 	if err != nil {
 		return fmt.Errorf("scim.token_file: %w", err)

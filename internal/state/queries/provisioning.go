@@ -45,5 +45,6 @@ func (r *Reader) ListDirectoryEntries(
 		listPage = entries.ListAssignedEntries
 	}
 	response := listPage(request, pageSize)
+	response.Index = r.summary.Index
 	return response, r.finishQuery(r.summary.Index, nil)
 }

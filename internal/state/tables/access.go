@@ -74,9 +74,18 @@ func (t *Transaction) RevokeCertificate(serialNumber string) {
 	t.putKey(newRevokedCertificateKey(serialNumber))
 }
 
-// PutSuspension suspends subject. An admin's suspension replaces a provisioner's, and never the reverse.
-func (t *Transaction) PutSuspension(subject string, isByProvisioner bool) {
-	if !isByProvisioner || !t.Summary.Access.IsSuspended(subject) {
+// PutSuspension suspends subject. An admin's suspension replaces a provisioner's, and never the reverse. From Format4, only
+// provisioner can end its own, unless that is empty. The suspensions of two provisioners together count as an admin's.
+func (t *Transaction) PutSuspension(subject string, isByProvisioner bool, provisioner string) {
+	wasSuspended := t.Summary.Access.IsSuspended(subject)
+	if t.HasFormat4() {
+		suspension := &wire.StoredSuspension{ByProvisioner: true, BeganInFormat4: true}
+		if wasSuspended {
+			suspension = t.GetSuspension(subject)
+		}
+		suspension.ByProvisioner, suspension.Provisioner = isByProvisioner && canEndSuspension(provisioner, suspension), provisioner
+		t.putValue(newSuspensionKey(subject), suspension)
+	} else if !isByProvisioner || !wasSuspended {
 		t.putValue(newSuspensionKey(subject), &wire.StoredSuspension{ByProvisioner: isByProvisioner})
 	}
 	t.getMutableAccess().SuspendSubject(subject)
@@ -88,14 +97,23 @@ func (t *Transaction) DeleteSuspension(subject string) {
 	t.deleteValue(newSuspensionKey(subject))
 }
 
-// IsSuspendedByProvisioner reports whether only a provisioner has suspended subject.
-func (v *View) IsSuspendedByProvisioner(subject string) bool {
-	var suspension wire.StoredSuspension
-	v.getValue(newSuspensionKey(subject), &suspension)
-	return suspension.ByProvisioner
+// GetSuspension returns an empty value for a subject that is not suspended.
+func (v *View) GetSuspension(subject string) *wire.StoredSuspension {
+	suspension := &wire.StoredSuspension{}
+	v.getValue(newSuspensionKey(subject), suspension)
+	return suspension
 }
 
-// IsSuspendedByAdmin reports whether subject has a suspension that no provisioner can end.
-func (v *View) IsSuspendedByAdmin(subject string) bool {
-	return v.Summary.Access.IsSuspended(subject) && !v.IsSuspendedByProvisioner(subject)
+func canEndSuspension(provisioner string, suspension *wire.StoredSuspension) bool {
+	return suspension.ByProvisioner && (suspension.Provisioner == "" || suspension.Provisioner == provisioner)
+}
+
+// IsSuspendedByProvisioner reports whether subject has a suspension that provisioner can end.
+func (v *View) IsSuspendedByProvisioner(subject, provisioner string) bool {
+	return canEndSuspension(provisioner, v.GetSuspension(subject))
+}
+
+// IsSuspendedByAdmin reports whether subject has a suspension that provisioner cannot end.
+func (v *View) IsSuspendedByAdmin(subject, provisioner string) bool {
+	return v.Summary.Access.IsSuspended(subject) && !v.IsSuspendedByProvisioner(subject, provisioner)
 }

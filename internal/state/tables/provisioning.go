@@ -11,18 +11,22 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
-// Provisioned entries hold what an identity provider has sent. Beside the entries, format 3 stores the keys below.
+// Provisioned entries hold what an identity provider has sent. Beside the entries, formats 3 and 4 store the keys below.
 // journal/scim.md has the alternatives.
 //
 //	D a group                  wire.StoredAdminsChange
 //	D p group                  wire.StoredCreatorAppointment
+//	D e external_id 0x00 id    pb.DirectoryEntry: a user whose external ID another one had first
+//	D h kind entry_id          wire.StoredEntryHistory
 //	D g entry_id               wire.StoredAssignments
 //	D m group 0x00 entry_id    empty: an assignment
 //	D s subject                wire.StoredSubjectHistory
 //	D x external_id            wire.StoredSuspendedUser
 const (
 	infixAdminsChange       = 'a'
+	infixSharedExternalID   = 'e'
 	infixAssignments        = 'g'
+	infixEntryHistory       = 'h'
 	infixAssignment         = 'm'
 	infixCreatorAppointment = 'p'
 	infixSubjectHistory     = 's'
@@ -57,13 +61,30 @@ func lowercaseASCII(text string) string {
 	}, text)
 }
 
+func newSharedExternalIDKey(externalID, userID string) []byte {
+	return newProvisioningKey(infixSharedExternalID, externalID+"\x00"+userID)
+}
+
+// sharesExternalID reports whether entry is, or would be, filed under newSharedExternalIDKey.
+func (v *View) sharesExternalID(entry *pb.DirectoryEntry) bool {
+	if !v.HasFormat4() || entry.Kind != pb.DirectoryEntry_USER {
+		return false
+	}
+	if first := v.GetUserTable().GetEntry(pb.DirectoryEntry_EXTERNAL_ID, entry.ExternalId); first.Revision != 0 {
+		return first.EntryId != entry.EntryId
+	}
+	return v.getValue(newSharedExternalIDKey(entry.ExternalId, entry.EntryId), &pb.DirectoryEntry{})
+}
+
 // listEntryKeys returns the keys that each hold a copy of entry.
-func listEntryKeys(entry *pb.DirectoryEntry) (keys [][]byte) {
+func (v *View) listEntryKeys(entry *pb.DirectoryEntry) (keys [][]byte) {
 	for attribute, value := range []string{
 		pb.DirectoryEntry_ENTRY_ID: entry.EntryId, pb.DirectoryEntry_NAME: entry.Name,
 		pb.DirectoryEntry_EXTERNAL_ID: entry.ExternalId, pb.DirectoryEntry_TARGET: entry.Target,
 	} {
-		if value != "" {
+		if value != "" && attribute == int(pb.DirectoryEntry_EXTERNAL_ID) && v.sharesExternalID(entry) {
+			keys = append(keys, newSharedExternalIDKey(value, entry.EntryId))
+		} else if value != "" {
 			keys = append(keys, newEntryKey(entry.Kind, pb.DirectoryEntry_Attribute(attribute), value))
 		}
 	}
@@ -113,23 +134,26 @@ func (t *Transaction) PutProvisionedEntry(previous, entry *pb.DirectoryEntry) {
 		t.putValue(newEntryCountKey(entry.Kind), &wire.StoredDirectorySize{EntryCount: entryCount + 1})
 	}
 	entry.Revision = previous.Revision + 1
-	for _, key := range listEntryKeys(previous) {
+	for _, key := range t.listEntryKeys(previous) {
 		t.deleteValue(key)
 	}
-	for _, key := range listEntryKeys(entry) {
+	for _, key := range t.listEntryKeys(entry) {
 		t.putValue(key, entry)
 	}
 }
 
 // DeleteProvisionedEntry also deletes a user's assignments, and records that its subject is free.
 func (t *Transaction) DeleteProvisionedEntry(entry *pb.DirectoryEntry) {
-	for _, key := range listEntryKeys(entry) {
+	for _, key := range t.listEntryKeys(entry) {
 		t.deleteValue(key)
 	}
 	entryCount := t.GetEntryTable(entry.Kind).getEntryCount()
 	t.putValue(newEntryCountKey(entry.Kind), &wire.StoredDirectorySize{EntryCount: entryCount - 1})
+	if t.HasFormat4() {
+		t.deleteValue(newEntryHistoryKey(entry))
+	}
 	if entry.Kind == pb.DirectoryEntry_USER {
-		t.deleteAssignments(entry.EntryId)
+		t.DeleteAssignments(entry.EntryId)
 		t.recordDeletion(entry)
 	}
 }
@@ -140,7 +164,7 @@ func (t EntryTable) CheckEntry(previous, entry *pb.DirectoryEntry) *apierror.Err
 		return apierror.NewForField(apierror.FailedPrecondition, "entry.revision",
 			"is %d, expected %d; read the entry again and repeat the change", entry.Revision, previous.Revision)
 	}
-	for _, key := range listEntryKeys(entry) {
+	for _, key := range t.view.listEntryKeys(entry) {
 		if other := (&pb.DirectoryEntry{}); t.view.getValue(key, other) && other.EntryId != entry.EntryId {
 			return apierror.NewForField(apierror.FailedPrecondition, "entry",
 				"has the name, external_id or target of %s, whose entry_id is %s", model.Quote(other.Name), model.Quote(other.EntryId))
@@ -172,8 +196,7 @@ func (t EntryTable) ListAllEntries(request *pb.ListDirectoryEntriesRequest, page
 // ListEntriesByValue returns one page of the entries that have one of the request's values, in the order of those.
 func (t EntryTable) ListEntriesByValue(request *pb.ListDirectoryEntriesRequest, pageSize int) *pb.ListDirectoryEntriesResponse {
 	response := &pb.ListDirectoryEntriesResponse{}
-	for _, value := range request.Values {
-		entry := t.GetEntry(request.Attribute, value)
+	for _, entry := range t.findEntries(request.Attribute, request.Values) {
 		if entry.Revision == 0 ||
 			request.AssignedGroup != "" && !slices.Contains(t.view.GetAssignments(entry.EntryId).Groups, request.AssignedGroup) {
 			continue
@@ -184,6 +207,24 @@ func (t EntryTable) ListEntriesByValue(request *pb.ListDirectoryEntriesRequest, 
 		}
 	}
 	return response
+}
+
+// findEntries returns the result of GetEntry for each value, and up to maxSharedMatchCount users that share one as their external ID.
+func (t EntryTable) findEntries(attribute pb.DirectoryEntry_Attribute, values []string) (entries []*pb.DirectoryEntry) {
+	const maxSharedMatchCount = 1000
+	for _, value := range values {
+		entries = append(entries, t.GetEntry(attribute, value))
+		if t.kind != pb.DirectoryEntry_USER || attribute != pb.DirectoryEntry_EXTERNAL_ID {
+			continue
+		}
+		t.view.scanPrefix(newSharedExternalIDKey(value, ""), func(key, encoded []byte) bool {
+			if entry := (&pb.DirectoryEntry{}); t.view.decodeValue(key, encoded, entry) && entry.ExternalId == value {
+				entries = append(entries, entry)
+			}
+			return len(entries) < len(values)+maxSharedMatchCount
+		})
+	}
+	return entries
 }
 
 // ListAssignedEntries returns one page of the users that are assigned to the request's group, sorted by entry_id.

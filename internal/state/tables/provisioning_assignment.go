@@ -49,7 +49,8 @@ func (t *Transaction) RemoveAssignment(subject, group string) (isRemoved bool) {
 	return true
 }
 
-func (t *Transaction) deleteAssignments(userID string) {
+// DeleteAssignments removes every assignment of a user.
+func (t *Transaction) DeleteAssignments(userID string) {
 	if !t.HasFormat3() {
 		return
 	}

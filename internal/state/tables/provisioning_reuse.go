@@ -43,7 +43,7 @@ func (l loader) loadReuses(policy *access.Policy) {
 func (t *Transaction) ReleaseSubject(user *pb.DirectoryEntry) {
 	if user.Revision != 0 {
 		history := t.GetSubjectHistory(user.Target)
-		history.FormerEntryId = user.EntryId
+		history.FormerEntryId, history.FormerUserGeneration = user.EntryId, t.GetEntryHistory(user).UserGeneration
 		t.putValue(newProvisioningKey(infixSubjectHistory, user.Target), history)
 	}
 }
@@ -54,12 +54,12 @@ func (t *Transaction) recordDeletion(user *pb.DirectoryEntry) {
 		return
 	}
 	t.ReleaseSubject(user)
-	if user.ExternalId != "" && t.IsSuspendedByAdmin(user.Target) {
+	if user.ExternalId != "" && (t.HasFormat4() || t.IsSuspendedByAdmin(user.Target, "")) {
 		t.putValue(newProvisioningKey(infixSuspendedUser, user.ExternalId), &wire.StoredSuspendedUser{Subject: user.Target})
 	}
 }
 
-// GetSuspendedUserSubject returns the subject of the user with externalID that was deleted during an admin's suspension, or "".
+// GetSuspendedUserSubject returns the subject of the deleted user with externalID, or "".
 func (v *View) GetSuspendedUserSubject(externalID string) string {
 	var deleted wire.StoredSuspendedUser
 	v.getValue(newProvisioningKey(infixSuspendedUser, externalID), &deleted)

@@ -135,6 +135,7 @@ func (o removeMemberOperation) ExecuteWrite(e *execution.Context) *apierror.Erro
 		}
 	}
 	wasAssigned := e.RemoveAssignment(o.Subject, o.Group)
+	e.RecordMemberRemoval(o)
 	e.HasNoEffect = len(ids) == 0 && !wasAssigned
 	if len(ids) > 0 {
 		e.Change.Kind = pb.Change_MEMBER_REMOVED

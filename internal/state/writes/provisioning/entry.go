@@ -68,6 +68,15 @@ func (o putEntryOperation) FindFormat3Feature() string {
 	}
 }
 
+func (o putEntryOperation) FindFormat4Feature() string { return findReadIndexFeature(o.GetReadIndex()) }
+
+func findReadIndexFeature(readIndex uint64) string {
+	if readIndex != 0 {
+		return "read_index"
+	}
+	return ""
+}
+
 func (o putEntryOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	entry, entries := proto.CloneOf(o.Entry), e.GetEntryTable(o.Entry.Kind)
 	previous := entries.GetEntry(pb.DirectoryEntry_ENTRY_ID, entry.EntryId)
@@ -81,6 +90,9 @@ func (o putEntryOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 		describeEntry(e.Change, entry)
 	}
 	refusal := entries.CheckEntry(previous, entry)
+	if entry.Active && !previous.Active {
+		refusal = cmp.Or(refusal, e.CheckNoLaterRemoval(entry, "", o.ReadIndex))
+	}
 	switch {
 	case refusal != nil:
 	case createsGroup:
@@ -88,7 +100,7 @@ func (o putEntryOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	case entry.Kind == pb.DirectoryEntry_GROUP:
 	case e.HasFormat3():
 		return putUser(e, previous, entry)
-	case entry.Active && e.IsSuspendedByProvisioner(entry.Target):
+	case entry.Active && e.IsSuspendedByProvisioner(entry.Target, e.Caller.GetSubject()):
 		reinstateSubject(e, entry.Target)
 	}
 	if refusal == nil {
@@ -200,6 +212,10 @@ func (o assignmentOperation) ValidateRequest() *apierror.Error {
 	)
 }
 
+func (o assignmentOperation) FindFormat4Feature() string {
+	return findReadIndexFeature(o.GetReadIndex())
+}
+
 // resolveTargets returns the stored group and the member that the IDs stand for at this write.
 func (o assignmentOperation) resolveTargets(e *execution.Context) (*pb.RemoveMemberRequest, *apierror.Error) {
 	group, groupRefusal := e.GetEntryTable(pb.DirectoryEntry_GROUP).FindEntry("group_id", o.GroupId)
@@ -229,6 +245,12 @@ func (o addAssignmentOperation) ExecuteWrite(e *execution.Context) *apierror.Err
 	e.Change = &pb.Change{Group: targets.Group, Subject: targets.Subject, MemberGroup: targets.MemberGroup}
 	if refusal := e.Groups.AuthorizeMembership(e.Caller, targets.Group, targets.MemberGroup); refusal != nil {
 		return refusal
+	}
+	if o.ReadIndex != 0 && e.HasFormat4() {
+		member := e.GetEntryTable(o.MemberKind).GetEntry(pb.DirectoryEntry_ENTRY_ID, o.MemberId)
+		if refusal := e.CheckNoLaterRemoval(member, targets.Group, o.ReadIndex); refusal != nil {
+			return refusal
+		}
 	}
 	addition := newProvisionedAddition(targets)
 	if o.MemberKind == pb.DirectoryEntry_USER {

@@ -1,7 +1,9 @@
 package provisioning
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -23,15 +25,38 @@ const (
 	maxReusedEntitlementCount = 1000
 	// entitlementsPerStep converts a search of the entitlements, which are in memory, to expansion steps.
 	entitlementsPerStep = 32
+	// reactivationWindow is how long after an activation the provider may send the profile of the person that it was for.
+	reactivationWindow = 10 * time.Minute
 )
+
+// getNextHistory returns the history of user once it has replaced previous. A provider that never deletes gives a leaver's
+// inactive entry to the next person of that name, and only the external ID shows that.
+func getNextHistory(e *execution.Context, previous, user *pb.DirectoryEntry) (_ *wire.StoredEntryHistory, changesPerson bool) {
+	history := e.GetEntryHistory(user)
+	if !e.HasFormat4() || previous.Revision == 0 {
+		return history, false
+	}
+	knownID := cmp.Or(previous.ExternalId, history.ClearedExternalId)
+	wasInactive := !previous.Active || e.Summary.Floor < model.Time(history.ReactivatedUnixNanos).Add(reactivationWindow)
+	if changesPerson = wasInactive && knownID != "" && user.ExternalId != "" && user.ExternalId != knownID; changesPerson {
+		history.UserGeneration++
+	}
+	if history.ClearedExternalId = ""; user.ExternalId == "" {
+		history.ClearedExternalId = knownID
+	}
+	if user.Active && !previous.Active {
+		history.ReactivatedUnixNanos = int64(e.Summary.Floor)
+	}
+	return history, changesPerson
+}
 
 // hasFormerUser reports whether the subject that user is about to get belonged to someone else.
 // Of a user that was renamed or deleted in format 2, only the suspension remains.
-func hasFormerUser(e *execution.Context, user *pb.DirectoryEntry) bool {
-	if formerID := e.GetSubjectHistory(user.Target).FormerEntryId; formerID != "" {
-		return formerID != user.EntryId
+func hasFormerUser(e *execution.Context, user *pb.DirectoryEntry, userGeneration uint64) bool {
+	if history := e.GetSubjectHistory(user.Target); history.FormerEntryId != "" {
+		return history.FormerEntryId != user.EntryId || history.FormerUserGeneration != userGeneration
 	}
-	return e.Summary.Access.IsSuspended(user.Target)
+	return e.Summary.Access.IsSuspended(user.Target) && (!e.HasFormat4() || !e.GetSuspension(user.Target).BeganInFormat4)
 }
 
 func checkReuse(e *execution.Context, subject string) *apierror.Error {

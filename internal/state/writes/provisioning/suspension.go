@@ -35,11 +35,11 @@ func (o suspendSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.Er
 	if refusal := e.Summary.Access.CheckNotLastAdmin(o.Subject); refusal != nil {
 		return refusal
 	}
-	suspendSubject(e, o.SuspensionRequest, !e.Summary.Access.HasRole(e.Caller, access.RoleAdmin))
+	suspendSubject(e, o.SuspensionRequest, !e.Summary.Access.HasRole(e.Caller, access.RoleAdmin), e.Caller.GetSubject())
 	return nil
 }
 
-func suspendSubject(e *execution.Context, request *pb.SuspensionRequest, isByProvisioner bool) {
+func suspendSubject(e *execution.Context, request *pb.SuspensionRequest, isByProvisioner bool, provisioner string) {
 	migrateAssignments(e, request.Subject)
 	grants.RevokeSubject(e, request.Subject)
 	pending := e.Requests.ListPendingRequests(request.Subject)
@@ -48,7 +48,7 @@ func suspendSubject(e *execution.Context, request *pb.SuspensionRequest, isByPro
 		elevation.CloseRequest(e, q, pb.AccessRequest_REVOKED, request.Reason)
 		e.PutRequest(q)
 	}
-	e.PutSuspension(request.Subject, isByProvisioner)
+	e.PutSuspension(request.Subject, isByProvisioner, provisioner)
 	e.Change.Kind = pb.Change_SUBJECT_SUSPENDED
 }
 

@@ -14,9 +14,10 @@ import (
 
 // putUser replaces previous, whose revision is 0 for a new user.
 func putUser(e *execution.Context, previous, user *pb.DirectoryEntry) *apierror.Error {
-	changesSubject := user.Target != previous.Target
-	isReuse := changesSubject && hasFormerUser(e, user)
-	restoresMemberships := user.Active && (changesSubject || !previous.Active || e.IsSuspendedByProvisioner(user.Target))
+	provisioner, changesSubject := e.Caller.GetSubject(), user.Target != previous.Target
+	history, changesPerson := getNextHistory(e, previous, user)
+	isReuse := changesPerson && !changesSubject || changesSubject && hasFormerUser(e, user, history.UserGeneration)
+	restoresMemberships := user.Active && (changesSubject || !previous.Active || e.IsSuspendedByProvisioner(user.Target, provisioner))
 	var endedSubjects []string
 	if changesSubject && previous.Revision != 0 {
 		endedSubjects = append(endedSubjects, previous.Target)
@@ -25,10 +26,13 @@ func putUser(e *execution.Context, previous, user *pb.DirectoryEntry) *apierror.
 		endedSubjects = append(endedSubjects, user.Target)
 	}
 	refusal := e.Summary.Access.CheckNotLastAdmin(endedSubjects...)
+	if e.HasFormat4() && inheritsSuspension(e, previous, user) {
+		refusal = e.Summary.Access.CheckNotLastAdmin(append([]string{user.Target}, endedSubjects...)...)
+	}
 	if isReuse {
 		refusal = cmp.Or(refusal, checkReuse(e, user.Target))
 	}
-	if restoresMemberships {
+	if restoresMemberships && !changesPerson {
 		refusal = cmp.Or(refusal, quota.CheckQuotaHeadroom(e, len(e.GetAssignments(user.EntryId).Groups)))
 	}
 	if refusal != nil {
@@ -47,11 +51,20 @@ func putUser(e *execution.Context, previous, user *pb.DirectoryEntry) *apierror.
 	if inheritsSuspension(e, previous, user) {
 		recordSuspension(e, user.Target, "SCIM: an admin suspended this user under an earlier name", false)
 	}
-	if previous.Revision == 0 {
+	if changesPerson {
+		e.DeleteAssignments(user.EntryId)
+	}
+	if previous.Revision != 0 {
+		e.PutEntryHistory(user, history)
+	}
+	if previous.Revision == 0 || changesPerson {
 		e.PutAssignments(user.EntryId, &wire.StoredAssignments{Migrated: true})
 	}
 	e.PutProvisionedEntry(previous, user)
-	if user.Active && e.IsSuspendedByProvisioner(user.Target) {
+	if previous.Active && !user.Active {
+		e.RecordEntryRemoval(user, "")
+	}
+	if user.Active && e.IsSuspendedByProvisioner(user.Target, provisioner) {
 		request := &pb.SuspensionRequest{Subject: user.Target, Reason: provisioningReason}
 		e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_ReinstateSubject{ReinstateSubject: request}}, func() {
 			reinstateSubject(e, user.Target)
@@ -66,11 +79,12 @@ func putUser(e *execution.Context, previous, user *pb.DirectoryEntry) *apierror.
 // inheritsSuspension reports whether an admin has suspended the same person under another subject:
 // the entry's previous one, or that of a deleted entry with the same external ID.
 func inheritsSuspension(e *execution.Context, previous, user *pb.DirectoryEntry) bool {
-	var deletedSubject string
+	provisioner, deletedSubject := e.Caller.GetSubject(), ""
 	if user.ExternalId != previous.ExternalId {
 		deletedSubject = e.GetSuspendedUserSubject(user.ExternalId)
 	}
-	return !e.IsSuspendedByAdmin(user.Target) && (e.IsSuspendedByAdmin(previous.Target) || e.IsSuspendedByAdmin(deletedSubject))
+	return !e.IsSuspendedByAdmin(user.Target, provisioner) &&
+		(e.IsSuspendedByAdmin(previous.Target, provisioner) || e.IsSuspendedByAdmin(deletedSubject, provisioner))
 }
 
 func deprovisionUser(e *execution.Context, user *pb.DirectoryEntry, keepsEntry bool) *apierror.Error {
@@ -86,6 +100,7 @@ func deprovisionUser(e *execution.Context, user *pb.DirectoryEntry, keepsEntry b
 	inactive := proto.CloneOf(user)
 	inactive.Active = false
 	e.PutProvisionedEntry(user, inactive)
+	e.RecordEntryRemoval(user, "")
 	return nil
 }
 
@@ -99,6 +114,6 @@ func suspendAsProvisioner(e *execution.Context, subject string) {
 func recordSuspension(e *execution.Context, subject, reason string, isByProvisioner bool) {
 	request := &pb.SuspensionRequest{Subject: subject, Reason: reason}
 	e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_SuspendSubject{SuspendSubject: request}}, func() {
-		suspendSubject(e, request, isByProvisioner)
+		suspendSubject(e, request, isByProvisioner, "")
 	})
 }

@@ -1,0 +1,81 @@
+package tables
+
+import (
+	"slices"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/wire"
+)
+
+// maxRemovalCount bounds the removals in the history of one entry.
+const maxRemovalCount = 128
+
+func newEntryHistoryKey(entry *pb.DirectoryEntry) []byte {
+	return newProvisioningKey(infixEntryHistory, string(rune(entry.Kind))+entry.EntryId)
+}
+
+// GetEntryHistory returns an empty value for an entry without one.
+func (v *View) GetEntryHistory(entry *pb.DirectoryEntry) *wire.StoredEntryHistory {
+	history := &wire.StoredEntryHistory{}
+	if v.HasFormat4() {
+		v.getValue(newEntryHistoryKey(entry), history)
+	}
+	return history
+}
+
+// PutEntryHistory does nothing before Format4.
+func (t *Transaction) PutEntryHistory(entry *pb.DirectoryEntry, history *wire.StoredEntryHistory) {
+	if t.HasFormat4() {
+		t.putValue(newEntryHistoryKey(entry), history)
+	}
+}
+
+// RecordMemberRemoval accompanies every removal of a member, whether or not it had a membership.
+func (t *Transaction) RecordMemberRemoval(request entity.MemberRequest) {
+	if !t.HasFormat4() {
+		return
+	}
+	kind, target := pb.DirectoryEntry_USER, request.GetSubject()
+	if request.GetMemberGroup() != "" {
+		kind, target = pb.DirectoryEntry_GROUP, request.GetMemberGroup()
+	}
+	if entry := t.GetEntryTable(kind).GetEntry(pb.DirectoryEntry_TARGET, target); entry.Revision != 0 {
+		t.RecordEntryRemoval(entry, request.GetGroup())
+	}
+}
+
+// RecordEntryRemoval records that entry leaves group, or is deactivated if group is empty.
+func (t *Transaction) RecordEntryRemoval(entry *pb.DirectoryEntry, group string) {
+	history := t.GetEntryHistory(entry)
+	history.Removals = slices.DeleteFunc(
+		history.Removals,
+		func(removal *wire.StoredEntryHistory_Removal) bool { return removal.Group == group },
+	)
+	if len(history.Removals) == maxRemovalCount {
+		history.DroppedIndex, history.Removals = history.Removals[0].Index, history.Removals[1:]
+	}
+	history.Removals = append(history.Removals, &wire.StoredEntryHistory_Removal{Group: group, Index: t.Summary.Index})
+	t.PutEntryHistory(entry, history)
+}
+
+// CheckNoLaterRemoval refuses a write that would undo a RecordEntryRemoval after readIndex, unless that is 0.
+func (v *View) CheckNoLaterRemoval(entry *pb.DirectoryEntry, group string, readIndex uint64) *apierror.Error {
+	if readIndex == 0 {
+		return nil
+	}
+	history := v.GetEntryHistory(entry)
+	for _, removal := range history.Removals {
+		if removal.Group == group && removal.Index > readIndex {
+			return apierror.NewForField(apierror.FailedPrecondition, "read_index",
+				"is %d, and %s was deactivated or removed at index %d", readIndex, model.Quote(entry.Name), removal.Index)
+		}
+	}
+	if history.DroppedIndex > readIndex {
+		return apierror.New(apierror.FailedPrecondition, "%s has left more than %d groups since read_index %d; repeat the request",
+			model.Quote(entry.Name), maxRemovalCount, readIndex)
+	}
+	return nil
+}

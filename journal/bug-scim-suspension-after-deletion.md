@@ -1,0 +1,8 @@
+# A suspension after the deletion did not follow the user
+
+Found by an independent model tester of the connectors.
+
+- **Symptom.** The same `externalId` under another `userName` could sign in.
+- **Cause.** The deletion recorded the ID only if the admin's suspension already existed.
+- **Fix.** From format 4, every deletion records it.
+- **Test.** `TestSuspensionAfterADeletionFollowsTheUser`
