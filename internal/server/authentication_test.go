@@ -193,7 +193,7 @@ func TestBearerTokenTakesPrecedence(t *testing.T) {
 			if token != "valid" {
 				return nil, apierror.New(apierror.Unauthenticated, "invalid token")
 			}
-			return &wire.Caller{Subject: "user:token"}, nil
+			return &wire.Caller{Subject: "user:token", NotAfterUnixNanos: math.MaxInt64}, nil
 		}
 	})
 	client := f.newClient("service:proxy")

@@ -104,7 +104,7 @@ func newCheckServerWithoutBackend(options Options) (s *CheckServer, err error) {
 }
 
 func (s *CheckServer) setBackend(backend CheckBackend) {
-	s.Checks.Backend = backend
+	s.Checks.Backend, s.Checks.Validator = backend, backend
 	s.authenticator.Validator = backend
 }
 

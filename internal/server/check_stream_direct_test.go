@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"strings"
 	"testing"
 
@@ -105,7 +106,7 @@ func TestDirectStreamAuthenticatesItsCaller(t *testing.T) {
 			if token != "valid" {
 				return nil, apierror.New(apierror.Unauthenticated, "the token is invalid")
 			}
-			return &wire.Caller{Subject: "user:alice"}, nil
+			return &wire.Caller{Subject: "user:alice", NotAfterUnixNanos: math.MaxInt64}, nil
 		}
 	})
 	for authorization, expected := range map[string]string{

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"math"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -36,7 +37,7 @@ func TestValidationOfATokenBlocksNoLoop(t *testing.T) {
 		validator.Validator = s.authenticator.Validator
 		s.authenticator.Validator = validator
 		s.authenticator.VerifyToken = func(_ context.Context, token string) (*wire.Caller, *apierror.Error) {
-			return &wire.Caller{Subject: token}, nil
+			return &wire.Caller{Subject: token, NotAfterUnixNanos: math.MaxInt64}, nil
 		}
 	})
 	openCheckedStream := func(subject string) testStream {

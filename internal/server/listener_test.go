@@ -35,9 +35,7 @@ func TestLargeAnonymousHealthRequestIsNotReceived(t *testing.T) {
 	health := healthpb.NewHealthClient(f.newClientWithChain().connection)
 	// A server that has received the request answers NotFound.
 	_, err := health.Check(t.Context(), &healthpb.HealthCheckRequest{Service: strings.Repeat("x", 1<<20)})
-	if code := status.Code(err).String(); code != "Unavailable" {
-		t.Errorf("status code = %s, expected Unavailable from a closed connection", code)
-	}
+	requireReason(t, err, apierror.LimitExceeded)
 
 	// The limit applies to open calls, not to the lifetime of a connection.
 	prober := f.newClientWithChain()
@@ -85,7 +83,7 @@ func TestLargeFirstCallsSurviveSlowTokenVerification(t *testing.T) {
 	f := startFixture(t, func(s *Server) {
 		s.authenticator.VerifyToken = func(context.Context, string) (*wire.Caller, *apierror.Error) {
 			time.Sleep(100 * time.Millisecond)
-			return &wire.Caller{Subject: "user:token"}, nil
+			return &wire.Caller{Subject: "user:token", NotAfterUnixNanos: math.MaxInt64}, nil
 		}
 	})
 	request := &pb.BatchCheckRequest{}

@@ -31,6 +31,9 @@ type Validator interface {
 	IsCredentialValid(caller *wire.Caller, margin time.Duration) bool
 }
 
+// RefusedSubject is charged for the calls of all revoked and expired credentials, which must not spend their own subject's share.
+const RefusedSubject = "\x00refused"
+
 // Authenticator identifies the callers of a server. Exactly one of Trust and IdentifySocket is set.
 type Authenticator struct {
 	Validator Validator
@@ -70,8 +73,8 @@ func (c Credentials) IdentifyCaller(ctx context.Context) (*wire.Caller, *apierro
 	}
 	if current := trust.authorities.Load(); cached == nil || cached.authorities != current {
 		cached = current.newIdentity(c.Connection.chain)
+		cached.isAdmitted = c.Connection.AdmitCaller(cached.caller)
 		c.Connection.identity.Store(cached)
-		c.Connection.AdmitCaller(cached.caller)
 	}
 	if cached.err == nil {
 		cached.usage.recordCall(cached.caller)
@@ -98,6 +101,15 @@ func (c Credentials) FindVerifiedCaller() *wire.Caller {
 	return caller
 }
 
+// FindValidCaller is FindVerifiedCaller for a server whose Validator does not block.
+// It also returns nil for a revoked or expired credential.
+func (c Credentials) FindValidCaller() *wire.Caller {
+	if caller := c.FindVerifiedCaller(); caller != nil && c.Connection.authenticator.Validator.IsCredentialValid(caller, 0) {
+		return caller
+	}
+	return nil
+}
+
 // AuthenticateCaller identifies and judges the caller of a call that does not reach the backend's own authentication.
 func (c Credentials) AuthenticateCaller(ctx context.Context) (*wire.Caller, *apierror.Error) {
 	caller, err := c.IdentifyCaller(ctx)
@@ -116,8 +128,6 @@ func (c Credentials) verifyToken(ctx context.Context) (*wire.Caller, *apierror.E
 	if !c.Connection.IsAnonymous() {
 		return verifyToken(ctx, strings.TrimSpace(token))
 	}
-	c.Connection.usage.verifications.RLock()
-	defer c.Connection.usage.verifications.RUnlock()
 	caller, err := verifyToken(ctx, strings.TrimSpace(token))
 	c.Connection.AdmitCaller(caller)
 	return caller, err
@@ -131,6 +141,8 @@ type identity struct {
 	usage          *authorityUsage
 	err            *apierror.Error
 	hasCertificate bool
+	// isAdmitted is true if the caller's credential was valid at the verification.
+	isAdmitted bool
 }
 
 func (a *authorities) newIdentity(chain []*x509.Certificate) *identity {

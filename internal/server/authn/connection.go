@@ -24,8 +24,8 @@ type Connection struct {
 	element        *list.Element
 	countedSubject string
 	// isAnonymous is true until a valid credential is presented.
-	isAnonymous atomic.Bool
-	usage       anonymousUsage
+	isAnonymous        atomic.Bool
+	anonymousCallCount atomic.Int32
 	// AfterRead, if set, is called after each read of the socket that follows the handshake. An error fails that read.
 	AfterRead func(byteCount int) error
 
@@ -63,9 +63,9 @@ func (c *Connection) GetRank() int64 { return c.acceptedAt.UnixNano() }
 func (c *Connection) AcceptsTokens() bool { return c.authenticator.VerifyToken != nil }
 
 // GetSubject returns the subject of the connection's certificate or socket. Without
-// one, it returns a name for the peer's host that no credential can have.
+// a valid one, it returns a name for the peer's host that no credential can have.
 func (c *Connection) GetSubject() string {
-	if cached := c.identity.Load(); cached != nil && cached.caller != nil {
+	if cached := c.identity.Load(); cached != nil && cached.isAdmitted {
 		return cached.caller.GetSubject()
 	}
 	return c.hostSubject

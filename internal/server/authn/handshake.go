@@ -31,8 +31,7 @@ type handshake struct {
 func (c *Connection) runHandshake(ctx context.Context) (net.Conn, error) {
 	if c.authenticator.Trust == nil {
 		caller, err := c.authenticator.IdentifySocket(c.Conn)
-		c.identity.Store(&identity{caller: caller, err: err})
-		c.AdmitCaller(caller)
+		c.identity.Store(&identity{caller: caller, err: err, isAdmitted: c.AdmitCaller(caller)})
 		return c, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, HandshakeTimeout)
@@ -55,7 +54,7 @@ func (c *Connection) runHandshake(ctx context.Context) (net.Conn, error) {
 	// Only a valid certificate is cached, so that a connection whose calls use tokens is not closed for its certificate.
 	verified := c.authenticator.Trust.authorities.Load().newIdentity(c.chain)
 	c.handshake.request.EndStep() // In a check process, AdmitCaller waits for the replica.
-	if c.AdmitCaller(verified.caller) {
+	if verified.isAdmitted = c.AdmitCaller(verified.caller); verified.isAdmitted {
 		c.identity.Store(verified)
 	}
 	return stream, nil

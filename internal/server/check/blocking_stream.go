@@ -69,7 +69,7 @@ func (p *Pipeline) StartSession(ctx context.Context, credentials authn.Credentia
 	if err != nil {
 		return admission.Request{}, err
 	}
-	return p.Admission.StartRequest(caller.GetSubject(), admission.Session)
+	return p.AdmitCaller(ctx, caller, admission.Session)
 }
 
 func (s *blockingStream) answerMessage(credentials authn.Credentials, message []byte) *apierror.Error {

@@ -15,8 +15,10 @@ import (
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/server/admission"
+	"polaris.example/grantd/internal/server/authn"
 	"polaris.example/grantd/internal/server/decisionlog"
 	"polaris.example/grantd/internal/server/metrics"
+	"polaris.example/grantd/internal/wire"
 )
 
 const (
@@ -52,6 +54,7 @@ type Backend interface {
 // Pipeline admits, decides and records checks.
 type Pipeline struct {
 	Backend   Backend
+	Validator authn.Validator
 	Admission *admission.Controller
 	Metrics   *metrics.Registry
 	// DecisionLog is nil unless checks are logged.
@@ -67,6 +70,17 @@ type Pipeline struct {
 // GetReadiness returns nil while the server should receive checks.
 func (p *Pipeline) GetReadiness() *apierror.Error {
 	return cmp.Or(p.GetShutdownError(), p.Backend.GetReadiness())
+}
+
+// AdmitCaller starts a request of caller, unless its credential is revoked or has expired.
+// The result must be finished, also after an error.
+func (p *Pipeline) AdmitCaller(ctx context.Context, caller *wire.Caller, class admission.Class) (admission.Request, *apierror.Error) {
+	if !p.Validator.IsCredentialValid(caller, 0) {
+		if err := p.Validator.AuthenticateCaller(ctx, caller); err != nil {
+			return admission.Request{}, err
+		}
+	}
+	return p.Admission.StartRequest(caller.GetSubject(), class)
 }
 
 // DecideChecks decides the checks of batch in steps of request, and returns the first

@@ -17,7 +17,9 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
-var errNoCalls = apierror.New(apierror.FailedPrecondition, "the check process serves only checks")
+func newHostError(err error) *apierror.Error {
+	return apierror.New(apierror.Recovering, "the check process cannot reach its replica: %v", err)
+}
 
 // Backend is the server.CheckBackend of a check process.
 type Backend struct {
@@ -84,7 +86,7 @@ func (b *Backend) WaitForChecks(ctx context.Context, batch *protocol.CheckBatch,
 	go func() {
 		defer resume()
 		if response, err := b.callHost(ctx, newForwardRequest(batch)); err != nil {
-			batch.Fail(apierror.New(apierror.Recovering, "the check process cannot reach its replica: %v", err))
+			batch.Fail(newHostError(err))
 		} else {
 			storeResults(batch, response.Results)
 		}
@@ -142,4 +144,10 @@ func (b *Backend) IsCredentialValid(caller *wire.Caller, margin time.Duration) b
 }
 
 // AuthenticateCaller implements authn.Validator.
-func (*Backend) AuthenticateCaller(context.Context, *wire.Caller) *apierror.Error { return errNoCalls }
+func (b *Backend) AuthenticateCaller(_ context.Context, caller *wire.Caller) *apierror.Error {
+	var response AuthenticationResponse
+	if err := b.host.Call(serviceName+".AuthenticateCaller", &ForwardRequest{Caller: encodedCaller{caller}}, &response); err != nil {
+		return newHostError(err)
+	}
+	return response.Err
+}

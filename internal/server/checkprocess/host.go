@@ -135,3 +135,12 @@ func (s hostService) DecideChecks(request *ForwardRequest, response *ForwardResp
 	}
 	return nil
 }
+
+// AuthenticationResponse holds the refusal of a caller, if any.
+type AuthenticationResponse struct{ Err *apierror.Error }
+
+// AuthenticateCaller judges the caller of request. The replica limits its wait.
+func (s hostService) AuthenticateCaller(request *ForwardRequest, response *AuthenticationResponse) error {
+	response.Err = s.checks.Validator.AuthenticateCaller(s.ctx, request.Caller.value)
+	return nil
+}

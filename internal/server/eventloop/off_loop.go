@@ -33,7 +33,9 @@ func (s *ResumedStream) Read(buffer []byte) (int, error) {
 		return s.Conn.Read(buffer)
 	}
 	byteCount := copy(buffer, s.Unread)
-	s.Unread = s.Unread[byteCount:]
+	if s.Unread = s.Unread[byteCount:]; len(s.Unread) == 0 {
+		s.Unread = nil // An empty slice would keep its array.
+	}
 	return byteCount, nil
 }
 

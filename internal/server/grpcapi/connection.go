@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/net/http2"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
@@ -38,11 +39,12 @@ func (connectionCredentials) ServerHandshake(stream net.Conn) (net.Conn, credent
 	return stream, stream.(*connection), nil
 }
 
-// addLibraryConnection passes stream to grpc-go, and discards the first hiddenFrameCount frames that it sends.
-func (s *Server) addLibraryConnection(stream *eventloop.ResumedStream, hiddenFrameCount int) {
+// addLibraryConnection passes stream to grpc-go, and discards its first frames of hiddenFrameTypes.
+func (s *Server) addLibraryConnection(stream *eventloop.ResumedStream, hiddenFrameTypes []http2.FrameType) {
 	result := &connection{
-		Conn: stream, reader: stream, socket: authn.GetConnection(stream.Conn), class: admission.Check, hiddenFrameCount: hiddenFrameCount,
+		Conn: stream, reader: stream, socket: authn.GetConnection(stream.Conn), class: admission.Check, hiddenFrameTypes: hiddenFrameTypes,
 	}
+	result.streams.streams, result.streams.input.skippedBytes = map[uint32]*openStream{}, len(http2.ClientPreface)
 	// crypto/tls buffers a record. Without it, each of gRPC's four reads per call would be a system call.
 	if stream.Conn == net.Conn(result.socket) {
 		result.reader = bufio.NewReader(stream)
@@ -67,6 +69,7 @@ type connection struct {
 	lifetime  context.Context
 	cancel    context.CancelFunc
 
+	streams          openStreams
 	checkStreamCount atomic.Int32
 	// lastCaller made the latest unary call. classSet has a bit for each class that was called since the reader last waited.
 	lastCaller atomic.Pointer[wire.Caller]
@@ -74,8 +77,8 @@ type connection struct {
 	// class and unpacedCost belong to the reader.
 	class       admission.Class
 	unpacedCost time.Duration
-	// hiddenFrameCount belongs to the writer.
-	hiddenFrameCount int
+	// hiddenFrameTypes belongs to the writer.
+	hiddenFrameTypes []http2.FrameType
 }
 
 func getConnection(ctx context.Context) *connection {
@@ -106,17 +109,34 @@ func (*connection) AuthType() string { return "grantd" }
 
 func (c *connection) Close() error {
 	c.cancel()
+	c.streams.closeAllStreams()
 	return c.Conn.Close()
 }
 
-// Write relies on gRPC's buffer, which splits none of the small frames that it sends first.
 func (c *connection) Write(frames []byte) (int, error) {
-	var hiddenBytes int
-	for ; c.hiddenFrameCount > 0 && hiddenBytes < len(frames); c.hiddenFrameCount-- {
-		hiddenBytes += getFrameSize(frames[hiddenBytes:])
+	visible := c.removeHiddenFrames(frames)
+	c.streams.startWrite()
+	defer c.streams.finishWrite(visible)
+	byteCount, err := c.Conn.Write(visible)
+	return len(frames) - len(visible) + byteCount, err
+}
+
+// removeHiddenFrames relies on gRPC's buffer, which splits none of the small frames that it sends first.
+// Those of a shutdown can come between the hidden ones.
+func (c *connection) removeHiddenFrames(frames []byte) (visible []byte) {
+	for len(c.hiddenFrameTypes) > 0 && len(frames) > 0 {
+		frameSize := getFrameSize(frames)
+		if http2.FrameType(frames[3]) == c.hiddenFrameTypes[0] {
+			c.hiddenFrameTypes = c.hiddenFrameTypes[1:]
+		} else {
+			visible = append(visible, frames[:frameSize]...)
+		}
+		frames = frames[frameSize:]
 	}
-	byteCount, err := c.Conn.Write(frames[hiddenBytes:])
-	return hiddenBytes + byteCount, err
+	if visible == nil {
+		return frames
+	}
+	return append(visible, frames...)
 }
 
 func (c *connection) Read(buffer []byte) (int, error) {
@@ -127,12 +147,11 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		c.paceInput(cmp.Or(c.lastCaller.Load().GetSubject(), c.socket.GetSubject()), c.class)
 		c.unpacedCost = 0
 	}
+	if err := c.streams.waitForCapacity(c.lifetime); err != nil {
+		return 0, err
+	}
 	byteCount, err := c.reader.Read(buffer)
 	c.unpacedCost += readCost + time.Duration(byteCount)*admission.ByteCost
-	if err == nil && c.socket.IsAnonymous() {
-		if err := c.socket.ChargeAnonymousBytes(byteCount); err != nil {
-			return 0, err
-		}
-	}
+	c.streams.observeInput(buffer[:byteCount])
 	return byteCount, err
 }

@@ -2,18 +2,20 @@ package grpcapi
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"golang.org/x/net/http2"
 
 	"polaris.example/grantd/internal/server/eventloop"
 )
 
-// replayResponseFrameCount is how many of grpc-go's first frames the client must not see:
+// replayResponseFrameTypes are the first frames of grpc-go, which the client must not see:
 // its SETTINGS and WINDOW_UPDATE, the acknowledgement of the replayed SETTINGS, and the RST_STREAM of the table's block.
-const replayResponseFrameCount = 4
+var replayResponseFrameTypes = []http2.FrameType{http2.FrameSettings, http2.FrameWindowUpdate, http2.FrameSettings, http2.FrameRSTStream}
 
 // handOver passes the connection to grpc-go permanently, once the present step has ended. grpc-go first reads frames that
 // bring it to the connection's state. They repeat the unanswered calls, so the next call waits for none of those.
@@ -37,7 +39,7 @@ func (c *loopConnection) handOver() {
 	c.server.handOverCount.Add(1)
 	c.HandOver(func(stream *eventloop.ResumedStream) {
 		stream.Unread = append(replay.Bytes(), stream.Unread...)
-		c.server.addLibraryConnection(stream, replayResponseFrameCount)
+		c.server.addLibraryConnection(stream, replayResponseFrameTypes)
 	})
 }
 
@@ -60,6 +62,10 @@ func (c *loopConnection) replayConnectionState(framer *http2.Framer) {
 func (call *loopCall) replayFrames(framer *http2.Framer) {
 	var block []byte
 	for _, field := range call.fields {
+		if field.Name == "grpc-timeout" && call.timeout > 0 && call.timeout < maxTimeout {
+			// Milliseconds keep the value within its 8 digits.
+			field.Value = fmt.Sprintf("%dm", max(call.startedAt+call.timeout-eventloop.ReadClock(), time.Millisecond).Milliseconds())
+		}
 		block = appendField(block, field.Name, field.Value)
 	}
 	writeHeaderBlock(framer, call.streamID, block, false)

@@ -1,17 +1,21 @@
 package grpcapi
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"slices"
 	"sync"
 	"time"
+	"unsafe"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/status"
 
+	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol"
+	"polaris.example/grantd/internal/server/admission"
 	"polaris.example/grantd/internal/server/authn"
 	"polaris.example/grantd/internal/wire"
 )
@@ -21,6 +25,10 @@ const (
 	maxLoopCallBytes = 32 << 10
 	// maxBufferedBytes limits the calls of a connection that wait for the client: for their request, or for a window.
 	maxBufferedBytes = 1 << 20
+	// maxUnchargedLoopBytes of those calls are charged to no caller. TLS buffers as much.
+	maxUnchargedLoopBytes = 16 << 10
+	// maxTypicalCallBytes of a call that waits for its answer are covered by the charge for a request.
+	maxTypicalCallBytes = 4 << 10
 )
 
 // loopCall is one stream of a loopConnection. It keeps its whole request, so that grpc-go can repeat it after a hand-over.
@@ -40,6 +48,9 @@ type loopCall struct {
 	hasRequestEnded   bool
 	bufferedBytes     int
 	addedSendWindow   int
+	// The memory of the call is in either unchargedBytes or charge.
+	unchargedBytes int
+	charge         admission.Request
 
 	// ctx is set while the call waits for a posted function.
 	ctx *callContext
@@ -64,7 +75,7 @@ func (c *loopConnection) handleHeaders(frame *http2.HeadersFrame) (isConsumed bo
 	c.calls[call.streamID], c.lastStreamID = call, call.streamID
 	isServed := isPlain && call.method != nil && listBytes <= maxLoopCallBytes
 	if isServed {
-		call.caller = authn.Credentials{Connection: c.socket, Authorization: head.authorization}.FindVerifiedCaller()
+		call.caller = authn.Credentials{Connection: c.socket, Authorization: head.authorization}.FindValidCaller()
 		// Only grpc-go's path has the limits on anonymous calls.
 		isServed = !c.socket.IsAnonymous()
 	}
@@ -122,9 +133,51 @@ func (c *loopConnection) setBufferedBytes(call *loopCall, byteCount int) {
 	isIncrease := byteCount > call.bufferedBytes
 	c.bufferedBytes += byteCount - call.bufferedBytes
 	call.bufferedBytes = byteCount
-	if isIncrease && c.bufferedBytes > maxBufferedBytes {
+	if byteCount == 0 {
+		c.releaseMemory(call)
+	} else if isIncrease && (c.bufferedBytes > maxBufferedBytes || !c.admitMemory(call)) {
 		c.handOver()
 	}
+}
+
+// countMemoryBytes counts capacities, because a pooled call can have the buffers of a larger one.
+func (call *loopCall) countMemoryBytes() int {
+	byteCount := int(unsafe.Sizeof(*call)) + cap(call.request) + cap(call.response) + cap(call.fields)*int(unsafe.Sizeof(hpack.HeaderField{}))
+	for _, field := range call.fields {
+		byteCount += len(field.Name) + len(field.Value)
+	}
+	return byteCount
+}
+
+// admitMemory reports whether call may wait for its client on the loop. Otherwise its handler refuses it after a hand-over.
+func (c *loopConnection) admitMemory(call *loopCall) bool {
+	c.releaseMemory(call)
+	byteCount := call.countMemoryBytes()
+	if c.unchargedBytes+byteCount > maxUnchargedLoopBytes {
+		return c.chargeMemory(call, byteCount) == nil
+	}
+	call.unchargedBytes = byteCount
+	c.unchargedBytes += byteCount
+	return true
+}
+
+// chargeWait charges a call that is about to wait for its answer, if it is unusually large.
+func (c *loopConnection) chargeWait(call *loopCall) *apierror.Error {
+	if byteCount := call.countMemoryBytes(); byteCount > maxTypicalCallBytes {
+		return c.chargeMemory(call, byteCount)
+	}
+	return nil
+}
+
+func (c *loopConnection) chargeMemory(call *loopCall, byteCount int) (err *apierror.Error) {
+	call.charge, err = c.server.api.Admission.StartRequest(cmp.Or(call.caller.GetSubject(), authn.RefusedSubject), admission.Check)
+	return cmp.Or(err, call.charge.AddMemory(max(byteCount-maxTypicalCallBytes, 0)))
+}
+
+func (c *loopConnection) releaseMemory(call *loopCall) {
+	c.unchargedBytes -= call.unchargedBytes
+	call.unchargedBytes = 0
+	call.charge.Finish()
 }
 
 // beginResponse returns the buffer to which the response message must be appended.

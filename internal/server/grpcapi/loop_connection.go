@@ -59,8 +59,8 @@ type loopConnection struct {
 	lastStreamID uint32
 	// blockedCalls have a response that waits for sendWindow.
 	blockedCalls []*loopCall
-	// bufferedBytes is the sum of that field of calls. handlerCount is the number of goroutines that run a handler.
-	bufferedBytes, handlerCount int
+	// bufferedBytes and unchargedBytes are the sums of those fields of calls. handlerCount is the number of goroutines that run a handler.
+	bufferedBytes, unchargedBytes, handlerCount int
 
 	// initialSendWindow and maxHeaderListBytes are the client's settings.
 	initialSendWindow, maxHeaderListBytes uint32

@@ -180,9 +180,12 @@ func (h *requestHead) addField(name, value string) (isPlain bool) {
 	return !strings.HasSuffix(name, "-bin") || isBase64(value)
 }
 
+// maxTimeout replaces any longer grpc-timeout of a call on a loop.
+const maxTimeout = 24 * time.Hour
+
 // parseTimeout returns 0 unless value is at most 8 digits and a unit.
 func parseTimeout(value string) time.Duration {
-	const maxDigitCount, maxTimeout = 8, 24 * time.Hour
+	const maxDigitCount = 8
 	digitCount := len(value) - 1
 	if digitCount < 1 || digitCount > maxDigitCount {
 		return 0

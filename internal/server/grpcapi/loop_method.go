@@ -54,7 +54,10 @@ func (c *loopConnection) startCall(call *loopCall) {
 			timeout = getErrorEncoderTimeout(timeout)
 		}
 		call.startWait(timeout)
-		if err = pipeline.ContinueChecks(call, batch, call.finishCheck); err == nil {
+		if err = c.chargeWait(call); err == nil {
+			err = pipeline.ContinueChecks(call, batch, call.finishCheck)
+		}
+		if err == nil {
 			return
 		}
 		call.endWait()
@@ -103,7 +106,7 @@ func (call *loopCall) Post(run func()) { call.connection.Post(run) }
 
 // startHandler runs the handler of call on a goroutine, with the context that grpc-go would give it.
 func (c *loopConnection) startHandler(call *loopCall) {
-	if c.handlerCount == maxHandlerCount {
+	if c.handlerCount == maxHandlerCount || c.chargeWait(call) != nil {
 		c.handOver()
 		return
 	}

@@ -26,8 +26,6 @@ const (
 	readChunkBytes     = 1 << 20
 	// uploadTimeout limits receiving a large message, so that a stalled one does not keep its memory.
 	uploadTimeout = time.Minute
-	// maxUnchargedResponseBytes is the largest response that is no longer charged while it waits to be sent.
-	maxUnchargedResponseBytes = 4 << 10
 )
 
 // messageSource is the part of gRPC's transport stream from which RecvMsg reads. RecvMsg
@@ -41,13 +39,16 @@ type messageSource interface {
 // messageReceiver reads the messages of one call.
 type messageReceiver struct {
 	source   messageSource
+	stream   *openStream
 	maxBytes int
 	header   [messageHeaderBytes]byte
 	message  mem.Buffer
 }
 
 func newMessageReceiver(ctx context.Context, maxBytes int) *messageReceiver {
-	return &messageReceiver{source: grpc.ServerTransportStreamFromContext(ctx).(messageSource), maxBytes: maxBytes}
+	return &messageReceiver{
+		source: grpc.ServerTransportStreamFromContext(ctx).(messageSource), stream: findOpenStream(ctx), maxBytes: maxBytes,
+	}
 }
 
 func (r *messageReceiver) freeMessage() {
@@ -74,6 +75,7 @@ func (r *messageReceiver) ReceiveMessage(reserveMemory func(int) *apierror.Error
 	if err := reserveMemory(byteCount); err != nil {
 		return nil, err
 	}
+	r.stream.consumeMessage(byteCount)
 	if byteCount > admission.MaxSmallBytes {
 		defer time.AfterFunc(uploadTimeout, func() { _ = getConnection(r.source.Context()).socket.Close() }).Stop()
 	}
@@ -115,9 +117,19 @@ func convertReadError(err error) error {
 	return status.Error(codes.Canceled, err.Error())
 }
 
+// receiveChargedMessage returns the next message, and charges request for it and for the call's headers.
+func (r *messageReceiver) receiveChargedMessage(ctx context.Context, request *admission.Request) ([]byte, error) {
+	if err := r.stream.chargeHead(request); err != nil {
+		return nil, err
+	}
+	data, err := r.ReceiveMessage(func(byteCount int) *apierror.Error { return request.ReserveMemory(ctx, byteCount, true) })
+	r.stream.limitCharge()
+	return data, err
+}
+
 // receiveRequest returns the one message of a call, and charges request for it.
 func (r *messageReceiver) receiveRequest(ctx context.Context, request *admission.Request) ([]byte, *apierror.Error) {
-	data, err := r.ReceiveMessage(func(byteCount int) *apierror.Error { return request.ReserveMemory(ctx, byteCount, true) })
+	data, err := r.receiveChargedMessage(ctx, request)
 	if errors.Is(err, io.EOF) {
 		return nil, apierror.NewInvalid("body", "the call has no request message")
 	}
@@ -129,7 +141,7 @@ func decodeMessage(ctx context.Context, message any) error {
 	request, receiver := admission.FindRequest(ctx), newMessageReceiver(ctx, rpc.MaxBatchRequestBytes)
 	defer receiver.freeMessage()
 	request.ReleaseMemory()
-	data, err := receiver.ReceiveMessage(func(byteCount int) *apierror.Error { return request.ReserveMemory(ctx, byteCount, true) })
+	data, err := receiver.receiveChargedMessage(ctx, request)
 	if err != nil {
 		return err
 	}
@@ -140,30 +152,18 @@ func decodeMessage(ctx context.Context, message any) error {
 	return codec.UnmarshalProtobuf(data, message.(proto.Message))
 }
 
-// newResponseBuffer copies the response of call. A large one stays charged
-// until it is sent, because gRPC queues it for as long as the client does not read.
-func (c *connection) newResponseBuffer(call *rpc.Call) mem.Buffer {
-	if len(call.Response) <= maxUnchargedResponseBytes {
-		return mem.Copy(call.Response, messagePool)
+// decodeAnonymousMessage is decodeMessage for a service that needs no credential. It reserves no memory, so that
+// such calls cannot displace those of callers. Their bytes count toward the connection's maxUnchargedBytes.
+func decodeAnonymousMessage(ctx context.Context, message any) error {
+	if !getConnection(ctx).socket.IsAnonymous() {
+		return decodeMessage(ctx, message)
 	}
-	request := call.Admission
-	call.Admission = admission.Request{}
-	// gRPC does not free the buffers of a connection that closes.
-	stopWaiting := context.AfterFunc(c.lifetime, request.Finish)
-	return mem.Copy(call.Response, observedPool{messagePool, func() {
-		if stopWaiting() {
-			request.Finish()
-		}
-	}})
-}
-
-// observedPool calls onPut when its one buffer is freed.
-type observedPool struct {
-	mem.BufferPool
-	onPut func()
-}
-
-func (p observedPool) Put(buffer *[]byte) {
-	p.BufferPool.Put(buffer)
-	p.onPut()
+	const maxMessageBytes = 4 << 10
+	receiver := newMessageReceiver(ctx, maxMessageBytes)
+	defer receiver.freeMessage()
+	data, err := receiver.ReceiveMessage(func(int) *apierror.Error { return nil })
+	if err != nil {
+		return err
+	}
+	return codec.UnmarshalProtobuf(data, message.(proto.Message))
 }

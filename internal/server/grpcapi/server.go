@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/health"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/reflection"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -75,6 +76,7 @@ func New(api *rpc.API, loops *eventloop.Group) *Server {
 func newGRPCServer() *grpc.Server {
 	return grpc.NewServer(
 		grpc.Creds(connectionCredentials{insecure.NewCredentials()}),
+		grpc.InTapHandle(trackStream),
 		grpc.ForceServerCodecV2(grpcCodec{}),
 		grpc.NumStreamWorkers(uint32(streamWorkersPerProcessor*runtime.GOMAXPROCS(0))),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
@@ -156,7 +158,8 @@ func (s *Server) SetReady(isReady bool) {
 func (s *Server) newUnaryHandler(m *rpc.Method) grpc.MethodHandler {
 	return func(_ any, ctx context.Context, _ func(any) error, _ grpc.UnaryServerInterceptor) (_ any, panicError error) {
 		defer panics.ContainPanic(s.api.Checks.Logger, func() { panicError = m.GetPanicError() })
-		connection := getConnection(ctx)
+		connection, stream := getConnection(ctx), findOpenStream(ctx)
+		defer stream.endHandler()
 		caller, err := connection.getCredentials(ctx).IdentifyCaller(ctx)
 		if err != nil {
 			return nil, s.api.Metrics.ReportError(err)
@@ -169,9 +172,10 @@ func (s *Server) newUnaryHandler(m *rpc.Method) grpc.MethodHandler {
 			c.Request, err = receiver.receiveRequest(ctx, &c.Admission)
 			return err
 		})
+		stream.takeRequest(&c.Admission, err)
 		if err != nil {
 			return nil, s.api.Metrics.ReportError(err)
 		}
-		return connection.newResponseBuffer(c), nil
+		return mem.Copy(c.Response, messagePool), nil
 	}
 }

@@ -27,13 +27,27 @@ func getErrorEncoderTimeout(callTimeout time.Duration) time.Duration {
 // RegisterService adds a gRPC service, such as an adapter. Its handlers run only
 // for authenticated callers, which GetCaller returns. Call it before Serve.
 func (s *Server) RegisterService(description *grpc.ServiceDesc, implementation any) {
-	s.registerWrappedService(description, implementation, func(ctx context.Context, handler func(context.Context) error) error {
-		return s.api.Metrics.ReportError(s.api.RunHandler(ctx, getCredentials(ctx), admission.Check, handler))
+	s.registerWrappedService(description, implementation, decodeMessage, func(ctx context.Context, handler func(context.Context) error) error {
+		return s.runHandler(ctx, admission.Check, handler)
 	})
 }
 
+// runHandler is rpc.API.RunHandler for a call that stays charged until its stream is closed.
+func (s *Server) runHandler(ctx context.Context, class admission.Class, handler func(context.Context) error) error {
+	stream := findOpenStream(ctx)
+	defer stream.endHandler()
+	return s.api.Metrics.ReportError(s.api.RunHandler(ctx, getCredentials(ctx), class, func(ctx context.Context) error {
+		err := handler(ctx)
+		stream.takeRequest(admission.FindRequest(ctx), apierror.From(err))
+		return err
+	}))
+}
+
+// messageDecoder receives the next message of the call with ctx.
+type messageDecoder func(ctx context.Context, message any) error
+
 // registerWrappedService adds a gRPC service whose handlers run inside runHandler.
-func (s *Server) registerWrappedService(description *grpc.ServiceDesc, implementation any,
+func (s *Server) registerWrappedService(description *grpc.ServiceDesc, implementation any, decodeMessage messageDecoder,
 	runHandler func(ctx context.Context, handler func(context.Context) error) error,
 ) {
 	errorEncoder, encodesErrors := implementation.(ErrorEncoder)
@@ -66,7 +80,7 @@ func (s *Server) registerWrappedService(description *grpc.ServiceDesc, implement
 		streaming := original
 		streaming.Handler = func(service any, stream grpc.ServerStream) error {
 			return runHandler(stream.Context(), func(ctx context.Context) error {
-				return original.Handler(service, callerStream{ServerStream: stream, ctx: ctx})
+				return original.Handler(service, callerStream{ServerStream: stream, ctx: ctx, decodeMessage: decodeMessage})
 			})
 		}
 		wrapped.Streams = append(wrapped.Streams, streaming)
@@ -80,27 +94,33 @@ func (s *Server) GetServiceInfo() map[string]grpc.ServiceInfo { return s.grpcSer
 // callerStream is a stream whose context holds the caller and the admission.Request.
 type callerStream struct {
 	grpc.ServerStream
-	ctx context.Context
+	ctx           context.Context
+	decodeMessage messageDecoder
 }
 
 func (s callerStream) Context() context.Context { return s.ctx }
 
-func (s callerStream) RecvMsg(message any) error { return decodeMessage(s.ctx, message) }
+func (s callerStream) RecvMsg(message any) error { return s.decodeMessage(s.ctx, message) }
 
 // anonymousServices registers gRPC services that need no credential.
 type anonymousServices struct{ server *Server }
 
 func (a anonymousServices) RegisterService(description *grpc.ServiceDesc, implementation any) {
-	a.server.registerWrappedService(description, implementation, a.runHandler)
+	a.server.registerWrappedService(description, implementation, decodeAnonymousMessage, a.runHandler)
 }
 
 func (a anonymousServices) runHandler(ctx context.Context, handler func(context.Context) error) (err error) {
 	defer panics.ContainPanic(a.server.api.Checks.Logger, func() { err = check.ErrPanicked })
-	socket := getConnection(ctx).socket
+	socket, stream := getConnection(ctx).socket, findOpenStream(ctx)
+	defer stream.endHandler()
 	request, overloadError := a.server.api.Admission.StartRequest(socket.GetSubject(), admission.Urgent)
 	defer request.Finish()
 	if overloadError != nil {
 		return overloadError
 	}
-	return socket.RunAnonymousCall(func() error { return handler(admission.WithRequest(ctx, &request)) })
+	err = socket.RunAnonymousCall(func() error { return handler(admission.WithRequest(ctx, &request)) })
+	if !socket.IsAnonymous() {
+		stream.takeRequest(&request, apierror.From(err))
+	}
+	return err
 }

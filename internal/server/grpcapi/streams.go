@@ -3,6 +3,7 @@ package grpcapi
 import (
 	"cmp"
 	"context"
+	"math"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
@@ -17,12 +18,14 @@ import (
 func (s *Server) serveCheckStream(_ any, stream grpc.ServerStream) error {
 	ctx := stream.Context()
 	// The buffers of one stream count as those of its connection.
-	connection := getConnection(ctx)
+	connection, tracked := getConnection(ctx), findOpenStream(ctx)
+	tracked.setChargedBytes(math.MaxInt)
+	defer tracked.endHandler()
 	defer connection.checkStreamCount.Add(-1)
 	if connection.checkStreamCount.Add(1) > 1 {
 		buffers, err := s.api.Admission.StartRequest(connection.socket.GetSubject(), admission.Session)
 		defer buffers.Finish()
-		if err = cmp.Or(err, buffers.AddMemory(streamWindowBytes)); err != nil {
+		if err = cmp.Or(err, tracked.chargeHead(&buffers), buffers.AddMemory(streamWindowBytes)); err != nil {
 			return s.api.Metrics.ReportError(err)
 		}
 	}
@@ -43,7 +46,7 @@ func (t streamTransport) SendMessage(message []byte) {
 
 func (s *Server) serveWatch(_ any, stream grpc.ServerStream) error {
 	presented := getCredentials(stream.Context())
-	return s.api.Metrics.ReportError(s.api.RunHandler(stream.Context(), presented, admission.Watch, func(ctx context.Context) error {
+	return s.runHandler(stream.Context(), admission.Watch, func(ctx context.Context) error {
 		receiver, request := newMessageReceiver(ctx, rpc.MaxRequestBytes), &pb.WatchRequest{}
 		data, err := receiver.receiveRequest(ctx, admission.FindRequest(ctx))
 		if err == nil {
@@ -59,5 +62,5 @@ func (s *Server) serveWatch(_ any, stream grpc.ServerStream) error {
 			}
 			return stream.SendMsg(mem.Buffer(mem.SliceBuffer(encoded)))
 		})
-	}))
+	})
 }

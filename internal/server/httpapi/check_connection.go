@@ -107,7 +107,7 @@ func (c *checkConnection) startCheck(body []byte) bool {
 	credentials := authn.Credentials{Connection: c.socket, Authorization: c.head.request.Header.Get("Authorization")}
 	batch, pipeline, startedAt := &buffers.batch, c.server.api.Checks, c.GetReadyTime()
 	checks, isValid := c.decodeCheck(body, batch.Checks)
-	batch.Caller, batch.Checks = credentials.FindVerifiedCaller(), checks
+	batch.Caller, batch.Checks = credentials.FindValidCaller(), checks
 	if batch.Caller == nil || !isValid {
 		return false
 	}

@@ -7,7 +7,6 @@ package rpc
 
 import (
 	"context"
-	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -26,6 +25,7 @@ import (
 	"polaris.example/grantd/internal/server/codec"
 	"polaris.example/grantd/internal/server/metrics"
 	"polaris.example/grantd/internal/server/watch"
+	"polaris.example/grantd/internal/wire"
 )
 
 const (
@@ -89,10 +89,9 @@ type Method struct {
 	MaxRequestBytes int
 	Class           admission.Class
 	// handle reads Call.Request and appends to Call.Response.
-	handle    func(ctx context.Context, c *Call) *apierror.Error
-	admission *admission.Controller
-	duration  prometheus.Observer
-	logger    *slog.Logger
+	handle   func(ctx context.Context, c *Call) *apierror.Error
+	checks   *check.Pipeline
+	duration prometheus.Observer
 }
 
 func (a *API) newMethod(generated grpc.MethodDesc) *Method {
@@ -101,8 +100,7 @@ func (a *API) newMethod(generated grpc.MethodDesc) *Method {
 		MaxRequestBytes: MaxRequestBytes,
 		handle:          a.newMessageHandler(generated),
 		Class:           getClass(generated.MethodName),
-		admission:       a.Admission,
-		logger:          a.Checks.Logger,
+		checks:          a.Checks,
 		duration:        a.Metrics.GetCallDurations(generated.MethodName),
 	}
 	switch m.Name {
@@ -211,8 +209,8 @@ func (a *API) newMessageHandler(generated grpc.MethodDesc) func(context.Context,
 // Invoke admits the call, and only then lets receiveRequest set c.Request. That must reserve the
 // request's memory in c.Admission first. The response's memory is reserved until c.Release.
 func (m *Method) Invoke(ctx context.Context, c *Call, receiveRequest func() *apierror.Error) (err *apierror.Error) {
-	defer panics.ContainPanic(m.logger, func() { err = m.GetPanicError() })
-	if c.Admission, err = m.admission.StartRequest(c.batch.Caller.GetSubject(), m.Class); err != nil {
+	defer panics.ContainPanic(m.checks.Logger, func() { err = m.GetPanicError() })
+	if c.Admission, err = m.admitCaller(ctx, c.batch.Caller); err != nil {
 		return err
 	}
 	if err := receiveRequest(); err != nil {
@@ -231,6 +229,17 @@ func (m *Method) Invoke(ctx context.Context, c *Call, receiveRequest func() *api
 	c.Admission.EndStep()
 	m.duration.Observe(time.Since(start).Seconds())
 	return err
+}
+
+func (m *Method) admitCaller(ctx context.Context, caller *wire.Caller) (admission.Request, *apierror.Error) {
+	switch m.Name {
+	case "GetStatus", "StageNode", "ConfirmDisks", "AcceptDataLoss":
+		// These methods refuse a credential by themselves, also without a quorum.
+		if !m.checks.Validator.IsCredentialValid(caller, 0) {
+			return m.checks.Admission.StartRequest(authn.RefusedSubject, m.Class)
+		}
+	}
+	return m.checks.AdmitCaller(ctx, caller, m.Class)
 }
 
 // RunHandler authenticates and admits a call that is not one of a Method, and then

@@ -111,7 +111,9 @@ func (s *service) AuthenticateCaller(ctx context.Context, caller *wire.Caller) *
 	if refusal == nil {
 		return nil
 	}
-	failure := apierror.From(s.readState(ctx, caller, func(*queries.Reader, model.Interval) error { return nil }))
+	failure := apierror.From(
+		s.readStateForSubject(ctx, authn.RefusedSubject, caller, func(*queries.Reader, model.Interval) error { return nil }),
+	)
 	if failure == nil || failure.IsRetryable() {
 		return failure
 	}

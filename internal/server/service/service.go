@@ -165,7 +165,13 @@ func runQuery[Request, Response any](ctx context.Context, s *service,
 
 // readState runs a linearizable query in slices, each a long step of caller.
 func (s *service) readState(ctx context.Context, caller *wire.Caller, query func(*queries.Reader, model.Interval) error) error {
-	request, err := s.Admission.StartRequest(caller.GetSubject(), admission.Bulk)
+	return s.readStateForSubject(ctx, caller.GetSubject(), caller, query)
+}
+
+func (s *service) readStateForSubject(
+	ctx context.Context, chargedSubject string, caller *wire.Caller, query func(*queries.Reader, model.Interval) error,
+) error {
+	request, err := s.Admission.StartRequest(chargedSubject, admission.Bulk)
 	defer request.Finish()
 	if err = cmp.Or(err, request.AddMemory(readBytes)); err != nil {
 		return err
@@ -226,6 +232,10 @@ func (s *service) chargeRemovalReports(
 // runWrites returns one result for each write. An invalid write fails in its
 // result, and the others run. Writes that are all revocations are urgent.
 func (s *service) runWrites(ctx context.Context, caller *wire.Caller, writes []*pb.Write) ([]*pb.WriteResult, error) {
+	// Apply authenticates again, but by then the writes are in the log.
+	if err := s.AuthenticateCaller(ctx, caller); err != nil {
+		return nil, err
+	}
 	class := admission.Write
 	if writekind.AreRevocations(writes) {
 		class = admission.Urgent

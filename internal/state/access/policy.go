@@ -86,7 +86,7 @@ func (p *Policy) AuthenticateForRecovery(caller *wire.Caller, floor model.Time) 
 // IsCredentialValid reports whether caller's credential lasts beyond instant, unrevoked. Unlike a suspension
 // or a quarantine, the opposite is permanent. It manages connections, and is no substitute for Authenticate.
 func (p *Policy) IsCredentialValid(caller *wire.Caller, instant model.Time) bool {
-	return model.Time(caller.GetNotAfterUnixNanos()) > instant &&
+	return model.Time(caller.GetNotAfterUnixNanos()) > instant && p.checkPresentUser(caller) == nil &&
 		!p.IsCertificateRevoked(caller.GetCertificateSerial()) && !p.IsAnyAuthorityRetired(caller.GetIssuerKeyFingerprints())
 }
 
