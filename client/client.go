@@ -58,11 +58,13 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	servers := &verifiedServers{}
+	config.TLSConfig = servers.trackHandshakes(config.TLSConfig)
 	c := &Client{config: config, dialOptions: newDialOptions(config)}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.router.client = c
 	c.sessions.client, c.sessions.explainLimit = c, semaphore.NewWeighted(maxSessionExplainCount)
-	c.startCertificatePolling()
+	c.startCertificatePolling(servers)
 	c.router.needsStandbys.Store(!config.DisableRemoteStandby)
 	c.router.setEndpoints(config.Endpoints)
 	if !config.DisableDiscovery {
@@ -114,8 +116,3 @@ func (c *Client) GetReadiness() error {
 	}
 	return nil
 }
-
-var clockOrigin = time.Now()
-
-// readClock returns the process's monotonic time. It is never 0, which means "unset".
-func readClock() time.Duration { return time.Since(clockOrigin) + 1 }

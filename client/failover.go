@@ -79,12 +79,20 @@ func (f *failover) selectHedge(current *replica, now, waited time.Duration) *rep
 	isDue := waited >= f.hedging.slowDelay ||
 		isSuspect && !target.isRefusing() ||
 		f.hedging.isHedgedNearby && target.getCost(now) <= offSiteCost
-	isMoved := stall >= failedStallDuration && (len(f.tried) == 1 || !target.isDialed()) ||
+	isMoved := stall >= failedStallDuration && (len(f.tried) == 1 || !target.isDialed() || f.hasOutlivedTried(target, now)) ||
 		hasStopped && stall == 0 && target.overdueSince.Load() == 0 && !target.isRefusing()
 	if isDue && (f.hedging.isBudgetExempt || isMoved || f.router.hedgeBudget.admitAttempt(now)) {
 		return f.addAttempt(target)
 	}
 	return nil
+}
+
+// hasOutlivedTried reports whether every tried replica is silent while target is not, as after the loss of a site.
+func (f *failover) hasOutlivedTried(target *replica, now time.Duration) bool {
+	isResponsive := func(r *replica) bool {
+		return r.getStall(now) < failedStallDuration
+	}
+	return target.getStall(now) == 0 && target.overdueSince.Load() == 0 && !target.isRefusing() && !slices.ContainsFunc(f.tried, isResponsive)
 }
 
 // selectHedgeTarget returns the best replica that has not been tried. With mustDecide, it prefers one that holds no checks.

@@ -109,3 +109,19 @@ func TestRepeatedRequestBacksOffBetweenPasses(t *testing.T) {
 		t.Errorf("got reason %s, expected %s", f.err.Reason, ReasonNoQuorum)
 	}
 }
+
+func TestChecksLeaveASilentSiteWithoutABudget(t *testing.T) {
+	const start = time.Second
+	template, local, remote := newTestFailover(leaseCheckHedging, false)
+	neighbor := &replica{client: local.client, address: "neighbor"}
+	local.stalledSince.Store(int64(start))
+	neighbor.stalledSince.Store(int64(start))
+	for index := range 10 * minExtraAttemptCount {
+		f := *template
+		f.addAttempt(local)
+		f.addAttempt(neighbor)
+		if f.selectHedge(neighbor, start+failedStallDuration, failedStallDuration) != remote {
+			t.Fatalf("check %d was not hedged to the other site", index)
+		}
+	}
+}

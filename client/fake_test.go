@@ -117,6 +117,8 @@ type fakeReplica struct {
 	onRevoke   func(context.Context, *pb.RevokeRequest) error
 	onBatch    func(*pb.BatchWriteRequest) (*pb.BatchWriteResponse, error)
 	nodes      []*pb.NodeStatus
+	// isWatchIdle makes a watch send only its first response.
+	isWatchIdle bool
 
 	// isPaused stops all answers, as SIGSTOP would. dropsChecks still answers heartbeats.
 	isPaused, dropsChecks                                 atomic.Bool

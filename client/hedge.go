@@ -13,7 +13,7 @@ const (
 	slowCallDelay = 300 * time.Millisecond
 	// failedStallDuration is the stall after which a replica counts as failed. It does
 	// no work, so moving its requests adds no load and needs no budget. If the next
-	// replica stalls too, overload is as likely as failure, and the budget applies.
+	// replica stalls too, overload is as likely as failure, so only a target without overdue requests needs none.
 	failedStallDuration = 100 * time.Millisecond
 )
 

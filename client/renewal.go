@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -42,18 +43,18 @@ func (r *reloader[Value]) getValue() Value {
 	return r.value
 }
 
-// startCertificatePolling replaces certificateLifetime whenever the caller's certificate changes.
-func (c *Client) startCertificatePolling() {
+// startCertificatePolling replaces certificateLifetime whenever the caller's certificate changes, or one of servers is no longer trusted.
+func (c *Client) startCertificatePolling(servers *verifiedServers) {
 	startLifetime := func() context.CancelFunc {
 		lifetime, cancel := context.WithCancel(context.Background())
 		c.certificateLifetime.Store(&lifetime)
 		return cancel
 	}
 	endLifetime, getCertificate := startLifetime(), c.config.TLSConfig.GetClientCertificate
-	if getCertificate == nil {
-		return
-	}
 	getLeaf := func() []byte {
+		if getCertificate == nil {
+			return nil
+		}
 		if certificate, err := getCertificate(
 			&tls.CertificateRequestInfo{},
 		); err == nil && certificate != nil &&
@@ -65,7 +66,7 @@ func (c *Client) startCertificatePolling() {
 	leaf := getLeaf()
 	c.goroutines.Go(func() {
 		for wait.Sleep(c.lifetime, credentialPollInterval) == nil {
-			if latest := getLeaf(); latest != nil && !bytes.Equal(latest, leaf) {
+			if latest := getLeaf(); servers.removeDistrusted() || latest != nil && !bytes.Equal(latest, leaf) {
 				endPrevious := endLifetime
 				leaf, endLifetime = latest, startLifetime()
 				endPrevious()
@@ -80,6 +81,7 @@ type callConnection struct {
 	// certificateLifetime ends when the certificate is renewed, and superseded once the replica has the next connection.
 	certificateLifetime, superseded context.Context
 	supersede                       context.CancelFunc
+	watchCount                      atomic.Int32
 }
 
 // replaceConnection closes the previous connection, if any, once the calls on it have timed out.

@@ -36,10 +36,13 @@ func getPeerSerial(ctx context.Context) string {
 }
 
 // Watch sends the serial number of the caller's certificate as the cursor.
-func (*fakeReplica) Watch(_ *pb.WatchRequest, stream pb.AuditService_WatchServer) error {
+func (r *fakeReplica) Watch(_ *pb.WatchRequest, stream pb.AuditService_WatchServer) error {
 	for ; ; time.Sleep(10 * time.Millisecond) {
 		if err := stream.Send(&pb.WatchResponse{Cursor: getPeerSerial(stream.Context())}); err != nil {
 			return err
+		}
+		if r.isWatchIdle {
+			<-stream.Context().Done()
 		}
 	}
 }

@@ -66,7 +66,7 @@ func (c *Client) ContinueSession(
 		s.cancel(newDenial(query, decision.Reason))
 		return s.ctx, func() {}
 	}
-	s.allow = allow{Decision: decision, sentAt: sentAt.Sub(clockOrigin)}
+	s.allow = allow{Decision: decision, sentAt: convertToClock(sentAt)}
 	if s.allow.getExpiry()-readClock() < c.config.SessionExpiryMargin+explainDuration {
 		s.waitForLatestAllow()
 	}
@@ -93,13 +93,22 @@ func newDenial(query Query, reason Reason) error {
 type allow struct {
 	Decision
 	sentAt time.Duration
+	// minDelay is a lower bound on the time from sentAt to the decision.
+	minDelay time.Duration
+}
+
+// inheritClock keeps the relation of an earlier allow that was answered faster, unless readClock has stood still since.
+func (a *allow) inheritClock(earlier *allow, now time.Duration) {
+	if earlier.Allowed && earlier.toClock(a.Earliest) <= now {
+		a.minDelay = max(0, earlier.toClock(a.Latest)-a.sentAt)
+	}
 }
 
 // toClock returns a lower bound on readClock at clusterTime, if that clock is at most 1,000 ppm slow.
 func (a *allow) toClock(clusterTime time.Time) time.Duration {
 	const maxOffset = 100 * 365 * 24 * time.Hour // Sub saturates, so the sum could overflow.
 	offset := min(clusterTime.Sub(a.Latest), maxOffset)
-	return a.sentAt + offset - offset/1000
+	return a.sentAt + a.minDelay + offset - offset/1000
 }
 
 func (a *allow) getExpiry() time.Duration { return a.toClock(a.ExpiresAt) }
@@ -127,6 +136,9 @@ func (s *session) endBeforeExpiry() {
 	AsError(cause).Metadata = map[string]string{MetadataExpiresIn: remaining.String()}
 	s.cancel(cause)
 }
+
+// getAllowDeadline returns the deadline by s.allow alone. s.deadline is later while an earlier, longer allow may still hold.
+func (s *session) getAllowDeadline() time.Duration { return min(s.deadline, s.allow.getExpiry()) }
 
 // joinMonitor has the session monitored until it ends.
 func (s *session) joinMonitor() {

@@ -8,6 +8,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
 )
 
 const (
@@ -66,6 +67,8 @@ func (s *session) advanceState(now, watchedAt time.Duration) {
 	switch gracePeriod := s.client.config.SessionGracePeriod; {
 	case now-s.confirmedAt >= gracePeriod:
 		s.cancel(fmt.Errorf("access is unconfirmed after the grace period of %s: %w", gracePeriod, cmp.Or(s.checkError, errUnconfirmed)))
+	case now >= s.deadline && s.expiryTimer != nil:
+		s.expiryTimer.Reset(0) // A timer does not count a suspension of the machine.
 	case !s.isChecking && (isDue || now >= s.expiryCheckAt):
 		go s.repeatCheck(s.impact)
 		s.isChecking, s.checkedAt = true, now
@@ -77,9 +80,13 @@ func (s *session) advanceState(now, watchedAt time.Duration) {
 
 // scheduleExpiryCheck selects the longest lead that is still ahead.
 func (s *session) scheduleExpiryCheck(now time.Duration) {
-	s.expiryCheckAt = s.deadline + maxExpiryLead
-	for lead := minExpiryLead; lead <= maxExpiryLead && s.deadline-lead > now; lead *= 4 {
-		s.expiryCheckAt = s.deadline - lead
+	deadline := s.getAllowDeadline()
+	s.expiryCheckAt = deadline + maxExpiryLead
+	if deadline < s.deadline {
+		s.expiryCheckAt = max(deadline, now+minExpiryLead)
+	}
+	for lead := minExpiryLead; lead <= maxExpiryLead && deadline-lead > now; lead *= 4 {
+		s.expiryCheckAt = deadline - lead
 	}
 }
 
@@ -91,24 +98,29 @@ func (s *session) repeatCheck(impact model.Impact) {
 		s.cancel(newDenial(s.query, decision.Reason))
 		return
 	}
-	s.client.sessions.enqueueUpdate(func() { s.finishCheck(allow{decision, sentAt}, err, impact) })
+	s.client.sessions.enqueueUpdate(func() { s.finishCheck(allow{Decision: decision, sentAt: sentAt}, err, impact) })
 }
 
 // finishCheck records a result of repeatCheck other than a denial.
 func (s *session) finishCheck(result allow, err error, impact model.Impact) {
 	s.isChecking, s.checkError = false, AsError(err)
 	if err != nil {
+		// A suspension ends all grants of its subject, which can then no longer ask.
+		if s.checkError.Metadata[apierror.MetadataSuspendedSubject] == s.query.Subject {
+			s.cancel(newDenial(s.query, Revoked))
+		}
 		s.impact = model.EndsAnyAllow
 		s.scheduleExpiryCheck(readClock())
 		return
 	}
+	graceEnd := s.confirmedAt + s.client.config.SessionGracePeriod
 	s.confirmedAt = result.sentAt
 	s.client.sessions.latestAllow = result
 	// A check names the oldest allowing grant, which can be about to expire after another has
-	// taken over. The session keeps its deadline for as long as Explain may need to find that one again.
-	s.adoptAllow(result, result.sentAt+explainDuration)
+	// taken over. Until Explain has found that one again or refuted it, it has the grace period of any unconfirmed access.
+	s.adoptAllow(result, max(graceEnd, result.sentAt+explainDuration))
 	needsOrigin := impact == model.EndsDelegatedAllow && result.GrantID != s.origin.grantID
-	if !s.isExplaining && (needsOrigin || s.deadline-result.sentAt <= maxExpiryLead) {
+	if !s.isExplaining && (needsOrigin || s.getAllowDeadline()-result.sentAt <= maxExpiryLead) {
 		s.isExplaining = true
 		go s.explainCheck()
 	}
@@ -120,6 +132,7 @@ func (s *session) adoptAllow(next allow, minDeadline time.Duration) {
 		return
 	}
 	now := readClock()
+	next.inheritClock(&s.allow, now)
 	s.allow = next
 	s.deadline = max(next.getExpiry()-s.client.config.SessionExpiryMargin, min(s.deadline, minDeadline))
 	s.expiryTimer.Reset(s.deadline - now)

@@ -27,11 +27,11 @@ func (s *session) waitForLatestAllow() {
 		sentAt := readClock()
 		response, err := c.Explain(ctx, s.query)
 		decision, _ := findLatestAllow(response)
-		return allow{decision, sentAt}, err
+		return allow{Decision: decision, sentAt: sentAt}, err
 	})
 	select {
 	case result := <-results:
-		if latest := result.Val.(allow); latest.Allowed && latest.ExpiresAt.After(s.allow.ExpiresAt) {
+		if latest := result.Val.(allow); latest.Allowed && latest.getExpiry() > s.allow.getExpiry() {
 			s.allow = latest
 		}
 	case <-s.ctx.Done():
@@ -56,6 +56,9 @@ func (s *session) explainCheck() {
 			s.isExplaining = false
 			s.adoptLatestAllow(response, sentAt)
 		}
+		if err != nil && s.getAllowDeadline()-sentAt <= maxExpiryLead {
+			s.expiryCheckAt = min(s.expiryCheckAt, readClock()+minRecheckInterval)
+		}
 		grantID, knownID := s.allow.GrantID, s.origin.grantID
 		monitor.mutex.Unlock()
 		if isCurrent {
@@ -68,8 +71,8 @@ func (s *session) explainCheck() {
 }
 
 func (s *session) adoptLatestAllow(response *pb.ExplainResponse, sentAt time.Duration) {
-	if decision, _ := findLatestAllow(response); decision.Allowed && s.deadline-sentAt <= maxExpiryLead {
-		latest := allow{decision, sentAt}
+	if decision, _ := findLatestAllow(response); decision.Allowed && s.getAllowDeadline()-sentAt <= maxExpiryLead {
+		latest := allow{Decision: decision, sentAt: sentAt}
 		s.adoptAllow(latest, (readClock()+latest.getExpiry())/2)
 	}
 }

@@ -143,7 +143,7 @@ func (m *sessionMonitor) followReplica(ctx context.Context, request *pb.WatchReq
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	cursor := request.GetCursor()
-	w, err := m.client.openWatch(ctx, request, callHedging)
+	w, err := m.client.openWatch(ctx, request)
 	for ; err == nil; err = w.receiveResponse(sessionSilenceTimeout) {
 		m.applyResponse(ctx, w.response, cursor == "")
 		cursor = w.response.GetCursor()

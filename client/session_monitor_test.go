@@ -45,7 +45,7 @@ func TestSessionIsCheckedOnlyWhenItCanHaveEnded(t *testing.T) {
 		s.ctx, s.cancel = context.WithCancelCause(t.Context())
 		s.cancel(nil)
 		now, checkedAt := time.Now(), readClock()-time.Minute
-		s.allow = allow{Decision{GrantID: "g1", Earliest: now.Add(-time.Minute), Latest: now.Add(time.Minute)}, readClock()}
+		s.allow = allow{Decision: Decision{GrantID: "g1", Earliest: now.Add(-time.Minute), Latest: now.Add(time.Minute)}, sentAt: readClock()}
 		s.recheckState = recheckState{confirmedAt: checkedAt, checkedAt: checkedAt, expiryCheckAt: checkedAt + time.Hour}
 		s.origin = origin{grantID: s.allow.GrantID, delegators: []string{"user:lead"}, isComplete: !test.lacksOrigin}
 		response := &pb.WatchResponse{ExpiredBefore: timestamppb.New(now.Add(test.floorOffset))}

@@ -1,10 +1,12 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"os"
+	"sync"
 )
 
 // serverName is a DNS name in every replica's certificate, whatever its host.
@@ -24,7 +26,7 @@ func NewTLSConfig(caFile, certFile, keyFile string) (*tls.Config, error) {
 	if caFile == "" {
 		return nil, newInvalidError("CAFile", "a CA certificate is required")
 	}
-	roots, err := newReloader(func() (*x509.CertPool, error) { return loadRoots(caFile) })
+	roots, err := newReloader(newRootLoader(caFile))
 	if err != nil {
 		return nil, err
 	}
@@ -33,7 +35,7 @@ func NewTLSConfig(caFile, certFile, keyFile string) (*tls.Config, error) {
 		ServerName: serverName,
 		// VerifyConnection replaces the built-in verification, which reads the wall clock.
 		InsecureSkipVerify: true,
-		VerifyConnection:   func(state tls.ConnectionState) error { return verifyServer(roots.getValue(), state.PeerCertificates) },
+		VerifyConnection:   func(state tls.ConnectionState) error { return roots.getValue().verifyServer(state.PeerCertificates) },
 	}
 	if certFile == "" && keyFile == "" {
 		return config, nil
@@ -50,31 +52,85 @@ func NewTLSConfig(caFile, certFile, keyFile string) (*tls.Config, error) {
 	return config, nil
 }
 
-func loadRoots(caFile string) (*x509.CertPool, error) {
-	caPEM, err := os.ReadFile(caFile)
-	if err != nil {
-		return nil, newInvalidError("CAFile", "%v", err)
+// trustedRoots is one version of a CA file.
+type trustedRoots struct {
+	content []byte
+	pool    *x509.CertPool
+	// verifiedLeaves makes a repeated verification cheap. Its keys are encoded certificates.
+	verifiedLeaves sync.Map
+}
+
+// newRootLoader returns a function that returns the same value until the content of caFile changes.
+func newRootLoader(caFile string) func() (*trustedRoots, error) {
+	var latest *trustedRoots
+	return func() (*trustedRoots, error) {
+		caPEM, err := os.ReadFile(caFile)
+		if err != nil {
+			return nil, newInvalidError("CAFile", "%v", err)
+		}
+		if latest == nil || !bytes.Equal(caPEM, latest.content) {
+			pool := x509.NewCertPool()
+			if !pool.AppendCertsFromPEM(caPEM) {
+				return nil, newInvalidError("CAFile", "%s contains no PEM certificate", caFile)
+			}
+			latest = &trustedRoots{content: caPEM, pool: pool}
+		}
+		return latest, nil
 	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(caPEM) {
-		return nil, newInvalidError("CAFile", "%s contains no PEM certificate", caFile)
+}
+
+// verifiedServers has the state of one handshake for each server certificate, so that open connections can be verified again.
+type verifiedServers struct {
+	verifyConnection  func(tls.ConnectionState) error
+	statesBySignature sync.Map
+}
+
+// trackHandshakes returns a configuration that adds to s.
+func (s *verifiedServers) trackHandshakes(config *tls.Config) *tls.Config {
+	if s.verifyConnection = config.VerifyConnection; s.verifyConnection == nil {
+		return config
 	}
-	return roots, nil
+	config = config.Clone()
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		err := s.verifyConnection(state)
+		if err == nil {
+			s.statesBySignature.Store(string(state.PeerCertificates[0].Signature), state)
+		}
+		return err
+	}
+	return config
+}
+
+// removeDistrusted reports whether it has removed any server.
+func (s *verifiedServers) removeDistrusted() (hasRemoved bool) {
+	for signature, state := range s.statesBySignature.Range {
+		if s.verifyConnection(state.(tls.ConnectionState)) != nil {
+			s.statesBySignature.Delete(signature)
+			hasRemoved = true
+		}
+	}
+	return hasRemoved
 }
 
 // verifyServer verifies chain, which crypto/tls guarantees to be non-empty, as of
 // the time at which its leaf became valid.
-func verifyServer(roots *x509.CertPool, chain []*x509.Certificate) error {
+func (r *trustedRoots) verifyServer(chain []*x509.Certificate) error {
+	if _, isVerified := r.verifiedLeaves.Load(string(chain[0].Raw)); isVerified {
+		return nil
+	}
 	intermediates := x509.NewCertPool()
 	for _, certificate := range chain[1:] {
 		intermediates.AddCert(certificate)
 	}
 	_, err := chain[0].Verify(x509.VerifyOptions{
 		DNSName:       serverName,
-		Roots:         roots,
+		Roots:         r.pool,
 		Intermediates: intermediates,
 		CurrentTime:   chain[0].NotBefore,
 	})
+	if err == nil {
+		r.verifiedLeaves.Store(string(chain[0].Raw), nil)
+	}
 	return err
 }
 

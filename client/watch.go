@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"iter"
+	"sync"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -10,6 +11,9 @@ import (
 
 // watchSilenceTimeout exceeds the time after which a replica reports that it cannot read.
 const watchSilenceTimeout = 4 * time.Second
+
+// maxConnectionWatchCount leaves some of a connection's 1,024 streams to other calls.
+const maxConnectionWatchCount = 768
 
 // Watch iterates over released changes and expiries after cursor, or from the
 // present if cursor is empty. A response arrives at once, and then at least once
@@ -31,7 +35,7 @@ func (c *Client) WatchCheck(ctx context.Context, cursor string, check *pb.CheckR
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		for isActive := true; isActive; {
-			w, err := c.openWatch(ctx, &pb.WatchRequest{Cursor: cursor, Check: check}, noHedging)
+			w, err := c.openWatch(ctx, &pb.WatchRequest{Cursor: cursor, Check: check})
 			for err == nil && isActive {
 				cursor = w.response.GetCursor()
 				if isActive = yield(w.response, nil); isActive {
@@ -41,7 +45,8 @@ func (c *Client) WatchCheck(ctx context.Context, cursor string, check *pb.CheckR
 			if w != nil {
 				w.cancel()
 			}
-			if isActive && (w == nil || ctx.Err() != nil || !isFailoverError(err)) {
+			// An open watch ends with the token that it has presented. The next one presents the present token.
+			if isActive && (w == nil || ctx.Err() != nil || !isFailoverError(err) && err.Reason != ReasonUnauthenticated) {
 				yield(nil, wrapContextError(ctx, err))
 				return
 			}
@@ -58,27 +63,43 @@ type replicaWatch struct {
 }
 
 // openWatch returns a watch that has received its first response and ends with ctx.
-func (c *Client) openWatch(ctx context.Context, request *pb.WatchRequest, hedging hedgePolicy) (*replicaWatch, *Error) {
+func (c *Client) openWatch(ctx context.Context, request *pb.WatchRequest) (*replicaWatch, *Error) {
 	callContext, cancelCall := context.WithTimeout(ctx, c.config.CallTimeout)
 	defer cancelCall()
+	// Two attempts can succeed at once.
+	var opened sync.Map
 	sendAttempt := func(attemptContext context.Context, target *replica) (outcome callOutcome[replicaWatch]) {
 		watchContext, cancel := context.WithCancel(ctx)
 		defer context.AfterFunc(attemptContext, cancel)()
 		// The watch must resume on the next connection before the certificate of this one expires.
 		connection := target.connection.Load()
 		unregister := context.AfterFunc(connection.superseded, cancel)
-		context.AfterFunc(watchContext, func() { unregister() })
+		context.AfterFunc(watchContext, func() {
+			unregister()
+			connection.watchCount.Add(-1)
+		})
+		if connection.watchCount.Add(1) > maxConnectionWatchCount {
+			cancel()
+			outcome.err = newError(ReasonResourcesLow, "%s: the client has its limit of %d watches there", target.address, maxConnectionWatchCount)
+			return outcome
+		}
 		stream, err := pb.NewAuditServiceClient(connection).Watch(watchContext, request)
 		w := &replicaWatch{replica: target, stream: stream, cancel: cancel}
 		if err != nil {
 			outcome.err = target.convertError(err)
 		} else if outcome.err = w.receiveResponse(watchSilenceTimeout); outcome.err == nil {
+			opened.Store(w, nil)
 			return callOutcome[replicaWatch]{response: w}
 		}
 		cancel()
 		return outcome
 	}
-	outcome := runAttempts(callContext, c, call{hedging: hedging, isRepeated: true}, sendAttempt)
+	outcome := runAttempts(callContext, c, call{hedging: callHedging, isRepeated: true}, sendAttempt)
+	for w := range opened.Range {
+		if w != outcome.response {
+			w.(*replicaWatch).cancel()
+		}
+	}
 	return outcome.response, outcome.err
 }
 

@@ -25,7 +25,10 @@ func NewUnaryInterceptor(checker Checker, mapCall GRPCMapping) grpc.UnaryServerI
 		}
 		defer cancel()
 		response, err := handler(ctx, request)
-		return response, replaceError(err, findRefusal(ctx))
+		if refusal := findRefusal(ctx); refusal != nil {
+			return nil, refusal
+		}
+		return response, err
 	}
 }
 

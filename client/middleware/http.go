@@ -3,8 +3,7 @@ package middleware
 import (
 	"context"
 	"net/http"
-	"sync"
-	"time"
+	"net/url"
 
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/model/mapping"
@@ -14,7 +13,7 @@ import (
 type HTTPMapping func(request *http.Request) (client.Query, error)
 
 // NewHTTPMiddleware returns a middleware that runs its handler only for allowed requests.
-// When the access ends, it cancels the request's context and fails its reads and writes.
+// When the access ends, it cancels the request's context, fails its reads and writes, and closes a hijacked connection.
 func NewHTTPMiddleware(checker Checker, mapRequest HTTPMapping) func(http.Handler) http.Handler {
 	return func(next http.Handler) http.Handler {
 		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -25,32 +24,31 @@ func NewHTTPMiddleware(checker Checker, mapRequest HTTPMapping) func(http.Handle
 				http.Error(writer, refusal.Message, refusal.GetHTTPStatus())
 				return
 			}
-			defer cancel()
-			serveSession(session, next, writer, request)
+			serveSession(newGuardedResponse(session, cancel, writer, request), next, request)
 		})
 	}
 }
 
-// serveSession also stops a handler that ignores its context. The user sees
-// a broken response, and so cannot mistake a truncated one for complete.
-func serveSession(session context.Context, next http.Handler, writer http.ResponseWriter, request *http.Request) {
-	ctx, cancel := context.WithCancelCause(context.WithValue(request.Context(), decisionKey{}, session.Value(decisionKey{})))
-	defer cancel(nil)
-	var once sync.Once
-	abortIfRefused := func() {
-		once.Do(func() {
-			if findRefusal(session) != nil {
-				// This precedes the read deadline, at which net/http would cancel ctx with another cause.
-				cancel(context.Cause(session))
-				controller, past := http.NewResponseController(writer), time.Unix(1, 0)
-				_, _ = controller.SetWriteDeadline(past), controller.SetReadDeadline(past)
-			}
-		})
+func serveSession(response *guardedResponse, next http.Handler, request *http.Request) {
+	defer func() {
+		if response.finishResponse() && request.Context().Value(http.ServerContextKey) != nil {
+			panic(http.ErrAbortHandler)
+		}
+	}()
+	request = request.WithContext(response.request)
+	if request.Body != nil && request.Body != http.NoBody {
+		request.Body = guardedBody{request.Body, response}
 	}
-	// This call waits for a concurrent one, because writer must not be used after the return.
-	defer abortIfRefused()
-	defer context.AfterFunc(session, abortIfRefused)()
-	next.ServeHTTP(writer, request.WithContext(ctx))
+	next.ServeHTTP(response, request)
+}
+
+// getRawPath returns the path as it was sent, unless it has been rewritten. URL.EscapedPath
+// alone would decode "%2F" in a path that has any byte that it would have escaped.
+func getRawPath(target *url.URL) string {
+	if decoded, err := url.PathUnescape(target.RawPath); err == nil && decoded == target.Path {
+		return target.RawPath
+	}
+	return target.EscapedPath()
 }
 
 // NewPathMapping returns the mapping of grantd's proxy adapters: the action is the
@@ -62,7 +60,7 @@ func NewPathMapping(resourcePrefix string, getSubject func(*http.Request) string
 		if subject == "" {
 			return client.Query{}, ErrUnauthenticated
 		}
-		resource, err := mapping.MapRequestTarget(resourcePrefix, request.URL.EscapedPath())
+		resource, err := mapping.MapRequestTarget(resourcePrefix, getRawPath(request.URL))
 		if err != nil {
 			return client.Query{}, err
 		}

@@ -21,6 +21,9 @@ type Address string
 // resolveNetwork returns the arguments of net.Dial.
 func (a Address) resolveNetwork() (network, address string, err error) {
 	text := string(a)
+	if strings.HasPrefix(text, "@") {
+		return "", "", fmt.Errorf(`%q is an abstract socket, which has no file permissions; give a path, such as "./%s"`, text, text[1:])
+	}
 	if strings.Contains(text, "/") || !strings.Contains(text, ":") {
 		if len(text) > MaxSocketPathBytes {
 			return "", "", fmt.Errorf("the socket path %q has %d bytes; the limit is %d", text, len(text), MaxSocketPathBytes)

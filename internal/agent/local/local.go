@@ -144,6 +144,7 @@ func (d *Decider) GetStatus() Status {
 // WaitUntilReady returns once checks are answered locally. It returns a refusal of the credential or the settings at once.
 func (d *Decider) WaitUntilReady(ctx context.Context) error {
 	for {
+		d.mirror.KeepActive()
 		err := d.GetStatus().Err
 		if err == nil || isRefusal(err) {
 			return err

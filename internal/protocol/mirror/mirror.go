@@ -88,6 +88,9 @@ func (m *Mirror) Tick() *wire.FeedHeartbeat {
 // IsStalled reports whether the agent should close its stream and try another parent.
 func (m *Mirror) IsStalled() bool { return m.updateAge > stallTimeoutTicks }
 
+// KeepActive counts as a check, so that the mirror requests subleases. It is safe for concurrent use.
+func (m *Mirror) KeepActive() { m.hasCheck.Store(true) }
+
 func (m *Mirror) isIdle() bool { return m.checkAge > idleTimeoutTicks }
 
 func (m *Mirror) hasClockFault() bool { return m.timebases.IsDead() || m.timebases.HasDisagreement() }

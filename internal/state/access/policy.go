@@ -67,7 +67,9 @@ func (p *Policy) AuthenticateForRecovery(caller *wire.Caller, floor model.Time) 
 		return apierror.New(apierror.Unauthenticated, "the credential names no subject")
 	}
 	if p.IsSuspended(caller.GetSubject()) {
-		return apierror.New(apierror.Unauthenticated, "%s is suspended until an admin reinstates it", model.Quote(caller.GetSubject()))
+		failure := apierror.New(apierror.Unauthenticated, "%s is suspended until an admin reinstates it", model.Quote(caller.GetSubject()))
+		failure.Metadata = map[string]string{apierror.MetadataSuspendedSubject: caller.GetSubject()}
+		return failure
 	}
 	if p.IsCertificateRevoked(caller.GetCertificateSerial()) {
 		return apierror.New(apierror.Unauthenticated, "the certificate of %s with serial number %s is revoked",

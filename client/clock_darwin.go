@@ -1,0 +1,6 @@
+package client
+
+import "golang.org/x/sys/unix"
+
+// The first clock counts suspensions, and the second does not.
+const continuousClockID, runningClockID = unix.CLOCK_MONOTONIC_RAW, unix.CLOCK_UPTIME_RAW

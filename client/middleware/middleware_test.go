@@ -1,0 +1,112 @@
+package middleware_test
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"polaris.example/grantd/client"
+	"polaris.example/grantd/client/middleware"
+	"polaris.example/grantd/internal/base/testutil"
+)
+
+// revocableChecker allows one request, until revokeAccess.
+type revocableChecker chan context.CancelCauseFunc
+
+func (revocableChecker) Check(context.Context, client.Query) (client.Decision, error) {
+	return client.Decision{Allowed: true}, nil
+}
+
+func (c revocableChecker) ContinueSession(ctx context.Context, _ client.Query, _ client.Decision, _ time.Time,
+) (context.Context, context.CancelFunc) {
+	session, cancel := context.WithCancelCause(ctx)
+	c <- cancel
+	return session, func() { cancel(nil) }
+}
+
+func (c revocableChecker) revokeAccess() {
+	(<-c)(fmt.Errorf("%w: %w", client.ErrDenied, &client.Error{Reason: "REVOKED"}))
+}
+
+func (c revocableChecker) guardHandler(handler http.HandlerFunc) http.Handler {
+	return middleware.NewHTTPMiddleware(c, middleware.NewPathMapping("wiki", func(*http.Request) string { return "alice" }))(handler)
+}
+
+func TestAmbiguousPathIsRefusedWhateverItsOtherBytes(t *testing.T) {
+	for target, expected := range map[string]int{"/a%2Fb/c|": 403, "/a%2Fb/é": 403, "/a#/b": 403, "/a/b|": 200, "/a%20b/é": 200} {
+		recorder, request := httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, target, nil)
+		make(revocableChecker, 1).guardHandler(func(http.ResponseWriter, *http.Request) {}).ServeHTTP(recorder, request)
+		testutil.RequireEqual(t, "status of "+target, recorder.Code, expected)
+	}
+}
+
+func TestUnaryResponseAfterARevokeIsWithheld(t *testing.T) {
+	checker := make(revocableChecker, 1)
+	interceptCall := middleware.NewUnaryInterceptor(checker, func(context.Context, string, any) (client.Query, error) {
+		return client.Query{}, nil
+	})
+	response, err := interceptCall(t.Context(), nil, &grpc.UnaryServerInfo{}, func(context.Context, any) (any, error) {
+		checker.revokeAccess()
+		return "secret", nil
+	})
+	if response != nil || client.AsError(err).Reason != "REVOKED" {
+		t.Fatalf("got %v and %v, expected REVOKED", response, err)
+	}
+}
+
+func TestRevokeClosesAHijackedConnectionAfterItsHandlerHasReturned(t *testing.T) {
+	checker, connections, hasReturned := make(revocableChecker, 1), make(chan net.Conn, 1), make(chan struct{})
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		defer close(hasReturned)
+		checker.guardHandler(func(writer http.ResponseWriter, _ *http.Request) {
+			connection, _, _ := writer.(http.Hijacker).Hijack()
+			connections <- connection
+		}).ServeHTTP(writer, request)
+	}))
+	defer server.Close()
+	user, err := net.Dial("tcp", server.Listener.Addr().String())
+	testutil.RequireNoError(t, err)
+	defer user.Close()
+	testutil.RequireNoError(t, user.SetDeadline(time.Now().Add(20*time.Second)))
+	fmt.Fprint(user, "GET /a HTTP/1.1\r\nHost: a\r\n\r\n")
+	<-hasReturned
+	hijacked, reader := <-connections, bufio.NewReader(user)
+	defer hijacked.Close()
+	fmt.Fprintln(hijacked, "open")
+	line, _ := reader.ReadString('\n')
+	testutil.RequireEqual(t, "the line before the revoke", line, "open\n")
+	checker.revokeAccess()
+	_, err = reader.ReadByte()
+	testutil.RequireEqual(t, "the error after the revoke", err, io.EOF)
+}
+
+func TestRevokeBreaksTheResponseOfAnyHandler(t *testing.T) {
+	for name, wrapWriter := range map[string]func(http.ResponseWriter) http.ResponseWriter{
+		"own deadline":   func(writer http.ResponseWriter) http.ResponseWriter { return writer },
+		"without Unwrap": func(writer http.ResponseWriter) http.ResponseWriter { return struct{ http.ResponseWriter }{writer} },
+	} {
+		checker := make(revocableChecker, 1)
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			checker.guardHandler(func(writer http.ResponseWriter, request *http.Request) {
+				checker.revokeAccess()
+				<-request.Context().Done()
+				time.Sleep(10 * time.Millisecond)
+				_ = http.NewResponseController(writer).SetWriteDeadline(time.Time{})
+				fmt.Fprint(writer, "secret")
+			}).ServeHTTP(wrapWriter(writer), request)
+		}))
+		if response, err := server.Client().Get(server.URL + "/a"); err == nil {
+			_ = response.Body.Close()
+			t.Errorf("%s: got status %d, expected a broken response", name, response.StatusCode)
+		}
+		server.Close()
+	}
+}

@@ -1,0 +1,158 @@
+package middleware
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+)
+
+// guardedResponse stops a handler that ignores its context. Once the session has lost its access, every read
+// and write fails. The user sees a broken response, and so cannot mistake a truncated one for complete.
+type guardedResponse struct {
+	http.ResponseWriter
+	controller *http.ResponseController
+	session    context.Context
+	endSession context.CancelFunc
+	// request is the handler's context.
+	request       context.Context
+	cancelRequest context.CancelCauseFunc
+
+	// mutex orders the handler's deadlines and its return with abortIfRefused.
+	mutex                             sync.Mutex
+	isHijacked, isAborted, isFinished bool
+}
+
+func newGuardedResponse(session context.Context, endSession context.CancelFunc, writer http.ResponseWriter, request *http.Request,
+) *guardedResponse {
+	r := &guardedResponse{ResponseWriter: writer, controller: http.NewResponseController(writer), session: session, endSession: endSession}
+	r.request, r.cancelRequest = context.WithCancelCause(context.WithValue(request.Context(), decisionKey{}, session.Value(decisionKey{})))
+	context.AfterFunc(session, r.abortIfRefused)
+	return r
+}
+
+// abortIfRefused interrupts the reads and writes that are in progress.
+func (r *guardedResponse) abortIfRefused() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if findRefusal(r.session) != nil && !r.isFinished && !r.isAborted {
+		// This precedes the read deadline, at which net/http would cancel the context with another cause.
+		r.cancelRequest(context.Cause(r.session))
+		past := time.Unix(1, 0)
+		r.isAborted = errors.Join(r.controller.SetWriteDeadline(past), r.controller.SetReadDeadline(past)) == nil
+	}
+}
+
+// finishResponse follows the handler, after which the writer must not be used. It reports whether the response still has to be broken.
+func (r *guardedResponse) finishResponse() (needsAbort bool) {
+	r.abortIfRefused()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isFinished = true
+	r.cancelRequest(nil)
+	if r.isHijacked {
+		return false
+	}
+	r.endSession()
+	return findRefusal(r.session) != nil && !r.isAborted
+}
+
+func (r *guardedResponse) runIfAllowed(action func() error) error {
+	if refusal := findRefusal(r.session); refusal != nil {
+		r.abortIfRefused()
+		return refusal
+	}
+	return action()
+}
+
+func (r *guardedResponse) Unwrap() http.ResponseWriter { return r.ResponseWriter }
+
+func (r *guardedResponse) Write(data []byte) (size int, err error) {
+	err = r.runIfAllowed(func() error {
+		size, err = r.ResponseWriter.Write(data)
+		return err
+	})
+	return size, err
+}
+
+func (r *guardedResponse) FlushError() error { return r.runIfAllowed(r.controller.Flush) }
+
+func (r *guardedResponse) Flush() { _ = r.FlushError() }
+
+// CloseNotify is for frameworks that require every writer to have it.
+func (r *guardedResponse) CloseNotify() <-chan bool {
+	closed := make(chan bool, 1)
+	context.AfterFunc(r.request, func() { closed <- true })
+	return closed
+}
+
+func (r *guardedResponse) SetReadDeadline(deadline time.Time) error {
+	return r.setDeadline(r.controller.SetReadDeadline, deadline)
+}
+
+func (r *guardedResponse) SetWriteDeadline(deadline time.Time) error {
+	return r.setDeadline(r.controller.SetWriteDeadline, deadline)
+}
+
+func (r *guardedResponse) setDeadline(set func(time.Time) error, deadline time.Time) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if refusal := findRefusal(r.session); refusal != nil {
+		return refusal
+	}
+	return set(deadline)
+}
+
+// Hijack extends the session until the connection is closed, and closes it at the session's end.
+func (r *guardedResponse) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	if refusal := findRefusal(r.session); refusal != nil {
+		return nil, nil, refusal
+	}
+	connection, buffers, err := r.controller.Hijack()
+	if err != nil {
+		return nil, nil, err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isHijacked = true
+	context.AfterFunc(r.session, func() { _ = connection.Close() })
+	return &hijackedConnection{connection, r.endSession}, buffers, nil
+}
+
+type hijackedConnection struct {
+	net.Conn
+	endSession context.CancelFunc
+}
+
+func (c *hijackedConnection) Close() error {
+	defer c.endSession()
+	return c.Conn.Close()
+}
+
+// CloseWrite lets a tunnel pass on a half-close.
+func (c *hijackedConnection) CloseWrite() error {
+	if connection, canHalfClose := c.Conn.(interface{ CloseWrite() error }); canHalfClose {
+		return connection.CloseWrite()
+	}
+	return errors.ErrUnsupported
+}
+
+// guardedBody also ends a request whose writer offers no read deadline.
+type guardedBody struct {
+	io.ReadCloser
+	response *guardedResponse
+}
+
+// Read checks after the data has arrived, because the wait for it is unbounded.
+func (b guardedBody) Read(buffer []byte) (int, error) {
+	size, err := b.ReadCloser.Read(buffer)
+	if refusal := findRefusal(b.response.session); refusal != nil {
+		b.response.abortIfRefused()
+		return 0, refusal
+	}
+	return size, err
+}

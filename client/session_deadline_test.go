@@ -1,0 +1,67 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"polaris.example/grantd/internal/base/testutil"
+)
+
+// newAllow returns an allow that was decided at this moment, after a wait of latency.
+func newAllow(grantID string, expiresAt time.Time, latency time.Duration) allow {
+	decision := Decision{Allowed: true, GrantID: grantID, ExpiresAt: expiresAt, Earliest: time.Now(), Latest: time.Now()}
+	return allow{Decision: decision, sentAt: readClock() - latency}
+}
+
+// newConfirmedSession returns a session whose Explain calls never start.
+func newConfirmedSession(t *testing.T, first allow) *session {
+	c := &Client{config: Config{SessionGracePeriod: time.Minute, SessionExpiryMargin: DefaultSessionExpiryMargin}}
+	c.sessions.explainLimit = semaphore.NewWeighted(0)
+	s := &session{client: c, expiryTimer: time.AfterFunc(time.Hour, func() {})}
+	s.ctx, s.cancel = context.WithCancelCause(t.Context())
+	s.finishCheck(first, nil, s.impact)
+	return s
+}
+
+func TestRecheckKeepsTheDeadlineOfALongerGrantForTheGracePeriod(t *testing.T) {
+	s := newConfirmedSession(t, newAllow("long", time.Now().Add(time.Hour), 0))
+	graceEnd := s.confirmedAt + time.Minute
+	expiresAt := time.Now().Add(time.Second)
+	for range 2 {
+		s.finishCheck(newAllow("oldest", expiresAt, 0), nil, s.impact)
+		testutil.RequireEqual(t, "deadline", s.deadline, graceEnd)
+		testutil.RequireEqual(t, "Explain has started", s.isExplaining, true)
+		testutil.RequireEqual(t, "a check is due by the shorter expiry", s.expiryCheckAt <= readClock()+time.Second, true)
+	}
+}
+
+func TestSlowRecheckDoesNotAdvanceTheDeadline(t *testing.T) {
+	expiresAt := time.Now().Add(time.Hour)
+	s := newConfirmedSession(t, newAllow("g", expiresAt, 0))
+	expected := s.deadline
+	s.finishCheck(newAllow("g", expiresAt, 10*time.Minute), nil, s.impact)
+	testutil.RequireEqual(t, "change of the deadline", (s.deadline - expected).Round(time.Minute), 0)
+}
+
+func TestRecheckAdvancesTheDeadlineAfterTheClockStoodStill(t *testing.T) {
+	expiresAt := time.Now().Add(time.Hour)
+	s := newConfirmedSession(t, newAllow("g", expiresAt, 0))
+	previous, next := s.deadline, newAllow("g", expiresAt, 0)
+	next.Earliest, next.Latest = next.Earliest.Add(30*time.Minute), next.Latest.Add(30*time.Minute)
+	s.finishCheck(next, nil, s.impact)
+	testutil.RequireEqual(t, "change of the deadline", (s.deadline - previous).Round(time.Minute), -30*time.Minute)
+}
+
+func TestSuspensionOfTheCallerEndsOnlyItsOwnSession(t *testing.T) {
+	refusal := &Error{Reason: ReasonUnauthenticated, Metadata: map[string]string{"suspended_subject": "user:alice"}}
+	for subject, expectedIsDenied := range map[string]bool{"user:alice": true, "user:bob": false} {
+		s := newConfirmedSession(t, newAllow("g", time.Now().Add(time.Hour), 0))
+		s.query.Subject = subject
+		s.finishCheck(allow{}, refusal, s.impact)
+		testutil.RequireEqual(t, "denial of "+subject, errors.Is(context.Cause(s.ctx), ErrDenied), expectedIsDenied)
+	}
+}
