@@ -38,6 +38,9 @@ type Record struct {
 	// Actions and ActionSets have at most MaxActions elements together. Only a record without a
 	// Parent has ActionSets, and its descendants allow an action only while it does.
 	Actions, ActionSets []string
+	// A delegation with RequestedActionSets, and its descendants, allow only the Actions
+	// that are in RequestedActions, or have been in one of those sets since its creation.
+	RequestedActions, RequestedActionSets []string
 	// MemberOf, if set, makes this a membership of Subject in that group, without a resource or actions.
 	MemberOf string
 	// Path lists the memberships through which a group's grant was delegated. Revoking one revokes this grant.
@@ -55,6 +58,9 @@ type ActionSet struct {
 	Name string
 	// Actions does not include AllActions. It is empty for a deleted set.
 	Actions []string
+	// AddedSequences is empty, or has for each action the sequence of the write that added it.
+	// A record with a Parent gets no action that was added after its creation.
+	AddedSequences []uint64
 	// ChangedIndex is the log index that wrote this version.
 	ChangedIndex uint64
 }

@@ -588,22 +588,24 @@ func (*IndexChange_Remove) isIndexChange_Kind() {}
 
 // IndexRecord is a model.Record.
 type IndexRecord struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	Id                 []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	ParentId           []byte                 `protobuf:"bytes,2,opt,name=parent_id,json=parentId,proto3" json:"parent_id,omitempty"`
-	Subject            string                 `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
-	Resource           string                 `protobuf:"bytes,4,opt,name=resource,proto3" json:"resource,omitempty"`
-	Actions            []string               `protobuf:"bytes,5,rep,name=actions,proto3" json:"actions,omitempty"`
-	NotBeforeUnixNanos int64                  `protobuf:"fixed64,6,opt,name=not_before_unix_nanos,json=notBeforeUnixNanos,proto3" json:"not_before_unix_nanos,omitempty"`
-	ExpiresAtUnixNanos int64                  `protobuf:"fixed64,7,opt,name=expires_at_unix_nanos,json=expiresAtUnixNanos,proto3" json:"expires_at_unix_nanos,omitempty"`
-	RevokedIndex       uint64                 `protobuf:"varint,8,opt,name=revoked_index,json=revokedIndex,proto3" json:"revoked_index,omitempty"`
-	RenewedIndex       uint64                 `protobuf:"varint,9,opt,name=renewed_index,json=renewedIndex,proto3" json:"renewed_index,omitempty"`
-	HasWildcards       bool                   `protobuf:"varint,10,opt,name=has_wildcards,json=hasWildcards,proto3" json:"has_wildcards,omitempty"`
-	ActionSets         []string               `protobuf:"bytes,11,rep,name=action_sets,json=actionSets,proto3" json:"action_sets,omitempty"`
-	MemberOf           string                 `protobuf:"bytes,12,opt,name=member_of,json=memberOf,proto3" json:"member_of,omitempty"`
-	Path               [][]byte               `protobuf:"bytes,13,rep,name=path,proto3" json:"path,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Id                  []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	ParentId            []byte                 `protobuf:"bytes,2,opt,name=parent_id,json=parentId,proto3" json:"parent_id,omitempty"`
+	Subject             string                 `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
+	Resource            string                 `protobuf:"bytes,4,opt,name=resource,proto3" json:"resource,omitempty"`
+	Actions             []string               `protobuf:"bytes,5,rep,name=actions,proto3" json:"actions,omitempty"`
+	NotBeforeUnixNanos  int64                  `protobuf:"fixed64,6,opt,name=not_before_unix_nanos,json=notBeforeUnixNanos,proto3" json:"not_before_unix_nanos,omitempty"`
+	ExpiresAtUnixNanos  int64                  `protobuf:"fixed64,7,opt,name=expires_at_unix_nanos,json=expiresAtUnixNanos,proto3" json:"expires_at_unix_nanos,omitempty"`
+	RevokedIndex        uint64                 `protobuf:"varint,8,opt,name=revoked_index,json=revokedIndex,proto3" json:"revoked_index,omitempty"`
+	RenewedIndex        uint64                 `protobuf:"varint,9,opt,name=renewed_index,json=renewedIndex,proto3" json:"renewed_index,omitempty"`
+	HasWildcards        bool                   `protobuf:"varint,10,opt,name=has_wildcards,json=hasWildcards,proto3" json:"has_wildcards,omitempty"`
+	ActionSets          []string               `protobuf:"bytes,11,rep,name=action_sets,json=actionSets,proto3" json:"action_sets,omitempty"`
+	MemberOf            string                 `protobuf:"bytes,12,opt,name=member_of,json=memberOf,proto3" json:"member_of,omitempty"`
+	Path                [][]byte               `protobuf:"bytes,13,rep,name=path,proto3" json:"path,omitempty"`
+	RequestedActions    []string               `protobuf:"bytes,14,rep,name=requested_actions,json=requestedActions,proto3" json:"requested_actions,omitempty"`
+	RequestedActionSets []string               `protobuf:"bytes,15,rep,name=requested_action_sets,json=requestedActionSets,proto3" json:"requested_action_sets,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *IndexRecord) Reset() {
@@ -723,6 +725,20 @@ func (x *IndexRecord) GetMemberOf() string {
 func (x *IndexRecord) GetPath() [][]byte {
 	if x != nil {
 		return x.Path
+	}
+	return nil
+}
+
+func (x *IndexRecord) GetRequestedActions() []string {
+	if x != nil {
+		return x.RequestedActions
+	}
+	return nil
+}
+
+func (x *IndexRecord) GetRequestedActionSets() []string {
+	if x != nil {
+		return x.RequestedActionSets
 	}
 	return nil
 }
@@ -952,12 +968,13 @@ func (x *IndexRenewal) GetExpiresAtUnixNanos() int64 {
 }
 
 type IndexActionSet struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Actions       []string               `protobuf:"bytes,2,rep,name=actions,proto3" json:"actions,omitempty"`
-	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Actions        []string               `protobuf:"bytes,2,rep,name=actions,proto3" json:"actions,omitempty"`
+	Index          uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	AddedSequences []uint64               `protobuf:"varint,4,rep,packed,name=added_sequences,json=addedSequences,proto3" json:"added_sequences,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *IndexActionSet) Reset() {
@@ -1011,6 +1028,13 @@ func (x *IndexActionSet) GetIndex() uint64 {
 	return 0
 }
 
+func (x *IndexActionSet) GetAddedSequences() []uint64 {
+	if x != nil {
+		return x.AddedSequences
+	}
+	return nil
+}
+
 var File_grantd_wire_v1_feed_proto protoreflect.FileDescriptor
 
 const file_grantd_wire_v1_feed_proto_rawDesc = "" +
@@ -1056,7 +1080,7 @@ const file_grantd_wire_v1_feed_proto_rawDesc = "" +
 	"\x05renew\x18\x05 \x01(\v2\x1c.grantd.wire.v1.IndexRenewalH\x00R\x05renew\x12F\n" +
 	"\x0eput_action_set\x18\x06 \x01(\v2\x1e.grantd.wire.v1.IndexActionSetH\x00R\fputActionSet\x12\x18\n" +
 	"\x06remove\x18\a \x01(\fH\x00R\x06removeB\x06\n" +
-	"\x04kind\"\xb1\x03\n" +
+	"\x04kind\"\x92\x04\n" +
 	"\vIndexRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
 	"\tparent_id\x18\x02 \x01(\fR\bparentId\x12\x18\n" +
@@ -1072,7 +1096,9 @@ const file_grantd_wire_v1_feed_proto_rawDesc = "" +
 	"\vaction_sets\x18\v \x03(\tR\n" +
 	"actionSets\x12\x1b\n" +
 	"\tmember_of\x18\f \x01(\tR\bmemberOf\x12\x12\n" +
-	"\x04path\x18\r \x03(\fR\x04path\"7\n" +
+	"\x04path\x18\r \x03(\fR\x04path\x12+\n" +
+	"\x11requested_actions\x18\x0e \x03(\tR\x10requestedActions\x122\n" +
+	"\x15requested_action_sets\x18\x0f \x03(\tR\x13requestedActionSets\"7\n" +
 	"\x0fIndexRevocation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"g\n" +
@@ -1088,11 +1114,12 @@ const file_grantd_wire_v1_feed_proto_rawDesc = "" +
 	"\fIndexRenewal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x121\n" +
-	"\x15expires_at_unix_nanos\x18\x03 \x01(\x10R\x12expiresAtUnixNanos\"T\n" +
+	"\x15expires_at_unix_nanos\x18\x03 \x01(\x10R\x12expiresAtUnixNanos\"}\n" +
 	"\x0eIndexActionSet\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aactions\x18\x02 \x03(\tR\aactions\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05indexB&Z$polaris.example/grantd/internal/wireb\x06proto3"
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12'\n" +
+	"\x0fadded_sequences\x18\x04 \x03(\x04R\x0eaddedSequencesB&Z$polaris.example/grantd/internal/wireb\x06proto3"
 
 var (
 	file_grantd_wire_v1_feed_proto_rawDescOnce sync.Once

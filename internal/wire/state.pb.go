@@ -736,9 +736,12 @@ type StoredGrant struct {
 	// Accompanies revoked_index.
 	Revocation *StoredRevocation `protobuf:"bytes,25,opt,name=revocation,proto3" json:"revocation,omitempty"`
 	// Set for the hidden root of a group, which is the last of the path_keys of an elevation through that group.
-	RootOfGroup   string `protobuf:"bytes,26,opt,name=root_of_group,json=rootOfGroup,proto3" json:"root_of_group,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RootOfGroup string `protobuf:"bytes,26,opt,name=root_of_group,json=rootOfGroup,proto3" json:"root_of_group,omitempty"`
+	// For a delegation that named action sets: its request's fields. It allows an element of actions only while they cover it.
+	RequestedActions    []string `protobuf:"bytes,27,rep,name=requested_actions,json=requestedActions,proto3" json:"requested_actions,omitempty"`
+	RequestedActionSets []string `protobuf:"bytes,28,rep,name=requested_action_sets,json=requestedActionSets,proto3" json:"requested_action_sets,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *StoredGrant) Reset() {
@@ -930,6 +933,20 @@ func (x *StoredGrant) GetRootOfGroup() string {
 		return x.RootOfGroup
 	}
 	return ""
+}
+
+func (x *StoredGrant) GetRequestedActions() []string {
+	if x != nil {
+		return x.RequestedActions
+	}
+	return nil
+}
+
+func (x *StoredGrant) GetRequestedActionSets() []string {
+	if x != nil {
+		return x.RequestedActionSets
+	}
+	return nil
 }
 
 // StoredSuspension is empty unless only a provisioner has suspended the subject.
@@ -1546,12 +1563,14 @@ func (x *StoredShapes) GetShapes() []*StoredShapes_Shape {
 
 // StoredActionSet is an action set without its name.
 type StoredActionSet struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Actions       []string               `protobuf:"bytes,1,rep,name=actions,proto3" json:"actions,omitempty"`
-	ChangedIndex  uint64                 `protobuf:"varint,2,opt,name=changed_index,json=changedIndex,proto3" json:"changed_index,omitempty"`
-	Deleted       bool                   `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Actions      []string               `protobuf:"bytes,1,rep,name=actions,proto3" json:"actions,omitempty"`
+	ChangedIndex uint64                 `protobuf:"varint,2,opt,name=changed_index,json=changedIndex,proto3" json:"changed_index,omitempty"`
+	Deleted      bool                   `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// Parallel to actions: the sequence of the write that added each, or 0 if that precedes format 4. Empty before format 4.
+	AddedSequences []uint64 `protobuf:"varint,4,rep,packed,name=added_sequences,json=addedSequences,proto3" json:"added_sequences,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoredActionSet) Reset() {
@@ -1603,6 +1622,13 @@ func (x *StoredActionSet) GetDeleted() bool {
 		return x.Deleted
 	}
 	return false
+}
+
+func (x *StoredActionSet) GetAddedSequences() []uint64 {
+	if x != nil {
+		return x.AddedSequences
+	}
+	return nil
 }
 
 // StoredRoleBinding is empty unless the role has scopes.
@@ -1660,9 +1686,13 @@ type StoredRequest struct {
 	// The authorities of those certificates. Format 1 stores none.
 	IssuerKeyFingerprints [][]byte `protobuf:"bytes,10,rep,name=issuer_key_fingerprints,json=issuerKeyFingerprints,proto3" json:"issuer_key_fingerprints,omitempty"`
 	// The IDs, in key form, of the memberships that lead from the requester to request.stored_group.
-	PathKeys      [][]byte `protobuf:"bytes,11,rep,name=path_keys,json=pathKeys,proto3" json:"path_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PathKeys [][]byte `protobuf:"bytes,11,rep,name=path_keys,json=pathKeys,proto3" json:"path_keys,omitempty"`
+	// One for each of request.approvals from format 4.
+	Approvals []*StoredApproval `protobuf:"bytes,12,rep,name=approvals,proto3" json:"approvals,omitempty"`
+	// Set by an extension from format 4 on: the request exists for as long as its grant does.
+	IsRetainedWithGrant bool `protobuf:"varint,13,opt,name=is_retained_with_grant,json=isRetainedWithGrant,proto3" json:"is_retained_with_grant,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *StoredRequest) Reset() {
@@ -1730,6 +1760,136 @@ func (x *StoredRequest) GetPathKeys() [][]byte {
 	return nil
 }
 
+func (x *StoredRequest) GetApprovals() []*StoredApproval {
+	if x != nil {
+		return x.Approvals
+	}
+	return nil
+}
+
+func (x *StoredRequest) GetIsRetainedWithGrant() bool {
+	if x != nil {
+		return x.IsRetainedWithGrant
+	}
+	return false
+}
+
+// StoredApproval is what made a subject an approver when it approved.
+type StoredApproval struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Subject            string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	ReinstatementCount uint64                 `protobuf:"varint,2,opt,name=reinstatement_count,json=reinstatementCount,proto3" json:"reinstatement_count,omitempty"`
+	// The IDs, in key form, of the memberships that led to the approvers' stored group.
+	PathKeys [][]byte `protobuf:"bytes,3,rep,name=path_keys,json=pathKeys,proto3" json:"path_keys,omitempty"`
+	// The sequence of the approving write.
+	Sequence      uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredApproval) Reset() {
+	*x = StoredApproval{}
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredApproval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredApproval) ProtoMessage() {}
+
+func (x *StoredApproval) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredApproval.ProtoReflect.Descriptor instead.
+func (*StoredApproval) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *StoredApproval) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *StoredApproval) GetReinstatementCount() uint64 {
+	if x != nil {
+		return x.ReinstatementCount
+	}
+	return 0
+}
+
+func (x *StoredApproval) GetPathKeys() [][]byte {
+	if x != nil {
+		return x.PathKeys
+	}
+	return nil
+}
+
+func (x *StoredApproval) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+// StoredReinstatements counts the ended suspensions of a subject, from format 4 on.
+type StoredReinstatements struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Count         uint64                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredReinstatements) Reset() {
+	*x = StoredReinstatements{}
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredReinstatements) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredReinstatements) ProtoMessage() {}
+
+func (x *StoredReinstatements) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredReinstatements.ProtoReflect.Descriptor instead.
+func (*StoredReinstatements) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *StoredReinstatements) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 // StoredPendingRequests holds the IDs, in key form, of a subject's requests that may be pending.
 type StoredPendingRequests struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1740,7 +1900,7 @@ type StoredPendingRequests struct {
 
 func (x *StoredPendingRequests) Reset() {
 	*x = StoredPendingRequests{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1912,7 @@ func (x *StoredPendingRequests) String() string {
 func (*StoredPendingRequests) ProtoMessage() {}
 
 func (x *StoredPendingRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1925,7 @@ func (x *StoredPendingRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPendingRequests.ProtoReflect.Descriptor instead.
 func (*StoredPendingRequests) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{23}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StoredPendingRequests) GetRequestKeys() [][]byte {
@@ -1786,7 +1946,7 @@ type StoredRequestQuota struct {
 
 func (x *StoredRequestQuota) Reset() {
 	*x = StoredRequestQuota{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1958,7 @@ func (x *StoredRequestQuota) String() string {
 func (*StoredRequestQuota) ProtoMessage() {}
 
 func (x *StoredRequestQuota) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1971,7 @@ func (x *StoredRequestQuota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRequestQuota.ProtoReflect.Descriptor instead.
 func (*StoredRequestQuota) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{24}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StoredRequestQuota) GetRefilledUnixNanos() int64 {
@@ -1839,7 +1999,7 @@ type StoredSubjectRevocation struct {
 
 func (x *StoredSubjectRevocation) Reset() {
 	*x = StoredSubjectRevocation{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +2011,7 @@ func (x *StoredSubjectRevocation) String() string {
 func (*StoredSubjectRevocation) ProtoMessage() {}
 
 func (x *StoredSubjectRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +2024,7 @@ func (x *StoredSubjectRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSubjectRevocation.ProtoReflect.Descriptor instead.
 func (*StoredSubjectRevocation) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{25}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StoredSubjectRevocation) GetSubject() string {
@@ -1904,7 +2064,7 @@ type StoredOutcome struct {
 
 func (x *StoredOutcome) Reset() {
 	*x = StoredOutcome{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +2076,7 @@ func (x *StoredOutcome) String() string {
 func (*StoredOutcome) ProtoMessage() {}
 
 func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +2089,7 @@ func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredOutcome.ProtoReflect.Descriptor instead.
 func (*StoredOutcome) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{26}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StoredOutcome) GetRequestHash() []byte {
@@ -2008,7 +2168,7 @@ type StoredClosedIDs struct {
 
 func (x *StoredClosedIDs) Reset() {
 	*x = StoredClosedIDs{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2180,7 @@ func (x *StoredClosedIDs) String() string {
 func (*StoredClosedIDs) ProtoMessage() {}
 
 func (x *StoredClosedIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2193,7 @@ func (x *StoredClosedIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredClosedIDs.ProtoReflect.Descriptor instead.
 func (*StoredClosedIDs) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{27}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StoredClosedIDs) GetStartUnixNanos() int64 {
@@ -2068,7 +2228,7 @@ type StoredQuota struct {
 
 func (x *StoredQuota) Reset() {
 	*x = StoredQuota{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2240,7 @@ func (x *StoredQuota) String() string {
 func (*StoredQuota) ProtoMessage() {}
 
 func (x *StoredQuota) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2253,7 @@ func (x *StoredQuota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredQuota.ProtoReflect.Descriptor instead.
 func (*StoredQuota) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{28}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StoredQuota) GetLimit() *grantdv1.QuotaAmount {
@@ -2123,7 +2283,7 @@ type StoredQuotaUsage struct {
 
 func (x *StoredQuotaUsage) Reset() {
 	*x = StoredQuotaUsage{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2295,7 @@ func (x *StoredQuotaUsage) String() string {
 func (*StoredQuotaUsage) ProtoMessage() {}
 
 func (x *StoredQuotaUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2308,7 @@ func (x *StoredQuotaUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredQuotaUsage.ProtoReflect.Descriptor instead.
 func (*StoredQuotaUsage) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{29}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StoredQuotaUsage) GetBucket() uint64 {
@@ -2191,7 +2351,7 @@ type StoredQuotaPeak struct {
 
 func (x *StoredQuotaPeak) Reset() {
 	*x = StoredQuotaPeak{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2363,7 @@ func (x *StoredQuotaPeak) String() string {
 func (*StoredQuotaPeak) ProtoMessage() {}
 
 func (x *StoredQuotaPeak) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2376,7 @@ func (x *StoredQuotaPeak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredQuotaPeak.ProtoReflect.Descriptor instead.
 func (*StoredQuotaPeak) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{30}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *StoredQuotaPeak) GetSubject() string {
@@ -2253,7 +2413,7 @@ type StoredPurge struct {
 
 func (x *StoredPurge) Reset() {
 	*x = StoredPurge{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2265,7 +2425,7 @@ func (x *StoredPurge) String() string {
 func (*StoredPurge) ProtoMessage() {}
 
 func (x *StoredPurge) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2278,7 +2438,7 @@ func (x *StoredPurge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPurge.ProtoReflect.Descriptor instead.
 func (*StoredPurge) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{31}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StoredPurge) GetNextKey() []byte {
@@ -2328,7 +2488,7 @@ type StoredPurgeFrame struct {
 
 func (x *StoredPurgeFrame) Reset() {
 	*x = StoredPurgeFrame{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[32]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2340,7 +2500,7 @@ func (x *StoredPurgeFrame) String() string {
 func (*StoredPurgeFrame) ProtoMessage() {}
 
 func (x *StoredPurgeFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[32]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2353,7 +2513,7 @@ func (x *StoredPurgeFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPurgeFrame.ProtoReflect.Descriptor instead.
 func (*StoredPurgeFrame) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{32}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StoredPurgeFrame) GetIdKey() []byte {
@@ -2416,7 +2576,7 @@ type StoredEntryHistory_Removal struct {
 
 func (x *StoredEntryHistory_Removal) Reset() {
 	*x = StoredEntryHistory_Removal{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[33]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2428,7 +2588,7 @@ func (x *StoredEntryHistory_Removal) String() string {
 func (*StoredEntryHistory_Removal) ProtoMessage() {}
 
 func (x *StoredEntryHistory_Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[33]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2473,7 +2633,7 @@ type StoredShapes_Shape struct {
 
 func (x *StoredShapes_Shape) Reset() {
 	*x = StoredShapes_Shape{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[34]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2485,7 +2645,7 @@ func (x *StoredShapes_Shape) String() string {
 func (*StoredShapes_Shape) ProtoMessage() {}
 
 func (x *StoredShapes_Shape) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[34]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2600,7 +2760,7 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\rmin_age_nanos\x18\x03 \x01(\x03R\vminAgeNanos\x12\"\n" +
 	"\rmax_age_nanos\x18\x04 \x01(\x03R\vmaxAgeNanos\"4\n" +
 	"\vStoredNodes\x12%\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x0f.grantd.v1.NodeR\x05nodes\"\xc1\x06\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x0f.grantd.v1.NodeR\x05nodes\"\xa2\a\n" +
 	"\vStoredGrant\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x18\n" +
@@ -2632,7 +2792,9 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"revocation\x18\x19 \x01(\v2 .grantd.wire.v1.StoredRevocationR\n" +
 	"revocation\x12\"\n" +
-	"\rroot_of_group\x18\x1a \x01(\tR\vrootOfGroup\"\x85\x01\n" +
+	"\rroot_of_group\x18\x1a \x01(\tR\vrootOfGroup\x12+\n" +
+	"\x11requested_actions\x18\x1b \x03(\tR\x10requestedActions\x122\n" +
+	"\x15requested_action_sets\x18\x1c \x03(\tR\x13requestedActionSets\"\x85\x01\n" +
 	"\x10StoredSuspension\x12%\n" +
 	"\x0eby_provisioner\x18\x01 \x01(\bR\rbyProvisioner\x12 \n" +
 	"\vprovisioner\x18\x02 \x01(\tR\vprovisioner\x12(\n" +
@@ -2677,20 +2839,30 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\rsegment_count\x18\x02 \x01(\rR\fsegmentCount\x12\x18\n" +
 	"\asubtree\x18\x03 \x01(\bR\asubtree\x12\x16\n" +
 	"\x06bucket\x18\x04 \x01(\x04R\x06bucket\x12\x16\n" +
-	"\x06issuer\x18\x05 \x01(\tR\x06issuer\"j\n" +
+	"\x06issuer\x18\x05 \x01(\tR\x06issuer\"\x93\x01\n" +
 	"\x0fStoredActionSet\x12\x18\n" +
 	"\aactions\x18\x01 \x03(\tR\aactions\x12#\n" +
 	"\rchanged_index\x18\x02 \x01(\x04R\fchangedIndex\x12\x18\n" +
-	"\adeleted\x18\x03 \x01(\bR\adeleted\"A\n" +
+	"\adeleted\x18\x03 \x01(\bR\adeleted\x12'\n" +
+	"\x0fadded_sequences\x18\x04 \x03(\x04R\x0eaddedSequences\"A\n" +
 	"\x11StoredRoleBinding\x12,\n" +
-	"\x06scopes\x18\x01 \x03(\v2\x14.grantd.v1.RoleScopeR\x06scopes\"\xee\x01\n" +
+	"\x06scopes\x18\x01 \x03(\v2\x14.grantd.v1.RoleScopeR\x06scopes\"\xe1\x02\n" +
 	"\rStoredRequest\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.grantd.v1.AccessRequestR\arequest\x12)\n" +
 	"\x10requester_serial\x18\x02 \x01(\tR\x0frequesterSerial\x12)\n" +
 	"\x10approver_serials\x18\x03 \x03(\tR\x0fapproverSerials\x126\n" +
 	"\x17issuer_key_fingerprints\x18\n" +
 	" \x03(\fR\x15issuerKeyFingerprints\x12\x1b\n" +
-	"\tpath_keys\x18\v \x03(\fR\bpathKeys\":\n" +
+	"\tpath_keys\x18\v \x03(\fR\bpathKeys\x12<\n" +
+	"\tapprovals\x18\f \x03(\v2\x1e.grantd.wire.v1.StoredApprovalR\tapprovals\x123\n" +
+	"\x16is_retained_with_grant\x18\r \x01(\bR\x13isRetainedWithGrant\"\x94\x01\n" +
+	"\x0eStoredApproval\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x12/\n" +
+	"\x13reinstatement_count\x18\x02 \x01(\x04R\x12reinstatementCount\x12\x1b\n" +
+	"\tpath_keys\x18\x03 \x03(\fR\bpathKeys\x12\x1a\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\",\n" +
+	"\x14StoredReinstatements\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\x04R\x05count\":\n" +
 	"\x15StoredPendingRequests\x12!\n" +
 	"\frequest_keys\x18\x01 \x03(\fR\vrequestKeys\"\x8a\x01\n" +
 	"\x12StoredRequestQuota\x12.\n" +
@@ -2753,7 +2925,7 @@ func file_grantd_wire_v1_state_proto_rawDescGZIP() []byte {
 	return file_grantd_wire_v1_state_proto_rawDescData
 }
 
-var file_grantd_wire_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_grantd_wire_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_grantd_wire_v1_state_proto_goTypes = []any{
 	(*StoredProgress)(nil),             // 0: grantd.wire.v1.StoredProgress
 	(*StoredAuditChain)(nil),           // 1: grantd.wire.v1.StoredAuditChain
@@ -2778,54 +2950,57 @@ var file_grantd_wire_v1_state_proto_goTypes = []any{
 	(*StoredActionSet)(nil),            // 20: grantd.wire.v1.StoredActionSet
 	(*StoredRoleBinding)(nil),          // 21: grantd.wire.v1.StoredRoleBinding
 	(*StoredRequest)(nil),              // 22: grantd.wire.v1.StoredRequest
-	(*StoredPendingRequests)(nil),      // 23: grantd.wire.v1.StoredPendingRequests
-	(*StoredRequestQuota)(nil),         // 24: grantd.wire.v1.StoredRequestQuota
-	(*StoredSubjectRevocation)(nil),    // 25: grantd.wire.v1.StoredSubjectRevocation
-	(*StoredOutcome)(nil),              // 26: grantd.wire.v1.StoredOutcome
-	(*StoredClosedIDs)(nil),            // 27: grantd.wire.v1.StoredClosedIDs
-	(*StoredQuota)(nil),                // 28: grantd.wire.v1.StoredQuota
-	(*StoredQuotaUsage)(nil),           // 29: grantd.wire.v1.StoredQuotaUsage
-	(*StoredQuotaPeak)(nil),            // 30: grantd.wire.v1.StoredQuotaPeak
-	(*StoredPurge)(nil),                // 31: grantd.wire.v1.StoredPurge
-	(*StoredPurgeFrame)(nil),           // 32: grantd.wire.v1.StoredPurgeFrame
-	(*StoredEntryHistory_Removal)(nil), // 33: grantd.wire.v1.StoredEntryHistory.Removal
-	(*StoredShapes_Shape)(nil),         // 34: grantd.wire.v1.StoredShapes.Shape
-	(*grantdv1.QuotaAmount)(nil),       // 35: grantd.v1.QuotaAmount
-	(*grantdv1.AuditRecord)(nil),       // 36: grantd.v1.AuditRecord
-	(*grantdv1.Node)(nil),              // 37: grantd.v1.Node
-	(*grantdv1.RoleScope)(nil),         // 38: grantd.v1.RoleScope
-	(*grantdv1.AccessRequest)(nil),     // 39: grantd.v1.AccessRequest
-	(*grantdv1.Error)(nil),             // 40: grantd.v1.Error
-	(*grantdv1.WriteResult)(nil),       // 41: grantd.v1.WriteResult
+	(*StoredApproval)(nil),             // 23: grantd.wire.v1.StoredApproval
+	(*StoredReinstatements)(nil),       // 24: grantd.wire.v1.StoredReinstatements
+	(*StoredPendingRequests)(nil),      // 25: grantd.wire.v1.StoredPendingRequests
+	(*StoredRequestQuota)(nil),         // 26: grantd.wire.v1.StoredRequestQuota
+	(*StoredSubjectRevocation)(nil),    // 27: grantd.wire.v1.StoredSubjectRevocation
+	(*StoredOutcome)(nil),              // 28: grantd.wire.v1.StoredOutcome
+	(*StoredClosedIDs)(nil),            // 29: grantd.wire.v1.StoredClosedIDs
+	(*StoredQuota)(nil),                // 30: grantd.wire.v1.StoredQuota
+	(*StoredQuotaUsage)(nil),           // 31: grantd.wire.v1.StoredQuotaUsage
+	(*StoredQuotaPeak)(nil),            // 32: grantd.wire.v1.StoredQuotaPeak
+	(*StoredPurge)(nil),                // 33: grantd.wire.v1.StoredPurge
+	(*StoredPurgeFrame)(nil),           // 34: grantd.wire.v1.StoredPurgeFrame
+	(*StoredEntryHistory_Removal)(nil), // 35: grantd.wire.v1.StoredEntryHistory.Removal
+	(*StoredShapes_Shape)(nil),         // 36: grantd.wire.v1.StoredShapes.Shape
+	(*grantdv1.QuotaAmount)(nil),       // 37: grantd.v1.QuotaAmount
+	(*grantdv1.AuditRecord)(nil),       // 38: grantd.v1.AuditRecord
+	(*grantdv1.Node)(nil),              // 39: grantd.v1.Node
+	(*grantdv1.RoleScope)(nil),         // 40: grantd.v1.RoleScope
+	(*grantdv1.AccessRequest)(nil),     // 41: grantd.v1.AccessRequest
+	(*grantdv1.Error)(nil),             // 42: grantd.v1.Error
+	(*grantdv1.WriteResult)(nil),       // 43: grantd.v1.WriteResult
 }
 var file_grantd_wire_v1_state_proto_depIdxs = []int32{
 	1,  // 0: grantd.wire.v1.StoredProgress.audit:type_name -> grantd.wire.v1.StoredAuditChain
-	27, // 1: grantd.wire.v1.StoredProgress.closed_ids:type_name -> grantd.wire.v1.StoredClosedIDs
-	35, // 2: grantd.wire.v1.StoredProgress.default_quota:type_name -> grantd.v1.QuotaAmount
-	30, // 3: grantd.wire.v1.StoredProgress.quota_peak:type_name -> grantd.wire.v1.StoredQuotaPeak
-	31, // 4: grantd.wire.v1.StoredProgress.purge:type_name -> grantd.wire.v1.StoredPurge
+	29, // 1: grantd.wire.v1.StoredProgress.closed_ids:type_name -> grantd.wire.v1.StoredClosedIDs
+	37, // 2: grantd.wire.v1.StoredProgress.default_quota:type_name -> grantd.v1.QuotaAmount
+	32, // 3: grantd.wire.v1.StoredProgress.quota_peak:type_name -> grantd.wire.v1.StoredQuotaPeak
+	33, // 4: grantd.wire.v1.StoredProgress.purge:type_name -> grantd.wire.v1.StoredPurge
 	3,  // 5: grantd.wire.v1.StoredAuditChain.complete:type_name -> grantd.wire.v1.StoredAuditWindow
 	3,  // 6: grantd.wire.v1.StoredAuditChain.security:type_name -> grantd.wire.v1.StoredAuditWindow
 	4,  // 7: grantd.wire.v1.StoredAuditChain.recent_observations:type_name -> grantd.wire.v1.StoredRecentObservation
 	2,  // 8: grantd.wire.v1.StoredAuditChain.refusal_usages:type_name -> grantd.wire.v1.StoredRefusalUsage
-	36, // 9: grantd.wire.v1.StoredAuditRecord.record:type_name -> grantd.v1.AuditRecord
+	38, // 9: grantd.wire.v1.StoredAuditRecord.record:type_name -> grantd.v1.AuditRecord
 	6,  // 10: grantd.wire.v1.StoredAuditRecord.evidence:type_name -> grantd.wire.v1.StoredEvidenceReference
-	37, // 11: grantd.wire.v1.StoredNodes.nodes:type_name -> grantd.v1.Node
+	39, // 11: grantd.wire.v1.StoredNodes.nodes:type_name -> grantd.v1.Node
 	18, // 12: grantd.wire.v1.StoredGrant.revocation:type_name -> grantd.wire.v1.StoredRevocation
-	33, // 13: grantd.wire.v1.StoredEntryHistory.removals:type_name -> grantd.wire.v1.StoredEntryHistory.Removal
-	34, // 14: grantd.wire.v1.StoredShapes.shapes:type_name -> grantd.wire.v1.StoredShapes.Shape
-	38, // 15: grantd.wire.v1.StoredRoleBinding.scopes:type_name -> grantd.v1.RoleScope
-	39, // 16: grantd.wire.v1.StoredRequest.request:type_name -> grantd.v1.AccessRequest
-	40, // 17: grantd.wire.v1.StoredOutcome.error:type_name -> grantd.v1.Error
-	41, // 18: grantd.wire.v1.StoredOutcome.result:type_name -> grantd.v1.WriteResult
-	35, // 19: grantd.wire.v1.StoredQuota.limit:type_name -> grantd.v1.QuotaAmount
-	29, // 20: grantd.wire.v1.StoredQuota.usages:type_name -> grantd.wire.v1.StoredQuotaUsage
-	32, // 21: grantd.wire.v1.StoredPurge.stack:type_name -> grantd.wire.v1.StoredPurgeFrame
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	35, // 13: grantd.wire.v1.StoredEntryHistory.removals:type_name -> grantd.wire.v1.StoredEntryHistory.Removal
+	36, // 14: grantd.wire.v1.StoredShapes.shapes:type_name -> grantd.wire.v1.StoredShapes.Shape
+	40, // 15: grantd.wire.v1.StoredRoleBinding.scopes:type_name -> grantd.v1.RoleScope
+	41, // 16: grantd.wire.v1.StoredRequest.request:type_name -> grantd.v1.AccessRequest
+	23, // 17: grantd.wire.v1.StoredRequest.approvals:type_name -> grantd.wire.v1.StoredApproval
+	42, // 18: grantd.wire.v1.StoredOutcome.error:type_name -> grantd.v1.Error
+	43, // 19: grantd.wire.v1.StoredOutcome.result:type_name -> grantd.v1.WriteResult
+	37, // 20: grantd.wire.v1.StoredQuota.limit:type_name -> grantd.v1.QuotaAmount
+	31, // 21: grantd.wire.v1.StoredQuota.usages:type_name -> grantd.wire.v1.StoredQuotaUsage
+	34, // 22: grantd.wire.v1.StoredPurge.stack:type_name -> grantd.wire.v1.StoredPurgeFrame
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_grantd_wire_v1_state_proto_init() }
@@ -2839,7 +3014,7 @@ func file_grantd_wire_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_wire_v1_state_proto_rawDesc), len(file_grantd_wire_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

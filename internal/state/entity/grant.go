@@ -91,6 +91,9 @@ func (g Grant) ToRecord() model.Record {
 		ActionSets:   g.ActionSets,
 		MemberOf:     g.MemberOf,
 		Path:         g.GetPath(),
+
+		RequestedActions:    g.RequestedActions,
+		RequestedActionSets: g.RequestedActionSets,
 	}
 }
 

@@ -56,7 +56,7 @@ func applyDecoded(target *index.Index, change *wire.IndexChange) {
 		target.Remove(decodeID(kind.Remove))
 	case *wire.IndexChange_PutActionSet:
 		set := kind.PutActionSet
-		target.PutActionSet(model.ActionSet{Name: set.Name, Actions: set.Actions, ChangedIndex: set.Index})
+		target.PutActionSet(model.ActionSet{Name: set.Name, Actions: set.Actions, AddedSequences: set.AddedSequences, ChangedIndex: set.Index})
 	default:
 		panic(fmt.Sprintf("feed: applyDecoded has no case for %T", kind))
 	}
@@ -68,6 +68,7 @@ func encodeRecord(record *model.Record) *wire.IndexRecord {
 		Resource: record.Resource, HasWildcards: record.HasWildcards, Actions: record.Actions, ActionSets: record.ActionSets,
 		NotBeforeUnixNanos: int64(record.NotBefore), ExpiresAtUnixNanos: int64(record.ExpiresAt),
 		RevokedIndex: record.RevokedIndex, RenewedIndex: record.RenewedIndex,
+		RequestedActions: record.RequestedActions, RequestedActionSets: record.RequestedActionSets,
 	}
 	for _, id := range record.Path {
 		encoded.Path = append(encoded.Path, encodeID(id))
@@ -81,6 +82,7 @@ func decodeRecord(encoded *wire.IndexRecord) model.Record {
 		Resource: encoded.Resource, HasWildcards: encoded.HasWildcards, Actions: encoded.Actions, ActionSets: encoded.ActionSets,
 		NotBefore: model.Time(encoded.NotBeforeUnixNanos), ExpiresAt: model.Time(encoded.ExpiresAtUnixNanos),
 		RevokedIndex: encoded.RevokedIndex, RenewedIndex: encoded.RenewedIndex,
+		RequestedActions: encoded.RequestedActions, RequestedActionSets: encoded.RequestedActionSets,
 	}
 	for _, key := range encoded.Path {
 		record.Path = append(record.Path, decodeID(key))

@@ -73,6 +73,7 @@ func TestEncodingKeepsEveryFieldOfARecord(t *testing.T) {
 	record := model.Record{
 		ID: model.NewID(4, 5, [16]byte{6}), Parent: id, Subject: "s", Resource: "r/*", HasWildcards: true, Actions: []string{"a"},
 		ActionSets: []string{"set"}, MemberOf: "g", Path: []model.ID{id}, NotBefore: 7, ExpiresAt: 8, RenewedIndex: 9, RevokedIndex: 10,
+		RequestedActions: []string{"b"}, RequestedActionSets: []string{"other"},
 	}
 	for field, value := range reflect.ValueOf(record).Fields() {
 		if value.IsZero() {

@@ -60,7 +60,7 @@ func (r *Recorder) Remove(id model.ID) {
 
 // PutActionSet records index.Index.PutActionSet.
 func (r *Recorder) PutActionSet(set model.ActionSet) {
-	encoded := &wire.IndexActionSet{Name: set.Name, Actions: set.Actions, Index: set.ChangedIndex}
+	encoded := &wire.IndexActionSet{Name: set.Name, Actions: set.Actions, AddedSequences: set.AddedSequences, Index: set.ChangedIndex}
 	r.recordGlobalChange(&wire.IndexChange{Kind: &wire.IndexChange_PutActionSet{PutActionSet: encoded}})
 }
 

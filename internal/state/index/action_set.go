@@ -30,6 +30,8 @@ type actionChange struct {
 	index   uint64
 	action  reference
 	isAdded bool
+	// addedSequence is an element of model.ActionSet.AddedSequences, or 0.
+	addedSequence uint64
 }
 
 func isActionSetKey(text string) bool { return strings.HasPrefix(text, actionSetPrefix) }
@@ -53,17 +55,21 @@ func (x *Index) PutActionSet(version model.ActionSet) {
 	})
 	x.actionSetIndex.Store(max(x.actionSetIndex.Load(), version.ChangedIndex))
 	isIncluded := map[reference]bool{}
-	for _, text := range version.Actions {
+	for position, text := range version.Actions {
 		action := x.acquireName(text, x.hasher.hashText(text))
 		if _, wasIncluded := slices.BinarySearch(old, action); !wasIncluded {
-			x.addActionChange(ref, actionChange{version.ChangedIndex, action, true})
+			change := actionChange{index: version.ChangedIndex, action: action, isAdded: true}
+			if position < len(version.AddedSequences) {
+				change.addedSequence = version.AddedSequences[position]
+			}
+			x.addActionChange(ref, change)
 		}
 		isIncluded[action] = true
 		x.releaseName(action)
 	}
 	for _, action := range old {
 		if !isIncluded[action] {
-			x.addActionChange(ref, actionChange{version.ChangedIndex, action, false})
+			x.addActionChange(ref, actionChange{index: version.ChangedIndex, action: action})
 		}
 	}
 }
@@ -126,11 +132,14 @@ func (x *Index) discardActionChanges(budget int) {
 	}
 }
 
-// findInActionSet reports whether a set has an action, and since which index that has been so.
-func (r *reader) findInActionSet(name, action reference) (isIncluded bool, changedIndex uint64) {
+// findInActionSet reports whether a set has an action that was added up to maxSequence, and since which index that has been so.
+func (r *reader) findInActionSet(name, action reference, maxSequence uint64) (isIncluded bool, changedIndex uint64) {
 	r.meter.countStep()
 	set := r.arena.getActionSet(name)
 	if change := set.findChange(r.arena, action, r.horizon.Index); change != nil {
+		if change.addedSequence > maxSequence {
+			return false, change.index
+		}
 		return change.isAdded, change.index
 	}
 	changedIndex = set.baseIndex.Load()
@@ -138,29 +147,56 @@ func (r *reader) findInActionSet(name, action reference) (isIncluded bool, chang
 	return false, changedIndex
 }
 
-// findInRootGrant reports whether the root of a grant's delegation chain has an action, and since which index that has been so.
-func (r *reader) findInRootGrant(grant *storedGrant, action reference) (isIncluded bool, changedIndex uint64) {
-	for grant.parent != 0 {
-		r.meter.countStep()
-		grant = r.arena.getGrant(grant.parent)
-	}
-	r.meter.countSteps(int(grant.linkCount) / linksPerStep)
-	addedIndex, removedIndex := uint64(math.MaxUint64), uint64(0)
-	for _, member := range grant.getLinks() {
-		if member.name == action {
-			return true, 0
+// findInGrantChain reports whether the action sets of a grant and of its ancestors leave it an action,
+// and since which index that has been so.
+func (r *reader) findInGrantChain(grant *storedGrant, action reference) (isIncluded bool, changedIndex uint64) {
+	// A root grant follows its sets. A delegation keeps only what they have had since the root's child was created.
+	maxSequence := uint64(math.MaxUint64)
+	for ; ; grant = r.arena.getGrant(grant.parent) {
+		search := actionSearch{action: action, addedIndex: math.MaxUint64}
+		switch {
+		case grant.parent != 0:
+			r.meter.countSteps(1 + int(grant.requestedCount)/linksPerStep)
+			if maxSequence = grant.sequence; grant.requestedCount == 0 {
+				continue
+			}
+			for _, name := range grant.getRequestedNames() {
+				search.visitName(r, name, maxSequence)
+			}
+		case grant.hasFlag(flagActionSets):
+			r.meter.countSteps(int(grant.linkCount) / linksPerStep)
+			for _, member := range grant.getLinks() {
+				search.visitName(r, member.name, maxSequence)
+			}
+		default:
+			return true, changedIndex
 		}
-		if !isActionSetKey(r.arena.getName(member.name).getText()) {
-			continue
+		if search.addedIndex == math.MaxUint64 {
+			return false, search.removedIndex
 		}
-		if isInSet, index := r.findInActionSet(member.name, action); isInSet {
-			isIncluded, addedIndex = true, min(addedIndex, index)
-		} else {
-			removedIndex = max(removedIndex, index)
+		if changedIndex = max(changedIndex, search.addedIndex); grant.parent == 0 {
+			return true, changedIndex
 		}
 	}
-	if isIncluded {
-		return true, addedIndex
+}
+
+// actionSearch looks for an action among the actions and action sets of one grant.
+type actionSearch struct {
+	action reference
+	// addedIndex is math.MaxUint64 until a name covers the action.
+	addedIndex, removedIndex uint64
+}
+
+func (s *actionSearch) visitName(r *reader, name reference, maxSequence uint64) {
+	if name == s.action {
+		s.addedIndex = 0
 	}
-	return false, removedIndex
+	if s.addedIndex == 0 || !isActionSetKey(r.arena.getName(name).getText()) {
+		return
+	}
+	if isInSet, index := r.findInActionSet(name, s.action, maxSequence); isInSet {
+		s.addedIndex = min(s.addedIndex, index)
+	} else {
+		s.removedIndex = max(s.removedIndex, index)
+	}
 }

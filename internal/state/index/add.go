@@ -70,6 +70,9 @@ func acquireNames(x *Index, group []addition) {
 		for distance, action := range added.actions {
 			x.arena.getLink(getLinkReference(added.grant, distance)).name = x.acquireName(action.text, action.hash)
 		}
+		for number, requested := range added.requestedNames {
+			grant.getRequestedNames()[number] = x.acquireName(requested.text, requested.hash)
+		}
 		x.patterns.countGrant(grant, 1)
 	}
 }

@@ -26,7 +26,8 @@ type addition struct {
 	idHash  uint64
 	subject hashedText
 	// actions has one element for each link, by distance.
-	actions []addedAction
+	actions        []addedAction
+	requestedNames []hashedText
 }
 
 type hashedText struct {
@@ -58,12 +59,16 @@ func (b *Batch) Append(record *model.Record) {
 	if record.HasWildcards && model.NewPattern(root).HasWildcards {
 		flags |= flagWildcards
 	}
-	prefixWords := getPrefixWords(len(actions), len(record.Path))
+	requestedNames := b.copyRequestedNames(record)
+	if len(requestedNames) > 0 {
+		flags |= flagActionSets
+	}
+	prefixWords := getPrefixWords(len(actions), len(record.Path)+len(requestedNames))
 	ref := b.allocateBlock(prefixWords*wordBytes+rootOffset+len(root)) + reference(prefixWords)
 	grant := x.arena.getGrant(ref)
 	grant.sequence, grant.salt, grant.notBefore = record.ID.GetSequence(), record.ID.GetSalt(), record.NotBefore
 	grant.rootLength, grant.linkCount, grant.pathLength, grant.flags = uint16(len(root)), uint8(len(actions)), uint8(len(record.Path)), flags
-	grant.useCount = 1
+	grant.requestedCount, grant.useCount = uint8(len(requestedNames)), 1
 	copy(grant.getRootBytes(), root)
 	if record.RenewedIndex != 0 {
 		x.arena.pushRenewal(grant, b.allocateBlock(renewalBytes), record.RenewedIndex, record.ExpiresAt)
@@ -82,7 +87,7 @@ func (b *Batch) Append(record *model.Record) {
 	}
 	b.additions = append(b.additions, addition{
 		grant: ref, parent: record.Parent, path: slices.Clone(record.Path),
-		idHash: x.hasher.hashSequence(grant.sequence), subject: subject, actions: actions,
+		idHash: x.hasher.hashSequence(grant.sequence), subject: subject, actions: actions, requestedNames: requestedNames,
 	})
 }
 
@@ -106,6 +111,16 @@ func (b *Batch) appendLinkNames(record *model.Record) (flags grantFlags) {
 	}
 	appendNames("", removeDuplicates(record.Actions)...)
 	return flags
+}
+
+func (b *Batch) copyRequestedNames(record *model.Record) (names []hashedText) {
+	for _, action := range record.RequestedActions {
+		names = append(names, b.copyText("", action))
+	}
+	for _, set := range record.RequestedActionSets {
+		names = append(names, b.copyText(actionSetPrefix, set))
+	}
+	return names
 }
 
 func (b *Batch) copyText(prefix, text string) hashedText {

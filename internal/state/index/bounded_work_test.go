@@ -66,7 +66,7 @@ func (s *expensiveState) leaveGroup(member, group string) {
 			s.revokeGrant(id)
 		}
 		r.horizon.Index = s.index
-		r.findCachedPath(member, group)
+		r.findCachedPath(member, group, false)
 	})
 }
 
@@ -170,7 +170,7 @@ func buildFormerGroups(s *expensiveState) {
 	s.grantToGroup(s.size-1, "/former")
 	s.requireCheapCheck("read", "/former", pb.Reason_REVOKED)
 	s.joinGroup(s.getKey(-1), s.getName(s.size-2))
-	s.runWrite("a delegation", func(r *reader) { r.findCachedPath(s.getKey(-1), s.getName(0)) })
+	s.runWrite("a delegation", func(r *reader) { r.findCachedPath(s.getKey(-1), s.getName(0), false) })
 }
 
 func buildManyDescendants(s *expensiveState) {
@@ -187,7 +187,7 @@ func buildManyDescendants(s *expensiveState) {
 	}
 	at, _ := s.getReadPoint()
 	s.FindPath(s.prefix, s.getName(0), at, model.Interval{Earliest: s.now, Latest: s.now})
-	s.runWrite("a second delegation", func(r *reader) { r.findCachedPath(s.prefix, s.getName(0)) })
+	s.runWrite("a second delegation", func(r *reader) { r.findCachedPath(s.prefix, s.getName(0), false) })
 }
 
 func buildVersionHistory(s *expensiveState) {

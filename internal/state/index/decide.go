@@ -181,7 +181,7 @@ func (r *reader) decideDirectly(p *probe, decision *model.Decision) {
 func (r *reader) describeGrant(found candidate, p *probe, decision *model.Decision) {
 	r.describeCandidate(found, decision)
 	if grant := r.arena.getLink(found.link).getGrant(); grant.hasFlag(flagActionSets) {
-		_, addedIndex := r.findInRootGrant(grant, r.findAction(p))
+		_, addedIndex := r.findInGrantChain(grant, r.findAction(p))
 		decision.ChangedIndex = max(decision.ChangedIndex, addedIndex)
 	}
 }

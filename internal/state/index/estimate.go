@@ -22,7 +22,7 @@ func (e Estimator) countSteps(search func(*reader)) int {
 
 // CountPathSteps returns the steps of FindPath without its cache.
 func (e Estimator) CountPathSteps(member, group string) int {
-	return e.countSteps(func(r *reader) { r.findLatestPath(r.findName(member), r.findName(model.GetGroupKey(group))) })
+	return e.countSteps(func(r *reader) { r.findLatestPath(r.findName(member), r.findName(model.GetGroupKey(group)), false) })
 }
 
 // CountGranteePathSteps is CountPathSteps for the grantee of a grant. It returns 0 unless that is a group.
@@ -34,7 +34,7 @@ func (e Estimator) CountGranteePathSteps(member string, grantID model.ID) int {
 		}
 		grantee := r.arena.getGrant(grant).subject
 		if _, isGroup := model.ParseGroupKey(r.arena.getName(grantee).getText()); isGroup {
-			r.findLatestPath(r.findName(member), grantee)
+			r.findLatestPath(r.findName(member), grantee, false)
 		}
 	})
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // storedGrant is a grant or a membership in the arena. Its block holds the references of
-// its path, one link per action, this struct, and from rootOffset on the root of its pattern.
+// its path and its requested names, one link per action, this struct, and from rootOffset on the root of its pattern.
 type storedGrant struct {
 	sequence  uint64
 	notBefore model.Time
@@ -21,6 +21,7 @@ type storedGrant struct {
 	nextExpiring, previousExpiring reference
 	rootLength                     uint16
 	linkCount, pathLength          uint8
+	requestedCount                 uint8
 	flags                          grantFlags
 	// useCount is 1 until the grant is removed, plus 1 for each grant that has it as its parent or
 	// on its path. Index.excessUses has what does not fit. It belongs to the writer.
@@ -35,7 +36,7 @@ const (
 	flagSubtree grantFlags = 1 << iota
 	flagWildcards
 	flagMembership
-	// flagActionSets is set if the root of the grant's delegation chain has action sets.
+	// flagActionSets is set if the grant or one of its ancestors names action sets.
 	flagActionSets
 
 	patternFlags = flagSubtree | flagWildcards
@@ -80,13 +81,19 @@ func (g *storedGrant) getLinks() []link {
 }
 
 // getPath returns the memberships that a delegation depends on.
-func (g *storedGrant) getPath() []reference {
-	offset := -getPrefixWords(int(g.linkCount), int(g.pathLength)) * wordBytes
-	return unsafe.Slice((*reference)(unsafe.Add(unsafe.Pointer(g), offset)), g.pathLength)
+func (g *storedGrant) getPath() []reference { return g.getReferences()[:g.pathLength] }
+
+// getRequestedNames returns the actions and the action sets that bound the links of a delegation, if it named a set.
+func (g *storedGrant) getRequestedNames() []reference { return g.getReferences()[g.pathLength:] }
+
+func (g *storedGrant) getReferences() []reference {
+	referenceCount := int(g.pathLength) + int(g.requestedCount)
+	offset := -getPrefixWords(int(g.linkCount), referenceCount) * wordBytes
+	return unsafe.Slice((*reference)(unsafe.Add(unsafe.Pointer(g), offset)), referenceCount)
 }
 
 // getPrefixWords returns the number of words in a block that precede its storedGrant.
-func getPrefixWords(linkCount, pathLength int) int { return linkCount + (pathLength+1)/2 }
+func getPrefixWords(linkCount, referenceCount int) int { return linkCount + (referenceCount+1)/2 }
 
 // getLinkReference returns the link that has distance other links between it and its grant.
 func getLinkReference(grant reference, distance int) reference { return grant - reference(distance+1) }

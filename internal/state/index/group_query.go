@@ -7,7 +7,7 @@ import (
 	"polaris.example/grantd/internal/model"
 )
 
-// maxPathSearches bounds the attempts of FindPath to find a path that ends later than the last.
+// maxPathSearches bounds the attempts of FindPath to find a path that ends later than the last, before it uses a stride.
 const maxPathSearches = 32
 
 // pathQuery has everything that the result of FindPath depends on.
@@ -17,6 +17,7 @@ type pathQuery struct {
 	interval       model.Interval
 	// membershipVersion tells apart the states within the log entry that is being applied.
 	membershipVersion uint64
+	limitsSearches    bool
 }
 
 type cachedPath struct {
@@ -25,12 +26,14 @@ type cachedPath struct {
 }
 
 // findCachedPath keeps the last expensive result, because each delegation of a batch asks for the same path.
-func (r *reader) findCachedPath(subject, group string) model.Path {
+func (r *reader) findCachedPath(subject, group string, limitsSearches bool) model.Path {
 	x := r.index
-	query := pathQuery{r.findName(subject), r.findName(model.GetGroupKey(group)), r.horizon, r.interval, x.membershipVersion.Load()}
+	query := pathQuery{
+		r.findName(subject), r.findName(model.GetGroupKey(group)), r.horizon, r.interval, x.membershipVersion.Load(), limitsSearches,
+	}
 	cached := x.lastPath.Load()
 	if cached == nil || cached.query != query {
-		path := r.findLatestPath(query.member, query.target)
+		path := r.findLatestPath(query.member, query.target, limitsSearches)
 		if r.meter.stepCount < firstDescentSteps {
 			return path
 		}
@@ -42,17 +45,52 @@ func (r *reader) findCachedPath(subject, group string) model.Path {
 	return path
 }
 
-func (r *reader) findLatestPath(member, target reference) (path model.Path) {
+func (r *reader) findLatestPath(member, target reference, limitsSearches bool) (path model.Path) {
 	for range maxPathSearches {
 		decision, memberships := r.findPath(member, target, rankAllowed)
 		if decision.Reason != pb.Reason_ALLOWED {
-			break
+			return path
 		}
-		slices.Reverse(memberships)
-		path = model.Path{Memberships: memberships, NotBefore: decision.NotBefore, ExpiresAt: decision.ExpiresAt}
+		path = newPath(decision, memberships)
 		r.interval.Latest = path.ExpiresAt
 	}
+	if !limitsSearches {
+		if later := newPath(r.findLastEndingPath(member, target, rankAllowed)); len(later.Memberships) > 0 {
+			return later
+		}
+	}
 	return path
+}
+
+// newPath converts the result of findPath.
+func newPath(decision model.Decision, memberships []model.ID) model.Path {
+	if decision.Reason != pb.Reason_ALLOWED {
+		return model.Path{}
+	}
+	slices.Reverse(memberships)
+	return model.Path{Memberships: memberships, NotBefore: decision.NotBefore, ExpiresAt: decision.ExpiresAt}
+}
+
+// findLastEndingPath is findPath, but among valid paths it returns the one that ends last.
+func (r *reader) findLastEndingPath(member, target reference, minRank rank) (model.Decision, []model.ID) {
+	best, path := r.findPath(member, target, minRank)
+	latest := r.interval.Latest
+	// Each search requires a path that outlasts the best by stride, which grows so that few of the paths are visited.
+	for stride := model.Time(0); best.Reason == pb.Reason_ALLOWED; {
+		r.interval.Latest = best.ExpiresAt + min(stride, model.MaxTime-best.ExpiresAt)
+		later, laterPath := r.findPath(member, target, rankAllowed)
+		if later.Reason == pb.Reason_ALLOWED {
+			stride += min(later.ExpiresAt-best.ExpiresAt, model.MaxTime-stride)
+			best, path = later, laterPath
+			continue
+		}
+		if stride == 0 {
+			break
+		}
+		stride = 0
+	}
+	r.interval.Latest = latest
+	return best, path
 }
 
 // findPath returns what the best path from member to target answers, if it has at least minRank, and its memberships, last first.

@@ -2,6 +2,7 @@ package index
 
 import (
 	"math"
+	"slices"
 
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
@@ -19,10 +20,12 @@ type StepCounter interface {
 type Metered struct {
 	index   *Index
 	counter StepCounter
+	// LimitsPathSearches makes FindPath choose as cluster formats 2 and 3 do, among the first maxPathSearches paths.
+	LimitsPathSearches bool
 }
 
 // NewMetered returns the form of x that reports to counter.
-func (x *Index) NewMetered(counter StepCounter) Metered { return Metered{x, counter} }
+func (x *Index) NewMetered(counter StepCounter) Metered { return Metered{index: x, counter: counter} }
 
 // GetWriterStepCount returns the groups and edges that all changes so far have visited. It is a call of the writer.
 func (x *Index) GetWriterStepCount() int { return x.arena.graphStepCount }
@@ -38,9 +41,23 @@ func (m Metered) countSearch(r *reader) {
 func (m Metered) FindPath(subject, group string, at model.Horizon, interval model.Interval) (path model.Path, isFound bool) {
 	defer m.index.leaveEpoch(m.index.enterEpoch())
 	r := newReader(m.index, at, interval)
-	path = r.findCachedPath(subject, group)
+	path = r.findCachedPath(subject, group, m.LimitsPathSearches)
 	m.countSearch(&r)
 	return path, len(path.Memberships) > 0
+}
+
+// FindLostAction returns the index of the first of actions that the grant with id has lost through an action set, or -1.
+func (m Metered) FindLostAction(id model.ID, actions []string, at model.Horizon) int {
+	defer m.index.leaveEpoch(m.index.enterEpoch())
+	r, ref := newFloorReader(m.index, at), m.index.grants.findID(id)
+	if ref == 0 || !r.arena.getGrant(ref).hasFlag(flagActionSets) {
+		return -1
+	}
+	defer m.countSearch(&r)
+	return slices.IndexFunc(actions, func(action string) bool {
+		isIncluded, _ := r.findInGrantChain(r.arena.getGrant(ref), r.findName(action))
+		return !isIncluded
+	})
 }
 
 // ListMemberships returns the direct memberships in group of member, a subject or

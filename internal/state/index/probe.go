@@ -1,6 +1,7 @@
 package index
 
 import (
+	"math"
 	"math/bits"
 
 	"polaris.example/grantd/internal/model"
@@ -180,7 +181,7 @@ func (r *reader) matchAction(p *probe, name reference) (isMatch bool, removedInd
 	if !isActionSetKey(text) {
 		return text == p.Action || text == model.AllActions, 0
 	}
-	if isIncluded, changedIndex := r.findInActionSet(name, r.findAction(p)); !isIncluded {
+	if isIncluded, changedIndex := r.findInActionSet(name, r.findAction(p), math.MaxUint64); !isIncluded {
 		return false, changedIndex
 	}
 	return true, 0

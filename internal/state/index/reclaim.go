@@ -176,12 +176,15 @@ func (x *Index) releaseGrant(ref reference) {
 	for _, member := range grant.getLinks() {
 		x.releaseName(member.name)
 	}
+	for _, requested := range grant.getRequestedNames() {
+		x.releaseName(requested)
+	}
 	x.releaseName(grant.subject)
 	for _, membership := range grant.getPath() {
 		x.releaseGrant(membership)
 	}
 	x.releaseGrant(grant.parent)
 	x.arena.retireRenewals(grant.expiry.Load())
-	prefixWords := getPrefixWords(int(grant.linkCount), int(grant.pathLength))
+	prefixWords := getPrefixWords(int(grant.linkCount), len(grant.getReferences()))
 	x.arena.retireBlock(ref-reference(prefixWords), prefixWords*wordBytes+rootOffset+int(grant.rootLength))
 }

@@ -193,7 +193,7 @@ func (r *reader) rankLink(ref reference, current *scan) candidate {
 	}
 	if grant.hasFlag(flagActionSets) && grant.parent != 0 {
 		actionSetIndex := r.index.actionSetIndex.Load()
-		if isIncluded, removedIndex := r.findInRootGrant(grant, member.name); !isIncluded {
+		if isIncluded, removedIndex := r.findInGrantChain(grant, member.name); !isIncluded {
 			current.required.minIndex = max(current.required.minIndex, removedIndex)
 			current.required.actionSetIndex = cmp.Or(current.required.actionSetIndex, actionSetIndex)
 			current.isOutdated = current.isOutdated || actionSetIndex > r.horizon.Index || actionSetIndex == 0

@@ -118,24 +118,13 @@ func (s *Snapshot) FindPatternAccess(subject, action string, pattern model.Patte
 func (s *Snapshot) FindMembership(subject, group string) Access {
 	r := &s.reader
 	member, target := r.findName(subject), r.findName(model.GetGroupKey(group))
-	best, path := r.findPath(member, target, rankEnded)
-	latest := r.interval.Latest
-	// Each search requires a path that outlasts the best by stride, which grows so that few of the paths are visited.
-	for stride := model.Time(0); best.Reason == pb.Reason_ALLOWED; {
-		r.interval.Latest = best.ExpiresAt + min(stride, model.MaxTime-best.ExpiresAt)
-		later, laterPath := r.findPath(member, target, rankAllowed)
-		if later.Reason == pb.Reason_ALLOWED {
-			stride += min(later.ExpiresAt-best.ExpiresAt, model.MaxTime-stride)
-			best, path = later, laterPath
-			continue
-		}
-		if stride == 0 {
-			break
-		}
-		stride = 0
-	}
-	r.interval.Latest = latest
-	return s.newAccess(best, path)
+	return s.newAccess(r.findLastEndingPath(member, target, rankEnded))
+}
+
+// FindFirstMembership is FindMembership for valid paths, but its choice does not depend on their ends, which a renewal changes.
+func (s *Snapshot) FindFirstMembership(subject, group string) Access {
+	r := &s.reader
+	return s.newAccess(r.findPath(r.findName(subject), r.findName(model.GetGroupKey(group)), rankAllowed))
 }
 
 // FindValidGrant returns the grantee and the pattern of a grant that is valid and has action.
@@ -164,7 +153,7 @@ func (s *Snapshot) HasAction(id model.ID, action string) bool {
 	if !isListed || !grant.hasFlag(flagActionSets) {
 		return isListed
 	}
-	isIncluded, changedIndex := r.findInRootGrant(grant, r.findName(action))
+	isIncluded, changedIndex := r.findInGrantChain(grant, r.findName(action))
 	s.changedIndex = max(s.changedIndex, changedIndex)
 	return isIncluded
 }

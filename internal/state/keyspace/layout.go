@@ -18,6 +18,7 @@ import (
 //	H name                             wire.StoredGroupRoot
 //	Q subject                          wire.StoredQuota
 //	R due second(8) ID                 wire.StoredPurgeFrame: a revocation to purge
+//	U subject                          wire.StoredReinstatements
 //	W hash(8)                          wire.StoredShapes
 //	a subject 0x00 role                wire.StoredRoleBinding
 //	b bucket kind hash(8) grant ID     empty: a listing entry
@@ -56,6 +57,7 @@ const (
 	PrefixGroupRoot          = 'H'
 	PrefixQuota              = 'Q'
 	PrefixPurge              = 'R'
+	PrefixReinstatements     = 'U'
 	PrefixShapes             = 'W'
 	PrefixRole               = 'a'
 	PrefixListing            = 'b'

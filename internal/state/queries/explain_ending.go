@@ -26,7 +26,11 @@ func (e *explainer) findEnding(record entity.Grant, visibleLength int) *pb.Endin
 		return describeLink(record, &pb.Ending{Cause: pb.Ending_EXPIRY, EndedAt: record.GetValidity().ExpiresAt.ToProto()})
 	}
 	if record.RevokedIndex == revokedIndex {
-		return describeLink(record, newEnding(pb.Ending_REVOCATION, revokedIndex, record.Revocation))
+		ending := newEnding(pb.Ending_REVOCATION, revokedIndex, record.Revocation)
+		if record.RootOfGroup != "" && !e.isAuditor(e.caller) {
+			ending.Reason = ""
+		}
+		return describeLink(record, ending)
 	}
 	if sequence, index := e.snapshot.FindSubjectRevocation(record.ID); index == revokedIndex {
 		revocation := e.view.Grants.GetSubjectRevocation(sequence)

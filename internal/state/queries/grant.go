@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
@@ -18,6 +19,9 @@ import (
 
 // shortListingLength is the number of grants that cost about as much to read as choosing a shorter listing does.
 const shortListingLength = 256
+
+// maxReleaseLag exceeds how far the floor of a serving replica is behind another's. A list examines the grants that expired within it.
+const maxReleaseLag = time.Minute
 
 const coveredPathField = "covered_path"
 
@@ -64,9 +68,18 @@ func (r *Reader) ListGrants(caller *wire.Caller, request *pb.ListGrantsRequest) 
 	}
 
 	for g := range r.walkCandidates(filter, after) {
-		isMatch := r.matchesFilter(g, filter) && (request.GetAction() == "" || snapshot.HasAction(g.ID, request.Action))
-		// A candidate that does not match counts too: its revocation may be why, and it may become the page token.
-		if !result.addCandidate(g.ToProto(r.observeGrant(g)), filter.formatPageToken(g.ID), isMatch) {
+		var listed *pb.Grant
+		isMatch := r.isInIssuerScope(g, filter.issuer)
+		if isMatch {
+			// A candidate that does not match counts too: its revocation may be why, and it may become the page token.
+			listed = g.ToProto(r.observeGrant(g))
+			isMatch = r.matchesFilter(g, filter) && (request.GetAction() == "" || snapshot.HasAction(g.ID, request.Action))
+			if !filter.includeInactive && g.GetValidity().ExpiresAt <= r.summary.Floor {
+				// Another replica lists the grant until it has applied this floor.
+				r.changedIndex = r.summary.Index
+			}
+		}
+		if !result.addCandidate(listed, filter.formatPageToken(g.ID), isMatch) {
 			break
 		}
 	}
@@ -155,13 +168,17 @@ func (r *Reader) matchesFilter(g entity.Grant, filter grantFilter) bool {
 		(filter.subject == "" || g.Subject == filter.subject || slices.Contains(filter.grantees, g.Subject)) &&
 		(filter.delegator == nil || r.view.Grants.CanSeeGrant(filter.delegator, g)) &&
 		(filter.resource == "" || g.Resource == filter.resource) &&
-		(filter.actionSet == "" || slices.Contains(g.ActionSets, filter.actionSet)) &&
+		(filter.actionSet == "" || slices.Contains(g.ActionSets, filter.actionSet) || slices.Contains(g.RequestedActionSets, filter.actionSet)) &&
 		(filter.issuedBy == "" || g.Issuer == filter.issuedBy) &&
 		(filter.coveredPath == "" || g.GetPattern().Covers(model.Pattern{Text: filter.coveredPath})) &&
 		(filter.parent.IsZero() || g.GetParentID() == filter.parent) &&
-		(filter.includeInactive || g.GetValidity().ExpiresAt > r.summary.Floor && r.view.Grants.GetRevokedIndex(g.ID) == 0) &&
-		(filter.issuer == nil || g.Subject == filter.issuer.GetSubject() ||
-			r.summary.Access.CoversScope(filter.issuer, access.RoleIssuer, g.GetPattern()))
+		(filter.includeInactive || g.GetValidity().ExpiresAt > r.summary.Floor && r.view.Grants.GetRevokedIndex(g.ID) == 0)
+}
+
+// isInIssuerScope takes grantFilter.issuer.
+func (r *Reader) isInIssuerScope(g entity.Grant, issuer *wire.Caller) bool {
+	return issuer == nil || g.Subject == issuer.GetSubject() ||
+		g.MemberOf == "" && r.summary.Access.CoversScope(issuer, access.RoleIssuer, g.GetPattern())
 }
 
 // walkCandidates yields, in ID order, a superset of the grants above after that
@@ -172,7 +189,10 @@ func (r *Reader) walkCandidates(filter grantFilter, after model.ID) iter.Seq[ent
 	if filter.parent.IsZero() && filter.subject == "" && filter.resource == "" && filter.coveredPath == "" {
 		return r.view.WalkAllGrants(after)
 	}
-	buckets := r.view.Listings.ListSearchedBuckets(filter.includeInactive)
+	buckets := r.view.Listings.ListSearchedBuckets(true)
+	if !filter.includeInactive {
+		buckets = r.view.Listings.ListBuckets(keyspace.GetLastEndedBucket(r.summary.Floor.Add(-maxReleaseLag)))
+	}
 	byResource := keyspace.NewListing(keyspace.ListingByResource, filter.resource)
 	switch {
 	case !filter.parent.IsZero():

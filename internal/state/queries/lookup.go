@@ -86,6 +86,9 @@ func (p *lookupPage) addGrantSubjects(id model.ID, query model.Query, subjectPre
 		query.Subject = subject
 		if subject != "" && strings.HasPrefix(subject, subjectPrefix) {
 			p.addIfChosen(subject, query.Action, findAccess, func(a index.Access) bool {
+				if p.allGrants != nil && len(a.Path) > 0 {
+					a.Path = p.first.FindFirstMembership(subject, a.Path[len(a.Path)-1].Group).Path
+				}
 				return a.GrantID == id && (len(a.Path) == 0 || a.Path[0].ID.GetSequence() == position[len(position)-1])
 			})
 		}

@@ -43,7 +43,7 @@ func listTokenFields(listsAllGrants bool, fields ...string) []string {
 }
 
 // selectGrant moves the lookup to the grant with id, and returns the action to judge it by: requested, or else any
-// of its own. It returns "" for a membership, and for a grant without a present action.
+// that it has both now and at the first page. It returns "" for a membership, and for a grant without such an action.
 func (p *lookupPage) selectGrant(id model.ID, requested string) string {
 	l := p.allGrants
 	l.actions = nil
@@ -58,8 +58,10 @@ func (p *lookupPage) selectGrant(id model.ID, requested string) string {
 		}
 	}
 	p.remainingSteps -= len(g.ActionSets)
-	if requested == "" && len(l.actions) > 0 {
-		return l.actions[0]
+	for _, action := range l.actions {
+		if requested == "" && p.first.HasAction(id, action) {
+			return action
+		}
 	}
 	return requested
 }

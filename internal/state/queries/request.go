@@ -22,9 +22,17 @@ func (r *Reader) redactRequest(caller *wire.Caller, q entity.Request) *pb.Access
 	return entity.HideSuspensionReason(q.AccessRequest)
 }
 
+func (r *Reader) hideVoidApprovals(q entity.Request) {
+	// In earlier formats, such an approval can count again.
+	if q.GetState() == pb.AccessRequest_PENDING && r.view.HasFormat4() {
+		r.view.Requests.DropVoidApprovals(q)
+	}
+}
+
 // GetRequest returns one access request.
 func (r *Reader) GetRequest(caller *wire.Caller, request *pb.GetRequestRequest) (*pb.GetRequestResponse, error) {
 	found, refusal := r.view.Requests.FindVisibleRequest(caller, request.GetRequestId())
+	r.hideVoidApprovals(found)
 	if err := r.finishQuery(r.summary.Index, refusal); err != nil {
 		return nil, err
 	}
@@ -52,6 +60,7 @@ func (r *Reader) ListRequests(caller *wire.Caller, request *pb.ListRequestsReque
 	candidates, isInScope := r.selectRequests(listed, request.GetScope(), after)
 	for id := range candidates {
 		q, exists := r.view.Requests.FindRequest(id)
+		r.hideVoidApprovals(q)
 		if !result.addCandidate(r.redactRequest(caller, q), entity.RequestIDKind.FormatID(id), exists && isInScope(q)) {
 			break
 		}

@@ -135,7 +135,9 @@ func (r *Reader) appendExpiries(events []*pb.WatchEvent, cursor, limit Cursor) (
 			return false
 		}
 		if expired, exists := r.view.Grants.FindRecord(id); exists && expired.MemberOf != "" {
-			events = append(events, &pb.WatchEvent{Change: expired.ToMembershipChange(pb.Change_MEMBERSHIP_EXPIRED)})
+			change := expired.ToMembershipChange(pb.Change_MEMBERSHIP_EXPIRED)
+			change.Cascades = true
+			events = append(events, &pb.WatchEvent{Change: change})
 		} else if exists {
 			events = append(events, &pb.WatchEvent{Change: expired.FillChange(&pb.Change{}, pb.Change_GRANT_EXPIRED)})
 		}

@@ -95,6 +95,7 @@ func (t *Transaction) PutSuspension(subject string, isByProvisioner bool, provis
 func (t *Transaction) DeleteSuspension(subject string) {
 	t.getMutableAccess().ReinstateSubject(subject)
 	t.deleteValue(newSuspensionKey(subject))
+	t.countReinstatement(subject)
 }
 
 // GetSuspension returns an empty value for a subject that is not suspended.

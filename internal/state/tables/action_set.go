@@ -94,7 +94,7 @@ func (t ActionSetTable) ScanSets(after string, visit func(set model.ActionSet, i
 	t.view.scanRange(getKeyAfter(newActionSetKey(after)), []byte{keyspace.PrefixActionSet + 1}, func(key, value []byte) bool {
 		var stored wire.StoredActionSet
 		return t.view.decodeValue(key, value, &stored) &&
-			visit(model.ActionSet{Name: string(key[1:]), Actions: stored.Actions, ChangedIndex: stored.ChangedIndex}, stored.Deleted)
+			visit(toActionSet(string(key[1:]), &stored), stored.Deleted)
 	})
 }
 
@@ -103,5 +103,9 @@ func (t *Transaction) PutActionSet(name string, next *wire.StoredActionSet) {
 	next.ChangedIndex = t.Summary.Index
 	t.putValue(newActionSetKey(name), next)
 	delete(t.actionSetsByName, name)
-	t.index.PutActionSet(model.ActionSet{Name: name, Actions: next.Actions, ChangedIndex: next.ChangedIndex})
+	t.index.PutActionSet(toActionSet(name, next))
+}
+
+func toActionSet(name string, stored *wire.StoredActionSet) model.ActionSet {
+	return model.ActionSet{Name: name, Actions: stored.Actions, AddedSequences: stored.AddedSequences, ChangedIndex: stored.ChangedIndex}
 }

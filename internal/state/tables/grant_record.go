@@ -23,13 +23,19 @@ const (
 	memberOfTag     = 16<<3 | uint64(protowire.BytesType)
 	pathKeyTag      = 17<<3 | uint64(protowire.BytesType)
 	renewedIndexTag = 18<<3 | uint64(protowire.VarintType)
+
+	requestedActionTag    = 27<<3 | uint64(protowire.BytesType)
+	requestedActionSetTag = 28<<3 | uint64(protowire.BytesType)
 )
 
 // decodeGrantRecord sets record to what Grant.ToRecord returns for a stored key and value.
 // Unlike the generated decoder it does not allocate: the strings refer to value,
 // and the arrays of record are reused.
 func decodeGrantRecord(record *model.Record, key, value []byte) error {
-	*record = model.Record{ID: parseTrailingID(key), Actions: record.Actions[:0], ActionSets: record.ActionSets[:0], Path: record.Path[:0]}
+	*record = model.Record{
+		ID: parseTrailingID(key), Actions: record.Actions[:0], ActionSets: record.ActionSets[:0], Path: record.Path[:0],
+		RequestedActions: record.RequestedActions[:0], RequestedActionSets: record.RequestedActionSets[:0],
+	}
 	for len(value) > 0 {
 		tag, length := protowire.ConsumeVarint(value)
 		if length < 0 {
@@ -69,6 +75,10 @@ func decodeGrantRecord(record *model.Record, key, value []byte) error {
 			record.RevokedIndex = number
 		case actionSetTag:
 			record.ActionSets = append(record.ActionSets, text)
+		case requestedActionTag:
+			record.RequestedActions = append(record.RequestedActions, text)
+		case requestedActionSetTag:
+			record.RequestedActionSets = append(record.RequestedActionSets, text)
 		case hasWildcardsTag:
 			record.HasWildcards = number != 0
 		case memberOfTag:

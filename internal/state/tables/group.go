@@ -60,7 +60,9 @@ func (t GroupTable) AuthorizeMembership(caller *wire.Caller, group, memberGroup 
 
 // FindPath returns memberships that lead from member, a result of JoinGrantee, to group throughout interval.
 func (t GroupTable) FindPath(member, group string, interval model.Interval) (model.Path, bool) {
-	return t.view.Graph.FindPath(member, group, t.view.Summary.GetHorizon(), interval)
+	graph := t.view.Graph
+	graph.LimitsPathSearches = !t.view.HasFormat4()
+	return graph.FindPath(member, group, t.view.Summary.GetHorizon(), interval)
 }
 
 // FindPathAtFloor is FindPath for a caller without a clock.

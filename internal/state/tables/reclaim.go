@@ -82,6 +82,11 @@ type sweeper struct{ *Transaction }
 func (s sweeper) deleteRequest(id model.ID) {
 	var stored wire.StoredRequest
 	if s.getValue(newRequestKey(id), &stored) {
+		if g, isRetained := s.Requests.findRetainingGrant(&stored); isRetained {
+			// The grant's bucket deletes it. No query reads this listing, because replicas reclaim at different times.
+			s.putKey(newListingKey(keyspace.Bucket(g.Bucket), keyspace.NewListing(keyspace.ListingByRequester, ""), id))
+			return
+		}
 		requester := stored.GetRequest().GetRequester()
 		if len(s.Requests.ListPendingRequests(requester)) == 0 {
 			s.deleteKey(newPendingRequestsKey(requester))

@@ -25,7 +25,9 @@ func (t RequestTable) FindRequest(id model.ID) (entity.Request, bool) {
 	}
 	q := entity.Request{ID: id, AccessRequest: stored.GetRequest(), Stored: stored}
 	if model.TimeFromProto(cmp.Or(q.ExpiresAt, q.ApprovalDeadline)) <= t.view.Summary.Floor.Add(-model.RetryWindow) {
-		return entity.Request{}, false
+		if _, isRetained := t.findRetainingGrant(stored); !isRetained {
+			return entity.Request{}, false
+		}
 	}
 	q.State = t.resolveState(q)
 	return q, true
@@ -158,8 +160,13 @@ func (t RequestTable) GetMembershipEnd(q entity.Request) model.Time {
 	if q.StoredGroup != "" && t.view.Groups.GetGroup(q.StoredGroup).DeletedIndex != 0 {
 		return 0
 	}
+	return t.getPathEnd(q.Stored.PathKeys)
+}
+
+// getPathEnd returns the earliest end of the memberships, or 0 if one was removed.
+func (t RequestTable) getPathEnd(pathKeys [][]byte) model.Time {
 	end := entity.MaxGrantTime
-	for _, key := range q.Stored.PathKeys {
+	for _, key := range pathKeys {
 		membership, exists := t.view.Grants.FindMembership(entity.ParseOptionalID(key))
 		if !exists || t.view.Grants.GetRevokedIndex(membership.ID) != 0 {
 			return 0

@@ -4,6 +4,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/wire"
 )
 
 // An extension is a request of its own, with its own approvals. Granting it renews
@@ -43,4 +44,19 @@ func (t RequestTable) FindActiveExtension(q entity.Request) (latest entity.Reque
 		latest, _ = t.FindRequestOfGrant(g)
 	}
 	return latest, latest.GetState() == pb.AccessRequest_ACTIVE
+}
+
+// findRetainingGrant returns the grant that keeps an extended request beyond its own end, so that its ID still releases the access.
+func (t RequestTable) findRetainingGrant(stored *wire.StoredRequest) (entity.Grant, bool) {
+	if !stored.IsRetainedWithGrant {
+		return entity.Grant{}, false
+	}
+	return t.view.Grants.FindGrant(entity.Request{AccessRequest: stored.Request}.ParseGrantID())
+}
+
+// IsLastApprover reports whether subject gave the last approval of the request that created or last extended g.
+func (t RequestTable) IsLastApprover(g entity.Grant, subject string) bool {
+	q, _ := t.FindRequestOfGrant(g)
+	approvals := q.GetApprovals()
+	return len(approvals) > 0 && approvals[len(approvals)-1].Subject == subject && t.IsApprovedBy(q, subject)
 }

@@ -43,11 +43,28 @@ func (o actionSetOperation) ValidateRequest() *apierror.Error {
 
 // storeActionSet replaces a set. The change lists the removed actions, which a replay after a data loss removes again.
 func storeActionSet(e *execution.Context, name string, next *wire.StoredActionSet) {
-	removed := omitActions(e.ActionSets.GetSet(name).Actions, next.Actions)
+	previous := e.ActionSets.GetSet(name)
+	removed := omitActions(previous.Actions, next.Actions)
+	if e.HasFormat4() {
+		next.AddedSequences = listAddedSequences(previous, next.Actions, e.NewGrantID().GetSequence())
+	}
 	e.PutActionSet(name, next)
 	e.Change = &pb.Change{
 		Kind: pb.Change_ACTION_SET_CHANGED, ActionSets: []string{name}, Actions: next.Actions, RemovedActions: removed, Cascades: true,
 	}
+}
+
+// listAddedSequences returns sequence for each of actions that previous lacks, and keeps the others'.
+func listAddedSequences(previous *wire.StoredActionSet, actions []string, sequence uint64) []uint64 {
+	sequences := make([]uint64, len(actions))
+	for index, action := range actions {
+		if previousIndex, wasIncluded := slices.BinarySearch(previous.Actions, action); !wasIncluded {
+			sequences[index] = sequence
+		} else if len(previous.AddedSequences) > 0 {
+			sequences[index] = previous.AddedSequences[previousIndex]
+		}
+	}
+	return sequences
 }
 
 func omitActions(actions, omitted []string) []string {

@@ -45,6 +45,7 @@ func extendGrants(e *execution.Context, q, extended entity.Request, expiresAt mo
 		grants = append(grants, g)
 	}
 	extended.State, extended.ExtensionRequestId = pb.AccessRequest_EXTENDED, q.RequestId
+	extended.Stored.IsRetainedWithGrant = e.HasFormat4()
 	e.PutRequest(extended)
 	grants[0].FillChange(e.Change, pb.Change_GRANT_RENEWED)
 	return grants

@@ -2,7 +2,6 @@ package elevation
 
 import (
 	"cmp"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -104,7 +103,7 @@ func (o approveRequestOperation) ExecuteWrite(e *execution.Context) *apierror.Er
 		return refusal
 	}
 	source, _ := e.Summary.FindEntitlement(q.EntitlementId)
-	dropVoidApprovals(e, q)
+	e.Requests.DropVoidApprovals(q)
 	isLastApproval := len(q.Approvals)+1 >= int(q.RequiredApprovals)
 	if refusal := cmp.Or(checkEntitlementActive(e, source, isLastApproval), checkApprovable(e, q)); refusal != nil {
 		return refusal
@@ -119,6 +118,12 @@ func (o approveRequestOperation) ExecuteWrite(e *execution.Context) *apierror.Er
 	approval.StoredGroup = approver.Group
 	q.Approvals = append(q.Approvals, approval)
 	q.Stored.ApproverSerials = append(q.Stored.ApproverSerials, e.Caller.GetCertificateSerial())
+	if e.HasFormat4() {
+		q.Stored.Approvals = append(q.Stored.Approvals, &wire.StoredApproval{
+			Subject: approval.Subject, ReinstatementCount: e.GetReinstatementCount(approval.Subject),
+			PathKeys: encodeIDs(approver.Path.Memberships), Sequence: e.NewGrantID().GetSequence(),
+		})
+	}
 	recordIssuers(e, q)
 	e.Change.Kind = pb.Change_REQUEST_APPROVED
 	if isLastApproval {
@@ -127,21 +132,6 @@ func (o approveRequestOperation) ExecuteWrite(e *execution.Context) *apierror.Er
 	}
 	finishRequestWrite(e, q)
 	return nil
-}
-
-// dropVoidApprovals removes the approvals of suspended or reused subjects, of revoked certificates and of former members of a stored group.
-func dropVoidApprovals(e *execution.Context, q entity.Request) {
-	policy := e.Summary.Access
-	for position := len(q.Approvals) - 1; position >= 0; position-- {
-		approval := q.Approvals[position]
-		hasLeftGroup := approval.StoredGroup != "" &&
-			!e.Groups.IsPrincipalAtFloor(&pb.Principals{StoredGroups: []string{approval.StoredGroup}}, &wire.Caller{Subject: approval.Subject})
-		if hasLeftGroup || !e.Requests.IsApprovedBy(q, approval.Subject) ||
-			policy.IsSuspended(approval.Subject) || policy.IsCertificateRevoked(q.Stored.ApproverSerials[position]) {
-			q.Approvals = slices.Delete(q.Approvals, position, position+1)
-			q.Stored.ApproverSerials = slices.Delete(q.Stored.ApproverSerials, position, position+1)
-		}
-	}
 }
 
 func checkApprovable(e *execution.Context, q entity.Request) *apierror.Error {

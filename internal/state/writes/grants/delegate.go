@@ -2,6 +2,7 @@ package grants
 
 import (
 	"cmp"
+	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
@@ -72,6 +73,9 @@ func (o delegateOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 		}
 		e.Outcome.Result = &pb.WriteResult{Grant: created.ToProto(0)}
 	}
+	if len(o.ActionSets) > 0 && e.HasFormat4() && !slices.Contains(o.Actions, model.AllActions) {
+		created.RequestedActions, created.RequestedActionSets = entity.SortDistinct(o.Actions), entity.SortDistinct(o.ActionSets)
+	}
 	quotas, refusal := quota.ChargeRecord(e, created, parent.StoredGrant)
 	if refusal != nil {
 		return refusal
@@ -121,6 +125,11 @@ func (o delegateOperation) checkScope(e *execution.Context, parent entity.Grant,
 	if missing := e.ActionSets.FindMissingAction(parent.Actions, parent.ActionSets, actions); missing >= 0 {
 		return newWideningError("actions", "%s is not among the parent's %s", model.Quote(actions[missing]),
 			e.ActionSets.QuoteActions(parent.Actions, parent.ActionSets))
+	}
+	if e.HasFormat4() && len(parent.ParentKey) > 0 {
+		if lost := e.Graph.FindLostAction(parent.ID, actions, e.Summary.GetHorizon()); lost >= 0 {
+			return newWideningError("actions", "the parent lost %s when it was removed from an action set", model.Quote(actions[lost]))
+		}
 	}
 	return nil
 }

@@ -31,7 +31,7 @@ func (o revokeOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	subject := e.Caller.GetSubject()
 	target, refusal := e.Grants.FindPermittedGrant(e.Caller, validation.GrantIDField, o.GrantId, func(g entity.Grant) bool {
 		return e.Summary.Access.CoversScope(e.Caller, access.RoleIssuer, g.GetPattern()) ||
-			e.Grants.IsIssuedBy(g, subject) || e.Grants.IsHeldBy(g, subject)
+			e.Grants.IsIssuedBy(g, subject) || e.Grants.IsHeldBy(g, subject) || e.HasFormat4() && e.Requests.IsLastApprover(g, subject)
 	})
 	if refusal != nil {
 		return refusal

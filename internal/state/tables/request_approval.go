@@ -1,0 +1,68 @@
+package tables
+
+import (
+	"slices"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/wire"
+)
+
+func newReinstatementsKey(subject string) []byte {
+	return []byte(string(keyspace.PrefixReinstatements) + subject)
+}
+
+// GetReinstatementCount returns how many suspensions of subject have ended since Format4.
+func (v *View) GetReinstatementCount(subject string) uint64 {
+	var stored wire.StoredReinstatements
+	v.getValue(newReinstatementsKey(subject), &stored)
+	return stored.Count
+}
+
+func (t *Transaction) countReinstatement(subject string) {
+	if t.HasFormat4() {
+		t.putValue(newReinstatementsKey(subject), &wire.StoredReinstatements{Count: t.GetReinstatementCount(subject) + 1})
+	}
+}
+
+// DropVoidApprovals removes from the pending request q, in memory, the approvals of revoked certificates,
+// and those of subjects that have since been suspended or reused, or have left the approvers' stored group.
+func (t RequestTable) DropVoidApprovals(q entity.Request) {
+	policy := t.view.Summary.Access
+	for position := len(q.Approvals) - 1; position >= 0; position-- {
+		approval := q.Approvals[position]
+		hasSubject := func(stored *wire.StoredApproval) bool { return stored.Subject == approval.Subject }
+		var stored *wire.StoredApproval
+		if index := slices.IndexFunc(q.Stored.Approvals, hasSubject); index >= 0 {
+			stored = q.Stored.Approvals[index]
+		}
+		if t.hasApproverLeftGroup(approval, stored) || !t.IsApprovedBy(q, approval.Subject) ||
+			policy.IsSuspended(approval.Subject) || policy.IsCertificateRevoked(q.Stored.ApproverSerials[position]) ||
+			t.view.GetReinstatementCount(approval.Subject) != stored.GetReinstatementCount() {
+			q.Approvals = slices.Delete(q.Approvals, position, position+1)
+			q.Stored.ApproverSerials = slices.Delete(q.Stored.ApproverSerials, position, position+1)
+			q.Stored.Approvals = slices.DeleteFunc(q.Stored.Approvals, hasSubject)
+		}
+	}
+}
+
+// hasApproverLeftGroup takes a nil stored for an approval from before Format4.
+func (t RequestTable) hasApproverLeftGroup(approval *pb.Review, stored *wire.StoredApproval) bool {
+	if approval.StoredGroup == "" {
+		return false
+	}
+	present, isMember := t.view.Groups.FindPathAtFloor(approval.Subject, approval.StoredGroup)
+	if !isMember || t.view.Groups.GetGroup(approval.StoredGroup).DeletedIndex != 0 {
+		return true
+	}
+	if stored == nil {
+		return false
+	}
+	// The present path must have been valid at the approval, or continue the one that was without a gap.
+	existedAtApproval := present.NotBefore <= model.TimeFromProto(approval.Time) &&
+		slices.MaxFunc(present.Memberships, model.ID.Compare).GetSequence() < stored.Sequence
+	end := t.getPathEnd(stored.PathKeys)
+	return !existedAtApproval && (end == 0 || end < present.NotBefore)
+}

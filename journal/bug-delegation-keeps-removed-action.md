@@ -1,0 +1,10 @@
+# A delegation kept an action that left its action set
+
+- **Found by:** independent model testers of the histories and of the model.
+- **Symptom:** a delegation named a set that its root did not. It still allowed after `remove-actions` and after the set's deletion.
+- **Cause:** the delegation stored only the expanded actions, and a check consulted only the root's sets.
+- **Fix:** from format 4, it also stores the actions and sets that it requested. A check tests them for each grant of the chain.
+- **Cost:** one byte for each grant in the check index, and a search of each named set along the chain. A delegation from before format 4 has no record of its
+  sets, and keeps the old behavior until it ends.
+- **Rejected:** refusing a set that the root does not name. It breaks documented use, and misses a root that also has the action through another set.
+- **Tests:** `TestDelegationLosesWhatLeavesItsOwnSet`.
