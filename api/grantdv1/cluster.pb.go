@@ -127,11 +127,14 @@ func (x *Node) GetWitnessKeys() [][]byte {
 }
 
 type PutNodeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	OperationId   string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
-	Node          *Node                  `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	OperationId string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	Node        *Node                  `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	// Refuses the write with FAILED_PRECONDITION unless the node exists, and node has its newest peer key and its newest witness key.
+	// Set it when node is derived from an entry that was read earlier. It needs cluster format 4.
+	KeepsNewestKeys bool `protobuf:"varint,3,opt,name=keeps_newest_keys,json=keepsNewestKeys,proto3" json:"keeps_newest_keys,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PutNodeRequest) Reset() {
@@ -176,6 +179,13 @@ func (x *PutNodeRequest) GetNode() *Node {
 		return x.Node
 	}
 	return nil
+}
+
+func (x *PutNodeRequest) GetKeepsNewestKeys() bool {
+	if x != nil {
+		return x.KeepsNewestKeys
+	}
+	return false
 }
 
 type RemoveNodeRequest struct {
@@ -1288,10 +1298,11 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\fgrpc_address\x18\x05 \x01(\tR\vgrpcAddress\x12\x19\n" +
 	"\bhttp_url\x18\x06 \x01(\tR\ahttpUrl\x12\x1b\n" +
 	"\tpeer_keys\x18\a \x03(\fR\bpeerKeys\x12!\n" +
-	"\fwitness_keys\x18\b \x03(\fR\vwitnessKeys\"X\n" +
+	"\fwitness_keys\x18\b \x03(\fR\vwitnessKeys\"\x84\x01\n" +
 	"\x0ePutNodeRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12#\n" +
-	"\x04node\x18\x02 \x01(\v2\x0f.grantd.v1.NodeR\x04node\"J\n" +
+	"\x04node\x18\x02 \x01(\v2\x0f.grantd.v1.NodeR\x04node\x12*\n" +
+	"\x11keeps_newest_keys\x18\x03 \x01(\bR\x0fkeepsNewestKeys\"J\n" +
 	"\x11RemoveNodeRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\x81\x01\n" +

@@ -123,7 +123,9 @@ func (m *raftMember) handleLeaseReply(from exchange.Identity, reply *wire.LeaseR
 	}
 	if from.Node != n.config.Node {
 		now := n.environment.ReadClocks()
-		n.peers.GetPeer(from.Node).ObserveRoundTrip(n.tick, now.MaxElapsedSince(sentAt))
+		if peer := n.peers.GetPeer(from.Node); reply.Round >= peer.MinRound {
+			peer.ObserveRoundTrip(n.tick, now.MaxElapsedSince(sentAt))
+		}
 		n.tracker.ObserveBaseline(from.Node, reply.Baseline, sentAt, now)
 		n.tracker.ObserveRemote(from.Node, reply.Evidence, reply.Round, sentAt, now)
 		n.estimate = nil

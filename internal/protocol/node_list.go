@@ -1,9 +1,11 @@
 package protocol
 
 import (
+	"bytes"
 	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -67,11 +69,25 @@ func (n *Node) updateNodes() {
 	var nodes []*pb.Node
 	nodes, n.staging.active = n.staging.nodes.Apply(newest.nodes)
 	if !slices.Equal(nodes, n.nodes) {
+		n.discardRepliesOfChangedNodes(nodes)
 		n.nodes = nodes
 		// The audit log must record a witness's key before any of its evidence.
 		n.tracker.SetNodes(newest.nodes)
 		n.links.SetNodes(n.nodes)
 		n.environment.SetNodes(n.nodes)
 		n.estimate = nil
+	}
+}
+
+// discardRepliesOfChangedNodes keeps the last replies of a replaced or moved machine from counting for its entry in nodes.
+func (n *Node) discardRepliesOfChangedNodes(nodes []*pb.Node) {
+	for _, previous := range n.nodes {
+		node := membership.FindNode(nodes, previous.Name)
+		isPreviousKey := func(key []byte) bool { return bytes.Equal(key, membership.GetNewestPeerKey(previous)) }
+		isReplaced := len(previous.PeerKeys) > 0 && !slices.ContainsFunc(node.GetPeerKeys(), isPreviousKey)
+		if isReplaced || node.GetPeerAddress() != previous.PeerAddress {
+			peer := n.peers.GetPeer(previous.Name)
+			peer.RepliedAt, peer.MinRound = 0, n.sentRound+1
+		}
 	}
 }

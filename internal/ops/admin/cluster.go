@@ -42,6 +42,7 @@ func newClient(config client.Config, targets ...Target) (*client.Client, error) 
 
 // callEachNode runs call concurrently with a client for each target alone.
 func callEachNode(config client.Config, targets []Target, call func(index int, node *client.Client) error) []error {
+	config.DisableDiscovery = true
 	failures := make([]error, len(targets))
 	var calls sync.WaitGroup
 	for index, target := range targets {

@@ -1,16 +1,20 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
@@ -24,20 +28,39 @@ import (
 // fakeReplica reports a fixed status, and records the entries of PutNode.
 type fakeReplica struct {
 	pb.UnimplementedAdminServiceServer
+	pb.UnimplementedElevationServiceServer
 	status   *pb.GetStatusResponse
 	mutex    sync.Mutex
 	putNodes []*pb.Node
+	// staleStatus, if set, is reported until a linearizable read.
+	staleStatus atomic.Pointer[pb.GetStatusResponse]
+	// refusesWrites fails PutNode after it has recorded the entry.
+	refusesWrites atomic.Bool
+	stagedNode    atomic.Pointer[pb.Node]
+}
+
+func (r *fakeReplica) StageNode(_ context.Context, request *pb.StageNodeRequest) (*pb.StageNodeResponse, error) {
+	r.stagedNode.Store(request.GetNode())
+	return &pb.StageNodeResponse{}, nil
+}
+
+func (r *fakeReplica) WhoAmI(context.Context, *pb.WhoAmIRequest) (*pb.WhoAmIResponse, error) {
+	r.staleStatus.Store(nil)
+	return &pb.WhoAmIResponse{}, nil
 }
 
 func (r *fakeReplica) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
-	return r.status, nil
+	return cmp.Or(r.staleStatus.Load(), r.status), nil
 }
 
 func (r *fakeReplica) PutNode(_ context.Context, request *pb.PutNodeRequest) (*pb.WriteResult, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.putNodes = append(r.putNodes, request.GetNode())
-	return &pb.WriteResult{}, nil
+	if r.refusesWrites.Load() {
+		return nil, status.Error(codes.PermissionDenied, "refusesWrites is set")
+	}
+	return &pb.WriteResult{Index: 1}, nil
 }
 
 func (r *fakeReplica) listPutNodes() []*pb.Node {
@@ -60,25 +83,27 @@ func startFakeCluster(t *testing.T, editStatus func(*pb.GetStatusResponse)) (*Cl
 	nodeConfig, err := config.Load(files.GetConfigPath("a1"))
 	testutil.RequireNoError(t, err)
 
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	testutil.RequireNoError(t, err)
+	var listeners []net.Listener
 	replica := &fakeReplica{status: &pb.GetStatusResponse{Node: "a1", ClusterId: nodeConfig.ClusterID, Phase: recovery.PhaseServing}}
 	for _, node := range nodeConfig.Nodes {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		testutil.RequireNoError(t, err)
+		listeners = append(listeners, listener)
 		entry := node.ToProto()
 		entry.GrpcAddress = listener.Addr().String()
 		replica.status.Nodes = append(replica.status.Nodes, &pb.NodeStatus{Node: entry, Reachable: true})
 	}
 	editStatus(replica.status)
 
-	clientConfig := client.Config{TLSConfig: serveReplica(t, replica, listener), CallTimeout: 30 * time.Second, DisableDiscovery: true}
-	cluster, err := OpenCluster(clientConfig, []Target{{Endpoint: client.Endpoint{Address: listener.Addr().String()}}}, files)
+	clientConfig := client.Config{TLSConfig: serveReplica(t, replica, listeners), CallTimeout: 30 * time.Second, DisableDiscovery: true}
+	cluster, err := OpenCluster(clientConfig, []Target{{Endpoint: client.Endpoint{Address: listeners[0].Addr().String()}}}, files)
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { cluster.Client.Close() })
 	return cluster, replica
 }
 
 // serveReplica returns the TLS configuration of a client.
-func serveReplica(t *testing.T, replica *fakeReplica, listener net.Listener) *tls.Config {
+func serveReplica(t *testing.T, replica *fakeReplica, listeners []net.Listener) *tls.Config {
 	authority, err := pki.NewAuthority("test")
 	testutil.RequireNoError(t, err)
 	identity, err := authority.IssueServer("127.0.0.1")
@@ -86,7 +111,10 @@ func serveReplica(t *testing.T, replica *fakeReplica, listener net.Listener) *tl
 	certificate := &tls.Certificate{Certificate: [][]byte{identity.Certificate.Raw}, PrivateKey: identity.Key}
 	server := grpc.NewServer(grpc.Creds(credentials.NewServerTLSFromCert(certificate)))
 	pb.RegisterAdminServiceServer(server, replica)
-	go func() { _ = server.Serve(listener) }()
+	pb.RegisterElevationServiceServer(server, replica)
+	for _, listener := range listeners {
+		go func() { _ = server.Serve(listener) }()
+	}
 	t.Cleanup(server.Stop)
 	roots := x509.NewCertPool()
 	roots.AddCert(authority.Certificate)

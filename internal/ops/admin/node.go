@@ -39,7 +39,11 @@ func (c *Cluster) AddNode(ctx context.Context, request NodeRequest, site, addres
 		}
 		return change.putNode(ctx, existing)
 	}
-	addError := c.Files.AddCheckReplica(spec)
+	movedDirectory, addError := c.Files.AddPendingCheckReplica(spec, change.status.GetClusterId())
+	if movedDirectory != "" {
+		note := fmt.Sprintf("The files of an earlier node %s are now in %s, and can be deleted.", request.Name, movedDirectory)
+		change.result.Notes = append(change.result.Notes, note)
+	}
 	if addError != nil && !errors.Is(addError, fs.ErrExist) {
 		return nil, addError
 	}

@@ -9,8 +9,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/ops/deployment"
 	"polaris.example/grantd/internal/protocol/membership"
+	"polaris.example/grantd/internal/state/tables"
 )
 
 // NodeRequest identifies a change of one node.
@@ -52,6 +54,8 @@ type nodeChange struct {
 	responders []Target
 	statuses   []*pb.GetStatusResponse
 	result     NodeResult
+	// keepsNewestKeys is as in pb.PutNodeRequest.
+	keepsNewestKeys bool
 }
 
 func (c *Cluster) newNodeChange(request NodeRequest, status *pb.GetStatusResponse) *nodeChange {
@@ -62,12 +66,33 @@ func (c *Cluster) newNodeChange(request NodeRequest, status *pb.GetStatusRespons
 	return change
 }
 
-func (c *Cluster) beginNodeChange(ctx context.Context, request NodeRequest) (*nodeChange, error) {
-	status, err := c.Client.GetStatus(ctx)
-	if err != nil {
-		return nil, err
+// readCurrentStatus returns the first status of any of targets that reflects every acknowledged write.
+func (c *Cluster) readCurrentStatus(ctx context.Context, targets []Target) (*pb.GetStatusResponse, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	statuses := make([]*pb.GetStatusResponse, len(targets))
+	failures := callEachNode(c.Config, targets, func(index int, node *client.Client) (err error) {
+		// GetStatus needs no quorum. It is current only after a linearizable read at the same replica.
+		if _, err = node.WhoAmI(ctx); err != nil {
+			return err
+		}
+		if statuses[index], err = node.GetStatus(ctx); err != nil {
+			return err
+		}
+		if err = requireCurrentNodeList(statuses[index]); err == nil {
+			cancel()
+		}
+		return err
+	})
+	if index := slices.Index(failures, nil); index >= 0 {
+		return statuses[index], nil
 	}
-	if err := requireCurrentNodeList(status); err != nil {
+	return nil, selectConsentError(failures)
+}
+
+func (c *Cluster) beginNodeChange(ctx context.Context, request NodeRequest) (*nodeChange, error) {
+	status, err := c.readCurrentStatus(ctx, c.Targets)
+	if err != nil {
 		return nil, err
 	}
 	change := c.newNodeChange(request, status)
@@ -80,6 +105,7 @@ func (c *Cluster) beginNodeUpdate(ctx context.Context, request NodeRequest) (*no
 	if err != nil {
 		return nil, nil, err
 	}
+	change.keepsNewestKeys = change.status.GetClusterFormat() >= uint32(tables.Format4)
 	node, err := change.findNode()
 	return change, node, err
 }
@@ -98,7 +124,14 @@ func (c *Cluster) beginNodeCreation(ctx context.Context, request NodeRequest) (*
 	if len(statuses) == 0 {
 		return nil, reports[0].Err
 	}
-	change := c.newNodeChange(request, selectNewestStatus(statuses))
+	status := selectNewestStatus(statuses)
+	if isServing(status) {
+		var err error
+		if status, err = c.readCurrentStatus(ctx, responders); err != nil {
+			return nil, err
+		}
+	}
+	change := c.newNodeChange(request, status)
 	change.responders, change.statuses = responders, statuses
 	if !isServing(change.status) {
 		// The template may be newer than this list.
@@ -118,7 +151,10 @@ func (c *nodeChange) recordNodes() error {
 	if !c.cluster.Files.HasTemplate() {
 		return nil
 	}
-	return c.cluster.Files.RecordNodes(c.status.GetClusterId(), c.nodes)
+	if err := c.cluster.Files.RecordNodes(c.status.GetClusterId(), c.nodes); err != nil {
+		return err
+	}
+	return c.cluster.Files.MarkNodesAdmitted(c.nodes)
 }
 
 // findNode returns a copy of the named node's entry.
@@ -141,30 +177,38 @@ func (c *nodeChange) setNode(node *pb.Node) {
 
 // putNode replicates node's entry.
 func (c *nodeChange) putNode(ctx context.Context, node *pb.Node) (*NodeResult, error) {
-	request := &pb.PutNodeRequest{OperationId: c.result.OperationID, Node: node}
+	request := &pb.PutNodeRequest{OperationId: c.result.OperationID, Node: node, KeepsNewestKeys: c.keepsNewestKeys}
 	write, err := c.cluster.Client.PutNode(ctx, request)
 	c.result.OperationID = request.GetOperationId()
 	if err != nil {
 		return nil, &WriteError{c.result.OperationID, err}
 	}
-	c.setNode(node)
+	// A retry returns the result of an earlier write, which c.nodes reflects together with all later ones.
+	if write.GetIndex() > c.status.GetAppliedIndex() {
+		c.setNode(node)
+	}
 	return c.finishChange(write)
 }
 
-// putNodeWithFiles is putNode for the entry that writeFiles returns after it has created
-// outputDirectory. A retry of the same operation ID repeats the request that is
-// saved there instead, because other keys would make it another request.
+// loadOrWriteFiles returns the entry that writeFiles returns after it has created outputDirectory. A retry of
+// the same operation ID gets the entry that is saved there instead, because other keys would make it another request.
+func (c *nodeChange) loadOrWriteFiles(outputDirectory string, writeFiles func() (*pb.Node, error)) (node *pb.Node, isRetry bool, err error) {
+	if node, err = deployment.LoadSavedNode(outputDirectory, c.result.OperationID, c.name); err != nil || node != nil {
+		return node, true, err
+	}
+	if node, err = writeFiles(); err != nil {
+		return nil, false, err
+	}
+	return node, false, deployment.SaveNode(outputDirectory, c.result.OperationID, node)
+}
+
+// putNodeWithFiles is putNode for the result of loadOrWriteFiles.
 func (c *nodeChange) putNodeWithFiles(
 	ctx context.Context,
 	outputDirectory string,
 	writeFiles func() (*pb.Node, error),
 ) (*NodeResult, error) {
-	node, err := deployment.LoadSavedNode(outputDirectory, c.result.OperationID, c.name)
-	if err == nil && node == nil {
-		if node, err = writeFiles(); err == nil {
-			err = deployment.SaveNode(outputDirectory, c.result.OperationID, node)
-		}
-	}
+	node, _, err := c.loadOrWriteFiles(outputDirectory, writeFiles)
 	if err != nil {
 		return nil, err
 	}

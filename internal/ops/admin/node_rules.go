@@ -36,13 +36,13 @@ func selectNewestStatus(statuses []*pb.GetStatusResponse) *pb.GetStatusResponse 
 }
 
 // requireMajorityWithout refuses a change that disconnects a voter unless the
-// other reachable voters are a majority, which its rejoin needs.
+// other voters that answer lease rounds are a majority, which its rejoin needs.
 func requireMajorityWithout(node *pb.Node, status *pb.GetStatusResponse) error {
 	var reachable, unreachable []string
 	for _, other := range status.GetNodes() {
 		switch name := other.GetNode().GetName(); {
 		case !other.GetNode().GetVoter() || name == node.GetName():
-		case other.GetReachable():
+		case other.GetReachable() && !other.GetRepliesMissing():
 			reachable = append(reachable, name)
 		default:
 			unreachable = append(unreachable, name)

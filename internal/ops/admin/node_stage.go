@@ -16,13 +16,20 @@ import (
 func (c *nodeChange) stageReplacement(
 	ctx context.Context, previous *pb.Node, outputDirectory string, writeFiles func() (*pb.Node, error),
 ) (*NodeResult, error) {
-	node, err := writeFiles()
+	node, isRetry, err := c.loadOrWriteFiles(outputDirectory, writeFiles)
 	if err != nil {
 		return nil, err
 	}
+	removeFiles := func() error {
+		// The write of the first attempt can still be committed.
+		if isRetry {
+			return nil
+		}
+		return os.RemoveAll(outputDirectory)
+	}
 	request := &pb.StageNodeRequest{Node: node, ReplacedPeerKey: membership.GetNewestPeerKey(previous)}
 	if err := c.cluster.Files.SignReplacement(request); err != nil {
-		return nil, errors.Join(err, os.RemoveAll(outputDirectory))
+		return nil, errors.Join(err, removeFiles())
 	}
 	sendRequest := func(_ int, responder *client.Client) error { return responder.StageNode(ctx, request) }
 	var failure error
@@ -36,7 +43,7 @@ func (c *nodeChange) stageReplacement(
 	// One node suffices, because it tells the others. A repeated change supersedes an attempt whose outcome is unknown.
 	if len(c.result.StagedOn) == 0 {
 		failure = fmt.Errorf("the cluster has no quorum, and no node accepted the replacement:\n%w", failure)
-		return nil, errors.Join(failure, os.RemoveAll(outputDirectory))
+		return nil, errors.Join(failure, removeFiles())
 	}
 	c.setNode(node)
 	return c.finishChange(&pb.WriteResult{})

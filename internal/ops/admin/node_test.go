@@ -45,12 +45,16 @@ func TestUnsafeNodeChangeWritesNothing(t *testing.T) {
 	disconnectSiteB := func(status *pb.GetStatusResponse) {
 		status.Nodes[2].Reachable, status.Nodes[3].Reachable = false, false
 	}
+	silenceSiteB := func(status *pb.GetStatusResponse) {
+		status.Nodes[2].RepliesMissing, status.Nodes[3].RepliesMissing = true, true
+	}
 	for _, test := range []struct {
 		subcommands         []string
 		editStatus          func(*pb.GetStatusResponse)
 		node, expectedError string
 	}{
 		{[]string{"replace", "move", "retire-keys"}, disconnectSiteB, "a1", "no majority without"},
+		{[]string{"replace", "move", "retire-keys"}, silenceSiteB, "a1", "no majority without"},
 		{[]string{"remove", "move", "rotate", "retire-keys"}, stopServing, "a1", "may be outdated"},
 		{[]string{"replace", "move", "rotate", "retire-keys"}, keepStatus, "r1", "has no node"},
 		{[]string{"add"}, stopServing, "r1", "no node is serving"},
@@ -92,5 +96,50 @@ func TestRetireNodeKeysKeepsTheNewestKey(t *testing.T) {
 	expected.PeerKeys = expected.PeerKeys[1:]
 	if actual := replica.listPutNodes()[0]; !proto.Equal(actual, expected) {
 		t.Errorf("PutNode received %v, expected %v", actual, expected)
+	}
+}
+
+func TestNodeChangeIgnoresTheStatusOfALaggingReplica(t *testing.T) {
+	for _, subcommand := range []string{"move", "rotate", "retire-keys"} {
+		t.Run(subcommand, func(t *testing.T) {
+			cluster, replica := startFakeCluster(t, keepStatus)
+			staleStatus := proto.CloneOf(replica.status)
+			staleStatus.Nodes[0].Node.PeerKeys[0] = make([]byte, 32)
+			replica.staleStatus.Store(staleStatus)
+			_, err := runNodeChange(t, cluster, subcommand, NodeRequest{Name: "a1"}, filepath.Join(t.TempDir(), "output"))
+			testutil.RequireNoError(t, err)
+			actual, expected := replica.listPutNodes()[0].PeerKeys[0], replica.status.Nodes[0].Node.PeerKeys[0]
+			testutil.RequireEqual(t, "peer key", [32]byte(actual), [32]byte(expected))
+		})
+	}
+}
+
+// The status never lists r1, as after its removal.
+func TestAddNodeReusesOnlyTheKeysOfAnUnfinishedAttempt(t *testing.T) {
+	cluster, replica := startFakeCluster(t, keepStatus)
+	addNode := func(expectedError string) [32]byte {
+		replica.refusesWrites.Store(expectedError != "")
+		_, err := runNodeChange(t, cluster, "add", NodeRequest{Name: "r1"}, "")
+		requireErrorText(t, err, expectedError)
+		nodes := replica.listPutNodes()
+		return [32]byte(nodes[len(nodes)-1].PeerKeys[0])
+	}
+	firstKey := addNode("refusesWrites is set")
+	testutil.RequireEqual(t, "the key of the repeated attempt", addNode(""), firstKey)
+	testutil.RequireEqual(t, "a later node has the same key", addNode("") == firstKey, false)
+}
+
+func TestReplacementIsRepeatedWithoutAQuorum(t *testing.T) {
+	cluster, replica := startFakeCluster(t, keepStatus)
+	outputDirectory := filepath.Join(t.TempDir(), "output")
+	first, err := runNodeChange(t, cluster, "replace", NodeRequest{Name: "c1"}, outputDirectory)
+	testutil.RequireNoError(t, err)
+	recovering := proto.CloneOf(replica.status)
+	recovering.Phase = recovery.PhaseRecovering
+	replica.staleStatus.Store(recovering)
+	_, err = runNodeChange(t, cluster, "replace", NodeRequest{Name: "c1", OperationID: first.OperationID}, outputDirectory)
+	testutil.RequireNoError(t, err)
+	if actual, expected := replica.stagedNode.Load(), replica.listPutNodes()[0]; !proto.Equal(actual, expected) {
+		t.Errorf("StageNode received %v, expected %v", actual, expected)
 	}
 }

@@ -77,6 +77,10 @@ func (o putNodeOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 		return apierror.NewForField(apierror.FailedPrecondition, "node.voter",
 			"is %t, expected %t for node %q: the set of voters is fixed", o.Node.Voter, isVoter, o.Node.Name)
 	}
+	if o.KeepsNewestKeys && (position < 0 || !hasNewestKeys(o.Node, nodes[position])) {
+		return apierror.NewForField(apierror.FailedPrecondition, keepsNewestKeysField,
+			"node %q was removed or got other keys after its entry was read; repeat the change with a new operation ID", o.Node.Name)
+	}
 	if refusal := checkKeysDistinct(o.Node, nodes); refusal != nil {
 		return refusal
 	}
@@ -90,6 +94,23 @@ func (o putNodeOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	}
 	e.SetNodes(nodes)
 	return nil
+}
+
+const keepsNewestKeysField = "keeps_newest_keys"
+
+func (o putNodeOperation) FindFormat4Feature() string {
+	if o.GetKeepsNewestKeys() {
+		return keepsNewestKeysField
+	}
+	return ""
+}
+
+func hasNewestKeys(node, current *pb.Node) bool {
+	containsLast := func(keys, currentKeys [][]byte) bool {
+		return len(currentKeys) == 0 ||
+			slices.ContainsFunc(keys, func(key []byte) bool { return bytes.Equal(key, currentKeys[len(currentKeys)-1]) })
+	}
+	return containsLast(node.PeerKeys, current.PeerKeys) && containsLast(node.WitnessKeys, current.WitnessKeys)
 }
 
 // checkKeysDistinct prevents one key from speaking, or counting in a quorum, as two nodes.

@@ -83,3 +83,20 @@ func TestRemoveNode(t *testing.T) {
 	f.ReopenMachine(state.Options{})
 	f.ExpectWrite("admin", f.NewRemoveNode("c9"), apierror.NotFound)
 }
+
+func TestOutdatedUpdateUndoesNoReplacementOrRemoval(t *testing.T) {
+	f := statetest.NewFixture(t)
+	expectUpdate := func(node *pb.Node, expectedReason string) {
+		t.Helper()
+		write := f.NewPutNode(node)
+		write.GetPutNode().KeepsNewestKeys = true
+		f.ExpectWrite("admin", write, expectedReason)
+	}
+	original, replacement := statetest.NewNode("a1", true, 1), statetest.NewNode("a1", true, 9)
+	expectUpdate(original, statetest.Succeeded)
+	f.ExpectWrite("admin", f.NewPutNode(replacement), statetest.Succeeded)
+	expectUpdate(original, apierror.FailedPrecondition)
+	expectUpdate(replacement, statetest.Succeeded)
+	f.ExpectWrite("admin", f.NewRemoveNode("c9"), statetest.Succeeded)
+	expectUpdate(statetest.NewNode("c9", false, 3), apierror.FailedPrecondition)
+}
