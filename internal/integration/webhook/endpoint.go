@@ -37,7 +37,10 @@ func newEndpoint(endpointURL, secret string) (*endpoint, error) {
 	signer, err := standardwebhooks.NewWebhookRaw(key)
 	// A redirect would send a signed message to a host that the operator did not name.
 	refuseRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	return &endpoint{endpointURL, signer, &http.Client{Timeout: postTimeout, CheckRedirect: refuseRedirect}}, err
+	// A timeout does not close an HTTP/2 connection, so every retry would wait on one that has fallen silent.
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.DisableKeepAlives = true
+	return &endpoint{endpointURL, signer, &http.Client{Transport: transport, Timeout: postTimeout, CheckRedirect: refuseRedirect}}, err
 }
 
 // postMessage succeeds for a 2xx status. Its error does not contain the URL.

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -201,13 +202,18 @@ func (s *Sender) readDueRequests(ctx context.Context) (due []*pb.AccessRequest, 
 			return apierror.New(apierror.ClockEvidenceMissing, "the node has no time to sign")
 		}
 		clusterTime = interval.Earliest.ToTime()
-		due, err = reader.ListUnnotifiedRequests(maxAttemptsInFlight, func(id string) bool { return s.unfinished[id].isDue(now) })
+		limit := maxAttemptsInFlight + len(s.unfinished)
+		due, err = reader.ListUnnotifiedRequests(limit, func(id string) bool { return s.unfinished[id].isDue(now) })
 		return err
 	})
 	if err == nil && len(due) == 0 {
 		// A request that was due and is not listed has left the queue.
 		maps.DeleteFunc(s.unfinished, func(_ string, d delivery) bool { return d.isDue(now) })
 	}
+	// First attempts come first, and retries take turns, so that requests that time out starve no others.
+	slices.SortStableFunc(due, func(a, b *pb.AccessRequest) int {
+		return s.unfinished[a.RequestId].nextAttempt.Compare(s.unfinished[b.RequestId].nextAttempt)
+	})
 	return due, clusterTime, err
 }
 
