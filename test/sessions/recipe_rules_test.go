@@ -124,3 +124,23 @@ func TestSSHUnitsAreValid(t *testing.T) {
 	}
 	startProgram(t, arguments...).requireExit(0, "")
 }
+
+func TestPostgreSQLAdmitsOnlyOnceTheSessionRuns(t *testing.T) {
+	_, h, _ := startElevatedHost(t, "connect", "db/orders")
+	// The host loses the cluster just before the session's first check.
+	h.editFile("grantd/session.env", "", `grantd() { if [ "$1" = exec ]; then sleep 2; return 75; fi; command grantd "$@"; }`+"\n")
+	h.startPSQL("alice", "SELECT 1").requireExit(2, "PAM authentication failed")
+}
+
+func TestSSHRefusesAnotherPAMServiceInAMatchBlock(t *testing.T) {
+	_, h, _ := startElevatedHost(t, "login", "ssh/web1")
+	// OpenSSH has the setting from version 9.8. This wrapper makes an earlier one name a file that has it.
+	const wrapper = "#!/bin/sh\n[ $1 != -T ] || echo 'debug2: load_server_config: filename /etc/ssh/match' >&2\nexec $REAL_SSHD \"$@\"\n"
+	harness.RequireNoError(t, os.WriteFile(filepath.Join(h.directory, "bin", "wrapper"), []byte(wrapper), 0o755))
+	h.editFile("grantd/session.env", " SSHD=", " SSHD=/usr/local/bin/wrapper REAL_SSHD=")
+	for setting, exitCode := range map[string]int{"PAMServiceName sshd": 0, "PAMServiceName sshd-internal": 255, "pamservicename=a": 255} {
+		content := "Match Address 127.0.0.0/8\n\t" + setting + "\n"
+		harness.RequireNoError(t, os.WriteFile(filepath.Join(h.directory, "etc", "ssh", "match"), []byte(content), 0o644))
+		h.startSSH("alice", "true").requireExit(exitCode, "")
+	}
+}
