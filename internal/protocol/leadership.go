@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -96,11 +97,23 @@ func (l *leadership) observeProgress() {
 	l.sequencer.ObserveProgress(n.tick, l.member.leases.GetReleasedIndex(), l.replicas)
 }
 
+// updateEvidenceRound tells the sequencer which writes the clock evidence postdates, and returns the oldest round that their entry may count.
+func (l *leadership) updateEvidenceRound() (minRound uint64) {
+	if !l.node.mayFreeze() {
+		l.sequencer.SetEvidenceRound(math.MaxUint64)
+		return 0
+	}
+	minRound = l.node.getEstimate().GetRound()
+	l.sequencer.SetEvidenceRound(minRound)
+	return minRound
+}
+
 // appendEntry appends at most one entry, and reports whether it did. It
 // reads the clock after all queueing, immediately before the append.
 func (l *leadership) appendEntry() bool {
 	n := l.node
 	l.observeProgress()
+	minRound := l.updateEvidenceRound()
 	if !l.sequencer.IsEntryDue(n.tick) || l.isHandingOver() {
 		return false
 	}
@@ -111,7 +124,7 @@ func (l *leadership) appendEntry() bool {
 	entry := &wire.LogEntry{ClusterFormat: n.getFormatChange()}
 	failure := errTimebasesDead
 	if !n.timebases.IsDead() {
-		entry.Clock, failure = n.tracker.NewRecord(n.environment.ReadClocks(), n.summary.Floor)
+		entry.Clock, failure = n.tracker.NewRecord(n.environment.ReadClocks(), n.summary.Floor, minRound)
 	}
 	if failure != nil {
 		// Apply still returns the outcomes of retries, and refuses the rest for this reason.

@@ -86,7 +86,7 @@ func (n *Node) publishView() {
 		view.accessHistory, view.checkIndex = m.accessHistory, n.machine.GetIndex().GetReader()
 		view.loadedIndex, view.readIndex = n.loadedIndex, max(m.leases.GetReadIndex(), n.loadedIndex)
 		view.durations = lease.GetDurations(n.config.MayFreeze)
-		view.mayFreeze = n.config.MayFreeze || n.timebases.HasDisagreement()
+		view.mayFreeze = n.mayFreeze()
 		view.delay = m.predictDelay(&view)
 	}
 	view.accessGeneration = getAccessGeneration(previous, view.accessHistory)
@@ -97,6 +97,9 @@ func (n *Node) publishView() {
 		n.shareView(n.view.Load())
 	}
 }
+
+// mayFreeze reports whether time can pass without either local timebase showing it.
+func (n *Node) mayFreeze() bool { return n.config.MayFreeze || n.timebases.HasDisagreement() }
 
 // ShareViews makes the Node pass each View to share before it sends any message that follows from that View.
 func (n *Node) ShareViews(share func(*View)) {

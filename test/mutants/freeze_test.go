@@ -46,6 +46,12 @@ var freezeMutants = []mutant{
 		expectedFailure: revokedGrantAllowed,
 	},
 	{
+		name:            "write uses evidence from before its arrival",
+		edits:           []edit{{"protocol/leadership.go", "!l.node.mayFreeze()", "true"}},
+		scenario:        "TestWriteAfterAFreezeOfTheLeaderGetsANewInterval",
+		expectedFailure: `not_before is .* before the request`,
+	},
+	{
 		name: "read uses evidence from before its arrival",
 		edits: []edit{{"protocol/read.go", "view.getProvenRound() <", "view.confirmedRound <"}, {
 			"protocol/check.go", "failure = view.refusal", "failure, round = view.refusal, view.confirmedRound",

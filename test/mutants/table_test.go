@@ -170,7 +170,7 @@ var clockMutants = []mutant{
 			{"protocol/leadership.go", "type leadership struct {", "type leadership struct {\nrecord *wire.ClockRecord"},
 			{"protocol/proposals.go", "proposal *wire.Proposal) {", `proposal *wire.Proposal) {
 				if l.record == nil {
-					l.record, _ = l.node.tracker.NewRecord(l.node.environment.ReadClocks(), l.node.summary.Floor)
+					l.record, _ = l.node.tracker.NewRecord(l.node.environment.ReadClocks(), l.node.summary.Floor, 0)
 				}`},
 			{"protocol/leadership.go", "if !n.timebases.IsDead() {", `if l.record != nil {
 					entry.Clock, failure, l.record = l.record, nil, nil

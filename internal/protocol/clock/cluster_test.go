@@ -161,7 +161,7 @@ func (c *testCluster) updateEstimate(node *testNode) {
 
 // appendRecord lets node act as the leader, falseticker or not, and asserts that the floor stays true.
 func (c *testCluster) appendRecord(node *testNode) {
-	record, err := node.tracker.NewRecord(c.readClocks(node), c.floor)
+	record, err := node.tracker.NewRecord(c.readClocks(node), c.floor, 0)
 	if err != nil {
 		return
 	}

@@ -1,6 +1,8 @@
 package clock
 
 import (
+	"slices"
+
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/model/evidence"
@@ -8,10 +10,15 @@ import (
 )
 
 // NewRecord returns the decision interval at now and its evidence, for a log entry.
-// It counts all live evidence, which gives the narrowest interval.
-func (t *Tracker) NewRecord(now Reading, floor model.Time) (*wire.ClockRecord, *apierror.Error) {
+// It counts all live evidence from minRound onward, which gives the narrowest interval.
+func (t *Tracker) NewRecord(now Reading, floor model.Time, minRound uint64) (*wire.ClockRecord, *apierror.Error) {
 	votes := t.collectVotes(now, evidence.Lifetime)
 	estimate := t.combineVotes(votes, now, floor)
+	// If all the evidence does not suffice, its error names the cause best.
+	if count := slices.IndexFunc(votes, func(v vote) bool { return v.origin.round < minRound }); count >= 0 && estimate.err == nil {
+		votes = votes[:count]
+		estimate = t.combineVotes(votes, now, floor)
+	}
 	interval, err := estimate.GetInterval(now, 0, floor)
 	if err != nil {
 		return nil, err

@@ -188,7 +188,7 @@ func TestSetNodesRotatesKeys(t *testing.T) {
 
 func TestValidateRecord(t *testing.T) {
 	c, node := newServingCluster(t)
-	valid, _ := node.tracker.NewRecord(c.readClocks(node), c.floor)
+	valid, _ := node.tracker.NewRecord(c.readClocks(node), c.floor, 0)
 	if signed := valid.GetEvidence(); len(signed) != voterCount || signed[0].GetObservation().GetNode() != node.name {
 		t.Fatalf("evidence = %v, expected the leader's and then the other voters'", signed)
 	}

@@ -66,11 +66,19 @@ type writeQueue struct {
 	// budget is the weight that flows which are not light may add at the tick now. They had their last turn at heavyTurnAt.
 	budget           int
 	now, heavyTurnAt clock.Ticks
+	// A new proposal must wait until evidenceRound has reached nextRound.
+	nextRound, evidenceRound uint64
+}
+
+type queuedProposal struct {
+	*wire.Proposal
+	// firstRound is the first lease round after the proposal's arrival.
+	firstRound uint64
 }
 
 type callerQueue struct {
 	flow      flowKey
-	proposals []*wire.Proposal
+	proposals []queuedProposal
 	// offset counts the writes of proposals[0] that are already sequenced.
 	offset int
 	weight int
@@ -92,7 +100,7 @@ func (w *writeQueue) enqueueProposal(proposal *wire.Proposal) bool {
 		w.queues[flow] = queue
 		w.turns = append(w.turns, queue)
 	}
-	queue.proposals = append(queue.proposals, proposal)
+	queue.proposals = append(queue.proposals, queuedProposal{Proposal: proposal, firstRound: w.nextRound})
 	for _, write := range proposal.Writes {
 		weight := getWeight(write)
 		queue.weight += weight
@@ -122,7 +130,7 @@ func (w *writeQueue) findNextFlow() int {
 	isTurnDue := w.now-w.heavyTurnAt >= minTurnInterval && w.windowWeight == w.lightWeight
 	return slices.IndexFunc(w.turns, func(queue *callerQueue) bool {
 		canBePaced := queue.flow.isBatch || w.lightWeight < w.lightLimit
-		return canBePaced && (w.budget > 0 || isTurnDue) || w.isLight(queue)
+		return queue.hasReadyProposal(w.evidenceRound) && (canBePaced && (w.budget > 0 || isTurnDue) || w.isLight(queue))
 	})
 }
 
@@ -170,7 +178,7 @@ func (w *writeQueue) dequeueWrites(entry *wire.LogEntry, slot *windowEntry, cost
 		copy(w.turns[1:], w.turns[:index])
 		w.turns = w.turns[1:]
 		isLight := w.isLight(queue)
-		queuedWeight, weight := queue.dequeueTurn(entry, slot, costs, w.getTurnLimit(isLight))
+		queuedWeight, weight := queue.dequeueTurn(entry, slot, costs, w.getTurnLimit(isLight), w.evidenceRound)
 		if !isLight {
 			w.budget -= weight
 			w.heavyTurnAt = w.now
@@ -188,8 +196,10 @@ func (w *writeQueue) dequeueWrites(entry *wire.LogEntry, slot *windowEntry, cost
 
 // dequeueTurn returns the weights of what it moved in the queue and in the window. A proposal may be split: each
 // part's request ID is that of the whole plus the offset of the part's first write.
-func (q *callerQueue) dequeueTurn(entry *wire.LogEntry, slot *windowEntry, costs *costTable, limit int) (queuedWeight, weight int) {
-	for len(q.proposals) > 0 && weight < limit {
+func (q *callerQueue) dequeueTurn(
+	entry *wire.LogEntry, slot *windowEntry, costs *costTable, limit int, evidenceRound uint64,
+) (queuedWeight, weight int) {
+	for q.hasReadyProposal(evidenceRound) && weight < limit {
 		proposal, start := q.proposals[0], q.offset
 		for ; q.offset < len(proposal.Writes) && weight < limit; q.offset++ {
 			write, remaining := proposal.Writes[q.offset], proposal.Writes[start:]
@@ -209,7 +219,7 @@ func (q *callerQueue) dequeueTurn(entry *wire.LogEntry, slot *windowEntry, costs
 		})
 		if q.offset == len(proposal.Writes) {
 			slot.completed = append(slot.completed, proposalKey{proposal.OriginIncarnation, proposal.RequestId})
-			q.proposals[0] = nil
+			q.proposals[0] = queuedProposal{}
 			q.proposals, q.offset = q.proposals[1:], 0
 		}
 	}

@@ -162,7 +162,7 @@ func (s *Sequencer) ObserveProgress(now clock.Ticks, releasedIndex uint64, repli
 		queueDelay = maxSharedQueueDelay
 	}
 	s.pacer.observeProgress(now, releasedIndex, replicas, queueDelay)
-	s.saturation.observeQueue(now, s.ordinary.singleWeight)
+	s.saturation.observeQueue(now, s.ordinary.getSingleBacklog())
 	for ; len(s.window) > 0 && s.window[0].index != 0 && s.window[0].index <= releasedIndex; s.window = s.window[1:] {
 		for _, key := range s.window[0].completed {
 			delete(s.admitted, key)

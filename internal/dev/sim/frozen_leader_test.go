@@ -1,0 +1,40 @@
+//go:build integration
+
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/replica/witness"
+)
+
+// Two voters are down, so no other leader is elected during the freeze.
+func TestWriteAfterAFreezeOfTheLeaderGetsANewInterval(t *testing.T) {
+	runWithSeveralSeeds(t, func(t *testing.T, seed uint64) {
+		const freezeDuration = 3500 * time.Millisecond
+		s := newScenario(t, Options{Seed: seed, MayFreeze: true})
+		leader := s.getLeader()
+		for _, m := range s.getOthers(leader)[:2] {
+			m.killProcess()
+		}
+		s.runFor(failoverTimeout)
+		leader.clockFaulty, leader.process.paused = true, true
+		leader.stopTimebases()
+		s.runFor(freezeDuration)
+
+		sentAt := s.getTrueTime()
+		request := newGrantWrite(s.newOperationID(), productionQuery, time.Hour)
+		s.clients.sendWrite(leader, adminSubject, request, ignoreWrite)
+		s.runFor(10 * time.Millisecond)
+		leader.startTimebases()
+		leader.setWitnessFault(witness.Fault{Offset: -freezeDuration})
+		leader.process.resumeExecution()
+		s.runFor(500 * time.Millisecond)
+		leader.repairClocks()
+		if lag := sentAt.Sub(model.TimeFromProto(s.requireWrite(leader, request).Grant.NotBefore)); lag > maxUncertainty {
+			t.Errorf("not_before is %v before the request, expected at most %v", lag, maxUncertainty)
+		}
+	})
+}
