@@ -2,6 +2,7 @@ package doctor
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	maxClockDifference = 10 * time.Second
 	// stepQuorum witnesses that step together leave no quorum to confirm either time.
 	stepQuorum = 3
+	// minReportedStep exceeds the difference between the intervals of a status and those of its decision.
+	minReportedStep = 500 * time.Millisecond
 )
 
 const nextStepForTimeSource = "Run `chronyc tracking` on the node, and correct its time source. The replica resumes by itself."
@@ -100,6 +103,16 @@ func (s *diagnosisState) examineClusterTime() {
 				),
 			)
 		}
+		if getCoveredStep(status) > minReportedStep {
+			s.AddFinding(
+				Warning,
+				"step_unconfirmed",
+				status.GetNode(),
+				"The witnesses have stepped, and the cluster covers both times. Checks near a grant's start or end are uncertain.",
+				"Compare their time with an independent source. If it is wrong, correct it. If it is right, run `grantd recover accept-time`."+
+					formatRunbookReference("Clock loss"),
+			)
+		}
 		if status.GetHostClockStopped() {
 			s.AddFinding(
 				Warning,
@@ -110,4 +123,19 @@ func (s *diagnosisState) examineClusterTime() {
 			)
 		}
 	}
+}
+
+// getCoveredStep returns how far the decision interval in status extends beyond the intervals of all witnesses.
+func getCoveredStep(status *pb.GetStatusResponse) time.Duration {
+	var before, after []time.Duration
+	for _, node := range status.GetNodes() {
+		if witnessed := node.GetInterval(); witnessed != nil && status.GetInterval() != nil {
+			before = append(before, witnessed.GetEarliest().AsTime().Sub(status.GetInterval().GetEarliest().AsTime()))
+			after = append(after, status.GetInterval().GetLatest().AsTime().Sub(witnessed.GetLatest().AsTime()))
+		}
+	}
+	if len(before) == 0 {
+		return 0
+	}
+	return max(slices.Min(before), slices.Min(after))
 }

@@ -68,6 +68,7 @@ func (m *raftMember) startApply() {
 }
 
 func (m *raftMember) completeApply(last *raftpb.Entry, applied state.Applied) error {
+	m.observeAcceptedTime(applied.Summary)
 	m.node.setSummary(applied.Summary)
 	if m.leadership != nil {
 		m.leadership.sequencer.ObserveCosts(m.node.tick, applied.Costs)

@@ -1,14 +1,28 @@
 package protocol
 
-import "fmt"
+import (
+	"fmt"
+
+	"polaris.example/grantd/internal/model/evidence"
+	"polaris.example/grantd/internal/protocol/clock"
+)
+
+// tickBaseline saves the baseline periodically, and at once after a restart of the witness has invalidated the saved one.
+func (n *Node) tickBaseline() {
+	boot := n.environment.GetWitnessBoot()
+	n.tracker.LoadBaseline(boot)
+	if n.tick%compactionInterval == 0 || n.baselineBootID != 0 && boot.ID != n.baselineBootID {
+		n.startBaselineSave(boot)
+	}
+}
 
 // startBaselineSave stores the clock's baseline, so that a restart of all replicas forgets no step of the witnesses.
-func (n *Node) startBaselineSave() {
-	saved := n.tracker.GetSavedBaseline()
+func (n *Node) startBaselineSave(boot clock.WitnessBoot) {
+	saved := n.tracker.GetSavedBaseline(boot, n.environment.ReadClocks())
 	if saved == nil || n.isSavingBaseline {
 		return
 	}
-	n.isSavingBaseline = true
+	n.isSavingBaseline, n.baselineBootID = true, boot.ID
 	n.environment.Run(func() func() {
 		err := n.disk.SaveBaseline(saved)
 		return func() {
@@ -18,4 +32,17 @@ func (n *Node) startBaselineSave() {
 			}
 		}
 	})
+}
+
+// expireWitnessAnswer counts ticks, so that a pause of the replica ends no step that the witness still shows.
+func (n *Node) expireWitnessAnswer() {
+	if n.tick-n.polledAt >= clock.Ticks(evidence.Lifetime/TickInterval) {
+		n.tracker.ExpireAnswer()
+		n.updateWitnessAhead()
+	}
+}
+
+func (n *Node) updateWitnessAhead() {
+	_, isAhead := n.tracker.GetTimeAfterForwardStep()
+	n.links.SetWitnessAhead(isAhead, n.sentRound)
 }

@@ -56,6 +56,8 @@ type Environment interface {
 	SetExitNotice(notice *wire.ExitNotice)
 	// GetWitnessRunTime returns a clock that advances only while a witness process runs.
 	GetWitnessRunTime() time.Duration
+	// GetWitnessBoot returns the boot of the witness whose page is attached.
+	GetWitnessBoot() clock.WitnessBoot
 	// WriteLinks stores the state of the links in the witness page, for the next process.
 	WriteLinks(data []byte)
 	// Halt stops the replica: the Node must not be called again.

@@ -121,6 +121,9 @@ func (m *raftMember) handleLeaseReply(from exchange.Identity, reply *wire.LeaseR
 	if n.links.HasUntrustedVoter() {
 		m.coverage.ObserveReply(from.RaftID, reply)
 	}
+	if leaderID, _ := m.getLeader(); from.RaftID == leaderID {
+		m.entryAge.observeLeaderReply(reply.LastIndex, sentAt, n.summary.Index)
+	}
 	if from.Node != n.config.Node {
 		now := n.environment.ReadClocks()
 		if peer := n.peers.GetPeer(from.Node); reply.Round >= peer.MinRound {

@@ -84,7 +84,7 @@ func (n *Node) observeLinkHeader(from string, envelope *wire.Envelope) bool {
 // isEarlierReleaseBehind applies the rule of the second release to its messages, which have time bounds in place of a run time.
 func (n *Node) isEarlierReleaseBehind(envelope *wire.Envelope, now clock.Reading) bool {
 	// A baseline that contradicts the witness may be wrong, and must not keep this node from learning of an accepted time.
-	if envelope.LinkCounter != 0 || envelope.LatestUnixNanos == 0 || n.tracker.GetSavedBaseline().GetRefusingStep() {
+	if envelope.LinkCounter != 0 || envelope.LatestUnixNanos == 0 || n.tracker.IsRefusingStep() {
 		return false
 	}
 	return envelope.LatestUnixNanos < n.tracker.GetBaseline(now).GetEarliestUnixNanos()-int64(continuity.MaxGap)

@@ -78,8 +78,12 @@ type Node struct {
 	// estimate is nil when it must be recomputed.
 	estimate      *clock.Estimate
 	witnessBootID uint64
+	// polledAt is the tick of the local witness's last answer.
+	polledAt clock.Ticks
 	// isSavingBaseline is true while that task runs.
 	isSavingBaseline bool
+	// baselineBootID is the witness boot in the baseline that this process last saved.
+	baselineBootID uint64
 
 	links *continuity.Table
 	// quorumLostAt is the latest tick at which the node had a quorum, or no Raft ID.
@@ -171,7 +175,6 @@ func (n *Node) adoptDiskState() {
 
 func (n *Node) setSummary(summary *tables.Summary) {
 	n.summary = summary
-	n.tracker.SetAcceptedTime(summary.AcceptedTime)
 	n.updateNodes()
 }
 
@@ -180,6 +183,8 @@ func (n *Node) Tick() {
 	n.tick++
 	n.timebases.Tick(n.environment.ReadClocks(), TickInterval)
 	n.estimate = nil
+	n.tickBaseline()
+	n.expireWitnessAnswer()
 	n.tickLinks()
 	if n.member != nil {
 		n.member.advanceTimers()
@@ -188,7 +193,6 @@ func (n *Node) Tick() {
 		n.recovery.Tick(n.driver.getRecoveryInput())
 	}
 	if n.tick%compactionInterval == 0 {
-		n.startBaselineSave()
 		n.startCompaction()
 	}
 	if n.member != nil {
@@ -231,14 +235,14 @@ func (n *Node) ObservePoll(poll clock.Poll) {
 	if poll.BootID != n.witnessBootID && n.member != nil {
 		n.member.leases.ReturnLeases()
 	}
-	n.witnessBootID = poll.BootID
+	n.witnessBootID, n.polledAt = poll.BootID, n.tick
+	n.tracker.LoadBaseline(n.environment.GetWitnessBoot())
 	// Until the voters have explained a step, the old baseline is what shows it.
 	if !n.links.HasUnexplainedStep() {
 		n.tracker.AdoptReplacement()
 	}
 	n.tracker.ObserveLocal(poll, n.summary.Floor)
-	_, isAhead := n.tracker.GetTimeAfterForwardStep()
-	n.links.SetWitnessAhead(isAhead, n.sentRound)
+	n.updateWitnessAhead()
 	n.estimate = nil
 }
 

@@ -32,6 +32,7 @@ type raftMember struct {
 
 	leases   *exchange.Exchange
 	coverage recovery.Coverage
+	entryAge entryAge
 	// leadership is nil unless this replica leads.
 	leadership *leadership
 }

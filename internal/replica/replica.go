@@ -228,6 +228,8 @@ func (e processEnvironment) WriteMark(mark []byte) {
 func (e processEnvironment) GetWitnessRunTime() time.Duration { return e.witness.GetRunTime() }
 func (e processEnvironment) WriteLinks(data []byte)           { e.witness.WriteLinks(data) }
 
+func (e processEnvironment) GetWitnessBoot() clock.WitnessBoot { return e.witness.GetBoot() }
+
 func (e processEnvironment) Send(node string, envelope *wire.Envelope) {
 	e.witness.CheckGeneration()
 	e.transport.Send(node, envelope)

@@ -5,76 +5,124 @@ package mutants
 const (
 	wrongTimeAdmitted = `the floor .*ahead of true time|` + intervalMissesTime
 	clockStillRefuses = `is not ready: CLOCK_`
+	stepNotRefused    = `expected that it cannot decide`
+
+	baselineFile       = "protocol/clock/baseline.go"
+	stepFile           = "protocol/clock/step.go"
+	voterBaselinesFile = "protocol/clock/voter_baselines.go"
 )
 
 var clockStepMutants = []mutant{
 	{
 		name:            "no step tolerance",
-		edits:           []edit{{"protocol/clock/baseline.go", "5 * time.Second, 2 * time.Second", "0 * time.Second, 0 * time.Second"}},
+		edits:           []edit{{stepFile, "5 * time.Second, 2 * time.Second", "0 * time.Second, 0 * time.Second"}},
 		scenario:        "TestServiceReturnsAfterASmallStepOfAllWitnesses",
 		expectedFailure: clockStillRefuses,
 	},
 	{
 		name:            "a frozen replica keeps its baseline",
-		edits:           []edit{{"protocol/clock/baseline.go", "if other.isSet &&", "if false &&"}},
+		edits:           []edit{{stepFile, "t.followVoters(interval, now)", ""}},
 		scenario:        "TestFrozenMajorityNeedsNoBaselineInAHeartbeat",
 		expectedFailure: clockStillRefuses,
 	},
 	{
 		name: "every estimate replaces the baseline",
 		edits: []edit{
-			{"protocol/clock/baseline.go", "!hull.Overlaps(expected) {", "!hull.Overlaps(expected) {\nt.baseline = baseline{true, hull, now}"},
+			{baselineFile, "case estimate.hasStep:", "case estimate.hasStep:\nt.baseline = newBaseline(witnessed, now)"},
 		},
 		scenario:        "TestSmallStepsOfAllWitnessesDoNotAccumulate",
 		expectedFailure: `expected that it cannot decide`,
 	},
 	{
 		name:            "no inherited baseline",
-		edits:           []edit{{"protocol/clock/baseline.go", "t.baseline = origin.baseline", ""}},
+		edits:           []edit{{voterBaselinesFile, "t.narrowToVoters(hull, now)", ""}},
 		scenario:        "TestNoRestartAdmitsALargeStepOfAllWitnesses",
 		expectedFailure: wrongTimeAdmitted,
 	},
 	{
 		name:            "no wait for a baseline",
-		edits:           []edit{{"protocol/clock/estimate.go", "case t.isAwaitingBaseline(now):", "case false:"}},
+		edits:           []edit{{voterBaselinesFile, "return !voter.hasReplied", "return false"}},
 		scenario:        "TestNoRestartAdmitsALargeStepOfAllWitnesses",
 		expectedFailure: wrongTimeAdmitted,
 	},
 	{
 		name:            "no saved baseline",
-		edits:           []edit{{"protocol/node.go", "n.startBaselineSave()", ""}},
+		edits:           []edit{{"protocol/baseline.go", "n.startBaselineSave(boot)", ""}},
 		scenario:        "TestNoRestartAdmitsALargeStepOfAllWitnesses",
 		expectedFailure: wrongTimeAdmitted,
 	},
 	{
-		name:            "a saved baseline follows the counter alone",
-		edits:           []edit{{"protocol/clock/baseline.go", "now.MinElapsedSince(savedAt)", "now.Counter - savedAt.Counter"}},
+		name: "a saved baseline follows the counter alone",
+		edits: []edit{{
+			baselineFile, "now.MinElapsedSince(b.reading)-b.reading.MaxElapsedSince(now)", "subtractDrift(now.Counter-b.reading.Counter)",
+		}},
 		scenario:        "TestWrongCounterDuringARestartMovesNoBaseline",
 		expectedFailure: clockStillRefuses,
 	},
 	{
 		name:            "an inherited baseline keeps its negative width",
-		edits:           []edit{{"protocol/clock/baseline.go", "expected.GetWidth() < 0", "false"}},
+		edits:           []edit{{baselineFile, "min(earliest, latest), Latest: max(earliest, latest)", "earliest, Latest: latest"}},
 		scenario:        "TestEstimateRepairsAnInheritedBaselineOfNegativeWidth",
 		testPackage:     "protocol/clock",
 		expectedFailure: `expected the estimate`,
 	},
 	{
 		name:            "a single baseline is inherited",
-		edits:           []edit{{"protocol/clock/baseline.go", "t.countRemoteBaselines() < quorumSize", "false"}},
+		edits:           []edit{{voterBaselinesFile, "count >= quorumSize ||", "count > 0 ||"}},
 		scenario:        "TestFrozenBaselinesBindNoRebootedMachine",
 		expectedFailure: clockStillRefuses,
 	},
 	{
 		name:            "a reboot forgets a refused step",
-		edits:           []edit{{"protocol/clock/baseline.go", "!t.wasRefusingStep && ", ""}},
+		edits:           []edit{{voterBaselinesFile, "t.refusal.isActive || ", ""}},
 		scenario:        "TestNoRestartAdmitsALargeStepOfAllWitnesses",
 		expectedFailure: wrongTimeAdmitted,
 	},
 	{
 		name:            "an accepted time admits any witness",
-		edits:           []edit{{"protocol/clock/baseline.go", " && interval.Overlaps(evidence.GetAcceptedInterval(t.acceptedTime))", ""}},
+		edits:           []edit{{stepFile, " && interval.Overlaps(accepted.getInterval(now))", ""}},
 		scenario:        "TestOnlyAnAcceptedTimeEndsALongFreezeOfAllMachines",
 		expectedFailure: `expected that it cannot decide`,
+	},
+	{
+		name: "an accepted time never expires",
+		edits: []edit{{
+			stepFile, "now.MaxElapsedSince(accepted.reading) < acceptanceLifetime && interval.Overlaps(accepted.getInterval(now))",
+			"interval.Overlaps(accepted.interval)",
+		}},
+		scenario:        "TestAcceptedTimeAdmitsNoWitnessThatReachesItLater",
+		expectedFailure: stepNotRefused,
+	},
+	{
+		name:            "an accepted time counts from its apply",
+		edits:           []edit{{"protocol/accepted_time.go", "probe.sentAt)", "m.node.environment.ReadClocks())"}},
+		scenario:        "TestAcceptedTimeThatIsAppliedLateAdmitsNothing",
+		expectedFailure: stepNotRefused,
+	},
+	{
+		name: "one voter moves a baseline back",
+		edits: []edit{{
+			voterBaselinesFile, "offset := getOffset(other, expected); offset > 0", "offset := getOffset(other, expected); offset != 0",
+		}},
+		scenario:        "TestNoFaultOfTwoVotersDisablesTheStepLimits",
+		expectedFailure: wrongTimeAdmitted,
+	},
+	{
+		name:            "the interval omits the baseline",
+		edits:           []edit{{"protocol/clock/estimate.go", "t.coverBaseline(&result, local)", ""}},
+		scenario:        "TestSmallStepOfAllWitnessesKeepsTrueTimeInTheInterval",
+		expectedFailure: wrongTimeAdmitted,
+	},
+	{
+		name:            "a voter's baseline corrects no evidence",
+		edits:           []edit{{baselineFile, "v.interval.Latest.Add(lag)", "v.interval.Latest"}},
+		scenario:        "TestEvidenceOfFrozenVotersConfirmsNoWrongWitness",
+		expectedFailure: `does not contain true time`,
+	},
+	{
+		name:            "the step of a dead witness never ends",
+		edits:           []edit{{"protocol/baseline.go", "n.tracker.ExpireAnswer()", ""}},
+		scenario:        "TestStepOfADeadWitnessStopsNoRevoke",
+		expectedFailure: `write through b1`,
 	},
 }

@@ -41,6 +41,10 @@ func TestServiceReturnsAfterAFreezeOfManyMachines(t *testing.T) {
 	}{{4, 3 * time.Second}, {5, 3 * time.Second}, {3, time.Minute}, {4, time.Minute}} {
 		t.Run(fmt.Sprint(test.frozenCount, " for ", test.duration), func(t *testing.T) {
 			s := newScenario(t, Options{Seed: 1, MayFreeze: true})
+			if test.frozenCount == voterCount {
+				// No machine has measured this freeze, so it cannot be told from a wrong step of the witnesses.
+				s.allowCoveredStep(test.duration)
+			}
 			s.requireGrant(s.machines[0], 2*time.Second)
 			s.freezeMachines(s.machines[:test.frozenCount], test.duration)
 			s.requireReady(s.machines...)

@@ -53,6 +53,13 @@ func (m *machine) readCounter() time.Duration {
 	return m.witness.counterOffset + m.witness.device.GetCounter().GetValue(m.getUptime())
 }
 
+func (p *process) GetWitnessBoot() clock.WitnessBoot {
+	if p.witness.holdover != nil {
+		return clock.WitnessBoot{}
+	}
+	return clock.WitnessBoot{ID: p.witness.bootID, CounterOffset: p.witness.counterOffset}
+}
+
 func (m *machine) setWitnessFault(fault witness.Fault) {
 	m.witness.fault = fault
 	m.witness.device.SetFault(fault, m.getUptime())

@@ -14,22 +14,31 @@ import (
 )
 
 const (
-	acceptedTimeTimeout      = 5 * time.Second
+	// A replica ignores an accepted time whose age it cannot bound, as just after an election, so the write is repeated.
+	acceptTimeAttemptCount = 3
+	// acceptTimeWriteTimeout keeps the SDK from repeating a time that is no longer the present.
+	acceptTimeWriteTimeout   = 4 * time.Second
+	acceptedTimeTimeout      = 2 * time.Second
 	acceptedTimePollInterval = 100 * time.Millisecond
 )
 
-// AcceptTime confirms a large step of the witnesses. It fails unless a node then has the time of request.
-func (c *Cluster) AcceptTime(ctx context.Context, request *pb.AcceptTimeRequest) (*pb.WriteResult, error) {
-	result, err := c.Client.AcceptTime(ctx, request)
-	if err != nil && client.AsError(err).Reason == client.ReasonOutcomeUnknown {
-		// Without a clock the write is slow enough to be hedged, and the SDK then replaces no refused operation ID.
-		request.OperationId = ""
-		result, err = c.Client.AcceptTime(ctx, request)
+// AcceptTime confirms a step of the witnesses. It fails unless a node then has the time of request.
+func (c *Cluster) AcceptTime(ctx context.Context, request *pb.AcceptTimeRequest) (result *pb.WriteResult, err error) {
+	startedAt := time.Now()
+	for range acceptTimeAttemptCount {
+		presentTime := model.TimeFromProto(request.Time).Add(time.Since(startedAt))
+		writeContext, cancel := context.WithTimeout(ctx, acceptTimeWriteTimeout)
+		result, err = c.Client.AcceptTime(writeContext, &pb.AcceptTimeRequest{Time: presentTime.ToProto(), Reason: request.Reason})
+		cancel()
+		if err == nil {
+			if err = c.waitForAcceptedTime(ctx, presentTime); err == nil {
+				break
+			}
+		} else if !client.AsError(err).IsRetryable() {
+			break
+		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	return result, c.waitForAcceptedTime(ctx, model.TimeFromProto(request.Time))
+	return result, err
 }
 
 func (c *Cluster) waitForAcceptedTime(ctx context.Context, acceptedTime model.Time) error {

@@ -17,7 +17,7 @@
 // Estimate therefore names the lease round that its remote evidence postdates, and
 // a CallerTimebase measures the time that only the caller saw pass.
 //
-// Beyond that model, a baseline keeps a large step of many witnesses from moving the floor.
+// Beyond that model, a baseline keeps a step of many witnesses from moving the floor or deciding a check.
 //
 // journal/time-model.md and journal/clock-steps.md record the alternatives and measurements.
 package clock

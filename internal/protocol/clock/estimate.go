@@ -27,8 +27,9 @@ type Estimate struct {
 	err *apierror.Error
 
 	reading Reading
-	// As of reading: the hull of the local and the quorum interval, the local upper
-	// bound, and the age of the oldest observation counted.
+	// As of reading: the hull of the local and the quorum interval, the same with any baseline
+	// that contradicts it, the local upper bound, and the age of the oldest observation counted.
+	witnessed   model.Interval
 	hull        model.Interval
 	localLatest model.Time
 	maxAge      time.Duration
@@ -36,6 +37,8 @@ type Estimate struct {
 	round          uint64
 	maxUncertainty time.Duration
 	retained       upperBound
+	// hasStep is true if the local witness contradicts the baseline.
+	hasStep bool
 }
 
 // GetInterval returns the decision interval at now, which must be read after floor.
@@ -75,6 +78,7 @@ func (e *Estimate) GetRound() uint64 {
 // count only evidence from some round onward, it selects the newest that is at most
 // widthTolerance wider than the one that counts all evidence, or leaves out only silent voters.
 func (t *Tracker) GetEstimate(now Reading, floor model.Time) *Estimate {
+	t.inheritBaseline(now)
 	votes := t.collectVotes(now, preferredAgeLimit)
 	result := t.combineVotes(votes, now, floor)
 	if result.err != nil {
@@ -95,8 +99,10 @@ func (t *Tracker) GetEstimate(now Reading, floor model.Time) *Estimate {
 			break
 		}
 	}
-	t.narrowBaseline(result.hull, now)
-	result.retained = t.findUpperBound(&result)
+	t.narrowBaseline(&result)
+	if !result.hasStep && result.hull == result.witnessed {
+		result.retained = t.findUpperBound(&result)
+	}
 	return &result
 }
 
@@ -115,16 +121,21 @@ func (t *Tracker) combineVotes(votes []vote, now Reading, floor model.Time) Esti
 	}
 
 	result := Estimate{reading: now, localLatest: local.Latest, maxAge: localSample.maxAge, maxUncertainty: t.config.MaxUncertainty}
-	var bounds quorumBounds
+	var bounds, corrected quorumBounds
 	if t.local.isVoter {
 		bounds.addInterval(local)
+		corrected.addInterval(local)
 	}
 	for _, remote := range votes {
 		bounds.addInterval(remote.interval)
+		corrected.addInterval(model.Interval{Earliest: remote.interval.Earliest, Latest: remote.getCorrectedLatest(now)})
 		result.maxAge, result.round = max(result.maxAge, remote.maxAge), remote.origin.round
 	}
 	quorum, hasQuorum := bounds.getInterval()
 	result.hull = model.Interval{Earliest: min(local.Earliest, quorum.Earliest), Latest: max(local.Latest, quorum.Latest)}
+	result.witnessed = result.hull
+	t.coverBaseline(&result, local)
+	result.hull.Latest = max(result.hull.Latest, corrected.upperBounds[quorumSize-1])
 	switch {
 	case !hasQuorum:
 		return Estimate{err: errQuorumMissing}

@@ -5,15 +5,16 @@ import (
 	"time"
 
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/wire"
 )
 
-// ObserveBaseline raises the lower bound by a round trip, which can exceed the interval's width.
+// An earlier release raises the lower bound by a round trip, which can exceed the interval's width.
 func TestEstimateRepairsAnInheritedBaselineOfNegativeWidth(t *testing.T) {
 	const trueTime, oneWayDelay = model.Time(time.Hour), 30 * time.Millisecond
-	inherited := model.Interval{Earliest: trueTime.Add(oneWayDelay), Latest: trueTime.Add(-oneWayDelay)}
+	inherited := &wire.Baseline{EarliestUnixNanos: int64(trueTime.Add(oneWayDelay)), LatestUnixNanos: int64(trueTime.Add(-oneWayDelay))}
 	hull := model.Interval{Earliest: trueTime.Add(-time.Millisecond), Latest: trueTime.Add(time.Millisecond)}
-	tracker := &Tracker{baseline: baseline{isSet: true, interval: inherited}}
-	tracker.narrowBaseline(hull, Reading{})
+	tracker := &Tracker{baseline: baseline{isSet: true, interval: decodeBaseline(inherited)}}
+	tracker.narrowBaseline(&Estimate{witnessed: hull})
 	if tracker.baseline.interval != hull {
 		t.Errorf("the baseline is %v, expected the estimate %v", tracker.baseline.interval, hull)
 	}

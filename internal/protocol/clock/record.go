@@ -12,6 +12,7 @@ import (
 // NewRecord returns the decision interval at now and its evidence, for a log entry.
 // It counts all live evidence from minRound onward, which gives the narrowest interval.
 func (t *Tracker) NewRecord(now Reading, floor model.Time, minRound uint64) (*wire.ClockRecord, *apierror.Error) {
+	t.inheritBaseline(now)
 	votes := t.collectVotes(now, evidence.Lifetime)
 	estimate := t.combineVotes(votes, now, floor)
 	// If all the evidence does not suffice, its error names the cause best.

@@ -61,14 +61,16 @@ type Tracker struct {
 	localError *apierror.Error
 	// lastAnswer is the local witness's last authentic answer, even if its time was rejected.
 	lastAnswer *wire.Observation
-	// A local observation must continue baseline, unless it is near acceptedTime.
-	baseline      baseline
-	savedBaseline *wire.SavedBaseline
-	acceptedTime  model.Time
+	// A local observation must continue baseline, unless it overlaps acceptance.
+	baseline, acceptance baseline
+	refusal              stepRefusal
+	// maxWitnessLead is the most by which the local witness's upper bound has exceeded that of baseline since the two last overlapped.
+	maxWitnessLead time.Duration
+	// timebaseError is the difference between the timebases' progress from the previous answer to that at answeredAt.
+	timebaseError time.Duration
+	answeredAt    Reading
 	// replacement is a voter's baseline that admitted the forward step that the local witness still shows.
 	replacement baseline
-	// wasRefusingStep is true if the previous process ended while its witness contradicted its baseline.
-	wasRefusingStep bool
 	// firstReplyAt is when the first lease reply of another node arrived, if hasReply is true.
 	hasReply     bool
 	firstReplyAt Reading
@@ -85,7 +87,7 @@ func NewTracker(config TrackerConfig) *Tracker {
 	}
 	return &Tracker{
 		config: config, local: source{node: config.Node}, localError: errLocalMissing,
-		wasRefusingStep: config.SavedBaseline.GetRefusingStep(),
+		refusal: stepRefusal{isActive: config.SavedBaseline.GetRefusingStep()},
 	}
 }
 
@@ -152,6 +154,10 @@ func (t *Tracker) admitLocal(poll Poll, floor model.Time) (sample, *apierror.Err
 	case observation.GetBootId() != poll.BootID:
 		return sample{}, errWrongBoot
 	}
+	if host, counter := poll.ReceivedAt.getElapsed(t.answeredAt); t.lastAnswer != nil {
+		t.timebaseError = (host - counter).Abs()
+	}
+	t.answeredAt = poll.ReceivedAt
 	if err := t.recordAnswer(observation); err != nil {
 		return sample{}, err
 	}
@@ -161,9 +167,7 @@ func (t *Tracker) admitLocal(poll Poll, floor model.Time) (sample, *apierror.Err
 		reading:     poll.ReceivedAt,
 		maxAge:      poll.ReceivedAt.MaxElapsedSince(poll.SentAt),
 	}
-	t.loadBaseline(result)
 	stepError := t.checkContinuity(result.getInterval(), poll.ReceivedAt)
-	t.saveBaseline(result, stepError != nil)
 	// floor may postdate a poll that waited in a queue, so this test grants the observation
 	// its whole lifetime. Every estimate repeats the test with the actual age.
 	if getSignedInterval(observation).Latest.Add(max(result.maxAge, evidence.Lifetime)) < floor {
@@ -247,8 +251,10 @@ func (t *Tracker) ObserveRemote(node string, signed *wire.Evidence, round uint64
 
 // GetLocalEvidence returns the evidence for a lease reply, or nil unless it is accepted and live.
 func (t *Tracker) GetLocalEvidence(now Reading) *wire.Evidence {
+	t.inheritBaseline(now)
 	local := t.local.latest.advanceTo(now)
-	if !local.isLive() {
+	// After a reboot, nothing has tested the witness against the step limits yet.
+	if !local.isLive() || t.config.SavedBaseline != nil && t.isAwaitingBaseline(now) {
 		return nil
 	}
 	return local.toEvidence()

@@ -86,6 +86,15 @@ func (c *Client) ReadClocks() clock.Reading {
 	return clock.Reading{Host: bootTime, Counter: counter.getValue(monotonic)}
 }
 
+// GetBoot returns the boot of the witness whose page is attached.
+func (c *Client) GetBoot() clock.WitnessBoot {
+	counter := c.counter.Load()
+	if counter.page == nil {
+		return clock.WitnessBoot{}
+	}
+	return clock.WitnessBoot{ID: counter.page.bootID, CounterOffset: counter.offset}
+}
+
 // CheckGeneration ends the process if its memory was restored from a snapshot. The replica calls it before each message.
 func (c *Client) CheckGeneration() { c.generation.CheckGeneration() }
 

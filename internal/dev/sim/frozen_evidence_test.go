@@ -38,3 +38,23 @@ func TestWriteAfterAFreezeOfTheLeaderGetsANewInterval(t *testing.T) {
 		}
 	})
 }
+
+// The frozen voters age their last observations on stopped timebases, so those agree with the one wrong witness.
+func TestEvidenceOfFrozenVotersConfirmsNoWrongWitness(t *testing.T) {
+	for _, duration := range []time.Duration{300 * time.Millisecond, 1500 * time.Millisecond, 3500 * time.Millisecond} {
+		t.Run(duration.String(), func(t *testing.T) {
+			s := newScenario(t, Options{Seed: 1, MayFreeze: true})
+			running := s.getMachines("b1", "b2", "c1")
+			for _, m := range s.getOthers(running...) {
+				m.killProcess()
+			}
+			s.runFor(failoverTimeout)
+			setWitnessFaults(running[:2], witness.Fault{Mode: witness.ModeSilent})
+			running[2].setWitnessFault(witness.Fault{Offset: -duration})
+			s.scheduleEvent(duration, func() { s.streamChecks(running, time.Second, ignoreCheck, modeQuorum) })
+			s.freezeMachines(running[:2], duration)
+			s.setAllWitnessFaults(witness.Fault{})
+			s.requireReady(running...)
+		})
+	}
+}

@@ -1,0 +1,23 @@
+package doctor
+
+import (
+	"testing"
+	"time"
+
+	"polaris.example/grantd/internal/model"
+)
+
+func TestDiagnoseAnIntervalThatCoversAStep(t *testing.T) {
+	for step, expectedCount := range map[time.Duration]int{-time.Second: 1, 100 * time.Millisecond: 0, 4 * time.Second: 1} {
+		input := newHealthyInput()
+		now, a1 := model.Time(input.Now.UnixNano()), input.Observations[0].Status
+		a1.Interval = model.Interval{Earliest: now.Add(min(step, 0)), Latest: now.Add(max(step, 0))}.ToProto()
+		for _, node := range a1.Nodes {
+			node.Interval = model.Interval{Earliest: now.Add(step), Latest: now.Add(step)}.ToProto()
+		}
+		findings := Diagnose(input).Findings
+		if len(findings) != expectedCount || expectedCount > 0 && findings[0].Code != "step_unconfirmed" {
+			t.Errorf("a step of %v yields the findings %v, expected step_unconfirmed %d times", step, findings, expectedCount)
+		}
+	}
+}

@@ -1,0 +1,175 @@
+package clock
+
+import (
+	"iter"
+	"time"
+
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/evidence"
+	"polaris.example/grantd/internal/wire"
+)
+
+// A faulty timebase or a long time without an estimate widens a baseline, and a freeze leaves it behind. None of
+// these puts its lower bound ahead of true time. So one voter proves a freeze, and only by its lower bound.
+
+const (
+	// baselineTimeout is how long a replica without a baseline waits for those of
+	// the other voters, from the first reply, before it trusts the witnesses alone.
+	baselineTimeout = 200 * time.Millisecond
+	// maxAdoptedWidth is how much of another baseline's width a move takes over, apart from the drift across the move.
+	maxAdoptedWidth = 500 * time.Millisecond
+	// narrowingVoterCount is the number of other voters that must imply a bound before it narrows the baseline.
+	narrowingVoterCount = quorumSize - 1
+)
+
+// ObserveBaseline records the baseline in node's reply to the lease round sent at roundSentAt.
+func (t *Tracker) ObserveBaseline(node string, message *wire.Baseline, roundSentAt, now Reading) {
+	origin, roundTrip := t.findSource(node), now.MaxElapsedSince(roundSentAt)
+	if origin == nil || !origin.isVoter || origin == &t.local || message == nil || roundTrip >= evidence.Lifetime {
+		return
+	}
+	origin.baseline = newBaseline(decodeBaseline(message).Advance(0, roundTrip), now)
+	if t.baseline.isSet {
+		t.narrowToVoters(t.baseline.getInterval(now), now)
+	}
+}
+
+// iterateVoterBaselines yields the baselines in the other voters' recent replies, as of now.
+func (t *Tracker) iterateVoterBaselines(now Reading) iter.Seq[model.Interval] {
+	return func(yield func(model.Interval) bool) {
+		for index := range t.remotes {
+			other := &t.remotes[index].baseline
+			if other.isSet && now.MaxElapsedSince(other.reading) < evidence.Lifetime && !yield(other.getInterval(now)) {
+				return
+			}
+		}
+	}
+}
+
+// narrowToVoters sets the baseline to the part of interval that the other voters' baselines allow, and tests the local witness against it.
+func (t *Tracker) narrowToVoters(interval model.Interval, now Reading) {
+	// The lower bound comes first, so that frozen voters do not count for the upper one.
+	if bounds := t.collectOverlappingBounds(interval, now); bounds.count >= narrowingVoterCount {
+		interval.Earliest = max(interval.Earliest, bounds.lowerBounds[narrowingVoterCount-1])
+	}
+	if bounds := t.collectOverlappingBounds(interval, now); bounds.count >= narrowingVoterCount {
+		interval.Latest = min(interval.Latest, bounds.upperBounds[narrowingVoterCount-1])
+	}
+	t.baseline = newBaseline(interval, now)
+	if local := t.local.latest.advanceTo(now); local.isLive() {
+		if err := t.checkContinuity(local.getInterval(), now); err != nil {
+			t.local.latest, t.localError = sample{}, err
+		}
+	}
+}
+
+func (t *Tracker) collectOverlappingBounds(interval model.Interval, now Reading) (bounds quorumBounds) {
+	for other := range t.iterateVoterBaselines(now) {
+		if other.Overlaps(interval) {
+			bounds.addInterval(other)
+		}
+	}
+	return bounds
+}
+
+// followVoters moves the baseline toward the local witness, if other voters' baselines contradict it too.
+// A move back takes quorumSize of them, because two can have been frozen.
+func (t *Tracker) followVoters(witnessed model.Interval, now Reading) {
+	expected := t.baseline.getInterval(now)
+	if witnessed.Overlaps(expected) {
+		return
+	}
+	var behind quorumBounds
+	for other := range t.iterateVoterBaselines(now) {
+		if offset := getOffset(other, expected); offset > 0 {
+			t.replaceBaseline(t.getMovedBaseline(other, witnessed, now))
+		} else if offset < 0 {
+			behind.addInterval(other)
+		}
+	}
+	if target, hasQuorum := behind.getInterval(); hasQuorum {
+		t.replaceBaseline(t.getMovedBaseline(target, witnessed, now))
+	}
+}
+
+// getMovedBaseline returns the end of target that faces the baseline. The result
+// is not set unless it admits witnessed, and is nearer to that than the baseline is.
+func (t *Tracker) getMovedBaseline(target, witnessed model.Interval, now Reading) baseline {
+	expected := t.baseline.getInterval(now)
+	offset := getOffset(target, expected)
+	width := maxAdoptedWidth + 2*(offset.Abs()/driftDivisor)
+	if offset > 0 {
+		target.Latest = min(target.Latest, target.Earliest.Add(width))
+	} else {
+		target.Earliest = max(target.Earliest, target.Latest.Add(-width))
+	}
+	if offset == 0 || checkStep(witnessed, target) != nil || getOffset(witnessed, target).Abs() >= getOffset(witnessed, expected).Abs() {
+		return baseline{}
+	}
+	return newBaseline(target, now)
+}
+
+func (t *Tracker) replaceBaseline(next baseline) {
+	if next.isSet {
+		t.baseline, t.refusal, t.maxWitnessLead = next, stepRefusal{}, 0
+	}
+}
+
+// ObserveReplacement retains the baseline in a heartbeat of node if it admits the local witness's forward step. A frozen
+// machine gets no lease reply until it has rejoined, and by then every voter with a correct baseline may have rebooted.
+func (t *Tracker) ObserveReplacement(node string, message *wire.Baseline, now Reading) {
+	if t.localError != errSteppedForward {
+		t.replacement = baseline{}
+		return
+	}
+	if origin := t.findSource(node); origin == nil || !origin.isVoter || message == nil {
+		return
+	}
+	// The transit time is unknown.
+	target := decodeBaseline(message).Advance(0, maxAdoptedWidth)
+	if candidate := t.getMovedBaseline(target, getSignedInterval(t.lastAnswer), now); candidate.isSet {
+		t.replacement = candidate
+	}
+}
+
+// AdoptReplacement makes the result of ObserveReplacement the baseline, if there is one.
+func (t *Tracker) AdoptReplacement() {
+	if t.localError == errSteppedForward {
+		t.replaceBaseline(t.replacement)
+	}
+	t.replacement = baseline{}
+}
+
+// isAwaitingBaseline reports whether a voter that has not replied yet may still provide a baseline.
+func (t *Tracker) isAwaitingBaseline(now Reading) bool {
+	if t.baseline.isSet || t.hasReply && now.MaxElapsedSince(t.firstReplyAt) >= baselineTimeout {
+		return false
+	}
+	return t.countVoters(func(voter *source) bool { return !voter.hasReplied }) > 0
+}
+
+func (t *Tracker) countVoters(matches func(*source) bool) (count int) {
+	for index := range t.remotes {
+		if t.remotes[index].isVoter && matches(&t.remotes[index]) {
+			count++
+		}
+	}
+	return count
+}
+
+// inheritBaseline gives a replica without a baseline that of the other voters, so that a reboot forgets no step. Two can
+// have been frozen, so fewer than quorumSize count only if the replica has seen a step itself, or no other voter has rebooted.
+func (t *Tracker) inheritBaseline(now Reading) {
+	if t.baseline.isSet {
+		return
+	}
+	count, hull := 0, model.Interval{Earliest: model.MaxTime}
+	for other := range t.iterateVoterBaselines(now) {
+		count++
+		hull = model.Interval{Earliest: min(hull.Earliest, other.Earliest), Latest: max(hull.Latest, other.Latest)}
+	}
+	isOnlyReboot := count >= narrowingVoterCount && count == t.countVoters(func(voter *source) bool { return voter.hasReplied })
+	if count >= quorumSize || count > 0 && !t.isAwaitingBaseline(now) && (t.refusal.isActive || isOnlyReboot) {
+		t.narrowToVoters(hull, now)
+	}
+}

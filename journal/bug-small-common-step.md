@@ -1,0 +1,19 @@
+# A small step of all witnesses allowed expired grants
+
+Found by a model that audited the project's documents and history.
+
+**Symptom.** After a step of up to 2 s back or 5 s ahead, grants started and ended at the wrong time.
+
+**Cause.** The decision interval followed the witnesses, although the baseline showed the step.
+
+**Fix.** While the local witness contradicts the baseline, the interval covers both, so it is right if either is. `max_clock_uncertainty` applies to the evidence. `accept-time` or a step back
+ends that state. `doctor` reports it as `step_unconfirmed`, and `GrantdClockUncertain` fires.
+
+**Cost.** Checks within up to twice the step of a grant's start or end answer `VALIDITY_UNCERTAIN`, also after a short freeze of all five machines. The drift bound makes the baseline reach
+the witnesses after 2,000 s for each second of the step. From then on the cluster follows them, as it follows any drift below 500 ppm.
+
+**Other attempts.** The last observation of a witness that had just frozen cut true time out of the baseline, and the interval then stayed 2 s wide. Narrowing now leaves a margin of the timebases' disagreement.
+Comparing the whole interval with the baseline, instead of the local witness, let a wide interval shave the baseline: 2 of 80 seeds missed true time by 2 ms.
+
+**Test.** `TestSmallStepOfAllWitnessesKeepsTrueTimeInTheInterval` with a mutant, and `TestStepSeeds`. The case of five frozen machines in `TestServiceReturnsAfterAFreezeOfManyMachines`
+now permits an interval that is wider by the freeze, which cannot be told from a wrong step.
