@@ -97,7 +97,7 @@ func (l *leadership) observeProgress() {
 	l.sequencer.ObserveProgress(n.tick, l.member.leases.GetReleasedIndex(), l.replicas)
 }
 
-// updateEvidenceRound tells the sequencer which writes the clock evidence postdates, and returns the oldest round that their entry may count.
+// updateEvidenceRound tells the sequencer which writes the clock evidence postdates, and returns that evidence's oldest round.
 func (l *leadership) updateEvidenceRound() (minRound uint64) {
 	if !l.node.mayFreeze() {
 		l.sequencer.SetEvidenceRound(math.MaxUint64)

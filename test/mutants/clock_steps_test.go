@@ -115,7 +115,7 @@ var clockStepMutants = []mutant{
 	},
 	{
 		name:            "a voter's baseline corrects no evidence",
-		edits:           []edit{{baselineFile, "v.interval.Latest.Add(lag)", "v.interval.Latest"}},
+		edits:           []edit{{baselineFile, "v.origin.baseline; other.isSet", "v.origin.baseline; false"}},
 		scenario:        "TestEvidenceOfFrozenVotersConfirmsNoWrongWitness",
 		expectedFailure: `does not contain true time`,
 	},

@@ -56,8 +56,10 @@ func (t *Tracker) coverBaseline(estimate *Estimate, local model.Interval) {
 // The evidence of two frozen voters looks fresh and agrees with such a witness, so only that baseline shows the freeze.
 func (v vote) getCorrectedLatest(now Reading) model.Time {
 	if other := v.origin.baseline; other.isSet {
-		if lag := other.getInterval(now).Earliest.Sub(v.interval.Earliest); lag > getSignedInterval(v.origin.latest.observation).GetWidth() {
-			return v.interval.Latest.Add(lag)
+		expected := other.getInterval(now)
+		if lag := expected.Earliest.Sub(v.interval.Earliest); lag > getSignedInterval(v.origin.latest.observation).GetWidth() {
+			// The baseline's upper bound counts only so far, because a faulty timebase can have raised it.
+			return min(max(expected.Latest, v.interval.Latest), v.interval.Latest.Add(lag).Add(lag))
 		}
 	}
 	return v.interval.Latest
