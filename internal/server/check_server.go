@@ -111,6 +111,9 @@ func (s *CheckServer) setBackend(backend CheckBackend) {
 // GetTrustStore returns nil for a server without TLS.
 func (s *CheckServer) GetTrustStore() *authn.TrustStore { return s.authenticator.Trust }
 
+// WaitForLoops returns once every event loop has shown that it does not hang.
+func (s *CheckServer) WaitForLoops() { s.loops.WaitForLoops() }
+
 // ServeDirectStreams is Server.Serve for sockets whose clients all offer the direct stream of checks.
 func (s *CheckServer) ServeDirectStreams(ctx context.Context, sockets net.Listener) error {
 	listener := s.authenticator.NewListener(sockets, s.connectionLimit, directstream.Protocol)

@@ -153,7 +153,7 @@ func RunCheckProcess(ctx context.Context, input io.Reader, logOutput io.Writer) 
 	if err != nil {
 		return err
 	}
-	if err := process.ReportStart(checkServer.Checks.Metrics, checkServer.GetTrustStore()); err != nil {
+	if err := process.ReportStart(checkServer.Checks.Metrics, checkServer.GetTrustStore(), checkServer.WaitForLoops); err != nil {
 		return err
 	}
 	return checkServer.ServeDirectStreams(ctx, process)

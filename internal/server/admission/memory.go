@@ -41,6 +41,8 @@ type memoryPool struct {
 	err                 *apierror.Error
 	// waiters is in arrival order.
 	waiters []*memoryWaiter
+	// missingBytes is the least that must be released before any waiter fits.
+	missingBytes int
 }
 
 type memoryWaiter struct {
@@ -124,7 +126,8 @@ func (r *Request) ReleaseMemory() {
 func (p *memoryPool) releaseUsage(usage *memoryUsage, released memoryUsage) {
 	p.freeBytes += released.byteCount
 	usage.byteCount -= released.byteCount
-	if usage.largeCount -= released.largeCount; released.largeCount > 0 {
+	usage.largeCount -= released.largeCount
+	if p.missingBytes -= released.byteCount; len(p.waiters) > 0 && (released.largeCount > 0 || p.missingBytes <= 0) {
 		p.grantReservations()
 	}
 }
@@ -132,19 +135,33 @@ func (p *memoryPool) releaseUsage(usage *memoryUsage, released memoryUsage) {
 // grantReservations grants each caller's reservations in order while they fit. Its first may exceed its share.
 func (p *memoryPool) grantReservations() {
 	isBlocked := map[*memoryUsage]bool{}
+	p.missingBytes = p.capacity
 	p.waiters = slices.DeleteFunc(p.waiters, func(w *memoryWaiter) bool {
-		remainingBytes := p.freeBytes - w.byteCount
-		exceedsShare := w.usage.largeCount > 0 && w.usage.byteCount+w.byteCount > remainingBytes/largeShareDivisor
-		if exceedsShare || remainingBytes < p.capacity/reserveDivisor || isBlocked[w.usage] {
-			isBlocked[w.usage] = true
+		if isBlocked[w.usage] {
 			return false
 		}
-		p.freeBytes = remainingBytes
+		if missingBytes := p.countMissingBytes(w); missingBytes > 0 {
+			isBlocked[w.usage], p.missingBytes = true, min(p.missingBytes, missingBytes)
+			return false
+		}
+		p.freeBytes -= w.byteCount
 		w.usage.byteCount += w.byteCount
 		w.usage.largeCount++
 		close(w.granted)
 		return true
 	})
+}
+
+// countMissingBytes returns the least that must be released before w fits.
+func (p *memoryPool) countMissingBytes(w *memoryWaiter) int {
+	remainingBytes := p.freeBytes - w.byteCount
+	missingBytes := p.capacity/reserveDivisor - remainingBytes
+	if w.usage.largeCount == 0 {
+		return missingBytes
+	}
+	// A release by the same caller both lowers its usage and raises its share.
+	excessBytes := (w.usage.byteCount+w.byteCount)*largeShareDivisor - remainingBytes
+	return max(missingBytes, (excessBytes+largeShareDivisor)/(largeShareDivisor+1))
 }
 
 func removeElement[Element comparable](elements []Element, removed Element) []Element {

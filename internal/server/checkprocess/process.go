@@ -47,9 +47,10 @@ func OpenProcess(generation *hostclock.GenerationGuard) (*Process, error) {
 }
 
 // ReportStart lets the replica read registry and trust, and tells it to pass connections.
-func (p *Process) ReportStart(registry *metrics.Registry, trust *authn.TrustStore) error {
+// Each of its polls calls waitForLoops, so it replaces a process in which that does not return.
+func (p *Process) ReportStart(registry *metrics.Registry, trust *authn.TrustStore, waitForLoops func()) error {
 	server := rpc.NewServer()
-	if err := server.RegisterName(serviceName, childService{registry, trust}); err != nil {
+	if err := server.RegisterName(serviceName, childService{registry, trust, waitForLoops}); err != nil {
 		return err
 	}
 	go server.ServeConn(p.childCalls)
@@ -99,11 +100,13 @@ func (p *Process) Addr() net.Addr { return p.passedFiles.LocalAddr() }
 
 // childService answers the calls of the replica.
 type childService struct {
-	registry *metrics.Registry
-	trust    *authn.TrustStore
+	registry     *metrics.Registry
+	trust        *authn.TrustStore
+	waitForLoops func()
 }
 
 func (s childService) ListAuthorityUsages(_ bool, usages *[]authn.AuthorityUsage) error {
+	s.waitForLoops()
 	*usages = s.trust.ListAuthorityUsages()
 	return nil
 }

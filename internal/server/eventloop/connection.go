@@ -145,7 +145,9 @@ func (c *Connection) hasStep() bool {
 	if c.state != stateOnLoop || c.isClosing || c.offLoopWork != nil || len(c.endpoint.Socket.unsent) > 0 {
 		return false
 	}
-	return len(c.tasks) > 0 || !c.isPaused && (!c.needsInput || c.mayHaveInput || c.hasInputEnded)
+	// The end of the input closes the connection only once the socket has taken all output.
+	canClose := c.hasInputEnded && len(c.loop.output) == 0
+	return len(c.tasks) > 0 || !c.isPaused && (!c.needsInput || c.mayHaveInput && !c.hasInputEnded || canClose)
 }
 
 func (c *Connection) scheduleIfReady() {

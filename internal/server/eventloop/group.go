@@ -16,7 +16,9 @@ import (
 	"log/slog"
 	"math"
 	"net"
+	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -35,13 +37,21 @@ type Options struct {
 // are idle, and polls every 20 µs after each system call that wakes it, which costs far more than that loop's wake-ups.
 func (o Options) getBusyTimeout(loopIndex int) time.Duration {
 	switch {
-	case !o.HasReservedProcessors:
+	case !o.HasReservedProcessors || !hasPreemptionSignals():
 		return 0
 	case loopIndex == 0:
 		return math.MaxInt64
 	default:
 		return time.Second
 	}
+}
+
+// hasPreemptionSignals reports whether the runtime can interrupt a loop that waits with its processor. Otherwise a collection would stall.
+func hasPreemptionSignals() bool {
+	return !slices.ContainsFunc(strings.Split(os.Getenv("GODEBUG"), ","), func(setting string) bool {
+		name, value, _ := strings.Cut(setting, "=")
+		return name == "asyncpreemptoff" && value != "0"
+	})
 }
 
 // Group spreads connections over its loops.
@@ -110,6 +120,16 @@ func (g *Group) assignLoop(c *Connection) bool {
 	c.loop.assignedCount.Add(1)
 	g.connections.Add(1)
 	return true
+}
+
+// WaitForLoops returns once every loop has run a task, and so never if one hangs.
+func (g *Group) WaitForLoops() {
+	var probes sync.WaitGroup
+	probes.Add(len(g.loops))
+	for _, l := range g.loops {
+		l.postTask(task{run: probes.Done})
+	}
+	probes.Wait()
 }
 
 // Shutdown calls every handler once, so that it can notice the shutdown. It waits for the

@@ -30,7 +30,7 @@ type task struct {
 type loop struct {
 	poller        *poller
 	assignedCount atomic.Int32
-	// busyTimeout is how long after its last event the loop keeps its processor while it waits.
+	// busyTimeout is how long after the last event of a socket the loop keeps its processor while it waits.
 	busyTimeout time.Duration
 
 	// mutex guards inbox and isStopped.
@@ -89,12 +89,10 @@ func (l *loop) pollSockets() {
 	}
 	events := l.poller.waitForEvents(timeout, l.now-l.lastEventAt < l.busyTimeout)
 	l.now = ReadClock()
-	if len(events) > 0 {
-		l.lastEventAt = l.now
-	}
 	hasTasks := false
 	for _, event := range events {
 		if c := l.connections[event.Fd]; c != nil {
+			l.lastEventAt = l.now
 			c.handleEvents(event.Events)
 		} else {
 			hasTasks = true

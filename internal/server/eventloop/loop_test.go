@@ -260,3 +260,16 @@ func TestShutdownClosesRemainingAndLaterConnections(t *testing.T) {
 	offLoop.requireEnd()
 	connectClient(t, group, "a", nil).requireEnd()
 }
+
+func TestWaitForLoopsDoesNotReturnWhileALoopHangs(t *testing.T) {
+	group, entered := startGroup(t), make(chan struct{})
+	var hasResumed atomic.Bool
+	connectClient(t, group, "a", func(*lineHandler, string) bool {
+		close(entered)
+		time.Sleep(100 * time.Millisecond)
+		return hasResumed.Swap(true)
+	}).sendText("hang\n")
+	<-entered
+	group.WaitForLoops()
+	testutil.RequireEqual(t, "the loop has resumed", hasResumed.Load(), true)
+}

@@ -57,3 +57,12 @@ func TestTurnIsLongOnlyForALoneBackloggedCaller(t *testing.T) {
 	s.enqueueConnection(&Connection{queue: s.addConnection("b")}, time.Second)
 	testutil.RequireEqual(t, "turn beside another caller", s.getTurnDuration(queue, time.Second), turnDuration)
 }
+
+func TestLoopKeepsNoProcessorWithoutPreemptionSignals(t *testing.T) {
+	for settings, keepsProcessor := range map[string]bool{"": true, "asyncpreemptoff=0": true, "gctrace=0,asyncpreemptoff=1": false} {
+		t.Setenv("GODEBUG", settings)
+		if timeout := (Options{HasReservedProcessors: true}).getBusyTimeout(0); (timeout > 0) != keepsProcessor {
+			t.Errorf("the busy timeout is %s with GODEBUG=%s", timeout, settings)
+		}
+	}
+}

@@ -29,6 +29,8 @@ const (
 	maxUnchargedLoopBytes = 16 << 10
 	// maxTypicalCallBytes of a call that waits for its answer are covered by the charge for a request.
 	maxTypicalCallBytes = 4 << 10
+	// maxPooledCallBytes keeps a small call from being charged for the buffers of an earlier one.
+	maxPooledCallBytes = 3 << 10
 )
 
 // loopCall is one stream of a loopConnection. It keeps its whole request, so that grpc-go can repeat it after a hand-over.
@@ -255,5 +257,7 @@ func (c *loopConnection) endCall(call *loopCall) {
 	*call = loopCall{
 		fields: call.fields, request: call.request[:0], response: call.response, batch: protocol.CheckBatch{Checks: call.batch.Checks[:0]},
 	}
-	loopCallPool.Put(call)
+	if call.countMemoryBytes() <= maxPooledCallBytes {
+		loopCallPool.Put(call)
+	}
 }

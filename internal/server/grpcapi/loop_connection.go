@@ -81,7 +81,6 @@ func (s *Server) newLoopConnection(onLoop *eventloop.Connection, socket *authn.C
 	}
 	c.framer = http2.NewFramer(c, &c.frameInput)
 	c.framer.SetReuseFrames()
-	c.SetRank(socket.GetRank())
 	c.SetMultiplexed()
 	return c
 }

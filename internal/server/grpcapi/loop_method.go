@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/server/eventloop"
@@ -37,6 +38,10 @@ type loopMethod struct {
 
 // startCall answers a valid check of a verified caller on the loop, and passes any other call to its handler.
 func (c *loopConnection) startCall(call *loopCall) {
+	// Until its first check, a connection has the best rank, because it may be about to send a revocation.
+	if call.method.checkCodec != nil || call.path == pb.PermissionService_BatchCheck_FullMethodName {
+		c.SetRank(c.socket.GetRank())
+	}
 	if call.caller == nil || call.method.checkCodec == nil {
 		c.startHandler(call)
 		return

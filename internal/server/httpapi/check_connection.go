@@ -27,6 +27,9 @@ type checkConnection struct {
 	isReceiving bool
 	// isWaiting is true while a check is pending. Responses must keep the order of their requests.
 	isWaiting bool
+	// hasNextRequest is true if input follows the request in progress.
+	hasNextRequest    bool
+	hasAnnouncedClose bool
 }
 
 // checkBuffers are pooled, so that an idle connection holds none.
@@ -48,7 +51,7 @@ func (c *checkConnection) HandleInput(input []byte) (consumedCount int) {
 	case c.isWaiting:
 		c.PauseInput()
 		return 0
-	case len(input) == 0 && c.server.api.Checks.GetShutdownError() != nil:
+	case c.hasAnnouncedClose, len(input) == 0 && c.server.api.Checks.GetShutdownError() != nil:
 		c.Close()
 		return 0
 	case len(input) == 0:
@@ -86,6 +89,7 @@ func (c *checkConnection) handleRequest(input []byte) (consumedCount int, isChec
 	if requestSize > len(input) {
 		return 0, true
 	}
+	c.hasNextRequest = len(bytes.TrimLeft(input[requestSize:], "\r\n")) > 0
 	if !c.startCheck(input[headSize:requestSize]) {
 		return 0, false
 	}
@@ -160,6 +164,10 @@ func (c *checkConnection) sendResult(buffers *checkBuffers, check *protocol.Chec
 	}
 	for _, requestID := range c.head.request.Header[requestIDHeader] {
 		buffers.addHeader(requestIDHeader, requestID)
+	}
+	if !c.hasNextRequest && c.server.api.Checks.GetShutdownError() != nil {
+		buffers.addHeader("Connection", "close")
+		c.hasAnnouncedClose = true
 	}
 	c.AppendOutput(func(output []byte) []byte {
 		return appendResponse(output, statusCode, buffers.headerLines, buffers.body)

@@ -60,7 +60,8 @@ type service struct {
 	pb.UnimplementedElevationServiceServer
 	pb.UnimplementedAuditServiceServer
 	Options
-	refusals refusalLimiter
+	refusals     refusalLimiter
+	stalledFloor stalledFloor
 }
 
 // Backend adapts a service to server.Backend.
@@ -68,6 +69,7 @@ type Backend struct {
 	check.Backend
 	*watch.Hub
 	authn.Validator
+	service *service
 	// handlers holds the generated handler of each unary method by its full name.
 	handlers map[string]grpc.UnaryHandler
 }
@@ -78,7 +80,7 @@ func NewBackend(options Options) *Backend {
 	hub := &watch.Hub{Read: s.Replica.Read, ReadForCaller: s.readState, GetShutdownError: s.GetShutdownError, Logger: s.Logger}
 	s.Metrics.AddStatus(s.getStatus)
 	s.Metrics.AddGauge("grantd_watchers", "Open watches.", func() float64 { return float64(hub.GetWatcherCount()) })
-	b := &Backend{Backend: s.Replica, Hub: hub, Validator: s, handlers: map[string]grpc.UnaryHandler{}}
+	b := &Backend{Backend: s.Replica, Hub: hub, Validator: s, service: s, handlers: map[string]grpc.UnaryHandler{}}
 	// A generated handler gives its interceptor the function that calls the typed method.
 	addHandler := func(_ context.Context, _ any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 		b.handlers[info.FullMethod] = handler
@@ -109,7 +111,7 @@ func (b *Backend) CallMethod(ctx context.Context, fullMethodName string, request
 func (s *service) AuthenticateCaller(ctx context.Context, caller *wire.Caller) *apierror.Error {
 	refusal := s.authenticateByAppliedState(caller)
 	if refusal == nil {
-		return nil
+		return s.stalledFloor.checkExpiry(caller)
 	}
 	failure := apierror.From(
 		s.readStateForSubject(ctx, authn.RefusedSubject, caller, func(*queries.Reader, model.Interval) error { return nil }),
@@ -137,5 +139,5 @@ func (s *service) authenticateByAppliedState(caller *wire.Caller) *apierror.Erro
 // IsCredentialValid implements authn.Validator.
 func (s *service) IsCredentialValid(caller *wire.Caller, margin time.Duration) bool {
 	summary := s.Replica.GetSummary()
-	return summary.Access.IsCredentialValid(caller, summary.Floor.Add(margin))
+	return summary.Access.IsCredentialValid(caller, summary.Floor.Add(margin)) && s.stalledFloor.checkExpiry(caller) == nil
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/server/admission"
 	"polaris.example/grantd/internal/state/access"
@@ -73,12 +74,11 @@ func (l *refusalLimiter) chargeBytes(key refusalKey, byteCount int, now time.Tim
 	budget.refusedBytes.ReserveN(now, min(byteCount, refusalBurstBytes))
 }
 
-// countRefusedBytes leaves out the failures that are the cluster's, such as a missing clock. It also leaves out
-// QUOTA_EXCEEDED, so that a delegator keeps getting that reason, and continues as soon as its quota is raised.
+// countRefusedBytes leaves out the failures that are the cluster's, such as a missing clock.
 func countRefusedBytes(writes []*pb.Write, results []*pb.WriteResult) (byteCount int) {
 	for index, result := range results {
 		failure := apierror.FromProto(result.GetError())
-		isRefused := failure != nil && !failure.IsRetryable() && failure.Reason != apierror.QuotaExceeded
+		isRefused := failure != nil && !failure.IsRetryable()
 		if isRefused || result.GetRemoval() != nil && !result.GetRemoval().GetMatched() {
 			byteCount += writes[index].SizeVT() + outcomeBytes
 		}
@@ -90,7 +90,9 @@ func countRefusedBytes(writes []*pb.Write, results []*pb.WriteResult) (byteCount
 func (s *service) proposeWrites(
 	ctx context.Context, caller *wire.Caller, class admission.Class, writes []*pb.Write,
 ) ([]*pb.WriteResult, error) {
-	if policy := s.Replica.GetSummary().Access; policy.HasRole(caller, access.RoleIssuer) || policy.HasRole(caller, access.RoleProvisioner) {
+	summary := s.Replica.GetSummary()
+	hasStarted := model.Time(caller.GetNotBeforeUnixNanos()) <= summary.Floor
+	if hasStarted && (summary.Access.HasRole(caller, access.RoleIssuer) || summary.Access.HasRole(caller, access.RoleProvisioner)) {
 		return s.Replica.Write(ctx, caller, writes)
 	}
 	key := refusalKey{caller.GetSubject(), class}

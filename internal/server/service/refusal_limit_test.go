@@ -37,7 +37,7 @@ func TestOnlyWritesWithoutEffectAreLimited(t *testing.T) {
 		"refused":   {&pb.WriteResult{Error: apierror.New(apierror.PermissionDenied, "").ToProto()}, burstCallCount, singleWritesPerSecond},
 		"unmatched": {&pb.WriteResult{Removal: &pb.Removal{}}, burstCallCount, singleWritesPerSecond},
 		"matched":   {&pb.WriteResult{Removal: &pb.Removal{Matched: true}}, callCount, callCount},
-		"quota":     {&pb.WriteResult{Error: apierror.New(apierror.QuotaExceeded, "").ToProto()}, callCount, callCount},
+		"quota":     {&pb.WriteResult{Error: apierror.New(apierror.QuotaExceeded, "").ToProto()}, burstCallCount, singleWritesPerSecond},
 		"no clock":  {&pb.WriteResult{Error: apierror.New(apierror.ClockUncertain, "").ToProto()}, callCount, callCount},
 	} {
 		testutil.RunInBubble(t, func(t *testing.T) {

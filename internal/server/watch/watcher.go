@@ -131,6 +131,10 @@ func (w *watcher) sendPage(ctx context.Context, latest *feedState, page *Page) e
 	if failure == nil {
 		failure = latest.authorizeCaller(caller)
 	}
+	if failure == nil && latest.interval.Latest == model.MaxTime {
+		// Without a clock, only the server's Validator notices an expiry.
+		_, failure = w.credentials.AuthenticateCaller(ctx)
+	}
 	if failure != nil {
 		return failure
 	}

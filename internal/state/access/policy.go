@@ -79,10 +79,16 @@ func (p *Policy) AuthenticateForRecovery(caller *wire.Caller, floor model.Time) 
 		return apierror.New(apierror.Unauthenticated, "the certificate of %s is not trusted: its authority is retired",
 			model.Quote(caller.GetSubject()))
 	}
-	if notAfter := model.Time(caller.GetNotAfterUnixNanos()); notAfter <= floor {
-		return apierror.New(apierror.Unauthenticated, "the credential of %s expired at %s", model.Quote(caller.GetSubject()), notAfter)
+	if model.Time(caller.GetNotAfterUnixNanos()) <= floor {
+		return NewExpiryError(caller)
 	}
 	return p.checkPresentUser(caller)
+}
+
+// NewExpiryError refuses a caller whose credential has ended.
+func NewExpiryError(caller *wire.Caller) *apierror.Error {
+	return apierror.New(apierror.Unauthenticated, "the credential of %s expired at %s",
+		model.Quote(caller.GetSubject()), model.Time(caller.GetNotAfterUnixNanos()))
 }
 
 // IsCredentialValid reports whether caller's credential lasts beyond instant, unrevoked. Unlike a suspension
