@@ -34,6 +34,8 @@ type Client struct {
 	dialOptions []grpc.DialOption
 	router      router
 	sessions    sessionMonitor
+	// replicaLosses has an element after a replica has become unreachable.
+	replicaLosses chan struct{}
 	// certificateLifetime holds a context that ends when the caller's certificate is renewed.
 	certificateLifetime atomic.Pointer[context.Context]
 	// clusterEpoch is the cluster's Unix time in nanoseconds at readClock() == 0.
@@ -60,7 +62,7 @@ func New(config Config) (*Client, error) {
 	}
 	servers := &verifiedServers{}
 	config.TLSConfig = servers.trackHandshakes(config.TLSConfig)
-	c := &Client{config: config, dialOptions: newDialOptions(config)}
+	c := &Client{config: config, dialOptions: newDialOptions(config), replicaLosses: make(chan struct{}, 1)}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.router.client = c
 	c.sessions.client, c.sessions.explainLimit = c, semaphore.NewWeighted(maxSessionExplainCount)

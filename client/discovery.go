@@ -10,12 +10,14 @@ import (
 const (
 	discoveryInterval      = time.Minute
 	discoveryRetryInterval = time.Second
+	// firstDiscoveryDelay follows the loss of a replica, which may have moved. The interval then doubles up to discoveryInterval.
+	firstDiscoveryDelay = 4 * time.Second
 )
 
 // runDiscovery keeps the set of replicas equal to the configured endpoints plus
 // the nodes that the cluster lists, check replicas included.
 func (c *Client) runDiscovery() {
-	for {
+	for nextInterval := discoveryInterval; ; {
 		interval := discoveryRetryInterval
 		// A replica that is recovering may know no nodes.
 		if status, err := c.GetStatus(c.lifetime); err == nil && len(status.GetNodes()) > 0 {
@@ -26,9 +28,16 @@ func (c *Client) runDiscovery() {
 				}
 			}
 			c.router.setEndpoints(endpoints)
-			interval = discoveryInterval
+			interval, nextInterval = nextInterval, min(2*nextInterval, discoveryInterval)
 		}
-		if wait.Sleep(c.lifetime, addJitter(interval)) != nil {
+		select {
+		case <-c.replicaLosses:
+			nextInterval = firstDiscoveryDelay
+			_ = wait.Sleep(c.lifetime, addJitter(min(interval, firstDiscoveryDelay)))
+		case <-time.After(addJitter(interval)):
+		case <-c.lifetime.Done():
+		}
+		if c.lifetime.Err() != nil {
 			return
 		}
 	}

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -116,7 +117,8 @@ type fakeReplica struct {
 	heldResult chan struct{}
 	onRevoke   func(context.Context, *pb.RevokeRequest) error
 	onBatch    func(*pb.BatchWriteRequest) (*pb.BatchWriteResponse, error)
-	nodes      []*pb.NodeStatus
+	nodes      atomic.Pointer[[]*pb.NodeStatus]
+	watchCount atomic.Int64
 	// isWatchIdle makes a watch send only its first response.
 	isWatchIdle bool
 
@@ -333,7 +335,7 @@ func (r *fakeReplica) BatchWrite(_ context.Context, request *pb.BatchWriteReques
 }
 
 func (r *fakeReplica) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
-	return &pb.GetStatusResponse{Node: r.name, Nodes: r.nodes}, nil
+	return &pb.GetStatusResponse{Node: r.name, Nodes: *cmp.Or(r.nodes.Load(), &[]*pb.NodeStatus{})}, nil
 }
 
 func requireReason(t testing.TB, err error, expected string) {

@@ -10,7 +10,7 @@ import (
 )
 
 // DialFeed connects to the change feed of a random replica in the client's site, other than
-// failedAddress if there is one. The connection closes when ctx ends.
+// failedAddress if there is one. The connection closes when ctx ends, or the client replaces its other connections.
 //
 // It exists for package localcheck. The protocol on the connection is not part of the API.
 func (c *Client) DialFeed(ctx context.Context, failedAddress string) (connection net.Conn, address string, err error) {
@@ -25,6 +25,9 @@ func (c *Client) DialFeed(ctx context.Context, failedAddress string) (connection
 		return nil, "", newError(ReasonUnreachable, "no replica is known in site %q", c.config.Site)
 	}
 	address = candidates[rand.IntN(len(candidates))].address
+	ctx, cancel := context.WithCancel(ctx)
+	unregister := context.AfterFunc(*c.certificateLifetime.Load(), cancel)
+	context.AfterFunc(ctx, func() { unregister() })
 	connection, err = c.dialDirect(ctx, address, directstream.FeedProtocol)
 	if connection == nil && err == nil {
 		err = newError(ReasonUnreachable, "%s has no change feed: it runs an earlier release, or a proxy terminates TLS", address)

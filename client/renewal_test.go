@@ -37,6 +37,7 @@ func getPeerSerial(ctx context.Context) string {
 
 // Watch sends the serial number of the caller's certificate as the cursor.
 func (r *fakeReplica) Watch(_ *pb.WatchRequest, stream pb.AuditService_WatchServer) error {
+	r.watchCount.Add(1)
 	for ; ; time.Sleep(10 * time.Millisecond) {
 		if err := stream.Send(&pb.WatchResponse{Cursor: getPeerSerial(stream.Context())}); err != nil {
 			return err

@@ -156,8 +156,15 @@ func (r *replica) waitForFirstRedial() {
 // setRefusal records whether the replica can decide checks, and replaces it as a
 // standby soon after it stops doing so.
 func (r *replica) setRefusal(refusal *Error) {
-	if previous := r.refusal.Swap(refusal); previous == nil && refusal != nil {
+	previous := r.refusal.Swap(refusal)
+	if previous == nil && refusal != nil {
 		time.AfterFunc(rand.N(maxReconnectDelay), r.client.router.connectReplicas)
+	}
+	if refusal != nil && refusal.Reason == ReasonUnreachable && (previous == nil || previous.Reason != ReasonUnreachable) {
+		select {
+		case r.client.replicaLosses <- struct{}{}:
+		default:
+		}
 	}
 }
 

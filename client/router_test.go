@@ -233,7 +233,9 @@ func TestRemoteSitesAreDialedOnDemand(t *testing.T) {
 func TestDiscoveryFindsTheOwnSite(t *testing.T) {
 	cluster := newFakeCluster(t)
 	b1, a1 := cluster.addReplica("b1"), cluster.addReplica("a1")
-	b1.nodes = []*pb.NodeStatus{{Node: &pb.Node{Site: "a", GrpcAddress: a1.address}}, {Node: &pb.Node{Site: "b", GrpcAddress: b1.address}}}
+	b1.nodes.Store(
+		&[]*pb.NodeStatus{{Node: &pb.Node{Site: "a", GrpcAddress: a1.address}}, {Node: &pb.Node{Site: "b", GrpcAddress: b1.address}}},
+	)
 	cluster.config.Endpoints, cluster.config.DisableDiscovery = []client.Endpoint{{Address: b1.address}}, false
 	sdk := cluster.newClient()
 	testutil.WaitUntil(t, testTimeout, "a1 answers", func() bool { return getAnsweringReplica(t, sdk) == "a1" })

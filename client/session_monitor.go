@@ -23,6 +23,9 @@ const (
 	maxFloorAge = 500 * time.Millisecond
 	// refusedWatchDelay is the wait before a refused watch is tried again.
 	refusedWatchDelay = 5 * time.Second
+	// maxWatchBackoff bounds the wait between watches that fail in a row. One that outlasts stableWatchDuration ends the row.
+	maxWatchBackoff     = 4 * time.Second
+	stableWatchDuration = 10 * time.Second
 )
 
 // sessionMonitor runs one watch for the sessions of a client, while there are any.
@@ -120,35 +123,45 @@ func (m *sessionMonitor) advanceSessions() {
 }
 
 // runWatch follows the changes after cursor, on one replica after another, until ctx ends.
+//
+// A new watch costs a replica reads of its own, so the watches of many clients could prolong the overload that silenced them.
+// Each failure in a row therefore adds to the wait and to the tolerated silence. Meanwhile the sessions poll.
 func (m *sessionMonitor) runWatch(ctx context.Context, cursor string, filter *Query) {
-	for ctx.Err() == nil {
+	for delay := time.Duration(0); ctx.Err() == nil; delay = min(2*delay+monitorInterval, maxWatchBackoff) {
 		request, retryAt := &pb.WatchRequest{Cursor: cursor}, readClock()+monitorInterval
 		if filter != nil {
 			request.Check = filter.toProto()
 		}
-		var err *Error
-		switch cursor, err = m.followReplica(ctx, request); {
+		lastCursor, duration, err := m.followReplica(ctx, request, sessionSilenceTimeout+delay)
+		if cursor = lastCursor; duration > stableWatchDuration {
+			delay = 0
+		}
+		switch {
 		case isFailoverError(err):
+			if filter != nil {
+				cursor = "" // One check costs less than the missed changes.
+			}
 		case cursor != "":
 			cursor = ""
 		default:
 			retryAt += refusedWatchDelay
 		}
-		_ = wait.Sleep(ctx, retryAt-readClock())
+		_ = wait.Sleep(ctx, max(retryAt-readClock(), addJitter(delay)))
 	}
 }
 
-// followReplica returns the last cursor, and the error that ended the watch.
-func (m *sessionMonitor) followReplica(ctx context.Context, request *pb.WatchRequest) (string, *Error) {
+// followReplica returns the last cursor, the time from the first response to the last, and the error that ended the watch.
+func (m *sessionMonitor) followReplica(ctx context.Context, request *pb.WatchRequest, silenceTimeout time.Duration,
+) (cursor string, duration time.Duration, _ *Error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	cursor := request.GetCursor()
+	cursor = request.GetCursor()
 	w, err := m.client.openWatch(ctx, request)
-	for ; err == nil; err = w.receiveResponse(sessionSilenceTimeout) {
+	for openedAt := readClock(); err == nil; err = w.receiveResponse(silenceTimeout) {
 		m.applyResponse(ctx, w.response, cursor == "")
-		cursor = w.response.GetCursor()
+		cursor, duration = w.response.GetCursor(), readClock()-openedAt
 	}
-	return cursor, err
+	return cursor, duration, err
 }
 
 // applyResponse records the impact of a response on each session. With followsGap, changes before it were missed.
