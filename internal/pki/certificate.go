@@ -44,6 +44,9 @@ type KeyPair struct {
 // Authority is a key pair that issues certificates.
 type Authority struct{ KeyPair }
 
+// AuthorityNamePrefix starts the common name of a cluster's own authorities.
+const AuthorityNamePrefix = "grantd "
+
 // NewAuthority creates a self-signed certificate authority.
 func NewAuthority(commonName string) (*Authority, error) {
 	pair, err := createKeyPair(&x509.Certificate{

@@ -117,6 +117,7 @@ func TestChainValidityIsReportedAndNotJudgedByWallClock(t *testing.T) {
 				CertificateSerial:  "abc",
 				NotBeforeUnixNanos: test.notBefore,
 				NotAfterUnixNanos:  test.notAfter,
+				IssuedUnixNanos:    getYearStart(test.leafYears[0]).UnixNano(),
 			}
 			if leafStart := getYearStart(test.leafYears[0]).UnixNano(); leafStart != test.notBefore {
 				expected.LeafNotBeforeUnixNanos = &leafStart

@@ -263,8 +263,10 @@ type Caller struct {
 	IsNode bool `protobuf:"varint,11,opt,name=is_node,json=isNode,proto3" json:"is_node,omitempty"`
 	// The start of the client certificate itself. It is set only if an authority in its chain starts later.
 	LeafNotBeforeUnixNanos *int64 `protobuf:"fixed64,12,opt,name=leaf_not_before_unix_nanos,json=leafNotBeforeUnixNanos,proto3,oneof" json:"leaf_not_before_unix_nanos,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// A token's "iat", or the start of a certificate that grantd did not issue, and so did not backdate.
+	IssuedUnixNanos int64 `protobuf:"fixed64,20,opt,name=issued_unix_nanos,json=issuedUnixNanos,proto3" json:"issued_unix_nanos,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Caller) Reset() {
@@ -349,6 +351,13 @@ func (x *Caller) GetIsNode() bool {
 func (x *Caller) GetLeafNotBeforeUnixNanos() int64 {
 	if x != nil && x.LeafNotBeforeUnixNanos != nil {
 		return *x.LeafNotBeforeUnixNanos
+	}
+	return 0
+}
+
+func (x *Caller) GetIssuedUnixNanos() int64 {
+	if x != nil {
+		return x.IssuedUnixNanos
 	}
 	return 0
 }
@@ -621,7 +630,7 @@ const file_grantd_wire_v1_log_proto_rawDesc = "" +
 	"request_id\x18\x02 \x01(\x04R\trequestId\x12.\n" +
 	"\x06caller\x18\x03 \x01(\v2\x16.grantd.wire.v1.CallerR\x06caller\x12(\n" +
 	"\x06writes\x18\x04 \x03(\v2\x10.grantd.v1.WriteR\x06writes\x12\x16\n" +
-	"\x06format\x18\x0f \x01(\rR\x06format\"\xfe\x02\n" +
+	"\x06format\x18\x0f \x01(\rR\x06format\"\xaa\x03\n" +
 	"\x06Caller\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\tR\x06groups\x12-\n" +
@@ -631,7 +640,8 @@ const file_grantd_wire_v1_log_proto_rawDesc = "" +
 	"\x17issuer_key_fingerprints\x18\n" +
 	" \x03(\fR\x15issuerKeyFingerprints\x12\x17\n" +
 	"\ais_node\x18\v \x01(\bR\x06isNode\x12?\n" +
-	"\x1aleaf_not_before_unix_nanos\x18\f \x01(\x10H\x00R\x16leafNotBeforeUnixNanos\x88\x01\x01B\x1d\n" +
+	"\x1aleaf_not_before_unix_nanos\x18\f \x01(\x10H\x00R\x16leafNotBeforeUnixNanos\x88\x01\x01\x12*\n" +
+	"\x11issued_unix_nanos\x18\x14 \x01(\x10R\x0fissuedUnixNanosB\x1d\n" +
 	"\x1b_leaf_not_before_unix_nanos\"T\n" +
 	"\n" +
 	"Membership\x12\x14\n" +

@@ -1131,8 +1131,10 @@ type StoredSubjectHistory struct {
 	ReusedUnixNanos int64  `protobuf:"fixed64,3,opt,name=reused_unix_nanos,json=reusedUnixNanos,proto3" json:"reused_unix_nanos,omitempty"`
 	// StoredEntryHistory.user_generation of the former entry when it released the subject.
 	FormerUserGeneration uint64 `protobuf:"varint,4,opt,name=former_user_generation,json=formerUserGeneration,proto3" json:"former_user_generation,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The reuse is of format 4 or later, and refuses every credential that was issued before it.
+	RefusesByIssueTime bool `protobuf:"varint,5,opt,name=refuses_by_issue_time,json=refusesByIssueTime,proto3" json:"refuses_by_issue_time,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StoredSubjectHistory) Reset() {
@@ -1191,6 +1193,13 @@ func (x *StoredSubjectHistory) GetFormerUserGeneration() uint64 {
 		return x.FormerUserGeneration
 	}
 	return 0
+}
+
+func (x *StoredSubjectHistory) GetRefusesByIssueTime() bool {
+	if x != nil {
+		return x.RefusesByIssueTime
+	}
+	return false
 }
 
 // StoredEntryHistory has what later writes to a directory entry are judged by, from format 4.
@@ -2805,12 +2814,13 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\x11StoredAssignments\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\tR\x06groups\x12 \n" +
 	"\vprovisioner\x18\x02 \x01(\tR\vprovisioner\x12\x1a\n" +
-	"\bmigrated\x18\x03 \x01(\bR\bmigrated\"\xc3\x01\n" +
+	"\bmigrated\x18\x03 \x01(\bR\bmigrated\"\xf6\x01\n" +
 	"\x14StoredSubjectHistory\x12&\n" +
 	"\x0fformer_entry_id\x18\x01 \x01(\tR\rformerEntryId\x12!\n" +
 	"\freused_index\x18\x02 \x01(\x04R\vreusedIndex\x12*\n" +
 	"\x11reused_unix_nanos\x18\x03 \x01(\x10R\x0freusedUnixNanos\x124\n" +
-	"\x16former_user_generation\x18\x04 \x01(\x04R\x14formerUserGeneration\"\xc7\x02\n" +
+	"\x16former_user_generation\x18\x04 \x01(\x04R\x14formerUserGeneration\x121\n" +
+	"\x15refuses_by_issue_time\x18\x05 \x01(\bR\x12refusesByIssueTime\"\xc7\x02\n" +
 	"\x12StoredEntryHistory\x12F\n" +
 	"\bremovals\x18\x01 \x03(\v2*.grantd.wire.v1.StoredEntryHistory.RemovalR\bremovals\x12#\n" +
 	"\rdropped_index\x18\x02 \x01(\x04R\fdroppedIndex\x124\n" +

@@ -1074,6 +1074,16 @@ func (m *StoredSubjectHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RefusesByIssueTime {
+		i--
+		if m.RefusesByIssueTime {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.FormerUserGeneration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormerUserGeneration))
 		i--
@@ -2969,6 +2979,9 @@ func (m *StoredSubjectHistory) SizeVT() (n int) {
 	}
 	if m.FormerUserGeneration != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FormerUserGeneration))
+	}
+	if m.RefusesByIssueTime {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6164,6 +6177,26 @@ func (m *StoredSubjectHistory) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusesByIssueTime", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RefusesByIssueTime = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

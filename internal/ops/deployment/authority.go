@@ -70,7 +70,7 @@ func (d Deployment) BeginAuthorityRotation() error {
 		return errors.New(`a rotation is unfinished: replace the certificates of the previous authority, and run "authority retire"`)
 	}
 	// Some verifiers select an issuer by its name alone.
-	next, err := pki.NewAuthority(fmt.Sprintf("grantd %s %s", base.ClusterID, time.Now().UTC().Format("20060102T150405Z")))
+	next, err := pki.NewAuthority(fmt.Sprintf("%s%s %s", pki.AuthorityNamePrefix, base.ClusterID, time.Now().UTC().Format("20060102T150405Z")))
 	if err != nil {
 		return err
 	}

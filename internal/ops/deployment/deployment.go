@@ -101,7 +101,7 @@ func (d Deployment) writeCluster(nodes []generatedNode) error {
 	if err := config.WriteJSON(d.joinPath(templateFileName), base); err != nil {
 		return err
 	}
-	authority, err := pki.NewAuthority("grantd " + base.ClusterID)
+	authority, err := pki.NewAuthority(pki.AuthorityNamePrefix + base.ClusterID)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package authn
 import (
 	"crypto/x509"
 	"slices"
+	"strings"
 
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
@@ -65,6 +66,9 @@ func newCaller(chain []*x509.Certificate, authority pki.TrustedAuthority) (*wire
 	caller.NotBeforeUnixNanos, caller.NotAfterUnixNanos = int64(notBefore), int64(notAfter)
 	if leafNotBefore := model.NewTime(leaf.NotBefore); leafNotBefore < notBefore {
 		caller.LeafNotBeforeUnixNanos = new(int64(leafNotBefore))
+	}
+	if !strings.HasPrefix(leaf.Issuer.CommonName, pki.AuthorityNamePrefix) {
+		caller.IssuedUnixNanos = int64(model.NewTime(leaf.NotBefore))
 	}
 	if !authority.Subjects.MatchesName(caller.Subject) {
 		return nil, newScopeError(authority.Certificate, caller)

@@ -40,6 +40,9 @@ func mapClaims(settings *config.OIDC, token *gooidc.IDToken) (*wire.Caller, erro
 		return nil, err
 	}
 	caller := &wire.Caller{Subject: subject, NotAfterUnixNanos: int64(model.NewTime(registered.Expiry.Time()))}
+	if registered.IssuedAt != nil {
+		caller.IssuedUnixNanos = int64(model.NewTime(registered.IssuedAt.Time()))
+	}
 	if registered.NotBefore != nil {
 		caller.NotBeforeUnixNanos = int64(model.NewTime(registered.NotBefore.Time()).Add(-notBeforeLeeway))
 	}

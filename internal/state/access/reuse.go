@@ -16,6 +16,8 @@ const issuerClockTolerance = time.Minute
 type Reuse struct {
 	Index uint64
 	Time  model.Time
+	// RefusesByIssueTime is false for a reuse of format 3, which spares tokens and recent certificates.
+	RefusesByIssueTime bool
 }
 
 // GetReuse returns the last reuse of subject, or the zero value.
@@ -32,20 +34,26 @@ func (p *Policy) IsBeforeReuse(id model.ID, subject string) bool {
 	return id.GetIndex() < p.GetReuse(subject).Index
 }
 
-// checkPresentUser refuses a certificate that was issued before the last reuse of its subject.
-// A token expires soon, and may have no start.
+// checkPresentUser refuses a credential that was issued before the last reuse of its subject.
 func (p *Policy) checkPresentUser(caller *wire.Caller) *apierror.Error {
 	reuse := p.GetReuse(caller.GetSubject())
-	if reuse.Index == 0 || caller.GetCertificateSerial() == "" {
-		return nil
-	}
-	earliestStart := reuse.Time.Add(-model.CertificateBackdating - issuerClockTolerance)
-	if getLeafStart(caller) >= earliestStart {
+	if reuse.Index == 0 || !reuse.followsCredential(caller) {
 		return nil
 	}
 	return apierror.New(apierror.Unauthenticated,
-		"the certificate of %s was issued before that subject passed to another user at %s; issue a new one",
+		"the credential of %s was issued before that subject passed to another user at %s; issue a new one",
 		model.Quote(caller.GetSubject()), reuse.Time)
+}
+
+func (r Reuse) followsCredential(caller *wire.Caller) bool {
+	tolerance := issuerClockTolerance
+	if r.RefusesByIssueTime {
+		tolerance = time.Second // The times of credentials are whole seconds.
+		if issuedAt := model.Time(caller.GetIssuedUnixNanos()); issuedAt != 0 {
+			return issuedAt < r.Time.Add(-tolerance)
+		}
+	}
+	return caller.GetCertificateSerial() != "" && getLeafStart(caller) < r.Time.Add(-model.CertificateBackdating-tolerance)
 }
 
 // getLeafStart returns the start of the caller's own certificate. That of its chain advances when an authority is renewed.

@@ -41,6 +41,8 @@ type grantFilter struct {
 	delegator *wire.Caller
 	// grantees, if set, has subject and the groups that it inherits from.
 	grantees []string
+	// presentUser, if set, hides the grants that this subject held before it was reused.
+	presentUser string
 }
 
 // ListGrants returns one page of grants in creation order. A caller that is not an auditor lists
@@ -67,6 +69,9 @@ func (r *Reader) ListGrants(caller *wire.Caller, request *pb.ListGrantsRequest) 
 		}
 	}
 
+	if subject := caller.GetSubject(); !r.isAuditor(caller) {
+		filter.presentUser = subject
+	}
 	for g := range r.walkCandidates(filter, after) {
 		var listed *pb.Grant
 		isMatch := r.isInIssuerScope(g, filter.issuer)
@@ -167,6 +172,7 @@ func (r *Reader) matchesFilter(g entity.Grant, filter grantFilter) bool {
 	return r.view.Grants.IsRetained(g) && g.MemberOf == "" &&
 		(filter.subject == "" || g.Subject == filter.subject || slices.Contains(filter.grantees, g.Subject)) &&
 		(filter.delegator == nil || r.view.Grants.CanSeeGrant(filter.delegator, g)) &&
+		(g.Subject != filter.presentUser || !r.summary.Access.IsBeforeReuse(g.ID, g.Subject)) &&
 		(filter.resource == "" || g.Resource == filter.resource) &&
 		(filter.actionSet == "" || slices.Contains(g.ActionSets, filter.actionSet) || slices.Contains(g.RequestedActionSets, filter.actionSet)) &&
 		(filter.issuedBy == "" || g.Issuer == filter.issuedBy) &&

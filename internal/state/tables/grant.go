@@ -74,7 +74,7 @@ func (t GrantTable) IsHeldBy(g entity.Grant, subject string) bool {
 func (t GrantTable) CanSeeGrant(caller *wire.Caller, g entity.Grant) bool {
 	policy := t.view.Summary.Access
 	return policy.HasRole(caller, access.RoleAuditor) || policy.CoversScope(caller, access.RoleIssuer, g.GetPattern()) ||
-		t.IsHeldBy(g, caller.GetSubject())
+		t.IsHeldBy(g, caller.GetSubject()) && (!t.view.HasFormat4() || !policy.IsBeforeReuse(g.ID, caller.GetSubject()))
 }
 
 // FindPermittedGrant returns the grant that the request field names, if

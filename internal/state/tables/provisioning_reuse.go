@@ -18,7 +18,7 @@ func (v *View) GetSubjectHistory(subject string) *wire.StoredSubjectHistory {
 }
 
 func decodeReuse(history *wire.StoredSubjectHistory) access.Reuse {
-	return access.Reuse{Index: history.ReusedIndex, Time: model.Time(history.ReusedUnixNanos)}
+	return access.Reuse{Index: history.ReusedIndex, Time: model.Time(history.ReusedUnixNanos), RefusesByIssueTime: history.RefusesByIssueTime}
 }
 
 // PutReuse stores a history whose reuse is new or has moved, and applies it to the access policy.
