@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"polaris.example/grantd/internal/agent"
 	"polaris.example/grantd/internal/doctor"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/ops/admin"
 	"polaris.example/grantd/internal/ops/agentdoctor"
 )
 
@@ -27,7 +29,7 @@ The command changes nothing. It exits with 0 if it finds no problem, and with 1 
 	agentAddress := command.Flags().String("agent", "", "examine the agent that serves HTTP at `ADDRESS`, instead of the cluster")
 	newClientCommand(command, func(ctx context.Context, s *session) error {
 		var observations []doctor.Observation
-		for _, report := range s.cluster.CollectClusterStatuses(ctx) {
+		for _, report := range collectLoadedStatuses(ctx, s) {
 			observation := doctor.Observation{Node: report.GetName(), Status: report.Status}
 			if report.Err != nil {
 				observation.Err = apierror.From(report.Err)
@@ -52,6 +54,17 @@ The command changes nothing. It exits with 0 if it finds no problem, and with 1 
 		command.MarkFlagsMutuallyExclusive("agent", name)
 	}
 	return command
+}
+
+// collectLoadedStatuses gives a voter that has just become ready a moment to load its audit archive.
+func collectLoadedStatuses(ctx context.Context, s *session) []admin.StatusReport {
+	const timeout, pollInterval = 2 * time.Second, 100 * time.Millisecond
+	isLoading := func(report admin.StatusReport) bool { return doctor.IsArchiveLoading(report.Status) }
+	for deadline := time.Now().Add(timeout); ; time.Sleep(pollInterval) {
+		if reports := s.cluster.CollectClusterStatuses(ctx); !slices.ContainsFunc(reports, isLoading) || time.Now().After(deadline) {
+			return reports
+		}
+	}
 }
 
 // sampleAgent reads the status twice, a second apart.

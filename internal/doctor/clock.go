@@ -62,6 +62,8 @@ func (s *diagnosisState) explainClockFailure(status *pb.GetStatusResponse, hasQu
 			"These witnesses stepped together, so the cluster refuses until they step back or an admin accepts their time.",
 			"Compare their time with an independent source. If it is wrong, correct it, and the cluster resumes by itself. " +
 				"If it is right, and no machine was resumed from a snapshot, run `grantd recover accept-time`." + runbook
+	case reason == apierror.ClockDisagreement && clockCause != evidence.CauseStep && hasMajorityEvidence(status):
+		return "", "", ""
 	case reason == apierror.ClockRolledBack, reason == apierror.ClockDisagreement:
 		return "clock_wrong", "The witness's time contradicts the cluster's" + detail, nextStepForTimeSource + runbook
 	case reason == apierror.ClockUncertain:
@@ -77,6 +79,31 @@ func (s *diagnosisState) explainClockFailure(status *pb.GetStatusResponse, hasQu
 		return "witness_silent", "The witness is stopped or frozen, or its time source is unsynchronized or reports no error bound" + detail,
 			"Run `systemctl status grantd-witness` and `chronyc tracking` on the node. Leave the replica running: it holds the disk mark." + runbook
 	}
+}
+
+// hasMajorityEvidence reports whether the clock evidence that a node has is divided, and most of it overlaps its own.
+// While voters are missing, one wrong witness leaves no quorum interval, and so makes every node report a disagreement.
+func hasMajorityEvidence(status *pb.GetStatusResponse) bool {
+	own := findPeer(status, status.GetNode()).GetInterval()
+	var overlappingCount, disjointCount int
+	for _, peer := range status.GetNodes() {
+		switch {
+		case own == nil || peer.GetInterval() == nil || !peer.GetNode().GetVoter():
+		case AreDisjoint(peer.GetInterval(), own):
+			disjointCount++
+		default:
+			overlappingCount++
+		}
+	}
+	return disjointCount > 0 && overlappingCount > disjointCount
+}
+
+// getReferenceInterval returns the time with which a node's view of the other witnesses is compared, or nil.
+func getReferenceInterval(status *pb.GetStatusResponse) *pb.Interval {
+	if status.GetInterval() == nil && hasMajorityEvidence(status) {
+		return findPeer(status, status.GetNode()).GetInterval()
+	}
+	return status.GetInterval()
 }
 
 func (s *diagnosisState) getHighestFloor() (floor time.Time) {

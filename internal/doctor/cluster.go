@@ -111,7 +111,7 @@ func (s *diagnosisState) examineLinks() {
 func (s *diagnosisState) examineRecovery() {
 	hasCause := len(s.Findings) > 0
 	for _, status := range s.statuses {
-		node, isRejoining := status.GetNode(), status.GetPhase() == recovery.PhaseRejoining
+		node := status.GetNode()
 		switch {
 		case status.GetReady() || s.hasFinding(node):
 		case status.GetDisksUnverified():
@@ -125,7 +125,8 @@ func (s *diagnosisState) examineRecovery() {
 				"The cold start waits for "+status.GetWaitingFor()+".",
 				status.GetOperatorAction()+formatRunbookReference("Quorum loss"),
 			)
-		case hasCause && (s.ReadyCount == 0 || !isRejoining):
+		// While any node serves, the cluster has a quorum, so the fault of another node explains nothing.
+		case hasCause && s.ReadyCount == 0:
 		case status.GetPhase() != recovery.PhaseServing:
 			s.AddFinding(s.faultSeverity, "recovering", node, "The node waits for "+status.GetWaitingFor()+".", status.GetOperatorAction())
 		default:

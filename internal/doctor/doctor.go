@@ -86,6 +86,7 @@ func Diagnose(input Input) Diagnosis {
 		}
 	}
 	s.examineFailedCalls()
+	s.examineUnsupportedFormat()
 	s.examineLinks()
 	s.examineStagedNodes()
 	s.examineWitnesses()
@@ -98,6 +99,7 @@ func (s *diagnosisState) finishDiagnosis() Diagnosis {
 	s.examineClusterTime()
 	s.examineSuspension()
 	s.examineResources()
+	s.examineAuditArchives()
 	s.examineSettings()
 	s.examineFormat()
 	slices.SortStableFunc(s.Findings, func(a, b Finding) int { return cmp.Compare(a.Severity, b.Severity) })

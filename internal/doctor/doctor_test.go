@@ -16,6 +16,7 @@ func newHealthyInput() Input {
 	input, names := Input{Now: time.Unix(1_800_000_000, 0)}, []string{"a1", "a2", "b1", "b2", "c1"}
 	for _, name := range names {
 		status := &pb.GetStatusResponse{Node: name, Ready: true, Phase: recovery.PhaseServing, DiskSizeBytes: 100, DiskAvailableBytes: 15}
+		status.AuditArchive = &pb.AuditArchiveStatus{SizeBytes: 100, BudgetBytes: 100}
 		for _, peer := range names {
 			status.Nodes = append(status.Nodes, &pb.NodeStatus{Node: &pb.Node{Name: peer, Voter: true}, Reachable: true})
 		}

@@ -14,15 +14,34 @@ func getSupportedFormat(status *pb.GetStatusResponse) uint32 {
 	return max(GetClusterFormat(status), findPeer(status, status.GetNode()).GetSupportedFormat())
 }
 
+func (s *diagnosisState) getAppliedFormat() (format uint32) {
+	for _, status := range s.statuses {
+		format = max(format, GetClusterFormat(status))
+	}
+	return format
+}
+
+// examineUnsupportedFormat names the nodes whose release cannot read the cluster's state.
+func (s *diagnosisState) examineUnsupportedFormat() {
+	for _, status := range s.statuses {
+		if format, required := getSupportedFormat(status), s.getAppliedFormat(); format < required {
+			s.AddFinding(Critical, "unsupported_format", status.GetNode(),
+				fmt.Sprintf("These nodes support only format %d, so they cannot read the cluster's state, which has format %d.", format, required),
+				"Install the release that the other nodes run, and restart both processes."+formatRunbookReference("Rolling upgrade"))
+		}
+	}
+}
+
 // examineFormat names the nodes that keep the cluster format from rising.
 func (s *diagnosisState) examineFormat() {
 	var newestFormat uint32
+	s.ClusterFormat = s.getAppliedFormat()
 	for _, status := range s.statuses {
-		s.ClusterFormat = max(s.ClusterFormat, GetClusterFormat(status))
 		newestFormat = max(newestFormat, getSupportedFormat(status))
 	}
 	for _, status := range s.statuses {
 		switch format := getSupportedFormat(status); {
+		case format < s.ClusterFormat:
 		case format+1 < newestFormat:
 			s.AddFinding(Critical, "skipped_release", status.GetNode(),
 				fmt.Sprintf("These nodes support only format %d, so the nodes of format %d refuse their messages.", format, newestFormat),

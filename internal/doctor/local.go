@@ -42,7 +42,7 @@ func DiagnoseLocally(status *pb.GetStatusResponse, now time.Time) (result LocalD
 			lostVoters = append(lostVoters, peer.GetNode().GetName())
 		case peer.GetRepliesMissing():
 			oneWayVoters = append(oneWayVoters, peer.GetNode().GetName())
-		case peer.GetInterval() != nil && !AreDisjoint(peer.GetInterval(), status.GetInterval()):
+		case peer.GetInterval() != nil && !AreDisjoint(peer.GetInterval(), getReferenceInterval(status)):
 			result.HealthyVoterCount++
 		}
 	}
@@ -94,7 +94,7 @@ func (s *diagnosisState) examinePeer(status *pb.GetStatusResponse, peer *pb.Node
 	case peer.GetRepliesMissing():
 		s.AddFinding(s.faultSeverity, "partition", node, "This node hears from these nodes, but gets no replies: "+causeOfNoReply,
 			"Leave them running, and run `grantd doctor`, which shows a recovery. "+nextStepForLinks)
-	case AreDisjoint(peer.GetInterval(), status.GetInterval()):
+	case AreDisjoint(peer.GetInterval(), getReferenceInterval(status)):
 		s.AddFinding(Warning, "clock_wrong", node, "The witness's time contradicts the cluster's.", nextStepForTimeSource+runbook)
 	// Without its own witness, a node may be unable to date the evidence of healthy peers. While it recovers, it asks for none.
 	case peer.GetInterval() == nil && own.GetInterval() != nil && status.GetPhase() == recovery.PhaseServing:

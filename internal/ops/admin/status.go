@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -30,9 +31,25 @@ func (c *Cluster) CollectTargetStatuses(ctx context.Context) []StatusReport {
 }
 
 // CollectClusterStatuses asks the Targets, and then the other nodes that they name.
+// It omits a target that gives no status and has left the cluster, such as a check replica after a restore.
 func (c *Cluster) CollectClusterStatuses(ctx context.Context) []StatusReport {
 	reports := c.CollectTargetStatuses(ctx)
-	return append(reports, c.collectStatuses(ctx, listUnaskedNodes(reports))...)
+	return omitFormerNodes(append(reports, c.collectStatuses(ctx, listUnaskedNodes(reports))...))
+}
+
+// omitFormerNodes trusts only the node lists of nodes that serve. Any other may be outdated.
+func omitFormerNodes(reports []StatusReport) []StatusReport {
+	isListed := make(map[string]bool)
+	for _, report := range reports {
+		for _, nodeStatus := range report.Status.GetNodes() {
+			if report.Status.GetReady() {
+				isListed[nodeStatus.GetNode().GetName()] = true
+			}
+		}
+	}
+	return slices.DeleteFunc(reports, func(report StatusReport) bool {
+		return report.Err != nil && report.Name != "" && len(isListed) > 0 && !isListed[report.Name]
+	})
 }
 
 // CollectEveryStatus returns the status of each node that answers, and an error that names the others.
