@@ -36,7 +36,8 @@ type SegmentHeader struct {
 	// The history of the state from which the segment was sealed.
 	HistoryId        uint64 `protobuf:"fixed64,8,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	FilterBlockCount uint32 `protobuf:"varint,9,opt,name=filter_block_count,json=filterBlockCount,proto3" json:"filter_block_count,omitempty"`
-	// The uncompressed size of the refused writes, and of the records that have nothing else.
+	// The compressed size of the refused writes, and of the records that have nothing else. It is their
+	// uncompressed size if the segment has no successful write, or an earlier release sealed it.
 	RefusedBytes      uint64 `protobuf:"varint,10,opt,name=refused_bytes,json=refusedBytes,proto3" json:"refused_bytes,omitempty"`
 	HasUnknownCascade bool   `protobuf:"varint,11,opt,name=has_unknown_cascade,json=hasUnknownCascade,proto3" json:"has_unknown_cascade,omitempty"`
 	unknownFields     protoimpl.UnknownFields

@@ -108,7 +108,7 @@ func (a *Archive) Run(ctx context.Context, cluster Cluster) {
 		if hasProgressed := a.maintainer.runStep(); !hasProgressed {
 			select {
 			case <-ctx.Done():
-			case <-time.After(pollInterval + time.Duration(len(a.maintainer.segments))*pollIntervalPerSegment):
+			case <-time.After(a.maintainer.getPollInterval()):
 			}
 		}
 	}

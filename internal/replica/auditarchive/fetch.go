@@ -129,12 +129,16 @@ func (m *maintainer) fetchGaps(gaps []gap) bool {
 				return true
 			}
 		}
-		if attempt.retryAt.IsZero() {
+		isExpired := g.maxFloor < m.getExpiryTime()
+		if isExpired && failures == nil {
+			m.expiredSequence = max(m.expiredSequence, g.last)
+		}
+		if attempt.retryAt.IsZero() && !isExpired {
 			m.options.Logger.Warn("no voter has sent the missing audit records",
 				"first_sequence", g.first, "last_sequence", g.last, "error", failures)
 		}
 		attempt = fetchAttempt{m.readClock().Add(fetchRetryDelay), attempt.isLost || failures == nil}
-		if attempt.isLost {
+		if attempt.isLost || isExpired {
 			attempt.retryAt = m.readClock().Add(lostRetryDelay)
 		}
 		m.attemptsByLast[last] = attempt
@@ -147,6 +151,10 @@ func (m *maintainer) fillGap(g *gap, encoded []byte, records []*wire.SegmentReco
 	recordCount := len(records)
 	records = slices.DeleteFunc(records, func(r *wire.SegmentRecord) bool { return r.Record.Sequence < g.first || r.Record.Sequence > g.last })
 	if len(records) == 0 || !bytes.Equal(records[len(records)-1].Record.Hash, g.lastHash) {
+		return false, nil
+	}
+	isRetained := func(r *wire.SegmentRecord) bool { return r.Record.TimeFloor.AsTime().UnixNano() >= m.getExpiryTime() }
+	if g.maxFloor < m.getExpiryTime() && !slices.ContainsFunc(records, isRetained) {
 		return false, nil
 	}
 	first := records[0].Record

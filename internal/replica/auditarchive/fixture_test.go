@@ -45,6 +45,7 @@ type fixture struct {
 type voter struct {
 	*Archive
 	fixture *fixture
+	store   kv.Store
 	machine *state.Machine
 	isDown  bool
 }
@@ -68,6 +69,7 @@ func (f *fixture) newVoter(node, directory string) *voter {
 	v.maintainer.cluster, v.maintainer.segmentBytes, v.maintainer.readClock = v, 256<<10, func() time.Time { return f.now.ToTime() }
 	store, err := memorykv.NewVolume().Open("state", kv.ProfileState)
 	testutil.RequireNoError(f, err)
+	v.store = store
 	v.machine, err = state.Open(store, state.Options{})
 	testutil.RequireNoError(f, err)
 	for _, entry := range f.log {

@@ -21,6 +21,8 @@ import (
 const (
 	// A step visits every segment, so the interval between idle steps grows with their number, to 11 s at 250,000.
 	pollInterval, pollIntervalPerSegment = time.Second, 40 * time.Microsecond
+	// firstPollInterval applies until the archive has a status, which `doctor` requires.
+	firstPollInterval = 50 * time.Millisecond
 	// segmentBytes bounds the stored records in a segment. One is sealed once half as much is unsealed,
 	// or the first unsealed record is maxUnsealedAge old.
 	segmentBytes = 8 << 20
@@ -50,10 +52,19 @@ type maintainer struct {
 	attemptsByLast map[uint64]fetchAttempt
 	lastSource     string
 	lastError      string
+	// expiredSequence is the last record that is known to have expired, with all before it.
+	expiredSequence uint64
 
 	// The remaining fields are as of the current step.
 	summary *tables.Summary
 	backlog auditlog.Backlog
+}
+
+func (m *maintainer) getPollInterval() time.Duration {
+	if c := m.catalog.Load(); c.isVoter && c.status == nil {
+		return firstPollInterval
+	}
+	return pollInterval + time.Duration(len(m.segments))*pollIntervalPerSegment
 }
 
 // runStep seals at most one segment or fetches a few, and reports whether it did.
@@ -183,14 +194,26 @@ func (m *maintainer) getBudget(sizeBytes uint64) (uint64, error) {
 	return min(cmp.Or(m.options.MaxBytes, totalBytes/2), max(usableBytes-min(usableBytes, reserveBytes), reserveBytes/100)), nil
 }
 
-// deleteOldSegments keeps the newest segment that starts with an expired record, which
-// shows that the records before it are not missing. It also keeps the newest of all.
-func (m *maintainer) deleteOldSegments(status *pb.AuditArchiveStatus) (err error) {
-	expiredCount, expiryTime := 0, m.getExpiryTime()
+// countExpiredSegments returns how many of the oldest segments may be deleted by age. It excludes the newest one with an expired
+// record, which shows that the records before it are not missing. A restore can lower the floor, so it ends at the first unexpired record.
+func (m *maintainer) countExpiredSegments() (expiredCount int) {
+	expiryTime := m.getExpiryTime()
 	for position, s := range m.segments {
-		if status.SizeBytes += s.getChargedBytes(); s.MinFloorUnixNanos < expiryTime {
+		if s.MinFloorUnixNanos < expiryTime {
 			expiredCount = position
 		}
+		if s.MaxFloorUnixNanos >= expiryTime {
+			break
+		}
+	}
+	return expiredCount
+}
+
+// deleteOldSegments applies the age and the budget. It keeps the newest segment.
+func (m *maintainer) deleteOldSegments(status *pb.AuditArchiveStatus) (err error) {
+	expiredCount := m.countExpiredSegments()
+	for _, s := range m.segments {
+		status.SizeBytes += s.getChargedBytes()
 	}
 	if status.BudgetBytes, err = m.getBudget(status.SizeBytes); err != nil {
 		return err
@@ -200,7 +223,9 @@ func (m *maintainer) deleteOldSegments(status *pb.AuditArchiveStatus) (err error
 		if err := ignoreAbsence(os.Remove(m.getPath(oldest.SegmentHeader))); err != nil {
 			return err
 		}
-		if expiredCount <= 0 {
+		if expiredCount > 0 {
+			m.expiredSequence = oldest.LastSequence
+		} else {
 			m.options.Logger.Warn("dropped audit records to stay within the disk budget",
 				"first_sequence", oldest.FirstSequence, "last_sequence", oldest.LastSequence, "budget_bytes", status.BudgetBytes)
 		}
@@ -217,16 +242,21 @@ func (m *maintainer) publishCatalog(stepError error) (fetchable []gap) {
 	if len(m.segments) > 0 {
 		status.OldestTime = model.Time(m.segments[0].MinFloorUnixNanos).ToProto()
 	}
+	// The margin keeps a dropped segment from being fetched and dropped again.
+	hasRoom := status.SizeBytes+max(status.BudgetBytes/20, 2*uint64(m.segmentBytes)) <= status.BudgetBytes
 	absencesByLast := map[uint64]pb.AuditGap_Cause{}
 	for _, g := range m.listGaps() {
 		switch recordCount := g.last - g.first + 1; {
 		case g.maxFloor < m.getExpiryTime():
 			absencesByLast[g.last] = pb.AuditGap_EXPIRED
+			// If a restore lowered the floor after the gap, another voter has unexpired records of it.
+			if g.last > m.expiredSequence && hasRoom {
+				fetchable = append(fetchable, g)
+			}
 		case m.attemptsByLast[g.last].isLost:
 			absencesByLast[g.last], fetchable = pb.AuditGap_LOST, append(fetchable, g)
 			status.LostRecordCount += recordCount
-		// The margin keeps a dropped segment from being fetched and dropped again.
-		case g.first == 1 && status.SizeBytes+max(status.BudgetBytes/20, 2*uint64(m.segmentBytes)) > status.BudgetBytes:
+		case g.first == 1 && !hasRoom:
 			absencesByLast[g.last], status.OverBudgetRecordCount = pb.AuditGap_OVER_BUDGET, recordCount
 		default:
 			absencesByLast[g.last], fetchable = pb.AuditGap_FETCHING, append(fetchable, g)

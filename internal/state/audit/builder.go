@@ -41,6 +41,9 @@ type SegmentBuilder struct {
 	compressor                             columnCompressor
 	scratch, restored, compressed, segment []byte
 	messageCount                           int
+	// refusals has the refused writes, and the records that have nothing else.
+	refusals   []byte
+	hasSuccess bool
 }
 
 // EncodeSegment returns the segment of consecutive records that have their hashes. It modifies records.
@@ -68,6 +71,7 @@ func (b *SegmentBuilder) Reset(historyID uint64) {
 	b.header = &wire.SegmentHeader{FormatVersion: segmentFormatVersion, HistoryId: historyID, MinFloorUnixNanos: int64(model.MaxTime)}
 	b.records, b.recordEnds = b.records[:0], b.recordEnds[:0]
 	b.cascades = nil
+	b.refusals, b.hasSuccess = b.refusals[:0], false
 	b.filter.reset()
 	b.columns.afterMessage = b.countMessage
 	b.verifiedColumns.afterMessage = b.countMessage
@@ -100,11 +104,13 @@ func (b *SegmentBuilder) AddRecord(record []byte, evidence []*pb.ClockEvidence) 
 	})
 	b.recordEnds = append(b.recordEnds, len(b.records))
 
-	events := eventScanner{filter: &b.filter, afterEvent: b.columns.afterMessage}
+	events := eventScanner{filter: &b.filter, afterEvent: b.columns.afterMessage, refusals: b.refusals}
 	events.scanRecord(record)
 	if !events.hasSuccess {
 		events.refusedBytes = len(b.records) - start + 2*sha256.Size
+		events.refusals = append(events.refusals[:len(b.refusals)], b.records[start:]...)
 	}
+	b.refusals, b.hasSuccess = events.refusals, b.hasSuccess || events.hasSuccess
 	h.RefusedBytes += uint64(events.refusedBytes)
 	if len(events.cascades) > 0 {
 		b.cascades = append(b.cascades, &wire.SegmentRecord{Record: &pb.AuditRecord{
@@ -146,6 +152,13 @@ func (b *SegmentBuilder) Encode() ([]byte, error) {
 	b.compressed, err = b.compressor.appendColumns(b.compressed[:0], &b.columns, b.FinishStep)
 	if err != nil {
 		return nil, err
+	}
+	if b.hasSuccess {
+		// The budget subtracts RefusedBytes from a compressed size, so an uncompressed one would hide the other records.
+		if err := b.compressor.compressColumn(b.refusals, b.FinishStep); err != nil {
+			return nil, err
+		}
+		b.header.RefusedBytes = uint64(b.compressor.output.Len())
 	}
 	blocks := b.filter.buildBlocks(b.FinishStep)
 	b.header.FilterBlockCount = uint32(len(blocks))
@@ -197,6 +210,7 @@ type eventScanner struct {
 	filter                   *filterBuilder
 	afterEvent               func()
 	eventCount, refusedBytes int
+	refusals                 []byte
 	hasSuccess               bool
 	// cascades has the events up to the last cascade, of which the others are nil.
 	cascades []*pb.AuditEvent
@@ -217,6 +231,7 @@ func (s *eventScanner) scanRecord(record []byte) {
 func (s *eventScanner) scanCall(call []byte) {
 	caller := fields.Find(call, callCaller).Content
 	s.filter.addKey(keySubject, fields.Find(caller, callerSubject).Content)
+	uncountedCaller := caller
 	for event := range fields.Iterate(call) {
 		if event.Number != callEvents {
 			continue
@@ -224,6 +239,8 @@ func (s *eventScanner) scanCall(call []byte) {
 		isRefused := s.scanEvent(event.Content)
 		if isRefused {
 			s.refusedBytes += len(event.Content) + len(caller)
+			s.refusals = append(append(s.refusals, uncountedCaller...), event.Content...)
+			uncountedCaller = nil
 		}
 		s.hasSuccess = s.hasSuccess || !isRefused
 		s.eventCount++
