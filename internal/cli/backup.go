@@ -105,6 +105,9 @@ The restored cluster accepts only the given certificate, and allows nothing, unt
 		return output.printValue(report, func(t *table) {
 			t.addBackupFields(report.Backup)
 			t.addField("New cluster ID", options.ClusterID)
+			if !options.LastCorrectTime.IsZero() && !report.FloorLowered {
+				t.addField("Floor lowered", "no: this backup ends before --last-correct-time")
+			}
 			t.addField("Grants ended", fmt.Sprint(report.EndedGrantCount))
 			t.addRow()
 			t.addRow(`Restore and start all five voters, then run "grantd recover accept-data-loss" with the recovery certificate.`)

@@ -38,7 +38,14 @@ func (d *Disk) Apply(entries []*raftpb.Entry) (state.Applied, error) {
 		}
 		decoded[i] = state.Entry{Index: saved.index, Term: saved.term, Hash: saved.hash, Data: data}
 	}
+	hasReturned := false
+	defer func() {
+		if !hasReturned {
+			d.checkpoints.Detach() // If a damaged index caused the panic, its checkpoint would repeat it at every start.
+		}
+	}()
 	applied, err := d.GetMachine().Apply(decoded)
+	hasReturned = true
 	return applied, d.recordFailure(err)
 }
 

@@ -41,7 +41,8 @@ func (d *Disk) WriteLogTail(writer io.Writer) error {
 // LoadTransfer reads, installs and applies a transfer on a disk that no replica
 // runs on. The disk is then DISK_OLD and has no Raft ID.
 func (d *Disk) LoadTransfer(reader io.Reader) error {
-	transfer, err := d.ReadTransfer(reader)
+	// WriteLogTail writes any amount of log.
+	transfer, err := d.readLimitedTransfer(reader, math.MaxInt)
 	if err != nil {
 		return err
 	}

@@ -62,6 +62,10 @@ func (t *Transfer) getPosition(index uint64) position {
 // ReadTransfer reads what WriteTransfer wrote. An image goes to a new store.
 // Current data is untouched, and an error leaves nothing behind.
 func (d *Disk) ReadTransfer(reader io.Reader) (*Transfer, error) {
+	return d.readLimitedTransfer(reader, maxTransferLogSize)
+}
+
+func (d *Disk) readLimitedTransfer(reader io.Reader, maxLogSize int) (t *Transfer, err error) {
 	header := &wire.TransferHeader{}
 	if err := readTransferMessage(reader, header); err != nil {
 		return nil, err
@@ -70,9 +74,8 @@ func (d *Disk) ReadTransfer(reader io.Reader) (*Transfer, error) {
 		return nil, err
 	}
 	t, trailer := &Transfer{disk: d}, &wire.TransferTrailer{}
-	var err error
 	if header.Base != nil {
-		err = t.readEntries(reader, header, trailer)
+		err = t.readEntries(reader, header, trailer, maxLogSize)
 	} else {
 		err = t.readImage(reader, trailer)
 	}
@@ -109,15 +112,15 @@ func readTransferMessage(reader io.Reader, value message) error {
 	return nil
 }
 
-func (t *Transfer) readEntries(reader io.Reader, header *wire.TransferHeader, trailer *wire.TransferTrailer) (err error) {
+func (t *Transfer) readEntries(reader io.Reader, header *wire.TransferHeader, trailer *wire.TransferTrailer, maxLogSize int) (err error) {
 	t.base = decodePosition(header.Base)
 	if t.base.index+header.EntryCount < t.base.index {
 		return fmt.Errorf("entry_count %d overflows base index %d", header.EntryCount, t.base.index)
 	}
-	previous, remainingSize := t.base, maxTransferLogSize
+	previous, remainingSize := t.base, maxLogSize
 	var encoded []byte
 	for range header.EntryCount {
-		if encoded, err = frame.Read(reader, encoded, remainingSize); err != nil {
+		if encoded, err = frame.Read(reader, encoded, min(remainingSize, maxTransferLogSize)); err != nil {
 			return fmt.Errorf("read entry %d of the transfer: %w", previous.index+1, err)
 		}
 		remainingSize -= len(encoded)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"sync"
 
@@ -15,6 +16,7 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/server/authn"
 	"polaris.example/grantd/internal/storage"
+	"polaris.example/grantd/internal/storage/pebblekv"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -78,10 +80,19 @@ func WriteOffline(writer io.Writer, configPath string) error {
 	return writeDirectory(writer, settings.DataDirectory, storage.Identity{ClusterID: settings.ClusterID, Node: settings.Node})
 }
 
+// writeDirectory reads a copy, because opening a disk changes it, and supersedes its stores if one has a file missing.
 func writeDirectory(writer io.Writer, directory string, identity storage.Identity) error {
-	return useDisk(directory, identity, true, func(disk *storage.Disk) error {
+	copyDirectory, err := os.MkdirTemp("", "grantd-offline-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(copyDirectory)
+	if err := pebblekv.CopyStores(directory, copyDirectory); err != nil {
+		return err
+	}
+	return useDisk(copyDirectory, identity, true, func(disk *storage.Disk) error {
 		if lastIndex, _ := disk.LastIndex(); lastIndex == 0 {
-			return fmt.Errorf("data directory %s has no history, or is corrupt", directory)
+			return fmt.Errorf("data directory %s is empty, has no history, or is corrupt", directory)
 		}
 		return writeBackup(writer, identity, true, func(writer io.Writer) error {
 			return errors.Join(disk.WriteImage(writer), disk.WriteLogTail(writer))

@@ -124,7 +124,7 @@ func loadBackup(disk *storage.Disk, path string) (description Description, err e
 	return description, nil
 }
 
-// useDisk calls use with the disk in directory, which must hold stores if and only if hasData.
+// useDisk calls use with the disk in directory, which may hold stores only if hasData.
 func useDisk(directory string, identity storage.Identity, hasData bool, use func(*storage.Disk) error) (err error) {
 	volume, err := pebblekv.OpenVolume(directory, pebblekv.Options{})
 	if err != nil {
@@ -135,8 +135,6 @@ func useDisk(directory string, identity storage.Identity, hasData bool, use func
 	switch {
 	case err != nil:
 		return err
-	case hasData && len(names) == 0:
-		return fmt.Errorf("data directory %s is empty", directory)
 	case !hasData && len(names) > 0:
 		return fmt.Errorf("data directory %s is not empty; move it away, and keep it until the restore is complete", directory)
 	}

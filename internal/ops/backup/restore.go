@@ -32,6 +32,8 @@ type RestoreOptions struct {
 // RestoreReport describes a completed restore.
 type RestoreReport struct {
 	Backup Description `json:"backup"`
+	// FloorLowered is true if the last correct time preceded the backup's floor.
+	FloorLowered bool `json:"floor_lowered"`
 	// EndedGrantCount counts the grants that lowering the floor revoked or deleted.
 	EndedGrantCount int `json:"ended_grant_count"`
 }
@@ -58,6 +60,10 @@ func Restore(options RestoreOptions) (report RestoreReport, err error) {
 		}
 		if restore.Nodes, err = options.selectNodes(settings, disk.GetMachine().GetSummary().Nodes); err != nil {
 			return err
+		}
+		// A voter that was down while the clocks ran ahead has no floor to lower.
+		if report.FloorLowered = restore.LastCorrectTime != 0 && options.LastCorrectTime.Before(report.Backup.TimeFloor); !report.FloorLowered {
+			restore.LastCorrectTime = 0
 		}
 		report.EndedGrantCount, err = disk.Restore(restore)
 		return err

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"runtime"
 	"sync"
 	"time"
 
@@ -112,6 +113,7 @@ func (c *Cache) LoadIndex(storeID string, target feed.Cursor) *index.Index {
 	if err != nil {
 		if !errors.Is(err, fs.ErrNotExist) {
 			c.logger.Info("the index checkpoint is unusable; rebuilding the check index", "reason", err)
+			runtime.GC() // Only a collection releases the memory that was loaded, which the rebuild would otherwise double.
 		}
 		c.removeFiles()
 		return nil

@@ -89,7 +89,7 @@ func OpenVolume(directory string, options Options) (*Volume, error) {
 		return nil, fmt.Errorf("create data directory %q: %w", directory, err)
 	}
 	if v.lock, err = options.FS.Lock(v.getPath(lockFileName)); err != nil {
-		return nil, fmt.Errorf("lock data directory %q, which another process may be using: %w", directory, err)
+		return nil, newLockError(directory, err)
 	}
 	names, err := options.FS.List(directory)
 	for _, name := range names {
@@ -101,6 +101,10 @@ func OpenVolume(directory string, options Options) (*Volume, error) {
 		return nil, errors.Join(err, v.lock.Close())
 	}
 	return v, nil
+}
+
+func newLockError(directory string, cause error) error {
+	return fmt.Errorf("lock data directory %q, which another process may be using: %w", directory, cause)
 }
 
 // Close unlocks the directory, once every store has been closed and released.
