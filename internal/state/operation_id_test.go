@@ -15,6 +15,8 @@ import (
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/idempotency"
 	"polaris.example/grantd/internal/state/statetest"
+	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/wire"
 )
 
 func encodeMessage(t testing.TB, value interface{ MarshalVT() ([]byte, error) }) string {
@@ -149,7 +151,14 @@ func TestInvalidClockRecordDoesNotMoveTheFloor(t *testing.T) {
 }
 
 func TestDataLossClosesEveryRetryWindow(t *testing.T) {
-	f := statetest.NewFixture(t)
+	for _, format := range []tables.Format{tables.Format3, tables.LatestFormat} {
+		verifyDataLossClosesRetryWindows(t, format)
+	}
+}
+
+func verifyDataLossClosesRetryWindows(t *testing.T, format tables.Format) {
+	f := statetest.NewFormat1Fixture(t)
+	f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(format)})
 	surviving := f.NewGrant("alice", time.Hour)
 	f.ExpectWrite("admin", surviving, statetest.Succeeded)
 	// These were acknowledged 20 minutes after the last surviving entry.
@@ -172,7 +181,12 @@ func TestDataLossClosesEveryRetryWindow(t *testing.T) {
 	f.ExpectWrite("admin", reminted, apierror.Recovering)
 	f.AdvanceTime(2 * statetest.IntervalWidth)
 	f.ExpectWrite("admin", reminted, statetest.Succeeded)
-	f.ExpectWrite("admin", f.NewRevokeSubject("y"), statetest.Succeeded)
+	revocation := f.NewRevokeSubject("y")
+	if format >= tables.Format4 {
+		f.ExpectWrite("admin", revocation, apierror.RetryWindowClosed)
+		revocation.GetRevokeSubject().OperationId = f.NewIDAt(model.NewTime(minTime))
+	}
+	f.ExpectWrite("admin", revocation, statetest.Succeeded)
 
 	for range 3 {
 		for _, write := range []*pb.Write{surviving, lostRevoke, lostGrant, lostFromFastClock} {

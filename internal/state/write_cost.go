@@ -86,3 +86,15 @@ func (a *Applied) recordCost(key CostKey, stepCount int) {
 	a.Costs[last].WriteCount++
 	a.Costs[last].StepCount += stepCount
 }
+
+// MaySearchGroups reports whether write can search the group graph, so that the memberships before it raise its work.
+func MaySearchGroups(key CostKey, write *pb.Write) bool {
+	switch write.GetOperation().(type) {
+	case *pb.Write_RemoveMember, *pb.Write_RequestAccess, *pb.Write_ApproveRequest, *pb.Write_DenyRequest, *pb.Write_CancelRequest:
+		return true
+	case *pb.Write_Delegate:
+		return !key.IsRepeat
+	default:
+		return write.GetAddMember().GetMemberGroup() != ""
+	}
+}

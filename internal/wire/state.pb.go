@@ -236,8 +236,11 @@ type StoredAuditChain struct {
 	// The recorded refused writes of the quota period that ends at this time.
 	RefusalPeriodEndUnixNanos int64                 `protobuf:"fixed64,8,opt,name=refusal_period_end_unix_nanos,json=refusalPeriodEndUnixNanos,proto3" json:"refusal_period_end_unix_nanos,omitempty"`
 	RefusalUsages             []*StoredRefusalUsage `protobuf:"bytes,9,rep,name=refusal_usages,json=refusalUsages,proto3" json:"refusal_usages,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// Restores have lowered the floors in the keys of records from at most the second time to at least the first.
+	MinLoweredFloorUnixNanos int64 `protobuf:"fixed64,20,opt,name=min_lowered_floor_unix_nanos,json=minLoweredFloorUnixNanos,proto3" json:"min_lowered_floor_unix_nanos,omitempty"`
+	MaxLoweredFloorUnixNanos int64 `protobuf:"fixed64,21,opt,name=max_lowered_floor_unix_nanos,json=maxLoweredFloorUnixNanos,proto3" json:"max_lowered_floor_unix_nanos,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *StoredAuditChain) Reset() {
@@ -331,6 +334,20 @@ func (x *StoredAuditChain) GetRefusalUsages() []*StoredRefusalUsage {
 		return x.RefusalUsages
 	}
 	return nil
+}
+
+func (x *StoredAuditChain) GetMinLoweredFloorUnixNanos() int64 {
+	if x != nil {
+		return x.MinLoweredFloorUnixNanos
+	}
+	return 0
+}
+
+func (x *StoredAuditChain) GetMaxLoweredFloorUnixNanos() int64 {
+	if x != nil {
+		return x.MaxLoweredFloorUnixNanos
+	}
+	return 0
 }
 
 // StoredRefusalUsage is the size of one caller's recorded refused writes.
@@ -1470,8 +1487,10 @@ type StoredRevocation struct {
 	Revoker        string                 `protobuf:"bytes,1,opt,name=revoker,proto3" json:"revoker,omitempty"`
 	FloorUnixNanos int64                  `protobuf:"fixed64,2,opt,name=floor_unix_nanos,json=floorUnixNanos,proto3" json:"floor_unix_nanos,omitempty"`
 	Reason         string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For a subject, from format 4 on: that of the write, which tells it from others in its log entry.
+	OperationId   []byte `protobuf:"bytes,4,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredRevocation) Reset() {
@@ -1523,6 +1542,13 @@ func (x *StoredRevocation) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *StoredRevocation) GetOperationId() []byte {
+	if x != nil {
+		return x.OperationId
+	}
+	return nil
 }
 
 // StoredShapes has the shapes of one grantee's patterns with wildcards.
@@ -2416,6 +2442,7 @@ type StoredPurge struct {
 	PausedUntilUnixNanos int64                  `protobuf:"fixed64,2,opt,name=paused_until_unix_nanos,json=pausedUntilUnixNanos,proto3" json:"paused_until_unix_nanos,omitempty"`
 	Stack                []*StoredPurgeFrame    `protobuf:"bytes,3,rep,name=stack,proto3" json:"stack,omitempty"`
 	Buckets              []uint64               `protobuf:"varint,4,rep,packed,name=buckets,proto3" json:"buckets,omitempty"`
+	Deferrals            []*StoredPurgeDeferral `protobuf:"bytes,5,rep,name=deferrals,proto3" json:"deferrals,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -2478,6 +2505,68 @@ func (x *StoredPurge) GetBuckets() []uint64 {
 	return nil
 }
 
+func (x *StoredPurge) GetDeferrals() []*StoredPurgeDeferral {
+	if x != nil {
+		return x.Deferrals
+	}
+	return nil
+}
+
+// StoredPurgeDeferral postpones the purge of the revocations that a clock outage scheduled by a stale floor.
+type StoredPurgeDeferral struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Their due second in the queue.
+	Bucket uint64 `protobuf:"varint,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// 0 until the next entry with a clock.
+	EndUnixNanos  int64 `protobuf:"fixed64,2,opt,name=end_unix_nanos,json=endUnixNanos,proto3" json:"end_unix_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredPurgeDeferral) Reset() {
+	*x = StoredPurgeDeferral{}
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredPurgeDeferral) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredPurgeDeferral) ProtoMessage() {}
+
+func (x *StoredPurgeDeferral) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredPurgeDeferral.ProtoReflect.Descriptor instead.
+func (*StoredPurgeDeferral) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *StoredPurgeDeferral) GetBucket() uint64 {
+	if x != nil {
+		return x.Bucket
+	}
+	return 0
+}
+
+func (x *StoredPurgeDeferral) GetEndUnixNanos() int64 {
+	if x != nil {
+		return x.EndUnixNanos
+	}
+	return 0
+}
+
 // StoredPurgeFrame is something revoked, and a position in the listing of the records that ended with it.
 type StoredPurgeFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2497,7 +2586,7 @@ type StoredPurgeFrame struct {
 
 func (x *StoredPurgeFrame) Reset() {
 	*x = StoredPurgeFrame{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[34]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2509,7 +2598,7 @@ func (x *StoredPurgeFrame) String() string {
 func (*StoredPurgeFrame) ProtoMessage() {}
 
 func (x *StoredPurgeFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[34]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2522,7 +2611,7 @@ func (x *StoredPurgeFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPurgeFrame.ProtoReflect.Descriptor instead.
 func (*StoredPurgeFrame) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{34}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StoredPurgeFrame) GetIdKey() []byte {
@@ -2585,7 +2674,7 @@ type StoredEntryHistory_Removal struct {
 
 func (x *StoredEntryHistory_Removal) Reset() {
 	*x = StoredEntryHistory_Removal{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[35]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2597,7 +2686,7 @@ func (x *StoredEntryHistory_Removal) String() string {
 func (*StoredEntryHistory_Removal) ProtoMessage() {}
 
 func (x *StoredEntryHistory_Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[35]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,14 +2724,16 @@ type StoredShapes_Shape struct {
 	// The last bucket that has a grant of this shape.
 	Bucket uint64 `protobuf:"varint,4,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	// The issuer of the grant that set bucket.
-	Issuer        string `protobuf:"bytes,5,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	Issuer string `protobuf:"bytes,5,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	// The grants that were created with this shape and not purged, or 0 if one precedes format 4.
+	GrantCount    uint64 `protobuf:"varint,6,opt,name=grant_count,json=grantCount,proto3" json:"grant_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredShapes_Shape) Reset() {
 	*x = StoredShapes_Shape{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[36]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2654,7 +2745,7 @@ func (x *StoredShapes_Shape) String() string {
 func (*StoredShapes_Shape) ProtoMessage() {}
 
 func (x *StoredShapes_Shape) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[36]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2705,6 +2796,13 @@ func (x *StoredShapes_Shape) GetIssuer() string {
 	return ""
 }
 
+func (x *StoredShapes_Shape) GetGrantCount() uint64 {
+	if x != nil {
+		return x.GrantCount
+	}
+	return 0
+}
+
 var File_grantd_wire_v1_state_proto protoreflect.FileDescriptor
 
 const file_grantd_wire_v1_state_proto_rawDesc = "" +
@@ -2733,7 +2831,7 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\rdefault_quota\x18( \x01(\v2\x16.grantd.v1.QuotaAmountR\fdefaultQuota\x12>\n" +
 	"\n" +
 	"quota_peak\x18) \x01(\v2\x1f.grantd.wire.v1.StoredQuotaPeakR\tquotaPeak\x121\n" +
-	"\x05purge\x18* \x01(\v2\x1b.grantd.wire.v1.StoredPurgeR\x05purge\"\x9c\x04\n" +
+	"\x05purge\x18* \x01(\v2\x1b.grantd.wire.v1.StoredPurgeR\x05purge\"\x9c\x05\n" +
 	"\x10StoredAuditChain\x12#\n" +
 	"\rlast_sequence\x18\x01 \x01(\x04R\flastSequence\x12\x1b\n" +
 	"\tlast_hash\x18\x02 \x01(\fR\blastHash\x12,\n" +
@@ -2743,7 +2841,9 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\x16first_floor_unix_nanos\x18\x06 \x01(\x10R\x13firstFloorUnixNanos\x12X\n" +
 	"\x13recent_observations\x18\a \x03(\v2'.grantd.wire.v1.StoredRecentObservationR\x12recentObservations\x12@\n" +
 	"\x1drefusal_period_end_unix_nanos\x18\b \x01(\x10R\x19refusalPeriodEndUnixNanos\x12I\n" +
-	"\x0erefusal_usages\x18\t \x03(\v2\".grantd.wire.v1.StoredRefusalUsageR\rrefusalUsages\"K\n" +
+	"\x0erefusal_usages\x18\t \x03(\v2\".grantd.wire.v1.StoredRefusalUsageR\rrefusalUsages\x12>\n" +
+	"\x1cmin_lowered_floor_unix_nanos\x18\x14 \x01(\x10R\x18minLoweredFloorUnixNanos\x12>\n" +
+	"\x1cmax_lowered_floor_unix_nanos\x18\x15 \x01(\x10R\x18maxLoweredFloorUnixNanos\"K\n" +
 	"\x12StoredRefusalUsage\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\tR\x06caller\x12\x1d\n" +
 	"\n" +
@@ -2837,19 +2937,22 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\x12StoredAdminsChange\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"(\n" +
 	"\x0fStoredGroupRoot\x12\x15\n" +
-	"\x06id_key\x18\x01 \x01(\fR\x05idKey\"n\n" +
+	"\x06id_key\x18\x01 \x01(\fR\x05idKey\"\x91\x01\n" +
 	"\x10StoredRevocation\x12\x18\n" +
 	"\arevoker\x18\x01 \x01(\tR\arevoker\x12(\n" +
 	"\x10floor_unix_nanos\x18\x02 \x01(\x10R\x0efloorUnixNanos\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xe1\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12!\n" +
+	"\foperation_id\x18\x04 \x01(\fR\voperationId\"\x82\x02\n" +
 	"\fStoredShapes\x12:\n" +
-	"\x06shapes\x18\x01 \x03(\v2\".grantd.wire.v1.StoredShapes.ShapeR\x06shapes\x1a\x94\x01\n" +
+	"\x06shapes\x18\x01 \x03(\v2\".grantd.wire.v1.StoredShapes.ShapeR\x06shapes\x1a\xb5\x01\n" +
 	"\x05Shape\x12\x1c\n" +
 	"\twildcards\x18\x01 \x01(\x04R\twildcards\x12#\n" +
 	"\rsegment_count\x18\x02 \x01(\rR\fsegmentCount\x12\x18\n" +
 	"\asubtree\x18\x03 \x01(\bR\asubtree\x12\x16\n" +
 	"\x06bucket\x18\x04 \x01(\x04R\x06bucket\x12\x16\n" +
-	"\x06issuer\x18\x05 \x01(\tR\x06issuer\"\x93\x01\n" +
+	"\x06issuer\x18\x05 \x01(\tR\x06issuer\x12\x1f\n" +
+	"\vgrant_count\x18\x06 \x01(\x04R\n" +
+	"grantCount\"\x93\x01\n" +
 	"\x0fStoredActionSet\x12\x18\n" +
 	"\aactions\x18\x01 \x03(\tR\aactions\x12#\n" +
 	"\rchanged_index\x18\x02 \x01(\x04R\fchangedIndex\x12\x18\n" +
@@ -2908,12 +3011,16 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\x0fStoredQuotaPeak\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12 \n" +
 	"\vutilization\x18\x02 \x01(\x01R\vutilization\x12(\n" +
-	"\x10floor_unix_nanos\x18\x03 \x01(\x10R\x0efloorUnixNanos\"\xb1\x01\n" +
+	"\x10floor_unix_nanos\x18\x03 \x01(\x10R\x0efloorUnixNanos\"\xf4\x01\n" +
 	"\vStoredPurge\x12\x19\n" +
 	"\bnext_key\x18\x01 \x01(\fR\anextKey\x125\n" +
 	"\x17paused_until_unix_nanos\x18\x02 \x01(\x10R\x14pausedUntilUnixNanos\x126\n" +
 	"\x05stack\x18\x03 \x03(\v2 .grantd.wire.v1.StoredPurgeFrameR\x05stack\x12\x18\n" +
-	"\abuckets\x18\x04 \x03(\x04R\abuckets\"\xe1\x01\n" +
+	"\abuckets\x18\x04 \x03(\x04R\abuckets\x12A\n" +
+	"\tdeferrals\x18\x05 \x03(\v2#.grantd.wire.v1.StoredPurgeDeferralR\tdeferrals\"S\n" +
+	"\x13StoredPurgeDeferral\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\x04R\x06bucket\x12$\n" +
+	"\x0eend_unix_nanos\x18\x02 \x01(\x10R\fendUnixNanos\"\xe1\x01\n" +
 	"\x10StoredPurgeFrame\x12\x15\n" +
 	"\x06id_key\x18\x01 \x01(\fR\x05idKey\x12\x18\n" +
 	"\agrantee\x18\x02 \x01(\tR\agrantee\x12%\n" +
@@ -2935,7 +3042,7 @@ func file_grantd_wire_v1_state_proto_rawDescGZIP() []byte {
 	return file_grantd_wire_v1_state_proto_rawDescData
 }
 
-var file_grantd_wire_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_grantd_wire_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_grantd_wire_v1_state_proto_goTypes = []any{
 	(*StoredProgress)(nil),             // 0: grantd.wire.v1.StoredProgress
 	(*StoredAuditChain)(nil),           // 1: grantd.wire.v1.StoredAuditChain
@@ -2971,46 +3078,48 @@ var file_grantd_wire_v1_state_proto_goTypes = []any{
 	(*StoredQuotaUsage)(nil),           // 31: grantd.wire.v1.StoredQuotaUsage
 	(*StoredQuotaPeak)(nil),            // 32: grantd.wire.v1.StoredQuotaPeak
 	(*StoredPurge)(nil),                // 33: grantd.wire.v1.StoredPurge
-	(*StoredPurgeFrame)(nil),           // 34: grantd.wire.v1.StoredPurgeFrame
-	(*StoredEntryHistory_Removal)(nil), // 35: grantd.wire.v1.StoredEntryHistory.Removal
-	(*StoredShapes_Shape)(nil),         // 36: grantd.wire.v1.StoredShapes.Shape
-	(*grantdv1.QuotaAmount)(nil),       // 37: grantd.v1.QuotaAmount
-	(*grantdv1.AuditRecord)(nil),       // 38: grantd.v1.AuditRecord
-	(*grantdv1.Node)(nil),              // 39: grantd.v1.Node
-	(*grantdv1.RoleScope)(nil),         // 40: grantd.v1.RoleScope
-	(*grantdv1.AccessRequest)(nil),     // 41: grantd.v1.AccessRequest
-	(*grantdv1.Error)(nil),             // 42: grantd.v1.Error
-	(*grantdv1.WriteResult)(nil),       // 43: grantd.v1.WriteResult
+	(*StoredPurgeDeferral)(nil),        // 34: grantd.wire.v1.StoredPurgeDeferral
+	(*StoredPurgeFrame)(nil),           // 35: grantd.wire.v1.StoredPurgeFrame
+	(*StoredEntryHistory_Removal)(nil), // 36: grantd.wire.v1.StoredEntryHistory.Removal
+	(*StoredShapes_Shape)(nil),         // 37: grantd.wire.v1.StoredShapes.Shape
+	(*grantdv1.QuotaAmount)(nil),       // 38: grantd.v1.QuotaAmount
+	(*grantdv1.AuditRecord)(nil),       // 39: grantd.v1.AuditRecord
+	(*grantdv1.Node)(nil),              // 40: grantd.v1.Node
+	(*grantdv1.RoleScope)(nil),         // 41: grantd.v1.RoleScope
+	(*grantdv1.AccessRequest)(nil),     // 42: grantd.v1.AccessRequest
+	(*grantdv1.Error)(nil),             // 43: grantd.v1.Error
+	(*grantdv1.WriteResult)(nil),       // 44: grantd.v1.WriteResult
 }
 var file_grantd_wire_v1_state_proto_depIdxs = []int32{
 	1,  // 0: grantd.wire.v1.StoredProgress.audit:type_name -> grantd.wire.v1.StoredAuditChain
 	29, // 1: grantd.wire.v1.StoredProgress.closed_ids:type_name -> grantd.wire.v1.StoredClosedIDs
-	37, // 2: grantd.wire.v1.StoredProgress.default_quota:type_name -> grantd.v1.QuotaAmount
+	38, // 2: grantd.wire.v1.StoredProgress.default_quota:type_name -> grantd.v1.QuotaAmount
 	32, // 3: grantd.wire.v1.StoredProgress.quota_peak:type_name -> grantd.wire.v1.StoredQuotaPeak
 	33, // 4: grantd.wire.v1.StoredProgress.purge:type_name -> grantd.wire.v1.StoredPurge
 	3,  // 5: grantd.wire.v1.StoredAuditChain.complete:type_name -> grantd.wire.v1.StoredAuditWindow
 	3,  // 6: grantd.wire.v1.StoredAuditChain.security:type_name -> grantd.wire.v1.StoredAuditWindow
 	4,  // 7: grantd.wire.v1.StoredAuditChain.recent_observations:type_name -> grantd.wire.v1.StoredRecentObservation
 	2,  // 8: grantd.wire.v1.StoredAuditChain.refusal_usages:type_name -> grantd.wire.v1.StoredRefusalUsage
-	38, // 9: grantd.wire.v1.StoredAuditRecord.record:type_name -> grantd.v1.AuditRecord
+	39, // 9: grantd.wire.v1.StoredAuditRecord.record:type_name -> grantd.v1.AuditRecord
 	6,  // 10: grantd.wire.v1.StoredAuditRecord.evidence:type_name -> grantd.wire.v1.StoredEvidenceReference
-	39, // 11: grantd.wire.v1.StoredNodes.nodes:type_name -> grantd.v1.Node
+	40, // 11: grantd.wire.v1.StoredNodes.nodes:type_name -> grantd.v1.Node
 	18, // 12: grantd.wire.v1.StoredGrant.revocation:type_name -> grantd.wire.v1.StoredRevocation
-	35, // 13: grantd.wire.v1.StoredEntryHistory.removals:type_name -> grantd.wire.v1.StoredEntryHistory.Removal
-	36, // 14: grantd.wire.v1.StoredShapes.shapes:type_name -> grantd.wire.v1.StoredShapes.Shape
-	40, // 15: grantd.wire.v1.StoredRoleBinding.scopes:type_name -> grantd.v1.RoleScope
-	41, // 16: grantd.wire.v1.StoredRequest.request:type_name -> grantd.v1.AccessRequest
+	36, // 13: grantd.wire.v1.StoredEntryHistory.removals:type_name -> grantd.wire.v1.StoredEntryHistory.Removal
+	37, // 14: grantd.wire.v1.StoredShapes.shapes:type_name -> grantd.wire.v1.StoredShapes.Shape
+	41, // 15: grantd.wire.v1.StoredRoleBinding.scopes:type_name -> grantd.v1.RoleScope
+	42, // 16: grantd.wire.v1.StoredRequest.request:type_name -> grantd.v1.AccessRequest
 	23, // 17: grantd.wire.v1.StoredRequest.approvals:type_name -> grantd.wire.v1.StoredApproval
-	42, // 18: grantd.wire.v1.StoredOutcome.error:type_name -> grantd.v1.Error
-	43, // 19: grantd.wire.v1.StoredOutcome.result:type_name -> grantd.v1.WriteResult
-	37, // 20: grantd.wire.v1.StoredQuota.limit:type_name -> grantd.v1.QuotaAmount
+	43, // 18: grantd.wire.v1.StoredOutcome.error:type_name -> grantd.v1.Error
+	44, // 19: grantd.wire.v1.StoredOutcome.result:type_name -> grantd.v1.WriteResult
+	38, // 20: grantd.wire.v1.StoredQuota.limit:type_name -> grantd.v1.QuotaAmount
 	31, // 21: grantd.wire.v1.StoredQuota.usages:type_name -> grantd.wire.v1.StoredQuotaUsage
-	34, // 22: grantd.wire.v1.StoredPurge.stack:type_name -> grantd.wire.v1.StoredPurgeFrame
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	35, // 22: grantd.wire.v1.StoredPurge.stack:type_name -> grantd.wire.v1.StoredPurgeFrame
+	34, // 23: grantd.wire.v1.StoredPurge.deferrals:type_name -> grantd.wire.v1.StoredPurgeDeferral
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_grantd_wire_v1_state_proto_init() }
@@ -3024,7 +3133,7 @@ func file_grantd_wire_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_wire_v1_state_proto_rawDesc), len(file_grantd_wire_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

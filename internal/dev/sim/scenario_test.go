@@ -11,6 +11,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/replica/witness"
 )
@@ -82,10 +83,17 @@ func (s scenario) getLeader() *machine { return s.getMachine(s.machines[0].getSt
 // requireWrite retries request through m until it is acknowledged, as a client would.
 func (s scenario) requireWrite(m *machine, request *pb.Write) *pb.WriteResult {
 	s.t.Helper()
+	mayChangeID := true
 	for deadline := s.now + recoveryTimeout; ; s.runFor(100 * time.Millisecond) {
 		result, failure := s.writeAndWait(m, request)
 		if failure == nil {
 			return result
+		}
+		mayChangeID = mayChangeID && failure.Reason != apierror.OutcomeUnknown
+		if minTime, err := time.Parse(time.RFC3339, failure.Metadata[apierror.MetadataMinOperationTime]); err == nil && mayChangeID {
+			_, operationID := writekind.GetRequest(request)
+			*operationID, mayChangeID = s.newOperationIDAt(model.NewTime(minTime)), false
+			continue
 		}
 		if !failure.IsRetryable() || s.now > deadline {
 			s.t.Fatalf("write through %s: %v", m.name, failure)

@@ -25,7 +25,7 @@ var (
 	// timePattern splits upper-case text into a date, a time of day, AM or PM, and a zone.
 	timePattern = regexp.MustCompile(
 		`^(.+?)(?:(?:T|,? (?:AT )?)(\d\d?:\d\d(?::\d\d(?:[.,]\d+)?)?) ?([AP]M)?)?` +
-			`(?: ?(Z|UTC|GMT)| ?(?:UTC|GMT)?([+-]\d\d(?::?\d\d)?)(?: UTC)?)??$`,
+			`(?: ?(Z|UTC|GMT)| ?(?:UTC|GMT)?([+-]\d\d(?::?\d\d)?)(?: (UTC))?)??$`,
 	)
 	// dateSeparators leaves a date as its three fields.
 	dateSeparators = strings.NewReplacer("/", " ", "-", " ", ".", " ", ",", " ")
@@ -72,7 +72,7 @@ func (f *Format) parseTime(text string) (_ time.Time, impliedOrder DateOrder, _ 
 	offset := parts[5]
 	if timeText == "" {
 		// The end of 2030-01-31 is not an offset.
-		dateText, offset = dateText+offset, ""
+		dateText, offset, utcName = dateText+offset, "", cmp.Or(utcName, parts[6])
 	}
 	date, impliedOrder, err := f.parseDate(strings.Join(strings.Fields(dateSeparators.Replace(dateText)), " "))
 	if err != nil {

@@ -36,10 +36,12 @@ type costTable struct {
 	estimateSteps StepEstimator
 	histories     map[state.CostKey]costHistory
 	halvedAt      clock.Ticks
+	// pendingStepCounts has, by caller, the steps that its unreleased memberships can add to a search.
+	pendingStepCounts map[string]int
 }
 
 func newCostTable(estimateSteps StepEstimator) costTable {
-	return costTable{estimateSteps: estimateSteps, histories: map[state.CostKey]costHistory{}}
+	return costTable{estimateSteps: estimateSteps, histories: map[state.CostKey]costHistory{}, pendingStepCounts: map[string]int{}}
 }
 
 func convertToWeight(stepCount int) int {
@@ -84,5 +86,9 @@ func (t *costTable) estimateWeight(key state.CostKey, write *pb.Write) int {
 	if !isMeasured && write.GetGrant() == nil && write.GetRevoke() == nil {
 		history.weight = unmeasuredWeight
 	}
-	return max(getWeight(write), history.weight, convertToWeight(t.estimateSteps(key, write)))
+	stepCount := t.estimateSteps(key, write)
+	if state.MaySearchGroups(key, write) {
+		stepCount = max(stepCount, min(t.pendingStepCounts[key.Subject], maxPendingStepCount))
+	}
+	return max(getWeight(write), history.weight, convertToWeight(stepCount))
 }

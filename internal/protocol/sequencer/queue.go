@@ -203,7 +203,9 @@ func (q *callerQueue) dequeueTurn(
 		proposal, start := q.proposals[0], q.offset
 		for ; q.offset < len(proposal.Writes) && weight < limit; q.offset++ {
 			write, remaining := proposal.Writes[q.offset], proposal.Writes[start:]
-			weight += costs.estimateWeight(state.NewCostKey(q.flow.subject, remaining, q.offset-start), write)
+			key := state.NewCostKey(q.flow.subject, remaining, q.offset-start)
+			weight += costs.estimateWeight(key, write)
+			costs.addPendingMembership(key, write, slot)
 			// An expensive first write does not end the turn of its repeats, or each of them would have to search again.
 			if queuedWeight == 0 && len(remaining) > 1 && state.NewCostKey(q.flow.subject, remaining, 1).IsRepeat {
 				limit += weight - getWeight(write)

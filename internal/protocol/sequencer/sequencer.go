@@ -47,7 +47,8 @@ type windowEntry struct {
 	index uint64
 	parts []windowPart
 	// completed lists the proposals whose last write is in this entry.
-	completed []proposalKey
+	completed   []proposalKey
+	memberships []pendingSteps
 }
 
 // windowPart is the writes of one flow in a windowEntry.
@@ -164,6 +165,7 @@ func (s *Sequencer) ObserveProgress(now clock.Ticks, releasedIndex uint64, repli
 	s.pacer.observeProgress(now, releasedIndex, replicas, queueDelay)
 	s.saturation.observeQueue(now, s.ordinary.getSingleBacklog())
 	for ; len(s.window) > 0 && s.window[0].index != 0 && s.window[0].index <= releasedIndex; s.window = s.window[1:] {
+		s.costs.releaseMemberships(&s.window[0])
 		for _, key := range s.window[0].completed {
 			delete(s.admitted, key)
 		}

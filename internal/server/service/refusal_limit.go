@@ -21,10 +21,12 @@ import (
 const (
 	refusalBurstBytes     = 16 << 20
 	refusalBytesPerSecond = 8 << 10
-	// outcomeBytes is charged for each write beside its encoding.
+	// outcomeBytes is charged for each write beside its encoding, and beside the access request in its result.
 	outcomeBytes = 256
 	// singleWritesPerSecond pass beyond the limit, so that the caller can still revoke.
 	singleWritesPerSecond = 10
+	// A single write counts once more for each singleWriteBytes that it is charged.
+	singleWriteBytes = 2 << 10
 )
 
 var errRefusalLimit = apierror.New(apierror.Overloaded,
@@ -55,7 +57,7 @@ func (l *refusalLimiter) allowWrites(key refusalKey, writeCount int, now time.Ti
 	return !exists || budget.refusedBytes.TokensAt(now) > 0 || writeCount == 1 && budget.singleWrites.AllowN(now, 1)
 }
 
-func (l *refusalLimiter) chargeBytes(key refusalKey, byteCount int, now time.Time) {
+func (l *refusalLimiter) chargeBytes(key refusalKey, writeCount, byteCount int, now time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.budgets == nil {
@@ -71,6 +73,11 @@ func (l *refusalLimiter) chargeBytes(key refusalKey, byteCount int, now time.Tim
 		budget.singleWrites = rate.NewLimiter(singleWritesPerSecond, singleWritesPerSecond)
 		l.budgets[key] = budget
 	}
+	if budget.refusedBytes.TokensAt(now) <= 0 && writeCount == 1 {
+		for range byteCount / singleWriteBytes {
+			budget.singleWrites.ReserveN(now, 1)
+		}
+	}
 	budget.refusedBytes.ReserveN(now, min(byteCount, refusalBurstBytes))
 }
 
@@ -80,7 +87,7 @@ func countRefusedBytes(writes []*pb.Write, results []*pb.WriteResult) (byteCount
 		failure := apierror.FromProto(result.GetError())
 		isRefused := failure != nil && !failure.IsRetryable()
 		if isRefused || result.GetRemoval() != nil && !result.GetRemoval().GetMatched() {
-			byteCount += writes[index].SizeVT() + outcomeBytes
+			byteCount += writes[index].SizeVT() + result.GetRequest().SizeVT() + outcomeBytes
 		}
 	}
 	return byteCount
@@ -105,7 +112,7 @@ func (s *service) proposeWrites(
 	}
 	results, err := s.Replica.Write(ctx, caller, writes)
 	if byteCount := countRefusedBytes(writes, results); byteCount > 0 {
-		s.refusals.chargeBytes(key, byteCount, time.Now())
+		s.refusals.chargeBytes(key, len(writes), byteCount, time.Now())
 	}
 	return results, err
 }

@@ -64,7 +64,7 @@ func TestOnlyWritesWithoutEffectAreLimited(t *testing.T) {
 func TestFullBudgetsAreDeleted(t *testing.T) {
 	var limiter refusalLimiter
 	for number := range int64(1000) {
-		limiter.chargeBytes(refusalKey{subject: fmt.Sprint(number)}, outcomeBytes, time.Unix(number, 0))
+		limiter.chargeBytes(refusalKey{subject: fmt.Sprint(number)}, 1, outcomeBytes, time.Unix(number, 0))
 	}
 	testutil.RequireEqual(t, "budget count", len(limiter.budgets), 1)
 }

@@ -31,6 +31,8 @@ type Chain struct {
 	// refusalUsages is replaced, never modified. It is for the period that ends at refusalPeriodEnd.
 	refusalUsages    []*wire.StoredRefusalUsage
 	refusalPeriodEnd model.Time
+	// LowerFloor has replaced floors of at most maxLoweredFloor in keys by ones of at least minLoweredFloor.
+	minLoweredFloor, maxLoweredFloor model.Time
 }
 
 // ToStored returns the form of c in the store.
@@ -45,6 +47,8 @@ func (c *Chain) ToStored() *wire.StoredAuditChain {
 		RecentObservations:        c.recentObservations,
 		RefusalUsages:             c.refusalUsages,
 		RefusalPeriodEndUnixNanos: int64(c.refusalPeriodEnd),
+		MinLoweredFloorUnixNanos:  int64(c.minLoweredFloor),
+		MaxLoweredFloorUnixNanos:  int64(c.maxLoweredFloor),
 	}
 }
 
@@ -56,6 +60,7 @@ func DecodeChain(stored *wire.StoredAuditChain) Chain {
 		security:   decodeWindow(stored.GetSecurity(), PrefixSecurity, defaultSecurityBytes),
 		firstFloor: model.Time(stored.GetFirstFloorUnixNanos()), recentObservations: stored.GetRecentObservations(),
 		refusalUsages: stored.GetRefusalUsages(), refusalPeriodEnd: model.Time(stored.GetRefusalPeriodEndUnixNanos()),
+		minLoweredFloor: model.Time(stored.GetMinLoweredFloorUnixNanos()), maxLoweredFloor: model.Time(stored.GetMaxLoweredFloorUnixNanos()),
 	}
 }
 

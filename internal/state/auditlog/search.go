@@ -144,9 +144,13 @@ func (s *search) skipTo(sequence uint64) {
 
 // searchWindow searches the records of w down to the sequence first.
 func (s *search) searchWindow(w *window, first uint64) {
+	minKeyFloor := s.startTime
+	if minKeyFloor <= s.Chain.maxLoweredFloor {
+		minKeyFloor = min(minKeyFloor, s.Chain.minLoweredFloor)
+	}
 	records := recordRange{
 		w.prefix,
-		max(first, s.findFirstRecord(w, s.startTime).sequence),
+		max(first, s.findFirstRecord(w, minKeyFloor).sequence),
 		min(s.next.sequence, s.findFirstRecord(w, s.endTime).sequence-1),
 	}
 	isDone, subject := true, []byte(s.Subject)
@@ -191,8 +195,7 @@ func (s *search) searchSegment(span Span) {
 		}
 		s.searchedBytes += searchedBytes + len(s.StartsByGroup)*groupProbeBytes
 		for _, record := range slices.Backward(records) {
-			floor := model.TimeFromProto(record.Record.TimeFloor)
-			if record.Record.Sequence <= s.next.sequence && s.startTime <= floor && floor < s.endTime && !s.searchRecord(record) {
+			if record.Record.Sequence <= s.next.sequence && !s.searchRecord(record) {
 				return
 			}
 		}
@@ -205,7 +208,8 @@ func (s *search) searchRecord(record *wire.SegmentRecord) bool {
 	sequence := record.Record.Sequence
 	floor := int64(model.TimeFromProto(record.Record.TimeFloor))
 	s.skipTo(sequence)
-	if record.Record.Index < s.MinIndex || s.Request.GetSecurityOnly() && !record.Record.Security {
+	isInPeriod := int64(s.startTime) <= floor && floor < int64(s.endTime)
+	if !isInPeriod || record.Record.Index < s.MinIndex || s.Request.GetSecurityOnly() && !record.Record.Security {
 		return true
 	}
 	if record.HasUnknownCascade && s.Subject != "" {

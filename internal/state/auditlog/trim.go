@@ -2,6 +2,7 @@ package auditlog
 
 import (
 	"bytes"
+	"cmp"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
@@ -59,6 +60,8 @@ func (r *Reader) LowerFloor(writer Writer, floor model.Time, visit func(*pb.Audi
 			if position.floor <= floor {
 				return true
 			}
+			r.Chain.minLoweredFloor = min(cmp.Or(r.Chain.minLoweredFloor, floor), floor)
+			r.Chain.maxLoweredFloor = max(r.Chain.maxLoweredFloor, position.floor)
 			position.floor = floor
 			writer.DeleteKey(key)
 			writer.PutValue(position.toKey(w.prefix), bytes.Clone(value))

@@ -75,7 +75,7 @@ func checkSkew(e *execution.Context, class pb.WriteDeclaration_Class) *apierror.
 	if idTime >= floor.Add(-MaxSkew) && idTime <= floor.Add(MaxSkew) {
 		return nil
 	}
-	if getMinOperationTime(e.Summary, class) > floor.Add(MaxSkew) {
+	if e.ClockFailure == nil && getMinOperationTime(e.Summary, class) > floor.Add(MaxSkew) {
 		// No ID is both above the watermark and within MaxSkew until the floor
 		// has advanced by the width of one interval.
 		return apierror.New(apierror.Recovering, "the cluster has just recovered from a data loss; retry with the same operation_id")
@@ -87,14 +87,13 @@ func checkSkew(e *execution.Context, class pb.WriteDeclaration_Class) *apierror.
 }
 
 // getMinOperationTime returns the lowest timestamp that an operation ID may have.
-// Lost IDs can be up to MaxSkew ahead of the loss. Revocations are exempt from
-// that margin: repeating one is safe, and refusing one is not.
+// Lost IDs can be up to MaxSkew ahead of the loss. Before Format4, revocations are exempt from that margin.
 func getMinOperationTime(s *tables.Summary, class pb.WriteDeclaration_Class) model.Time {
 	lastClosed := s.GetDataLossTime()
 	if lastClosed == 0 {
 		return 0
 	}
-	if class != pb.WriteDeclaration_REVOCATION {
+	if class != pb.WriteDeclaration_REVOCATION || s.GetClusterFormat() >= tables.Format4 {
 		lastClosed = lastClosed.Add(MaxSkew)
 	}
 	return keyspace.GetFirstOperationID(lastClosed.Add(time.Millisecond)).GetTime()

@@ -44,7 +44,9 @@ func AdmitOperation(e *execution.Context, class pb.WriteDeclaration_Class) *apie
 			return failure
 		}
 	}
-	if e.ClockFailure == nil && !isOpenID(e) {
+	// Without a clock the floor is behind true time, so it shows only that an ID is too old.
+	isComparable := e.ClockFailure == nil || e.HasFormat4() && e.OperationID.GetTime() < e.Summary.Floor
+	if isComparable && !isOpenID(e) {
 		if failure := checkSkew(e, class); failure != nil {
 			return failure
 		}

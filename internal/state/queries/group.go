@@ -186,7 +186,8 @@ func (r *Reader) ListMemberships(caller *wire.Caller, request *pb.ListMembership
 			if group.Name != g.MemberOf {
 				group = r.view.Groups.GetGroup(g.MemberOf)
 			}
-			membership = g.ToMembership(cmp.Or(r.view.Grants.GetRevokedIndex(g.ID), group.DeletedIndex))
+			revokedIndex := cmp.Or(r.view.Grants.GetRevokedIndex(g.ID), group.DeletedIndex)
+			membership = g.ToMembership(min(revokedIndex, cmp.Or(group.DeletedIndex, revokedIndex)))
 			isMatch = request.GetIncludeInactive() || membership.RevokedIndex == 0 && g.GetValidity().ExpiresAt > r.summary.Floor
 		}
 		if isMatch && request.GetIncludeInherited() && !r.canListMemberships(caller, g.Subject, g.MemberOf) {

@@ -1,12 +1,15 @@
 package removals
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/idempotency"
+	"polaris.example/grantd/internal/state/index"
 	"polaris.example/grantd/internal/state/keyspace"
 	"polaris.example/grantd/internal/state/tables"
 )
@@ -62,8 +65,8 @@ func (r *Reporter) FindUnexpiredGrant(id model.ID, result *pb.WriteResult) (enti
 	return g, exists && g.GetValidity().ExpiresAt > model.TimeFromProto(result.GetTimeFloor())
 }
 
-// CountRevokedGrants sets in removal the number of subject's grants that ended at the index of result.
-func (r *Reporter) CountRevokedGrants(subject string, result *pb.WriteResult, removal *pb.Removal) {
+// CountRevokedGrants sets in removal the number of subject's grants that the write with operationID ended, at the index of result.
+func (r *Reporter) CountRevokedGrants(subject, operationID string, result *pb.WriteResult, removal *pb.Removal) {
 	if r.buckets == nil {
 		r.buckets = r.Listings.ListSearchedBuckets(true)
 	}
@@ -73,6 +76,9 @@ func (r *Reporter) CountRevokedGrants(subject string, result *pb.WriteResult, re
 		removal.Truncated = true
 		return
 	}
+	snapshot := r.Graph.OpenSnapshot(r.Summary.GetHorizon(), model.Interval{})
+	defer snapshot.Close()
+	parsedID, _ := idempotency.ParseOperationID(operationID)
 	examinedCount := 0
 	for id := range r.Listings.MergeListing(r.buckets[start:], keyspace.NewListing(keyspace.ListingBySubject, subject), model.ID{}) {
 		if id.GetIndex() > result.GetIndex() {
@@ -86,7 +92,7 @@ func (r *Reporter) CountRevokedGrants(subject string, result *pb.WriteResult, re
 		if r.Grants.GetRevokedIndex(id) != result.GetIndex() {
 			continue
 		}
-		if g, isUnexpired := r.FindUnexpiredGrant(id, result); !isUnexpired || g.Subject != subject {
+		if g, isUnexpired := r.FindUnexpiredGrant(id, result); !isUnexpired || g.Subject != subject || !r.isEndedBy(snapshot, g, parsedID) {
 			continue
 		} else if g.MemberOf != "" {
 			removal.MembershipCount++
@@ -95,6 +101,21 @@ func (r *Reporter) CountRevokedGrants(subject string, result *pb.WriteResult, re
 		}
 	}
 	r.remainingReadCount -= examinedCount
+}
+
+// isEndedBy reports whether the revocation of its subject with operationID ended g, and no write before it.
+func (r *Reporter) isEndedBy(snapshot *index.Snapshot, g entity.Grant, operationID keyspace.OperationID) bool {
+	sequence, revokedIndex := snapshot.FindSubjectRevocation(g.ID)
+	if g.RevokedIndex != 0 || revokedIndex == 0 {
+		return false
+	}
+	if g.MemberOf != "" {
+		if deletedIndex := r.Groups.GetGroup(g.MemberOf).DeletedIndex; deletedIndex != 0 && deletedIndex < revokedIndex {
+			return false
+		}
+	}
+	storedID := r.Grants.GetSubjectRevocation(sequence).OperationId
+	return len(storedID) == 0 || bytes.Equal(storedID, operationID[:])
 }
 
 // HasEndedAccess reports whether CountRevokedGrants found a grant or a membership, or may have missed one.

@@ -82,18 +82,43 @@ func (t GrantTable) CheckIssuerShape(caller *wire.Caller, grantee string, patter
 }
 
 // recordShape counts the shape of a grant for as long as its bucket is retained.
-func (t *Transaction) recordShape(g entity.Grant) {
+// isNew is false for a renewal.
+func (t *Transaction) recordShape(g entity.Grant, isNew bool) {
 	if !g.HasWildcards {
 		return
 	}
 	t.Meter.CountSteps(metering.StepsPerSegment * strings.Count(g.Resource, "/"))
 	l := keyspace.NewListing(keyspace.ListingOfShapes, g.Subject)
 	stored := t.Grants.getShapes(l)
-	if shape := findOrAddShape(stored, g.GetPattern()); shape.Bucket < g.Bucket {
+	shape := findOrAddShape(stored, g.GetPattern())
+	isCounted, isLater := isNew && t.HasFormat4() && (shape.Bucket == 0 || shape.GrantCount > 0), shape.Bucket < g.Bucket
+	if isCounted {
+		shape.GrantCount++
+	}
+	if isLater {
 		shape.Bucket, shape.Issuer = g.Bucket, g.Issuer
-		t.putValue(newShapesKey(l), stored)
 		t.putKey(newListingKey(keyspace.Bucket(g.Bucket), l, model.ID{}))
 	}
+	if isCounted || isLater {
+		t.putValue(newShapesKey(l), stored)
+	}
+}
+
+// releaseShape accompanies the purge of g, and frees its shape if no other grant has it.
+func (t *Transaction) releaseShape(g entity.Grant) {
+	if !g.HasWildcards || !t.HasFormat4() {
+		return
+	}
+	l := keyspace.NewListing(keyspace.ListingOfShapes, g.Subject)
+	stored := t.Grants.getShapes(l)
+	shape := findOrAddShape(stored, g.GetPattern())
+	if shape.GrantCount == 0 {
+		return
+	}
+	if shape.GrantCount--; shape.GrantCount == 0 {
+		stored.Shapes = slices.DeleteFunc(stored.Shapes, func(other *wire.StoredShapes_Shape) bool { return other == shape })
+	}
+	t.putValue(newShapesKey(l), stored)
 }
 
 // deleteEndedShapes deletes a grantee's shapes unless one is still retained.

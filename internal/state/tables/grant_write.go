@@ -10,6 +10,7 @@ import (
 // AddRecord creates a grant or a membership.
 func (t *Transaction) AddRecord(created entity.Grant) {
 	t.putRecord(created)
+	t.recordShape(created, true)
 	t.index.Add(created.ToRecord())
 }
 
@@ -23,7 +24,6 @@ func (t *Transaction) putRecord(g entity.Grant) {
 	t.putValue(newGrantKey(g.ID), g.StoredGrant)
 	g.VisitListings(func(l keyspace.Listing) { t.putKey(newListingKey(b, l, g.ID)) })
 	t.putKey(keyspace.NewExpiryKey(expiresAt, g.ID))
-	t.recordShape(g)
 }
 
 // unlistGrant deletes the keys that putRecord added beside the value.
@@ -45,6 +45,7 @@ func (t *Transaction) RenewRecord(target entity.Grant, expiresAt model.Time) {
 	target.RenewedIndex = t.Summary.Index
 	target.RenewedUnixNanos = int64(t.Summary.Floor)
 	t.putRecord(target)
+	t.recordShape(target, false)
 	t.index.Renew(target.ID, t.Summary.Index, expiresAt)
 }
 

@@ -37,21 +37,28 @@ type purgeProgress struct {
 	// stack is the path from the revocation that is being purged to the present record, and buckets those that existed at its start.
 	stack   []*wire.StoredPurgeFrame
 	buckets []uint64
+	// deferrals is in ascending order.
+	deferrals []*wire.StoredPurgeDeferral
 }
 
 func (p *purgeProgress) toStored() *wire.StoredPurge {
-	if p.nextKey == nil && p.pausedUntil == 0 && p.stack == nil {
+	if p.nextKey == nil && p.pausedUntil == 0 && p.stack == nil && len(p.deferrals) == 0 {
 		return nil
 	}
-	return &wire.StoredPurge{NextKey: p.nextKey, PausedUntilUnixNanos: int64(p.pausedUntil), Stack: p.stack, Buckets: p.buckets}
+	return &wire.StoredPurge{
+		NextKey: p.nextKey, PausedUntilUnixNanos: int64(p.pausedUntil), Stack: p.stack, Buckets: p.buckets, Deferrals: p.deferrals,
+	}
 }
 
 func decodePurgeProgress(stored *wire.StoredPurge) purgeProgress {
-	return purgeProgress{stored.GetNextKey(), model.Time(stored.GetPausedUntilUnixNanos()), stored.GetStack(), stored.GetBuckets()}
+	return purgeProgress{
+		stored.GetNextKey(), model.Time(stored.GetPausedUntilUnixNanos()), stored.GetStack(), stored.GetBuckets(), stored.GetDeferrals(),
+	}
 }
 
 func (p *purgeProgress) isDue(floor model.Time) bool {
-	return floor >= p.pausedUntil && (p.stack != nil || p.nextKey != nil && parseBucket(p.nextKey) <= keyspace.GetLastEndedBucket(floor))
+	isNextDue := p.nextKey != nil && parseBucket(p.nextKey) <= keyspace.GetLastEndedBucket(floor) && !p.isDeferred(parseBucket(p.nextKey))
+	return floor >= p.pausedUntil && (p.stack != nil || isNextDue)
 }
 
 // IsPurgeDue reports whether the next entry has purge steps to take, and must therefore start a transaction.
@@ -61,6 +68,7 @@ func (p *purgeProgress) observeFloor(previous, floor model.Time) {
 	if p.nextKey != nil && floor.Sub(previous) > maxFloorJump {
 		p.pausedUntil = floor.Add(PurgePause)
 	}
+	p.updateDeferrals(previous, floor)
 }
 
 // schedulePurge queues the revocation that root describes.
@@ -70,6 +78,9 @@ func (t *Transaction) schedulePurge(root *wire.StoredPurgeFrame) {
 	}
 	key := append(newBucketPrefix(keyspace.PrefixPurge, keyspace.GetLastEndedBucket(t.Summary.Floor.Add(PurgeDelay))), root.IdKey...)
 	t.addChange(key, t.encodeValue(root))
+	if t.lacksClock && t.HasFormat4() {
+		t.Summary.purge.deferBucket(parseBucket(key))
+	}
 	if progress := &t.Summary.purge; progress.nextKey == nil || bytes.Compare(key, progress.nextKey) < 0 {
 		progress.nextKey = key
 	}
@@ -193,6 +204,7 @@ func (p purger) removeRecord(g entity.Grant) {
 		}
 	}
 	p.releaseQuotas(g)
+	p.releaseShape(g)
 	p.unlistGrant(g)
 	p.deleteValue(newGrantKey(g.ID))
 	p.purged.addGrant(g.ID, p.Grants.GetRevokedIndex(g.ID))

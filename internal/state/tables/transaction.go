@@ -31,6 +31,8 @@ type Transaction struct {
 	writerStepCount int
 	// Each is true once that part of summary is a copy that may be modified.
 	ownsAccess, ownsEntitlements bool
+	// lacksClock is true if the current entry has no decision interval.
+	lacksClock bool
 }
 
 // change sets or deletes one key.
@@ -66,6 +68,7 @@ func (t *Transaction) BeginEntry(index, term uint64, hash [32]byte) {
 	t.Summary.Index = index
 	t.Summary.Term = term
 	t.Summary.Hash = hash
+	t.lacksClock = false
 }
 
 // FinishEntry publishes the entry's changes of the check index to the feed.
@@ -149,6 +152,7 @@ func (t *Transaction) fillBatch() {
 // AdvanceFloor returns the entry's decision interval, which starts at the new
 // floor, or the reason why the entry has none.
 func (t *Transaction) AdvanceFloor(data *wire.LogEntry) (model.Interval, *apierror.Error) {
+	t.lacksClock = true
 	if data.GetClock() == nil {
 		reason := cmp.Or(data.GetClockFailure(), apierror.ClockEvidenceMissing)
 		return model.Interval{}, apierror.New(reason, "the leader had no valid clock evidence; retry with the same operation_id")
@@ -157,6 +161,7 @@ func (t *Transaction) AdvanceFloor(data *wire.LogEntry) (model.Interval, *apierr
 	if failure != nil {
 		return model.Interval{}, failure
 	}
+	t.lacksClock = false
 	t.Summary.purge.observeFloor(t.Summary.Floor, interval.Earliest)
 	t.Summary.Floor = max(t.Summary.Floor, interval.Earliest)
 	interval.Earliest = t.Summary.Floor

@@ -66,11 +66,14 @@ func checkAuthorRole(e *execution.Context, source entity.Entitlement) *apierror.
 		"entitlement %q was defined by %s, which may no longer issue it", source.Name, model.Quote(author))
 }
 
-// hasAuthorCredentialEnded is false if none was recorded.
+// hasAuthorCredentialEnded is true from Format4 on if none was recorded, because nothing then shows that the author still has its group.
 func hasAuthorCredentialEnded(e *execution.Context, author *pb.EntitlementAuthor) bool {
+	if author.CredentialExpiresAt == nil {
+		return e.HasFormat4()
+	}
 	policy := e.Summary.Access
-	return author.CredentialExpiresAt != nil && (model.TimeFromProto(author.CredentialExpiresAt) <= e.Interval.Latest ||
-		policy.IsCertificateRevoked(author.CertificateSerial) || policy.IsAnyAuthorityRetired(author.AuthorityKeyFingerprints))
+	return model.TimeFromProto(author.CredentialExpiresAt) <= e.Interval.Latest ||
+		policy.IsCertificateRevoked(author.CertificateSerial) || policy.IsAnyAuthorityRetired(author.AuthorityKeyFingerprints)
 }
 
 // checkAuthorCredential refuses to grant under source unless a valid credential shows the group that holds the issuer role.

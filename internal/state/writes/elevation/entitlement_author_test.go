@@ -149,3 +149,13 @@ func TestEntitlementOfFormat2EndsOnlyForItsAuthor(t *testing.T) {
 	f.ExpectRefusal("author", apierror.FailedPrecondition, authoredRequest)
 	f.RunWrite("bob", authoredRequest)
 }
+
+func TestEntitlementOfFormat2NeedsItsAuthorsCredentialInFormat4(t *testing.T) {
+	f := statetest.NewFormat1Fixture(t)
+	f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(tables.Format2)})
+	present := createAsLead(f, "a1", "")
+	f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(tables.Format4)})
+	f.ExpectRefusal("bob", apierror.FailedPrecondition, authoredRequest)
+	f.ExpectWriteBy(newLead(f, "author", "a2"), f.NewUpdate(present, func(*pb.Entitlement) {}), statetest.Succeeded)
+	f.RunWrite("bob", authoredRequest)
+}

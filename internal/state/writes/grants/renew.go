@@ -53,12 +53,14 @@ func (o renewOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 		return refusal
 	}
 	e.HasNoEffect = period.ExpiresAt == previous.ExpiresAt
-	if !e.HasNoEffect {
+	if !e.HasNoEffect || e.HasFormat4() {
 		quotas, refusal := quota.ChargeRenewal(e, target, period.ExpiresAt, o.GetReason())
 		if refusal != nil {
 			return refusal
 		}
 		e.PutQuotas(quotas)
+	}
+	if !e.HasNoEffect {
 		e.RenewRecord(target, period.ExpiresAt)
 	}
 	if target.MemberOf != "" {

@@ -11,6 +11,7 @@ import (
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/removals"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/state/validation"
 )
 
@@ -37,6 +38,10 @@ func (o revokeOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 		return refusal
 	}
 	RevokeGrant(e, target)
+	if e.HasFormat4() {
+		// A later state may lack the grant, and does not order the revocations of one log entry.
+		e.RecordRemoval(describeRevocation(e.View, target, target.GetValidity().ExpiresAt > e.Summary.Floor, e.HasNoEffect))
+	}
 	return nil
 }
 
@@ -82,24 +87,35 @@ func (o revokeSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.Err
 func RevokeSubject(e *execution.Context, subject string) {
 	e.BlockImports(subject)
 	e.Change.Kind, e.Change.Cascades = pb.Change_SUBJECT_REVOKED, true
-	e.RevokeGrantee(subject, e.NewGrantID(), e.NewRevocation())
+	revocation := e.NewRevocation()
+	if e.HasFormat4() {
+		revocation.OperationId = e.OperationID[:]
+	}
+	e.RevokeGrantee(subject, e.NewGrantID(), revocation)
 }
 
 func (o revokeOperation) DescribeRemoval(r *removals.Reporter, result *pb.WriteResult) *pb.Removal {
+	if result.GetRemoval() != nil {
+		return result.Removal
+	}
 	id, _ := validation.ParseGrantID(validation.GrantIDField, o.GetGrantId())
 	g, isUnexpired := r.FindUnexpiredGrant(id, result)
+	return describeRevocation(r.View, g, isUnexpired, r.Grants.GetRevokedIndex(id) != result.GetIndex())
+}
+
+func describeRevocation(view *tables.View, g entity.Grant, isUnexpired, wasRevoked bool) *pb.Removal {
 	if !isUnexpired {
-		return removals.DescribeNoMatch("grant %s had already expired", id)
+		return removals.DescribeNoMatch("grant %s had already expired", g.ID)
 	}
-	if revokedIndex := r.Grants.GetRevokedIndex(id); revokedIndex != result.GetIndex() {
-		return removals.DescribeNoMatch("grant %s was already revoked at index %d", id, revokedIndex)
+	if wasRevoked {
+		return removals.DescribeNoMatch("grant %s was already revoked at index %d", g.ID, view.Grants.GetRevokedIndex(g.ID))
 	}
 	suffix := ""
 	if g.DelegationDepth > 0 {
 		suffix = ", and any grant delegated from it"
 	}
 	removal := &pb.Removal{GrantCount: 1}
-	if q, exists := r.Requests.FindRequestOfGrant(g); exists && len(q.AdditionalResources) > 0 {
+	if q, exists := view.Requests.FindRequestOfGrant(g); exists && len(q.AdditionalResources) > 0 {
 		removal.GrantCount = uint32(1 + len(q.AdditionalResources))
 		suffix = ", and the other grants of request " + q.RequestId
 	}
@@ -109,7 +125,7 @@ func (o revokeOperation) DescribeRemoval(r *removals.Reporter, result *pb.WriteR
 
 func (o revokeSubjectOperation) DescribeRemoval(r *removals.Reporter, result *pb.WriteResult) *pb.Removal {
 	removal := &pb.Removal{}
-	r.CountRevokedGrants(o.Subject, result, removal)
+	r.CountRevokedGrants(o.Subject, o.OperationId, result, removal)
 	if !removals.HasEndedAccess(removal) {
 		return removals.DescribeNoMatch("%q had no active grant; subjects are matched exactly", o.Subject)
 	}

@@ -84,7 +84,7 @@ func (o suspendSubjectOperation) DescribeRemoval(r *removals.Reporter, result *p
 	if removal == nil {
 		return nil
 	}
-	r.CountRevokedGrants(o.Subject, result, removal)
+	r.CountRevokedGrants(o.Subject, o.OperationId, result, removal)
 	if !removals.HasEndedAccess(removal) && removal.RequestCount == 0 {
 		return removals.DescribeNoMatch("%q is suspended, but had no active grant or pending request; subjects are matched exactly"+
 			suspensionRemainder, o.Subject)

@@ -54,8 +54,10 @@ func ChargeWithoutLimit(t *tables.Transaction, created entity.Grant) {
 func ChargeRenewal(e *execution.Context, g entity.Grant, expiresAt model.Time, reason string) ([]tables.Quota, *apierror.Error) {
 	floor := e.Summary.Floor
 	quotas, refusal := changeUsages(e, g, func(q tables.Quota, isIndirect bool) {
-		q.AddUsage(keyspace.Bucket(g.Bucket), isIndirect, -1, -g.QuotaBytes)
-		q.AddUsage(keyspace.ChooseBucket(floor, expiresAt), isIndirect, 1, g.QuotaBytes)
+		if expiresAt != g.GetValidity().ExpiresAt {
+			q.AddUsage(keyspace.Bucket(g.Bucket), isIndirect, -1, -g.QuotaBytes)
+			q.AddUsage(keyspace.ChooseBucket(floor, expiresAt), isIndirect, 1, g.QuotaBytes)
+		}
 		if g.Issuer == e.Caller.GetSubject() {
 			q.AddUsage(keyspace.ChooseBucket(floor, floor), isIndirect, 0, g.QuotaBytes+int64(len(reason)))
 		}

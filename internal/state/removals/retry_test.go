@@ -1,0 +1,89 @@
+package removals_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/statetest"
+)
+
+// reportRemovals applies writes in one entry, and returns their complete reports.
+func reportRemovals(f *statetest.Fixture, writes ...*pb.Write) (reports []*pb.Removal) {
+	f.Helper()
+	results := f.ApplyWrites("admin", writes...)
+	f.Machine.ReportRemovals(writes, results)
+	for _, result := range results {
+		statetest.RequireReason(f, apierror.FromProto(result.Error), statetest.Succeeded)
+		reports = append(reports, result.Removal)
+	}
+	return reports
+}
+
+func requireEqualRetries(f *statetest.Fixture, minuteCount int, writes ...*pb.Write) {
+	f.Helper()
+	original := reportRemovals(f, writes...)
+	f.ClockFailure = ""
+	for range minuteCount {
+		f.AdvanceTime(time.Minute)
+		for index, retried := range reportRemovals(f, writes...) {
+			statetest.RequireSameMessage(f, retried, original[index])
+		}
+	}
+}
+
+func TestRetryOfARevocationWithoutAClockKeepsItsReport(t *testing.T) {
+	for _, outage := range []time.Duration{5 * time.Minute, 29 * time.Minute, 2 * time.Hour} {
+		f := statetest.NewFixture(t)
+		granted := f.IssueGrant("alice", statetest.LastingTTL)
+		f.IssueGrant("bob", statetest.LastingTTL)
+		f.Now, f.ClockFailure = f.Now.Add(outage), apierror.ClockEvidenceMissing
+		requireEqualRetries(f, 59, f.NewRevoke(granted), f.NewRevokeSubject("bob"))
+		f.ReopenMachine(state.Options{})
+		f.AdvanceTime(time.Second)
+		testutil.RequireEqual(t, "stored grants after a restart", f.CountKeys(keyspace.PrefixGrant), 2)
+		for range 5 {
+			f.AdvanceTime(time.Minute)
+		}
+		testutil.RequireEqual(t, "stored grants after the retry window", f.CountKeys(keyspace.PrefixGrant), 0)
+	}
+}
+
+func TestRetryKeepsItsReportAfterThePurgeOfAnEarlierRemoval(t *testing.T) {
+	f, granted, _ := statetest.NewGroupFixture(t)
+	f.RunWrite("admin", `add_member {group: "sre" subject: "bob" ttl {seconds: 86400}}`)
+	f.ApplyWrites("admin", f.NewRevoke(granted), f.ParseWrite(`delete_group {group: "sre"}`))
+	for range 55 {
+		f.AdvanceTime(time.Minute)
+	}
+	requireEqualRetries(f, 15, f.NewRevoke(granted), f.NewRevokeSubject("bob"))
+}
+
+func TestRemovalDoesNotCountAMembershipOfADeletedGroup(t *testing.T) {
+	f, _, _ := statetest.NewGroupFixture(t)
+	deletedIndex := f.RunWrite("admin", `delete_group {group: "sre"}`).Index
+	testutil.RequireEqual(t, "matched", reportRemovals(f, f.NewRevokeSubject("alice"))[0].Matched, false)
+	page, err := f.NewReader().ListMemberships(
+		statetest.NewCaller("alice"),
+		&pb.ListMembershipsRequest{Subject: "alice", IncludeInactive: true},
+	)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "revoked_index", page.Memberships[0].RevokedIndex, deletedIndex)
+}
+
+func TestRemovalsInOneEntryCountEachGrantOnce(t *testing.T) {
+	f := statetest.NewFixture(t)
+	granted := f.IssueGrant("alice", time.Hour)
+	f.IssueGrant("alice", time.Hour)
+	var counts []uint32
+	for _, report := range reportRemovals(f, f.NewRevoke(granted), f.NewRevoke(granted), f.NewRevokeSubject("alice"),
+		f.NewRevokeSubject("alice"), f.NewGrant("alice", time.Hour), f.NewSuspension("alice")) {
+		counts = append(counts, report.GetGrantCount())
+	}
+	testutil.RequireEqual(t, "grant counts", fmt.Sprint(counts), "[1 0 1 0 0 1]")
+}

@@ -1,0 +1,8 @@
+# A removal counted the memberships of a deleted group
+
+- **Found by:** an independent model tester of the histories.
+- **Symptom:** `revoke-subject` reported a match, and the membership's `revoked_index` moved.
+- **Cause:** a deletion revokes no membership, and only lists compensated.
+- **Fix:** the count skips them, and lists show the lower index.
+- **Cost:** none. A deletion in the same log entry is not ordered against the removal.
+- **Tests:** `TestRemovalDoesNotCountAMembershipOfADeletedGroup`.

@@ -1,0 +1,11 @@
+# A revocation ran twice after a data loss
+
+- **Found by:** the journal had admitted it, and an independent model tester of the restore reproduced it.
+- **Symptom:** the retry of a lost `revoke-subject` whose ID was four minutes ahead ended a later grant.
+- **Cause:** revocations were exempt from the five minutes of IDs that a data loss closes.
+- **Fix:** from format 4 they are not.
+- **Cost:** for five minutes after a recovery, a program that mints its own IDs must use the error's `min_operation_time` for revocations too. Until the first
+  clock nothing bounds the lost IDs, but only the recovery certificate can write then.
+- **Rejected:** refusing only IDs that are still ahead, which a later retry passes.
+- **Tests:** `TestLostRevocationFromAFastClockDoesNotRunAgain`. `TestDataLossClosesEveryRetryWindow` required the exemption; it still does for format 3, and
+  requires the refusal and the recovery for format 4.
