@@ -888,8 +888,10 @@ type ResourceStatus struct {
 	MemoryAvailableBytes uint64 `protobuf:"varint,3,opt,name=memory_available_bytes,json=memoryAvailableBytes,proto3" json:"memory_available_bytes,omitempty"`
 	MemoryReserveBytes   uint64 `protobuf:"varint,4,opt,name=memory_reserve_bytes,json=memoryReserveBytes,proto3" json:"memory_reserve_bytes,omitempty"`
 	MemoryLow            bool   `protobuf:"varint,5,opt,name=memory_low,json=memoryLow,proto3" json:"memory_low,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The size of the state on the disk. A transfer needs as much again.
+	StateSizeBytes uint64 `protobuf:"varint,6,opt,name=state_size_bytes,json=stateSizeBytes,proto3" json:"state_size_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ResourceStatus) Reset() {
@@ -955,6 +957,13 @@ func (x *ResourceStatus) GetMemoryLow() bool {
 		return x.MemoryLow
 	}
 	return false
+}
+
+func (x *ResourceStatus) GetStateSizeBytes() uint64 {
+	if x != nil {
+		return x.StateSizeBytes
+	}
+	return 0
 }
 
 // AuditArchiveStatus describes the sealed audit records on one voter's disk.
@@ -1358,14 +1367,15 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x0ecluster_format\x18< \x01(\rR\rclusterFormat\x12B\n" +
 	"\raudit_archive\x18F \x01(\v2\x1d.grantd.v1.AuditArchiveStatusR\fauditArchive\x127\n" +
 	"\tresources\x18Z \x01(\v2\x19.grantd.v1.ResourceStatusR\tresources\x124\n" +
-	"\x16peak_quota_utilization\x18[ \x01(\x01R\x14peakQuotaUtilization\"\xe0\x01\n" +
+	"\x16peak_quota_utilization\x18[ \x01(\x01R\x14peakQuotaUtilization\"\x8a\x02\n" +
 	"\x0eResourceStatus\x12,\n" +
 	"\x12disk_reserve_bytes\x18\x01 \x01(\x04R\x10diskReserveBytes\x12\x19\n" +
 	"\bdisk_low\x18\x02 \x01(\bR\adiskLow\x124\n" +
 	"\x16memory_available_bytes\x18\x03 \x01(\x04R\x14memoryAvailableBytes\x120\n" +
 	"\x14memory_reserve_bytes\x18\x04 \x01(\x04R\x12memoryReserveBytes\x12\x1d\n" +
 	"\n" +
-	"memory_low\x18\x05 \x01(\bR\tmemoryLow\"\xe7\x02\n" +
+	"memory_low\x18\x05 \x01(\bR\tmemoryLow\x12(\n" +
+	"\x10state_size_bytes\x18\x06 \x01(\x04R\x0estateSizeBytes\"\xe7\x02\n" +
 	"\x12AuditArchiveStatus\x12#\n" +
 	"\rsegment_count\x18\x01 \x01(\x04R\fsegmentCount\x12\x1d\n" +
 	"\n" +

@@ -876,6 +876,11 @@ func (m *ResourceStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StateSizeBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StateSizeBytes))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.MemoryLow {
 		i--
 		if m.MemoryLow {
@@ -1547,6 +1552,9 @@ func (m *ResourceStatus) SizeVT() (n int) {
 	}
 	if m.MemoryLow {
 		n += 2
+	}
+	if m.StateSizeBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StateSizeBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3868,6 +3876,25 @@ func (m *ResourceStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MemoryLow = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateSizeBytes", wireType)
+			}
+			m.StateSizeBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StateSizeBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

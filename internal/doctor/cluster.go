@@ -114,6 +114,9 @@ func (s *diagnosisState) examineRecovery() {
 		node := status.GetNode()
 		switch {
 		case status.GetReady() || s.hasFinding(node):
+		case status.GetOperatorAction() == recovery.FreeSpaceAction:
+			s.AddFinding(s.faultSeverity, "disk_low", node, "The node waits for "+status.GetWaitingFor()+".",
+				status.GetOperatorAction()+formatRunbookReference("Low disk space or memory"))
 		case status.GetDisksUnverified():
 			s.AddFinding(Critical, "disks_unverified", node, "The node waits for "+status.GetWaitingFor()+".",
 				status.GetOperatorAction()+formatRunbookReference("Confirm the disks"))

@@ -40,6 +40,10 @@ func TestDiagnoseWhatADevClusterCannotInject(t *testing.T) {
 		"warning disk_low a1":        func(_ *Input, a1 *pb.GetStatusResponse) { a1.DiskAvailableBytes = 14 },
 		"warning not_ready a1":       func(_ *Input, a1 *pb.GetStatusResponse) { a1.Ready = false },
 		"warning recovering a1":      func(_ *Input, a1 *pb.GetStatusResponse) { a1.Ready, a1.Phase = false, recovery.PhaseRejoining },
+		"warning disk_low a1; warning disk_low a1": func(_ *Input, a1 *pb.GetStatusResponse) {
+			a1.Ready, a1.Phase, a1.OperatorAction = false, recovery.PhaseColdStart, recovery.FreeSpaceAction
+			a1.Resources = &pb.ResourceStatus{StateSizeBytes: a1.DiskAvailableBytes + 1}
+		},
 		"critical resources_low a1": func(_ *Input, a1 *pb.GetStatusResponse) {
 			a1.DiskAvailableBytes, a1.Resources = 1, &pb.ResourceStatus{DiskLow: true}
 		},

@@ -58,6 +58,8 @@ func (s *diagnosisState) examineReserves(status *pb.GetStatusResponse) {
 	case status.GetDiskAvailableBytes()*100 < status.GetDiskSizeBytes()*minDiskPercent:
 		s.AddFinding(Warning, "disk_low", node,
 			fmt.Sprintf("Less than %d%% of the data directory's file system is available.", minDiskPercent), diskStep)
+	case status.GetDiskSizeBytes() > 0 && status.GetDiskAvailableBytes() < status.GetResources().GetStateSizeBytes():
+		s.AddFinding(Warning, "disk_low", node, "The available disk space is less than the size of the state.", diskStep)
 	}
 	if status.GetResources().GetMemoryLow() {
 		s.AddFinding(Critical, "resources_low", node, "The available memory is below its reserve"+effect,

@@ -21,6 +21,8 @@ type diskWork struct {
 	afterAction func()
 	// catchUpCount rotates through the sources of a lagging follower.
 	catchUpCount int
+	// fetchRetryAt is 0 unless the last transfer did not fit on the disk.
+	fetchRetryAt clock.Ticks
 }
 
 // runDiskAction stops Raft and runs action in a task. Afterwards the committed

@@ -13,7 +13,7 @@ import (
 // GetStatus describes the replica.
 func (n *Node) GetStatus() *pb.GetStatusResponse {
 	view, now := n.GetView(), n.environment.ReadClocks()
-	report := n.driver.getReport()
+	report := n.addSpaceShortage(n.driver.getReport())
 	status := &pb.GetStatusResponse{
 		Node:             n.config.Node,
 		Site:             membership.FindNode(n.nodes, n.config.Node).GetSite(),

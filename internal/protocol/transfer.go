@@ -1,8 +1,12 @@
 package protocol
 
 import (
+	"errors"
+
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/membership"
+	"polaris.example/grantd/internal/protocol/recovery"
+	"polaris.example/grantd/internal/state/kv"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -39,8 +43,26 @@ func (m *raftMember) catchUpWithoutLeader() {
 	}
 }
 
+// noSpaceRetryDelay follows an image that did not fit on the disk. Each attempt makes a healthy voter export its state.
+const noSpaceRetryDelay = 10_000 / clock.MillisecondsPerTick
+
+// addSpaceShortage completes report if the replica needs an image that did not fit on its disk.
+func (n *Node) addSpaceShortage(report recovery.Report) recovery.Report {
+	isRetrying := n.diskWork.fetching || n.tick < n.diskWork.fetchRetryAt+noSpaceRetryDelay
+	if n.diskWork.fetchRetryAt == 0 || !isRetrying || n.GetView().getFailure() == nil {
+		return report
+	}
+	if report.OperatorAction == "" || report.OperatorAction == recovery.NoAction {
+		report.WaitingFor, report.OperatorAction = "disk space for a transfer of the state", recovery.FreeSpaceAction
+	}
+	return report
+}
+
 // fetchTransfer downloads the history of source beside the local data, then installs it under raftID.
 func (n *Node) fetchTransfer(source string, raftID, minIndex uint64) {
+	if n.tick < n.diskWork.fetchRetryAt {
+		return
+	}
 	request := &wire.TransferRequest{AppliedIndex: n.summary.Index, AppliedHash: n.summary.Hash[:], RaftId: raftID, MinIndex: minIndex}
 	cause := "catch-up"
 	if n.member == nil {
@@ -51,6 +73,9 @@ func (n *Node) fetchTransfer(source string, raftID, minIndex uint64) {
 		transfer, err := n.disk.downloadTransfer(source, request)
 		return func() {
 			n.diskWork.fetching = false
+			if n.diskWork.fetchRetryAt = 0; errors.Is(err, kv.ErrNoSpace) {
+				n.diskWork.fetchRetryAt = n.tick + noSpaceRetryDelay
+			}
 			if err != nil {
 				n.logger.Warn("transfer failed", "source", source, "error", err)
 				return

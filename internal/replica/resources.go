@@ -14,6 +14,7 @@ const resourcePollInterval = 250 * time.Millisecond
 func (r *Replica) monitorResources(monitor resources.Monitor, logger *slog.Logger) {
 	for wasLow := false; r.ctx.Err() == nil; _ = wait.Sleep(r.ctx, resourcePollInterval) {
 		status := monitor.ReadStatus(r.resourceStatus.Load())
+		status.StateSizeBytes = r.disk.EstimateStateSize()
 		isLow := status.DiskLow || status.MemoryLow
 		if isLow != wasLow {
 			logger.Warn("resource shortage changed", "refuses_grants", isLow, "disk_low", status.DiskLow, "memory_low", status.MemoryLow)

@@ -136,6 +136,12 @@ func (d *Disk) RaiseSyncCount(syncCount uint64) { d.minSyncCount.Store(syncCount
 // GetMachine returns the state machine. Installing an image replaces it.
 func (d *Disk) GetMachine() *state.Machine { return d.state.Load().machine }
 
+// EstimateStateSize returns roughly the stored bytes of the state, or 0 while it cannot be read.
+func (d *Disk) EstimateStateSize() uint64 {
+	size, _ := d.state.Load().store.EstimateSize([]byte{0}, []byte{0xff})
+	return size
+}
+
 func (d *Disk) getAppliedIndex() uint64 { return d.GetMachine().GetSummary().Index }
 
 // Save atomically stores metadata and entries, which replace any suffix of the

@@ -12,6 +12,9 @@ import (
 // ErrCorrupt is wrapped by errors that report damaged data, as opposed to a failed device.
 var ErrCorrupt = errors.New("stored data is corrupt")
 
+// ErrNoSpace is wrapped by the error of an Import that does not fit on the disk.
+var ErrNoSpace = errors.New("the disk has no space for the image")
+
 // ErrClosed is returned by a store after Close.
 var ErrClosed = errors.New("store is closed")
 

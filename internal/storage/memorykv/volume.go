@@ -7,6 +7,7 @@
 package memorykv
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -29,6 +30,7 @@ type Volume struct {
 	// Once remainingWriteCount is zero, writes fail with writeError, if it is set.
 	writeError          error
 	remainingWriteCount int
+	importError         error
 }
 
 // NewVolume returns a volume without stores.
@@ -71,7 +73,7 @@ func (v *Volume) Import(name string, reader io.Reader) error {
 	if v.databases[name] != nil {
 		return fmt.Errorf("store %q already exists", name)
 	}
-	if err := v.admitWrite(); err != nil {
+	if err := cmp.Or(v.admitWrite(), v.importError); err != nil {
 		return err
 	}
 	v.databases[name] = &database{tree: tree}
@@ -146,6 +148,13 @@ func (v *Volume) Corrupt(name string) {
 // FailWrites makes every later write fail with err and have no effect. A nil err ends the fault.
 func (v *Volume) FailWrites(err error) {
 	v.FailWritesAfter(0, err)
+}
+
+// FailImports is FailWrites for Import alone.
+func (v *Volume) FailImports(err error) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.importError = err
 }
 
 // FailWritesAfter is FailWrites after writeCount more successful writes. A write

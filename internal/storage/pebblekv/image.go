@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -137,6 +138,9 @@ func (v *Volume) Import(name string, reader io.Reader) error {
 	err := v.readImage(reader, path)
 	if err == nil {
 		err = v.renameDurably(path, v.getPath(name))
+	}
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		err = fmt.Errorf("%w: %w", kv.ErrNoSpace, err)
 	}
 	if err != nil {
 		return errors.Join(fmt.Errorf("import store %q: %w", name, err), v.options.FS.RemoveAll(path))
