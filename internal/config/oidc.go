@@ -8,10 +8,14 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 )
 
 // tokenNamespace starts the subjects of bearer tokens, unless the operator opts out.
 const tokenNamespace = "oidc"
+
+// DefaultMaxKeyAge is the default and the minimum of OIDC.MaxKeyAge.
+const DefaultMaxKeyAge = 5 * time.Minute
 
 // OIDC configures sign-in through one OpenID Connect provider.
 type OIDC struct {
@@ -19,6 +23,9 @@ type OIDC struct {
 	Issuer string `json:"issuer"`
 	// CAFile, if set, replaces the system's authorities for connections to the provider.
 	CAFile string `json:"ca_file,omitempty"`
+	// MaxKeyAge is how long the provider's keys stay in use after they were last fetched. It defaults to DefaultMaxKeyAge.
+	// A higher value keeps tokens working through a longer outage of the provider, including those of a key that it has withdrawn.
+	MaxKeyAge Duration `json:"max_key_age,omitzero"`
 	// ClientID is the public client of `grantd login`.
 	ClientID string `json:"client_id"`
 	// PublicClientSecret is for a provider that demands a secret from public clients, as
@@ -70,6 +77,9 @@ func (o *OIDC) validateFields() error {
 	problems := []error{ValidateSecureURL("oidc.issuer", o.Issuer)}
 	if o.ClientID == "" {
 		problems = append(problems, errors.New("oidc.client_id is required"))
+	}
+	if o.MaxKeyAge != 0 && o.MaxKeyAge < Duration(DefaultMaxKeyAge) {
+		problems = append(problems, fmt.Errorf("oidc.max_key_age is %s, expected at least %s", o.MaxKeyAge, DefaultMaxKeyAge))
 	}
 	if slices.Contains(o.TrustedClientIDs, "") {
 		problems = append(problems, errors.New("oidc.trusted_client_ids has an empty element"))

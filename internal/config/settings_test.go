@@ -13,7 +13,7 @@ func TestSettingsCarryEveryOIDCField(t *testing.T) {
 	fields := reflect.ValueOf(source.OIDC).Elem()
 	for index := range fields.NumField() {
 		name := fields.Type().Field(index).Name
-		valuesByKind := map[reflect.Kind]any{reflect.String: name, reflect.Slice: []string{name}, reflect.Bool: true}
+		valuesByKind := map[reflect.Kind]any{reflect.String: name, reflect.Slice: []string{name}, reflect.Bool: true, reflect.Int64: Duration(1)}
 		fields.Field(index).Set(reflect.ValueOf(valuesByKind[fields.Field(index).Kind()]))
 	}
 	encoded, err := source.encodeSettings()

@@ -37,6 +37,7 @@ type checkProcessSettings struct {
 	Node                           string
 	CAFile, CertFile, KeyFile      string
 	OIDC                           *config.OIDC
+	DataDirectory                  string
 	DecisionLogFile, ProfileSocket string
 	// VMClockFile is empty without a VMClock device. VMGeneration is the one in which the replica started.
 	VMClockFile  string
@@ -61,7 +62,7 @@ func newCheckProcessRunner(
 	}
 	r := &checkProcessRunner{Host: host, logOutput: options.LogOutput, settings: checkProcessSettings{
 		Node: settings.Node, CAFile: settings.CAFile, CertFile: settings.ServerCertFile, KeyFile: settings.ServerKeyFile,
-		OIDC: settings.OIDC, DecisionLogFile: settings.DecisionLogFile,
+		OIDC: settings.OIDC, DataDirectory: settings.DataDirectory, DecisionLogFile: settings.DecisionLogFile,
 	}}
 	r.settings.VMClockFile, r.settings.VMGeneration = generation.GetOrigin()
 	if options.ProfileSocket != "" {
@@ -146,6 +147,7 @@ func RunCheckProcess(ctx context.Context, input io.Reader, logOutput io.Writer) 
 		if err != nil {
 			return fmt.Errorf("oidc.ca_file: %w", err)
 		}
+		verifier.UseKeyCache(settings.DataDirectory)
 		options.VerifyToken = verifier.VerifyToken
 		go verifier.Run(ctx)
 	}

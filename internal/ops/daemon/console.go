@@ -39,6 +39,7 @@ func newServerWithConsole(
 		if signIn, err = console.NewOIDCSignIn(settings.OIDC, verifier); err != nil {
 			return nil, err
 		}
+		verifier.UseKeyCache(settings.DataDirectory)
 		options.VerifyToken = verifier.VerifyToken
 		go verifier.Run(ctx)
 	}

@@ -30,9 +30,10 @@ var signingAlgorithms = []jose.SignatureAlgorithm{
 
 // keySet is one version of the provider's signing keys, with the tokens that they have verified.
 type keySet struct {
-	document []byte
-	keyIDs   map[string]bool
-	verifier *gooidc.IDTokenVerifier
+	document    []byte
+	keyIDs      map[string]bool
+	signingKeys *gooidc.StaticKeySet
+	verifier    *gooidc.IDTokenVerifier
 
 	// callersByToken maps a string to a *wire.Caller. Reading it takes no lock.
 	callersByToken sync.Map
@@ -74,12 +75,18 @@ func parseKeySet(issuer string, document []byte) (*keySet, error) {
 	for _, algorithm := range signingAlgorithms {
 		options.SupportedSigningAlgs = append(options.SupportedSigningAlgs, string(algorithm))
 	}
-	keys.verifier = gooidc.NewVerifier(issuer, signingKeys, options)
+	keys.signingKeys, keys.verifier = signingKeys, gooidc.NewVerifier(issuer, signingKeys, options)
 	return keys, nil
 }
 
 // hasKey accepts a nil receiver. An empty keyID stands for any key.
 func (k *keySet) hasKey(keyID string) bool { return k != nil && (keyID == "" || k.keyIDs[keyID]) }
+
+// hasSigned reports whether a key of k has signed token. A provider can replace a key without changing its ID.
+func (k *keySet) hasSigned(ctx context.Context, token string) bool {
+	_, err := k.signingKeys.VerifySignature(ctx, token)
+	return err == nil
+}
 
 // findCaller accepts a nil receiver, and returns nil for a token that is not cached.
 func (k *keySet) findCaller(token string) *wire.Caller {

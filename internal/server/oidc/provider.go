@@ -2,10 +2,10 @@
 // caller, and holds the parts of the authorization code flow that the console and
 // `grantd login` share.
 //
-// A Verifier reads no clock. It proves that the provider signed a token for this
+// A Verifier reads no wall clock. It proves that the provider signed a token for this
 // cluster, and copies the token's validity into the caller, which the replica
 // judges by cluster time. A verified token can therefore be cached without a
-// lifetime: only a change of the provider's keys invalidates it.
+// lifetime: only a change or the age of the provider's keys invalidates it.
 // journal/sign-in.md has the alternatives.
 package oidc
 
@@ -74,6 +74,8 @@ func Discover(ctx context.Context, issuer string) (*Provider, error) {
 // caFile, or the system's if caFile is empty.
 func NewHTTPClient(caFile string) (*http.Client, error) {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
+	// Without pings, every later request would reuse an HTTP/2 connection that has fallen silent.
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: requestTimeout, PingTimeout: requestTimeout}
 	if caFile != "" {
 		content, err := os.ReadFile(caFile)
 		if err != nil {

@@ -2,12 +2,14 @@ package oidc
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"log/slog"
 	"net/http"
 	"sync/atomic"
 	"time"
 
+	gooidc "github.com/coreos/go-oidc/v3/oidc"
 	"github.com/go-jose/go-jose/v4"
 
 	"polaris.example/grantd/internal/config"
@@ -17,7 +19,8 @@ import (
 
 const (
 	// refreshInterval is the longest time for which a key that a reachable provider has withdrawn stays accepted.
-	refreshInterval = 5 * time.Minute
+	// It is well below config.DefaultMaxKeyAge, so that a short outage refuses no token.
+	refreshInterval = time.Minute
 	// minRefreshInterval limits the requests that tokens with unknown keys can cause.
 	minRefreshInterval = time.Second
 	// retryInterval applies after a failed refresh.
@@ -35,6 +38,9 @@ type Verifier struct {
 	settings   *config.OIDC
 	httpClient *http.Client
 	logger     *slog.Logger
+	maxKeyAge  time.Duration
+	// cachePath is empty unless UseKeyCache was called.
+	cachePath string
 
 	latest atomic.Pointer[snapshot]
 	// refreshRequests has capacity 1, so concurrent requests merge.
@@ -48,7 +54,9 @@ type snapshot struct {
 	// provider and keys are nil until a refresh succeeds. A failed one keeps them.
 	provider *Provider
 	keys     *keySet
-	isFailed bool
+	// fetchedAt precedes the request that last returned keys. Only its monotonic reading is used.
+	fetchedAt time.Time
+	isFailed  bool
 	// replaced is closed when the next refresh ends.
 	replaced chan struct{}
 }
@@ -61,7 +69,7 @@ func NewVerifier(settings *config.OIDC, logger *slog.Logger) (*Verifier, error) 
 		return nil, err
 	}
 	v := &Verifier{
-		settings: settings, httpClient: httpClient, logger: logger,
+		settings: settings, httpClient: httpClient, logger: logger, maxKeyAge: cmp.Or(time.Duration(settings.MaxKeyAge), config.DefaultMaxKeyAge),
 		refreshRequests: make(chan struct{}, 1), waiters: make(chan struct{}, maxKeyWaiters),
 	}
 	v.latest.Store(&snapshot{replaced: make(chan struct{})})
@@ -91,7 +99,7 @@ func waitForSignal(ctx context.Context, signal <-chan struct{}, timeout time.Dur
 // refreshKeys publishes a new snapshot and reports whether the provider answered.
 func (v *Verifier) refreshKeys(ctx context.Context) bool {
 	previous := v.latest.Load()
-	next := &snapshot{provider: previous.provider, keys: previous.keys, replaced: make(chan struct{})}
+	next := &snapshot{provider: previous.provider, keys: previous.keys, fetchedAt: previous.fetchedAt, replaced: make(chan struct{})}
 	err := v.fetchInto(ctx, next)
 	if next.isFailed = err != nil; next.isFailed && !previous.isFailed && ctx.Err() == nil {
 		v.logger.Warn(
@@ -108,11 +116,17 @@ func (v *Verifier) refreshKeys(ctx context.Context) bool {
 	}
 	v.latest.Store(next)
 	close(previous.replaced)
+	if err == nil && v.cachePath != "" {
+		if err := v.saveKeys(next); err != nil {
+			v.logger.Warn("cannot save the identity provider's keys", "error", err)
+		}
+	}
 	return err == nil
 }
 
 // fetchInto leaves next unchanged on an error. Unchanged keys keep their cache.
 func (v *Verifier) fetchInto(ctx context.Context, next *snapshot) error {
+	startedAt := time.Now()
 	provider, err := Discover(v.WithHTTPClient(ctx), v.settings.Issuer)
 	if err != nil {
 		return err
@@ -127,7 +141,7 @@ func (v *Verifier) fetchInto(ctx context.Context, next *snapshot) error {
 			return err
 		}
 	}
-	next.provider, next.keys = provider, keys
+	next.provider, next.keys, next.fetchedAt = provider, keys, startedAt
 	return nil
 }
 
@@ -154,20 +168,26 @@ func (v *Verifier) awaitRefresh(ctx context.Context, stale *snapshot) (*snapshot
 // modified. The token may have expired: the caller's validity says so.
 func (v *Verifier) VerifyToken(ctx context.Context, token string) (*wire.Caller, *apierror.Error) {
 	current := v.latest.Load()
-	if caller := current.keys.findCaller(token); caller != nil {
+	isFresh := time.Since(current.fetchedAt) < v.maxKeyAge
+	if caller := current.keys.findCaller(token); caller != nil && isFresh {
 		return caller, nil
 	}
 	signature, err := jose.ParseSignedCompact(token, signingAlgorithms)
 	if err != nil {
 		return nil, newRefusal("it is not a JSON Web Token with an asymmetric signature; send the ID token, not an opaque access token")
 	}
-	if !current.keys.hasKey(signature.Signatures[0].Header.KeyID) {
+	var verified *gooidc.IDToken
+	hasKey := isFresh && current.keys.hasKey(signature.Signatures[0].Header.KeyID)
+	if hasKey {
+		verified, err = current.keys.verifier.Verify(ctx, token)
+	}
+	if !hasKey || err != nil && !current.keys.hasSigned(ctx, token) {
 		var failure *apierror.Error
 		if current, failure = v.awaitRefresh(ctx, current); failure != nil {
 			return nil, failure
 		}
+		verified, err = current.keys.verifier.Verify(ctx, token)
 	}
-	verified, err := current.keys.verifier.Verify(ctx, token)
 	if err != nil {
 		return nil, newRefusal(err.Error())
 	}
