@@ -76,7 +76,10 @@ func (p *Publisher) removeSubscriber(removed *subscriber) {
 func (p *Publisher) appendSubscribers(list []*subscriber) []*subscriber {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.isOffering = len(p.subscribers) > 0
+	if p.isOffering = len(p.subscribers) > 0; !p.isOffering {
+		// The offer would keep the check index of a state that the replica later replaces.
+		p.offer.Store(nil)
+	}
 	for current := range p.subscribers {
 		list = append(list, current)
 	}
