@@ -15,10 +15,12 @@ http:
       middlewares: [authenticate, grantd]
       service: wiki
     # forwardAuth has one address and no retry, so it calls this router, which fails over.
-    # Keep the entry point on loopback: whoever reaches it can query decisions.
+    # Whoever passes it can query decisions, so it requires a secret that Traefik generates whenever it loads this file.
+    # {{ $secret := randAlphaNum 32 }}
     grantd:
       entryPoints: [grantd]
-      rule: Path(`/v1/forward-auth`)
+      rule: Path(`/v1/forward-auth`) && Header(`Authorization`, `Basic {{ print "traefik:" $secret | b64enc }}`)
+      middlewares: [remove-secret]
       service: grantd
 
   middlewares:
@@ -29,7 +31,7 @@ http:
         headerField: X-User
     grantd:
       forwardAuth:
-        address: "http://127.0.0.1:8081/v1/forward-auth?resource_prefix=wiki&subject_header=X-User&subject_prefix=user:"
+        address: "http://traefik:{{ $secret }}@127.0.0.1:8081/v1/forward-auth?resource_prefix=wiki&subject_header=X-User&subject_prefix=user:"
         # With true, X-Forwarded-Method and X-Forwarded-Uri are the client's whenever the entry
         # point trusts the sender, such as a load balancer that passes them on.
         trustForwardHeader: false
@@ -37,6 +39,9 @@ http:
         authRequestHeaders: [X-User]
         authResponseHeaders: [Grantd-Grant-Id]
         maxResponseBodySize: 65536
+    remove-secret:
+      headers:
+        customRequestHeaders: {Authorization: ""}
 
   services:
     wiki:
@@ -51,6 +56,8 @@ http:
       loadBalancer:
         serversTransport: grantd
         servers: [{url: "https://grantd-1.example:7401"}]
+        # No timeout below covers the TLS handshake, for which a paused replica would make each request wait 10 s.
+        healthCheck: {path: /healthz, interval: 1100ms, timeout: 1s}
     grantd-2:
       loadBalancer:
         serversTransport: grantd

@@ -5,6 +5,7 @@ package adapters
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -34,6 +35,14 @@ func (f *fixture) newProbes(grantID string) map[string]func() int {
 		delete(senders, "middleware")
 		for name, send := range senders {
 			probes[name+" at "+node.Name] = func() int { return send().statusCode }
+		}
+		probes["forward-auth at "+node.Name] = func() int {
+			// Its status is 503 for a refusal of the caller too.
+			result := senders["forward-auth"]()
+			if strings.Contains(result.body, apierror.Unauthenticated) || strings.Contains(result.body, apierror.PermissionDenied) {
+				return http.StatusForbidden
+			}
+			return result.statusCode
 		}
 		sdk := f.newSDKClient(node, f.credentials)
 		query := client.Query{Subject: "user:" + f.user, Action: "read", Resource: "a"}

@@ -56,3 +56,20 @@ func TestKubernetesWebhook(t *testing.T) {
 		f.requirePost("/v1/kubernetes/"+cluster, review, expected)
 	}
 }
+
+func TestGrantOfACollectionCoversAListOrWatchOfOneName(t *testing.T) {
+	f := newSharedFixture(t)
+	f.grantAccess("kubernetes/prod/namespaces/shop/pods", "get", "list", "watch")
+	f.grantAccess("kubernetes/prod/namespaces/bank/pods/web", "watch")
+	for attributes, isAllowed := range map[string]bool{
+		getPodSpec: false,
+		strings.Replace(getPodSpec, "get", "list", 1):                           true,
+		strings.Replace(getPodSpec, "get", "watch", 1):                          true,
+		strings.Replace(getPodSpec, `"get"`, `"watch","subresource":"log"`, 1):  false,
+		strings.NewReplacer("get", "watch", "shop", "bank").Replace(getPodSpec): true,
+		strings.NewReplacer("get", "list", "shop", "bank").Replace(getPodSpec):  false,
+	} {
+		body := f.requirePost(webhookPath, f.formatReview(attributes), http.StatusOK).body
+		requireSubstring(t, body, fmt.Sprintf(`"allowed":%t`, isAllowed))
+	}
+}

@@ -17,6 +17,7 @@ import (
 	"github.com/chromedp/cdproto/network"
 	"github.com/chromedp/chromedp"
 
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/dev/devcluster"
 	"polaris.example/grantd/internal/integration/console"
@@ -164,16 +165,7 @@ http {
     ssl_protocols TLSv1.3;
     ssl_certificate %s;
     ssl_certificate_key %s;
-    large_client_header_buffers 4 64k;
-    location / {
-      proxy_pass https://grantd;
-      proxy_ssl_protocols TLSv1.3;
-      proxy_http_version 1.1;
-      proxy_set_header Host $http_host;
-      proxy_next_upstream error timeout http_503 non_idempotent;
-      proxy_buffer_size 32k;
-      proxy_buffers 4 32k;
-    }
+    %s
   }
 }`
 
@@ -184,10 +176,18 @@ func startNginx(t *testing.T, cluster *devcluster.Cluster) string {
 	directory, address := t.TempDir(), reserveAddress(t)
 	harness.RequireNoError(t, os.WriteFile(filepath.Join(directory, "nginx.conf"), fmt.Appendf(nil, nginxConfiguration,
 		strings.TrimPrefix(cluster.Nodes[0].HTTPURL, "https://"), strings.TrimPrefix(cluster.Nodes[1].HTTPURL, "https://"),
-		address, settings.ServerCertFile, settings.ServerKeyFile), 0o600))
+		address, settings.ServerCertFile, settings.ServerKeyFile, readConsoleSnippet(t, cluster.CAFile)), 0o600))
 	harness.StartProgram(t, "nginx", directory, "-p", directory, "-c", "nginx.conf", "-e", "stderr")
 	waitUntilListening(t, address)
 	return "https://" + address
+}
+
+// readConsoleSnippet returns the documented configuration, which must verify the nodes.
+func readConsoleSnippet(t *testing.T, caFile string) string {
+	_, snippet, _ := strings.Cut(testutil.ReadFile(t, "../../docs/console.md"), "```nginx\n")
+	snippet, _, _ = strings.Cut(snippet, "```")
+	requireText(t, snippet, "proxy_ssl_verify on;")
+	return strings.ReplaceAll(snippet, "/etc/nginx/grantd/ca.crt", caFile)
 }
 
 func reserveAddress(t *testing.T) string {

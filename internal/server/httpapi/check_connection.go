@@ -157,7 +157,7 @@ func (c *checkConnection) sendResult(buffers *checkBuffers, check *protocol.Chec
 		buffers.body = codec.JSON{}.AppendCheck(buffers.body, check)
 	}
 	if err != nil {
-		statusCode, buffers.body = err.GetHTTPStatus(), encodeError(err)
+		statusCode, buffers.body = c.server.getErrorStatus(c.head.request, err), encodeError(err)
 	}
 	if len(buffers.body) > 0 {
 		buffers.headerLines = append(buffers.headerLines, jsonHeaderLines...)

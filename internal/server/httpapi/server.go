@@ -69,8 +69,8 @@ type Server struct {
 	loops         *eventloop.Group
 	checkDuration prometheus.Observer
 	// subrequests, unless nil, serves the requests that start with subrequestPrefix.
-	subrequests      SubrequestHandler
-	subrequestPrefix string
+	subrequests                      SubrequestHandler
+	subrequestPath, subrequestPrefix string
 }
 
 // New returns a Server for api, the probes and the metrics. Connections that send checks move to loops.
@@ -277,7 +277,7 @@ func (s *Server) routeRequest(writer http.ResponseWriter, request *http.Request)
 			s.paceConnection(request)
 		}
 		s.api.Metrics.CountErrors(err.Reason, 1)
-		s.refuseRequest(writer, request, cmp.Or(statusCode, err.GetHTTPStatus()), err)
+		s.refuseRequest(writer, request, cmp.Or(statusCode, s.getErrorStatus(request, err)), err)
 	}
 }
 

@@ -20,7 +20,17 @@ type SubrequestHandler interface {
 
 // HandleSubrequests adds the one route of that kind. Call it before Serve.
 func (s *Server) HandleSubrequests(path string, handler SubrequestHandler) {
-	s.subrequests, s.subrequestPrefix = handler, "GET "+path+"?"
+	s.subrequests, s.subrequestPath, s.subrequestPrefix = handler, path, "GET "+path+"?"
 	s.HandleHTTP(http.MethodGet, path, handler.ServeSubrequest)
 	s.addRoute(http.MethodGet, path, s.withEventLoop(s.routes[path][http.MethodGet]))
+}
+
+// getErrorStatus reports the refusal of a proxy's own credential as an outage.
+// The proxy would pass 401 or 403 to its client as a verdict, and try no other replica.
+func (s *Server) getErrorStatus(request *http.Request, err *apierror.Error) int {
+	statusCode := err.GetHTTPStatus()
+	if request.URL.Path == s.subrequestPath && (statusCode == http.StatusUnauthorized || statusCode == http.StatusForbidden) {
+		return http.StatusServiceUnavailable
+	}
+	return statusCode
 }

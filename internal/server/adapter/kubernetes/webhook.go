@@ -101,6 +101,20 @@ func (h handler) serveReview(writer http.ResponseWriter, request *http.Request) 
 	if err == nil {
 		check, err = adapter.DecideQuery(request.Context(), h.api, query)
 	}
+	if collection, isSelected := review.Spec.findSelectedCollection(
+		cluster,
+	); isSelected && err == nil &&
+		check.Decision.Reason != pb.Reason_ALLOWED {
+		query.Resource = collection
+		if whole, wholeError := adapter.DecideQuery(
+			request.Context(),
+			h.api,
+			query,
+		); wholeError != nil ||
+			whole.Decision.Reason == pb.Reason_ALLOWED {
+			check, err = whole, wholeError
+		}
+	}
 	response := reviewResponse{typeMeta: reviewType}
 	switch {
 	case adapter.IsInvalidQuery(err):
@@ -111,6 +125,16 @@ func (h handler) serveReview(writer http.ResponseWriter, request *http.Request) 
 		response.Status = reviewStatus{Allowed: check.Decision.Reason == pb.Reason_ALLOWED, Reason: formatReason(&check)}
 	}
 	return httpapi.WriteJSON(writer, response)
+}
+
+// findSelectedCollection returns the collection of a list or watch of one name, which the API server takes from a field selector.
+func (s reviewSpec) findSelectedCollection(cluster string) (collection string, isSelected bool) {
+	if s.Resource == nil || s.Resource.Name == "" || s.Resource.Subresource != "" || s.Resource.Verb != "list" && s.Resource.Verb != "watch" {
+		return "", false
+	}
+	attributes := *s.Resource
+	attributes.Name = ""
+	return mapResource(resourceRoot+cluster, &attributes), true
 }
 
 // formatReason names the action and the resource, so that a user knows what to request.

@@ -1,0 +1,8 @@
+# A replica that refused the proxy's certificate gave every user 401
+
+An independent model tester of the connectors found it.
+
+- **Symptom.** After the first replica got an earlier `ca_file` back, nginx, Traefik and Caddy answered 401 to users with a grant.
+- **Cause.** Forward-auth sent the refusal of its own caller with the API's status, which a proxy takes for a verdict.
+- **Fix.** That route answers 503 with the same body, as Envoy's adapter does. nginx and Traefik then try the next replica. Caddy retries no 503, so its users get 503.
+- **Test.** `TestRefusalOfTheProxyIsNoVerdict`.

@@ -1,0 +1,72 @@
+//go:build integration
+
+package adapters
+
+import (
+	"encoding/base64"
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/dev/devcluster"
+	"polaris.example/grantd/test/harness"
+)
+
+// A proxy passes 401 and 403 to its client as a verdict, and tries no other replica.
+func TestRefusalOfTheProxyIsNoVerdict(t *testing.T) {
+	f := newSharedFixture(t)
+	f.grantAccess("wiki/**", http.MethodGet)
+	for reason, credentials := range map[string]devcluster.Credentials{
+		"UNAUTHENTICATED": {}, "PERMISSION_DENIED": f.issueCredentials("service:no-role"),
+	} {
+		f.httpClient = f.newHTTPClient(credentials)
+		harness.WaitUntil(t, func() error {
+			result := f.sendForwardAuth(f.user, http.MethodGet, "/a")
+			testutil.RequireEqual(t, "the status for "+reason, result.statusCode, http.StatusServiceUnavailable)
+			if !strings.Contains(result.body, reason) {
+				return fmt.Errorf("the body is %s, expected the reason %s", result.body, reason)
+			}
+			return nil
+		})
+	}
+}
+
+func TestTraefikStopsUsingAReplicaThatCompletesNoHandshake(t *testing.T) {
+	f := newSharedFixture(t)
+	f.grantAccess("wiki/**", http.MethodGet)
+	// As for a paused process, only the kernel accepts connections.
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	harness.RequireNoError(t, err)
+	defer silent.Close()
+	baseURL := f.startReverseProxy(t, traefik, [2]string{"https://" + silent.Addr().String(), f.node.HTTPURL}, startApplication(t))
+	// Traefik's own timeout for a handshake is 10 s.
+	httpClient := &http.Client{Timeout: 3 * time.Second}
+	harness.WaitUntil(t, func() error {
+		response, err := httpClient.Get(strings.Replace(baseURL, "//", "//"+f.user+":"+password+"@", 1) + "/a")
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		if response.StatusCode != http.StatusOK {
+			return fmt.Errorf("got %s, expected status 200", response.Status)
+		}
+		return nil
+	})
+}
+
+func TestTraefikAnswersNoOtherProcessOnItsInternalEntryPoint(t *testing.T) {
+	f := newSharedFixture(t)
+	f.grantAccess("wiki/**", http.MethodGet)
+	port := strings.TrimPrefix(findFreeAddress(t), "127.0.0.1")
+	baseURL := f.startReverseProxy(t, traefik, [2]string{f.node.HTTPURL, f.cluster.Nodes[1].HTTPURL}, startApplication(t), ":8081", port)
+	requireStatus(t, "a user with a grant", http.StatusOK, func() httpResult { return sendRequestLine(t, baseURL, f.user, "GET /a") })
+	for _, authorization := range []string{"", "Basic " + base64.StdEncoding.EncodeToString([]byte("traefik:"))} {
+		result := sendRequest(t, f.httpClient, http.MethodGet, "http://127.0.0.1"+port, forwardAuthTarget, "",
+			"Authorization", authorization, "X-User", f.user, "X-Forwarded-Method", http.MethodGet, "X-Forwarded-Uri", "/a")
+		testutil.RequireEqual(t, "the status without the secret", result.statusCode, http.StatusNotFound)
+	}
+}
