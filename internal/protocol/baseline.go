@@ -11,6 +11,7 @@ import (
 func (n *Node) tickBaseline() {
 	boot := n.environment.GetWitnessBoot()
 	n.tracker.LoadBaseline(boot)
+	n.tracker.Tick(n.environment.ReadClocks())
 	if n.tick%compactionInterval == 0 || n.baselineBootID != 0 && boot.ID != n.baselineBootID {
 		n.startBaselineSave(boot)
 	}

@@ -58,3 +58,25 @@ func TestEvidenceOfFrozenVotersConfirmsNoWrongWitness(t *testing.T) {
 		})
 	}
 }
+
+// Only the host clock and the timer of c1 measure the freeze.
+func TestFrozenVotersAndASlowCounterHideNoTime(t *testing.T) {
+	const duration = 3500 * time.Millisecond
+	s := newScenario(t, Options{Seed: 1, MayFreeze: true})
+	running := s.getMachines("b1", "b2", "c1")
+	for _, m := range s.getOthers(running...) {
+		m.killProcess()
+	}
+	for range 2 {
+		s.runFor(failoverTimeout)
+		setWitnessFaults(running[:2], witness.Fault{Mode: witness.ModeSilent})
+		running[2].setWitnessFault(witness.Fault{DriftPPM: -999_000})
+		s.scheduleEvent(duration, func() {
+			running[2].setWitnessFault(witness.Fault{Offset: -duration})
+			s.streamChecks(running, time.Second, ignoreCheck, modeQuorum)
+		})
+		s.freezeMachines(running[:2], duration)
+		s.setAllWitnessFaults(witness.Fault{})
+		s.requireReady(running...)
+	}
+}

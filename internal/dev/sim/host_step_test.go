@@ -69,3 +69,22 @@ func TestSuspensionIsNotTakenForAHostClockStep(t *testing.T) {
 		}
 	}
 }
+
+// Two voters cannot refute a step.
+func TestHostClockThatStepsAndReturnsCostsNoTrustWhileASiteIsDown(t *testing.T) {
+	for _, step := range []time.Duration{10 * time.Second, 48 * time.Hour} {
+		t.Run(step.String(), func(t *testing.T) {
+			s := newScenario(t, Options{Seed: 1})
+			running := s.getMachines("b1", "b2", "c1")
+			for _, m := range s.getOthers(running...) {
+				m.killProcess()
+			}
+			s.runFor(failoverTimeout)
+			running[0].hostClock.BaseValue += step
+			s.runFor(2 * time.Second)
+			running[0].hostClock.BaseValue -= step
+			s.runFor(failoverTimeout)
+			s.verifyService(running)
+		})
+	}
+}

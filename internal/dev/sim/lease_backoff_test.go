@@ -62,3 +62,17 @@ func TestHolderThatMayFreezeLosesItsLeaseThroughLastingLag(t *testing.T) {
 		t.Errorf("%d writes stalled, expected none", stallCount)
 	}
 }
+
+func TestHolderThatFailsEveryElevenSecondsStopsStallingWrites(t *testing.T) {
+	const failureCount, period = 9, 12 * time.Second
+	s := newScenario(t, Options{Seed: 1, RetainLog: true})
+	for start := time.Duration(0); start < failureCount*period; start += period {
+		s.scheduleEvent(start, func() { s.network.partitionMachines(s.getMachines("c1"), s.machines) })
+		s.scheduleEvent(start+time.Second, s.network.healPartitions)
+	}
+	if stallCount := s.countStalls(s.machines[0], failureCount*period); stallCount > 5 {
+		t.Errorf("%d of %d failures stalled a write, expected at most 5", stallCount, failureCount)
+	}
+	s.runFor(time.Minute)
+	s.expectLease(s.machines, time.Second)
+}

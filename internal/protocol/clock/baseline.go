@@ -72,7 +72,7 @@ func (t *Tracker) narrowBaseline(estimate *Estimate) {
 	expected := t.baseline.getInterval(now)
 	switch {
 	case !t.baseline.isSet || t.isAccepted(witnessed, now):
-		t.acceptance, t.refusal = baseline{}, stepRefusal{}
+		t.acceptance, t.refusal, t.tickedTime = baseline{}, stepRefusal{}, 0
 	case estimate.hasStep:
 		t.maxWitnessLead = max(t.maxWitnessLead, estimate.localLatest.Sub(expected.Latest))
 		return
@@ -82,6 +82,19 @@ func (t *Tracker) narrowBaseline(estimate *Estimate) {
 		witnessed = model.Interval{Earliest: max(witnessed.Earliest, expected.Earliest), Latest: min(witnessed.Latest, expected.Latest)}
 	}
 	t.baseline, t.maxWitnessLead = newBaseline(witnessed, now), 0
+}
+
+// Tick must be called every TickInterval. A timer can be late but not early, so the ticks
+// advance the baseline's lower bound while a slow timebase holds it back.
+func (t *Tracker) Tick(now Reading) {
+	if !t.baseline.isSet {
+		return
+	}
+	expected := t.baseline.getInterval(now)
+	t.tickedTime = min(max(t.tickedTime.Add(subtractDrift(TickInterval)), expected.Earliest), expected.Latest)
+	if earliest := t.tickedTime.Add(-maxTickLead); earliest > expected.Earliest {
+		t.baseline = newBaseline(model.Interval{Earliest: earliest, Latest: expected.Latest}, now)
+	}
 }
 
 // GetBaseline returns the baseline for a lease reply, or nil. A replica that refuses has one too.

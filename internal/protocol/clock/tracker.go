@@ -66,6 +66,8 @@ type Tracker struct {
 	refusal              stepRefusal
 	// maxWitnessLead is the most by which the local witness's upper bound has exceeded that of baseline since the two last overlapped.
 	maxWitnessLead time.Duration
+	// tickedTime is an earlier lower bound of baseline, advanced by the ticks since.
+	tickedTime model.Time
 	// timebaseError is the difference between the timebases' progress from the previous answer to that at answeredAt.
 	timebaseError time.Duration
 	answeredAt    Reading

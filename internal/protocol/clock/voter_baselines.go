@@ -111,7 +111,7 @@ func (t *Tracker) getMovedBaseline(target, witnessed model.Interval, now Reading
 
 func (t *Tracker) replaceBaseline(next baseline) {
 	if next.isSet {
-		t.baseline, t.refusal, t.maxWitnessLead = next, stepRefusal{}, 0
+		t.baseline, t.refusal, t.maxWitnessLead, t.tickedTime = next, stepRefusal{}, 0, 0
 	}
 }
 

@@ -7,13 +7,16 @@ import (
 )
 
 // A step of the host clock looks like a suspension that the counter has missed. The node ignores its peers while it
-// compares their timebases. If those refute the step, it is discarded. Otherwise it counts as a silence of every peer.
+// compares their timebases. If those refute the step, or the clock steps back, it is discarded.
+// Otherwise it counts as a silence of every peer.
 
 const (
 	// maxHostStep is the part of a step that counts at once. A voter refutes the rest by having measured less.
 	maxHostStep = 3 * time.Second
 	// hostStepTimeout is how long the voters have to refute a step.
 	hostStepTimeout = 1000 / clock.MillisecondsPerTick
+	// hostReturnTimeout replaces it while too few voters run to refute the step, or to restore the trust that counting it would end.
+	hostReturnTimeout = 30_000 / clock.MillisecondsPerTick
 )
 
 // peerReading is the timebases in a heartbeat, and its counter.
@@ -73,6 +76,15 @@ func (t *Table) isHostStepRefuted() bool {
 	return bothTimebasesCount >= confirmingVoterCount || counterCount > confirmingVoterCount
 }
 
+// lacksRefutingVoter reports whether just two voters have been heard since the step, and neither shows a gap.
+func (t *Table) lacksRefutingVoter() bool {
+	heardCount := t.countVoters(func(l *link) bool { return l.latestReading != l.readingBeforeStep })
+	return heardCount == confirmingVoterCount-1 && heardCount == t.countVoters(func(l *link) bool {
+		progress, found := l.getProgressAcrossStep()
+		return found && max(progress.Host, progress.Counter) <= maxHostStep+time.Duration(t.tick-t.hostStepAt)*clock.TickInterval
+	})
+}
+
 // evaluateHostStep must precede timer.recordTick, which can find a new step.
 func (t *Table) evaluateHostStep() {
 	switch {
@@ -80,6 +92,7 @@ func (t *Table) evaluateHostStep() {
 		t.hostStepAt = t.tick
 	case t.isHostStepRefuted():
 		t.timer.pendingStep = 0
+	case t.tick-t.hostStepAt <= hostReturnTimeout && t.lacksRefutingVoter():
 	case t.tick-t.hostStepAt > hostStepTimeout:
 		t.timer.countPendingStep()
 	}

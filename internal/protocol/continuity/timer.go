@@ -89,6 +89,8 @@ func (t *timer) recordTick(now Sample) (stall time.Duration) {
 	// The heartbeats that refute one step say nothing of a later one.
 	isSecondStep := t.pendingStep > 0 && t.getHostStep(now) > 0
 	t.pendingStep = t.getPendingStep(now)
+	// No suspension is ever undone.
+	t.pendingStep = max(0, t.pendingStep-getStep(now.Host, t.lastTick.Host))
 	if isSecondStep {
 		t.countPendingStep()
 	}

@@ -69,13 +69,18 @@ func (h *Handover) SelectSuccessor(cluster Cluster, leader LeaderState) (success
 	if leader.ReleasedIndex != h.releasedIndex {
 		h.releasedIndex, h.releasedAt = leader.ReleasedIndex, cluster.Now
 	}
-	successor, cost := h.findBestCandidate(cluster, leader.Candidates)
+	successor, cost := h.findBestCandidate(cluster, leader.Candidates, true)
+	hasSuccessorWithClock := successor != nil
+	if !hasSuccessorWithClock && !leader.HasClock && (leader.IsStopping || leader.isLagging()) {
+		// Revocations need a working leader during a clock outage too.
+		successor, cost = h.findBestCandidate(cluster, leader.Candidates, false)
+	}
 	ownCost := cluster.GetLeaderCost(!leader.isLagging())
 	if successor == nil || cost+placementMargin >= ownCost {
 		h.wellPlacedAt = cluster.Now
 	}
 	isStalled := h.releasedIndex != 0 && cluster.Now-h.releasedAt >= stallTimeout
-	cause = h.getCause(cluster.Now, leader, isStalled || compareConnectivity(cost, ownCost) < 0)
+	cause = h.getCause(cluster.Now, leader, isStalled || compareConnectivity(cost, ownCost) < 0, hasSuccessorWithClock)
 	if cause == "" || successor == nil {
 		return nil, ""
 	}
@@ -86,7 +91,7 @@ func (h *Handover) SelectSuccessor(cluster Cluster, leader LeaderState) (success
 }
 
 // getCause returns "" if the leader should keep leading.
-func (h *Handover) getCause(now clock.Ticks, leader LeaderState, isUrgent bool) string {
+func (h *Handover) getCause(now clock.Ticks, leader LeaderState, isUrgent, hasSuccessorWithClock bool) string {
 	delay := placementDelay
 	if h.totalAttemptCount == 1 {
 		delay = firstRetryDelay
@@ -96,7 +101,7 @@ func (h *Handover) getCause(now clock.Ticks, leader LeaderState, isUrgent bool) 
 	switch {
 	case leader.IsStopping:
 		return "stop"
-	case now-h.clockValidAt >= ClocklessTimeout:
+	case now-h.clockValidAt >= ClocklessTimeout && hasSuccessorWithClock:
 		return "clock"
 	case now-h.wellPlacedAt < delay:
 		return ""
@@ -107,11 +112,12 @@ func (h *Handover) getCause(now clock.Ticks, leader LeaderState, isUrgent bool) 
 	}
 }
 
-// findBestCandidate returns the best-placed candidate that has a clock, or nil.
-func (h *Handover) findBestCandidate(cluster Cluster, candidates []*wire.Member) (best *wire.Member, cost time.Duration) {
+// findBestCandidate returns the best-placed candidate, or nil.
+func (h *Handover) findBestCandidate(cluster Cluster, candidates []*wire.Member, needsClock bool) (best *wire.Member, cost time.Duration) {
 	for _, member := range candidates {
 		peer := cluster.Peers.GetPeer(member.Node)
-		if member.RaftId != peer.RaftID || !peers.IsRecent(min(peer.ClockValidAt, peer.RepliedAt), cluster.Now, successorTimeout) {
+		lacksClock := needsClock && !peers.IsRecent(peer.ClockValidAt, cluster.Now, successorTimeout)
+		if member.RaftId != peer.RaftID || lacksClock || !peers.IsRecent(peer.RepliedAt, cluster.Now, successorTimeout) {
 			continue
 		}
 		// A handover stops the log, so a voter with a hung disk stays caught up. Those that failed to take over go last.

@@ -8,6 +8,10 @@ const (
 	maxBackoff     = 8 * time.Second
 	// backoffResetInterval is how long a node must be healthy for its next stall to cause no back-off.
 	backoffResetInterval = 10 * time.Second
+	// A node whose back-off was reset before maxResetStallCount of its stalls needs longBackoff after the next.
+	// That much health clears the count.
+	maxResetStallCount = 4
+	longBackoff        = time.Minute
 	// lagRecoveryDivisor is how many times slower nodeHealth.lagDuration falls than it rises.
 	lagRecoveryDivisor = 10
 )
@@ -25,6 +29,8 @@ type nodeHealth struct {
 	healthySince time.Duration
 	// backoff applies now, and nextBackoff after the next stall.
 	backoff, nextBackoff time.Duration
+	// resetStallCount is the number of stalls without a nextBackoff since the node was last healthy for longBackoff.
+	resetStallCount int
 }
 
 // getMaxLagDuration lets a holder that stops applying delay writes for as long as a silent one.
@@ -52,13 +58,21 @@ func (h *nodeHealth) observeRequest(now time.Duration, meter *lagMeter, request 
 	} else if now-h.healthySince >= backoffResetInterval {
 		h.backoff, h.nextBackoff = 0, 0
 	}
+	if now-h.healthySince >= longBackoff {
+		h.resetStallCount = 0
+	}
 	return hasLaggedTooLong
 }
 
 func (h *nodeHealth) recordStall(now time.Duration) {
 	h.healthySince = now
+	if h.nextBackoff == 0 {
+		h.resetStallCount++
+	}
 	h.backoff = h.nextBackoff
 	h.nextBackoff = min(max(2*h.backoff, initialBackoff), maxBackoff)
 }
 
-func (h *nodeHealth) isBackingOff(now time.Duration) bool { return now-h.healthySince < h.backoff }
+func (h *nodeHealth) isBackingOff(now time.Duration) bool {
+	return now-h.healthySince < h.backoff || h.resetStallCount > maxResetStallCount
+}

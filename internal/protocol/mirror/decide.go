@@ -25,7 +25,7 @@ const (
 	CauseUnreleased Cause = "unreleased_write"
 	// CauseUncertain: a replica's interval is narrower, and may decide the validity.
 	CauseUncertain Cause = "validity_uncertain"
-	// CauseClock: the agent's timebases disagree, or have both stopped.
+	// CauseClock: the agent's timebases disagree, have stepped back, or have both stopped.
 	CauseClock Cause = "clock_fault"
 	// CauseExpensive: the check or its call exceeds its budget of work, and would delay the checks behind it.
 	CauseExpensive Cause = "expensive"
@@ -61,6 +61,9 @@ func (v *view) verifySublease(now clock.Reading) Cause {
 	case now.MaxElapsedSince(v.anchor) >= v.lifetime:
 		return CauseNoSublease
 	case now.HasDisagreementSince(v.anchor):
+		return CauseClock
+	case now.Host < v.anchor.Host || now.Counter < v.anchor.Counter:
+		// A timebase that has stepped back shows no elapsed time.
 		return CauseClock
 	default:
 		return CauseNone

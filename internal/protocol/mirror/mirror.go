@@ -69,9 +69,15 @@ func (m *Mirror) StartStream() (*wire.FeedRequest, *wire.FeedHeartbeat) {
 
 // Tick advances the timers by TickInterval, and returns a heartbeat to send, or nil.
 func (m *Mirror) Tick() *wire.FeedHeartbeat {
-	m.timebases.Tick(m.readClocks(), TickInterval)
+	now := m.readClocks()
+	m.timebases.Tick(now, TickInterval)
 	if m.hasClockFault() {
 		m.view.Store(&view{cause: CauseClock})
+	} else if current := m.view.Load(); current.lifetime > 0 && current.verifySublease(now) == CauseNoSublease {
+		// No later reading of the clocks may revive it.
+		ended := *current
+		ended.lifetime = 0
+		m.view.Store(&ended)
 	}
 	m.heartbeatAge++
 	m.updateAge++

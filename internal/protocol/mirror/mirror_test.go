@@ -142,3 +142,26 @@ func BenchmarkLocalCheck(b *testing.B) {
 	slices.Sort(latencies)
 	b.ReportMetric(float64(latencies[len(latencies)*99/100]), "p99-ns")
 }
+
+func TestEndedSubleaseStaysEndedWhenBothTimebasesStepBack(t *testing.T) {
+	anchor := clock.Reading{Host: time.Hour, Counter: time.Minute}
+	for name, test := range map[string]struct {
+		hasTick bool
+		reading clock.Reading
+	}{
+		"to before the anchor":        {false, clock.Reading{Host: time.Minute}},
+		"to the anchor, after a tick": {true, anchor},
+	} {
+		now := anchor
+		m := newMirror(t, 1, func() clock.Reading { return now })
+		testutil.RequireNoError(t, m.HandleUpdate(newUpdate(m, 35*time.Millisecond)))
+		now = clock.Reading{Host: anchor.Host + TickInterval, Counter: anchor.Counter + TickInterval}
+		if test.hasTick {
+			m.Tick()
+		}
+		now = test.reading
+		if _, cause := decideQuery(m, newQuery(0)); cause == CauseNone {
+			t.Errorf("%s: the check was answered locally, expected that it is forwarded", name)
+		}
+	}
+}
