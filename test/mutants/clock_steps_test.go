@@ -125,4 +125,22 @@ var clockStepMutants = []mutant{
 		scenario:        "TestStepOfADeadWitnessStopsNoRevoke",
 		expectedFailure: `write through b1`,
 	},
+	{
+		name:            "ticks advance no baseline",
+		edits:           []edit{{"protocol/baseline.go", "n.tracker.Tick(n.environment.ReadClocks())", ""}},
+		scenario:        "TestFrozenVotersAndASlowCounterHideNoTime",
+		expectedFailure: `is not ready|does not contain true time`,
+	},
+	{
+		name:            "a step of the host clock is never undone",
+		edits:           []edit{{"protocol/continuity/host_step.go", "t.lacksRefutingVoter():", "false:"}},
+		scenario:        "TestHostClockThatStepsAndReturnsCostsNoTrustWhileASiteIsDown",
+		expectedFailure: `NO_QUORUM`,
+	},
+	{
+		name:            "every successor needs a clock",
+		edits:           []edit{{"protocol/election/handover.go", "leader.Candidates, false)", "leader.Candidates, true)"}},
+		scenario:        "TestLeaderWithAHungDiskHandsOverDuringAClockOutage",
+		expectedFailure: `expected a voter whose disk works`,
+	},
 }

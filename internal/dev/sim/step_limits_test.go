@@ -268,3 +268,30 @@ func TestStepOfADeadWitnessStopsNoRevoke(t *testing.T) {
 	b1.killWitness()
 	s.requireRevoke(b1, target)
 }
+
+// The timebases of all machines gain during a clock outage, so the correct witnesses appear to have stepped back.
+func TestAcceptedTimeAdmitsAStepBack(t *testing.T) {
+	for _, step := range []time.Duration{time.Second, 3 * time.Second} {
+		t.Run(step.String(), func(t *testing.T) {
+			s := newScenario(t, Options{Seed: 1})
+			s.setAllWitnessFaults(witness.Fault{Mode: witness.ModeSilent})
+			s.runFor(evidenceLifetime)
+			for _, m := range s.machines {
+				m.setHostRate(2)
+				m.setWitnessFault(witness.Fault{Mode: witness.ModeSilent, DriftPPM: 1e6})
+			}
+			s.runFor(step)
+			for _, m := range s.machines {
+				m.repairClocks()
+			}
+			absent := s.getOthers(s.getLeader())[:2]
+			s.network.partitionMachines(absent, s.machines)
+			s.runFor(evidenceLifetime)
+			s.acceptTrueTime(s.getOthers(absent...)[0])
+			s.runFor(failoverTimeout)
+			s.network.healPartitions()
+			s.runFor(failoverTimeout)
+			s.requireNarrowIntervals()
+		})
+	}
+}

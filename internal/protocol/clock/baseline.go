@@ -41,7 +41,7 @@ func getOffset(interval, reference model.Interval) time.Duration {
 func (t *Tracker) coverBaseline(estimate *Estimate, local model.Interval) {
 	now, witnessed := estimate.reading, estimate.witnessed
 	expected := t.baseline.getInterval(now)
-	if !t.baseline.isSet || local.Overlaps(expected) || t.isAccepted(witnessed, now) {
+	if !t.baseline.isSet || local.Overlaps(expected) {
 		return
 	}
 	estimate.hasStep = true

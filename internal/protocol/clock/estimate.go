@@ -134,8 +134,10 @@ func (t *Tracker) combineVotes(votes []vote, now Reading, floor model.Time) Esti
 	quorum, hasQuorum := bounds.getInterval()
 	result.hull = model.Interval{Earliest: min(local.Earliest, quorum.Earliest), Latest: max(local.Latest, quorum.Latest)}
 	result.witnessed = result.hull
-	t.coverBaseline(&result, local)
-	result.hull.Latest = max(result.hull.Latest, corrected.upperBounds[quorumSize-1])
+	if !t.isAccepted(result.witnessed, now) {
+		t.coverBaseline(&result, local)
+		result.hull.Latest = max(result.hull.Latest, corrected.upperBounds[quorumSize-1])
+	}
 	switch {
 	case !hasQuorum:
 		return Estimate{err: errQuorumMissing}

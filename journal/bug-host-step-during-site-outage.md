@@ -1,0 +1,14 @@
+# A brief step of a host clock stopped a cluster without one site
+
+Found by an independent model tester of the clocks.
+
+**Symptom.** With site a down, the host clock of b1 was 10 s ahead for 2 s. Checks and revokes failed until the site returned.
+
+**Cause.** Two voters cannot refute a step, so after 1 s it counted as a silence of all peers, and no majority was left to restore the trust.
+
+**Fix.** While only two other voters answer and neither shows a gap, the step stays pending for 30 s. A step back cancels it: a suspension that both timebases end up missing is a freeze.
+
+**Cost.** After a lasting step in that state, `confirm-disks` is offered 30 s later. Such a step, and a timebase that runs so fast that it measures over `max_unconfirmed_outage` within two round trips,
+still need it: they look like a suspension during which the two other machines resumed from images.
+
+**Test.** `TestHostClockThatStepsAndReturnsCostsNoTrustWhileASiteIsDown`, with a mutant. `TestKnownIssueFastCounterWhileASiteIsDown` shows the rest.
