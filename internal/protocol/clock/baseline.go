@@ -40,7 +40,8 @@ func getOffset(interval, reference model.Interval) time.Duration {
 // coverBaseline widens estimate after an admitted step, so that it is right if either the witnesses or the timebases are.
 func (t *Tracker) coverBaseline(estimate *Estimate, local model.Interval) {
 	now, witnessed := estimate.reading, estimate.witnessed
-	expected := t.baseline.getInterval(now)
+	// Otherwise a fast timebase would hide the step until a third voter has replied.
+	expected := t.lowerUpperBound(t.baseline.getInterval(now), narrowingVoterCount, now)
 	if !t.baseline.isSet || local.Overlaps(expected) {
 		return
 	}

@@ -18,7 +18,7 @@ const (
 	baselineTimeout = 200 * time.Millisecond
 	// maxAdoptedWidth is how much of another baseline's width a move takes over, apart from the drift across the move.
 	maxAdoptedWidth = 500 * time.Millisecond
-	// narrowingVoterCount is the number of other voters that must imply a bound before it narrows the baseline.
+	// narrowingVoterCount is the number of other voters that must imply a lower bound before it narrows the baseline.
 	narrowingVoterCount = quorumSize - 1
 )
 
@@ -48,19 +48,24 @@ func (t *Tracker) iterateVoterBaselines(now Reading) iter.Seq[model.Interval] {
 
 // narrowToVoters sets the baseline to the part of interval that the other voters' baselines allow, and tests the local witness against it.
 func (t *Tracker) narrowToVoters(interval model.Interval, now Reading) {
-	// The lower bound comes first, so that frozen voters do not count for the upper one.
+	// Two voters can have been frozen, so the upper bound takes one more.
 	if bounds := t.collectOverlappingBounds(interval, now); bounds.count >= narrowingVoterCount {
 		interval.Earliest = max(interval.Earliest, bounds.lowerBounds[narrowingVoterCount-1])
 	}
-	if bounds := t.collectOverlappingBounds(interval, now); bounds.count >= narrowingVoterCount {
-		interval.Latest = min(interval.Latest, bounds.upperBounds[narrowingVoterCount-1])
-	}
-	t.baseline = newBaseline(interval, now)
+	t.baseline = newBaseline(t.lowerUpperBound(interval, quorumSize, now), now)
 	if local := t.local.latest.advanceTo(now); local.isLive() {
 		if err := t.checkContinuity(local.getInterval(), now); err != nil {
 			t.local.latest, t.localError = sample{}, err
 		}
 	}
+}
+
+// lowerUpperBound returns interval with the upper bound that voterCount overlapping baselines imply, if that is lower.
+func (t *Tracker) lowerUpperBound(interval model.Interval, voterCount int, now Reading) model.Interval {
+	if bounds := t.collectOverlappingBounds(interval, now); bounds.count >= voterCount {
+		interval.Latest = min(interval.Latest, bounds.upperBounds[voterCount-1])
+	}
+	return interval
 }
 
 func (t *Tracker) collectOverlappingBounds(interval model.Interval, now Reading) (bounds quorumBounds) {
