@@ -39,13 +39,13 @@ func (c *Client) BatchCheck(ctx context.Context, queries []Query) ([]Decision, e
 	// after which no further request is needed (journal/sdk-failover.md).
 	startedAt := readClock()
 	err := c.decideEntries(ctx, entries)
-	for err == nil {
+	for isFirstRepetition := true; err == nil; isFirstRepetition = false {
 		now := readClock()
 		expired, expiring := listExpiringAllows(entries, now, 2*(now-startedAt))
 		switch startedAt = now; {
 		case len(expired) == 0:
 			return decisions, nil
-		case len(expiring) > maxExplainedCount:
+		case len(expiring) > maxExplainedCount && isFirstRepetition:
 			err = c.decideEntries(ctx, expired)
 		default:
 			err = c.explainEntries(ctx, expiring)
@@ -97,6 +97,7 @@ func (c *Client) decideEntries(ctx context.Context, entries []*batchEntry) error
 // explainEntries decides entries again, each by the allowing grant that expires last.
 func (c *Client) explainEntries(ctx context.Context, entries []*batchEntry) error {
 	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxExplainedCount)
 	for _, entry := range entries {
 		group.Go(func() error {
 			entry.sentAt = readClock()

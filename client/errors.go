@@ -114,7 +114,9 @@ func isFailoverError(err *Error) bool { return err.IsRetryable() || err.Code == 
 func convertTransportError(address string, err error) *Error {
 	result := AsError(err)
 	// A call is cancelled by the transport when its connection closes.
-	if result.Reason == apierror.Unreachable || result.Code == codes.Canceled || result.Code == codes.DeadlineExceeded {
+	// No replica sends the code Unknown, which gRPC gives to a proxy's HTTP status 500.
+	if result.Reason == apierror.Unreachable || result.Code == codes.Unknown || result.Code == codes.Canceled ||
+		result.Code == codes.DeadlineExceeded {
 		return newError(apierror.Unreachable, "%s: %s", address, result.Message)
 	}
 	return result

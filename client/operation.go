@@ -52,6 +52,7 @@ func (c *Client) correctOperationID(o *operation, err *Error) bool {
 	clusterTime, hasClusterTime := apierror.FindClusterTime(failure)
 	if hasClusterTime {
 		c.clusterEpoch.Store(clusterTime.Add(-readClock()).UnixNano())
+		c.minOperationTime.Store(0) // The floor may have been lowered.
 	}
 	minTime, hasMinTime := apierror.FindMinOperationTime(failure)
 	if hasMinTime {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -23,7 +24,8 @@ func UseTokenFile(path string) func(context.Context) (string, error) {
 			if err != nil {
 				return "", err
 			}
-			if token, readAt = strings.TrimSpace(string(content)), now; token == "" {
+			// A program that rewrites the file in place leaves it empty for a while.
+			if token, readAt = cmp.Or(strings.TrimSpace(string(content)), token), now; token == "" {
 				return "", fmt.Errorf("the token file %s is empty", path)
 			}
 		}

@@ -121,16 +121,17 @@ func (c *Client) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) 
 	ctx, cancel := applyDefaultTimeout(ctx, c.config.CallTimeout+time.Duration(queueLength)*batchWriteDelayPerItem)
 	defer cancel()
 	response := &pb.BatchWriteResponse{Results: make([]*pb.WriteResult, len(request.GetWrites()))}
-	remaining := make([]batchItem, len(request.GetWrites()))
+	var remaining []batchItem
 	for i, write := range request.GetWrites() {
 		_, id := writekind.GetRequest(write)
 		if id == nil {
-			return nil, newInvalidError(fmt.Sprintf("writes[%d]", i), "no operation is set")
+			response.Results[i] = &pb.WriteResult{Error: newInvalidError(fmt.Sprintf("writes[%d]", i), "no operation is set").ToProto()}
+			continue
 		}
 		if err := validateRequestedActions(fmt.Sprintf("writes[%d].request_access.actions", i), write.GetRequestAccess()); err != nil {
 			return nil, err
 		}
-		remaining[i] = batchItem{operation: c.newOperation(id), write: write, result: &response.Results[i]}
+		remaining = append(remaining, batchItem{operation: c.newOperation(id), write: write, result: &response.Results[i]})
 	}
 	retry := failover{router: &c.router}
 	for {

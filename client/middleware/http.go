@@ -31,7 +31,7 @@ func NewHTTPMiddleware(checker Checker, mapRequest HTTPMapping) func(http.Handle
 
 func serveSession(response *guardedResponse, next http.Handler, request *http.Request) {
 	defer func() {
-		if response.finishResponse() && request.Context().Value(http.ServerContextKey) != nil {
+		if response.finishResponse(request) && request.Context().Value(http.ServerContextKey) != nil {
 			panic(http.ErrAbortHandler)
 		}
 	}()

@@ -3,11 +3,13 @@ package middleware_test
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"syscall"
 	"testing"
 	"time"
 
@@ -108,5 +110,29 @@ func TestRevokeBreaksTheResponseOfAnyHandler(t *testing.T) {
 			t.Errorf("%s: got status %d, expected a broken response", name, response.StatusCode)
 		}
 		server.Close()
+	}
+}
+
+func TestRevokeEndsAnHTTP1Connection(t *testing.T) {
+	// Without a length, HTTP/1.0 ends a complete body with a normal close. A kept connection would have a canceled context.
+	for version, expected := range map[string]error{"1.0": syscall.ECONNRESET, "1.1": nil} {
+		checker := make(revocableChecker, 1)
+		server := httptest.NewServer(checker.guardHandler(func(writer http.ResponseWriter, _ *http.Request) {
+			if version == "1.1" {
+				writer.Header().Set("Content-Length", "3")
+			}
+			fmt.Fprint(writer, "row")
+			writer.(http.Flusher).Flush()
+			checker.revokeAccess()
+		}))
+		defer server.Close()
+		user, err := net.Dial("tcp", server.Listener.Addr().String())
+		testutil.RequireNoError(t, err)
+		defer user.Close()
+		testutil.RequireNoError(t, user.SetDeadline(time.Now().Add(20*time.Second)))
+		fmt.Fprintf(user, "GET /a HTTP/%s\r\nHost: a\r\n\r\n", version)
+		if _, err := io.ReadAll(user); !errors.Is(err, expected) {
+			t.Errorf("HTTP/%s ended with %v, expected %v", version, err, expected)
+		}
 	}
 }

@@ -3,6 +3,7 @@ package middleware
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -48,7 +49,7 @@ func (r *guardedResponse) abortIfRefused() {
 }
 
 // finishResponse follows the handler, after which the writer must not be used. It reports whether the response still has to be broken.
-func (r *guardedResponse) finishResponse() (needsAbort bool) {
+func (r *guardedResponse) finishResponse(request *http.Request) (needsAbort bool) {
 	r.abortIfRefused()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -58,7 +59,26 @@ func (r *guardedResponse) finishResponse() (needsAbort bool) {
 		return false
 	}
 	r.endSession()
-	return findRefusal(r.session) != nil && !r.isAborted
+	if findRefusal(r.session) == nil {
+		return false
+	}
+	// The read deadline has canceled the context of an HTTP/1 connection, so it must serve no further request.
+	return !r.isAborted || request.ProtoMajor == 1 && r.closeConnection(request.ProtoMinor == 0) != nil
+}
+
+// closeConnection needs sendsReset for HTTP/1.0, in which a normal close ends a complete body.
+func (r *guardedResponse) closeConnection(sendsReset bool) error {
+	connection, _, err := r.controller.Hijack()
+	if err != nil {
+		return err
+	}
+	if encrypted, isTLS := connection.(*tls.Conn); isTLS {
+		connection = encrypted.NetConn()
+	}
+	if socket, isTCP := connection.(*net.TCPConn); isTCP && sendsReset {
+		_ = socket.SetLinger(0) // It fails only for a closed socket.
+	}
+	return connection.Close()
 }
 
 func (r *guardedResponse) runIfAllowed(action func() error) error {

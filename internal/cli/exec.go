@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/base/wait"
 	"polaris.example/grantd/internal/ops/supervisor"
 )
 
@@ -114,15 +115,31 @@ func (f *execFlags) startSession(ctx context.Context, query client.Query) (conte
 	if err != nil {
 		return nil, nil, err
 	}
-	ctx, cancel, err := s.client.StartSession(ctx, query)
+	var session context.Context
+	var cancel context.CancelFunc
+	err = retryWhileUndecided(ctx, time.Duration(min(f.connection.timeout, f.gracePeriod)), func() (err error) {
+		session, cancel, err = s.client.StartSession(ctx, query)
+		return err
+	})
 	if err != nil {
 		_ = s.client.Close()
 		return nil, nil, err
 	}
-	return ctx, func() {
+	return session, func() {
 		cancel()
 		_ = s.client.Close()
 	}, nil
+}
+
+// retryWhileUndecided outlasts an election, during which a check fails at once, because it asks each replica only once.
+func retryWhileUndecided(ctx context.Context, timeout time.Duration, attempt func() error) error {
+	const retryDelay = 250 * time.Millisecond
+	for deadline := time.Now().Add(timeout); ; {
+		err := attempt()
+		if err == nil || !client.AsError(err).IsRetryable() || time.Until(deadline) < retryDelay || wait.Sleep(ctx, retryDelay) != nil {
+			return err
+		}
+	}
 }
 
 // limitKillDelay keeps SIGKILL before the expiry of a session that began within its margin.

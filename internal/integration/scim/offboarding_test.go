@@ -205,3 +205,9 @@ func TestReferenceQueryMatchesNothing(t *testing.T) {
 	filter := url.QueryEscape(fmt.Sprintf(`id eq %q and manager eq "m"`, f.aliceID))
 	f.expectResponse(http.StatusOK, http.MethodGet, "Users?filter="+filter, "", `"totalResults":0`)
 }
+
+func TestInvalidReplacementKeepsAnEarlierRemovalOfItsRequest(t *testing.T) {
+	f := newFixture(t)
+	f.expectPatch(http.StatusBadRequest, f.sre, removalFormat+`, {"op": "replace", "path": "members", "value": [{}]}`, f.aliceID)
+	f.expectAccess("alice", false)
+}

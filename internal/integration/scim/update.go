@@ -180,7 +180,7 @@ func (u *update) applyMembers(op, suffix string, value any) {
 			return
 		}
 	} else if op == opReplace || op == opRemove && value == nil {
-		u.isMemberByID = map[string]bool{}
+		maps.DeleteFunc(u.isMemberByID, func(_ string, isMember bool) bool { return isMember })
 		u.replacesMembers = true
 	}
 	for _, element := range elements {

@@ -122,8 +122,10 @@ func AreRevocations(writes []*pb.Write) bool {
 // ListFailedResults gives failure to each write with its operation ID, which the caller needs for a retry and may not have chosen.
 func ListFailedResults(writes []*pb.Write, failure *pb.Error) (results []*pb.WriteResult) {
 	for _, write := range writes {
-		_, operationID := GetRequest(write)
-		result := &pb.WriteResult{Error: &pb.Error{Metadata: map[string]string{"operation_id": *operationID}}}
+		result := &pb.WriteResult{Error: &pb.Error{}}
+		if _, operationID := GetRequest(write); operationID != nil {
+			result.Error.Metadata = map[string]string{"operation_id": *operationID}
+		}
 		proto.Merge(result.Error, failure)
 		results = append(results, result)
 	}

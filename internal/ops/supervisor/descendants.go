@@ -38,8 +38,11 @@ func killNewestDescendants(excludedIDs []int) {
 	content, _ := os.ReadFile("/proc/loadavg")
 	lastID, _ := strconv.Atoi(string(bytes.TrimSpace(content[bytes.LastIndexByte(content, ' ')+1:])))
 	for id := lastID; id > max(0, lastID-maxNewestCount); id-- {
-		if id != os.Getpid() && search.findRelation(id) == descendant {
-			signalProcess(id, unix.SIGKILL)
+		// Its ancestors come first, or a shell would go on to its next command.
+		search.descendantIDs = nil
+		search.findRelation(id)
+		for _, foundID := range search.descendantIDs {
+			signalProcess(foundID, unix.SIGKILL)
 		}
 	}
 }

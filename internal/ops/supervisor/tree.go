@@ -29,6 +29,7 @@ func becomeSubreaper() error {
 
 // processTree is all descendants of this process, except the subtrees of inheritedIDs.
 type processTree struct {
+	rootID       int
 	rootExitCode chan int
 	// empty is closed once the last descendant is reaped, inherited ones included.
 	empty       chan struct{}
@@ -40,7 +41,7 @@ type processTree struct {
 
 // reapTree starts to reap the child rootID and every orphan below it.
 func reapTree(rootID int, inheritedIDs []int) *processTree {
-	tree := &processTree{rootExitCode: make(chan int, 1), empty: make(chan struct{})}
+	tree := &processTree{rootID: rootID, rootExitCode: make(chan int, 1), empty: make(chan struct{})}
 	tree.inheritedIDs.Store(&inheritedIDs)
 	go func() {
 		defer close(tree.empty)
@@ -96,11 +97,30 @@ func (t *processTree) terminateProcesses(ctx context.Context, getKillDelay func(
 func (t *processTree) killProcesses() {
 	t.isKilling.Store(true)
 	// A process can fork between a scan and its signal. One that a scan misses has a parent that is reaped meanwhile.
-	for timeout := time.Millisecond; ; timeout = min(timeout+time.Millisecond, time.Second) {
+	for round, probeRound := 1, 16; ; round++ {
+		timeout := min(time.Duration(round)*time.Millisecond, time.Second)
+		if round == probeRound {
+			probeRound *= 2
+			t.killHiddenChildren()
+		}
 		reapedCount := t.reapedCount.Load()
 		signaledCount := t.signalProcesses(unix.SIGKILL)
 		if t.waitUntilEmpty(timeout) || len(*t.inheritedIDs.Load()) > 0 && signaledCount == 0 && t.reapedCount.Load() == reapedCount {
 			return
+		}
+	}
+}
+
+// killHiddenChildren asks the kernel about every process ID, starting at the root's, until the tree
+// is empty. That takes up to a second, but finds the children that /proc hides under the option hidepid.
+func (t *processTree) killHiddenChildren() {
+	const idLimit, idsPerPoll = 1 << 22, 4096
+	for offset := 0; offset < idLimit && (offset%idsPerPoll != 0 || !t.waitUntilEmpty(0)); offset++ {
+		id := (t.rootID + offset) % idLimit
+		isChild := unix.Waitid(unix.P_PID, id, nil, unix.WEXITED|unix.WNOHANG|unix.WNOWAIT|unix.WALL, nil) == nil
+		if isChild && !slices.Contains(*t.inheritedIDs.Load(), id) {
+			signalProcess(id, unix.SIGKILL)
+			t.waitUntilEmpty(5 * time.Millisecond) // Its own children then become this process's.
 		}
 	}
 }
