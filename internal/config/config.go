@@ -86,7 +86,9 @@ type Config struct {
 	// the operator knows that, and because it adds a sync to each append. Turn it on where the file
 	// is on a local device that no snapshot covers. journal/restored-disks.md has its cost.
 	SavedMarkBeyondRestore bool `json:"saved_mark_beyond_restore,omitempty"`
-	// MaxUnconfirmedOutage is the longest outage after which a cold start needs no operator. nil selects the default.
+	// MaxUnconfirmedOutage, if set, declares that no snapshot this young is ever restored, so that a cold start after a shorter outage
+	// needs no operator. It is unset by default because such a restore would silently lose writes; see journal/bug-recent-snapshots.md.
+	// It is also the longest silence after which a peer is still trusted, for which nil selects the default.
 	MaxUnconfirmedOutage *Duration `json:"max_unconfirmed_outage,omitempty"`
 
 	// OIDC, if set, lets callers authenticate with a bearer token.

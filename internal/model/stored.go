@@ -10,4 +10,6 @@ type SavedMark struct {
 	// IsLatest is true if each mark was durable before anything depended on its sync, in storage
 	// that is never restored. Otherwise Mark can be any earlier one, and proves no disk current.
 	IsLatest bool
+	// HasOtherKey is true if the mark was saved under another peer key, so it may be a copy from a replaced machine.
+	HasOtherKey bool
 }

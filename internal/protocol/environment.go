@@ -64,7 +64,7 @@ type Environment interface {
 	Halt(err error)
 
 	// WriteMark stores the disk mark in the witness page, and saves it. Only tasks call it.
-	WriteMark(mark []byte)
+	WriteMark(mark []byte) error
 	// OpenTransfer streams storage.Disk.WriteTransfer from source. Only tasks call it.
 	OpenTransfer(source string, request *wire.TransferRequest) (io.ReadCloser, error)
 }

@@ -20,15 +20,29 @@ func (n *Node) readSample() continuity.Sample {
 	return continuity.Sample{Reading: n.environment.ReadClocks(), WitnessRunTime: n.environment.GetWitnessRunTime()}
 }
 
-// loadLinks must precede this process's first disk mark, so that only an earlier release leaves a mark without links.
-func (n *Node) loadLinks(options NodeOptions) {
-	if options.Links.Data == nil && options.Mark != nil {
+// loadLinks returns the previous process's isDiskProved, unless the machine has been stopped since.
+func (n *Node) loadLinks(options NodeOptions) (wasDiskProved bool) {
+	switch metadata := n.disk.GetMetadata(); {
+	case recovery.IsMarkOutdated(options.Mark, metadata.Token, metadata.PreviousToken):
+		// A later process ran without this page, so its counters would make the machine appear to be a memory image.
+	case options.Links.Data == nil && options.Mark != nil:
 		n.links.InheritTrust()
-	} else {
+	default:
 		n.links.LoadState(options.Links)
 	}
-	n.links.Tick(n.readSample(), false)
-	n.environment.WriteLinks(n.links.EncodeState())
+	wasStopped := n.links.Tick(n.readSample(), false)
+	return options.Links.HasDiskProof() && !wasStopped
+}
+
+// saveLinks must precede this process's first disk mark, so that only an earlier release leaves a mark without links.
+func (n *Node) saveLinks() {
+	n.savedLinks = n.links.EncodeState()
+	n.saveDiskProof()
+}
+
+// saveDiskProof keeps isDiskProved across a crash in a cold start, when the disk has no Raft ID for the mark to prove.
+func (n *Node) saveDiskProof() {
+	n.environment.WriteLinks(continuity.AppendDiskProof(n.savedLinks, n.isDiskProved))
 }
 
 func (n *Node) attachLinkHeader(node string, envelope *wire.Envelope) {
@@ -131,6 +145,7 @@ func (n *Node) tickLinks() {
 	wasStopped := n.links.Tick(n.readSample(), hasQuorum)
 	if wasStopped {
 		n.isDiskProved = false
+		n.saveDiskProof()
 	}
 	if n.tick%heartbeatInterval == 0 && n.started && !n.links.IsRolledBack() {
 		n.sendLinkHeartbeats()
@@ -142,7 +157,7 @@ func (n *Node) tickLinks() {
 
 // sendLinkHeartbeats saves the counters before Flush sends them.
 func (n *Node) sendLinkHeartbeats() {
-	n.environment.WriteLinks(n.links.EncodeState())
+	n.saveLinks()
 	now := n.readSample()
 	timebases := n.links.GetTimebases(now)
 	body := &wire.Envelope_LinkHeartbeat{LinkHeartbeat: &wire.LinkHeartbeat{

@@ -21,14 +21,14 @@ type markedDisk struct {
 // saveAndMark syncs, then writes the disk mark. It runs in a task.
 func (d markedDisk) saveAndMark(metadata storage.Metadata, entries []*raftpb.Entry) error {
 	saved, err := d.Save(metadata, entries, true)
-	if err == nil {
-		d.writeMark(saved)
+	if err != nil {
+		return err
 	}
-	return err
+	return d.writeMark(saved)
 }
 
-func (d markedDisk) writeMark(saved storage.Metadata) {
-	d.environment.WriteMark(recovery.EncodeMark(saved.RaftID, saved.Token))
+func (d markedDisk) writeMark(saved storage.Metadata) error {
+	return d.environment.WriteMark(recovery.EncodeMark(saved.RaftID, saved.Token))
 }
 
 func (d markedDisk) getLogPosition() (lastIndex, lastTerm uint64) {
@@ -69,10 +69,10 @@ func (d markedDisk) installTransfer(transfer *storage.Transfer, raftID uint64) e
 		d.logger.Warn("transfer was not installed", "error", err)
 		return nil
 	}
-	if err == nil {
-		d.writeMark(saved)
+	if err != nil {
+		return err
 	}
-	return err
+	return d.writeMark(saved)
 }
 
 // hasEntry reports whether the local history contains the committed entry at index.

@@ -39,7 +39,9 @@ type Config struct {
 	// HasGenerationCounter says that the process exits when its machine resumes from a memory image.
 	HasGenerationCounter bool
 	MaxUncertainty       time.Duration
-	// MaxFloorAge is the longest outage after which a cold start needs no operator, and
+	// SnapshotsNeverRestored and SavedMarkBeyondRestore are the operator's declarations. With either, a recent floor verifies the disk.
+	SnapshotsNeverRestored, SavedMarkBeyondRestore bool
+	// MaxFloorAge is the age up to which a floor is recent, and
 	// the longest silence after which a peer is still trusted. 0 selects the default.
 	MaxFloorAge time.Duration
 	Logger      *slog.Logger
@@ -86,6 +88,8 @@ type Node struct {
 	baselineBootID uint64
 
 	links *continuity.Table
+	// savedLinks is the result of links.EncodeState that the witness page has.
+	savedLinks []byte
 	// quorumLostAt is the latest tick at which the node had a quorum, or no Raft ID.
 	quorumLostAt clock.Ticks
 	fork         forkState
@@ -106,7 +110,7 @@ type Node struct {
 	driver   recoveryDriver
 	// member is nil unless the replica is current.
 	member *raftMember
-	// isDiskProved is true if this process has run Raft on the disk, and nothing suggests a rollback since.
+	// isDiskProved is true if this boot has run Raft on the disk, and nothing suggests a rollback since.
 	isDiskProved bool
 	// retirementCause says why the node gave up its latest Raft ID.
 	retirementCause string
@@ -157,11 +161,12 @@ func NewNode(options NodeOptions) *Node {
 	n.recovery = recovery.NewMachine(options.Node, options.Incarnation, options.Random, n.driver)
 	n.links = continuity.NewTable(continuity.Config{
 		Node: options.Node, Timeout: options.MaxFloorAge, Random: options.Random,
-		HasGenerationCounter: options.HasGenerationCounter, IsNeverRestored: options.SavedMark.IsLatest,
+		HasGenerationCounter: options.HasGenerationCounter, IsNeverRestored: options.SavedMarkBeyondRestore,
 	}, n.readSample())
 	n.adoptDiskState()
-	n.loadLinks(options)
-	n.driver.verifyDisk(options.Mark, options.SavedMark)
+	wasDiskProved := n.loadLinks(options)
+	n.driver.verifyDisk(options.Mark, options.SavedMark, wasDiskProved)
+	n.saveLinks()
 	n.publishView()
 	return n
 }

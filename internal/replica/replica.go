@@ -216,13 +216,14 @@ func (e processEnvironment) ScheduleFlush(delay time.Duration) {
 	time.AfterFunc(delay, func() { e.runEvent(func() {}) })
 }
 
-func (e processEnvironment) WriteMark(mark []byte) {
+func (e processEnvironment) WriteMark(mark []byte) error {
 	// A process that resumed from a memory image must not replace a later saved mark.
 	e.witness.CheckGeneration()
 	if err := e.markFile.Save(mark); err != nil {
-		e.Halt(err)
+		return err
 	}
 	e.witness.WriteMark(mark)
+	return nil
 }
 
 func (e processEnvironment) GetWitnessRunTime() time.Duration { return e.witness.GetRunTime() }

@@ -2,6 +2,8 @@
 
 package mutants
 
+var omitWitnessTerm = edit{"protocol/recovery/conflict.go", "max(local.Term, m.lossTerm)", "local.Term"}
+
 var consensusMutants = []mutant{
 	{
 		name: "vote request leaves before its term is durable",
@@ -36,5 +38,53 @@ var consensusMutants = []mutant{
 		edits:           []edit{{"protocol/links.go", "n.diskWork.afterAction = n.links.ResetLinks", "n.links.ResetLinks()"}},
 		scenario:        "TestImageIsDetectedAgainAfterAHungSync",
 		expectedFailure: `waiting for the detection of the image`,
+	},
+	{
+		name:            "term after a data loss ignores the witnesses",
+		edits:           []edit{omitWitnessTerm},
+		scenario:        "TestAbandonedHistoryLosesUnderACAWithConstantDates",
+		expectedFailure: unexpectedAllowed,
+	},
+	{
+		name:            "recent floor verifies any disk",
+		edits:           []edit{{"protocol/recovery/unverified_disks.go", " && !evidence.MayBeSnapshot", ""}},
+		scenario:        "TestRecentSnapshotsBlockTheColdStart",
+		expectedFailure: revokedGrantAllowed,
+	},
+	{
+		name:            "copied directory counts as current",
+		edits:           []edit{{"protocol/recover.go", "metadata.AwaitsSwap = true", ""}},
+		scenario:        "TestCopiedDirectoryHidesNoThirdLostDisk",
+		expectedFailure: revokedGrantAllowed,
+	},
+	{
+		name:            "any other mark proves a rollback",
+		edits:           []edit{{"protocol/recovery/mark.go", "return classifyBySyncCount(mark, token)", "return RolledBack"}},
+		scenario:        "TestOutdatedMarkMakesNoDiskOld",
+		expectedFailure: `are old or empty`,
+	},
+	{
+		name:            "proof of a disk ends with the process",
+		edits:           []edit{{"protocol/links.go", "options.Links.HasDiskProof()", "false"}},
+		scenario:        "TestCrashesInAColdStartNeedNoOperator",
+		expectedFailure: `nothing shows that these disks are current`,
+	},
+	{
+		name:            "start syncs after a failed mark write",
+		edits:           []edit{{"protocol/recover.go", "writeMark(metadata); err != nil", "writeMark(metadata); false"}},
+		scenario:        "TestFailedMarkWritesCostNoRaftID",
+		expectedFailure: `is not ready`,
+	},
+	{
+		name:            "declaration is announced only from the second start",
+		edits:           []edit{{"protocol/node.go", "options.SavedMarkBeyondRestore", "options.SavedMark.IsLatest"}},
+		scenario:        "TestMarkBeyondRestoreAppliesFromTheFirstStart",
+		expectedFailure: `is not ready|through the healthy`,
+	},
+	{
+		name:            "links of an outdated page are loaded",
+		edits:           []edit{{"protocol/recovery/mark.go", "return mark != nil &&", "return false &&"}},
+		scenario:        "TestOutdatedMarkMakesNoDiskOld",
+		expectedFailure: `are old or empty`,
 	},
 }

@@ -22,8 +22,8 @@ var imageMutants = []mutant{
 		name: "heartbeat sent without saving its counter",
 		edits: []edit{{
 			"protocol/links.go",
-			"() {\n\tn.environment.WriteLinks(n.links.EncodeState())",
-			"() {\n\tif n.tick%80 == 0 { n.environment.WriteLinks(n.links.EncodeState()) }",
+			"() {\n\tn.saveLinks()",
+			"() {\n\tif n.tick%80 == 0 { n.saveLinks() }",
 		}},
 		scenario:        "TestProcessRestartResumesWhileASiteIsDown",
 		expectedFailure: serviceDoesNotReturn,

@@ -10,13 +10,13 @@ const (
 var restoreMutants = []mutant{
 	{
 		name:            "data loss raises the term by one",
-		edits:           []edit{{"protocol/recovery/coldstart.go", "return getTermAfterLoss(maxTerm, recoveryCaller)", ""}},
+		edits:           []edit{{"protocol/recovery/coldstart.go", "return getTermAfterLoss(maxTerm, recoveryCaller)", ""}, omitWitnessTerm},
 		scenario:        "TestAbandonedHistoryWinsNoColdStart",
 		expectedFailure: unexpectedAllowed,
 	},
 	{
 		name:            "term after a data loss ignores the time",
-		edits:           []edit{{"protocol/recovery/data_loss.go", "max(0, recoveryCaller.NotBeforeUnixNanos)", "0"}},
+		edits:           []edit{{"protocol/recovery/data_loss.go", "max(0, recoveryCaller.NotBeforeUnixNanos)", "0"}, omitWitnessTerm},
 		scenario:        "TestAbandonedHistoryWinsNoColdStart",
 		expectedFailure: unexpectedAllowed,
 	},

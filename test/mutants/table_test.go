@@ -241,8 +241,8 @@ var recoveryMutants = []mutant{
 				//`},
 			{
 				"protocol/recovery/mark.go",
-				"!bytes.Equal(markedToken, token[:]) && !bytes.Equal(markedToken, previousToken[:])",
-				"bytes.Compare(token[:], markedToken) < 0",
+				"bytes.Equal(markedToken, token[:]) || bytes.Equal(markedToken, previousToken[:])",
+				"bytes.Compare(token[:], markedToken) >= 0",
 			},
 			{"protocol/recovery/mark.go", " || binary.BigEndian.Uint64(mark) != raftID", ""},
 		},

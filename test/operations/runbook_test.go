@@ -151,6 +151,8 @@ func TestRunbook(t *testing.T) {
 	r.runOnNodes("systemctl stop grantd grantd-witness", "a1", "a2", "c1")
 	waitForFindings(t, "quorum_lost a1,a2,c1")
 	r.runSection("Start the missing nodes", "a1", "a2", "c1")
+	waitForFindings(t, "disks_unverified a1,a2,b1,b2,c1")
+	r.runSection("Confirm the disks")
 
 	// With this limit, every outage is too long.
 	r.runOnNodes(`systemctl stop grantd grantd-witness; cp config.json original.json

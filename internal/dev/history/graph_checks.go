@@ -53,11 +53,31 @@ func (g *graph) appendGroups(grantees []grantee, isUsable linkFilter) []grantee 
 }
 
 func (b graphBound) coversAction(l *link, action string) bool {
+	return b.coversActionFor(l, nil, action)
+}
+
+// coversActionFor judges l as the parent of delegation, which may be nil. From format 4, a delegation permanently loses an action
+// that leaves a set of its own or of an ancestor. A history can span an upgrade, so only the lower bound assumes that.
+func (b graphBound) coversActionFor(l, delegation *link, action string) bool {
+	var request *pb.DelegateRequest
+	if l.parent != nil {
+		request = l.creation.graphWrite.request.GetDelegate()
+	}
+	if request != nil {
+		delegation = l
+	}
 	isInSet := func(name string) bool {
-		return slices.ContainsFunc(b.actionsBySet[name], func(entry *link) bool { return entry.actions[0] == action && b.isValid(entry) })
+		return slices.ContainsFunc(b.actionsBySet[name], func(entry *link) bool {
+			mayBeLater := b.isLower && delegation != nil && entry.creation.effect.last >= delegation.creation.effect.first
+			return entry.actions[0] == action && b.isValid(entry) && !mayBeLater
+		})
+	}
+	isNamed := slices.Contains(request.GetActions(), action) || slices.Contains(request.GetActions(), "*")
+	if b.isLower && len(request.GetActionSets()) > 0 && !isNamed && !slices.ContainsFunc(request.ActionSets, isInSet) {
+		return false
 	}
 	return (slices.Contains(l.actions, action) || slices.Contains(l.actions, "*") || slices.ContainsFunc(l.actionSets, isInSet)) &&
-		(l.parent == nil || b.coversAction(l.parent, action))
+		(l.parent == nil || b.coversActionFor(l.parent, l, action))
 }
 
 func (l *link) coversPath(path string) bool {

@@ -18,6 +18,9 @@ func (s scenario) requireQuarantine() *wire.Caller {
 	caller := newCaller(operator.getStatus().RecoverySubject)
 	caller.CertificateSerial = s.newOperationID()
 	caller.NotBeforeUnixNanos = int64(s.getTrueTime().Add(-time.Hour))
+	if s.hasConstantIssueTime {
+		caller.NotBeforeUnixNanos = int64(startTime.Add(-time.Hour))
+	}
 	if failure := operator.process.node.AcceptDataLoss(caller); failure != nil {
 		s.t.Fatal(failure)
 	}
@@ -57,10 +60,17 @@ func (s scenario) raiseTerm(machines []*machine, count uint64) {
 }
 
 // Sites b and c reach a high term without site a, and lose their disks. A copy of one of them returns after the recovery.
-func TestAbandonedHistoryWinsNoColdStart(t *testing.T) {
+func TestAbandonedHistoryWinsNoColdStart(t *testing.T) { attachAbandonedHistory(t, false) }
+
+func TestAbandonedHistoryLosesUnderACAWithConstantDates(t *testing.T) {
+	attachAbandonedHistory(t, true)
+}
+
+func attachAbandonedHistory(t *testing.T, hasConstantIssueTime bool) {
 	for name, hasEarlierLoss := range map[string]bool{"first loss": false, "the abandoned history follows a loss": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, Options{Seed: 1})
+			s.hasConstantIssueTime = hasConstantIssueTime
 			survivors, lost, c1 := s.getMachines("a1", "a2"), s.getMachines("b1", "b2", "c1"), s.getMachine("c1")
 			loseDisks := func() {
 				for _, m := range lost {

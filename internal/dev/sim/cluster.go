@@ -51,6 +51,8 @@ type Options struct {
 	// MarkBeyondRestore and MaxFloorAge are saved_mark_beyond_restore and max_unconfirmed_outage.
 	MarkBeyondRestore bool
 	MaxFloorAge       time.Duration
+	// MayRestoreSnapshots makes a recent floor verify no disk, as the default configuration does.
+	MayRestoreSnapshots bool
 	// HasVMClock exempts every voter from the rules for memory images.
 	HasVMClock bool
 	// Trace receives the replicas' logs and the faults; nil discards them.

@@ -40,7 +40,8 @@ type machine struct {
 	// callerClock is the monotonic clock of the callers that have streams to this machine.
 	callerClock clock.LinearClock
 
-	savedMark savedMark
+	savedMark       savedMark
+	failsMarkWrites bool
 
 	hostClock clock.LinearClock
 	witness   witnessState

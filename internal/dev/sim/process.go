@@ -100,6 +100,7 @@ func (m *machine) startProcess() {
 			ClusterID: clusterID, Node: m.name, Nodes: c.nodes, Admins: []string{adminSubject},
 			MayFreeze: c.options.MayFreeze, DisableLeases: c.options.DisableLeases, MaxUncertainty: maxUncertainty, Logger: logger,
 			MaxFloorAge: c.options.MaxFloorAge, HasGenerationCounter: c.options.HasVMClock,
+			SnapshotsNeverRestored: !c.options.MayRestoreSnapshots, SavedMarkBeyondRestore: c.options.MarkBeyondRestore,
 		},
 		Environment: p, Disk: disk, Incarnation: incarnation, Mark: m.witness.mark, SavedMark: m.savedMark.SavedMark,
 		Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), Verify: verifySignature, Links: m.readLinks(),
@@ -282,7 +283,15 @@ func (p *process) Halt(err error) {
 	p.killProcess()
 }
 
-func (p *process) WriteMark(mark []byte) {
+func (p *process) WriteMark(mark []byte) error {
+	if p.failsMarkWrites {
+		return errInjected
+	}
+	p.storeMark(mark)
+	return nil
+}
+
+func (p *process) storeMark(mark []byte) {
 	if !p.isAlive() {
 		return
 	}

@@ -45,12 +45,17 @@ func (m *machine) restoreSnapshot(source snapshot, isWhole bool) {
 	m.bootMachine()
 }
 
+// distrustsReboots reports whether three reboots at once can need an operator within one run.
+func (c *cluster) distrustsReboots() bool {
+	return c.options.MaxFloorAge != 0 || c.options.MayRestoreSnapshots && !c.options.MarkBeyondRestore
+}
+
 // runOperator confirms the disks whenever that is true. It ignores a blocked cold start that neither
-// a short MaxFloorAge nor an unfinished replacement explains, so that one fails the run.
+// distrustsReboots nor an unfinished replacement explains, so that one fails the run.
 func (c *cluster) runOperator() {
 	c.scheduleEvent(operatorInterval, c.runOperator)
 	isReplacement := func(m *machine) bool { return m.process != nil && m.process.disk.GetMetadata().AwaitsSwap }
-	if c.hasRestoredMajority || c.options.MaxFloorAge == 0 && !slices.ContainsFunc(c.machines[:voterCount], isReplacement) {
+	if c.hasRestoredMajority || !c.distrustsReboots() && !slices.ContainsFunc(c.machines[:voterCount], isReplacement) {
 		return
 	}
 	for _, m := range c.machines[:voterCount] {
@@ -65,7 +70,7 @@ func (c *cluster) runOperator() {
 // model. The cluster must notice and wait, so the history stays correct when the current disks are attached again.
 func restoreMajority(m *machine, isWhole bool) func() {
 	c := m.cluster
-	if isWhole && (c.options.MaxFloorAge == 0 || c.options.MarkBeyondRestore) {
+	if isWhole && (!c.distrustsReboots() || c.options.MarkBeyondRestore) {
 		return nil
 	}
 	var targets []*machine

@@ -30,14 +30,15 @@ func Run(seed uint64, trace io.Writer) (Counts, error) { return runWithWorkloads
 func runWithWorkloads(seed uint64, trace io.Writer, addedWorkloads ...func(*workload)) (Counts, error) {
 	shape := rand.New(rand.NewPCG(seed, 1))
 	c := newCluster(Options{
-		Seed:              seed,
-		MayFreeze:         shape.IntN(3) == 0,
-		DisableLeases:     shape.IntN(20) == 0,
-		CheckReplicaCount: max(0, shape.IntN(7)-3),
-		RetainLog:         shape.IntN(4) == 0,
-		MarkBeyondRestore: shape.IntN(4) == 0,
-		MaxFloorAge:       time.Duration(shape.IntN(2)) * shortFloorAge,
-		Trace:             trace,
+		Seed:                seed,
+		MayFreeze:           shape.IntN(3) == 0,
+		DisableLeases:       shape.IntN(20) == 0,
+		CheckReplicaCount:   max(0, shape.IntN(7)-3),
+		RetainLog:           shape.IntN(4) == 0,
+		MarkBeyondRestore:   shape.IntN(4) == 0,
+		MaxFloorAge:         time.Duration(shape.IntN(2)) * shortFloorAge,
+		MayRestoreSnapshots: shape.IntN(2) == 0,
+		Trace:               trace,
 	})
 	c.runOperator()
 	if seed >= FirstAgentSeed {

@@ -22,6 +22,8 @@ var productionQuery = model.Query{Subject: "user:alice", Action: action, Resourc
 type scenario struct {
 	*cluster
 	t *testing.T
+	// hasConstantIssueTime gives every recovery certificate the same NotBefore.
+	hasConstantIssueTime bool
 }
 
 func newScenario(t *testing.T, options Options) scenario {

@@ -192,7 +192,9 @@ func (c *nodeChange) putNode(ctx context.Context, node *pb.Node) (*NodeResult, e
 
 // loadOrWriteFiles returns the entry that writeFiles returns after it has created outputDirectory. A retry of
 // the same operation ID gets the entry that is saved there instead, because other keys would make it another request.
-func (c *nodeChange) loadOrWriteFiles(outputDirectory string, writeFiles func() (*pb.Node, error)) (node *pb.Node, isRetry bool, err error) {
+func (c *nodeChange) loadOrWriteFiles(
+	outputDirectory string, writeFiles func() (*pb.Node, error),
+) (node *pb.Node, isRetry bool, err error) {
 	if node, err = deployment.LoadSavedNode(outputDirectory, c.result.OperationID, c.name); err != nil || node != nil {
 		return node, true, err
 	}

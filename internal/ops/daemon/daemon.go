@@ -5,6 +5,7 @@ package daemon
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
@@ -123,7 +124,7 @@ func RunReplica(ctx context.Context, options ReplicaOptions) (err error) {
 
 	markFile, err := witness.OpenMarkFile(witness.MarkFileOptions{
 		Path: settings.SavedMarkFile, ClusterID: settings.ClusterID, Node: settings.Node,
-		IsBeyondRestore: settings.SavedMarkBeyondRestore, Logger: logger,
+		PeerKey: peerKey.Public().(ed25519.PublicKey), IsBeyondRestore: settings.SavedMarkBeyondRestore, Logger: logger,
 	})
 	if err != nil {
 		return fmt.Errorf("saved_mark_file: %w", err)
@@ -143,6 +144,7 @@ func RunReplica(ctx context.Context, options ReplicaOptions) (err error) {
 		Config: protocol.Config{
 			ClusterID: settings.ClusterID, Node: settings.Node, Nodes: settings.GetNodes(), Admins: settings.Admins,
 			MayFreeze: settings.HostClock == config.HostClockMayFreeze, DisableLeases: settings.DisableLeases,
+			SnapshotsNeverRestored: settings.MaxUnconfirmedOutage != nil, SavedMarkBeyondRestore: settings.SavedMarkBeyondRestore,
 			MaxUncertainty: time.Duration(settings.MaxClockUncertainty), MaxFloorAge: settings.GetMaxUnconfirmedOutage(), Logger: logger,
 			HasGenerationCounter: generation != nil,
 		},

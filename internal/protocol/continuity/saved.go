@@ -10,6 +10,8 @@ const (
 	MaxStateSize = 1792
 	// stateFormat identifies the layouts of stateHeader and record. Change it with either.
 	stateFormat = 1
+	// diskProofSize is the size of an optional suffix, which LoadState ignores in every release.
+	diskProofSize = 1
 )
 
 // SavedState is what the previous process left in the witness page.
@@ -29,12 +31,25 @@ type stateHeader struct {
 func (t *Table) EncodeState() []byte {
 	// Append fails only for a type of variable size.
 	data, _ := binary.Append(nil, binary.BigEndian, stateHeader{Format: stateFormat, Total: t.timer.total.addHostStep(t.timer.pendingStep)})
-	records := make([]record, min(len(t.peerNames), (MaxStateSize-len(data))/binary.Size(record{})))
+	records := make([]record, min(len(t.peerNames), (MaxStateSize-len(data)-diskProofSize)/binary.Size(record{})))
 	for index := range records {
 		records[index] = t.links[t.peerNames[index]].record
 	}
 	data, _ = binary.Append(data, binary.BigEndian, records)
 	return data
+}
+
+// AppendDiskProof returns a result of EncodeState for which SavedState.HasDiskProof is isDiskProved.
+func AppendDiskProof(data []byte, isDiskProved bool) []byte {
+	if isDiskProved {
+		return append(data, 1)
+	}
+	return data
+}
+
+// HasDiskProof reports whether the previous process knew that the disk of its mark was not restored.
+func (s SavedState) HasDiskProof() bool {
+	return (len(s.Data)-binary.Size(stateHeader{}))%binary.Size(record{}) == diskProofSize && s.Data[0] == stateFormat
 }
 
 // LoadState continues the previous process's links. It must directly follow the first SetNodes. It ignores an unknown format.

@@ -96,7 +96,7 @@ func (m *Machine) listKnownOffers(local Local) (offers []*wire.Offer) {
 func (m *Machine) newOffer(local Local) *wire.Offer {
 	offer := &wire.Offer{
 		Node: m.node, RaftId: m.candidate.raftID, Condition: local.Condition, RecoveryCaller: m.recoveryCaller, LossDeclared: m.lossDeclared,
-		Term: local.Term, LastTerm: local.LastTerm, LastIndex: local.LastIndex, Log: local.Log,
+		Term: max(local.Term, m.lossTerm), LastTerm: local.LastTerm, LastIndex: local.LastIndex, Log: local.Log,
 	}
 	if isTailObsolete(local, m.listKnownOffers(local)) {
 		offer.Log = &wire.LogSummary{HistoryId: local.Log.HistoryId, Applied: local.Log.Applied}

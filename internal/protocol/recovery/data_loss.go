@@ -72,6 +72,17 @@ func (m *Machine) CanAcceptLoss(local Local, caller *wire.Caller) bool {
 // AcceptLoss lets the cold start proceed, with caller as its recovery certificate.
 // CanAcceptLoss must be true. The consent ends when the replica has a leader.
 func (m *Machine) AcceptLoss(local Local, caller *wire.Caller) {
-	m.recoveryCaller = caller
-	m.lossDeclared = m.lossDeclared || !hasKnownLoss(m.getAllStatuses(membership.ListVoterNames(local.Nodes)))
+	statuses := m.getAllStatuses(membership.ListVoterNames(local.Nodes))
+	m.recoveryCaller, m.lossTerm = caller, getWitnessTerm(statuses)
+	m.lossDeclared = m.lossDeclared || !hasKnownLoss(statuses)
+}
+
+// getWitnessTerm returns the median of the witnesses' oldest recent floors in microseconds, or 0. It advances even if
+// the dates of the CA do not. It enters the cold start as the term of an offer, so every release derives the same result.
+func getWitnessTerm(statuses []*wire.RecoveryStatus) uint64 {
+	minFloors := listMinRecentFloors(statuses)
+	if len(minFloors) == 0 {
+		return 0
+	}
+	return uint64(time.Duration(max(0, minFloors[len(minFloors)/2])).Microseconds())
 }

@@ -3,6 +3,8 @@ package recovery
 import (
 	"bytes"
 	"encoding/binary"
+
+	"polaris.example/grantd/internal/storage"
 )
 
 // Token identifies one sync of a disk. Its second half is random. The sync count
@@ -35,12 +37,32 @@ func ClassifyDisk(mark []byte, raftID uint64, token, previousToken Token) DiskSt
 	if len(mark) != raftIDSize+len(token) {
 		return Unproven
 	}
-	markedToken := mark[raftIDSize:]
-	if !bytes.Equal(markedToken, token[:]) && !bytes.Equal(markedToken, previousToken[:]) {
-		return RolledBack
+	if !MatchesDisk(mark, token, previousToken) {
+		return classifyBySyncCount(mark, token)
 	}
 	if raftID == 0 || binary.BigEndian.Uint64(mark) != raftID {
 		return Unproven
 	}
 	return Current
+}
+
+// MatchesDisk reports whether mark names one of the last two syncs of a disk.
+func MatchesDisk(mark []byte, token, previousToken Token) bool {
+	markedToken := mark[min(raftIDSize, len(mark)):]
+	return bytes.Equal(markedToken, token[:]) || bytes.Equal(markedToken, previousToken[:])
+}
+
+// classifyBySyncCount judges a disk that mark does not name. The mark is the older one if the replica has since run without its
+// witness. It is as old if it comes from a start with the wrong disk, which continues the count but has no Raft ID.
+func classifyBySyncCount(mark []byte, token Token) DiskStatus {
+	count, markedCount := storage.GetSyncCount(token), GetMarkedSyncCount(mark)
+	if count > markedCount || count == markedCount && count > 0 && binary.BigEndian.Uint64(mark) == 0 {
+		return Unproven
+	}
+	return RolledBack
+}
+
+// IsMarkOutdated reports whether the disk has syncs that no crash can have separated from mark.
+func IsMarkOutdated(mark []byte, token, previousToken Token) bool {
+	return mark != nil && !MatchesDisk(mark, token, previousToken) && storage.GetSyncCount(token) > GetMarkedSyncCount(mark)
 }

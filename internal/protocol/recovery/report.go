@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -111,7 +112,8 @@ func (m *Machine) getUnverifiedReport(voters []string, statuses []*wire.Recovery
 		descriptions = append(descriptions, fmt.Sprintf("%s (%s)", voters[position], describeDisk(statuses[position])))
 	}
 	awaited := "an operator"
-	if _, hasTime := getMinRecentFloor(statuses); !hasTime {
+	dependsOnTime := func(status *wire.RecoveryStatus) bool { return !status.Evidence.MayBeSnapshot }
+	if _, hasTime := getMinRecentFloor(statuses); !hasTime && slices.ContainsFunc(statuses, dependsOnTime) {
 		awaited = "the time of three witnesses, or an operator"
 	}
 	return Report{

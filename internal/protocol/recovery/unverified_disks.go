@@ -9,8 +9,8 @@ import (
 )
 
 // A restore of a whole machine also restores its saved mark, so nothing contradicts the disk.
-// It differs from a long power loss only in what an operator knows. A cold start therefore waits
-// for one unless all but maxLostDiskCount disks are verified: proved current, or written recently.
+// It differs from a power loss only in what an operator knows. A cold start therefore waits for one unless all but
+// maxLostDiskCount disks are verified: proved current, or written recently on a machine that is declared never to be restored.
 
 const (
 	// DefaultMaxFloorAge is how old a floor may be to count as recent. It allows for a reboot.
@@ -19,19 +19,24 @@ const (
 	maxFalsetickerCount = 2
 )
 
-// getMinRecentFloor returns the oldest floor that three witnesses, and so an honest one,
-// call recent. It returns false if fewer than three have a time.
-func getMinRecentFloor(statuses []*wire.RecoveryStatus) (minFloor int64, isKnown bool) {
-	var minFloors []int64
+// listMinRecentFloors returns the oldest recent floor by each witness that has a time, in ascending order.
+func listMinRecentFloors(statuses []*wire.RecoveryStatus) (minFloors []int64) {
 	for _, status := range statuses {
 		if value := status.Evidence.GetMinRecentFloorUnixNanos(); value != 0 {
 			minFloors = append(minFloors, value)
 		}
 	}
+	slices.Sort(minFloors)
+	return minFloors
+}
+
+// getMinRecentFloor returns the oldest floor that three witnesses, and so an honest one,
+// call recent. It returns false if fewer than three have a time.
+func getMinRecentFloor(statuses []*wire.RecoveryStatus) (minFloor int64, isKnown bool) {
+	minFloors := listMinRecentFloors(statuses)
 	if len(minFloors) <= maxFalsetickerCount {
 		return 0, false
 	}
-	slices.Sort(minFloors)
 	return minFloors[maxFalsetickerCount], true
 }
 
@@ -53,7 +58,7 @@ func listUnverifiedDisks(statuses []*wire.RecoveryStatus) []int {
 			// The disk stopped within the first boot.
 			floor = newestFloor
 		}
-		isRecent := hasTime && floor >= minFloor
+		isRecent := hasTime && floor >= minFloor && !evidence.MayBeSnapshot
 		if status.Condition != wire.DiskCondition_DISK_INTACT || evidence.AwaitsSwap || !evidence.Proved && !isRecent {
 			positions = append(positions, position)
 		}

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -20,9 +21,12 @@ import (
 
 // A mark file is one record, which fits a sector: a flag that is 1 if the mark was saved on the
 // write path, the mark's length, the padded mark, and a CRC-32 of the cluster ID, the node and those bytes.
+// The padding ends with the first bytes of the peer key, or with zeros if a release before format 4 wrote it.
 const (
 	markRecordBodySize = 2 + MaxMarkLength
 	markRecordSize     = markRecordBodySize + crc32.Size
+	keyPrefixSize      = 8
+	keyPrefixOffset    = markRecordBodySize - keyPrefixSize
 
 	markSyncInterval = time.Second
 )
@@ -30,6 +34,8 @@ const (
 // MarkFileOptions configures OpenMarkFile.
 type MarkFileOptions struct {
 	Path, ClusterID, Node string
+	// PeerKey is the public key of this machine.
+	PeerKey []byte
 	// IsBeyondRestore says that Path is never restored. Save then returns only once the mark is durable.
 	IsBeyondRestore bool
 	Logger          *slog.Logger
@@ -84,7 +90,9 @@ func (f *MarkFile) loadMark() error {
 	if len(record) != 0 && f.computeChecksum(record[:markRecordBodySize]) == binary.BigEndian.Uint32(record[markRecordBodySize:]) {
 		wasSynchronous = record[0] == 1
 		f.initialMark.Mark = record[2 : 2+min(record[1], MaxMarkLength)]
-		f.initialMark.IsLatest = wasSynchronous && f.options.IsBeyondRestore
+		keyPrefix := record[keyPrefixOffset:markRecordBodySize]
+		f.initialMark.HasOtherKey = binary.BigEndian.Uint64(keyPrefix) != 0 && !bytes.HasPrefix(f.options.PeerKey, keyPrefix)
+		f.initialMark.IsLatest = wasSynchronous && f.options.IsBeyondRestore && !f.initialMark.HasOtherKey
 	}
 	if wasSynchronous && !f.options.IsBeyondRestore {
 		// The flag must not outlast the first sync that this record misses.
@@ -106,7 +114,8 @@ func (f *MarkFile) writeRecord(mark []byte) error {
 	if f.options.IsBeyondRestore {
 		body[0] = 1
 	}
-	body[1] = byte(copy(body[2:], mark))
+	body[1] = byte(copy(body[2:keyPrefixOffset], mark))
+	copy(body[keyPrefixOffset:], f.options.PeerKey)
 	_, err := f.file.WriteAt(binary.BigEndian.AppendUint32(body, f.computeChecksum(body)), 0)
 	return err
 }

@@ -1,0 +1,10 @@
+# A copied data directory hid a third lost disk
+
+- **Found by:** a model's check of the first release; an independent model tester of rollbacks reproduced it on processes.
+- **Symptom:** two disks were lost, and a replacement machine got an old copy of the third. The cluster started cold and allowed a revoked grant.
+- **Cause:** nothing contradicted the copy, and its floor was recent.
+- **Fix:** a disk with a history counts as an unfinished replacement on a machine that has no saved mark, or one that was saved under another peer key. The key is in the mark's padding, because a new checksum would make earlier releases discard the mark.
+- **Cost:** under `saved_mark_beyond_restore`, a new peer key that is first loaded at a reboot costs a rejoin.
+- **Tests:** `TestCopiedDirectoryHidesNoThirdLostDisk` and `TestSavedMarkOfAnotherPeerKeyProvesNothing`.
+
+A second machine with the same keys sends the same messages as the first, so no protocol can exclude it.
