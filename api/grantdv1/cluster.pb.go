@@ -586,8 +586,10 @@ type GetStatusResponse struct {
 	Resources    *ResourceStatus     `protobuf:"bytes,90,opt,name=resources,proto3" json:"resources,omitempty"`
 	// The highest Quota.utilization among the subjects that were charged or refused in the last ten minutes.
 	PeakQuotaUtilization float64 `protobuf:"fixed64,91,opt,name=peak_quota_utilization,json=peakQuotaUtilization,proto3" json:"peak_quota_utilization,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The widest interval with which this replica decides.
+	MaxClockUncertainty *durationpb.Duration `protobuf:"bytes,95,opt,name=max_clock_uncertainty,json=maxClockUncertainty,proto3" json:"max_clock_uncertainty,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -877,6 +879,13 @@ func (x *GetStatusResponse) GetPeakQuotaUtilization() float64 {
 		return x.PeakQuotaUtilization
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetMaxClockUncertainty() *durationpb.Duration {
+	if x != nil {
+		return x.MaxClockUncertainty
+	}
+	return nil
 }
 
 // ResourceStatus compares a replica's available disk space and memory with the reserves below which it refuses new grants.
@@ -1324,7 +1333,7 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x16AcceptDataLossResponse\"\x15\n" +
 	"\x13ConfirmDisksRequest\"\x16\n" +
 	"\x14ConfirmDisksResponse\"\x12\n" +
-	"\x10GetStatusRequest\"\xb3\f\n" +
+	"\x10GetStatusRequest\"\x82\r\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1d\n" +
@@ -1367,7 +1376,8 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x0ecluster_format\x18< \x01(\rR\rclusterFormat\x12B\n" +
 	"\raudit_archive\x18F \x01(\v2\x1d.grantd.v1.AuditArchiveStatusR\fauditArchive\x127\n" +
 	"\tresources\x18Z \x01(\v2\x19.grantd.v1.ResourceStatusR\tresources\x124\n" +
-	"\x16peak_quota_utilization\x18[ \x01(\x01R\x14peakQuotaUtilization\"\x8a\x02\n" +
+	"\x16peak_quota_utilization\x18[ \x01(\x01R\x14peakQuotaUtilization\x12M\n" +
+	"\x15max_clock_uncertainty\x18_ \x01(\v2\x19.google.protobuf.DurationR\x13maxClockUncertainty\"\x8a\x02\n" +
 	"\x0eResourceStatus\x12,\n" +
 	"\x12disk_reserve_bytes\x18\x01 \x01(\x04R\x10diskReserveBytes\x12\x19\n" +
 	"\bdisk_low\x18\x02 \x01(\bR\adiskLow\x124\n" +
@@ -1458,16 +1468,17 @@ var file_grantd_v1_cluster_proto_depIdxs = []int32{
 	13, // 9: grantd.v1.GetStatusResponse.authorities:type_name -> grantd.v1.AuthorityStatus
 	12, // 10: grantd.v1.GetStatusResponse.audit_archive:type_name -> grantd.v1.AuditArchiveStatus
 	11, // 11: grantd.v1.GetStatusResponse.resources:type_name -> grantd.v1.ResourceStatus
-	15, // 12: grantd.v1.AuditArchiveStatus.oldest_time:type_name -> google.protobuf.Timestamp
-	15, // 13: grantd.v1.AuthorityStatus.expires_at:type_name -> google.protobuf.Timestamp
-	18, // 14: grantd.v1.AuthorityStatus.idle_duration:type_name -> google.protobuf.Duration
-	0,  // 15: grantd.v1.NodeStatus.node:type_name -> grantd.v1.Node
-	17, // 16: grantd.v1.NodeStatus.interval:type_name -> grantd.v1.Interval
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	18, // 12: grantd.v1.GetStatusResponse.max_clock_uncertainty:type_name -> google.protobuf.Duration
+	15, // 13: grantd.v1.AuditArchiveStatus.oldest_time:type_name -> google.protobuf.Timestamp
+	15, // 14: grantd.v1.AuthorityStatus.expires_at:type_name -> google.protobuf.Timestamp
+	18, // 15: grantd.v1.AuthorityStatus.idle_duration:type_name -> google.protobuf.Duration
+	0,  // 16: grantd.v1.NodeStatus.node:type_name -> grantd.v1.Node
+	17, // 17: grantd.v1.NodeStatus.interval:type_name -> grantd.v1.Interval
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_cluster_proto_init() }

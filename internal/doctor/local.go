@@ -42,7 +42,7 @@ func DiagnoseLocally(status *pb.GetStatusResponse, now time.Time) (result LocalD
 			lostVoters = append(lostVoters, peer.GetNode().GetName())
 		case peer.GetRepliesMissing():
 			oneWayVoters = append(oneWayVoters, peer.GetNode().GetName())
-		case peer.GetInterval() != nil && !AreDisjoint(peer.GetInterval(), getReferenceInterval(status)):
+		case peer.GetInterval() != nil && !isTooUncertain(status, peer) && !AreDisjoint(peer.GetInterval(), getReferenceInterval(status)):
 			result.HealthyVoterCount++
 		}
 	}
@@ -96,12 +96,35 @@ func (s *diagnosisState) examinePeer(status *pb.GetStatusResponse, peer *pb.Node
 			"Leave them running, and run `grantd doctor`, which shows a recovery. "+nextStepForLinks)
 	case AreDisjoint(peer.GetInterval(), getReferenceInterval(status)):
 		s.AddFinding(Warning, "clock_wrong", node, "The witness's time contradicts the cluster's.", nextStepForTimeSource+runbook)
+	case isTooUncertain(status, peer):
+		s.AddFinding(s.faultSeverity, "clock_uncertain", node,
+			"The witness's error bound exceeds max_clock_uncertainty, so the node refuses checks.", nextStepForTimeSource+runbook)
 	// Without its own witness, a node may be unable to date the evidence of healthy peers. While it recovers, it asks for none.
-	case peer.GetInterval() == nil && own.GetInterval() != nil && status.GetPhase() == recovery.PhaseServing:
+	case peer.GetInterval() != nil || own.GetInterval() == nil || status.GetPhase() != recovery.PhaseServing:
+	case countVotersWithoutEvidence(status) >= stepQuorum:
+		s.AddFinding(s.faultSeverity, "clock_quorum_lost", node,
+			"These nodes run, but send no clock evidence. This node cannot tell whether their witnesses are stopped, or stepped together.",
+			"Run `grantd doctor`, which asks every node."+runbook)
+	default:
 		s.AddFinding(s.faultSeverity, "witness_silent", node,
 			"The node runs, but sends no clock evidence: its witness is stopped, or has a time that the node rejects.",
 			"Run `systemctl status grantd-witness`. "+nextStepForTimeSource+runbook)
 	}
+}
+
+// isTooUncertain assumes that peer has the max_clock_uncertainty of the author of status.
+func isTooUncertain(status *pb.GetStatusResponse, peer *pb.NodeStatus) bool {
+	interval, limit := peer.GetInterval(), status.GetMaxClockUncertainty()
+	return limit != nil && interval.GetLatest().AsTime().Sub(interval.GetEarliest().AsTime()) > limit.AsDuration()
+}
+
+func countVotersWithoutEvidence(status *pb.GetStatusResponse) (voterCount int) {
+	for _, peer := range status.GetNodes() {
+		if peer.GetNode().GetVoter() && peer.GetReachable() && !peer.GetRepliesMissing() && peer.GetInterval() == nil {
+			voterCount++
+		}
+	}
+	return voterCount
 }
 
 // AreDisjoint reports whether both intervals are set and have no time in common.

@@ -1,10 +1,13 @@
 package protocol
 
 import (
+	"cmp"
+
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/protocol/recovery"
 	"polaris.example/grantd/internal/wire"
@@ -37,6 +40,7 @@ func (n *Node) GetStatus() *pb.GetStatusResponse {
 		DisksUnverified:  report.DisksUnverified,
 		ClusterFormat:    uint32(n.summary.GetClusterFormat()),
 	}
+	status.MaxClockUncertainty = durationpb.New(cmp.Or(n.config.MaxUncertainty, clock.DefaultMaxUncertainty))
 	if !status.Ready {
 		status.Error = view.getFailure().ToProto()
 	}

@@ -64,8 +64,9 @@ func (m *Machine) Restore(restore Restore, hash [32]byte) (endedGrantCount int, 
 	cluster.StartQuarantine(t, restore.Admin)
 	if restore.LastCorrectTime != 0 {
 		idempotency.CloseReclaimedIDs(t, restore.LastCorrectTime, restore.PresentTime)
-		t.LowerReuseTimes(restore.PresentTime)
-		endedGrantCount = t.LowerFloor(restore.LastCorrectTime, func(caller string, write *pb.Write) { closeOperation(t, caller, write) })
+		t.LowerReuseTimes(restore.LastCorrectTime, restore.PresentTime)
+		endedGrantCount = t.LowerFloor(restore.LastCorrectTime, restore.PresentTime,
+			func(caller string, write *pb.Write) { closeOperation(t, caller, write) })
 	}
 	coldStart := &wire.ColdStart{DataLoss: true, Admins: []string{restore.Admin.GetSubject()}}
 	cluster.ApplyColdStart(t, coldStart)

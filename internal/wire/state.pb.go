@@ -1150,8 +1150,11 @@ type StoredSubjectHistory struct {
 	FormerUserGeneration uint64 `protobuf:"varint,4,opt,name=former_user_generation,json=formerUserGeneration,proto3" json:"former_user_generation,omitempty"`
 	// The reuse is of format 4 or later, and refuses every credential that was issued before it.
 	RefusesByIssueTime bool `protobuf:"varint,5,opt,name=refuses_by_issue_time,json=refusesByIssueTime,proto3" json:"refuses_by_issue_time,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Set by a restore that lowered the reuse: the times that wrong clocks showed while the former user had the subject.
+	RefusedStartUnixNanos int64 `protobuf:"fixed64,10,opt,name=refused_start_unix_nanos,json=refusedStartUnixNanos,proto3" json:"refused_start_unix_nanos,omitempty"`
+	RefusedEndUnixNanos   int64 `protobuf:"fixed64,11,opt,name=refused_end_unix_nanos,json=refusedEndUnixNanos,proto3" json:"refused_end_unix_nanos,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *StoredSubjectHistory) Reset() {
@@ -1217,6 +1220,20 @@ func (x *StoredSubjectHistory) GetRefusesByIssueTime() bool {
 		return x.RefusesByIssueTime
 	}
 	return false
+}
+
+func (x *StoredSubjectHistory) GetRefusedStartUnixNanos() int64 {
+	if x != nil {
+		return x.RefusedStartUnixNanos
+	}
+	return 0
+}
+
+func (x *StoredSubjectHistory) GetRefusedEndUnixNanos() int64 {
+	if x != nil {
+		return x.RefusedEndUnixNanos
+	}
+	return 0
 }
 
 // StoredEntryHistory has what later writes to a directory entry are judged by, from format 4.
@@ -2914,13 +2931,16 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\x11StoredAssignments\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\tR\x06groups\x12 \n" +
 	"\vprovisioner\x18\x02 \x01(\tR\vprovisioner\x12\x1a\n" +
-	"\bmigrated\x18\x03 \x01(\bR\bmigrated\"\xf6\x01\n" +
+	"\bmigrated\x18\x03 \x01(\bR\bmigrated\"\xe4\x02\n" +
 	"\x14StoredSubjectHistory\x12&\n" +
 	"\x0fformer_entry_id\x18\x01 \x01(\tR\rformerEntryId\x12!\n" +
 	"\freused_index\x18\x02 \x01(\x04R\vreusedIndex\x12*\n" +
 	"\x11reused_unix_nanos\x18\x03 \x01(\x10R\x0freusedUnixNanos\x124\n" +
 	"\x16former_user_generation\x18\x04 \x01(\x04R\x14formerUserGeneration\x121\n" +
-	"\x15refuses_by_issue_time\x18\x05 \x01(\bR\x12refusesByIssueTime\"\xc7\x02\n" +
+	"\x15refuses_by_issue_time\x18\x05 \x01(\bR\x12refusesByIssueTime\x127\n" +
+	"\x18refused_start_unix_nanos\x18\n" +
+	" \x01(\x10R\x15refusedStartUnixNanos\x123\n" +
+	"\x16refused_end_unix_nanos\x18\v \x01(\x10R\x13refusedEndUnixNanos\"\xc7\x02\n" +
 	"\x12StoredEntryHistory\x12F\n" +
 	"\bremovals\x18\x01 \x03(\v2*.grantd.wire.v1.StoredEntryHistory.RemovalR\bremovals\x12#\n" +
 	"\rdropped_index\x18\x02 \x01(\x04R\fdroppedIndex\x124\n" +

@@ -1090,6 +1090,18 @@ func (m *StoredSubjectHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RefusedEndUnixNanos != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RefusedEndUnixNanos))
+		i--
+		dAtA[i] = 0x59
+	}
+	if m.RefusedStartUnixNanos != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RefusedStartUnixNanos))
+		i--
+		dAtA[i] = 0x51
+	}
 	if m.RefusesByIssueTime {
 		i--
 		if m.RefusesByIssueTime {
@@ -3072,6 +3084,12 @@ func (m *StoredSubjectHistory) SizeVT() (n int) {
 	}
 	if m.RefusesByIssueTime {
 		n += 2
+	}
+	if m.RefusedStartUnixNanos != 0 {
+		n += 9
+	}
+	if m.RefusedEndUnixNanos != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6336,6 +6354,26 @@ func (m *StoredSubjectHistory) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RefusesByIssueTime = bool(v != 0)
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedStartUnixNanos", wireType)
+			}
+			m.RefusedStartUnixNanos = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RefusedStartUnixNanos = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedEndUnixNanos", wireType)
+			}
+			m.RefusedEndUnixNanos = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RefusedEndUnixNanos = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -40,6 +40,12 @@ func (d Deployment) AdoptSettings(name string, statuses []*pb.GetStatusResponse)
 	})
 }
 
+// isInputFileSetting reports whether the setting names a file that a replica reads and that a new node's directory lacks.
+func isInputFileSetting(name string) bool {
+	section, _, _ := strings.Cut(name, ".")
+	return slices.Contains([]string{"oidc", "scim", "webhook"}, section) && config.IsPathSetting(name)
+}
+
 // selectSettings takes the most common value of each setting.
 func selectSettings(reported []config.Settings) (selected config.Settings, notes []string) {
 	selected = config.Settings{}
@@ -67,7 +73,7 @@ func selectSettings(reported []config.Settings) (selected config.Settings, notes
 		}
 		if selected[name] = value; value == "" {
 			delete(selected, name)
-		} else if strings.HasPrefix(name, "oidc.") && config.IsPathSetting(name) {
+		} else if isInputFileSetting(name) {
 			notes = append(notes, fmt.Sprintf("Also copy %s (%s) from a running node.", value, name))
 		}
 	}

@@ -8,6 +8,15 @@ import (
 	"polaris.example/grantd/internal/config"
 )
 
+func TestSelectSettingsNamesEveryFileThatANewNodeLacks(t *testing.T) {
+	for _, name := range []string{"oidc.ca_file", "scim.token_file", "scim.key_file", "webhook.url_file", "webhook.secret_file"} {
+		_, notes := selectSettings([]config.Settings{{name: `"secret"`, "decision_log_file": `"decisions.log"`}})
+		if len(notes) != 1 || !strings.Contains(notes[0], `copy "secret" (`+name) {
+			t.Errorf("the notes are %q, expected one that names %s", notes, name)
+		}
+	}
+}
+
 func TestSelectSettingsOfNodesThatDiffer(t *testing.T) {
 	selected, notes := selectSettings([]config.Settings{
 		{"host_clock": `"continuous"`, "oidc.console_url": `"https://a1"`, "oidc.ca_file": `"idp.crt"`, "vmclock_file": `"clock"`},

@@ -116,15 +116,17 @@ func (p *Policy) RequireRole(caller *wire.Caller, role Role, action string) *api
 	return apierror.New(apierror.PermissionDenied, "%s needs the role %q to %s", model.Quote(caller.GetSubject()), role, action)
 }
 
-// CheckNotLastAdmin requires an admin beside subjects. It counts no groups, because the cluster cannot know that one has members.
-func (p *Policy) CheckNotLastAdmin(subjects ...string) *apierror.Error {
+// CheckNotLastAdmin requires an admin beside subjects and temporaryAdmin, which may be empty.
+// It counts no groups, because the cluster cannot know that one has members.
+func (p *Policy) CheckNotLastAdmin(subjects []string, temporaryAdmin string) *apierror.Error {
 	index := slices.IndexFunc(subjects, func(subject string) bool { return p.rolesBySubject.getValue(subject).contains(RoleAdmin) })
 	if index < 0 {
 		return nil
 	}
 	subject := subjects[index]
 	for other := range p.rolesBySubject.walkKeys {
-		if !slices.Contains(subjects, other) && p.rolesBySubject.getValue(other).contains(RoleAdmin) && !p.IsSuspended(other) {
+		isRemaining := other != temporaryAdmin && !slices.Contains(subjects, other)
+		if isRemaining && p.rolesBySubject.getValue(other).contains(RoleAdmin) && !p.IsSuspended(other) {
 			return nil
 		}
 	}

@@ -18,6 +18,8 @@ type Reuse struct {
 	Time  model.Time
 	// RefusesByIssueTime is false for a reuse of format 3, which spares tokens and recent certificates.
 	RefusesByIssueTime bool
+	// After a lowered floor, the former user may have credentials with issue times from RefusedStart to RefusedEnd.
+	RefusedStart, RefusedEnd model.Time
 }
 
 // GetReuse returns the last reuse of subject, or the zero value.
@@ -37,7 +39,12 @@ func (p *Policy) IsBeforeReuse(id model.ID, subject string) bool {
 // checkPresentUser refuses a credential that was issued before the last reuse of its subject.
 func (p *Policy) checkPresentUser(caller *wire.Caller) *apierror.Error {
 	reuse := p.GetReuse(caller.GetSubject())
-	if reuse.Index == 0 || !reuse.followsCredential(caller) {
+	if reuse.RefusedEnd != 0 && reuse.isIssuedBefore(caller, reuse.RefusedEnd) && !reuse.isIssuedBefore(caller, reuse.RefusedStart) {
+		return apierror.New(apierror.Unauthenticated,
+			"the credential of %s has an issue time that wrong clocks showed while another user had that subject; issue a new one after %s",
+			model.Quote(caller.GetSubject()), reuse.RefusedEnd)
+	}
+	if reuse.Index == 0 || !reuse.isIssuedBefore(caller, reuse.Time) {
 		return nil
 	}
 	return apierror.New(apierror.Unauthenticated,
@@ -45,15 +52,15 @@ func (p *Policy) checkPresentUser(caller *wire.Caller) *apierror.Error {
 		model.Quote(caller.GetSubject()), reuse.Time)
 }
 
-func (r Reuse) followsCredential(caller *wire.Caller) bool {
+func (r Reuse) isIssuedBefore(caller *wire.Caller, instant model.Time) bool {
 	tolerance := issuerClockTolerance
 	if r.RefusesByIssueTime {
 		tolerance = time.Second // The times of credentials are whole seconds.
 		if issuedAt := model.Time(caller.GetIssuedUnixNanos()); issuedAt != 0 {
-			return issuedAt < r.Time.Add(-tolerance)
+			return issuedAt < instant.Add(-tolerance)
 		}
 	}
-	return caller.GetCertificateSerial() != "" && getLeafStart(caller) < r.Time.Add(-model.CertificateBackdating-tolerance)
+	return caller.GetCertificateSerial() != "" && getLeafStart(caller) < instant.Add(-model.CertificateBackdating-tolerance)
 }
 
 // getLeafStart returns the start of the caller's own certificate. That of its chain advances when an authority is renewed.

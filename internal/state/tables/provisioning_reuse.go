@@ -18,7 +18,10 @@ func (v *View) GetSubjectHistory(subject string) *wire.StoredSubjectHistory {
 }
 
 func decodeReuse(history *wire.StoredSubjectHistory) access.Reuse {
-	return access.Reuse{Index: history.ReusedIndex, Time: model.Time(history.ReusedUnixNanos), RefusesByIssueTime: history.RefusesByIssueTime}
+	return access.Reuse{
+		Index: history.ReusedIndex, Time: model.Time(history.ReusedUnixNanos), RefusesByIssueTime: history.RefusesByIssueTime,
+		RefusedStart: model.Time(history.RefusedStartUnixNanos), RefusedEnd: model.Time(history.RefusedEndUnixNanos),
+	}
 }
 
 // PutReuse stores a history whose reuse is new or has moved, and applies it to the access policy.

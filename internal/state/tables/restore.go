@@ -1,8 +1,11 @@
 package tables
 
 import (
+	"cmp"
+
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/auditlog"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/keyspace"
@@ -13,6 +16,14 @@ import (
 // certificate of caller, and no cluster has started from it.
 func (s *Summary) IsRestoredBy(caller *wire.Caller) bool {
 	return len(s.Membership.GetMembers()) == 0 && s.Access.IsRecoveryCaller(caller)
+}
+
+// CheckNotLastAdmin requires an admin beside subjects. From Format4 the recovery subject does not count, because its key is temporary.
+func (s *Summary) CheckNotLastAdmin(subjects ...string) *apierror.Error {
+	if s.GetClusterFormat() < Format4 {
+		return s.Access.CheckNotLastAdmin(subjects, "")
+	}
+	return s.Access.CheckNotLastAdmin(subjects, s.Access.GetRecoverySubject())
 }
 
 // storeRequestEnds stores the ends that the floor alone implies. It deletes the
@@ -28,10 +39,16 @@ func (t *Transaction) storeRequestEnds() {
 }
 
 // LowerReuseTimes moves each reuse after presentTime to presentTime. A reuse
-// in the future would refuse the present user's new certificates until then.
-func (t *Transaction) LowerReuseTimes(presentTime model.Time) {
+// in the future would refuse the present user's new certificates until then. The former user's
+// credentials may still carry the times that the wrong clocks showed, so those issue times stay refused.
+func (t *Transaction) LowerReuseTimes(lastCorrectTime, presentTime model.Time) {
+	firstWrongTime := int64(t.Summary.Floor.Add(-presentTime.Sub(lastCorrectTime)))
 	for _, subject := range t.Summary.Access.ListSubjectsReusedAfter(presentTime) {
 		history := t.GetSubjectHistory(subject)
+		if t.HasFormat4() && firstWrongTime < history.ReusedUnixNanos {
+			history.RefusedStartUnixNanos = min(cmp.Or(history.RefusedStartUnixNanos, firstWrongTime), firstWrongTime)
+			history.RefusedEndUnixNanos = max(history.RefusedEndUnixNanos, history.ReusedUnixNanos)
+		}
 		history.ReusedUnixNanos = int64(presentTime)
 		t.PutReuse(subject, history)
 	}
@@ -39,10 +56,14 @@ func (t *Transaction) LowerReuseTimes(presentTime model.Time) {
 
 // LowerFloor first stores everything that the old floor only implied. It calls closeOperation
 // for each audited write after floor, because the lower watermark admits its ID again.
-func (t *Transaction) LowerFloor(floor model.Time, closeOperation func(caller string, write *pb.Write)) (endedGrantCount int) {
+func (t *Transaction) LowerFloor(
+	floor, presentTime model.Time,
+	closeOperation func(caller string, write *pb.Write),
+) (endedGrantCount int) {
 	t.storeRequestEnds()
 	t.recordReclaimedImports()
-	endedGrantCount = t.endGrantsAfter(floor)
+	endedGrantCount = t.endGrantsAfter(floor, presentTime)
+	t.lowerPurgeTimes(presentTime)
 	t.rewindAudit(floor, closeOperation)
 	// The accepted time may be the wrong one, and would admit the same step again.
 	t.Summary.Floor, t.Summary.AcceptedTime = floor, 0
@@ -50,11 +71,10 @@ func (t *Transaction) LowerFloor(floor model.Time, closeOperation func(caller st
 	return endedGrantCount
 }
 
-// endGrantsAfter ends the grants that have expired by the old floor, and those
-// that started or were renewed between floor and it. The latter include every grant
-// whose validity was counted from a wrong time, which would otherwise recur in the future.
-func (t *Transaction) endGrantsAfter(floor model.Time) (endedCount int) {
-	oldFloor := t.Summary.Floor
+// endGrantsAfter ends the grants that have expired by the old floor, started between floor and it, or were renewed after
+// presentTime. Their validity may count from a wrong time, which would otherwise recur in the future.
+func (t *Transaction) endGrantsAfter(floor, presentTime model.Time) (endedCount int) {
+	oldFloor, shortenedEnds := t.Summary.Floor, map[model.ID]model.Time{}
 	t.scanPrefix([]byte{keyspace.PrefixGrant}, func(key, value []byte) bool {
 		g := entity.Grant{ID: parseTrailingID(key), StoredGrant: &wire.StoredGrant{}}
 		if !t.decodeValue(key, value, g.StoredGrant) {
@@ -62,7 +82,8 @@ func (t *Transaction) endGrantsAfter(floor model.Time) (endedCount int) {
 		}
 		period := g.GetValidity()
 		hasEnded := period.ExpiresAt <= oldFloor || floor < period.NotBefore && period.NotBefore <= oldFloor ||
-			floor < model.Time(g.RenewedUnixNanos)
+			presentTime < model.Time(g.RenewedUnixNanos)
+		t.shortenGrant(g, floor, shortenedEnds)
 		switch {
 		case period.ExpiresAt <= oldFloor.Add(-model.RetryWindow):
 			// Its parent, or the revocation of its subject, may already be reclaimed.
@@ -79,6 +100,32 @@ func (t *Transaction) endGrantsAfter(floor model.Time) (endedCount int) {
 		return true
 	})
 	return endedCount
+}
+
+// shortenGrant counts a renewal after floor from floor, because the clocks may have been ahead by the difference.
+// It keeps g within the shortenedEnds of its parent and its memberships, which have lower IDs, and adds its own.
+// The listing entries and the quota keep their bucket, which is an upper bound of the end.
+func (t *Transaction) shortenGrant(g entity.Grant, floor model.Time, shortenedEnds map[model.ID]model.Time) {
+	period := g.GetValidity()
+	end := period.ExpiresAt
+	if renewedAt := model.Time(g.RenewedUnixNanos); period.NotBefore <= floor && floor < renewedAt {
+		end = end.Add(floor.Sub(renewedAt))
+	}
+	for _, id := range append(g.GetPath(), g.GetParentID()) {
+		if limit, isShortened := shortenedEnds[id]; isShortened {
+			end = min(end, limit)
+		}
+	}
+	if end == period.ExpiresAt {
+		return
+	}
+	if end <= period.NotBefore {
+		g.NotBeforeUnixNanos, g.RevokedIndex = int64(end-1), cmp.Or(g.RevokedIndex, t.Summary.Index)
+	}
+	shortenedEnds[g.ID], g.ExpiresAtUnixNanos = end, int64(end)
+	t.putValue(newGrantKey(g.ID), g.StoredGrant)
+	t.deleteKey(keyspace.NewExpiryKey(period.ExpiresAt, g.ID))
+	t.putKey(keyspace.NewExpiryKey(end, g.ID))
 }
 
 func (t *Transaction) rewindAudit(floor model.Time, closeOperation func(caller string, write *pb.Write)) {

@@ -78,7 +78,7 @@ func (o removeRoleOperation) ExecuteWrite(e *execution.Context) *apierror.Error 
 		return refusal
 	}
 	role, _ := access.ParseRole(o.Role)
-	if refusal := e.Summary.Access.CheckNotLastAdmin(o.Subject); refusal != nil && role == access.RoleAdmin {
+	if refusal := e.Summary.CheckNotLastAdmin(o.Subject); refusal != nil && role == access.RoleAdmin {
 		return refusal
 	}
 	principal := getRolePrincipal(o.RoleRequest)

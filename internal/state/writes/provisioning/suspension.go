@@ -32,7 +32,7 @@ func (o suspendSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.Er
 	if refusal := e.RequireAdminOrProvisioner("suspend a subject"); refusal != nil {
 		return refusal
 	}
-	if refusal := e.Summary.Access.CheckNotLastAdmin(o.Subject); refusal != nil {
+	if refusal := e.Summary.CheckNotLastAdmin(o.Subject); refusal != nil {
 		return refusal
 	}
 	suspendSubject(e, o.SuspensionRequest, !e.Summary.Access.HasRole(e.Caller, access.RoleAdmin), e.Caller.GetSubject())

@@ -25,9 +25,9 @@ func putUser(e *execution.Context, previous, user *pb.DirectoryEntry) *apierror.
 	if isReuse || !user.Active {
 		endedSubjects = append(endedSubjects, user.Target)
 	}
-	refusal := e.Summary.Access.CheckNotLastAdmin(endedSubjects...)
+	refusal := e.Summary.CheckNotLastAdmin(endedSubjects...)
 	if e.HasFormat4() && inheritsSuspension(e, previous, user) {
-		refusal = e.Summary.Access.CheckNotLastAdmin(append([]string{user.Target}, endedSubjects...)...)
+		refusal = e.Summary.CheckNotLastAdmin(append([]string{user.Target}, endedSubjects...)...)
 	}
 	if isReuse {
 		refusal = cmp.Or(refusal, checkReuse(e, user.Target))
@@ -88,7 +88,7 @@ func inheritsSuspension(e *execution.Context, previous, user *pb.DirectoryEntry)
 }
 
 func deprovisionUser(e *execution.Context, user *pb.DirectoryEntry, keepsEntry bool) *apierror.Error {
-	if refusal := e.Summary.Access.CheckNotLastAdmin(user.Target); refusal != nil {
+	if refusal := e.Summary.CheckNotLastAdmin(user.Target); refusal != nil {
 		return refusal
 	}
 	suspendAsProvisioner(e, user.Target)
