@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model/apierror"
 )
 
 // SetAuditRetention sets how much of the audit log the cluster keeps.
@@ -16,7 +17,8 @@ var errPartialResponse = newError(ReasonRecovering, "the replica lacks audit rec
 
 // isLocalGap reports whether another replica may have the records.
 func isLocalGap(gap *pb.AuditGap) bool {
-	return gap.GetCause() == pb.AuditGap_FETCHING || gap.GetCause() == pb.AuditGap_CHECK_REPLICA
+	cause := gap.GetCause()
+	return cause == pb.AuditGap_FETCHING || cause == pb.AuditGap_CHECK_REPLICA || cause == pb.AuditGap_OVER_BUDGET
 }
 
 // QueryAudit returns one page of audit events, newest first. If a replica lacks records that
@@ -32,6 +34,18 @@ func (c *Client) QueryAudit(ctx context.Context, request *pb.QueryAuditRequest) 
 
 // ExportAudit returns one page of audit records, oldest first. It selects a replica as QueryAudit does.
 func (c *Client) ExportAudit(ctx context.Context, request *pb.ExportAuditRequest) (*pb.ExportAuditResponse, error) {
+	page, err := c.readAuditPage(ctx, request)
+	if err != nil && AsError(err).Reason == apierror.CursorExpired {
+		// Another voter can have a larger disk budget. With allow_gaps, a response says so and the others are asked.
+		other, otherError := c.readAuditPage(ctx, &pb.ExportAuditRequest{StartSequence: request.GetStartSequence(), AllowGaps: true})
+		if otherError == nil && other.GetFirstSequence() <= request.GetStartSequence() {
+			return other, nil
+		}
+	}
+	return page, err
+}
+
+func (c *Client) readAuditPage(ctx context.Context, request *pb.ExportAuditRequest) (*pb.ExportAuditResponse, error) {
 	return invokeRead[pb.ExportAuditResponse](ctx, c, call{
 		method: pb.AuditService_ExportAudit_FullMethodName, request: request, hedging: callHedging,
 		isPartial: func(response any) bool {

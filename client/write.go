@@ -46,6 +46,11 @@ func (c *Client) RevokeSubject(ctx context.Context, request *pb.RevokeSubjectReq
 	return c.runWrite(ctx, &pb.Write{Operation: &pb.Write_RevokeSubject{RevokeSubject: request}})
 }
 
+// RecordImport announces an import, so that the revocation of a subject also refuses its rows.
+func (c *Client) RecordImport(ctx context.Context, request *pb.RecordImportRequest) (*pb.WriteResult, error) {
+	return c.runWrite(ctx, &pb.Write{Operation: &pb.Write_RecordImport{RecordImport: request}})
+}
+
 // AddRole gives a role to a subject.
 func (c *Client) AddRole(ctx context.Context, request *pb.RoleRequest) (*pb.WriteResult, error) {
 	return c.runWrite(ctx, &pb.Write{Operation: &pb.Write_AddRole{AddRole: request}})

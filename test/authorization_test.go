@@ -206,6 +206,7 @@ func (f *authorizationFixture) listCases() []authorizationCase {
 		{"ApproveRequest", f.newReview(), []string{roleApprover}},
 		{"DenyRequest", f.newReview(), withAdmins(roleApprover, roleOwner)},
 		{"CancelRequest", f.newReview(), withAdmins(roleOwner)},
+		{"RecordImport", &pb.RecordImportRequest{LastExpiresAt: &timestamppb.Timestamp{Seconds: 1}}, admins},
 		{"RecordNotification", &pb.RecordNotificationRequest{RequestId: visible.RequestId}, admins},
 		{"UpdateEntitlement", update, admins},
 		{"RevokeEntitlement", &pb.RevokeEntitlementRequest{Entitlement: f.entitlementID}, admins},

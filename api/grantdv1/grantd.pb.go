@@ -24,13 +24,14 @@ var File_grantd_v1_grantd_proto protoreflect.FileDescriptor
 
 const file_grantd_v1_grantd_proto_rawDesc = "" +
 	"\n" +
-	"\x16grantd/v1/grantd.proto\x12\tgrantd.v1\x1a\x15grantd/v1/check.proto\x1a\x17grantd/v1/cluster.proto\x1a\x19grantd/v1/directory.proto\x1a\x15grantd/v1/group.proto\x1a\x16grantd/v1/lookup.proto\x1a\x15grantd/v1/query.proto\x1a\x15grantd/v1/quota.proto\x1a\x15grantd/v1/write.proto2\xb4\b\n" +
+	"\x16grantd/v1/grantd.proto\x12\tgrantd.v1\x1a\x15grantd/v1/check.proto\x1a\x17grantd/v1/cluster.proto\x1a\x19grantd/v1/directory.proto\x1a\x15grantd/v1/group.proto\x1a\x16grantd/v1/lookup.proto\x1a\x15grantd/v1/query.proto\x1a\x15grantd/v1/quota.proto\x1a\x15grantd/v1/write.proto2\xfc\b\n" +
 	"\x11PermissionService\x128\n" +
 	"\x05Grant\x12\x17.grantd.v1.GrantRequest\x1a\x16.grantd.v1.WriteResult\x12>\n" +
 	"\bDelegate\x12\x1a.grantd.v1.DelegateRequest\x1a\x16.grantd.v1.WriteResult\x128\n" +
 	"\x05Renew\x12\x17.grantd.v1.RenewRequest\x1a\x16.grantd.v1.WriteResult\x12:\n" +
 	"\x06Revoke\x12\x18.grantd.v1.RevokeRequest\x1a\x16.grantd.v1.WriteResult\x12H\n" +
-	"\rRevokeSubject\x12\x1f.grantd.v1.RevokeSubjectRequest\x1a\x16.grantd.v1.WriteResult\x12I\n" +
+	"\rRevokeSubject\x12\x1f.grantd.v1.RevokeSubjectRequest\x1a\x16.grantd.v1.WriteResult\x12F\n" +
+	"\fRecordImport\x12\x1e.grantd.v1.RecordImportRequest\x1a\x16.grantd.v1.WriteResult\x12I\n" +
 	"\n" +
 	"BatchWrite\x12\x1c.grantd.v1.BatchWriteRequest\x1a\x1d.grantd.v1.BatchWriteResponse\x12:\n" +
 	"\x05Check\x12\x17.grantd.v1.CheckRequest\x1a\x18.grantd.v1.CheckResponse\x12I\n" +
@@ -95,70 +96,71 @@ var file_grantd_v1_grantd_proto_goTypes = []any{
 	(*RenewRequest)(nil),                    // 2: grantd.v1.RenewRequest
 	(*RevokeRequest)(nil),                   // 3: grantd.v1.RevokeRequest
 	(*RevokeSubjectRequest)(nil),            // 4: grantd.v1.RevokeSubjectRequest
-	(*BatchWriteRequest)(nil),               // 5: grantd.v1.BatchWriteRequest
-	(*CheckRequest)(nil),                    // 6: grantd.v1.CheckRequest
-	(*BatchCheckRequest)(nil),               // 7: grantd.v1.BatchCheckRequest
-	(*CheckStreamRequest)(nil),              // 8: grantd.v1.CheckStreamRequest
-	(*GetGrantRequest)(nil),                 // 9: grantd.v1.GetGrantRequest
-	(*ListGrantsRequest)(nil),               // 10: grantd.v1.ListGrantsRequest
-	(*ListSubjectsRequest)(nil),             // 11: grantd.v1.ListSubjectsRequest
-	(*ListResourcesRequest)(nil),            // 12: grantd.v1.ListResourcesRequest
-	(*ListActionsRequest)(nil),              // 13: grantd.v1.ListActionsRequest
-	(*CreateGroupRequest)(nil),              // 14: grantd.v1.CreateGroupRequest
-	(*DeleteGroupRequest)(nil),              // 15: grantd.v1.DeleteGroupRequest
-	(*GroupAdminRequest)(nil),               // 16: grantd.v1.GroupAdminRequest
-	(*AddMemberRequest)(nil),                // 17: grantd.v1.AddMemberRequest
-	(*RemoveMemberRequest)(nil),             // 18: grantd.v1.RemoveMemberRequest
-	(*ListGroupsRequest)(nil),               // 19: grantd.v1.ListGroupsRequest
-	(*ListMembershipsRequest)(nil),          // 20: grantd.v1.ListMembershipsRequest
-	(*ActionSetRequest)(nil),                // 21: grantd.v1.ActionSetRequest
-	(*DeleteActionSetRequest)(nil),          // 22: grantd.v1.DeleteActionSetRequest
-	(*ListActionSetsRequest)(nil),           // 23: grantd.v1.ListActionSetsRequest
-	(*PutDirectoryEntryRequest)(nil),        // 24: grantd.v1.PutDirectoryEntryRequest
-	(*DeleteDirectoryEntryRequest)(nil),     // 25: grantd.v1.DeleteDirectoryEntryRequest
-	(*DeprovisionRequest)(nil),              // 26: grantd.v1.DeprovisionRequest
-	(*DirectoryMemberRequest)(nil),          // 27: grantd.v1.DirectoryMemberRequest
-	(*ListDirectoryEntriesRequest)(nil),     // 28: grantd.v1.ListDirectoryEntriesRequest
-	(*RoleRequest)(nil),                     // 29: grantd.v1.RoleRequest
-	(*ListRolesRequest)(nil),                // 30: grantd.v1.ListRolesRequest
-	(*SetQuotaRequest)(nil),                 // 31: grantd.v1.SetQuotaRequest
-	(*ListQuotasRequest)(nil),               // 32: grantd.v1.ListQuotasRequest
-	(*RevokeCertificateRequest)(nil),        // 33: grantd.v1.RevokeCertificateRequest
-	(*ListRevokedCertificatesRequest)(nil),  // 34: grantd.v1.ListRevokedCertificatesRequest
-	(*RetireAuthorityRequest)(nil),          // 35: grantd.v1.RetireAuthorityRequest
-	(*SuspensionRequest)(nil),               // 36: grantd.v1.SuspensionRequest
-	(*ListSuspendedSubjectsRequest)(nil),    // 37: grantd.v1.ListSuspendedSubjectsRequest
-	(*GetStatusRequest)(nil),                // 38: grantd.v1.GetStatusRequest
-	(*PutNodeRequest)(nil),                  // 39: grantd.v1.PutNodeRequest
-	(*RemoveNodeRequest)(nil),               // 40: grantd.v1.RemoveNodeRequest
-	(*AcceptDataLossRequest)(nil),           // 41: grantd.v1.AcceptDataLossRequest
-	(*ConfirmDisksRequest)(nil),             // 42: grantd.v1.ConfirmDisksRequest
-	(*StageNodeRequest)(nil),                // 43: grantd.v1.StageNodeRequest
-	(*AcceptGrantsRequest)(nil),             // 44: grantd.v1.AcceptGrantsRequest
-	(*AcceptTimeRequest)(nil),               // 45: grantd.v1.AcceptTimeRequest
-	(*WriteResult)(nil),                     // 46: grantd.v1.WriteResult
-	(*BatchWriteResponse)(nil),              // 47: grantd.v1.BatchWriteResponse
-	(*CheckResponse)(nil),                   // 48: grantd.v1.CheckResponse
-	(*BatchCheckResponse)(nil),              // 49: grantd.v1.BatchCheckResponse
-	(*CheckStreamResponse)(nil),             // 50: grantd.v1.CheckStreamResponse
-	(*ExplainResponse)(nil),                 // 51: grantd.v1.ExplainResponse
-	(*GetGrantResponse)(nil),                // 52: grantd.v1.GetGrantResponse
-	(*ListGrantsResponse)(nil),              // 53: grantd.v1.ListGrantsResponse
-	(*ListSubjectsResponse)(nil),            // 54: grantd.v1.ListSubjectsResponse
-	(*ListResourcesResponse)(nil),           // 55: grantd.v1.ListResourcesResponse
-	(*ListActionsResponse)(nil),             // 56: grantd.v1.ListActionsResponse
-	(*ListGroupsResponse)(nil),              // 57: grantd.v1.ListGroupsResponse
-	(*ListMembershipsResponse)(nil),         // 58: grantd.v1.ListMembershipsResponse
-	(*ListActionSetsResponse)(nil),          // 59: grantd.v1.ListActionSetsResponse
-	(*ListDirectoryEntriesResponse)(nil),    // 60: grantd.v1.ListDirectoryEntriesResponse
-	(*ListRolesResponse)(nil),               // 61: grantd.v1.ListRolesResponse
-	(*ListQuotasResponse)(nil),              // 62: grantd.v1.ListQuotasResponse
-	(*ListRevokedCertificatesResponse)(nil), // 63: grantd.v1.ListRevokedCertificatesResponse
-	(*ListSuspendedSubjectsResponse)(nil),   // 64: grantd.v1.ListSuspendedSubjectsResponse
-	(*GetStatusResponse)(nil),               // 65: grantd.v1.GetStatusResponse
-	(*AcceptDataLossResponse)(nil),          // 66: grantd.v1.AcceptDataLossResponse
-	(*ConfirmDisksResponse)(nil),            // 67: grantd.v1.ConfirmDisksResponse
-	(*StageNodeResponse)(nil),               // 68: grantd.v1.StageNodeResponse
+	(*RecordImportRequest)(nil),             // 5: grantd.v1.RecordImportRequest
+	(*BatchWriteRequest)(nil),               // 6: grantd.v1.BatchWriteRequest
+	(*CheckRequest)(nil),                    // 7: grantd.v1.CheckRequest
+	(*BatchCheckRequest)(nil),               // 8: grantd.v1.BatchCheckRequest
+	(*CheckStreamRequest)(nil),              // 9: grantd.v1.CheckStreamRequest
+	(*GetGrantRequest)(nil),                 // 10: grantd.v1.GetGrantRequest
+	(*ListGrantsRequest)(nil),               // 11: grantd.v1.ListGrantsRequest
+	(*ListSubjectsRequest)(nil),             // 12: grantd.v1.ListSubjectsRequest
+	(*ListResourcesRequest)(nil),            // 13: grantd.v1.ListResourcesRequest
+	(*ListActionsRequest)(nil),              // 14: grantd.v1.ListActionsRequest
+	(*CreateGroupRequest)(nil),              // 15: grantd.v1.CreateGroupRequest
+	(*DeleteGroupRequest)(nil),              // 16: grantd.v1.DeleteGroupRequest
+	(*GroupAdminRequest)(nil),               // 17: grantd.v1.GroupAdminRequest
+	(*AddMemberRequest)(nil),                // 18: grantd.v1.AddMemberRequest
+	(*RemoveMemberRequest)(nil),             // 19: grantd.v1.RemoveMemberRequest
+	(*ListGroupsRequest)(nil),               // 20: grantd.v1.ListGroupsRequest
+	(*ListMembershipsRequest)(nil),          // 21: grantd.v1.ListMembershipsRequest
+	(*ActionSetRequest)(nil),                // 22: grantd.v1.ActionSetRequest
+	(*DeleteActionSetRequest)(nil),          // 23: grantd.v1.DeleteActionSetRequest
+	(*ListActionSetsRequest)(nil),           // 24: grantd.v1.ListActionSetsRequest
+	(*PutDirectoryEntryRequest)(nil),        // 25: grantd.v1.PutDirectoryEntryRequest
+	(*DeleteDirectoryEntryRequest)(nil),     // 26: grantd.v1.DeleteDirectoryEntryRequest
+	(*DeprovisionRequest)(nil),              // 27: grantd.v1.DeprovisionRequest
+	(*DirectoryMemberRequest)(nil),          // 28: grantd.v1.DirectoryMemberRequest
+	(*ListDirectoryEntriesRequest)(nil),     // 29: grantd.v1.ListDirectoryEntriesRequest
+	(*RoleRequest)(nil),                     // 30: grantd.v1.RoleRequest
+	(*ListRolesRequest)(nil),                // 31: grantd.v1.ListRolesRequest
+	(*SetQuotaRequest)(nil),                 // 32: grantd.v1.SetQuotaRequest
+	(*ListQuotasRequest)(nil),               // 33: grantd.v1.ListQuotasRequest
+	(*RevokeCertificateRequest)(nil),        // 34: grantd.v1.RevokeCertificateRequest
+	(*ListRevokedCertificatesRequest)(nil),  // 35: grantd.v1.ListRevokedCertificatesRequest
+	(*RetireAuthorityRequest)(nil),          // 36: grantd.v1.RetireAuthorityRequest
+	(*SuspensionRequest)(nil),               // 37: grantd.v1.SuspensionRequest
+	(*ListSuspendedSubjectsRequest)(nil),    // 38: grantd.v1.ListSuspendedSubjectsRequest
+	(*GetStatusRequest)(nil),                // 39: grantd.v1.GetStatusRequest
+	(*PutNodeRequest)(nil),                  // 40: grantd.v1.PutNodeRequest
+	(*RemoveNodeRequest)(nil),               // 41: grantd.v1.RemoveNodeRequest
+	(*AcceptDataLossRequest)(nil),           // 42: grantd.v1.AcceptDataLossRequest
+	(*ConfirmDisksRequest)(nil),             // 43: grantd.v1.ConfirmDisksRequest
+	(*StageNodeRequest)(nil),                // 44: grantd.v1.StageNodeRequest
+	(*AcceptGrantsRequest)(nil),             // 45: grantd.v1.AcceptGrantsRequest
+	(*AcceptTimeRequest)(nil),               // 46: grantd.v1.AcceptTimeRequest
+	(*WriteResult)(nil),                     // 47: grantd.v1.WriteResult
+	(*BatchWriteResponse)(nil),              // 48: grantd.v1.BatchWriteResponse
+	(*CheckResponse)(nil),                   // 49: grantd.v1.CheckResponse
+	(*BatchCheckResponse)(nil),              // 50: grantd.v1.BatchCheckResponse
+	(*CheckStreamResponse)(nil),             // 51: grantd.v1.CheckStreamResponse
+	(*ExplainResponse)(nil),                 // 52: grantd.v1.ExplainResponse
+	(*GetGrantResponse)(nil),                // 53: grantd.v1.GetGrantResponse
+	(*ListGrantsResponse)(nil),              // 54: grantd.v1.ListGrantsResponse
+	(*ListSubjectsResponse)(nil),            // 55: grantd.v1.ListSubjectsResponse
+	(*ListResourcesResponse)(nil),           // 56: grantd.v1.ListResourcesResponse
+	(*ListActionsResponse)(nil),             // 57: grantd.v1.ListActionsResponse
+	(*ListGroupsResponse)(nil),              // 58: grantd.v1.ListGroupsResponse
+	(*ListMembershipsResponse)(nil),         // 59: grantd.v1.ListMembershipsResponse
+	(*ListActionSetsResponse)(nil),          // 60: grantd.v1.ListActionSetsResponse
+	(*ListDirectoryEntriesResponse)(nil),    // 61: grantd.v1.ListDirectoryEntriesResponse
+	(*ListRolesResponse)(nil),               // 62: grantd.v1.ListRolesResponse
+	(*ListQuotasResponse)(nil),              // 63: grantd.v1.ListQuotasResponse
+	(*ListRevokedCertificatesResponse)(nil), // 64: grantd.v1.ListRevokedCertificatesResponse
+	(*ListSuspendedSubjectsResponse)(nil),   // 65: grantd.v1.ListSuspendedSubjectsResponse
+	(*GetStatusResponse)(nil),               // 66: grantd.v1.GetStatusResponse
+	(*AcceptDataLossResponse)(nil),          // 67: grantd.v1.AcceptDataLossResponse
+	(*ConfirmDisksResponse)(nil),            // 68: grantd.v1.ConfirmDisksResponse
+	(*StageNodeResponse)(nil),               // 69: grantd.v1.StageNodeResponse
 }
 var file_grantd_v1_grantd_proto_depIdxs = []int32{
 	0,  // 0: grantd.v1.PermissionService.Grant:input_type -> grantd.v1.GrantRequest
@@ -166,107 +168,109 @@ var file_grantd_v1_grantd_proto_depIdxs = []int32{
 	2,  // 2: grantd.v1.PermissionService.Renew:input_type -> grantd.v1.RenewRequest
 	3,  // 3: grantd.v1.PermissionService.Revoke:input_type -> grantd.v1.RevokeRequest
 	4,  // 4: grantd.v1.PermissionService.RevokeSubject:input_type -> grantd.v1.RevokeSubjectRequest
-	5,  // 5: grantd.v1.PermissionService.BatchWrite:input_type -> grantd.v1.BatchWriteRequest
-	6,  // 6: grantd.v1.PermissionService.Check:input_type -> grantd.v1.CheckRequest
-	7,  // 7: grantd.v1.PermissionService.BatchCheck:input_type -> grantd.v1.BatchCheckRequest
-	8,  // 8: grantd.v1.PermissionService.CheckStream:input_type -> grantd.v1.CheckStreamRequest
-	6,  // 9: grantd.v1.PermissionService.Explain:input_type -> grantd.v1.CheckRequest
-	9,  // 10: grantd.v1.PermissionService.GetGrant:input_type -> grantd.v1.GetGrantRequest
-	10, // 11: grantd.v1.PermissionService.ListGrants:input_type -> grantd.v1.ListGrantsRequest
-	11, // 12: grantd.v1.PermissionService.ListSubjects:input_type -> grantd.v1.ListSubjectsRequest
-	12, // 13: grantd.v1.PermissionService.ListResources:input_type -> grantd.v1.ListResourcesRequest
-	13, // 14: grantd.v1.PermissionService.ListActions:input_type -> grantd.v1.ListActionsRequest
-	14, // 15: grantd.v1.GroupService.CreateGroup:input_type -> grantd.v1.CreateGroupRequest
-	15, // 16: grantd.v1.GroupService.DeleteGroup:input_type -> grantd.v1.DeleteGroupRequest
-	16, // 17: grantd.v1.GroupService.AddGroupAdmin:input_type -> grantd.v1.GroupAdminRequest
-	16, // 18: grantd.v1.GroupService.RemoveGroupAdmin:input_type -> grantd.v1.GroupAdminRequest
-	17, // 19: grantd.v1.GroupService.AddMember:input_type -> grantd.v1.AddMemberRequest
-	18, // 20: grantd.v1.GroupService.RemoveMember:input_type -> grantd.v1.RemoveMemberRequest
-	19, // 21: grantd.v1.GroupService.ListGroups:input_type -> grantd.v1.ListGroupsRequest
-	20, // 22: grantd.v1.GroupService.ListMemberships:input_type -> grantd.v1.ListMembershipsRequest
-	21, // 23: grantd.v1.GroupService.PutActionSet:input_type -> grantd.v1.ActionSetRequest
-	21, // 24: grantd.v1.GroupService.RemoveActions:input_type -> grantd.v1.ActionSetRequest
-	22, // 25: grantd.v1.GroupService.DeleteActionSet:input_type -> grantd.v1.DeleteActionSetRequest
-	23, // 26: grantd.v1.GroupService.ListActionSets:input_type -> grantd.v1.ListActionSetsRequest
-	24, // 27: grantd.v1.GroupService.PutDirectoryEntry:input_type -> grantd.v1.PutDirectoryEntryRequest
-	25, // 28: grantd.v1.GroupService.DeleteDirectoryEntry:input_type -> grantd.v1.DeleteDirectoryEntryRequest
-	26, // 29: grantd.v1.GroupService.Deprovision:input_type -> grantd.v1.DeprovisionRequest
-	27, // 30: grantd.v1.GroupService.AddDirectoryMember:input_type -> grantd.v1.DirectoryMemberRequest
-	27, // 31: grantd.v1.GroupService.RemoveDirectoryMember:input_type -> grantd.v1.DirectoryMemberRequest
-	28, // 32: grantd.v1.GroupService.ListDirectoryEntries:input_type -> grantd.v1.ListDirectoryEntriesRequest
-	29, // 33: grantd.v1.AdminService.AddRole:input_type -> grantd.v1.RoleRequest
-	29, // 34: grantd.v1.AdminService.RemoveRole:input_type -> grantd.v1.RoleRequest
-	30, // 35: grantd.v1.AdminService.ListRoles:input_type -> grantd.v1.ListRolesRequest
-	31, // 36: grantd.v1.AdminService.SetQuota:input_type -> grantd.v1.SetQuotaRequest
-	32, // 37: grantd.v1.AdminService.ListQuotas:input_type -> grantd.v1.ListQuotasRequest
-	33, // 38: grantd.v1.AdminService.RevokeCertificate:input_type -> grantd.v1.RevokeCertificateRequest
-	34, // 39: grantd.v1.AdminService.ListRevokedCertificates:input_type -> grantd.v1.ListRevokedCertificatesRequest
-	35, // 40: grantd.v1.AdminService.RetireAuthority:input_type -> grantd.v1.RetireAuthorityRequest
-	36, // 41: grantd.v1.AdminService.SuspendSubject:input_type -> grantd.v1.SuspensionRequest
-	36, // 42: grantd.v1.AdminService.ReinstateSubject:input_type -> grantd.v1.SuspensionRequest
-	37, // 43: grantd.v1.AdminService.ListSuspendedSubjects:input_type -> grantd.v1.ListSuspendedSubjectsRequest
-	38, // 44: grantd.v1.AdminService.GetStatus:input_type -> grantd.v1.GetStatusRequest
-	39, // 45: grantd.v1.AdminService.PutNode:input_type -> grantd.v1.PutNodeRequest
-	40, // 46: grantd.v1.AdminService.RemoveNode:input_type -> grantd.v1.RemoveNodeRequest
-	41, // 47: grantd.v1.AdminService.AcceptDataLoss:input_type -> grantd.v1.AcceptDataLossRequest
-	42, // 48: grantd.v1.AdminService.ConfirmDisks:input_type -> grantd.v1.ConfirmDisksRequest
-	43, // 49: grantd.v1.AdminService.StageNode:input_type -> grantd.v1.StageNodeRequest
-	44, // 50: grantd.v1.AdminService.AcceptGrants:input_type -> grantd.v1.AcceptGrantsRequest
-	45, // 51: grantd.v1.AdminService.AcceptTime:input_type -> grantd.v1.AcceptTimeRequest
-	46, // 52: grantd.v1.PermissionService.Grant:output_type -> grantd.v1.WriteResult
-	46, // 53: grantd.v1.PermissionService.Delegate:output_type -> grantd.v1.WriteResult
-	46, // 54: grantd.v1.PermissionService.Renew:output_type -> grantd.v1.WriteResult
-	46, // 55: grantd.v1.PermissionService.Revoke:output_type -> grantd.v1.WriteResult
-	46, // 56: grantd.v1.PermissionService.RevokeSubject:output_type -> grantd.v1.WriteResult
-	47, // 57: grantd.v1.PermissionService.BatchWrite:output_type -> grantd.v1.BatchWriteResponse
-	48, // 58: grantd.v1.PermissionService.Check:output_type -> grantd.v1.CheckResponse
-	49, // 59: grantd.v1.PermissionService.BatchCheck:output_type -> grantd.v1.BatchCheckResponse
-	50, // 60: grantd.v1.PermissionService.CheckStream:output_type -> grantd.v1.CheckStreamResponse
-	51, // 61: grantd.v1.PermissionService.Explain:output_type -> grantd.v1.ExplainResponse
-	52, // 62: grantd.v1.PermissionService.GetGrant:output_type -> grantd.v1.GetGrantResponse
-	53, // 63: grantd.v1.PermissionService.ListGrants:output_type -> grantd.v1.ListGrantsResponse
-	54, // 64: grantd.v1.PermissionService.ListSubjects:output_type -> grantd.v1.ListSubjectsResponse
-	55, // 65: grantd.v1.PermissionService.ListResources:output_type -> grantd.v1.ListResourcesResponse
-	56, // 66: grantd.v1.PermissionService.ListActions:output_type -> grantd.v1.ListActionsResponse
-	46, // 67: grantd.v1.GroupService.CreateGroup:output_type -> grantd.v1.WriteResult
-	46, // 68: grantd.v1.GroupService.DeleteGroup:output_type -> grantd.v1.WriteResult
-	46, // 69: grantd.v1.GroupService.AddGroupAdmin:output_type -> grantd.v1.WriteResult
-	46, // 70: grantd.v1.GroupService.RemoveGroupAdmin:output_type -> grantd.v1.WriteResult
-	46, // 71: grantd.v1.GroupService.AddMember:output_type -> grantd.v1.WriteResult
-	46, // 72: grantd.v1.GroupService.RemoveMember:output_type -> grantd.v1.WriteResult
-	57, // 73: grantd.v1.GroupService.ListGroups:output_type -> grantd.v1.ListGroupsResponse
-	58, // 74: grantd.v1.GroupService.ListMemberships:output_type -> grantd.v1.ListMembershipsResponse
-	46, // 75: grantd.v1.GroupService.PutActionSet:output_type -> grantd.v1.WriteResult
-	46, // 76: grantd.v1.GroupService.RemoveActions:output_type -> grantd.v1.WriteResult
-	46, // 77: grantd.v1.GroupService.DeleteActionSet:output_type -> grantd.v1.WriteResult
-	59, // 78: grantd.v1.GroupService.ListActionSets:output_type -> grantd.v1.ListActionSetsResponse
-	46, // 79: grantd.v1.GroupService.PutDirectoryEntry:output_type -> grantd.v1.WriteResult
-	46, // 80: grantd.v1.GroupService.DeleteDirectoryEntry:output_type -> grantd.v1.WriteResult
-	46, // 81: grantd.v1.GroupService.Deprovision:output_type -> grantd.v1.WriteResult
-	46, // 82: grantd.v1.GroupService.AddDirectoryMember:output_type -> grantd.v1.WriteResult
-	46, // 83: grantd.v1.GroupService.RemoveDirectoryMember:output_type -> grantd.v1.WriteResult
-	60, // 84: grantd.v1.GroupService.ListDirectoryEntries:output_type -> grantd.v1.ListDirectoryEntriesResponse
-	46, // 85: grantd.v1.AdminService.AddRole:output_type -> grantd.v1.WriteResult
-	46, // 86: grantd.v1.AdminService.RemoveRole:output_type -> grantd.v1.WriteResult
-	61, // 87: grantd.v1.AdminService.ListRoles:output_type -> grantd.v1.ListRolesResponse
-	46, // 88: grantd.v1.AdminService.SetQuota:output_type -> grantd.v1.WriteResult
-	62, // 89: grantd.v1.AdminService.ListQuotas:output_type -> grantd.v1.ListQuotasResponse
-	46, // 90: grantd.v1.AdminService.RevokeCertificate:output_type -> grantd.v1.WriteResult
-	63, // 91: grantd.v1.AdminService.ListRevokedCertificates:output_type -> grantd.v1.ListRevokedCertificatesResponse
-	46, // 92: grantd.v1.AdminService.RetireAuthority:output_type -> grantd.v1.WriteResult
-	46, // 93: grantd.v1.AdminService.SuspendSubject:output_type -> grantd.v1.WriteResult
-	46, // 94: grantd.v1.AdminService.ReinstateSubject:output_type -> grantd.v1.WriteResult
-	64, // 95: grantd.v1.AdminService.ListSuspendedSubjects:output_type -> grantd.v1.ListSuspendedSubjectsResponse
-	65, // 96: grantd.v1.AdminService.GetStatus:output_type -> grantd.v1.GetStatusResponse
-	46, // 97: grantd.v1.AdminService.PutNode:output_type -> grantd.v1.WriteResult
-	46, // 98: grantd.v1.AdminService.RemoveNode:output_type -> grantd.v1.WriteResult
-	66, // 99: grantd.v1.AdminService.AcceptDataLoss:output_type -> grantd.v1.AcceptDataLossResponse
-	67, // 100: grantd.v1.AdminService.ConfirmDisks:output_type -> grantd.v1.ConfirmDisksResponse
-	68, // 101: grantd.v1.AdminService.StageNode:output_type -> grantd.v1.StageNodeResponse
-	46, // 102: grantd.v1.AdminService.AcceptGrants:output_type -> grantd.v1.WriteResult
-	46, // 103: grantd.v1.AdminService.AcceptTime:output_type -> grantd.v1.WriteResult
-	52, // [52:104] is the sub-list for method output_type
-	0,  // [0:52] is the sub-list for method input_type
+	5,  // 5: grantd.v1.PermissionService.RecordImport:input_type -> grantd.v1.RecordImportRequest
+	6,  // 6: grantd.v1.PermissionService.BatchWrite:input_type -> grantd.v1.BatchWriteRequest
+	7,  // 7: grantd.v1.PermissionService.Check:input_type -> grantd.v1.CheckRequest
+	8,  // 8: grantd.v1.PermissionService.BatchCheck:input_type -> grantd.v1.BatchCheckRequest
+	9,  // 9: grantd.v1.PermissionService.CheckStream:input_type -> grantd.v1.CheckStreamRequest
+	7,  // 10: grantd.v1.PermissionService.Explain:input_type -> grantd.v1.CheckRequest
+	10, // 11: grantd.v1.PermissionService.GetGrant:input_type -> grantd.v1.GetGrantRequest
+	11, // 12: grantd.v1.PermissionService.ListGrants:input_type -> grantd.v1.ListGrantsRequest
+	12, // 13: grantd.v1.PermissionService.ListSubjects:input_type -> grantd.v1.ListSubjectsRequest
+	13, // 14: grantd.v1.PermissionService.ListResources:input_type -> grantd.v1.ListResourcesRequest
+	14, // 15: grantd.v1.PermissionService.ListActions:input_type -> grantd.v1.ListActionsRequest
+	15, // 16: grantd.v1.GroupService.CreateGroup:input_type -> grantd.v1.CreateGroupRequest
+	16, // 17: grantd.v1.GroupService.DeleteGroup:input_type -> grantd.v1.DeleteGroupRequest
+	17, // 18: grantd.v1.GroupService.AddGroupAdmin:input_type -> grantd.v1.GroupAdminRequest
+	17, // 19: grantd.v1.GroupService.RemoveGroupAdmin:input_type -> grantd.v1.GroupAdminRequest
+	18, // 20: grantd.v1.GroupService.AddMember:input_type -> grantd.v1.AddMemberRequest
+	19, // 21: grantd.v1.GroupService.RemoveMember:input_type -> grantd.v1.RemoveMemberRequest
+	20, // 22: grantd.v1.GroupService.ListGroups:input_type -> grantd.v1.ListGroupsRequest
+	21, // 23: grantd.v1.GroupService.ListMemberships:input_type -> grantd.v1.ListMembershipsRequest
+	22, // 24: grantd.v1.GroupService.PutActionSet:input_type -> grantd.v1.ActionSetRequest
+	22, // 25: grantd.v1.GroupService.RemoveActions:input_type -> grantd.v1.ActionSetRequest
+	23, // 26: grantd.v1.GroupService.DeleteActionSet:input_type -> grantd.v1.DeleteActionSetRequest
+	24, // 27: grantd.v1.GroupService.ListActionSets:input_type -> grantd.v1.ListActionSetsRequest
+	25, // 28: grantd.v1.GroupService.PutDirectoryEntry:input_type -> grantd.v1.PutDirectoryEntryRequest
+	26, // 29: grantd.v1.GroupService.DeleteDirectoryEntry:input_type -> grantd.v1.DeleteDirectoryEntryRequest
+	27, // 30: grantd.v1.GroupService.Deprovision:input_type -> grantd.v1.DeprovisionRequest
+	28, // 31: grantd.v1.GroupService.AddDirectoryMember:input_type -> grantd.v1.DirectoryMemberRequest
+	28, // 32: grantd.v1.GroupService.RemoveDirectoryMember:input_type -> grantd.v1.DirectoryMemberRequest
+	29, // 33: grantd.v1.GroupService.ListDirectoryEntries:input_type -> grantd.v1.ListDirectoryEntriesRequest
+	30, // 34: grantd.v1.AdminService.AddRole:input_type -> grantd.v1.RoleRequest
+	30, // 35: grantd.v1.AdminService.RemoveRole:input_type -> grantd.v1.RoleRequest
+	31, // 36: grantd.v1.AdminService.ListRoles:input_type -> grantd.v1.ListRolesRequest
+	32, // 37: grantd.v1.AdminService.SetQuota:input_type -> grantd.v1.SetQuotaRequest
+	33, // 38: grantd.v1.AdminService.ListQuotas:input_type -> grantd.v1.ListQuotasRequest
+	34, // 39: grantd.v1.AdminService.RevokeCertificate:input_type -> grantd.v1.RevokeCertificateRequest
+	35, // 40: grantd.v1.AdminService.ListRevokedCertificates:input_type -> grantd.v1.ListRevokedCertificatesRequest
+	36, // 41: grantd.v1.AdminService.RetireAuthority:input_type -> grantd.v1.RetireAuthorityRequest
+	37, // 42: grantd.v1.AdminService.SuspendSubject:input_type -> grantd.v1.SuspensionRequest
+	37, // 43: grantd.v1.AdminService.ReinstateSubject:input_type -> grantd.v1.SuspensionRequest
+	38, // 44: grantd.v1.AdminService.ListSuspendedSubjects:input_type -> grantd.v1.ListSuspendedSubjectsRequest
+	39, // 45: grantd.v1.AdminService.GetStatus:input_type -> grantd.v1.GetStatusRequest
+	40, // 46: grantd.v1.AdminService.PutNode:input_type -> grantd.v1.PutNodeRequest
+	41, // 47: grantd.v1.AdminService.RemoveNode:input_type -> grantd.v1.RemoveNodeRequest
+	42, // 48: grantd.v1.AdminService.AcceptDataLoss:input_type -> grantd.v1.AcceptDataLossRequest
+	43, // 49: grantd.v1.AdminService.ConfirmDisks:input_type -> grantd.v1.ConfirmDisksRequest
+	44, // 50: grantd.v1.AdminService.StageNode:input_type -> grantd.v1.StageNodeRequest
+	45, // 51: grantd.v1.AdminService.AcceptGrants:input_type -> grantd.v1.AcceptGrantsRequest
+	46, // 52: grantd.v1.AdminService.AcceptTime:input_type -> grantd.v1.AcceptTimeRequest
+	47, // 53: grantd.v1.PermissionService.Grant:output_type -> grantd.v1.WriteResult
+	47, // 54: grantd.v1.PermissionService.Delegate:output_type -> grantd.v1.WriteResult
+	47, // 55: grantd.v1.PermissionService.Renew:output_type -> grantd.v1.WriteResult
+	47, // 56: grantd.v1.PermissionService.Revoke:output_type -> grantd.v1.WriteResult
+	47, // 57: grantd.v1.PermissionService.RevokeSubject:output_type -> grantd.v1.WriteResult
+	47, // 58: grantd.v1.PermissionService.RecordImport:output_type -> grantd.v1.WriteResult
+	48, // 59: grantd.v1.PermissionService.BatchWrite:output_type -> grantd.v1.BatchWriteResponse
+	49, // 60: grantd.v1.PermissionService.Check:output_type -> grantd.v1.CheckResponse
+	50, // 61: grantd.v1.PermissionService.BatchCheck:output_type -> grantd.v1.BatchCheckResponse
+	51, // 62: grantd.v1.PermissionService.CheckStream:output_type -> grantd.v1.CheckStreamResponse
+	52, // 63: grantd.v1.PermissionService.Explain:output_type -> grantd.v1.ExplainResponse
+	53, // 64: grantd.v1.PermissionService.GetGrant:output_type -> grantd.v1.GetGrantResponse
+	54, // 65: grantd.v1.PermissionService.ListGrants:output_type -> grantd.v1.ListGrantsResponse
+	55, // 66: grantd.v1.PermissionService.ListSubjects:output_type -> grantd.v1.ListSubjectsResponse
+	56, // 67: grantd.v1.PermissionService.ListResources:output_type -> grantd.v1.ListResourcesResponse
+	57, // 68: grantd.v1.PermissionService.ListActions:output_type -> grantd.v1.ListActionsResponse
+	47, // 69: grantd.v1.GroupService.CreateGroup:output_type -> grantd.v1.WriteResult
+	47, // 70: grantd.v1.GroupService.DeleteGroup:output_type -> grantd.v1.WriteResult
+	47, // 71: grantd.v1.GroupService.AddGroupAdmin:output_type -> grantd.v1.WriteResult
+	47, // 72: grantd.v1.GroupService.RemoveGroupAdmin:output_type -> grantd.v1.WriteResult
+	47, // 73: grantd.v1.GroupService.AddMember:output_type -> grantd.v1.WriteResult
+	47, // 74: grantd.v1.GroupService.RemoveMember:output_type -> grantd.v1.WriteResult
+	58, // 75: grantd.v1.GroupService.ListGroups:output_type -> grantd.v1.ListGroupsResponse
+	59, // 76: grantd.v1.GroupService.ListMemberships:output_type -> grantd.v1.ListMembershipsResponse
+	47, // 77: grantd.v1.GroupService.PutActionSet:output_type -> grantd.v1.WriteResult
+	47, // 78: grantd.v1.GroupService.RemoveActions:output_type -> grantd.v1.WriteResult
+	47, // 79: grantd.v1.GroupService.DeleteActionSet:output_type -> grantd.v1.WriteResult
+	60, // 80: grantd.v1.GroupService.ListActionSets:output_type -> grantd.v1.ListActionSetsResponse
+	47, // 81: grantd.v1.GroupService.PutDirectoryEntry:output_type -> grantd.v1.WriteResult
+	47, // 82: grantd.v1.GroupService.DeleteDirectoryEntry:output_type -> grantd.v1.WriteResult
+	47, // 83: grantd.v1.GroupService.Deprovision:output_type -> grantd.v1.WriteResult
+	47, // 84: grantd.v1.GroupService.AddDirectoryMember:output_type -> grantd.v1.WriteResult
+	47, // 85: grantd.v1.GroupService.RemoveDirectoryMember:output_type -> grantd.v1.WriteResult
+	61, // 86: grantd.v1.GroupService.ListDirectoryEntries:output_type -> grantd.v1.ListDirectoryEntriesResponse
+	47, // 87: grantd.v1.AdminService.AddRole:output_type -> grantd.v1.WriteResult
+	47, // 88: grantd.v1.AdminService.RemoveRole:output_type -> grantd.v1.WriteResult
+	62, // 89: grantd.v1.AdminService.ListRoles:output_type -> grantd.v1.ListRolesResponse
+	47, // 90: grantd.v1.AdminService.SetQuota:output_type -> grantd.v1.WriteResult
+	63, // 91: grantd.v1.AdminService.ListQuotas:output_type -> grantd.v1.ListQuotasResponse
+	47, // 92: grantd.v1.AdminService.RevokeCertificate:output_type -> grantd.v1.WriteResult
+	64, // 93: grantd.v1.AdminService.ListRevokedCertificates:output_type -> grantd.v1.ListRevokedCertificatesResponse
+	47, // 94: grantd.v1.AdminService.RetireAuthority:output_type -> grantd.v1.WriteResult
+	47, // 95: grantd.v1.AdminService.SuspendSubject:output_type -> grantd.v1.WriteResult
+	47, // 96: grantd.v1.AdminService.ReinstateSubject:output_type -> grantd.v1.WriteResult
+	65, // 97: grantd.v1.AdminService.ListSuspendedSubjects:output_type -> grantd.v1.ListSuspendedSubjectsResponse
+	66, // 98: grantd.v1.AdminService.GetStatus:output_type -> grantd.v1.GetStatusResponse
+	47, // 99: grantd.v1.AdminService.PutNode:output_type -> grantd.v1.WriteResult
+	47, // 100: grantd.v1.AdminService.RemoveNode:output_type -> grantd.v1.WriteResult
+	67, // 101: grantd.v1.AdminService.AcceptDataLoss:output_type -> grantd.v1.AcceptDataLossResponse
+	68, // 102: grantd.v1.AdminService.ConfirmDisks:output_type -> grantd.v1.ConfirmDisksResponse
+	69, // 103: grantd.v1.AdminService.StageNode:output_type -> grantd.v1.StageNodeResponse
+	47, // 104: grantd.v1.AdminService.AcceptGrants:output_type -> grantd.v1.WriteResult
+	47, // 105: grantd.v1.AdminService.AcceptTime:output_type -> grantd.v1.WriteResult
+	53, // [53:106] is the sub-list for method output_type
+	0,  // [0:53] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

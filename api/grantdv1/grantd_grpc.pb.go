@@ -24,6 +24,7 @@ const (
 	PermissionService_Renew_FullMethodName         = "/grantd.v1.PermissionService/Renew"
 	PermissionService_Revoke_FullMethodName        = "/grantd.v1.PermissionService/Revoke"
 	PermissionService_RevokeSubject_FullMethodName = "/grantd.v1.PermissionService/RevokeSubject"
+	PermissionService_RecordImport_FullMethodName  = "/grantd.v1.PermissionService/RecordImport"
 	PermissionService_BatchWrite_FullMethodName    = "/grantd.v1.PermissionService/BatchWrite"
 	PermissionService_Check_FullMethodName         = "/grantd.v1.PermissionService/Check"
 	PermissionService_BatchCheck_FullMethodName    = "/grantd.v1.PermissionService/BatchCheck"
@@ -54,6 +55,8 @@ type PermissionServiceClient interface {
 	Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// Revokes every existing grant and membership of a subject, and their descendants.
 	RevokeSubject(ctx context.Context, in *RevokeSubjectRequest, opts ...grpc.CallOption) (*WriteResult, error)
+	// Announces an import, so that later revocations also refuse its rows. It needs no clock, and requires the admin role.
+	RecordImport(ctx context.Context, in *RecordImportRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// Runs independent writes in order. Each succeeds or fails by itself.
 	BatchWrite(ctx context.Context, in *BatchWriteRequest, opts ...grpc.CallOption) (*BatchWriteResponse, error)
 	// Decides whether a subject may perform an action on a resource.
@@ -128,6 +131,16 @@ func (c *permissionServiceClient) RevokeSubject(ctx context.Context, in *RevokeS
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WriteResult)
 	err := c.cc.Invoke(ctx, PermissionService_RevokeSubject_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *permissionServiceClient) RecordImport(ctx context.Context, in *RecordImportRequest, opts ...grpc.CallOption) (*WriteResult, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResult)
+	err := c.cc.Invoke(ctx, PermissionService_RecordImport_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -255,6 +268,8 @@ type PermissionServiceServer interface {
 	Revoke(context.Context, *RevokeRequest) (*WriteResult, error)
 	// Revokes every existing grant and membership of a subject, and their descendants.
 	RevokeSubject(context.Context, *RevokeSubjectRequest) (*WriteResult, error)
+	// Announces an import, so that later revocations also refuse its rows. It needs no clock, and requires the admin role.
+	RecordImport(context.Context, *RecordImportRequest) (*WriteResult, error)
 	// Runs independent writes in order. Each succeeds or fails by itself.
 	BatchWrite(context.Context, *BatchWriteRequest) (*BatchWriteResponse, error)
 	// Decides whether a subject may perform an action on a resource.
@@ -299,6 +314,9 @@ func (UnimplementedPermissionServiceServer) Revoke(context.Context, *RevokeReque
 }
 func (UnimplementedPermissionServiceServer) RevokeSubject(context.Context, *RevokeSubjectRequest) (*WriteResult, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeSubject not implemented")
+}
+func (UnimplementedPermissionServiceServer) RecordImport(context.Context, *RecordImportRequest) (*WriteResult, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecordImport not implemented")
 }
 func (UnimplementedPermissionServiceServer) BatchWrite(context.Context, *BatchWriteRequest) (*BatchWriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method BatchWrite not implemented")
@@ -437,6 +455,24 @@ func _PermissionService_RevokeSubject_Handler(srv interface{}, ctx context.Conte
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(PermissionServiceServer).RevokeSubject(ctx, req.(*RevokeSubjectRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _PermissionService_RecordImport_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecordImportRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PermissionServiceServer).RecordImport(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: PermissionService_RecordImport_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PermissionServiceServer).RecordImport(ctx, req.(*RecordImportRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -636,6 +672,10 @@ var PermissionService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RevokeSubject",
 			Handler:    _PermissionService_RevokeSubject_Handler,
+		},
+		{
+			MethodName: "RecordImport",
+			Handler:    _PermissionService_RecordImport_Handler,
 		},
 		{
 			MethodName: "BatchWrite",

@@ -76,7 +76,7 @@ func (x WriteDeclaration_Class) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use WriteDeclaration_Class.Descriptor instead.
 func (WriteDeclaration_Class) EnumDescriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{13, 0}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type WriteDeclaration_Audit int32
@@ -126,7 +126,7 @@ func (x WriteDeclaration_Audit) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use WriteDeclaration_Audit.Descriptor instead.
 func (WriteDeclaration_Audit) EnumDescriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{13, 1}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{14, 1}
 }
 
 type GrantRequest struct {
@@ -489,6 +489,77 @@ func (x *RenewRequest) GetReason() string {
 	return ""
 }
 
+// RecordImportRequest restricts later imports, and creates no grant.
+type RecordImportRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	OperationId string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	// Required. It has the effect of ImportOptions.last_expires_at.
+	LastExpiresAt *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=last_expires_at,json=lastExpiresAt,proto3" json:"last_expires_at,omitempty"`
+	// Optional: an imported grant that a data loss removed after its revocation, and its ID. Its import then fails with ALREADY_IMPORTED.
+	RevokedGrant  *GrantRequest `protobuf:"bytes,3,opt,name=revoked_grant,json=revokedGrant,proto3" json:"revoked_grant,omitempty"`
+	GrantId       string        `protobuf:"bytes,4,opt,name=grant_id,json=grantId,proto3" json:"grant_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordImportRequest) Reset() {
+	*x = RecordImportRequest{}
+	mi := &file_grantd_v1_write_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordImportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordImportRequest) ProtoMessage() {}
+
+func (x *RecordImportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_write_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordImportRequest.ProtoReflect.Descriptor instead.
+func (*RecordImportRequest) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RecordImportRequest) GetOperationId() string {
+	if x != nil {
+		return x.OperationId
+	}
+	return ""
+}
+
+func (x *RecordImportRequest) GetLastExpiresAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.LastExpiresAt
+	}
+	return nil
+}
+
+func (x *RecordImportRequest) GetRevokedGrant() *GrantRequest {
+	if x != nil {
+		return x.RevokedGrant
+	}
+	return nil
+}
+
+func (x *RecordImportRequest) GetGrantId() string {
+	if x != nil {
+		return x.GrantId
+	}
+	return ""
+}
+
 type RevokeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	OperationId   string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
@@ -500,7 +571,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_grantd_v1_write_proto_msgTypes[3]
+	mi := &file_grantd_v1_write_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +583,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[3]
+	mi := &file_grantd_v1_write_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +596,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{3}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RevokeRequest) GetOperationId() string {
@@ -560,7 +631,7 @@ type RevokeSubjectRequest struct {
 
 func (x *RevokeSubjectRequest) Reset() {
 	*x = RevokeSubjectRequest{}
-	mi := &file_grantd_v1_write_proto_msgTypes[4]
+	mi := &file_grantd_v1_write_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +643,7 @@ func (x *RevokeSubjectRequest) String() string {
 func (*RevokeSubjectRequest) ProtoMessage() {}
 
 func (x *RevokeSubjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[4]
+	mi := &file_grantd_v1_write_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +656,7 @@ func (x *RevokeSubjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeSubjectRequest.ProtoReflect.Descriptor instead.
 func (*RevokeSubjectRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{4}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RevokeSubjectRequest) GetOperationId() string {
@@ -628,7 +699,7 @@ type RoleRequest struct {
 
 func (x *RoleRequest) Reset() {
 	*x = RoleRequest{}
-	mi := &file_grantd_v1_write_proto_msgTypes[5]
+	mi := &file_grantd_v1_write_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +711,7 @@ func (x *RoleRequest) String() string {
 func (*RoleRequest) ProtoMessage() {}
 
 func (x *RoleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[5]
+	mi := &file_grantd_v1_write_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +724,7 @@ func (x *RoleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoleRequest.ProtoReflect.Descriptor instead.
 func (*RoleRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{5}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RoleRequest) GetOperationId() string {
@@ -710,7 +781,7 @@ type SuspensionRequest struct {
 
 func (x *SuspensionRequest) Reset() {
 	*x = SuspensionRequest{}
-	mi := &file_grantd_v1_write_proto_msgTypes[6]
+	mi := &file_grantd_v1_write_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +793,7 @@ func (x *SuspensionRequest) String() string {
 func (*SuspensionRequest) ProtoMessage() {}
 
 func (x *SuspensionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[6]
+	mi := &file_grantd_v1_write_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +806,7 @@ func (x *SuspensionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspensionRequest.ProtoReflect.Descriptor instead.
 func (*SuspensionRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{6}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SuspensionRequest) GetOperationId() string {
@@ -773,7 +844,7 @@ type AuditRetention struct {
 
 func (x *AuditRetention) Reset() {
 	*x = AuditRetention{}
-	mi := &file_grantd_v1_write_proto_msgTypes[7]
+	mi := &file_grantd_v1_write_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +856,7 @@ func (x *AuditRetention) String() string {
 func (*AuditRetention) ProtoMessage() {}
 
 func (x *AuditRetention) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[7]
+	mi := &file_grantd_v1_write_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +869,7 @@ func (x *AuditRetention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRetention.ProtoReflect.Descriptor instead.
 func (*AuditRetention) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{7}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AuditRetention) GetMaxAge() *durationpb.Duration {
@@ -841,7 +912,7 @@ type SetAuditRetentionRequest struct {
 
 func (x *SetAuditRetentionRequest) Reset() {
 	*x = SetAuditRetentionRequest{}
-	mi := &file_grantd_v1_write_proto_msgTypes[8]
+	mi := &file_grantd_v1_write_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +924,7 @@ func (x *SetAuditRetentionRequest) String() string {
 func (*SetAuditRetentionRequest) ProtoMessage() {}
 
 func (x *SetAuditRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[8]
+	mi := &file_grantd_v1_write_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +937,7 @@ func (x *SetAuditRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAuditRetentionRequest.ProtoReflect.Descriptor instead.
 func (*SetAuditRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{8}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SetAuditRetentionRequest) GetOperationId() string {
@@ -902,7 +973,7 @@ type RevokeCertificateRequest struct {
 
 func (x *RevokeCertificateRequest) Reset() {
 	*x = RevokeCertificateRequest{}
-	mi := &file_grantd_v1_write_proto_msgTypes[9]
+	mi := &file_grantd_v1_write_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +985,7 @@ func (x *RevokeCertificateRequest) String() string {
 func (*RevokeCertificateRequest) ProtoMessage() {}
 
 func (x *RevokeCertificateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[9]
+	mi := &file_grantd_v1_write_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +998,7 @@ func (x *RevokeCertificateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCertificateRequest.ProtoReflect.Descriptor instead.
 func (*RevokeCertificateRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{9}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RevokeCertificateRequest) GetOperationId() string {
@@ -963,7 +1034,7 @@ type RetireAuthorityRequest struct {
 
 func (x *RetireAuthorityRequest) Reset() {
 	*x = RetireAuthorityRequest{}
-	mi := &file_grantd_v1_write_proto_msgTypes[10]
+	mi := &file_grantd_v1_write_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1046,7 @@ func (x *RetireAuthorityRequest) String() string {
 func (*RetireAuthorityRequest) ProtoMessage() {}
 
 func (x *RetireAuthorityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[10]
+	mi := &file_grantd_v1_write_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1059,7 @@ func (x *RetireAuthorityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireAuthorityRequest.ProtoReflect.Descriptor instead.
 func (*RetireAuthorityRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{10}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RetireAuthorityRequest) GetOperationId() string {
@@ -1022,7 +1093,7 @@ type AcceptGrantsRequest struct {
 
 func (x *AcceptGrantsRequest) Reset() {
 	*x = AcceptGrantsRequest{}
-	mi := &file_grantd_v1_write_proto_msgTypes[11]
+	mi := &file_grantd_v1_write_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1105,7 @@ func (x *AcceptGrantsRequest) String() string {
 func (*AcceptGrantsRequest) ProtoMessage() {}
 
 func (x *AcceptGrantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[11]
+	mi := &file_grantd_v1_write_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1118,7 @@ func (x *AcceptGrantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptGrantsRequest.ProtoReflect.Descriptor instead.
 func (*AcceptGrantsRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{11}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AcceptGrantsRequest) GetOperationId() string {
@@ -1076,7 +1147,7 @@ type AcceptTimeRequest struct {
 
 func (x *AcceptTimeRequest) Reset() {
 	*x = AcceptTimeRequest{}
-	mi := &file_grantd_v1_write_proto_msgTypes[12]
+	mi := &file_grantd_v1_write_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1159,7 @@ func (x *AcceptTimeRequest) String() string {
 func (*AcceptTimeRequest) ProtoMessage() {}
 
 func (x *AcceptTimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[12]
+	mi := &file_grantd_v1_write_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1172,7 @@ func (x *AcceptTimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptTimeRequest.ProtoReflect.Descriptor instead.
 func (*AcceptTimeRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{12}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AcceptTimeRequest) GetOperationId() string {
@@ -1138,7 +1209,7 @@ type WriteDeclaration struct {
 
 func (x *WriteDeclaration) Reset() {
 	*x = WriteDeclaration{}
-	mi := &file_grantd_v1_write_proto_msgTypes[13]
+	mi := &file_grantd_v1_write_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1221,7 @@ func (x *WriteDeclaration) String() string {
 func (*WriteDeclaration) ProtoMessage() {}
 
 func (x *WriteDeclaration) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[13]
+	mi := &file_grantd_v1_write_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1234,7 @@ func (x *WriteDeclaration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteDeclaration.ProtoReflect.Descriptor instead.
 func (*WriteDeclaration) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{13}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WriteDeclaration) GetClass() WriteDeclaration_Class {
@@ -1231,6 +1302,7 @@ type Write struct {
 	//	*Write_Deprovision
 	//	*Write_AddDirectoryMember
 	//	*Write_RemoveDirectoryMember
+	//	*Write_RecordImport
 	Operation     isWrite_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1238,7 +1310,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_grantd_v1_write_proto_msgTypes[14]
+	mi := &file_grantd_v1_write_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1322,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[14]
+	mi := &file_grantd_v1_write_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1335,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{14}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Write) GetOperation() isWrite_Operation {
@@ -1624,6 +1696,15 @@ func (x *Write) GetRemoveDirectoryMember() *DirectoryMemberRequest {
 	return nil
 }
 
+func (x *Write) GetRecordImport() *RecordImportRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Write_RecordImport); ok {
+			return x.RecordImport
+		}
+	}
+	return nil
+}
+
 type isWrite_Operation interface {
 	isWrite_Operation()
 }
@@ -1784,6 +1865,10 @@ type Write_RemoveDirectoryMember struct {
 	RemoveDirectoryMember *DirectoryMemberRequest `protobuf:"bytes,56,opt,name=remove_directory_member,json=removeDirectoryMember,proto3,oneof"`
 }
 
+type Write_RecordImport struct {
+	RecordImport *RecordImportRequest `protobuf:"bytes,70,opt,name=record_import,json=recordImport,proto3,oneof"`
+}
+
 func (*Write_Grant) isWrite_Operation() {}
 
 func (*Write_Delegate) isWrite_Operation() {}
@@ -1862,6 +1947,8 @@ func (*Write_AddDirectoryMember) isWrite_Operation() {}
 
 func (*Write_RemoveDirectoryMember) isWrite_Operation() {}
 
+func (*Write_RecordImport) isWrite_Operation() {}
+
 // WriteResult is the outcome of one write.
 type WriteResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1887,7 +1974,7 @@ type WriteResult struct {
 
 func (x *WriteResult) Reset() {
 	*x = WriteResult{}
-	mi := &file_grantd_v1_write_proto_msgTypes[15]
+	mi := &file_grantd_v1_write_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +1986,7 @@ func (x *WriteResult) String() string {
 func (*WriteResult) ProtoMessage() {}
 
 func (x *WriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[15]
+	mi := &file_grantd_v1_write_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +1999,7 @@ func (x *WriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
 func (*WriteResult) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{15}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WriteResult) GetGrant() *Grant {
@@ -1995,7 +2082,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_grantd_v1_write_proto_msgTypes[16]
+	mi := &file_grantd_v1_write_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2094,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[16]
+	mi := &file_grantd_v1_write_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2107,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{16}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Removal) GetMatched() bool {
@@ -2081,7 +2168,7 @@ type BatchWriteRequest struct {
 
 func (x *BatchWriteRequest) Reset() {
 	*x = BatchWriteRequest{}
-	mi := &file_grantd_v1_write_proto_msgTypes[17]
+	mi := &file_grantd_v1_write_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2093,7 +2180,7 @@ func (x *BatchWriteRequest) String() string {
 func (*BatchWriteRequest) ProtoMessage() {}
 
 func (x *BatchWriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[17]
+	mi := &file_grantd_v1_write_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2106,7 +2193,7 @@ func (x *BatchWriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchWriteRequest.ProtoReflect.Descriptor instead.
 func (*BatchWriteRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{17}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BatchWriteRequest) GetWrites() []*Write {
@@ -2125,7 +2212,7 @@ type BatchWriteResponse struct {
 
 func (x *BatchWriteResponse) Reset() {
 	*x = BatchWriteResponse{}
-	mi := &file_grantd_v1_write_proto_msgTypes[18]
+	mi := &file_grantd_v1_write_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2137,7 +2224,7 @@ func (x *BatchWriteResponse) String() string {
 func (*BatchWriteResponse) ProtoMessage() {}
 
 func (x *BatchWriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_write_proto_msgTypes[18]
+	mi := &file_grantd_v1_write_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2150,7 +2237,7 @@ func (x *BatchWriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchWriteResponse.ProtoReflect.Descriptor instead.
 func (*BatchWriteResponse) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_write_proto_rawDescGZIP(), []int{18}
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BatchWriteResponse) GetResults() []*WriteResult {
@@ -2222,7 +2309,12 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\x03ttl\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x129\n" +
 	"\n" +
 	"expires_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12\x16\n" +
-	"\x06reason\x18\x06 \x01(\tR\x06reason\"e\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\"\xd5\x01\n" +
+	"\x13RecordImportRequest\x12!\n" +
+	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12B\n" +
+	"\x0flast_expires_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\rlastExpiresAt\x12<\n" +
+	"\rrevoked_grant\x18\x03 \x01(\v2\x17.grantd.v1.GrantRequestR\frevokedGrant\x12\x19\n" +
+	"\bgrant_id\x18\x04 \x01(\tR\agrantId\"e\n" +
 	"\rRevokeRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x19\n" +
 	"\bgrant_id\x18\x02 \x01(\tR\agrantId\x12\x16\n" +
@@ -2281,7 +2373,7 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\x05Audit\x12\x15\n" +
 	"\x11AUDIT_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aROUTINE\x10\x01\x12\f\n" +
-	"\bSECURITY\x10\x02\"\xda\x19\n" +
+	"\bSECURITY\x10\x02\"\xad\x1a\n" +
 	"\x05Write\x12;\n" +
 	"\x05grant\x18\x01 \x01(\v2\x17.grantd.v1.GrantRequestB\n" +
 	"\xa2\x9f\x19\x06\b\x01\x10\x01\x18\x01H\x00R\x05grant\x12D\n" +
@@ -2365,7 +2457,9 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\x14add_directory_member\x187 \x01(\v2!.grantd.v1.DirectoryMemberRequestB\n" +
 	"\xa2\x9f\x19\x06\b\x01\x10\x01\x18\x03H\x00R\x12addDirectoryMember\x12g\n" +
 	"\x17remove_directory_member\x188 \x01(\v2!.grantd.v1.DirectoryMemberRequestB\n" +
-	"\xa2\x9f\x19\x06\b\x02\x10\x01\x18\x03H\x00R\x15removeDirectoryMemberB\v\n" +
+	"\xa2\x9f\x19\x06\b\x02\x10\x01\x18\x03H\x00R\x15removeDirectoryMember\x12Q\n" +
+	"\rrecord_import\x18F \x01(\v2\x1e.grantd.v1.RecordImportRequestB\n" +
+	"\xa2\x9f\x19\x06\b\x03\x10\x01\x18\x04H\x00R\frecordImportB\v\n" +
 	"\toperation\"\x81\x03\n" +
 	"\vWriteResult\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.grantd.v1.GrantR\x05grant\x12\x14\n" +
@@ -2407,131 +2501,135 @@ func file_grantd_v1_write_proto_rawDescGZIP() []byte {
 }
 
 var file_grantd_v1_write_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_grantd_v1_write_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_grantd_v1_write_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_grantd_v1_write_proto_goTypes = []any{
 	(WriteDeclaration_Class)(0),         // 0: grantd.v1.WriteDeclaration.Class
 	(WriteDeclaration_Audit)(0),         // 1: grantd.v1.WriteDeclaration.Audit
 	(*GrantRequest)(nil),                // 2: grantd.v1.GrantRequest
 	(*DelegateRequest)(nil),             // 3: grantd.v1.DelegateRequest
 	(*RenewRequest)(nil),                // 4: grantd.v1.RenewRequest
-	(*RevokeRequest)(nil),               // 5: grantd.v1.RevokeRequest
-	(*RevokeSubjectRequest)(nil),        // 6: grantd.v1.RevokeSubjectRequest
-	(*RoleRequest)(nil),                 // 7: grantd.v1.RoleRequest
-	(*SuspensionRequest)(nil),           // 8: grantd.v1.SuspensionRequest
-	(*AuditRetention)(nil),              // 9: grantd.v1.AuditRetention
-	(*SetAuditRetentionRequest)(nil),    // 10: grantd.v1.SetAuditRetentionRequest
-	(*RevokeCertificateRequest)(nil),    // 11: grantd.v1.RevokeCertificateRequest
-	(*RetireAuthorityRequest)(nil),      // 12: grantd.v1.RetireAuthorityRequest
-	(*AcceptGrantsRequest)(nil),         // 13: grantd.v1.AcceptGrantsRequest
-	(*AcceptTimeRequest)(nil),           // 14: grantd.v1.AcceptTimeRequest
-	(*WriteDeclaration)(nil),            // 15: grantd.v1.WriteDeclaration
-	(*Write)(nil),                       // 16: grantd.v1.Write
-	(*WriteResult)(nil),                 // 17: grantd.v1.WriteResult
-	(*Removal)(nil),                     // 18: grantd.v1.Removal
-	(*BatchWriteRequest)(nil),           // 19: grantd.v1.BatchWriteRequest
-	(*BatchWriteResponse)(nil),          // 20: grantd.v1.BatchWriteResponse
-	(*durationpb.Duration)(nil),         // 21: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),       // 22: google.protobuf.Timestamp
-	(*ImportOptions)(nil),               // 23: grantd.v1.ImportOptions
-	(*PutNodeRequest)(nil),              // 24: grantd.v1.PutNodeRequest
-	(*RemoveNodeRequest)(nil),           // 25: grantd.v1.RemoveNodeRequest
-	(*CreateEntitlementRequest)(nil),    // 26: grantd.v1.CreateEntitlementRequest
-	(*RevokeEntitlementRequest)(nil),    // 27: grantd.v1.RevokeEntitlementRequest
-	(*RequestAccessRequest)(nil),        // 28: grantd.v1.RequestAccessRequest
-	(*ReviewRequest)(nil),               // 29: grantd.v1.ReviewRequest
-	(*CreateGroupRequest)(nil),          // 30: grantd.v1.CreateGroupRequest
-	(*DeleteGroupRequest)(nil),          // 31: grantd.v1.DeleteGroupRequest
-	(*GroupAdminRequest)(nil),           // 32: grantd.v1.GroupAdminRequest
-	(*AddMemberRequest)(nil),            // 33: grantd.v1.AddMemberRequest
-	(*RemoveMemberRequest)(nil),         // 34: grantd.v1.RemoveMemberRequest
-	(*ActionSetRequest)(nil),            // 35: grantd.v1.ActionSetRequest
-	(*DeleteActionSetRequest)(nil),      // 36: grantd.v1.DeleteActionSetRequest
-	(*SetQuotaRequest)(nil),             // 37: grantd.v1.SetQuotaRequest
-	(*UpdateEntitlementRequest)(nil),    // 38: grantd.v1.UpdateEntitlementRequest
-	(*RecordNotificationRequest)(nil),   // 39: grantd.v1.RecordNotificationRequest
-	(*PutDirectoryEntryRequest)(nil),    // 40: grantd.v1.PutDirectoryEntryRequest
-	(*DeleteDirectoryEntryRequest)(nil), // 41: grantd.v1.DeleteDirectoryEntryRequest
-	(*DeprovisionRequest)(nil),          // 42: grantd.v1.DeprovisionRequest
-	(*DirectoryMemberRequest)(nil),      // 43: grantd.v1.DirectoryMemberRequest
-	(*Grant)(nil),                       // 44: grantd.v1.Grant
-	(*Error)(nil),                       // 45: grantd.v1.Error
-	(*Entitlement)(nil),                 // 46: grantd.v1.Entitlement
-	(*AccessRequest)(nil),               // 47: grantd.v1.AccessRequest
-	(*Membership)(nil),                  // 48: grantd.v1.Membership
-	(*descriptorpb.FieldOptions)(nil),   // 49: google.protobuf.FieldOptions
+	(*RecordImportRequest)(nil),         // 5: grantd.v1.RecordImportRequest
+	(*RevokeRequest)(nil),               // 6: grantd.v1.RevokeRequest
+	(*RevokeSubjectRequest)(nil),        // 7: grantd.v1.RevokeSubjectRequest
+	(*RoleRequest)(nil),                 // 8: grantd.v1.RoleRequest
+	(*SuspensionRequest)(nil),           // 9: grantd.v1.SuspensionRequest
+	(*AuditRetention)(nil),              // 10: grantd.v1.AuditRetention
+	(*SetAuditRetentionRequest)(nil),    // 11: grantd.v1.SetAuditRetentionRequest
+	(*RevokeCertificateRequest)(nil),    // 12: grantd.v1.RevokeCertificateRequest
+	(*RetireAuthorityRequest)(nil),      // 13: grantd.v1.RetireAuthorityRequest
+	(*AcceptGrantsRequest)(nil),         // 14: grantd.v1.AcceptGrantsRequest
+	(*AcceptTimeRequest)(nil),           // 15: grantd.v1.AcceptTimeRequest
+	(*WriteDeclaration)(nil),            // 16: grantd.v1.WriteDeclaration
+	(*Write)(nil),                       // 17: grantd.v1.Write
+	(*WriteResult)(nil),                 // 18: grantd.v1.WriteResult
+	(*Removal)(nil),                     // 19: grantd.v1.Removal
+	(*BatchWriteRequest)(nil),           // 20: grantd.v1.BatchWriteRequest
+	(*BatchWriteResponse)(nil),          // 21: grantd.v1.BatchWriteResponse
+	(*durationpb.Duration)(nil),         // 22: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),       // 23: google.protobuf.Timestamp
+	(*ImportOptions)(nil),               // 24: grantd.v1.ImportOptions
+	(*PutNodeRequest)(nil),              // 25: grantd.v1.PutNodeRequest
+	(*RemoveNodeRequest)(nil),           // 26: grantd.v1.RemoveNodeRequest
+	(*CreateEntitlementRequest)(nil),    // 27: grantd.v1.CreateEntitlementRequest
+	(*RevokeEntitlementRequest)(nil),    // 28: grantd.v1.RevokeEntitlementRequest
+	(*RequestAccessRequest)(nil),        // 29: grantd.v1.RequestAccessRequest
+	(*ReviewRequest)(nil),               // 30: grantd.v1.ReviewRequest
+	(*CreateGroupRequest)(nil),          // 31: grantd.v1.CreateGroupRequest
+	(*DeleteGroupRequest)(nil),          // 32: grantd.v1.DeleteGroupRequest
+	(*GroupAdminRequest)(nil),           // 33: grantd.v1.GroupAdminRequest
+	(*AddMemberRequest)(nil),            // 34: grantd.v1.AddMemberRequest
+	(*RemoveMemberRequest)(nil),         // 35: grantd.v1.RemoveMemberRequest
+	(*ActionSetRequest)(nil),            // 36: grantd.v1.ActionSetRequest
+	(*DeleteActionSetRequest)(nil),      // 37: grantd.v1.DeleteActionSetRequest
+	(*SetQuotaRequest)(nil),             // 38: grantd.v1.SetQuotaRequest
+	(*UpdateEntitlementRequest)(nil),    // 39: grantd.v1.UpdateEntitlementRequest
+	(*RecordNotificationRequest)(nil),   // 40: grantd.v1.RecordNotificationRequest
+	(*PutDirectoryEntryRequest)(nil),    // 41: grantd.v1.PutDirectoryEntryRequest
+	(*DeleteDirectoryEntryRequest)(nil), // 42: grantd.v1.DeleteDirectoryEntryRequest
+	(*DeprovisionRequest)(nil),          // 43: grantd.v1.DeprovisionRequest
+	(*DirectoryMemberRequest)(nil),      // 44: grantd.v1.DirectoryMemberRequest
+	(*Grant)(nil),                       // 45: grantd.v1.Grant
+	(*Error)(nil),                       // 46: grantd.v1.Error
+	(*Entitlement)(nil),                 // 47: grantd.v1.Entitlement
+	(*AccessRequest)(nil),               // 48: grantd.v1.AccessRequest
+	(*Membership)(nil),                  // 49: grantd.v1.Membership
+	(*descriptorpb.FieldOptions)(nil),   // 50: google.protobuf.FieldOptions
 }
 var file_grantd_v1_write_proto_depIdxs = []int32{
-	21, // 0: grantd.v1.GrantRequest.ttl:type_name -> google.protobuf.Duration
-	22, // 1: grantd.v1.GrantRequest.expires_at:type_name -> google.protobuf.Timestamp
-	22, // 2: grantd.v1.GrantRequest.not_before:type_name -> google.protobuf.Timestamp
-	23, // 3: grantd.v1.GrantRequest.import_options:type_name -> grantd.v1.ImportOptions
-	21, // 4: grantd.v1.DelegateRequest.ttl:type_name -> google.protobuf.Duration
-	22, // 5: grantd.v1.DelegateRequest.expires_at:type_name -> google.protobuf.Timestamp
-	22, // 6: grantd.v1.DelegateRequest.not_before:type_name -> google.protobuf.Timestamp
-	21, // 7: grantd.v1.RenewRequest.ttl:type_name -> google.protobuf.Duration
-	22, // 8: grantd.v1.RenewRequest.expires_at:type_name -> google.protobuf.Timestamp
-	21, // 9: grantd.v1.RoleRequest.max_ttl:type_name -> google.protobuf.Duration
-	21, // 10: grantd.v1.AuditRetention.max_age:type_name -> google.protobuf.Duration
-	21, // 11: grantd.v1.AuditRetention.security_max_age:type_name -> google.protobuf.Duration
-	9,  // 12: grantd.v1.SetAuditRetentionRequest.retention:type_name -> grantd.v1.AuditRetention
-	22, // 13: grantd.v1.AcceptTimeRequest.time:type_name -> google.protobuf.Timestamp
-	0,  // 14: grantd.v1.WriteDeclaration.class:type_name -> grantd.v1.WriteDeclaration.Class
-	1,  // 15: grantd.v1.WriteDeclaration.audit:type_name -> grantd.v1.WriteDeclaration.Audit
-	2,  // 16: grantd.v1.Write.grant:type_name -> grantd.v1.GrantRequest
-	3,  // 17: grantd.v1.Write.delegate:type_name -> grantd.v1.DelegateRequest
-	5,  // 18: grantd.v1.Write.revoke:type_name -> grantd.v1.RevokeRequest
-	6,  // 19: grantd.v1.Write.revoke_subject:type_name -> grantd.v1.RevokeSubjectRequest
-	7,  // 20: grantd.v1.Write.add_role:type_name -> grantd.v1.RoleRequest
-	7,  // 21: grantd.v1.Write.remove_role:type_name -> grantd.v1.RoleRequest
-	11, // 22: grantd.v1.Write.revoke_certificate:type_name -> grantd.v1.RevokeCertificateRequest
-	13, // 23: grantd.v1.Write.accept_grants:type_name -> grantd.v1.AcceptGrantsRequest
-	24, // 24: grantd.v1.Write.put_node:type_name -> grantd.v1.PutNodeRequest
-	25, // 25: grantd.v1.Write.remove_node:type_name -> grantd.v1.RemoveNodeRequest
-	8,  // 26: grantd.v1.Write.suspend_subject:type_name -> grantd.v1.SuspensionRequest
-	8,  // 27: grantd.v1.Write.reinstate_subject:type_name -> grantd.v1.SuspensionRequest
-	26, // 28: grantd.v1.Write.create_entitlement:type_name -> grantd.v1.CreateEntitlementRequest
-	27, // 29: grantd.v1.Write.revoke_entitlement:type_name -> grantd.v1.RevokeEntitlementRequest
-	28, // 30: grantd.v1.Write.request_access:type_name -> grantd.v1.RequestAccessRequest
-	29, // 31: grantd.v1.Write.approve_request:type_name -> grantd.v1.ReviewRequest
-	29, // 32: grantd.v1.Write.deny_request:type_name -> grantd.v1.ReviewRequest
-	29, // 33: grantd.v1.Write.cancel_request:type_name -> grantd.v1.ReviewRequest
-	10, // 34: grantd.v1.Write.set_audit_retention:type_name -> grantd.v1.SetAuditRetentionRequest
-	14, // 35: grantd.v1.Write.accept_time:type_name -> grantd.v1.AcceptTimeRequest
-	12, // 36: grantd.v1.Write.retire_authority:type_name -> grantd.v1.RetireAuthorityRequest
-	4,  // 37: grantd.v1.Write.renew:type_name -> grantd.v1.RenewRequest
-	30, // 38: grantd.v1.Write.create_group:type_name -> grantd.v1.CreateGroupRequest
-	31, // 39: grantd.v1.Write.delete_group:type_name -> grantd.v1.DeleteGroupRequest
-	32, // 40: grantd.v1.Write.add_group_admin:type_name -> grantd.v1.GroupAdminRequest
-	32, // 41: grantd.v1.Write.remove_group_admin:type_name -> grantd.v1.GroupAdminRequest
-	33, // 42: grantd.v1.Write.add_member:type_name -> grantd.v1.AddMemberRequest
-	34, // 43: grantd.v1.Write.remove_member:type_name -> grantd.v1.RemoveMemberRequest
-	35, // 44: grantd.v1.Write.put_action_set:type_name -> grantd.v1.ActionSetRequest
-	35, // 45: grantd.v1.Write.remove_actions:type_name -> grantd.v1.ActionSetRequest
-	36, // 46: grantd.v1.Write.delete_action_set:type_name -> grantd.v1.DeleteActionSetRequest
-	37, // 47: grantd.v1.Write.set_quota:type_name -> grantd.v1.SetQuotaRequest
-	38, // 48: grantd.v1.Write.update_entitlement:type_name -> grantd.v1.UpdateEntitlementRequest
-	39, // 49: grantd.v1.Write.record_notification:type_name -> grantd.v1.RecordNotificationRequest
-	40, // 50: grantd.v1.Write.put_directory_entry:type_name -> grantd.v1.PutDirectoryEntryRequest
-	41, // 51: grantd.v1.Write.delete_directory_entry:type_name -> grantd.v1.DeleteDirectoryEntryRequest
-	42, // 52: grantd.v1.Write.deprovision:type_name -> grantd.v1.DeprovisionRequest
-	43, // 53: grantd.v1.Write.add_directory_member:type_name -> grantd.v1.DirectoryMemberRequest
-	43, // 54: grantd.v1.Write.remove_directory_member:type_name -> grantd.v1.DirectoryMemberRequest
-	44, // 55: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
-	22, // 56: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
-	45, // 57: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
-	46, // 58: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
-	47, // 59: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
-	18, // 60: grantd.v1.WriteResult.removal:type_name -> grantd.v1.Removal
-	48, // 61: grantd.v1.WriteResult.membership:type_name -> grantd.v1.Membership
-	16, // 62: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
-	17, // 63: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
-	49, // 64: grantd.v1.declaration:extendee -> google.protobuf.FieldOptions
-	15, // 65: grantd.v1.declaration:type_name -> grantd.v1.WriteDeclaration
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	65, // [65:66] is the sub-list for extension type_name
-	64, // [64:65] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	22, // 0: grantd.v1.GrantRequest.ttl:type_name -> google.protobuf.Duration
+	23, // 1: grantd.v1.GrantRequest.expires_at:type_name -> google.protobuf.Timestamp
+	23, // 2: grantd.v1.GrantRequest.not_before:type_name -> google.protobuf.Timestamp
+	24, // 3: grantd.v1.GrantRequest.import_options:type_name -> grantd.v1.ImportOptions
+	22, // 4: grantd.v1.DelegateRequest.ttl:type_name -> google.protobuf.Duration
+	23, // 5: grantd.v1.DelegateRequest.expires_at:type_name -> google.protobuf.Timestamp
+	23, // 6: grantd.v1.DelegateRequest.not_before:type_name -> google.protobuf.Timestamp
+	22, // 7: grantd.v1.RenewRequest.ttl:type_name -> google.protobuf.Duration
+	23, // 8: grantd.v1.RenewRequest.expires_at:type_name -> google.protobuf.Timestamp
+	23, // 9: grantd.v1.RecordImportRequest.last_expires_at:type_name -> google.protobuf.Timestamp
+	2,  // 10: grantd.v1.RecordImportRequest.revoked_grant:type_name -> grantd.v1.GrantRequest
+	22, // 11: grantd.v1.RoleRequest.max_ttl:type_name -> google.protobuf.Duration
+	22, // 12: grantd.v1.AuditRetention.max_age:type_name -> google.protobuf.Duration
+	22, // 13: grantd.v1.AuditRetention.security_max_age:type_name -> google.protobuf.Duration
+	10, // 14: grantd.v1.SetAuditRetentionRequest.retention:type_name -> grantd.v1.AuditRetention
+	23, // 15: grantd.v1.AcceptTimeRequest.time:type_name -> google.protobuf.Timestamp
+	0,  // 16: grantd.v1.WriteDeclaration.class:type_name -> grantd.v1.WriteDeclaration.Class
+	1,  // 17: grantd.v1.WriteDeclaration.audit:type_name -> grantd.v1.WriteDeclaration.Audit
+	2,  // 18: grantd.v1.Write.grant:type_name -> grantd.v1.GrantRequest
+	3,  // 19: grantd.v1.Write.delegate:type_name -> grantd.v1.DelegateRequest
+	6,  // 20: grantd.v1.Write.revoke:type_name -> grantd.v1.RevokeRequest
+	7,  // 21: grantd.v1.Write.revoke_subject:type_name -> grantd.v1.RevokeSubjectRequest
+	8,  // 22: grantd.v1.Write.add_role:type_name -> grantd.v1.RoleRequest
+	8,  // 23: grantd.v1.Write.remove_role:type_name -> grantd.v1.RoleRequest
+	12, // 24: grantd.v1.Write.revoke_certificate:type_name -> grantd.v1.RevokeCertificateRequest
+	14, // 25: grantd.v1.Write.accept_grants:type_name -> grantd.v1.AcceptGrantsRequest
+	25, // 26: grantd.v1.Write.put_node:type_name -> grantd.v1.PutNodeRequest
+	26, // 27: grantd.v1.Write.remove_node:type_name -> grantd.v1.RemoveNodeRequest
+	9,  // 28: grantd.v1.Write.suspend_subject:type_name -> grantd.v1.SuspensionRequest
+	9,  // 29: grantd.v1.Write.reinstate_subject:type_name -> grantd.v1.SuspensionRequest
+	27, // 30: grantd.v1.Write.create_entitlement:type_name -> grantd.v1.CreateEntitlementRequest
+	28, // 31: grantd.v1.Write.revoke_entitlement:type_name -> grantd.v1.RevokeEntitlementRequest
+	29, // 32: grantd.v1.Write.request_access:type_name -> grantd.v1.RequestAccessRequest
+	30, // 33: grantd.v1.Write.approve_request:type_name -> grantd.v1.ReviewRequest
+	30, // 34: grantd.v1.Write.deny_request:type_name -> grantd.v1.ReviewRequest
+	30, // 35: grantd.v1.Write.cancel_request:type_name -> grantd.v1.ReviewRequest
+	11, // 36: grantd.v1.Write.set_audit_retention:type_name -> grantd.v1.SetAuditRetentionRequest
+	15, // 37: grantd.v1.Write.accept_time:type_name -> grantd.v1.AcceptTimeRequest
+	13, // 38: grantd.v1.Write.retire_authority:type_name -> grantd.v1.RetireAuthorityRequest
+	4,  // 39: grantd.v1.Write.renew:type_name -> grantd.v1.RenewRequest
+	31, // 40: grantd.v1.Write.create_group:type_name -> grantd.v1.CreateGroupRequest
+	32, // 41: grantd.v1.Write.delete_group:type_name -> grantd.v1.DeleteGroupRequest
+	33, // 42: grantd.v1.Write.add_group_admin:type_name -> grantd.v1.GroupAdminRequest
+	33, // 43: grantd.v1.Write.remove_group_admin:type_name -> grantd.v1.GroupAdminRequest
+	34, // 44: grantd.v1.Write.add_member:type_name -> grantd.v1.AddMemberRequest
+	35, // 45: grantd.v1.Write.remove_member:type_name -> grantd.v1.RemoveMemberRequest
+	36, // 46: grantd.v1.Write.put_action_set:type_name -> grantd.v1.ActionSetRequest
+	36, // 47: grantd.v1.Write.remove_actions:type_name -> grantd.v1.ActionSetRequest
+	37, // 48: grantd.v1.Write.delete_action_set:type_name -> grantd.v1.DeleteActionSetRequest
+	38, // 49: grantd.v1.Write.set_quota:type_name -> grantd.v1.SetQuotaRequest
+	39, // 50: grantd.v1.Write.update_entitlement:type_name -> grantd.v1.UpdateEntitlementRequest
+	40, // 51: grantd.v1.Write.record_notification:type_name -> grantd.v1.RecordNotificationRequest
+	41, // 52: grantd.v1.Write.put_directory_entry:type_name -> grantd.v1.PutDirectoryEntryRequest
+	42, // 53: grantd.v1.Write.delete_directory_entry:type_name -> grantd.v1.DeleteDirectoryEntryRequest
+	43, // 54: grantd.v1.Write.deprovision:type_name -> grantd.v1.DeprovisionRequest
+	44, // 55: grantd.v1.Write.add_directory_member:type_name -> grantd.v1.DirectoryMemberRequest
+	44, // 56: grantd.v1.Write.remove_directory_member:type_name -> grantd.v1.DirectoryMemberRequest
+	5,  // 57: grantd.v1.Write.record_import:type_name -> grantd.v1.RecordImportRequest
+	45, // 58: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
+	23, // 59: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
+	46, // 60: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
+	47, // 61: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
+	48, // 62: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
+	19, // 63: grantd.v1.WriteResult.removal:type_name -> grantd.v1.Removal
+	49, // 64: grantd.v1.WriteResult.membership:type_name -> grantd.v1.Membership
+	17, // 65: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
+	18, // 66: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
+	50, // 67: grantd.v1.declaration:extendee -> google.protobuf.FieldOptions
+	16, // 68: grantd.v1.declaration:type_name -> grantd.v1.WriteDeclaration
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	68, // [68:69] is the sub-list for extension type_name
+	67, // [67:68] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_write_proto_init() }
@@ -2545,7 +2643,7 @@ func file_grantd_v1_write_proto_init() {
 	file_grantd_v1_group_proto_init()
 	file_grantd_v1_model_proto_init()
 	file_grantd_v1_quota_proto_init()
-	file_grantd_v1_write_proto_msgTypes[14].OneofWrappers = []any{
+	file_grantd_v1_write_proto_msgTypes[15].OneofWrappers = []any{
 		(*Write_Grant)(nil),
 		(*Write_Delegate)(nil),
 		(*Write_Revoke)(nil),
@@ -2585,6 +2683,7 @@ func file_grantd_v1_write_proto_init() {
 		(*Write_Deprovision)(nil),
 		(*Write_AddDirectoryMember)(nil),
 		(*Write_RemoveDirectoryMember)(nil),
+		(*Write_RecordImport)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2592,7 +2691,7 @@ func file_grantd_v1_write_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_v1_write_proto_rawDesc), len(file_grantd_v1_write_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 1,
 			NumServices:   0,
 		},

@@ -50,6 +50,7 @@ func newAuditExportCommand() *cobra.Command {
 	flags.BoolVar(&e.shouldFollow, "follow", false, "keep printing new records until interrupted, also through outages")
 	flags.StringVar(&e.path, "output", "", "append to this `file` instead of standard output")
 	bindOperands(command)
+	command.Annotations = map[string]string{longRunningAnnotation: "true"}
 	return newClientCommand(command, func(ctx context.Context, s *session) (err error) {
 		// Standard output holds only records, so an error is not printed there.
 		s.isJSON, e.output = false, bufio.NewWriter(s.output)

@@ -19,7 +19,7 @@ import (
 
 type auditVerifyFlags struct {
 	configFiles, witnessKeys      []string
-	lastHash                      []byte
+	lastHash, previousHash        []byte
 	isChainOnly, requiresComplete bool
 }
 
@@ -39,7 +39,8 @@ func newAuditVerifyCommand() *cobra.Command {
 	flags.StringArrayVar(&f.witnessKeys, "witness-key", nil, "a witness's public key as `NODE=BASE64`; repeatable")
 	flags.BytesHexVar(&f.lastHash, "last-hash", nil, "the `hash` that the last record must have")
 	flags.BoolVar(&f.isChainOnly, "chain-only", false, "do not verify signatures")
-	flags.BoolVar(&f.requiresComplete, "complete", false, "refuse an export that starts with security records alone")
+	flags.BoolVar(&f.requiresComplete, "complete", false, "require every record from the first, or from the one after --previous-hash")
+	flags.BytesHexVar(&f.previousHash, "previous-hash", nil, "the `hash` of the record before the export's first")
 	command.MarkFlagsOneRequired("config", "witness-key", "chain-only")
 	command.MarkFlagsMutuallyExclusive("config", "chain-only")
 	command.MarkFlagsMutuallyExclusive("witness-key", "chain-only")
@@ -91,6 +92,10 @@ func (f *auditVerifyFlags) verifyFiles(command *cobra.Command, paths []string) (
 	report := verifier.GetReport()
 	if report.RecordCount == 0 {
 		return reportViolation(errors.New("there are no records"))
+	}
+	if (f.requiresComplete || len(f.previousHash) > 0) && !bytes.Equal(report.PreviousHash, f.previousHash) {
+		return reportViolation(fmt.Errorf("the export starts with record %d after the hash %x, expected record 1 or that hash in --previous-hash",
+			report.FirstSequence, report.PreviousHash))
 	}
 	if command.Flags().Changed("last-hash") && !bytes.Equal(report.LastHash, f.lastHash) {
 		return reportViolation(fmt.Errorf("the last record, %d, has the hash %x, expected %x", report.LastSequence, report.LastHash, f.lastHash))

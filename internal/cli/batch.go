@@ -11,6 +11,8 @@ import (
 	"strconv"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
@@ -68,13 +70,16 @@ The exit code is 0 if all succeed, 1 if any fails, and 2 for any other error.`,
 }
 
 func readWrites(input io.Reader) (writes []*pb.Write, lineNumbers []int, err error) {
-	scanner := bufio.NewScanner(input)
+	scanner := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
 	scanner.Buffer(nil, maxBatchLineSize)
 	lineNumber := 1
 	for ; scanner.Scan(); lineNumber++ {
 		line := bytes.TrimSpace(bytes.TrimPrefix(scanner.Bytes(), []byte(byteOrderMark)))
 		if len(line) == 0 {
 			continue
+		}
+		if line[0] == '[' {
+			return nil, nil, fmt.Errorf("line %d starts a JSON array, expected JSON Lines with one write on each line", lineNumber)
 		}
 		if len(writes) == maxBatchWriteCount {
 			return nil, nil, fmt.Errorf("line %d: the input has more than %d writes; split it", lineNumber, maxBatchWriteCount)

@@ -30,6 +30,7 @@ type fakeAPI struct {
 	pb.UnimplementedPermissionServiceServer
 	pb.UnimplementedAdminServiceServer
 	directory string
+	transport grpc.ServerOption
 
 	mutex     sync.Mutex
 	lastWrite proto.Message
@@ -55,8 +56,9 @@ func startFakeAPI(t *testing.T) *fakeAPI {
 
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require(err)
-	server := grpc.NewServer(grpc.Creds(credentials.NewServerTLSFromCert(
-		&tls.Certificate{Certificate: [][]byte{serverKeys.Certificate.Raw}, PrivateKey: serverKeys.Key})))
+	api.transport = grpc.Creds(credentials.NewServerTLSFromCert(
+		&tls.Certificate{Certificate: [][]byte{serverKeys.Certificate.Raw}, PrivateKey: serverKeys.Key}))
+	server := grpc.NewServer(api.transport)
 	pb.RegisterPermissionServiceServer(server, api)
 	pb.RegisterAdminServiceServer(server, api)
 	go func() { _ = server.Serve(listener) }()

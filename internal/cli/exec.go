@@ -109,7 +109,7 @@ func (f *execFlags) runProcess(ctx context.Context, arguments []string) (exitCod
 func (f *execFlags) startSession(ctx context.Context, query client.Query) (context.Context, context.CancelFunc, error) {
 	// Unlike a single call, a session needs the standby connections: it has a second to fail over.
 	s, err := f.connection.openConfiguredSession(printer{}, client.Config{
-		DisableDiscovery:   true,
+		DisableDiscovery:   f.connection.node != "",
 		SessionGracePeriod: time.Duration(f.gracePeriod), SessionExpiryMargin: client.DefaultSessionExpiryMargin + time.Duration(f.killDelay),
 	})
 	if err != nil {

@@ -17,7 +17,10 @@ import (
 	"golang.org/x/term"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/ops/importer"
+	"polaris.example/grantd/internal/state/tables"
 )
 
 // importCallTimeout is the default --timeout. It outlasts a failover or a write stall.
@@ -154,24 +157,30 @@ func (r *importRun) importFile(ctx context.Context, file *os.File) error {
 		return err
 	}
 	var s *session
+	var status *pb.GetStatusResponse
 	r.importer.Now = time.Now()
 	if !r.isDryRun {
 		if s, err = r.connection.openSession(printer{}); err != nil {
 			return err
 		}
 		defer s.client.Close()
-		status, err := s.client.GetStatus(ctx)
-		if err != nil {
+		if status, err = s.client.GetStatus(ctx); err != nil {
 			return err
 		}
-		// The floor of a new cluster is 0 until its first write.
-		r.importer.Now = cmp.Or(status.GetInterval().GetEarliest(), status.GetTimeFloor()).AsTime()
+		if r.importer.Now, err = readClusterTime(ctx, s.client, status); err != nil {
+			return fmt.Errorf("%w\n%w", err, errImportNotStarted)
+		}
 	}
 	if err := r.validateRows(ctx, io.NewSectionReader(file, 0, info.Size())); err != nil {
 		return err
 	}
 	validated := r.importer.GetSummary()
 	isSending := !r.isDryRun && (validated.InvalidCount == 0 || r.skipsInvalid)
+	if isSending && status.GetClusterFormat() >= uint32(tables.Format4) {
+		if err := r.importer.AnnounceImport(ctx, s.client); err != nil {
+			return errors.Join(err, errImportNotStarted, r.printSummary(isSending))
+		}
+	}
 	if isSending {
 		r.startBar(
 			"importing",
@@ -191,6 +200,19 @@ func (r *importRun) importFile(ctx context.Context, file *os.File) error {
 		return exitError(exitRefused)
 	}
 	return err
+}
+
+var errImportNotStarted = errors.New("this run has not begun an import, so it does not make the cluster remember revocations; " +
+	"remove the rows of subjects that are revoked meanwhile, and run the same command again")
+
+// readClusterTime returns a lower bound of true time. A replica that is not ready can have a floor that the cluster has since lowered.
+func readClusterTime(ctx context.Context, cluster *client.Client, status *pb.GetStatusResponse) (time.Time, error) {
+	if status.GetReady() {
+		// The floor of a new cluster is 0 until its first write.
+		return cmp.Or(status.GetInterval().GetEarliest(), status.GetTimeFloor()).AsTime(), nil
+	}
+	identity, err := cluster.WhoAmI(ctx)
+	return identity.GetTimeFloor().AsTime(), err
 }
 
 func (r *importRun) validateRows(ctx context.Context, input *io.SectionReader) error {

@@ -29,6 +29,13 @@ func (f *connectionFlags) openSession(output printer) (*session, error) {
 	return f.openConfiguredSession(output, client.Config{DisableDiscovery: true, DisableRemoteStandby: true})
 }
 
+// longRunningAnnotation marks a client command that can outlast the addresses of all nodes.
+const longRunningAnnotation = "long-running"
+
+func (f *connectionFlags) openDiscoveringSession(output printer) (*session, error) {
+	return f.openConfiguredSession(output, client.Config{DisableRemoteStandby: true})
+}
+
 // openConfiguredSession adds the settings of the flags to base.
 func (f *connectionFlags) openConfiguredSession(output printer, base client.Config) (*session, error) {
 	description, err := f.loadDescription()
@@ -73,7 +80,11 @@ func newClientCommand(command *cobra.Command, run func(context.Context, *session
 	flags := addConnectionFlags(command)
 	disableFileCompletion(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		s, err := flags.openSession(printer{output: command.OutOrStdout(), isJSON: *isJSON})
+		openSession := flags.openSession
+		if command.Annotations[longRunningAnnotation] != "" && flags.node == "" {
+			openSession = flags.openDiscoveringSession
+		}
+		s, err := openSession(printer{output: command.OutOrStdout(), isJSON: *isJSON})
 		if err != nil {
 			return err
 		}

@@ -14,6 +14,7 @@ func newWatchCommand() *cobra.Command {
 	}
 	cursor := command.Flags().String("cursor", "", "resume after the response with this `cursor`; default the present")
 	bindOperands(command)
+	command.Annotations = map[string]string{longRunningAnnotation: "true"}
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
 		for response, err := range s.client.Watch(ctx, *cursor) {
 			if ctx.Err() != nil {

@@ -111,3 +111,5 @@ func TestValidateNamesTheInvalidField(t *testing.T) {
 		}
 	}
 }
+
+const byteOrderMark = "\ufeff"

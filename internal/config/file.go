@@ -12,10 +12,10 @@ import (
 	"path/filepath"
 
 	"github.com/go-json-experiment/json/jsontext"
-)
 
-// byteOrderMark is what some editors put at the start of a UTF-8 file.
-const byteOrderMark = "\ufeff"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
 
 // ReadJSON decodes the file at path into value. It refuses unknown or repeated fields and trailing data.
 func ReadJSON(path string, value any) error {
@@ -23,7 +23,12 @@ func ReadJSON(path string, value any) error {
 	if err != nil {
 		return err
 	}
-	data = bytes.TrimPrefix(data, []byte(byteOrderMark))
+	if data, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), data); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if len(bytes.TrimSpace(data)) == 0 {
+		return fmt.Errorf("%s is empty, expected a JSON value", path)
+	}
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(value); err != nil {

@@ -40,6 +40,7 @@ var boundedReads = []boundedRead{
 	{"ListActionSets", "job", ``, pageReadStepCount},
 	{"ListActions", "grantee", `subject: "grantee" resource: "docs/a"`, searchReadStepCount},
 	{"ListDirectoryEntries", "scim", `kind: GROUP`, pageReadStepCount},
+	{"FindRetries", "admin", `writes {revoke {operation_id: "01941f29-7c00-7a3b-9c4d-5e6f708192a3"}}`, 100},
 	{"ListEntitlements", "wide", ``, searchReadStepCount},
 	{"ListGrants", "job", ``, pageReadStepCount},
 	{"ListGrants", "auditor", `issuer: "nobody"`, searchReadStepCount},

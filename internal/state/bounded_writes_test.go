@@ -100,6 +100,7 @@ func (s *expensiveState) listBoundedWrites() []boundedWrite {
 		{"user1", `request_access {entitlement: "new" justification: "x"}`, 1, byDecodedSets | byExpandedSets, apierror.LimitExceeded},
 		{"wide", `approve_request {request_id: "REQUEST0"}`, 1, byReachedGroups, statetest.Succeeded},
 		{"wide", `deny_request {request_id: "REQUEST1"}`, 1, byReachedGroups, statetest.Succeeded},
+		{"admin", `record_import {last_expires_at {seconds: 1}}`, 1, constantWork, statetest.Succeeded},
 		{"admin", `record_notification {request_id: "REQUEST2"}`, 1, constantWork, statetest.Succeeded},
 		{"user0", `cancel_request {request_id: "REQUEST2"}`, 1, constantWork, statetest.Succeeded},
 		{"admin", `revoke_entitlement {entitlement: "access0"}`, 1, constantWork, statetest.Succeeded},

@@ -1,7 +1,7 @@
 package state
 
 import (
-	"cmp"
+	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
@@ -9,6 +9,7 @@ import (
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/idempotency"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/state/validation"
 	"polaris.example/grantd/internal/state/writes/accesscontrol"
 	"polaris.example/grantd/internal/state/writes/actionsets"
@@ -31,6 +32,8 @@ func newOperation(write *pb.Write) execution.Operation {
 		return grants.NewRevoke(request.Revoke)
 	case *pb.Write_RevokeSubject:
 		return grants.NewRevokeSubject(request.RevokeSubject)
+	case *pb.Write_RecordImport:
+		return grants.NewRecordImport(request.RecordImport)
 	case *pb.Write_AddRole:
 		return accesscontrol.NewAddRole(request.AddRole)
 	case *pb.Write_RemoveRole:
@@ -108,14 +111,35 @@ func newOperation(write *pb.Write) execution.Operation {
 
 // ValidateWrite checks, before write is proposed, everything about it that does not depend on the state.
 func ValidateWrite(write *pb.Write) *apierror.Error {
+	if failure := ValidateRetry(write); failure != nil {
+		return failure
+	}
+	return ValidateFirstAttempt(nil, write)
+}
+
+// ValidateRetry is the part of ValidateWrite that also applies to a write with a recorded outcome.
+func ValidateRetry(write *pb.Write) *apierror.Error {
 	op := newOperation(write)
 	if _, failure := validateOperation(op); failure != nil {
 		return failure
 	}
-	if failure := cmp.Or(validation.ValidateWriteFields(write), validation.ValidateNewNames(write)); failure != nil {
+	return validation.ValidateWriteFields(write)
+}
+
+// ValidateFirstAttempt is the rest of ValidateWrite: the rules that earlier releases lack.
+// Unless s is nil, an update may keep the names that its entitlement has there.
+func ValidateFirstAttempt(s *tables.Summary, write *pb.Write) *apierror.Error {
+	checked := write
+	if definition := write.GetUpdateEntitlement().GetEntitlement(); definition != nil && s != nil {
+		if present, exists := s.FindEntitlement(definition.EntitlementId); exists {
+			checked = proto.CloneOf(write)
+			validation.ClearStoredNames(checked.GetUpdateEntitlement().Entitlement, present)
+		}
+	}
+	if failure := validation.ValidateNewNames(checked); failure != nil {
 		return failure
 	}
-	if validator, isValidator := op.(execution.ProposalValidator); isValidator {
+	if validator, isValidator := newOperation(write).(execution.ProposalValidator); isValidator {
 		return validator.ValidateProposal()
 	}
 	return nil

@@ -79,7 +79,7 @@ var sdkMutants = []mutant{
 	{
 		name: "an explanation has the first valid path",
 		edits: []edit{
-			{"state/index/snapshot.go", "stride := model.Time(0); best.Reason == pb.Reason_ALLOWED;", "stride := model.Time(0); false;"},
+			{"state/index/group_query.go", "stride := model.Time(0); best.Reason == pb.Reason_ALLOWED;", "stride := model.Time(0); false;"},
 		},
 		testPackage:     "state/queries",
 		scenario:        "TestExplainShowsThePathThatEndsLast",

@@ -124,8 +124,12 @@ func (r *replay) planWrites(ctx context.Context) ([]*pb.Write, error) {
 	if err != nil {
 		return nil, err
 	}
+	renames, err := r.listGroupRenames(ctx)
+	if err != nil {
+		return nil, err
+	}
 	var byName, byID []*pb.Write
-	for _, write := range slices.Concat(r.lost.revocations, deactivations, reversals) {
+	for _, write := range slices.Concat(r.lost.revocations, deactivations, renames, r.listNodeRemovals(), reversals) {
 		if write, err = r.convertToClusterFormat(ctx, write); err != nil {
 			return nil, err
 		}

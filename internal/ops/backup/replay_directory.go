@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/state/tables"
@@ -19,26 +21,30 @@ func newUserDeprovision(entryID string, keepsEntry bool) *pb.Write {
 	return &pb.Write{Operation: &pb.Write_Deprovision{Deprovision: request}}
 }
 
-// findUsers returns those of entryIDs that the cluster has.
-func (r *replay) findUsers(ctx context.Context, entryIDs ...string) (users []*pb.DirectoryEntry, err error) {
+// findEntries returns those of entryIDs that the cluster has.
+func (r *replay) findEntries(
+	ctx context.Context,
+	kind pb.DirectoryEntry_Kind,
+	entryIDs ...string,
+) (entries []*pb.DirectoryEntry, err error) {
+	if r.getClusterFormat() < tables.Format2 {
+		return nil, nil
+	}
 	for values := range slices.Chunk(entryIDs, entryPageSize) {
 		response, err := r.cluster.ListDirectoryEntries(ctx, &pb.ListDirectoryEntriesRequest{
-			Kind: pb.DirectoryEntry_USER, Attribute: pb.DirectoryEntry_ENTRY_ID, Values: values, PageSize: entryPageSize,
+			Kind: kind, Attribute: pb.DirectoryEntry_ENTRY_ID, Values: values, PageSize: entryPageSize,
 		})
 		if err != nil {
 			return nil, err
 		}
-		users = append(users, response.GetEntries()...)
+		entries = append(entries, response.GetEntries()...)
 	}
-	return users, nil
+	return entries, nil
 }
 
 // listDeactivations deactivates each user whose deactivation or rename was lost, because a reinstatement would give its groups
 // to whoever has its old subject. If another user has taken that subject, it deletes the entry, so that the next push is a reuse.
 func (r *replay) listDeactivations(ctx context.Context) (writes []*pb.Write, err error) {
-	if r.getClusterFormat() < tables.Format2 {
-		return nil, nil
-	}
 	versionsByID, lastIDsBySubject := map[string][]*pb.DirectoryEntry{}, map[string]string{}
 	for _, version := range r.lost.userVersions {
 		lastIDsBySubject[version.Target] = version.EntryId
@@ -46,11 +52,41 @@ func (r *replay) listDeactivations(ctx context.Context) (writes []*pb.Write, err
 			versionsByID[version.EntryId] = append(versionsByID[version.EntryId], version)
 		}
 	}
-	users, err := r.findUsers(ctx, slices.Sorted(maps.Keys(versionsByID))...)
+	users, err := r.findEntries(ctx, pb.DirectoryEntry_USER, slices.Sorted(maps.Keys(versionsByID))...)
 	for _, user := range users {
 		isReused := cmp.Or(lastIDsBySubject[user.Target], user.EntryId) != user.EntryId
-		if slices.ContainsFunc(versionsByID[user.EntryId], func(v *pb.DirectoryEntry) bool { return !v.Active || v.Target != user.Target }) {
+		isEnded, wasInactive := false, !user.Active || r.lost.deactivatedUserIDs[user.EntryId]
+		for _, version := range versionsByID[user.EntryId] {
+			// A new external ID gives an inactive entry to another person.
+			isReused = isReused || wasInactive && user.ExternalId != "" && cmp.Or(version.ExternalId, user.ExternalId) != user.ExternalId
+			isEnded = isEnded || !version.Active || version.Target != user.Target
+			wasInactive = wasInactive || !version.Active
+		}
+		if isEnded || isReused {
 			writes = append(writes, newUserDeprovision(user.EntryId, !isReused))
+		}
+	}
+	return writes, err
+}
+
+// listGroupRenames repeats the lost changes of the groups' names, in order, so that none conflicts. Otherwise
+// a push would match a later group of the old name with the restored entry, and give its members that one's grants.
+func (r *replay) listGroupRenames(ctx context.Context) (writes []*pb.Write, err error) {
+	groupsByID := map[string]*pb.DirectoryEntry{}
+	for _, version := range r.lost.groupVersions {
+		if !r.own.changedEntryIDs[version.EntryId] && !r.lost.deletedGroupIDs[version.EntryId] {
+			groupsByID[version.EntryId] = nil
+		}
+	}
+	groups, err := r.findEntries(ctx, pb.DirectoryEntry_GROUP, slices.Sorted(maps.Keys(groupsByID))...)
+	for _, group := range groups {
+		groupsByID[group.EntryId] = group
+	}
+	for _, version := range r.lost.groupVersions {
+		if group := groupsByID[version.EntryId]; group != nil && group.Name != version.Name {
+			group.Name = version.Name
+			writes = append(writes, newEntryReplacement(proto.CloneOf(group)))
+			group.Revision++
 		}
 	}
 	return writes, err
@@ -75,11 +111,15 @@ func (r *replay) convertToClusterFormat(ctx context.Context, write *pb.Write) (*
 	case r.own.changedEntryIDs[request.EntryId]:
 		return nil, nil
 	}
-	users, err := r.findUsers(ctx, request.EntryId)
+	users, err := r.findEntries(ctx, pb.DirectoryEntry_USER, request.EntryId)
 	if len(users) == 0 || !users[0].Active {
 		return nil, err
 	}
 	// A second write would have an outdated revision.
 	users[0].Active, r.own.changedEntryIDs[request.EntryId] = false, true
-	return &pb.Write{Operation: &pb.Write_PutDirectoryEntry{PutDirectoryEntry: &pb.PutDirectoryEntryRequest{Entry: users[0]}}}, nil
+	return newEntryReplacement(users[0]), nil
+}
+
+func newEntryReplacement(entry *pb.DirectoryEntry) *pb.Write {
+	return &pb.Write{Operation: &pb.Write_PutDirectoryEntry{PutDirectoryEntry: &pb.PutDirectoryEntryRequest{Entry: entry}}}
 }

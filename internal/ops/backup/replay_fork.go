@@ -49,9 +49,9 @@ type ownHistory struct {
 	hasDataLoss         bool
 	clusterID           string
 	creationsBeforeLoss []*pb.AuditEvent
-	// executedWrites and changedEntryIDs describe the records after it.
-	executedWrites  map[writeKey]bool
-	changedEntryIDs map[string]bool
+	// These describe the records after it.
+	executedWrites                    map[writeKey]bool
+	changedEntryIDs, changedNodeNames map[string]bool
 	// recoverySubject is that of the recovery certificate, or empty after the quarantine.
 	recoverySubject string
 }
@@ -93,6 +93,8 @@ func (h *ownHistory) addEventAfterLoss(event *pb.AuditEvent) {
 	case event.ErrorReason != "":
 	case write.GetPutDirectoryEntry() != nil:
 		h.changedEntryIDs[write.GetPutDirectoryEntry().GetEntry().GetEntryId()] = true
+	case len(write.GetPutNode().GetNode().GetPeerKeys()) == 1: // With two, a rotation has not retired the old key yet.
+		h.changedNodeNames[write.GetPutNode().GetNode().GetName()] = true
 	case write.GetAcceptGrants() != nil:
 		h.recoverySubject = ""
 	}
@@ -106,7 +108,7 @@ func getClusterID(record *pb.AuditRecord) string {
 // readFromFork reads the cluster's records from the sequence of firstLost on. A data loss must explain the fork:
 // one at it, one after entries that were never committed, or one just before it that both histories recorded alike.
 func (h *history) readFromFork(ctx context.Context, firstLost *pb.AuditRecord, lostClusterID string) (ownHistory, error) {
-	own := ownHistory{executedWrites: map[writeKey]bool{}, changedEntryIDs: map[string]bool{}}
+	own := ownHistory{executedWrites: map[writeKey]bool{}, changedEntryIDs: map[string]bool{}, changedNodeNames: map[string]bool{}}
 	previousHash, lastShared, err := h.readBeforeFork(ctx, firstLost.Sequence)
 	if err != nil {
 		return own, err

@@ -21,11 +21,21 @@ type lostHistory struct {
 	hasDataLoss bool
 	// creationIDs has the operation IDs of the writes that have a reversal.
 	creationIDs map[string]bool
-	// userVersions has each version of a SCIM user, in order.
-	userVersions []*pb.DirectoryEntry
+	// These have each version of a SCIM entry, in order.
+	userVersions, groupVersions         []*pb.DirectoryEntry
+	deletedGroupIDs, deactivatedUserIDs map[string]bool
+	// nodesByName has the last version of each changed node, or nil after its removal.
+	nodesByName map[string]*pb.Node
+	imports     lostImports
 }
 
-func newLostHistory() *lostHistory { return &lostHistory{creationIDs: map[string]bool{}} }
+func newLostHistory() *lostHistory {
+	return &lostHistory{
+		creationIDs: map[string]bool{}, deletedGroupIDs: map[string]bool{}, deactivatedUserIDs: map[string]bool{},
+		nodesByName: map[string]*pb.Node{},
+		imports:     lostImports{rowsByGrantID: map[string]string{}, revokedRows: map[string]bool{}},
+	}
+}
 
 func (h *lostHistory) addRecord(record *pb.AuditRecord) {
 	h.clusterID = cmp.Or(h.clusterID, getClusterID(record))
@@ -42,10 +52,24 @@ func (h *lostHistory) addEvent(event *pb.AuditEvent) {
 	if newReversal(event) != nil {
 		h.creationIDs[getOperationID(event)] = true
 	}
-	if entry := event.GetWrite().GetPutDirectoryEntry().GetEntry(); entry.GetKind() == pb.DirectoryEntry_USER {
-		h.userVersions = append(h.userVersions, entry)
+	if record := h.imports.addEvent(event); record != nil {
+		h.revocations = append(h.revocations, record)
 	}
-	if added := event.GetWrite().GetAddRole(); isAdminBinding(added) {
+	write := event.GetWrite()
+	switch entry, added := write.GetPutDirectoryEntry().GetEntry(), write.GetAddRole(); {
+	case entry.GetKind() == pb.DirectoryEntry_USER:
+		h.userVersions = append(h.userVersions, entry)
+	case entry.GetKind() == pb.DirectoryEntry_GROUP:
+		h.groupVersions = append(h.groupVersions, entry)
+	case cmp.Or(write.GetDeprovision().GetKind(), write.GetDeleteDirectoryEntry().GetKind()) == pb.DirectoryEntry_GROUP:
+		h.deletedGroupIDs[cmp.Or(write.GetDeprovision().GetEntryId(), write.GetDeleteDirectoryEntry().GetEntryId())] = true
+	case write.GetDeprovision().GetKeepEntry():
+		h.deactivatedUserIDs[write.GetDeprovision().GetEntryId()] = true
+	case write.GetPutNode() != nil:
+		h.nodesByName[write.GetPutNode().GetNode().GetName()] = write.GetPutNode().GetNode()
+	case write.GetRemoveNode() != nil:
+		h.nodesByName[write.GetRemoveNode().GetName()] = nil
+	case isAdminBinding(added):
 		// The subject ends as an admin, and can be the cluster's last.
 		h.revocations = slices.DeleteFunc(h.revocations, func(write *pb.Write) bool {
 			return isAdminBinding(write.GetRemoveRole()) && write.GetRemoveRole().GetSubject() == added.GetSubject()
@@ -64,7 +88,8 @@ func isAdminBinding(request *pb.RoleRequest) bool {
 // appendRevocations appends the writes that repeat what a successful event has removed.
 func appendRevocations(revocations []*pb.Write, event *pb.AuditEvent) []*pb.Write {
 	isNarrowing := len(event.GetChange().GetRemovedActions()) > 0 || event.GetChange().GetKind() == pb.Change_ENTITLEMENT_NARROWED
-	if write := event.GetWrite(); writekind.IsRevocation(write) || isNarrowing || write.GetDeleteDirectoryEntry() != nil {
+	write := event.GetWrite()
+	if writekind.IsRevocation(write) || isNarrowing || write.GetDeleteDirectoryEntry() != nil || write.GetRecordImport() != nil {
 		revocations = append(revocations, newRepetition(event))
 	}
 	if isReleaseOfExtension(event) {

@@ -24,7 +24,11 @@ import (
 type stateCluster struct{ *statetest.Fixture }
 
 func (c stateCluster) GetStatus(context.Context) (*pb.GetStatusResponse, error) {
-	return &pb.GetStatusResponse{ClusterFormat: uint32(c.Machine.GetClusterFormat())}, nil
+	status := &pb.GetStatusResponse{ClusterFormat: uint32(c.Machine.GetClusterFormat())}
+	for _, node := range c.Machine.GetSummary().Nodes {
+		status.Nodes = append(status.Nodes, &pb.NodeStatus{Node: node})
+	}
+	return status, nil
 }
 
 func (c stateCluster) ExportAudit(_ context.Context, request *pb.ExportAuditRequest) (*pb.ExportAuditResponse, error) {
@@ -220,4 +224,17 @@ func TestReplayRepeatsChangesOfUsers(t *testing.T) {
 			testutil.RequireEqual(t, "users", describeUsers(own), test.expectedUsers)
 		})
 	}
+}
+
+func TestReplayDeletesAnEntryThatPassedToAnotherPerson(t *testing.T) {
+	const userFormat = `put_directory_entry {entry {
+		kind: USER entry_id: "u" name: "dana" target: "dana" active: true external_id: %q revision: %d}}`
+	lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+		provisionDana(f)
+		f.RunWrite("scim", userFormat, "first", 1)
+	})
+	lost.RunWrite("scim", statetest.Deactivation)
+	lost.RunWrite("scim", userFormat, "second", 3)
+	recoverHistory(lost, own)
+	testutil.RequireEqual(t, "users", describeUsers(own), "")
 }

@@ -14,6 +14,13 @@ const reversalReason = "created by a write that was never acknowledged before a 
 // listReversals returns the writes that end what the cluster created between the fork and its data loss.
 func (r *replay) listReversals() (reversals []*pb.Write) {
 	for _, event := range r.own.creationsBeforeLoss {
+		if row := getImportedRow(event.Write); row != "" {
+			// A repeated import would not replace a row that is revoked here.
+			if r.lost.imports.revokedRows[row] {
+				reversals = append(reversals, newReversal(event))
+			}
+			continue
+		}
 		// An export with a data loss of its own can lack acknowledged writes. It then proves only that an operation ran twice.
 		if !r.lost.hasDataLoss || r.lost.creationIDs[getOperationID(event)] {
 			reversals = append(reversals, newReversal(event))

@@ -115,8 +115,9 @@ func (f *Format) mapColumns(h *header) error {
 	hasColumn := func(c column) bool { return slices.Contains(h.columns, c) }
 	// The header needs one column of each list.
 	required := [][]column{{columnSubject, columnGroup}, {columnResource}, {columnActions, columnActionSets}, {columnExpiresAt, columnTTL}}
-	if hasColumn(columnGroup) && !slices.ContainsFunc([]column{columnResource, columnActions, columnActionSets}, hasColumn) {
-		required = [][]column{{columnSubject, columnMemberGroup}, {columnExpiresAt, columnTTL}}
+	if (hasColumn(columnGroup) || hasColumn(columnMemberGroup)) &&
+		!slices.ContainsFunc([]column{columnResource, columnActions, columnActionSets}, hasColumn) {
+		required = [][]column{{columnGroup}, {columnSubject, columnMemberGroup}, {columnExpiresAt, columnTTL}}
 	}
 	for _, alternatives := range required {
 		if !slices.ContainsFunc(alternatives, hasColumn) {

@@ -136,6 +136,21 @@ func (i *Importer) Validate(ctx context.Context, input io.Reader, visit func(Req
 	})
 }
 
+// AnnounceImport follows Validate. From then on a revocation of a subject refuses its rows, even if Send creates none.
+func (i *Importer) AnnounceImport(ctx context.Context, writer Writer) error {
+	if i.summary.UnsentCount == 0 {
+		return nil
+	}
+	write := &pb.Write{
+		Operation: &pb.Write_RecordImport{RecordImport: &pb.RecordImportRequest{LastExpiresAt: timestamppb.New(i.lastExpiresAt)}},
+	}
+	response, err := writer.BatchWrite(ctx, &pb.BatchWriteRequest{Writes: []*pb.Write{write}})
+	if err == nil && response.Results[0].GetError() != nil {
+		return apierror.FromProto(response.Results[0].Error)
+	}
+	return err
+}
+
 // batch is the writes of one call, with the line of each.
 type batch struct {
 	writes []*pb.Write

@@ -15,10 +15,8 @@ import (
 	"polaris.example/grantd/internal/server/admission"
 	"polaris.example/grantd/internal/server/authn"
 	"polaris.example/grantd/internal/server/codec"
-	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/queries"
-	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -193,26 +191,6 @@ func (s *service) readStateForSubject(
 	})
 }
 
-// validateWrite also refuses a write that needs a later cluster format. This replica may lag,
-// so that takes a linearizable read, whose summary it keeps in confirmed for the rest of a batch.
-func (s *service) validateWrite(
-	ctx context.Context, request *admission.Request, caller *wire.Caller, write *pb.Write, confirmed **tables.Summary,
-) *apierror.Error {
-	if failure := state.ValidateWrite(write); failure != nil || state.CheckFormat(s.Replica.GetSummary(), write) == nil {
-		return failure
-	}
-	if *confirmed == nil {
-		request.EndStep()
-		if err := s.readState(ctx, caller, func(reader *queries.Reader, _ model.Interval) error {
-			*confirmed = reader.GetSummary()
-			return nil
-		}); err != nil {
-			return apierror.From(err)
-		}
-	}
-	return state.CheckFormat(*confirmed, write)
-}
-
 // chargeRemovalReports paces a caller that repeats the revocation of its own grants.
 func (s *service) chargeRemovalReports(
 	ctx context.Context, request *admission.Request, caller *wire.Caller, writes []*pb.Write,
@@ -248,13 +226,13 @@ func (s *service) runWrites(ctx context.Context, caller *wire.Caller, writes []*
 		return nil, overloadError
 	}
 	results := make([]*pb.WriteResult, len(writes))
-	var confirmed *tables.Summary
+	validator := batchValidator{service: s, request: &request, caller: caller, writes: writes}
 	validWrites := make([]*pb.Write, 0, len(writes))
 	for index, write := range writes {
 		if err := request.StartStep(ctx); err != nil {
 			return nil, err
 		}
-		if err := s.validateWrite(ctx, &request, caller, write, &confirmed); err != nil && err.IsRetryable() {
+		if err := validator.validateWrite(ctx, write); err != nil && err.IsRetryable() {
 			return nil, err
 		} else if err != nil {
 			results[index] = &pb.WriteResult{Error: err.ToProto()}

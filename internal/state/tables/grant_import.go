@@ -70,6 +70,11 @@ func (v *View) FindImport(key []byte) (model.ID, bool) {
 // PutImport stores that the row with key created the record with id, and raises the import horizon to at least horizon.
 func (t *Transaction) PutImport(key []byte, id model.ID, horizon model.Time) {
 	t.putValue(key, &wire.StoredImport{GrantKey: id.AppendKey(nil)})
+	t.RaiseImportHorizon(horizon)
+}
+
+// RaiseImportHorizon makes BlockImports store blocks that last at least until horizon.
+func (t *Transaction) RaiseImportHorizon(horizon model.Time) {
 	if imports := t.getImportCache(); horizon > imports.horizon {
 		imports.horizon = horizon
 		t.putValue(importHorizonKey, &wire.StoredImportHorizon{UnixNanos: int64(horizon)})

@@ -83,6 +83,11 @@ func (t *Transaction) GetOutcome(id keyspace.OperationID, caller string) *wire.S
 	return recorded
 }
 
+// HasOutcome reports whether an outcome is stored for the caller's id.
+func (v *View) HasOutcome(id keyspace.OperationID, caller string) bool {
+	return v.getValue(newOutcomeKey(id, caller), &wire.StoredOutcome{})
+}
+
 // ListClosedIDs returns the ranges of operation IDs that a lowered floor has closed. The caller must not modify them.
 func (s *Summary) ListClosedIDs() []*wire.StoredClosedIDs { return s.closedIDs }
 

@@ -89,3 +89,29 @@ func validateEntitlementNames(definition *pb.Entitlement) *apierror.Error {
 	}
 	return failure
 }
+
+// ClearStoredNames empties each name of definition that present has in the same role, so that ValidateNewNames accepts it.
+func ClearStoredNames(definition *pb.Entitlement, present entity.Entitlement) {
+	clearNames := func(names, storedNames []string) {
+		for index, name := range names {
+			if entity.ContainsSorted(storedNames, name) {
+				names[index] = ""
+			}
+		}
+	}
+	clearNames(definition.Requesters.GetSubjects(), present.Requesters.GetSubjects())
+	clearNames(definition.Requesters.GetGroups(), present.Requesters.GetGroups())
+	clearNames(definition.Approvers.GetSubjects(), present.Approvers.GetSubjects())
+	clearNames(definition.Approvers.GetGroups(), present.Approvers.GetGroups())
+	for _, stored := range present.ListParts() {
+		clearScope := func(resource *string, actions []string) {
+			if clearNames(actions, stored.Actions); *resource == stored.Resource {
+				*resource = ""
+			}
+		}
+		clearScope(&definition.Resource, definition.Actions)
+		for _, part := range definition.AdditionalResources {
+			clearScope(&part.Resource, part.Actions)
+		}
+	}
+}

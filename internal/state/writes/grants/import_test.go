@@ -69,3 +69,13 @@ func TestResumedImportDoesNotUndoASubjectRevocation(t *testing.T) {
 	f.SkipDays(40)
 	testutil.RequireEqual(t, "block count", f.CountKeys(keyspace.PrefixRevokedSubject), 0)
 }
+
+func TestAnnouncedImportRemembersRevocationsBeforeItsFirstRow(t *testing.T) {
+	f := statetest.NewFixture(t)
+	f.ClockFailure = apierror.ClockEvidenceMissing
+	f.RunWrite("admin", `record_import {last_expires_at {%v}}`, statetest.NewTimestamp(time.Hour))
+	f.ExpectWrite("admin", f.NewRevokeSubject("bob"), statetest.Succeeded)
+	f.ClockFailure = ""
+	f.ExpectWrite("admin", f.NewImport("bob", time.Hour), apierror.SubjectRevoked)
+	f.ExpectWrite("admin", f.NewImport("alice", time.Hour), statetest.Succeeded)
+}

@@ -1,0 +1,52 @@
+package service
+
+import (
+	"cmp"
+	"context"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/server/admission"
+	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/queries"
+	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/wire"
+)
+
+// batchValidator checks the writes of one call before their proposal. This replica may lag, so
+// a refusal that depends on the state takes a linearizable read, which serves the rest of the batch too.
+type batchValidator struct {
+	service *service
+	request *admission.Request
+	caller  *wire.Caller
+	writes  []*pb.Write
+	// These are the results of that read.
+	confirmed *tables.Summary
+	retries   map[*pb.Write]bool
+}
+
+func (v *batchValidator) validateWrite(ctx context.Context, write *pb.Write) *apierror.Error {
+	if failure := state.ValidateRetry(write); failure != nil || validateAgainstState(v.service.Replica.GetSummary(), write) == nil {
+		return failure
+	}
+	if v.confirmed == nil {
+		v.request.EndStep()
+		if err := v.service.readState(ctx, v.caller, func(reader *queries.Reader, _ model.Interval) (err error) {
+			v.confirmed = reader.GetSummary()
+			v.retries, err = reader.FindRetries(v.caller, &pb.BatchWriteRequest{Writes: v.writes})
+			return err
+		}); err != nil {
+			return apierror.From(err)
+		}
+	}
+	if v.retries[write] {
+		// A node of an earlier release has accepted the first attempt.
+		return state.CheckFormat(v.confirmed, write)
+	}
+	return validateAgainstState(v.confirmed, write)
+}
+
+func validateAgainstState(summary *tables.Summary, write *pb.Write) *apierror.Error {
+	return cmp.Or(state.ValidateFirstAttempt(summary, write), state.CheckFormat(summary, write))
+}

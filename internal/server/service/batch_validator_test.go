@@ -1,0 +1,53 @@
+package service
+
+import (
+	"context"
+	"testing"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/server/admission"
+	"polaris.example/grantd/internal/state/queries"
+	"polaris.example/grantd/internal/state/statetest"
+	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/wire"
+)
+
+// stateReplica answers reads from a state machine.
+type stateReplica struct {
+	Replica
+	fixture *statetest.Fixture
+}
+
+func (r stateReplica) GetSummary() *tables.Summary { return r.fixture.Machine.GetSummary() }
+
+func (r stateReplica) Read(_ context.Context, _ *wire.Caller, query func(*queries.Reader, model.Interval) error) error {
+	return query(r.fixture.NewReader(), r.fixture.GetInterval())
+}
+
+func validateAsAdmin(f *statetest.Fixture, write *pb.Write) *apierror.Error {
+	s := &service{Options: Options{Replica: stateReplica{fixture: f}, Admission: admission.NewController(1, 1<<30)}}
+	request, _ := s.Admission.StartRequest("admin", admission.Write)
+	defer request.Finish()
+	validator := batchValidator{service: s, request: &request, caller: statetest.NewCaller("admin"), writes: []*pb.Write{write}}
+	return validator.validateWrite(f.Context(), write)
+}
+
+func TestNewRuleDoesNotRefuseARetry(t *testing.T) {
+	f := statetest.NewFixture(t)
+	write := f.ParseWrite(`grant {subject: "alice" resource: "docs" actions: "read,write" ttl {seconds: 60}}`)
+	statetest.RequireReason(t, validateAsAdmin(f, write), apierror.InvalidArgument, "comma")
+	f.ExpectWrite("admin", write, statetest.Succeeded)
+	statetest.RequireReason(t, validateAsAdmin(f, write), statetest.Succeeded)
+}
+
+func TestUpdateMayKeepButNotAddAPaddedName(t *testing.T) {
+	f := statetest.NewFixture(t)
+	present := f.ExpectWrite("admin", f.ParseWrite(`create_entitlement {entitlement {
+		name: "docs" resource: "docs " actions: "read,write" requesters {subjects: ["alice ", "bob"]}}}`), statetest.Succeeded).Entitlement
+	for subject, expected := range map[string]string{"alice ": statetest.Succeeded, "bob ": apierror.InvalidArgument} {
+		update := f.NewUpdate(present, func(e *pb.Entitlement) { e.Requesters.Subjects = []string{subject} })
+		statetest.RequireReason(t, validateAsAdmin(f, update), expected)
+	}
+}
