@@ -75,6 +75,9 @@ func (m *raftMember) completeApply(last *raftpb.Entry, applied state.Applied) er
 	}
 	m.observeApplied()
 	m.node.forwarder.RecordResults(m.node.tick, applied.Results)
+	if len(applied.Costs) > 0 {
+		m.node.forwarder.ObserveAppliedProposal(m.node.tick)
+	}
 
 	c := m.consensus
 	if last.GetType() == raftpb.EntryConfChangeV2 && m.membership.Index == last.GetIndex() {

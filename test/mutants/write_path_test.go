@@ -71,4 +71,11 @@ var pacingMutants = []mutant{
 		scenario:        "TestSaturatedClusterShedsGrantsAndKeepsRevoking",
 		expectedFailure: `grants by error = `,
 	},
+	{
+		name:            "queued batches time out",
+		edits:           []edit{{"protocol/forwarder/forwarder.go", "write.progressedAt = max(write.progressedAt, f.appliedAt)", ""}},
+		testPackage:     "protocol/forwarder",
+		scenario:        "TestQueuedBatchWaitsWhileTheLeaderSequencesOtherWrites",
+		expectedFailure: `the outcome is "OUTCOME_UNKNOWN"`,
+	},
 }

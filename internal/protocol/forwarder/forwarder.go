@@ -43,6 +43,8 @@ type Forwarder struct {
 	sentTerm, sentRequestID uint64
 	// checkedIndex is the released index at the last pass over pending.
 	checkedIndex uint64
+	// appliedAt is when a proposal of any replica was last applied.
+	appliedAt clock.Ticks
 }
 
 type pendingWrite struct {
@@ -174,14 +176,22 @@ func (f *Forwarder) HandleRefusal(refusal *wire.ProposalRefusal) {
 	}
 }
 
-// HandleReceipts postpones the next copy of the calls that the leader has.
+// HandleReceipts postpones the next copy of the calls that the leader has. It queues any call of several writes
+// behind its caller's batches from all replicas, so that does not time out while other proposals are applied.
 func (f *Forwarder) HandleReceipts(now clock.Ticks, receipts []*wire.ProposalReceipt) {
 	for _, receipt := range receipts {
 		if position, found := f.findPosition(receipt.RequestId); found && receipt.OriginIncarnation == f.incarnation {
-			f.pending[position].sentAt = now
+			write := f.pending[position]
+			write.sentAt = now
+			if len(write.proposal.Writes) > 1 && write.missingCount > 0 {
+				write.progressedAt = max(write.progressedAt, f.appliedAt)
+			}
 		}
 	}
 }
+
+// ObserveAppliedProposal records that a proposal of any replica was applied.
+func (f *Forwarder) ObserveAppliedProposal(now clock.Ticks) { f.appliedAt = now }
 
 // RecordResults stores the applied results of this replica's writes.
 func (f *Forwarder) RecordResults(now clock.Ticks, results []state.Result) {

@@ -123,3 +123,32 @@ func TestBatchDoesNotTimeOutBehindAnAdvancingOne(t *testing.T) {
 	call.Tick(writeTimeout, call.sendEnvelope)
 	testutil.RequireEqual(t, "sent proposals", len(call.proposals), 2)
 }
+
+func TestQueuedBatchWaitsWhileTheLeaderSequencesOtherWrites(t *testing.T) {
+	for _, test := range []struct {
+		writeCount               int
+		hasReceipts, hasProgress bool
+		expected                 string
+	}{
+		{2, true, true, ""},
+		{maxSmallWriteCount + 1, true, true, ""},
+		{1, true, true, apierror.OutcomeUnknown},
+		{2, false, true, apierror.OutcomeUnknown},
+		{2, true, false, apierror.OutcomeUnknown},
+	} {
+		call := startCall(test.writeCount)
+		call.SendWrites(0, 1, call.sendEnvelope)
+		for now := range 3 * writeTimeout {
+			if test.hasProgress {
+				call.ObserveAppliedProposal(now)
+			}
+			if test.hasReceipts {
+				call.HandleReceipts(now, []*wire.ProposalReceipt{{OriginIncarnation: incarnation, RequestId: call.proposals[0].RequestId}})
+			}
+			call.Tick(now, call.sendEnvelope)
+		}
+		if call.outcome != test.expected {
+			t.Errorf("%+v: the outcome is %q", test, call.outcome)
+		}
+	}
+}
