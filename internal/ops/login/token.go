@@ -23,6 +23,8 @@ const (
 	maxRefreshMargin = 2 * time.Minute
 	// refreshRetryDelay applies after a failed refresh, while the token is still valid.
 	refreshRetryDelay = 15 * time.Second
+	// maxRefreshWait is how long a call waits for a refresh while the stored token is still valid.
+	maxRefreshWait = 2 * time.Second
 )
 
 // providerConnection is a discovered provider and the means to call it.
@@ -96,6 +98,7 @@ func (r *record) refreshTokens(ctx context.Context) error {
 // stored ID token, and refreshes it shortly before it expires.
 func (s *Store) NewTokenSource() func(context.Context) (string, error) {
 	var mutex sync.Mutex
+	var refresh *pendingRefresh
 	current := &record{}
 	return func(ctx context.Context) (string, error) {
 		mutex.Lock()
@@ -103,16 +106,44 @@ func (s *Store) NewTokenSource() func(context.Context) (string, error) {
 		if time.Now().Before(current.RefreshAt) {
 			return current.IDToken, nil
 		}
-		err := s.withLock(func() error {
+		// The result of a refresh that ended after the previous call may be outdated by now.
+		if refresh == nil || len(refresh.errors) > 0 {
 			// A cancelled call must not lose a refresh token that the provider has already rotated.
-			loaded, err := s.loadCurrentRecord(context.WithoutCancel(ctx))
-			if err == nil {
-				current = loaded
+			refresh = s.startRefresh(context.WithoutCancel(ctx))
+		}
+		for timeout := time.After(time.Until(refresh.overdueAt)); ; {
+			select {
+			case err := <-refresh.errors:
+				if err == nil {
+					current = refresh.result
+				}
+				refresh = nil
+				return current.IDToken, err
+			case <-timeout:
+				if stored, err := s.loadRecord(); err == nil && time.Until(stored.ExpiresAt) > maxRefreshWait {
+					return stored.IDToken, nil
+				}
 			}
+		}
+	}
+}
+
+// pendingRefresh is a call of loadCurrentRecord in the background. result is set before errors gets its one value.
+type pendingRefresh struct {
+	overdueAt time.Time
+	result    *record
+	errors    chan error
+}
+
+func (s *Store) startRefresh(ctx context.Context) *pendingRefresh {
+	refresh := &pendingRefresh{overdueAt: time.Now().Add(maxRefreshWait), errors: make(chan error, 1)}
+	go func() {
+		refresh.errors <- s.withLock(func() (err error) {
+			refresh.result, err = s.loadCurrentRecord(ctx)
 			return err
 		})
-		return current.IDToken, err
-	}
+	}()
+	return refresh
 }
 
 // loadCurrentRecord runs under the lock. It reads the file, because another process may have refreshed it.

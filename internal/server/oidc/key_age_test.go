@@ -56,3 +56,21 @@ func TestKeysSurviveARestartUntilTheirMaximumAge(t *testing.T) {
 	f.restartVerifier(directory)
 	f.expectReason(token, apierror.IdentityProviderUnavailable, "")
 }
+
+func TestRefreshThatBeganBeforeATokenDoesNotRefuseIt(t *testing.T) {
+	f, rotatedKey := newFixture(t, newKey(), ""), newKey()
+	f.restartVerifier(t.TempDir())
+	v := f.verifier
+	v.cachePath = ""
+	v.refreshKeys(t.Context())
+	f.publishedKey.Store(rotatedKey)
+	go func() {
+		<-v.refreshRequests
+		outdated := *v.latest.Load()
+		outdated.replaced = make(chan struct{})
+		close(v.latest.Swap(&outdated).replaced)
+		waitForSignal(t.Context(), v.refreshRequests, time.Minute)
+		v.refreshKeys(t.Context())
+	}()
+	f.expectReason(f.signToken(rotatedKey, nil), "", "")
+}

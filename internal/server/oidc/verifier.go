@@ -181,11 +181,13 @@ func (v *Verifier) VerifyToken(ctx context.Context, token string) (*wire.Caller,
 	if hasKey {
 		verified, err = current.keys.verifier.Verify(ctx, token)
 	}
-	if !hasKey || err != nil && !current.keys.hasSigned(ctx, token) {
+	// Only a refresh that began after the token's arrival proves that the provider lacks its key.
+	for arrivedAt := time.Now(); !hasKey || err != nil && current.fetchedAt.Before(arrivedAt) && !current.keys.hasSigned(ctx, token); {
 		var failure *apierror.Error
 		if current, failure = v.awaitRefresh(ctx, current); failure != nil {
 			return nil, failure
 		}
+		hasKey = true
 		verified, err = current.keys.verifier.Verify(ctx, token)
 	}
 	if err != nil {

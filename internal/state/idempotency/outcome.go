@@ -36,7 +36,9 @@ func AdmitOperation(e *execution.Context, class pb.WriteDeclaration_Class) *apie
 	if e.GetPosition() > model.MaxPosition || e.HasFormat2() && e.GetPosition()+entity.MaxBundleSize > model.MaxPosition {
 		return apierror.New(apierror.Overloaded, "the log entry has more than %d writes; retry with the same operation_id", model.MaxPosition)
 	}
-	if class == pb.WriteDeclaration_TIMED {
+	// The other classes need no clock, so only a start that is certainly in the future refuses them.
+	isBeforeStart := e.HasFormat4() && e.ClockFailure == nil && e.Interval.Latest < model.Time(e.Caller.GetNotBeforeUnixNanos())
+	if class == pb.WriteDeclaration_TIMED || isBeforeStart {
 		if e.ClockFailure != nil {
 			return e.ClockFailure
 		}
