@@ -295,3 +295,15 @@ func TestAcceptedTimeAdmitsAStepBack(t *testing.T) {
 		})
 	}
 }
+
+// The step of the host clock widens that voter's baseline, and its copies of the others', until they reach the witnesses.
+func TestStepOfAHostClockEndsNoCoveredStep(t *testing.T) {
+	const step = 300 * time.Millisecond
+	s := newScenario(t, Options{Seed: 1})
+	s.allowCoveredStep(2 * step)
+	s.setAllWitnessFaults(witness.Fault{Offset: step})
+	s.streamChecks(s.machines, 3*time.Second, ignoreCheck)
+	s.runFor(evidenceLifetime)
+	s.getLeader().hostClock.BaseValue += step
+	s.runFor(evidenceLifetime)
+}

@@ -42,7 +42,7 @@ func (t *Tracker) coverBaseline(estimate *Estimate, local model.Interval) {
 	now, witnessed := estimate.reading, estimate.witnessed
 	// Otherwise a fast timebase would hide the step until a third voter has replied.
 	expected := t.lowerUpperBound(t.baseline.getInterval(now), narrowingVoterCount, now)
-	if !t.baseline.isSet || local.Overlaps(expected) {
+	if !t.baseline.isSet || local.Overlaps(expected) && t.countSteppedVoters(local, now) < narrowingVoterCount {
 		return
 	}
 	estimate.hasStep = true
@@ -51,6 +51,18 @@ func (t *Tracker) coverBaseline(estimate *Estimate, local model.Interval) {
 		Latest:   max(witnessed.Latest, expected.Latest.Add(t.maxWitnessLead)),
 	}
 	estimate.maxUncertainty += max(0, min(estimate.hull.GetWidth(), maxCoveredWidth)-witnessed.GetWidth())
+}
+
+// countSteppedVoters returns the number of other voters whose witness agrees with local, and contradicts their own
+// baseline. No fault of a local timebase changes that.
+func (t *Tracker) countSteppedVoters(local model.Interval, now Reading) int {
+	return t.countVoters(func(voter *source) bool {
+		if !voter.hasStep {
+			return false
+		}
+		latest := voter.latest.advanceTo(now)
+		return latest.isLive() && latest.getInterval().Overlaps(local)
+	})
 }
 
 // getCorrectedLatest returns the upper bound of v, plus the time by which the voter's witness is behind its own baseline.

@@ -37,7 +37,7 @@ type Estimate struct {
 	round          uint64
 	maxUncertainty time.Duration
 	retained       upperBound
-	// hasStep is true if the local witness contradicts the baseline.
+	// hasStep is true if the local witness contradicts the baseline, or those of two other voters.
 	hasStep bool
 }
 

@@ -49,6 +49,9 @@ type source struct {
 	// baseline is the one in the latest reply. Unused for the local witness.
 	baseline   baseline
 	hasReplied bool
+	// sentBaseline is baseline as the voter sent it. hasStep is true if latest contradicted it then.
+	sentBaseline model.Interval
+	hasStep      bool
 }
 
 // Tracker holds the latest evidence of each witness. It is not safe for concurrent use.
@@ -227,6 +230,7 @@ func (t *Tracker) ObserveRemote(node string, signed *wire.Evidence, round uint64
 	if !isWellFormed || round <= origin.round {
 		return
 	}
+	hasStep := origin.baseline.isSet && !next.getInterval().Overlaps(origin.sentBaseline)
 	// The sender measured the age at some instant of the round trip.
 	next.reading = now
 	next.maxAge = model.AddSaturating(next.maxAge, now.MaxElapsedSince(roundSentAt))
@@ -248,6 +252,7 @@ func (t *Tracker) ObserveRemote(node string, signed *wire.Evidence, round uint64
 		next.key = key
 	}
 	origin.latest, origin.round = next, round
+	origin.hasStep = hasStep
 	origin.updateRetained()
 }
 

@@ -25,10 +25,18 @@ const (
 // ObserveBaseline records the baseline in node's reply to the lease round sent at roundSentAt.
 func (t *Tracker) ObserveBaseline(node string, message *wire.Baseline, roundSentAt, now Reading) {
 	origin, roundTrip := t.findSource(node), now.MaxElapsedSince(roundSentAt)
-	if origin == nil || !origin.isVoter || origin == &t.local || message == nil || roundTrip >= evidence.Lifetime {
+	if origin == nil || !origin.isVoter || origin == &t.local {
 		return
 	}
-	origin.baseline = newBaseline(decodeBaseline(message).Advance(0, roundTrip), now)
+	if message == nil {
+		origin.baseline = baseline{}
+		return
+	}
+	origin.sentBaseline = decodeBaseline(message)
+	if roundTrip >= evidence.Lifetime {
+		return
+	}
+	origin.baseline = newBaseline(origin.sentBaseline.Advance(0, roundTrip), now)
 	if t.baseline.isSet {
 		t.narrowToVoters(t.baseline.getInterval(now), now)
 	}
