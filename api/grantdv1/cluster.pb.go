@@ -1096,8 +1096,10 @@ type AuthorityStatus struct {
 	// True if the cluster refuses the authority although this replica's CA file has it.
 	Retired bool `protobuf:"varint,7,opt,name=retired,proto3" json:"retired,omitempty"`
 	// What the authority may name: exact names, and prefixes that end in *.
-	Subjects      []string `protobuf:"bytes,8,rep,name=subjects,proto3" json:"subjects,omitempty"`
-	Groups        []string `protobuf:"bytes,9,rep,name=groups,proto3" json:"groups,omitempty"`
+	Subjects []string `protobuf:"bytes,8,rep,name=subjects,proto3" json:"subjects,omitempty"`
+	Groups   []string `protobuf:"bytes,9,rep,name=groups,proto3" json:"groups,omitempty"`
+	// The certificate in DER.
+	Certificate   []byte `protobuf:"bytes,10,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1191,6 +1193,13 @@ func (x *AuthorityStatus) GetSubjects() []string {
 func (x *AuthorityStatus) GetGroups() []string {
 	if x != nil {
 		return x.Groups
+	}
+	return nil
+}
+
+func (x *AuthorityStatus) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
 	}
 	return nil
 }
@@ -1396,7 +1405,7 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x15fetching_record_count\x18\x05 \x01(\x04R\x13fetchingRecordCount\x127\n" +
 	"\x18over_budget_record_count\x18\x06 \x01(\x04R\x15overBudgetRecordCount\x12*\n" +
 	"\x11lost_record_count\x18\a \x01(\x04R\x0flostRecordCount\x12\x14\n" +
-	"\x05error\x18\b \x01(\tR\x05error\"\x82\x03\n" +
+	"\x05error\x18\b \x01(\tR\x05error\"\xa4\x03\n" +
 	"\x0fAuthorityStatus\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\tR\vfingerprint\x129\n" +
 	"\n" +
@@ -1408,7 +1417,9 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x0fkey_fingerprint\x18\x06 \x01(\tR\x0ekeyFingerprint\x12\x18\n" +
 	"\aretired\x18\a \x01(\bR\aretired\x12\x1a\n" +
 	"\bsubjects\x18\b \x03(\tR\bsubjects\x12\x16\n" +
-	"\x06groups\x18\t \x03(\tR\x06groups\"\xb2\x02\n" +
+	"\x06groups\x18\t \x03(\tR\x06groups\x12 \n" +
+	"\vcertificate\x18\n" +
+	" \x01(\fR\vcertificate\"\xb2\x02\n" +
 	"\n" +
 	"NodeStatus\x12#\n" +
 	"\x04node\x18\x01 \x01(\v2\x0f.grantd.v1.NodeR\x04node\x12\x1c\n" +

@@ -62,7 +62,7 @@ The present authority issues until "authority activate", and is trusted until
 "authority retire". docs/membership.md has the whole procedure.`,
 	}
 	return newAuthorityStepCommand(command, func(_ context.Context, s *session) error { return s.cluster.Files.BeginAuthorityRotation() },
-		"Copy %s over ca.crt on every node, and run `grantd authority activate`.")
+		"Copy %[2]s over ca.crt on every node, and run `grantd authority activate`.")
 }
 
 func newAuthorityActivateCommand() *cobra.Command {
@@ -75,19 +75,32 @@ It changes nothing unless every node answers and trusts that authority.`,
 	}
 	return newAuthorityStepCommand(command, func(ctx context.Context, s *session) error {
 		return s.cluster.ActivateAuthority(ctx)
-	}, "Give every client %s and a new certificate. Then run `grantd node rotate NAME --keys tls` for each node, and "+
+	}, "Give every client %[1]s and a new certificate. Then run `grantd node rotate NAME --keys tls` for each node, and "+
 		"`grantd authority retire`.")
 }
 
-// newAuthorityStepCommand makes command call run, and then print instructions, whose verb takes the path of ca.crt.
+// newAuthorityStepCommand makes command call run, and then print instructions, whose verbs take the CA files of clients and of nodes.
 func newAuthorityStepCommand(command *cobra.Command, run func(context.Context, *session) error, instructions string) *cobra.Command {
 	bindOperands(command)
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
 		if err := run(ctx, s); err != nil {
 			return err
 		}
-		result := map[string]string{"ca_file": s.cluster.Files.GetCAPath()}
-		return s.printValue(result, func(t *table) { t.addRow(fmt.Sprintf(instructions, s.cluster.Files.GetCAPath())) })
+		files := s.cluster.Files
+		var notes []string
+		if _, err := files.GetAuthorityStates(); err == nil {
+			statuses, _ := s.cluster.CollectEveryStatus(ctx) // AdoptAuthorities has a note for the case that no node answers.
+			if notes, err = files.AdoptAuthorities(statuses); err != nil {
+				return err
+			}
+		}
+		result := map[string]any{"ca_file": files.GetCAPath(), "node_ca_file": files.GetNodeCAPath(), "notes": notes}
+		return s.printValue(result, func(t *table) {
+			t.addRow(fmt.Sprintf(instructions, files.GetCAPath(), files.GetNodeCAPath()))
+			for _, note := range notes {
+				t.addRow(note)
+			}
+		})
 	})
 }
 
@@ -114,5 +127,5 @@ With --certificate, it retires that authority instead, and skips nodes that do n
 			return s.cluster.RetireOtherAuthority(ctx, *certificateFile, *minIdleDuration)
 		}
 		return s.cluster.RetireAuthority(ctx, *minIdleDuration)
-	}, "The cluster refuses the authority. Copy %s, without it, over ca.crt on every node and client.")
+	}, "The cluster refuses the authority. Copy %[2]s over ca.crt on every node, and %[1]s on every client.")
 }

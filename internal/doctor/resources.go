@@ -15,6 +15,7 @@ const (
 )
 
 func (s *diagnosisState) examineResources() {
+	s.compareAuthorities()
 	hasMixedVersions := slices.ContainsFunc(
 		s.statuses,
 		func(status *pb.GetStatusResponse) bool { return status.GetVersion() != s.statuses[0].GetVersion() },

@@ -143,7 +143,11 @@ func (c *Cluster) beginNodeCreation(ctx context.Context, request NodeRequest) (*
 // adoptSettings gives the template the settings of the running nodes, before the directory of the node spec is written.
 func (c *nodeChange) adoptSettings(spec deployment.NodeSpec) (err error) {
 	c.result.Host = spec.Host
-	c.result.Notes, err = c.cluster.Files.AdoptSettings(c.name, c.statuses)
+	if c.result.Notes, err = c.cluster.Files.AdoptSettings(c.name, c.statuses); err != nil {
+		return err
+	}
+	notes, err := c.cluster.Files.AdoptAuthorities(c.statuses)
+	c.result.Notes = append(c.result.Notes, notes...)
 	return err
 }
 

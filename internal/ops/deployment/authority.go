@@ -105,7 +105,7 @@ func (d Deployment) ActivateAuthority(statuses []*pb.GetStatusResponse) error {
 		if findAuthorityStatus(status, set.next.Certificate) == nil {
 			problems = append(
 				problems,
-				fmt.Errorf("node %q does not trust the next authority: copy %s over its own", status.GetNode(), d.GetCAPath()),
+				fmt.Errorf("node %q does not trust the next authority: copy %s over its own", status.GetNode(), d.GetNodeCAPath()),
 			)
 		}
 	}
@@ -189,17 +189,26 @@ func (d Deployment) RetireOtherAuthority(certFile string, statuses []*pb.GetStat
 	if issuing, err := d.loadAuthority(); err == nil && issuing.Certificate.Equal(certificates[0]) {
 		return fmt.Errorf(`%s is the authority that issues: run "authority rotate" to replace it`, certFile)
 	}
-	return d.retireUnused(certificates[0], statuses, minIdleDuration, retire)
+	// Without their own retirement, the subordinates would be trusted again once the root has left ca_file.
+	authorities := listWithSubordinates(certificates[0], statuses)
+	for _, authority := range authorities {
+		if err := checkUnusedAtAllNodes(authority, statuses, minIdleDuration); err != nil {
+			return err
+		}
+	}
+	for _, authority := range authorities {
+		if err := d.retireUnused(authority, statuses, minIdleDuration, retire); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (d Deployment) retireUnused(authority *x509.Certificate, statuses []*pb.GetStatusResponse,
 	minIdleDuration time.Duration, retire RetireFunc,
 ) error {
 	retired, err := d.ListRetiredAuthorities()
-	for _, status := range statuses {
-		err = errors.Join(err, checkUnused(status.GetNode(), findAuthorityStatus(status, authority), minIdleDuration))
-	}
-	if err != nil {
+	if err := errors.Join(err, checkUnusedAtAllNodes(authority, statuses, minIdleDuration)); err != nil {
 		return err
 	}
 	if err := retire(authority); err != nil || !d.HasTemplate() {
@@ -221,6 +230,13 @@ func (d Deployment) ListRetiredAuthorities() ([]*x509.Certificate, error) {
 		return nil, nil
 	}
 	return retired, err
+}
+
+func checkUnusedAtAllNodes(authority *x509.Certificate, statuses []*pb.GetStatusResponse, minIdleDuration time.Duration) (err error) {
+	for _, status := range statuses {
+		err = errors.Join(err, checkUnused(status.GetNode(), findAuthorityStatus(status, authority), minIdleDuration))
+	}
+	return err
 }
 
 func checkUnused(node string, usage *pb.AuthorityStatus, minIdleDuration time.Duration) error {

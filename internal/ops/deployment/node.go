@@ -157,7 +157,7 @@ func createDirectory(directory string, writeFiles func() error) error {
 // writeNode creates the node's directory with an empty data directory, or nothing.
 func (d Deployment) writeNode(directory string, node generatedNode) error {
 	authority, authorityError := d.loadAuthority()
-	trusted, trustedError := pki.LoadAuthorities(d.GetCAPath())
+	trusted, trustedError := pki.LoadAuthorities(d.GetNodeCAPath())
 	if err := cmp.Or(authorityError, trustedError); err != nil {
 		return err
 	}

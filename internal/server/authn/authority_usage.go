@@ -96,9 +96,9 @@ func (t *TrustStore) ListAuthorities(policy *access.Policy, caller *wire.Caller)
 		status := &pb.AuthorityStatus{
 			Fingerprint: pki.GetFingerprint(certificate), ExpiresAt: timestamppb.New(certificate.NotAfter),
 			IssuedServerCertificate: isIssuerOf(certificate, current.serverChain),
-			KeyFingerprint:          hex.EncodeToString(keyFingerprint), Retired: policy.IsAuthorityRetired(keyFingerprint),
+			KeyFingerprint:          hex.EncodeToString(keyFingerprint), Retired: current.isRetired(policy, index),
 			Subjects: current.trusted[index].Subjects, Groups: current.trusted[index].Groups,
-			IdleDuration: durationpb.New(time.Since(last.time)),
+			IdleDuration: durationpb.New(time.Since(last.time)), Certificate: certificate.Raw,
 		}
 		if policy.HasRole(caller, access.RoleAdmin) {
 			status.LastCaller = last.subject
@@ -110,10 +110,15 @@ func (t *TrustStore) ListAuthorities(policy *access.Policy, caller *wire.Caller)
 
 // ListIssuers returns the authorities that are not retired and may name subject.
 func (t *TrustStore) ListIssuers(access *access.Policy, subject string) (certificates []*x509.Certificate) {
-	for _, authority := range t.authorities.Load().trusted {
-		if authority.Subjects.MatchesName(subject) && !access.IsAuthorityRetired(pki.GetKeyFingerprint(authority.Certificate)) {
+	current := t.authorities.Load()
+	for index, authority := range current.trusted {
+		if authority.Subjects.MatchesName(subject) && !current.isRetired(access, index) {
 			certificates = append(certificates, authority.Certificate)
 		}
 	}
 	return certificates
+}
+
+func (a *authorities) isRetired(policy *access.Policy, index int) bool {
+	return policy.IsAuthorityRetired(pki.GetKeyFingerprint(a.certificates[index])) || policy.IsAnyAuthorityRetired(a.ancestorKeys[index])
 }

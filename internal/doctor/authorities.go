@@ -1,0 +1,48 @@
+package doctor
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	pb "polaris.example/grantd/api/grantdv1"
+)
+
+// describeAuthorities returns the same text for nodes that trust the same authorities with the same scopes.
+func describeAuthorities(status *pb.GetStatusResponse) string {
+	var entries []string
+	for _, authority := range status.GetAuthorities() {
+		if !authority.GetRetired() {
+			subjects, groups := slices.Sorted(slices.Values(authority.GetSubjects())), slices.Sorted(slices.Values(authority.GetGroups()))
+			entries = append(entries, fmt.Sprintf("%s %q %q", authority.GetFingerprint(), subjects, groups))
+		}
+	}
+	slices.Sort(entries)
+	return fmt.Sprint(slices.Compact(entries))
+}
+
+// FindUsualAuthorities returns a status with the most common ca_file, or nil if none reports an authority.
+func FindUsualAuthorities(statuses []*pb.GetStatusResponse) *pb.GetStatusResponse {
+	statuses = slices.DeleteFunc(slices.Clone(statuses), func(status *pb.GetStatusResponse) bool { return len(status.GetAuthorities()) == 0 })
+	if len(statuses) == 0 {
+		return nil
+	}
+	nodeCounts := map[string]int{}
+	for _, status := range statuses {
+		nodeCounts[describeAuthorities(status)]++
+	}
+	return slices.MaxFunc(statuses, func(a, b *pb.GetStatusResponse) int {
+		return cmp.Compare(nodeCounts[describeAuthorities(a)], nodeCounts[describeAuthorities(b)])
+	})
+}
+
+func (s *diagnosisState) compareAuthorities() {
+	usual := FindUsualAuthorities(s.statuses)
+	for _, status := range s.statuses {
+		if len(status.GetAuthorities()) > 0 && describeAuthorities(status) != describeAuthorities(usual) {
+			s.AddFinding(Warning, "authorities_differ", status.GetNode(),
+				fmt.Sprintf("ca_file has other authorities or scopes than that of %s, so the nodes accept different callers.", usual.GetNode()),
+				"Give all nodes the same file. `grantd authority list` shows the difference.")
+		}
+	}
+}
