@@ -8,3 +8,5 @@
 - **Tests:** `TestRecentSnapshotsBlockTheColdStart`, `TestShortPowerLossNeedsOneConfirmationByDefault` and, on processes, `TestShortPowerLossNeedsAnOperatorByDefault`. Half of the seeds use the new default, with an operator who confirms whenever that is true. The earlier scenarios and the dev cluster run unchanged under the declaration. `TestRunbook` uses the default, so it now requires the refusal and the confirmation at two more points.
 
 A new setting for the declaration was built first, and dropped because earlier releases do not know it, which would complicate a rollback.
+
+The new default exposed a second fault: two voters that ignored a rebooted third accepted `confirm-disks` without an effect, and the cold start then waited for another. They now offer it only if three voters have a Raft ID (`TestConfirmationIsOfferedOnlyIfItRestoresService`).

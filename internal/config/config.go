@@ -108,6 +108,8 @@ type Config struct {
 	// After it, the API changes them.
 	Admins []string `json:"admins"`
 	Nodes  []Node   `json:"nodes"`
+	// NodesAsOf is the cluster's time floor when "node sync" wrote Nodes. They take precedence over those of an older disk.
+	NodesAsOf time.Time `json:"nodes_as_of,omitzero"`
 }
 
 // Node describes one machine of the cluster.

@@ -58,7 +58,7 @@ func (m *raftMember) startAppend() {
 		deliverResponses()
 		return
 	}
-	m.node.diskWork.appending = true
+	m.node.diskWork.appending, m.node.diskWork.appendStartedAt = true, m.node.tick
 	m.node.environment.Run(func() func() {
 		err := m.node.disk.saveAndMark(batch.metadata, batch.entries)
 		return func() {

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
 	"polaris.example/grantd/internal/protocol/earlycommit"
@@ -19,6 +20,7 @@ import (
 
 const (
 	maxAppendMessageSize = 1 << 20
+	maxProbeSize         = 16 << 10
 	maxInflightCount     = 512
 	maxInflightSize      = 8 << 20
 	// maxApplyQueueSize bounds the committed entries that wait in memory to be applied.
@@ -32,6 +34,8 @@ type consensus struct {
 	electionTimer election.Timer
 	appends       appendQueue
 	applies       applyQueue
+	// leaderlessTermCount is the number of terms that this replica has entered since it last knew a leader.
+	leaderlessTermCount int
 	// lastIndex is the end of the log, including the entries that are not yet synced.
 	lastIndex uint64
 	// relayedAppends is empty outside processReady.
@@ -155,11 +159,29 @@ func (m *raftMember) sendRaftMessage(message *raftpb.Message) {
 	if node == "" || m.queueForRelay(node, message) || m.isCheckReplica() && m.consensus.acknowledgement.DeferMessage(message) {
 		return
 	}
+	m.shortenProbe(message)
 	m.sendRaftEnvelope(node, message)
 	if message.GetType() == raftpb.MsgSnap {
 		// Raft resumes probing, and repeats the message until the follower has caught up.
 		m.consensus.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
 	}
+}
+
+// shortenProbe drops the entries of a large append to a follower whose position is unknown.
+// Raft repeats that append for each heartbeat, faster than a slow link can carry it.
+func (m *raftMember) shortenProbe(message *raftpb.Message) {
+	size := 0
+	for _, entry := range message.Entries {
+		size += len(entry.Data)
+	}
+	if size <= maxProbeSize {
+		return
+	}
+	m.consensus.raft.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if raftID == message.GetTo() && progress.State == tracker.StateProbe {
+			message.Entries = nil
+		}
+	})
 }
 
 func (m *raftMember) sendRaftEnvelope(node string, message *raftpb.Message) {
@@ -228,6 +250,11 @@ func (m *raftMember) observeLeadership() {
 	if status.Lead == c.leader.RaftID && status.GetTerm() == c.leader.Term {
 		return
 	}
+	if status.Lead != raft.None {
+		c.leaderlessTermCount = 0
+	} else if status.GetTerm() != c.leader.Term {
+		c.leaderlessTermCount++
+	}
 	c.leader = election.Leader{RaftID: status.Lead, Term: status.GetTerm(), HeardAt: m.node.tick, HasVoted: status.GetVote() != raft.None}
 	// The origins send their proposals again to the next leader.
 	m.leadership = nil
@@ -241,6 +268,12 @@ func (m *raftMember) observeLeadership() {
 
 func (n *Node) getElectionInput() election.Cluster {
 	return election.Cluster{Now: n.tick, Self: n.config.Node, Nodes: n.nodes, Peers: n.peers}
+}
+
+// isElectionTickDue slows Raft's election timer, so that it voids no vote that only waits for a slow sync.
+func (m *raftMember) isElectionTickDue() bool {
+	c := m.consensus
+	return c.leader.Term <= m.node.disk.GetMetadata().Term && m.node.tick%election.GetTimeoutFactor(c.leaderlessTermCount) == 0
 }
 
 func (m *raftMember) advanceElection() {

@@ -9,10 +9,14 @@ import (
 // leaderSilenceTimeout is how long a silent leader still counts as one in recovery.
 const leaderSilenceTimeout = 350 / clock.MillisecondsPerTick
 
+// diskStallTimeout is how long an append may take before recovery counts its node as missing.
+const diskStallTimeout = 10_000 / clock.MillisecondsPerTick
+
 // diskWork tracks the running tasks. At most one of each kind runs, and an
 // action runs only while Raft is stopped and no append or apply is left.
 type diskWork struct {
 	appending, applying, compacting, fetching bool
+	appendStartedAt                           clock.Ticks
 	// acting is true from runDiskAction until the action completes.
 	acting bool
 	// nextAction waits for the running append and apply.

@@ -59,7 +59,8 @@ func (n *Node) getFenceReport(local recovery.Local) (recovery.Report, bool) {
 	if coldStart := n.recovery.GetReport(local); coldStart.Phase == recovery.PhaseColdStart {
 		return coldStart, true
 	}
-	if !n.member.isCheckReplica() {
+	// With fewer current voters, a confirmation would succeed without an effect.
+	if !n.member.isCheckReplica() && n.recovery.HasCurrentMajority(local) {
 		report.OperatorAction += " If you cannot, and no machine was restored from a snapshot, run `grantd recover confirm-disks`."
 		report.RecoverySubject, report.DisksUnverified = n.recovery.GetRecoverySubject(), true
 	}

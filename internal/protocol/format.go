@@ -7,6 +7,7 @@ import (
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/protocol/recovery"
 	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/wire"
 )
 
 // minPeerFormat is the format of the oldest release whose messages this one accepts.
@@ -29,6 +30,14 @@ func (n *Node) admitFormat(node string, format tables.Format) bool {
 func (n *Node) verifiesDisks(coordinator string) bool {
 	mayRunFirstRelease := func(voter string) bool { return n.getSupportedFormat(voter) < minPeerFormat }
 	return n.getSupportedFormat(coordinator) > tables.Format2 || !slices.ContainsFunc(membership.ListVoterNames(n.nodes), mayRunFirstRelease)
+}
+
+// completeStatus sets has_quorum for the second release, which lacks it. Its current voters distrust no peer, so they can admit a rejoin.
+func (n *Node) completeStatus(node string, status *wire.RecoveryStatus) *wire.RecoveryStatus {
+	if n.getSupportedFormat(node) == tables.Format2 {
+		status.HasQuorum = status.Current
+	}
+	return status
 }
 
 // getFormatReport returns false unless this node lacks a quorum while it refuses the messages of a voter.

@@ -28,6 +28,8 @@ type Config struct {
 	// node list and roles apply; Nodes then serves only a node without usable data.
 	Nodes  []*pb.Node
 	Admins []string
+	// NodesAsOf, if set, is the floor at which Nodes was the replicated list.
+	NodesAsOf time.Time
 	// MayFreeze says that the host can stop both local timebases unnoticed.
 	// Only checks with a caller timebase then use leases.
 	MayFreeze bool
@@ -271,6 +273,9 @@ func (n *Node) Receive(from string, envelope *wire.Envelope) {
 	isTrusted := n.observeLinkHeader(from, envelope)
 	switch body := envelope.Body.(type) {
 	case *wire.Envelope_RecoveryProbe:
+		if body.RecoveryProbe.Challenge != 0 {
+			peer.ProbedAt = n.tick
+		}
 		if n.started && (body.RecoveryProbe.Attempt == 0 || n.verifiesDisks(from)) {
 			status := n.recovery.HandleProbe(n.driver.getRecoveryInput(), from, envelope.FromIncarnation, body.RecoveryProbe)
 			n.attachNodeList(status)
@@ -278,7 +283,7 @@ func (n *Node) Receive(from string, envelope *wire.Envelope) {
 		}
 	case *wire.Envelope_RecoveryStatus:
 		n.observeNodeList(body.RecoveryStatus)
-		n.recovery.HandleStatus(from, body.RecoveryStatus)
+		n.recovery.HandleStatus(from, n.completeStatus(from, body.RecoveryStatus))
 	default:
 		// Raft ignores the addressee of a message, so identities are fenced here.
 		if n.member == nil || envelope.ToRaftId != n.member.raftID || n.fork.isPending {

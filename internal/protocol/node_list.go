@@ -33,7 +33,9 @@ func (d nodeList) isNewerThan(other nodeList) bool {
 // getStoredNodeList returns the node list that this replica knows without its peers.
 func (n *Node) getStoredNodeList() nodeList {
 	// The node list on a disk that is known to be old may name retired keys and addresses.
-	if len(n.summary.Nodes) == 0 || (n.member == nil && n.disk.GetMetadata().Condition != wire.DiskCondition_DISK_INTACT) {
+	isOutdated := n.member == nil &&
+		(n.summary.Floor.ToTime().Before(n.config.NodesAsOf) || n.disk.GetMetadata().Condition != wire.DiskCondition_DISK_INTACT)
+	if len(n.summary.Nodes) == 0 || isOutdated {
 		return nodeList{nodes: n.config.Nodes}
 	}
 	return nodeList{nodes: n.summary.Nodes, index: n.summary.Index, term: n.summary.Term}

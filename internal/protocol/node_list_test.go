@@ -2,9 +2,11 @@ package protocol
 
 import (
 	"testing"
+	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/protocol/peers"
+	"polaris.example/grantd/internal/state/tables"
 )
 
 func TestNodeListOfAnAbandonedHistoryIsOlder(t *testing.T) {
@@ -28,5 +30,15 @@ func TestRepliesOfAChangedNodeNoLongerCount(t *testing.T) {
 		if hasRoundTrip := n.peers["a2"].HasRoundTrip(n.tick); hasRoundTrip != test.expectedRoundTrip {
 			t.Errorf("%s: HasRoundTrip = %t, expected %t", name, hasRoundTrip, test.expectedRoundTrip)
 		}
+	}
+}
+
+func TestSyncedConfigurationOverridesAnOlderDisk(t *testing.T) {
+	n := &Node{
+		summary: &tables.Summary{Index: 1, Floor: 1, Nodes: []*pb.Node{{Name: "a2", PeerAddress: "stored:1"}}},
+		config:  Config{NodesAsOf: time.Unix(1, 0), Nodes: []*pb.Node{{Name: "a2", PeerAddress: "synced:1"}}},
+	}
+	if address := n.getStoredNodeList().nodes[0].PeerAddress; address != "synced:1" {
+		t.Errorf("the address of a2 is %q, expected that of the configuration", address)
 	}
 }

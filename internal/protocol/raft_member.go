@@ -159,7 +159,7 @@ func (m *raftMember) advanceTimers() {
 		for range m.node.getElectionInput().GetLeaderTickCount() {
 			m.consensus.raft.Tick()
 		}
-	} else if m.consensus != nil {
+	} else if m.consensus != nil && m.isElectionTickDue() {
 		m.consensus.raft.Tick()
 	}
 	m.advanceElection()

@@ -10,10 +10,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -34,6 +36,8 @@ type staging struct {
 	// refused holds the replacements whose PutNode failed permanently.
 	refused      []*wire.StagedNode
 	isCommitting bool
+	// minOperationTime is the timestamp that the latest refusal required of an operation ID, or 0.
+	minOperationTime model.Time
 }
 
 func (s *staging) isActive(name string) bool {
@@ -45,7 +49,7 @@ func (n *Node) StageNode(staged *wire.StagedNode) *apierror.Error {
 	if failure := state.ValidateWrite(n.newStagedWrite(staged)); failure != nil {
 		return failure
 	}
-	name := staged.GetNode().GetName()
+	name, newKey := staged.GetNode().GetName(), membership.GetNewestPeerKey(staged.GetNode())
 	current := membership.FindNode(n.nodes, name)
 	stagedCount := 0
 	for _, node := range n.nodes {
@@ -64,12 +68,47 @@ func (n *Node) StageNode(staged *wire.StagedNode) *apierror.Error {
 		return apierror.New(apierror.FailedPrecondition, "the cluster has a leader, so it can commit the replacement with PutNode")
 	case !bytes.Equal(membership.GetNewestPeerKey(current), staged.GetReplacedPeerKey()):
 		return apierror.NewForField(apierror.FailedPrecondition, "replaced_peer_key", "is not the key that this replica has for %q", name)
+	case n.staging.nodes[string(newKey)] != nil:
+		return apierror.NewForField(apierror.FailedPrecondition, "node", "a later replacement of %q has superseded these keys", name)
 	case stagedCount > maxStagedVoterCount:
 		return apierror.New(apierror.FailedPrecondition,
 			"%d voters are already replaced without a quorum; after the loss of more machines, restore a backup", maxStagedVoterCount)
 	}
+	pendingNodes, err := n.listPendingNodes()
+	if err != nil {
+		return apierror.New(apierror.Recovering, "read the unapplied log: %v", err)
+	}
 	n.adoptStagedNodes(staged)
+	// The next leader can still commit an earlier change of that node.
+	for _, pending := range pendingNodes {
+		if key := membership.GetNewestPeerKey(pending); pending.GetName() == name && !bytes.Equal(key, newKey) {
+			n.adoptStagedNodes(&wire.StagedNode{Node: staged.GetNode(), ReplacedPeerKey: key, Caller: staged.GetCaller()})
+		}
+	}
 	return nil
+}
+
+// listPendingNodes returns the node of each PutNode in the unapplied log.
+func (n *Node) listPendingNodes() (nodes []*pb.Node, err error) {
+	lastIndex, _ := n.disk.getLogPosition()
+	for index := n.summary.Index + 1; index <= lastIndex; index++ {
+		entries, err := n.disk.Entries(index, index+1, 0)
+		if err != nil {
+			return nil, err
+		}
+		record, err := storage.DecodeEntryData(entries[0])
+		if err != nil {
+			return nil, err
+		}
+		for _, proposal := range record.GetProposals() {
+			for _, write := range proposal.GetWrites() {
+				if node := write.GetPutNode().GetNode(); node != nil {
+					nodes = append(nodes, node)
+				}
+			}
+		}
+	}
+	return nodes, nil
 }
 
 func (n *Node) adoptStagedNodes(stagedNodes ...*wire.StagedNode) {
@@ -88,7 +127,14 @@ func (n *Node) adoptStagedNodes(stagedNodes ...*wire.StagedNode) {
 // commitStagedNode lets a leader propose one replacement at a time.
 func (n *Node) commitStagedNode() {
 	s := &n.staging
-	if len(s.active) == 0 || s.isCommitting || n.tick%stagingInterval != 0 || n.member == nil || !n.member.isLeader() {
+	if len(s.active) == 0 || s.isCommitting || n.tick%stagingInterval != 0 || n.member == nil {
+		return
+	}
+	if !n.member.isLeader() {
+		// A leader sends no probe, and may have been absent when the replacement was staged.
+		if send := n.member.getLeaderSender(); send != nil {
+			send(&wire.Envelope{Body: &wire.Envelope_RecoveryStatus{RecoveryStatus: &wire.RecoveryStatus{StagedNodes: s.active}}})
+		}
 		return
 	}
 	index := slices.IndexFunc(s.active, func(staged *wire.StagedNode) bool {
@@ -99,12 +145,19 @@ func (n *Node) commitStagedNode() {
 	}
 	staged := s.active[index]
 	s.isCommitting = true
-	n.Submit(staged.GetCaller(), []*pb.Write{n.newStagedWrite(staged)}, func(results []*pb.WriteResult, failure *apierror.Error) {
+	// The credential was valid when the CA signed the request, and the new machines can start much later.
+	caller := proto.CloneOf(staged.GetCaller())
+	caller.NotAfterUnixNanos = int64(model.MaxTime)
+	n.Submit(caller, []*pb.Write{n.newStagedWrite(staged)}, func(results []*pb.WriteResult, failure *apierror.Error) {
 		s.isCommitting = false
 		if failure != nil {
 			return
 		}
 		refusal := apierror.FromProto(results[0].GetError())
+		s.minOperationTime = 0
+		if minTime, isFound := apierror.FindMinOperationTime(refusal); isFound {
+			s.minOperationTime = model.Time(minTime.UnixNano())
+		}
 		// The floor can jump past the operation ID when the clocks return, and the next attempt has a new one.
 		if refusal != nil && !refusal.IsRetryable() && refusal.Metadata["field"] != "operation_id" {
 			s.refused = append(s.refused, staged)
@@ -113,11 +166,11 @@ func (n *Node) commitStagedNode() {
 	})
 }
 
-// newStagedWrite returns a PutNode with a new operation ID, whose timestamp is the floor.
+// newStagedWrite returns a PutNode with a new operation ID, whose timestamp is the floor unless a data loss has closed that.
 func (n *Node) newStagedWrite(staged *wire.StagedNode) *pb.Write {
 	const version7, variantRFC4122 = 0x7 << 12, 1 << 63
 	var id uuid.UUID
-	binary.BigEndian.PutUint64(id[:], uint64(n.summary.Floor)/uint64(time.Millisecond)<<16|version7)
+	binary.BigEndian.PutUint64(id[:], uint64(max(n.summary.Floor, n.staging.minOperationTime))/uint64(time.Millisecond)<<16|version7)
 	binary.BigEndian.PutUint64(id[8:], n.random.Uint64()>>2|variantRFC4122)
 	return &pb.Write{Operation: &pb.Write_PutNode{PutNode: &pb.PutNodeRequest{OperationId: id.String(), Node: staged.GetNode()}}}
 }

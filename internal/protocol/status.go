@@ -72,10 +72,21 @@ func (n *Node) GetStatus() *pb.GetStatusResponse {
 	return status
 }
 
+// checkConsent authenticates caller. It refuses at a check replica, which no coordinator asks for a consent.
+func (n *Node) checkConsent(caller *wire.Caller) *apierror.Error {
+	if failure := n.summary.Access.AuthenticateForRecovery(caller, n.summary.Floor); failure != nil {
+		return failure
+	}
+	if !membership.FindNode(n.nodes, n.config.Node).GetVoter() {
+		return apierror.New(apierror.FailedPrecondition, "node %s is a check replica; send the command to a voter", n.config.Node)
+	}
+	return nil
+}
+
 // AcceptDataLoss lets a cold start proceed although three or more disks are old, empty or
 // unverified. No role permits it, because the removal of that role may be lost.
 func (n *Node) AcceptDataLoss(caller *wire.Caller) *apierror.Error {
-	if failure := n.summary.Access.AuthenticateForRecovery(caller, n.summary.Floor); failure != nil {
+	if failure := n.checkConsent(caller); failure != nil {
 		return failure
 	}
 	local := n.driver.getRecoveryInput()
@@ -95,7 +106,7 @@ func (n *Node) AcceptDataLoss(caller *wire.Caller) *apierror.Error {
 // ConfirmDisks lets a cold start proceed whose disks are unverified, or fenced voters trust each other.
 // No role permits it, because a caller whose role was removed would gain most from a false confirmation.
 func (n *Node) ConfirmDisks(caller *wire.Caller) *apierror.Error {
-	if failure := n.summary.Access.AuthenticateForRecovery(caller, n.summary.Floor); failure != nil {
+	if failure := n.checkConsent(caller); failure != nil {
 		return failure
 	}
 	local := n.driver.getRecoveryInput()

@@ -155,3 +155,14 @@ func TestFailedMarkWritesCostNoRaftID(t *testing.T) {
 	}
 	s.requireReady(s.machines[2:]...)
 }
+
+// Site a ignores the rebooted c1, but trusting it would not give them a majority.
+func TestConfirmationIsOfferedOnlyIfItRestoresService(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, MayRestoreSnapshots: true})
+	s.killReplicas("b1", "b2")
+	s.getMachine("c1").bootMachine()
+	s.runFor(failoverTimeout)
+	if status := s.machines[0].getStatus(); status.DisksUnverified {
+		t.Fatalf("a1 asks for a confirmation while it waits for %q", status.WaitingFor)
+	}
+}

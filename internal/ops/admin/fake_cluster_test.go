@@ -120,3 +120,9 @@ func serveReplica(t *testing.T, replica *fakeReplica, listeners []net.Listener) 
 	roots.AddCert(authority.Certificate)
 	return &tls.Config{RootCAs: roots}
 }
+
+// AcceptDataLoss ends staleStatus.
+func (r *fakeReplica) AcceptDataLoss(context.Context, *pb.AcceptDataLossRequest) (*pb.AcceptDataLossResponse, error) {
+	r.staleStatus.Store(nil)
+	return &pb.AcceptDataLossResponse{}, nil
+}

@@ -12,7 +12,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/ops/deployment"
+	"polaris.example/grantd/internal/state/tables"
 )
 
 // AddNode writes the directory of a new check replica at address, and admits it.
@@ -165,6 +167,17 @@ func (c *Cluster) SyncConfigFiles(ctx context.Context, paths []string) error {
 	}
 	for _, path := range paths {
 		if err := deployment.RecordNodesInConfig(path, change.status.GetClusterId(), change.nodes); err != nil {
+			return err
+		}
+		// Until format 4, a node can return to a release that does not know the field.
+		if change.status.GetClusterFormat() < uint32(tables.Format4) {
+			continue
+		}
+		err := config.UpdateFile(path, func(nodeConfig *config.Config) error {
+			nodeConfig.NodesAsOf = change.status.GetTimeFloor().AsTime()
+			return nil
+		})
+		if err != nil {
 			return err
 		}
 	}

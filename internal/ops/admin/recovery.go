@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
@@ -38,16 +39,25 @@ func (c *Cluster) sendConsentWithCertificate(
 	target Target,
 	method consentMethod,
 ) error {
-	certificate, err := tls.LoadX509KeyPair(credentials.CertFile, credentials.KeyFile)
+	recoverer, err := c.copyWithCredentials(credentials)
 	if err != nil {
 		return err
+	}
+	return sendConsent(ctx, recoverer.Config, []Target{target}, method)
+}
+
+// copyWithCredentials returns a Cluster without a Client, whose Config presents credentials.
+func (c *Cluster) copyWithCredentials(credentials config.Credentials) (*Cluster, error) {
+	certificate, err := tls.LoadX509KeyPair(credentials.CertFile, credentials.KeyFile)
+	if err != nil {
+		return nil, err
 	}
 	clientConfig := c.Config
 	clientConfig.GetToken = nil
 	clientConfig.TLSConfig = c.Config.TLSConfig.Clone()
 	clientConfig.TLSConfig.Certificates = []tls.Certificate{certificate}
 	clientConfig.TLSConfig.GetClientCertificate = nil
-	return sendConsent(ctx, clientConfig, []Target{target}, method)
+	return &Cluster{Config: clientConfig}, nil
 }
 
 // ConfirmDisks states that no machine was restored. It fails unless a node waits for that.
@@ -90,7 +100,39 @@ func (c *Cluster) AcceptDataLossWithNewCertificate(ctx context.Context, pathPref
 	if err := c.sendConsentWithCertificate(ctx, credentials, reports[index].Target, (*client.Client).AcceptDataLoss); err != nil {
 		return removeRefusedCredentials(credentials, err)
 	}
+	// After the cold start, only this certificate can read a status.
+	recoverer, err := c.copyWithCredentials(credentials)
+	if err != nil {
+		return err
+	}
+	if !recoverer.waitForColdStart(ctx, reports[index]) {
+		failure := fmt.Errorf("node %q restarted before the cold start, and lost the consent; repeat the command", reports[index].GetName())
+		return errors.Join(failure, os.Remove(credentials.CertFile), os.Remove(credentials.KeyFile))
+	}
 	return nil
+}
+
+const (
+	// coldStartTimeout covers the restart of a replica. After it the consent is assumed to hold.
+	coldStartTimeout      = time.Minute
+	coldStartPollInterval = 100 * time.Millisecond
+)
+
+// waitForColdStart waits until the node of consenting, which holds the consent only in memory, has a new Raft ID.
+// It returns false if that node asks for another certificate first.
+func (c *Cluster) waitForColdStart(ctx context.Context, consenting StatusReport) bool {
+	ctx, cancel := context.WithTimeout(ctx, coldStartTimeout)
+	defer cancel()
+	for ; ctx.Err() == nil; time.Sleep(coldStartPollInterval) {
+		status := c.collectStatuses(ctx, []Target{consenting.Target})[0].Status
+		if raftID := status.GetRaftId(); raftID != "" && raftID != consenting.Status.GetRaftId() {
+			return true
+		}
+		if subject := status.GetRecoverySubject(); subject != "" && subject != consenting.Status.GetRecoverySubject() {
+			return false
+		}
+	}
+	return true
 }
 
 // removeRefusedCredentials deletes the recovery certificate only if failure proves that the

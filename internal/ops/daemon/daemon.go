@@ -144,6 +144,7 @@ func RunReplica(ctx context.Context, options ReplicaOptions) (err error) {
 		Config: protocol.Config{
 			ClusterID: settings.ClusterID, Node: settings.Node, Nodes: settings.GetNodes(), Admins: settings.Admins,
 			MayFreeze: settings.HostClock == config.HostClockMayFreeze, DisableLeases: settings.DisableLeases,
+			NodesAsOf:              settings.NodesAsOf,
 			SnapshotsNeverRestored: settings.MaxUnconfirmedOutage != nil, SavedMarkBeyondRestore: settings.SavedMarkBeyondRestore,
 			MaxUncertainty: time.Duration(settings.MaxClockUncertainty), MaxFloorAge: settings.GetMaxUnconfirmedOutage(), Logger: logger,
 			HasGenerationCounter: generation != nil,

@@ -35,6 +35,12 @@ func (c Cluster) GetLeaderCost(isEligible bool) time.Duration {
 		return ineligibleLeaderCost
 	}
 	cost := time.Duration(len(unlinked)) * unreachableCost
+	for _, name := range unlinked {
+		// A voter without a Raft ID answers no round, but can rejoin only under a leader that it reaches.
+		if peers.IsRecent(c.Peers.GetPeer(name).ProbedAt, c.Now, linkTimeout) {
+			cost -= unreachableCost - outsideMajorityCost
+		}
+	}
 	if !c.IsInConnectedMajority() {
 		cost += outsideMajorityCost
 	}

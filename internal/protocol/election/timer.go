@@ -33,6 +33,13 @@ const (
 	isolatedTickCount = 4
 )
 
+// GetTimeoutFactor returns the multiple of RaftTimeout that applies in the last of termCount consecutive terms without a leader.
+func GetTimeoutFactor(termCount int) clock.Ticks {
+	// A split vote is no reason to wait longer.
+	const promptTermCount, maxDoublingCount = 2, 3
+	return 1 << min(max(termCount-promptTermCount, 0), maxDoublingCount)
+}
+
 // Cluster is the input of a decision: one voter's knowledge of the others at the tick Now.
 type Cluster struct {
 	Now   clock.Ticks

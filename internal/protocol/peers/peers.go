@@ -23,6 +23,8 @@ type Peer struct {
 	// RepliedAt is when the node last answered a lease round, which takes both directions of the link.
 	RepliedAt clock.Ticks
 	RoundTrip time.Duration
+	// ProbedAt is when the node last sent a recovery probe that echoed a status, which takes both directions too.
+	ProbedAt clock.Ticks
 	// MinRound is the first lease round after the node's machine or address changed.
 	MinRound uint64
 	// MaxRoundTrip is the node's longest round trip to a voter; 0 if it does not time its reports.

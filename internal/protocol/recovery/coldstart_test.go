@@ -216,3 +216,21 @@ func TestThreeCurrentVotersInAStuckJointMembershipStartCold(t *testing.T) {
 		t.Fatalf("founders = %q, expected a1", founders)
 	}
 }
+
+// c1 has missed the rejoins of a1, a2 and b1, and returns during an election.
+func TestOutdatedMembershipStartsNoColdStart(t *testing.T) {
+	outdated, latest := &wire.Membership{Index: 1}, &wire.Membership{Index: 10}
+	disk := newDisk(intact, 1, 10)
+	cluster := newTestCluster(disk, disk, disk, disk, disk)
+	for index, raftID := range []uint64{11, 12, 13, 4, 5} {
+		name := voterNames[index]
+		outdated.Members = append(outdated.Members, &wire.Member{RaftId: uint64(index + 1), Node: name, Role: wire.Member_VOTER})
+		latest.Members = append(latest.Members, &wire.Member{RaftId: raftID, Node: name, Role: wire.Member_VOTER})
+		cluster[name].local.RaftID, cluster[name].local.Membership = raftID, latest
+	}
+	cluster["c1"].local.Membership = outdated
+	cluster.runTicks()
+	if founders := cluster.listFounders(); founders != "" {
+		t.Fatalf("founders = %q, expected no cold start", founders)
+	}
+}

@@ -37,3 +37,22 @@ func TestCoverageCountsANodeOnceDuringItsSwap(t *testing.T) {
 		})
 	}
 }
+
+// A candidate that holds a forgotten vote can replace the log until the leader has committed an entry after its reply.
+func TestCoverageWaitsForAnEntryThatDefeatsEarlierCandidates(t *testing.T) {
+	const leaderID, lastIndex = 1, 10
+	current := &wire.Membership{}
+	var coverage Coverage
+	for raftID := uint64(1); raftID <= 5; raftID++ {
+		current.Members = append(current.Members, &wire.Member{RaftId: raftID, Role: wire.Member_VOTER})
+		if raftID <= 3 {
+			coverage.ObserveReply(raftID, &wire.LeaseReply{Round: 1, LastIndex: lastIndex, Term: 1, LeaderRaftId: leaderID})
+		}
+	}
+	coverage.AdvanceRound(current, lastIndex)
+	for _, appliedIndex := range []uint64{lastIndex, lastIndex + 1} {
+		if covered, expected := coverage.AdvanceRound(current, appliedIndex), appliedIndex > lastIndex; covered.CoversAll != expected {
+			t.Errorf("at applied index %d: %+v, expected CoversAll = %t", appliedIndex, covered, expected)
+		}
+	}
+}

@@ -27,6 +27,11 @@ type confirmation struct {
 // canLeaveFence reports whether a fenced replica would get a new Raft ID: by a rejoin or, failing that, by a cold start.
 func (m *Machine) canLeaveFence(local Local, leader *wire.RecoveryStatus) bool {
 	voters := membership.ListVoterNames(local.Nodes)
+	if leader == nil {
+		// Such a coordinator starts cold only once too few voters have a Raft ID.
+		statuses := m.getAllStatuses(voters)
+		return local.CoordinatorIgnoresFences && statuses != nil && needsColdStart(statuses)
+	}
 	serving := membership.Values{}
 	for _, voter := range voters {
 		if status := m.getFreshStatus(voter); status.GetHasQuorum() && voter != m.node {
@@ -45,6 +50,17 @@ func (m *Machine) isAwaitingLinks(local Local) bool {
 // HasFencedVoter reports whether some voter says that it is fenced.
 func (m *Machine) HasFencedVoter(local Local) bool {
 	return slices.ContainsFunc(membership.ListVoterNames(local.Nodes), func(voter string) bool { return m.getFreshStatus(voter).GetFenced() })
+}
+
+// HasCurrentMajority reports whether a majority of the voters answer with a Raft ID.
+func (m *Machine) HasCurrentMajority(local Local) bool {
+	voters, currentCount := membership.ListVoterNames(local.Nodes), 0
+	for _, voter := range voters {
+		if m.getFreshStatus(voter).GetCurrent() {
+			currentCount++
+		}
+	}
+	return currentCount > len(voters)/2
 }
 
 // ConfirmPeers ends the fence of this replica, and of every voter that it can reach.

@@ -45,10 +45,12 @@ func (m *Machine) GetCandidatePurpose() string {
 // GetReport describes a replica that is not current, or is current without a leader.
 func (m *Machine) GetReport(local Local) Report {
 	voters := membership.ListVoterNames(local.Nodes)
-	var silent, lost []string
+	var silent, stalled, lost []string
 	for _, voter := range voters {
 		if m.getFreshStatus(voter) == nil {
 			silent = append(silent, voter)
+		} else if m.getFreshStatus(voter).DiskStalled {
+			stalled = append(stalled, voter)
 		}
 	}
 	statuses := m.getAllStatuses(voters)
@@ -71,6 +73,12 @@ func (m *Machine) GetReport(local Local) Report {
 			WaitingFor: fmt.Sprintf("a leader, which needs three current voters, or a cold start, which needs all five; no answer from %s", names),
 			OperatorAction: fmt.Sprintf("Start or reconnect %s. For a machine that is gone, run `grantd node replace`; "+
 				"for a lost disk, start its node with an empty data directory.", names),
+		}
+	case len(stalled) > 0:
+		return Report{
+			Phase:          PhaseRecovering,
+			WaitingFor:     "a leader, or a cold start, which needs all five disks; syncs hang at " + strings.Join(stalled, ", "),
+			OperatorAction: "Repair each such disk, or start its node with an empty data directory on another.",
 		}
 	case !needsColdStart(statuses):
 		return Report{

@@ -30,7 +30,8 @@ func (s *service) StageNode(ctx context.Context, request *pb.StageNodeRequest) (
 	}
 	statement := membership.FormatStageStatement(backend.GetStatus().GetClusterId(), request)
 	if !pki.VerifyStatement(s.Trust.ListIssuers(policy, stagingSubject), statement, request.GetSignature()) {
-		return nil, apierror.NewForField(apierror.FailedPrecondition, "signature", "is not that of an authority that this replica trusts")
+		return nil, apierror.NewForField(apierror.FailedPrecondition, "signature",
+			"is not that of an authority that this replica trusts, and that its ca_file permits to name %q", stagingSubject)
 	}
 	return &pb.StageNodeResponse{}, backend.StageNode(&wire.StagedNode{
 		Node: request.GetNode(), ReplacedPeerKey: request.GetReplacedPeerKey(), Caller: caller,

@@ -1,0 +1,193 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"testing/cryptotest"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/replica/witness"
+	"polaris.example/grantd/internal/wire"
+)
+
+const revokedGrantIsAllowed = "allows the revoked grant"
+
+// newUnverifiedScenario is newScenario without the final verification of the history, and with one grant.
+func newUnverifiedScenario(t *testing.T, options Options) (scenario, *pb.Grant) {
+	cryptotest.SetGlobalRandom(t, options.Seed)
+	s := scenario{cluster: newCluster(options), t: t}
+	s.requireReady(s.machines...)
+	s.runFor(5 * time.Second)
+	return s, s.requireGrant(s.getMachine("b1"), time.Hour)
+}
+
+// expectRevivedGrant marks the known issue that m allows productionQuery, whose grant is revoked.
+func (s scenario) expectRevivedGrant(m *machine) {
+	testutil.ExpectFailure(s.t, revokedGrantIsAllowed, func() error {
+		s.runFor(failoverTimeout)
+		if s.checkAndWait(m, productionQuery, modeQuorum).Decision.Reason == pb.Reason_ALLOWED {
+			return fmt.Errorf("%s %s", m.name, revokedGrantIsAllowed)
+		}
+		return nil
+	})
+}
+
+// expectFencedMajority marks the known issue that the healthy and connected survivors do not serve.
+func (s scenario) expectFencedMajority(survivors []*machine) {
+	testutil.ExpectFailure(s.t, "may have resumed from a memory image", func() error {
+		s.runFor(recoveryTimeout)
+		for _, m := range survivors {
+			if !m.isReady() {
+				return fmt.Errorf("%s waits for %s", m.name, m.getStatus().WaitingFor)
+			}
+		}
+		return nil
+	})
+}
+
+// removeLinkHeaders makes the messages from and to node look like those of the second release.
+func (s scenario) removeLinkHeaders(node string) {
+	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
+		if path.from == node || path.to == node {
+			envelope.FromEpoch, envelope.ToEpoch, envelope.LinkCounter, envelope.RunTimeNanos = 0, 0, 0, 0
+		}
+		return false
+	}
+}
+
+func (s scenario) killReplicas(names ...string) {
+	for _, m := range s.getMachines(names...) {
+		m.killProcess()
+	}
+}
+
+func TestKnownIssueYoungImageBehindAPartition(t *testing.T) {
+	for _, hasReboots := range []bool{false, true} {
+		t.Run(fmt.Sprint("it hears rebooted voters: ", hasReboots), func(t *testing.T) {
+			s, target := newUnverifiedScenario(t, Options{Seed: 1, MayFreeze: true, RetainLog: true})
+			s.isolateNodes("a1", "a2")
+			resume := takeConcealedImage(s.getMachine("c1"))
+			s.requireRevoke(s.getMachine("b1"), target)
+			s.isolateNodes("b1", "b2")
+			resume()
+			if hasReboots {
+				s.getMachine("b1").bootMachine()
+				s.getMachine("b2").bootMachine()
+				s.isolateNodes("a1", "a2")
+				s.runFor(time.Second)
+				s.isolateNodes("b1", "b2")
+			}
+			s.expectRevivedGrant(s.machines[0])
+		})
+	}
+}
+
+func TestKnownIssueOldImageMeetsFrozenVoters(t *testing.T) {
+	s, target := newUnverifiedScenario(t, Options{Seed: 1, MayFreeze: true, RetainLog: true, MaxFloorAge: testLinkTimeout})
+	s.isolateNodes("a1", "a2")
+	for _, m := range s.machines[:2] {
+		m.process.paused = true
+		m.stopTimebases()
+	}
+	frozenAt, resume := s.now, takeMemoryImage(s.getMachine("c1"), false)
+	s.requireRevoke(s.getMachine("b1"), target)
+	s.runFor(longSilence)
+	s.isolateNodes("b1", "b2")
+	resume()
+	for _, m := range s.machines[:2] {
+		m.startTimebases()
+		m.setWitnessFault(witness.Fault{Offset: frozenAt - s.now})
+		m.process.resumeExecution()
+	}
+	s.expectRevivedGrant(s.machines[0])
+}
+
+func TestKnownIssueThreeImagesServeTheirOldState(t *testing.T) {
+	s, target := newUnverifiedScenario(t, Options{Seed: 1, MayFreeze: true, RetainLog: true})
+	var resumeFunctions []func()
+	for _, m := range slices.Clone(s.machines[2:]) {
+		resumeFunctions = append(resumeFunctions, takeMemoryImage(m, false))
+	}
+	s.requireRevoke(s.machines[0], target)
+	s.runFor(minImageAge)
+	s.network.partitionMachines(s.machines, s.machines)
+	s.isolateNodes("a1", "a2")
+	for _, resume := range resumeFunctions {
+		resume()
+	}
+	s.expectRevivedGrant(s.getMachine("b1"))
+}
+
+// Site a has heard the machine after the image, which exposes an image of the present release.
+func TestKnownIssueImageOfTheSecondRelease(t *testing.T) {
+	s, target := newUnverifiedScenario(t, Options{Seed: 1, MayFreeze: true, RetainLog: true})
+	s.removeLinkHeaders("c1")
+	s.runFor(placementTimeout)
+	s.requireReady(s.machines...)
+	resume := takeConcealedImage(s.getMachine("c1"))
+	s.runFor(time.Second)
+	s.isolateNodes("a1", "a2")
+	s.requireRevoke(s.getMachine("b1"), target)
+	s.isolateNodes("b1", "b2")
+	resume()
+	s.expectRevivedGrant(s.machines[0])
+}
+
+func TestKnownIssueFalseConfirmationRevivesAGrant(t *testing.T) {
+	s, target := newUnverifiedScenario(t, Options{Seed: 1, MayRestoreSnapshots: true})
+	s.requireRevoke(s.machines[0], target)
+	for index, restored := range s.revokeAfterSnapshots(s.machines, 0) {
+		s.machines[index].restoreSnapshot(restored, true)
+	}
+	s.requireBlockedColdStart("last written")
+	if failure := s.confirmDisks(s.machines[0]); failure != nil {
+		t.Fatal(failure)
+	}
+	s.expectRevivedGrant(s.machines[0])
+}
+
+func TestKnownIssueSecondFirstBootFoundsAnEmptyCluster(t *testing.T) {
+	s, _ := newUnverifiedScenario(t, Options{Seed: 1, MayRestoreSnapshots: true})
+	for _, m := range s.machines {
+		m.restoreSnapshot(snapshot{volume: m.backups[0]}, true)
+	}
+	testutil.ExpectFailure(t, "serves without the acknowledged grant", func() error {
+		s.runFor(placementTimeout)
+		if s.checkAndWait(s.machines[0], productionQuery, modeQuorum).Decision.Reason == pb.Reason_NO_GRANT {
+			return fmt.Errorf("%s serves without the acknowledged grant", s.machines[0].name)
+		}
+		return nil
+	})
+}
+
+func TestKnownIssueVoterThatMissedRebootsIsDistrusted(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, RetainLog: true})
+	s.killReplicas("c1")
+	for _, m := range s.getMachines("b1", "b2") {
+		m.bootMachine()
+		s.requireReady(s.machines[:4]...)
+	}
+	s.killReplicas("a1", "a2")
+	s.getMachine("c1").startProcess()
+	s.expectFencedMajority(s.machines[2:])
+}
+
+func TestKnownIssueLongBrokenLinkIsDistrustedAfterASiteFails(t *testing.T) {
+	s := newShortTimeoutScenario(t)
+	survivors := s.getMachines("a1", "a2", "c1")
+	s.network.partitionMachines(survivors[:2], survivors[2:])
+	s.runFor(longSilence)
+	s.killReplicas("b1", "b2")
+	s.network.healPartitions()
+	s.expectFencedMajority(survivors)
+}
+
+func TestKnownIssueRollbackToTheSecondReleaseNeedsThreeOtherVoters(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1})
+	s.killReplicas("b1", "b2")
+	s.removeLinkHeaders("a2")
+	s.expectFencedMajority(s.getMachines("a1", "a2", "c1"))
+}

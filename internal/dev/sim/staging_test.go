@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/protocol/membership"
+	"polaris.example/grantd/internal/storage/memorykv"
+	"polaris.example/grantd/internal/wire"
+)
+
+// newEntryOfC1 returns a valid entry whose peer key consists of keyByte. The simulated network ignores keys and addresses.
+func (s scenario) newEntryOfC1(keyByte byte) *pb.Node {
+	node := proto.CloneOf(s.getMachine("c1").node)
+	node.PeerAddress, node.GrpcAddress, node.HttpUrl = "c1:1", "c1:2", "https://c1:3"
+	node.PeerKeys = [][]byte{bytes.Repeat([]byte{keyByte}, 32)}
+	return node
+}
+
+func (s scenario) newPutOfC1(keyByte byte) *pb.Write {
+	request := &pb.PutNodeRequest{OperationId: s.newOperationID(), Node: s.newEntryOfC1(keyByte)}
+	return &pb.Write{Operation: &pb.Write_PutNode{PutNode: request}}
+}
+
+// stageC1 replaces key 1 by key 2 at holder, which must have lost its majority.
+func (s scenario) stageC1(holder *machine, credentialLifetime time.Duration) {
+	s.t.Helper()
+	s.runFor(3 * time.Second)
+	caller := newCaller(adminSubject)
+	caller.NotAfterUnixNanos = int64(s.getTrueTime().Add(credentialLifetime))
+	staged := &wire.StagedNode{Node: s.newEntryOfC1(2), ReplacedPeerKey: s.newEntryOfC1(1).PeerKeys[0], Caller: caller}
+	if failure := holder.process.node.StageNode(staged); failure != nil {
+		s.t.Fatal(failure)
+	}
+	s.runFor(2 * time.Second)
+}
+
+func TestStagedReplacementIsCommitted(t *testing.T) {
+	for name, stage := range map[string]func(scenario){
+		"the leader was absent": func(s scenario) {
+			s.isolateNodes("a1")
+			s.stageC1(s.machines[0], time.Hour)
+		},
+		"the credential has expired": func(s scenario) {
+			s.network.partitionMachines(s.machines, s.machines)
+			s.stageC1(s.machines[0], time.Second)
+		},
+		"an earlier replacement is in the log": func(s scenario) {
+			leader := s.getLeader()
+			s.network.partitionMachines(s.machines, s.machines)
+			s.clients.sendWrite(leader, adminSubject, s.newPutOfC1(3), ignoreWrite)
+			s.stageC1(leader, time.Hour)
+			// The cold start commits the longest log.
+			for _, m := range s.getOthers(leader) {
+				m.bootMachine()
+			}
+		},
+		"a data loss has closed the operation IDs": func(s scenario) {
+			for _, m := range s.machines[2:] {
+				m.replaceDisk(memorykv.NewVolume())
+			}
+			s.stageC1(s.machines[0], time.Hour)
+			restartProcesses(s.machines[2:]...)
+			s.acceptDataLoss()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, Options{Seed: 1})
+			s.requireWrite(s.machines[0], s.newPutOfC1(1))
+			stage(s)
+			s.network.healPartitions()
+			s.requireCondition("the commit of the replacement", func() bool {
+				return !slices.ContainsFunc(s.machines, func(m *machine) bool {
+					return !proto.Equal(membership.FindNode(m.process.node.GetView().GetSummary().Nodes, "c1"), s.newEntryOfC1(2))
+				})
+			})
+		})
+	}
+}

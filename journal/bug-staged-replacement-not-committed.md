@@ -1,0 +1,8 @@
+# A replacement without a quorum was not committed
+
+- **Found by:** independent model testers of upgrades and of the core.
+- **Symptom:** the new machine stayed refused, without end or for five minutes.
+- **Cause:** there were four. The next leader had never heard of it; the admin's credential had expired; an earlier attempt in the log changed the key that it replaced; or a data loss had closed its operation ID. The retry of an attempt with an unknown outcome also failed on its own output directory.
+- **Fix:** every holder passes it to the leader, who commits it without the credential's expiry and with the timestamp that a refusal asks for. It also replaces the keys of the unapplied attempts in its holder's log. A retry stages the saved entry.
+- **Cost:** none. A revoked or suspended admin is still refused.
+- **Tests:** `TestStagedReplacementIsCommitted` and `TestReplacementIsRepeatedWithoutAQuorum`.
