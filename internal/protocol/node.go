@@ -291,6 +291,7 @@ func (n *Node) Receive(from string, envelope *wire.Envelope) {
 		}
 		isForked := n.member.detectFork(from, envelope)
 		if isTrusted && !isForked {
+			n.member.observePeerDigest(envelope)
 			n.member.handleEnvelope(from, envelope)
 		}
 	}

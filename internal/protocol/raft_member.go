@@ -3,6 +3,7 @@ package protocol
 import (
 	"go.etcd.io/raft/v3"
 
+	"polaris.example/grantd/internal/protocol/divergence"
 	"polaris.example/grantd/internal/protocol/exchange"
 	"polaris.example/grantd/internal/protocol/lease"
 	"polaris.example/grantd/internal/protocol/membership"
@@ -30,9 +31,10 @@ type raftMember struct {
 	accessHistory *accessVersion
 	appliedIndex  uint64
 
-	leases   *exchange.Exchange
-	coverage recovery.Coverage
-	entryAge entryAge
+	leases     *exchange.Exchange
+	coverage   recovery.Coverage
+	divergence divergence.Detector
+	entryAge   entryAge
 	// leadership is nil unless this replica leads.
 	leadership *leadership
 }
@@ -40,7 +42,7 @@ type raftMember struct {
 // startMember makes the replica current under the Raft ID on its disk.
 func (n *Node) startMember() {
 	m := &raftMember{node: n, raftID: n.disk.GetMetadata().RaftID, holderIncarnation: n.random.Uint64()}
-	m.leases = m.newExchange()
+	m.leases, m.divergence.RaftID = m.newExchange(), m.raftID
 	n.member, n.isDiskProved = m, true
 	n.fork = forkState{}
 	n.recovery.ObserveCurrent()
@@ -60,9 +62,10 @@ func (m *raftMember) observeApplied() {
 	}
 	m.accessHistory, m.appliedIndex = m.accessHistory.addSummary(m.appliedIndex, m.node.summary), m.node.summary.Index
 	m.leases.SetApplied(m.node.getLeaseClock(), exchange.Applied{
-		Index: m.node.summary.Index, Hash: truncateHash(m.node.summary.Hash),
+		Index: m.node.summary.Index, Hash: truncateHash(m.node.summary.Hash), OutcomeHash: m.node.summary.GetOutcomeHash(),
 		Membership: m.membership, Quorum: m.quorum, IsGrantor: membership.IsGrantor(m.self),
 	})
+	m.compareDigest(m.raftID, m.getLocalDigest())
 }
 
 // isServing reports whether the replica may answer: it is a voter whose rejoin

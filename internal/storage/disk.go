@@ -301,6 +301,11 @@ func (d *Disk) recordFailure(err error) error {
 	return err
 }
 
+// MarkCorrupt makes all later writes fail, and the next Open find an empty disk. It returns the error of those writes.
+func (d *Disk) MarkCorrupt(cause error) error {
+	return d.recordFailure(fmt.Errorf("%w: %w", kv.ErrCorrupt, cause))
+}
+
 // recordCorruption is recordFailure for reads, whose other errors leave the disk usable.
 func (d *Disk) recordCorruption(err error) error {
 	if errors.Is(err, kv.ErrCorrupt) {

@@ -6,6 +6,12 @@ const differsFromRebuilt = "but the rebuilt index decides"
 
 var checkpointMutants = []mutant{
 	{
+		name:            "replicas compare only their logs",
+		edits:           []edit{{"protocol/node.go", "n.member.observePeerDigest(envelope)", ""}},
+		scenario:        "TestReplicaWithOtherOutcomesStopsAndRejoins",
+		expectedFailure: "still runs with a damaged state",
+	},
+	{
 		name:            "a checkpoint of another history is loaded",
 		edits:           []edit{{"storage/checkpoint/file.go", "if r.cursor != target {", "if false {"}},
 		testPackage:     "storage",

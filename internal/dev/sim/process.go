@@ -15,6 +15,7 @@ import (
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/kv"
 	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/wire"
 )
@@ -44,6 +45,8 @@ type process struct {
 	grantApplyDuration time.Duration
 	// extraCooldown holds the sequencer.
 	extraCooldown time.Duration
+	// isStateDamaged permits a halt for corruption.
+	isStateDamaged bool
 	// crashBeforeMark kills the process between its next sync and the mark.
 	crashBeforeMark bool
 	// onClockRead, if set, replaces ReadClocks; a check uses it to pause itself.
@@ -275,9 +278,11 @@ func (p *process) Halt(err error) {
 	if !p.isAlive() {
 		return
 	}
-	if errors.Is(err, errInjected) {
+	switch {
+	case errors.Is(err, errInjected):
 		p.cluster.recordEvent("path: halt after a failed write", p.name)
-	} else {
+	case p.isStateDamaged && errors.Is(err, kv.ErrCorrupt):
+	default:
 		p.cluster.recordFailure("%s halted: %v", p.name, err)
 	}
 	p.killProcess()

@@ -49,10 +49,12 @@ type Config struct {
 type Applied struct {
 	Index uint64
 	// Hash is the first 8 bytes of the log's hash at Index.
-	Hash       uint64
-	Membership *wire.Membership
-	Quorum     membership.Quorum
-	IsGrantor  bool
+	Hash uint64
+	// OutcomeHash is that of wire.Progress.
+	OutcomeHash uint64
+	Membership  *wire.Membership
+	Quorum      membership.Quorum
+	IsGrantor   bool
 }
 
 // Local is the rest of the replica's state at the time of a call.

@@ -22,6 +22,7 @@ func (e *Exchange) getProgress() *wire.Progress {
 	return &wire.Progress{
 		ReportedIndex: e.reportedIndex, AppliedIndex: e.applied.Index, ClearedIndex: e.clearedIndex, ReleasedIndex: e.releasedIndex,
 		PromisedIndex: e.promise.Index, HonoredIncarnations: e.promise.Incarnations, AppliedHash: e.applied.Hash,
+		OutcomeHash:       e.applied.OutcomeHash,
 		MaxRoundTripNanos: int64(e.timing.maxRoundTrip), Holding: e.isHoldingReport, SubleaseDelayNanos: int64(e.timing.subleaseDelay),
 	}
 }

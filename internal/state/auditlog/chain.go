@@ -64,6 +64,9 @@ func DecodeChain(stored *wire.StoredAuditChain) Chain {
 	}
 }
 
+// GetLastHash returns the hash of the newest record, which the caller must not modify.
+func (c *Chain) GetLastHash() []byte { return c.lastHash }
+
 // GetLastSequence returns the sequence of the last record, or 0.
 func (c *Chain) GetLastSequence() uint64 { return c.lastSequence }
 
