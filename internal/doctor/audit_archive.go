@@ -26,7 +26,7 @@ func (s *diagnosisState) examineAuditArchives() {
 		case archive.GetError() != "":
 			s.AddFinding(Warning, "audit_archive_failing", node, "The voter cannot maintain its audit archive: "+archive.GetError()+".",
 				"Correct the space or the permissions of data/audit.archive."+keepDisks+runbook)
-		case IsArchiveLoading(status) || archive.GetFetchingRecordCount() > 0:
+		case IsArchiveLoading(status) || archive.GetFetchingRecordCount() > 0 || s.hasArchiveWithFewerGaps(archive):
 			s.AddFinding(Warning, "audit_archive_incomplete", node, "These voters are still loading or fetching their audit archive.",
 				"Wait, with every voter running. `grantd audit status --node NAME` shows what is absent."+keepDisks+runbook)
 		case archive.GetOverBudgetRecordCount() > 0 && s.hasLargerArchive(archive):
@@ -36,9 +36,24 @@ func (s *diagnosisState) examineAuditArchives() {
 	}
 }
 
-// hasLargerArchive allows a tenth of the budget for the different boundaries of the voters' segments.
+func countMissingRecords(archive *pb.AuditArchiveStatus) uint64 {
+	return archive.GetLostRecordCount() + archive.GetFetchingRecordCount() + archive.GetOverBudgetRecordCount()
+}
+
+// hasArchiveWithFewerGaps reports whether another voter has records that archive takes for lost, until its next fetch.
+func (s *diagnosisState) hasArchiveWithFewerGaps(archive *pb.AuditArchiveStatus) bool {
+	return slices.ContainsFunc(s.statuses, func(status *pb.GetStatusResponse) bool {
+		other := status.GetAuditArchive()
+		return status.GetReady() && other != nil && other.GetError() == "" && countMissingRecords(other) < archive.GetLostRecordCount()
+	})
+}
+
+// hasLargerArchive allows a tenth of the budget between voters that both drop records, because their segments have different boundaries.
 func (s *diagnosisState) hasLargerArchive(archive *pb.AuditArchiveStatus) bool {
-	return slices.ContainsFunc(s.statuses, func(other *pb.GetStatusResponse) bool {
-		return other.GetAuditArchive().GetSizeBytes() > archive.GetBudgetBytes()+archive.GetBudgetBytes()/10
+	return slices.ContainsFunc(s.statuses, func(status *pb.GetStatusResponse) bool {
+		other := status.GetAuditArchive()
+		return other.GetOverBudgetRecordCount() == 0 && other.GetSizeBytes() > archive.GetSizeBytes() &&
+			countMissingRecords(other) < countMissingRecords(archive) ||
+			other.GetSizeBytes() > archive.GetBudgetBytes()+archive.GetBudgetBytes()/10
 	})
 }

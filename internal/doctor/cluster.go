@@ -48,7 +48,7 @@ func (s *diagnosisState) examineFailedCalls() {
 		case len(s.statuses) == 0:
 			s.AddFinding(Critical, "cluster_unreachable", node, "No node gives its status. The first failure is: "+s.Observations[0].Err.Message+".",
 				"Check the addresses, the CA file and the network from this machine, then `systemctl status grantd` on the nodes.")
-		case s.ReadyCount == 0:
+		case s.ReadyCount == 0 && !s.isCheckReplica(node):
 			s.AddFinding(
 				Critical,
 				"quorum_lost",
@@ -63,6 +63,13 @@ func (s *diagnosisState) examineFailedCalls() {
 				nextStepForSilentNode+" Replace a node only if its machine is gone."+formatRunbookReference("Replacement"))
 		}
 	}
+}
+
+func (s *diagnosisState) isCheckReplica(node string) bool {
+	return slices.ContainsFunc(s.statuses, func(status *pb.GetStatusResponse) bool {
+		peer := findPeer(status, node)
+		return peer != nil && !peer.GetNode().GetVoter()
+	})
 }
 
 // examineLinks compares the nodes that answer. Every node exchanges messages with every voter many times a second.
@@ -109,7 +116,8 @@ func (s *diagnosisState) examineLinks() {
 
 // examineRecovery covers every node that is not ready and has no finding yet.
 func (s *diagnosisState) examineRecovery() {
-	hasCause := len(s.Findings) > 0
+	// Without a ready node, only a check replica is reported as down.
+	hasCause := slices.ContainsFunc(s.Findings, func(finding Finding) bool { return finding.Code != "node_down" })
 	for _, status := range s.statuses {
 		node := status.GetNode()
 		switch {

@@ -50,8 +50,8 @@ func TestVoterThatMayLackAuditRecordsIsAFinding(t *testing.T) {
 		{&pb.AuditArchiveStatus{FetchingRecordCount: 1}, "audit_archive_incomplete[a1]"},
 		{&pb.AuditArchiveStatus{Error: "permission denied"}, "audit_archive_failing[a1]"},
 		{&pb.AuditArchiveStatus{OverBudgetRecordCount: 1, BudgetBytes: 50}, "audit_budget_low[a1]"},
-		{&pb.AuditArchiveStatus{OverBudgetRecordCount: 1, BudgetBytes: 100}, ""},
-		{&pb.AuditArchiveStatus{LostRecordCount: 1}, ""},
+		{&pb.AuditArchiveStatus{OverBudgetRecordCount: 1, BudgetBytes: 100}, "audit_budget_low[a1]"},
+		{&pb.AuditArchiveStatus{LostRecordCount: 1}, "audit_archive_incomplete[a1]"},
 	} {
 		input := newFormat3Input()
 		input.Observations[0].Status.AuditArchive = c.archive
@@ -94,4 +94,22 @@ func TestOnlyTheWrongClockIsNamedWhileTwoVotersAreDown(t *testing.T) {
 	local := DiagnoseLocally(input.Observations[0].Status, input.Now)
 	testutil.RequireEqual(t, "findings of a1", formatFindings(local.Diagnosis), "clock_wrong[b1] node_down[b2 c1]")
 	testutil.RequireEqual(t, "margin of a1", local.GetMargin(), -1)
+}
+
+func TestRecordsThatEveryVoterLacksAreNoFinding(t *testing.T) {
+	input := newFormat3Input()
+	for position, observation := range input.Observations {
+		archive := observation.Status.AuditArchive
+		archive.LostRecordCount, archive.OverBudgetRecordCount = 5, uint64(100+position)
+	}
+	testutil.RequireEqual(t, "findings", formatFindings(Diagnose(input)), "")
+}
+
+func TestStoppedCheckReplicaIsNoCauseOfAnOutage(t *testing.T) {
+	input := newFormat3Input()
+	stopNode(input, 4)
+	for _, observation := range input.Observations[:4] {
+		observation.Status.Ready, observation.Status.Nodes[4].Node.Voter = false, false
+	}
+	testutil.RequireEqual(t, "findings", formatFindings(Diagnose(input)), "not_ready[a1 a2 b1 b2] node_down[c1]")
 }

@@ -18,7 +18,9 @@ func TestReplicaWithOtherOutcomesStopsAndRejoins(t *testing.T) {
 			damaged = s.getOthers(damaged)[0]
 		}
 		intact := s.getOthers(damaged)
-		target := s.requireGrant(damaged, time.Hour)
+		s.requireGrant(damaged, time.Hour)
+		query := model.Query{Subject: "user:bob", Action: action, Resource: "db/staging"}
+		target := s.requireWrite(damaged, newGrantWrite(s.newOperationID(), query, time.Hour)).Grant
 		id, _ := model.ParseID(target.GrantId)
 		// With this damage, the replica refuses a renewal that the others execute.
 		damaged.process.disk.GetMachine().GetIndex().Revoke(id, id.GetIndex())

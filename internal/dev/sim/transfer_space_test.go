@@ -21,7 +21,8 @@ func TestTransferWithoutDiskSpaceIsReportedAndRetriedSlowly(t *testing.T) {
 	if failureCount := s.counts["replica: transfer failed"]; failureCount == 0 || failureCount > 2 {
 		t.Errorf("%d transfers failed in 15 s, expected 1 or 2", failureCount)
 	}
-	if status := full.getStatus(); !strings.Contains(status.WaitingFor, "disk space") || !strings.Contains(status.OperatorAction, "Free space") {
+	status := full.getStatus()
+	if !strings.Contains(status.WaitingFor, "disk space") || !strings.Contains(status.OperatorAction, "Free space") {
 		t.Errorf("the replica waits for %q with operator action %q, expected both to name the space", status.WaitingFor, status.OperatorAction)
 	}
 	full.volume.FailImports(nil)

@@ -114,20 +114,14 @@ func (m *maintainer) fetchGaps(gaps []gap) bool {
 		if m.readClock().Before(attempt.retryAt) {
 			continue
 		}
-		var failures error
-		for _, source := range m.listSources() {
-			failures = errors.Join(
-				failures,
-				m.fetchSegments(source, g.first, g.last, func(encoded []byte, records []*wire.SegmentRecord) (bool, error) {
-					return m.fillGap(&g, encoded, records)
-				}),
-			)
-			if g.last < last {
-				m.options.Logger.Info("fetched audit records", "source", source, "first_sequence", g.last+1, "last_sequence", last)
-				m.lastSource = source
-				delete(m.attemptsByLast, last)
-				return true
-			}
+		hasShortened, failures := m.fetchGap(g, false)
+		if !hasShortened && failures == nil {
+			// No voter has the end of the gap, but one may have older records, as from a copy of the archive that precedes a backup.
+			hasShortened, failures = m.fetchGap(g, true)
+		}
+		if hasShortened {
+			delete(m.attemptsByLast, last)
+			return true
 		}
 		isExpired := g.maxFloor < m.getExpiryTime()
 		if isExpired && failures == nil {
@@ -146,6 +140,36 @@ func (m *maintainer) fetchGaps(gaps []gap) bool {
 	return false
 }
 
+// fetchGap asks the other voters in turn, until one has records that fillGap stores.
+func (m *maintainer) fetchGap(g gap, isEndLost bool) (hasShortened bool, failures error) {
+	last := g.last
+	for _, source := range m.listSources() {
+		err := m.fetchSegments(source, g.first, g.last, func(encoded []byte, records []*wire.SegmentRecord) (bool, error) {
+			if newest := records[len(records)-1].Record; isEndLost && g.last == last && newest.Sequence < last {
+				g.lastHash = newest.Hash
+			}
+			return m.fillGap(&g, encoded, records)
+		})
+		if g.last < last {
+			m.options.Logger.Info("fetched audit records", "source", source, "first_sequence", g.last+1, "last_sequence", last)
+			m.lastSource = source
+			return true, nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return false, failures
+}
+
+// checkFitsBudget reports whether the archive would keep encoded as its oldest segment.
+func (m *maintainer) checkFitsBudget(encoded []byte) (bool, error) {
+	header, err := audit.ReadSegmentHeader(bytes.NewReader(encoded))
+	if err != nil {
+		return false, err
+	}
+	added, status := &segment{SegmentHeader: header, sizeBytes: uint64(len(encoded))}, m.GetStatus()
+	return status.SizeBytes+added.getChargedBytes() <= status.BudgetBytes, nil
+}
+
 // fillGap stores the part of a segment that is within g, if its hashes lead to the record after g. It shortens g.
 func (m *maintainer) fillGap(g *gap, encoded []byte, records []*wire.SegmentRecord) (hasMore bool, err error) {
 	recordCount := len(records)
@@ -162,10 +186,13 @@ func (m *maintainer) fillGap(g *gap, encoded []byte, records []*wire.SegmentReco
 	if len(records) < recordCount {
 		encoded, err = audit.EncodeSegment(records, m.summary.GetAuditHead().HistoryID)
 	}
-	if err == nil {
-		err = m.addSegment(encoded)
-	}
 	if err != nil {
+		return false, err
+	}
+	if fits, err := m.checkFitsBudget(encoded); err != nil || g.first == 1 && !fits {
+		return false, err
+	}
+	if err := m.addSegment(encoded); err != nil {
 		return false, err
 	}
 	*g = rest

@@ -54,6 +54,8 @@ type maintainer struct {
 	lastError      string
 	// expiredSequence is the last record that is known to have expired, with all before it.
 	expiredSequence uint64
+	// isAtBudget is true once the oldest records were dropped, or no fetch near the budget has added them.
+	isAtBudget bool
 
 	// The remaining fields are as of the current step.
 	summary *tables.Summary
@@ -226,6 +228,7 @@ func (m *maintainer) deleteOldSegments(status *pb.AuditArchiveStatus) (err error
 		if expiredCount > 0 {
 			m.expiredSequence = oldest.LastSequence
 		} else {
+			m.isAtBudget = true
 			m.options.Logger.Warn("dropped audit records to stay within the disk budget",
 				"first_sequence", oldest.FirstSequence, "last_sequence", oldest.LastSequence, "budget_bytes", status.BudgetBytes)
 		}
@@ -244,20 +247,23 @@ func (m *maintainer) publishCatalog(stepError error) (fetchable []gap) {
 	}
 	// The margin keeps a dropped segment from being fetched and dropped again.
 	hasRoom := status.SizeBytes+max(status.BudgetBytes/20, 2*uint64(m.segmentBytes)) <= status.BudgetBytes
+	m.isAtBudget = m.isAtBudget && !hasRoom
 	absencesByLast := map[uint64]pb.AuditGap_Cause{}
 	for _, g := range m.listGaps() {
 		switch recordCount := g.last - g.first + 1; {
 		case g.maxFloor < m.getExpiryTime():
 			absencesByLast[g.last] = pb.AuditGap_EXPIRED
 			// If a restore lowered the floor after the gap, another voter has unexpired records of it.
-			if g.last > m.expiredSequence && hasRoom {
+			if g.last > m.expiredSequence {
 				fetchable = append(fetchable, g)
 			}
+		case g.first == 1 && !hasRoom && (m.isAtBudget || m.attemptsByLast[g.last].isLost):
+			absencesByLast[g.last], status.OverBudgetRecordCount = pb.AuditGap_OVER_BUDGET, recordCount
+			m.isAtBudget = true
+			delete(m.attemptsByLast, g.last)
 		case m.attemptsByLast[g.last].isLost:
 			absencesByLast[g.last], fetchable = pb.AuditGap_LOST, append(fetchable, g)
 			status.LostRecordCount += recordCount
-		case g.first == 1 && !hasRoom:
-			absencesByLast[g.last], status.OverBudgetRecordCount = pb.AuditGap_OVER_BUDGET, recordCount
 		default:
 			absencesByLast[g.last], fetchable = pb.AuditGap_FETCHING, append(fetchable, g)
 			status.FetchingRecordCount += recordCount
