@@ -71,7 +71,8 @@ func (f expensiveFixture) newSDK() *client.Client {
 func TestExpensiveChecks(t *testing.T) {
 	for _, mayFreeze := range []bool{false, true} {
 		t.Run(fmt.Sprint("may-freeze=", mayFreeze), func(t *testing.T) {
-			cluster := harness.StartCluster(t, devcluster.Options{RoundTrips: harness.ShortRoundTrips, MayFreeze: mayFreeze})
+			options := devcluster.Options{RoundTrips: harness.ShortRoundTrips, MayFreeze: mayFreeze, IndependentCallers: true}
+			cluster := harness.StartCluster(t, options)
 			f := expensiveFixture{t, cluster, harness.NewCaller(t, harness.GRPC, cluster, "c1", cluster.Admin)}
 			f.writeForEachGroup("team", func(group string) *pb.Write {
 				membership := &pb.AddMemberRequest{Group: group, Subject: wideSubject, Ttl: durationpb.New(time.Hour)}

@@ -14,7 +14,7 @@ import (
 func TestHeartbeatSaysWhetherTheReplicaNeedsTheCallersClock(t *testing.T) {
 	for mayFreeze, cluster := range map[bool]*devcluster.Cluster{
 		false: harness.GetSharedCluster(t),
-		true:  harness.StartCluster(t, devcluster.Options{RoundTrips: harness.ShortRoundTrips, MayFreeze: true}),
+		true:  harness.StartCluster(t, devcluster.Options{RoundTrips: harness.ShortRoundTrips, MayFreeze: true, IndependentCallers: true}),
 	} {
 		stream, err := pb.NewPermissionServiceClient(harness.DialGRPC(t, cluster, "c1", cluster.Admin)).CheckStream(harness.NewContext(t))
 		harness.RequireNoError(t, err)

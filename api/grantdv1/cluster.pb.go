@@ -567,6 +567,8 @@ type GetStatusResponse struct {
 	CaCertificateExpiresAt *timestamppb.Timestamp `protobuf:"bytes,35,opt,name=ca_certificate_expires_at,json=caCertificateExpiresAt,proto3" json:"ca_certificate_expires_at,omitempty"`
 	// True while the host's monotonic clock stands still, so that leases rely on the witness alone.
 	HostClockStopped bool `protobuf:"varint,36,opt,name=host_clock_stopped,json=hostClockStopped,proto3" json:"host_clock_stopped,omitempty"`
+	// True if the machine was frozen since the replica started, although its host_clock is continuous.
+	FreezeDetected bool `protobuf:"varint,110,opt,name=freeze_detected,json=freezeDetected,proto3" json:"freeze_detected,omitempty"`
 	// True from a restore or a data loss until AcceptGrants: only the recovery certificate is accepted.
 	Quarantined bool `protobuf:"varint,37,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
 	// While the replica waits for an operator: the subject of the certificate that
@@ -814,6 +816,13 @@ func (x *GetStatusResponse) GetCaCertificateExpiresAt() *timestamppb.Timestamp {
 func (x *GetStatusResponse) GetHostClockStopped() bool {
 	if x != nil {
 		return x.HostClockStopped
+	}
+	return false
+}
+
+func (x *GetStatusResponse) GetFreezeDetected() bool {
+	if x != nil {
+		return x.FreezeDetected
 	}
 	return false
 }
@@ -1342,7 +1351,7 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x16AcceptDataLossResponse\"\x15\n" +
 	"\x13ConfirmDisksRequest\"\x16\n" +
 	"\x14ConfirmDisksResponse\"\x12\n" +
-	"\x10GetStatusRequest\"\x82\r\n" +
+	"\x10GetStatusRequest\"\xab\r\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1d\n" +
@@ -1376,7 +1385,8 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x14disk_available_bytes\x18! \x01(\x04R\x12diskAvailableBytes\x12]\n" +
 	"\x1dserver_certificate_expires_at\x18\" \x01(\v2\x1a.google.protobuf.TimestampR\x1aserverCertificateExpiresAt\x12U\n" +
 	"\x19ca_certificate_expires_at\x18# \x01(\v2\x1a.google.protobuf.TimestampR\x16caCertificateExpiresAt\x12,\n" +
-	"\x12host_clock_stopped\x18$ \x01(\bR\x10hostClockStopped\x12 \n" +
+	"\x12host_clock_stopped\x18$ \x01(\bR\x10hostClockStopped\x12'\n" +
+	"\x0ffreeze_detected\x18n \x01(\bR\x0efreezeDetected\x12 \n" +
 	"\vquarantined\x18% \x01(\bR\vquarantined\x12)\n" +
 	"\x10recovery_subject\x18& \x01(\tR\x0frecoverySubject\x12)\n" +
 	"\x10disks_unverified\x18/ \x01(\bR\x0fdisksUnverified\x12<\n" +

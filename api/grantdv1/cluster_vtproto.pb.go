@@ -512,6 +512,18 @@ func (m *GetStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FreezeDetected {
+		i--
+		if m.FreezeDetected {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.MaxClockUncertainty != nil {
 		size, err := (*durationpb.Duration)(m.MaxClockUncertainty).MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1550,6 +1562,9 @@ func (m *GetStatusResponse) SizeVT() (n int) {
 	if m.MaxClockUncertainty != nil {
 		l = (*durationpb.Duration)(m.MaxClockUncertainty).SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FreezeDetected {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3791,6 +3806,26 @@ func (m *GetStatusResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FreezeDetected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FreezeDetected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -92,6 +92,7 @@ If it is running, its missing processes are started.`,
 	flags.BoolVar(&values.options.Detach, "detach", false, "return once all nodes are ready, and leave them running")
 	addRoundTripsFlag(command, &values.roundTrips)
 	flags.StringVar(&values.hostClock, "host-clock", config.HostClockContinuous, `"continuous" or "may-freeze"`)
+	flags.BoolVar(&values.options.IndependentCallers, "independent-callers", false, independentCallersUsage)
 	flags.BoolVar(&values.options.DisableLeases, "disable-leases", false, "make every check take a quorum round")
 	flags.IntVar(&values.options.CheckReplicas, "check-replicas", 0, "the `count` of non-voting nodes r1, r2, ...")
 	flags.IntVar(&values.options.CoresPerReplica, "cores-per-replica", 0, "pin each node to this `count` of CPUs of its own")
@@ -115,6 +116,7 @@ func (f *devUpFlags) getOptions(command *cobra.Command) (devcluster.Options, err
 	if saved, err := devcluster.LoadOptions(options.Directory); err == nil {
 		keepUnlessGiven(command, "rtt", &options.RoundTrips, saved.RoundTrips)
 		keepUnlessGiven(command, "host-clock", &options.MayFreeze, saved.MayFreeze)
+		keepUnlessGiven(command, "independent-callers", &options.IndependentCallers, saved.IndependentCallers)
 		keepUnlessGiven(command, "disable-leases", &options.DisableLeases, saved.DisableLeases)
 		keepUnlessGiven(command, "check-replicas", &options.CheckReplicas, saved.CheckReplicas)
 		keepUnlessGiven(command, "cores-per-replica", &options.CoresPerReplica, saved.CoresPerReplica)

@@ -10,6 +10,8 @@ import (
 	"polaris.example/grantd/internal/ops/deployment"
 )
 
+const independentCallersUsage = "with may-freeze: declare that no caller or agent shares a physical host with a node"
+
 func newInitCommand() *cobra.Command {
 	var (
 		directory     string
@@ -25,7 +27,8 @@ Each node gets one self-contained directory to copy to its machine. Nothing is o
 
 --host-clock has no default. Choose "continuous" only if the host's clock or the
 witness keeps running whenever real time does, as on bare metal. Choose "may-freeze"
-for virtual machines: checks that bring no caller timebase then take a quorum round.`,
+for virtual machines: checks then take a quorum round, unless they bring the
+clock of --independent-callers.`,
 		Example: `  grantd init --directory prod --host-clock may-freeze \
     --node a1,east,10.0.1.1 --node a2,east,10.0.1.2 \
     --node b1,central,10.0.2.1 --node b2,central,10.0.2.2 \
@@ -73,6 +76,7 @@ for virtual machines: checks that bring no caller timebase then take a quorum ro
 		fmt.Sprintf("a voter as `NAME,SITE,HOST[:PORT]`, five times; it uses three ports from PORT (default %d)", deployment.DefaultPort),
 	)
 	flags.StringVar(&spec.HostClock, "host-clock", "", `"continuous" or "may-freeze"`)
+	flags.BoolVar(&spec.IndependentCallers, "independent-callers", false, independentCallersUsage)
 	flags.StringVar(
 		&spec.WitnessSource,
 		"witness-source",

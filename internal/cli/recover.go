@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/ops/backup"
 )
 
@@ -112,6 +113,8 @@ writes nothing unless FILE is intact and continues the cluster's own audit log.`
 	})
 }
 
+const presentTimeUsage = "the present time (default: this machine's clock)"
+
 func newConfirmDisksCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "confirm-disks",
@@ -127,13 +130,21 @@ A false confirmation revives revoked grants. If a snapshot was restored, or you
 cannot tell, start all five voters, and run "grantd recover accept-data-loss" if
 they still wait.
 
+Wrong witnesses also look like a long outage, so the command fails if three are
+over 10 s from --time.
+
 A restored disk may lack the removal of an admin, so the command issues itself a
 temporary certificate with the CA key in --directory. With another CA, pass a
 certificate for a node's recovery_subject. It fails unless a node is waiting for it.`,
 		Example: "  grantd recover confirm-disks --directory prod",
 	}
+	var presentTime timeValue
+	command.Flags().Var(&presentTime, "time", presentTimeUsage)
 	bindOperands(command)
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
+		if err := s.cluster.VerifyWitnessTime(ctx, model.TimeFromProto(cmp.Or(presentTime.timestamp, timestamppb.Now()))); err != nil {
+			return err
+		}
 		if err := s.cluster.ConfirmDisks(ctx); err != nil {
 			return err
 		}
@@ -162,7 +173,7 @@ The command needs the admin role. It fails unless a node then has that time.`,
 	}
 	request := &pb.AcceptTimeRequest{}
 	var presentTime timeValue
-	command.Flags().Var(&presentTime, "time", "the present time (default: this machine's clock)")
+	command.Flags().Var(&presentTime, "time", presentTimeUsage)
 	addReasonFlag(command, &request.Reason)
 	bindOperands(command)
 	// It has no --operation-id, because each run can send another time, and repeating it is safe.

@@ -44,6 +44,10 @@ type Config struct {
 	// HostClock has no default: only the operator knows whether the host can freeze.
 	HostClock           string   `json:"host_clock"`
 	MaxClockUncertainty Duration `json:"max_clock_uncertainty"`
+	// IndependentCallers declares that no caller's clock stops together with this machine's. Under may-freeze, checks with a caller's
+	// clock then need no quorum round. It is off because a false declaration gives stale answers; see
+	// journal/bug-caller-freezes-with-replica.md.
+	IndependentCallers bool `json:"independent_callers,omitempty"`
 	// DisableLeases makes every check take a quorum round.
 	DisableLeases bool `json:"disable_leases"`
 

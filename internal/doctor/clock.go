@@ -140,6 +140,15 @@ func (s *diagnosisState) examineClusterTime() {
 					formatRunbookReference("Clock loss"),
 			)
 		}
+		if status.GetFreezeDetected() {
+			s.AddFinding(
+				Critical,
+				"freeze_detected",
+				status.GetNode(),
+				`The machine was frozen although its host_clock is "continuous". Checks just after that may have missed a revoke.`,
+				`Set host_clock to "may-freeze" in its config.json, and restart the replica.`,
+			)
+		}
 		if status.GetHostClockStopped() {
 			s.AddFinding(
 				Warning,

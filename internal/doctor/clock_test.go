@@ -21,3 +21,11 @@ func TestDiagnoseAnIntervalThatCoversAStep(t *testing.T) {
 		}
 	}
 }
+
+func TestDiagnoseAFreezeOfAContinuousMachine(t *testing.T) {
+	input := newHealthyInput()
+	input.Observations[0].Status.FreezeDetected = true
+	if findings := Diagnose(input).Findings; len(findings) != 1 || findings[0].Code != "freeze_detected" || findings[0].Severity != Critical {
+		t.Errorf("the findings are %v, expected the critical freeze_detected", findings)
+	}
+}

@@ -150,7 +150,7 @@ func (c *Checker) ObserveCaller(timebase *clock.CallerTimebase, stamp int64) clo
 func (v *View) observeCaller(timebase *clock.CallerTimebase, stamp int64, now clock.Reading) clock.Stamp {
 	timebase.Observe(stamp, now, v.sentRound, v.getAnchorRound())
 	result := timebase.GetStamp()
-	result.IsRequired = v.mayFreeze
+	result.IsRequired = v.mayFreeze && v.hasIndependentCallers
 	return result
 }
 

@@ -31,8 +31,10 @@ type Config struct {
 	// NodesAsOf, if set, is the floor at which Nodes was the replicated list.
 	NodesAsOf time.Time
 	// MayFreeze says that the host can stop both local timebases unnoticed.
-	// Only checks with a caller timebase then use leases.
+	// Only checks with a caller timebase then use leases, and only with HasIndependentCallers.
 	MayFreeze bool
+	// HasIndependentCallers says that no caller's clock stops together with this machine's.
+	HasIndependentCallers bool
 	// DisableLeases makes every check take a quorum round. Writes then neither
 	// wait for the farthest replica nor stall when one dies. It is off because
 	// each check costs a round trip to another site; turn it on if checks are
@@ -82,6 +84,8 @@ type Node struct {
 	// estimate is nil when it must be recomputed.
 	estimate      *clock.Estimate
 	witnessBootID uint64
+	// hasFrozen is true once the voters have shown a freeze that MayFreeze denies.
+	hasFrozen bool
 	// polledAt is the tick of the local witness's last answer.
 	polledAt clock.Ticks
 	// isSavingBaseline is true while that task runs.
@@ -193,6 +197,7 @@ func (n *Node) Tick() {
 	n.tickBaseline()
 	n.expireWitnessAnswer()
 	n.tickLinks()
+	n.detectFreeze()
 	if n.member != nil {
 		n.member.advanceTimers()
 	}

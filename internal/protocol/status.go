@@ -35,6 +35,7 @@ func (n *Node) GetStatus() *pb.GetStatusResponse {
 		QuorumCheckCount: n.checkCounts.quorum.Load(),
 		CommitIndex:      n.disk.GetMetadata().Commit,
 		HostClockStopped: n.timebases.IsHostDead(),
+		FreezeDetected:   n.hasFrozen,
 		Quarantined:      n.summary.Access.IsQuarantined(),
 		RecoverySubject:  report.RecoverySubject,
 		DisksUnverified:  report.DisksUnverified,

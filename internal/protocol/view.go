@@ -47,6 +47,8 @@ type viewState struct {
 	durations             lease.Durations
 	// mayFreeze is true if the local timebases alone cannot be trusted to end a lease.
 	mayFreeze bool
+	// hasIndependentCallers is true if a caller timebase can.
+	hasIndependentCallers bool
 }
 
 var (
@@ -86,7 +88,7 @@ func (n *Node) publishView() {
 		view.accessHistory, view.checkIndex = m.accessHistory, n.machine.GetIndex().GetReader()
 		view.loadedIndex, view.readIndex = n.loadedIndex, max(m.leases.GetReadIndex(), n.loadedIndex)
 		view.durations = lease.GetDurations(n.config.MayFreeze)
-		view.mayFreeze = n.mayFreeze()
+		view.mayFreeze, view.hasIndependentCallers = n.mayFreeze(), n.config.HasIndependentCallers
 		view.delay = m.predictDelay(&view)
 	}
 	view.accessGeneration = getAccessGeneration(previous, view.accessHistory)
@@ -99,7 +101,9 @@ func (n *Node) publishView() {
 }
 
 // mayFreeze reports whether time can pass without either local timebase showing it.
-func (n *Node) mayFreeze() bool { return n.config.MayFreeze || n.timebases.HasDisagreement() }
+func (n *Node) mayFreeze() bool {
+	return n.config.MayFreeze || n.hasFrozen || n.timebases.HasDisagreement()
+}
 
 // ShareViews makes the Node pass each View to share before it sends any message that follows from that View.
 func (n *Node) ShareViews(share func(*View)) {
@@ -146,7 +150,7 @@ func (v *View) evaluateLease(stamp *clock.Stamp, now clock.Reading) (isUsable bo
 	}
 	// The grantors must still honor the lease if the caller's clock ran only during the freeze.
 	isHonored := remaining-caller.Duration+v.durations.Honored-v.durations.Held > caller.MaxHidden
-	return !v.mayFreeze || caller.IsMeasured && isHonored, caller.Duration
+	return !v.mayFreeze || v.hasIndependentCallers && caller.IsMeasured && isHonored, caller.Duration
 }
 
 // MayEndWaits reports whether a Wait that was not over in previous can be over in v.

@@ -29,7 +29,7 @@ func (s *scenario) startAgent(name, site string, flags ...string) *harness.Agent
 }
 
 func TestFaultyAgentNeverAllowsARevokedGrant(t *testing.T) {
-	runScenario(t, scenarioOptions{cluster: devcluster.Options{MayFreeze: true}}, func(s *scenario) {
+	runScenario(t, scenarioOptions{cluster: devcluster.Options{MayFreeze: true, IndependentCallers: true}}, func(s *scenario) {
 		s.startAgent("web", "c")
 		revokeDuringFault := func(fault string) *pb.Grant {
 			target := s.requireGrant("b1")

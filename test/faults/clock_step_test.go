@@ -20,7 +20,7 @@ func (s *scenario) setWitnessFaults(fault witness.Fault, nodes ...string) {
 }
 
 func TestServiceReturnsAfterAFreezeOfFourNodes(t *testing.T) {
-	runScenario(t, scenarioOptions{cluster: devcluster.Options{MayFreeze: true}}, func(s *scenario) {
+	runScenario(t, scenarioOptions{cluster: devcluster.Options{MayFreeze: true, IndependentCallers: true}}, func(s *scenario) {
 		frozen := listOtherVoters("c1")
 		s.injectEach("host-clock --rate=0", frozen...)
 		s.injectEach("pause", frozen...)

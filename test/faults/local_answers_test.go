@@ -106,7 +106,7 @@ func TestAgentOfAFaultyParentNeverAllowsARevokedGrant(t *testing.T) {
 }
 
 func TestAgentPausedPastAnExpiryDoesNotAllow(t *testing.T) {
-	runAgentScenario(t, devcluster.Options{MayFreeze: true}, func(s agentScenario) {
+	runAgentScenario(t, devcluster.Options{MayFreeze: true, IndependentCallers: true}, func(s agentScenario) {
 		s.requireLocalAnswers(s.live, pb.Reason_ALLOWED, "agent-c")
 		target := s.requireWrite("b1", newGrant(newSubject(), time.Second)).GetGrant()
 		s.inject("pause agent-c")

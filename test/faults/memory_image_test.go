@@ -24,7 +24,7 @@ import (
 // gapDuration exceeds the 5 s that a machine may miss.
 const gapDuration = 6 * time.Second
 
-var mayFreezeOptions = scenarioOptions{cluster: devcluster.Options{MayFreeze: true}}
+var mayFreezeOptions = scenarioOptions{cluster: devcluster.Options{MayFreeze: true, IndependentCallers: true}}
 
 func (s *scenario) getWitnessPID(node string) int {
 	s.t.Helper()

@@ -25,7 +25,7 @@ func TestUnobservedFreezeGivesNoStaleAnswer(t *testing.T) {
 		options scenarioOptions
 		paths   []checkPath
 	}{
-		"may-freeze":         {scenarioOptions{cluster: devcluster.Options{MayFreeze: true}}, checkPaths},
+		"may-freeze":         {scenarioOptions{cluster: devcluster.Options{MayFreeze: true, IndependentCallers: true}}, checkPaths},
 		"CONSISTENCY_QUORUM": {scenarioOptions{quorumOnly: true}, []checkPath{unaryQuorumPath, streamQuorumPath}},
 	} {
 		t.Run(name, func(t *testing.T) {

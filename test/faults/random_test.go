@@ -71,7 +71,7 @@ func runEachSeed(t *testing.T, test func(s *scenario, random *rand.Rand, crashFa
 	t.Parallel()
 	runSeed := func(name string, seed uint64, faults []nodeFault) {
 		t.Run(fmt.Sprint(name, seed), func(t *testing.T) {
-			options := devcluster.Options{MayFreeze: seed%3 == 0, DisableLeases: seed%5 == 0}
+			options := devcluster.Options{MayFreeze: seed%3 == 0, IndependentCallers: true, DisableLeases: seed%5 == 0}
 			if seed%2 == 0 {
 				options.RoundTrips = devcluster.DefaultRoundTrips
 			}

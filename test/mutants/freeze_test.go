@@ -52,6 +52,18 @@ var freezeMutants = []mutant{
 		expectedFailure: `not_before is .* before the request`,
 	},
 	{
+		name:            "every caller's clock is independent",
+		edits:           []edit{{"protocol/view.go", "v.hasIndependentCallers && ", ""}},
+		scenario:        "TestCallerThatFreezesWithTheReplicaGetsNoStaleAnswer",
+		expectedFailure: revokedGrantAllowed,
+	},
+	{
+		name:            "a detected freeze changes nothing",
+		edits:           []edit{{"protocol/view.go", " || n.hasFrozen", ""}},
+		scenario:        "TestReplicaThatHasSeenAFreezeTrustsNoContinuousClock",
+		expectedFailure: revokedGrantAllowed,
+	},
+	{
 		name: "read uses evidence from before its arrival",
 		edits: []edit{{"protocol/read.go", "view.getProvenRound() <", "view.confirmedRound <"}, {
 			"protocol/check.go", "failure = view.refusal", "failure, round = view.refusal, view.confirmedRound",

@@ -50,6 +50,7 @@ func writeClusterFiles(directory string, options Options, links *network) error 
 			nodeConfig.HostClock, nodeConfig.DisableLeases = options.getHostClock(), options.DisableLeases
 			// No dev fault restores a saved mark, so reboots need no operator.
 			nodeConfig.MaxUnconfirmedOutage = new(config.Duration(nodeConfig.GetMaxUnconfirmedOutage()))
+			nodeConfig.IndependentCallers = options.IndependentCallers
 			nodeConfig.PeerAddressOverrides = links.getPeerAddresses(spec.Name)
 			for _, other := range links.nodes {
 				other.SetAddresses(nodeConfig)

@@ -54,6 +54,8 @@ type Options struct {
 	RoundTrips    [3]time.Duration `json:"round_trip_nanos"`
 	MayFreeze     bool             `json:"may_freeze"`
 	DisableLeases bool             `json:"disable_leases"`
+	// IndependentCallers is the nodes' independent_callers.
+	IndependentCallers bool `json:"independent_callers,omitempty"`
 	// CheckReplicas is the number of non-voting nodes r1, r2, ..., which take the sites in turn.
 	CheckReplicas int `json:"check_replicas"`
 	// CoresPerReplica, if positive, pins the nodes to consecutive ranges of that many CPUs from FirstCore.

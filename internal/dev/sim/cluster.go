@@ -46,6 +46,8 @@ type Options struct {
 	MayFreeze         bool
 	DisableLeases     bool
 	CheckReplicaCount int
+	// CallersMayFreeze omits the declaration independent_callers.
+	CallersMayFreeze bool
 	// RetainLog keeps the production log size. Otherwise the log is tiny, so that transfers are frequent.
 	RetainLog bool
 	// MarkBeyondRestore and MaxFloorAge are saved_mark_beyond_restore and max_unconfirmed_outage.

@@ -101,7 +101,8 @@ func (m *machine) startProcess() {
 	p.node = protocol.NewNode(protocol.NodeOptions{
 		Config: protocol.Config{
 			ClusterID: clusterID, Node: m.name, Nodes: c.nodes, Admins: []string{adminSubject},
-			MayFreeze: c.options.MayFreeze, DisableLeases: c.options.DisableLeases, MaxUncertainty: maxUncertainty, Logger: logger,
+			HasIndependentCallers: !c.options.CallersMayFreeze,
+			MayFreeze:             c.options.MayFreeze, DisableLeases: c.options.DisableLeases, MaxUncertainty: maxUncertainty, Logger: logger,
 			MaxFloorAge: c.options.MaxFloorAge, HasGenerationCounter: c.options.HasVMClock,
 			SnapshotsNeverRestored: !c.options.MayRestoreSnapshots, SavedMarkBeyondRestore: c.options.MarkBeyondRestore,
 		},

@@ -143,7 +143,8 @@ func RunReplica(ctx context.Context, options ReplicaOptions) (err error) {
 	replicaOptions := replica.Options{
 		Config: protocol.Config{
 			ClusterID: settings.ClusterID, Node: settings.Node, Nodes: settings.GetNodes(), Admins: settings.Admins,
-			MayFreeze: settings.HostClock == config.HostClockMayFreeze, DisableLeases: settings.DisableLeases,
+			HasIndependentCallers: settings.IndependentCallers,
+			MayFreeze:             settings.HostClock == config.HostClockMayFreeze, DisableLeases: settings.DisableLeases,
 			NodesAsOf:              settings.NodesAsOf,
 			SnapshotsNeverRestored: settings.MaxUnconfirmedOutage != nil, SavedMarkBeyondRestore: settings.SavedMarkBeyondRestore,
 			MaxUncertainty: time.Duration(settings.MaxClockUncertainty), MaxFloorAge: settings.GetMaxUnconfirmedOutage(), Logger: logger,

@@ -48,6 +48,7 @@ type Spec struct {
 	Voters []NodeSpec
 	// HostClock and WitnessSource take the values of config.Config.
 	HostClock, WitnessSource string
+	IndependentCallers       bool
 	// Admin is the subject of the first admin.
 	Admin string
 }
@@ -64,7 +65,7 @@ func (d Deployment) Create(spec Spec) error {
 		return err
 	}
 	base := config.Config{
-		ClusterID: rand.Text(), HostClock: spec.HostClock, WitnessSource: spec.WitnessSource,
+		ClusterID: rand.Text(), HostClock: spec.HostClock, WitnessSource: spec.WitnessSource, IndependentCallers: spec.IndependentCallers,
 		MaxClockUncertainty: config.Duration(config.DefaultMaxClockUncertainty), Admins: []string{spec.Admin},
 	}
 	nodes, err := generateNodes(base, spec.Voters, true)

@@ -1,0 +1,60 @@
+//go:build integration
+
+package sim
+
+import (
+	"testing"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/protocol"
+	"polaris.example/grantd/internal/replica/witness"
+)
+
+// countAllowsAfterAFreeze revokes a grant while frozen and its callers are frozen, and then checks it there.
+func (s scenario) countAllowsAfterAFreeze(frozen *machine) (allowedCount int) {
+	writer := s.getOthers(frozen)[0]
+	target := s.requireGrant(writer, time.Hour)
+	s.streamChecks([]*machine{frozen}, time.Second, ignoreCheck, modeStream)
+	s.runFor(time.Second)
+	s.network.partitionMachines([]*machine{frozen}, s.machines)
+	frozen.clockFaulty, frozen.process.paused = true, true
+	frozen.stopTimebases()
+	frozen.setCallerRate(0)
+	frozenAt := s.now
+	s.requireRevoke(writer, target)
+	frozen.startTimebases()
+	frozen.setCallerRate(1)
+	frozen.setWitnessFault(witness.Fault{Offset: frozenAt - s.now})
+	frozen.process.resumeExecution()
+	s.streamChecks([]*machine{frozen}, time.Second, func(_ *machine, check protocol.Check) {
+		if check.Err == nil && check.Decision.Reason == pb.Reason_ALLOWED {
+			allowedCount++
+		}
+	}, modeStream)
+	s.runFor(2 * time.Second)
+	return allowedCount
+}
+
+func TestCallerThatFreezesWithTheReplicaGetsNoStaleAnswer(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, MayFreeze: true, CallersMayFreeze: true})
+	if count := s.countAllowsAfterAFreeze(s.getMachine("c1")); count > 0 {
+		t.Errorf("%d checks allowed the revoked grant", count)
+	}
+}
+
+func TestReplicaThatHasSeenAFreezeTrustsNoContinuousClock(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, CallersMayFreeze: true})
+	c1 := s.getMachine("c1")
+	s.scheduleEvent(2*time.Second, pauseProcess(s.getMachine("a1")))
+	s.freezeMachines([]*machine{c1}, 2*time.Second)
+	s.runFor(failoverTimeout)
+	for _, m := range s.machines {
+		if hasFrozen := m.getStatus().GetFreezeDetected(); hasFrozen != (m == c1) {
+			t.Errorf("freeze_detected of %s is %v", m.name, hasFrozen)
+		}
+	}
+	if count := s.countAllowsAfterAFreeze(c1); count > 0 {
+		t.Errorf("%d checks allowed the revoked grant", count)
+	}
+}
