@@ -15,6 +15,7 @@ the witnesses after 2,000 s for each second of the step. From then on the cluste
 **Other attempts.** The last observation of a witness that had just frozen cut true time out of the baseline, and the interval then stayed 2 s wide. Narrowing now leaves a margin of the timebases' disagreement.
 Comparing the whole interval with the baseline, instead of the local witness, let a wide interval shave the baseline: 2 of 80 seeds missed true time by 2 ms.
 In 3 of 150, one faulty timebase widened a baseline until it reached the witnesses, and the others followed it. A step that two other voters see is now covered too (`TestStepOfAHostClockEndsNoCoveredStep`).
+One of those three had another cause: a new node list kept a voter's evidence and dropped its baseline.
 
 **Test.** `TestSmallStepOfAllWitnessesKeepsTrueTimeInTheInterval` with a mutant, and `TestStepSeeds`. The case of five frozen machines in `TestServiceReturnsAfterAFreezeOfManyMachines`
 now permits an interval that is wider by the freeze, which cannot be told from a wrong step.

@@ -111,6 +111,7 @@ func (t *Tracker) SetNodes(nodes []*pb.Node) {
 		}
 		if previous := t.findSource(next.node); previous != nil && containsKey(next.keys, previous.latest.key) {
 			next.latest, next.round = previous.latest, previous.round
+			next.baseline, next.sentBaseline, next.hasStep = previous.baseline, previous.sentBaseline, previous.hasStep
 		}
 		if next.node == t.config.Node {
 			local = next
