@@ -34,18 +34,18 @@ func TestIndexOfARejectedCheckpointIsReleasedBeforeTheRebuild(t *testing.T) {
 	testutil.RequireEqual(t, "index count", len(indexes), 2)
 }
 
-// addUnstoredGrant damages the index with a grant that the state lacks, and whose ID is above those of later entries.
-func (f *checkpointFixture) addUnstoredGrant(query model.Query) {
+// addUnstoredGrant damages the index with a grant that the state lacks, and whose ID is indexOffset entries ahead.
+func (f *checkpointFixture) addUnstoredGrant(query model.Query, indexOffset uint64) {
 	machine := f.disk.GetMachine()
 	machine.GetIndex().Add(model.Record{
-		ID: model.NewID(machine.GetSummary().Index+1000, 0, [16]byte{1}), Subject: query.Subject, Resource: query.Resource,
+		ID: model.NewID(machine.GetSummary().Index+indexOffset, 100, [16]byte{1}), Subject: query.Subject, Resource: query.Resource,
 		Actions: []string{query.Action}, ExpiresAt: model.MaxTime,
 	})
 }
 
 func TestPanicInApplyIsNotRepeatedByTheCheckpoint(t *testing.T) {
 	f := newCheckpointFixture(t, 1)
-	f.addUnstoredGrant(model.Query{Subject: "mallory", Action: "read", Resource: "data"})
+	f.addUnstoredGrant(model.Query{Subject: "mallory", Action: "read", Resource: "data"}, 1000)
 	f.completeCheckpoint()
 	func() {
 		defer func() { testutil.RequireEqual(t, "apply panicked", recover() != nil, true) }()

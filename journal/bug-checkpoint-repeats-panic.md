@@ -1,0 +1,10 @@
+# An index checkpoint repeated a panic at every start
+
+- **Found by:** a model that read the code.
+- **Symptom:** in a test that damages the index, apply panicked again after each restart. No cause of such damage is known.
+- **Cause:** the checkpoint's checksums come from the damaged memory.
+- **Fix:** a panic in apply deletes the checkpoint.
+- **Cost:** none.
+- **Tests:** `TestPanicInApplyIsNotRepeatedByTheCheckpoint`.
+
+Damage that only changes checks still survives a restart (`TestKnownIssueCheckpointKeepsADamagedIndex`). Comparing the index with the state would read every grant, as a rebuild does; that was not tried.
