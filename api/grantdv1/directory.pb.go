@@ -608,9 +608,11 @@ type ListDirectoryEntriesResponse struct {
 	// The matches on all pages.
 	TotalCount uint32 `protobuf:"varint,2,opt,name=total_count,json=totalCount,proto3" json:"total_count,omitempty"`
 	// The log index of the state that was read.
-	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Index uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	// The stored groups that the user is assigned to, if the request names one user by its target.
+	AssignedGroups []string `protobuf:"bytes,4,rep,name=assigned_groups,json=assignedGroups,proto3" json:"assigned_groups,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListDirectoryEntriesResponse) Reset() {
@@ -662,6 +664,13 @@ func (x *ListDirectoryEntriesResponse) GetIndex() uint64 {
 		return x.Index
 	}
 	return 0
+}
+
+func (x *ListDirectoryEntriesResponse) GetAssignedGroups() []string {
+	if x != nil {
+		return x.AssignedGroups
+	}
+	return nil
 }
 
 var File_grantd_v1_directory_proto protoreflect.FileDescriptor
@@ -722,12 +731,13 @@ const file_grantd_v1_directory_proto_rawDesc = "" +
 	"\tpage_size\x18\x04 \x01(\rR\bpageSize\x12\x16\n" +
 	"\x06offset\x18\x05 \x01(\rR\x06offset\x12%\n" +
 	"\x0eassigned_group\x18\x06 \x01(\tR\rassignedGroup\x12$\n" +
-	"\x0eafter_entry_id\x18\a \x01(\tR\fafterEntryId\"\x8a\x01\n" +
+	"\x0eafter_entry_id\x18\a \x01(\tR\fafterEntryId\"\xb3\x01\n" +
 	"\x1cListDirectoryEntriesResponse\x123\n" +
 	"\aentries\x18\x01 \x03(\v2\x19.grantd.v1.DirectoryEntryR\aentries\x12\x1f\n" +
 	"\vtotal_count\x18\x02 \x01(\rR\n" +
 	"totalCount\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05indexB%Z#polaris.example/grantd/api/grantdv1b\x06proto3"
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12'\n" +
+	"\x0fassigned_groups\x18\x04 \x03(\tR\x0eassignedGroupsB%Z#polaris.example/grantd/api/grantdv1b\x06proto3"
 
 var (
 	file_grantd_v1_directory_proto_rawDescOnce sync.Once

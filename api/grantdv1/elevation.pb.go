@@ -1417,8 +1417,10 @@ func (x *ListEntitlementsRequest) GetSubject() string {
 type ListEntitlementsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sorted by name.
-	Entitlements  []*Entitlement `protobuf:"bytes,1,rep,name=entitlements,proto3" json:"entitlements,omitempty"`
-	NextPageToken string         `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	Entitlements []*Entitlement `protobuf:"bytes,1,rep,name=entitlements,proto3" json:"entitlements,omitempty"`
+	// By name, why those of entitlements whose author is suspended or has lost its role refuse all requests.
+	Refusals      map[string]string `protobuf:"bytes,3,rep,name=refusals,proto3" json:"refusals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	NextPageToken string            `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1456,6 +1458,13 @@ func (*ListEntitlementsResponse) Descriptor() ([]byte, []int) {
 func (x *ListEntitlementsResponse) GetEntitlements() []*Entitlement {
 	if x != nil {
 		return x.Entitlements
+	}
+	return nil
+}
+
+func (x *ListEntitlementsResponse) GetRefusals() map[string]string {
+	if x != nil {
+		return x.Refusals
 	}
 	return nil
 }
@@ -1942,10 +1951,14 @@ const file_grantd_v1_elevation_proto_rawDesc = "" +
 	"\x11SCOPE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vREQUESTABLE\x10\x01\x12\x0e\n" +
 	"\n" +
-	"APPROVABLE\x10\x02\"~\n" +
+	"APPROVABLE\x10\x02\"\x8a\x02\n" +
 	"\x18ListEntitlementsResponse\x12:\n" +
-	"\fentitlements\x18\x01 \x03(\v2\x16.grantd.v1.EntitlementR\fentitlements\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"2\n" +
+	"\fentitlements\x18\x01 \x03(\v2\x16.grantd.v1.EntitlementR\fentitlements\x12M\n" +
+	"\brefusals\x18\x03 \x03(\v21.grantd.v1.ListEntitlementsResponse.RefusalsEntryR\brefusals\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x1a;\n" +
+	"\rRefusalsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"2\n" +
 	"\x11GetRequestRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\"H\n" +
@@ -1988,7 +2001,7 @@ func file_grantd_v1_elevation_proto_rawDescGZIP() []byte {
 }
 
 var file_grantd_v1_elevation_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_grantd_v1_elevation_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_grantd_v1_elevation_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_grantd_v1_elevation_proto_goTypes = []any{
 	(AccessRequest_State)(0),           // 0: grantd.v1.AccessRequest.State
 	(ListEntitlementsRequest_Scope)(0), // 1: grantd.v1.ListEntitlementsRequest.Scope
@@ -2013,43 +2026,45 @@ var file_grantd_v1_elevation_proto_goTypes = []any{
 	(*ListRequestsResponse)(nil),       // 20: grantd.v1.ListRequestsResponse
 	(*WhoAmIRequest)(nil),              // 21: grantd.v1.WhoAmIRequest
 	(*WhoAmIResponse)(nil),             // 22: grantd.v1.WhoAmIResponse
-	(*durationpb.Duration)(nil),        // 23: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),      // 24: google.protobuf.Timestamp
+	nil,                                // 23: grantd.v1.ListEntitlementsResponse.RefusalsEntry
+	(*durationpb.Duration)(nil),        // 24: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),      // 25: google.protobuf.Timestamp
 }
 var file_grantd_v1_elevation_proto_depIdxs = []int32{
 	3,  // 0: grantd.v1.Entitlement.requesters:type_name -> grantd.v1.Principals
-	23, // 1: grantd.v1.Entitlement.max_ttl:type_name -> google.protobuf.Duration
+	24, // 1: grantd.v1.Entitlement.max_ttl:type_name -> google.protobuf.Duration
 	3,  // 2: grantd.v1.Entitlement.approvers:type_name -> grantd.v1.Principals
-	23, // 3: grantd.v1.Entitlement.approval_timeout:type_name -> google.protobuf.Duration
+	24, // 3: grantd.v1.Entitlement.approval_timeout:type_name -> google.protobuf.Duration
 	3,  // 4: grantd.v1.Entitlement.issuer:type_name -> grantd.v1.Principals
 	4,  // 5: grantd.v1.Entitlement.additional_resources:type_name -> grantd.v1.ResourceAccess
 	6,  // 6: grantd.v1.Entitlement.author:type_name -> grantd.v1.EntitlementAuthor
-	24, // 7: grantd.v1.EntitlementAuthor.credential_expires_at:type_name -> google.protobuf.Timestamp
+	25, // 7: grantd.v1.EntitlementAuthor.credential_expires_at:type_name -> google.protobuf.Timestamp
 	0,  // 8: grantd.v1.AccessRequest.state:type_name -> grantd.v1.AccessRequest.State
-	23, // 9: grantd.v1.AccessRequest.ttl:type_name -> google.protobuf.Duration
+	24, // 9: grantd.v1.AccessRequest.ttl:type_name -> google.protobuf.Duration
 	8,  // 10: grantd.v1.AccessRequest.approvals:type_name -> grantd.v1.Review
 	8,  // 11: grantd.v1.AccessRequest.closure:type_name -> grantd.v1.Review
-	24, // 12: grantd.v1.AccessRequest.created_at:type_name -> google.protobuf.Timestamp
-	24, // 13: grantd.v1.AccessRequest.approval_deadline:type_name -> google.protobuf.Timestamp
-	24, // 14: grantd.v1.AccessRequest.expires_at:type_name -> google.protobuf.Timestamp
+	25, // 12: grantd.v1.AccessRequest.created_at:type_name -> google.protobuf.Timestamp
+	25, // 13: grantd.v1.AccessRequest.approval_deadline:type_name -> google.protobuf.Timestamp
+	25, // 14: grantd.v1.AccessRequest.expires_at:type_name -> google.protobuf.Timestamp
 	4,  // 15: grantd.v1.AccessRequest.additional_resources:type_name -> grantd.v1.ResourceAccess
-	24, // 16: grantd.v1.AccessRequest.notified_at:type_name -> google.protobuf.Timestamp
-	24, // 17: grantd.v1.Review.time:type_name -> google.protobuf.Timestamp
+	25, // 16: grantd.v1.AccessRequest.notified_at:type_name -> google.protobuf.Timestamp
+	25, // 17: grantd.v1.Review.time:type_name -> google.protobuf.Timestamp
 	5,  // 18: grantd.v1.CreateEntitlementRequest.entitlement:type_name -> grantd.v1.Entitlement
 	5,  // 19: grantd.v1.UpdateEntitlementRequest.entitlement:type_name -> grantd.v1.Entitlement
-	23, // 20: grantd.v1.RequestAccessRequest.ttl:type_name -> google.protobuf.Duration
+	24, // 20: grantd.v1.RequestAccessRequest.ttl:type_name -> google.protobuf.Duration
 	1,  // 21: grantd.v1.ListEntitlementsRequest.scope:type_name -> grantd.v1.ListEntitlementsRequest.Scope
 	5,  // 22: grantd.v1.ListEntitlementsResponse.entitlements:type_name -> grantd.v1.Entitlement
-	7,  // 23: grantd.v1.GetRequestResponse.request:type_name -> grantd.v1.AccessRequest
-	2,  // 24: grantd.v1.ListRequestsRequest.scope:type_name -> grantd.v1.ListRequestsRequest.Scope
-	7,  // 25: grantd.v1.ListRequestsResponse.requests:type_name -> grantd.v1.AccessRequest
-	24, // 26: grantd.v1.WhoAmIResponse.credential_expires_at:type_name -> google.protobuf.Timestamp
-	24, // 27: grantd.v1.WhoAmIResponse.time_floor:type_name -> google.protobuf.Timestamp
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	23, // 23: grantd.v1.ListEntitlementsResponse.refusals:type_name -> grantd.v1.ListEntitlementsResponse.RefusalsEntry
+	7,  // 24: grantd.v1.GetRequestResponse.request:type_name -> grantd.v1.AccessRequest
+	2,  // 25: grantd.v1.ListRequestsRequest.scope:type_name -> grantd.v1.ListRequestsRequest.Scope
+	7,  // 26: grantd.v1.ListRequestsResponse.requests:type_name -> grantd.v1.AccessRequest
+	25, // 27: grantd.v1.WhoAmIResponse.credential_expires_at:type_name -> google.protobuf.Timestamp
+	25, // 28: grantd.v1.WhoAmIResponse.time_floor:type_name -> google.protobuf.Timestamp
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_elevation_proto_init() }
@@ -2063,7 +2078,7 @@ func file_grantd_v1_elevation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_v1_elevation_proto_rawDesc), len(file_grantd_v1_elevation_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -38,7 +38,9 @@ func TestOnlyListedUsersAreIdentified(t *testing.T) {
 }
 
 func TestAddressMustBeLocal(t *testing.T) {
-	for _, address := range []string{"@a.sock", ":7411", "0.0.0.0:7411", "192.0.2.1:7411", "a1.polaris.example:7411", strings.Repeat("/a", 54)} {
+	for _, address := range []string{
+		"@a.sock", ":7411", "0.0.0.0:7411", "192.0.2.1:7411", "a1.polaris.example:7411", strings.Repeat("/a", 54),
+	} {
 		if _, _, err := Address(address).resolveNetwork(); err == nil || !strings.Contains(err.Error(), address) {
 			t.Errorf("got error %v, expected one that names %q", err, address)
 		}

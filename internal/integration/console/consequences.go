@@ -142,7 +142,7 @@ func (p *page) addSubjectConsequences(view *form, roleEffect string) error {
 		{"The members that it added to groups remain.", "List them", formatURL("subject", "subject", subject) + "#issued"},
 		{Text: "Its roles and its administration of groups remain. " + roleEffect},
 	}
-	countError := p.addEndingCounts(view, subject, "")
+	countError := cmp.Or(p.addEndingCounts(view, subject, ""), p.addAssignmentNote(view))
 	groups, err := p.listAdministeredGroups(subject)
 	if len(groups.Items) > 0 {
 		names := formatExamples(groups.Items, func(g *pb.Group) string { return escapeInvisible(g.GetName()) })

@@ -3,6 +3,7 @@ package console
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -53,6 +54,7 @@ func (p *page) newEntitlementFetcher(filter *pb.ListEntitlementsRequest) pageFet
 	return func(pageToken string, pageSize uint32) ([]*pb.Entitlement, string, error) {
 		filter.PageToken, filter.PageSize = pageToken, pageSize
 		response, err := p.elevation.ListEntitlements(p.request.Context(), filter)
+		maps.Copy(p.refusalsByEntitlement, response.GetRefusals())
 		return response.GetEntitlements(), response.GetNextPageToken(), err
 	}
 }
@@ -88,7 +90,16 @@ func (p *page) findEntitlement(name string, scope pb.ListEntitlementsRequest_Sco
 	if name == "" || len(response.GetEntitlements()) != 1 {
 		return nil, apierror.New(apierror.NotFound, "entitlement %s does not exist, or is not available to you", model.Quote(name))
 	}
+	maps.Copy(p.refusalsByEntitlement, response.GetRefusals())
 	return response.GetEntitlements()[0], nil
+}
+
+// DescribeRefusal returns "" unless e refuses all requests because of its author.
+func (p *page) DescribeRefusal(e *pb.Entitlement) string {
+	if refusal := p.refusalsByEntitlement[e.GetName()]; refusal != "" {
+		return "All requests fail: the " + refusal + "."
+	}
+	return ""
 }
 
 func showEntitlements(p *page) error {
@@ -162,6 +173,9 @@ var entitlementUpdateForm = formHandler{
 					LinkLabel: "Edit that one", LinkURL: formatURL("entitlements/edit", "entitlement", current.GetName()),
 				})
 			}
+		}
+		if refusal := p.DescribeRefusal(current); refusal != "" {
+			notes = append(notes, note{Text: refusal + " An edit does not change that. Restore its author, or revoke it and create another."})
 		}
 		for _, group := range p.ListDeletedGroups(current) {
 			notes = append(notes, note{Text: "The stored group " + escapeInvisible(group) + " was deleted, so it matches nobody. Replace it."})

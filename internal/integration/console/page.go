@@ -27,6 +27,8 @@ type page struct {
 	requestsByID map[string]*pb.AccessRequest
 	// isDeletedByGroup saves reading a group again for each entitlement that names it.
 	isDeletedByGroup map[string]bool
+	// refusalsByEntitlement has ListEntitlementsResponse.refusals of the entitlements that were read.
+	refusalsByEntitlement map[string]string
 	// isReadableByGroup is the cache of CanOpenGroup.
 	isReadableByGroup map[string]bool
 
@@ -58,7 +60,7 @@ func (p *page) connectAPI(connection grpc.ClientConnInterface) (err error) {
 	p.permissions, p.groups = pb.NewPermissionServiceClient(connection), pb.NewGroupServiceClient(connection)
 	p.elevation, p.audit = pb.NewElevationServiceClient(connection), pb.NewAuditServiceClient(connection)
 	p.admin, p.requestsByID = pb.NewAdminServiceClient(connection), map[string]*pb.AccessRequest{}
-	p.isDeletedByGroup = map[string]bool{}
+	p.isDeletedByGroup, p.refusalsByEntitlement = map[string]bool{}, map[string]string{}
 	p.Status, err = p.admin.GetStatus(p.request.Context(), &pb.GetStatusRequest{})
 	p.Now = cmp.Or(p.Status.GetInterval().GetLatest(), p.Status.GetTimeFloor()).AsTime()
 	return err

@@ -2,6 +2,9 @@ package console
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -13,6 +16,9 @@ import (
 
 // approvalRuleField holds the approval rule that the form showed.
 const approvalRuleField = "approval_rule"
+
+// partsField holds a digest of the parts that the form showed, because a request for a whole bundle names none.
+const partsField = "parts"
 
 var requestForm = formHandler{describeForm: describeRequestForm, runWrite: requestAccess, describeOutcome: describeRequestOutcome}
 
@@ -32,7 +38,7 @@ func formatApprovalRule(entitlement *pb.Entitlement) string {
 	return formatCount(int(entitlement.GetRequiredApprovals()), "approval")
 }
 
-// checkApprovalRule refuses a form that showed another rule than the entitlement has now.
+// checkApprovalRule refuses a form that showed another rule, or other parts, than the entitlement has now.
 // The write reports an entitlement that cannot be requested.
 func (p *page) checkApprovalRule() error {
 	if p.GetField(approvalRuleField) == "" {
@@ -45,9 +51,23 @@ func (p *page) checkApprovalRule() error {
 	case err == nil && formatApprovalRule(current) != p.GetField(approvalRuleField):
 		return apierror.New(apierror.FailedPrecondition, "The approval rule was changed to %s while the form was open. "+
 			"Nothing was sent. Check the new terms below, and send the form again.", formatApprovalRule(current))
+	case err == nil && p.GetField(partsField) != "" && !p.request.Form.Has("resource"):
+		if err = p.expandActionSets(current); err == nil && hashParts(current) != p.GetField(partsField) {
+			return apierror.New(apierror.FailedPrecondition,
+				"The access was changed while the form was open. Nothing was sent. Check the new terms below, and send the form again.")
+		}
+		return err
 	default:
 		return err
 	}
+}
+
+func hashParts(entitlement *pb.Entitlement) string {
+	digest := sha256.New()
+	for _, part := range listParts(entitlement) {
+		fmt.Fprintf(digest, "%q %q\n", part.GetResource(), part.GetActions())
+	}
+	return hex.EncodeToString(digest.Sum(nil))
 }
 
 // listRequestInputs takes the entitlement that the page shows, which is nil if it cannot be read.
@@ -82,13 +102,14 @@ func describeRequestForm(p *page) (*form, error) {
 		err = p.expandActionSets(entitlement)
 		// The page shows this definition, so the next submission is for it.
 		p.request.Form.Del("entitlement_id")
+		p.request.Form.Del(partsField)
 	} else if !p.request.Form.Has("justification") {
 		return nil, err
 	}
 	view := &form{
 		Title: "Request " + cmp.Or(entitlement.GetName(), "access"), Description: entitlement.GetDescription(),
 		Entitlement: entitlement, SubmitLabel: "Send request",
-		Inputs: []input{newHiddenInput("entitlement_id", entitlement.GetEntitlementId())},
+		Inputs: []input{newHiddenInput("entitlement_id", entitlement.GetEntitlementId()), newHiddenInput(partsField, hashParts(entitlement))},
 	}
 	if entitlement != nil && entitlement.GetRequiredApprovals() == 0 {
 		view.SubmitLabel = "Get access"
@@ -161,6 +182,8 @@ func describeRequestOutcome(p *page, result *pb.WriteResult) (notice, error) {
 	switch state := request.GetState(); {
 	case err != nil:
 		return notice{}, err
+	case state == pb.AccessRequest_ACTIVE && request.GetExtendedRequestId() != "" && result.GetIndex() <= p.Status.GetAppliedIndex():
+		return notice{"Nothing was changed. This form was already sent, and its extension is running.", true}, nil
 	case state == pb.AccessRequest_ACTIVE && request.GetExtendedRequestId() != "":
 		return notice{Text: "Access extended."}, nil
 	case state == pb.AccessRequest_ACTIVE:

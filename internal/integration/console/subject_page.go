@@ -12,6 +12,7 @@ type subjectView struct {
 	accessRecords
 	Subject           string
 	IsSuspended       bool
+	Assignments       string
 	Roles             []*pb.RoleBinding
 	Quotas            []*pb.Quota
 	SuspendedSubjects list[string]
@@ -20,9 +21,10 @@ type subjectView struct {
 	Nestings        list[*pb.Membership]
 	PendingRequests list[*pb.AccessRequest]
 
-	AdministeredGroups list[*pb.Group]
-	EntitlementLists   []entitlementList
-	Issued             issuedRecords
+	AdministeredGroups   list[*pb.Group]
+	EntitlementLists     []entitlementList
+	Issued               issuedRecords
+	authoredEntitlements []*pb.Entitlement
 }
 
 // entitlementList has the entitlements with one relation to a subject.
@@ -35,6 +37,8 @@ type entitlementList struct {
 type issuedRecords struct {
 	Grants      []*pb.Grant
 	Memberships []*pb.Membership
+	// Rights describes roles and the administration of groups.
+	Rights []string
 	// IsTruncated means that the subject's audit trail has more events than were examined.
 	IsTruncated bool
 }
@@ -79,7 +83,9 @@ func (p *page) addSubjectSummary(view *subjectView) error {
 	if len(suspended) > pageSize {
 		view.SuspendedSubjects = list[string]{suspended[:pageSize], suspended[pageSize]}
 	}
-	return cmp.Or(rolesError, quotasError, err)
+	var assignmentsError error
+	view.Assignments, assignmentsError = p.describeAssignments(view.Subject)
+	return cmp.Or(rolesError, quotasError, assignmentsError, err)
 }
 
 func (p *page) addSubjectAuthority(view *subjectView) error {
@@ -92,7 +98,7 @@ func (p *page) addSubjectAuthority(view *subjectView) error {
 		return slices.Contains([]string{e.GetAuthor().GetSubject(), e.GetUpdater(), e.GetCreator()}, view.Subject)
 	})
 	groups, groupsError := p.listAdministeredGroups(view.Subject)
-	view.AdministeredGroups = groups
+	view.AdministeredGroups, view.authoredEntitlements = groups, authored.Items
 	view.EntitlementLists = []entitlementList{{approvable, "Approves"}, {requestable, "May request"}, {authored, "Created or last edited"}}
 	return cmp.Or(approvableError, requestableError, authoredError, groupsError)
 }
@@ -104,26 +110,43 @@ func (p *page) addIssuedRecords(view *subjectView) error {
 	matches, err := fetchMatches(search.fetchPage, func(match *pb.AuditMatch) bool {
 		change := match.GetEvent().GetChange()
 		isOwnRequest := change.GetRequestId() != "" && change.GetSubject() == view.Subject
-		return match.GetCaller().GetSubject() == view.Subject && slices.Contains(issuingKinds, change.GetKind()) && !isOwnRequest &&
-			change.GetExpiresAt().AsTime().After(p.Now)
+		return match.GetCaller().GetSubject() == view.Subject &&
+			(slices.Contains(issuingKinds, change.GetKind()) && !isOwnRequest || hasIndirectRecords(match.GetEvent()))
 	})
 	if err != nil {
 		return err
 	}
 	issued, isSeen := &view.Issued, map[string]bool{}
 	issued.IsTruncated = matches.NextPageToken != "" || len(search.gaps) > 0
-	for _, match := range matches.Items {
-		for _, change := range listChanges(match) {
-			id := cmp.Or(change.GetGrantId(), cmp.Or(change.GetMembershipIds()...))
+	// A record whose original end has passed is valid only if someone has renewed it, so those are read last.
+	hasOriginalEndPassed := func(match *pb.AuditMatch) bool {
+		end := match.GetEvent().GetChange().GetExpiresAt()
+		return end != nil && !end.AsTime().After(p.Now)
+	}
+	if err := p.addElevations(issued, view.authoredEntitlements); err != nil && !isNotFound(err) {
+		return err
+	}
+	for _, match := range slices.Concat(slices.DeleteFunc(slices.Clone(matches.Items), hasOriginalEndPassed), matches.Items) {
+		changes, isIndirect := listChanges(match), hasIndirectRecords(match.GetEvent())
+		if isIndirect {
+			changes = []*pb.Change{nil}
+		}
+		for _, change := range changes {
+			id := cmp.Or(change.GetGrantId(), cmp.Or(change.GetMembershipIds()...), match.GetEvent().GetWrite().String())
 			if isSeen[id] {
 				continue
 			}
-			if len(isSeen) == maxCascadeReadCount || len(issued.Grants)+len(issued.Memberships) == pageSize {
+			if len(isSeen) == maxCascadeReadCount || len(issued.Grants)+len(issued.Memberships) >= pageSize {
 				issued.IsTruncated = true
 				return nil
 			}
 			isSeen[id] = true
-			if err := p.addIssuedRecord(issued, change); err != nil && !isDenied(err) && !isNotFound(err) {
+			if isIndirect {
+				err = p.addIndirectRecords(issued, match.GetEvent())
+			} else {
+				err = p.addIssuedRecord(issued, change)
+			}
+			if err != nil && !isDenied(err) && !isNotFound(err) {
 				return err
 			}
 		}
@@ -137,7 +160,8 @@ var issuingKinds = []pb.Change_Kind{pb.Change_GRANT_CREATED, pb.Change_GRANT_REN
 func (p *page) addIssuedRecord(issued *issuedRecords, change *pb.Change) error {
 	if change.GetGrantId() != "" {
 		response, err := p.permissions.GetGrant(p.request.Context(), &pb.GetGrantRequest{GrantId: change.GetGrantId()})
-		if err == nil && p.IsRevocable(response.GetGrant()) {
+		isListed := slices.ContainsFunc(issued.Grants, func(g *pb.Grant) bool { return g.GetGrantId() == change.GetGrantId() })
+		if err == nil && !isListed && p.IsRevocable(response.GetGrant()) {
 			issued.Grants = append(issued.Grants, response.GetGrant())
 		}
 		return err

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -39,11 +40,12 @@ var suspensionForm = formHandler{
 	describeForm: func(p *page) (*form, error) {
 		view := p.newConfirmation(
 			"Suspend this subject?",
-			"Its grants, delegations, memberships and requests end permanently. Its credentials are refused until it is reinstated.",
+			"Its grants, delegations, memberships and requests end. Its credentials are refused until it is reinstated.",
 			"Suspend",
 			"subject",
 		)
-		return view, p.addSubjectConsequences(view, "They apply again once it is reinstated.")
+		err := p.addSubjectConsequences(view, "They apply again once it is reinstated.")
+		return view, cmp.Or(err, p.addDisabledEntitlements(view, p.GetField("subject")))
 	},
 	runWrite: func(p *page, operationID string) (*pb.WriteResult, error) {
 		return p.admin.SuspendSubject(p.request.Context(),
@@ -60,8 +62,9 @@ var reinstatementForm = formHandler{
 		return notice{Text: "Subject reinstated."}, err
 	},
 	describeForm: func(p *page) (*form, error) {
-		return p.newConfirmation("Reinstate this subject?",
-			"Its credentials work again, so revoke a leaked one first. No grant comes back.", "Reinstate", "subject"), nil
+		view := p.newConfirmation("Reinstate this subject?",
+			"Its credentials work again, so revoke a leaked one first. None of its own grants comes back.", "Reinstate", "subject")
+		return view, p.addAssignmentNote(view)
 	},
 	runWrite: func(p *page, operationID string) (*pb.WriteResult, error) {
 		return p.admin.ReinstateSubject(p.request.Context(),
@@ -72,9 +75,12 @@ var reinstatementForm = formHandler{
 var subjectRevocationForm = formHandler{
 	isRemoval: true, summary: "Grants revoked.",
 	describeForm: func(p *page) (*form, error) {
-		view := p.newConfirmation("Revoke all grants of this subject?",
-			"Its memberships and what it has delegated end too. It can still sign in and request access, unless you suspend it.",
-			"Revoke all", "subject")
+		view := p.newConfirmation(
+			"Revoke all grants of this subject?",
+			"Its memberships and what it has delegated end too. Its pending requests remain. It can still sign in and request access, unless you suspend it.",
+			"Revoke all",
+			"subject",
+		)
 		return view, p.addSubjectConsequences(view, "It can go on using them.")
 	},
 	runWrite: func(p *page, operationID string) (*pb.WriteResult, error) {

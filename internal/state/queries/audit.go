@@ -34,12 +34,34 @@ func (r *Reader) QueryAudit(caller *wire.Caller, request *pb.QueryAuditRequest) 
 	log := r.OpenAuditLog()
 	response, refusal := log.SearchPage(query)
 	r.view.SetError(log.GetError())
+	for index, match := range response.GetMatches() {
+		if query.IsRestricted && match.GetCaller().GetSubject() != caller.GetSubject() {
+			response.Matches[index] = hideRemovalReason(match)
+		}
+	}
 	// Records never change, so the page waits only for the release of its newest.
 	var newestIndex uint64
 	if len(response.GetMatches()) > 0 {
 		newestIndex = response.Matches[0].Index
 	}
 	return response, r.finishQuery(newestIndex, refusal)
+}
+
+// hideRemovalReason returns match without the reason for the removal of a whole subject or group, which is for auditors.
+func hideRemovalReason(match *pb.AuditMatch) *pb.AuditMatch {
+	match = proto.CloneOf(match)
+	switch operation := match.GetEvent().GetWrite().GetOperation().(type) {
+	case *pb.Write_RevokeSubject:
+		operation.RevokeSubject.Reason = ""
+	case *pb.Write_SuspendSubject:
+		operation.SuspendSubject.Reason = ""
+	case *pb.Write_DeleteGroup:
+		operation.DeleteGroup.Reason = ""
+	default:
+		return match
+	}
+	match.Reason = ""
+	return match
 }
 
 func newAuditQuery(policy *access.Policy, caller *wire.Caller, request *pb.QueryAuditRequest) (auditlog.Query, *apierror.Error) {

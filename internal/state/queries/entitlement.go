@@ -2,6 +2,7 @@ package queries
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -36,7 +37,7 @@ func (r *Reader) ListEntitlements(caller *wire.Caller, request *pb.ListEntitleme
 	}
 	slices.SortFunc(matches, func(a, b *pb.Entitlement) int { return strings.Compare(a.Name, b.Name) })
 
-	response, pageBytes := &pb.ListEntitlementsResponse{}, 0
+	response, pageBytes := &pb.ListEntitlementsResponse{Refusals: map[string]string{}}, 0
 	for count, match := range matches {
 		if count == pageSize || pageBytes >= maxPageBytes {
 			response.NextPageToken = matches[count-1].Name
@@ -44,6 +45,11 @@ func (r *Reader) ListEntitlements(caller *wire.Caller, request *pb.ListEntitleme
 		}
 		response.Entitlements = append(response.Entitlements, match)
 		pageBytes += match.SizeVT()
+		source := entity.Entitlement{Entitlement: match}
+		author := &wire.Caller{Subject: source.ResolveAuthor().GetSubject(), Groups: match.Issuer.GetGroups()}
+		if match.Issuer != nil && (r.summary.Access.IsSuspended(author.Subject) || !r.coversParts(author, source)) {
+			response.Refusals[match.Name] = fmt.Sprintf("entitlement was defined by %q, which may no longer issue it", author.Subject)
+		}
 	}
 	return response, r.finishQuery(r.summary.Index, nil)
 }
@@ -57,8 +63,13 @@ func (r *Reader) isInScope(caller *wire.Caller, candidate entity.Entitlement, sc
 		return isIncluded(candidate.Approvers)
 	default:
 		return r.isAuditor(caller) || isIncluded(candidate.Requesters) || isIncluded(candidate.Approvers) ||
-			!slices.ContainsFunc(candidate.ListParts(), func(part *pb.ResourceAccess) bool {
-				return !r.summary.Access.CoversScope(caller, access.RoleIssuer, entity.GetPartPattern(part))
-			})
+			r.coversParts(caller, candidate)
 	}
+}
+
+// coversParts reports whether the issuer scopes of caller cover every part of candidate.
+func (r *Reader) coversParts(caller *wire.Caller, candidate entity.Entitlement) bool {
+	return !slices.ContainsFunc(candidate.ListParts(), func(part *pb.ResourceAccess) bool {
+		return !r.summary.Access.CoversScope(caller, access.RoleIssuer, entity.GetPartPattern(part))
+	})
 }

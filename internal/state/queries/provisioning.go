@@ -2,6 +2,7 @@ package queries
 
 import (
 	"cmp"
+	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model/apierror"
@@ -46,5 +47,11 @@ func (r *Reader) ListDirectoryEntries(
 	}
 	response := listPage(request, pageSize)
 	response.Index = r.summary.Index
+	if request.Kind == pb.DirectoryEntry_USER && request.Attribute == pb.DirectoryEntry_TARGET && len(request.Values) == 1 &&
+		len(response.Entries) == 1 {
+		response.AssignedGroups = slices.DeleteFunc(r.view.GetAssignments(response.Entries[0].EntryId).Groups, func(group string) bool {
+			return r.view.Groups.GetGroup(group).DeletedIndex != 0
+		})
+	}
 	return response, r.finishQuery(r.summary.Index, nil)
 }
