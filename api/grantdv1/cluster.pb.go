@@ -590,6 +590,8 @@ type GetStatusResponse struct {
 	PeakQuotaUtilization float64 `protobuf:"fixed64,91,opt,name=peak_quota_utilization,json=peakQuotaUtilization,proto3" json:"peak_quota_utilization,omitempty"`
 	// The widest interval with which this replica decides.
 	MaxClockUncertainty *durationpb.Duration `protobuf:"bytes,95,opt,name=max_clock_uncertainty,json=maxClockUncertainty,proto3" json:"max_clock_uncertainty,omitempty"`
+	// How long the present write to the log has taken so far; unset while there is none.
+	RunningSyncDuration *durationpb.Duration `protobuf:"bytes,96,opt,name=running_sync_duration,json=runningSyncDuration,proto3" json:"running_sync_duration,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -893,6 +895,13 @@ func (x *GetStatusResponse) GetPeakQuotaUtilization() float64 {
 func (x *GetStatusResponse) GetMaxClockUncertainty() *durationpb.Duration {
 	if x != nil {
 		return x.MaxClockUncertainty
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetRunningSyncDuration() *durationpb.Duration {
+	if x != nil {
+		return x.RunningSyncDuration
 	}
 	return nil
 }
@@ -1351,7 +1360,7 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x16AcceptDataLossResponse\"\x15\n" +
 	"\x13ConfirmDisksRequest\"\x16\n" +
 	"\x14ConfirmDisksResponse\"\x12\n" +
-	"\x10GetStatusRequest\"\xab\r\n" +
+	"\x10GetStatusRequest\"\xfa\r\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1d\n" +
@@ -1396,7 +1405,8 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\raudit_archive\x18F \x01(\v2\x1d.grantd.v1.AuditArchiveStatusR\fauditArchive\x127\n" +
 	"\tresources\x18Z \x01(\v2\x19.grantd.v1.ResourceStatusR\tresources\x124\n" +
 	"\x16peak_quota_utilization\x18[ \x01(\x01R\x14peakQuotaUtilization\x12M\n" +
-	"\x15max_clock_uncertainty\x18_ \x01(\v2\x19.google.protobuf.DurationR\x13maxClockUncertainty\"\x8a\x02\n" +
+	"\x15max_clock_uncertainty\x18_ \x01(\v2\x19.google.protobuf.DurationR\x13maxClockUncertainty\x12M\n" +
+	"\x15running_sync_duration\x18` \x01(\v2\x19.google.protobuf.DurationR\x13runningSyncDuration\"\x8a\x02\n" +
 	"\x0eResourceStatus\x12,\n" +
 	"\x12disk_reserve_bytes\x18\x01 \x01(\x04R\x10diskReserveBytes\x12\x19\n" +
 	"\bdisk_low\x18\x02 \x01(\bR\adiskLow\x124\n" +
@@ -1490,16 +1500,17 @@ var file_grantd_v1_cluster_proto_depIdxs = []int32{
 	12, // 10: grantd.v1.GetStatusResponse.audit_archive:type_name -> grantd.v1.AuditArchiveStatus
 	11, // 11: grantd.v1.GetStatusResponse.resources:type_name -> grantd.v1.ResourceStatus
 	18, // 12: grantd.v1.GetStatusResponse.max_clock_uncertainty:type_name -> google.protobuf.Duration
-	15, // 13: grantd.v1.AuditArchiveStatus.oldest_time:type_name -> google.protobuf.Timestamp
-	15, // 14: grantd.v1.AuthorityStatus.expires_at:type_name -> google.protobuf.Timestamp
-	18, // 15: grantd.v1.AuthorityStatus.idle_duration:type_name -> google.protobuf.Duration
-	0,  // 16: grantd.v1.NodeStatus.node:type_name -> grantd.v1.Node
-	17, // 17: grantd.v1.NodeStatus.interval:type_name -> grantd.v1.Interval
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	18, // 13: grantd.v1.GetStatusResponse.running_sync_duration:type_name -> google.protobuf.Duration
+	15, // 14: grantd.v1.AuditArchiveStatus.oldest_time:type_name -> google.protobuf.Timestamp
+	15, // 15: grantd.v1.AuthorityStatus.expires_at:type_name -> google.protobuf.Timestamp
+	18, // 16: grantd.v1.AuthorityStatus.idle_duration:type_name -> google.protobuf.Duration
+	0,  // 17: grantd.v1.NodeStatus.node:type_name -> grantd.v1.Node
+	17, // 18: grantd.v1.NodeStatus.interval:type_name -> grantd.v1.Interval
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_cluster_proto_init() }

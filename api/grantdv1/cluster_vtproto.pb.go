@@ -524,6 +524,18 @@ func (m *GetStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.RunningSyncDuration != nil {
+		size, err := (*durationpb.Duration)(m.RunningSyncDuration).MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.MaxClockUncertainty != nil {
 		size, err := (*durationpb.Duration)(m.MaxClockUncertainty).MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1561,6 +1573,10 @@ func (m *GetStatusResponse) SizeVT() (n int) {
 	}
 	if m.MaxClockUncertainty != nil {
 		l = (*durationpb.Duration)(m.MaxClockUncertainty).SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RunningSyncDuration != nil {
+		l = (*durationpb.Duration)(m.RunningSyncDuration).SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.FreezeDetected {
@@ -3803,6 +3819,42 @@ func (m *GetStatusResponse) UnmarshalVT(dAtA []byte) error {
 				m.MaxClockUncertainty = &durationpb1.Duration{}
 			}
 			if err := (*durationpb.Duration)(m.MaxClockUncertainty).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 96:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunningSyncDuration", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RunningSyncDuration == nil {
+				m.RunningSyncDuration = &durationpb1.Duration{}
+			}
+			if err := (*durationpb.Duration)(m.RunningSyncDuration).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

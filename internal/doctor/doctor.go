@@ -97,6 +97,7 @@ func Diagnose(input Input) Diagnosis {
 func (s *diagnosisState) finishDiagnosis() Diagnosis {
 	s.examineRecovery()
 	s.examineClusterTime()
+	s.examineStalls()
 	s.examineSuspension()
 	s.examineResources()
 	s.examineAuditArchives()

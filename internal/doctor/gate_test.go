@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -112,4 +113,20 @@ func TestStoppedCheckReplicaIsNoCauseOfAnOutage(t *testing.T) {
 		observation.Status.Ready, observation.Status.Nodes[4].Node.Voter = false, false
 	}
 	testutil.RequireEqual(t, "findings", formatFindings(Diagnose(input)), "not_ready[a1 a2 b1 b2] node_down[c1]")
+}
+
+func TestStalledLogIsAFindingWhileEveryNodeIsReady(t *testing.T) {
+	for duration, expected := range map[time.Duration]string{
+		time.Second: "", time.Minute: "log_stalled[a1 a2 b1 b2 c1] disk_stalled[a1 a2 b1]",
+	} {
+		input := newFormat3Input()
+		for position, observation := range input.Observations {
+			status, now := observation.Status, timestamppb.New(input.Now)
+			status.Interval, status.TimeFloor = &pb.Interval{Earliest: now, Latest: now}, timestamppb.New(input.Now.Add(-duration))
+			if position < 3 {
+				status.RunningSyncDuration = durationpb.New(duration)
+			}
+		}
+		testutil.RequireEqual(t, "findings", formatFindings(Diagnose(input)), expected)
+	}
 }

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
@@ -42,6 +43,9 @@ func (n *Node) GetStatus() *pb.GetStatusResponse {
 		ClusterFormat:    uint32(n.summary.GetClusterFormat()),
 	}
 	status.MaxClockUncertainty = durationpb.New(cmp.Or(n.config.MaxUncertainty, clock.DefaultMaxUncertainty))
+	if n.diskWork.appending {
+		status.RunningSyncDuration = durationpb.New(time.Duration(n.tick-n.diskWork.appendStartedAt) * TickInterval)
+	}
 	if !status.Ready {
 		status.Error = view.getFailure().ToProto()
 	}
