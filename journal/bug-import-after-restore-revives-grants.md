@@ -8,3 +8,5 @@
 - **Cost:** the replay holds the lost imported rows in memory. A cluster that is restored with an earlier release lacks the write.
 - **Rejected:** importing each row and revoking it, because an interrupted replay would leave it live.
 - **Tests:** `TestRepeatedImportRevivesNothingAfterAReplay`, `TestEveryKindOfWriteIsReplayedOrHasAReason`.
+- **Review:** a new independent model tester found that a removed member returned if the backup lacked its group. `RecordImport` now also carries
+  removals of members and deletions of groups: `TestRepeatedImportRevivesNothingOfALostGroup`.

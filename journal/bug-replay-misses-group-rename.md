@@ -6,3 +6,5 @@
 - **Fix:** it repeats them in order.
 - **Cost:** none.
 - **Tests:** `TestReplayRepeatsTheRenamesOfGroups`.
+- **Review:** a new independent model tester found that the replay of a shorter export hid the later renames, because its writes passed for the provider's.
+  `TestReplayOfALongerExportContinuesTheRenames` shows it.

@@ -6,3 +6,5 @@
 - **Fix:** if the export gives the restored entry's subject to another entry, the replay deletes it. The push then creates a new entry, which is a reuse.
 - **Cost:** the renamed user needs the push too.
 - **Tests:** `TestReplayRepeatsChangesOfUsers`.
+- **Review:** a new independent model tester found that a former user was forgotten if the backup lacked its entry, so the replay now creates and deletes one.
+  It also found that any new external ID passed for a reuse. See `TestReplayRemembersAFormerUserThatTheBackupLacks` and the test before it.

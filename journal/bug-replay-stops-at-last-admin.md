@@ -7,3 +7,5 @@
   the recovery subject is reported instead of locking the operator out.
 - **Cost:** none.
 - **Tests:** `TestReplayKeepsAnAdminThatGotTheRoleBack`, `TestRefusedRepetitionStopsNoOther`.
+- **Review:** a new independent model tester found that a repeated `deprovision` could still suspend the recovery subject:
+  `TestReplayDoesNotDeprovisionTheRecoverySubject`.

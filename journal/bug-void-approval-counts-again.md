@@ -8,3 +8,5 @@
 - **Cost:** one small key for each subject that was ever reinstated. An approval is also void if over two overlapping memberships were needed to cover the time
   since.
 - **Tests:** `TestVoidApprovalNeverCountsAgain` and the two tests after it.
+- **Review:** a new independent model tester found that a backdated `not_before` hid the gap, and that a move between two subgroups voided an approval.
+  A membership now counts from its creation, and a removed path can be continued. `TestBackdatedMembershipDoesNotContinueAnApproval` and the next test show both.

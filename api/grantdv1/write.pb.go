@@ -496,8 +496,11 @@ type RecordImportRequest struct {
 	// Required. It has the effect of ImportOptions.last_expires_at.
 	LastExpiresAt *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=last_expires_at,json=lastExpiresAt,proto3" json:"last_expires_at,omitempty"`
 	// Optional: an imported grant that a data loss removed after its revocation, and its ID. Its import then fails with ALREADY_IMPORTED.
-	RevokedGrant  *GrantRequest `protobuf:"bytes,3,opt,name=revoked_grant,json=revokedGrant,proto3" json:"revoked_grant,omitempty"`
-	GrantId       string        `protobuf:"bytes,4,opt,name=grant_id,json=grantId,proto3" json:"grant_id,omitempty"`
+	RevokedGrant *GrantRequest `protobuf:"bytes,3,opt,name=revoked_grant,json=revokedGrant,proto3" json:"revoked_grant,omitempty"`
+	GrantId      string        `protobuf:"bytes,4,opt,name=grant_id,json=grantId,proto3" json:"grant_id,omitempty"`
+	// Optional: a removal or a deletion whose group a data loss removed. Their rows then fail with SUBJECT_REVOKED.
+	RemovedMember *RemoveMemberRequest `protobuf:"bytes,5,opt,name=removed_member,json=removedMember,proto3" json:"removed_member,omitempty"`
+	DeletedGroup  string               `protobuf:"bytes,6,opt,name=deleted_group,json=deletedGroup,proto3" json:"deleted_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -556,6 +559,20 @@ func (x *RecordImportRequest) GetRevokedGrant() *GrantRequest {
 func (x *RecordImportRequest) GetGrantId() string {
 	if x != nil {
 		return x.GrantId
+	}
+	return ""
+}
+
+func (x *RecordImportRequest) GetRemovedMember() *RemoveMemberRequest {
+	if x != nil {
+		return x.RemovedMember
+	}
+	return nil
+}
+
+func (x *RecordImportRequest) GetDeletedGroup() string {
+	if x != nil {
+		return x.DeletedGroup
 	}
 	return ""
 }
@@ -2309,12 +2326,14 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\x03ttl\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x129\n" +
 	"\n" +
 	"expires_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12\x16\n" +
-	"\x06reason\x18\x06 \x01(\tR\x06reason\"\xd5\x01\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\"\xc1\x02\n" +
 	"\x13RecordImportRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12B\n" +
 	"\x0flast_expires_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\rlastExpiresAt\x12<\n" +
 	"\rrevoked_grant\x18\x03 \x01(\v2\x17.grantd.v1.GrantRequestR\frevokedGrant\x12\x19\n" +
-	"\bgrant_id\x18\x04 \x01(\tR\agrantId\"e\n" +
+	"\bgrant_id\x18\x04 \x01(\tR\agrantId\x12E\n" +
+	"\x0eremoved_member\x18\x05 \x01(\v2\x1e.grantd.v1.RemoveMemberRequestR\rremovedMember\x12#\n" +
+	"\rdeleted_group\x18\x06 \x01(\tR\fdeletedGroup\"e\n" +
 	"\rRevokeRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x19\n" +
 	"\bgrant_id\x18\x02 \x01(\tR\agrantId\x12\x16\n" +
@@ -2528,17 +2547,17 @@ var file_grantd_v1_write_proto_goTypes = []any{
 	(*durationpb.Duration)(nil),         // 22: google.protobuf.Duration
 	(*timestamppb.Timestamp)(nil),       // 23: google.protobuf.Timestamp
 	(*ImportOptions)(nil),               // 24: grantd.v1.ImportOptions
-	(*PutNodeRequest)(nil),              // 25: grantd.v1.PutNodeRequest
-	(*RemoveNodeRequest)(nil),           // 26: grantd.v1.RemoveNodeRequest
-	(*CreateEntitlementRequest)(nil),    // 27: grantd.v1.CreateEntitlementRequest
-	(*RevokeEntitlementRequest)(nil),    // 28: grantd.v1.RevokeEntitlementRequest
-	(*RequestAccessRequest)(nil),        // 29: grantd.v1.RequestAccessRequest
-	(*ReviewRequest)(nil),               // 30: grantd.v1.ReviewRequest
-	(*CreateGroupRequest)(nil),          // 31: grantd.v1.CreateGroupRequest
-	(*DeleteGroupRequest)(nil),          // 32: grantd.v1.DeleteGroupRequest
-	(*GroupAdminRequest)(nil),           // 33: grantd.v1.GroupAdminRequest
-	(*AddMemberRequest)(nil),            // 34: grantd.v1.AddMemberRequest
-	(*RemoveMemberRequest)(nil),         // 35: grantd.v1.RemoveMemberRequest
+	(*RemoveMemberRequest)(nil),         // 25: grantd.v1.RemoveMemberRequest
+	(*PutNodeRequest)(nil),              // 26: grantd.v1.PutNodeRequest
+	(*RemoveNodeRequest)(nil),           // 27: grantd.v1.RemoveNodeRequest
+	(*CreateEntitlementRequest)(nil),    // 28: grantd.v1.CreateEntitlementRequest
+	(*RevokeEntitlementRequest)(nil),    // 29: grantd.v1.RevokeEntitlementRequest
+	(*RequestAccessRequest)(nil),        // 30: grantd.v1.RequestAccessRequest
+	(*ReviewRequest)(nil),               // 31: grantd.v1.ReviewRequest
+	(*CreateGroupRequest)(nil),          // 32: grantd.v1.CreateGroupRequest
+	(*DeleteGroupRequest)(nil),          // 33: grantd.v1.DeleteGroupRequest
+	(*GroupAdminRequest)(nil),           // 34: grantd.v1.GroupAdminRequest
+	(*AddMemberRequest)(nil),            // 35: grantd.v1.AddMemberRequest
 	(*ActionSetRequest)(nil),            // 36: grantd.v1.ActionSetRequest
 	(*DeleteActionSetRequest)(nil),      // 37: grantd.v1.DeleteActionSetRequest
 	(*SetQuotaRequest)(nil),             // 38: grantd.v1.SetQuotaRequest
@@ -2567,69 +2586,70 @@ var file_grantd_v1_write_proto_depIdxs = []int32{
 	23, // 8: grantd.v1.RenewRequest.expires_at:type_name -> google.protobuf.Timestamp
 	23, // 9: grantd.v1.RecordImportRequest.last_expires_at:type_name -> google.protobuf.Timestamp
 	2,  // 10: grantd.v1.RecordImportRequest.revoked_grant:type_name -> grantd.v1.GrantRequest
-	22, // 11: grantd.v1.RoleRequest.max_ttl:type_name -> google.protobuf.Duration
-	22, // 12: grantd.v1.AuditRetention.max_age:type_name -> google.protobuf.Duration
-	22, // 13: grantd.v1.AuditRetention.security_max_age:type_name -> google.protobuf.Duration
-	10, // 14: grantd.v1.SetAuditRetentionRequest.retention:type_name -> grantd.v1.AuditRetention
-	23, // 15: grantd.v1.AcceptTimeRequest.time:type_name -> google.protobuf.Timestamp
-	0,  // 16: grantd.v1.WriteDeclaration.class:type_name -> grantd.v1.WriteDeclaration.Class
-	1,  // 17: grantd.v1.WriteDeclaration.audit:type_name -> grantd.v1.WriteDeclaration.Audit
-	2,  // 18: grantd.v1.Write.grant:type_name -> grantd.v1.GrantRequest
-	3,  // 19: grantd.v1.Write.delegate:type_name -> grantd.v1.DelegateRequest
-	6,  // 20: grantd.v1.Write.revoke:type_name -> grantd.v1.RevokeRequest
-	7,  // 21: grantd.v1.Write.revoke_subject:type_name -> grantd.v1.RevokeSubjectRequest
-	8,  // 22: grantd.v1.Write.add_role:type_name -> grantd.v1.RoleRequest
-	8,  // 23: grantd.v1.Write.remove_role:type_name -> grantd.v1.RoleRequest
-	12, // 24: grantd.v1.Write.revoke_certificate:type_name -> grantd.v1.RevokeCertificateRequest
-	14, // 25: grantd.v1.Write.accept_grants:type_name -> grantd.v1.AcceptGrantsRequest
-	25, // 26: grantd.v1.Write.put_node:type_name -> grantd.v1.PutNodeRequest
-	26, // 27: grantd.v1.Write.remove_node:type_name -> grantd.v1.RemoveNodeRequest
-	9,  // 28: grantd.v1.Write.suspend_subject:type_name -> grantd.v1.SuspensionRequest
-	9,  // 29: grantd.v1.Write.reinstate_subject:type_name -> grantd.v1.SuspensionRequest
-	27, // 30: grantd.v1.Write.create_entitlement:type_name -> grantd.v1.CreateEntitlementRequest
-	28, // 31: grantd.v1.Write.revoke_entitlement:type_name -> grantd.v1.RevokeEntitlementRequest
-	29, // 32: grantd.v1.Write.request_access:type_name -> grantd.v1.RequestAccessRequest
-	30, // 33: grantd.v1.Write.approve_request:type_name -> grantd.v1.ReviewRequest
-	30, // 34: grantd.v1.Write.deny_request:type_name -> grantd.v1.ReviewRequest
-	30, // 35: grantd.v1.Write.cancel_request:type_name -> grantd.v1.ReviewRequest
-	11, // 36: grantd.v1.Write.set_audit_retention:type_name -> grantd.v1.SetAuditRetentionRequest
-	15, // 37: grantd.v1.Write.accept_time:type_name -> grantd.v1.AcceptTimeRequest
-	13, // 38: grantd.v1.Write.retire_authority:type_name -> grantd.v1.RetireAuthorityRequest
-	4,  // 39: grantd.v1.Write.renew:type_name -> grantd.v1.RenewRequest
-	31, // 40: grantd.v1.Write.create_group:type_name -> grantd.v1.CreateGroupRequest
-	32, // 41: grantd.v1.Write.delete_group:type_name -> grantd.v1.DeleteGroupRequest
-	33, // 42: grantd.v1.Write.add_group_admin:type_name -> grantd.v1.GroupAdminRequest
-	33, // 43: grantd.v1.Write.remove_group_admin:type_name -> grantd.v1.GroupAdminRequest
-	34, // 44: grantd.v1.Write.add_member:type_name -> grantd.v1.AddMemberRequest
-	35, // 45: grantd.v1.Write.remove_member:type_name -> grantd.v1.RemoveMemberRequest
-	36, // 46: grantd.v1.Write.put_action_set:type_name -> grantd.v1.ActionSetRequest
-	36, // 47: grantd.v1.Write.remove_actions:type_name -> grantd.v1.ActionSetRequest
-	37, // 48: grantd.v1.Write.delete_action_set:type_name -> grantd.v1.DeleteActionSetRequest
-	38, // 49: grantd.v1.Write.set_quota:type_name -> grantd.v1.SetQuotaRequest
-	39, // 50: grantd.v1.Write.update_entitlement:type_name -> grantd.v1.UpdateEntitlementRequest
-	40, // 51: grantd.v1.Write.record_notification:type_name -> grantd.v1.RecordNotificationRequest
-	41, // 52: grantd.v1.Write.put_directory_entry:type_name -> grantd.v1.PutDirectoryEntryRequest
-	42, // 53: grantd.v1.Write.delete_directory_entry:type_name -> grantd.v1.DeleteDirectoryEntryRequest
-	43, // 54: grantd.v1.Write.deprovision:type_name -> grantd.v1.DeprovisionRequest
-	44, // 55: grantd.v1.Write.add_directory_member:type_name -> grantd.v1.DirectoryMemberRequest
-	44, // 56: grantd.v1.Write.remove_directory_member:type_name -> grantd.v1.DirectoryMemberRequest
-	5,  // 57: grantd.v1.Write.record_import:type_name -> grantd.v1.RecordImportRequest
-	45, // 58: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
-	23, // 59: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
-	46, // 60: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
-	47, // 61: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
-	48, // 62: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
-	19, // 63: grantd.v1.WriteResult.removal:type_name -> grantd.v1.Removal
-	49, // 64: grantd.v1.WriteResult.membership:type_name -> grantd.v1.Membership
-	17, // 65: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
-	18, // 66: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
-	50, // 67: grantd.v1.declaration:extendee -> google.protobuf.FieldOptions
-	16, // 68: grantd.v1.declaration:type_name -> grantd.v1.WriteDeclaration
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	68, // [68:69] is the sub-list for extension type_name
-	67, // [67:68] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	25, // 11: grantd.v1.RecordImportRequest.removed_member:type_name -> grantd.v1.RemoveMemberRequest
+	22, // 12: grantd.v1.RoleRequest.max_ttl:type_name -> google.protobuf.Duration
+	22, // 13: grantd.v1.AuditRetention.max_age:type_name -> google.protobuf.Duration
+	22, // 14: grantd.v1.AuditRetention.security_max_age:type_name -> google.protobuf.Duration
+	10, // 15: grantd.v1.SetAuditRetentionRequest.retention:type_name -> grantd.v1.AuditRetention
+	23, // 16: grantd.v1.AcceptTimeRequest.time:type_name -> google.protobuf.Timestamp
+	0,  // 17: grantd.v1.WriteDeclaration.class:type_name -> grantd.v1.WriteDeclaration.Class
+	1,  // 18: grantd.v1.WriteDeclaration.audit:type_name -> grantd.v1.WriteDeclaration.Audit
+	2,  // 19: grantd.v1.Write.grant:type_name -> grantd.v1.GrantRequest
+	3,  // 20: grantd.v1.Write.delegate:type_name -> grantd.v1.DelegateRequest
+	6,  // 21: grantd.v1.Write.revoke:type_name -> grantd.v1.RevokeRequest
+	7,  // 22: grantd.v1.Write.revoke_subject:type_name -> grantd.v1.RevokeSubjectRequest
+	8,  // 23: grantd.v1.Write.add_role:type_name -> grantd.v1.RoleRequest
+	8,  // 24: grantd.v1.Write.remove_role:type_name -> grantd.v1.RoleRequest
+	12, // 25: grantd.v1.Write.revoke_certificate:type_name -> grantd.v1.RevokeCertificateRequest
+	14, // 26: grantd.v1.Write.accept_grants:type_name -> grantd.v1.AcceptGrantsRequest
+	26, // 27: grantd.v1.Write.put_node:type_name -> grantd.v1.PutNodeRequest
+	27, // 28: grantd.v1.Write.remove_node:type_name -> grantd.v1.RemoveNodeRequest
+	9,  // 29: grantd.v1.Write.suspend_subject:type_name -> grantd.v1.SuspensionRequest
+	9,  // 30: grantd.v1.Write.reinstate_subject:type_name -> grantd.v1.SuspensionRequest
+	28, // 31: grantd.v1.Write.create_entitlement:type_name -> grantd.v1.CreateEntitlementRequest
+	29, // 32: grantd.v1.Write.revoke_entitlement:type_name -> grantd.v1.RevokeEntitlementRequest
+	30, // 33: grantd.v1.Write.request_access:type_name -> grantd.v1.RequestAccessRequest
+	31, // 34: grantd.v1.Write.approve_request:type_name -> grantd.v1.ReviewRequest
+	31, // 35: grantd.v1.Write.deny_request:type_name -> grantd.v1.ReviewRequest
+	31, // 36: grantd.v1.Write.cancel_request:type_name -> grantd.v1.ReviewRequest
+	11, // 37: grantd.v1.Write.set_audit_retention:type_name -> grantd.v1.SetAuditRetentionRequest
+	15, // 38: grantd.v1.Write.accept_time:type_name -> grantd.v1.AcceptTimeRequest
+	13, // 39: grantd.v1.Write.retire_authority:type_name -> grantd.v1.RetireAuthorityRequest
+	4,  // 40: grantd.v1.Write.renew:type_name -> grantd.v1.RenewRequest
+	32, // 41: grantd.v1.Write.create_group:type_name -> grantd.v1.CreateGroupRequest
+	33, // 42: grantd.v1.Write.delete_group:type_name -> grantd.v1.DeleteGroupRequest
+	34, // 43: grantd.v1.Write.add_group_admin:type_name -> grantd.v1.GroupAdminRequest
+	34, // 44: grantd.v1.Write.remove_group_admin:type_name -> grantd.v1.GroupAdminRequest
+	35, // 45: grantd.v1.Write.add_member:type_name -> grantd.v1.AddMemberRequest
+	25, // 46: grantd.v1.Write.remove_member:type_name -> grantd.v1.RemoveMemberRequest
+	36, // 47: grantd.v1.Write.put_action_set:type_name -> grantd.v1.ActionSetRequest
+	36, // 48: grantd.v1.Write.remove_actions:type_name -> grantd.v1.ActionSetRequest
+	37, // 49: grantd.v1.Write.delete_action_set:type_name -> grantd.v1.DeleteActionSetRequest
+	38, // 50: grantd.v1.Write.set_quota:type_name -> grantd.v1.SetQuotaRequest
+	39, // 51: grantd.v1.Write.update_entitlement:type_name -> grantd.v1.UpdateEntitlementRequest
+	40, // 52: grantd.v1.Write.record_notification:type_name -> grantd.v1.RecordNotificationRequest
+	41, // 53: grantd.v1.Write.put_directory_entry:type_name -> grantd.v1.PutDirectoryEntryRequest
+	42, // 54: grantd.v1.Write.delete_directory_entry:type_name -> grantd.v1.DeleteDirectoryEntryRequest
+	43, // 55: grantd.v1.Write.deprovision:type_name -> grantd.v1.DeprovisionRequest
+	44, // 56: grantd.v1.Write.add_directory_member:type_name -> grantd.v1.DirectoryMemberRequest
+	44, // 57: grantd.v1.Write.remove_directory_member:type_name -> grantd.v1.DirectoryMemberRequest
+	5,  // 58: grantd.v1.Write.record_import:type_name -> grantd.v1.RecordImportRequest
+	45, // 59: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
+	23, // 60: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
+	46, // 61: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
+	47, // 62: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
+	48, // 63: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
+	19, // 64: grantd.v1.WriteResult.removal:type_name -> grantd.v1.Removal
+	49, // 65: grantd.v1.WriteResult.membership:type_name -> grantd.v1.Membership
+	17, // 66: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
+	18, // 67: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
+	50, // 68: grantd.v1.declaration:extendee -> google.protobuf.FieldOptions
+	16, // 69: grantd.v1.declaration:type_name -> grantd.v1.WriteDeclaration
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	69, // [69:70] is the sub-list for extension type_name
+	68, // [68:69] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_write_proto_init() }

@@ -757,8 +757,10 @@ type StoredGrant struct {
 	// For a delegation that named action sets: its request's fields. It allows an element of actions only while they cover it.
 	RequestedActions    []string `protobuf:"bytes,27,rep,name=requested_actions,json=requestedActions,proto3" json:"requested_actions,omitempty"`
 	RequestedActionSets []string `protobuf:"bytes,28,rep,name=requested_action_sets,json=requestedActionSets,proto3" json:"requested_action_sets,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// From format 4 on, for a membership whose not_before precedes it: the floor of its creation.
+	CreatedUnixNanos int64 `protobuf:"fixed64,29,opt,name=created_unix_nanos,json=createdUnixNanos,proto3" json:"created_unix_nanos,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StoredGrant) Reset() {
@@ -964,6 +966,13 @@ func (x *StoredGrant) GetRequestedActionSets() []string {
 		return x.RequestedActionSets
 	}
 	return nil
+}
+
+func (x *StoredGrant) GetCreatedUnixNanos() int64 {
+	if x != nil {
+		return x.CreatedUnixNanos
+	}
+	return 0
 }
 
 // StoredSuspension is empty unless only a provisioner has suspended the subject.
@@ -2886,7 +2895,7 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\rmin_age_nanos\x18\x03 \x01(\x03R\vminAgeNanos\x12\"\n" +
 	"\rmax_age_nanos\x18\x04 \x01(\x03R\vmaxAgeNanos\"4\n" +
 	"\vStoredNodes\x12%\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x0f.grantd.v1.NodeR\x05nodes\"\xa2\a\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x0f.grantd.v1.NodeR\x05nodes\"\xd0\a\n" +
 	"\vStoredGrant\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\tR\bresource\x12\x18\n" +
@@ -2920,7 +2929,8 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"revocation\x12\"\n" +
 	"\rroot_of_group\x18\x1a \x01(\tR\vrootOfGroup\x12+\n" +
 	"\x11requested_actions\x18\x1b \x03(\tR\x10requestedActions\x122\n" +
-	"\x15requested_action_sets\x18\x1c \x03(\tR\x13requestedActionSets\"\x85\x01\n" +
+	"\x15requested_action_sets\x18\x1c \x03(\tR\x13requestedActionSets\x12,\n" +
+	"\x12created_unix_nanos\x18\x1d \x01(\x10R\x10createdUnixNanos\"\x85\x01\n" +
 	"\x10StoredSuspension\x12%\n" +
 	"\x0eby_provisioner\x18\x01 \x01(\bR\rbyProvisioner\x12 \n" +
 	"\vprovisioner\x18\x02 \x01(\tR\vprovisioner\x12(\n" +

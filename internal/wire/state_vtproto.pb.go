@@ -715,6 +715,14 @@ func (m *StoredGrant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.CreatedUnixNanos != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CreatedUnixNanos))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe9
+	}
 	if len(m.RequestedActionSets) > 0 {
 		for iNdEx := len(m.RequestedActionSets) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.RequestedActionSets[iNdEx])
@@ -2993,6 +3001,9 @@ func (m *StoredGrant) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.CreatedUnixNanos != 0 {
+		n += 10
 	}
 	if m.QuotaBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuotaBytes))
@@ -5824,6 +5835,16 @@ func (m *StoredGrant) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RequestedActionSets = append(m.RequestedActionSets, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 29:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreatedUnixNanos", wireType)
+			}
+			m.CreatedUnixNanos = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CreatedUnixNanos = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field QuotaBytes", wireType)

@@ -128,8 +128,16 @@ func (r *replay) planWrites(ctx context.Context) ([]*pb.Write, error) {
 	if err != nil {
 		return nil, err
 	}
+	formerUsers, err := r.listFormerUsers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	recoveryEntryID, err := r.findRecoveryEntryID(ctx)
+	if err != nil {
+		return nil, err
+	}
 	var byName, byID []*pb.Write
-	for _, write := range slices.Concat(r.lost.revocations, deactivations, renames, r.listNodeRemovals(), reversals) {
+	for _, write := range slices.Concat(r.lost.revocations, deactivations, formerUsers, renames, r.listNodeRemovals(), reversals) {
 		if write, err = r.convertToClusterFormat(ctx, write); err != nil {
 			return nil, err
 		}
@@ -137,7 +145,8 @@ func (r *replay) planWrites(ctx context.Context) ([]*pb.Write, error) {
 		case write == nil:
 		case r.own.executedWrites[newWriteKey(write)]:
 			r.report.SkippedCount++
-		case r.own.recoverySubject != "" && write.GetSuspendSubject().GetSubject() == r.own.recoverySubject:
+		case r.own.recoverySubject != "" && write.GetSuspendSubject().GetSubject() == r.own.recoverySubject,
+			recoveryEntryID != "" && write.GetDeprovision().GetEntryId() == recoveryEntryID:
 			r.failures = append(r.failures, fmt.Errorf(
 				"the suspension of %q would refuse the recovery certificate, so it must follow accept-grants", r.own.recoverySubject))
 		case write.GetRevoke() != nil || write.GetCancelRequest() != nil:

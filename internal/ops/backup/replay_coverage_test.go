@@ -8,6 +8,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/state/statetest"
 	"polaris.example/grantd/internal/state/tables"
@@ -113,5 +114,33 @@ func TestReplayRepeatsTheRenamesOfGroups(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	if len(page.Entries) != 2 || page.Entries[0].Name != "g1" || page.Entries[1].Name != "g0" {
 		t.Errorf("entries = %v, expected the names g1 and g0", page.Entries)
+	}
+}
+
+func TestRepeatedImportRevivesNothingOfALostGroup(t *testing.T) {
+	const rowFormat = `%s expires_at {seconds: 1900000000} import_options {}}`
+	for row, removal := range map[string]string{
+		`add_member {group: "sre" subject: "alice"`:      `remove_member {group: "sre" subject: "alice"}`,
+		`grant {group: "sre" resource: "a" actions: "b"`: `delete_group {group: "sre"}`,
+	} {
+		lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+		lost.RunWrite("admin", `create_group {group: "sre"}`)
+		lost.RunWrite("admin", rowFormat, row)
+		lost.RunWrite("admin", "%s", removal)
+		recoverHistory(lost, own)
+		own.RunWrite("admin", `create_group {group: "sre"}`)
+		own.ExpectRefusal("admin", apierror.SubjectRevoked, rowFormat, row)
+	}
+}
+
+func TestReplayOfALongerExportContinuesTheRenames(t *testing.T) {
+	lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) { f.ProvisionUser(1) })
+	acceptDataLoss(own)
+	for index, name := range []string{"first", "second", "second"} {
+		lost.RunWrite("scim", `put_directory_entry {entry {kind: GROUP entry_id: "g0" target: "g0" name: %q revision: %d}}`, name, index+1)
+		testutil.RequireNoError(t, replayHistory(lost, own))
+		page, err := stateCluster{own}.ListDirectoryEntries(t.Context(), &pb.ListDirectoryEntriesRequest{Kind: pb.DirectoryEntry_GROUP})
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "name", page.Entries[0].Name, name)
 	}
 }

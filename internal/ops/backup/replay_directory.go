@@ -3,6 +3,8 @@ package backup
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -22,17 +24,19 @@ func newUserDeprovision(entryID string, keepsEntry bool) *pb.Write {
 }
 
 // findEntries returns those of entryIDs that the cluster has.
-func (r *replay) findEntries(
-	ctx context.Context,
-	kind pb.DirectoryEntry_Kind,
-	entryIDs ...string,
+func (r *replay) findEntries(ctx context.Context, kind pb.DirectoryEntry_Kind, entryIDs ...string) ([]*pb.DirectoryEntry, error) {
+	return r.findByAttribute(ctx, kind, pb.DirectoryEntry_ENTRY_ID, entryIDs...)
+}
+
+func (r *replay) findByAttribute(
+	ctx context.Context, kind pb.DirectoryEntry_Kind, attribute pb.DirectoryEntry_Attribute, allValues ...string,
 ) (entries []*pb.DirectoryEntry, err error) {
 	if r.getClusterFormat() < tables.Format2 {
 		return nil, nil
 	}
-	for values := range slices.Chunk(entryIDs, entryPageSize) {
+	for values := range slices.Chunk(allValues, entryPageSize) {
 		response, err := r.cluster.ListDirectoryEntries(ctx, &pb.ListDirectoryEntriesRequest{
-			Kind: kind, Attribute: pb.DirectoryEntry_ENTRY_ID, Values: values, PageSize: entryPageSize,
+			Kind: kind, Attribute: attribute, Values: values, PageSize: entryPageSize,
 		})
 		if err != nil {
 			return nil, err
@@ -45,7 +49,7 @@ func (r *replay) findEntries(
 // listDeactivations deactivates each user whose deactivation or rename was lost, because a reinstatement would give its groups
 // to whoever has its old subject. If another user has taken that subject, it deletes the entry, so that the next push is a reuse.
 func (r *replay) listDeactivations(ctx context.Context) (writes []*pb.Write, err error) {
-	versionsByID, lastIDsBySubject := map[string][]*pb.DirectoryEntry{}, map[string]string{}
+	versionsByID, lastIDsBySubject := map[string][]userVersion{}, map[string]string{}
 	for _, version := range r.lost.userVersions {
 		lastIDsBySubject[version.Target] = version.EntryId
 		if !r.own.changedEntryIDs[version.EntryId] {
@@ -55,18 +59,53 @@ func (r *replay) listDeactivations(ctx context.Context) (writes []*pb.Write, err
 	users, err := r.findEntries(ctx, pb.DirectoryEntry_USER, slices.Sorted(maps.Keys(versionsByID))...)
 	for _, user := range users {
 		isReused := cmp.Or(lastIDsBySubject[user.Target], user.EntryId) != user.EntryId
-		isEnded, wasInactive := false, !user.Active || r.lost.deactivatedUserIDs[user.EntryId]
-		for _, version := range versionsByID[user.EntryId] {
+		wasRestoredInactive := !user.Active && !r.own.executedWrites[newWriteKey(newUserDeprovision(user.EntryId, true))]
+		isEnded, knownID := false, user.ExternalId
+		for index, version := range versionsByID[user.EntryId] {
 			// A new external ID gives an inactive entry to another person.
-			isReused = isReused || wasInactive && user.ExternalId != "" && cmp.Or(version.ExternalId, user.ExternalId) != user.ExternalId
-			isEnded = isEnded || !version.Active || version.Target != user.Target
-			wasInactive = wasInactive || !version.Active
+			wasInactive, nextID := version.wasInactive || index == 0 && wasRestoredInactive, cmp.Or(version.ExternalId, knownID)
+			isReused = isReused || wasInactive && knownID != "" && nextID != knownID
+			isEnded, knownID = isEnded || !version.Active || version.Target != user.Target, nextID
 		}
 		if isEnded || isReused {
 			writes = append(writes, newUserDeprovision(user.EntryId, !isReused))
 		}
 	}
 	return writes, err
+}
+
+// listFormerUsers creates and deletes an inactive entry for each subject that a user got and
+// gave up in the lost history. The subject's next user is then a reuse, which refuses the former one's credentials.
+func (r *replay) listFormerUsers(ctx context.Context) (writes []*pb.Write, err error) {
+	lastSubjectsByID, releasedSubjects := map[string]string{}, map[string]bool{}
+	for _, version := range r.lost.userVersions {
+		lastSubjectsByID[version.EntryId] = version.Target
+	}
+	for _, version := range r.lost.userVersions {
+		if r.lost.deletedUserIDs[version.EntryId] || lastSubjectsByID[version.EntryId] != version.Target {
+			releasedSubjects[version.Target] = true
+		}
+	}
+	delete(releasedSubjects, r.own.recoverySubject)
+	users, err := r.findByAttribute(ctx, pb.DirectoryEntry_USER, pb.DirectoryEntry_TARGET, slices.Sorted(maps.Keys(releasedSubjects))...)
+	for _, user := range users {
+		delete(releasedSubjects, user.Target)
+	}
+	for _, subject := range slices.Sorted(maps.Keys(releasedSubjects)) {
+		entryID := fmt.Sprintf("former-%x", sha256.Sum256([]byte(subject)))
+		entry := &pb.DirectoryEntry{Kind: pb.DirectoryEntry_USER, EntryId: entryID, Name: entryID, Target: subject}
+		writes = append(writes, newEntryReplacement(entry), newUserDeprovision(entryID, false))
+	}
+	return writes, err
+}
+
+// findRecoveryEntryID returns the ID of the user that has the recovery subject, or "".
+func (r *replay) findRecoveryEntryID(ctx context.Context) (string, error) {
+	if r.own.recoverySubject == "" {
+		return "", nil
+	}
+	users, err := r.findByAttribute(ctx, pb.DirectoryEntry_USER, pb.DirectoryEntry_TARGET, r.own.recoverySubject)
+	return cmp.Or(users...).GetEntryId(), err
 }
 
 // listGroupRenames repeats the lost changes of the groups' names, in order, so that none conflicts. Otherwise
@@ -82,8 +121,15 @@ func (r *replay) listGroupRenames(ctx context.Context) (writes []*pb.Write, err 
 	for _, group := range groups {
 		groupsByID[group.EntryId] = group
 	}
-	for _, version := range r.lost.groupVersions {
-		if group := groupsByID[version.EntryId]; group != nil && group.Name != version.Name {
+	// An earlier run may have repeated the renames up to the present name.
+	startsByID := map[string]int{}
+	for index, version := range r.lost.groupVersions {
+		if groupsByID[version.EntryId].GetName() == version.Name {
+			startsByID[version.EntryId] = index
+		}
+	}
+	for index, version := range r.lost.groupVersions {
+		if group := groupsByID[version.EntryId]; group != nil && group.Name != version.Name && index >= startsByID[version.EntryId] {
 			group.Name = version.Name
 			writes = append(writes, newEntryReplacement(proto.CloneOf(group)))
 			group.Revision++

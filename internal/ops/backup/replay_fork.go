@@ -91,7 +91,7 @@ func (h *ownHistory) addEventAfterLoss(event *pb.AuditEvent) {
 	}
 	switch {
 	case event.ErrorReason != "":
-	case write.GetPutDirectoryEntry() != nil:
+	case write.GetPutDirectoryEntry() != nil && h.recoverySubject == "": // During the quarantine, it is a replay's.
 		h.changedEntryIDs[write.GetPutDirectoryEntry().GetEntry().GetEntryId()] = true
 	case len(write.GetPutNode().GetNode().GetPeerKeys()) == 1: // With two, a rotation has not retired the old key yet.
 		h.changedNodeNames[write.GetPutNode().GetNode().GetName()] = true

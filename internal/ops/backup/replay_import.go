@@ -40,11 +40,16 @@ func (i *lostImports) addEvent(event *pb.AuditEvent) *pb.Write {
 		i.rowsByGrantID[change.GetGrantId()] = row
 	}
 	request := &pb.RecordImportRequest{LastExpiresAt: i.horizon.ToProto()}
-	if row := i.rowsByGrantID[change.GetGrantId()]; row != "" && change.Kind == pb.Change_GRANT_REVOKED {
+	switch row := i.rowsByGrantID[change.GetGrantId()]; {
+	case row != "" && change.Kind == pb.Change_GRANT_REVOKED:
 		i.revokedRows[row] = true
 		request.GrantId, request.RevokedGrant = change.GrantId, &pb.GrantRequest{}
 		_ = request.RevokedGrant.UnmarshalVT([]byte(row)) // getImportedRow has encoded it.
-	} else if i.horizon == previousHorizon {
+	case i.horizon > 0 && event.Write.GetRemoveMember() != nil:
+		request.RemovedMember = event.Write.GetRemoveMember()
+	case i.horizon > 0 && event.Write.GetDeleteGroup() != nil:
+		request.DeletedGroup = event.Write.GetDeleteGroup().GetGroup()
+	case i.horizon == previousHorizon:
 		return nil
 	}
 	return &pb.Write{Operation: &pb.Write_RecordImport{RecordImport: request}}

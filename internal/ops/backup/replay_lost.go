@@ -22,18 +22,29 @@ type lostHistory struct {
 	// creationIDs has the operation IDs of the writes that have a reversal.
 	creationIDs map[string]bool
 	// These have each version of a SCIM entry, in order.
-	userVersions, groupVersions         []*pb.DirectoryEntry
-	deletedGroupIDs, deactivatedUserIDs map[string]bool
+	userVersions                    []userVersion
+	groupVersions                   []*pb.DirectoryEntry
+	deletedGroupIDs, deletedUserIDs map[string]bool
+	// inactiveUserIDs and lastSuspensionID are as of the last event.
+	inactiveUserIDs  map[string]bool
+	lastSuspensionID string
 	// nodesByName has the last version of each changed node, or nil after its removal.
 	nodesByName map[string]*pb.Node
 	imports     lostImports
 }
 
+type userVersion struct {
+	*pb.DirectoryEntry
+	// wasInactive is true if the export shows the user as inactive before this version, or as suspended by it.
+	wasInactive bool
+}
+
 func newLostHistory() *lostHistory {
 	return &lostHistory{
-		creationIDs: map[string]bool{}, deletedGroupIDs: map[string]bool{}, deactivatedUserIDs: map[string]bool{},
-		nodesByName: map[string]*pb.Node{},
-		imports:     lostImports{rowsByGrantID: map[string]string{}, revokedRows: map[string]bool{}},
+		creationIDs: map[string]bool{}, deletedGroupIDs: map[string]bool{}, deletedUserIDs: map[string]bool{},
+		inactiveUserIDs: map[string]bool{},
+		nodesByName:     map[string]*pb.Node{},
+		imports:         lostImports{rowsByGrantID: map[string]string{}, revokedRows: map[string]bool{}},
 	}
 }
 
@@ -58,13 +69,19 @@ func (h *lostHistory) addEvent(event *pb.AuditEvent) {
 	write := event.GetWrite()
 	switch entry, added := write.GetPutDirectoryEntry().GetEntry(), write.GetAddRole(); {
 	case entry.GetKind() == pb.DirectoryEntry_USER:
-		h.userVersions = append(h.userVersions, entry)
+		wasInactive := h.inactiveUserIDs[entry.EntryId] || h.lastSuspensionID == getOperationID(event)
+		h.userVersions = append(h.userVersions, userVersion{entry, wasInactive})
+		h.inactiveUserIDs[entry.EntryId] = !entry.Active
+	case write.GetSuspendSubject() != nil:
+		h.lastSuspensionID = getOperationID(event)
 	case entry.GetKind() == pb.DirectoryEntry_GROUP:
 		h.groupVersions = append(h.groupVersions, entry)
 	case cmp.Or(write.GetDeprovision().GetKind(), write.GetDeleteDirectoryEntry().GetKind()) == pb.DirectoryEntry_GROUP:
 		h.deletedGroupIDs[cmp.Or(write.GetDeprovision().GetEntryId(), write.GetDeleteDirectoryEntry().GetEntryId())] = true
 	case write.GetDeprovision().GetKeepEntry():
-		h.deactivatedUserIDs[write.GetDeprovision().GetEntryId()] = true
+		h.inactiveUserIDs[write.GetDeprovision().GetEntryId()] = true
+	case write.GetDeprovision() != nil || write.GetDeleteDirectoryEntry() != nil:
+		h.deletedUserIDs[cmp.Or(write.GetDeprovision().GetEntryId(), write.GetDeleteDirectoryEntry().GetEntryId())] = true
 	case write.GetPutNode() != nil:
 		h.nodesByName[write.GetPutNode().GetNode().GetName()] = write.GetPutNode().GetNode()
 	case write.GetRemoveNode() != nil:

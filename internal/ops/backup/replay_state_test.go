@@ -238,3 +238,39 @@ func TestReplayDeletesAnEntryThatPassedToAnotherPerson(t *testing.T) {
 	recoverHistory(lost, own)
 	testutil.RequireEqual(t, "users", describeUsers(own), "")
 }
+
+func TestReplayKeepsAUserWhoseExternalIDChangedWhileItWasActive(t *testing.T) {
+	const userFormat = `put_directory_entry {entry {
+		kind: USER entry_id: "u" name: "dana" target: "dana" active: %t external_id: %q revision: %d}}`
+	lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+		provisionDana(f)
+		f.RunWrite("scim", userFormat, true, "first", 1)
+	})
+	for index, isActive := range []bool{true, false, true} {
+		lost.RunWrite("scim", userFormat, isActive, "second", 2+index)
+	}
+	recoverHistory(lost, own)
+	testutil.RequireEqual(t, "users", describeUsers(own), "dana active=false")
+}
+
+func TestReplayRemembersAFormerUserThatTheBackupLacks(t *testing.T) {
+	lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+	provisionDana(lost)
+	lost.RunWrite("scim", `deprovision {kind: USER entry_id: "u"}`)
+	lost.RunWrite("scim", statetest.PutUserFormat, "w", "erin", 0)
+	recoverHistory(lost, own)
+	for subject, isReuse := range map[string]bool{"dana": true, "erin": false} {
+		own.RunWrite("admin", statetest.PutUserFormat, "new-"+subject, subject, 0)
+		testutil.RequireEqual(t, subject+" is reused", own.Machine.GetSummary().Access.GetReuse(subject).Index != 0, isReuse)
+	}
+}
+
+func TestReplayDoesNotDeprovisionTheRecoverySubject(t *testing.T) {
+	lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+		f.RunWrite("admin", statetest.PutUserFormat, "u", statetest.RecoveryCaller.Subject, 0)
+	})
+	lost.RunWrite("admin", statetest.Deactivation)
+	acceptDataLoss(own)
+	requireErrorText(t, replayHistory(lost, own), "would refuse the recovery certificate")
+	own.AcceptGrantsAsRecovery()
+}

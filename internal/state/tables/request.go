@@ -160,13 +160,8 @@ func (t RequestTable) GetMembershipEnd(q entity.Request) model.Time {
 	if q.StoredGroup != "" && t.view.Groups.GetGroup(q.StoredGroup).DeletedIndex != 0 {
 		return 0
 	}
-	return t.getPathEnd(q.Stored.PathKeys)
-}
-
-// getPathEnd returns the earliest end of the memberships, or 0 if one was removed.
-func (t RequestTable) getPathEnd(pathKeys [][]byte) model.Time {
 	end := entity.MaxGrantTime
-	for _, key := range pathKeys {
+	for _, key := range q.Stored.PathKeys {
 		membership, exists := t.view.Grants.FindMembership(entity.ParseOptionalID(key))
 		if !exists || t.view.Grants.GetRevokedIndex(membership.ID) != 0 {
 			return 0

@@ -61,8 +61,20 @@ func (t RequestTable) hasApproverLeftGroup(approval *pb.Review, stored *wire.Sto
 		return false
 	}
 	// The present path must have been valid at the approval, or continue the one that was without a gap.
-	existedAtApproval := present.NotBefore <= model.TimeFromProto(approval.Time) &&
-		slices.MaxFunc(present.Memberships, model.ID.Compare).GetSequence() < stored.Sequence
-	end := t.getPathEnd(stored.PathKeys)
-	return !existedAtApproval && (end == 0 || end < present.NotBefore)
+	start, newest := present.NotBefore, slices.MaxFunc(present.Memberships, model.ID.Compare)
+	for _, id := range present.Memberships {
+		membership, _ := t.view.Grants.FindMembership(id)
+		start = max(start, model.Time(membership.CreatedUnixNanos))
+	}
+	if start <= model.TimeFromProto(approval.Time) && newest.GetSequence() < stored.Sequence {
+		return false
+	}
+	return slices.ContainsFunc(stored.PathKeys, func(key []byte) bool {
+		earlier, exists := t.view.Grants.FindMembership(entity.ParseOptionalID(key))
+		if !exists || earlier.GetValidity().ExpiresAt < start {
+			return true
+		}
+		revokedIndex := t.view.Grants.GetRevokedIndex(earlier.ID)
+		return revokedIndex != 0 && (revokedIndex <= newest.GetIndex() || model.Time(earlier.Revocation.GetFloorUnixNanos()) < start)
+	})
 }

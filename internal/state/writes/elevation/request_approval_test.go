@@ -97,3 +97,22 @@ func TestExtendedRequestIsRetainedWithItsGrant(t *testing.T) {
 	f.SkipDays(3)
 	testutil.RequireEqual(t, "stored requests", f.CountKeys(keyspace.PrefixRequest), 0)
 }
+
+func TestBackdatedMembershipDoesNotContinueAnApproval(t *testing.T) {
+	f, request := newApprovedRequest(t)
+	f.AdvanceTime(2 * time.Minute)
+	f.RunWrite("admin", `add_member {group: "leads" subject: "dana" not_before {%v} ttl {seconds: 3600}}`, statetest.NewTimestamp(0))
+	f.ExpectWrite("erin", f.NewApproval(request), statetest.Succeeded)
+	f.ExpectState(request, pb.AccessRequest_PENDING)
+}
+
+func TestApprovalOutlastsAMoveBetweenGroups(t *testing.T) {
+	f, request := newApprovedRequest(t)
+	f.AdvanceTime(time.Second)
+	f.RunWrite("admin", `create_group {group: "team"}`)
+	f.RunWrite("admin", `add_member {group: "leads" member_group: "team" ttl {seconds: 3600}}`)
+	f.RunWrite("admin", `add_member {group: "team" subject: "dana" ttl {seconds: 3600}}`)
+	f.RunWrite("admin", `remove_member {group: "leads" subject: "dana"}`)
+	f.ExpectWrite("erin", f.NewApproval(request), statetest.Succeeded)
+	f.ExpectState(request, pb.AccessRequest_ACTIVE)
+}

@@ -25,6 +25,13 @@ func (o recordImportOperation) ValidateRequest() *apierror.Error {
 		return apierror.NewInvalid(field, "is required")
 	}
 	failure := validation.ValidateTimestamp(field, o.LastExpiresAt)
+	if member := o.RemovedMember; member != nil {
+		failure = cmp.Or(failure, validation.ValidateStoredName("removed_member.group", member.Group),
+			validation.ValidateGrantee(member.Subject, "removed_member.member_group", member.MemberGroup))
+	}
+	if o.DeletedGroup != "" {
+		failure = cmp.Or(failure, validation.ValidateStoredName("deleted_group", o.DeletedGroup))
+	}
 	if o.RevokedGrant == nil && o.GrantId == "" {
 		return failure
 	}
@@ -40,6 +47,12 @@ func (o recordImportOperation) ExecuteWrite(e *execution.Context) *apierror.Erro
 		return refusal
 	}
 	e.RaiseImportHorizon(model.TimeFromProto(o.LastExpiresAt))
+	if o.RemovedMember != nil {
+		e.BlockImports(GetMemberBlock(o.RemovedMember))
+	}
+	if o.DeletedGroup != "" {
+		e.BlockImports(model.GetGroupKey(o.DeletedGroup))
+	}
 	if o.RevokedGrant == nil {
 		return nil
 	}

@@ -81,6 +81,9 @@ func NewMembership(e *execution.Context, request *pb.AddMemberRequest, issuer st
 
 // AddMembership stores created, and makes it the result and the audited change of the current write.
 func AddMembership(e *execution.Context, created entity.Grant) {
+	if e.HasFormat4() && created.GetValidity().NotBefore < e.Summary.Floor {
+		created.CreatedUnixNanos = int64(e.Summary.Floor)
+	}
 	e.AddRecord(created)
 	e.Change = created.ToMembershipChange(pb.Change_MEMBER_ADDED)
 	e.Outcome.Result = &pb.WriteResult{Membership: created.ToMembership(0)}
