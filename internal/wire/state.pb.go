@@ -1159,6 +1159,8 @@ type StoredSubjectHistory struct {
 	FormerUserGeneration uint64 `protobuf:"varint,4,opt,name=former_user_generation,json=formerUserGeneration,proto3" json:"former_user_generation,omitempty"`
 	// The reuse is of format 4 or later, and refuses every credential that was issued before it.
 	RefusesByIssueTime bool `protobuf:"varint,5,opt,name=refuses_by_issue_time,json=refusesByIssueTime,proto3" json:"refuses_by_issue_time,omitempty"`
+	// From format 4, the external ID of the former entry, if that was deleted.
+	FormerExternalId string `protobuf:"bytes,6,opt,name=former_external_id,json=formerExternalId,proto3" json:"former_external_id,omitempty"`
 	// Set by a restore that lowered the reuse: the times that wrong clocks showed while the former user had the subject.
 	RefusedStartUnixNanos int64 `protobuf:"fixed64,10,opt,name=refused_start_unix_nanos,json=refusedStartUnixNanos,proto3" json:"refused_start_unix_nanos,omitempty"`
 	RefusedEndUnixNanos   int64 `protobuf:"fixed64,11,opt,name=refused_end_unix_nanos,json=refusedEndUnixNanos,proto3" json:"refused_end_unix_nanos,omitempty"`
@@ -1229,6 +1231,13 @@ func (x *StoredSubjectHistory) GetRefusesByIssueTime() bool {
 		return x.RefusesByIssueTime
 	}
 	return false
+}
+
+func (x *StoredSubjectHistory) GetFormerExternalId() string {
+	if x != nil {
+		return x.FormerExternalId
+	}
+	return ""
 }
 
 func (x *StoredSubjectHistory) GetRefusedStartUnixNanos() int64 {
@@ -1326,7 +1335,7 @@ func (x *StoredEntryHistory) GetUserGeneration() uint64 {
 	return 0
 }
 
-// StoredSuspendedUser is a deleted user. Format 3 stores only those that were deleted during an admin's suspension.
+// StoredSuspendedUser is a user with an admin's suspension. Format 3 stores only those that were deleted during it.
 type StoredSuspendedUser struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Subject       string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
@@ -2941,13 +2950,14 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\x11StoredAssignments\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\tR\x06groups\x12 \n" +
 	"\vprovisioner\x18\x02 \x01(\tR\vprovisioner\x12\x1a\n" +
-	"\bmigrated\x18\x03 \x01(\bR\bmigrated\"\xe4\x02\n" +
+	"\bmigrated\x18\x03 \x01(\bR\bmigrated\"\x92\x03\n" +
 	"\x14StoredSubjectHistory\x12&\n" +
 	"\x0fformer_entry_id\x18\x01 \x01(\tR\rformerEntryId\x12!\n" +
 	"\freused_index\x18\x02 \x01(\x04R\vreusedIndex\x12*\n" +
 	"\x11reused_unix_nanos\x18\x03 \x01(\x10R\x0freusedUnixNanos\x124\n" +
 	"\x16former_user_generation\x18\x04 \x01(\x04R\x14formerUserGeneration\x121\n" +
-	"\x15refuses_by_issue_time\x18\x05 \x01(\bR\x12refusesByIssueTime\x127\n" +
+	"\x15refuses_by_issue_time\x18\x05 \x01(\bR\x12refusesByIssueTime\x12,\n" +
+	"\x12former_external_id\x18\x06 \x01(\tR\x10formerExternalId\x127\n" +
 	"\x18refused_start_unix_nanos\x18\n" +
 	" \x01(\x10R\x15refusedStartUnixNanos\x123\n" +
 	"\x16refused_end_unix_nanos\x18\v \x01(\x10R\x13refusedEndUnixNanos\"\xc7\x02\n" +

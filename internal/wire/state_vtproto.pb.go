@@ -1110,6 +1110,13 @@ func (m *StoredSubjectHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i--
 		dAtA[i] = 0x51
 	}
+	if len(m.FormerExternalId) > 0 {
+		i -= len(m.FormerExternalId)
+		copy(dAtA[i:], m.FormerExternalId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FormerExternalId)))
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.RefusesByIssueTime {
 		i--
 		if m.RefusesByIssueTime {
@@ -3095,6 +3102,10 @@ func (m *StoredSubjectHistory) SizeVT() (n int) {
 	}
 	if m.RefusesByIssueTime {
 		n += 2
+	}
+	l = len(m.FormerExternalId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.RefusedStartUnixNanos != 0 {
 		n += 9
@@ -6375,6 +6386,38 @@ func (m *StoredSubjectHistory) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RefusesByIssueTime = bool(v != 0)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerExternalId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerExternalId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 10:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RefusedStartUnixNanos", wireType)

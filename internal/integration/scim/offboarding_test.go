@@ -10,6 +10,7 @@ import (
 
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/tables"
 )
 
 const externalIDFormat = `{"op": "replace", "path": "externalId", "value": %q}`
@@ -210,4 +211,38 @@ func TestInvalidReplacementKeepsAnEarlierRemovalOfItsRequest(t *testing.T) {
 	f := newFixture(t)
 	f.expectPatch(http.StatusBadRequest, f.sre, removalFormat+`, {"op": "replace", "path": "members", "value": [{}]}`, f.aliceID)
 	f.expectAccess("alice", false)
+}
+
+func TestSuspensionFollowsAUserThatIsCreatedAgainBeforeItsDeletion(t *testing.T) {
+	for _, suspendedName := range []string{"alice", "alice2"} {
+		f := newFixture(t)
+		f.createResource("Users", `{"userName": "alice2", "externalId": "x-alice"}`)
+		f.runWrite("admin", `suspend_subject {subject: "user:%s"}`, suspendedName)
+		f.createResource("Users", `{"userName": "alice3", "externalId": "x-alice"}`)
+		f.expectSuspension("alice3", true)
+	}
+}
+
+func TestReturningUserInheritsNoSuspensionOfItsNamesNextUser(t *testing.T) {
+	f := newFixture(t)
+	f.runWrite("admin", `suspend_subject {subject: "user:alice"}`)
+	f.runWrite("admin", `reinstate_subject {subject: "user:alice"}`)
+	f.deleteResource(f.alice)
+	f.createResource("Users", `{"userName": "alice", "externalId": "x-other"}`)
+	f.runWrite("admin", `suspend_subject {subject: "user:alice"}`)
+	f.createResource("Users", `{"userName": "alice2", "externalId": "x-alice"}`)
+	f.expectSuspension("alice2", false)
+}
+
+func TestProviderDoesNotLiftAnotherProvisionersSuspensionOfFormat3(t *testing.T) {
+	for _, patch := range []string{activation, deactivation} {
+		f := newEmptyFixture(t, tables.Format3)
+		alice := "Users/" + f.createResource("Users", `{"userName": "alice"}`)
+		f.runWrite("admin", `add_role {subject: "responder" role: "provisioner"}`)
+		f.runWrite("responder", `suspend_subject {subject: "user:alice"}`)
+		f.raiseFormat()
+		f.patchResource(alice, "%s", patch)
+		f.patchResource(alice, activation)
+		f.expectSuspension("alice", true)
+	}
 }

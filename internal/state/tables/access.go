@@ -78,23 +78,26 @@ func (t *Transaction) RevokeCertificate(serialNumber string) {
 // provisioner can end its own, unless that is empty. The suspensions of two provisioners together count as an admin's.
 func (t *Transaction) PutSuspension(subject string, isByProvisioner bool, provisioner string) {
 	wasSuspended := t.Summary.Access.IsSuspended(subject)
+	t.getMutableAccess().SuspendSubject(subject)
 	if t.HasFormat4() {
-		suspension := &wire.StoredSuspension{ByProvisioner: true, BeganInFormat4: true}
+		// A suspension that is repeated after a data loss can be all that remains of a user.
+		suspension := &wire.StoredSuspension{ByProvisioner: true, BeganInFormat4: !t.Summary.Access.IsQuarantined()}
 		if wasSuspended {
 			suspension = t.GetSuspension(subject)
 		}
 		suspension.ByProvisioner, suspension.Provisioner = isByProvisioner && canEndSuspension(provisioner, suspension), provisioner
 		t.putValue(newSuspensionKey(subject), suspension)
+		t.recordSuspendedUser(t.findExternalID(subject), subject)
 	} else if !isByProvisioner || !wasSuspended {
 		t.putValue(newSuspensionKey(subject), &wire.StoredSuspension{ByProvisioner: isByProvisioner})
 	}
-	t.getMutableAccess().SuspendSubject(subject)
 }
 
 // DeleteSuspension reinstates subject.
 func (t *Transaction) DeleteSuspension(subject string) {
 	t.getMutableAccess().ReinstateSubject(subject)
 	t.deleteValue(newSuspensionKey(subject))
+	t.deleteSuspendedUser(subject)
 	t.countReinstatement(subject)
 }
 

@@ -57,12 +57,38 @@ func (t *Transaction) recordDeletion(user *pb.DirectoryEntry) {
 		return
 	}
 	t.ReleaseSubject(user)
-	if user.ExternalId != "" && (t.HasFormat4() || t.IsSuspendedByAdmin(user.Target, "")) {
-		t.putValue(newProvisioningKey(infixSuspendedUser, user.ExternalId), &wire.StoredSuspendedUser{Subject: user.Target})
+	if t.HasFormat4() {
+		history := t.GetSubjectHistory(user.Target)
+		history.FormerExternalId = user.ExternalId
+		t.putValue(newProvisioningKey(infixSubjectHistory, user.Target), history)
+	}
+	t.recordSuspendedUser(user.ExternalId, user.Target)
+}
+
+// findExternalID returns that of the subject's present user, or else of its deleted one.
+func (v *View) findExternalID(subject string) string {
+	if user := v.GetUserTable().GetEntry(pb.DirectoryEntry_TARGET, subject); user.Revision != 0 {
+		return user.ExternalId
+	}
+	return v.GetSubjectHistory(subject).FormerExternalId
+}
+
+func (t *Transaction) recordSuspendedUser(externalID, subject string) {
+	if externalID != "" && t.IsSuspendedByAdmin(subject, "") {
+		t.putValue(newProvisioningKey(infixSuspendedUser, externalID), &wire.StoredSuspendedUser{Subject: subject})
 	}
 }
 
-// GetSuspendedUserSubject returns the subject of the deleted user with externalID, or "".
+func (t *Transaction) deleteSuspendedUser(subject string) {
+	if !t.HasFormat4() {
+		return
+	}
+	if externalID := t.findExternalID(subject); t.GetSuspendedUserSubject(externalID) == subject {
+		t.deleteValue(newProvisioningKey(infixSuspendedUser, externalID))
+	}
+}
+
+// GetSuspendedUserSubject returns the subject under which an admin has suspended a user with externalID, or "".
 func (v *View) GetSuspendedUserSubject(externalID string) string {
 	var deleted wire.StoredSuspendedUser
 	v.getValue(newProvisioningKey(infixSuspendedUser, externalID), &deleted)

@@ -42,3 +42,14 @@ func TestReusedSubjectReadsNoGrantOfItsFormerUser(t *testing.T) {
 	_, err := f.NewReader().GetGrant(statetest.NewCaller("dana"), &pb.GetGrantRequest{GrantId: former.GrantId})
 	statetest.RequireReason(t, apierror.From(err), apierror.PermissionDenied)
 }
+
+func TestReplayedSuspensionIsATraceOfAFormerUser(t *testing.T) {
+	f := statetest.NewFixture(t).ProvisionUser(0)
+	f.RestoreState(0)
+	f.AdvanceTime(0)
+	f.AdvanceTime(time.Hour)
+	f.ExpectWriteBy(statetest.RecoveryCaller, f.NewSuspension("alex"), statetest.Succeeded)
+	f.AcceptGrantsAsRecovery()
+	f.RunWrite("scim", statetest.PutUserFormat, "new", "alex", 0)
+	testutil.RequireEqual(t, "the subject is reused", f.Machine.GetSummary().Access.GetReuse("alex").Index != 0, true)
+}

@@ -2,6 +2,7 @@ package provisioning
 
 import (
 	"cmp"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -26,7 +27,8 @@ func putUser(e *execution.Context, previous, user *pb.DirectoryEntry) *apierror.
 		endedSubjects = append(endedSubjects, user.Target)
 	}
 	refusal := e.Summary.CheckNotLastAdmin(endedSubjects...)
-	if e.HasFormat4() && inheritsSuspension(e, previous, user) {
+	isSuspensionInherited := inheritsSuspension(e, previous, user)
+	if e.HasFormat4() && isSuspensionInherited {
 		refusal = e.Summary.CheckNotLastAdmin(append([]string{user.Target}, endedSubjects...)...)
 	}
 	if isReuse {
@@ -39,6 +41,7 @@ func putUser(e *execution.Context, previous, user *pb.DirectoryEntry) *apierror.
 		return refusal
 	}
 
+	keepUnattributedSuspension(e, previous)
 	for _, subject := range endedSubjects {
 		suspendAsProvisioner(e, subject)
 	}
@@ -48,7 +51,7 @@ func putUser(e *execution.Context, previous, user *pb.DirectoryEntry) *apierror.
 	if isReuse {
 		resetSubject(e, user.Target)
 	}
-	if inheritsSuspension(e, previous, user) {
+	if isSuspensionInherited {
 		recordSuspension(e, user.Target, "SCIM: an admin suspended this user under an earlier name", false)
 	}
 	if changesPerson {
@@ -77,20 +80,37 @@ func putUser(e *execution.Context, previous, user *pb.DirectoryEntry) *apierror.
 }
 
 // inheritsSuspension reports whether an admin has suspended the same person under another subject:
-// the entry's previous one, or that of a deleted entry with the same external ID.
+// the entry's previous one, or that of another entry with the same external ID, which may be deleted.
 func inheritsSuspension(e *execution.Context, previous, user *pb.DirectoryEntry) bool {
-	provisioner, deletedSubject := e.Caller.GetSubject(), ""
+	subjects := []string{previous.Target}
 	if user.ExternalId != previous.ExternalId {
-		deletedSubject = e.GetSuspendedUserSubject(user.ExternalId)
+		subjects = append(subjects, e.GetSuspendedUserSubject(user.ExternalId))
+		if e.HasFormat4() {
+			subjects = append(subjects, e.GetUserTable().GetEntry(pb.DirectoryEntry_EXTERNAL_ID, user.ExternalId).Target)
+		}
 	}
-	return !e.IsSuspendedByAdmin(user.Target, provisioner) &&
-		(e.IsSuspendedByAdmin(previous.Target, provisioner) || e.IsSuspendedByAdmin(deletedSubject, provisioner))
+	isSuspendedByAdmin := func(subject string) bool { return e.IsSuspendedByAdmin(subject, e.Caller.GetSubject()) }
+	return !isSuspendedByAdmin(user.Target) && (slices.ContainsFunc(subjects, isSuspendedByAdmin) || hasUnattributedSuspension(e, previous))
+}
+
+// hasUnattributedSuspension reports whether an active user has a provisioner's suspension
+// from before Format4. That names no provisioner, but the user's own would have deactivated it.
+func hasUnattributedSuspension(e *execution.Context, user *pb.DirectoryEntry) bool {
+	return e.HasFormat4() && user.Active && e.IsSuspendedByProvisioner(user.Target, "")
+}
+
+// keepUnattributedSuspension makes such a suspension an admin's. It must precede a change of user.
+func keepUnattributedSuspension(e *execution.Context, user *pb.DirectoryEntry) {
+	if hasUnattributedSuspension(e, user) {
+		e.PutSuspension(user.Target, false, "")
+	}
 }
 
 func deprovisionUser(e *execution.Context, user *pb.DirectoryEntry, keepsEntry bool) *apierror.Error {
 	if refusal := e.Summary.CheckNotLastAdmin(user.Target); refusal != nil {
 		return refusal
 	}
+	keepUnattributedSuspension(e, user)
 	suspendAsProvisioner(e, user.Target)
 	if !keepsEntry {
 		removeRoles(e, user.Target)
