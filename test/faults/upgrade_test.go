@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/dev/devcluster"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/test/harness"
@@ -136,6 +137,8 @@ func TestMixedVersionsRecoverLostDisks(t *testing.T) {
 		parent := s.requireParent()
 		sample := s.requireGrants(100_000, func() *pb.Write { return newDelegation(parent) })
 		executables := []string{harness.GetExecutable(t), *previousExecutable}
+		// The dev cluster of an earlier release omits this declaration, without which five reboots need an operator.
+		s.updateConfigs(func(c *config.Config) { c.MaxUnconfirmedOutage = new(config.Duration(c.GetMaxUnconfirmedOutage())) })
 		// Each version sends an image to the other in site a, and coordinates a cold start as a1.
 		for round := range executables {
 			s.injectEach("kill", voters...)

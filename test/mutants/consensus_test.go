@@ -4,6 +4,9 @@ package mutants
 
 var omitWitnessTerm = edit{"protocol/recovery/conflict.go", "max(local.Term, m.lossTerm)", "local.Term"}
 
+// omitLogSummary removes the comparison of logs in recovery, which also finds the forks that progress messages miss.
+var omitLogSummary = edit{"protocol/recover.go", "d.getLogSummary(),", "nil,"}
+
 var consensusMutants = []mutant{
 	{
 		name: "vote request leaves before its term is durable",
@@ -23,7 +26,7 @@ var consensusMutants = []mutant{
 	},
 	{
 		name:            "cold start compares only terms and indexes",
-		edits:           []edit{{"protocol/recover.go", "d.getLogSummary(),", "nil,"}},
+		edits:           []edit{omitLogSummary},
 		scenario:        "TestDetectedImageOfALeaderWinsNoColdStart",
 		expectedFailure: `applied another history|` + unexpectedAllowed,
 	},

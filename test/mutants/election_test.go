@@ -42,7 +42,8 @@ var electionMutants = []mutant{
 	{
 		name:            "campaign with a stale term is not repeated",
 		edits:           []edit{{"protocol/election/timer.go", "!leader.HasVoted", "false"}},
-		scenario:        "TestVoterThatHearsAnIsolatedLeaderDelaysTheElectionBriefly",
-		expectedFailure: `the write took`,
+		testPackage:     "protocol/election",
+		scenario:        "TestCampaignWithAStaleTermIsRepeated",
+		expectedFailure: `no campaign in term 2`,
 	},
 }

@@ -159,13 +159,13 @@ var imageMutants = []mutant{
 	},
 	{
 		name:            "fork not detected",
-		edits:           []edit{{"protocol/fork.go", "progress.GetAppliedHash() == 0", "true"}},
+		edits:           []edit{{"protocol/fork.go", "progress.GetAppliedHash() == 0", "true"}, omitLogSummary},
 		scenario:        "TestForkStopsTheCluster",
 		expectedFailure: `expected a wait for accept-data-loss`,
 	},
 	{
 		name:            "fork not announced",
-		edits:           []edit{{"protocol/links.go", "n.announceFork()", ""}},
+		edits:           []edit{{"protocol/links.go", "n.announceFork()", ""}, omitLogSummary},
 		scenario:        "TestForkStopsTheCluster",
 		expectedFailure: `expected a wait for accept-data-loss`,
 	},

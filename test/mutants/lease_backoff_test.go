@@ -14,8 +14,9 @@ var leaseBackoffMutants = []mutant{
 	{
 		name:            "back-off passes while the node is silent",
 		edits:           []edit{{leaseHealthFile, " || elapsed >= request.HonoredDuration", ""}},
-		scenario:        "TestFlappingHolderGetsNoLeaseUntilItIsHealthy",
-		expectedFailure: `flaps stalled a write`,
+		testPackage:     "protocol/lease",
+		scenario:        "TestSilenceDoesNotCountTowardABackoff",
+		expectedFailure: `expected that it continues`,
 	},
 	{
 		name:            "first lag ends a lease",

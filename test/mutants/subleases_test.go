@@ -54,7 +54,7 @@ var subleaseMutants = []mutant{
 		name:            "sublease counted from its receipt",
 		edits:           []edit{{"protocol/mirror/mirror.go", "lifetime: anchorAge +", "lifetime: delay + anchorAge +"}},
 		scenario:        "TestFaultyAgentNeitherDelaysNorMissesARevoke",
-		expectedFailure: revokedGrantAllowed,
+		expectedFailure: revokedGrantAllowed + `|released index \d+ during a sublease`,
 	},
 	{
 		name: "sublease loaded after the lookup",
