@@ -274,3 +274,14 @@ func TestReplayDoesNotDeprovisionTheRecoverySubject(t *testing.T) {
 	requireErrorText(t, replayHistory(lost, own), "would refuse the recovery certificate")
 	own.AcceptGrantsAsRecovery()
 }
+
+func TestReplayComparesExternalIDsThatTheBackupLacks(t *testing.T) {
+	const userFormat = `put_directory_entry {entry {
+		kind: USER entry_id: "u" name: "dana" target: "dana" active: true external_id: %q revision: %d}}`
+	lost, own := newForkedHistories(t, tables.LatestFormat, provisionDana)
+	lost.RunWrite("scim", userFormat, "first", 1)
+	lost.RunWrite("scim", statetest.Deactivation)
+	lost.RunWrite("scim", userFormat, "second", 3)
+	recoverHistory(lost, own)
+	testutil.RequireEqual(t, "users", describeUsers(own), "")
+}
