@@ -93,7 +93,11 @@ func TestAgentForwardsChecksOutsideItsScope(t *testing.T) {
 }
 
 func TestFaultyAgentNeitherDelaysNorMissesARevoke(t *testing.T) {
-	s := newScenario(t, Options{Seed: 1})
+	runWithSeveralSeeds(t, verifyRevokesWithAFaultyAgent)
+}
+
+func verifyRevokesWithAFaultyAgent(t *testing.T, seed uint64) {
+	s := newScenario(t, Options{Seed: seed})
 	a, writer := s.requireAgent("c1", "**"), s.getMachine("b1")
 	measureRevoke := func(inject func()) time.Duration {
 		created := s.requireGrant(writer, time.Hour)

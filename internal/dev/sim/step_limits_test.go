@@ -91,7 +91,8 @@ func TestEarlierAcceptedTimeAdmitsNoLaterStep(t *testing.T) {
 	s.freezeMachines(s.machines, 20*time.Second)
 	s.acceptTrueTime(s.machines[0])
 	s.requireReady(s.machines...)
-	s.runFor(10 * time.Second)
+	// True time leaves the accepted interval, and the step returns into it.
+	s.runFor(time.Minute)
 	s.setAllWitnessFaults(witness.Fault{Offset: -15 * time.Second})
 	s.runFor(2 * time.Second)
 	s.setAllWitnessFaults(witness.Fault{})
