@@ -12,10 +12,14 @@ ends that state. `doctor` reports it as `step_unconfirmed`, and `GrantdClockUnce
 **Cost.** Checks within up to twice the step of a grant's start or end answer `VALIDITY_UNCERTAIN`, also after a short freeze of all five machines. The drift bound makes the baseline reach
 the witnesses after 2,000 s for each second of the step. From then on the cluster follows them, as it follows any drift below 500 ppm.
 
+One case remains, in 1 of 300 seeds of `TestStepSeeds`, which missed true time by 2 ms. Two witnesses have stepped ahead and two back, so the fifth alone decides the
+quorum interval, and that one drifts together with its counter. Its own replica follows it.
+
 **Other attempts.** The last observation of a witness that had just frozen cut true time out of the baseline, and the interval then stayed 2 s wide. Narrowing now leaves a margin of the timebases' disagreement.
 Comparing the whole interval with the baseline, instead of the local witness, let a wide interval shave the baseline: 2 of 80 seeds missed true time by 2 ms.
 In 3 of 150, one faulty timebase widened a baseline until it reached the witnesses, and the others followed it. A step that two other voters see is now covered too (`TestStepOfAHostClockEndsNoCoveredStep`).
 One of those three had another cause: a new node list kept a voter's evidence and dropped its baseline.
+Requiring those two voters to agree with the local witness left a seed in which a drifting one missed true time.
 
 **Test.** `TestSmallStepOfAllWitnessesKeepsTrueTimeInTheInterval` with a mutant, and `TestStepSeeds`. The case of five frozen machines in `TestServiceReturnsAfterAFreezeOfManyMachines`
 now permits an interval that is wider by the freeze, which cannot be told from a wrong step.

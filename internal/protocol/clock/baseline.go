@@ -42,7 +42,7 @@ func (t *Tracker) coverBaseline(estimate *Estimate, local model.Interval) {
 	now, witnessed := estimate.reading, estimate.witnessed
 	// Otherwise a fast timebase would hide the step until a third voter has replied.
 	expected := t.lowerUpperBound(t.baseline.getInterval(now), narrowingVoterCount, now)
-	if !t.baseline.isSet || local.Overlaps(expected) && t.countSteppedVoters(local, now) < narrowingVoterCount {
+	if !t.baseline.isSet || local.Overlaps(expected) && t.countSteppedVoters(witnessed, now) < narrowingVoterCount {
 		return
 	}
 	estimate.hasStep = true
@@ -53,15 +53,15 @@ func (t *Tracker) coverBaseline(estimate *Estimate, local model.Interval) {
 	estimate.maxUncertainty += max(0, min(estimate.hull.GetWidth(), maxCoveredWidth)-witnessed.GetWidth())
 }
 
-// countSteppedVoters returns the number of other voters whose witness agrees with local, and contradicts their own
+// countSteppedVoters returns the number of other voters whose witness overlaps witnessed, and contradicts their own
 // baseline. No fault of a local timebase changes that.
-func (t *Tracker) countSteppedVoters(local model.Interval, now Reading) int {
+func (t *Tracker) countSteppedVoters(witnessed model.Interval, now Reading) int {
 	return t.countVoters(func(voter *source) bool {
 		if !voter.hasStep {
 			return false
 		}
 		latest := voter.latest.advanceTo(now)
-		return latest.isLive() && latest.getInterval().Overlaps(local)
+		return latest.isLive() && latest.getInterval().Overlaps(witnessed)
 	})
 }
 
