@@ -982,10 +982,13 @@ type RevokeCertificateRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	OperationId string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	// The certificate's serial number in hexadecimal.
-	SerialNumber  string `protobuf:"bytes,2,opt,name=serial_number,json=serialNumber,proto3" json:"serial_number,omitempty"`
-	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SerialNumber string `protobuf:"bytes,2,opt,name=serial_number,json=serialNumber,proto3" json:"serial_number,omitempty"`
+	Reason       string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// If set, only the certificate under this authority is refused, and not those of others with the same
+	// serial number. It has the form of RetireAuthorityRequest.key_fingerprint.
+	IssuerKeyFingerprint string `protobuf:"bytes,4,opt,name=issuer_key_fingerprint,json=issuerKeyFingerprint,proto3" json:"issuer_key_fingerprint,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RevokeCertificateRequest) Reset() {
@@ -1035,6 +1038,13 @@ func (x *RevokeCertificateRequest) GetSerialNumber() string {
 func (x *RevokeCertificateRequest) GetReason() string {
 	if x != nil {
 		return x.Reason
+	}
+	return ""
+}
+
+func (x *RevokeCertificateRequest) GetIssuerKeyFingerprint() string {
+	if x != nil {
+		return x.IssuerKeyFingerprint
 	}
 	return ""
 }
@@ -2361,11 +2371,12 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\x18SetAuditRetentionRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x127\n" +
 	"\tretention\x18\x02 \x01(\v2\x19.grantd.v1.AuditRetentionR\tretention\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"z\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xb0\x01\n" +
 	"\x18RevokeCertificateRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12#\n" +
 	"\rserial_number\x18\x02 \x01(\tR\fserialNumber\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"|\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x124\n" +
+	"\x16issuer_key_fingerprint\x18\x04 \x01(\tR\x14issuerKeyFingerprint\"|\n" +
 	"\x16RetireAuthorityRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12'\n" +
 	"\x0fkey_fingerprint\x18\x02 \x01(\tR\x0ekeyFingerprint\x12\x16\n" +

@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
+	"encoding/hex"
 	"encoding/json"
+	"fmt"
 	"io"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/ops/deployment"
+	"polaris.example/grantd/internal/pki"
 )
 
 func newCertificateCommand() *cobra.Command {
@@ -26,9 +29,24 @@ func newCertificateRevokeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "revoke SERIAL_NUMBER", Short: "Refuse a client certificate from now on"}
 	request := &pb.RevokeCertificateRequest{}
 	command.Flags().StringVar(&request.SerialNumber, "serial-number", "", "the certificate's serial number in `hexadecimal`")
+	issuerFile := command.Flags().String(
+		"issuer",
+		"",
+		"PEM `file` with the certificate's authority; by default, the number is refused for all",
+	)
 	addReasonFlag(command, &request.Reason)
 	bindOperands(command, "serial-number")
 	return newWriteCommand(command, &request.OperationId, func(ctx context.Context, c *client.Client) (*pb.WriteResult, error) {
+		if command.Flags().Changed("issuer") {
+			issuers, err := pki.LoadCertificates(*issuerFile)
+			if err != nil {
+				return nil, err
+			}
+			if len(issuers) != 1 || !issuers[0].IsCA {
+				return nil, fmt.Errorf("%s has %d certificates, expected exactly one, of a certificate authority", *issuerFile, len(issuers))
+			}
+			request.IssuerKeyFingerprint = hex.EncodeToString(pki.GetKeyFingerprint(issuers[0]))
+		}
 		return c.RevokeCertificate(ctx, request)
 	})
 }

@@ -2,6 +2,7 @@
 package access
 
 import (
+	"encoding/hex"
 	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -22,6 +23,8 @@ type Policy struct {
 	reusesBySubject                   shardedMap[string, Reuse]
 	// scopes has an entry for each binding of a scoped role. Its slices are replaced, never modified.
 	scopes shardedMap[binding, []*pb.RoleScope]
+	// hasQualifiedSerials is true if revokedSerials has a result of QualifySerialNumber.
+	hasQualifiedSerials bool
 	// retiredAuthorities holds key fingerprints.
 	retiredAuthorities map[string]struct{}
 	// recoverySerial, unless empty, is the only certificate that is accepted.
@@ -35,9 +38,21 @@ func (p *Policy) IsSuspended(subject string) bool {
 	return p.suspendedSubjects.getValue(subject)
 }
 
-// IsCertificateRevoked takes a serial number in the form of wire.Caller.
-func (p *Policy) IsCertificateRevoked(serialNumber string) bool {
-	return p.revokedSerials.getValue(serialNumber)
+// IsCertificateRevoked takes a serial number in the form of wire.Caller, and the authorities above the certificate.
+func (p *Policy) IsCertificateRevoked(serialNumber string, issuerKeyFingerprints ...[]byte) bool {
+	if p.revokedSerials.getValue(serialNumber) {
+		return true
+	}
+	return p.hasQualifiedSerials && slices.ContainsFunc(issuerKeyFingerprints, func(fingerprint []byte) bool {
+		return p.revokedSerials.getValue(QualifySerialNumber(serialNumber, fingerprint))
+	})
+}
+
+const issuerSeparator = "@"
+
+// QualifySerialNumber returns the name under which a serial number is revoked for only one authority.
+func QualifySerialNumber(serialNumber string, issuerKeyFingerprint []byte) string {
+	return serialNumber + issuerSeparator + hex.EncodeToString(issuerKeyFingerprint)
 }
 
 // Authenticate accepts a caller whose credential is valid throughout interval.
@@ -71,7 +86,7 @@ func (p *Policy) AuthenticateForRecovery(caller *wire.Caller, floor model.Time) 
 		failure.Metadata = map[string]string{apierror.MetadataSuspendedSubject: caller.GetSubject()}
 		return failure
 	}
-	if p.IsCertificateRevoked(caller.GetCertificateSerial()) {
+	if p.IsCertificateRevoked(caller.GetCertificateSerial(), caller.GetIssuerKeyFingerprints()...) {
 		return apierror.New(apierror.Unauthenticated, "the certificate of %s with serial number %s is revoked",
 			model.Quote(caller.GetSubject()), caller.GetCertificateSerial())
 	}
@@ -95,7 +110,8 @@ func NewExpiryError(caller *wire.Caller) *apierror.Error {
 // or a quarantine, the opposite is permanent. It manages connections, and is no substitute for Authenticate.
 func (p *Policy) IsCredentialValid(caller *wire.Caller, instant model.Time) bool {
 	return model.Time(caller.GetNotAfterUnixNanos()) > instant && p.checkPresentUser(caller) == nil &&
-		!p.IsCertificateRevoked(caller.GetCertificateSerial()) && !p.IsAnyAuthorityRetired(caller.GetIssuerKeyFingerprints())
+		!p.IsCertificateRevoked(caller.GetCertificateSerial(), caller.GetIssuerKeyFingerprints()...) &&
+		!p.IsAnyAuthorityRetired(caller.GetIssuerKeyFingerprints())
 }
 
 // HasRole reports whether caller or one of its groups has role, or RoleAdmin. The recovery certificate has every role.

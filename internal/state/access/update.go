@@ -2,6 +2,7 @@ package access
 
 import (
 	"maps"
+	"strings"
 
 	pb "polaris.example/grantd/api/grantdv1"
 )
@@ -56,6 +57,7 @@ func (p *Policy) RemoveRole(principal Principal, role Role) bool {
 // RevokeCertificate refuses the certificate with serialNumber.
 func (p *Policy) RevokeCertificate(serialNumber string) {
 	p.revokedSerials.setValue(serialNumber, true)
+	p.hasQualifiedSerials = p.hasQualifiedSerials || strings.Contains(serialNumber, issuerSeparator)
 }
 
 // RetireAuthority refuses the certificates of the authority whose key has the bytes of keyFingerprint as its SHA-256.

@@ -39,7 +39,9 @@ func (t RequestTable) DropVoidApprovals(q entity.Request) {
 			stored = q.Stored.Approvals[index]
 		}
 		if t.hasApproverLeftGroup(approval, stored) || !t.IsApprovedBy(q, approval.Subject) ||
-			policy.IsSuspended(approval.Subject) || policy.IsCertificateRevoked(q.Stored.ApproverSerials[position]) ||
+			policy.IsSuspended(
+				approval.Subject,
+			) || policy.IsCertificateRevoked(q.Stored.ApproverSerials[position], q.Stored.IssuerKeyFingerprints...) ||
 			t.view.GetReinstatementCount(approval.Subject) != stored.GetReinstatementCount() {
 			q.Approvals = slices.Delete(q.Approvals, position, position+1)
 			q.Stored.ApproverSerials = slices.Delete(q.Stored.ApproverSerials, position, position+1)

@@ -17,10 +17,10 @@ import (
 // A node's CA file can be restored with its machine, so the removal of an authority is
 // replicated state. journal/certificate-authority.md has the reasoning.
 
-func parseKeyFingerprint(text string) ([]byte, *apierror.Error) {
+func parseKeyFingerprint(field, text string) ([]byte, *apierror.Error) {
 	fingerprint, err := hex.DecodeString(strings.ReplaceAll(text, ":", ""))
 	if err != nil || len(fingerprint) != sha256.Size {
-		return nil, apierror.NewInvalid("key_fingerprint", "%s is not a SHA-256 in hexadecimal", model.Quote(text))
+		return nil, apierror.NewInvalid(field, "%s is not a SHA-256 in hexadecimal", model.Quote(text))
 	}
 	return fingerprint, nil
 }
@@ -33,7 +33,7 @@ func NewRetireAuthority(request *pb.RetireAuthorityRequest) execution.Operation 
 }
 
 func (o retireAuthorityOperation) ValidateRequest() *apierror.Error {
-	_, failure := parseKeyFingerprint(o.GetKeyFingerprint())
+	_, failure := parseKeyFingerprint("key_fingerprint", o.GetKeyFingerprint())
 	return failure
 }
 
@@ -41,7 +41,7 @@ func (o retireAuthorityOperation) ExecuteWrite(e *execution.Context) *apierror.E
 	if refusal := e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "retire an authority"); refusal != nil {
 		return refusal
 	}
-	fingerprint, _ := parseKeyFingerprint(o.KeyFingerprint)
+	fingerprint, _ := parseKeyFingerprint("key_fingerprint", o.KeyFingerprint)
 	// A retirement is permanent, so it must leave an admin who can call.
 	if ContainsFingerprint(e.Caller.GetIssuerKeyFingerprints(), fingerprint) {
 		return apierror.NewForField(apierror.FailedPrecondition, "key_fingerprint",

@@ -47,8 +47,18 @@ func NewRevokeCertificate(request *pb.RevokeCertificateRequest) execution.Operat
 	return revokeCertificateOperation{request}
 }
 
+// parseRevokedName returns the name that the policy stores.
+func (o revokeCertificateOperation) parseRevokedName() (string, *apierror.Error) {
+	serialNumber, failure := parseSerialNumber(o.GetSerialNumber())
+	if failure != nil || o.GetIssuerKeyFingerprint() == "" {
+		return serialNumber, failure
+	}
+	fingerprint, failure := parseKeyFingerprint("issuer_key_fingerprint", o.IssuerKeyFingerprint)
+	return access.QualifySerialNumber(serialNumber, fingerprint), failure
+}
+
 func (o revokeCertificateOperation) ValidateRequest() *apierror.Error {
-	_, failure := parseSerialNumber(o.GetSerialNumber())
+	_, failure := o.parseRevokedName()
 	return failure
 }
 
@@ -74,8 +84,15 @@ func (o revokeCertificateOperation) FindFormat3Feature() string {
 	return ""
 }
 
+func (o revokeCertificateOperation) FindFormat4Feature() string {
+	if o.IssuerKeyFingerprint != "" {
+		return "issuer_key_fingerprint"
+	}
+	return ""
+}
+
 func (o revokeCertificateOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
-	serialNumber, failure := parseSerialNumber(o.SerialNumber)
+	serialNumber, failure := o.parseRevokedName()
 	if refusal := cmp.Or(failure, e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "revoke a certificate")); refusal != nil {
 		return refusal
 	}

@@ -73,7 +73,8 @@ func hasAuthorCredentialEnded(e *execution.Context, author *pb.EntitlementAuthor
 	}
 	policy := e.Summary.Access
 	return model.TimeFromProto(author.CredentialExpiresAt) <= e.Interval.Latest ||
-		policy.IsCertificateRevoked(author.CertificateSerial) || policy.IsAnyAuthorityRetired(author.AuthorityKeyFingerprints)
+		policy.IsCertificateRevoked(author.CertificateSerial, author.AuthorityKeyFingerprints...) ||
+		policy.IsAnyAuthorityRetired(author.AuthorityKeyFingerprints)
 }
 
 // checkAuthorCredential refuses to grant under source unless a valid credential shows the group that holds the issuer role.

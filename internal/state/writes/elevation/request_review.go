@@ -145,7 +145,7 @@ func checkApprovable(e *execution.Context, q entity.Request) *apierror.Error {
 		return newRefusal("the membership of %s in group %s may have ended", model.Quote(q.Requester), model.Quote(q.StoredGroup))
 	case e.Requests.IsApprovedBy(q, e.Caller.GetSubject()):
 		return newRefusal("%s has already approved request %s", model.Quote(e.Caller.GetSubject()), q.RequestId)
-	case e.Summary.Access.IsCertificateRevoked(q.Stored.RequesterSerial):
+	case e.Summary.Access.IsCertificateRevoked(q.Stored.RequesterSerial, q.Stored.IssuerKeyFingerprints...):
 		return newRefusal("request %s was made with the certificate %s, which is revoked", q.RequestId, q.Stored.RequesterSerial)
 	case e.Summary.Access.IsAnyAuthorityRetired(q.Stored.IssuerKeyFingerprints):
 		return newRefusal("request %s was made or approved with a certificate whose authority is retired; request again", q.RequestId)
