@@ -14,15 +14,9 @@ var leaseBackoffMutants = []mutant{
 	{
 		name:            "back-off passes while the node is silent",
 		edits:           []edit{{leaseHealthFile, " || elapsed >= request.HonoredDuration", ""}},
-<<<<<<< HEAD
 		testPackage:     "protocol/lease",
 		scenario:        "TestSilenceDoesNotCountTowardABackoff",
 		expectedFailure: `expected that it continues`,
-=======
-		scenario:        "TestSilenceRestartsTheBackoff",
-		testPackage:     "protocol/lease",
-		expectedFailure: `isBackingOff is false, expected true`,
->>>>>>> 9b74f70 (Make two clock tests fail without their rule)
 	},
 	{
 		name:            "first lag ends a lease",
