@@ -130,15 +130,24 @@ type session struct {
 
 func (s *session) endBeforeExpiry() {
 	s.client.sessions.mutex.Lock()
-	remaining := s.allow.getExpiry() - readClock()
-	s.client.sessions.mutex.Unlock()
-	cause := newDenial(s.query, Expired)
+	defer s.client.sessions.mutex.Unlock()
+	s.denyAccess(Expired)
+}
+
+// denyAccess requires sessionMonitor.mutex.
+func (s *session) denyAccess(reason Reason) {
+	remaining, cause := s.allow.getExpiry()-readClock(), newDenial(s.query, reason)
 	AsError(cause).Metadata = map[string]string{MetadataExpiresIn: remaining.String()}
 	s.cancel(cause)
 }
 
 // getAllowDeadline returns the deadline by s.allow alone. s.deadline is later while an earlier, longer allow may still hold.
 func (s *session) getAllowDeadline() time.Duration { return min(s.deadline, s.allow.getExpiry()) }
+
+// needsLatestAllow reports whether the session must find the allowing grant that expires last.
+func (s *session) needsLatestAllow(now time.Duration) bool {
+	return s.getAllowDeadline()-now <= maxExpiryLead || s.getAllowDeadline() < s.deadline
+}
 
 // joinMonitor has the session monitored until it ends.
 func (s *session) joinMonitor() {

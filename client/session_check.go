@@ -95,7 +95,7 @@ func (s *session) repeatCheck(impact model.Impact) {
 	sentAt := readClock()
 	decision, err := s.client.Check(s.ctx, s.query)
 	if err == nil && !decision.Allowed {
-		s.cancel(newDenial(s.query, decision.Reason))
+		s.client.sessions.enqueueUpdate(func() { s.denyAccess(decision.Reason) })
 		return
 	}
 	s.client.sessions.enqueueUpdate(func() { s.finishCheck(allow{Decision: decision, sentAt: sentAt}, err, impact) })
@@ -107,7 +107,7 @@ func (s *session) finishCheck(result allow, err error, impact model.Impact) {
 	if err != nil {
 		// A suspension ends all grants of its subject, which can then no longer ask.
 		if s.checkError.Metadata[apierror.MetadataSuspendedSubject] == s.query.Subject {
-			s.cancel(newDenial(s.query, Revoked))
+			s.denyAccess(Revoked)
 		}
 		s.impact = model.EndsAnyAllow
 		s.scheduleExpiryCheck(readClock())
@@ -120,7 +120,7 @@ func (s *session) finishCheck(result allow, err error, impact model.Impact) {
 	// taken over. Until Explain has found that one again or refuted it, it has the grace period of any unconfirmed access.
 	s.adoptAllow(result, max(graceEnd, result.sentAt+explainDuration))
 	needsOrigin := impact == model.EndsDelegatedAllow && result.GrantID != s.origin.grantID
-	if !s.isExplaining && (needsOrigin || s.getAllowDeadline()-result.sentAt <= maxExpiryLead) {
+	if !s.isExplaining && (needsOrigin || s.needsLatestAllow(result.sentAt)) {
 		s.isExplaining = true
 		go s.explainCheck()
 	}

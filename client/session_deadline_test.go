@@ -65,3 +65,17 @@ func TestSuspensionOfTheCallerEndsOnlyItsOwnSession(t *testing.T) {
 		testutil.RequireEqual(t, "denial of "+subject, errors.Is(context.Cause(s.ctx), ErrDenied), expectedIsDenied)
 	}
 }
+
+func TestRetainedDeadlineIsExplainedAtOnce(t *testing.T) {
+	s := newConfirmedSession(t, newAllow("long", time.Now().Add(time.Hour), 0))
+	s.finishCheck(newAllow("short", time.Now().Add(30*time.Second), 0), nil, s.impact)
+	testutil.RequireEqual(t, "Explain has started", s.isExplaining, true)
+}
+
+func TestEveryDenialOfASessionNamesItsRemainingTime(t *testing.T) {
+	s := newConfirmedSession(t, newAllow("g", time.Now().Add(time.Hour), 0))
+	s.query.Subject = "alice"
+	s.finishCheck(allow{}, &Error{Metadata: map[string]string{"suspended_subject": "alice"}}, s.impact)
+	remaining, _ := time.ParseDuration(AsError(context.Cause(s.ctx)).Metadata[MetadataExpiresIn])
+	testutil.RequireEqual(t, "remaining time", remaining.Round(time.Hour), time.Hour)
+}

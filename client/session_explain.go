@@ -56,7 +56,7 @@ func (s *session) explainCheck() {
 			s.isExplaining = false
 			s.adoptLatestAllow(response, sentAt)
 		}
-		if err != nil && s.getAllowDeadline()-sentAt <= maxExpiryLead {
+		if err != nil && s.needsLatestAllow(sentAt) {
 			s.expiryCheckAt = min(s.expiryCheckAt, readClock()+minRecheckInterval)
 		}
 		grantID, knownID := s.allow.GrantID, s.origin.grantID
@@ -71,7 +71,7 @@ func (s *session) explainCheck() {
 }
 
 func (s *session) adoptLatestAllow(response *pb.ExplainResponse, sentAt time.Duration) {
-	if decision, _ := findLatestAllow(response); decision.Allowed && s.getAllowDeadline()-sentAt <= maxExpiryLead {
+	if decision, _ := findLatestAllow(response); decision.Allowed && s.needsLatestAllow(sentAt) {
 		latest := allow{Decision: decision, sentAt: sentAt}
 		s.adoptAllow(latest, (readClock()+latest.getExpiry())/2)
 	}

@@ -127,6 +127,7 @@ func (c *Client) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) 
 	defer cancel()
 	response := &pb.BatchWriteResponse{Results: make([]*pb.WriteResult, len(request.GetWrites()))}
 	var remaining []batchItem
+	isNewID := make([]bool, len(request.GetWrites()))
 	for i, write := range request.GetWrites() {
 		_, id := writekind.GetRequest(write)
 		if id == nil {
@@ -136,8 +137,10 @@ func (c *Client) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) 
 		if err := validateRequestedActions(fmt.Sprintf("writes[%d].request_access.actions", i), write.GetRequestAccess()); err != nil {
 			return nil, err
 		}
+		isNewID[i] = *id == ""
 		remaining = append(remaining, batchItem{operation: c.newOperation(id), write: write, result: &response.Results[i]})
 	}
+	defer markPrematureRevocations(request.GetWrites(), response.Results, isNewID)
 	retry := failover{router: &c.router}
 	for {
 		outcome := c.sendBatch(ctx, remaining)
@@ -156,6 +159,18 @@ func (c *Client) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) 
 	}
 }
 
+// markPrematureRevocations adds an error to the outcome of each revocation that has missed an earlier write of its batch,
+// because the client sent the batch twice. An ID of the caller's may be a retry, which must return the original outcome.
+func markPrematureRevocations(writes []*pb.Write, results []*pb.WriteResult, isNewID []bool) {
+	for position, missed := range writekind.FindPrematureRevocations(writes, results) {
+		if isNewID[position] {
+			results[position].Error = newError(ReasonFailedPrecondition,
+				"this write ran at index %d, so it did not end operation %s, which precedes it in the batch but ran at index %d; "+
+					"send this write again with a new operation_id", results[position].Index, GetOperationID(writes[missed]), results[missed].Index).ToProto()
+		}
+	}
+}
+
 // dropOvertakenItems returns the items that can be sent again without changing the meaning of the batch.
 // A grant, for example, would otherwise survive the revocation of its subject that follows it.
 func dropOvertakenItems(writes []*pb.Write, results []*pb.WriteResult, items []batchItem) (kept []batchItem) {
@@ -170,7 +185,7 @@ func dropOvertakenItems(writes []*pb.Write, results []*pb.WriteResult, items []b
 			}
 			failure.Message += "; it was not sent again, because it would take effect after a later write of the batch with the same target"
 		}
-		if failure == nil || failure.Reason == ReasonOutcomeUnknown {
+		if failure == nil || failure.Reason == ReasonOutcomeUnknown || writekind.IsRevocation(writes[position]) {
 			finished.AddWrite(writes[position])
 		}
 	}

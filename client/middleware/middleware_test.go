@@ -136,3 +136,22 @@ func TestRevokeEndsAnHTTP1Connection(t *testing.T) {
 		}
 	}
 }
+
+func TestRevokeResetsABlockedHTTP10Download(t *testing.T) {
+	checker := make(revocableChecker, 1)
+	server := httptest.NewServer(checker.guardHandler(func(writer http.ResponseWriter, _ *http.Request) {
+		_, _ = writer.Write(make([]byte, 64<<20))
+	}))
+	defer server.Close()
+	user, err := net.Dial("tcp", server.Listener.Addr().String())
+	testutil.RequireNoError(t, err)
+	defer user.Close()
+	fmt.Fprint(user, "GET /a HTTP/1.0\r\n\r\n")
+	_, err = user.Read(make([]byte, 1))
+	testutil.RequireNoError(t, err)
+	checker.revokeAccess()
+	time.Sleep(100 * time.Millisecond)
+	if _, err := io.Copy(io.Discard, user); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the download ended with %v, expected a reset", err)
+	}
+}

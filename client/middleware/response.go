@@ -22,6 +22,8 @@ type guardedResponse struct {
 	// request is the handler's context.
 	request       context.Context
 	cancelRequest context.CancelCauseFunc
+	// isHTTP10 rules out a write deadline during the handler: net/http would then close the connection as after a complete body.
+	isHTTP10 bool
 
 	// mutex orders the handler's deadlines and its return with abortIfRefused.
 	mutex                             sync.Mutex
@@ -32,6 +34,7 @@ func newGuardedResponse(session context.Context, endSession context.CancelFunc, 
 ) *guardedResponse {
 	r := &guardedResponse{ResponseWriter: writer, controller: http.NewResponseController(writer), session: session, endSession: endSession}
 	r.request, r.cancelRequest = context.WithCancelCause(context.WithValue(request.Context(), decisionKey{}, session.Value(decisionKey{})))
+	r.isHTTP10 = !request.ProtoAtLeast(1, 1)
 	context.AfterFunc(session, r.abortIfRefused)
 	return r
 }
@@ -44,7 +47,7 @@ func (r *guardedResponse) abortIfRefused() {
 		// This precedes the read deadline, at which net/http would cancel the context with another cause.
 		r.cancelRequest(context.Cause(r.session))
 		past := time.Unix(1, 0)
-		r.isAborted = errors.Join(r.controller.SetWriteDeadline(past), r.controller.SetReadDeadline(past)) == nil
+		r.isAborted = (r.isHTTP10 || r.controller.SetWriteDeadline(past) == nil) && r.controller.SetReadDeadline(past) == nil
 	}
 }
 
@@ -63,11 +66,14 @@ func (r *guardedResponse) finishResponse(request *http.Request) (needsAbort bool
 		return false
 	}
 	// The read deadline has canceled the context of an HTTP/1 connection, so it must serve no further request.
-	return !r.isAborted || request.ProtoMajor == 1 && r.closeConnection(request.ProtoMinor == 0) != nil
+	return !r.isAborted || request.ProtoMajor == 1 && r.closeConnection() != nil
 }
 
-// closeConnection needs sendsReset for HTTP/1.0, in which a normal close ends a complete body.
-func (r *guardedResponse) closeConnection(sendsReset bool) error {
+// closeConnection sends a reset for HTTP/1.0, in which a normal close ends a complete body.
+func (r *guardedResponse) closeConnection() error {
+	if r.isHTTP10 {
+		_ = r.controller.SetWriteDeadline(time.Now().Add(time.Second)) // Hijack flushes.
+	}
 	connection, _, err := r.controller.Hijack()
 	if err != nil {
 		return err
@@ -75,7 +81,7 @@ func (r *guardedResponse) closeConnection(sendsReset bool) error {
 	if encrypted, isTLS := connection.(*tls.Conn); isTLS {
 		connection = encrypted.NetConn()
 	}
-	if socket, isTCP := connection.(*net.TCPConn); isTCP && sendsReset {
+	if socket, isTCP := connection.(*net.TCPConn); isTCP && r.isHTTP10 {
 		_ = socket.SetLinger(0) // It fails only for a closed socket.
 	}
 	return connection.Close()
@@ -92,10 +98,14 @@ func (r *guardedResponse) runIfAllowed(action func() error) error {
 func (r *guardedResponse) Unwrap() http.ResponseWriter { return r.ResponseWriter }
 
 func (r *guardedResponse) Write(data []byte) (size int, err error) {
-	err = r.runIfAllowed(func() error {
-		size, err = r.ResponseWriter.Write(data)
-		return err
-	})
+	const maxChunkSize = 256 << 10
+	for isFirst := true; err == nil && (isFirst || size < len(data)); isFirst = false {
+		err = r.runIfAllowed(func() error {
+			chunkSize, err := r.ResponseWriter.Write(data[size:min(size+maxChunkSize, len(data))])
+			size += chunkSize
+			return err
+		})
+	}
 	return size, err
 }
 

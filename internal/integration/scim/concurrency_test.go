@@ -50,7 +50,7 @@ func TestNoConcurrentUpdateRefusesOrUndoesAnOffboarding(t *testing.T) {
 	for offboardingName, offboarding := range offboardings {
 		for updateName, update := range updates {
 			t.Run(offboardingName+" and "+updateName, func(t *testing.T) {
-				for _, createFixture := range []func(*testing.T) *fixture{newFixture, newUpgradedFixture} {
+				for _, createFixture := range []func(*testing.T) *fixture{newFixture, newFormat3Fixture, newUpgradedFixture} {
 					runInterleavings(t, createFixture, offboarding, update, verifyState)
 					runInterleavings(t, createFixture, update, offboarding, verifyState)
 				}

@@ -74,8 +74,12 @@ func newEmptyFixture(t *testing.T, format tables.Format) *fixture {
 	return f
 }
 
-func newFixture(t *testing.T) *fixture {
-	f := newEmptyFixture(t, tables.LatestFormat)
+func newFixture(t *testing.T) *fixture { return newProvisionedFixture(t, tables.LatestFormat) }
+
+func newFormat3Fixture(t *testing.T) *fixture { return newProvisionedFixture(t, tables.Format3) }
+
+func newProvisionedFixture(t *testing.T, format tables.Format) *fixture {
+	f := newEmptyFixture(t, format)
 	f.aliceID = f.createResource("Users", `{"userName": "alice", "externalId": "x-alice"}`)
 	f.sreID = f.createResource("Groups", `{"displayName": "sre", "members": [{"value": %q}]}`, f.aliceID)
 	return f.finishSetup()
@@ -99,8 +103,14 @@ func newUpgradedFixture(t *testing.T) *fixture {
 	return f
 }
 
-// runOnBothOrigins runs test on a SCIM directory that format 3 has stored, and on one from format 2.
+// runOnBothOrigins runs test on a SCIM directory in format 3, and as runInLatestFormat does.
 func runOnBothOrigins(t *testing.T, test func(*fixture)) {
+	t.Run("format 3", func(t *testing.T) { test(newFormat3Fixture(t)) })
+	runInLatestFormat(t, test)
+}
+
+// runInLatestFormat runs test on a new SCIM directory, and on one from format 2.
+func runInLatestFormat(t *testing.T, test func(*fixture)) {
 	t.Run("new", func(t *testing.T) { test(newFixture(t)) })
 	t.Run("upgraded", func(t *testing.T) { test(newUpgradedFixture(t)) })
 }

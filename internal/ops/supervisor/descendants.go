@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"strconv"
 
@@ -38,6 +39,9 @@ func killNewestDescendants(excludedIDs []int) {
 	content, _ := os.ReadFile("/proc/loadavg")
 	lastID, _ := strconv.Atoi(string(bytes.TrimSpace(content[bytes.LastIndexByte(content, ' ')+1:])))
 	for id := lastID; id > max(0, lastID-maxNewestCount); id-- {
+		if errors.Is(unix.Tgkill(id, id, 0), unix.ESRCH) {
+			continue // /proc also resolves the ID of a thread, which excludedIDs lacks.
+		}
 		// Its ancestors come first, or a shell would go on to its next command.
 		search.descendantIDs = nil
 		search.findRelation(id)

@@ -17,6 +17,10 @@ import (
 const scriptVariable = "GRANTD_TEST_SUPERVISED_SCRIPT"
 
 func TestMain(m *testing.M) {
+	if len(os.Args) == 2 && os.Args[1] == "filter" {
+		_, _ = io.Copy(os.Stdout, os.Stdin)
+		return
+	}
 	if script := os.Getenv(scriptVariable); script != "" {
 		os.Exit(superviseScript(script))
 	}
@@ -74,6 +78,7 @@ func TestInheritedProcessesOutliveTheCommand(t *testing.T) {
 	for name, c := range map[string]struct{ start, script string }{
 		"child":                                 {filter, "true"},
 		"orphan":                                {"(sleep 0.2; " + filter + ") &", "sleep 0.5"},
+		"child with threads":                    {`("$0" filter <&4 && echo flushed) & sleep 0.5;`, "kill -KILL $PPID"},
 		"child of a killed supervisor's parent": {filter, "(sleep 20; echo survived) & kill -KILL $PPID"},
 	} {
 		t.Run(name, func(t *testing.T) {

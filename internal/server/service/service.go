@@ -43,7 +43,6 @@ func (s *service) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest)
 	if err != nil {
 		return nil, err
 	}
-	markPrematureRevocations(request.GetWrites(), results)
 	for _, result := range results {
 		if result.GetError() != nil {
 			s.Metrics.CountErrors(result.GetError().GetReason(), 1)
