@@ -15,8 +15,9 @@ http:
       middlewares: [authenticate, grantd]
       service: wiki
     # forwardAuth has one address and no retry, so it calls this router, which fails over.
-    # Whoever passes it can query decisions, so it requires a secret that Traefik generates whenever it loads this file.
-    # {{ $secret := randAlphaNum 32 }}
+    # Whoever passes it can query decisions, so it requires a secret. Set this variable to a random value in Traefik's
+    # environment. Otherwise each reload of this file generates another, and the requests in progress can get 404.
+    # {{ $secret := env "GRANTD_TRAEFIK_SECRET" | default (randAlphaNum 32) | sha256sum }}
     grantd:
       entryPoints: [grantd]
       rule: Path(`/v1/forward-auth`) && Header(`Authorization`, `Basic {{ print "traefik:" $secret | b64enc }}`)

@@ -52,6 +52,13 @@ func GetKeyFingerprint(certificate *x509.Certificate) []byte {
 	return fingerprint[:]
 }
 
+// HasRootKey reports whether a self-signed element of trusted has the key of certificate. That key then depends on no cross-signer.
+func HasRootKey(certificate *x509.Certificate, trusted []*x509.Certificate) bool {
+	return slices.ContainsFunc(trusted, func(root *x509.Certificate) bool {
+		return bytes.Equal(root.RawSubjectPublicKeyInfo, certificate.RawSubjectPublicKeyInfo) && root.CheckSignatureFrom(root) == nil
+	})
+}
+
 // EncodeAuthorities returns the content of a CA file.
 func EncodeAuthorities(authorities ...TrustedAuthority) (content []byte) {
 	for _, authority := range authorities {

@@ -78,7 +78,13 @@ func TestPanicEndsOnlyItsCallOrConnection(t *testing.T) {
 	client, ctx := f.newClient("service:a"), t.Context()
 	requirePanic := func(cause string) {
 		t.Helper()
-		if lines := f.panics.takeLines(); len(lines) == 0 || !strings.Contains(lines[0], "panic: "+cause) {
+		// A deferred call can close the connection before the panic is logged.
+		var lines []string
+		testutil.WaitUntil(t, testTimeout, "the log has the panic "+cause, func() bool {
+			lines = f.panics.takeLines()
+			return len(lines) > 0
+		})
+		if !strings.Contains(lines[0], "panic: "+cause) {
 			t.Fatalf("the log has %q, expected the panic %q", lines, cause)
 		}
 		requireValue(f.newClient("service:a").Check(ctx, newCheckRequest("allowed/x")))

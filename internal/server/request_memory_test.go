@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/net/http2"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
@@ -161,5 +162,26 @@ func TestRefusedCredentialSpendsNeitherMemoryNorTheLog(t *testing.T) {
 			t.Errorf("the result of stream %d is %s, expected a refusal before the request is read", streamID, result)
 		}
 	}
+	f.waitForUsedBytes(0, 0)
+}
+
+func TestHealthRequestIsSmallOnAnAuthenticatedConnectionToo(t *testing.T) {
+	health := healthpb.NewHealthClient(startFixture(t).newClient("service:a").connection)
+	_, err := health.Check(t.Context(), &healthpb.HealthCheckRequest{Service: strings.Repeat("x", 1<<20)})
+	requireReason(t, err, apierror.LimitExceeded)
+}
+
+func TestUnreadResponsesOfAnAddedStreamAreCharged(t *testing.T) {
+	f := startFixture(t)
+	connection, script := f.dialFrames(f.newClient("service:a"), emptyStreamWindow), newFrameScript()
+	defer connection.Close()
+	streamID := script.openStream(listCallHeaders(reflectionpb.ServerReflection_ServerReflectionInfo_FullMethodName))
+	_ = script.WriteData(streamID, false, encodeGRPCMessage(&reflectionpb.ServerReflectionRequest{
+		MessageRequest: &reflectionpb.ServerReflectionRequest_FileContainingSymbol{FileContainingSymbol: "grantd.v1.PermissionService"},
+	}))
+	connection.sendBytes(script.takeBytes())
+	readFrameOfType[*http2.MetaHeadersFrame](connection)
+	f.waitForUsedBytes(20<<10, math.MaxInt)
+	_ = connection.framer.WriteRSTStream(streamID, http2.ErrCodeCancel)
 	f.waitForUsedBytes(0, 0)
 }

@@ -3,6 +3,7 @@
 package adapters
 
 import (
+	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
 	"net"
@@ -64,7 +65,8 @@ func TestTraefikAnswersNoOtherProcessOnItsInternalEntryPoint(t *testing.T) {
 	port := strings.TrimPrefix(findFreeAddress(t), "127.0.0.1")
 	baseURL := f.startReverseProxy(t, traefik, [2]string{f.node.HTTPURL, f.cluster.Nodes[1].HTTPURL}, startApplication(t), ":8081", port)
 	requireStatus(t, "a user with a grant", http.StatusOK, func() httpResult { return sendRequestLine(t, baseURL, f.user, "GET /a") })
-	for _, authorization := range []string{"", "Basic " + base64.StdEncoding.EncodeToString([]byte("traefik:"))} {
+	emptySecret := fmt.Appendf(nil, "traefik:%x", sha256.Sum256(nil))
+	for _, authorization := range []string{"", "Basic " + base64.StdEncoding.EncodeToString(emptySecret)} {
 		result := sendRequest(t, f.httpClient, http.MethodGet, "http://127.0.0.1"+port, forwardAuthTarget, "",
 			"Authorization", authorization, "X-User", f.user, "X-Forwarded-Method", http.MethodGet, "X-Forwarded-Uri", "/a")
 		testutil.RequireEqual(t, "the status without the secret", result.statusCode, http.StatusNotFound)

@@ -75,14 +75,20 @@ func findServerIssuer(status *pb.GetStatusResponse) *pb.AuthorityStatus {
 
 // listWithSubordinates returns authority, and the authorities below it that any node trusts.
 func listWithSubordinates(authority *x509.Certificate, statuses []*pb.GetStatusResponse) []*x509.Certificate {
+	var trusted []*x509.Certificate
+	for _, status := range statuses {
+		for _, reported := range status.GetAuthorities() {
+			if certificate, err := x509.ParseCertificate(reported.GetCertificate()); err == nil {
+				trusted = append(trusted, certificate)
+			}
+		}
+	}
 	found := []*x509.Certificate{authority}
 	for position := 0; position < len(found); position++ {
-		for _, status := range statuses {
-			for _, reported := range status.GetAuthorities() {
-				certificate, err := x509.ParseCertificate(reported.GetCertificate())
-				if err == nil && !slices.ContainsFunc(found, certificate.Equal) && certificate.CheckSignatureFrom(found[position]) == nil {
-					found = append(found, certificate)
-				}
+		for _, certificate := range trusted {
+			if !slices.ContainsFunc(found, certificate.Equal) && certificate.CheckSignatureFrom(found[position]) == nil &&
+				!pki.HasRootKey(certificate, trusted) {
+				found = append(found, certificate)
 			}
 		}
 	}

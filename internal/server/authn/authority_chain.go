@@ -86,6 +86,9 @@ func collectDeclaredScopes(trusted []pki.TrustedAuthority) map[string]pki.Truste
 // A verified chain ends at the first trusted certificate, but the retirement of one above that applies too.
 func listAncestorKeys(certificate *x509.Certificate, candidates []*x509.Certificate) (fingerprints [][]byte) {
 	for lineage, position := []*x509.Certificate{certificate}, 0; position < len(lineage); position++ {
+		if pki.HasRootKey(lineage[position], candidates) {
+			continue
+		}
 		for _, candidate := range candidates {
 			hasSameKey := func(known *x509.Certificate) bool {
 				return bytes.Equal(known.RawSubjectPublicKeyInfo, candidate.RawSubjectPublicKeyInfo)

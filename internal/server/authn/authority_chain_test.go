@@ -85,3 +85,14 @@ func TestValidityCoversEachCertificateOfARenewedAuthority(t *testing.T) {
 			[2]int64{getYearStart(firstYear).UnixNano(), getYearStart(2040).UnixNano()})
 	}
 }
+
+func TestTrustedRootDoesNotDependOnItsCrossSigner(t *testing.T) {
+	issuing, newRoot := issueCertificate("new", "issuing", 2000, 2100), issueCertificate("new", "new", 2000, 2100)
+	file := []*x509.Certificate{issuing, issueCertificate("old", "new", 2000, 2100), issueCertificate("old", "old", 2000, 2100), newRoot}
+	testutil.RequireEqual(
+		t,
+		"the ancestors",
+		fmt.Sprintf("%x", listAncestorKeys(issuing, file)),
+		fmt.Sprintf("[%x]", pki.GetKeyFingerprint(newRoot)),
+	)
+}

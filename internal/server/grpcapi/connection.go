@@ -54,6 +54,7 @@ func (s *Server) addLibraryConnection(stream *eventloop.ResumedStream, hiddenFra
 		input := admission.Input{Subject: subject, Class: class, Rank: result.socket.GetRank(), Cost: pacingCost, Timeout: pacingTimeout}
 		s.pacer.waitForTurn(result.lifetime, input)
 	}
+	result.streams.watchTransfers(func() { _ = result.socket.Close() })
 	s.connections.AddConnection(result)
 }
 

@@ -254,6 +254,13 @@ func (c *loopConnection) pingIfIdle() {
 	if c.phase == phaseEnded {
 		return
 	}
+	for _, call := range c.calls {
+		if call.bufferedBytes > 0 && eventloop.ReadClock()-call.startedAt > uploadTimeout {
+			// As on grpc-go, a stalled call must not keep its charge.
+			c.Close()
+			return
+		}
+	}
 	delay := c.lastFrameAt + keepaliveInterval - eventloop.ReadClock()
 	if delay <= 0 {
 		_ = c.framer.WritePing(false, [8]byte{})

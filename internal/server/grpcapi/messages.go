@@ -129,6 +129,7 @@ func (r *messageReceiver) receiveChargedMessage(ctx context.Context, request *ad
 
 // receiveRequest returns the one message of a call, and charges request for it.
 func (r *messageReceiver) receiveRequest(ctx context.Context, request *admission.Request) ([]byte, *apierror.Error) {
+	r.stream.startTransfer()
 	data, err := r.receiveChargedMessage(ctx, request)
 	if errors.Is(err, io.EOF) {
 		return nil, apierror.NewInvalid("body", "the call has no request message")
@@ -138,7 +139,11 @@ func (r *messageReceiver) receiveRequest(ctx context.Context, request *admission
 
 // decodeMessage is RecvMsg for an added service. The admission.Request in ctx is charged for the latest message.
 func decodeMessage(ctx context.Context, message any) error {
-	request, receiver := admission.FindRequest(ctx), newMessageReceiver(ctx, rpc.MaxBatchRequestBytes)
+	return decodeLimitedMessage(ctx, message, rpc.MaxBatchRequestBytes)
+}
+
+func decodeLimitedMessage(ctx context.Context, message any, maxBytes int) error {
+	request, receiver := admission.FindRequest(ctx), newMessageReceiver(ctx, maxBytes)
 	defer receiver.freeMessage()
 	request.ReleaseMemory()
 	data, err := receiver.receiveChargedMessage(ctx, request)
@@ -155,10 +160,10 @@ func decodeMessage(ctx context.Context, message any) error {
 // decodeAnonymousMessage is decodeMessage for a service that needs no credential. It reserves no memory, so that
 // such calls cannot displace those of callers. Their bytes count toward the connection's maxUnchargedBytes.
 func decodeAnonymousMessage(ctx context.Context, message any) error {
-	if !getConnection(ctx).socket.IsAnonymous() {
-		return decodeMessage(ctx, message)
-	}
 	const maxMessageBytes = 4 << 10
+	if !getConnection(ctx).socket.IsAnonymous() {
+		return decodeLimitedMessage(ctx, message, maxMessageBytes)
+	}
 	receiver := newMessageReceiver(ctx, maxMessageBytes)
 	defer receiver.freeMessage()
 	data, err := receiver.ReceiveMessage(func(int) *apierror.Error { return nil })

@@ -14,6 +14,7 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/server/admission"
 	"polaris.example/grantd/internal/server/authn"
+	"polaris.example/grantd/internal/server/eventloop"
 )
 
 const (
@@ -25,6 +26,9 @@ const (
 	streamBytes = 1 << 10
 	// maxTypicalHeadBytes are covered by the charge for a request.
 	maxTypicalHeadBytes = 2 << 10
+	// writeQuotaBytes is how much grpc-go queues for a stream before the next message must wait.
+	writeQuotaBytes      = 64 << 10
+	transferPollInterval = 5 * time.Second
 )
 
 // openStreams follows the streams of a connection on grpc-go by their frames. grpc-go keeps the input and
@@ -51,11 +55,15 @@ type openStream struct {
 	headBytes int
 	// consumedBytes belongs to the handler. Like the other counts, it includes headBytes.
 	consumedBytes int
+	// queuedBytes, which belongs to the handler too, bounds the responses of a streaming call that grpc-go may still hold.
+	queuedBytes int
 
 	// The owner's mutex guards the remaining fields. An admission.Request is charged for the first chargedBytes of receivedBytes.
 	receivedBytes, chargedBytes, unchargedBytes int
 	request                                     admission.Request
 	hasRequest, isReset, isClosed               bool
+	// transferDeadline, unless 0, is when the client must have sent the request or read the response, by eventloop.ReadClock.
+	transferDeadline time.Duration
 }
 
 type openStreamKey struct{}
@@ -118,10 +126,45 @@ func (s *openStream) setChargedBytes(byteCount int) {
 // chargeHead charges request for unusually large headers, and declares that its handler reserves memory for the next input.
 func (s *openStream) chargeHead(request *admission.Request) *apierror.Error {
 	s.setChargedBytes(math.MaxInt)
-	if s == nil || s.headBytes <= maxTypicalHeadBytes {
+	if s == nil || s.headBytes+s.queuedBytes <= maxTypicalHeadBytes {
 		return nil
 	}
-	return request.AddMemory(s.headBytes)
+	return request.AddMemory(s.headBytes + s.queuedBytes)
+}
+
+// chargeResponse charges request for the next response of a streaming call.
+func (s *openStream) chargeResponse(request *admission.Request, byteCount int) *apierror.Error {
+	previousBytes := s.queuedBytes
+	s.queuedBytes = min(s.queuedBytes, writeQuotaBytes) + byteCount
+	return request.AddMemory(max(s.queuedBytes-previousBytes, 0))
+}
+
+// startTransfer limits how long the client can keep a call charged, which would otherwise outlast its credential.
+func (s *openStream) startTransfer() { s.setTransferDeadline(eventloop.ReadClock() + uploadTimeout) }
+
+func (s *openStream) setTransferDeadline(deadline time.Duration) {
+	if s == nil {
+		return
+	}
+	s.owner.mutex.Lock()
+	defer s.owner.mutex.Unlock()
+	s.transferDeadline = deadline
+}
+
+// watchTransfers calls closeConnection once a transfer is overdue, unless the connection closes first.
+func (o *openStreams) watchTransfers(closeConnection func()) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	now := eventloop.ReadClock()
+	for _, s := range o.streams {
+		if s.transferDeadline != 0 && s.transferDeadline < now {
+			go closeConnection()
+			return
+		}
+	}
+	if o.streams != nil {
+		time.AfterFunc(transferPollInterval, func() { o.watchTransfers(closeConnection) })
+	}
 }
 
 func (s *openStream) consumeMessage(byteCount int) {
@@ -134,6 +177,7 @@ func (s *openStream) consumeMessage(byteCount int) {
 func (s *openStream) limitCharge() {
 	if s != nil {
 		s.setChargedBytes(s.consumedBytes)
+		s.setTransferDeadline(0)
 	}
 }
 

@@ -173,6 +173,7 @@ func (s *Server) newUnaryHandler(m *rpc.Method) grpc.MethodHandler {
 			return err
 		})
 		stream.takeRequest(&c.Admission, err)
+		stream.startTransfer()
 		if err != nil {
 			return nil, s.api.Metrics.ReportError(err)
 		}

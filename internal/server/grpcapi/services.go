@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/protobuf/proto"
 
 	"polaris.example/grantd/internal/base/panics"
 	"polaris.example/grantd/internal/model/apierror"
@@ -62,6 +63,9 @@ func (s *Server) registerWrappedService(description *grpc.ServiceDesc, implement
 				ctx, cancel = context.WithTimeout(ctx, getErrorEncoderTimeout(time.Until(deadline)))
 				defer cancel()
 			}
+			stream := findOpenStream(ctx)
+			stream.startTransfer()
+			defer stream.startTransfer()
 			err = runHandler(ctx, func(ctx context.Context) error {
 				response, err = original.Handler(service, ctx, func(message any) error { return decodeMessage(ctx, message) }, nil)
 				return err
@@ -101,6 +105,13 @@ type callerStream struct {
 func (s callerStream) Context() context.Context { return s.ctx }
 
 func (s callerStream) RecvMsg(message any) error { return s.decodeMessage(s.ctx, message) }
+
+func (s callerStream) SendMsg(message any) error {
+	if err := findOpenStream(s.ctx).chargeResponse(admission.FindRequest(s.ctx), proto.Size(message.(proto.Message))); err != nil {
+		return err
+	}
+	return s.ServerStream.SendMsg(message)
+}
 
 // anonymousServices registers gRPC services that need no credential.
 type anonymousServices struct{ server *Server }
