@@ -12,3 +12,6 @@ Found by an independent model tester of the clocks.
 still need it: they look like a suspension during which the two other machines resumed from images.
 
 **Test.** `TestHostClockThatStepsAndReturnsCostsNoTrustWhileASiteIsDown`, with a mutant. `TestKnownIssueFastCounterWhileASiteIsDown` shows the rest.
+
+**Review.** An independent model tester of this fix found that a step of 3.5 s now stopped service for 30 s instead of 1.5 s. The wait applies only to a step over 5 s,
+which would end the trust (`TestSmallHostClockStepStopsServiceOnlyBrieflyWhileASiteIsDown`).

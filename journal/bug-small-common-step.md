@@ -23,3 +23,6 @@ Requiring those two voters to agree with the local witness left a seed in which 
 
 **Test.** `TestSmallStepOfAllWitnessesKeepsTrueTimeInTheInterval` with a mutant, and `TestStepSeeds`. The case of five frozen machines in `TestServiceReturnsAfterAFreezeOfManyMachines`
 now permits an interval that is wider by the freeze, which cannot be told from a wrong step.
+
+**Review.** An independent model tester of this fix found that three reboots erased a covered step on all five voters. The saved baseline now records it, so a rebooted
+replica inherits from any voter (`TestRebootsForgetNoCoveredStep`).

@@ -1583,7 +1583,7 @@ type AdminServiceClient interface {
 	StageNode(ctx context.Context, in *StageNodeRequest, opts ...grpc.CallOption) (*StageNodeResponse, error)
 	// Reinstates the grants and credentials that a recovery with data loss suspended.
 	AcceptGrants(ctx context.Context, in *AcceptGrantsRequest, opts ...grpc.CallOption) (*WriteResult, error)
-	// Makes the replicas admit witnesses that have stepped to within 10 s before and 1 min after the given time.
+	// Makes the replicas admit witnesses that have stepped to within 2 s before and 10 s after the given time.
 	AcceptTime(ctx context.Context, in *AcceptTimeRequest, opts ...grpc.CallOption) (*WriteResult, error)
 }
 
@@ -1831,7 +1831,7 @@ type AdminServiceServer interface {
 	StageNode(context.Context, *StageNodeRequest) (*StageNodeResponse, error)
 	// Reinstates the grants and credentials that a recovery with data loss suspended.
 	AcceptGrants(context.Context, *AcceptGrantsRequest) (*WriteResult, error)
-	// Makes the replicas admit witnesses that have stepped to within 10 s before and 1 min after the given time.
+	// Makes the replicas admit witnesses that have stepped to within 2 s before and 10 s after the given time.
 	AcceptTime(context.Context, *AcceptTimeRequest) (*WriteResult, error)
 	mustEmbedUnimplementedAdminServiceServer()
 }

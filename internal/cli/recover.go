@@ -162,7 +162,7 @@ func newAcceptTimeCommand() *cobra.Command {
 
 Replicas refuse a witness that steps by more than a few seconds, also after a
 restart. If the new time is right, this command makes them admit the witnesses
-that are at most 10 s behind and 1 min ahead of --time. The time floor then moves
+that are at most 2 s behind and 10 s ahead of --time. The time floor then moves
 there, and the grants that end before it expire permanently. So take the time
 from a clock that does not follow the witnesses' time servers.
 

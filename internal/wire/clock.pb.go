@@ -315,7 +315,9 @@ type SavedBaseline struct {
 	// The host's CLOCK_BOOTTIME at the same time.
 	HostNanos int64 `protobuf:"varint,4,opt,name=host_nanos,json=hostNanos,proto3" json:"host_nanos,omitempty"`
 	// True if the witness's time contradicted the baseline.
-	RefusingStep  bool `protobuf:"varint,5,opt,name=refusing_step,json=refusingStep,proto3" json:"refusing_step,omitempty"`
+	RefusingStep bool `protobuf:"varint,5,opt,name=refusing_step,json=refusingStep,proto3" json:"refusing_step,omitempty"`
+	// True if the decision interval covered both the baseline and the witnesses after a small step.
+	CoveringStep  bool `protobuf:"varint,6,opt,name=covering_step,json=coveringStep,proto3" json:"covering_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -385,6 +387,13 @@ func (x *SavedBaseline) GetRefusingStep() bool {
 	return false
 }
 
+func (x *SavedBaseline) GetCoveringStep() bool {
+	if x != nil {
+		return x.CoveringStep
+	}
+	return false
+}
+
 var File_grantd_wire_v1_clock_proto protoreflect.FileDescriptor
 
 const file_grantd_wire_v1_clock_proto_rawDesc = "" +
@@ -411,14 +420,15 @@ const file_grantd_wire_v1_clock_proto_rawDesc = "" +
 	"\bevidence\x18\x03 \x03(\v2\x18.grantd.wire.v1.EvidenceR\bevidence\"f\n" +
 	"\bBaseline\x12.\n" +
 	"\x13earliest_unix_nanos\x18\x01 \x01(\x10R\x11earliestUnixNanos\x12*\n" +
-	"\x11latest_unix_nanos\x18\x02 \x01(\x10R\x0flatestUnixNanos\"\xc7\x01\n" +
+	"\x11latest_unix_nanos\x18\x02 \x01(\x10R\x0flatestUnixNanos\"\xec\x01\n" +
 	"\rSavedBaseline\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12#\n" +
 	"\rcounter_nanos\x18\x02 \x01(\x03R\fcounterNanos\x124\n" +
 	"\bbaseline\x18\x03 \x01(\v2\x18.grantd.wire.v1.BaselineR\bbaseline\x12\x1d\n" +
 	"\n" +
 	"host_nanos\x18\x04 \x01(\x03R\thostNanos\x12#\n" +
-	"\rrefusing_step\x18\x05 \x01(\bR\frefusingStepB&Z$polaris.example/grantd/internal/wireb\x06proto3"
+	"\rrefusing_step\x18\x05 \x01(\bR\frefusingStep\x12#\n" +
+	"\rcovering_step\x18\x06 \x01(\bR\fcoveringStepB&Z$polaris.example/grantd/internal/wireb\x06proto3"
 
 var (
 	file_grantd_wire_v1_clock_proto_rawDescOnce sync.Once

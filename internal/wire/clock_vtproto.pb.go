@@ -293,6 +293,16 @@ func (m *SavedBaseline) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CoveringStep {
+		i--
+		if m.CoveringStep {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.RefusingStep {
 		i--
 		if m.RefusingStep {
@@ -451,6 +461,9 @@ func (m *SavedBaseline) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HostNanos))
 	}
 	if m.RefusingStep {
+		n += 2
+	}
+	if m.CoveringStep {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1142,6 +1155,26 @@ func (m *SavedBaseline) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RefusingStep = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CoveringStep", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CoveringStep = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -88,3 +88,11 @@ func TestHostClockThatStepsAndReturnsCostsNoTrustWhileASiteIsDown(t *testing.T) 
 		})
 	}
 }
+
+func TestSmallHostClockStepStopsServiceOnlyBrieflyWhileASiteIsDown(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1})
+	s.stopVoters("a1", "a2")
+	s.getMachine("c1").hostClock.BaseValue += 3500 * time.Millisecond
+	s.runFor(failoverTimeout)
+	s.verifyService(s.getMachines("b1", "b2", "c1"))
+}

@@ -308,3 +308,32 @@ func TestStepOfAHostClockEndsNoCoveredStep(t *testing.T) {
 	s.getLeader().hostClock.BaseValue += step
 	s.runFor(evidenceLifetime)
 }
+
+func TestRebootsForgetNoCoveredStep(t *testing.T) {
+	for rebootCount, step := range map[int]time.Duration{3: 4 * time.Second, 4: -1500 * time.Millisecond} {
+		t.Run(step.String(), func(t *testing.T) {
+			s := newScenario(t, Options{Seed: 1})
+			s.allowCoveredStep(step)
+			s.setAllWitnessFaults(witness.Fault{Offset: step})
+			s.runFor(failoverTimeout)
+			for _, m := range s.machines[:rebootCount] {
+				m.bootMachine()
+			}
+			s.requireReady(s.machines...)
+			s.runFor(failoverTimeout)
+			s.verifyService(s.machines)
+		})
+	}
+}
+
+func TestCorrectAcceptedTimeAdmitsNoLargeWrongStep(t *testing.T) {
+	for _, step := range []time.Duration{-3 * time.Second, 15 * time.Second} {
+		t.Run(step.String(), func(t *testing.T) {
+			s := newScenario(t, Options{Seed: 1})
+			s.setAllWitnessFaults(witness.Fault{Offset: step})
+			s.runFor(failoverTimeout)
+			s.acceptTrueTime(s.machines[0])
+			s.expectClockRefusals(time.Second)
+		})
+	}
+}

@@ -9,9 +9,11 @@ import (
 )
 
 const (
+	// MaxAcceptedTimeBelowFloor is how far an accepted time may be before the floor. Apply depends on it.
+	MaxAcceptedTimeBelowFloor = time.Minute
 	// acceptedTimeLead and acceptedTimeLag are how far a witness may be behind, and ahead of, a time
-	// that an operator has accepted. The lag includes the time until the acceptance is applied.
-	acceptedTimeLead, acceptedTimeLag = 10 * time.Second, time.Minute
+	// that an operator has accepted. The lag includes the time until the leader has the request.
+	acceptedTimeLead, acceptedTimeLag = 2 * time.Second, 10 * time.Second
 )
 
 // IsWellFormed reports whether item has an observation and a valid range of ages.

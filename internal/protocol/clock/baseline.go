@@ -83,6 +83,7 @@ func (v vote) getCorrectedLatest(now Reading) model.Time {
 func (t *Tracker) narrowBaseline(estimate *Estimate) {
 	now, witnessed := estimate.reading, estimate.witnessed
 	expected := t.baseline.getInterval(now)
+	t.isCoveringStep = estimate.hasStep && estimate.hull.GetWidth()-witnessed.GetWidth() > widthTolerance
 	switch {
 	case !t.baseline.isSet || t.isAccepted(witnessed, now):
 		t.acceptance, t.refusal, t.tickedTime = baseline{}, stepRefusal{}, 0

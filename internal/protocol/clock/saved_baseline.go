@@ -21,7 +21,7 @@ func (t *Tracker) GetSavedBaseline(boot WitnessBoot, now Reading) *wire.SavedBas
 	}
 	return &wire.SavedBaseline{
 		BootId: boot.ID, CounterNanos: int64(now.Counter - boot.CounterOffset), HostNanos: int64(now.Host),
-		Baseline: t.GetBaseline(now), RefusingStep: t.refusal.isActive,
+		Baseline: t.GetBaseline(now), RefusingStep: t.refusal.isActive, CoveringStep: t.isCoveringStep,
 	}
 }
 

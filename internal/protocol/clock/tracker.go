@@ -69,6 +69,8 @@ type Tracker struct {
 	refusal              stepRefusal
 	// maxWitnessLead is the most by which the local witness's upper bound has exceeded that of baseline since the two last overlapped.
 	maxWitnessLead time.Duration
+	// isCoveringStep is true if the last valid estimate, of this process or the previous one, had to be widened for the baseline.
+	isCoveringStep bool
 	// tickedTime is an earlier lower bound of baseline, advanced by the ticks since.
 	tickedTime model.Time
 	// timebaseError is the difference between the timebases' progress from the previous answer to that at answeredAt.
@@ -92,7 +94,7 @@ func NewTracker(config TrackerConfig) *Tracker {
 	}
 	return &Tracker{
 		config: config, local: source{node: config.Node}, localError: errLocalMissing,
-		refusal: stepRefusal{isActive: config.SavedBaseline.GetRefusingStep()},
+		refusal: stepRefusal{isActive: config.SavedBaseline.GetRefusingStep()}, isCoveringStep: config.SavedBaseline.GetCoveringStep(),
 	}
 }
 

@@ -182,7 +182,7 @@ func (t *Tracker) inheritBaseline(now Reading) {
 		hull = model.Interval{Earliest: min(hull.Earliest, other.Earliest), Latest: max(hull.Latest, other.Latest)}
 	}
 	isOnlyReboot := count >= narrowingVoterCount && count == t.countVoters(func(voter *source) bool { return voter.hasReplied })
-	if count >= quorumSize || count > 0 && !t.isAwaitingBaseline(now) && (t.refusal.isActive || isOnlyReboot) {
+	if count >= quorumSize || count > 0 && !t.isAwaitingBaseline(now) && (t.refusal.isActive || t.isCoveringStep || isOnlyReboot) {
 		t.narrowToVoters(hull, now)
 	}
 }

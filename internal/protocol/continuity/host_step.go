@@ -92,7 +92,7 @@ func (t *Table) evaluateHostStep() {
 		t.hostStepAt = t.tick
 	case t.isHostStepRefuted():
 		t.timer.pendingStep = 0
-	case t.tick-t.hostStepAt <= hostReturnTimeout && t.lacksRefutingVoter():
+	case t.tick-t.hostStepAt <= hostReturnTimeout && maxHostStep+t.timer.pendingStep > MaxGap && t.lacksRefutingVoter():
 	case t.tick-t.hostStepAt > hostStepTimeout:
 		t.timer.countPendingStep()
 	}

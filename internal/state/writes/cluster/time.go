@@ -30,7 +30,7 @@ func (o acceptTimeOperation) ExecuteWrite(e *execution.Context) *apierror.Error 
 		return refusal
 	}
 	acceptedTime := model.TimeFromProto(o.Time)
-	if evidence.GetAcceptedInterval(acceptedTime).Latest < e.Summary.Floor {
+	if acceptedTime.Add(evidence.MaxAcceptedTimeBelowFloor) < e.Summary.Floor {
 		return apierror.NewForField(apierror.FailedPrecondition, "time",
 			"%s is before the committed time floor %s; see \"Floor in the future\" in the runbook",
 			acceptedTime, e.Summary.Floor)
