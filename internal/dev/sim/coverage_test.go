@@ -107,3 +107,13 @@ func TestAgentSeedsReachEveryFaultAndCause(t *testing.T) {
 		}
 	}
 }
+
+func TestExtendedSeedsReachEveryFault(t *testing.T) {
+	const seedCount = 60
+	totals := runShards(t, firstExtendedSeed, seedCount, 0)
+	for _, kind := range extendedFaults {
+		if totals["fault: "+kind.name] == 0 {
+			t.Errorf("none of %d extended seeds reached %q", seedCount, kind.name)
+		}
+	}
+}

@@ -10,6 +10,11 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
+// firstExtendedSeed is the lowest seed that has extendedFaults, and may have Options.MayRestoreSnapshots.
+const firstExtendedSeed = 2_000_000_000
+
+var extendedFaults = []fault{{"election on a faulty disk", electOnFaultyDisk}}
+
 // leaderTerm is a term that a Raft ID has led.
 type leaderTerm struct{ raftID, term uint64 }
 

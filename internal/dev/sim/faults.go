@@ -38,7 +38,6 @@ var clusterFaults = []fault{
 	{"restore three directories", func(m *machine) func() { return restoreMajority(m, false) }},
 	{"restore three machines", func(m *machine) func() { return restoreMajority(m, true) }},
 	{"restarts around an isolated holder", restartAroundHolder},
-	{"election on a faulty disk", electOnFaultyDisk},
 	{"memory image behind a partition", resumeImageBehindPartition},
 	{"long machine freeze", freezeMachineLikeAnImage},
 	{"freeze after a caller clock stop", freezeAfterCallerClockStop},

@@ -37,7 +37,7 @@ func runWithWorkloads(seed uint64, trace io.Writer, addedWorkloads ...func(*work
 		RetainLog:           shape.IntN(4) == 0,
 		MarkBeyondRestore:   shape.IntN(4) == 0,
 		MaxFloorAge:         time.Duration(shape.IntN(2)) * shortFloorAge,
-		MayRestoreSnapshots: shape.IntN(2) == 0,
+		MayRestoreSnapshots: seed >= firstExtendedSeed && shape.IntN(2) == 0,
 		Trace:               trace,
 	})
 	c.runOperator()
@@ -106,7 +106,11 @@ func (c *cluster) injectFaults(kinds []fault, drawTarget func() *machine) {
 
 // runFaultPhase injects faults anywhere, and returns once all are repaired.
 func (c *cluster) runFaultPhase() {
-	c.injectFaults(slices.Concat(nodeFaults, clusterFaults), c.drawTarget)
+	kinds := slices.Concat(nodeFaults, clusterFaults)
+	if c.options.Seed >= firstExtendedSeed {
+		kinds = append(kinds, extendedFaults...)
+	}
+	c.injectFaults(kinds, c.drawTarget)
 	c.waitForRepairs()
 }
 

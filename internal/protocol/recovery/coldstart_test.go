@@ -234,3 +234,11 @@ func TestOutdatedMembershipStartsNoColdStart(t *testing.T) {
 		t.Fatalf("founders = %q, expected no cold start", founders)
 	}
 }
+
+func TestTermAfterALossFollowsTheCertificateWithoutWitnesses(t *testing.T) {
+	const issueMicros = 1_800_000_000_000_000
+	offer := &wire.Offer{Term: 1, LossDeclared: true, RecoveryCaller: &wire.Caller{NotBeforeUnixNanos: issueMicros * 1000}}
+	if term := getFoundingTerm([]*wire.Offer{offer}); term != issueMicros {
+		t.Errorf("the founding term is %d, expected the issue time %d", term, issueMicros)
+	}
+}
