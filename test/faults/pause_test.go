@@ -26,6 +26,8 @@ func TestUnobservedFreezeGivesNoStaleAnswer(t *testing.T) {
 		paths   []checkPath
 	}{
 		"may-freeze":         {scenarioOptions{cluster: devcluster.Options{MayFreeze: true, IndependentCallers: true}}, checkPaths},
+
+		"may-freeze, callers not declared": {scenarioOptions{cluster: devcluster.Options{MayFreeze: true}}, checkPaths},
 		"CONSISTENCY_QUORUM": {scenarioOptions{quorumOnly: true}, []checkPath{unaryQuorumPath, streamQuorumPath}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -37,7 +39,8 @@ func TestUnobservedFreezeGivesNoStaleAnswer(t *testing.T) {
 				// The SDK's caller timebase must be what protects its checks, so they must be using leases.
 				leaseCheckCount := s.waitForStatus(node, "ready", (*pb.GetStatusResponse).GetReady).GetLeaseCheckCount()
 				s.waitForStatus(node, "a lease in use", func(status *pb.GetStatusResponse) bool {
-					return status.GetLeaseRemaining().AsDuration() > 0 && (test.options.quorumOnly || status.GetLeaseCheckCount() > leaseCheckCount)
+					usesLease := test.options.cluster.IndependentCallers
+					return status.GetLeaseRemaining().AsDuration() > 0 && (!usesLease || status.GetLeaseCheckCount() > leaseCheckCount)
 				})
 				// These calls bypass the CLI, whose start-up could outlast the lease.
 				harness.RequireNoError(s.t, s.cluster.Pause(s.t.Context(), node))

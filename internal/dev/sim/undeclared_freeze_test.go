@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -56,5 +57,22 @@ func TestReplicaThatHasSeenAFreezeTrustsNoContinuousClock(t *testing.T) {
 	}
 	if count := s.countAllowsAfterAFreeze(c1); count > 0 {
 		t.Errorf("%d checks allowed the revoked grant", count)
+	}
+}
+
+// TestSeedsWithoutIndependentCallers runs the random faults under the default of may-freeze, which TestSeeds does not draw.
+func TestSeedsWithoutIndependentCallers(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s := newScenario(t, Options{Seed: seed, MayFreeze: true, CallersMayFreeze: true})
+			s.runOperator()
+			load := startWorkload(s.cluster)
+			s.runFaultPhase()
+			s.requireReady(s.machines...)
+			s.runFor(failoverTimeout)
+			s.verifyService(s.machines)
+			load.finishLoad(s.machines[0])
+			load.stopped = true
+		})
 	}
 }
