@@ -3,8 +3,8 @@
 - **Found by:** the journal had admitted it, and an independent model tester of the restore reproduced it.
 - **Symptom:** the retry of a lost `revoke-subject` whose ID was four minutes ahead ended a later grant.
 - **Cause:** revocations were exempt from the five minutes of IDs that a data loss closes.
-- **Fix:** from format 4 they are not.
-- **Cost:** for five minutes after a recovery, a program that mints its own IDs must use the error's `min_operation_time` for revocations too. Until the first
+- **Fix:** from format 4, only the revoke of one grant is, whose repetition ends nothing else. A first version refused that too, which failed a fault test.
+- **Cost:** for five minutes after a recovery, a program that mints its own IDs must use the error's `min_operation_time` for the other revocations. Until the first
   clock nothing bounds the lost IDs, but only the recovery certificate can write then.
 - **Rejected:** refusing only IDs that are still ahead, which a later retry passes.
 - **Tests:** `TestLostRevocationFromAFastClockDoesNotRunAgain`. `TestDataLossClosesEveryRetryWindow` required the exemption; it still does for format 3, and

@@ -10,7 +10,6 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/keyspace"
-	"polaris.example/grantd/internal/state/tables"
 )
 
 const (
@@ -52,7 +51,7 @@ func CheckRetryWindow(e *execution.Context, class pb.WriteDeclaration_Class) *ap
 		failure.Metadata[apierror.MetadataClusterTime] = e.Summary.Floor.String()
 		return failure
 	}
-	if minTime := getMinOperationTime(e.Summary, class); idTime < minTime {
+	if minTime := getMinOperationTime(e, class); idTime < minTime {
 		failure := apierror.NewForField(
 			apierror.RetryWindowClosed,
 			OperationIDField,
@@ -75,7 +74,7 @@ func checkSkew(e *execution.Context, class pb.WriteDeclaration_Class) *apierror.
 	if idTime >= floor.Add(-MaxSkew) && idTime <= floor.Add(MaxSkew) {
 		return nil
 	}
-	if e.ClockFailure == nil && getMinOperationTime(e.Summary, class) > floor.Add(MaxSkew) {
+	if e.ClockFailure == nil && getMinOperationTime(e, class) > floor.Add(MaxSkew) {
 		// No ID is both above the watermark and within MaxSkew until the floor
 		// has advanced by the width of one interval.
 		return apierror.New(apierror.Recovering, "the cluster has just recovered from a data loss; retry with the same operation_id")
@@ -88,12 +87,13 @@ func checkSkew(e *execution.Context, class pb.WriteDeclaration_Class) *apierror.
 
 // getMinOperationTime returns the lowest timestamp that an operation ID may have.
 // Lost IDs can be up to MaxSkew ahead of the loss. Before Format4, revocations are exempt from that margin.
-func getMinOperationTime(s *tables.Summary, class pb.WriteDeclaration_Class) model.Time {
-	lastClosed := s.GetDataLossTime()
+// That of one grant always is: repeating it ends nothing else, and refusing it is not safe.
+func getMinOperationTime(e *execution.Context, class pb.WriteDeclaration_Class) model.Time {
+	lastClosed := e.Summary.GetDataLossTime()
 	if lastClosed == 0 {
 		return 0
 	}
-	if class != pb.WriteDeclaration_REVOCATION || s.GetClusterFormat() >= tables.Format4 {
+	if class != pb.WriteDeclaration_REVOCATION || e.HasFormat4() && e.Write.GetRevoke() == nil {
 		lastClosed = lastClosed.Add(MaxSkew)
 	}
 	return keyspace.GetFirstOperationID(lastClosed.Add(time.Millisecond)).GetTime()
