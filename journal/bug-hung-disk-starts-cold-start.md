@@ -6,3 +6,5 @@
 - **Fix:** a voter whose append has lasted for 10 s says so, and counts as missing. A disk that hangs later still holds up the cold start until it is repaired.
 - **Cost:** none.
 - **Tests:** `TestHungDiskStartsNoColdStart`, with a mutant.
+
+The first fix missed a disk that hung while nothing was appended, as a model tester of the fixes showed. The save of the baseline, once a second, now counts too.

@@ -8,3 +8,5 @@
 - **Tests:** `TestNodeChangeIgnoresTheStatusOfALaggingReplica` and `TestOutdatedUpdateUndoesNoReplacementOrRemoval`.
 
 A precondition with the whole previous entry was rejected, because the retry of `retire-keys` would read another entry and so become another request.
+
+A model tester of the fixes found that a retry after the rise to format 4 became another request; it is now repeated without the precondition. That tester also showed that an overlapping command can restore a retired key, which is open.

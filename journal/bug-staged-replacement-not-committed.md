@@ -6,3 +6,5 @@
 - **Fix:** every holder passes it to the leader, who commits it without the credential's expiry and with the timestamp that a refusal asks for. It also replaces the keys of the unapplied attempts in its holder's log. A retry stages the saved entry.
 - **Cost:** none. A revoked or suspended admin is still refused.
 - **Tests:** `TestStagedReplacementIsCommitted` and `TestReplacementIsRepeatedWithoutAQuorum`.
+
+A model tester of the fixes found a fifth cause: the holder had missed a rotation. A replacement now matches either key. It is still dropped if the holder has also missed `retire-keys` or another replacement.

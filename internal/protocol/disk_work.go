@@ -9,7 +9,7 @@ import (
 // leaderSilenceTimeout is how long a silent leader still counts as one in recovery.
 const leaderSilenceTimeout = 350 / clock.MillisecondsPerTick
 
-// diskStallTimeout is how long an append may take before recovery counts its node as missing.
+// diskStallTimeout is how long a sync may take before recovery counts its node as missing.
 const diskStallTimeout = 10_000 / clock.MillisecondsPerTick
 
 // diskWork tracks the running tasks. At most one of each kind runs, and an
@@ -17,6 +17,8 @@ const diskStallTimeout = 10_000 / clock.MillisecondsPerTick
 type diskWork struct {
 	appending, applying, compacting, fetching bool
 	appendStartedAt                           clock.Ticks
+	// baselineIdleAt is the latest tick at which no save of the baseline waited for the disk.
+	baselineIdleAt clock.Ticks
 	// acting is true from runDiskAction until the action completes.
 	acting bool
 	// nextAction waits for the running append and apply.
@@ -99,4 +101,10 @@ func (n *Node) startCompaction() {
 			}
 		}
 	})
+}
+
+// isDiskStalled also judges the periodic save of the baseline, because a node without a leader appends nothing.
+func (n *Node) isDiskStalled() bool {
+	work := &n.diskWork
+	return work.appending && n.tick-work.appendStartedAt > diskStallTimeout || n.tick-work.baselineIdleAt > diskStallTimeout
 }

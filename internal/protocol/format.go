@@ -63,6 +63,11 @@ func (n *Node) getSupportedFormat(node string) tables.Format {
 	return n.peers.GetPeer(node).SupportedFormat
 }
 
+// getFirstVoterFormat is getSupportedFormat for the voter that normally coordinates a cold start.
+func (n *Node) getFirstVoterFormat() tables.Format {
+	return n.getSupportedFormat(membership.ListVoterNames(n.nodes)[0])
+}
+
 // getFormatChange returns LogEntry.ClusterFormat for the next entry: the newest format that
 // every node supports, check replicas included, or 0 if the cluster already has it.
 func (n *Node) getFormatChange() uint32 {

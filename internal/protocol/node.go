@@ -196,6 +196,10 @@ func (n *Node) Tick() {
 	n.estimate = nil
 	n.tickBaseline()
 	n.expireWitnessAnswer()
+	// While an image is installed, the save waits for a lock.
+	if !n.isSavingBaseline || n.machine == nil {
+		n.diskWork.baselineIdleAt = n.tick
+	}
 	n.tickLinks()
 	n.detectFreeze()
 	if n.member != nil {

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/storage/memorykv"
+	"polaris.example/grantd/internal/wire"
 )
 
 func TestRecentSnapshotsBlockTheColdStart(t *testing.T) {
@@ -75,7 +77,8 @@ func TestOutdatedMarkMakesNoDiskOld(t *testing.T) {
 		var currentDisks []*memorykv.Volume
 		for _, m := range s.machines[2:] {
 			currentDisks = append(currentDisks, m.volume.Clone())
-			m.restoreSnapshot(snapshot{volume: memorykv.NewVolume()}, false)
+			m.replaceDisk(memorykv.NewVolume())
+			m.startProcess()
 		}
 		s.requireBlockedColdStart("are old or empty")
 		for index, m := range s.machines[2:] {
@@ -96,6 +99,10 @@ func TestOutdatedMarkMakesNoDiskOld(t *testing.T) {
 		for index, m := range s.machines[2:] {
 			m.witness.mark, m.witness.links = pages[index].mark, pages[index].links
 			restartProcesses(m)
+		}
+		s.requireBlockedColdStart("nothing shows that these disks are current")
+		if failure := s.confirmDisks(s.machines[0]); failure != nil {
+			t.Fatal(failure)
 		}
 		s.requireReady(s.machines...)
 		s.expectReasonAt(s.machines, pb.Reason_REVOKED)
@@ -165,4 +172,46 @@ func TestConfirmationIsOfferedOnlyIfItRestoresService(t *testing.T) {
 	if status := s.machines[0].getStatus(); status.DisksUnverified {
 		t.Fatalf("a1 asks for a confirmation while it waits for %q", status.WaitingFor)
 	}
+}
+
+// The new machine of c1 counts its syncs from 0, so the copy from its predecessor has the higher count.
+func TestDiskOfAReplacedMachineHidesNoThirdRestore(t *testing.T) {
+	for _, isBeyondRestore := range []bool{false, true} {
+		s := newScenario(t, Options{Seed: 1, MarkBeyondRestore: isBeyondRestore})
+		target := s.requireGrant(s.machines[0], time.Hour)
+		s.runFor(5 * time.Second)
+		var copies []*memorykv.Volume
+		for _, m := range s.machines[2:] {
+			copies = append(copies, m.volume.Clone())
+		}
+		replaceMachine(s.getMachine("c1"))()
+		s.requireReady(s.machines...)
+		s.runFor(time.Second)
+		s.isolateNodes("a1", "a2")
+		s.requireRevoke(s.getMachine("b1"), target)
+		for index, m := range s.machines[2:] {
+			m.replaceDisk(copies[index])
+			m.startProcess()
+		}
+		s.network.healPartitions()
+		s.requireBlockedColdStart("c1 (an unfinished replacement)")
+	}
+}
+
+func TestCoordinatorOfAnEarlierReleaseWaitsForRecentSnapshots(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, MayRestoreSnapshots: true})
+	snapshots := s.revokeAfterSnapshots(s.machines[2:], 0)
+	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
+		if path.from == "a1" {
+			envelope.SupportedFormat = uint32(tables.Format3)
+		} else if status := envelope.GetRecoveryStatus(); status != nil && path.to == "a1" {
+			status.Evidence.MayBeSnapshot = false
+		}
+		return false
+	}
+	s.network.healPartitions()
+	for index, m := range s.machines[2:] {
+		m.restoreSnapshot(snapshots[index], true)
+	}
+	s.requireBlockedColdStart("nothing shows that these disks are current")
 }

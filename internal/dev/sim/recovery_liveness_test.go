@@ -49,12 +49,17 @@ func TestColdStartOutlastsOneFault(t *testing.T) {
 }
 
 func TestHungDiskStartsNoColdStart(t *testing.T) {
+	t.Run("in an append", func(t *testing.T) { hangDiskInLongPartition(t, 0) })
+	t.Run("while idle", func(t *testing.T) { hangDiskInLongPartition(t, 3*time.Second) })
+}
+
+func hangDiskInLongPartition(t *testing.T, hangDelay time.Duration) {
 	s := newShortTimeoutScenario(t)
 	healthy := s.machines[:4]
-	s.getMachine("c1").process.minTaskDelay = time.Hour
+	s.scheduleEvent(hangDelay, func() { s.getMachine("c1").process.minTaskDelay = time.Hour })
 	s.runFor(time.Second)
 	s.network.partitionMachines(s.machines, s.machines)
-	s.runFor(longSilence)
+	s.runFor(hangDelay + longSilence)
 	s.network.healPartitions()
 	s.runFor(failoverTimeout)
 	if failure := s.confirmDisks(healthy[0]); failure != nil {

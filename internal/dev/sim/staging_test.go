@@ -46,6 +46,14 @@ func TestStagedReplacementIsCommitted(t *testing.T) {
 			s.isolateNodes("a1")
 			s.stageC1(s.machines[0], time.Hour)
 		},
+		"the holder has missed a rotation": func(s scenario) {
+			s.isolateNodes("a1")
+			rotation := s.newPutOfC1(1)
+			node := rotation.GetPutNode().Node
+			node.PeerKeys = append(node.PeerKeys, s.newEntryOfC1(3).PeerKeys...)
+			s.requireWrite(s.getMachine("b1"), rotation)
+			s.stageC1(s.machines[0], time.Hour)
+		},
 		"the credential has expired": func(s scenario) {
 			s.network.partitionMachines(s.machines, s.machines)
 			s.stageC1(s.machines[0], time.Second)

@@ -20,10 +20,13 @@ import (
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/config"
+	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/ops/deployment"
 	"polaris.example/grantd/internal/pki"
 	"polaris.example/grantd/internal/protocol/recovery"
 )
+
+const operationIDOfFormat3 = "01a2f641-0a1f-7173-8a94-3d727b423466"
 
 // fakeReplica reports a fixed status, and records the entries of PutNode.
 type fakeReplica struct {
@@ -57,6 +60,9 @@ func (r *fakeReplica) PutNode(_ context.Context, request *pb.PutNodeRequest) (*p
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.putNodes = append(r.putNodes, request.GetNode())
+	if request.GetKeepsNewestKeys() && request.GetOperationId() == operationIDOfFormat3 {
+		return nil, apierror.New(apierror.OperationIDReused, "the first request had no keeps_newest_keys")
+	}
 	if r.refusesWrites.Load() {
 		return nil, status.Error(codes.PermissionDenied, "refusesWrites is set")
 	}

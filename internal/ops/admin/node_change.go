@@ -183,6 +183,10 @@ func (c *nodeChange) setNode(node *pb.Node) {
 func (c *nodeChange) putNode(ctx context.Context, node *pb.Node) (*NodeResult, error) {
 	request := &pb.PutNodeRequest{OperationId: c.result.OperationID, Node: node, KeepsNewestKeys: c.keepsNewestKeys}
 	write, err := c.cluster.Client.PutNode(ctx, request)
+	if err != nil && c.keepsNewestKeys && client.AsError(err).Reason == client.ReasonOperationIDReused {
+		// The first attempt may precede format 4.
+		write, err = c.cluster.Client.PutNode(ctx, &pb.PutNodeRequest{OperationId: request.GetOperationId(), Node: node})
+	}
 	c.result.OperationID = request.GetOperationId()
 	if err != nil {
 		return nil, &WriteError{c.result.OperationID, err}

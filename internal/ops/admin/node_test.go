@@ -143,3 +143,9 @@ func TestReplacementIsRepeatedWithoutAQuorum(t *testing.T) {
 		t.Errorf("StageNode received %v, expected %v", actual, expected)
 	}
 }
+
+func TestNodeChangeIsRetriedAfterTheFormatHasRisen(t *testing.T) {
+	cluster, _ := startFakeCluster(t, func(status *pb.GetStatusResponse) { status.ClusterFormat = 4 })
+	_, err := cluster.RetireNodeKeys(t.Context(), NodeRequest{Name: "a1", OperationID: operationIDOfFormat3})
+	testutil.RequireNoError(t, err)
+}

@@ -26,7 +26,7 @@ func FormatStageStatement(clusterID string, request *pb.StageNodeRequest) []byte
 }
 
 // StagedNodes holds replacements by the peer key that each replaces. Each has new keys, so
-// it stops applying once it, or any other change of that node's peer key, is committed.
+// it stops applying once it, or any other removal of that peer key, is committed.
 type StagedNodes map[string]*wire.StagedNode
 
 // Add reports whether staged is new. Of two replacements of one key, every replica keeps the same.
@@ -48,7 +48,7 @@ func (s StagedNodes) Apply(nodes []*pb.Node) (replaced []*pb.Node, used []*wire.
 	replaced = slices.Clone(nodes)
 	for index := range replaced {
 		for {
-			staged := s[string(GetNewestPeerKey(replaced[index]))]
+			staged := s.findReplacement(replaced[index])
 			if staged == nil || slices.Contains(used, staged) {
 				break
 			}
@@ -56,4 +56,14 @@ func (s StagedNodes) Apply(nodes []*pb.Node) (replaced []*pb.Node, used []*wire.
 		}
 	}
 	return replaced, used
+}
+
+// findReplacement also matches the older key of a rotation, which the replica that staged it may have missed.
+func (s StagedNodes) findReplacement(node *pb.Node) *wire.StagedNode {
+	for _, key := range slices.Backward(node.GetPeerKeys()) {
+		if staged := s[string(key)]; staged != nil {
+			return staged
+		}
+	}
+	return nil
 }
