@@ -166,7 +166,8 @@ func markPrematureRevocations(writes []*pb.Write, results []*pb.WriteResult, isN
 		if isNewID[position] {
 			results[position].Error = newError(ReasonFailedPrecondition,
 				"this write ran at index %d, so it did not end operation %s, which precedes it in the batch but ran at index %d; "+
-					"send this write again with a new operation_id", results[position].Index, GetOperationID(writes[missed]), results[missed].Index).ToProto()
+					"send this write again with a new operation_id",
+				results[position].Index, GetOperationID(writes[missed]), results[missed].Index).ToProto()
 		}
 	}
 }

@@ -77,7 +77,8 @@ var subjectRevocationForm = formHandler{
 	describeForm: func(p *page) (*form, error) {
 		view := p.newConfirmation(
 			"Revoke all grants of this subject?",
-			"Its memberships and what it has delegated end too. Its pending requests remain. It can still sign in and request access, unless you suspend it.",
+			"Its memberships and what it has delegated end too. Its pending requests remain. "+
+				"It can still sign in and request access, unless you suspend it.",
 			"Revoke all",
 			"subject",
 		)
