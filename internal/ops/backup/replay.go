@@ -73,10 +73,21 @@ func ReplayAudit(ctx context.Context, cluster Cluster, export io.Reader) (report
 		}
 	}
 	if len(r.failures) > 0 {
-		return r.report, fmt.Errorf("all removals were repeated except the following; correct their causes and run the command again: %w",
+		err = fmt.Errorf("all removals were repeated except the following; correct their causes and run the command again: %w",
 			errors.Join(r.failures...))
 	}
-	return r.report, nil
+	return r.report, errors.Join(err, r.checkExportCoversLoss())
+}
+
+// checkExportCoversLoss fails if the export's history left the cluster's through a data loss of its own, before the state that
+// the cluster has recovered. Such an export can lack the revocations that followed that state.
+func (r *replay) checkExportCoversLoss() error {
+	if r.own.hasWriteBeforeLoss && (r.lost.hasDataLoss || r.own.hasSharedDataLoss) {
+		return errors.New("the export's revocations were repeated, but it is of a cluster that was restored to an older state than this one, " +
+			"so it can lack those that followed this cluster's backup; " +
+			"before accept-grants, also replay the export of the cluster that created the backup, unless you already have")
+	}
+	return nil
 }
 
 // readExport finds the first record that the cluster lacks, and reads both histories from there.

@@ -54,6 +54,10 @@ type ownHistory struct {
 	changedEntryIDs, changedNodeNames map[string]bool
 	// recoverySubject is that of the recovery certificate, or empty after the quarantine.
 	recoverySubject string
+	// hasSharedDataLoss is true if both histories have the same record of a data loss just before the fork.
+	hasSharedDataLoss bool
+	// These report a successful write after the fork, and one that a data loss follows.
+	hasWrite, hasWriteBeforeLoss bool
 }
 
 // writeKey identifies a write without its operation ID.
@@ -71,11 +75,13 @@ func newWriteKey(write *pb.Write) writeKey {
 func (h *ownHistory) addRecord(record *pb.AuditRecord) {
 	if coldStart := record.GetColdStart(); coldStart.GetDataLoss() {
 		h.hasDataLoss, h.recoverySubject = true, cmp.Or(coldStart.Admins...)
+		h.hasWriteBeforeLoss = h.hasWrite
 	}
 	if !h.hasDataLoss {
 		h.clusterID = cmp.Or(h.clusterID, getClusterID(record))
 	}
 	for event := range audit.WalkEvents(record) {
+		h.hasWrite = h.hasWrite || event.ErrorReason == ""
 		if h.hasDataLoss {
 			h.addEventAfterLoss(event)
 		} else if newReversal(event) != nil {
@@ -114,6 +120,7 @@ func (h *history) readFromFork(ctx context.Context, firstLost *pb.AuditRecord, l
 		return own, err
 	}
 	if lastShared.GetColdStart().GetDataLoss() {
+		own.hasSharedDataLoss = true
 		own.addRecord(lastShared)
 	}
 	record, err := h.findRecord(ctx, firstLost.Sequence)
@@ -159,8 +166,10 @@ func (h *history) checkEndsAtLoss(ctx context.Context, export audit.Report) erro
 	next, err := h.findRecord(ctx, export.LastSequence+1)
 	if err == nil && (!next.GetColdStart().GetDataLoss() || !bytes.Equal(next.GetPreviousHash(), export.LastHash)) {
 		err = fmt.Errorf(
-			"the export ends with record %d and has nothing that the cluster lacks: it is older than the backup, or of the restored cluster",
-			export.LastSequence,
+			"the export ends with record %d and has nothing that the cluster lacks: it is older than the backup, is of the restored cluster, "+
+				"or is followed only by writes that were never acknowledged; if no later export exists, "+
+				"review the cluster's audit log from record %d on and revoke what you cannot verify",
+			export.LastSequence, export.LastSequence+1,
 		)
 	}
 	return err

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/audit"
@@ -19,6 +20,8 @@ type lostHistory struct {
 	// clusterID is that of the first clock evidence.
 	clusterID   string
 	hasDataLoss bool
+	// isQuarantined is true while only the recovery certificate can write.
+	isQuarantined bool
 	// creationIDs has the operation IDs of the writes that have a reversal.
 	creationIDs map[string]bool
 	// These have each version of a SCIM entry, in order.
@@ -50,10 +53,15 @@ func newLostHistory() *lostHistory {
 
 func (h *lostHistory) addRecord(record *pb.AuditRecord) {
 	h.clusterID = cmp.Or(h.clusterID, getClusterID(record))
-	h.hasDataLoss = h.hasDataLoss || record.GetColdStart().GetDataLoss()
+	if coldStart := record.GetColdStart(); coldStart.GetDataLoss() {
+		h.hasDataLoss, h.isQuarantined = true, len(coldStart.Admins) > 0
+	}
 	for event := range audit.WalkEvents(record) {
 		if event.GetErrorReason() == "" {
 			h.addEvent(event)
+		} else if h.isQuarantined && event.ErrorReason == apierror.GrantNotFound && event.GetWrite().GetRevoke() != nil {
+			// An earlier replay did not find the grant, which a newer backup can have.
+			h.revocations = append(h.revocations, newRepetition(event))
 		}
 	}
 }
@@ -82,6 +90,8 @@ func (h *lostHistory) addEvent(event *pb.AuditEvent) {
 		h.inactiveUserIDs[write.GetDeprovision().GetEntryId()] = true
 	case write.GetDeprovision() != nil || write.GetDeleteDirectoryEntry() != nil:
 		h.deletedUserIDs[cmp.Or(write.GetDeprovision().GetEntryId(), write.GetDeleteDirectoryEntry().GetEntryId())] = true
+	case write.GetAcceptGrants() != nil:
+		h.isQuarantined = false
 	case write.GetPutNode() != nil:
 		h.nodesByName[write.GetPutNode().GetNode().GetName()] = write.GetPutNode().GetNode()
 	case write.GetRemoveNode() != nil:

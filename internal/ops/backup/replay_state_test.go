@@ -65,14 +65,19 @@ func acceptDataLoss(f *statetest.Fixture) {
 	f.AdvanceTime(idempotency.MaxSkew + time.Second)
 }
 
-func replayHistory(lost, own *statetest.Fixture) error {
-	page, err := lost.NewReader().ExportAudit(statetest.NewCaller("admin"), &pb.ExportAuditRequest{})
-	testutil.RequireNoError(lost, err)
+func exportHistory(f *statetest.Fixture) *bytes.Buffer {
 	var export bytes.Buffer
-	for _, record := range page.Records {
-		testutil.RequireNoError(lost, audit.WriteRecord(&export, record))
+	log := &history{cluster: stateCluster{f}}
+	record, err := log.findRecord(f.Context(), 1)
+	for ; record != nil; record, err = log.findRecord(f.Context(), record.Sequence+1) {
+		testutil.RequireNoError(f, audit.WriteRecord(&export, record))
 	}
-	_, err = ReplayAudit(own.Context(), stateCluster{own}, &export)
+	testutil.RequireNoError(f, err)
+	return &export
+}
+
+func replayHistory(lost, own *statetest.Fixture) error {
+	_, err := ReplayAudit(own.Context(), stateCluster{own}, exportHistory(lost))
 	return err
 }
 
@@ -138,7 +143,11 @@ func TestReplayAcceptsTheExportOfAnEarlierRestore(t *testing.T) {
 		}
 		own.RestoreState(0)
 		for range 2 {
-			testutil.RequireNoError(t, replayHistory(lost, own))
+			if err := replayHistory(lost, own); isLaterBackup {
+				requireErrorText(t, err, "also replay the export")
+			} else {
+				testutil.RequireNoError(t, err)
+			}
 		}
 		own.AcceptGrantsAsRecovery()
 		own.ExpectCheck("alice", "docs/a", pb.Reason_REVOKED)

@@ -93,6 +93,10 @@ func (e *Context) admitAuditEvent(event *pb.AuditEvent) bool {
 	if !isRepeatable || !e.HasFormat2() || event.ErrorReason == "" && e.Summary.Access.HasRole(e.Caller, access.RoleAdmin) {
 		return true
 	}
+	// A replay skips a removal only if the audit log shows that an earlier replay has executed it, even without effect.
+	if e.HasFormat4() && e.Summary.Access.IsRecoveryCaller(e.Caller) {
+		return true
+	}
 	isCharged := e.GetAuditChain().ChargeQuota(event, e.Caller, e.Summary.Floor)
 	if event.RefusalsOmittedUntil != nil && event.ErrorReason != "" && event.SizeVT() > maxQuotaExcessBytes && e.HasFormat4() {
 		event.Write, event.AdditionalChanges = writekind.OmitFields(event.Write), nil

@@ -1,0 +1,56 @@
+package backup
+
+import (
+	"testing"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/state/statetest"
+	"polaris.example/grantd/internal/state/tables"
+)
+
+func TestReplayRequiresTheExportThatContinuesTheBackup(t *testing.T) {
+	for _, hasEarlierReplay := range []bool{false, true} {
+		var grant *pb.Grant
+		original, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+			grantToAlice(f)
+			grant = f.ApplyWrites("admin", f.NewGrant("bob", time.Hour))[0].Grant
+		})
+		original.ApplyWrites("admin", original.NewRevoke(grant))
+		intermediate, _ := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+		intermediate.RestoreState(0)
+		if hasEarlierReplay {
+			testutil.RequireNoError(t, replayHistory(original, intermediate))
+		}
+		intermediate.AcceptGrantsAsRecovery()
+
+		own.RestoreState(0)
+		requireErrorText(t, replayHistory(intermediate, own), "also replay the export")
+		if !hasEarlierReplay {
+			testutil.RequireNoError(t, replayHistory(original, own))
+		}
+		own.AcceptGrantsAsRecovery()
+		own.ExpectCheck("bob", "docs/a", pb.Reason_REVOKED)
+		own.ExpectCheck("alice", "docs/a", pb.Reason_ALLOWED)
+	}
+}
+
+// countRemovalsOfSecondReplay returns how many removals a second replay sends, after the first had more absent targets than the audit quota holds.
+func countRemovalsOfSecondReplay(t *testing.T, format tables.Format) int {
+	lost, own := newForkedHistories(t, format, grantToAlice)
+	for index := range 800 {
+		lost.RunWrite("admin", `create_group {group: "team-%d"}`, index)
+		lost.RunWrite("admin", `delete_group {group: "team-%d"}`, index)
+	}
+	acceptDataLoss(own)
+	testutil.RequireNoError(t, replayHistory(lost, own))
+	report, err := ReplayAudit(t.Context(), stateCluster{own}, exportHistory(lost))
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "removal count", report.SkippedCount+report.AbsentCount, 800)
+	return report.AbsentCount
+}
+
+func TestSecondReplaySkipsRemovalsBeyondTheAuditQuota(t *testing.T) {
+	testutil.RequireEqual(t, "removals sent again", countRemovalsOfSecondReplay(t, tables.Format4), 0)
+}
