@@ -62,10 +62,10 @@ type recorder struct {
 	sdksByNode, proxiedSDKsByNode map[string]*client.Client
 }
 
-func newRecorder(t *testing.T, cluster *devcluster.Cluster) *recorder {
+func newRecorder(t *testing.T, cluster *devcluster.Cluster, spansUpgrade bool) *recorder {
 	r := &recorder{
 		t:                 t,
-		history:           history.New(history.Options{ClockError: clockError}),
+		history:           history.New(history.Options{ClockError: clockError, SpansUpgrade: spansUpgrade}),
 		sdksByNode:        map[string]*client.Client{},
 		proxiedSDKsByNode: map[string]*client.Client{},
 	}

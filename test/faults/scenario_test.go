@@ -46,7 +46,8 @@ func runScenario(t *testing.T, options scenarioOptions, test func(*scenario)) {
 	harness.RunInParallel(t)
 	options.cluster.RoundTrips = cmp.Or(options.cluster.RoundTrips, harness.ShortRoundTrips)
 	cluster := harness.StartCluster(t, options.cluster)
-	s := &scenario{recorder: newRecorder(t, cluster), t: t, cluster: cluster}
+	spansUpgrade := options.cluster.Executable != ""
+	s := &scenario{recorder: newRecorder(t, cluster, spansUpgrade), t: t, cluster: cluster}
 	s.load = startLoad(t, cluster, s.recorder, options)
 	s.live, s.revoked = s.requireGrant(voters[0]), s.requireGrant(voters[0])
 	s.requireWrite(voters[0], newRevoke(s.revoked))

@@ -79,13 +79,16 @@ type graph struct {
 	// writes are those that succeeded or may have.
 	writes     []*operation
 	elevations graphElevations
+	// spansUpgrade is Options.SpansUpgrade.
+	spansUpgrade bool
 }
 
 // buildGraph creates the links. It must follow indexOperations.
-func (c *checker) buildGraph() {
+func (c *checker) buildGraph(spansUpgrade bool) {
 	g := &c.graph
 	*g = graph{
 		linksByID: map[string]*link{}, grants: map[grantee][]*link{}, memberships: map[grantee][]*link{}, actionsBySet: map[string][]*link{},
+		spansUpgrade: spansUpgrade,
 	}
 	for _, op := range c.operations {
 		if op.graphWrite != nil && op.effect.first != never {

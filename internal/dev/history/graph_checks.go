@@ -57,7 +57,7 @@ func (b graphBound) coversAction(l *link, action string) bool {
 }
 
 // coversActionFor judges l as the parent of delegation, which may be nil. From format 4, a delegation permanently loses an action
-// that leaves a set of its own or of an ancestor. A history can span an upgrade, so only the lower bound assumes that.
+// that leaves a set of its own or of an ancestor.
 func (b graphBound) coversActionFor(l, delegation *link, action string) bool {
 	var request *pb.DelegateRequest
 	if l.parent != nil {
@@ -68,16 +68,26 @@ func (b graphBound) coversActionFor(l, delegation *link, action string) bool {
 	}
 	isInSet := func(name string) bool {
 		return slices.ContainsFunc(b.actionsBySet[name], func(entry *link) bool {
-			mayBeLater := b.isLower && delegation != nil && entry.creation.effect.last >= delegation.creation.effect.first
-			return entry.actions[0] == action && b.isValid(entry) && !mayBeLater
+			return entry.actions[0] == action && b.isValid(entry) && (delegation == nil || !b.isAddedAfter(entry, delegation))
 		})
 	}
 	isNamed := slices.Contains(request.GetActions(), action) || slices.Contains(request.GetActions(), "*")
-	if b.isLower && len(request.GetActionSets()) > 0 && !isNamed && !slices.ContainsFunc(request.ActionSets, isInSet) {
+	if len(request.GetActionSets()) > 0 && b.assumesFormat4() && !isNamed && !slices.ContainsFunc(request.ActionSets, isInSet) {
 		return false
 	}
 	return (slices.Contains(l.actions, action) || slices.Contains(l.actions, "*") || slices.ContainsFunc(l.actionSets, isInSet)) &&
 		(l.parent == nil || b.coversActionFor(l.parent, l, action))
+}
+
+// assumesFormat4 is always true for the lower bound, because format 4 allows a subset of what the earlier formats allow.
+func (b graphBound) assumesFormat4() bool { return b.isLower || !b.spansUpgrade }
+
+// isAddedAfter reports whether entry of an action set is too late for delegation: possibly in the lower bound, certainly in the upper.
+func (b graphBound) isAddedAfter(entry, delegation *link) bool {
+	if b.isLower {
+		return entry.creation.effect.last >= delegation.creation.effect.first
+	}
+	return b.assumesFormat4() && entry.creation.effect.first > delegation.creation.effect.last
 }
 
 func (l *link) coversPath(path string) bool {

@@ -83,6 +83,8 @@ type Options struct {
 	ClockError time.Duration
 	// MaxUncertainty is the cluster's max_clock_uncertainty. The default is 500 ms.
 	MaxUncertainty time.Duration
+	// SpansUpgrade is true if a part of the history may have a cluster format below 4.
+	SpansUpgrade bool
 }
 
 // History is an append-only record. The Record methods are safe for concurrent

@@ -51,7 +51,7 @@ func (h *History) Verify() *Report {
 	c.buildFrontier()
 	c.indexElevation()
 	c.indexOperations()
-	c.buildGraph()
+	c.buildGraph(h.options.SpansUpgrade)
 	c.inferGrants()
 	c.resolveRevocations()
 	c.inferRevocations()

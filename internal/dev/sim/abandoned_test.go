@@ -24,6 +24,7 @@ func (s scenario) requireQuarantine() *wire.Caller {
 	if failure := operator.process.node.AcceptDataLoss(caller); failure != nil {
 		s.t.Fatal(failure)
 	}
+	s.hasAcceptedDataLoss = true
 	clear(s.appliedHashes)
 	s.requireReady(s.machines...)
 	if status := operator.getStatus(); !status.GrantsSuspended || !status.Quarantined {

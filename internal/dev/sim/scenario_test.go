@@ -85,7 +85,7 @@ func (s scenario) getLeader() *machine { return s.getMachine(s.machines[0].getSt
 // requireWrite retries request through m until it is acknowledged, as a client would.
 func (s scenario) requireWrite(m *machine, request *pb.Write) *pb.WriteResult {
 	s.t.Helper()
-	mayChangeID := true
+	mayChangeID := s.hasAcceptedDataLoss
 	for deadline := s.now + recoveryTimeout; ; s.runFor(100 * time.Millisecond) {
 		result, failure := s.writeAndWait(m, request)
 		if failure == nil {
