@@ -36,7 +36,8 @@ func TestReplayRequiresTheExportThatContinuesTheBackup(t *testing.T) {
 	}
 }
 
-// countRemovalsOfSecondReplay returns how many removals a second replay sends, after the first had more absent targets than the audit quota holds.
+// countRemovalsOfSecondReplay returns how many removals a second replay sends,
+// after the first had more absent targets than the audit quota holds.
 func countRemovalsOfSecondReplay(t *testing.T, format tables.Format) int {
 	lost, own := newForkedHistories(t, format, grantToAlice)
 	for index := range 800 {
