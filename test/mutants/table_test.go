@@ -256,7 +256,7 @@ var recoveryMutants = []mutant{
 			{"storage/transfer_read.go", "kept != t.getPosition(keptIndex)", "kept.term != t.getPosition(keptIndex).term"},
 		},
 		scenario:        "TestRejoinDiscardsAForeignHistory",
-		expectedFailure: `wrong allow: no write explains the named grant`,
+		expectedFailure: `c1 halted: stored data is corrupt: a majority has other outcomes`,
 	},
 	{
 		// Open finds the disk empty for as long as the newer log store exists.
