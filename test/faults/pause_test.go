@@ -25,10 +25,10 @@ func TestUnobservedFreezeGivesNoStaleAnswer(t *testing.T) {
 		options scenarioOptions
 		paths   []checkPath
 	}{
-		"may-freeze":         {scenarioOptions{cluster: devcluster.Options{MayFreeze: true, IndependentCallers: true}}, checkPaths},
+		"may-freeze": {scenarioOptions{cluster: devcluster.Options{MayFreeze: true, IndependentCallers: true}}, checkPaths},
 
 		"may-freeze, callers not declared": {scenarioOptions{cluster: devcluster.Options{MayFreeze: true}}, checkPaths},
-		"CONSISTENCY_QUORUM": {scenarioOptions{quorumOnly: true}, []checkPath{unaryQuorumPath, streamQuorumPath}},
+		"CONSISTENCY_QUORUM":               {scenarioOptions{quorumOnly: true}, []checkPath{unaryQuorumPath, streamQuorumPath}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runOnLeaderAndFollower(t, test.options, func(s *scenario, node string) {

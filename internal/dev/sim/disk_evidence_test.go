@@ -174,28 +174,56 @@ func TestConfirmationIsOfferedOnlyIfItRestoresService(t *testing.T) {
 	}
 }
 
+// restoreCopiesAfterAReplacement loses a revoke on three stopped replicas.
 // The new machine of c1 counts its syncs from 0, so the copy from its predecessor has the higher count.
+func (s scenario) restoreCopiesAfterAReplacement(target *pb.Grant) {
+	s.runFor(5 * time.Second)
+	var copies []*memorykv.Volume
+	for _, m := range s.machines[2:] {
+		copies = append(copies, m.volume.Clone())
+	}
+	replaceMachine(s.getMachine("c1"))()
+	s.requireReady(s.machines...)
+	s.runFor(time.Second)
+	s.isolateNodes("a1", "a2")
+	s.requireRevoke(s.getMachine("b1"), target)
+	for index, m := range s.machines[2:] {
+		m.replaceDisk(copies[index])
+	}
+	s.network.healPartitions()
+}
+
 func TestDiskOfAReplacedMachineHidesNoThirdRestore(t *testing.T) {
 	for _, isBeyondRestore := range []bool{false, true} {
 		s := newScenario(t, Options{Seed: 1, MarkBeyondRestore: isBeyondRestore})
-		target := s.requireGrant(s.machines[0], time.Hour)
-		s.runFor(5 * time.Second)
-		var copies []*memorykv.Volume
+		s.restoreCopiesAfterAReplacement(s.requireGrant(s.machines[0], time.Hour))
 		for _, m := range s.machines[2:] {
-			copies = append(copies, m.volume.Clone())
-		}
-		replaceMachine(s.getMachine("c1"))()
-		s.requireReady(s.machines...)
-		s.runFor(time.Second)
-		s.isolateNodes("a1", "a2")
-		s.requireRevoke(s.getMachine("b1"), target)
-		for index, m := range s.machines[2:] {
-			m.replaceDisk(copies[index])
 			m.startProcess()
 		}
-		s.network.healPartitions()
 		s.requireBlockedColdStart("c1 (an unfinished replacement)")
 	}
+}
+
+func TestCurrentDisksEndTheDataLossAfterARebootWithoutThem(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1})
+	s.requireRevoke(s.machines[0], s.requireGrant(s.machines[0], time.Hour))
+	var currentDisks []*memorykv.Volume
+	for _, m := range s.machines[2:] {
+		currentDisks = append(currentDisks, m.volume.Clone())
+		m.restoreSnapshot(snapshot{volume: memorykv.NewVolume()}, false)
+	}
+	s.requireBlockedColdStart("are old or empty")
+	for index, m := range s.machines[2:] {
+		m.replaceDisk(currentDisks[index])
+		m.startProcess()
+	}
+	// Each disk is ahead of its mark, as the copy from a replaced machine would be.
+	s.requireBlockedColdStart("nothing shows that these disks are current")
+	if failure := s.confirmDisks(s.machines[0]); failure != nil {
+		t.Fatal(failure)
+	}
+	s.requireReady(s.machines...)
+	s.expectReasonAt(s.machines, pb.Reason_REVOKED)
 }
 
 func TestCoordinatorOfAnEarlierReleaseWaitsForRecentSnapshots(t *testing.T) {

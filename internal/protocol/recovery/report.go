@@ -127,7 +127,7 @@ func (m *Machine) getUnverifiedReport(voters []string, statuses []*wire.Recovery
 	return Report{
 		Phase:      PhaseColdStart,
 		WaitingFor: fmt.Sprintf("%s: nothing shows that these disks are current: %s", awaited, strings.Join(descriptions, ", ")),
-		OperatorAction: "If no machine was restored from a snapshot, and no replaced machine ran beside its replacement, run " +
+		OperatorAction: "If no machine or data directory was restored, and no replaced machine ran beside its replacement, run " +
 			"`grantd recover confirm-disks`. Otherwise, or if you cannot tell, run `grantd recover accept-data-loss`.",
 		RecoverySubject: m.GetRecoverySubject(),
 		DisksUnverified: true,

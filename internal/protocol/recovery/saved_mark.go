@@ -25,9 +25,9 @@ func ClassifyDiskByBothMarks(pageMark []byte, saved SavedMark, raftID uint64, to
 			return Current
 		}
 	}
-	diskStatus := ClassifyDisk(pageMark, raftID, token, previousToken)
-	if diskStatus == Unproven && storage.GetSyncCount(token) < GetMarkedSyncCount(saved.Mark) {
+	// The page can match such a disk too, if the replica has since run without its witness.
+	if storage.GetSyncCount(token) < GetMarkedSyncCount(saved.Mark) {
 		return RolledBack
 	}
-	return diskStatus
+	return ClassifyDisk(pageMark, raftID, token, previousToken)
 }

@@ -1,0 +1,14 @@
+# What the bug fixes cost
+
+`grantd bench --workload polaris --duration 240s` ran at 3M grants on 32 AMD EPYC cores, three times for each commit, alternately. No run had a violation, a failed check or a failed write.
+
+| Commit | Steal | Check p99, ms | p99.9, ms | Revoke p99, ms | CPU per check, µs | Loading, s |
+|---|---|---|---|---|---|---|
+| cc7d7f3 | 0.2% | 0.75 | 4.7 | 116 | 88 | 78 |
+| 01c408a | 0.1% | 0.69 | 3.0 | 116 | 84 | 76 |
+| cc7d7f3 | 8.1% | 4.48 | 20.5 | 139 | 91 | 80 |
+| 01c408a | 7.2% | 3.10 | 10.2 | 125 | 91 | 76 |
+| cc7d7f3 | 6.5% | 2.40 | 10.1 | 127 | 91 | 85 |
+| 01c408a | 1.9% | 0.99 | 5.3 | 118 | 91 | 93 |
+
+The latencies follow the steal, and show neither a cost nor a gain. These runs have no expiry storm, and do not cover `may-freeze` without `independent_callers`.
