@@ -202,7 +202,7 @@ var clockMutants = []mutant{
 var recoveryMutants = []mutant{
 	{
 		name: "restored disk keeps its Raft ID",
-		edits: []edit{{"protocol/recovery/mark.go", "previousToken Token) DiskStatus {", `previousToken Token) DiskStatus {
+		edits: []edit{{"protocol/recovery/saved_mark.go", "previousToken Token) DiskStatus {", `previousToken Token) DiskStatus {
 			if raftID != 0 {
 				return Current
 			}`}},
