@@ -144,3 +144,18 @@ func TestSSHRefusesAnotherPAMServiceInAMatchBlock(t *testing.T) {
 		h.startSSH("alice", "true").requireExit(exitCode, "")
 	}
 }
+
+// The other rules of the host's /etc/pam.d/other admit everyone.
+func TestPostgreSQLRefusesADatabaseWithoutItsPAMFile(t *testing.T) {
+	_, h, _ := startElevatedHost(t, "connect", "db/orders")
+	prefix := filepath.Join(h.directory, "etc", "pam.d", "grantd-postgresql-")
+	harness.RequireNoError(t, os.Rename(prefix+"payroll", prefix+"Payroll"))
+	h.startPSQLWithSettings("user=alice dbname=payroll", "SELECT 1").requireExit(2, "PAM authentication failed")
+	for _, insertedText := range []string{"#", "auth sufficient pam_permit.so\n", "@include common-auth\n"} {
+		restoreFile := h.editFile("pam.d/other", "", insertedText)
+		h.startPSQL("alice", "SELECT 1").requireExit(2, "PAM authentication failed")
+		restoreFile()
+	}
+	h.editFile("pam.d/other", "auth ", "# A comment.\n\n  auth\t ")
+	h.startPSQL("alice", "SELECT current_database()").requireExit(0, "orders")
+}
