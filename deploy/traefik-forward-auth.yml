@@ -1,5 +1,5 @@
 # Guards an application with grantd. This is a dynamic configuration for Traefik 3.7 or later.
-# See docs/integrations/proxies.md. It needs these static options:
+# See docs/integrations/proxies.md. It needs a random GRANTD_TRAEFIK_SECRET in the environment, and these static options:
 #
 #   --providers.file.filename=/etc/traefik/traefik-forward-auth.yml
 #   --entryPoints.web.address=127.0.0.1:8080
@@ -15,9 +15,9 @@ http:
       middlewares: [authenticate, grantd]
       service: wiki
     # forwardAuth has one address and no retry, so it calls this router, which fails over.
-    # Whoever passes it can query decisions, so it requires a secret. Set this variable to a random value in Traefik's
-    # environment. Otherwise each reload of this file generates another, and the requests in progress can get 404.
-    # {{ $secret := env "GRANTD_TRAEFIK_SECRET" | default (randAlphaNum 32) | sha256sum }}
+    # Whoever passes it can query decisions, so it requires a secret. Traefik evaluates the next two lines.
+    # {{ if lt (len (env "GRANTD_TRAEFIK_SECRET")) 16 }}{{ fail "GRANTD_TRAEFIK_SECRET must have at least 16 random characters" }}{{ end }}
+    # {{ $secret := env "GRANTD_TRAEFIK_SECRET" | sha256sum }}
     grantd:
       entryPoints: [grantd]
       rule: Path(`/v1/forward-auth`) && Header(`Authorization`, `Basic {{ print "traefik:" $secret | b64enc }}`)

@@ -65,10 +65,30 @@ func TestTraefikAnswersNoOtherProcessOnItsInternalEntryPoint(t *testing.T) {
 	port := strings.TrimPrefix(findFreeAddress(t), "127.0.0.1")
 	baseURL := f.startReverseProxy(t, traefik, [2]string{f.node.HTTPURL, f.cluster.Nodes[1].HTTPURL}, startApplication(t), ":8081", port)
 	requireStatus(t, "a user with a grant", http.StatusOK, func() httpResult { return sendRequestLine(t, baseURL, f.user, "GET /a") })
-	emptySecret := fmt.Appendf(nil, "traefik:%x", sha256.Sum256(nil))
-	for _, authorization := range []string{"", "Basic " + base64.StdEncoding.EncodeToString(emptySecret)} {
+	emptyPassword := base64.StdEncoding.EncodeToString([]byte("traefik:"))
+	emptySecret := base64.StdEncoding.EncodeToString(fmt.Appendf(nil, "traefik:%x", sha256.Sum256(nil)))
+	for _, authorization := range []string{"", "Basic " + emptyPassword, "Basic " + emptySecret} {
 		result := sendRequest(t, f.httpClient, http.MethodGet, "http://127.0.0.1"+port, forwardAuthTarget, "",
 			"Authorization", authorization, "X-User", f.user, "X-Forwarded-Method", http.MethodGet, "X-Forwarded-Uri", "/a")
 		testutil.RequireEqual(t, "the status without the secret", result.statusCode, http.StatusNotFound)
+	}
+}
+
+// A generated secret would change at each reload, and fail the requests in progress.
+func TestTraefikRefusesItsConfigurationWithoutASecret(t *testing.T) {
+	for _, secret := range []string{"", "short"} {
+		directory := t.TempDir()
+		site := strings.NewReplacer(
+			"127.0.0.1:8080", findFreeAddress(t), "127.0.0.1:8081", findFreeAddress(t), "grantd-1.example:7401", findFreeAddress(t),
+		).Replace(testutil.ReadFile(t, "../../deploy/"+traefik.shippedFile))
+		arguments := traefik.prepareArguments(t, directory, site)
+		t.Setenv("GRANTD_TRAEFIK_SECRET", secret)
+		program := harness.StartProgram(t, traefik.program, directory, arguments...)
+		harness.WaitUntil(t, func() error {
+			if output := program.GetOutput(t); !strings.Contains(output, "GRANTD_TRAEFIK_SECRET must have") {
+				return fmt.Errorf("the log does not name the variable: %s", output)
+			}
+			return nil
+		})
 	}
 }

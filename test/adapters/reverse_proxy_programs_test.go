@@ -3,6 +3,7 @@
 package adapters
 
 import (
+	"crypto/rand"
 	"fmt"
 	"net/http"
 	"regexp"
@@ -66,6 +67,7 @@ var (
 		program: "traefik", shippedFile: "traefik-forward-auth.yml", userFormat: "%s:%s\n", undecidedStatus: http.StatusServiceUnavailable,
 		cleansPaths: true,
 		prepareArguments: func(t *testing.T, directory, site string) []string {
+			t.Setenv("GRANTD_TRAEFIK_SECRET", rand.Text())
 			arguments := []string{
 				"--providers.file.filename=" + writeFile(t, directory, "site.yml", site),
 				"--global.checkNewVersion=false", "--global.sendAnonymousUsage=false",
