@@ -49,6 +49,18 @@ func (b *backend) WaitForChecks(ctx context.Context, batch *protocol.CheckBatch,
 	b.client.CheckAllAsync(queries, f.handleResult)
 }
 
+// ForwardChecks implements check.Forwarder. The SDK's CheckTimeout bounds the wait.
+func (b *backend) ForwardChecks(checks []protocol.Check, onDecided func(index int)) {
+	queries := make([]client.Query, len(checks))
+	for index := range checks {
+		queries[index] = newQuery(&checks[index])
+	}
+	b.client.CheckAllAsync(queries, func(index int, decision client.Decision, err error) {
+		storeResult(&checks[index], &decision, err)
+		onDecided(index)
+	})
+}
+
 // forwardedBatch is one call of WaitForChecks.
 type forwardedBatch struct {
 	backend   *backend

@@ -29,8 +29,8 @@ import (
 // transport calls a method of the PermissionService. Over gRPC, method can also be a whole path.
 type transport func(ctx context.Context, method string, request, response proto.Message) error
 
-// startAgent runs a scoped agent in this process, and returns its transports by name once a valid grant gets readyIndex.
-func startAgent(t *testing.T, hostClock string, readyIndex uint64) map[string]transport {
+// connectAgent runs a scoped agent in this process, and returns its clients once a valid grant gets readyIndex.
+func connectAgent(t *testing.T, hostClock string, readyIndex uint64) (*apiclient.JSONClient, *grpc.ClientConn) {
 	directory := fakereplica.CreateSocketDirectory(t)
 	options := daemon.AgentOptions{
 		Client: fakereplica.StartReplica(t), LogOutput: io.Discard,
@@ -54,6 +54,12 @@ func startAgent(t *testing.T, hostClock string, readyIndex uint64) map[string]tr
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return options.GRPCListen.Dial(ctx) }))
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
+	return jsonClient, connection
+}
+
+// startAgent is connectAgent with the transports by name.
+func startAgent(t *testing.T, hostClock string, readyIndex uint64) map[string]transport {
+	jsonClient, connection := connectAgent(t, hostClock, readyIndex)
 	return map[string]transport{
 		"JSON": jsonClient.CallMethod,
 		"gRPC": func(ctx context.Context, method string, request, response proto.Message) error {

@@ -10,7 +10,7 @@ import (
 	"polaris.example/grantd/internal/protocol"
 )
 
-// forwardingBackend decides no check at once, like an agent. A wait with a quorum check lasts until resumeWaiters is closed.
+// forwardingBackend decides no check at once, like a check process. A wait with a quorum check lasts until resumeWaiters is closed.
 type forwardingBackend struct{ *fakeBackend }
 
 func (forwardingBackend) TryChecks(*protocol.CheckBatch) bool { return false }

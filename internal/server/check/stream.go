@@ -187,6 +187,10 @@ func (s *Stream) deferUndecidedChecks(buffers *sliceBuffers) {
 	}
 	s.pendingCount++
 	pendingIDs := buffers.removeUndecidedChecks()
+	if forwarder, isForwarder := s.pipeline.Backend.(Forwarder); isForwarder {
+		forwarder.ForwardChecks(pending.batch.Checks, (&forwardedChecks{stream: s, pending: pending, ids: pendingIDs}).addDecidedCheck)
+		return
+	}
 	pending.onExpensive = func(checks []protocol.Check) {
 		cheap := sliceBuffers{batch: protocol.CheckBatch{Caller: pending.batch.Caller, Checks: checks}, ids: pendingIDs}
 		pendingIDs = cheap.removeUndecidedChecks()
