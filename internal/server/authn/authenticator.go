@@ -161,3 +161,9 @@ func WithCaller(ctx context.Context, caller *wire.Caller) context.Context {
 func GetCaller(ctx context.Context) *wire.Caller {
 	return ctx.Value(callerKey{}).(*wire.Caller)
 }
+
+// FindCaller is GetCaller that returns nil for a call that needs no credential.
+func FindCaller(ctx context.Context) *wire.Caller {
+	caller, _ := ctx.Value(callerKey{}).(*wire.Caller)
+	return caller
+}

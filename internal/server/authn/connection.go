@@ -37,6 +37,8 @@ type Connection struct {
 	Protocol string
 	chain    []*x509.Certificate
 	identity atomic.Pointer[identity]
+	// tokenCaller is set by CloseWithToken.
+	tokenCaller atomic.Pointer[wire.Caller]
 }
 
 // GetConnection returns the Connection below a stream that a Listener has delivered.
@@ -80,9 +82,17 @@ func getHostSubject(address net.Addr) string {
 	return "\x00" + host
 }
 
+// IsCredentialValid is that of the server's Validator, without a margin.
+func (c *Connection) IsCredentialValid(caller *wire.Caller) bool {
+	return c.authenticator.Validator.IsCredentialValid(caller, 0)
+}
+
+// CloseWithToken declares that c presents only the bearer token of caller, so that it is stale once that has ended.
+func (c *Connection) CloseWithToken(caller *wire.Caller) { c.tokenCaller.Store(caller) }
+
 // AdmitCaller ends the anonymity of c if caller, which may be nil, has a valid credential. It decides no call.
 func (c *Connection) AdmitCaller(caller *wire.Caller) bool {
-	if caller == nil || !c.authenticator.Validator.IsCredentialValid(caller, 0) {
+	if caller == nil || !c.IsCredentialValid(caller) {
 		return false
 	}
 	c.markAuthenticated(caller.GetSubject())

@@ -157,14 +157,20 @@ func (l *Listener) listConnections() (connections []*Connection) {
 
 // CloseStaleConnections closes the connections whose certificate is refused permanently, or is about
 // to expire. A client presents its certificate only in a handshake, so it would never present the next.
+// The same holds for the token of a direct stream.
 func (l *Listener) CloseStaleConnections() {
 	for _, c := range l.listConnections() {
-		cached := c.identity.Load()
-		if cached == nil || !cached.hasCertificate || time.Since(c.acceptedAt) < minStaleAge {
-			continue
-		}
-		if cached.err != nil || !l.authenticator.Validator.IsCredentialValid(cached.caller, renewalMargin) {
+		if time.Since(c.acceptedAt) >= minStaleAge && c.isStale() {
 			_ = c.Close()
 		}
 	}
+}
+
+func (c *Connection) isStale() bool {
+	if caller := c.tokenCaller.Load(); caller != nil && !c.IsCredentialValid(caller) {
+		return true
+	}
+	cached := c.identity.Load()
+	return cached != nil && cached.hasCertificate &&
+		(cached.err != nil || !c.authenticator.Validator.IsCredentialValid(cached.caller, renewalMargin))
 }

@@ -56,6 +56,9 @@ func (s *Server) moveToLoop(ctx context.Context, connection net.Conn, credential
 		session.Finish()
 		return err
 	}
+	if credentials.HasToken() {
+		credentials.Connection.CloseWithToken(credentials.FindVerifiedCaller())
+	}
 	s.loops.AddConnection(authn.GetEndpoint(connection), session.GetSubject(), nil, func(onLoop *eventloop.Connection) eventloop.Handler {
 		c := &checkConnection{Connection: onLoop, checks: s.checks, credentials: credentials, session: session}
 		c.stream = s.checks.NewStream(c)

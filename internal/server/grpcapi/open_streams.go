@@ -64,6 +64,7 @@ type openStream struct {
 	hasRequest, isReset, isClosed               bool
 	// transferDeadline, unless 0, is when the client must have sent the request or read the response, by eventloop.ReadClock.
 	transferDeadline time.Duration
+	isLastTransfer   bool
 }
 
 type openStreamKey struct{}
@@ -148,7 +149,16 @@ func (s *openStream) setTransferDeadline(deadline time.Duration) {
 	}
 	s.owner.mutex.Lock()
 	defer s.owner.mutex.Unlock()
-	s.transferDeadline = deadline
+	if !s.isLastTransfer {
+		s.transferDeadline = deadline
+	}
+}
+
+// startLastTransfer is startTransfer for the trailers of a call whose handler may still be running.
+func (s *openStream) startLastTransfer() {
+	s.owner.mutex.Lock()
+	defer s.owner.mutex.Unlock()
+	s.transferDeadline, s.isLastTransfer = eventloop.ReadClock()+uploadTimeout, true
 }
 
 // watchTransfers calls closeConnection once a transfer is overdue, unless the connection closes first.

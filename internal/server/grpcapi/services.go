@@ -11,6 +11,7 @@ import (
 	"polaris.example/grantd/internal/base/panics"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/server/admission"
+	"polaris.example/grantd/internal/server/authn"
 	"polaris.example/grantd/internal/server/check"
 )
 
@@ -83,7 +84,11 @@ func (s *Server) registerWrappedService(description *grpc.ServiceDesc, implement
 	for _, original := range description.Streams {
 		streaming := original
 		streaming.Handler = func(service any, stream grpc.ServerStream) error {
+			defer findOpenStream(stream.Context()).startTransfer()
 			return runHandler(stream.Context(), func(ctx context.Context) error {
+				if caller := authn.FindCaller(ctx); caller != nil {
+					endStreamWithToken(ctx, caller)
+				}
 				return original.Handler(service, callerStream{ServerStream: stream, ctx: ctx, decodeMessage: decodeMessage})
 			})
 		}

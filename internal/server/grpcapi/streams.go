@@ -10,6 +10,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/server/admission"
+	"polaris.example/grantd/internal/server/authn"
 	"polaris.example/grantd/internal/server/codec"
 	"polaris.example/grantd/internal/server/rpc"
 	"polaris.example/grantd/internal/server/watch"
@@ -21,6 +22,7 @@ func (s *Server) serveCheckStream(_ any, stream grpc.ServerStream) error {
 	connection, tracked := getConnection(ctx), findOpenStream(ctx)
 	tracked.setChargedBytes(math.MaxInt)
 	defer tracked.endHandler()
+	defer tracked.startTransfer()
 	defer connection.checkStreamCount.Add(-1)
 	if connection.checkStreamCount.Add(1) > 1 {
 		buffers, err := s.api.Admission.StartRequest(connection.socket.GetSubject(), admission.Session)
@@ -29,6 +31,11 @@ func (s *Server) serveCheckStream(_ any, stream grpc.ServerStream) error {
 			return s.api.Metrics.ReportError(err)
 		}
 	}
+	caller, err := getCredentials(ctx).IdentifyCaller(ctx)
+	if err != nil {
+		return s.api.Metrics.ReportError(err)
+	}
+	endStreamWithToken(ctx, caller)
 	transport := streamTransport{newMessageReceiver(ctx, rpc.MaxBatchRequestBytes), stream}
 	defer transport.freeMessage()
 	return s.api.Metrics.ReportError(s.api.Checks.ServeStream(ctx, transport, getCredentials(ctx)))
@@ -46,7 +53,9 @@ func (t streamTransport) SendMessage(message []byte) {
 
 func (s *Server) serveWatch(_ any, stream grpc.ServerStream) error {
 	presented := getCredentials(stream.Context())
+	defer findOpenStream(stream.Context()).startTransfer()
 	return s.runHandler(stream.Context(), admission.Watch, func(ctx context.Context) error {
+		endStreamWithToken(ctx, authn.GetCaller(ctx))
 		receiver, request := newMessageReceiver(ctx, rpc.MaxRequestBytes), &pb.WatchRequest{}
 		data, err := receiver.receiveRequest(ctx, admission.FindRequest(ctx))
 		if err == nil {
