@@ -113,8 +113,15 @@ func (f *failover) selectHedgeTarget(now time.Duration, mustDecide bool) *replic
 func (f *failover) handleFailure(failed *replica, err *Error, now time.Duration) (target *replica, retryDelay time.Duration) {
 	f.removeAttempt(failed)
 	f.err = selectError(f.err, err)
-	target = f.router.selectReplica(now, f.tried)
 	f.isShed = err.Reason == ReasonOverloaded
+	if f.isShed && f.hedging.isCheck {
+		failed.observeSaturation(now)
+		// This move needs no budget: it prolongs no overload, and the target's own first refusal ends it.
+		if target = f.router.selectSpareReplica(now, f.tried); target != nil {
+			return f.addAttempt(target), 0
+		}
+	}
+	target = f.router.selectReplica(now, f.tried)
 	switch {
 	case f.isRepeated && (target == nil || f.isShed):
 		return nil, f.retryBackoff.getNextDelay(minRetryDelay, maxRetryDelay)

@@ -125,3 +125,43 @@ func TestChecksLeaveASilentSiteWithoutABudget(t *testing.T) {
 		}
 	}
 }
+
+func TestShedChecksMoveWithoutABudgetOnlyToSpareCapacity(t *testing.T) {
+	const now, checkCount = time.Second, 10 * minExtraAttemptCount
+	shedCheck := func(f failover, failed *replica, now time.Duration) *replica {
+		target, _ := f.handleFailure(f.addAttempt(failed), newError(ReasonOverloaded, ""), now)
+		return target
+	}
+	for name, test := range map[string]struct {
+		prepareRemote func(f failover, remote *replica)
+		expectedCount int
+	}{
+		"idle":      {func(failover, *replica) {}, checkCount},
+		"recovered": {func(f failover, r *replica) { shedCheck(f, r, now-2*time.Second) }, checkCount},
+		"shedding":  {func(f failover, r *replica) { shedCheck(f, r, now) }, 0},
+		"stalled":   {func(_ failover, r *replica) { r.stalledSince.Store(1) }, 0},
+		"backlog":   {func(_ failover, r *replica) { r.backlog.Store(int64(maxQueueDelay)) }, 0},
+		"refusing":  {func(_ failover, r *replica) { r.refusal.Store(errSilent) }, 0},
+	} {
+		template, local, remote := newTestFailover(leaseCheckHedging, false)
+		neighbor := &replica{client: local.client, address: "neighbor"}
+		neighbor.stream.Store(&checkStream{})
+		neighbor.isLocal.Store(true)
+		neighbor.observeRoundTrip(time.Millisecond)
+		template.router.replicas.Store(&[]*replica{remote, neighbor, local})
+		test.prepareRemote(*template, remote)
+		shedCheck(*template, neighbor, now)
+		for range minExtraAttemptCount {
+			template.router.hedgeBudget.admitAttempt(now)
+		}
+		movedCount := 0
+		for range checkCount {
+			if shedCheck(*template, local, now) == remote {
+				movedCount++
+			}
+		}
+		if mayRetry := template.router.mayRetryShedCheck(now); movedCount != test.expectedCount || mayRetry != (movedCount > 0) {
+			t.Errorf("%s: %d checks moved and mayRetry is %t, expected %d checks", name, movedCount, mayRetry, test.expectedCount)
+		}
+	}
+}

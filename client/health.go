@@ -30,6 +30,8 @@ const (
 	maxServiceLatency = 60 * time.Millisecond
 	// maxBacklog caps the estimate of a replica's backlog, and so the delays that follow from it.
 	maxBacklog = 250 * time.Millisecond
+	// maxSpareBacklog is the backlog from which a replica has no capacity for the checks that another has shed.
+	maxSpareBacklog = maxQueueDelay / 3
 )
 
 // health is what the client knows about one replica. Its stream writes it, and
@@ -53,6 +55,8 @@ type health struct {
 	// overdueSince is when the second overdue check since the latest result was queued; 0 without one. Unlike
 	// stalledSince, it stays set while the replica answers heartbeats.
 	overdueSince atomic.Int64
+	// saturatedUntil is throttleDuration after the replica last shed a check or reported its saturation.
+	saturatedUntil atomic.Int64
 	// refusal is why the replica cannot decide checks; nil if it can.
 	refusal atomic.Pointer[Error]
 }
@@ -97,6 +101,16 @@ func (h *health) getStall(now time.Duration) time.Duration {
 func (h *health) hasStoppedDeciding(now time.Duration) bool {
 	since := time.Duration(h.overdueSince.Load())
 	return since != 0 && now-since >= failedStallDuration+2*h.getBacklog()
+}
+
+func (h *health) observeSaturation(now time.Duration) {
+	h.saturatedUntil.Store(int64(now + throttleDuration))
+}
+
+// hasSpareCapacity reports whether the replica decides checks without any sign of an overload.
+func (h *health) hasSpareCapacity(now time.Duration) bool {
+	return int64(now) >= h.saturatedUntil.Load() && h.isMeasured() && !h.isRefusing() &&
+		h.getStall(now) == 0 && !h.hasStoppedDeciding(now) && h.getBacklog() < maxSpareBacklog
 }
 
 func (h *health) isRefusing() bool { return h.refusal.Load() != nil }

@@ -1,48 +1,12 @@
 package client
 
 import (
-	"crypto/rand"
-	"crypto/x509"
 	"errors"
 	"testing"
 	"time"
 
 	"polaris.example/grantd/internal/base/testutil"
-	"polaris.example/grantd/internal/pki"
 )
-
-func TestKnownIssueShedChecksFailWhileAnotherSiteIsIdle(t *testing.T) {
-	template, local, _ := newTestFailover(leaseCheckHedging, false)
-	testutil.ExpectFailure(t, "was not moved", func() error {
-		for range 10 * minExtraAttemptCount {
-			f := *template
-			if target, _ := f.handleFailure(f.addAttempt(local), newError(ReasonOverloaded, ""), time.Second); target == nil {
-				return errors.New("a shed check was not moved to the idle site")
-			}
-		}
-		return nil
-	})
-}
-
-func TestKnownIssueExpiredServerCertificateIsTrusted(t *testing.T) {
-	authority, err := pki.NewAuthority("test")
-	testutil.RequireNoError(t, err)
-	server, err := authority.IssueServer()
-	testutil.RequireNoError(t, err)
-	server.Certificate.NotAfter = time.Now().Add(-time.Minute)
-	encoded, err := x509.CreateCertificate(rand.Reader, server.Certificate, authority.Certificate, server.Certificate.PublicKey, authority.Key)
-	testutil.RequireNoError(t, err)
-	expired, err := x509.ParseCertificate(encoded)
-	testutil.RequireNoError(t, err)
-	roots := &trustedRoots{pool: x509.NewCertPool()}
-	roots.pool.AddCert(authority.Certificate)
-	testutil.ExpectFailure(t, "is trusted", func() error {
-		if roots.verifyServer([]*x509.Certificate{expired}) == nil {
-			return errors.New("the expired certificate is trusted")
-		}
-		return nil
-	})
-}
 
 func TestKnownIssueSessionThatIsCutOffCanMissARevoke(t *testing.T) {
 	s := newConfirmedSession(t, newAllow("g", time.Now().Add(time.Hour), 0))

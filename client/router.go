@@ -37,11 +37,15 @@ type router struct {
 // or nil. Ties are broken at random, which spreads the load over a site, unless one
 // replica is much slower. Replicas that have never been dialed are taken in the configured order.
 func (r *router) selectReplica(now time.Duration, excluded []*replica) *replica {
+	return r.selectEligibleReplica(now, func(candidate *replica) bool { return !slices.Contains(excluded, candidate) })
+}
+
+func (r *router) selectEligibleReplica(now time.Duration, isEligible func(*replica) bool) *replica {
 	var best *replica
 	var bestCost time.Duration
 	tieCount, margin := 0, r.client.config.HedgeDelay/3
 	for _, candidate := range *r.replicas.Load() {
-		if slices.Contains(excluded, candidate) {
+		if !isEligible(candidate) {
 			continue
 		}
 		switch cost := candidate.getCost(now); {
@@ -61,7 +65,14 @@ func (r *router) selectReplica(now time.Duration, excluded []*replica) *replica 
 
 // mayRetryShedCheck reports whether another replica could get a check that its first one has refused with OVERLOADED.
 func (r *router) mayRetryShedCheck(now time.Duration) bool {
-	return len(*r.replicas.Load()) > 1 && r.hedgeBudget.hasAttempt(now)
+	return len(*r.replicas.Load()) > 1 && (r.selectSpareReplica(now, nil) != nil || r.hedgeBudget.hasAttempt(now))
+}
+
+// selectSpareReplica is selectReplica among the replicas that have spare capacity.
+func (r *router) selectSpareReplica(now time.Duration, excluded []*replica) *replica {
+	return r.selectEligibleReplica(now, func(candidate *replica) bool {
+		return candidate.hasSpareCapacity(now) && !slices.Contains(excluded, candidate)
+	})
 }
 
 // getStream returns the current stream of target, which is dialed if necessary.

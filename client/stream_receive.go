@@ -87,6 +87,9 @@ func (s *checkStream) removeAnswered(response *streamResponse, answered []answer
 		if !answered[0].query.Quorum {
 			s.replica.observeLatency(latency)
 		}
+		if response.header.Saturated {
+			s.replica.observeSaturation(now)
+		}
 		if shedCount > 0 {
 			latency = shedLatency
 		}

@@ -1,0 +1,10 @@
+# Checks failed at a shedding replica while another site was idle
+
+The soak test showed it, and an independent model tester of the load found the cause.
+
+- **Symptom.** With one replica of a site down and the other short of CPU, 15 to 19% of that site's checks failed with `OVERLOADED`.
+- **Cause.** The move of a shed check was charged to the budget of hedges, which is a fifth of the requests. It also went to the nearest replica, even if that was shedding too.
+- **Fix.** A shed check moves without a budget to the nearest connected replica that has no backlog, and has neither shed nor reported saturation for a second. In an overload of the whole cluster there is none, and the budget applies as before.
+  Adding the shedding to a replica's cost was rejected on paper: all its clients would leave and return together.
+- **Cost.** A caller that floods one site now also uses its share of the idle ones.
+- **Test.** `TestShedChecksMoveWithoutABudgetOnlyToSpareCapacity`.
