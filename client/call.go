@@ -5,7 +5,6 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/peer"
 )
 
@@ -40,7 +39,7 @@ func invokeCall[Response any](ctx context.Context, c *Client, request call) call
 		response := new(Response)
 		// gRPC fills in the peer if and only if the request got a stream on a connection.
 		var remote peer.Peer
-		if err := target.connection.Load().Invoke(ctx, request.method, request.request, response, grpc.Peer(&remote)); err != nil {
+		if err := target.invokeMethod(ctx, request.method, request.request, response, &remote); err != nil {
 			outcome.err = target.convertError(err)
 			outcome.isAmbiguous = remote.Addr != nil && isAmbiguousError(outcome.err)
 		} else if outcome.response = response; request.isPartial != nil && request.isPartial(response) {

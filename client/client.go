@@ -34,6 +34,8 @@ type Client struct {
 	dialOptions []grpc.DialOption
 	router      router
 	sessions    sessionMonitor
+	// expiredServerDialOptions ignore the expiry of a server's certificate.
+	expiredServerDialOptions []grpc.DialOption
 	// replicaLosses has an element after a replica has become unreachable.
 	replicaLosses chan struct{}
 	// certificateLifetime holds a context that ends when the caller's certificate is renewed.
@@ -62,7 +64,9 @@ func New(config Config) (*Client, error) {
 	}
 	servers := &verifiedServers{}
 	config.TLSConfig = servers.trackHandshakes(config.TLSConfig)
-	c := &Client{config: config, dialOptions: newDialOptions(config), replicaLosses: make(chan struct{}, 1)}
+	c := &Client{expiredServerDialOptions: newDialOptions(config), replicaLosses: make(chan struct{}, 1)}
+	config.TLSConfig = refuseExpiredServers(config.TLSConfig)
+	c.config, c.dialOptions = config, newDialOptions(config)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.router.client = c
 	c.sessions.client, c.sessions.explainLimit = c, semaphore.NewWeighted(maxSessionExplainCount)

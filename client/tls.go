@@ -22,6 +22,7 @@ const serverName = "grantd"
 //
 // A replica's certificate is verified by chain, key usage and name, but not by the
 // host's wall clock: a caller with a wrong clock must still be able to revoke.
+// A [Client] also takes no decision from a replica whose certificate has expired.
 func NewTLSConfig(caFile, certFile, keyFile string) (*tls.Config, error) {
 	if caFile == "" {
 		return nil, newInvalidError("CAFile", "a CA certificate is required")

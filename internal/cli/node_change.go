@@ -92,7 +92,10 @@ state by itself. Without --host it has the old address. If the outcome is
 unknown, repeat the command with the same --output and its --operation-id.
 
 It gets the settings of the running nodes. The command also works without a quorum,
-for up to two voters that are gone: the cluster commits them once all five run.`,
+for up to two voters that are gone: the cluster commits them once all five run.
+
+Clients still trust the old machine's server certificate. If its keys were stolen,
+also run "grantd authority rotate".`,
 		Example: "  grantd node replace b2 --host 10.0.2.9 --output b2 --directory prod",
 	}
 	address, outputDirectory := addHostFlag(command), addOutputFlag(command)

@@ -1,0 +1,63 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/peer"
+
+	pb "polaris.example/grantd/api/grantdv1"
+)
+
+// serverExpiryMessage identifies that failure of a handshake, of which gRPC keeps only the text.
+const serverExpiryMessage = "the server certificate has expired"
+
+// decisionMethods are the unary methods by whose results callers give access.
+var decisionMethods = []string{
+	pb.PermissionService_Check_FullMethodName, pb.PermissionService_BatchCheck_FullMethodName,
+	pb.PermissionService_Explain_FullMethodName, pb.PermissionService_ListSubjects_FullMethodName,
+	pb.PermissionService_ListResources_FullMethodName, pb.PermissionService_ListActions_FullMethodName,
+}
+
+// refuseExpiredServers returns a copy of config whose handshakes fail after the expiry of the server's certificate.
+func refuseExpiredServers(config *tls.Config) *tls.Config {
+	if config.VerifyConnection == nil {
+		return config // crypto/tls verifies the dates.
+	}
+	result, readWallClock := config.Clone(), config.Time
+	if readWallClock == nil {
+		readWallClock = time.Now
+	}
+	result.VerifyConnection = func(state tls.ConnectionState) error {
+		if err := config.VerifyConnection(state); err != nil {
+			return err
+		}
+		if now, notAfter := readWallClock(), state.PeerCertificates[0].NotAfter; now.After(notAfter) {
+			return fmt.Errorf("%s: it ended at %s, and the clock of this host shows %s",
+				serverExpiryMessage, notAfter.Format(time.RFC3339), now.UTC().Format(time.RFC3339))
+		}
+		return nil
+	}
+	return result
+}
+
+// invokeMethod sends one attempt at a unary call. An expired server gets those that decide no access, on a connection
+// of their own: a caller with a wrong clock must be able to revoke, and an operator to renew the certificate.
+func (r *replica) invokeMethod(ctx context.Context, method string, request, response any, remote *peer.Peer) error {
+	err := r.connection.Load().Invoke(ctx, method, request, response, grpc.Peer(remote))
+	if err == nil || remote.Addr != nil || !strings.Contains(err.Error(), serverExpiryMessage) || slices.Contains(decisionMethods, method) {
+		return err
+	}
+	connection, err := grpc.NewClient("passthrough:///"+r.address, r.client.expiredServerDialOptions...)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	defer context.AfterFunc(r.lifetime, func() { _ = connection.Close() })()
+	return connection.Invoke(ctx, method, request, response, grpc.Peer(remote))
+}
