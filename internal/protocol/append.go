@@ -62,7 +62,7 @@ func (m *raftMember) startAppend() {
 	m.node.environment.Run(func() func() {
 		err := m.node.disk.saveAndMark(batch.metadata, batch.entries)
 		return func() {
-			m.node.diskWork.appending = false
+			m.node.diskWork.appending, m.node.diskWork.syncRequestedAt = false, 0
 			if err != nil {
 				m.node.environment.Halt(fmt.Errorf("append to the log: %w", err))
 			} else if m.consensus == c {

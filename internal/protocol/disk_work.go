@@ -19,6 +19,8 @@ type diskWork struct {
 	appendStartedAt                           clock.Ticks
 	// baselineIdleAt is the latest tick at which no save of the baseline waited for the disk.
 	baselineIdleAt clock.Ticks
+	// syncRequestedAt is the tick of a coordinator's request for a sync, or 0 once one has completed.
+	syncRequestedAt clock.Ticks
 	// acting is true from runDiskAction until the action completes.
 	acting bool
 	// nextAction waits for the running append and apply.
@@ -61,6 +63,7 @@ func (n *Node) completeDiskAction(err error) {
 		return
 	}
 	n.diskWork.acting, n.started = false, true
+	n.diskWork.syncRequestedAt = 0
 	if afterAction := n.diskWork.afterAction; afterAction != nil {
 		n.diskWork.afterAction = nil
 		afterAction()
@@ -106,5 +109,6 @@ func (n *Node) startCompaction() {
 // isDiskStalled also judges the periodic save of the baseline, because a node without a leader appends nothing.
 func (n *Node) isDiskStalled() bool {
 	work := &n.diskWork
-	return work.appending && n.tick-work.appendStartedAt > diskStallTimeout || n.tick-work.baselineIdleAt > diskStallTimeout
+	return work.appending && n.tick-work.appendStartedAt > diskStallTimeout || n.tick-work.baselineIdleAt > diskStallTimeout ||
+		work.syncRequestedAt != 0 && n.tick-work.syncRequestedAt > diskStallTimeout
 }

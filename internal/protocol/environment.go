@@ -14,6 +14,7 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/wire"
 )
@@ -63,8 +64,8 @@ type Environment interface {
 	// Halt stops the replica: the Node must not be called again.
 	Halt(err error)
 
-	// WriteMark stores the disk mark in the witness page, and saves it. Only tasks call it.
-	WriteMark(mark []byte) error
+	// WriteMark stores the disk mark in the witness page, and saves it with commit. Only tasks call it.
+	WriteMark(mark []byte, commit model.LogPosition) error
 	// OpenTransfer streams storage.Disk.WriteTransfer from source. Only tasks call it.
 	OpenTransfer(source string, request *wire.TransferRequest) (io.ReadCloser, error)
 }

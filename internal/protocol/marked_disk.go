@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol/recovery"
 	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/wire"
@@ -16,6 +17,8 @@ type markedDisk struct {
 	*storage.Disk
 	environment Environment
 	logger      *slog.Logger
+	// markedCommit is model.SavedMark.Commit for the next mark.
+	markedCommit *model.LogPosition
 }
 
 // saveAndMark syncs, then writes the disk mark. It runs in a task.
@@ -27,8 +30,12 @@ func (d markedDisk) saveAndMark(metadata storage.Metadata, entries []*raftpb.Ent
 	return d.writeMark(saved)
 }
 
+// writeMark keeps markedCommit while there is no Raft ID, so that a start with the wrong disk changes nothing about the right one.
 func (d markedDisk) writeMark(saved storage.Metadata) error {
-	return d.environment.WriteMark(recovery.EncodeMark(saved.RaftID, saved.Token))
+	if term, err := d.Term(saved.Commit); err == nil && saved.RaftID != 0 {
+		*d.markedCommit = model.LogPosition{Term: term, Index: saved.Commit}
+	}
+	return d.environment.WriteMark(recovery.EncodeMark(saved.RaftID, saved.Token), *d.markedCommit)
 }
 
 func (d markedDisk) getLogPosition() (lastIndex, lastTerm uint64) {

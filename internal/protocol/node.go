@@ -148,9 +148,11 @@ func NewNode(options NodeOptions) *Node {
 	}
 	options.MaxFloorAge = cmp.Or(options.MaxFloorAge, recovery.DefaultMaxFloorAge)
 	n := &Node{
-		config:      options.Config,
-		Checker:     Checker{environment: options.Environment},
-		disk:        markedDisk{Disk: options.Disk, environment: options.Environment, logger: options.Logger},
+		config:  options.Config,
+		Checker: Checker{environment: options.Environment},
+		disk: markedDisk{
+			Disk: options.Disk, environment: options.Environment, logger: options.Logger, markedCommit: new(options.SavedMark.Commit),
+		},
 		incarnation: options.Incarnation,
 		random:      options.Random,
 		logger:      options.Logger,

@@ -16,6 +16,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/panics"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/evidence"
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/protocol/clock"
@@ -216,10 +217,10 @@ func (e processEnvironment) ScheduleFlush(delay time.Duration) {
 	time.AfterFunc(delay, func() { e.runEvent(func() {}) })
 }
 
-func (e processEnvironment) WriteMark(mark []byte) error {
+func (e processEnvironment) WriteMark(mark []byte, commit model.LogPosition) error {
 	// A process that resumed from a memory image must not replace a later saved mark.
 	e.witness.CheckGeneration()
-	if err := e.markFile.Save(mark); err != nil {
+	if err := e.markFile.Save(mark, commit); err != nil {
 		return err
 	}
 	e.witness.WriteMark(mark)

@@ -133,6 +133,13 @@ func (d *Disk) GetMetadata() Metadata {
 // RaiseSyncCount makes later tokens continue from syncCount, which another disk of this node has reached.
 func (d *Disk) RaiseSyncCount(syncCount uint64) { d.minSyncCount.Store(syncCount) }
 
+// DiscardSyncCount makes later tokens ignore this disk's own count, which would make a current disk look old if it is another machine's.
+func (d *Disk) DiscardSyncCount() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	SetSyncCount(&d.metadata.Token, 0)
+}
+
 // GetMachine returns the state machine. Installing an image replaces it.
 func (d *Disk) GetMachine() *state.Machine { return d.state.Load().machine }
 

@@ -9,6 +9,24 @@ const (
 
 var restoreMutants = []mutant{
 	{
+		name:            "saved mark is compared only by its sync count",
+		edits:           []edit{{"protocol/recover.go", "diskStatus = recovery.RolledBack", ""}},
+		scenario:        "TestDiskOfAReplacedMachineHidesNoThirdRestore",
+		expectedFailure: revokedGrantAllowed,
+	},
+	{
+		name:            "sync count of a replaced machine is continued",
+		edits:           []edit{{"protocol/recover.go", "d.disk.DiscardSyncCount()", ""}},
+		scenario:        "TestDiskOfAReplacedMachineHidesNoThirdRestore",
+		expectedFailure: `are old or empty`,
+	},
+	{
+		name:            "majority retires before every disk has synced",
+		edits:           []edit{{"protocol/recovery/coldstart.go", "m.verifySyncs(statuses) && ", ""}},
+		scenario:        "TestDiskThatHangsAsAPartitionHealsStartsNoColdStart",
+		expectedFailure: `is not waiting for the confirmation`,
+	},
+	{
 		name:            "data loss raises the term by one",
 		edits:           []edit{{"protocol/recovery/coldstart.go", "return getTermAfterLoss(maxTerm, recoveryCaller)", ""}},
 		testPackage:     "protocol/recovery",

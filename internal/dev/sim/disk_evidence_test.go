@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/protocol/recovery"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/storage/memorykv"
 	"polaris.example/grantd/internal/wire"
@@ -100,10 +102,6 @@ func TestOutdatedMarkMakesNoDiskOld(t *testing.T) {
 			m.witness.mark, m.witness.links = pages[index].mark, pages[index].links
 			restartProcesses(m)
 		}
-		s.requireBlockedColdStart("nothing shows that these disks are current")
-		if failure := s.confirmDisks(s.machines[0]); failure != nil {
-			t.Fatal(failure)
-		}
 		s.requireReady(s.machines...)
 		s.expectReasonAt(s.machines, pb.Reason_REVOKED)
 	})
@@ -174,9 +172,9 @@ func TestConfirmationIsOfferedOnlyIfItRestoresService(t *testing.T) {
 	}
 }
 
-// restoreCopiesAfterAReplacement loses a revoke on three stopped replicas.
+// restoreCopiesAfterAReplacement loses a revoke on three stopped replicas, and returns the current disk of c1.
 // The new machine of c1 counts its syncs from 0, so the copy from its predecessor has the higher count.
-func (s scenario) restoreCopiesAfterAReplacement(target *pb.Grant) {
+func (s scenario) restoreCopiesAfterAReplacement(target *pb.Grant) *memorykv.Volume {
 	s.runFor(5 * time.Second)
 	var copies []*memorykv.Volume
 	for _, m := range s.machines[2:] {
@@ -187,20 +185,60 @@ func (s scenario) restoreCopiesAfterAReplacement(target *pb.Grant) {
 	s.runFor(time.Second)
 	s.isolateNodes("a1", "a2")
 	s.requireRevoke(s.getMachine("b1"), target)
+	currentDisk := s.getMachine("c1").volume.Clone()
 	for index, m := range s.machines[2:] {
 		m.replaceDisk(copies[index])
 	}
 	s.network.healPartitions()
+	return currentDisk
 }
 
 func TestDiskOfAReplacedMachineHidesNoThirdRestore(t *testing.T) {
-	for _, isBeyondRestore := range []bool{false, true} {
-		s := newScenario(t, Options{Seed: 1, MarkBeyondRestore: isBeyondRestore})
-		s.restoreCopiesAfterAReplacement(s.requireGrant(s.machines[0], time.Hour))
-		for _, m := range s.machines[2:] {
-			m.startProcess()
+	for name, options := range map[string]Options{
+		"default":                   {Seed: 1, MayRestoreSnapshots: true},
+		"max_unconfirmed_outage":    {Seed: 1},
+		"saved_mark_beyond_restore": {Seed: 1, MarkBeyondRestore: true},
+	} {
+		for _, hasReboot := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, reboot=%t", name, hasReboot), func(t *testing.T) {
+				s := newScenario(t, options)
+				currentDisk := s.restoreCopiesAfterAReplacement(s.requireGrant(s.machines[0], time.Hour))
+				c1 := s.getMachine("c1")
+				if hasReboot {
+					c1.restartWitness()
+				}
+				for _, m := range s.machines[2:] {
+					m.startProcess()
+				}
+				s.requireBlockedColdStart("the disks of b1, b2, c1 are old or empty")
+				c1.replaceDisk(currentDisk)
+				c1.startProcess()
+				if options.MayRestoreSnapshots {
+					s.requireConfirmation()
+				}
+				s.requireReady(s.machines...)
+				s.expectReasonAt(s.machines, pb.Reason_REVOKED)
+			})
 		}
-		s.requireBlockedColdStart("c1 (an unfinished replacement)")
+	}
+}
+
+// The power loss leaves the new machine with the saved mark of its first start.
+func TestSavedMarkWithoutAHistoryVerifiesNoDisk(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1})
+	s.restoreCopiesAfterAReplacement(s.requireGrant(s.machines[0], time.Hour))
+	s.getMachine("c1").savedMark = savedMark{SavedMark: recovery.SavedMark{Mark: recovery.EncodeMark(0, recovery.Token{})}}
+	for _, m := range s.machines[2:] {
+		m.bootMachine()
+	}
+	s.requireBlockedColdStart("c1 (an unfinished replacement)")
+}
+
+func (s scenario) requireConfirmation() {
+	s.t.Helper()
+	s.requireBlockedColdStart("nothing shows that these disks are current")
+	if failure := s.confirmDisks(s.machines[0]); failure != nil {
+		s.t.Fatal(failure)
 	}
 }
 
@@ -216,11 +254,6 @@ func TestCurrentDisksEndTheDataLossAfterARebootWithoutThem(t *testing.T) {
 	for index, m := range s.machines[2:] {
 		m.replaceDisk(currentDisks[index])
 		m.startProcess()
-	}
-	// Each disk is ahead of its mark, as the copy from a replaced machine would be.
-	s.requireBlockedColdStart("nothing shows that these disks are current")
-	if failure := s.confirmDisks(s.machines[0]); failure != nil {
-		t.Fatal(failure)
 	}
 	s.requireReady(s.machines...)
 	s.expectReasonAt(s.machines, pb.Reason_REVOKED)

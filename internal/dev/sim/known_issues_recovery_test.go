@@ -191,14 +191,3 @@ func TestKnownIssueRollbackToTheSecondReleaseNeedsThreeOtherVoters(t *testing.T)
 	s.removeLinkHeaders("a2")
 	s.expectFencedMajority(s.getMachines("a1", "a2", "c1"))
 }
-
-func TestKnownIssueRebootHidesTheDiskOfAReplacedMachine(t *testing.T) {
-	s, target := newUnverifiedScenario(t, Options{Seed: 1})
-	s.restoreCopiesAfterAReplacement(target)
-	s.getMachine("c1").restartWitness()
-	for _, m := range s.machines[2:] {
-		m.startProcess()
-	}
-	s.runFor(recoveryTimeout)
-	s.expectRevivedGrant(s.machines[0])
-}

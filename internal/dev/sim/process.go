@@ -289,15 +289,15 @@ func (p *process) Halt(err error) {
 	p.killProcess()
 }
 
-func (p *process) WriteMark(mark []byte) error {
+func (p *process) WriteMark(mark []byte, commit model.LogPosition) error {
 	if p.failsMarkWrites {
 		return errInjected
 	}
-	p.storeMark(mark)
+	p.storeMark(mark, commit)
 	return nil
 }
 
-func (p *process) storeMark(mark []byte) {
+func (p *process) storeMark(mark []byte, commit model.LogPosition) {
 	if !p.isAlive() {
 		return
 	}
@@ -307,7 +307,7 @@ func (p *process) storeMark(mark []byte) {
 		return
 	}
 	p.mark, p.witness.mark = mark, mark
-	p.saveMark(mark)
+	p.saveMark(mark, commit)
 	raftID := binary.BigEndian.Uint64(mark)
 	p.cluster.verifyMark(p.machine, raftID)
 	if raftID != 0 {

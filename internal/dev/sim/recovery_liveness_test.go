@@ -68,6 +68,28 @@ func hangDiskInLongPartition(t *testing.T, hangDelay time.Duration) {
 	s.requireReady(healthy...)
 }
 
+// The disk has not hung for long enough to count as stalled when the voters could start cold.
+func TestDiskThatHangsAsAPartitionHealsStartsNoColdStart(t *testing.T) {
+	for _, hasRaftID := range []bool{true, false} {
+		t.Run(fmt.Sprint("hasRaftID=", hasRaftID), func(t *testing.T) {
+			s := newShortTimeoutScenario(t)
+			healthy, c1 := s.machines[:4], s.getMachine("c1")
+			s.network.partitionMachines(s.machines, s.machines)
+			if !hasRaftID {
+				c1.bootMachine()
+			}
+			s.runFor(longSilence)
+			c1.process.minTaskDelay = time.Hour
+			s.network.healPartitions()
+			s.runFor(slowRecoveryTimeout)
+			if failure := s.confirmDisks(healthy[0]); failure != nil {
+				t.Fatal(failure)
+			}
+			s.requireReady(healthy...)
+		})
+	}
+}
+
 func TestVoterRejoinsWithoutALinkToTheLeader(t *testing.T) {
 	s := newScenario(t, Options{Seed: 1})
 	c1 := s.getMachine("c1")

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol/recovery"
 	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/storage/memorykv"
@@ -23,9 +24,9 @@ type savedMark struct {
 	savedAt time.Duration
 }
 
-func (m *machine) saveMark(mark []byte) {
+func (m *machine) saveMark(mark []byte, commit model.LogPosition) {
 	if c := m.cluster; c.options.MarkBeyondRestore || c.now-m.savedMark.savedAt >= savedMarkInterval {
-		m.savedMark = savedMark{recovery.SavedMark{Mark: mark, IsLatest: c.options.MarkBeyondRestore}, c.now}
+		m.savedMark = savedMark{recovery.SavedMark{Mark: mark, Commit: commit, IsLatest: c.options.MarkBeyondRestore}, c.now}
 	}
 }
 

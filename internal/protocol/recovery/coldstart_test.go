@@ -82,6 +82,8 @@ func (v *testVoter) TrustPeers()               {}
 func (v *testVoter) ConfirmContinuity(uint64)  {}
 func (v *testVoter) ReportFork(string, uint64) {}
 
+func (v *testVoter) SyncDisk() {}
+
 func (v *testVoter) RaiseTerm(term uint64, condition wire.DiskCondition) {
 	v.local.Term, v.local.Condition = term, condition
 }

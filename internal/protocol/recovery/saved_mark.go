@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"encoding/binary"
+
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/storage"
 )
@@ -30,4 +32,19 @@ func ClassifyDiskByBothMarks(pageMark []byte, saved SavedMark, raftID uint64, to
 		return RolledBack
 	}
 	return ClassifyDisk(pageMark, raftID, token, previousToken)
+}
+
+// MayBeForeignDisk reports whether a disk that no mark contradicts may come from another machine, and lack what either has acknowledged.
+func MayBeForeignDisk(pageMark []byte, saved SavedMark, token, previousToken Token) bool {
+	isAheadOfPage := IsMarkOutdated(pageMark, token, previousToken)
+	switch {
+	case len(saved.Mark) < raftIDSize, saved.HasOtherKey, saved.IsLatest && IsMarkOutdated(saved.Mark, token, previousToken):
+		return true
+	case saved.Commit.Index != 0:
+		// The log has reached saved.Commit, but the page has no position to compare it with.
+		return isAheadOfPage && GetMarkedSyncCount(saved.Mark) < GetMarkedSyncCount(pageMark)
+	default:
+		hasRunRaft := binary.BigEndian.Uint64(saved.Mark) != 0
+		return isAheadOfPage || !hasRunRaft && storage.GetSyncCount(token) > 0 && !MatchesDisk(saved.Mark, token, previousToken)
+	}
 }

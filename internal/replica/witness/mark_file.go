@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -21,12 +20,15 @@ import (
 
 // A mark file is one record, which fits a sector: a flag that is 1 if the mark was saved on the
 // write path, the mark's length, the padded mark, and a CRC-32 of the cluster ID, the node and those bytes.
-// The padding ends with the first bytes of the peer key, or with zeros if a release before format 4 wrote it.
+// The padding ends with the term and index of SavedMark.Commit and the first bytes of the peer key,
+// or with zeros if a release before format 4 wrote it.
 const (
 	markRecordBodySize = 2 + MaxMarkLength
 	markRecordSize     = markRecordBodySize + crc32.Size
 	keyPrefixSize      = 8
 	keyPrefixOffset    = markRecordBodySize - keyPrefixSize
+	commitIndexOffset  = keyPrefixOffset - 8
+	commitTermOffset   = commitIndexOffset - 8
 
 	markSyncInterval = time.Second
 )
@@ -50,7 +52,7 @@ type MarkFile struct {
 
 	// mutex serializes Save, and is held during I/O only with IsBeyondRestore.
 	mutex sync.Mutex
-	// pending holds the newest mark that is not written yet.
+	// pending holds the newest record that is not written yet.
 	pending    chan []byte
 	closed     chan struct{}
 	goroutines sync.WaitGroup
@@ -90,13 +92,16 @@ func (f *MarkFile) loadMark() error {
 	if len(record) != 0 && f.computeChecksum(record[:markRecordBodySize]) == binary.BigEndian.Uint32(record[markRecordBodySize:]) {
 		wasSynchronous = record[0] == 1
 		f.initialMark.Mark = record[2 : 2+min(record[1], MaxMarkLength)]
+		f.initialMark.Commit = model.LogPosition{
+			Term: binary.BigEndian.Uint64(record[commitTermOffset:]), Index: binary.BigEndian.Uint64(record[commitIndexOffset:]),
+		}
 		keyPrefix := record[keyPrefixOffset:markRecordBodySize]
 		f.initialMark.HasOtherKey = binary.BigEndian.Uint64(keyPrefix) != 0 && !bytes.HasPrefix(f.options.PeerKey, keyPrefix)
 		f.initialMark.IsLatest = wasSynchronous && f.options.IsBeyondRestore && !f.initialMark.HasOtherKey
 	}
 	if wasSynchronous && !f.options.IsBeyondRestore {
 		// The flag must not outlast the first sync that this record misses.
-		return errors.Join(f.writeRecord(f.initialMark.Mark), f.syncFile())
+		return errors.Join(f.writeRecord(f.encodeRecord(f.initialMark.Mark, f.initialMark.Commit)), f.syncFile())
 	}
 	directory, err := os.Open(filepath.Dir(f.options.Path))
 	if err != nil {
@@ -109,14 +114,20 @@ func (f *MarkFile) computeChecksum(body []byte) uint32 {
 	return crc32.ChecksumIEEE(append(fmt.Appendf(nil, "%q%q", f.options.ClusterID, f.options.Node), body...))
 }
 
-func (f *MarkFile) writeRecord(mark []byte) error {
+func (f *MarkFile) encodeRecord(mark []byte, commit model.LogPosition) []byte {
 	body := make([]byte, markRecordBodySize, markRecordSize)
 	if f.options.IsBeyondRestore {
 		body[0] = 1
 	}
-	body[1] = byte(copy(body[2:keyPrefixOffset], mark))
+	body[1] = byte(copy(body[2:commitTermOffset], mark))
+	binary.BigEndian.PutUint64(body[commitTermOffset:], commit.Term)
+	binary.BigEndian.PutUint64(body[commitIndexOffset:], commit.Index)
 	copy(body[keyPrefixOffset:], f.options.PeerKey)
-	_, err := f.file.WriteAt(binary.BigEndian.AppendUint32(body, f.computeChecksum(body)), 0)
+	return binary.BigEndian.AppendUint32(body, f.computeChecksum(body))
+}
+
+func (f *MarkFile) writeRecord(record []byte) error {
+	_, err := f.file.WriteAt(record, 0)
 	return err
 }
 
@@ -127,11 +138,12 @@ func (f *MarkFile) GetInitialMark() model.SavedMark { return f.initialMark }
 
 // Save replaces the mark. Without IsBeyondRestore it neither blocks nor fails.
 // After an error, nothing may depend on the sync that mark describes.
-func (f *MarkFile) Save(mark []byte) error {
+func (f *MarkFile) Save(mark []byte, commit model.LogPosition) error {
+	record := f.encodeRecord(mark, commit)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.options.IsBeyondRestore {
-		if err := errors.Join(f.writeRecord(mark), f.syncFile()); err != nil {
+		if err := errors.Join(f.writeRecord(record), f.syncFile()); err != nil {
 			return fmt.Errorf("save the disk mark in %s: %w", f.options.Path, err)
 		}
 		return nil
@@ -140,14 +152,14 @@ func (f *MarkFile) Save(mark []byte) error {
 	case <-f.pending:
 	default:
 	}
-	f.pending <- slices.Clone(mark)
+	f.pending <- record
 	return nil
 }
 
 func (f *MarkFile) writePendingMarks() {
 	isFailing := false
-	for mark := range f.pending {
-		err := f.writeRecord(mark)
+	for record := range f.pending {
+		err := f.writeRecord(record)
 		if err != nil && !isFailing {
 			f.options.Logger.Error("cannot save the disk mark", "error", err)
 		}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/model"
 )
 
 func TestSavedMarkOfAnotherPeerKeyProvesNothing(t *testing.T) {
@@ -16,6 +17,22 @@ func TestSavedMarkOfAnotherPeerKeyProvesNothing(t *testing.T) {
 		file, err := OpenMarkFile(options)
 		testutil.RequireNoError(t, err)
 		testutil.RequireEqual(t, "HasOtherKey after "+savedKey, file.GetInitialMark().HasOtherKey, expectedHasOtherKey)
+		testutil.RequireNoError(t, file.Close())
+	}
+}
+
+func TestSavedMarkKeepsItsCommitWhenTheDeclarationIsRemoved(t *testing.T) {
+	options, expected := newMarkFileOptions(t), model.LogPosition{Term: 1 << 50, Index: 7}
+	options.IsBeyondRestore, options.PeerKey = true, []byte("this machine")
+	file, err := OpenMarkFile(options)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, file.Save([]byte("mark"), expected))
+	testutil.RequireNoError(t, file.Close())
+	options.IsBeyondRestore = false
+	for range 2 {
+		file, err = OpenMarkFile(options)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "Commit", file.GetInitialMark().Commit, expected)
 		testutil.RequireNoError(t, file.Close())
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"polaris.example/grantd/internal/model"
 )
 
 func newMarkFileOptions(t testing.TB) MarkFileOptions {
@@ -24,7 +26,7 @@ func reopenMarkFile(t *testing.T, options MarkFileOptions, expectedMark string, 
 			saved.Mark, saved.IsLatest, expectedMark, expectedIsLatest)
 	}
 	for _, mark := range marks {
-		if err := file.Save([]byte(mark)); err != nil {
+		if err := file.Save([]byte(mark), model.LogPosition{}); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -91,7 +93,7 @@ func BenchmarkMarkFileSave(b *testing.B) {
 			defer file.Close()
 			mark := make([]byte, 24)
 			for b.Loop() {
-				if err := file.Save(mark); err != nil {
+				if err := file.Save(mark, model.LogPosition{}); err != nil {
 					b.Fatal(err)
 				}
 			}
