@@ -147,10 +147,15 @@ func (m *Machine) applyProposal(e *execution.Context, proposal *wire.Proposal, a
 		result.Writes = slices.Grow(result.Writes, len(proposal.GetWrites()))
 	}
 	e.BeginProposal(proposal)
+	constraints := proposal.GetOrderConstraints()
 	for writeIndex, write := range proposal.GetWrites() {
+		var laterIDs []string
+		for ; len(constraints) > 0 && int(constraints[0].GetWriteIndex()) == writeIndex; constraints = constraints[1:] {
+			laterIDs = append(laterIDs, constraints[0].GetLaterOperationId())
+		}
 		e.AdvancePosition()
 		firstStep := e.GetStepCount()
-		outcome := applyWrite(e, write)
+		outcome := applyWrite(e, write, laterIDs)
 		applied.recordCost(NewCostKey(e.Caller.GetSubject(), proposal.Writes, writeIndex), e.GetStepCount()-firstStep)
 		if isAwaited {
 			result.Writes = append(result.Writes, newResult(e, write, outcome))
@@ -184,8 +189,8 @@ func newResult(e *execution.Context, write *pb.Write, outcome *wire.StoredOutcom
 
 // applyWrite returns the recorded outcome of write, executing it if there is
 // none. A failure before the execution records nothing and leaves the ID unused.
-// The outcome is valid until the next call.
-func applyWrite(e *execution.Context, write *pb.Write) *wire.StoredOutcome {
+// The outcome is valid until the next call. laterIDs are the operations that write must not run after.
+func applyWrite(e *execution.Context, write *pb.Write, laterIDs []string) *wire.StoredOutcome {
 	e.Write = write
 	op, kind := newOperation(write), writekind.GetKind(write)
 	var failure *apierror.Error
@@ -210,6 +215,17 @@ func applyWrite(e *execution.Context, write *pb.Write) *wire.StoredOutcome {
 	if failure = cmp.Or(idempotency.AdmitOperation(e, kind.Class), e.CheckExpansionBudget()); failure != nil {
 		return execution.NewFailedOutcome(failure)
 	}
-
+	if refusal := idempotency.CheckBatchOrder(e, laterIDs); refusal != nil {
+		// The refusal is recorded, because another copy of write may come without its batch.
+		op = refusedOperation{op, refusal}
+	}
 	return e.RunOperation(op, kind, requestHash)
 }
+
+// refusedOperation returns refusal instead of executing its write.
+type refusedOperation struct {
+	execution.Operation
+	refusal *apierror.Error
+}
+
+func (o refusedOperation) ExecuteWrite(*execution.Context) *apierror.Error { return o.refusal }

@@ -76,7 +76,7 @@ func (x Member_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Member_Role.Descriptor instead.
 func (Member_Role) EnumDescriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_log_proto_rawDescGZIP(), []int{4, 0}
+	return file_grantd_wire_v1_log_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // LogEntry is the payload of a Raft entry. One without proposals is a tick.
@@ -176,9 +176,11 @@ type Proposal struct {
 	Caller            *Caller           `protobuf:"bytes,3,opt,name=caller,proto3" json:"caller,omitempty"`
 	Writes            []*grantdv1.Write `protobuf:"bytes,4,rep,name=writes,proto3" json:"writes,omitempty"`
 	// The latest format of the replica that validated the writes. The first release sets none, and its "*" is never a wildcard.
-	Format        uint32 `protobuf:"varint,15,opt,name=format,proto3" json:"format,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Format uint32 `protobuf:"varint,15,opt,name=format,proto3" json:"format,omitempty"`
+	// Set by the sequencer, in ascending order of write_index.
+	OrderConstraints []*OrderConstraint `protobuf:"bytes,16,rep,name=order_constraints,json=orderConstraints,proto3" json:"order_constraints,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Proposal) Reset() {
@@ -246,6 +248,67 @@ func (x *Proposal) GetFormat() uint32 {
 	return 0
 }
 
+func (x *Proposal) GetOrderConstraints() []*OrderConstraint {
+	if x != nil {
+		return x.OrderConstraints
+	}
+	return nil
+}
+
+// OrderConstraint keeps a write from running after a later write of its call, which may be in another log entry.
+type OrderConstraint struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An index into Proposal.writes.
+	WriteIndex       uint32 `protobuf:"varint,1,opt,name=write_index,json=writeIndex,proto3" json:"write_index,omitempty"`
+	LaterOperationId string `protobuf:"bytes,2,opt,name=later_operation_id,json=laterOperationId,proto3" json:"later_operation_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *OrderConstraint) Reset() {
+	*x = OrderConstraint{}
+	mi := &file_grantd_wire_v1_log_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrderConstraint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrderConstraint) ProtoMessage() {}
+
+func (x *OrderConstraint) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_log_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrderConstraint.ProtoReflect.Descriptor instead.
+func (*OrderConstraint) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_log_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *OrderConstraint) GetWriteIndex() uint32 {
+	if x != nil {
+		return x.WriteIndex
+	}
+	return 0
+}
+
+func (x *OrderConstraint) GetLaterOperationId() string {
+	if x != nil {
+		return x.LaterOperationId
+	}
+	return ""
+}
+
 // Caller is an authenticated identity. The validity of its credential is judged
 // by cluster time at the decision point.
 type Caller struct {
@@ -271,7 +334,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_grantd_wire_v1_log_proto_msgTypes[2]
+	mi := &file_grantd_wire_v1_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -283,7 +346,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_log_proto_msgTypes[2]
+	mi := &file_grantd_wire_v1_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -296,7 +359,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_log_proto_rawDescGZIP(), []int{2}
+	return file_grantd_wire_v1_log_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Caller) GetSubject() string {
@@ -374,7 +437,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_grantd_wire_v1_log_proto_msgTypes[3]
+	mi := &file_grantd_wire_v1_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -386,7 +449,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_log_proto_msgTypes[3]
+	mi := &file_grantd_wire_v1_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -399,7 +462,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_log_proto_rawDescGZIP(), []int{3}
+	return file_grantd_wire_v1_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -427,7 +490,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_grantd_wire_v1_log_proto_msgTypes[4]
+	mi := &file_grantd_wire_v1_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +502,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_log_proto_msgTypes[4]
+	mi := &file_grantd_wire_v1_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +515,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_log_proto_rawDescGZIP(), []int{4}
+	return file_grantd_wire_v1_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Member) GetRaftId() uint64 {
@@ -488,7 +551,7 @@ type MembershipChange struct {
 
 func (x *MembershipChange) Reset() {
 	*x = MembershipChange{}
-	mi := &file_grantd_wire_v1_log_proto_msgTypes[5]
+	mi := &file_grantd_wire_v1_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +563,7 @@ func (x *MembershipChange) String() string {
 func (*MembershipChange) ProtoMessage() {}
 
 func (x *MembershipChange) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_log_proto_msgTypes[5]
+	mi := &file_grantd_wire_v1_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +576,7 @@ func (x *MembershipChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipChange.ProtoReflect.Descriptor instead.
 func (*MembershipChange) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_log_proto_rawDescGZIP(), []int{5}
+	return file_grantd_wire_v1_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MembershipChange) GetPreviousIndex() uint64 {
@@ -548,7 +611,7 @@ type ColdStart struct {
 
 func (x *ColdStart) Reset() {
 	*x = ColdStart{}
-	mi := &file_grantd_wire_v1_log_proto_msgTypes[6]
+	mi := &file_grantd_wire_v1_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +623,7 @@ func (x *ColdStart) String() string {
 func (*ColdStart) ProtoMessage() {}
 
 func (x *ColdStart) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_log_proto_msgTypes[6]
+	mi := &file_grantd_wire_v1_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +636,7 @@ func (x *ColdStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColdStart.ProtoReflect.Descriptor instead.
 func (*ColdStart) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_log_proto_rawDescGZIP(), []int{6}
+	return file_grantd_wire_v1_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ColdStart) GetMembers() []*Member {
@@ -623,14 +686,19 @@ const file_grantd_wire_v1_log_proto_rawDesc = "" +
 	"\x11membership_change\x18\x04 \x01(\v2 .grantd.wire.v1.MembershipChangeR\x10membershipChange\x128\n" +
 	"\n" +
 	"cold_start\x18\x05 \x01(\v2\x19.grantd.wire.v1.ColdStartR\tcoldStart\x12%\n" +
-	"\x0ecluster_format\x18\x14 \x01(\rR\rclusterFormat\"\xca\x01\n" +
+	"\x0ecluster_format\x18\x14 \x01(\rR\rclusterFormat\"\x98\x02\n" +
 	"\bProposal\x12-\n" +
 	"\x12origin_incarnation\x18\x01 \x01(\x06R\x11originIncarnation\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\x04R\trequestId\x12.\n" +
 	"\x06caller\x18\x03 \x01(\v2\x16.grantd.wire.v1.CallerR\x06caller\x12(\n" +
 	"\x06writes\x18\x04 \x03(\v2\x10.grantd.v1.WriteR\x06writes\x12\x16\n" +
-	"\x06format\x18\x0f \x01(\rR\x06format\"\xaa\x03\n" +
+	"\x06format\x18\x0f \x01(\rR\x06format\x12L\n" +
+	"\x11order_constraints\x18\x10 \x03(\v2\x1f.grantd.wire.v1.OrderConstraintR\x10orderConstraints\"`\n" +
+	"\x0fOrderConstraint\x12\x1f\n" +
+	"\vwrite_index\x18\x01 \x01(\rR\n" +
+	"writeIndex\x12,\n" +
+	"\x12later_operation_id\x18\x02 \x01(\tR\x10laterOperationId\"\xaa\x03\n" +
 	"\x06Caller\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\tR\x06groups\x12-\n" +
@@ -680,38 +748,40 @@ func file_grantd_wire_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_grantd_wire_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_grantd_wire_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_grantd_wire_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_grantd_wire_v1_log_proto_goTypes = []any{
 	(Member_Role)(0),         // 0: grantd.wire.v1.Member.Role
 	(*LogEntry)(nil),         // 1: grantd.wire.v1.LogEntry
 	(*Proposal)(nil),         // 2: grantd.wire.v1.Proposal
-	(*Caller)(nil),           // 3: grantd.wire.v1.Caller
-	(*Membership)(nil),       // 4: grantd.wire.v1.Membership
-	(*Member)(nil),           // 5: grantd.wire.v1.Member
-	(*MembershipChange)(nil), // 6: grantd.wire.v1.MembershipChange
-	(*ColdStart)(nil),        // 7: grantd.wire.v1.ColdStart
-	(*ClockRecord)(nil),      // 8: grantd.wire.v1.ClockRecord
-	(*grantdv1.Write)(nil),   // 9: grantd.v1.Write
-	(*grantdv1.Node)(nil),    // 10: grantd.v1.Node
+	(*OrderConstraint)(nil),  // 3: grantd.wire.v1.OrderConstraint
+	(*Caller)(nil),           // 4: grantd.wire.v1.Caller
+	(*Membership)(nil),       // 5: grantd.wire.v1.Membership
+	(*Member)(nil),           // 6: grantd.wire.v1.Member
+	(*MembershipChange)(nil), // 7: grantd.wire.v1.MembershipChange
+	(*ColdStart)(nil),        // 8: grantd.wire.v1.ColdStart
+	(*ClockRecord)(nil),      // 9: grantd.wire.v1.ClockRecord
+	(*grantdv1.Write)(nil),   // 10: grantd.v1.Write
+	(*grantdv1.Node)(nil),    // 11: grantd.v1.Node
 }
 var file_grantd_wire_v1_log_proto_depIdxs = []int32{
-	8,  // 0: grantd.wire.v1.LogEntry.clock:type_name -> grantd.wire.v1.ClockRecord
+	9,  // 0: grantd.wire.v1.LogEntry.clock:type_name -> grantd.wire.v1.ClockRecord
 	2,  // 1: grantd.wire.v1.LogEntry.proposals:type_name -> grantd.wire.v1.Proposal
-	6,  // 2: grantd.wire.v1.LogEntry.membership_change:type_name -> grantd.wire.v1.MembershipChange
-	7,  // 3: grantd.wire.v1.LogEntry.cold_start:type_name -> grantd.wire.v1.ColdStart
-	3,  // 4: grantd.wire.v1.Proposal.caller:type_name -> grantd.wire.v1.Caller
-	9,  // 5: grantd.wire.v1.Proposal.writes:type_name -> grantd.v1.Write
-	5,  // 6: grantd.wire.v1.Membership.members:type_name -> grantd.wire.v1.Member
-	0,  // 7: grantd.wire.v1.Member.role:type_name -> grantd.wire.v1.Member.Role
-	5,  // 8: grantd.wire.v1.MembershipChange.members:type_name -> grantd.wire.v1.Member
-	5,  // 9: grantd.wire.v1.ColdStart.members:type_name -> grantd.wire.v1.Member
-	10, // 10: grantd.wire.v1.ColdStart.nodes:type_name -> grantd.v1.Node
-	3,  // 11: grantd.wire.v1.ColdStart.recovery_caller:type_name -> grantd.wire.v1.Caller
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	7,  // 2: grantd.wire.v1.LogEntry.membership_change:type_name -> grantd.wire.v1.MembershipChange
+	8,  // 3: grantd.wire.v1.LogEntry.cold_start:type_name -> grantd.wire.v1.ColdStart
+	4,  // 4: grantd.wire.v1.Proposal.caller:type_name -> grantd.wire.v1.Caller
+	10, // 5: grantd.wire.v1.Proposal.writes:type_name -> grantd.v1.Write
+	3,  // 6: grantd.wire.v1.Proposal.order_constraints:type_name -> grantd.wire.v1.OrderConstraint
+	6,  // 7: grantd.wire.v1.Membership.members:type_name -> grantd.wire.v1.Member
+	0,  // 8: grantd.wire.v1.Member.role:type_name -> grantd.wire.v1.Member.Role
+	6,  // 9: grantd.wire.v1.MembershipChange.members:type_name -> grantd.wire.v1.Member
+	6,  // 10: grantd.wire.v1.ColdStart.members:type_name -> grantd.wire.v1.Member
+	11, // 11: grantd.wire.v1.ColdStart.nodes:type_name -> grantd.v1.Node
+	4,  // 12: grantd.wire.v1.ColdStart.recovery_caller:type_name -> grantd.wire.v1.Caller
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_grantd_wire_v1_log_proto_init() }
@@ -720,14 +790,14 @@ func file_grantd_wire_v1_log_proto_init() {
 		return
 	}
 	file_grantd_wire_v1_clock_proto_init()
-	file_grantd_wire_v1_log_proto_msgTypes[2].OneofWrappers = []any{}
+	file_grantd_wire_v1_log_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_wire_v1_log_proto_rawDesc), len(file_grantd_wire_v1_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

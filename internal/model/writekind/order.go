@@ -119,8 +119,48 @@ func (s OrderSet) DependsOnOrder(write *pb.Write) bool {
 	return slices.ContainsFunc(listTargets(write), func(t target) bool { return s[t]&^commuting != 0 })
 }
 
+// OrderConstraint says that the write at WriteIndex of a batch must not run once the operation LaterOperationID has an outcome.
+type OrderConstraint struct {
+	WriteIndex       int
+	LaterOperationID string
+}
+
+// ListOrderConstraints returns, by ascending WriteIndex, the later writes that would have ended or replaced each write.
+// For each target, the next removal and the last replacement suffice: one without an outcome still runs after the write.
+// A revocation has no constraint, because it is never refused.
+func ListOrderConstraints(writes []*pb.Write) (constraints []OrderConstraint) {
+	if len(writes) < 2 || AreRevocations(writes) {
+		return nil
+	}
+	removalIDs, replacementIDs := map[target]string{}, map[target]string{}
+	for index, write := range slices.Backward(writes) {
+		effect := getEffect(write)
+		if effect == addition && len(removalIDs) == 0 {
+			continue
+		}
+		_, operationID := GetRequest(write)
+		for _, t := range listTargets(write) {
+			if effect == removal {
+				removalIDs[t] = *operationID
+			} else if laterID, exists := removalIDs[t]; exists {
+				constraints = append(constraints, OrderConstraint{index, laterID})
+			}
+			if effect != replacement || t.name == "" {
+				continue
+			}
+			if laterID, exists := replacementIDs[t]; exists {
+				constraints = append(constraints, OrderConstraint{index, laterID})
+			} else {
+				replacementIDs[t] = *operationID
+			}
+		}
+	}
+	slices.Reverse(constraints)
+	return constraints
+}
+
 // FindPrematureRevocations maps the position of each revocation that took effect before a write that precedes it in
-// the batch, and that it would have ended, to the position of that write. A batch that is sent twice can have them:
+// the batch, and that it would have ended, to the position of that write. Below format 4, a batch that is sent twice can have them:
 // a write that failed temporarily runs in the second copy, where the revocation only returns its recorded outcome.
 func FindPrematureRevocations(writes []*pb.Write, results []*pb.WriteResult) map[int]int {
 	if !slices.ContainsFunc(writes, IsRevocation) || AreRevocations(writes) {

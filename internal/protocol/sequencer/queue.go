@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/wire"
@@ -74,6 +75,17 @@ type queuedProposal struct {
 	*wire.Proposal
 	// firstRound is the first lease round after the proposal's arrival.
 	firstRound uint64
+	// constraints are those of the writes that are not sequenced yet.
+	constraints []writekind.OrderConstraint
+}
+
+// takeConstraints removes the constraints of the next part, which is Writes[start:end].
+func (p *queuedProposal) takeConstraints(start, end int) (taken []*wire.OrderConstraint) {
+	for ; len(p.constraints) > 0 && p.constraints[0].WriteIndex < end; p.constraints = p.constraints[1:] {
+		next := p.constraints[0]
+		taken = append(taken, &wire.OrderConstraint{WriteIndex: uint32(next.WriteIndex - start), LaterOperationId: next.LaterOperationID})
+	}
+	return taken
 }
 
 type callerQueue struct {
@@ -100,7 +112,9 @@ func (w *writeQueue) enqueueProposal(proposal *wire.Proposal) bool {
 		w.queues[flow] = queue
 		w.turns = append(w.turns, queue)
 	}
-	queue.proposals = append(queue.proposals, queuedProposal{Proposal: proposal, firstRound: w.nextRound})
+	queue.proposals = append(queue.proposals, queuedProposal{
+		Proposal: proposal, firstRound: w.nextRound, constraints: writekind.ListOrderConstraints(proposal.Writes),
+	})
 	for _, write := range proposal.Writes {
 		weight := getWeight(write)
 		queue.weight += weight
@@ -218,6 +232,7 @@ func (q *callerQueue) dequeueTurn(
 			RequestId:         proposal.RequestId + uint64(start),
 			Caller:            proposal.Caller,
 			Writes:            proposal.Writes[start:q.offset],
+			OrderConstraints:  q.proposals[0].takeConstraints(start, q.offset),
 		})
 		if q.offset == len(proposal.Writes) {
 			slot.completed = append(slot.completed, proposalKey{proposal.OriginIncarnation, proposal.RequestId})

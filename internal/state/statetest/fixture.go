@@ -206,6 +206,18 @@ func NewFormat1Fixture(t *testing.T) *Fixture {
 	return f
 }
 
+// NewFixtureOfFormat returns a cluster of format, in which only "admin" has a role.
+func NewFixtureOfFormat(t *testing.T, format tables.Format) *Fixture {
+	f := NewFormat1Fixture(t)
+	f.RaiseFormat(format)
+	return f
+}
+
+// RaiseFormat completes an upgrade.
+func (f *Fixture) RaiseFormat(format tables.Format) {
+	f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(format)})
+}
+
 // ParseWrite returns the write in protobuf text format, with a new operation ID.
 func (f *Fixture) ParseWrite(format string, arguments ...any) *pb.Write {
 	f.Helper()

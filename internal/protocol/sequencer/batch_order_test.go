@@ -1,0 +1,84 @@
+package sequencer
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/statetest"
+	"polaris.example/grantd/internal/state/tables"
+)
+
+// applyBatch sequences and applies one copy of a batch. Its first untimedEntryCount entries have no clock.
+func applyBatch(f *statetest.Fixture, writes []*pb.Write, untimedEntryCount int) (results []*pb.WriteResult) {
+	s := New(estimateNoSteps)
+	s.AdmitProposal(f.NewEntry(statetest.NewCaller("admin"), writes...).Proposals[0])
+	for index := uint64(1); len(results) < len(writes); index++ {
+		entry := f.NewEntry(nil)
+		if int(index) <= untimedEntryCount {
+			entry.Clock, entry.ClockFailure = nil, apierror.ClockEvidenceMissing
+		}
+		s.FillEntry(0, entry, false)
+		testutil.RequireEqual(f, "the entry has writes", len(entry.Proposals) > 0, true)
+		s.ObserveAppended(0, index)
+		s.ObserveProgress(0, index, nil)
+		for _, result := range f.ApplyEntry(entry).Results {
+			results = append(results, result.Writes...)
+		}
+	}
+	return results
+}
+
+func appendGrants(f *statetest.Fixture, writes []*pb.Write, grantCount int) []*pb.Write {
+	for range grantCount {
+		writes = append(writes, f.NewGrant("bob", time.Hour))
+	}
+	return writes
+}
+
+func TestRepeatedBatchRunsNoGrantAfterItsRevocation(t *testing.T) {
+	for _, distance := range []int{1, maxEntryWeight + maxTurnWeight} {
+		t.Run(fmt.Sprint(distance), func(t *testing.T) {
+			f := statetest.NewFixture(t)
+			writes := append(appendGrants(f, nil, distance), f.NewGrant("alice", time.Hour))
+			writes = append(appendGrants(f, writes, distance), f.NewRevokeSubject("carol"), f.NewGrant("carol", time.Hour))
+			writes = append(writes, f.NewRevokeSubject("alice"))
+			first, second := applyBatch(f, writes, len(writes)), applyBatch(f, writes, 0)
+			f.ExpectCheck("alice", "docs/a", pb.Reason_NO_GRANT)
+			for index, result := range second {
+				if index != distance {
+					testutil.RequireEqual(t, "error of another write", result.GetError().GetReason(), "")
+				}
+			}
+			testutil.RequireEqual(t, "the revocation keeps its outcome", proto.Equal(first[len(writes)-1], second[len(writes)-1]), true)
+			f.ExpectWrite("admin", writes[distance], apierror.FailedPrecondition, writes[len(writes)-1].GetRevokeSubject().OperationId)
+		})
+	}
+}
+
+func TestRepeatedBatchKeepsTheOutcomesOfWritesThatRanInOrder(t *testing.T) {
+	f := statetest.NewFixture(t)
+	writes := []*pb.Write{f.NewGrant("alice", time.Hour), f.NewRevokeSubject("alice")}
+	first, second := applyBatch(f, writes, 0), applyBatch(f, writes, 0)
+	testutil.RequireEqual(t, "the grant succeeds twice", first[0].Error == nil && proto.Equal(first[0], second[0]), true)
+}
+
+func TestRepeatedBatchUndoesNoLaterReplacement(t *testing.T) {
+	f := statetest.NewFixture(t)
+	writes := appendGrants(f, []*pb.Write{f.ParseWrite(`put_action_set {name: "viewer" actions: ["read", "write"]}`)}, 2*maxEntryWeight)
+	writes = append(writes, f.ParseWrite(`put_action_set {name: "viewer" actions: "read"}`))
+	testutil.RequireEqual(t, "error of the last write", applyBatch(f, writes, 1)[len(writes)-1].GetError().GetReason(), "")
+	testutil.RequireEqual(t, "error of the first write", applyBatch(f, writes, 0)[0].GetError().GetReason(), apierror.FailedPrecondition)
+}
+
+func TestFormat3IgnoresOrderConstraints(t *testing.T) {
+	f := statetest.NewFixtureOfFormat(t, tables.Format3)
+	writes := []*pb.Write{f.NewGrant("alice", time.Hour), f.NewRevokeSubject("alice")}
+	applyBatch(f, writes, 1)
+	testutil.RequireEqual(t, "error of the grant", applyBatch(f, writes, 0)[0].GetError().GetReason(), "")
+}
