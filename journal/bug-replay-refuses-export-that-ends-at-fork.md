@@ -1,7 +1,9 @@
-# Open: `replay-audit` refuses an export that ends before uncommitted entries
+# `replay-audit` refused an export that ends before uncommitted entries
 
 - **Found by:** an independent model tester of the fixes to the restore.
 - **Symptom:** the majority lost its disks while the leader had a write in progress. The complete export was refused, and the unacknowledged grant allowed.
-- **Cause:** that export equals one that is behind the cluster, whose acceptance would revoke acknowledged grants and hide lost revocations.
-- **State:** not fixed. The error now names this case and the first record to review. A fix needs proof of which entries were never committed.
-- **Test:** `TestKnownIssueReplayRefusesAnExportThatEndsBeforeUncommittedEntries`.
+- **Cause:** the replay could not tell that export from one that is behind the cluster.
+- **Fix:** from format 4, the audit record of a data loss has the surviving disk's commit index. The replay accepts an export that lacks only later entries, and revokes what they created.
+- **Cost:** if the disk had not yet learned of a commit and the export ends at exactly that point, an acknowledged grant is revoked. A backup has no such index, so its case is still refused.
+- **Rejected:** a limit on the time that the entries span, which a quiet cluster meets with an export of any age.
+- **Tests:** `internal/ops/backup/replay_export_end_test.go`.

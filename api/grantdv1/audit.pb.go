@@ -484,7 +484,9 @@ type AuditColdStart struct {
 	Admins []string `protobuf:"bytes,2,rep,name=admins,proto3" json:"admins,omitempty"`
 	// The state was restored from a backup. admins then has the subject of the recovery
 	// certificate, and this is the one kind of record whose time_floor can be lower than the last.
-	Restored      bool `protobuf:"varint,3,opt,name=restored,proto3" json:"restored,omitempty"`
+	Restored bool `protobuf:"varint,3,opt,name=restored,proto3" json:"restored,omitempty"`
+	// After a data loss, the last index that the surviving disk knew to be committed. It is 0 for a backup and before cluster format 4.
+	CommitIndex   uint64 `protobuf:"varint,4,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -538,6 +540,13 @@ func (x *AuditColdStart) GetRestored() bool {
 		return x.Restored
 	}
 	return false
+}
+
+func (x *AuditColdStart) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
 }
 
 // AuditCall is the writes of one call.
@@ -1703,11 +1712,12 @@ const file_grantd_v1_audit_proto_rawDesc = "" +
 	"\tsignature\x18\t \x01(\fR\tsignature\x12\"\n" +
 	"\rmin_age_nanos\x18\n" +
 	" \x01(\x03R\vminAgeNanos\x12\"\n" +
-	"\rmax_age_nanos\x18\v \x01(\x03R\vmaxAgeNanos\"a\n" +
+	"\rmax_age_nanos\x18\v \x01(\x03R\vmaxAgeNanos\"\x84\x01\n" +
 	"\x0eAuditColdStart\x12\x1b\n" +
 	"\tdata_loss\x18\x01 \x01(\bR\bdataLoss\x12\x16\n" +
 	"\x06admins\x18\x02 \x03(\tR\x06admins\x12\x1a\n" +
-	"\brestored\x18\x03 \x01(\bR\brestored\"j\n" +
+	"\brestored\x18\x03 \x01(\bR\brestored\x12!\n" +
+	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\"j\n" +
 	"\tAuditCall\x12.\n" +
 	"\x06caller\x18\x01 \x01(\v2\x16.grantd.v1.AuditCallerR\x06caller\x12-\n" +
 	"\x06events\x18\x02 \x03(\v2\x15.grantd.v1.AuditEventR\x06events\"n\n" +

@@ -230,7 +230,7 @@ func (n *Node) Submit(caller *wire.Caller, writes []*pb.Write, done func([]*pb.W
 		return
 	}
 	if refusal := checkResources(n, writes); refusal != nil {
-		done(nil, refusal)
+		submitRevocations(n, caller, writes, refusal, done)
 		return
 	}
 	n.forwarder.AddWrites(n.tick, caller, writes, done)

@@ -6,6 +6,8 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/model/writekind"
+	"polaris.example/grantd/internal/wire"
 )
 
 // SetResourcesLow sets whether this node is short of disk space or memory. Every message tells the peers.
@@ -44,4 +46,31 @@ func checkResources(n *Node, writes []*pb.Write) *apierror.Error {
 	return apierror.New(apierror.ResourcesLow,
 		"disk space or memory is low on %s, so a call with a new grant, delegation or membership is refused; revocations and checks are not",
 		strings.Join(lowNodes, ", "))
+}
+
+// submitRevocations starts the revocations of a call that checkResources has refused. Its other writes get refusal, because
+// they may depend on a refused one. A call without a revocation fails as a whole, so that its client tries another replica.
+func submitRevocations(
+	n *Node, caller *wire.Caller, writes []*pb.Write, refusal *apierror.Error, done func([]*pb.WriteResult, *apierror.Error),
+) {
+	revocations := slices.DeleteFunc(slices.Clone(writes), func(write *pb.Write) bool { return !writekind.IsRevocation(write) })
+	if len(revocations) == 0 {
+		done(nil, refusal)
+		return
+	}
+	n.forwarder.AddWrites(n.tick, caller, revocations, func(remaining []*pb.WriteResult, failure *apierror.Error) {
+		if failure != nil {
+			done(nil, failure)
+			return
+		}
+		results := make([]*pb.WriteResult, len(writes))
+		for index, write := range writes {
+			if writekind.IsRevocation(write) {
+				results[index], remaining = remaining[0], remaining[1:]
+			} else {
+				results[index] = &pb.WriteResult{Error: refusal.ToProto()}
+			}
+		}
+		done(results, nil)
+	})
 }

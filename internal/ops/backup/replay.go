@@ -119,11 +119,12 @@ func (r *replay) readExport(ctx context.Context, export io.Reader) error {
 		r.lost.addRecord(record)
 	}
 	r.report.HasTornLine = decoder.GetTornBytes() > 0
-	if firstLost == nil {
-		return present.checkEndsAtLoss(ctx, verifier.GetReport())
-	}
 	var err error
-	r.own, err = present.readFromFork(ctx, firstLost, r.lost.clusterID)
+	if firstLost == nil {
+		r.own, err = present.readFromExportEnd(ctx, verifier.GetReport())
+	} else {
+		r.own, err = present.readFromFork(ctx, firstLost, r.lost.clusterID)
+	}
 	return err
 }
 
@@ -160,7 +161,7 @@ func (r *replay) planWrites(ctx context.Context) ([]*pb.Write, error) {
 			recoveryEntryID != "" && write.GetDeprovision().GetEntryId() == recoveryEntryID:
 			r.failures = append(r.failures, fmt.Errorf(
 				"the suspension of %q would refuse the recovery certificate, so it must follow accept-grants", r.own.recoverySubject))
-		case write.GetRevoke() != nil || write.GetCancelRequest() != nil:
+		case hasTargetID(write):
 			byID = append(byID, write)
 		default:
 			byName = append(byName, write)
@@ -173,17 +174,29 @@ func (r *replay) planWrites(ctx context.Context) ([]*pb.Write, error) {
 
 func (r *replay) sendBatch(ctx context.Context, writes []*pb.Write) error {
 	response, err := r.cluster.BatchWrite(ctx, &pb.BatchWriteRequest{Writes: writes})
+	var absentKeys []writeKey
 	for position, result := range response.GetResults() {
 		switch reason := result.GetError().GetReason(); {
 		case reason == "":
 			r.report.RepeatedCount++
 		case isAbsence(reason):
 			r.report.AbsentCount++
+			if !hasTargetID(writes[position]) {
+				absentKeys = append(absentKeys, newWriteKey(writes[position]))
+			}
 		default:
 			r.failures = append(r.failures, fmt.Errorf("repeat %v: %w", writes[position], apierror.FromProto(result.GetError())))
 		}
 	}
+	if err := r.sendReceipts(ctx, absentKeys); err != nil {
+		r.failures = append(r.failures, fmt.Errorf("record %d removals whose targets do not exist: %w", len(absentKeys), err))
+	}
 	return err
+}
+
+// hasTargetID reports whether write names its target by ID, so that its repetition cannot end anything later.
+func hasTargetID(write *pb.Write) bool {
+	return write.GetRevoke() != nil || write.GetCancelRequest() != nil
 }
 
 func isAbsence(reason string) bool {

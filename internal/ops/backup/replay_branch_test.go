@@ -53,5 +53,6 @@ func countRemovalsOfSecondReplay(t *testing.T, format tables.Format) int {
 }
 
 func TestSecondReplaySkipsRemovalsBeyondTheAuditQuota(t *testing.T) {
-	testutil.RequireEqual(t, "removals sent again", countRemovalsOfSecondReplay(t, tables.Format4), 0)
+	testutil.RequireEqual(t, "removals sent again in format 3", countRemovalsOfSecondReplay(t, tables.Format3), 0)
+	testutil.RequireEqual(t, "removals sent again in format 4", countRemovalsOfSecondReplay(t, tables.Format4), 0)
 }

@@ -49,6 +49,8 @@ type ownHistory struct {
 	hasDataLoss         bool
 	clusterID           string
 	creationsBeforeLoss []*pb.AuditEvent
+	// commitIndex is that of this data loss, or 0 if it is unknown.
+	commitIndex uint64
 	// These describe the records after it.
 	executedWrites                    map[writeKey]bool
 	changedEntryIDs, changedNodeNames map[string]bool
@@ -58,10 +60,15 @@ type ownHistory struct {
 	hasSharedDataLoss bool
 	// These report a successful write after the fork, and one that a data loss follows.
 	hasWrite, hasWriteBeforeLoss bool
+	lastSequence                 uint64
+}
+
+func newOwnHistory() ownHistory {
+	return ownHistory{executedWrites: map[writeKey]bool{}, changedEntryIDs: map[string]bool{}, changedNodeNames: map[string]bool{}}
 }
 
 // writeKey identifies a write without its operation ID.
-type writeKey [sha256.Size]byte
+type writeKey [16]byte
 
 func newWriteKey(write *pb.Write) writeKey {
 	write = proto.CloneOf(write)
@@ -69,16 +76,23 @@ func newWriteKey(write *pb.Write) writeKey {
 		*operationID = ""
 	}
 	encoded, _ := write.MarshalVT() // The generated encoder has no failing case for this message.
-	return sha256.Sum256(encoded)
+	hash := sha256.Sum256(encoded)
+	return writeKey(hash[:])
 }
 
 func (h *ownHistory) addRecord(record *pb.AuditRecord) {
+	h.lastSequence = record.Sequence
 	if coldStart := record.GetColdStart(); coldStart.GetDataLoss() {
+		if !h.hasDataLoss {
+			h.commitIndex = coldStart.CommitIndex
+		}
 		h.hasDataLoss, h.recoverySubject = true, cmp.Or(coldStart.Admins...)
 		h.hasWriteBeforeLoss = h.hasWrite
 	}
 	if !h.hasDataLoss {
 		h.clusterID = cmp.Or(h.clusterID, getClusterID(record))
+	} else {
+		h.addReceipts(record)
 	}
 	for event := range audit.WalkEvents(record) {
 		h.hasWrite = h.hasWrite || event.ErrorReason == ""
@@ -114,7 +128,7 @@ func getClusterID(record *pb.AuditRecord) string {
 // readFromFork reads the cluster's records from the sequence of firstLost on. A data loss must explain the fork:
 // one at it, one after entries that were never committed, or one just before it that both histories recorded alike.
 func (h *history) readFromFork(ctx context.Context, firstLost *pb.AuditRecord, lostClusterID string) (ownHistory, error) {
-	own := ownHistory{executedWrites: map[writeKey]bool{}, changedEntryIDs: map[string]bool{}, changedNodeNames: map[string]bool{}}
+	own := newOwnHistory()
 	previousHash, lastShared, err := h.readBeforeFork(ctx, firstLost.Sequence)
 	if err != nil {
 		return own, err
@@ -158,19 +172,26 @@ func (h *history) readBeforeFork(ctx context.Context, forkSequence uint64) (prev
 	return previousHash, nil, err
 }
 
-// checkEndsAtLoss accepts an export without lost records only if it ends exactly where the cluster lost data.
-func (h *history) checkEndsAtLoss(ctx context.Context, export audit.Report) error {
+// readFromExportEnd is readFromFork for an export without lost records. That must end where the cluster lost data,
+// or be followed only by entries that the surviving disk did not know to be committed.
+func (h *history) readFromExportEnd(ctx context.Context, export audit.Report) (ownHistory, error) {
+	own := newOwnHistory()
 	if export.RecordCount == 0 {
-		return errors.New("the export has no records")
+		return own, errors.New("the export has no records")
 	}
 	next, err := h.findRecord(ctx, export.LastSequence+1)
-	if err == nil && (!next.GetColdStart().GetDataLoss() || !bytes.Equal(next.GetPreviousHash(), export.LastHash)) {
+	isContinued := bytes.Equal(next.GetPreviousHash(), export.LastHash)
+	for record := next; record != nil && isContinued; record, err = h.findRecord(ctx, record.Sequence+1) {
+		own.addRecord(record)
+	}
+	isUncommitted := own.commitIndex != 0 && next.GetIndex() > own.commitIndex
+	if err == nil && (!isContinued || !next.GetColdStart().GetDataLoss() && !isUncommitted) {
 		err = fmt.Errorf(
-			"the export ends with record %d and has nothing that the cluster lacks: it is older than the backup, is of the restored cluster, "+
-				"or is followed only by writes that were never acknowledged; if no later export exists, "+
+			"the export ends with record %d and has nothing that the cluster lacks: it is older than the backup or the surviving disk, "+
+				"or is of the restored cluster; if no later export exists, "+
 				"review the cluster's audit log from record %d on and revoke what you cannot verify",
 			export.LastSequence, export.LastSequence+1,
 		)
 	}
-	return err
+	return own, err
 }

@@ -67,6 +67,9 @@ func (h *lostHistory) addRecord(record *pb.AuditRecord) {
 }
 
 func (h *lostHistory) addEvent(event *pb.AuditEvent) {
+	if isReceipt(event.GetWrite()) {
+		return // It lists what another history has executed.
+	}
 	h.revocations = appendRevocations(h.revocations, event)
 	if newReversal(event) != nil {
 		h.creationIDs[getOperationID(event)] = true

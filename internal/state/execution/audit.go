@@ -37,6 +37,9 @@ func (e *Context) AuditMembers(coldStart *wire.ColdStart, isFirstStart bool) {
 	record := &pb.AuditRecord{Security: true}
 	if coldStart != nil {
 		record.ColdStart = &pb.AuditColdStart{DataLoss: coldStart.GetDataLoss(), Restored: len(coldStart.GetMembers()) == 0}
+		if e.HasFormat4() {
+			record.ColdStart.CommitIndex = coldStart.GetCommitIndex()
+		}
 		if isFirstStart {
 			record.ColdStart.Admins = coldStart.GetAdmins()
 		}

@@ -13,6 +13,8 @@ const (
 	maxChunkBytes   = wordBytes << chunkBits
 	maxChunkCount   = 1 << (32 - chunkBits)
 	firstChunkBytes = 4096
+	// reservedChunkCount leaves 2 GiB for the writes that are in progress when new grants are refused, and for revocations.
+	reservedChunkCount = maxChunkCount / 16
 	// maxFreedBlocksPerCall spreads over many writes the blocks that a paused reader has held back.
 	maxFreedBlocksPerCall = 2048
 )

@@ -13,7 +13,7 @@ const recycleThreshold = 256
 // The sizes of blocks with a subject of 32 bytes and a resource of 46, which is what is prefetched.
 const typicalNameBytes, typicalGrantBytes = 80, 120
 
-// Index decides checks from memory. GetGrantCount and the methods that read as of a log index
+// Index decides checks from memory. GetGrantCount, IsNearlyFull and the methods that read as of a log index
 // may be called from any goroutine, and the other methods from one
 // writer. The writer applies changes in log order, except that it may load
 // existing state in any order before the first read and the first Reclaim.
@@ -105,3 +105,11 @@ func (x *Index) Reserve(size Size) {
 
 // GetGrantCount returns the number of stored grants and memberships, including ended ones not yet reclaimed.
 func (x *Index) GetGrantCount() int { return int(x.grantCount.Load()) }
+
+// IsNearlyFull reports whether new grants must be refused, because an allocation beyond the arena's limit panics.
+// Free blocks do not count, since each serves only its own size class.
+func (x *Index) IsNearlyFull() bool {
+	x.arena.mutex.Lock()
+	defer x.arena.mutex.Unlock()
+	return x.arena.chunkCount > maxChunkCount-reservedChunkCount
+}
