@@ -32,13 +32,23 @@ func (b *slowCheckBackend) Write(ctx context.Context, caller *wire.Caller, write
 	return b.fakeBackend.Write(ctx, caller, writes)
 }
 
-func TestNewConnectionIsNotRankedBehindChecks(t *testing.T) {
+func TestNewConnectionIsNotRankedBehindChecks(t *testing.T) { requireRevokeBesideChecks(t, false) }
+
+func TestConnectionThatHasSentACheckCanStillRevokeBesideChecks(t *testing.T) {
+	requireRevokeBesideChecks(t, true)
+}
+
+func requireRevokeBesideChecks(t *testing.T, hasSentCheck bool) {
 	const checkCount = 1200
 	f := newFixture(t)
 	f.options.LoopCount = 1
 	backend := &slowCheckBackend{fakeBackend: f.backend}
 	connection, script := f.startServer(backend).dialFrames(f.newClient("user:admin")), newFrameScript()
 	defer connection.Close()
+	revoker := f.newClient("user:admin")
+	if hasSentCheck {
+		requireValue(revoker.Check(t.Context(), newCheckRequest("allowed/x")))
+	}
 	_ = script.WriteWindowUpdate(0, math.MaxInt32/2)
 	for range checkCount {
 		script.addCheck("allowed/x")
@@ -46,8 +56,10 @@ func TestNewConnectionIsNotRankedBehindChecks(t *testing.T) {
 	go func() { _, _ = connection.Write(script.takeBytes()) }()
 	go func() { _, _ = io.Copy(io.Discard, connection) }()
 	testutil.WaitUntil(t, testTimeout, "the caller is congested", func() bool { return backend.checkCount.Load() > 100 })
-	requireValue(f.newClient("user:admin").Revoke(t.Context(), &pb.RevokeRequest{OperationId: testOperationID, GrantId: testGrantID.String()}))
-	if backend.checkCountAtWrite.Load() == checkCount {
-		t.Errorf("the revoke waited for all %d checks", checkCount)
+	earlierCount := backend.checkCount.Load()
+	requireValue(revoker.Revoke(t.Context(), &pb.RevokeRequest{OperationId: testOperationID, GrantId: testGrantID.String()}))
+	// A loop's sweep for starved connections follows after about 700.
+	if count := backend.checkCountAtWrite.Load() - earlierCount; count > checkCount/3 {
+		t.Errorf("the revoke waited for %d checks", count)
 	}
 }

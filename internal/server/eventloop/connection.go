@@ -49,8 +49,8 @@ type Connection struct {
 	isQueued      bool
 	position      queuePosition
 	isMultiplexed bool
-	// wasPreempted is true if the last turn left work.
-	wasPreempted bool
+	// preemptionCount is how many consecutive turns have left work.
+	preemptionCount int
 
 	input inputBuffer
 	tasks []func()

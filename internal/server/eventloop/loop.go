@@ -108,9 +108,14 @@ func (l *loop) runTurn() {
 	caller := l.scheduler.startTurn()
 	deadline := l.now + l.scheduler.getTurnDuration(caller, l.now) - caller.debt
 	for l.now < deadline && caller.hasReadyConnection() {
-		c := caller.takeConnection(l.now)
-		c.runSteps(deadline)
-		c.wasPreempted = c.hasStep()
+		c, stepDeadline := caller.takePromotedConnection(l.now), l.now+longTurnDuration
+		if c == nil {
+			c, stepDeadline = caller.takeConnection(l.now), deadline
+		}
+		c.runSteps(stepDeadline)
+		if c.preemptionCount++; !c.hasStep() {
+			c.preemptionCount = 0
+		}
 		c.scheduleIfReady()
 	}
 	l.scheduler.endTurn(caller, l.now, deadline)

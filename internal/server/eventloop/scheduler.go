@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"container/heap"
+	"container/list"
 	"time"
 )
 
@@ -20,6 +21,11 @@ const (
 	longTurnDuration   = 4 * turnDuration
 	// starvationDelay is how long a connection can be passed over because of its rank.
 	starvationDelay = 4 * time.Second
+	// A connection without a backlog of its own may hold a revocation. After promotionDelay it gets a long turn regardless of its
+	// rank, but only one of a caller in each promotionInterval. maxPreemptionCount turns in a row that leave work show a backlog.
+	promotionDelay     = 20 * time.Millisecond
+	promotionInterval  = time.Millisecond
+	maxPreemptionCount = 4
 )
 
 // scheduler orders the ready connections of a loop, by deficit round robin between their callers.
@@ -45,6 +51,9 @@ type callerQueue struct {
 	backlog  connectionHeap
 	// coalescing holds ready connections that are not yet in backlog, in the order of their arrival.
 	coalescing []*Connection
+	// promotable holds each ranked *Connection in backlog that is below maxPreemptionCount, in the order of their arrival there.
+	promotable list.List
+	promotedAt time.Duration
 }
 
 func newScheduler() scheduler { return scheduler{callers: map[string]*callerQueue{}} }
@@ -81,10 +90,10 @@ func (s *scheduler) enqueueConnection(c *Connection, now time.Duration) {
 	if isCongested {
 		c.position.rank = c.rank
 	}
-	if isCongested && c.isMultiplexed && !c.wasPreempted {
+	if isCongested && c.isMultiplexed && c.preemptionCount == 0 {
 		queue.coalescing = append(queue.coalescing, c)
 	} else {
-		heap.Push(&queue.backlog, c)
+		queue.addToBacklog(c)
 	}
 }
 
@@ -137,11 +146,35 @@ func (q *callerQueue) hasReadyConnection() bool { return len(q.backlog) > 0 || l
 
 func (q *callerQueue) takeConnection(now time.Duration) *Connection {
 	for len(q.coalescing) > 0 && (len(q.backlog) == 0 || now-q.coalescing[0].position.queuedAt >= coalescingDelay) {
-		heap.Push(&q.backlog, q.coalescing[0])
+		q.addToBacklog(q.coalescing[0])
 		q.coalescing[0] = nil
 		q.coalescing = q.coalescing[1:]
 	}
-	c := heap.Pop(&q.backlog).(*Connection)
+	return q.removeFromBacklog(q.backlog[0])
+}
+
+// takePromotedConnection returns nil unless a promotion is due.
+func (q *callerQueue) takePromotedConnection(now time.Duration) *Connection {
+	oldest := q.promotable.Front()
+	if oldest == nil || now-q.promotedAt < promotionInterval || now-oldest.Value.(*Connection).position.queuedAt < promotionDelay {
+		return nil
+	}
+	q.promotedAt = now
+	return q.removeFromBacklog(oldest.Value.(*Connection))
+}
+
+func (q *callerQueue) addToBacklog(c *Connection) {
+	heap.Push(&q.backlog, c)
+	if c.position.rank != 0 && c.preemptionCount < maxPreemptionCount {
+		c.position.promotableElement = q.promotable.PushBack(c)
+	}
+}
+
+func (q *callerQueue) removeFromBacklog(c *Connection) *Connection {
+	heap.Remove(&q.backlog, c.position.heapIndex)
+	if c.position.promotableElement != nil {
+		q.promotable.Remove(c.position.promotableElement)
+	}
 	c.isQueued = false
 	return c
 }
@@ -169,19 +202,29 @@ type queuePosition struct {
 	rank     int64
 	sequence uint64
 	queuedAt time.Duration
+	// These locate the connection in backlog and, unless nil, in promotable.
+	heapIndex         int
+	promotableElement *list.Element
 }
 
 type connectionHeap []*Connection
 
-func (h connectionHeap) Len() int      { return len(h) }
-func (h connectionHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h connectionHeap) Len() int { return len(h) }
+
+func (h connectionHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].position.heapIndex, h[j].position.heapIndex = i, j
+}
 
 func (h connectionHeap) Less(i, j int) bool {
 	a, b := &h[i].position, &h[j].position
 	return a.rank < b.rank || a.rank == b.rank && a.sequence < b.sequence
 }
 
-func (h *connectionHeap) Push(value any) { *h = append(*h, value.(*Connection)) }
+func (h *connectionHeap) Push(value any) {
+	value.(*Connection).position.heapIndex = len(*h)
+	*h = append(*h, value.(*Connection))
+}
 
 func (h *connectionHeap) Pop() any {
 	lastIndex := len(*h) - 1

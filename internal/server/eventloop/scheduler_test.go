@@ -38,7 +38,7 @@ func TestMultiplexedConnectionCollectsRequestsOnlyWhileOthersHaveWork(t *testing
 	const now = time.Minute
 	s, queue := newSchedulerAfterBacklog(now)
 	current := &Connection{queue: queue, rank: 1, isMultiplexed: true}
-	behind := &Connection{queue: queue, rank: 2, isMultiplexed: true, wasPreempted: true}
+	behind := &Connection{queue: queue, rank: 2, isMultiplexed: true, preemptionCount: 1}
 	s.enqueueConnection(current, now)
 	testutil.RequireEqual(t, "rank without other work", queue.takeConnection(now).rank, 1)
 	s.enqueueConnection(current, now)
@@ -65,4 +65,20 @@ func TestLoopKeepsNoProcessorWithoutPreemptionSignals(t *testing.T) {
 			t.Errorf("the busy timeout is %s with GODEBUG=%s", timeout, settings)
 		}
 	}
+}
+
+func TestOnlyConnectionsWithoutABacklogArePromotedAtALimitedRate(t *testing.T) {
+	const start = time.Minute
+	s, queue := newSchedulerAfterBacklog(start)
+	flooding := &Connection{queue: queue, rank: 1, preemptionCount: maxPreemptionCount}
+	first, second := &Connection{queue: queue, rank: 3}, &Connection{queue: queue, rank: 2}
+	for _, c := range []*Connection{flooding, first, second} {
+		s.enqueueConnection(c, start)
+	}
+	testutil.RequireEqual(t, "the promotion before promotionDelay", queue.takePromotedConnection(start), nil)
+	testutil.RequireEqual(t, "the first promotion", queue.takePromotedConnection(start+promotionDelay), first)
+	testutil.RequireEqual(t, "another in the same interval", queue.takePromotedConnection(start+promotionDelay), nil)
+	testutil.RequireEqual(t, "the lowest rank", queue.takeConnection(start+promotionDelay), flooding)
+	testutil.RequireEqual(t, "the next rank", queue.takeConnection(start+promotionDelay), second)
+	testutil.RequireEqual(t, "the promotion of a served connection", queue.takePromotedConnection(2*start), nil)
 }
