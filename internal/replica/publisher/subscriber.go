@@ -41,6 +41,8 @@ type subscriber struct {
 	stream    Stream
 	hasOffer  chan struct{}
 	buffer    []byte
+	// endRetention is set from the start of a snapshot until the agent has the changes that followed it.
+	endRetention func()
 	// The ticks since the last heartbeat, and since the last update.
 	heartbeatAge, sendAge atomic.Int32
 
@@ -70,6 +72,7 @@ func (p *Publisher) Serve(ctx context.Context, caller *wire.Caller, stream Strea
 		return err
 	}
 	defer p.removeSubscriber(s)
+	defer s.replaceRetention(nil)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() { cancel(s.receiveHeartbeats(ctx)) }()
@@ -133,10 +136,15 @@ func (s *subscriber) signalOffer() {
 func (s *subscriber) sendUpdates(ctx context.Context) error {
 	for {
 		s.mutex.Lock()
-		update, hasMore, err := s.subscription.BuildUpdate(s.publisher.offer.Load())
+		offer := s.publisher.offer.Load()
+		update, hasMore, err := s.subscription.BuildUpdate(offer)
 		s.mutex.Unlock()
 		if errors.Is(err, sublease.ErrSnapshotNeeded) {
+			s.replaceRetention(offer.Machine.GetFeedLog().ExtendRetention())
 			return s.sendSnapshot(ctx)
+		}
+		if update.GetCursor() != nil && !hasMore {
+			s.replaceRetention(nil)
 		}
 		if update != nil {
 			err = s.sendUpdate(update)
@@ -145,6 +153,13 @@ func (s *subscriber) sendUpdates(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+func (s *subscriber) replaceRetention(endRetention func()) {
+	if s.endRetention != nil {
+		s.endRetention()
+	}
+	s.endRetention = endRetention
 }
 
 func (s *subscriber) sendUpdate(update *wire.FeedUpdate) error {

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"unsafe"
 
@@ -10,6 +11,9 @@ import (
 
 // DefaultLogSize keeps about two minutes of changes at 400 writes a second.
 const DefaultLogSize = 16 << 20
+
+// extensionFactor bounds what a Log retains during ExtendRetention, as a multiple of its size.
+const extensionFactor = 16
 
 // The errors of Log.ReadEntries.
 var (
@@ -65,6 +69,8 @@ type Log struct {
 	base    Cursor
 	entries []Entry
 	size    int
+	// extensionCount is the number of calls of ExtendRetention that have not ended.
+	extensionCount int
 }
 
 // NewLog returns a Log that starts after base, and retains about maxSize bytes.
@@ -75,9 +81,34 @@ func (l *Log) AppendEntry(entry Entry) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.entries = append(l.entries, entry)
-	for l.size += entry.getSize(); l.size > l.maxSize; l.entries = l.entries[1:] {
+	l.size += entry.getSize()
+	l.dropOldestEntries()
+}
+
+func (l *Log) dropOldestEntries() {
+	maxSize := l.maxSize
+	if l.extensionCount > 0 {
+		maxSize *= extensionFactor
+	}
+	for ; l.size > maxSize; l.entries = l.entries[1:] {
 		l.base = l.entries[0].Cursor
 		l.size -= l.entries[0].getSize()
+	}
+}
+
+// ExtendRetention raises the size limit until the result is called, once, so that a reader can continue after a long snapshot.
+func (l *Log) ExtendRetention() (endExtension func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.extensionCount++
+	return func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		if l.extensionCount--; l.extensionCount == 0 && l.size > l.maxSize {
+			l.dropOldestEntries()
+			// The array would keep the dropped entries.
+			l.entries = slices.Clone(l.entries)
+		}
 	}
 }
 
