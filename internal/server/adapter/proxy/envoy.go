@@ -51,7 +51,7 @@ func registerEnvoyService(api *server.Server) {
 }
 
 func (s *envoyService) answerCheck(ctx context.Context, encodedRequest []byte) (*authpb.CheckResponse, error) {
-	request, parseError := parseCheckRequest(encodedRequest)
+	request, parseError := parseUnambiguousRequest(encodedRequest)
 	if parseError != nil {
 		return newDenialResponse(
 			verdict{statusCode: http.StatusForbidden, reason: apierror.InvalidArgument},
@@ -67,7 +67,7 @@ func (s *envoyService) answerCheck(ctx context.Context, encodedRequest []byte) (
 
 // DecodeCheck leaves a request that names no valid check to answerCheck.
 func (*envoyService) DecodeCheck(data []byte, checks []protocol.Check) ([]protocol.Check, *apierror.Error) {
-	request, parseError := parseCheckRequest(data)
+	request, parseError := parseUnambiguousRequest(data)
 	if parseError != nil {
 		return checks, errNoCheck
 	}
