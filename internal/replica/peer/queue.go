@@ -11,6 +11,8 @@ const (
 	// These bound one message of a channel, and also all that is queued on it.
 	maxControlSize     = 1 << 20
 	maxReplicationSize = 65 << 20 // a Raft message of 64 MiB and its envelope
+	// maxControlProposalSize is the size of the control queue beyond which proposals take the replication channel.
+	maxControlProposalSize = maxControlSize / 2
 	// maxMessageAge is how long a message waits for a connection.
 	maxMessageAge = time.Second
 	// messageOverhead is counted for the memory of each queued message beside its encoded size.
@@ -44,6 +46,12 @@ func (q *queue) wakeConsumer() {
 	case q.wakeup <- struct{}{}:
 	default:
 	}
+}
+
+func (q *queue) getSize() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.size
 }
 
 // pushMessage reports whether the message fit.

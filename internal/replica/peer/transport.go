@@ -196,7 +196,8 @@ func (t *Transport) Send(to string, envelope *wire.Envelope) {
 	selected, other := r.control, r.replication
 	switch envelope.Body.(type) {
 	case *wire.Envelope_Raft, *wire.Envelope_Proposal, *wire.Envelope_RelayRequest, *wire.Envelope_RelayedAppend, *wire.Envelope_LinkHeartbeat:
-		if !envelope.Urgent {
+		// A leader change sends all pending proposals at once, which must leave room for leases and acknowledgements.
+		if !envelope.Urgent || envelope.GetProposal() != nil && r.control.getSize()+envelope.SizeVT() > maxControlProposalSize {
 			selected, other = other, selected
 		}
 	}

@@ -112,6 +112,10 @@ func (s *service) proposeWrites(
 	}
 	results, err := s.Replica.Write(ctx, caller, writes)
 	if byteCount := countRefusedBytes(writes, results); byteCount > 0 {
+		// Each proposal carries its caller, whose groups can be far larger than outcomeBytes.
+		for _, group := range caller.GetGroups() {
+			byteCount += len(group)
+		}
 		s.refusals.chargeBytes(key, len(writes), byteCount, time.Now())
 	}
 	return results, err

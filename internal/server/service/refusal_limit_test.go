@@ -68,3 +68,17 @@ func TestFullBudgetsAreDeleted(t *testing.T) {
 	}
 	testutil.RequireEqual(t, "budget count", len(limiter.budgets), 1)
 }
+
+func TestRefusalsAreChargedForTheGroupsOfTheirCaller(t *testing.T) {
+	const groupCount, groupBytes = 256, 64
+	testutil.RunInBubble(t, func(t *testing.T) {
+		s := &service{Options: Options{Replica: constantReplica{result: &pb.WriteResult{Removal: &pb.Removal{}}}}}
+		caller := &wire.Caller{Subject: "alice", Groups: slices.Repeat([]string{string(make([]byte, groupBytes))}, groupCount)}
+		for range refusalBurstBytes/(groupCount*groupBytes) + 2*singleWritesPerSecond {
+			if _, err := s.proposeWrites(t.Context(), caller, admission.Urgent, []*pb.Write{{}}); err != nil {
+				return
+			}
+		}
+		t.Errorf("the caller has added over %d bytes to the log", refusalBurstBytes)
+	})
+}
