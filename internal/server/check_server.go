@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/replica/resources"
 	"polaris.example/grantd/internal/server/admission"
 	"polaris.example/grantd/internal/server/authn"
 	"polaris.example/grantd/internal/server/check"
@@ -67,7 +68,11 @@ func NewCheckServer(backend CheckBackend, options Options) (*CheckServer, error)
 
 func newCheckServerWithoutBackend(options Options) (s *CheckServer, err error) {
 	coreCount := cmp.Or(options.CoreCount, runtime.GOMAXPROCS(0))
-	controller := admission.NewController(coreCount, cmp.Or(options.MemoryBytes, admission.GetDefaultMemoryBytes(coreCount)))
+	memoryBytes := admission.GetDefaultMemoryBytes(coreCount)
+	if limitBytes, err := resources.ReadMemoryLimit(); err == nil {
+		memoryBytes = admission.LimitMemoryBytes(memoryBytes, limitBytes)
+	}
+	controller := admission.NewController(coreCount, cmp.Or(options.MemoryBytes, memoryBytes))
 	s = &CheckServer{logger: cmp.Or(options.Logger, slog.Default())}
 	s.authenticator = authn.Authenticator{
 		Admission: controller, IdentifySocket: options.IdentifySocket, VerifyToken: options.VerifyToken, Logger: s.logger,

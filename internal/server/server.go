@@ -43,7 +43,7 @@ type Options struct {
 	LoopCount int
 	// ReservedProcessorCount is how many of GOMAXPROCS the process has added for event loops. It is 0 or their number.
 	ReservedProcessorCount int
-	// MemoryBytes bounds the memory of requests in progress. The default follows from CoreCount.
+	// MemoryBytes bounds the memory of requests in progress. The default follows from CoreCount and the memory limit of the process.
 	MemoryBytes int
 	// CAFile holds the authorities that issue client certificates, and CertFile
 	// and KeyFile the server's certificate. All are PEM and are reloaded when they change.

@@ -29,6 +29,13 @@ const (
 // GetDefaultMemoryBytes returns 128 MiB for each of 2 to 8 processors.
 func GetDefaultMemoryBytes(coreCount int) int { return min(max(coreCount, 2), 8) * (128 << 20) }
 
+// LimitMemoryBytes lowers memoryBytes to what a process with limitBytes can spare. A container
+// without a CPU limit has all processors of its host, but not its memory.
+func LimitMemoryBytes(memoryBytes int, limitBytes uint64) int {
+	const limitDivisor = 16
+	return min(memoryBytes, max(int(limitBytes/limitDivisor), GetDefaultMemoryBytes(1)))
+}
+
 // memoryUsage is the memory of one request, or of one caller and class.
 type memoryUsage struct {
 	byteCount int
