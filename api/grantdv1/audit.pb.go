@@ -1213,8 +1213,8 @@ type AuditMatch struct {
 	Reason string       `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
 	Caller *AuditCaller `protobuf:"bytes,7,opt,name=caller,proto3" json:"caller,omitempty"`
 	Event  *AuditEvent  `protobuf:"bytes,8,opt,name=event,proto3" json:"event,omitempty"`
-	// The write revoked an ancestor, its subject or the entitlement of a grant of the queried
-	// subject. event.change then describes that grant, and is not part of the record.
+	// The write ended a grant or a membership of the queried subject or group without
+	// naming it. event.change then describes that end, and is not part of the record.
 	ByCascade bool `protobuf:"varint,9,opt,name=by_cascade,json=byCascade,proto3" json:"by_cascade,omitempty"`
 	// The group of the queried subject because of which include_inherited selected the event.
 	ThroughGroup  string `protobuf:"bytes,10,opt,name=through_group,json=throughGroup,proto3" json:"through_group,omitempty"`

@@ -661,9 +661,11 @@ type AccessRequest struct {
 	ExtendedRequestId  string `protobuf:"bytes,25,opt,name=extended_request_id,json=extendedRequestId,proto3" json:"extended_request_id,omitempty"`
 	ExtensionRequestId string `protobuf:"bytes,26,opt,name=extension_request_id,json=extensionRequestId,proto3" json:"extension_request_id,omitempty"`
 	// When the delivery of the webhook was recorded.
-	NotifiedAt    *timestamppb.Timestamp `protobuf:"bytes,27,opt,name=notified_at,json=notifiedAt,proto3" json:"notified_at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NotifiedAt *timestamppb.Timestamp `protobuf:"bytes,27,opt,name=notified_at,json=notifiedAt,proto3" json:"notified_at,omitempty"`
+	// In a read of a pending request: the end of the requester's membership, if an approval now would give less than ttl.
+	MembershipExpiresAt *timestamppb.Timestamp `protobuf:"bytes,28,opt,name=membership_expires_at,json=membershipExpiresAt,proto3" json:"membership_expires_at,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *AccessRequest) Reset() {
@@ -860,6 +862,13 @@ func (x *AccessRequest) GetExtensionRequestId() string {
 func (x *AccessRequest) GetNotifiedAt() *timestamppb.Timestamp {
 	if x != nil {
 		return x.NotifiedAt
+	}
+	return nil
+}
+
+func (x *AccessRequest) GetMembershipExpiresAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.MembershipExpiresAt
 	}
 	return nil
 }
@@ -1857,7 +1866,8 @@ const file_grantd_v1_elevation_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12N\n" +
 	"\x15credential_expires_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x13credentialExpiresAt\x12-\n" +
 	"\x12certificate_serial\x18\x03 \x01(\tR\x11certificateSerial\x12<\n" +
-	"\x1aauthority_key_fingerprints\x18\x04 \x03(\fR\x18authorityKeyFingerprints\"\xf6\t\n" +
+	"\x1aauthority_key_fingerprints\x18\x04 \x03(\fR\x18authorityKeyFingerprints\"\xc6\n" +
+	"\n" +
 	"\rAccessRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x124\n" +
@@ -1888,7 +1898,8 @@ const file_grantd_v1_elevation_proto_rawDesc = "" +
 	"\x13extended_request_id\x18\x19 \x01(\tR\x11extendedRequestId\x120\n" +
 	"\x14extension_request_id\x18\x1a \x01(\tR\x12extensionRequestId\x12;\n" +
 	"\vnotified_at\x18\x1b \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"notifiedAt\"\xa6\x01\n" +
+	"notifiedAt\x12N\n" +
+	"\x15membership_expires_at\x18\x1c \x01(\v2\x1a.google.protobuf.TimestampR\x13membershipExpiresAt\"\xa6\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPENDING\x10\x01\x12\n" +
@@ -2048,23 +2059,24 @@ var file_grantd_v1_elevation_proto_depIdxs = []int32{
 	25, // 14: grantd.v1.AccessRequest.expires_at:type_name -> google.protobuf.Timestamp
 	4,  // 15: grantd.v1.AccessRequest.additional_resources:type_name -> grantd.v1.ResourceAccess
 	25, // 16: grantd.v1.AccessRequest.notified_at:type_name -> google.protobuf.Timestamp
-	25, // 17: grantd.v1.Review.time:type_name -> google.protobuf.Timestamp
-	5,  // 18: grantd.v1.CreateEntitlementRequest.entitlement:type_name -> grantd.v1.Entitlement
-	5,  // 19: grantd.v1.UpdateEntitlementRequest.entitlement:type_name -> grantd.v1.Entitlement
-	24, // 20: grantd.v1.RequestAccessRequest.ttl:type_name -> google.protobuf.Duration
-	1,  // 21: grantd.v1.ListEntitlementsRequest.scope:type_name -> grantd.v1.ListEntitlementsRequest.Scope
-	5,  // 22: grantd.v1.ListEntitlementsResponse.entitlements:type_name -> grantd.v1.Entitlement
-	23, // 23: grantd.v1.ListEntitlementsResponse.refusals:type_name -> grantd.v1.ListEntitlementsResponse.RefusalsEntry
-	7,  // 24: grantd.v1.GetRequestResponse.request:type_name -> grantd.v1.AccessRequest
-	2,  // 25: grantd.v1.ListRequestsRequest.scope:type_name -> grantd.v1.ListRequestsRequest.Scope
-	7,  // 26: grantd.v1.ListRequestsResponse.requests:type_name -> grantd.v1.AccessRequest
-	25, // 27: grantd.v1.WhoAmIResponse.credential_expires_at:type_name -> google.protobuf.Timestamp
-	25, // 28: grantd.v1.WhoAmIResponse.time_floor:type_name -> google.protobuf.Timestamp
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	25, // 17: grantd.v1.AccessRequest.membership_expires_at:type_name -> google.protobuf.Timestamp
+	25, // 18: grantd.v1.Review.time:type_name -> google.protobuf.Timestamp
+	5,  // 19: grantd.v1.CreateEntitlementRequest.entitlement:type_name -> grantd.v1.Entitlement
+	5,  // 20: grantd.v1.UpdateEntitlementRequest.entitlement:type_name -> grantd.v1.Entitlement
+	24, // 21: grantd.v1.RequestAccessRequest.ttl:type_name -> google.protobuf.Duration
+	1,  // 22: grantd.v1.ListEntitlementsRequest.scope:type_name -> grantd.v1.ListEntitlementsRequest.Scope
+	5,  // 23: grantd.v1.ListEntitlementsResponse.entitlements:type_name -> grantd.v1.Entitlement
+	23, // 24: grantd.v1.ListEntitlementsResponse.refusals:type_name -> grantd.v1.ListEntitlementsResponse.RefusalsEntry
+	7,  // 25: grantd.v1.GetRequestResponse.request:type_name -> grantd.v1.AccessRequest
+	2,  // 26: grantd.v1.ListRequestsRequest.scope:type_name -> grantd.v1.ListRequestsRequest.Scope
+	7,  // 27: grantd.v1.ListRequestsResponse.requests:type_name -> grantd.v1.AccessRequest
+	25, // 28: grantd.v1.WhoAmIResponse.credential_expires_at:type_name -> google.protobuf.Timestamp
+	25, // 29: grantd.v1.WhoAmIResponse.time_floor:type_name -> google.protobuf.Timestamp
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_elevation_proto_init() }

@@ -174,6 +174,9 @@ func (t *table) addRequestFields(r *pb.AccessRequest) {
 	t.addField("Extends", r.GetExtendedRequestId())
 	t.addField("Extended by", r.GetExtensionRequestId())
 	t.addField("TTL", r.GetTtl().AsDuration().String())
+	if end := r.GetMembershipExpiresAt(); end != nil {
+		t.addField("Membership ends", formatTimestamp(end))
+	}
 	t.addField("Justification", r.GetJustification())
 	if r.GetBreakGlass() {
 		t.addField("Break-glass", formatBool(true))

@@ -53,7 +53,7 @@ func (r *Reader) ReadBacklog(segment *audit.SegmentBuilder, first uint64, maxByt
 		maxBytes -= len(value) + len(evidence)*observationBytes
 		return r.err == nil && maxBytes > 0
 	})
-	r.setError(r.Cascades.ResolveCascades(segment.GetCascades(), "", segment.FinishStep))
+	r.setError(r.Cascades.ResolveCascades(segment.GetCascades(), nil, segment.FinishStep))
 	// A stored record has no hash, but its successor has.
 	rest, err := r.GetBacklog(next)
 	segment.SetLastHash(rest.PreviousHash)

@@ -9,11 +9,12 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
-// CascadeResolver finds the grants that a revocation ended without naming them or their subject.
+// CascadeResolver finds the grants and memberships that a revocation ended without naming them.
 type CascadeResolver interface {
-	// ResolveCascades sets in records at least the ends of the grants of subject, or all ends if subject is empty.
+	// ResolveCascades sets in records at least the ends of the records of grantees, which are subjects or group keys, and of
+	// the memberships in those groups that ended with their member. If grantees is nil, it sets all ends.
 	// It calls afterStep after each read, and returns the first storage failure.
-	ResolveCascades(records []*wire.SegmentRecord, subject string, afterStep func()) error
+	ResolveCascades(records []*wire.SegmentRecord, grantees []string, afterStep func()) error
 }
 
 // Reader reads the log as of one log index. A storage failure makes a read report

@@ -35,6 +35,8 @@ type search struct {
 	Query
 	startTime, endTime model.Time
 	keys               audit.SearchKeys
+	// grantees are those whose ends by cascade can match.
+	grantees []string
 
 	next                        eventPosition
 	searchedBytes, decodedBytes int
@@ -71,13 +73,26 @@ type Query struct {
 	StartsByGroup map[string]GroupStart
 }
 
+// listGrantees returns the subject and the keys of the groups whose records the query selects, or nil if it names none.
+func (q Query) listGrantees() (grantees []string) {
+	if q.Subject != "" {
+		grantees = append(grantees, q.Subject)
+	} else if group := q.Request.GetGroup(); group != "" {
+		grantees = append(grantees, model.GetGroupKey(group))
+	}
+	for _, group := range slices.Sorted(maps.Keys(q.StartsByGroup)) {
+		grantees = append(grantees, model.GetGroupKey(group))
+	}
+	return grantees
+}
+
 // SearchPage returns one page of events, newest first.
 func (r *Reader) SearchPage(query Query) (*pb.QueryAuditResponse, *apierror.Error) {
 	last, request := r.Chain.lastSequence, query.Request
 	s := &search{
 		Reader: r, Query: query, startTime: model.TimeFromProto(request.GetStartTime()), endTime: model.MaxTime,
 		keys: audit.NewSearchKeys(query.Subject, request, slices.Sorted(maps.Keys(query.StartsByGroup))...),
-		next: eventPosition{last, math.MaxInt}, response: &pb.QueryAuditResponse{},
+		next: eventPosition{last, math.MaxInt}, response: &pb.QueryAuditResponse{}, grantees: query.listGrantees(),
 	}
 	if token := request.GetPageToken(); token != "" {
 		if _, err := fmt.Sscanf(token, tokenFormat, &s.next.sequence, &s.next.eventCount); err != nil || s.next.sequence > last {
@@ -168,8 +183,8 @@ func (s *search) searchWindow(w *window, first uint64) {
 			s.decodedBytes += len(value)
 			stored, isDecoded := s.decodeRecord(key, value)
 			record := &wire.SegmentRecord{Record: stored.Record}
-			if s.Subject != "" && isDecoded {
-				s.setError(s.Cascades.ResolveCascades([]*wire.SegmentRecord{record}, s.Subject, func() {}))
+			if s.grantees != nil && isDecoded {
+				s.setError(s.Cascades.ResolveCascades([]*wire.SegmentRecord{record}, s.grantees, func() {}))
 			}
 			isDone = isDecoded && s.searchRecord(record)
 			return isDone
@@ -182,7 +197,7 @@ func (s *search) searchWindow(w *window, first uint64) {
 
 func (s *search) searchSegment(span Span) {
 	if s.overlapsTime(span) {
-		if span.HasUnknownCascade && s.Subject != "" {
+		if span.HasUnknownCascade && s.grantees != nil {
 			s.addGap(span, pb.AuditGap_CASCADE_UNKNOWN)
 		}
 		requiredText := []byte(s.Subject)
@@ -212,7 +227,7 @@ func (s *search) searchRecord(record *wire.SegmentRecord) bool {
 	if !isInPeriod || record.Record.Index < s.MinIndex || s.Request.GetSecurityOnly() && !record.Record.Security {
 		return true
 	}
-	if record.HasUnknownCascade && s.Subject != "" {
+	if record.HasUnknownCascade && s.grantees != nil {
 		header := &wire.SegmentHeader{FirstSequence: sequence, LastSequence: sequence, MinFloorUnixNanos: floor, MaxFloorUnixNanos: floor}
 		s.addGap(Span{SegmentHeader: header}, pb.AuditGap_CASCADE_UNKNOWN)
 	}
@@ -240,14 +255,14 @@ type searchedEvent struct {
 	throughGroup string
 }
 
-// listEvents returns the events of record, each followed by the subject's grants that it ended by cascade.
+// listEvents returns the events of record, each followed by the selected records that it ended by cascade.
 func (s *search) listEvents(record *wire.SegmentRecord) (events []searchedEvent) {
 	ends, position := record.CascadeEnds, uint32(0)
 	for _, call := range record.Record.Calls {
 		for _, event := range call.Events {
 			events = append(events, searchedEvent{AuditEvent: event, caller: call.Caller})
 			for ; len(ends) > 0 && ends[0].EventPosition == position; ends = ends[1:] {
-				if ends[0].Change.GetSubject() == s.Subject {
+				if s.selectsEnd(record.Record, event.GetChange(), ends[0].Change) {
 					end := &pb.AuditEvent{Write: event.Write, Change: ends[0].Change}
 					events = append(events, searchedEvent{AuditEvent: end, caller: call.Caller, isByCascade: true})
 				}
@@ -256,6 +271,18 @@ func (s *search) listEvents(record *wire.SegmentRecord) (events []searchedEvent)
 		}
 	}
 	return events
+}
+
+// selectsEnd reports whether end concerns the queried subject or group, and says more about it than its cause does.
+func (s *search) selectsEnd(record *pb.AuditRecord, cause, end *pb.Change) bool {
+	switch group := s.Request.GetGroup(); {
+	case s.Subject == "":
+		return group != "" && (cause.GetKind() != pb.Change_GROUP_DELETED || cause.GetGroup() != group)
+	case end.GetSubject() == s.Subject:
+		return group != "" || end.GetKind() != pb.Change_MEMBER_REMOVED || cause.GetSubject() != s.Subject
+	default:
+		return s.findAffectedGroup(record, end) != ""
+	}
 }
 
 func (s *search) matchesResource(change *pb.Change) bool {

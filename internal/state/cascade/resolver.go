@@ -24,8 +24,8 @@ type resolver struct {
 	recordsByID map[model.ID]entity.Grant
 	// idsByEntitlement is the cache of listElevations.
 	idsByEntitlement map[string][]model.ID
-	// subject and isRevokedIndex are the cache of hasRevokedGrant.
-	subject        string
+	// grantees and isRevokedIndex are the cache of hasRevokedGrant.
+	grantees       []string
 	isRevokedIndex map[uint64]bool
 }
 
@@ -34,17 +34,17 @@ func NewResolver(snapshot *tables.Snapshot) auditlog.CascadeResolver {
 	return &resolver{view: snapshot, idsByListing: map[keyspace.Listing][]model.ID{}, recordsByID: map[model.ID]entity.Grant{}}
 }
 
-// ResolveCascades finds the grants that the records' revocations ended without naming them or their
-// subject. Apply does not, because it takes time proportional to their number. A grant stays in the
+// ResolveCascades finds the grants and memberships that the records' revocations ended without naming
+// them. Apply does not, because it takes time proportional to their number. A grant stays in the
 // state for model.RetryWindow after its expiry, so the result is complete for a record younger than that.
 //
 // Each round descends one level in the trees of all records, and reads that level's listings in one pass.
-func (r *resolver) ResolveCascades(records []*wire.SegmentRecord, subject string, afterStep func()) error {
+func (r *resolver) ResolveCascades(records []*wire.SegmentRecord, grantees []string, afterStep func()) error {
 	r.afterStep = afterStep
 	for incomplete := slices.Clone(records); len(incomplete) > 0; r.missingListings = r.missingListings[:0] {
 		incomplete = slices.DeleteFunc(incomplete, func(record *wire.SegmentRecord) bool {
 			missingCount := len(r.missingListings)
-			r.resolveRecord(record, subject)
+			r.resolveRecord(record, grantees)
 			return len(r.missingListings) == missingCount
 		})
 		r.view.JoinListings(r.idsByListing, r.missingListings, afterStep)
@@ -53,7 +53,7 @@ func (r *resolver) ResolveCascades(records []*wire.SegmentRecord, subject string
 }
 
 // resolveRecord sets the cascades of result as far as idsByListing has their listings.
-func (r *resolver) resolveRecord(result *wire.SegmentRecord, subject string) {
+func (r *resolver) resolveRecord(result *wire.SegmentRecord, grantees []string) {
 	record := result.Record
 	result.CascadeEnds = nil
 	// A batch can revoke one tree many times, or each of its subtrees.
@@ -66,10 +66,12 @@ func (r *resolver) resolveRecord(result *wire.SegmentRecord, subject string) {
 			if audit.IsCascade(change) && !isResolved[target] {
 				isResolved[target] = true
 				result.HasUnknownCascade = model.TimeFromProto(record.TimeFloor) <= r.view.Summary.Floor.Add(-model.RetryWindow)
-				if subject == "" || r.hasRevokedGrant(subject, record.Index) {
-					for _, end := range r.listCascadeEnds(change, record, isVisited) {
-						result.CascadeEnds = append(result.CascadeEnds, &wire.CascadeEnd{EventPosition: position, Change: end})
-					}
+				ends := r.listMembershipEnds(change, record, grantees)
+				if grantees == nil || r.hasRevokedGrant(grantees, record.Index) {
+					ends = append(ends, r.listCascadeEnds(change, record, isVisited)...)
+				}
+				for _, end := range ends {
+					result.CascadeEnds = append(result.CascadeEnds, &wire.CascadeEnd{EventPosition: position, Change: end})
 				}
 			}
 			position++
@@ -77,17 +79,54 @@ func (r *resolver) resolveRecord(result *wire.SegmentRecord, subject string) {
 	}
 }
 
-// hasRevokedGrant reports whether revokedIndex ended a grant of subject. If not, a search for subject skips that record's traversal.
-func (r *resolver) hasRevokedGrant(subject string, revokedIndex uint64) bool {
-	if r.subject != subject {
-		r.subject, r.isRevokedIndex = subject, map[uint64]bool{}
-		held := keyspace.NewListing(keyspace.ListingBySubject, subject)
-		r.view.JoinListings(r.idsByListing, []keyspace.Listing{held}, r.afterStep)
-		for _, id := range r.idsByListing[held] {
-			r.isRevokedIndex[r.view.Grants.GetRevokedIndex(id)] = true
+// hasRevokedGrant reports whether revokedIndex ended a grant of one of grantees. If not, a search for them skips that record's traversal.
+func (r *resolver) hasRevokedGrant(grantees []string, revokedIndex uint64) bool {
+	if !slices.Equal(r.grantees, grantees) {
+		r.grantees, r.isRevokedIndex = grantees, map[uint64]bool{}
+		listings := keyspace.NewListings(keyspace.ListingBySubject, grantees)
+		r.view.JoinListings(r.idsByListing, listings, r.afterStep)
+		for _, held := range listings {
+			for _, id := range r.idsByListing[held] {
+				r.isRevokedIndex[r.view.Grants.GetRevokedIndex(id)] = true
+			}
 		}
 	}
 	return r.isRevokedIndex[revokedIndex]
+}
+
+// listMembershipEnds returns the memberships that ended with the subject or the group that change removed.
+// Of a deleted group's members it returns only grantees, unless that is nil.
+func (r *resolver) listMembershipEnds(change *pb.Change, record *pb.AuditRecord, grantees []string) (ends []*pb.Change) {
+	addEnds := func(kind keyspace.ListingKind, key string, isEnded func(entity.Grant) bool) {
+		for _, id := range r.listAllIDs(keyspace.NewListing(kind, key)) {
+			if m, exists := r.findRecord(id); exists && m.GetValidity().ExpiresAt > model.TimeFromProto(record.TimeFloor) && isEnded(m) {
+				ends = append(ends, m.ToMembershipChange(pb.Change_MEMBER_REMOVED))
+			}
+		}
+	}
+	addEndsOfMember := func(member string) {
+		addEnds(keyspace.ListingByMember, member, func(m entity.Grant) bool {
+			deletedIndex := r.view.Groups.GetGroup(m.MemberOf).DeletedIndex
+			return m.Subject == member && r.view.Grants.GetRevokedIndex(m.ID) == record.Index && (deletedIndex == 0 || deletedIndex >= record.Index)
+		})
+	}
+	isEndedByDeletion := func(m entity.Grant) bool {
+		revokedIndex := r.view.Grants.GetRevokedIndex(m.ID)
+		return m.MemberOf == change.Group && (revokedIndex == 0 || revokedIndex >= record.Index)
+	}
+	switch {
+	case change.Kind == pb.Change_SUBJECT_REVOKED, change.Kind == pb.Change_SUBJECT_SUSPENDED:
+		addEndsOfMember(change.Subject)
+	case change.Kind == pb.Change_GROUP_DELETED && r.view.Groups.GetGroup(change.Group).DeletedIndex == record.Index:
+		addEndsOfMember(model.GetGroupKey(change.Group))
+		if grantees == nil {
+			addEnds(keyspace.ListingByGroup, change.Group, isEndedByDeletion)
+		}
+		for _, grantee := range grantees {
+			addEnds(keyspace.ListingByMember, grantee, isEndedByDeletion)
+		}
+	}
+	return ends
 }
 
 // listCascadeEnds traverses the grants that change revoked, except for those in isVisited.

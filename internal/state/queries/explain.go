@@ -224,6 +224,9 @@ func (e *explainer) explainCandidate(c candidate) *pb.ExplainedGrant {
 		result.Explanation = "its actions do not include " + model.Quote(e.query.Action)
 	case isSuspended:
 		result.Explanation = "it is suspended after a data loss, until an admin accepts the grants"
+	case c.reason != pb.Reason_REVOKED && ended.ID == c.ID && notBefore >= expiresAt:
+		result.Explanation = fmt.Sprintf("it and the memberships are never valid together: one ends at %s, and another starts at %s",
+			expiresAt, notBefore)
 	case c.reason != pb.Reason_REVOKED && ended.ID == c.ID:
 		result.Explanation = fmt.Sprintf(validityExplanations[c.reason], notBefore, expiresAt)
 	default:

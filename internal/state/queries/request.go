@@ -22,6 +22,15 @@ func (r *Reader) redactRequest(caller *wire.Caller, q entity.Request) *pb.Access
 	return entity.HideSuspensionReason(q.AccessRequest)
 }
 
+// addMembershipEnd sets membership_expires_at, in memory.
+func (r *Reader) addMembershipEnd(q entity.Request) {
+	if q.GetState() == pb.AccessRequest_PENDING {
+		if end := r.view.Requests.GetMembershipEnd(q); end < r.summary.Floor.Add(q.Ttl.AsDuration()) {
+			q.MembershipExpiresAt = end.ToProto()
+		}
+	}
+}
+
 func (r *Reader) hideVoidApprovals(q entity.Request) {
 	// In earlier formats, such an approval can count again.
 	if q.GetState() == pb.AccessRequest_PENDING && r.view.HasFormat4() {
@@ -33,6 +42,7 @@ func (r *Reader) hideVoidApprovals(q entity.Request) {
 func (r *Reader) GetRequest(caller *wire.Caller, request *pb.GetRequestRequest) (*pb.GetRequestResponse, error) {
 	found, refusal := r.view.Requests.FindVisibleRequest(caller, request.GetRequestId())
 	r.hideVoidApprovals(found)
+	r.addMembershipEnd(found)
 	if err := r.finishQuery(r.summary.Index, refusal); err != nil {
 		return nil, err
 	}
@@ -61,6 +71,7 @@ func (r *Reader) ListRequests(caller *wire.Caller, request *pb.ListRequestsReque
 	for id := range candidates {
 		q, exists := r.view.Requests.FindRequest(id)
 		r.hideVoidApprovals(q)
+		r.addMembershipEnd(q)
 		if !result.addCandidate(r.redactRequest(caller, q), entity.RequestIDKind.FormatID(id), exists && isInScope(q)) {
 			break
 		}
