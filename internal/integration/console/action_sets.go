@@ -21,6 +21,28 @@ func (p *page) listActionSets() (list[*pb.ActionSet], error) {
 	})
 }
 
+// getActionsBySet reads the action sets once. It returns nil unless it could read all.
+func (p *page) getActionsBySet() map[string][]string {
+	if !p.hasReadActionSets {
+		p.hasReadActionSets = true
+		if sets, err := p.listActionSets(); err == nil && sets.NextPageToken == "" {
+			p.actionsBySet = map[string][]string{}
+			for _, set := range sets.Items {
+				p.actionsBySet[set.GetName()] = set.GetActions()
+			}
+		}
+	}
+	return p.actionsBySet
+}
+
+// ListDeletedSets returns those of names that are known to be deleted.
+func (p *page) ListDeletedSets(names []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		_, exists := p.getActionsBySet()[name]
+		return exists || p.actionsBySet == nil
+	})
+}
+
 func showActionSets(p *page) error {
 	sets, err := p.listActionSets()
 	return p.renderResult("action_sets", sets, err)
@@ -67,6 +89,7 @@ func describeActionSetOutcome(p *page, result *pb.WriteResult) (notice, error) {
 }
 
 var actionSetCreationForm = formHandler{
+	nameFields:      []string{"actions"},
 	describeOutcome: describeActionSetOutcome,
 	describeForm: func(*page) (*form, error) {
 		return &form{
@@ -85,7 +108,7 @@ var actionSetCreationForm = formHandler{
 }
 
 var actionSetUpdateForm = formHandler{
-	describeForm: describeActionSetUpdate, describeOutcome: describeActionSetOutcome,
+	describeForm: describeActionSetUpdate, describeOutcome: describeActionSetOutcome, nameFields: []string{"actions"},
 	runWrite: func(p *page, operationID string) (*pb.WriteResult, error) {
 		changedIndex, err := strconv.ParseUint(p.GetField(changedIndexField), 10, 64)
 		if err != nil || changedIndex == 0 {

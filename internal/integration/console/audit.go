@@ -103,6 +103,9 @@ func downloadAudit(p *page) error {
 		}
 	}
 	omissions := slices.Concat(p.Omissions, audit.DescribeOmissions(matches.Items, search.gaps))
+	if search.query.GetIncludeInherited() {
+		omissions = append(omissions, "changes to the subject's former groups and to action sets are omitted")
+	}
 	if matches.NextPageToken != "" {
 		omissions = append(omissions, fmt.Sprintf("the search stopped after %d events; narrow its time range", len(matches.Items)))
 	}

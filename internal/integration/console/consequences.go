@@ -41,10 +41,12 @@ func readItems[T any](s *cascadeSearch, fetchPage pageFetcher[T], isMatch func(T
 	return matches.Items
 }
 
+func matchesAny[T any](T) bool { return true }
+
 func isDelegable(g *pb.Grant) bool { return g.GetDelegationDepth() > 0 }
 
 func (s *cascadeSearch) listParentMemberships(group string) []*pb.Membership {
-	return readItems(s, s.page.newMembershipFetcher(&pb.ListMembershipsRequest{MemberGroup: group}), func(*pb.Membership) bool { return true })
+	return readItems(s, s.page.newMembershipFetcher(&pb.ListMembershipsRequest{MemberGroup: group}), matchesAny)
 }
 
 // dependsOnEnding reports whether g is not yet counted, and ends with its parent or with a membership on its path.
@@ -120,6 +122,7 @@ func (p *page) addEndingCounts(view *form, subject, group string) error {
 	if group != "" {
 		search.addMemberships(search.listParentMemberships(group))
 		search.countElevations(group)
+		search.addMemberLosses(view, current.Memberships)
 		counts = append(counts, search.formatCount(search.elevationCount, "running elevation"))
 	} else {
 		search.addMemberships(current.Memberships.Items)

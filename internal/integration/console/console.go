@@ -35,6 +35,7 @@ const (
 	maxFormBytes = 64 << 10
 	pageTimeout  = 15 * time.Second
 	csrfField    = "csrf_token"
+	authorField  = "form_author"
 )
 
 //go:embed templates static/console.css static/*.js static/icon.svg
@@ -159,7 +160,9 @@ func (c *console) requireSession(handler pageHandler) http.HandlerFunc {
 		_, isDev := c.signIn.(*devSignIn)
 		p := &page{writer: writer, request: request, noticeCookie: cookie{name: "grantd-notice", isPlainHTTP: isDev}}
 		err := c.openSession(p)
-		if err == nil {
+		if author := request.URL.Query().Get(authorField); err == nil && author != "" && author != p.GetAuthorHash() {
+			p.redirectWithNotice(Path, notice{"The unsent form was another person's, so it was discarded.", true})
+		} else if err == nil {
 			err = handler(p)
 		}
 		if failure := apierror.From(err); failure != nil && failure.Reason == apierror.Unauthenticated {
@@ -196,6 +199,9 @@ func (c *console) openSession(p *page) error {
 	}
 	return nil
 }
+
+// GetAuthorHash identifies the caller in a form, so that a sign-in returns an unsent form only to the same subject.
+func (p *page) GetAuthorHash() string { return hashValue(p.Caller.GetSubject()) }
 
 // showSignIn renders the sign-in page with the cause. After signing in, the browser returns to its page, or to its form as typed.
 func (c *console) showSignIn(writer http.ResponseWriter, request *http.Request, cause error) {

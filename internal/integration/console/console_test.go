@@ -146,7 +146,7 @@ func TestExplanationNamesAGrantThatExpiredYesterday(t *testing.T) {
 	view.PastGrants = selectPastGrants([]*pb.AuditMatch{
 		newMatch(pb.Change_KIND_UNSPECIFIED, "g1", "read", time.Hour), newMatch(pb.Change_GRANT_CREATED, "g2", "write", 2*time.Hour),
 		newMatch(pb.Change_GRANT_RENEWED, "g1", "read", 24*time.Hour), newMatch(pb.Change_GRANT_CREATED, "g1", "read", 48*time.Hour),
-	}, model.Query{Subject: "alice", Action: "read", Resource: "db/orders"}, now)
+	}, model.Query{Subject: "alice", Action: "read", Resource: "db/orders"}, now, nil)
 	response := httptest.NewRecorder()
 	p := &page{writer: response, request: httptest.NewRequest(http.MethodGet, Path, nil), Caller: &wire.Caller{}}
 	p.renderTemplate(http.StatusOK, "explain", view)

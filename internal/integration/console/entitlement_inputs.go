@@ -15,6 +15,8 @@ import (
 
 const additionalResourcesField = "additional_resources"
 
+var entitlementNameFields = []string{"actions", "requesters.subjects", "approvers.subjects"}
+
 // listEntitlementInputs is the inverse of parseEntitlement, without the name.
 func listEntitlementInputs(e *pb.Entitlement) []input {
 	var partLines []string

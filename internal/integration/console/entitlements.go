@@ -123,6 +123,7 @@ func newEntitlementOutcome(summary string) func(*page, *pb.WriteResult) (notice,
 }
 
 var entitlementCreationForm = formHandler{
+	nameFields:      entitlementNameFields,
 	describeOutcome: newEntitlementOutcome("Entitlement created."),
 	describeForm: func(*page) (*form, error) {
 		defaults := &pb.Entitlement{RequiredApprovals: 1, MaxTtl: durationpb.New(15 * time.Minute), ApprovalTimeout: durationpb.New(time.Hour)}
@@ -151,6 +152,7 @@ var entitlementCreationForm = formHandler{
 }
 
 var entitlementUpdateForm = formHandler{
+	nameFields:      entitlementNameFields,
 	describeOutcome: newEntitlementOutcome("Entitlement updated. Running access is unchanged."),
 	describeForm: func(p *page) (*form, error) {
 		current, err := p.findEntitlement(p.GetField("entitlement"), pb.ListEntitlementsRequest_SCOPE_UNSPECIFIED)

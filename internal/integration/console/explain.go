@@ -127,13 +127,18 @@ func (p *page) addPastGrants(view *explanationView, query model.Query) error {
 	view.HasNoAccessRecords = len(current.Grants.Items)+len(current.Memberships.Items) == 0
 	search := &auditSearch{page: p, query: &pb.QueryAuditRequest{Subject: query.Subject, Resource: query.Resource}}
 	matches, err := fetchList("", maxListedCount, search.fetchPage)
-	view.PastGrants = selectPastGrants(matches.Items, query, p.Now)
+	view.PastGrants = selectPastGrants(matches.Items, query, p.Now, p.getActionsBySet())
 	view.IsIncomplete = view.IsIncomplete || len(view.PastGrants) == 0 && (matches.NextPageToken != "" || len(search.gaps) > 0)
 	return err
 }
 
 // selectPastGrants takes matches with the newest first.
-func selectPastGrants(matches []*pb.AuditMatch, query model.Query, now time.Time) (selected []*pb.AuditMatch) {
+func selectPastGrants(
+	matches []*pb.AuditMatch,
+	query model.Query,
+	now time.Time,
+	actionsBySet map[string][]string,
+) (selected []*pb.AuditMatch) {
 	isSeen := map[string]bool{"": true}
 	for _, match := range matches {
 		for _, change := range listChanges(match) {
@@ -144,8 +149,11 @@ func selectPastGrants(matches []*pb.AuditMatch, query model.Query, now time.Time
 			}
 			isSeen[change.GetGrantId()] = true
 			hasEnded := change.GetKind() == pb.Change_GRANT_REVOKED || !change.GetExpiresAt().AsTime().After(now)
-			mayHaveAction := len(change.GetActionSets()) > 0 || model.CoversActions(change.GetActions(), []string{query.Action})
-			if hasEnded && mayHaveAction && len(selected) < maxHintCount {
+			actions := slices.Clone(change.GetActions())
+			for _, set := range change.GetActionSets() {
+				actions = append(actions, actionsBySet[set]...)
+			}
+			if hasEnded && model.CoversActions(model.CanonicalizeActions(actions), []string{query.Action}) && len(selected) < maxHintCount {
 				part := proto.CloneOf(match)
 				part.Event.Change = change
 				selected = append(selected, part)

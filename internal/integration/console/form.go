@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
@@ -73,6 +74,8 @@ type formHandler struct {
 	// describeForm returns a form even with an error if it can, so that an outage discards no typed value.
 	describeForm func(*page) (*form, error)
 	runWrite     func(p *page, operationID string) (*pb.WriteResult, error)
+	// nameFields are the inputs in which a space can be a mistyped separator.
+	nameFields []string
 	// summary is the notice of a removal whose result does not describe itself.
 	summary string
 	// describeOutcome is required for a form with an operation ID, whose result may be that of an earlier submission.
@@ -125,6 +128,9 @@ func (h formHandler) showForm(p *page) error {
 func (h formHandler) submitForm(p *page) (err error) {
 	var result *pb.WriteResult
 	formID, write := p.GetField(operationIDField), func(operationID string) (*pb.WriteResult, error) { return h.runWrite(p, operationID) }
+	if err := p.checkSpacedNames(h.nameFields); err != nil {
+		return h.renderForm(p, formID, err)
+	}
 	if h.needsFormID() {
 		result, err = runFormWrite(formID, write)
 	} else {
@@ -163,6 +169,9 @@ func (h formHandler) renderForm(p *page, formID string, submissionError error) e
 		}
 		i.HasFocus = index == focusIndex
 	}
+	if p.spacedNamesHash != "" {
+		view.Inputs = append(view.Inputs, newHiddenInput(confirmedNamesField, p.spacedNamesHash))
+	}
 	return p.renderResult("form", view, err)
 }
 
@@ -191,6 +200,9 @@ func parseDurationField(values url.Values, name string) (*durationpb.Duration, e
 	length, err := duration.Parse(text)
 	if err != nil {
 		return nil, apierror.NewInvalid(name, "%v", err)
+	}
+	if 0 < length && length < time.Second {
+		return nil, apierror.NewInvalid(name, `%q is less than one second; the unit for minutes is "m"`, text)
 	}
 	return durationpb.New(length), nil
 }

@@ -40,6 +40,9 @@ func showGrants(p *page) error {
 		filter.Resource = resource
 	}
 	grants, err := fetchTable(p, p.newGrantFetcher(filter))
+	if err == nil && filter.IncludeInherited {
+		err = p.limitInheritedGrants(grants.Items, filter.Subject, filter.Group)
+	}
 	return p.renderResult("grants", grants, err)
 }
 

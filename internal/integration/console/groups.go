@@ -66,9 +66,9 @@ func (p *page) findGroup(name string) (*pb.Group, error) {
 
 type groupView struct {
 	Name string
-	// Group is nil and Members is empty for a member, which may read only what the group gives it.
+	// Group and Members are nil for a member, which may read only what the group gives it. An issuer reads Group too.
 	Group    *pb.Group
-	Members  table[*pb.Membership]
+	Members  *table[*pb.Membership]
 	Nestings list[*pb.Membership]
 	// Grants is nil if the caller may not read them.
 	Grants *list[*pb.Grant]
@@ -87,8 +87,11 @@ func showGroup(p *page) error {
 	var err error
 	if group != nil {
 		view.Group = group
-		view.Members, err = fetchTable(p,
+		members, membersError := fetchTable(p,
 			p.newMembershipFetcher(&pb.ListMembershipsRequest{Group: view.Name, MemberContains: p.getTrimmedField("search")}))
+		if !isDenied(membersError) {
+			view.Members, err = &members, membersError
+		}
 	}
 	return p.renderResult("group", view, err)
 }
@@ -99,7 +102,7 @@ func (p *page) addInheritance(view *groupView) (err error) {
 	}
 	grants, err := p.listGrants(&pb.ListGrantsRequest{Group: view.Name, IncludeInherited: true}, pageSize)
 	if err == nil {
-		view.Grants = &grants
+		view.Grants, err = &grants, p.limitInheritedGrants(grants.Items, "", view.Name)
 	}
 	return p.tolerateLimit("grants", err)
 }
@@ -148,7 +151,7 @@ var groupDeletionForm = formHandler{
 }
 
 var memberAdditionForm = formHandler{
-	runWrite: addMember, describeOutcome: describeMemberOutcome,
+	runWrite: addMember, describeOutcome: describeMemberOutcome, nameFields: []string{"subject"},
 	describeForm: func(p *page) (*form, error) {
 		view := p.newConfirmation("Add a member", "Give a subject, or another stored group.", "Add", "group")
 		view.Inputs = append([]input{
@@ -225,8 +228,9 @@ func describeMemberOutcome(p *page, result *pb.WriteResult) (notice, error) {
 var memberRemovalForm = formHandler{
 	isRemoval: true, summary: "Member removed.",
 	describeForm: func(p *page) (*form, error) {
-		return p.newConfirmation("Remove this member?", "What it has requested or delegated through the group ends too.", "Remove",
-			"group", "subject", "member_group"), nil
+		return p.newConfirmation("Remove this member?",
+			"All of its memberships in the group end, scheduled ones included. What it has requested or delegated through the group ends too.",
+			"Remove", "group", "subject", "member_group"), nil
 	},
 	runWrite: func(p *page, operationID string) (*pb.WriteResult, error) {
 		return p.groups.RemoveMember(p.request.Context(), &pb.RemoveMemberRequest{
@@ -237,6 +241,7 @@ var memberRemovalForm = formHandler{
 }
 
 var groupAdminAdditionForm = formHandler{
+	nameFields: []string{"subject"},
 	describeOutcome: func(p *page, _ *pb.WriteResult) (notice, error) {
 		subject, _ := unquoteName(p.GetField("subject"))
 		credentialGroup, _ := unquoteName(p.GetField("credential_group"))

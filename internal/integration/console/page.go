@@ -29,8 +29,13 @@ type page struct {
 	isDeletedByGroup map[string]bool
 	// refusalsByEntitlement has ListEntitlementsResponse.refusals of the entitlements that were read.
 	refusalsByEntitlement map[string]string
+	// actionsBySet is the cache of getActionsBySet.
+	actionsBySet      map[string][]string
+	hasReadActionSets bool
 	// isReadableByGroup is the cache of CanOpenGroup.
 	isReadableByGroup map[string]bool
+	// spacedNamesHash is set by checkSpacedNames.
+	spacedNamesHash string
 
 	// Caller and CSRFToken are unset without a session.
 	Caller    *wire.Caller

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model/apierror"
 )
 
 // extendedRequestField holds the active request that the form showed as the one to extend.
@@ -82,11 +83,15 @@ func (p *page) addNarrowing(view *form, earlier *pb.AccessRequest) {
 // newFollowUpForm returns the form of a request that copies the one in the URL.
 func newFollowUpForm(isExtension bool) formHandler {
 	return formHandler{
+		nameFields:      []string{"actions"},
 		describeOutcome: describeRequestOutcome,
 		describeForm:    func(p *page) (*form, error) { return p.describeFollowUp(isExtension) },
 		runWrite: func(p *page, operationID string) (*pb.WriteResult, error) {
 			if !isExtension && p.request.Form.Has("resource") {
 				return requestAccess(p, operationID)
+			}
+			if p.getTrimmedField("justification") == "" { // The API would copy the earlier one.
+				return nil, apierror.NewInvalid("justification", "must not be empty")
 			}
 			ttl, err := parseDurationField(p.request.Form, "ttl")
 			if err != nil {

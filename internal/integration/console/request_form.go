@@ -20,7 +20,9 @@ const approvalRuleField = "approval_rule"
 // partsField holds a digest of the parts that the form showed, because a request for a whole bundle names none.
 const partsField = "parts"
 
-var requestForm = formHandler{describeForm: describeRequestForm, runWrite: requestAccess, describeOutcome: describeRequestOutcome}
+var requestForm = formHandler{
+	describeForm: describeRequestForm, runWrite: requestAccess, describeOutcome: describeRequestOutcome, nameFields: []string{"actions"},
+}
 
 // showRequestable shows what the caller may request, or the form of one entitlement.
 func showRequestable(p *page) error {
@@ -185,9 +187,9 @@ func describeRequestOutcome(p *page, result *pb.WriteResult) (notice, error) {
 	case state == pb.AccessRequest_ACTIVE && request.GetExtendedRequestId() != "" && result.GetIndex() <= p.Status.GetAppliedIndex():
 		return notice{"Nothing was changed. This form was already sent, and its extension is running.", true}, nil
 	case state == pb.AccessRequest_ACTIVE && request.GetExtendedRequestId() != "":
-		return notice{Text: "Access extended."}, nil
+		return describeGrantedRequest("Access extended.", request), nil
 	case state == pb.AccessRequest_ACTIVE:
-		return notice{Text: "Access granted. It works at every site now."}, nil
+		return describeGrantedRequest("Access granted. It works at every site now.", request), nil
 	case state == pb.AccessRequest_PENDING:
 		return notice{Text: "Request sent. The access appears here as soon as it is approved."}, nil
 	case state == pb.AccessRequest_EXTENDED && p.findRunningRequest(request) != nil:
@@ -195,4 +197,12 @@ func describeRequestOutcome(p *page, result *pb.WriteResult) (notice, error) {
 	default:
 		return notice{}, newUndoneError("its request has ended as %s. Send it again to make a new request.", formatName(state))
 	}
+}
+
+// describeGrantedRequest adds to summary that a membership has shortened the active request, if one has.
+func describeGrantedRequest(summary string, request *pb.AccessRequest) notice {
+	if request.GetExpiresAt().AsTime().Sub(request.GetCreatedAt().AsTime()) >= request.GetTtl().AsDuration() {
+		return notice{Text: summary}
+	}
+	return notice{fmt.Sprintf("%s It ends early, at %s UTC, with your membership.", summary, formatTime(request.GetExpiresAt())), true}
 }

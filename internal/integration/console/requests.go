@@ -82,17 +82,33 @@ func (p *page) getRequest(requestID string) (*pb.AccessRequest, error) {
 	return response.GetRequest(), err
 }
 
-// IsBreakGlass reports whether g came from a break-glass request that the caller may see.
+// IsBreakGlass reports whether a break-glass request that the caller may see has created or extended g.
 func (p *page) IsBreakGlass(g *pb.Grant) bool {
-	if g.GetRequestId() == "" {
-		return false
+	for requestID := g.GetRequestId(); requestID != ""; requestID = p.requestsByID[requestID].GetExtendedRequestId() {
+		if _, isKnown := p.requestsByID[requestID]; !isKnown {
+			p.requestsByID[requestID], _ = p.getRequest(requestID)
+		}
+		if p.requestsByID[requestID].GetBreakGlass() {
+			return true
+		}
 	}
-	request, isKnown := p.requestsByID[g.GetRequestId()]
-	if !isKnown {
-		request, _ = p.getRequest(g.GetRequestId())
-		p.requestsByID[g.GetRequestId()] = request
+	return false
+}
+
+// DescribePendingEnd names the cause that revoked request before it was granted. No audit event names such a request.
+func (p *page) DescribePendingEnd(request *pb.AccessRequest) string {
+	switch current, err := p.findEntitlement(request.GetEntitlementId(), pb.ListEntitlementsRequest_REQUESTABLE); {
+	case isNotFound(err):
+		return "Its entitlement was revoked, or you are no longer one of its requesters."
+	case err != nil:
+		return ""
+	case current.GetNarrowedRevision() <= request.GetEntitlementRevision():
+		return "Your membership or the access that it extends has ended."
+	case current.GetNarrowedRevision() == current.GetRevision():
+		return "Its entitlement was narrowed by " + escapeInvisible(current.GetUpdater()) + "."
+	default:
+		return "Its entitlement was narrowed."
 	}
-	return request.GetBreakGlass()
 }
 
 // reviewMethod is ApproveRequest, DenyRequest or CancelRequest.
@@ -137,7 +153,14 @@ var (
 	}
 )
 
-func describeApprovalOutcome(_ *page, result *pb.WriteResult) (notice, error) {
+func describeApprovalOutcome(p *page, result *pb.WriteResult) (notice, error) {
+	hasOtherComment := func(r *pb.Review) bool {
+		return r.GetSubject() == p.Caller.GetSubject() && r.GetReason() != p.getReason()
+	}
+	if request := result.GetRequest(); p.getReason() != "" && slices.ContainsFunc(request.GetApprovals(), hasOtherComment) {
+		return notice{"You had already approved the request, so this comment was not recorded. It is " + formatName(request.GetState()) + ".",
+			true}, nil
+	}
 	switch request := result.GetRequest(); request.GetState() {
 	case pb.AccessRequest_ACTIVE:
 		return notice{Text: "Request approved."}, nil
@@ -156,6 +179,9 @@ func listDenials(request *pb.AccessRequest) []*pb.Review {
 	return []*pb.Review{request.GetClosure()}
 }
 
+// pendingExtensionField marks a cancellation form that showed a pending extension.
+const pendingExtensionField = "pending_extension"
+
 var cancellationForm = formHandler{
 	isRemoval: true,
 	describeForm: func(p *page) (*form, error) {
@@ -165,10 +191,19 @@ var cancellationForm = formHandler{
 		if view.Request.GetState() == pb.AccessRequest_ACTIVE {
 			view.Title, view.Description = "Release this access?", "The grants of this request end now. This cannot be undone."
 			view.SubmitLabel = "Release"
+		} else if view.Request.GetState() == pb.AccessRequest_PENDING && view.Request.GetExtendedRequestId() != "" {
+			view.Description = "The running access keeps its present end, unless the extension is approved at this very moment. Then all of it ends."
+			view.Inputs = append(view.Inputs, newHiddenInput(pendingExtensionField, "on"))
 		}
 		return view, err
 	},
 	runWrite: func(p *page, operationID string) (*pb.WriteResult, error) {
+		if p.GetField(pendingExtensionField) != "" {
+			if request, _ := p.getRequest(p.request.PathValue("id")); request.GetGrantId() != "" && p.findRunningRequest(request) != nil {
+				return nil, apierror.New(apierror.FailedPrecondition,
+					"The extension was approved while the form was open. Nothing was changed. Send the form again to end the whole access.")
+			}
+		}
 		return p.elevation.CancelRequest(p.request.Context(),
 			&pb.ReviewRequest{OperationId: operationID, RequestId: p.request.PathValue("id"), Reason: p.getReason()})
 	},

@@ -18,6 +18,7 @@ type subjectView struct {
 	SuspendedSubjects list[string]
 
 	Accesses        list[*pb.Access]
+	ScheduledGrants []*pb.Grant
 	Nestings        list[*pb.Membership]
 	PendingRequests list[*pb.AccessRequest]
 
@@ -62,6 +63,8 @@ func (p *page) addSubjectAccess(view *subjectView) (err error) {
 	if view.accessRecords, err = p.fetchAccessRecords(view.Subject, ""); err != nil {
 		return err
 	}
+	view.ScheduledGrants = slices.DeleteFunc(slices.Clone(view.Grants.Items),
+		func(g *pb.Grant) bool { return !g.GetNotBefore().AsTime().After(p.Now) })
 	if view.Accesses, err = fetchList("", pageSize, p.newAccessFetcher(view.Subject, "", "")); err != nil {
 		return err
 	}

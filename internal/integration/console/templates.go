@@ -28,7 +28,7 @@ var getTemplates = sync.OnceValue(func() map[string]*template.Template {
 		"formatGrantee": formatGrantee, "listActions": listActions, "join": strings.Join, "formatURL": formatURL,
 		"listParts": listParts, "listChanges": listChanges, "listEventDetails": listEventDetails, "formatOutcome": formatOutcome,
 		"rewordMessage": rewordMessage, "capitalizeText": capitalizeText, "formatCount": formatCount, "formatCommands": formatCommands,
-		"quoteName": quoteName, "bind": func(p *page, item any) binding { return binding{p, item} },
+		"escapeDirection": escapeDirection, "quoteName": quoteName, "bind": func(p *page, item any) binding { return binding{p, item} },
 	}
 	templatesByName := map[string]*template.Template{}
 	for _, name := range pageNames {
@@ -52,6 +52,14 @@ func escapeInvisible(name string) string {
 		return strings.ReplaceAll(strconv.Quote(name), "  ", ` \x20`)
 	}
 	return name
+}
+
+// directionPattern matches Unicode's embeddings, overrides and isolates, which reorder the text after them.
+var directionPattern = regexp.MustCompile(`[\x{202a}-\x{202e}\x{2066}-\x{2069}]`)
+
+// escapeDirection makes free text appear in the order in which it is stored.
+func escapeDirection(text string) string {
+	return directionPattern.ReplaceAllStringFunc(text, func(control string) string { return strings.Trim(strconv.QuoteToASCII(control), `"`) })
 }
 
 // formatGrantee returns the subject or the group of g. No subject can pass for a group, because its U+00A0 would be escaped.
