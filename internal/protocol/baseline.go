@@ -3,6 +3,7 @@ package protocol
 import (
 	"fmt"
 
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/evidence"
 	"polaris.example/grantd/internal/protocol/clock"
 )
@@ -23,6 +24,7 @@ func (n *Node) startBaselineSave(boot clock.WitnessBoot) {
 	if saved == nil || n.isSavingBaseline {
 		return
 	}
+	saved.FreezeDetected = n.hasFrozen
 	n.isSavingBaseline, n.baselineBootID = true, boot.ID
 	n.environment.Run(func() func() {
 		err := n.disk.SaveBaseline(saved)
@@ -33,6 +35,13 @@ func (n *Node) startBaselineSave(boot clock.WitnessBoot) {
 			}
 		}
 	})
+}
+
+// GetTimeLowerBound returns a time that has passed. Unlike the floor, it advances during a clock outage. Any thread may call it.
+func (n *Node) GetTimeLowerBound() model.Time { return model.Time(n.timeLowerBound.Load()) }
+
+func (n *Node) publishTimeLowerBound() {
+	n.timeLowerBound.Store(int64(max(n.summary.Floor, n.tracker.GetLowerBound(n.environment.ReadClocks()))))
 }
 
 // expireWitnessAnswer counts ticks, so that a pause of the replica ends no step that the witness still shows.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"log/slog"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -92,6 +93,7 @@ type Node struct {
 	isSavingBaseline bool
 	// baselineBootID is the witness boot in the baseline that this process last saved.
 	baselineBootID uint64
+	timeLowerBound atomic.Int64
 
 	links *continuity.Table
 	// savedLinks is the result of links.EncodeState that the witness page has.

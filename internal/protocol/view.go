@@ -69,6 +69,7 @@ func (v *View) GetSummary() *tables.Summary { return v.summary }
 func (v *View) GetReleasedIndex() uint64 { return v.releasedIndex }
 
 func (n *Node) publishView() {
+	n.publishTimeLowerBound()
 	previous := n.view.Load()
 	view := View{machine: n.machine, summary: n.summary, estimate: n.getEstimate(), clockFailure: n.getClockFailure()}
 	view.sentRound, view.floor = n.sentRound, n.summary.Floor

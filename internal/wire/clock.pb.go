@@ -258,8 +258,10 @@ type Baseline struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	EarliestUnixNanos int64                  `protobuf:"fixed64,1,opt,name=earliest_unix_nanos,json=earliestUnixNanos,proto3" json:"earliest_unix_nanos,omitempty"`
 	LatestUnixNanos   int64                  `protobuf:"fixed64,2,opt,name=latest_unix_nanos,json=latestUnixNanos,proto3" json:"latest_unix_nanos,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// True if it is a copy of only two voters' baselines, which no decision interval has confirmed.
+	Provisional   bool `protobuf:"varint,3,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Baseline) Reset() {
@@ -306,6 +308,13 @@ func (x *Baseline) GetLatestUnixNanos() int64 {
 	return 0
 }
 
+func (x *Baseline) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
+}
+
 // SavedBaseline is the baseline when one boot of the local witness showed counter_nanos.
 type SavedBaseline struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -317,9 +326,11 @@ type SavedBaseline struct {
 	// True if the witness's time contradicted the baseline.
 	RefusingStep bool `protobuf:"varint,5,opt,name=refusing_step,json=refusingStep,proto3" json:"refusing_step,omitempty"`
 	// True if the decision interval covered both the baseline and the witnesses after a small step.
-	CoveringStep  bool `protobuf:"varint,6,opt,name=covering_step,json=coveringStep,proto3" json:"covering_step,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CoveringStep bool `protobuf:"varint,6,opt,name=covering_step,json=coveringStep,proto3" json:"covering_step,omitempty"`
+	// True if the machine has been frozen although its host_clock is continuous.
+	FreezeDetected bool `protobuf:"varint,7,opt,name=freeze_detected,json=freezeDetected,proto3" json:"freeze_detected,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SavedBaseline) Reset() {
@@ -394,6 +405,13 @@ func (x *SavedBaseline) GetCoveringStep() bool {
 	return false
 }
 
+func (x *SavedBaseline) GetFreezeDetected() bool {
+	if x != nil {
+		return x.FreezeDetected
+	}
+	return false
+}
+
 var File_grantd_wire_v1_clock_proto protoreflect.FileDescriptor
 
 const file_grantd_wire_v1_clock_proto_rawDesc = "" +
@@ -417,10 +435,11 @@ const file_grantd_wire_v1_clock_proto_rawDesc = "" +
 	"\vClockRecord\x12.\n" +
 	"\x13earliest_unix_nanos\x18\x01 \x01(\x10R\x11earliestUnixNanos\x12*\n" +
 	"\x11latest_unix_nanos\x18\x02 \x01(\x10R\x0flatestUnixNanos\x124\n" +
-	"\bevidence\x18\x03 \x03(\v2\x18.grantd.wire.v1.EvidenceR\bevidence\"f\n" +
+	"\bevidence\x18\x03 \x03(\v2\x18.grantd.wire.v1.EvidenceR\bevidence\"\x88\x01\n" +
 	"\bBaseline\x12.\n" +
 	"\x13earliest_unix_nanos\x18\x01 \x01(\x10R\x11earliestUnixNanos\x12*\n" +
-	"\x11latest_unix_nanos\x18\x02 \x01(\x10R\x0flatestUnixNanos\"\xec\x01\n" +
+	"\x11latest_unix_nanos\x18\x02 \x01(\x10R\x0flatestUnixNanos\x12 \n" +
+	"\vprovisional\x18\x03 \x01(\bR\vprovisional\"\x95\x02\n" +
 	"\rSavedBaseline\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12#\n" +
 	"\rcounter_nanos\x18\x02 \x01(\x03R\fcounterNanos\x124\n" +
@@ -428,7 +447,8 @@ const file_grantd_wire_v1_clock_proto_rawDesc = "" +
 	"\n" +
 	"host_nanos\x18\x04 \x01(\x03R\thostNanos\x12#\n" +
 	"\rrefusing_step\x18\x05 \x01(\bR\frefusingStep\x12#\n" +
-	"\rcovering_step\x18\x06 \x01(\bR\fcoveringStepB&Z$polaris.example/grantd/internal/wireb\x06proto3"
+	"\rcovering_step\x18\x06 \x01(\bR\fcoveringStep\x12'\n" +
+	"\x0ffreeze_detected\x18\a \x01(\bR\x0efreezeDetectedB&Z$polaris.example/grantd/internal/wireb\x06proto3"
 
 var (
 	file_grantd_wire_v1_clock_proto_rawDescOnce sync.Once

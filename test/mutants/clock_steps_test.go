@@ -35,7 +35,7 @@ var clockStepMutants = []mutant{
 	},
 	{
 		name:            "no inherited baseline",
-		edits:           []edit{{voterBaselinesFile, "t.narrowToVoters(hull, now)", ""}},
+		edits:           []edit{{voterBaselinesFile, "if t.baseline.isSet && !t.local.isProvisional {", "if true {"}},
 		scenario:        "TestNoRestartAdmitsALargeStepOfAllWitnesses",
 		expectedFailure: wrongTimeAdmitted,
 	},
@@ -68,9 +68,27 @@ var clockStepMutants = []mutant{
 	},
 	{
 		name:            "a single baseline is inherited",
-		edits:           []edit{{voterBaselinesFile, "count >= quorumSize ||", "count > 0 ||"}},
+		edits:           []edit{{voterBaselinesFile, "case count >= quorumSize ||", "case count > 0 ||"}},
 		scenario:        "TestFrozenBaselinesBindNoRebootedMachine",
 		expectedFailure: clockStillRefuses,
+	},
+	{
+		name:            "the baselines of two voters are final",
+		edits:           []edit{{voterBaselinesFile, "t.local.isProvisional = true", ""}},
+		scenario:        "TestFrozenBaselinesBindNoMachinesThatRebootInTurn",
+		expectedFailure: clockStillRefuses,
+	},
+	{
+		name:            "no provisional baseline",
+		edits:           []edit{{voterBaselinesFile, "case count >= narrowingVoterCount &&", "case false &&"}},
+		scenario:        "TestTwoRebootsInTurnForgetNoStepWhileAVoterIsMissing",
+		expectedFailure: wrongTimeAdmitted,
+	},
+	{
+		name:            "the drift bound ends a covered step",
+		edits:           []edit{{baselineFile, "t.narrowByCoveredStep(witnessed, now)", ""}},
+		scenario:        "TestSmallStepStaysCoveredBeyondTheDriftBound",
+		expectedFailure: wrongTimeAdmitted,
 	},
 	{
 		name:            "a reboot forgets a refused step",

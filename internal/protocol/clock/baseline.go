@@ -79,7 +79,7 @@ func (v vote) getCorrectedLatest(now Reading) model.Time {
 }
 
 // narrowBaseline intersects the baseline with the witnesses' interval in a valid estimate. After an admitted
-// step the two are disjoint, until the drift bound has widened the baseline by the size of the step.
+// step the two are disjoint, until the step is undone or accepted (covered_step.go).
 func (t *Tracker) narrowBaseline(estimate *Estimate) {
 	now, witnessed := estimate.reading, estimate.witnessed
 	expected := t.baseline.getInterval(now)
@@ -89,13 +89,14 @@ func (t *Tracker) narrowBaseline(estimate *Estimate) {
 		t.acceptance, t.refusal, t.tickedTime = baseline{}, stepRefusal{}, 0
 	case estimate.hasStep:
 		t.maxWitnessLead = max(t.maxWitnessLead, estimate.localLatest.Sub(expected.Latest))
+		t.narrowByCoveredStep(witnessed, now)
 		return
 	default:
 		// A witness whose counter has just failed can be wrong by as much as that counter.
-		witnessed = witnessed.Advance(-t.timebaseError, t.timebaseError)
-		witnessed = model.Interval{Earliest: max(witnessed.Earliest, expected.Earliest), Latest: min(witnessed.Latest, expected.Latest)}
+		witnessed = intersectIntervals(witnessed.Advance(-t.timebaseError, t.timebaseError), expected)
 	}
 	t.baseline, t.maxWitnessLead = newBaseline(witnessed, now), 0
+	t.coveredStep, t.local.isProvisional = coveredStep{}, false
 }
 
 // Tick must be called every TickInterval. A timer can be late but not early, so the ticks
@@ -117,7 +118,9 @@ func (t *Tracker) GetBaseline(now Reading) *wire.Baseline {
 		return nil
 	}
 	interval := t.baseline.getInterval(now)
-	return &wire.Baseline{EarliestUnixNanos: int64(interval.Earliest), LatestUnixNanos: int64(interval.Latest)}
+	return &wire.Baseline{
+		EarliestUnixNanos: int64(interval.Earliest), LatestUnixNanos: int64(interval.Latest), Provisional: t.local.isProvisional,
+	}
 }
 
 // decodeBaseline orders the bounds, which an earlier release can have exchanged.

@@ -16,7 +16,7 @@ type WitnessBoot struct {
 // GetSavedBaseline returns the baseline for TrackerConfig.SavedBaseline of the next process, or nil.
 // It is tied to the page's counter, which runs even if the witness signs nothing.
 func (t *Tracker) GetSavedBaseline(boot WitnessBoot, now Reading) *wire.SavedBaseline {
-	if !t.baseline.isSet || boot.ID == 0 {
+	if !t.baseline.isSet || t.local.isProvisional || boot.ID == 0 {
 		return nil
 	}
 	return &wire.SavedBaseline{

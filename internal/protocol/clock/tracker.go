@@ -52,6 +52,10 @@ type source struct {
 	// sentBaseline is baseline as the voter sent it. hasStep is true if latest contradicted it then.
 	sentBaseline model.Interval
 	hasStep      bool
+	// isProvisional is wire.Baseline.Provisional of the node's baseline.
+	isProvisional bool
+	// hasEvidence is true if the latest reply had evidence.
+	hasEvidence bool
 }
 
 // Tracker holds the latest evidence of each witness. It is not safe for concurrent use.
@@ -67,6 +71,7 @@ type Tracker struct {
 	// A local observation must continue baseline, unless it overlaps acceptance.
 	baseline, acceptance baseline
 	refusal              stepRefusal
+	coveredStep          coveredStep
 	// maxWitnessLead is the most by which the local witness's upper bound has exceeded that of baseline since the two last overlapped.
 	maxWitnessLead time.Duration
 	// isCoveringStep is true if the last valid estimate, of this process or the previous one, had to be widened for the baseline.
@@ -114,6 +119,7 @@ func (t *Tracker) SetNodes(nodes []*pb.Node) {
 		if previous := t.findSource(next.node); previous != nil && containsKey(next.keys, previous.latest.key) {
 			next.latest, next.round = previous.latest, previous.round
 			next.baseline, next.sentBaseline, next.hasStep = previous.baseline, previous.sentBaseline, previous.hasStep
+			next.isProvisional = previous.isProvisional
 		}
 		if next.node == t.config.Node {
 			local = next
@@ -121,6 +127,7 @@ func (t *Tracker) SetNodes(nodes []*pb.Node) {
 			remotes = append(remotes, next)
 		}
 	}
+	local.isProvisional = t.local.isProvisional
 	t.local, t.remotes = local, remotes
 	if local.latest.observation == nil && t.localError == nil {
 		t.localError = errBadSignature
@@ -225,7 +232,7 @@ func (t *Tracker) ObserveRemote(node string, signed *wire.Evidence, round uint64
 	if origin == nil || origin == &t.local {
 		return
 	}
-	origin.hasReplied = true
+	origin.hasReplied, origin.hasEvidence = true, signed != nil
 	if !t.hasReply {
 		t.hasReply, t.firstReplyAt = true, now
 	}

@@ -29,25 +29,26 @@ func (t *Tracker) ObserveBaseline(node string, message *wire.Baseline, roundSent
 		return
 	}
 	if message == nil {
-		origin.baseline = baseline{}
+		origin.baseline, origin.isProvisional = baseline{}, false
 		return
 	}
 	origin.sentBaseline = decodeBaseline(message)
 	if roundTrip >= evidence.Lifetime {
 		return
 	}
-	origin.baseline = newBaseline(origin.sentBaseline.Advance(0, roundTrip), now)
+	origin.baseline, origin.isProvisional = newBaseline(origin.sentBaseline.Advance(0, roundTrip), now), message.GetProvisional()
 	if t.baseline.isSet {
 		t.narrowToVoters(t.baseline.getInterval(now), now)
 	}
 }
 
-// iterateVoterBaselines yields the baselines in the other voters' recent replies, as of now.
+// iterateVoterBaselines yields the baselines in the other voters' recent replies, as of now. A provisional one adds no evidence.
 func (t *Tracker) iterateVoterBaselines(now Reading) iter.Seq[model.Interval] {
 	return func(yield func(model.Interval) bool) {
 		for index := range t.remotes {
 			other := &t.remotes[index].baseline
-			if other.isSet && now.MaxElapsedSince(other.reading) < evidence.Lifetime && !yield(other.getInterval(now)) {
+			isRecent := other.isSet && now.MaxElapsedSince(other.reading) < evidence.Lifetime
+			if isRecent && !t.remotes[index].isProvisional && !yield(other.getInterval(now)) {
 				return
 			}
 		}
@@ -125,6 +126,7 @@ func (t *Tracker) getMovedBaseline(target, witnessed model.Interval, now Reading
 func (t *Tracker) replaceBaseline(next baseline) {
 	if next.isSet {
 		t.baseline, t.refusal, t.maxWitnessLead, t.tickedTime = next, stepRefusal{}, 0, 0
+		t.coveredStep = coveredStep{}
 	}
 }
 
@@ -171,9 +173,10 @@ func (t *Tracker) countVoters(matches func(*source) bool) (count int) {
 }
 
 // inheritBaseline gives a replica without a baseline that of the other voters, so that a reboot forgets no step. Two can
-// have been frozen, so fewer than quorumSize count only if the replica has seen a step itself, or no other voter has rebooted.
+// have been frozen, so fewer than quorumSize count only if the replica has seen a step itself.
+// Otherwise they give a provisional baseline, which lasts until quorumSize voters turn out to have rebooted.
 func (t *Tracker) inheritBaseline(now Reading) {
-	if t.baseline.isSet {
+	if t.baseline.isSet && !t.local.isProvisional {
 		return
 	}
 	count, hull := 0, model.Interval{Earliest: model.MaxTime}
@@ -181,8 +184,41 @@ func (t *Tracker) inheritBaseline(now Reading) {
 		count++
 		hull = model.Interval{Earliest: min(hull.Earliest, other.Earliest), Latest: max(hull.Latest, other.Latest)}
 	}
-	isOnlyReboot := count >= narrowingVoterCount && count == t.countVoters(func(voter *source) bool { return voter.hasReplied })
-	if count >= quorumSize || count > 0 && !t.isAwaitingBaseline(now) && (t.refusal.isActive || t.isCoveringStep || isOnlyReboot) {
+	provisionalCount := t.countVoters(func(voter *source) bool { return voter.hasReplied && voter.isProvisional })
+	isOnlyReboot := count+provisionalCount == t.countVoters(func(voter *source) bool { return voter.hasReplied })
+	switch {
+	case t.local.isProvisional:
+		t.local.isProvisional = count < quorumSize
+		if t.local.isProvisional && t.hasQuorumRebooted() {
+			t.discardBaseline()
+		}
+	case count >= quorumSize || count > 0 && !t.isAwaitingBaseline(now) && (t.refusal.isActive || t.isCoveringStep):
+		t.narrowToVoters(hull, now)
+	case count >= narrowingVoterCount && !t.isAwaitingBaseline(now) && isOnlyReboot && !t.hasQuorumRebooted():
+		t.local.isProvisional = true
 		t.narrowToVoters(hull, now)
 	}
+}
+
+// hasQuorumRebooted reports whether quorumSize voters have lost their baselines without having seen a step, given that this
+// replica has. A voter that has seen one inherits a baseline before it sends evidence.
+func (t *Tracker) hasQuorumRebooted() bool {
+	count := t.countVoters(func(voter *source) bool { return voter.isProvisional || voter.hasEvidence && !voter.baseline.isSet })
+	return count >= quorumSize || t.local.isVoter && count == quorumSize-1
+}
+
+func (t *Tracker) discardBaseline() {
+	t.baseline, t.refusal, t.maxWitnessLead, t.tickedTime = baseline{}, stepRefusal{}, 0, 0
+	t.coveredStep, t.isCoveringStep, t.local.isProvisional = coveredStep{}, false, false
+}
+
+// GetLowerBound returns a time that has passed, and needs no witness for that. It returns 0 if no baseline is known.
+func (t *Tracker) GetLowerBound(now Reading) (lowerBound model.Time) {
+	if t.baseline.isSet {
+		return t.baseline.getInterval(now).Earliest
+	}
+	for other := range t.iterateVoterBaselines(now) {
+		lowerBound = max(lowerBound, other.Earliest)
+	}
+	return lowerBound
 }

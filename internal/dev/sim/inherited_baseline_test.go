@@ -1,0 +1,93 @@
+//go:build integration
+
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"polaris.example/grantd/internal/replica/witness"
+)
+
+// The first machine to reboot hears only the two frozen voters.
+func TestFrozenBaselinesBindNoMachinesThatRebootInTurn(t *testing.T) {
+	for _, duration := range []time.Duration{4 * time.Second, 20 * time.Second} {
+		t.Run(duration.String(), func(t *testing.T) {
+			s := newScenario(t, Options{Seed: 1, MayFreeze: true, MarkBeyondRestore: true})
+			frozen, rebooted := s.machines[:2], s.machines[2:]
+			for _, m := range rebooted {
+				m.killProcess()
+			}
+			setWitnessFaults(frozen, witness.Fault{Mode: witness.ModeSilent})
+			s.freezeMachines(frozen, duration)
+			for _, m := range rebooted {
+				m.bootMachine()
+				s.runFor(2 * time.Second)
+			}
+			setWitnessFaults(frozen, witness.Fault{})
+			s.runFor(failoverTimeout)
+			s.requireNarrowIntervals()
+		})
+	}
+}
+
+// Both machines are down during the step, so only the other voters' baselines show it.
+func TestTwoRebootsInTurnForgetNoStepWhileAVoterIsMissing(t *testing.T) {
+	const step = 4 * time.Second
+	s := newScenario(t, Options{Seed: 1, MarkBeyondRestore: true})
+	s.allowCoveredStep(step)
+	s.stopVoters("b1", "b2", "c1")
+	s.setAllWitnessFaults(witness.Fault{Offset: step})
+	for _, m := range s.getMachines("b1", "b2") {
+		m.bootMachine()
+		s.runFor(failoverTimeout)
+	}
+	s.verifyService(s.machines[:4])
+}
+
+// The drift bound widens a baseline by this step in 200 s.
+func TestSmallStepStaysCoveredBeyondTheDriftBound(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, RetainLog: true})
+	s.setAllWitnessFaults(witness.Fault{Offset: 100 * time.Millisecond})
+	s.runFor(5 * time.Minute)
+	s.verifyService(s.machines)
+}
+
+// The server refuses a credential that has ended by GetTimeLowerBound.
+func TestTimePassesAcrossARestartInAClockOutage(t *testing.T) {
+	const outageDuration = 10 * time.Second
+	for name, restart := range map[string]func(*machine){
+		"restart":                   func(m *machine) { restartReplicas([]*machine{m}) },
+		"restart without a witness": func(m *machine) { m.killWitness(); restartReplicas([]*machine{m}) },
+		"restart of all":            func(m *machine) { restartReplicas(m.cluster.machines) },
+		"reboot":                    (*machine).bootMachine,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, Options{Seed: 1})
+			b1 := s.getMachine("b1")
+			s.setAllWitnessFaults(witness.Fault{Mode: witness.ModeSilent})
+			s.runFor(outageDuration)
+			restart(b1)
+			if !s.runUntil(recoveryTimeout, func() bool { return b1.process.node.GetView().GetRefusal() == nil }) {
+				t.Fatal("b1 accepts no write")
+			}
+			if lag := s.getTrueTime().Sub(b1.process.node.GetTimeLowerBound()); lag < 0 || lag > maxUncertainty {
+				t.Errorf("the lower bound is %v behind true time, expected 0 to %v", lag, maxUncertainty)
+			}
+		})
+	}
+}
+
+func TestDetectedFreezeOutlastsARestartAndAReboot(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, CallersMayFreeze: true})
+	c1 := s.getMachine("c1")
+	s.freezeMachines([]*machine{c1}, 2*time.Second)
+	for _, restart := range []func(){func() { restartReplicas([]*machine{c1}) }, c1.bootMachine} {
+		restart()
+		s.requireReady(c1)
+		s.runFor(failoverTimeout)
+	}
+	if count := s.countAllowsAfterAFreeze(c1); count > 0 {
+		t.Errorf("%d checks allowed the revoked grant", count)
+	}
+}
