@@ -159,6 +159,7 @@ func NewNode(options NodeOptions) *Node {
 		random:      options.Random,
 		logger:      options.Logger,
 		tick:        1,
+		hasFrozen:   savedBaseline.GetFreezeDetected() && !options.MayFreeze,
 		peers:       peers.Table{},
 		forwarder:   forwarder.New(options.Incarnation),
 		tracker: clock.NewTracker(clock.TrackerConfig{

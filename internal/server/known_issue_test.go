@@ -40,14 +40,3 @@ func TestKnownIssueRestoredNodeServesItsStatusToARevokedCertificate(t *testing.T
 	f.backend.readiness.Store(apierror.New(apierror.Recovering, "the replica has not caught up"))
 	testutil.ExpectFailure(t, "got status 200", f.startServer(f.backend).newClientWithChain(revoked).expectStatusToBeRefused)
 }
-
-func TestKnownIssueRestartInAClockOutageRevivesAnExpiredCredential(t *testing.T) {
-	f := newFixture(t)
-	// The floor stopped two hours ago, and the token expired an hour later.
-	f.backend.floor.Store(time.Now().Add(-2 * time.Hour).UnixNano())
-	f.options.VerifyToken = func(context.Context, string) (*wire.Caller, *apierror.Error) {
-		return &wire.Caller{Subject: "user:admin", NotAfterUnixNanos: time.Now().Add(-time.Hour).UnixNano()}, nil
-	}
-	client := f.startServer(f.backend).newClientWithChain()
-	testutil.ExpectFailure(t, "got status 200", client.expectStatusToBeRefused)
-}

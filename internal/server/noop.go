@@ -63,6 +63,9 @@ func (NoopBackend) StageNode(*wire.StagedNode) error { return errNoState }
 // GetSummary returns an empty state.
 func (NoopBackend) GetSummary() *tables.Summary { return noopSummary }
 
+// GetTimeLowerBound implements service.Replica.
+func (NoopBackend) GetTimeLowerBound() model.Time { return 0 }
+
 // ConfirmDisks refuses.
 func (NoopBackend) ConfirmDisks(*wire.Caller) error { return errNoState }
 

@@ -91,6 +91,12 @@ var clockStepMutants = []mutant{
 		expectedFailure: wrongTimeAdmitted,
 	},
 	{
+		name:            "a stepped witness confirms another",
+		edits:           []edit{{"protocol/clock/estimate.go", "if !remote.origin.hasStep {", "if true {"}},
+		scenario:        "TestSteppedWitnessesConfirmNoDriftingWitness",
+		expectedFailure: wrongTimeAdmitted,
+	},
+	{
 		name:            "a reboot forgets a refused step",
 		edits:           []edit{{voterBaselinesFile, "t.refusal.isActive || ", ""}},
 		scenario:        "TestNoRestartAdmitsALargeStepOfAllWitnesses",
@@ -127,7 +133,7 @@ var clockStepMutants = []mutant{
 	},
 	{
 		name:            "the interval omits the baseline",
-		edits:           []edit{{"protocol/clock/estimate.go", "t.coverBaseline(&result, local)", ""}},
+		edits:           []edit{{baselineFile, "if !t.baseline.isSet || local.Overlaps(expected)", "if true || local.Overlaps(expected)"}},
 		scenario:        "TestSmallStepOfAllWitnessesKeepsTrueTimeInTheInterval",
 		expectedFailure: wrongTimeAdmitted,
 	},

@@ -91,3 +91,19 @@ func TestDetectedFreezeOutlastsARestartAndAReboot(t *testing.T) {
 		t.Errorf("%d checks allowed the revoked grant", count)
 	}
 }
+
+// The stepped witnesses surround that of a1, which drifts together with its counter, so it alone sets the quorum interval.
+func TestSteppedWitnessesConfirmNoDriftingWitness(t *testing.T) {
+	for _, offset := range []time.Duration{0, -300 * time.Millisecond} {
+		t.Run(offset.String(), func(t *testing.T) {
+			s := newScenario(t, Options{Seed: 1})
+			s.allowCoveredStep(2 * time.Second)
+			setWitnessFaults(s.getMachines("a2", "b1"), witness.Fault{Offset: 1500 * time.Millisecond})
+			setWitnessFaults(s.getMachines("b2", "c1"), witness.Fault{Offset: offset})
+			s.runFor(evidenceLifetime)
+			s.getMachine("a1").setWitnessFault(witness.Fault{DriftPPM: 20_000})
+			s.streamChecks(s.machines, 3*time.Second, ignoreCheck)
+			s.runFor(3 * time.Second)
+		})
+	}
+}

@@ -38,11 +38,12 @@ func getOffset(interval, reference model.Interval) time.Duration {
 }
 
 // coverBaseline widens estimate after an admitted step, so that it is right if either the witnesses or the timebases are.
-func (t *Tracker) coverBaseline(estimate *Estimate, local model.Interval) {
+// needsSteppedVoters says that the quorum interval depends on such witnesses, whatever their time.
+func (t *Tracker) coverBaseline(estimate *Estimate, local model.Interval, needsSteppedVoters bool) {
 	now, witnessed := estimate.reading, estimate.witnessed
 	// Otherwise a fast timebase would hide the step until a third voter has replied.
 	expected := t.lowerUpperBound(t.baseline.getInterval(now), narrowingVoterCount, now)
-	if !t.baseline.isSet || local.Overlaps(expected) && t.countSteppedVoters(witnessed, now) < narrowingVoterCount {
+	if !t.baseline.isSet || local.Overlaps(expected) && !needsSteppedVoters && t.countSteppedVoters(witnessed, now) < narrowingVoterCount {
 		return
 	}
 	estimate.hasStep = true

@@ -121,21 +121,30 @@ func (t *Tracker) combineVotes(votes []vote, now Reading, floor model.Time) Esti
 	}
 
 	result := Estimate{reading: now, localLatest: local.Latest, maxAge: localSample.maxAge, maxUncertainty: t.config.MaxUncertainty}
-	var bounds, corrected quorumBounds
+	var bounds, corrected, unstepped quorumBounds
 	if t.local.isVoter {
 		bounds.addInterval(local)
 		corrected.addInterval(local)
+		unstepped.addInterval(local)
 	}
 	for _, remote := range votes {
 		bounds.addInterval(remote.interval)
 		corrected.addInterval(model.Interval{Earliest: remote.interval.Earliest, Latest: remote.getCorrectedLatest(now)})
+		if !remote.origin.hasStep {
+			unstepped.addInterval(remote.interval)
+		}
 		result.maxAge, result.round = max(result.maxAge, remote.maxAge), remote.origin.round
 	}
 	quorum, hasQuorum := bounds.getInterval()
 	result.hull = model.Interval{Earliest: min(local.Earliest, quorum.Earliest), Latest: max(local.Latest, quorum.Latest)}
+	// A witness that contradicts its own baseline confirms the lower bound of no other.
+	confirmed, isConfirmed := unstepped.getInterval()
+	if isConfirmed {
+		result.hull.Earliest = min(result.hull.Earliest, confirmed.Earliest)
+	}
 	result.witnessed = result.hull
 	if !t.isAccepted(result.witnessed, now) {
-		t.coverBaseline(&result, local)
+		t.coverBaseline(&result, local, !isConfirmed && bounds.count-unstepped.count >= narrowingVoterCount)
 		result.hull.Latest = max(result.hull.Latest, corrected.upperBounds[quorumSize-1])
 	}
 	switch {

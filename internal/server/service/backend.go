@@ -32,6 +32,7 @@ type Replica interface {
 	Read(ctx context.Context, caller *wire.Caller, query func(*queries.Reader, model.Interval) error) error
 	GetStatus() *pb.GetStatusResponse
 	GetSummary() *tables.Summary
+	GetTimeLowerBound() model.Time
 	StageNode(staged *wire.StagedNode) error
 	AcceptDataLoss(caller *wire.Caller) error
 	ConfirmDisks(caller *wire.Caller) error
@@ -111,7 +112,7 @@ func (b *Backend) CallMethod(ctx context.Context, fullMethodName string, request
 func (s *service) AuthenticateCaller(ctx context.Context, caller *wire.Caller) *apierror.Error {
 	refusal := s.authenticateByAppliedState(caller)
 	if refusal == nil {
-		return s.stalledFloor.checkExpiry(caller)
+		return s.stalledFloor.checkExpiry(caller, s.Replica.GetTimeLowerBound())
 	}
 	failure := apierror.From(
 		s.readStateForSubject(ctx, authn.RefusedSubject, caller, func(*queries.Reader, model.Interval) error { return nil }),
@@ -139,5 +140,5 @@ func (s *service) authenticateByAppliedState(caller *wire.Caller) *apierror.Erro
 // IsCredentialValid implements authn.Validator.
 func (s *service) IsCredentialValid(caller *wire.Caller, margin time.Duration) bool {
 	summary := s.Replica.GetSummary()
-	return summary.Access.IsCredentialValid(caller, summary.Floor.Add(margin)) && s.stalledFloor.checkExpiry(caller) == nil
+	return summary.Access.IsCredentialValid(caller, summary.Floor.Add(margin)) && s.stalledFloor.checkExpiry(caller, s.Replica.GetTimeLowerBound()) == nil
 }

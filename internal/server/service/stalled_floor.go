@@ -38,8 +38,12 @@ func (s *stalledFloor) observeFloor(floor model.Time) {
 	}
 }
 
-func (s *stalledFloor) checkExpiry(caller *wire.Caller) *apierror.Error {
-	if lowerBound, notAfter := s.lowerBound.Load(), model.Time(caller.GetNotAfterUnixNanos()); lowerBound != nil && notAfter <= *lowerBound {
+// checkExpiry takes the replica's lowerBound, which includes the time before this process, unless most voters have rebooted.
+func (s *stalledFloor) checkExpiry(caller *wire.Caller, lowerBound model.Time) *apierror.Error {
+	if own := s.lowerBound.Load(); own != nil {
+		lowerBound = max(lowerBound, *own)
+	}
+	if lowerBound != 0 && model.Time(caller.GetNotAfterUnixNanos()) <= lowerBound {
 		return access.NewExpiryError(caller)
 	}
 	return nil
