@@ -1,7 +1,6 @@
 package server
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 	"os"
@@ -10,7 +9,6 @@ import (
 
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
-	"polaris.example/grantd/internal/wire"
 )
 
 // expectStatusToBeRefused sends a token, which a server without Options.VerifyToken ignores.
