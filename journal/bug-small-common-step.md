@@ -26,3 +26,5 @@ now permits an interval that is wider by the freeze, which cannot be told from a
 
 **Review.** An independent model tester of this fix found that three reboots erased a covered step on all five voters. The saved baseline now records it, so a rebooted
 replica inherits from any voter (`TestRebootsForgetNoCoveredStep`).
+
+Both remainders were fixed later: [the end of the cover](bug-drift-bound-ends-covered-step.md) and [the drifting fifth witness](bug-stepped-witnesses-confirm-drift.md).
