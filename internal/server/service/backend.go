@@ -140,5 +140,6 @@ func (s *service) authenticateByAppliedState(caller *wire.Caller) *apierror.Erro
 // IsCredentialValid implements authn.Validator.
 func (s *service) IsCredentialValid(caller *wire.Caller, margin time.Duration) bool {
 	summary := s.Replica.GetSummary()
-	return summary.Access.IsCredentialValid(caller, summary.Floor.Add(margin)) && s.stalledFloor.checkExpiry(caller, s.Replica.GetTimeLowerBound()) == nil
+	return summary.Access.IsCredentialValid(caller, summary.Floor.Add(margin)) &&
+		s.stalledFloor.checkExpiry(caller, s.Replica.GetTimeLowerBound()) == nil
 }
