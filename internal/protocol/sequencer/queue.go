@@ -51,6 +51,9 @@ func getWeight(write *pb.Write) int {
 	return 1 + max(write.SizeVT()/bytesPerWeight, actionCount/actionsPerWeight)
 }
 
+// getCallerWeight is getWeight for the caller, which each part of proposal carries. Only many groups make it positive.
+func getCallerWeight(proposal *wire.Proposal) int { return proposal.Caller.SizeVT() / bytesPerWeight }
+
 // writeQueue queues proposals in front of the sequencer: in order for each
 // flow, and round-robin between flows. The zero value is empty.
 type writeQueue struct {
@@ -115,11 +118,12 @@ func (w *writeQueue) enqueueProposal(proposal *wire.Proposal) bool {
 	queue.proposals = append(queue.proposals, queuedProposal{
 		Proposal: proposal, firstRound: w.nextRound, constraints: writekind.ListOrderConstraints(proposal.Writes),
 	})
+	weight := getCallerWeight(proposal)
 	for _, write := range proposal.Writes {
-		weight := getWeight(write)
-		queue.weight += weight
-		w.addQueuedWeight(flow, weight)
+		weight += getWeight(write)
 	}
+	queue.weight += weight
+	w.addQueuedWeight(flow, weight)
 	return true
 }
 
@@ -234,7 +238,10 @@ func (q *callerQueue) dequeueTurn(
 			Writes:            proposal.Writes[start:q.offset],
 			OrderConstraints:  q.proposals[0].takeConstraints(start, q.offset),
 		})
+		callerWeight := getCallerWeight(proposal.Proposal)
+		weight += callerWeight
 		if q.offset == len(proposal.Writes) {
+			queuedWeight += callerWeight
 			slot.completed = append(slot.completed, proposalKey{proposal.OriginIncarnation, proposal.RequestId})
 			q.proposals[0] = queuedProposal{}
 			q.proposals, q.offset = q.proposals[1:], 0
