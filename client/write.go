@@ -71,6 +71,11 @@ func (c *Client) AcceptTime(ctx context.Context, request *pb.AcceptTimeRequest) 
 	return c.runWrite(ctx, &pb.Write{Operation: &pb.Write_AcceptTime{AcceptTime: request}})
 }
 
+// RevokeToken makes the cluster refuse one bearer token.
+func (c *Client) RevokeToken(ctx context.Context, request *pb.RevokeTokenRequest) (*pb.WriteResult, error) {
+	return c.runWrite(ctx, &pb.Write{Operation: &pb.Write_RevokeToken{RevokeToken: request}})
+}
+
 // RetireAuthority makes the cluster permanently refuse every client certificate of one authority.
 func (c *Client) RetireAuthority(ctx context.Context, request *pb.RetireAuthorityRequest) (*pb.WriteResult, error) {
 	return c.runWrite(ctx, &pb.Write{Operation: &pb.Write_RetireAuthority{RetireAuthority: request}})

@@ -1522,6 +1522,7 @@ const (
 	AdminService_SetQuota_FullMethodName                = "/grantd.v1.AdminService/SetQuota"
 	AdminService_ListQuotas_FullMethodName              = "/grantd.v1.AdminService/ListQuotas"
 	AdminService_RevokeCertificate_FullMethodName       = "/grantd.v1.AdminService/RevokeCertificate"
+	AdminService_RevokeToken_FullMethodName             = "/grantd.v1.AdminService/RevokeToken"
 	AdminService_ListRevokedCertificates_FullMethodName = "/grantd.v1.AdminService/ListRevokedCertificates"
 	AdminService_RetireAuthority_FullMethodName         = "/grantd.v1.AdminService/RetireAuthority"
 	AdminService_SuspendSubject_FullMethodName          = "/grantd.v1.AdminService/SuspendSubject"
@@ -1555,6 +1556,8 @@ type AdminServiceClient interface {
 	ListQuotas(ctx context.Context, in *ListQuotasRequest, opts ...grpc.CallOption) (*ListQuotasResponse, error)
 	// Refuses one client certificate from now on.
 	RevokeCertificate(ctx context.Context, in *RevokeCertificateRequest, opts ...grpc.CallOption) (*WriteResult, error)
+	// Refuses one bearer token until its expiry. A caller without the admin role can revoke only the one that it presents.
+	RevokeToken(ctx context.Context, in *RevokeTokenRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// Lists revoked client certificates.
 	ListRevokedCertificates(ctx context.Context, in *ListRevokedCertificatesRequest, opts ...grpc.CallOption) (*ListRevokedCertificatesResponse, error)
 	// Permanently refuses every client certificate whose chain has this authority, whatever a node's CA file holds.
@@ -1649,6 +1652,16 @@ func (c *adminServiceClient) RevokeCertificate(ctx context.Context, in *RevokeCe
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WriteResult)
 	err := c.cc.Invoke(ctx, AdminService_RevokeCertificate_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminServiceClient) RevokeToken(ctx context.Context, in *RevokeTokenRequest, opts ...grpc.CallOption) (*WriteResult, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResult)
+	err := c.cc.Invoke(ctx, AdminService_RevokeToken_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -1803,6 +1816,8 @@ type AdminServiceServer interface {
 	ListQuotas(context.Context, *ListQuotasRequest) (*ListQuotasResponse, error)
 	// Refuses one client certificate from now on.
 	RevokeCertificate(context.Context, *RevokeCertificateRequest) (*WriteResult, error)
+	// Refuses one bearer token until its expiry. A caller without the admin role can revoke only the one that it presents.
+	RevokeToken(context.Context, *RevokeTokenRequest) (*WriteResult, error)
 	// Lists revoked client certificates.
 	ListRevokedCertificates(context.Context, *ListRevokedCertificatesRequest) (*ListRevokedCertificatesResponse, error)
 	// Permanently refuses every client certificate whose chain has this authority, whatever a node's CA file holds.
@@ -1860,6 +1875,9 @@ func (UnimplementedAdminServiceServer) ListQuotas(context.Context, *ListQuotasRe
 }
 func (UnimplementedAdminServiceServer) RevokeCertificate(context.Context, *RevokeCertificateRequest) (*WriteResult, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeCertificate not implemented")
+}
+func (UnimplementedAdminServiceServer) RevokeToken(context.Context, *RevokeTokenRequest) (*WriteResult, error) {
+	return nil, status.Error(codes.Unimplemented, "method RevokeToken not implemented")
 }
 func (UnimplementedAdminServiceServer) ListRevokedCertificates(context.Context, *ListRevokedCertificatesRequest) (*ListRevokedCertificatesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListRevokedCertificates not implemented")
@@ -2025,6 +2043,24 @@ func _AdminService_RevokeCertificate_Handler(srv interface{}, ctx context.Contex
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServiceServer).RevokeCertificate(ctx, req.(*RevokeCertificateRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdminService_RevokeToken_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RevokeTokenRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).RevokeToken(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_RevokeToken_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).RevokeToken(ctx, req.(*RevokeTokenRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -2293,6 +2329,10 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RevokeCertificate",
 			Handler:    _AdminService_RevokeCertificate_Handler,
+		},
+		{
+			MethodName: "RevokeToken",
+			Handler:    _AdminService_RevokeToken_Handler,
 		},
 		{
 			MethodName: "ListRevokedCertificates",

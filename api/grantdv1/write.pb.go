@@ -1329,6 +1329,7 @@ type Write struct {
 	//	*Write_Deprovision
 	//	*Write_AddDirectoryMember
 	//	*Write_RemoveDirectoryMember
+	//	*Write_RevokeToken
 	//	*Write_RecordImport
 	Operation     isWrite_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
@@ -1723,6 +1724,15 @@ func (x *Write) GetRemoveDirectoryMember() *DirectoryMemberRequest {
 	return nil
 }
 
+func (x *Write) GetRevokeToken() *RevokeTokenRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Write_RevokeToken); ok {
+			return x.RevokeToken
+		}
+	}
+	return nil
+}
+
 func (x *Write) GetRecordImport() *RecordImportRequest {
 	if x != nil {
 		if x, ok := x.Operation.(*Write_RecordImport); ok {
@@ -1892,6 +1902,10 @@ type Write_RemoveDirectoryMember struct {
 	RemoveDirectoryMember *DirectoryMemberRequest `protobuf:"bytes,56,opt,name=remove_directory_member,json=removeDirectoryMember,proto3,oneof"`
 }
 
+type Write_RevokeToken struct {
+	RevokeToken *RevokeTokenRequest `protobuf:"bytes,65,opt,name=revoke_token,json=revokeToken,proto3,oneof"`
+}
+
 type Write_RecordImport struct {
 	RecordImport *RecordImportRequest `protobuf:"bytes,70,opt,name=record_import,json=recordImport,proto3,oneof"`
 }
@@ -1973,6 +1987,8 @@ func (*Write_Deprovision) isWrite_Operation() {}
 func (*Write_AddDirectoryMember) isWrite_Operation() {}
 
 func (*Write_RemoveDirectoryMember) isWrite_Operation() {}
+
+func (*Write_RevokeToken) isWrite_Operation() {}
 
 func (*Write_RecordImport) isWrite_Operation() {}
 
@@ -2274,6 +2290,67 @@ func (x *BatchWriteResponse) GetResults() []*WriteResult {
 	return nil
 }
 
+type RevokeTokenRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	OperationId string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	// 48 lowercase hexadecimal digits: 16 for the token's "exp" in Unix nanoseconds, and the first 32 of the SHA-256 of its decoded payload.
+	TokenId       string `protobuf:"bytes,2,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeTokenRequest) Reset() {
+	*x = RevokeTokenRequest{}
+	mi := &file_grantd_v1_write_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeTokenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeTokenRequest) ProtoMessage() {}
+
+func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_write_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
+func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *RevokeTokenRequest) GetOperationId() string {
+	if x != nil {
+		return x.OperationId
+	}
+	return ""
+}
+
+func (x *RevokeTokenRequest) GetTokenId() string {
+	if x != nil {
+		return x.TokenId
+	}
+	return ""
+}
+
+func (x *RevokeTokenRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 var file_grantd_v1_write_proto_extTypes = []protoimpl.ExtensionInfo{
 	{
 		ExtendedType:  (*descriptorpb.FieldOptions)(nil),
@@ -2403,7 +2480,7 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\x05Audit\x12\x15\n" +
 	"\x11AUDIT_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aROUTINE\x10\x01\x12\f\n" +
-	"\bSECURITY\x10\x02\"\xad\x1a\n" +
+	"\bSECURITY\x10\x02\"\xfd\x1a\n" +
 	"\x05Write\x12;\n" +
 	"\x05grant\x18\x01 \x01(\v2\x17.grantd.v1.GrantRequestB\n" +
 	"\xa2\x9f\x19\x06\b\x01\x10\x01\x18\x01H\x00R\x05grant\x12D\n" +
@@ -2487,7 +2564,9 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\x14add_directory_member\x187 \x01(\v2!.grantd.v1.DirectoryMemberRequestB\n" +
 	"\xa2\x9f\x19\x06\b\x01\x10\x01\x18\x03H\x00R\x12addDirectoryMember\x12g\n" +
 	"\x17remove_directory_member\x188 \x01(\v2!.grantd.v1.DirectoryMemberRequestB\n" +
-	"\xa2\x9f\x19\x06\b\x02\x10\x01\x18\x03H\x00R\x15removeDirectoryMember\x12Q\n" +
+	"\xa2\x9f\x19\x06\b\x02\x10\x01\x18\x03H\x00R\x15removeDirectoryMember\x12N\n" +
+	"\frevoke_token\x18A \x01(\v2\x1d.grantd.v1.RevokeTokenRequestB\n" +
+	"\xa2\x9f\x19\x06\b\x02\x10\x01\x18\x04H\x00R\vrevokeToken\x12Q\n" +
 	"\rrecord_import\x18F \x01(\v2\x1e.grantd.v1.RecordImportRequestB\n" +
 	"\xa2\x9f\x19\x06\b\x03\x10\x01\x18\x04H\x00R\frecordImportB\v\n" +
 	"\toperation\"\x81\x03\n" +
@@ -2515,7 +2594,11 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\x11BatchWriteRequest\x12(\n" +
 	"\x06writes\x18\x01 \x03(\v2\x10.grantd.v1.WriteR\x06writes\"F\n" +
 	"\x12BatchWriteResponse\x120\n" +
-	"\aresults\x18\x01 \x03(\v2\x16.grantd.v1.WriteResultR\aresults:^\n" +
+	"\aresults\x18\x01 \x03(\v2\x16.grantd.v1.WriteResultR\aresults\"j\n" +
+	"\x12RevokeTokenRequest\x12!\n" +
+	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x19\n" +
+	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason:^\n" +
 	"\vdeclaration\x12\x1d.google.protobuf.FieldOptions\x18\xf4\x93\x03 \x01(\v2\x1b.grantd.v1.WriteDeclarationR\vdeclarationB%Z#polaris.example/grantd/api/grantdv1b\x06proto3"
 
 var (
@@ -2531,7 +2614,7 @@ func file_grantd_v1_write_proto_rawDescGZIP() []byte {
 }
 
 var file_grantd_v1_write_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_grantd_v1_write_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_grantd_v1_write_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_grantd_v1_write_proto_goTypes = []any{
 	(WriteDeclaration_Class)(0),         // 0: grantd.v1.WriteDeclaration.Class
 	(WriteDeclaration_Audit)(0),         // 1: grantd.v1.WriteDeclaration.Audit
@@ -2555,54 +2638,55 @@ var file_grantd_v1_write_proto_goTypes = []any{
 	(*Removal)(nil),                     // 19: grantd.v1.Removal
 	(*BatchWriteRequest)(nil),           // 20: grantd.v1.BatchWriteRequest
 	(*BatchWriteResponse)(nil),          // 21: grantd.v1.BatchWriteResponse
-	(*durationpb.Duration)(nil),         // 22: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),       // 23: google.protobuf.Timestamp
-	(*ImportOptions)(nil),               // 24: grantd.v1.ImportOptions
-	(*RemoveMemberRequest)(nil),         // 25: grantd.v1.RemoveMemberRequest
-	(*PutNodeRequest)(nil),              // 26: grantd.v1.PutNodeRequest
-	(*RemoveNodeRequest)(nil),           // 27: grantd.v1.RemoveNodeRequest
-	(*CreateEntitlementRequest)(nil),    // 28: grantd.v1.CreateEntitlementRequest
-	(*RevokeEntitlementRequest)(nil),    // 29: grantd.v1.RevokeEntitlementRequest
-	(*RequestAccessRequest)(nil),        // 30: grantd.v1.RequestAccessRequest
-	(*ReviewRequest)(nil),               // 31: grantd.v1.ReviewRequest
-	(*CreateGroupRequest)(nil),          // 32: grantd.v1.CreateGroupRequest
-	(*DeleteGroupRequest)(nil),          // 33: grantd.v1.DeleteGroupRequest
-	(*GroupAdminRequest)(nil),           // 34: grantd.v1.GroupAdminRequest
-	(*AddMemberRequest)(nil),            // 35: grantd.v1.AddMemberRequest
-	(*ActionSetRequest)(nil),            // 36: grantd.v1.ActionSetRequest
-	(*DeleteActionSetRequest)(nil),      // 37: grantd.v1.DeleteActionSetRequest
-	(*SetQuotaRequest)(nil),             // 38: grantd.v1.SetQuotaRequest
-	(*UpdateEntitlementRequest)(nil),    // 39: grantd.v1.UpdateEntitlementRequest
-	(*RecordNotificationRequest)(nil),   // 40: grantd.v1.RecordNotificationRequest
-	(*PutDirectoryEntryRequest)(nil),    // 41: grantd.v1.PutDirectoryEntryRequest
-	(*DeleteDirectoryEntryRequest)(nil), // 42: grantd.v1.DeleteDirectoryEntryRequest
-	(*DeprovisionRequest)(nil),          // 43: grantd.v1.DeprovisionRequest
-	(*DirectoryMemberRequest)(nil),      // 44: grantd.v1.DirectoryMemberRequest
-	(*Grant)(nil),                       // 45: grantd.v1.Grant
-	(*Error)(nil),                       // 46: grantd.v1.Error
-	(*Entitlement)(nil),                 // 47: grantd.v1.Entitlement
-	(*AccessRequest)(nil),               // 48: grantd.v1.AccessRequest
-	(*Membership)(nil),                  // 49: grantd.v1.Membership
-	(*descriptorpb.FieldOptions)(nil),   // 50: google.protobuf.FieldOptions
+	(*RevokeTokenRequest)(nil),          // 22: grantd.v1.RevokeTokenRequest
+	(*durationpb.Duration)(nil),         // 23: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),       // 24: google.protobuf.Timestamp
+	(*ImportOptions)(nil),               // 25: grantd.v1.ImportOptions
+	(*RemoveMemberRequest)(nil),         // 26: grantd.v1.RemoveMemberRequest
+	(*PutNodeRequest)(nil),              // 27: grantd.v1.PutNodeRequest
+	(*RemoveNodeRequest)(nil),           // 28: grantd.v1.RemoveNodeRequest
+	(*CreateEntitlementRequest)(nil),    // 29: grantd.v1.CreateEntitlementRequest
+	(*RevokeEntitlementRequest)(nil),    // 30: grantd.v1.RevokeEntitlementRequest
+	(*RequestAccessRequest)(nil),        // 31: grantd.v1.RequestAccessRequest
+	(*ReviewRequest)(nil),               // 32: grantd.v1.ReviewRequest
+	(*CreateGroupRequest)(nil),          // 33: grantd.v1.CreateGroupRequest
+	(*DeleteGroupRequest)(nil),          // 34: grantd.v1.DeleteGroupRequest
+	(*GroupAdminRequest)(nil),           // 35: grantd.v1.GroupAdminRequest
+	(*AddMemberRequest)(nil),            // 36: grantd.v1.AddMemberRequest
+	(*ActionSetRequest)(nil),            // 37: grantd.v1.ActionSetRequest
+	(*DeleteActionSetRequest)(nil),      // 38: grantd.v1.DeleteActionSetRequest
+	(*SetQuotaRequest)(nil),             // 39: grantd.v1.SetQuotaRequest
+	(*UpdateEntitlementRequest)(nil),    // 40: grantd.v1.UpdateEntitlementRequest
+	(*RecordNotificationRequest)(nil),   // 41: grantd.v1.RecordNotificationRequest
+	(*PutDirectoryEntryRequest)(nil),    // 42: grantd.v1.PutDirectoryEntryRequest
+	(*DeleteDirectoryEntryRequest)(nil), // 43: grantd.v1.DeleteDirectoryEntryRequest
+	(*DeprovisionRequest)(nil),          // 44: grantd.v1.DeprovisionRequest
+	(*DirectoryMemberRequest)(nil),      // 45: grantd.v1.DirectoryMemberRequest
+	(*Grant)(nil),                       // 46: grantd.v1.Grant
+	(*Error)(nil),                       // 47: grantd.v1.Error
+	(*Entitlement)(nil),                 // 48: grantd.v1.Entitlement
+	(*AccessRequest)(nil),               // 49: grantd.v1.AccessRequest
+	(*Membership)(nil),                  // 50: grantd.v1.Membership
+	(*descriptorpb.FieldOptions)(nil),   // 51: google.protobuf.FieldOptions
 }
 var file_grantd_v1_write_proto_depIdxs = []int32{
-	22, // 0: grantd.v1.GrantRequest.ttl:type_name -> google.protobuf.Duration
-	23, // 1: grantd.v1.GrantRequest.expires_at:type_name -> google.protobuf.Timestamp
-	23, // 2: grantd.v1.GrantRequest.not_before:type_name -> google.protobuf.Timestamp
-	24, // 3: grantd.v1.GrantRequest.import_options:type_name -> grantd.v1.ImportOptions
-	22, // 4: grantd.v1.DelegateRequest.ttl:type_name -> google.protobuf.Duration
-	23, // 5: grantd.v1.DelegateRequest.expires_at:type_name -> google.protobuf.Timestamp
-	23, // 6: grantd.v1.DelegateRequest.not_before:type_name -> google.protobuf.Timestamp
-	22, // 7: grantd.v1.RenewRequest.ttl:type_name -> google.protobuf.Duration
-	23, // 8: grantd.v1.RenewRequest.expires_at:type_name -> google.protobuf.Timestamp
-	23, // 9: grantd.v1.RecordImportRequest.last_expires_at:type_name -> google.protobuf.Timestamp
+	23, // 0: grantd.v1.GrantRequest.ttl:type_name -> google.protobuf.Duration
+	24, // 1: grantd.v1.GrantRequest.expires_at:type_name -> google.protobuf.Timestamp
+	24, // 2: grantd.v1.GrantRequest.not_before:type_name -> google.protobuf.Timestamp
+	25, // 3: grantd.v1.GrantRequest.import_options:type_name -> grantd.v1.ImportOptions
+	23, // 4: grantd.v1.DelegateRequest.ttl:type_name -> google.protobuf.Duration
+	24, // 5: grantd.v1.DelegateRequest.expires_at:type_name -> google.protobuf.Timestamp
+	24, // 6: grantd.v1.DelegateRequest.not_before:type_name -> google.protobuf.Timestamp
+	23, // 7: grantd.v1.RenewRequest.ttl:type_name -> google.protobuf.Duration
+	24, // 8: grantd.v1.RenewRequest.expires_at:type_name -> google.protobuf.Timestamp
+	24, // 9: grantd.v1.RecordImportRequest.last_expires_at:type_name -> google.protobuf.Timestamp
 	2,  // 10: grantd.v1.RecordImportRequest.revoked_grant:type_name -> grantd.v1.GrantRequest
-	25, // 11: grantd.v1.RecordImportRequest.removed_member:type_name -> grantd.v1.RemoveMemberRequest
-	22, // 12: grantd.v1.RoleRequest.max_ttl:type_name -> google.protobuf.Duration
-	22, // 13: grantd.v1.AuditRetention.max_age:type_name -> google.protobuf.Duration
-	22, // 14: grantd.v1.AuditRetention.security_max_age:type_name -> google.protobuf.Duration
+	26, // 11: grantd.v1.RecordImportRequest.removed_member:type_name -> grantd.v1.RemoveMemberRequest
+	23, // 12: grantd.v1.RoleRequest.max_ttl:type_name -> google.protobuf.Duration
+	23, // 13: grantd.v1.AuditRetention.max_age:type_name -> google.protobuf.Duration
+	23, // 14: grantd.v1.AuditRetention.security_max_age:type_name -> google.protobuf.Duration
 	10, // 15: grantd.v1.SetAuditRetentionRequest.retention:type_name -> grantd.v1.AuditRetention
-	23, // 16: grantd.v1.AcceptTimeRequest.time:type_name -> google.protobuf.Timestamp
+	24, // 16: grantd.v1.AcceptTimeRequest.time:type_name -> google.protobuf.Timestamp
 	0,  // 17: grantd.v1.WriteDeclaration.class:type_name -> grantd.v1.WriteDeclaration.Class
 	1,  // 18: grantd.v1.WriteDeclaration.audit:type_name -> grantd.v1.WriteDeclaration.Audit
 	2,  // 19: grantd.v1.Write.grant:type_name -> grantd.v1.GrantRequest
@@ -2613,54 +2697,55 @@ var file_grantd_v1_write_proto_depIdxs = []int32{
 	8,  // 24: grantd.v1.Write.remove_role:type_name -> grantd.v1.RoleRequest
 	12, // 25: grantd.v1.Write.revoke_certificate:type_name -> grantd.v1.RevokeCertificateRequest
 	14, // 26: grantd.v1.Write.accept_grants:type_name -> grantd.v1.AcceptGrantsRequest
-	26, // 27: grantd.v1.Write.put_node:type_name -> grantd.v1.PutNodeRequest
-	27, // 28: grantd.v1.Write.remove_node:type_name -> grantd.v1.RemoveNodeRequest
+	27, // 27: grantd.v1.Write.put_node:type_name -> grantd.v1.PutNodeRequest
+	28, // 28: grantd.v1.Write.remove_node:type_name -> grantd.v1.RemoveNodeRequest
 	9,  // 29: grantd.v1.Write.suspend_subject:type_name -> grantd.v1.SuspensionRequest
 	9,  // 30: grantd.v1.Write.reinstate_subject:type_name -> grantd.v1.SuspensionRequest
-	28, // 31: grantd.v1.Write.create_entitlement:type_name -> grantd.v1.CreateEntitlementRequest
-	29, // 32: grantd.v1.Write.revoke_entitlement:type_name -> grantd.v1.RevokeEntitlementRequest
-	30, // 33: grantd.v1.Write.request_access:type_name -> grantd.v1.RequestAccessRequest
-	31, // 34: grantd.v1.Write.approve_request:type_name -> grantd.v1.ReviewRequest
-	31, // 35: grantd.v1.Write.deny_request:type_name -> grantd.v1.ReviewRequest
-	31, // 36: grantd.v1.Write.cancel_request:type_name -> grantd.v1.ReviewRequest
+	29, // 31: grantd.v1.Write.create_entitlement:type_name -> grantd.v1.CreateEntitlementRequest
+	30, // 32: grantd.v1.Write.revoke_entitlement:type_name -> grantd.v1.RevokeEntitlementRequest
+	31, // 33: grantd.v1.Write.request_access:type_name -> grantd.v1.RequestAccessRequest
+	32, // 34: grantd.v1.Write.approve_request:type_name -> grantd.v1.ReviewRequest
+	32, // 35: grantd.v1.Write.deny_request:type_name -> grantd.v1.ReviewRequest
+	32, // 36: grantd.v1.Write.cancel_request:type_name -> grantd.v1.ReviewRequest
 	11, // 37: grantd.v1.Write.set_audit_retention:type_name -> grantd.v1.SetAuditRetentionRequest
 	15, // 38: grantd.v1.Write.accept_time:type_name -> grantd.v1.AcceptTimeRequest
 	13, // 39: grantd.v1.Write.retire_authority:type_name -> grantd.v1.RetireAuthorityRequest
 	4,  // 40: grantd.v1.Write.renew:type_name -> grantd.v1.RenewRequest
-	32, // 41: grantd.v1.Write.create_group:type_name -> grantd.v1.CreateGroupRequest
-	33, // 42: grantd.v1.Write.delete_group:type_name -> grantd.v1.DeleteGroupRequest
-	34, // 43: grantd.v1.Write.add_group_admin:type_name -> grantd.v1.GroupAdminRequest
-	34, // 44: grantd.v1.Write.remove_group_admin:type_name -> grantd.v1.GroupAdminRequest
-	35, // 45: grantd.v1.Write.add_member:type_name -> grantd.v1.AddMemberRequest
-	25, // 46: grantd.v1.Write.remove_member:type_name -> grantd.v1.RemoveMemberRequest
-	36, // 47: grantd.v1.Write.put_action_set:type_name -> grantd.v1.ActionSetRequest
-	36, // 48: grantd.v1.Write.remove_actions:type_name -> grantd.v1.ActionSetRequest
-	37, // 49: grantd.v1.Write.delete_action_set:type_name -> grantd.v1.DeleteActionSetRequest
-	38, // 50: grantd.v1.Write.set_quota:type_name -> grantd.v1.SetQuotaRequest
-	39, // 51: grantd.v1.Write.update_entitlement:type_name -> grantd.v1.UpdateEntitlementRequest
-	40, // 52: grantd.v1.Write.record_notification:type_name -> grantd.v1.RecordNotificationRequest
-	41, // 53: grantd.v1.Write.put_directory_entry:type_name -> grantd.v1.PutDirectoryEntryRequest
-	42, // 54: grantd.v1.Write.delete_directory_entry:type_name -> grantd.v1.DeleteDirectoryEntryRequest
-	43, // 55: grantd.v1.Write.deprovision:type_name -> grantd.v1.DeprovisionRequest
-	44, // 56: grantd.v1.Write.add_directory_member:type_name -> grantd.v1.DirectoryMemberRequest
-	44, // 57: grantd.v1.Write.remove_directory_member:type_name -> grantd.v1.DirectoryMemberRequest
-	5,  // 58: grantd.v1.Write.record_import:type_name -> grantd.v1.RecordImportRequest
-	45, // 59: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
-	23, // 60: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
-	46, // 61: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
-	47, // 62: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
-	48, // 63: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
-	19, // 64: grantd.v1.WriteResult.removal:type_name -> grantd.v1.Removal
-	49, // 65: grantd.v1.WriteResult.membership:type_name -> grantd.v1.Membership
-	17, // 66: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
-	18, // 67: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
-	50, // 68: grantd.v1.declaration:extendee -> google.protobuf.FieldOptions
-	16, // 69: grantd.v1.declaration:type_name -> grantd.v1.WriteDeclaration
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	69, // [69:70] is the sub-list for extension type_name
-	68, // [68:69] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	33, // 41: grantd.v1.Write.create_group:type_name -> grantd.v1.CreateGroupRequest
+	34, // 42: grantd.v1.Write.delete_group:type_name -> grantd.v1.DeleteGroupRequest
+	35, // 43: grantd.v1.Write.add_group_admin:type_name -> grantd.v1.GroupAdminRequest
+	35, // 44: grantd.v1.Write.remove_group_admin:type_name -> grantd.v1.GroupAdminRequest
+	36, // 45: grantd.v1.Write.add_member:type_name -> grantd.v1.AddMemberRequest
+	26, // 46: grantd.v1.Write.remove_member:type_name -> grantd.v1.RemoveMemberRequest
+	37, // 47: grantd.v1.Write.put_action_set:type_name -> grantd.v1.ActionSetRequest
+	37, // 48: grantd.v1.Write.remove_actions:type_name -> grantd.v1.ActionSetRequest
+	38, // 49: grantd.v1.Write.delete_action_set:type_name -> grantd.v1.DeleteActionSetRequest
+	39, // 50: grantd.v1.Write.set_quota:type_name -> grantd.v1.SetQuotaRequest
+	40, // 51: grantd.v1.Write.update_entitlement:type_name -> grantd.v1.UpdateEntitlementRequest
+	41, // 52: grantd.v1.Write.record_notification:type_name -> grantd.v1.RecordNotificationRequest
+	42, // 53: grantd.v1.Write.put_directory_entry:type_name -> grantd.v1.PutDirectoryEntryRequest
+	43, // 54: grantd.v1.Write.delete_directory_entry:type_name -> grantd.v1.DeleteDirectoryEntryRequest
+	44, // 55: grantd.v1.Write.deprovision:type_name -> grantd.v1.DeprovisionRequest
+	45, // 56: grantd.v1.Write.add_directory_member:type_name -> grantd.v1.DirectoryMemberRequest
+	45, // 57: grantd.v1.Write.remove_directory_member:type_name -> grantd.v1.DirectoryMemberRequest
+	22, // 58: grantd.v1.Write.revoke_token:type_name -> grantd.v1.RevokeTokenRequest
+	5,  // 59: grantd.v1.Write.record_import:type_name -> grantd.v1.RecordImportRequest
+	46, // 60: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
+	24, // 61: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
+	47, // 62: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
+	48, // 63: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
+	49, // 64: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
+	19, // 65: grantd.v1.WriteResult.removal:type_name -> grantd.v1.Removal
+	50, // 66: grantd.v1.WriteResult.membership:type_name -> grantd.v1.Membership
+	17, // 67: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
+	18, // 68: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
+	51, // 69: grantd.v1.declaration:extendee -> google.protobuf.FieldOptions
+	16, // 70: grantd.v1.declaration:type_name -> grantd.v1.WriteDeclaration
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	70, // [70:71] is the sub-list for extension type_name
+	69, // [69:70] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_write_proto_init() }
@@ -2714,6 +2799,7 @@ func file_grantd_v1_write_proto_init() {
 		(*Write_Deprovision)(nil),
 		(*Write_AddDirectoryMember)(nil),
 		(*Write_RemoveDirectoryMember)(nil),
+		(*Write_RevokeToken)(nil),
 		(*Write_RecordImport)(nil),
 	}
 	type x struct{}
@@ -2722,7 +2808,7 @@ func file_grantd_v1_write_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_v1_write_proto_rawDesc), len(file_grantd_v1_write_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 1,
 			NumServices:   0,
 		},

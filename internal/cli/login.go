@@ -13,9 +13,12 @@ import (
 	"github.com/pkg/browser"
 	"github.com/spf13/cobra"
 
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/config"
+	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/ops/login"
+	"polaris.example/grantd/internal/server/oidc"
 )
 
 // signInTimeout is how long a person may take to sign in.
@@ -131,10 +134,37 @@ func showSignInURL(output io.Writer, pageURL, userCode string, isBrowserDisabled
 	}
 }
 
+func (t loginTarget) openSession(idToken string) (*session, error) {
+	t.flags.getToken = func(context.Context) (string, error) { return idToken, nil }
+	return t.flags.openSession(printer{})
+}
+
+// revokeIDToken makes the cluster refuse every copy of idToken.
+func (t loginTarget) revokeIDToken(ctx context.Context, idToken string) error {
+	tokenID, err := oidc.GetTokenID(idToken)
+	if err != nil {
+		return err
+	}
+	s, err := t.openSession(idToken)
+	if err != nil {
+		return err
+	}
+	defer s.client.Close()
+	if _, err = s.client.RevokeToken(ctx, &pb.RevokeTokenRequest{TokenId: tokenID, Reason: "logout"}); err == nil {
+		return nil
+	}
+	if reason := client.AsError(err).Reason; reason == client.ReasonUnauthenticated || reason == client.ReasonOutcomeUnknown {
+		// If one attempt has succeeded, the next cannot authenticate.
+		if _, refusal := s.client.WhoAmI(ctx); refusal != nil && client.AsError(refusal).Metadata[apierror.MetadataRevokedTokenID] == tokenID {
+			return nil
+		}
+	}
+	return err
+}
+
 // describeIdentity returns the subject and groups to which the cluster maps idToken.
 func (t loginTarget) describeIdentity(ctx context.Context, idToken string) (string, error) {
-	t.flags.getToken = func(context.Context) (string, error) { return idToken, nil }
-	s, err := t.flags.openSession(printer{})
+	s, err := t.openSession(idToken)
 	if err != nil {
 		return "", err
 	}
@@ -147,18 +177,20 @@ func (t loginTarget) describeIdentity(ctx context.Context, idToken string) (stri
 }
 
 func newLogoutCommand() *cobra.Command {
-	command := &cobra.Command{Use: "logout", Short: "Delete the stored sign-in and revoke its refresh token"}
+	command := &cobra.Command{Use: "logout", Short: "Delete the stored sign-in and revoke its tokens"}
 	return newLoginStoreCommand(command, func(ctx context.Context, target loginTarget) error {
 		if !target.store.HasLogin() {
 			_, err := fmt.Fprintln(command.OutOrStdout(), "Not signed in.")
 			return err
 		}
-		warning, err := target.store.SignOut(ctx)
+		warning, err := target.store.SignOut(ctx, target.revokeIDToken)
 		if err != nil {
 			return err
 		}
 		if warning != nil {
-			fmt.Fprintln(command.ErrOrStderr(), "grantd: the refresh token is deleted but not revoked:", escapeText(warning.Error()))
+			for line := range strings.SplitSeq(warning.Error(), "\n") {
+				fmt.Fprintln(command.ErrOrStderr(), "grantd:", escapeText(line))
+			}
 		}
 		_, err = fmt.Fprintln(command.OutOrStdout(), "Signed out.")
 		return err

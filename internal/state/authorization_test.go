@@ -111,6 +111,9 @@ var operationTests = []struct {
 	{"update entitlement", func(f *statetest.Fixture, _ *pb.Grant) *pb.Write {
 		return f.NewUpdate(f.ExpectWrite("admin", f.NewEntitlement("docs", 1), statetest.Succeeded).Entitlement, func(*pb.Entitlement) {})
 	}, []string{"admin"}, true, false},
+	{"revoke token", func(f *statetest.Fixture, _ *pb.Grant) *pb.Write {
+		return f.ParseWrite(`revoke_token {token_id: "7%047d"}`, 0)
+	}, []string{"admin"}, false, true},
 	{"record import", func(f *statetest.Fixture, _ *pb.Grant) *pb.Write {
 		return f.ParseWrite(`record_import {last_expires_at {seconds: 1}}`)
 	}, []string{"admin"}, false, false},

@@ -40,6 +40,8 @@ func newOperation(write *pb.Write) execution.Operation {
 		return accesscontrol.NewRemoveRole(request.RemoveRole)
 	case *pb.Write_RevokeCertificate:
 		return accesscontrol.NewRevokeCertificate(request.RevokeCertificate)
+	case *pb.Write_RevokeToken:
+		return accesscontrol.NewRevokeToken(request.RevokeToken)
 	case *pb.Write_RetireAuthority:
 		return accesscontrol.NewRetireAuthority(request.RetireAuthority)
 	case *pb.Write_AcceptGrants:

@@ -75,8 +75,27 @@ func (f *fixture) testCommandWorkflow(t *testing.T) {
 	f.runAsAdmin(t, "suspend-subject", alice)
 	requireText(t, requester.runCommand(2, nil, "whoami"), "suspended")
 	f.runAsAdmin(t, "reinstate-subject", alice)
+	header := http.Header{"Authorization": {"Bearer " + strings.TrimSpace(requester.runCommand(0, nil, "token"))}}
+	otherMachine := f.newTerminal(t)
+	otherMachine.signIn("alice", 0)
 	requireText(t, requester.runCommand(0, nil, "logout"), "Signed out.")
+	f.requireRevokedAtEachNode(t, "/v1/who-am-i", url.Values{}, header)
+	otherMachine.runCommand(0, nil, "whoami")
 	requireText(t, requester.runCommand(2, nil, "token"), "not signed in")
+}
+
+// requireRevokedAtEachNode repeats a request only while the node cannot decide.
+func (f *fixture) requireRevokedAtEachNode(t *testing.T, path string, form url.Values, header http.Header) {
+	for _, node := range f.cluster.Nodes {
+		harness.WaitUntil(t, func() error {
+			answer := f.newHTTPUser(t).sendRequest(node.HTTPURL+path, form, header)
+			if strings.HasPrefix(answer, "status 503") {
+				return fmt.Errorf("node %s answers %s", node.Name, answer)
+			}
+			requireText(t, answer, "status 401", "is revoked")
+			return nil
+		})
+	}
 }
 
 func (f *fixture) testConsoleGuards(t *testing.T) {
@@ -131,6 +150,7 @@ func (f *fixture) testConsoleGuards(t *testing.T) {
 	form.Set("ttl", "2h")
 	requireText(t, user.sendRequest(consoleURL+"request", form, nil), `value="2h"`, "Duration: 2h is more")
 	requireText(t, user.sendRequest(consoleURL+"sign-out", url.Values{}, nil), "status 401")
+	f.requireRevokedAtEachNode(t, "/console/", nil, http.Header{"Cookie": response.Request.Header.Values("Cookie")})
 }
 
 func (f *fixture) testTokenExpiry(t *testing.T) {

@@ -132,6 +132,10 @@ func New(connect func(*wire.Caller) grpc.ClientConnInterface, signIn SignIn) htt
 	// It needs no valid session, so that an expired one can be ended.
 	c.routes.HandleFunc("POST "+Path+"sign-out", func(writer http.ResponseWriter, request *http.Request) {
 		signIn.endSession(writer, request)
+		if err := c.revokeSessionToken(request); err != nil {
+			c.showSignIn(writer, request, err)
+			return
+		}
 		http.Redirect(writer, request, Path, http.StatusSeeOther)
 	})
 	signIn.addRoutes(c)
@@ -211,7 +215,7 @@ func (c *console) showSignIn(writer http.ResponseWriter, request *http.Request, 
 		HasUnsentForm bool
 	}{signInChoices: c.signIn.describeChoices(request), Next: Path}
 	p := &page{writer: writer, request: request}
-	if !strings.HasPrefix(request.URL.Path, Path+"sign-in") {
+	if !strings.HasPrefix(request.URL.Path, Path+"sign-") {
 		view.Next = sanitizeNext(p.GetRetryURL())
 		view.HasUnsentForm = request.Method == http.MethodPost && view.Next != Path
 	}

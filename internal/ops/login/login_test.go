@@ -1,7 +1,9 @@
 package login
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"os"
@@ -98,8 +100,13 @@ func TestSignInIsRefusedButKeptAfterTheCAFileChanges(t *testing.T) {
 	stored := makeRefreshDue(t, second, 0)
 
 	third := openWithContent(caFile, "new")
-	warning, err := third.SignOut(t.Context())
-	testutil.RequireNoError(t, errors.Join(warning, err))
+	warning, err := third.SignOut(t.Context(), func(context.Context, string) error {
+		t.Error("the ID token was sent to the cluster of another CA file")
+		return nil
+	})
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "the warning", fmt.Sprint(warning),
+		"the ID token is deleted but not revoked: the CA file "+caFile+" has changed since the sign-in")
 	if first.HasLogin() || third.HasLogin() || stored.refreshTokens(t.Context()) == nil {
 		t.Error("a sign-in is still usable")
 	}
@@ -140,8 +147,13 @@ func TestProviderOutageMattersOnlyAfterExpiry(t *testing.T) {
 func TestSignOutRevokesTheRefreshToken(t *testing.T) {
 	_, store := signIn(t)
 	stored := makeRefreshDue(t, store, 0)
-	warning, err := store.SignOut(t.Context())
+	var revokedToken string
+	warning, err := store.SignOut(t.Context(), func(_ context.Context, idToken string) error {
+		revokedToken = idToken
+		return nil
+	})
 	testutil.RequireNoError(t, errors.Join(warning, err))
+	testutil.RequireEqual(t, "the revoked ID token", revokedToken, stored.IDToken)
 	if store.HasLogin() || stored.refreshTokens(t.Context()) == nil {
 		t.Error("the sign-in is still usable")
 	}

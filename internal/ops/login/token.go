@@ -162,17 +162,29 @@ func (s *Store) loadCurrentRecord(ctx context.Context) (*record, error) {
 	return stored, s.saveRecord(stored)
 }
 
-// SignOut deletes the stored tokens, and then asks the provider to revoke the
-// refresh token. A failure of that request is returned as warning.
-func (s *Store) SignOut(ctx context.Context) (warning, err error) {
+// SignOut deletes the stored tokens. It then calls revokeIDToken, unless that token has expired, and
+// asks the provider to revoke the refresh token. The failures of those two are returned as warning.
+func (s *Store) SignOut(ctx context.Context, revokeIDToken func(ctx context.Context, idToken string) error) (warning, err error) {
 	err = s.withLock(func() error {
 		path, stored := cmp.Or(s.findFile(), s.path), &record{}
 		loadError := config.ReadJSON(path, stored)
 		if err := os.Remove(path); err != nil {
 			return err
 		}
+		revocationError := loadError
+		if loadError == nil && time.Since(stored.ExpiresAt) < maxRefreshMargin {
+			revocationError = fmt.Errorf("the CA file %s has changed since the sign-in", s.caFile)
+			if path == s.path {
+				revocationError = revokeIDToken(ctx, stored.IDToken)
+			}
+		}
+		if revocationError != nil {
+			warning = fmt.Errorf("the ID token is deleted but not revoked: %w", revocationError)
+		}
 		if loadError == nil && stored.RefreshToken != "" {
-			warning = stored.revokeRefreshToken(ctx)
+			if err := stored.revokeRefreshToken(ctx); err != nil {
+				warning = errors.Join(warning, fmt.Errorf("the refresh token is deleted but not revoked: %w", err))
+			}
 		}
 		return nil
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/go-jose/go-jose/v4"
 
 	"polaris.example/grantd/internal/config"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/wire"
 )
@@ -197,6 +198,7 @@ func (v *Verifier) VerifyToken(ctx context.Context, token string) (*wire.Caller,
 	if err != nil {
 		return nil, newRefusal(err.Error())
 	}
+	caller.TokenId = model.NewTokenID(model.Time(caller.NotAfterUnixNanos), signature.UnsafePayloadWithoutVerification())
 	current.keys.storeCaller(token, caller)
 	return caller, nil
 }

@@ -1,4 +1,4 @@
-// Package access decides who may call: roles, suspended subjects, revoked certificates, retired authorities and the quarantine.
+// Package access decides who may call: roles, suspended subjects, revoked credentials, retired authorities and the quarantine.
 package access
 
 import (
@@ -25,6 +25,9 @@ type Policy struct {
 	scopes shardedMap[binding, []*pb.RoleScope]
 	// hasQualifiedSerials is true if revokedSerials has a result of QualifySerialNumber.
 	hasQualifiedSerials bool
+	// revokedTokens ascends by ID. Its array is shared with earlier copies unless ownsRevokedTokens.
+	revokedTokens     []RevokedToken
+	ownsRevokedTokens bool
 	// retiredAuthorities holds key fingerprints.
 	retiredAuthorities map[string]struct{}
 	// recoverySerial, unless empty, is the only certificate that is accepted.
@@ -94,6 +97,9 @@ func (p *Policy) AuthenticateForRecovery(caller *wire.Caller, floor model.Time) 
 		return apierror.New(apierror.Unauthenticated, "the certificate of %s is not trusted: its authority is retired",
 			model.Quote(caller.GetSubject()))
 	}
+	if p.IsTokenRevoked(caller.GetTokenId()) {
+		return newRevokedTokenError(caller)
+	}
 	if model.Time(caller.GetNotAfterUnixNanos()) <= floor {
 		return NewExpiryError(caller)
 	}
@@ -111,7 +117,7 @@ func NewExpiryError(caller *wire.Caller) *apierror.Error {
 func (p *Policy) IsCredentialValid(caller *wire.Caller, instant model.Time) bool {
 	return model.Time(caller.GetNotAfterUnixNanos()) > instant && p.checkPresentUser(caller) == nil &&
 		!p.IsCertificateRevoked(caller.GetCertificateSerial(), caller.GetIssuerKeyFingerprints()...) &&
-		!p.IsAnyAuthorityRetired(caller.GetIssuerKeyFingerprints())
+		!p.IsAnyAuthorityRetired(caller.GetIssuerKeyFingerprints()) && !p.IsTokenRevoked(caller.GetTokenId())
 }
 
 // HasRole reports whether caller or one of its groups has role, or RoleAdmin. The recovery certificate has every role.

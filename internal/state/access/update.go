@@ -22,6 +22,7 @@ func (p *Policy) Clone() *Policy {
 	clone.suspendedSubjects.markShared()
 	clone.reusesBySubject.markShared()
 	clone.retiredAuthorities = maps.Clone(p.retiredAuthorities)
+	clone.ownsRevokedTokens = false
 	return &clone
 }
 

@@ -18,6 +18,7 @@ import (
 //	H name                             wire.StoredGroupRoot
 //	Q subject                          wire.StoredQuota
 //	R due second(8) ID                 wire.StoredPurgeFrame: a revocation to purge
+//	T token ID(48) subject             empty: a bearer token that subject has revoked
 //	U subject                          wire.StoredReinstatements
 //	W hash(8)                          wire.StoredShapes
 //	a subject 0x00 role                wire.StoredRoleBinding
@@ -57,6 +58,7 @@ const (
 	PrefixGroupRoot          = 'H'
 	PrefixQuota              = 'Q'
 	PrefixPurge              = 'R'
+	PrefixRevokedToken       = 'T'
 	PrefixReinstatements     = 'U'
 	PrefixShapes             = 'W'
 	PrefixRole               = 'a'

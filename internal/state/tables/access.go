@@ -27,6 +27,7 @@ func (l loader) loadAccess(format Format) *access.Policy {
 	l.loadNames(keyspace.PrefixSuspension, policy.SuspendSubject)
 	l.loadNames(keyspace.PrefixRetiredAuthority, policy.RetireAuthority)
 	l.loadReuses(policy)
+	l.loadRevokedTokens(policy)
 	policy.SetRecoveryCertificate(l.loadRecoveryCertificate(format))
 	return policy
 }

@@ -1,0 +1,29 @@
+package console
+
+import (
+	"context"
+	"net/http"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/operationid"
+	"polaris.example/grantd/internal/model/apierror"
+)
+
+// revokeSessionToken makes the cluster refuse every copy of the session's cookie.
+func (c *console) revokeSessionToken(request *http.Request) error {
+	caller, _, failure := c.signIn.identifyCaller(request)
+	if caller.GetTokenId() != "" {
+		p := &page{request: request}
+		err := p.connectAPI(c.connect(caller))
+		if err == nil {
+			revocation := &pb.RevokeTokenRequest{OperationId: operationid.New(p.Now), TokenId: caller.TokenId, Reason: "sign-out"}
+			_, err = p.admin.RevokeToken(context.WithoutCancel(request.Context()), revocation)
+		}
+		failure = apierror.From(err)
+	}
+	if failure == nil || failure.Reason == apierror.Unauthenticated && failure.Metadata[apierror.MetadataSuspendedSubject] == "" {
+		return nil
+	}
+	return apierror.New(apierror.Unauthenticated,
+		"This browser is signed out, but a copy of its session would work until it expires: %s", failure.Message)
+}

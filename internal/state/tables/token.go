@@ -1,0 +1,31 @@
+package tables
+
+import (
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/keyspace"
+)
+
+// purgedTokensPerRevocation exceeds 1, so that expired tokens do not accumulate.
+const purgedTokensPerRevocation = 4
+
+func newRevokedTokenKey(token access.RevokedToken) []byte {
+	return []byte(string(keyspace.PrefixRevokedToken) + token.ID + token.Revoker)
+}
+
+func (l loader) loadRevokedTokens(policy *access.Policy) {
+	l.loadNames(keyspace.PrefixRevokedToken, func(name string) {
+		idLength := min(len(name), model.TokenIDLength)
+		policy.RevokeToken(access.RevokedToken{ID: name[:idLength], Revoker: name[idLength:]})
+	})
+}
+
+// RevokeToken refuses a token that is not revoked yet, and deletes some that have expired.
+func (t *Transaction) RevokeToken(token access.RevokedToken) {
+	policy := t.getMutableAccess()
+	for _, expired := range policy.RemoveExpiredTokens(t.Summary.Floor, purgedTokensPerRevocation) {
+		t.deleteKey(newRevokedTokenKey(expired))
+	}
+	policy.RevokeToken(token)
+	t.putKey(newRevokedTokenKey(token))
+}
