@@ -48,7 +48,7 @@ func (c *Client) CreateEntitlement(ctx context.Context, request *pb.CreateEntitl
 	return c.runWrite(ctx, &pb.Write{Operation: &pb.Write_CreateEntitlement{CreateEntitlement: request}})
 }
 
-// UpdateEntitlement replaces a definition that ListEntitlements returned, and changes no running access.
+// UpdateEntitlement replaces a definition that ListEntitlements returned. It ends the running access of those who are no longer requesters.
 // It fails with [ReasonFailedPrecondition] if another update came in between.
 func (c *Client) UpdateEntitlement(ctx context.Context, request *pb.UpdateEntitlementRequest) (*pb.WriteResult, error) {
 	return c.runWrite(ctx, &pb.Write{Operation: &pb.Write_UpdateEntitlement{UpdateEntitlement: request}})

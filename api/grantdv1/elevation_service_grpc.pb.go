@@ -43,7 +43,8 @@ type ElevationServiceClient interface {
 	WhoAmI(ctx context.Context, in *WhoAmIRequest, opts ...grpc.CallOption) (*WhoAmIResponse, error)
 	// Creates an entitlement. Requires the admin role, or the issuer role for its resource.
 	CreateEntitlement(ctx context.Context, in *CreateEntitlementRequest, opts ...grpc.CallOption) (*WriteResult, error)
-	// Replaces an entitlement's definition, and changes no running access. Requires the admin role, or the issuer role for its resource.
+	// Replaces an entitlement's definition, and ends the running access of those who are no longer requesters.
+	// Requires the admin role, or the issuer role for its resource.
 	UpdateEntitlement(ctx context.Context, in *UpdateEntitlementRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// Ends an entitlement, its pending requests and its grants. Requires the admin role, or the issuer role for its resource.
 	RevokeEntitlement(ctx context.Context, in *RevokeEntitlementRequest, opts ...grpc.CallOption) (*WriteResult, error)
@@ -203,7 +204,8 @@ type ElevationServiceServer interface {
 	WhoAmI(context.Context, *WhoAmIRequest) (*WhoAmIResponse, error)
 	// Creates an entitlement. Requires the admin role, or the issuer role for its resource.
 	CreateEntitlement(context.Context, *CreateEntitlementRequest) (*WriteResult, error)
-	// Replaces an entitlement's definition, and changes no running access. Requires the admin role, or the issuer role for its resource.
+	// Replaces an entitlement's definition, and ends the running access of those who are no longer requesters.
+	// Requires the admin role, or the issuer role for its resource.
 	UpdateEntitlement(context.Context, *UpdateEntitlementRequest) (*WriteResult, error)
 	// Ends an entitlement, its pending requests and its grants. Requires the admin role, or the issuer role for its resource.
 	RevokeEntitlement(context.Context, *RevokeEntitlementRequest) (*WriteResult, error)

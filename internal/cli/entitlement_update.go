@@ -16,8 +16,8 @@ import (
 func newEntitlementUpdateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "update ENTITLEMENT",
-		Short: "Change an entitlement, and keep its running access",
-		Long: "Change an entitlement. What no flag names stays as it is, and so does all running access.\n" +
+		Short: "Change an entitlement",
+		Long: "Change an entitlement. What no flag names stays as it is. Running access ends only for removed requesters.\n" +
 			"Pending requests end if the update removes anything, lowers --max-ttl or raises --approvals.",
 		Example: "  grantd entitlement update orders-db --add-approver user:carol --max-ttl 1h",
 	}

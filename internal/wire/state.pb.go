@@ -983,8 +983,10 @@ type StoredSuspension struct {
 	Provisioner string `protobuf:"bytes,2,opt,name=provisioner,proto3" json:"provisioner,omitempty"`
 	// The suspension began in format 4 or later, so it is no trace of a user that format 2 renamed or deleted.
 	BeganInFormat4 bool `protobuf:"varint,3,opt,name=began_in_format4,json=beganInFormat4,proto3" json:"began_in_format4,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The credentials of the subjects that differ only in ASCII letter case are refused too. At most one of those has this set.
+	IgnoresCase   bool `protobuf:"varint,4,opt,name=ignores_case,json=ignoresCase,proto3" json:"ignores_case,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredSuspension) Reset() {
@@ -1038,17 +1040,73 @@ func (x *StoredSuspension) GetBeganInFormat4() bool {
 	return false
 }
 
-// StoredDirectorySize counts the directory entries of one kind.
-type StoredDirectorySize struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	EntryCount    uint32                 `protobuf:"varint,1,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
+func (x *StoredSuspension) GetIgnoresCase() bool {
+	if x != nil {
+		return x.IgnoresCase
+	}
+	return false
+}
+
+// StoredSpellings has the subjects with an uppercase letter and one lowercase form that hold grants or have made requests.
+type StoredSpellings struct {
+	state         protoimpl.MessageState      `protogen:"open.v1"`
+	Spellings     []*StoredSpellings_Spelling `protobuf:"bytes,1,rep,name=spellings,proto3" json:"spellings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *StoredSpellings) Reset() {
+	*x = StoredSpellings{}
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredSpellings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredSpellings) ProtoMessage() {}
+
+func (x *StoredSpellings) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredSpellings.ProtoReflect.Descriptor instead.
+func (*StoredSpellings) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StoredSpellings) GetSpellings() []*StoredSpellings_Spelling {
+	if x != nil {
+		return x.Spellings
+	}
+	return nil
+}
+
+// StoredDirectorySize counts the directory entries of one kind.
+type StoredDirectorySize struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	EntryCount uint32                 `protobuf:"varint,1,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
+	// No earlier format had an entry of this kind.
+	BeganInFormat4 bool `protobuf:"varint,2,opt,name=began_in_format4,json=beganInFormat4,proto3" json:"began_in_format4,omitempty"`
+	// The sum of StoredAssignments.inactive_count.
+	InactiveAssignmentCount uint64 `protobuf:"varint,3,opt,name=inactive_assignment_count,json=inactiveAssignmentCount,proto3" json:"inactive_assignment_count,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
+}
+
 func (x *StoredDirectorySize) Reset() {
 	*x = StoredDirectorySize{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[10]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1118,7 @@ func (x *StoredDirectorySize) String() string {
 func (*StoredDirectorySize) ProtoMessage() {}
 
 func (x *StoredDirectorySize) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[10]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,12 +1131,26 @@ func (x *StoredDirectorySize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredDirectorySize.ProtoReflect.Descriptor instead.
 func (*StoredDirectorySize) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{10}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoredDirectorySize) GetEntryCount() uint32 {
 	if x != nil {
 		return x.EntryCount
+	}
+	return 0
+}
+
+func (x *StoredDirectorySize) GetBeganInFormat4() bool {
+	if x != nil {
+		return x.BeganInFormat4
+	}
+	return false
+}
+
+func (x *StoredDirectorySize) GetInactiveAssignmentCount() uint64 {
+	if x != nil {
+		return x.InactiveAssignmentCount
 	}
 	return 0
 }
@@ -1091,14 +1163,16 @@ type StoredAssignments struct {
 	// The subject that added the last one.
 	Provisioner string `protobuf:"bytes,2,opt,name=provisioner,proto3" json:"provisioner,omitempty"`
 	// False while memberships from format 2 may stand for further assignments.
-	Migrated      bool `protobuf:"varint,3,opt,name=migrated,proto3" json:"migrated,omitempty"`
+	Migrated bool `protobuf:"varint,3,opt,name=migrated,proto3" json:"migrated,omitempty"`
+	// From format 4, how many of groups count as having no membership.
+	InactiveCount uint32 `protobuf:"varint,4,opt,name=inactive_count,json=inactiveCount,proto3" json:"inactive_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredAssignments) Reset() {
 	*x = StoredAssignments{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[11]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1184,7 @@ func (x *StoredAssignments) String() string {
 func (*StoredAssignments) ProtoMessage() {}
 
 func (x *StoredAssignments) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[11]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1197,7 @@ func (x *StoredAssignments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredAssignments.ProtoReflect.Descriptor instead.
 func (*StoredAssignments) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{11}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StoredAssignments) GetGroups() []string {
@@ -1145,6 +1219,13 @@ func (x *StoredAssignments) GetMigrated() bool {
 		return x.Migrated
 	}
 	return false
+}
+
+func (x *StoredAssignments) GetInactiveCount() uint32 {
+	if x != nil {
+		return x.InactiveCount
+	}
+	return 0
 }
 
 // StoredSubjectHistory exists for a subject that a user of the SCIM directory has given up.
@@ -1170,7 +1251,7 @@ type StoredSubjectHistory struct {
 
 func (x *StoredSubjectHistory) Reset() {
 	*x = StoredSubjectHistory{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[12]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1263,7 @@ func (x *StoredSubjectHistory) String() string {
 func (*StoredSubjectHistory) ProtoMessage() {}
 
 func (x *StoredSubjectHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[12]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1276,7 @@ func (x *StoredSubjectHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSubjectHistory.ProtoReflect.Descriptor instead.
 func (*StoredSubjectHistory) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{12}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StoredSubjectHistory) GetFormerEntryId() string {
@@ -1272,7 +1353,7 @@ type StoredEntryHistory struct {
 
 func (x *StoredEntryHistory) Reset() {
 	*x = StoredEntryHistory{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[13]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1365,7 @@ func (x *StoredEntryHistory) String() string {
 func (*StoredEntryHistory) ProtoMessage() {}
 
 func (x *StoredEntryHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[13]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1378,7 @@ func (x *StoredEntryHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredEntryHistory.ProtoReflect.Descriptor instead.
 func (*StoredEntryHistory) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{13}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StoredEntryHistory) GetRemovals() []*StoredEntryHistory_Removal {
@@ -1345,7 +1426,7 @@ type StoredSuspendedUser struct {
 
 func (x *StoredSuspendedUser) Reset() {
 	*x = StoredSuspendedUser{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[14]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1438,7 @@ func (x *StoredSuspendedUser) String() string {
 func (*StoredSuspendedUser) ProtoMessage() {}
 
 func (x *StoredSuspendedUser) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[14]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1451,7 @@ func (x *StoredSuspendedUser) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSuspendedUser.ProtoReflect.Descriptor instead.
 func (*StoredSuspendedUser) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{14}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StoredSuspendedUser) GetSubject() string {
@@ -1391,7 +1472,7 @@ type StoredCreatorAppointment struct {
 
 func (x *StoredCreatorAppointment) Reset() {
 	*x = StoredCreatorAppointment{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[15]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1484,7 @@ func (x *StoredCreatorAppointment) String() string {
 func (*StoredCreatorAppointment) ProtoMessage() {}
 
 func (x *StoredCreatorAppointment) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[15]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1497,7 @@ func (x *StoredCreatorAppointment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredCreatorAppointment.ProtoReflect.Descriptor instead.
 func (*StoredCreatorAppointment) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{15}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StoredCreatorAppointment) GetByAdmin() bool {
@@ -1436,7 +1517,7 @@ type StoredAdminsChange struct {
 
 func (x *StoredAdminsChange) Reset() {
 	*x = StoredAdminsChange{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[16]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1529,7 @@ func (x *StoredAdminsChange) String() string {
 func (*StoredAdminsChange) ProtoMessage() {}
 
 func (x *StoredAdminsChange) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[16]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1542,7 @@ func (x *StoredAdminsChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredAdminsChange.ProtoReflect.Descriptor instead.
 func (*StoredAdminsChange) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{16}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StoredAdminsChange) GetIndex() uint64 {
@@ -1481,7 +1562,7 @@ type StoredGroupRoot struct {
 
 func (x *StoredGroupRoot) Reset() {
 	*x = StoredGroupRoot{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[17]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1574,7 @@ func (x *StoredGroupRoot) String() string {
 func (*StoredGroupRoot) ProtoMessage() {}
 
 func (x *StoredGroupRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[17]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1587,7 @@ func (x *StoredGroupRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredGroupRoot.ProtoReflect.Descriptor instead.
 func (*StoredGroupRoot) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{17}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StoredGroupRoot) GetIdKey() []byte {
@@ -1530,7 +1611,7 @@ type StoredRevocation struct {
 
 func (x *StoredRevocation) Reset() {
 	*x = StoredRevocation{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[18]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1623,7 @@ func (x *StoredRevocation) String() string {
 func (*StoredRevocation) ProtoMessage() {}
 
 func (x *StoredRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[18]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1636,7 @@ func (x *StoredRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRevocation.ProtoReflect.Descriptor instead.
 func (*StoredRevocation) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{18}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StoredRevocation) GetRevoker() string {
@@ -1596,7 +1677,7 @@ type StoredShapes struct {
 
 func (x *StoredShapes) Reset() {
 	*x = StoredShapes{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[19]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1689,7 @@ func (x *StoredShapes) String() string {
 func (*StoredShapes) ProtoMessage() {}
 
 func (x *StoredShapes) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[19]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1702,7 @@ func (x *StoredShapes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredShapes.ProtoReflect.Descriptor instead.
 func (*StoredShapes) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{19}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StoredShapes) GetShapes() []*StoredShapes_Shape {
@@ -1645,7 +1726,7 @@ type StoredActionSet struct {
 
 func (x *StoredActionSet) Reset() {
 	*x = StoredActionSet{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[20]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1738,7 @@ func (x *StoredActionSet) String() string {
 func (*StoredActionSet) ProtoMessage() {}
 
 func (x *StoredActionSet) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[20]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1751,7 @@ func (x *StoredActionSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredActionSet.ProtoReflect.Descriptor instead.
 func (*StoredActionSet) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{20}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StoredActionSet) GetActions() []string {
@@ -1711,7 +1792,7 @@ type StoredRoleBinding struct {
 
 func (x *StoredRoleBinding) Reset() {
 	*x = StoredRoleBinding{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[21]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1804,7 @@ func (x *StoredRoleBinding) String() string {
 func (*StoredRoleBinding) ProtoMessage() {}
 
 func (x *StoredRoleBinding) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[21]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1817,7 @@ func (x *StoredRoleBinding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRoleBinding.ProtoReflect.Descriptor instead.
 func (*StoredRoleBinding) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{21}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StoredRoleBinding) GetScopes() []*grantdv1.RoleScope {
@@ -1761,13 +1842,15 @@ type StoredRequest struct {
 	Approvals []*StoredApproval `protobuf:"bytes,12,rep,name=approvals,proto3" json:"approvals,omitempty"`
 	// Set by an extension from format 4 on: the request exists for as long as its grant does.
 	IsRetainedWithGrant bool `protobuf:"varint,13,opt,name=is_retained_with_grant,json=isRetainedWithGrant,proto3" json:"is_retained_with_grant,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// From format 4, the credential groups among the entitlement's requesters that the requester had.
+	RequesterGroups *grantdv1.Principals `protobuf:"bytes,14,opt,name=requester_groups,json=requesterGroups,proto3" json:"requester_groups,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StoredRequest) Reset() {
 	*x = StoredRequest{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[22]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1862,7 @@ func (x *StoredRequest) String() string {
 func (*StoredRequest) ProtoMessage() {}
 
 func (x *StoredRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[22]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1875,7 @@ func (x *StoredRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRequest.ProtoReflect.Descriptor instead.
 func (*StoredRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{22}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StoredRequest) GetRequest() *grantdv1.AccessRequest {
@@ -1844,6 +1927,13 @@ func (x *StoredRequest) GetIsRetainedWithGrant() bool {
 	return false
 }
 
+func (x *StoredRequest) GetRequesterGroups() *grantdv1.Principals {
+	if x != nil {
+		return x.RequesterGroups
+	}
+	return nil
+}
+
 // StoredApproval is what made a subject an approver when it approved.
 type StoredApproval struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -1859,7 +1949,7 @@ type StoredApproval struct {
 
 func (x *StoredApproval) Reset() {
 	*x = StoredApproval{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +1961,7 @@ func (x *StoredApproval) String() string {
 func (*StoredApproval) ProtoMessage() {}
 
 func (x *StoredApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +1974,7 @@ func (x *StoredApproval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredApproval.ProtoReflect.Descriptor instead.
 func (*StoredApproval) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{23}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StoredApproval) GetSubject() string {
@@ -1925,7 +2015,7 @@ type StoredReinstatements struct {
 
 func (x *StoredReinstatements) Reset() {
 	*x = StoredReinstatements{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +2027,7 @@ func (x *StoredReinstatements) String() string {
 func (*StoredReinstatements) ProtoMessage() {}
 
 func (x *StoredReinstatements) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2040,7 @@ func (x *StoredReinstatements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredReinstatements.ProtoReflect.Descriptor instead.
 func (*StoredReinstatements) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{24}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StoredReinstatements) GetCount() uint64 {
@@ -1970,7 +2060,7 @@ type StoredPendingRequests struct {
 
 func (x *StoredPendingRequests) Reset() {
 	*x = StoredPendingRequests{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1982,7 +2072,7 @@ func (x *StoredPendingRequests) String() string {
 func (*StoredPendingRequests) ProtoMessage() {}
 
 func (x *StoredPendingRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1995,7 +2085,7 @@ func (x *StoredPendingRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPendingRequests.ProtoReflect.Descriptor instead.
 func (*StoredPendingRequests) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{25}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StoredPendingRequests) GetRequestKeys() [][]byte {
@@ -2016,7 +2106,7 @@ type StoredRequestQuota struct {
 
 func (x *StoredRequestQuota) Reset() {
 	*x = StoredRequestQuota{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2028,7 +2118,7 @@ func (x *StoredRequestQuota) String() string {
 func (*StoredRequestQuota) ProtoMessage() {}
 
 func (x *StoredRequestQuota) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2041,7 +2131,7 @@ func (x *StoredRequestQuota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRequestQuota.ProtoReflect.Descriptor instead.
 func (*StoredRequestQuota) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{26}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StoredRequestQuota) GetRefilledUnixNanos() int64 {
@@ -2069,7 +2159,7 @@ type StoredSubjectRevocation struct {
 
 func (x *StoredSubjectRevocation) Reset() {
 	*x = StoredSubjectRevocation{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +2171,7 @@ func (x *StoredSubjectRevocation) String() string {
 func (*StoredSubjectRevocation) ProtoMessage() {}
 
 func (x *StoredSubjectRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +2184,7 @@ func (x *StoredSubjectRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSubjectRevocation.ProtoReflect.Descriptor instead.
 func (*StoredSubjectRevocation) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{27}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StoredSubjectRevocation) GetSubject() string {
@@ -2134,7 +2224,7 @@ type StoredOutcome struct {
 
 func (x *StoredOutcome) Reset() {
 	*x = StoredOutcome{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +2236,7 @@ func (x *StoredOutcome) String() string {
 func (*StoredOutcome) ProtoMessage() {}
 
 func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +2249,7 @@ func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredOutcome.ProtoReflect.Descriptor instead.
 func (*StoredOutcome) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{28}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StoredOutcome) GetRequestHash() []byte {
@@ -2238,7 +2328,7 @@ type StoredClosedIDs struct {
 
 func (x *StoredClosedIDs) Reset() {
 	*x = StoredClosedIDs{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2250,7 +2340,7 @@ func (x *StoredClosedIDs) String() string {
 func (*StoredClosedIDs) ProtoMessage() {}
 
 func (x *StoredClosedIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2263,7 +2353,7 @@ func (x *StoredClosedIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredClosedIDs.ProtoReflect.Descriptor instead.
 func (*StoredClosedIDs) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{29}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StoredClosedIDs) GetStartUnixNanos() int64 {
@@ -2298,7 +2388,7 @@ type StoredQuota struct {
 
 func (x *StoredQuota) Reset() {
 	*x = StoredQuota{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2310,7 +2400,7 @@ func (x *StoredQuota) String() string {
 func (*StoredQuota) ProtoMessage() {}
 
 func (x *StoredQuota) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2323,7 +2413,7 @@ func (x *StoredQuota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredQuota.ProtoReflect.Descriptor instead.
 func (*StoredQuota) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{30}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StoredQuota) GetLimit() *grantdv1.QuotaAmount {
@@ -2353,7 +2443,7 @@ type StoredQuotaUsage struct {
 
 func (x *StoredQuotaUsage) Reset() {
 	*x = StoredQuotaUsage{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2365,7 +2455,7 @@ func (x *StoredQuotaUsage) String() string {
 func (*StoredQuotaUsage) ProtoMessage() {}
 
 func (x *StoredQuotaUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2378,7 +2468,7 @@ func (x *StoredQuotaUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredQuotaUsage.ProtoReflect.Descriptor instead.
 func (*StoredQuotaUsage) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{31}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *StoredQuotaUsage) GetBucket() uint64 {
@@ -2421,7 +2511,7 @@ type StoredQuotaPeak struct {
 
 func (x *StoredQuotaPeak) Reset() {
 	*x = StoredQuotaPeak{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[32]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2523,7 @@ func (x *StoredQuotaPeak) String() string {
 func (*StoredQuotaPeak) ProtoMessage() {}
 
 func (x *StoredQuotaPeak) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[32]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2536,7 @@ func (x *StoredQuotaPeak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredQuotaPeak.ProtoReflect.Descriptor instead.
 func (*StoredQuotaPeak) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{32}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StoredQuotaPeak) GetSubject() string {
@@ -2484,7 +2574,7 @@ type StoredPurge struct {
 
 func (x *StoredPurge) Reset() {
 	*x = StoredPurge{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[33]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2496,7 +2586,7 @@ func (x *StoredPurge) String() string {
 func (*StoredPurge) ProtoMessage() {}
 
 func (x *StoredPurge) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[33]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2509,7 +2599,7 @@ func (x *StoredPurge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPurge.ProtoReflect.Descriptor instead.
 func (*StoredPurge) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{33}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StoredPurge) GetNextKey() []byte {
@@ -2560,7 +2650,7 @@ type StoredPurgeDeferral struct {
 
 func (x *StoredPurgeDeferral) Reset() {
 	*x = StoredPurgeDeferral{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[34]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2572,7 +2662,7 @@ func (x *StoredPurgeDeferral) String() string {
 func (*StoredPurgeDeferral) ProtoMessage() {}
 
 func (x *StoredPurgeDeferral) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[34]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2585,7 +2675,7 @@ func (x *StoredPurgeDeferral) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPurgeDeferral.ProtoReflect.Descriptor instead.
 func (*StoredPurgeDeferral) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{34}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StoredPurgeDeferral) GetBucket() uint64 {
@@ -2621,7 +2711,7 @@ type StoredPurgeFrame struct {
 
 func (x *StoredPurgeFrame) Reset() {
 	*x = StoredPurgeFrame{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[35]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2633,7 +2723,7 @@ func (x *StoredPurgeFrame) String() string {
 func (*StoredPurgeFrame) ProtoMessage() {}
 
 func (x *StoredPurgeFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[35]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2646,7 +2736,7 @@ func (x *StoredPurgeFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPurgeFrame.ProtoReflect.Descriptor instead.
 func (*StoredPurgeFrame) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{35}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StoredPurgeFrame) GetIdKey() []byte {
@@ -2698,6 +2788,59 @@ func (x *StoredPurgeFrame) GetSweepsGroups() bool {
 	return false
 }
 
+type StoredSpellings_Spelling struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	// The last bucket with one of those.
+	Bucket        uint64 `protobuf:"varint,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredSpellings_Spelling) Reset() {
+	*x = StoredSpellings_Spelling{}
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredSpellings_Spelling) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredSpellings_Spelling) ProtoMessage() {}
+
+func (x *StoredSpellings_Spelling) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredSpellings_Spelling.ProtoReflect.Descriptor instead.
+func (*StoredSpellings_Spelling) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{10, 0}
+}
+
+func (x *StoredSpellings_Spelling) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *StoredSpellings_Spelling) GetBucket() uint64 {
+	if x != nil {
+		return x.Bucket
+	}
+	return 0
+}
+
 type StoredEntryHistory_Removal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The stored group that the entry has left, or empty for a deactivation.
@@ -2709,7 +2852,7 @@ type StoredEntryHistory_Removal struct {
 
 func (x *StoredEntryHistory_Removal) Reset() {
 	*x = StoredEntryHistory_Removal{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[36]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2721,7 +2864,7 @@ func (x *StoredEntryHistory_Removal) String() string {
 func (*StoredEntryHistory_Removal) ProtoMessage() {}
 
 func (x *StoredEntryHistory_Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[36]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2734,7 +2877,7 @@ func (x *StoredEntryHistory_Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredEntryHistory_Removal.ProtoReflect.Descriptor instead.
 func (*StoredEntryHistory_Removal) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{13, 0}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *StoredEntryHistory_Removal) GetGroup() string {
@@ -2768,7 +2911,7 @@ type StoredShapes_Shape struct {
 
 func (x *StoredShapes_Shape) Reset() {
 	*x = StoredShapes_Shape{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[37]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2780,7 +2923,7 @@ func (x *StoredShapes_Shape) String() string {
 func (*StoredShapes_Shape) ProtoMessage() {}
 
 func (x *StoredShapes_Shape) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[37]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2793,7 +2936,7 @@ func (x *StoredShapes_Shape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredShapes_Shape.ProtoReflect.Descriptor instead.
 func (*StoredShapes_Shape) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{19, 0}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *StoredShapes_Shape) GetWildcards() uint64 {
@@ -2939,18 +3082,27 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\rroot_of_group\x18\x1a \x01(\tR\vrootOfGroup\x12+\n" +
 	"\x11requested_actions\x18\x1b \x03(\tR\x10requestedActions\x122\n" +
 	"\x15requested_action_sets\x18\x1c \x03(\tR\x13requestedActionSets\x12,\n" +
-	"\x12created_unix_nanos\x18\x1d \x01(\x10R\x10createdUnixNanos\"\x85\x01\n" +
+	"\x12created_unix_nanos\x18\x1d \x01(\x10R\x10createdUnixNanos\"\xa8\x01\n" +
 	"\x10StoredSuspension\x12%\n" +
 	"\x0eby_provisioner\x18\x01 \x01(\bR\rbyProvisioner\x12 \n" +
 	"\vprovisioner\x18\x02 \x01(\tR\vprovisioner\x12(\n" +
-	"\x10began_in_format4\x18\x03 \x01(\bR\x0ebeganInFormat4\"6\n" +
+	"\x10began_in_format4\x18\x03 \x01(\bR\x0ebeganInFormat4\x12!\n" +
+	"\fignores_case\x18\x04 \x01(\bR\vignoresCase\"\x97\x01\n" +
+	"\x0fStoredSpellings\x12F\n" +
+	"\tspellings\x18\x01 \x03(\v2(.grantd.wire.v1.StoredSpellings.SpellingR\tspellings\x1a<\n" +
+	"\bSpelling\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
+	"\x06bucket\x18\x02 \x01(\x04R\x06bucket\"\x9c\x01\n" +
 	"\x13StoredDirectorySize\x12\x1f\n" +
 	"\ventry_count\x18\x01 \x01(\rR\n" +
-	"entryCount\"i\n" +
+	"entryCount\x12(\n" +
+	"\x10began_in_format4\x18\x02 \x01(\bR\x0ebeganInFormat4\x12:\n" +
+	"\x19inactive_assignment_count\x18\x03 \x01(\x04R\x17inactiveAssignmentCount\"\x90\x01\n" +
 	"\x11StoredAssignments\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\tR\x06groups\x12 \n" +
 	"\vprovisioner\x18\x02 \x01(\tR\vprovisioner\x12\x1a\n" +
-	"\bmigrated\x18\x03 \x01(\bR\bmigrated\"\x92\x03\n" +
+	"\bmigrated\x18\x03 \x01(\bR\bmigrated\x12%\n" +
+	"\x0einactive_count\x18\x04 \x01(\rR\rinactiveCount\"\x92\x03\n" +
 	"\x14StoredSubjectHistory\x12&\n" +
 	"\x0fformer_entry_id\x18\x01 \x01(\tR\rformerEntryId\x12!\n" +
 	"\freused_index\x18\x02 \x01(\x04R\vreusedIndex\x12*\n" +
@@ -2999,7 +3151,7 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\adeleted\x18\x03 \x01(\bR\adeleted\x12'\n" +
 	"\x0fadded_sequences\x18\x04 \x03(\x04R\x0eaddedSequences\"A\n" +
 	"\x11StoredRoleBinding\x12,\n" +
-	"\x06scopes\x18\x01 \x03(\v2\x14.grantd.v1.RoleScopeR\x06scopes\"\xe1\x02\n" +
+	"\x06scopes\x18\x01 \x03(\v2\x14.grantd.v1.RoleScopeR\x06scopes\"\xa3\x03\n" +
 	"\rStoredRequest\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.grantd.v1.AccessRequestR\arequest\x12)\n" +
 	"\x10requester_serial\x18\x02 \x01(\tR\x0frequesterSerial\x12)\n" +
@@ -3008,7 +3160,8 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	" \x03(\fR\x15issuerKeyFingerprints\x12\x1b\n" +
 	"\tpath_keys\x18\v \x03(\fR\bpathKeys\x12<\n" +
 	"\tapprovals\x18\f \x03(\v2\x1e.grantd.wire.v1.StoredApprovalR\tapprovals\x123\n" +
-	"\x16is_retained_with_grant\x18\r \x01(\bR\x13isRetainedWithGrant\"\x94\x01\n" +
+	"\x16is_retained_with_grant\x18\r \x01(\bR\x13isRetainedWithGrant\x12@\n" +
+	"\x10requester_groups\x18\x0e \x01(\v2\x15.grantd.v1.PrincipalsR\x0frequesterGroups\"\x94\x01\n" +
 	"\x0eStoredApproval\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12/\n" +
 	"\x13reinstatement_count\x18\x02 \x01(\x04R\x12reinstatementCount\x12\x1b\n" +
@@ -3082,7 +3235,7 @@ func file_grantd_wire_v1_state_proto_rawDescGZIP() []byte {
 	return file_grantd_wire_v1_state_proto_rawDescData
 }
 
-var file_grantd_wire_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_grantd_wire_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_grantd_wire_v1_state_proto_goTypes = []any{
 	(*StoredProgress)(nil),             // 0: grantd.wire.v1.StoredProgress
 	(*StoredAuditChain)(nil),           // 1: grantd.wire.v1.StoredAuditChain
@@ -3094,72 +3247,77 @@ var file_grantd_wire_v1_state_proto_goTypes = []any{
 	(*StoredNodes)(nil),                // 7: grantd.wire.v1.StoredNodes
 	(*StoredGrant)(nil),                // 8: grantd.wire.v1.StoredGrant
 	(*StoredSuspension)(nil),           // 9: grantd.wire.v1.StoredSuspension
-	(*StoredDirectorySize)(nil),        // 10: grantd.wire.v1.StoredDirectorySize
-	(*StoredAssignments)(nil),          // 11: grantd.wire.v1.StoredAssignments
-	(*StoredSubjectHistory)(nil),       // 12: grantd.wire.v1.StoredSubjectHistory
-	(*StoredEntryHistory)(nil),         // 13: grantd.wire.v1.StoredEntryHistory
-	(*StoredSuspendedUser)(nil),        // 14: grantd.wire.v1.StoredSuspendedUser
-	(*StoredCreatorAppointment)(nil),   // 15: grantd.wire.v1.StoredCreatorAppointment
-	(*StoredAdminsChange)(nil),         // 16: grantd.wire.v1.StoredAdminsChange
-	(*StoredGroupRoot)(nil),            // 17: grantd.wire.v1.StoredGroupRoot
-	(*StoredRevocation)(nil),           // 18: grantd.wire.v1.StoredRevocation
-	(*StoredShapes)(nil),               // 19: grantd.wire.v1.StoredShapes
-	(*StoredActionSet)(nil),            // 20: grantd.wire.v1.StoredActionSet
-	(*StoredRoleBinding)(nil),          // 21: grantd.wire.v1.StoredRoleBinding
-	(*StoredRequest)(nil),              // 22: grantd.wire.v1.StoredRequest
-	(*StoredApproval)(nil),             // 23: grantd.wire.v1.StoredApproval
-	(*StoredReinstatements)(nil),       // 24: grantd.wire.v1.StoredReinstatements
-	(*StoredPendingRequests)(nil),      // 25: grantd.wire.v1.StoredPendingRequests
-	(*StoredRequestQuota)(nil),         // 26: grantd.wire.v1.StoredRequestQuota
-	(*StoredSubjectRevocation)(nil),    // 27: grantd.wire.v1.StoredSubjectRevocation
-	(*StoredOutcome)(nil),              // 28: grantd.wire.v1.StoredOutcome
-	(*StoredClosedIDs)(nil),            // 29: grantd.wire.v1.StoredClosedIDs
-	(*StoredQuota)(nil),                // 30: grantd.wire.v1.StoredQuota
-	(*StoredQuotaUsage)(nil),           // 31: grantd.wire.v1.StoredQuotaUsage
-	(*StoredQuotaPeak)(nil),            // 32: grantd.wire.v1.StoredQuotaPeak
-	(*StoredPurge)(nil),                // 33: grantd.wire.v1.StoredPurge
-	(*StoredPurgeDeferral)(nil),        // 34: grantd.wire.v1.StoredPurgeDeferral
-	(*StoredPurgeFrame)(nil),           // 35: grantd.wire.v1.StoredPurgeFrame
-	(*StoredEntryHistory_Removal)(nil), // 36: grantd.wire.v1.StoredEntryHistory.Removal
-	(*StoredShapes_Shape)(nil),         // 37: grantd.wire.v1.StoredShapes.Shape
-	(*grantdv1.QuotaAmount)(nil),       // 38: grantd.v1.QuotaAmount
-	(*grantdv1.AuditRecord)(nil),       // 39: grantd.v1.AuditRecord
-	(*grantdv1.Node)(nil),              // 40: grantd.v1.Node
-	(*grantdv1.RoleScope)(nil),         // 41: grantd.v1.RoleScope
-	(*grantdv1.AccessRequest)(nil),     // 42: grantd.v1.AccessRequest
-	(*grantdv1.Error)(nil),             // 43: grantd.v1.Error
-	(*grantdv1.WriteResult)(nil),       // 44: grantd.v1.WriteResult
+	(*StoredSpellings)(nil),            // 10: grantd.wire.v1.StoredSpellings
+	(*StoredDirectorySize)(nil),        // 11: grantd.wire.v1.StoredDirectorySize
+	(*StoredAssignments)(nil),          // 12: grantd.wire.v1.StoredAssignments
+	(*StoredSubjectHistory)(nil),       // 13: grantd.wire.v1.StoredSubjectHistory
+	(*StoredEntryHistory)(nil),         // 14: grantd.wire.v1.StoredEntryHistory
+	(*StoredSuspendedUser)(nil),        // 15: grantd.wire.v1.StoredSuspendedUser
+	(*StoredCreatorAppointment)(nil),   // 16: grantd.wire.v1.StoredCreatorAppointment
+	(*StoredAdminsChange)(nil),         // 17: grantd.wire.v1.StoredAdminsChange
+	(*StoredGroupRoot)(nil),            // 18: grantd.wire.v1.StoredGroupRoot
+	(*StoredRevocation)(nil),           // 19: grantd.wire.v1.StoredRevocation
+	(*StoredShapes)(nil),               // 20: grantd.wire.v1.StoredShapes
+	(*StoredActionSet)(nil),            // 21: grantd.wire.v1.StoredActionSet
+	(*StoredRoleBinding)(nil),          // 22: grantd.wire.v1.StoredRoleBinding
+	(*StoredRequest)(nil),              // 23: grantd.wire.v1.StoredRequest
+	(*StoredApproval)(nil),             // 24: grantd.wire.v1.StoredApproval
+	(*StoredReinstatements)(nil),       // 25: grantd.wire.v1.StoredReinstatements
+	(*StoredPendingRequests)(nil),      // 26: grantd.wire.v1.StoredPendingRequests
+	(*StoredRequestQuota)(nil),         // 27: grantd.wire.v1.StoredRequestQuota
+	(*StoredSubjectRevocation)(nil),    // 28: grantd.wire.v1.StoredSubjectRevocation
+	(*StoredOutcome)(nil),              // 29: grantd.wire.v1.StoredOutcome
+	(*StoredClosedIDs)(nil),            // 30: grantd.wire.v1.StoredClosedIDs
+	(*StoredQuota)(nil),                // 31: grantd.wire.v1.StoredQuota
+	(*StoredQuotaUsage)(nil),           // 32: grantd.wire.v1.StoredQuotaUsage
+	(*StoredQuotaPeak)(nil),            // 33: grantd.wire.v1.StoredQuotaPeak
+	(*StoredPurge)(nil),                // 34: grantd.wire.v1.StoredPurge
+	(*StoredPurgeDeferral)(nil),        // 35: grantd.wire.v1.StoredPurgeDeferral
+	(*StoredPurgeFrame)(nil),           // 36: grantd.wire.v1.StoredPurgeFrame
+	(*StoredSpellings_Spelling)(nil),   // 37: grantd.wire.v1.StoredSpellings.Spelling
+	(*StoredEntryHistory_Removal)(nil), // 38: grantd.wire.v1.StoredEntryHistory.Removal
+	(*StoredShapes_Shape)(nil),         // 39: grantd.wire.v1.StoredShapes.Shape
+	(*grantdv1.QuotaAmount)(nil),       // 40: grantd.v1.QuotaAmount
+	(*grantdv1.AuditRecord)(nil),       // 41: grantd.v1.AuditRecord
+	(*grantdv1.Node)(nil),              // 42: grantd.v1.Node
+	(*grantdv1.RoleScope)(nil),         // 43: grantd.v1.RoleScope
+	(*grantdv1.AccessRequest)(nil),     // 44: grantd.v1.AccessRequest
+	(*grantdv1.Principals)(nil),        // 45: grantd.v1.Principals
+	(*grantdv1.Error)(nil),             // 46: grantd.v1.Error
+	(*grantdv1.WriteResult)(nil),       // 47: grantd.v1.WriteResult
 }
 var file_grantd_wire_v1_state_proto_depIdxs = []int32{
 	1,  // 0: grantd.wire.v1.StoredProgress.audit:type_name -> grantd.wire.v1.StoredAuditChain
-	29, // 1: grantd.wire.v1.StoredProgress.closed_ids:type_name -> grantd.wire.v1.StoredClosedIDs
-	38, // 2: grantd.wire.v1.StoredProgress.default_quota:type_name -> grantd.v1.QuotaAmount
-	32, // 3: grantd.wire.v1.StoredProgress.quota_peak:type_name -> grantd.wire.v1.StoredQuotaPeak
-	33, // 4: grantd.wire.v1.StoredProgress.purge:type_name -> grantd.wire.v1.StoredPurge
+	30, // 1: grantd.wire.v1.StoredProgress.closed_ids:type_name -> grantd.wire.v1.StoredClosedIDs
+	40, // 2: grantd.wire.v1.StoredProgress.default_quota:type_name -> grantd.v1.QuotaAmount
+	33, // 3: grantd.wire.v1.StoredProgress.quota_peak:type_name -> grantd.wire.v1.StoredQuotaPeak
+	34, // 4: grantd.wire.v1.StoredProgress.purge:type_name -> grantd.wire.v1.StoredPurge
 	3,  // 5: grantd.wire.v1.StoredAuditChain.complete:type_name -> grantd.wire.v1.StoredAuditWindow
 	3,  // 6: grantd.wire.v1.StoredAuditChain.security:type_name -> grantd.wire.v1.StoredAuditWindow
 	4,  // 7: grantd.wire.v1.StoredAuditChain.recent_observations:type_name -> grantd.wire.v1.StoredRecentObservation
 	2,  // 8: grantd.wire.v1.StoredAuditChain.refusal_usages:type_name -> grantd.wire.v1.StoredRefusalUsage
-	39, // 9: grantd.wire.v1.StoredAuditRecord.record:type_name -> grantd.v1.AuditRecord
+	41, // 9: grantd.wire.v1.StoredAuditRecord.record:type_name -> grantd.v1.AuditRecord
 	6,  // 10: grantd.wire.v1.StoredAuditRecord.evidence:type_name -> grantd.wire.v1.StoredEvidenceReference
-	40, // 11: grantd.wire.v1.StoredNodes.nodes:type_name -> grantd.v1.Node
-	18, // 12: grantd.wire.v1.StoredGrant.revocation:type_name -> grantd.wire.v1.StoredRevocation
-	36, // 13: grantd.wire.v1.StoredEntryHistory.removals:type_name -> grantd.wire.v1.StoredEntryHistory.Removal
-	37, // 14: grantd.wire.v1.StoredShapes.shapes:type_name -> grantd.wire.v1.StoredShapes.Shape
-	41, // 15: grantd.wire.v1.StoredRoleBinding.scopes:type_name -> grantd.v1.RoleScope
-	42, // 16: grantd.wire.v1.StoredRequest.request:type_name -> grantd.v1.AccessRequest
-	23, // 17: grantd.wire.v1.StoredRequest.approvals:type_name -> grantd.wire.v1.StoredApproval
-	43, // 18: grantd.wire.v1.StoredOutcome.error:type_name -> grantd.v1.Error
-	44, // 19: grantd.wire.v1.StoredOutcome.result:type_name -> grantd.v1.WriteResult
-	38, // 20: grantd.wire.v1.StoredQuota.limit:type_name -> grantd.v1.QuotaAmount
-	31, // 21: grantd.wire.v1.StoredQuota.usages:type_name -> grantd.wire.v1.StoredQuotaUsage
-	35, // 22: grantd.wire.v1.StoredPurge.stack:type_name -> grantd.wire.v1.StoredPurgeFrame
-	34, // 23: grantd.wire.v1.StoredPurge.deferrals:type_name -> grantd.wire.v1.StoredPurgeDeferral
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	42, // 11: grantd.wire.v1.StoredNodes.nodes:type_name -> grantd.v1.Node
+	19, // 12: grantd.wire.v1.StoredGrant.revocation:type_name -> grantd.wire.v1.StoredRevocation
+	37, // 13: grantd.wire.v1.StoredSpellings.spellings:type_name -> grantd.wire.v1.StoredSpellings.Spelling
+	38, // 14: grantd.wire.v1.StoredEntryHistory.removals:type_name -> grantd.wire.v1.StoredEntryHistory.Removal
+	39, // 15: grantd.wire.v1.StoredShapes.shapes:type_name -> grantd.wire.v1.StoredShapes.Shape
+	43, // 16: grantd.wire.v1.StoredRoleBinding.scopes:type_name -> grantd.v1.RoleScope
+	44, // 17: grantd.wire.v1.StoredRequest.request:type_name -> grantd.v1.AccessRequest
+	24, // 18: grantd.wire.v1.StoredRequest.approvals:type_name -> grantd.wire.v1.StoredApproval
+	45, // 19: grantd.wire.v1.StoredRequest.requester_groups:type_name -> grantd.v1.Principals
+	46, // 20: grantd.wire.v1.StoredOutcome.error:type_name -> grantd.v1.Error
+	47, // 21: grantd.wire.v1.StoredOutcome.result:type_name -> grantd.v1.WriteResult
+	40, // 22: grantd.wire.v1.StoredQuota.limit:type_name -> grantd.v1.QuotaAmount
+	32, // 23: grantd.wire.v1.StoredQuota.usages:type_name -> grantd.wire.v1.StoredQuotaUsage
+	36, // 24: grantd.wire.v1.StoredPurge.stack:type_name -> grantd.wire.v1.StoredPurgeFrame
+	35, // 25: grantd.wire.v1.StoredPurge.deferrals:type_name -> grantd.wire.v1.StoredPurgeDeferral
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_grantd_wire_v1_state_proto_init() }
@@ -3173,7 +3331,7 @@ func file_grantd_wire_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_wire_v1_state_proto_rawDesc), len(file_grantd_wire_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   38,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -153,7 +153,7 @@ var entitlementCreationForm = formHandler{
 
 var entitlementUpdateForm = formHandler{
 	nameFields:      entitlementNameFields,
-	describeOutcome: newEntitlementOutcome("Entitlement updated. Running access is unchanged."),
+	describeOutcome: newEntitlementOutcome("Entitlement updated. Running access is unchanged, except that of removed requesters."),
 	describeForm: func(p *page) (*form, error) {
 		current, err := p.findEntitlement(p.GetField("entitlement"), pb.ListEntitlementsRequest_SCOPE_UNSPECIFIED)
 		if err != nil && !p.request.Form.Has("revision") {
@@ -184,7 +184,8 @@ var entitlementUpdateForm = formHandler{
 		}
 		return &form{
 			Title: "Edit " + cmp.Or(current.GetName(), "an entitlement"), SubmitLabel: "Save", HasVersion: true, Notes: notes,
-			Description: "Running access stays. Pending requests end if you remove anything, lower the duration or require more approvals.",
+			Description: "Running access stays, except that of the requesters that you remove. " +
+				"Pending requests end if you remove anything, lower the duration or require more approvals.",
 			Inputs: append(inputs, newBaseInput(inputs), newHiddenInput("entitlement", ""), newHiddenInput("name", current.GetName()),
 				newHiddenInput("entitlement_id", current.GetEntitlementId()), newHiddenInput("revision", fmt.Sprint(current.GetRevision()))),
 		}, err

@@ -2,32 +2,45 @@ package scim
 
 import (
 	"errors"
-	"net/http"
 	"testing"
+	"time"
 
 	"polaris.example/grantd/internal/base/testutil"
 )
 
-func TestKnownIssueOffboardingMissesAnotherLetterCase(t *testing.T) {
-	f := newFixture(t)
-	f.runWrite("admin", `add_member {group: "sre" subject: "user:bob" ttl {seconds: 60}}`)
-	f.patchResource("Users/"+f.createResource("Users", `{"userName": "Bob"}`), deactivation)
-	testutil.ExpectFailure(t, "is not suspended", func() error {
-		if !f.machine.GetSummary().Access.IsSuspended("user:bob") {
-			return errors.New("user:bob is not suspended")
+func TestKnownIssueEarlierSuspensionCountsAsAFormerUser(t *testing.T) {
+	roleCount := countRolesAfterFirstProvisioning(newFormat3Fixture(t))
+	testutil.ExpectFailure(t, "lost its role", func() error {
+		if roleCount == 0 {
+			return errors.New("the suspended person lost its role")
 		}
 		return nil
 	})
 }
 
-func TestKnownIssueAssignmentsOfInactiveUsersHaveNoQuota(t *testing.T) {
+func TestKnownIssueNewHireWithTheSameExternalIDInheritsRoles(t *testing.T) {
 	f := newFixture(t)
-	f.runWrite("admin", `set_quota {subject: %q limit {grant_count: 1 size_bytes: 1000000}}`, Subject)
-	f.expectPatch(http.StatusBadRequest, f.sre, addFormat, f.createResource("Users", `{"userName": "active"}`))
-	id := f.createResource("Users", `{"userName": "inactive", "active": false}`)
-	testutil.ExpectFailure(t, "beyond the quota", func() error {
-		if f.sendRequest(http.MethodPatch, f.sre, formatPatch(addFormat, id)).Code == http.StatusNoContent {
-			return errors.New("an assignment was stored beyond the quota")
+	f.runWrite("admin", `add_role {subject: "user:alice" role: "auditor"}`)
+	f.patchResource(f.alice, deactivation)
+	// The provider activates the entry for another person, with the request that it sends for a returning one.
+	f.patchResource(f.alice, activation)
+	testutil.ExpectFailure(t, "the leaver's role", func() error {
+		if len(f.machine.GetSummary().Access.ListBindings("user:alice")) > 0 {
+			return errors.New("the new hire has the leaver's role")
+		}
+		return nil
+	})
+}
+
+func TestKnownIssueOffboardingMissesAMixedCaseGrantFromFormat3(t *testing.T) {
+	f := newFormat3Fixture(t)
+	f.addManualMember("Alice")
+	f.raiseFormat()
+	f.patchResource(f.alice, deactivation)
+	f.expectAuthentication("Alice", false)
+	testutil.ExpectFailure(t, "still has its membership", func() error {
+		if len(f.machine.GetIndex().ListGroupsByExpiry("user:Alice", testTime.Add(time.Minute), f.machine.GetSummary().GetHorizon())) > 0 {
+			return errors.New("user:Alice still has its membership")
 		}
 		return nil
 	})

@@ -21,6 +21,10 @@ type Policy struct {
 	rolesBySubject, rolesByGroup      shardedMap[string, roleSet]
 	revokedSerials, suspendedSubjects shardedMap[string, bool]
 	reusesBySubject                   shardedMap[string, Reuse]
+	// These two have the lowercase form of a subject as their key. The slices are replaced, never modified.
+	suspendedSpellings     shardedMap[string, string]
+	roleSpellings          shardedMap[string, []string]
+	suspendedSpellingCount int
 	// scopes has an entry for each binding of a scoped role. Its slices are replaced, never modified.
 	scopes shardedMap[binding, []*pb.RoleScope]
 	// hasQualifiedSerials is true if revokedSerials has a result of QualifySerialNumber.
@@ -84,8 +88,8 @@ func (p *Policy) AuthenticateForRecovery(caller *wire.Caller, floor model.Time) 
 	if caller.GetSubject() == "" {
 		return apierror.New(apierror.Unauthenticated, "the credential names no subject")
 	}
-	if p.IsSuspended(caller.GetSubject()) {
-		failure := apierror.New(apierror.Unauthenticated, "%s is suspended until an admin reinstates it", model.Quote(caller.GetSubject()))
+	if suspended := p.findSuspension(caller.GetSubject()); suspended != "" {
+		failure := apierror.New(apierror.Unauthenticated, "%s is suspended until an admin reinstates it", model.Quote(suspended))
 		failure.Metadata = map[string]string{apierror.MetadataSuspendedSubject: caller.GetSubject()}
 		return failure
 	}
@@ -148,7 +152,7 @@ func (p *Policy) CheckNotLastAdmin(subjects []string, temporaryAdmin string) *ap
 	subject := subjects[index]
 	for other := range p.rolesBySubject.walkKeys {
 		isRemaining := other != temporaryAdmin && !slices.Contains(subjects, other)
-		if isRemaining && p.rolesBySubject.getValue(other).contains(RoleAdmin) && !p.IsSuspended(other) {
+		if isRemaining && p.rolesBySubject.getValue(other).contains(RoleAdmin) && p.findSuspension(other) == "" {
 			return nil
 		}
 	}

@@ -20,6 +20,8 @@ func (p *Policy) Clone() *Policy {
 	clone.scopes.markShared()
 	clone.revokedSerials.markShared()
 	clone.suspendedSubjects.markShared()
+	clone.suspendedSpellings.markShared()
+	clone.roleSpellings.markShared()
 	clone.reusesBySubject.markShared()
 	clone.retiredAuthorities = maps.Clone(p.retiredAuthorities)
 	clone.ownsRevokedTokens = false
@@ -37,6 +39,7 @@ func (p *Policy) getRoleMap(principal Principal) *shardedMap[string, roleSet] {
 func (p *Policy) AddRole(principal Principal, role Role, scopes []*pb.RoleScope) {
 	roles := p.getRoleMap(principal)
 	roles.setValue(principal.Name, roles.getValue(principal.Name)|1<<role)
+	p.indexRoleSpelling(principal)
 	if role.IsScoped() {
 		p.scopes.setValue(binding{principal, role.String()}, scopes)
 	}
@@ -51,6 +54,7 @@ func (p *Policy) RemoveRole(principal Principal, role Role) bool {
 	} else {
 		roles.setValue(principal.Name, remaining)
 	}
+	p.indexRoleSpelling(principal)
 	p.scopes.deleteKey(binding{principal, role.String()})
 	return previous.contains(role)
 }
@@ -74,6 +78,7 @@ func (p *Policy) SuspendSubject(subject string) {
 // ReinstateSubject undoes SuspendSubject.
 func (p *Policy) ReinstateSubject(subject string) {
 	p.suspendedSubjects.deleteKey(subject)
+	p.SetSuspensionIgnoresCase(subject, false)
 }
 
 // RecordReuse refuses the earlier certificates of subject.

@@ -21,7 +21,8 @@ func (e *Context) CheckExpansionBudget() *apierror.Error {
 	if e.expansionStepCount < MaxExpansionStepCount && e.position < model.MaxPosition/2 || !e.HasFormat3() {
 		return nil
 	}
-	if e.Write.GetPutDirectoryEntry() == nil && e.Write.GetAddDirectoryMember() == nil && e.Write.GetReinstateSubject() == nil {
+	if e.Write.GetPutDirectoryEntry() == nil && e.Write.GetAddDirectoryMember() == nil && e.Write.GetReinstateSubject() == nil &&
+		(e.Write.GetUpdateEntitlement() == nil || !e.HasFormat4()) {
 		return nil
 	}
 	return apierror.New(apierror.Overloaded, "the log entry has reached its limit of derived writes; retry with the same operation_id")

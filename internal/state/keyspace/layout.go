@@ -20,6 +20,7 @@ import (
 //	R due second(8) ID                 wire.StoredPurgeFrame: a revocation to purge
 //	T token ID(48) subject             empty: a bearer token that subject has revoked
 //	U subject                          wire.StoredReinstatements
+//	V hash(8)                          wire.StoredSpellings
 //	W hash(8)                          wire.StoredShapes
 //	a subject 0x00 role                wire.StoredRoleBinding
 //	b bucket kind hash(8) grant ID     empty: a listing entry
@@ -60,6 +61,7 @@ const (
 	PrefixPurge              = 'R'
 	PrefixRevokedToken       = 'T'
 	PrefixReinstatements     = 'U'
+	PrefixSpellings          = 'V'
 	PrefixShapes             = 'W'
 	PrefixRole               = 'a'
 	PrefixListing            = 'b'

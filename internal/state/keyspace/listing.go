@@ -21,6 +21,8 @@ const (
 	listingOfUnnotified ListingKind = 'x'
 	// ListingOfShapes has no IDs. It schedules a principal's shapes for reclamation, which relies on it following ListingByRequester.
 	ListingOfShapes ListingKind = 'u'
+	// ListingOfSpellings does the same for the spellings of a subject, and follows ListingOfShapes.
+	ListingOfSpellings ListingKind = 'v'
 )
 
 const listingHashLength = 8

@@ -206,10 +206,11 @@ func NewFormat1Fixture(t *testing.T) *Fixture {
 	return f
 }
 
-// NewFixtureOfFormat returns a cluster of format, in which only "admin" has a role.
+// NewFixtureOfFormat returns a cluster of format, in which "admin" and "auditor" have their roles.
 func NewFixtureOfFormat(t *testing.T, format tables.Format) *Fixture {
 	f := NewFormat1Fixture(t)
 	f.RaiseFormat(format)
+	f.ExpectWrite("admin", f.NewAddRole("auditor", "auditor"), Succeeded)
 	return f
 }
 

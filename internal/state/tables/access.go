@@ -24,7 +24,13 @@ func (l loader) loadAccess(format Format) *access.Policy {
 		})
 	}
 	l.loadNames(keyspace.PrefixRevokedCertificate, policy.RevokeCertificate)
-	l.loadNames(keyspace.PrefixSuspension, policy.SuspendSubject)
+	l.scanPrefix([]byte{keyspace.PrefixSuspension}, func(key, value []byte) bool {
+		var stored wire.StoredSuspension
+		isDecoded := l.decodeValue(key, value, &stored)
+		policy.SuspendSubject(string(key[1:]))
+		policy.SetSuspensionIgnoresCase(string(key[1:]), stored.IgnoresCase)
+		return isDecoded
+	})
 	l.loadNames(keyspace.PrefixRetiredAuthority, policy.RetireAuthority)
 	l.loadReuses(policy)
 	l.loadRevokedTokens(policy)

@@ -24,6 +24,7 @@ func (t *Transaction) putRecord(g entity.Grant) {
 	t.putValue(newGrantKey(g.ID), g.StoredGrant)
 	g.VisitListings(func(l keyspace.Listing) { t.putKey(newListingKey(b, l, g.ID)) })
 	t.putKey(keyspace.NewExpiryKey(expiresAt, g.ID))
+	t.recordGranteeSpelling(g, b)
 }
 
 // unlistGrant deletes the keys that putRecord added beside the value.

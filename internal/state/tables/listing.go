@@ -2,6 +2,7 @@ package tables
 
 import (
 	"iter"
+	"math"
 	"slices"
 
 	"polaris.example/grantd/internal/model"
@@ -150,4 +151,18 @@ func (s *Snapshot) WalkAllGrants(after model.ID) iter.Seq[entity.Grant] {
 	return func(yield func(entity.Grant) bool) {
 		s.scanRange(getKeyAfter(newGrantKey(after)), []byte{keyspace.PrefixGrant + 1}, s.Grants.newGrantVisitor(yield))
 	}
+}
+
+// ListUnexpiredIDs returns, in order, the IDs that the listings have in unexpired buckets, including this transaction's.
+// It can also return one whose entry this transaction has deleted, so the caller must test each record.
+func (t *Transaction) ListUnexpiredIDs(listings ...keyspace.Listing) []model.ID {
+	ids := t.Listings.CollectListedIDs(t.Listings.ListSearchedBuckets(false), model.ID{}, math.MaxInt32, listings...)
+	const listingOffset = 1 + 8
+	for _, c := range t.changes {
+		if c.key[0] == keyspace.PrefixListing && slices.Contains(listings, keyspace.Listing(c.key[listingOffset:])) {
+			ids = append(ids, parseTrailingID(c.key))
+		}
+	}
+	slices.SortFunc(ids, model.ID.Compare)
+	return slices.Compact(ids)
 }

@@ -2,7 +2,6 @@ package tables
 
 import (
 	"slices"
-	"strings"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
@@ -46,19 +45,9 @@ func newEntryCountKey(kind pb.DirectoryEntry_Kind) []byte {
 
 func newEntryKey(kind pb.DirectoryEntry_Kind, attribute pb.DirectoryEntry_Attribute, value string) []byte {
 	if attribute == pb.DirectoryEntry_NAME {
-		value = lowercaseASCII(value)
+		value = model.LowercaseASCII(value)
 	}
 	return append([]byte{keyspace.PrefixProvisioning, byte(kind), byte(attribute)}, value...)
-}
-
-// lowercaseASCII does not depend on the Unicode tables, which can differ between the releases in one cluster.
-func lowercaseASCII(text string) string {
-	return strings.Map(func(character rune) rune {
-		if 'A' <= character && character <= 'Z' {
-			return character - 'A' + 'a'
-		}
-		return character
-	}, text)
 }
 
 func newSharedExternalIDKey(externalID, userID string) []byte {
@@ -112,11 +101,16 @@ func (t EntryTable) GetEntry(attribute pb.DirectoryEntry_Attribute, value string
 	return entry
 }
 
-func (t EntryTable) getEntryCount() uint32 {
-	var size wire.StoredDirectorySize
-	t.view.getValue(newEntryCountKey(t.kind), &size)
-	return size.EntryCount
+// GetSize returns the counters of the table.
+func (t EntryTable) GetSize() *wire.StoredDirectorySize {
+	size := &wire.StoredDirectorySize{}
+	if !t.view.getValue(newEntryCountKey(t.kind), size) {
+		size.BeganInFormat4 = t.view.HasFormat4()
+	}
+	return size
 }
+
+func (t EntryTable) getEntryCount() uint32 { return t.GetSize().EntryCount }
 
 // FindEntry returns a refusal if there is no entry with the ID that the request's field holds.
 func (t EntryTable) FindEntry(field, id string) (*pb.DirectoryEntry, *apierror.Error) {
@@ -130,8 +124,9 @@ func (t EntryTable) FindEntry(field, id string) (*pb.DirectoryEntry, *apierror.E
 // PutProvisionedEntry replaces previous, whose revision is 0 for a new entry, and sets the revision of entry.
 func (t *Transaction) PutProvisionedEntry(previous, entry *pb.DirectoryEntry) {
 	if previous.Revision == 0 {
-		entryCount := t.GetEntryTable(entry.Kind).getEntryCount()
-		t.putValue(newEntryCountKey(entry.Kind), &wire.StoredDirectorySize{EntryCount: entryCount + 1})
+		size := t.GetEntryTable(entry.Kind).GetSize()
+		size.EntryCount++
+		t.putValue(newEntryCountKey(entry.Kind), size)
 	}
 	entry.Revision = previous.Revision + 1
 	for _, key := range t.listEntryKeys(previous) {
@@ -147,8 +142,9 @@ func (t *Transaction) DeleteProvisionedEntry(entry *pb.DirectoryEntry) {
 	for _, key := range t.listEntryKeys(entry) {
 		t.deleteValue(key)
 	}
-	entryCount := t.GetEntryTable(entry.Kind).getEntryCount()
-	t.putValue(newEntryCountKey(entry.Kind), &wire.StoredDirectorySize{EntryCount: entryCount - 1})
+	size := t.GetEntryTable(entry.Kind).GetSize()
+	size.EntryCount--
+	t.putValue(newEntryCountKey(entry.Kind), size)
 	if t.HasFormat4() {
 		t.deleteValue(newEntryHistoryKey(entry))
 	}

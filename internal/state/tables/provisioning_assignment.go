@@ -27,6 +27,18 @@ func (t *Transaction) PutAssignments(userID string, assignments *wire.StoredAssi
 	t.putValue(newProvisioningKey(infixAssignments, userID), assignments)
 }
 
+// CountInactiveAssignments sets how many of assignments no membership charges to a quota. If that is a change, PutAssignments must follow.
+func (t *Transaction) CountInactiveAssignments(assignments *wire.StoredAssignments, inactiveCount int) (isChanged bool) {
+	if !t.HasFormat4() || inactiveCount == int(assignments.InactiveCount) {
+		return false
+	}
+	size := t.GetUserTable().GetSize()
+	size.InactiveAssignmentCount = size.InactiveAssignmentCount + uint64(inactiveCount) - uint64(assignments.InactiveCount)
+	t.putValue(newEntryCountKey(pb.DirectoryEntry_USER), size)
+	assignments.InactiveCount = uint32(inactiveCount)
+	return true
+}
+
 // IndexAssignment lets queries find a user by group. It accompanies PutAssignments.
 func (t *Transaction) IndexAssignment(group, userID string) {
 	t.putKey(newAssignmentKey(group, userID))
@@ -44,6 +56,7 @@ func (t *Transaction) RemoveAssignment(subject, group string) (isRemoved bool) {
 		return false
 	}
 	assignments.Groups = slices.Delete(assignments.Groups, index, index+1)
+	t.CountInactiveAssignments(assignments, min(int(assignments.InactiveCount), len(assignments.Groups)))
 	t.PutAssignments(user.EntryId, assignments)
 	t.deleteKey(newAssignmentKey(group, user.EntryId))
 	return true
@@ -54,7 +67,9 @@ func (t *Transaction) DeleteAssignments(userID string) {
 	if !t.HasFormat3() {
 		return
 	}
-	for _, group := range t.GetAssignments(userID).Groups {
+	assignments := t.GetAssignments(userID)
+	t.CountInactiveAssignments(assignments, 0)
+	for _, group := range assignments.Groups {
 		t.deleteKey(newAssignmentKey(group, userID))
 	}
 	t.deleteValue(newProvisioningKey(infixAssignments, userID))

@@ -106,7 +106,7 @@ func (r *reclaimer) deleteGrants(t sweeper, reclaimable keyspace.Bucket, budget 
 	bucketPrefix := newBucketPrefix(keyspace.PrefixListing, oldest)
 	// Each grant has exactly one entry by subject, and each request one by requester.
 	lower := r.cursor
-	upper := append(slices.Clone(bucketPrefix), byte(keyspace.ListingOfShapes)+1)
+	upper := append(slices.Clone(bucketPrefix), byte(keyspace.ListingOfSpellings)+1)
 	if lower == nil {
 		lower = append(slices.Clone(bucketPrefix), byte(keyspace.ListingBySubject))
 	}
@@ -117,11 +117,14 @@ func (r *reclaimer) deleteGrants(t sweeper, reclaimable keyspace.Bucket, budget 
 			return false
 		}
 		budget--
-		if keyspace.ListingKind(key[len(bucketPrefix)]) == keyspace.ListingBySubject {
+		switch l := keyspace.Listing(key[len(bucketPrefix):]); keyspace.ListingKind(l[0]) {
+		case keyspace.ListingBySubject:
 			t.deleteKey(newGrantKey(parseTrailingID(key)))
-		} else if l := keyspace.Listing(key[len(bucketPrefix):]); keyspace.ListingKind(l[0]) == keyspace.ListingOfShapes {
+		case keyspace.ListingOfShapes:
 			t.deleteEndedShapes(l)
-		} else {
+		case keyspace.ListingOfSpellings:
+			t.deleteEndedSpellings(l)
+		default:
 			t.deleteRequest(parseTrailingID(key))
 		}
 		return true

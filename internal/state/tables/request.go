@@ -123,6 +123,9 @@ func (t *Transaction) PutRequest(q entity.Request) { t.putValue(newRequestKey(q.
 // AddToListing lets l find q.
 func (t *Transaction) AddToListing(q entity.Request, l keyspace.Listing) {
 	t.putKey(newListingKey(q.GetBucket(), l, q.ID))
+	if l == keyspace.PendingListing {
+		t.recordSpelling(q.Requester, q.GetBucket(), maxSpellingCount)
+	}
 }
 
 // RemoveFromListing undoes AddToListing.

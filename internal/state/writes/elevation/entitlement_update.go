@@ -37,7 +37,7 @@ func (o updateEntitlementOperation) FindFormat3Feature() string {
 	return ""
 }
 
-// ExecuteWrite touches neither the root nor a grant, so it cannot end or widen running access.
+// ExecuteWrite does not touch the root, so the only running access that it changes is that of the requesters whom it removes.
 func (o updateEntitlementOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	e.Change.Resource = o.Entitlement.Resource
 	previous, refusal := findEntitlementAsIssuer(e, o.Entitlement.EntitlementId, "update an entitlement")
@@ -54,6 +54,11 @@ func (o updateEntitlementOperation) ExecuteWrite(e *execution.Context) *apierror
 	if refusal := assignAuthor(e, previous, updated); refusal != nil {
 		return refusal
 	}
+	ended, refusal := listRequestsOfRemovedRequesters(e, previous, updated.Requesters)
+	if refusal != nil {
+		return refusal
+	}
+	revokeRequests(e, ended)
 	updated.Creator, updated.Updater = previous.Creator, e.Caller.GetSubject()
 	updated.Revision = previous.Revision + 1
 	updated.NarrowedRevision = previous.NarrowedRevision

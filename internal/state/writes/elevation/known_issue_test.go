@@ -30,16 +30,3 @@ func TestKnownIssueEmptyActionsOverProtobufRequestEverything(t *testing.T) {
 		return nil
 	})
 }
-
-func TestKnownIssueRemovedRequesterKeepsRunningAccess(t *testing.T) {
-	f := statetest.NewFixture(t)
-	present := f.ExpectWrite("admin", f.NewEntitlement("docs", 0), statetest.Succeeded).Entitlement
-	f.ExpectWrite("alice", f.NewRequest("docs"), statetest.Succeeded)
-	f.ExpectWrite("admin", f.NewUpdate(present, func(e *pb.Entitlement) { e.Requesters.Subjects = []string{"bob"} }), statetest.Succeeded)
-	testutil.ExpectFailure(t, "still allowed", func() error {
-		if f.DecideCheck("alice", "docs/a").Reason == pb.Reason_ALLOWED {
-			return errors.New("the removed requester is still allowed")
-		}
-		return nil
-	})
-}

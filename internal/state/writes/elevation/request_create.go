@@ -193,6 +193,7 @@ func (o requestAccessOperation) newRequest(
 		Stored:        &wire.StoredRequest{Request: request, RequesterSerial: e.Caller.GetCertificateSerial()},
 	}
 	recordIssuers(e, q)
+	recordRequesterGroups(e, q, source)
 	return q
 }
 

@@ -190,7 +190,7 @@ func TestUpdateKeepsRunningAccessAsItIs(t *testing.T) {
 		"add an approver":    {func(e *pb.Entitlement) { e.Approvers.Subjects = []string{"carol"} }, kept},
 		"widen the resource": {func(e *pb.Entitlement) { e.Resource = "**" }, kept},
 		"replace approvers":  {func(e *pb.Entitlement) { e.Approvers = &pb.Principals{Subjects: []string{"carol"}} }, ended},
-		"replace requesters": {func(e *pb.Entitlement) { e.Requesters.StoredGroups = []string{"dba"} }, ended},
+		"replace requesters": {func(e *pb.Entitlement) { e.Requesters = &pb.Principals{Subjects: []string{"alice"}} }, ended},
 		"remove a resource":  {func(e *pb.Entitlement) { e.AdditionalResources = e.AdditionalResources[:1] }, ended},
 		"remove an action":   {func(e *pb.Entitlement) { e.AdditionalResources[0].Actions = []string{"read"} }, ended},
 		"lower max_ttl":      {func(e *pb.Entitlement) { e.MaxTtl = durationpb.New(time.Second) }, ended},

@@ -1,6 +1,7 @@
 package provisioning
 
 import (
+	"fmt"
 	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -33,7 +34,13 @@ func addAssignment(e *execution.Context, user *pb.DirectoryEntry, addition *pb.A
 				"%s is already assigned to %d groups, which is the limit", model.Quote(user.Name), model.MaxDirectGroups)
 		}
 	}
-	needsMembership := user.Active && !e.Summary.Access.IsSuspended(user.Target) && !hasProvisionedMembership(e, addition)
+	isActive := user.Active && !e.Summary.Access.IsSuspended(user.Target)
+	if !isAssigned && e.HasFormat4() {
+		if refusal := checkAssignmentQuota(e); refusal != nil {
+			return refusal
+		}
+	}
+	needsMembership := isActive && !hasProvisionedMembership(e, addition)
 	if needsMembership {
 		if refusal := groups.NewAddMember(addition).ExecuteWrite(e); refusal != nil {
 			return refusal
@@ -42,11 +49,32 @@ func addAssignment(e *execution.Context, user *pb.DirectoryEntry, addition *pb.A
 	if !isAssigned {
 		assignments.Groups = append(assignments.Groups, addition.Group)
 		assignments.Provisioner = e.Caller.GetSubject()
+		if !isActive {
+			e.CountInactiveAssignments(assignments, len(assignments.Groups))
+		}
 		e.PutAssignments(user.EntryId, assignments)
 		e.IndexAssignment(addition.Group, user.EntryId)
 	}
 	e.HasNoEffect = isAssigned && !needsMembership
 	return nil
+}
+
+// checkAssignmentQuota counts the assignments of inactive users as the memberships that their activation would create.
+func checkAssignmentQuota(e *execution.Context) *apierror.Error {
+	inactiveCount := e.GetUserTable().GetSize().InactiveAssignmentCount
+	refusal := quota.CheckQuotaHeadroom(e, int(inactiveCount)+1)
+	if refusal != nil && inactiveCount > 0 {
+		refusal.Message += fmt.Sprintf("; the usage includes %d assignments of inactive users", inactiveCount)
+	}
+	return refusal
+}
+
+// deactivateAssignments accompanies a suspension of subject.
+func deactivateAssignments(e *execution.Context, subject string) {
+	user := e.GetUserTable().GetEntry(pb.DirectoryEntry_TARGET, subject)
+	if assignments := e.GetAssignments(user.EntryId); e.CountInactiveAssignments(assignments, len(assignments.Groups)) {
+		e.PutAssignments(user.EntryId, assignments)
+	}
 }
 
 // dropDeletedGroups does what the deletion of a group omits, because that must not visit its members.
@@ -99,9 +127,12 @@ func restoreAfterReinstatement(e *execution.Context, subject string) {
 
 // restoreMemberships adds user to each assigned group that provisioner still administers. It charges the quota, and is never refused by it.
 func restoreMemberships(e *execution.Context, user *pb.DirectoryEntry, provisioner *wire.Caller) {
-	assignedGroups := e.GetAssignments(user.EntryId).Groups
-	e.CountExpansionSteps(len(assignedGroups))
-	for _, group := range assignedGroups {
+	assignments := e.GetAssignments(user.EntryId)
+	if !e.Summary.Access.IsSuspended(user.Target) && e.CountInactiveAssignments(assignments, 0) {
+		e.PutAssignments(user.EntryId, assignments)
+	}
+	e.CountExpansionSteps(len(assignments.Groups))
+	for _, group := range assignments.Groups {
 		addition := newProvisionedAddition(&pb.Membership{Group: group, Subject: user.Target})
 		if e.Groups.RequireAdministrator(provisioner, validation.GroupField, group) != nil ||
 			hasProvisionedMembership(e, addition) || groups.CheckMember(e, addition) != nil {

@@ -56,6 +56,9 @@ func hasFormerUser(e *execution.Context, user *pb.DirectoryEntry, userGeneration
 	if history := e.GetSubjectHistory(user.Target); history.FormerEntryId != "" {
 		return history.FormerEntryId != user.EntryId || history.FormerUserGeneration != userGeneration
 	}
+	if e.GetUserTable().GetSize().BeganInFormat4 && e.Summary.GetDataLossTime() == 0 {
+		return false // Every user that this directory had has left a history.
+	}
 	return e.Summary.Access.IsSuspended(user.Target) && (!e.HasFormat4() || !e.GetSuspension(user.Target).BeganInFormat4)
 }
 

@@ -41,15 +41,20 @@ func (o suspendSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.Er
 
 func suspendSubject(e *execution.Context, request *pb.SuspensionRequest, isByProvisioner bool, provisioner string) {
 	migrateAssignments(e, request.Subject)
-	grants.RevokeSubject(e, request.Subject)
-	pending := e.Requests.ListPendingRequests(request.Subject)
-	e.RecordRemoval(&pb.Removal{Matched: len(pending) > 0, RequestCount: uint32(len(pending))})
-	for _, q := range pending {
-		elevation.CloseRequest(e, q, pb.AccessRequest_REVOKED, request.Reason)
-		e.PutRequest(q)
-	}
+	deactivateAssignments(e, request.Subject)
+	endGrantsAndRequests(e, request.Subject, request.Reason)
 	e.PutSuspension(request.Subject, isByProvisioner, provisioner)
 	e.Change.Kind = pb.Change_SUBJECT_SUSPENDED
+}
+
+func endGrantsAndRequests(e *execution.Context, subject, reason string) {
+	grants.RevokeSubject(e, subject)
+	pending := e.Requests.ListPendingRequests(subject)
+	e.RecordRemoval(&pb.Removal{Matched: len(pending) > 0, RequestCount: uint32(len(pending))})
+	for _, q := range pending {
+		elevation.CloseRequest(e, q, pb.AccessRequest_REVOKED, reason)
+		e.PutRequest(q)
+	}
 }
 
 type reinstateSubjectOperation struct{ suspensionOperation }

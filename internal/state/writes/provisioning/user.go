@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/writes/quota"
@@ -26,13 +27,25 @@ func putUser(e *execution.Context, previous, user *pb.DirectoryEntry) *apierror.
 	if isReuse || !user.Active {
 		endedSubjects = append(endedSubjects, user.Target)
 	}
-	refusal := e.Summary.CheckNotLastAdmin(endedSubjects...)
+	var formerVariants, presentVariants caseVariants
+	if model.LowercaseASCII(user.Target) != model.LowercaseASCII(previous.Target) {
+		formerVariants = findCaseVariants(e, previous)
+	}
+	if isReuse || !user.Active {
+		presentVariants = findCaseVariants(e, user)
+	}
+	refusedSubjects := slices.Concat(endedSubjects, formerVariants.subjects, presentVariants.subjects)
+	refusal := e.Summary.CheckNotLastAdmin(refusedSubjects...)
 	isSuspensionInherited := inheritsSuspension(e, previous, user)
 	if e.HasFormat4() && isSuspensionInherited {
-		refusal = e.Summary.CheckNotLastAdmin(append([]string{user.Target}, endedSubjects...)...)
+		refusal = e.Summary.CheckNotLastAdmin(append([]string{user.Target}, refusedSubjects...)...)
 	}
+	var reusedSubjects []string
 	if isReuse {
-		refusal = cmp.Or(refusal, checkReuse(e, user.Target))
+		reusedSubjects = append([]string{user.Target}, presentVariants.subjects...)
+	}
+	for _, subject := range reusedSubjects {
+		refusal = cmp.Or(refusal, checkReuse(e, subject))
 	}
 	if restoresMemberships && !changesPerson {
 		refusal = cmp.Or(refusal, quota.CheckQuotaHeadroom(e, len(e.GetAssignments(user.EntryId).Groups)))
@@ -45,11 +58,13 @@ func putUser(e *execution.Context, previous, user *pb.DirectoryEntry) *apierror.
 	for _, subject := range endedSubjects {
 		suspendAsProvisioner(e, subject)
 	}
+	formerVariants.endAccess(e)
+	presentVariants.endAccess(e)
 	if changesSubject {
 		e.ReleaseSubject(previous)
 	}
-	if isReuse {
-		resetSubject(e, user.Target)
+	for _, subject := range reusedSubjects {
+		resetSubject(e, subject)
 	}
 	if isSuspensionInherited {
 		recordSuspension(e, user.Target, "SCIM: an admin suspended this user under an earlier name", false)
@@ -72,6 +87,9 @@ func putUser(e *execution.Context, previous, user *pb.DirectoryEntry) *apierror.
 		e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_ReinstateSubject{ReinstateSubject: request}}, func() {
 			reinstateSubject(e, user.Target)
 		})
+	}
+	if user.Active && !e.Summary.Access.IsSuspended(user.Target) {
+		e.AdmitCaseVariants(user.Target)
 	}
 	if restoresMemberships {
 		restoreMemberships(e, user, e.Caller)
@@ -107,13 +125,18 @@ func keepUnattributedSuspension(e *execution.Context, user *pb.DirectoryEntry) {
 }
 
 func deprovisionUser(e *execution.Context, user *pb.DirectoryEntry, keepsEntry bool) *apierror.Error {
-	if refusal := e.Summary.CheckNotLastAdmin(user.Target); refusal != nil {
+	variants := findCaseVariants(e, user)
+	subjects := append([]string{user.Target}, variants.subjects...)
+	if refusal := e.Summary.CheckNotLastAdmin(subjects...); refusal != nil {
 		return refusal
 	}
 	keepUnattributedSuspension(e, user)
 	suspendAsProvisioner(e, user.Target)
+	variants.endAccess(e)
 	if !keepsEntry {
-		removeRoles(e, user.Target)
+		for _, subject := range subjects {
+			removeRoles(e, subject)
+		}
 		e.DeleteProvisionedEntry(user)
 		return nil
 	}

@@ -1,0 +1,49 @@
+package scim
+
+import (
+	"testing"
+
+	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/state/tables"
+)
+
+func TestRenameOfAUserFromFormat3MovesItsMemberships(t *testing.T) {
+	f := newFormat3Fixture(t)
+	f.patchResource(f.alice, renameFormat, "alicia")
+	f.raiseFormat()
+	for _, names := range [][2]string{{"alicia", "alison"}, {"alison", "alice"}} {
+		f.patchResource(f.alice, renameFormat, names[1])
+		f.expectSuspension(names[0], true)
+		f.expectAccess(names[0], false)
+		f.expectSuspension(names[1], false)
+		f.expectAccess(names[1], true)
+		f.expectMemberCount(f.sre, 1)
+	}
+	testutil.RequireEqual(t, "index of a reuse", f.machine.GetSummary().Access.GetReuse("user:alice").Index, 0)
+}
+
+func TestRenameKeepsAnAdminsSuspensionFromFormat3(t *testing.T) {
+	f := newFormat3Fixture(t)
+	f.runWrite("admin", `suspend_subject {subject: "user:alice"}`)
+	f.raiseFormat()
+	f.patchResource(f.alice, renameFormat, "alicia")
+	f.expectSuspension("alicia", true)
+	f.expectAccess("alicia", false)
+	f.runWrite("admin", `reinstate_subject {subject: "user:alicia"}`)
+	f.expectAccess("alicia", true)
+}
+
+// countRolesAfterFirstProvisioning suspends an auditor, raises the format, and provisions that person.
+func countRolesAfterFirstProvisioning(f *fixture) int {
+	f.runWrite("admin", `add_role {subject: "user:bob" role: "auditor"}`)
+	f.runWrite("admin", `suspend_subject {subject: "user:bob"}`)
+	f.raiseFormat()
+	f.createResource("Users", `{"userName": "carol"}`)
+	f.createResource("Users", `{"userName": "bob"}`)
+	f.expectSuspension("bob", true)
+	return len(f.machine.GetSummary().Access.ListBindings("user:bob"))
+}
+
+func TestFirstSynchronizationTakesNoEarlierSuspensionForAFormerUser(t *testing.T) {
+	testutil.RequireEqual(t, "role count", countRolesAfterFirstProvisioning(newEmptyFixture(t, tables.Format3)), 1)
+}

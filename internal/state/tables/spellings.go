@@ -1,0 +1,101 @@
+package tables
+
+import (
+	"slices"
+
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/wire"
+)
+
+// These bound the recorded spellings of one subject, and so the writes that derive from an offboarding.
+// Delegations have a lower limit, so that they cannot displace the spelling of a root grant or a request.
+const (
+	maxSpellingCount          = 8
+	maxDelegatedSpellingCount = 4
+	maxRoleSpellingCount      = 4
+)
+
+func newSpellingsKey(l keyspace.Listing) []byte {
+	return append([]byte{keyspace.PrefixSpellings}, l[1:]...)
+}
+
+func (v *View) getSpellings(l keyspace.Listing) *wire.StoredSpellings {
+	stored := &wire.StoredSpellings{}
+	v.getValue(newSpellingsKey(l), stored)
+	stored.Spellings = slices.DeleteFunc(stored.Spellings, func(spelling *wire.StoredSpellings_Spelling) bool {
+		return keyspace.Bucket(spelling.Bucket) <= v.Summary.getLastReleasedBucket()
+	})
+	return stored
+}
+
+// recordSpelling lets ListCaseVariants find subject for as long as the bucket b is retained.
+func (t *Transaction) recordSpelling(subject string, b keyspace.Bucket, maxCount int) {
+	lowercase := model.LowercaseASCII(subject)
+	if _, isGroup := model.ParseGroupKey(subject); isGroup || lowercase == subject || !t.HasFormat4() {
+		return
+	}
+	l := keyspace.NewListing(keyspace.ListingOfSpellings, lowercase)
+	stored := t.getSpellings(l)
+	index := slices.IndexFunc(stored.Spellings, func(spelling *wire.StoredSpellings_Spelling) bool { return spelling.Subject == subject })
+	switch {
+	case index < 0 && len(stored.Spellings) < maxCount:
+		stored.Spellings = append(stored.Spellings, &wire.StoredSpellings_Spelling{Subject: subject, Bucket: uint64(b)})
+	case index >= 0 && stored.Spellings[index].Bucket < uint64(b):
+		stored.Spellings[index].Bucket = uint64(b)
+	default:
+		return
+	}
+	t.putKey(newListingKey(b, l, model.ID{}))
+	t.putValue(newSpellingsKey(l), stored)
+}
+
+func (t *Transaction) recordGranteeSpelling(g entity.Grant, b keyspace.Bucket) {
+	if isDelegation := len(g.ParentKey) > 0 && len(g.RequestKey) == 0; isDelegation {
+		t.recordSpelling(g.Subject, b, maxDelegatedSpellingCount)
+	} else {
+		t.recordSpelling(g.Subject, b, maxSpellingCount)
+	}
+}
+
+func (s sweeper) deleteEndedSpellings(l keyspace.Listing) {
+	if len(s.getSpellings(l).Spellings) == 0 {
+		s.deleteKey(newSpellingsKey(l))
+	}
+}
+
+// ListCaseVariants returns, in order, the other subjects with the same lowercase form that can have a grant, a request or a role.
+func (v *View) ListCaseVariants(subject string) []string {
+	lowercase := model.LowercaseASCII(subject)
+	roleHolders := v.Summary.Access.ListRoleSpellings(lowercase)
+	variants := append([]string{lowercase}, roleHolders[:min(len(roleHolders), maxRoleSpellingCount)]...)
+	for _, spelling := range v.getSpellings(keyspace.NewListing(keyspace.ListingOfSpellings, lowercase)).Spellings {
+		variants = append(variants, spelling.Subject)
+	}
+	return slices.DeleteFunc(entity.SortDistinct(variants), func(variant string) bool {
+		return variant == subject || model.LowercaseASCII(variant) != lowercase
+	})
+}
+
+// RefuseCaseVariants extends the suspension of subject to the credentials of all subjects with the same lowercase form.
+func (t *Transaction) RefuseCaseVariants(subject string) {
+	if t.Summary.Access.FindSuspendedSpelling(subject) != subject {
+		t.AdmitCaseVariants(subject)
+		t.setSuspensionIgnoresCase(subject, true)
+	}
+}
+
+// AdmitCaseVariants undoes RefuseCaseVariants for any spelling of subject.
+func (t *Transaction) AdmitCaseVariants(subject string) {
+	if suspended := t.Summary.Access.FindSuspendedSpelling(subject); suspended != "" {
+		t.setSuspensionIgnoresCase(suspended, false)
+	}
+}
+
+func (t *Transaction) setSuspensionIgnoresCase(subject string, ignoresCase bool) {
+	suspension := t.GetSuspension(subject)
+	suspension.IgnoresCase = ignoresCase
+	t.putValue(newSuspensionKey(subject), suspension)
+	t.getMutableAccess().SetSuspensionIgnoresCase(subject, ignoresCase)
+}

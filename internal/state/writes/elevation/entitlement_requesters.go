@@ -1,0 +1,100 @@
+package elevation
+
+import (
+	"iter"
+	"slices"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/writes/grants"
+	"polaris.example/grantd/internal/wire"
+)
+
+const (
+	requesterRemovalReason = "no longer a requester of the entitlement"
+	// maxExaminedRequestCount bounds the work of an update that removes requesters, and maxEndedRequestBytes its audit events.
+	maxExaminedRequestCount = 20_000
+	maxEndedRequestBytes    = 2 << 20
+	// The searches of groupsPerRequest stored groups count as one more examined request.
+	groupsPerRequest = 16
+)
+
+// recordRequesterGroups keeps the credential groups that make the caller a requester, which a later update cannot look up.
+func recordRequesterGroups(e *execution.Context, q entity.Request, source entity.Entitlement) {
+	if e.HasFormat4() {
+		isUnlisted := func(group string) bool { return !entity.ContainsSorted(source.Requesters.GetGroups(), group) }
+		q.Stored.RequesterGroups = &pb.Principals{Groups: slices.DeleteFunc(slices.Clone(e.Caller.GetGroups()), isUnlisted)}
+	}
+}
+
+// listRequestsOfRemovedRequesters returns the active requests under source whose requesters are not among remaining.
+func listRequestsOfRemovedRequesters(
+	e *execution.Context, source entity.Entitlement, remaining *pb.Principals,
+) (ended []entity.Request, refusal *apierror.Error) {
+	if !e.HasFormat4() || entity.CoversPrincipals(remaining, source.Requesters) {
+		return nil, nil
+	}
+	examinedCount, endedBytes := 0, 0
+	for q := range walkAffectedRequests(e, source, remaining) {
+		if q.State != pb.AccessRequest_ACTIVE || q.EntitlementId != source.EntitlementId {
+			continue
+		}
+		examinedCount += 1 + len(remaining.GetStoredGroups())/groupsPerRequest
+		e.CountExpansionSteps(1)
+		if !isRemainingRequester(e, q, remaining) {
+			ended, endedBytes = append(ended, q), endedBytes+q.SizeVT()
+		}
+		if examinedCount > maxExaminedRequestCount || endedBytes > maxEndedRequestBytes {
+			return nil, apierror.NewForField(apierror.LimitExceeded, "entitlement.requesters",
+				"the removal would examine more than %d active requests, or end more than %d bytes of them; "+
+					"remove fewer requesters at a time, or revoke the entitlement and create another",
+				maxExaminedRequestCount, maxEndedRequestBytes)
+		}
+	}
+	return ended, nil
+}
+
+// walkAffectedRequests yields, once each, the requests of the removed subjects or, if a group is removed, all under source.
+func walkAffectedRequests(e *execution.Context, source entity.Entitlement, remaining *pb.Principals) iter.Seq[entity.Request] {
+	previous := source.Requesters
+	return func(yield func(entity.Request) bool) {
+		if entity.CoversPrincipals(remaining, &pb.Principals{Groups: previous.GetGroups(), StoredGroups: previous.GetStoredGroups()}) {
+			removed := slices.DeleteFunc(slices.Clone(previous.GetSubjects()), func(subject string) bool {
+				return entity.ContainsSorted(remaining.GetSubjects(), subject)
+			})
+			for _, id := range e.ListUnexpiredIDs(keyspace.NewListings(keyspace.ListingByRequester, removed)...) {
+				if q, exists := e.Requests.FindRequest(id); exists && !yield(q) {
+					return
+				}
+			}
+			return
+		}
+		for _, id := range e.ListUnexpiredIDs(keyspace.NewListing(keyspace.ListingByParent, source.ID.String())) {
+			if g, exists := e.Grants.FindGrant(id); exists {
+				if q, exists := e.Requests.FindRequestOfGrant(g); exists && q.ParseGrantID() == id && !yield(q) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// isRemainingRequester assumes that a request from before Format4, whose credential groups are unknown, had all of them.
+func isRemainingRequester(e *execution.Context, q entity.Request, remaining *pb.Principals) bool {
+	requester := &wire.Caller{Subject: q.Requester, Groups: remaining.GetGroups()}
+	if q.Stored.RequesterGroups != nil {
+		requester.Groups = q.Stored.RequesterGroups.Groups
+	}
+	return e.Groups.IsPrincipalAtFloor(remaining, requester)
+}
+
+func revokeRequests(e *execution.Context, requests []entity.Request) {
+	for _, q := range requests {
+		revoked, _ := e.Grants.FindGrant(q.ParseGrantID())
+		request := &pb.RevokeRequest{GrantId: q.GrantId, Reason: requesterRemovalReason}
+		e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_Revoke{Revoke: request}}, func() { grants.RevokeGrant(e, revoked) })
+	}
+}

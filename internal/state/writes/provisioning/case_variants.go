@@ -1,0 +1,46 @@
+package provisioning
+
+import (
+	"strings"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/state/execution"
+)
+
+// caseVariants are the subjects that differ from a user's only in ASCII letter case. SCIM's userName ignores the case, so
+// the provider's tokens may spell it differently. An offboarding ends them all. Access never passes from one to another.
+type caseVariants struct {
+	// target is the user's subject, or empty if its letter case matters.
+	target string
+	// subjects has the variants that can hold something.
+	subjects []string
+}
+
+// findCaseVariants finds none for a subject that is formed from the external ID, whose letter case matters.
+func findCaseVariants(e *execution.Context, user *pb.DirectoryEntry) caseVariants {
+	if !e.HasFormat4() || user.Name == "" || !strings.HasSuffix(user.Target, user.Name) {
+		return caseVariants{}
+	}
+	variants := caseVariants{target: user.Target}
+	for _, subject := range e.ListCaseVariants(user.Target) {
+		if owner := e.GetUserTable().GetEntry(pb.DirectoryEntry_TARGET, subject); owner.Revision != 0 && owner.EntryId != user.EntryId {
+			return caseVariants{}
+		}
+		variants.subjects = append(variants.subjects, subject)
+	}
+	return variants
+}
+
+// endAccess follows the suspension of v.target.
+func (v caseVariants) endAccess(e *execution.Context) {
+	if v.target == "" {
+		return
+	}
+	e.RefuseCaseVariants(v.target)
+	for _, subject := range v.subjects {
+		request := &pb.RevokeSubjectRequest{Subject: subject, Reason: provisioningReason}
+		e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_RevokeSubject{RevokeSubject: request}}, func() {
+			endGrantsAndRequests(e, subject, provisioningReason)
+		})
+	}
+}
