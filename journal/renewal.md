@@ -31,4 +31,4 @@ The leader accepts a renewal by its time at sequencing. A replica that has not y
 
 The simulator renews grants of at most 5 s at random times under continuous faults. In 600 seeds, a check saw such a gap for 3 of 3,876
 renewals. The result then equals that of a new grant from the same caller: it was authorized to issue one, no revocation is undone, and
-delegations keep their own ends. The history checker permits this, and the manual states it.
+delegations keep their own ends. The gap [was closed later](bug-delayed-renewal-follows-expiry.md), by combining the first option with the margin.

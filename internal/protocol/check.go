@@ -32,6 +32,8 @@ type Check struct {
 	readIndex uint64
 	// provisionalIndex, if nonzero, is the index of a Decision that the clocks have not confirmed yet.
 	provisionalIndex uint64
+	// narrowingRound, if nonzero, is the round whose evidence must replace a wide interval in which the validity was uncertain.
+	narrowingRound uint64
 }
 
 // CheckBatch is the checks of one caller that arrived together.
@@ -257,12 +259,28 @@ func evaluateGroup(view *View, index uint64, interval model.Interval, group []*C
 		check.Decision, check.Index = decisions[position], view.releasedIndex
 		switch {
 		case checkindex.IsOverBudget(check.Decision):
+		case view.checkIndex.MayBeRenewed(check.Query, &check.Decision, horizon, interval, view.maxFinalExpiry, &budget):
+			wait.lowerIndex(view.releasedIndex + 1)
+		case check.awaitsNarrowerInterval(view, interval):
+			wait.round = cmp.Or(wait.round, check.narrowingRound)
 		case check.Decision.ChangedIndex <= view.releasedIndex:
 			check.provisionalIndex = index
 		default:
 			wait.lowerIndex(min(check.readIndex, check.Decision.ChangedIndex))
 		}
 	}
+}
+
+// maxUsualWidth exceeds the width of an interval from replies that the network has not delayed.
+const maxUsualWidth = 150 * time.Millisecond
+
+// awaitsNarrowerInterval reports whether the Decision is uncertain in a wide interval, and one more round has yet to confirm that.
+func (c *Check) awaitsNarrowerInterval(view *View, interval model.Interval) bool {
+	if c.Decision.Reason != pb.Reason_VALIDITY_UNCERTAIN || interval.GetWidth() <= maxUsualWidth {
+		return false
+	}
+	c.narrowingRound = cmp.Or(c.narrowingRound, view.sentRound+1)
+	return view.getProvenRound() < c.narrowingRound
 }
 
 var errForeignSubject = apierror.NewForField(apierror.PermissionDenied, "subject", "checking another subject requires the checker role")

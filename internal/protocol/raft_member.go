@@ -30,6 +30,7 @@ type raftMember struct {
 	// accessHistory is as of appliedIndex.
 	accessHistory *accessVersion
 	appliedIndex  uint64
+	releasedFloor releasedFloor
 
 	leases     *exchange.Exchange
 	coverage   recovery.Coverage
@@ -61,6 +62,7 @@ func (m *raftMember) observeApplied() {
 		m.node.logger.Info("membership changed", "index", m.membership.Index, "members", membership.Format(m.membership))
 	}
 	m.accessHistory, m.appliedIndex = m.accessHistory.addSummary(m.appliedIndex, m.node.summary), m.node.summary.Index
+	m.releasedFloor.observeApplied(m.node.summary.Index, m.node.summary.Floor)
 	m.leases.SetApplied(m.node.getLeaseClock(), exchange.Applied{
 		Index: m.node.summary.Index, Hash: truncateHash(m.node.summary.Hash), OutcomeHash: m.node.summary.GetOutcomeHash(),
 		Membership: m.membership, Quorum: m.quorum, IsGrantor: membership.IsGrantor(m.self),

@@ -35,6 +35,7 @@ func (p *Parent) OfferSublease(isRequested bool) *sublease.Offer {
 	if offer.HasLease && isRequested {
 		offer.Terms = &sublease.Terms{
 			StartedAt: now, Duration: duration, Round: view.getAnchorRound(), ReleasedIndex: view.releasedIndex, Interval: interval,
+			MaxFinalExpiry: view.maxFinalExpiry,
 		}
 		p.ledger.AddPromise(p.node.timebases.GetDeadline(p.node.getLeaseClock(), duration), view.summary.Index, offer.Terms)
 		p.node.environment.ScheduleFlush(duration + duration/timerMarginDivisor)

@@ -37,6 +37,8 @@ type viewState struct {
 	// Checks are decided as of readIndex. max(loadedIndex, releasedIndex) <= readIndex <= the applied index.
 	loadedIndex, releasedIndex, readIndex uint64
 	floor                                 model.Time
+	// maxFinalExpiry is the latest end that no renewal after releasedIndex can move.
+	maxFinalExpiry model.Time
 	// accessGeneration is positive, and rises whenever the newest access policy may have changed.
 	accessGeneration uint64
 
@@ -84,6 +86,7 @@ func (n *Node) publishView() {
 		view.refusal = errNoQuorum
 	default:
 		view.releasedIndex, view.confirmedRound = m.leases.GetReleasedIndex(), m.leases.GetConfirmedRound()
+		view.maxFinalExpiry = m.releasedFloor.getMaxFinalExpiry(view.releasedIndex)
 		view.leaseRound, view.leaseSentAt = m.leases.GetLease()
 		m.accessHistory = m.accessHistory.dropReleased(view.releasedIndex)
 		view.accessHistory, view.checkIndex = m.accessHistory, n.machine.GetIndex().GetReader()

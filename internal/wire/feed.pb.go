@@ -346,8 +346,10 @@ type Sublease struct {
 	// A decision interval that contains true time until the promise ends.
 	EarliestUnixNanos int64 `protobuf:"fixed64,5,opt,name=earliest_unix_nanos,json=earliestUnixNanos,proto3" json:"earliest_unix_nanos,omitempty"`
 	LatestUnixNanos   int64 `protobuf:"fixed64,6,opt,name=latest_unix_nanos,json=latestUnixNanos,proto3" json:"latest_unix_nanos,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The latest end that no renewal after released_index can move; 0 from a release before format 4.
+	MaxFinalExpiryUnixNanos int64 `protobuf:"fixed64,7,opt,name=max_final_expiry_unix_nanos,json=maxFinalExpiryUnixNanos,proto3" json:"max_final_expiry_unix_nanos,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Sublease) Reset() {
@@ -418,6 +420,13 @@ func (x *Sublease) GetEarliestUnixNanos() int64 {
 func (x *Sublease) GetLatestUnixNanos() int64 {
 	if x != nil {
 		return x.LatestUnixNanos
+	}
+	return 0
+}
+
+func (x *Sublease) GetMaxFinalExpiryUnixNanos() int64 {
+	if x != nil {
+		return x.MaxFinalExpiryUnixNanos
 	}
 	return 0
 }
@@ -1064,14 +1073,15 @@ const file_grantd_wire_v1_feed_proto_rawDesc = "" +
 	"\x10floor_unix_nanos\x18\x05 \x01(\x10R\x0efloorUnixNanos\x12\x1f\n" +
 	"\vlacks_lease\x18\x06 \x01(\bR\n" +
 	"lacksLease\x124\n" +
-	"\bsublease\x18\a \x01(\v2\x18.grantd.wire.v1.SubleaseR\bsublease\"\x92\x02\n" +
+	"\bsublease\x18\a \x01(\v2\x18.grantd.wire.v1.SubleaseR\bsublease\"\xd0\x02\n" +
 	"\bSublease\x122\n" +
 	"\x06anchor\x18\x01 \x01(\v2\x1a.grantd.wire.v1.FeedAnchorR\x06anchor\x12(\n" +
 	"\x10anchor_age_nanos\x18\x02 \x01(\x03R\x0eanchorAgeNanos\x12%\n" +
 	"\x0eduration_nanos\x18\x03 \x01(\x03R\rdurationNanos\x12%\n" +
 	"\x0ereleased_index\x18\x04 \x01(\x04R\rreleasedIndex\x12.\n" +
 	"\x13earliest_unix_nanos\x18\x05 \x01(\x10R\x11earliestUnixNanos\x12*\n" +
-	"\x11latest_unix_nanos\x18\x06 \x01(\x10R\x0flatestUnixNanos\"\xb4\x03\n" +
+	"\x11latest_unix_nanos\x18\x06 \x01(\x10R\x0flatestUnixNanos\x12<\n" +
+	"\x1bmax_final_expiry_unix_nanos\x18\a \x01(\x10R\x17maxFinalExpiryUnixNanos\"\xb4\x03\n" +
 	"\vIndexChange\x12/\n" +
 	"\x03add\x18\x01 \x01(\v2\x1b.grantd.wire.v1.IndexRecordH\x00R\x03add\x129\n" +
 	"\x06revoke\x18\x02 \x01(\v2\x1f.grantd.wire.v1.IndexRevocationH\x00R\x06revoke\x12O\n" +

@@ -335,6 +335,12 @@ func (m *Sublease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxFinalExpiryUnixNanos != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MaxFinalExpiryUnixNanos))
+		i--
+		dAtA[i] = 0x39
+	}
 	if m.LatestUnixNanos != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LatestUnixNanos))
@@ -1086,6 +1092,9 @@ func (m *Sublease) SizeVT() (n int) {
 		n += 9
 	}
 	if m.LatestUnixNanos != 0 {
+		n += 9
+	}
+	if m.MaxFinalExpiryUnixNanos != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -2151,6 +2160,16 @@ func (m *Sublease) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.LatestUnixNanos = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxFinalExpiryUnixNanos", wireType)
+			}
+			m.MaxFinalExpiryUnixNanos = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MaxFinalExpiryUnixNanos = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

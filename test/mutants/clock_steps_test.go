@@ -162,6 +162,24 @@ var clockStepMutants = []mutant{
 		expectedFailure: `NO_QUORUM`,
 	},
 	{
+		name:            "an expiry is final by the replica's clock",
+		edits:           []edit{{"protocol/check.go", "interval, view.maxFinalExpiry,", "interval, model.MaxTime,"}},
+		scenario:        "TestDelayedRenewalFollowsNoDenial",
+		expectedFailure: `no path to a matching grant gives the reason`,
+	},
+	{
+		name:            "an expiry is final by the sublease's interval",
+		edits:           []edit{{"protocol/mirror/decide.go", "current.markRenewable(queries, decisions, &budget)", ""}},
+		scenario:        "TestDelayedRenewalFollowsNoDenial",
+		expectedFailure: `no path to a matching grant gives the reason`,
+	},
+	{
+		name:            "a delayed round is not repeated",
+		edits:           []edit{{"protocol/check.go", "case check.awaitsNarrowerInterval(view, interval):", "case false:"}},
+		scenario:        "TestNetworkStallMakesNoQuorumCheckUncertainEarly",
+		expectedFailure: `a check was uncertain`,
+	},
+	{
 		name:            "every successor needs a clock",
 		edits:           []edit{{"protocol/election/handover.go", "leader.Candidates, false)", "leader.Candidates, true)"}},
 		scenario:        "TestLeaderWithAHungDiskHandsOverDuringAClockOutage",

@@ -33,6 +33,11 @@ func (b graphBound) getEarliestExpiry(l *link) Time {
 	return expiresAt
 }
 
+// isRenewedBeyond reports whether an acknowledged write, at any index, has given l an end after instant. An expiry is final.
+func (l *link) isRenewedBeyond(instant Time) bool {
+	return slices.ContainsFunc(l.ends, func(end linkEnd) bool { return end.write.outcome == succeeded && end.expiresAt > instant })
+}
+
 // getLowestReason returns the reason of the lowest precedence that l, or a link that it depends on, may give.
 func (b graphBound) getLowestReason(l *link) pb.Reason {
 	validity := terms{notBefore: l.notBefore, expiresAt: b.getEarliestExpiry(l)}
@@ -103,7 +108,7 @@ func (b graphBound) mayGiveReason(l *link, reason pb.Reason) bool {
 	case reason == pb.Reason_REVOKED:
 		return l.getInheritedRevocation().first <= max(b.index, b.lastIndex)
 	case reason == pb.Reason_EXPIRED:
-		return b.getEarliestExpiry(l) <= b.earliest
+		return b.getEarliestExpiry(l) <= b.earliest && (b.spansUpgrade || !l.isRenewedBeyond(b.earliest))
 	case reason == pb.Reason_NOT_YET_VALID:
 		return b.latest < l.notBefore
 	default:

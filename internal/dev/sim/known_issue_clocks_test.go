@@ -9,7 +9,6 @@ import (
 
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/dev/history"
-	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/replica/witness"
 )
 
@@ -76,26 +75,6 @@ func TestKnownIssueTwoStepsStopRevokesWhileAVoterIsMissing(t *testing.T) {
 	testutil.ExpectFailure(t, "NO_QUORUM", func() error {
 		if _, failure := s.writeAndWait(s.machines[0], newRevokeWrite(s.newOperationID(), target.GrantId)); failure != nil {
 			return failure
-		}
-		return nil
-	})
-}
-
-func TestKnownIssueNetworkStallWidensTheIntervalOfAQuorumCheck(t *testing.T) {
-	s := newScenario(t, Options{Seed: 1, MayFreeze: true})
-	s.stopVoters("b1", "b2")
-	var maxLead time.Duration
-	s.streamChecks(s.getMachines("a1"), 6*time.Second, func(_ *machine, check protocol.Check) {
-		maxLead = max(maxLead, check.Interval.Latest.Sub(s.getTrueTime()))
-	}, modeQuorum)
-	for range 5 {
-		s.runFor(1015 * time.Millisecond)
-		s.stallLinks(s.getMachine("c1"), 250*time.Millisecond)
-	}
-	s.runFor(time.Second)
-	testutil.ExpectFailure(t, "expected about one round trip", func() error {
-		if maxLead > 150*time.Millisecond {
-			return fmt.Errorf("the upper bound is %v ahead, expected about one round trip", maxLead)
 		}
 		return nil
 	})

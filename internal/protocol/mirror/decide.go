@@ -49,8 +49,9 @@ type view struct {
 
 	index *index.Index
 	// While the sublease runs, proof.Index <= the cluster's released index <= horizon.Index.
-	horizon model.Horizon
-	proof   Proof
+	horizon        model.Horizon
+	proof          Proof
+	maxFinalExpiry model.Time
 	// The sublease runs for lifetime from anchor.
 	anchor          clock.Reading
 	lifetime, delay time.Duration
@@ -70,6 +71,16 @@ func (v *view) verifySublease(now clock.Reading) Cause {
 	}
 }
 
+// markRenewable makes each denial that a renewal may yet reverse depend on an unreleased index.
+func (v *view) markRenewable(queries []model.Query, decisions []model.Decision, budget *index.Budget) {
+	reader := v.index.GetReader()
+	for position, query := range queries {
+		if decision := &decisions[position]; reader.MayBeRenewed(query, decision, v.horizon, v.proof.Interval, v.maxFinalExpiry, budget) {
+			decision.ChangedIndex = max(decision.ChangedIndex, v.proof.Index+1)
+		}
+	}
+}
+
 // DecideQueries sets causes[i] for each valid query. Where that is CauseNone, decisions[i] is
 // the answer. It neither allocates nor waits.
 //
@@ -84,6 +95,7 @@ func (m *Mirror) DecideQueries(queries []model.Query, decisions []model.Decision
 	if sharedCause == CauseNone {
 		budget := index.Budget{MaxStepCount: maxCallStepCount}
 		current.index.DecideWithinBudget(queries, current.horizon, current.proof.Interval, decisions, &budget)
+		current.markRenewable(queries, decisions, &budget)
 		sharedCause = current.verifySublease(m.readClocks())
 	}
 	for position := range queries {

@@ -6,6 +6,7 @@
 package mirror
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -179,6 +180,7 @@ func (m *Mirror) buildView(sublease *wire.Sublease, floor model.Time) *view {
 			Interval: model.Interval{Earliest: model.Time(sublease.EarliestUnixNanos), Latest: model.Time(sublease.LatestUnixNanos)},
 		},
 		anchor: anchor, lifetime: anchorAge + time.Duration(sublease.DurationNanos), delay: delay,
+		maxFinalExpiry: cmp.Or(model.Time(sublease.MaxFinalExpiryUnixNanos), model.MaxTime),
 	}
 }
 

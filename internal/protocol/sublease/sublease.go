@@ -56,4 +56,6 @@ type Terms struct {
 	ReleasedIndex uint64
 	// Interval contains true time from StartedAt to the end of Duration.
 	Interval model.Interval
+	// MaxFinalExpiry is the latest end that no renewal after ReleasedIndex can move.
+	MaxFinalExpiry model.Time
 }

@@ -132,5 +132,6 @@ func (s *Subscription) buildSublease(terms *Terms) *wire.Sublease {
 	return &wire.Sublease{
 		Anchor: reading, AnchorAgeNanos: int64(age), DurationNanos: int64(terms.Duration), ReleasedIndex: terms.ReleasedIndex,
 		EarliestUnixNanos: int64(terms.Interval.Earliest), LatestUnixNanos: int64(terms.Interval.Latest),
+		MaxFinalExpiryUnixNanos: int64(terms.MaxFinalExpiry),
 	}
 }

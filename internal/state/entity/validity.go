@@ -15,7 +15,7 @@ import (
 const MaxGrantTime = 7_258_118_400 * model.Time(time.Second)
 
 // MinRenewalMargin is the validity that must remain at a renewal. It exceeds the usual
-// time to a write's release, so that no replica reaches the old end before it has the new one.
+// time to a write's release, because a replica denies a grant only once the released floor is within this margin of its end.
 const MinRenewalMargin = 500 * time.Millisecond
 
 // Validity is the period [NotBefore, ExpiresAt).

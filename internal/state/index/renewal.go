@@ -5,6 +5,7 @@ import (
 	"time"
 	"unsafe"
 
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 )
 
@@ -75,6 +76,26 @@ func (x *Index) Renew(id model.ID, index uint64, expiresAt model.Time) {
 	x.versions.renewals = append(x.versions.renewals, queuedRenewal{grant.sequence, index, version})
 	x.versions.discardRenewals(&x.grants, 2) // Reclaim alone could fall behind.
 	x.arena.recycleBlocks(&x.readers, recycleThreshold)
+}
+
+// MayBeRenewed reports whether decision, the answer to query in interval, may be a denial because of an end after
+// maxFinalExpiry. It also returns true if budget does not suffice to tell.
+func (r *Reader) MayBeRenewed(
+	query model.Query, decision *model.Decision, at model.Horizon, interval model.Interval, maxFinalExpiry model.Time, budget *Budget,
+) bool {
+	switch {
+	case interval.Earliest <= maxFinalExpiry, IsOverBudget(*decision),
+		decision.Reason == pb.Reason_ALLOWED, decision.Reason == pb.Reason_NO_GRANT:
+		return false
+	case decision.Reason == pb.Reason_VALIDITY_UNCERTAIN:
+		return decision.ExpiresAt <= interval.Latest
+	case budget.MaxStepCount > 0 && budget.StepCount > 2*budget.MaxStepCount:
+		return true
+	}
+	var widened [1]model.Decision
+	at.Floor, interval.Earliest = min(at.Floor, maxFinalExpiry), maxFinalExpiry
+	overBudgetCount := r.DecideWithinBudget([]model.Query{query}, at, interval, widened[:], budget)
+	return overBudgetCount > 0 || widened[0].Reason == pb.Reason_VALIDITY_UNCERTAIN
 }
 
 // versionRetention is the least time, on the floor, for which a replaced version stays readable.
