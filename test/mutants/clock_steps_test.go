@@ -80,8 +80,8 @@ var clockStepMutants = []mutant{
 	},
 	{
 		name:            "no provisional baseline",
-		edits:           []edit{{voterBaselinesFile, "case count >= narrowingVoterCount &&", "case false &&"}},
-		scenario:        "TestTwoRebootsInTurnForgetNoStepWhileAVoterIsMissing",
+		edits:           []edit{{voterBaselinesFile, "!t.hasDiscardedBaseline", "false"}},
+		scenario:        "TestTwoRebootsForgetNoStepWhileVotersAreMissing",
 		expectedFailure: wrongTimeAdmitted,
 	},
 	{

@@ -32,17 +32,31 @@ func TestFrozenBaselinesBindNoMachinesThatRebootInTurn(t *testing.T) {
 }
 
 // Both machines are down during the step, so only the other voters' baselines show it.
-func TestTwoRebootsInTurnForgetNoStepWhileAVoterIsMissing(t *testing.T) {
+func TestTwoRebootsForgetNoStepWhileVotersAreMissing(t *testing.T) {
 	const step = 4 * time.Second
-	s := newScenario(t, Options{Seed: 1, MarkBeyondRestore: true})
-	s.allowCoveredStep(step)
-	s.stopVoters("b1", "b2", "c1")
-	s.setAllWitnessFaults(witness.Fault{Offset: step})
-	for _, m := range s.getMachines("b1", "b2") {
-		m.bootMachine()
-		s.runFor(failoverTimeout)
+	for name, test := range map[string]struct {
+		missing []string
+		delay   time.Duration
+	}{
+		"in turn":                {[]string{"c1"}, failoverTimeout},
+		"at once":                {[]string{"c1"}, 0},
+		"two voters are missing": {[]string{"a2", "c1"}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, Options{Seed: 1, MarkBeyondRestore: true})
+			s.allowCoveredStep(step)
+			s.stopVoters(append(test.missing, "b1", "b2")...)
+			s.setAllWitnessFaults(witness.Fault{Offset: step})
+			for _, m := range s.getMachines("b1", "b2") {
+				m.bootMachine()
+				s.runFor(test.delay)
+			}
+			s.runFor(failoverTimeout)
+			restartReplicas(s.getMachines(test.missing...))
+			s.runFor(failoverTimeout)
+			s.verifyService(s.machines)
+		})
 	}
-	s.verifyService(s.machines[:4])
 }
 
 // The drift bound widens a baseline by this step in 200 s.

@@ -76,6 +76,8 @@ type Tracker struct {
 	maxWitnessLead time.Duration
 	// isCoveringStep is true if the last valid estimate, of this process or the previous one, had to be widened for the baseline.
 	isCoveringStep bool
+	// hasDiscardedBaseline keeps the rebooted voters from taking provisional baselines again in turn.
+	hasDiscardedBaseline bool
 	// tickedTime is an earlier lower bound of baseline, advanced by the ticks since.
 	tickedTime model.Time
 	// timebaseError is the difference between the timebases' progress from the previous answer to that at answeredAt.

@@ -184,8 +184,6 @@ func (t *Tracker) inheritBaseline(now Reading) {
 		count++
 		hull = model.Interval{Earliest: min(hull.Earliest, other.Earliest), Latest: max(hull.Latest, other.Latest)}
 	}
-	provisionalCount := t.countVoters(func(voter *source) bool { return voter.hasReplied && voter.isProvisional })
-	isOnlyReboot := count+provisionalCount == t.countVoters(func(voter *source) bool { return voter.hasReplied })
 	switch {
 	case t.local.isProvisional:
 		t.local.isProvisional = count < quorumSize
@@ -194,7 +192,7 @@ func (t *Tracker) inheritBaseline(now Reading) {
 		}
 	case count >= quorumSize || count > 0 && !t.isAwaitingBaseline(now) && (t.refusal.isActive || t.isCoveringStep):
 		t.narrowToVoters(hull, now)
-	case count >= narrowingVoterCount && !t.isAwaitingBaseline(now) && isOnlyReboot && !t.hasQuorumRebooted():
+	case count > 0 && !t.hasDiscardedBaseline && !t.isAwaitingBaseline(now) && !t.hasQuorumRebooted():
 		t.local.isProvisional = true
 		t.narrowToVoters(hull, now)
 	}
@@ -210,6 +208,7 @@ func (t *Tracker) hasQuorumRebooted() bool {
 func (t *Tracker) discardBaseline() {
 	t.baseline, t.refusal, t.maxWitnessLead, t.tickedTime = baseline{}, stepRefusal{}, 0, 0
 	t.coveredStep, t.isCoveringStep, t.local.isProvisional = coveredStep{}, false, false
+	t.hasDiscardedBaseline = true
 }
 
 // GetLowerBound returns a time that has passed, and needs no witness for that. It returns 0 if no baseline is known.
