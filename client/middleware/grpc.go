@@ -32,14 +32,6 @@ func NewUnaryInterceptor(checker Checker, mapCall GRPCMapping) grpc.UnaryServerI
 	}
 }
 
-// replaceError reports the end of the access, if any, as the cause of a handler's failure.
-func replaceError(handlerError error, refusal *client.Error) error {
-	if handlerError != nil && refusal != nil {
-		return refusal
-	}
-	return handlerError
-}
-
 // NewStreamInterceptor returns an interceptor that checks a stream when it opens, and
 // again for each message in either direction. The stream's context ends with its access.
 func NewStreamInterceptor(checker Checker, mapCall GRPCMapping) grpc.StreamServerInterceptor {
@@ -52,7 +44,11 @@ func NewStreamInterceptor(checker Checker, mapCall GRPCMapping) grpc.StreamServe
 		defer cancel()
 		checked := &checkedStream{ServerStream: stream, ctx: ctx, checker: checker, query: query}
 		err = handler(service, checked)
-		return replaceError(err, cmp.Or(findRefusal(ctx), checked.refusal.Load()))
+		// A handler that stops early without an error must not make a truncated stream look complete.
+		if refusal := cmp.Or(findRefusal(ctx), checked.refusal.Load()); refusal != nil {
+			return refusal
+		}
+		return err
 	}
 }
 
@@ -88,7 +84,10 @@ func (s *checkedStream) RecvMsg(message any) error {
 		}
 		return s.repeatCheck()
 	case <-s.ctx.Done():
-		return replaceError(status.FromContextError(s.ctx.Err()).Err(), findRefusal(s.ctx))
+		if refusal := findRefusal(s.ctx); refusal != nil {
+			return refusal
+		}
+		return status.FromContextError(s.ctx.Err()).Err()
 	}
 }
 

@@ -155,3 +155,26 @@ func TestRevokeResetsABlockedHTTP10Download(t *testing.T) {
 		t.Errorf("the download ended with %v, expected a reset", err)
 	}
 }
+
+// idleStream has only a context.
+type idleStream struct {
+	grpc.ServerStream
+	t *testing.T
+}
+
+func (s idleStream) Context() context.Context { return s.t.Context() }
+
+func TestRevokeFailsAStreamWhoseHandlerReturnsNoError(t *testing.T) {
+	checker := make(revocableChecker, 1)
+	interceptCall := middleware.NewStreamInterceptor(checker, func(context.Context, string, any) (client.Query, error) {
+		return client.Query{}, nil
+	})
+	err := interceptCall(nil, idleStream{t: t}, &grpc.StreamServerInfo{}, func(_ any, stream grpc.ServerStream) error {
+		checker.revokeAccess()
+		<-stream.Context().Done()
+		return nil
+	})
+	if err == nil || client.AsError(err).Reason != "REVOKED" {
+		t.Fatalf("got %v, expected REVOKED", err)
+	}
+}
