@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"polaris.example/grantd/internal/ops/login"
 )
 
 const (
@@ -28,6 +29,7 @@ func (e exitError) Error() string { return fmt.Sprintf("exit code %d", int(e)) }
 
 // Run executes a command line and returns the process exit code.
 func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	defer login.WaitForRefreshes()
 	root := newRootCommand()
 	enforceStrictInput(root, arguments)
 	root.SetArgs(arguments)

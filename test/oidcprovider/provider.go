@@ -43,6 +43,8 @@ type Provider struct {
 	Issuer string
 	// IsDown makes it answer every request with status 503.
 	IsDown atomic.Bool
+	// TokenDelay is the time.Duration for which a request to the token endpoint waits.
+	TokenDelay atomic.Int64
 	// TokenLifetime is the time.Duration for which new ID tokens are valid.
 	TokenLifetime atomic.Int64
 }
@@ -63,6 +65,9 @@ func Start(t testing.TB, consoleCallbackURLs ...string) *Provider {
 		false,
 	)
 	server.Config.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/oauth/token" {
+			time.Sleep(time.Duration(p.TokenDelay.Load()))
+		}
 		if p.IsDown.Load() {
 			http.Error(writer, "the provider is down", http.StatusServiceUnavailable)
 		} else {

@@ -107,7 +107,7 @@ func TestSignInIsRefusedButKeptAfterTheCAFileChanges(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "the warning", fmt.Sprint(warning),
 		"the ID token is deleted but not revoked: the CA file "+caFile+" has changed since the sign-in")
-	if first.HasLogin() || third.HasLogin() || stored.refreshTokens(t.Context()) == nil {
+	if first.HasLogin() || third.HasLogin() || stored.refreshTokens(t.Context(), func() {}) == nil {
 		t.Error("a sign-in is still usable")
 	}
 }
@@ -154,7 +154,7 @@ func TestSignOutRevokesTheRefreshToken(t *testing.T) {
 	})
 	testutil.RequireNoError(t, errors.Join(warning, err))
 	testutil.RequireEqual(t, "the revoked ID token", revokedToken, stored.IDToken)
-	if store.HasLogin() || stored.refreshTokens(t.Context()) == nil {
+	if store.HasLogin() || stored.refreshTokens(t.Context(), func() {}) == nil {
 		t.Error("the sign-in is still usable")
 	}
 }

@@ -33,3 +33,18 @@ func TestValidTokenDoesNotWaitForASilentProvider(t *testing.T) {
 	testutil.WaitUntil(t, time.Minute, "the refresh has begun", func() bool { return requestCount.Load() > 0 })
 	testutil.RequireNoError(t, store.withLock(func() error { return nil }))
 }
+
+func TestSlowRefreshIsSavedBeforeTheProcessExits(t *testing.T) {
+	t.Parallel()
+	provider, store := signIn(t)
+	before := makeRefreshDue(t, store, time.Hour)
+	provider.TokenDelay.Store(int64(maxRefreshWait + time.Second))
+	_, err := store.NewTokenSource()(t.Context())
+	testutil.RequireNoError(t, err)
+	WaitForRefreshes()
+	after, err := store.loadRecord()
+	testutil.RequireNoError(t, err)
+	if after.RefreshToken == before.RefreshToken {
+		t.Error("the file has the refresh token that the provider has rotated")
+	}
+}

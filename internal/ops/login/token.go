@@ -76,7 +76,8 @@ func (r *record) setTokens(tokens *oauth2.Token, responseDate time.Time) error {
 	return nil
 }
 
-func (r *record) refreshTokens(ctx context.Context) error {
+// refreshTokens calls beforeExchange before the request that can use up the refresh token.
+func (r *record) refreshTokens(ctx context.Context, beforeExchange func()) error {
 	if r.RefreshToken == "" {
 		return errors.New("the identity provider issued no refresh token")
 	}
@@ -84,6 +85,7 @@ func (r *record) refreshTokens(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	beforeExchange()
 	tokens, err := connection.client.TokenSource(
 		oidc.WithHTTPClient(ctx, connection.httpClient),
 		&oauth2.Token{RefreshToken: r.RefreshToken},
@@ -146,13 +148,24 @@ func (s *Store) startRefresh(ctx context.Context) *pendingRefresh {
 	return refresh
 }
 
+// exchanges has a reader for each refresh of this process, from its token request until it has saved the response.
+var exchanges sync.RWMutex
+
+// WaitForRefreshes must precede the exit of the process, which would lose a refresh token that the provider has rotated.
+func WaitForRefreshes() {
+	exchanges.Lock()
+	defer exchanges.Unlock()
+}
+
 // loadCurrentRecord runs under the lock. It reads the file, because another process may have refreshed it.
 func (s *Store) loadCurrentRecord(ctx context.Context) (*record, error) {
 	stored, err := s.loadRecord()
 	if err != nil || time.Now().Before(stored.RefreshAt) {
 		return stored, err
 	}
-	if err := stored.refreshTokens(ctx); err != nil {
+	endExchange := func() {}
+	defer func() { endExchange() }()
+	if err := stored.refreshTokens(ctx, func() { exchanges.RLock(); endExchange = exchanges.RUnlock }); err != nil {
 		remaining := time.Until(stored.ExpiresAt)
 		if remaining <= 0 {
 			return nil, fmt.Errorf(`the sign-in has expired and cannot be refreshed: %w; run "grantd login"`, err)
