@@ -65,7 +65,7 @@ func newIdentityProvider(t *testing.T, cluster *devcluster.Cluster) *identityPro
 	}
 }
 
-// expectResponse retries after a status of 500 or more, and returns the response's id.
+// expectResponse retries after a status of 500 or more, or if a node that lags asks for it, and returns the response's id.
 func (p *identityProvider) expectResponse(status int, fragment, method, path, body string) string {
 	p.t.Helper()
 	var actualStatus int
@@ -82,7 +82,8 @@ func (p *identityProvider) expectResponse(status int, fragment, method, path, bo
 		}
 		defer response.Body.Close()
 		actualStatus = response.StatusCode
-		if text, err = io.ReadAll(response.Body); actualStatus >= http.StatusInternalServerError {
+		text, err = io.ReadAll(response.Body)
+		if actualStatus >= http.StatusInternalServerError || strings.Contains(string(text), "repeat it if it is still current") {
 			return fmt.Errorf("%s %s: %s", method, path, text)
 		}
 		return err

@@ -26,17 +26,18 @@ const (
 
 // apiClient calls the API.
 type apiClient struct {
-	groups      pb.GroupServiceClient
-	elevation   pb.ElevationServiceClient
-	permissions pb.PermissionServiceClient
-	hasFormat3  func() bool
-	hasFormat4  func() bool
+	groups          pb.GroupServiceClient
+	elevation       pb.ElevationServiceClient
+	permissions     pb.PermissionServiceClient
+	hasFormat3      func() bool
+	hasFormat4      func() bool
+	getArrivalIndex func() uint64
 }
 
 func newAPIClient(connection grpc.ClientConnInterface, options Options) apiClient {
 	return apiClient{
 		pb.NewGroupServiceClient(connection), pb.NewElevationServiceClient(connection), pb.NewPermissionServiceClient(connection),
-		options.HasFormat3, options.HasFormat4,
+		options.HasFormat3, options.HasFormat4, options.GetArrivalIndex,
 	}
 }
 
@@ -95,18 +96,6 @@ func (c apiClient) putEntry(ctx context.Context, entry *pb.DirectoryEntry, readI
 	write.GetPutDirectoryEntry().ReadIndex = readIndex
 	return c.runWrites(ctx, nil, write)
 }
-
-// getReadIndex returns the present log index, or 0 while the cluster format has no read_index.
-func (c apiClient) getReadIndex(ctx context.Context) (uint64, error) {
-	if !c.hasFormat4() {
-		return 0, nil
-	}
-	page, err := c.groups.ListDirectoryEntries(ctx, &pb.ListDirectoryEntriesRequest{Kind: pb.DirectoryEntry_USER, PageSize: 1})
-	return page.GetIndex(), err
-}
-
-// isOvertaken reports whether a write was refused because a removal has followed its read_index.
-func isOvertaken(err error) bool { return isRefusalOf(err, apierror.FailedPrecondition, "read_index") }
 
 // updateEntry passes a copy of entry to changeAndPut, and returns that copy. After a concurrent write it repeats with the new revision.
 func (c apiClient) updateEntry(

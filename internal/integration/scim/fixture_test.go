@@ -46,6 +46,8 @@ type fixture struct {
 	handler http.Handler
 	// beforeCall, if set, precedes each API call of the handler. Its error fails that call.
 	beforeCall func() error
+	// expectsConflict replaces the status that expectResponse requires with 409.
+	expectsConflict bool
 	// elapsed is added to testTime in the next entries.
 	elapsed time.Duration
 	// alice and sre are paths.
@@ -68,7 +70,8 @@ func newEmptyFixture(t *testing.T, format tables.Format) *fixture {
 	f.runWrite("admin", `add_role {subject: %q role: "provisioner"}`, Subject)
 	f.handler, err = NewHandler(func(*wire.Caller) grpc.ClientConnInterface { return f }, Options{
 		Tokens: []string{testToken}, SubjectPrefix: "user:", HasFormat3: func() bool { return f.machine.GetClusterFormat() >= tables.Format3 },
-		HasFormat4: func() bool { return f.machine.GetClusterFormat() >= tables.Format4 },
+		HasFormat4:      func() bool { return f.machine.GetClusterFormat() >= tables.Format4 },
+		GetArrivalIndex: func() uint64 { return f.machine.GetSummary().Index },
 	})
 	testutil.RequireNoError(t, err)
 	return f
@@ -223,6 +226,9 @@ func (f *fixture) sendRequest(method, path, body string) *httptest.ResponseRecor
 func (f *fixture) expectResponse(status int, method, path, body string, fragments ...string) (decoded object) {
 	f.Helper()
 	recorder := f.sendRequest(method, path, body)
+	if f.expectsConflict {
+		status = http.StatusConflict
+	}
 	for _, fragment := range append(fragments, "") {
 		if recorder.Code != status || !strings.Contains(recorder.Body.String(), fragment) {
 			f.Fatalf("%s %s %.500s returned %d %.500s, expected %d and %q", method, path, body, recorder.Code, recorder.Body, status, fragment)

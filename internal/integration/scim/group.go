@@ -55,7 +55,7 @@ func (s groupStore) updateEntry(ctx context.Context, group *pb.DirectoryEntry, u
 	if group, err = s.changeEntry(ctx, group, u.setFields); err != nil {
 		return nil, err
 	}
-	if err := s.addMembers(ctx, group, added, u.readIndex); err != nil {
+	if err := s.addMembers(ctx, group, added, u.arrival); err != nil {
 		return nil, err
 	}
 	return s.changeEntry(ctx, group, func(group *pb.DirectoryEntry) { group.Incomplete = false })
@@ -131,16 +131,22 @@ func (s groupStore) removeMembers(ctx context.Context, group *pb.DirectoryEntry,
 	return s.api.runRevocations(ctx, writesByID, func() error { return s.api.runWrites(ctx, nil, writesByName...) })
 }
 
-func (s groupStore) addMembers(ctx context.Context, group *pb.DirectoryEntry, entries []*pb.DirectoryEntry, readIndex uint64) error {
+func (s groupStore) addMembers(ctx context.Context, group *pb.DirectoryEntry, entries []*pb.DirectoryEntry, arrival indexRange) error {
 	if len(entries) > 0 && !s.api.hasFormat3() {
 		return errUpgradeInProgress
 	}
 	var writes []*pb.Write
 	for _, entry := range entries {
 		request := newMemberRequest(group, entry)
-		request.ReadIndex = readIndex
+		request.ReadIndex = arrival.minIndex
 		writes = append(writes, &pb.Write{Operation: &pb.Write_AddDirectoryMember{AddDirectoryMember: request}})
 	}
-	isDeletedMember := func(err error) bool { return isRefusalOf(err, apierror.NotFound, "member_id") || isOvertaken(err) }
-	return s.api.runWrites(ctx, isDeletedMember, writes...)
+	isDeletedMember := func(err error) bool {
+		return isRefusalOf(err, apierror.NotFound, "member_id") || isOvertaken(err) && arrival.checkLaterRemoval(err) == nil
+	}
+	err := s.api.runWrites(ctx, isDeletedMember, writes...)
+	if isOvertaken(err) {
+		return errUnknownOrder
+	}
+	return err
 }

@@ -78,6 +78,19 @@ func TestEarlierRequestDoesNotUndoAnOffboarding(t *testing.T) {
 		"addition": {addMember, offboardings["member removal"]},
 		"admin":    {replaceGroup, removeAsAdmin},
 	} {
+		t.Run(name+" during the first read", func(t *testing.T) {
+			f := newFixture(t)
+			f.interceptCall(0, func() error {
+				test.offboarding(f)
+				f.expectsConflict = true
+				return nil
+			})
+			test.earlier(f)
+			f.expectAccess("alice", false)
+			f.expectsConflict = false
+			test.earlier(f)
+			f.expectAccess("alice", true)
+		})
 		t.Run(name, func(t *testing.T) {
 			// The offboarding follows the earlier request's first read.
 			for callIndex := 1; ; callIndex++ {

@@ -38,7 +38,7 @@ func (c collection) createResource(request *http.Request) (response, error) {
 	if u.failure != nil {
 		return response{}, u.failure
 	}
-	if u.readIndex, err = c.api.getReadIndex(request.Context()); err != nil {
+	if u.arrival, err = c.api.getArrivalRange(request.Context()); err != nil {
 		return response{}, err
 	}
 	entry, err := c.store.createEntry(request.Context(), u)
@@ -83,7 +83,7 @@ func (c collection) patchResource(request *http.Request) (response, error) {
 
 func (c collection) updateResource(request *http.Request, parseBody func(resourceType, object) *update) (*pb.DirectoryEntry, error) {
 	// This precedes the body, whose transfer can be slow.
-	readIndex, err := c.api.getReadIndex(request.Context())
+	arrival, err := c.api.getArrivalRange(request.Context())
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +96,7 @@ func (c collection) updateResource(request *http.Request, parseBody func(resourc
 		return nil, err
 	}
 	u := parseBody(c.resourceType, body)
-	u.readIndex = readIndex
+	u.arrival = arrival
 	return c.store.updateEntry(request.Context(), entry, u)
 }
 

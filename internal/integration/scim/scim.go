@@ -48,6 +48,8 @@ type Options struct {
 	HasFormat3 func() bool
 	// HasFormat4 does the same for format 4.
 	HasFormat4 func() bool
+	// GetArrivalIndex returns, without waiting, a lower bound of the log index at the arrival of a request that is read now.
+	GetArrivalIndex func() uint64
 }
 
 // response has no content if body is nil.

@@ -43,8 +43,8 @@ type update struct {
 	failure error
 	// mayOmitMembers is true if an invalid part may have named members, so that none is removed for being absent.
 	mayOmitMembers bool
-	// readIndex is the log index at the request's arrival. The request undoes no later deactivation or removal.
-	readIndex uint64
+	// arrival contains the log index at the request's arrival. The request undoes no later deactivation or removal.
+	arrival indexRange
 }
 
 func newUpdate(t resourceType) *update {

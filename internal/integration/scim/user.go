@@ -43,7 +43,11 @@ func (s userStore) updateEntry(ctx context.Context, user *pb.DirectoryEntry, u *
 		if proto.Equal(previous, user) && (!activates || !s.api.hasFormat3()) {
 			return nil
 		}
-		if err := s.api.putEntry(ctx, user, u.readIndex); !isOvertaken(err) {
+		refusal := s.api.putEntry(ctx, user, u.arrival.minIndex)
+		if !isOvertaken(refusal) {
+			return refusal
+		}
+		if err := u.arrival.checkLaterRemoval(refusal); err != nil {
 			return err
 		}
 		user.Active = false

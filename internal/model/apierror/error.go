@@ -48,6 +48,9 @@ func NewForField(reason, field, format string, arguments ...any) *Error {
 	return result
 }
 
+// RemovalIndexKey is the metadata, in a refusal of read_index, with the log index of the removal that followed it.
+const RemovalIndexKey = "removal_index"
+
 // NewInvalid returns an INVALID_ARGUMENT error for a request field.
 func NewInvalid(field, format string, arguments ...any) *Error {
 	return NewForField(InvalidArgument, field, format, arguments...)

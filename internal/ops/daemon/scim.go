@@ -24,9 +24,10 @@ func startSCIM(ctx context.Context, api *server.Server, replica service.Replica,
 	}
 	handler, err := scim.NewHandler(api.API.NewLocalConnection, scim.Options{
 		Tokens: strings.Fields(tokens), SubjectPrefix: settings.SubjectPrefix,
-		UsesExternalID: settings.SubjectAttribute == config.SubjectFromExternalID,
-		HasFormat3:     func() bool { return replica.GetSummary().GetClusterFormat() >= tables.Format3 },
-		HasFormat4:     func() bool { return replica.GetSummary().GetClusterFormat() >= tables.Format4 },
+		UsesExternalID:  settings.SubjectAttribute == config.SubjectFromExternalID,
+		HasFormat3:      func() bool { return replica.GetSummary().GetClusterFormat() >= tables.Format3 },
+		HasFormat4:      func() bool { return replica.GetSummary().GetClusterFormat() >= tables.Format4 },
+		GetArrivalIndex: scim.StartArrivalTracker(ctx, func() uint64 { return replica.GetSummary().Index }).GetArrivalIndex,
 	})
 	if err != nil {
 		return fmt.Errorf("scim.token_file: %w", err)

@@ -2,6 +2,7 @@ package tables
 
 import (
 	"slices"
+	"strconv"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
@@ -69,8 +70,10 @@ func (v *View) CheckNoLaterRemoval(entry *pb.DirectoryEntry, group string, readI
 	history := v.GetEntryHistory(entry)
 	for _, removal := range history.Removals {
 		if removal.Group == group && removal.Index > readIndex {
-			return apierror.NewForField(apierror.FailedPrecondition, "read_index",
+			refusal := apierror.NewForField(apierror.FailedPrecondition, "read_index",
 				"is %d, and %s was deactivated or removed at index %d", readIndex, model.Quote(entry.Name), removal.Index)
+			refusal.Metadata[apierror.RemovalIndexKey] = strconv.FormatUint(removal.Index, 10)
+			return refusal
 		}
 	}
 	if history.DroppedIndex > readIndex {
