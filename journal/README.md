@@ -2,7 +2,7 @@
 
 Each entry is the history of one decision: the problem, the options with their measurements, the wrong guesses and the choice.
 The [glossary](../docs/glossary.md) defines the terms, Polaris among them. An entry's figures, names and limits are from the time of writing. The current figures are in [docs/performance.md](../docs/performance.md).
-Each `bug-NAME.md` has one bug: its finder, symptom, cause, fix and test. [cost-of-fixes](cost-of-fixes.md) measures them together.
+Each `bug-NAME.md` has one bug: its finder, symptom, cause, fix and test. [cost-of-fixes](cost-of-fixes.md) measures them together. A file that names no cost has none that we know of.
 
 | Area | Entry | Question |
 |---|---|---|

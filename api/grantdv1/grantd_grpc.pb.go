@@ -752,9 +752,10 @@ const (
 //
 // GroupService manages groups, their members, and action sets.
 type GroupServiceClient interface {
-	// Creates an empty group. Requires the admin role.
+	// Creates an empty group. Requires the admin role, or the provisioner role if it names no other administrator.
 	CreateGroup(ctx context.Context, in *CreateGroupRequest, opts ...grpc.CallOption) (*WriteResult, error)
-	// Ends a group's grants and memberships. Its name cannot be used again. Requires the admin role.
+	// Ends a group's grants and memberships. Its name cannot be used again.
+	// Requires the admin role, or a provisioner that administers the group.
 	DeleteGroup(ctx context.Context, in *DeleteGroupRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// Lets a caller add and remove the members of a group. Requires the admin role.
 	AddGroupAdmin(ctx context.Context, in *GroupAdminRequest, opts ...grpc.CallOption) (*WriteResult, error)
@@ -985,9 +986,10 @@ func (c *groupServiceClient) ListDirectoryEntries(ctx context.Context, in *ListD
 //
 // GroupService manages groups, their members, and action sets.
 type GroupServiceServer interface {
-	// Creates an empty group. Requires the admin role.
+	// Creates an empty group. Requires the admin role, or the provisioner role if it names no other administrator.
 	CreateGroup(context.Context, *CreateGroupRequest) (*WriteResult, error)
-	// Ends a group's grants and memberships. Its name cannot be used again. Requires the admin role.
+	// Ends a group's grants and memberships. Its name cannot be used again.
+	// Requires the admin role, or a provisioner that administers the group.
 	DeleteGroup(context.Context, *DeleteGroupRequest) (*WriteResult, error)
 	// Lets a caller add and remove the members of a group. Requires the admin role.
 	AddGroupAdmin(context.Context, *GroupAdminRequest) (*WriteResult, error)
