@@ -62,6 +62,7 @@ func TestInitServeAndWitnessFormACluster(t *testing.T) {
 	for _, name := range devcluster.Voters {
 		startNode(name)
 	}
+	requireExitCode(0, "recover", "confirm-disks")
 	requireExitCode(0, "grant", "user:alice", "read", "reports/**", "--ttl", "15m")
 
 	prefix := filepath.Join(t.TempDir(), "billing")

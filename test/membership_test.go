@@ -44,6 +44,12 @@ func startDeployment(t *testing.T) *testDeployment {
 	for _, name := range devcluster.Voters {
 		d.startMachine(name, filepath.Join(d.directory, "nodes", name))
 	}
+	harness.WaitUntil(t, func() error {
+		if result := harness.RunCommand(t, "recover", "confirm-disks", "--directory", d.directory); result.ExitCode != 0 {
+			return fmt.Errorf("confirm the first boot: %+v", result)
+		}
+		return nil
+	})
 	d.waitUntilAllowed(devcluster.Voters...)
 	return d
 }

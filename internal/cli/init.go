@@ -60,7 +60,7 @@ clock of --independent-callers.`,
 			}
 			fmt.Fprintf(
 				output,
-				"%s\nThe cluster forms once all five run. Check it with `grantd status --directory %s`.\nKeep ca.key off the nodes.\n",
+				"%s\nOnce all five run, found the cluster with `grantd recover confirm-disks --directory %s`.\nKeep ca.key off the nodes.\n",
 				nodeStartInstructions,
 				directory,
 			)

@@ -118,13 +118,16 @@ const presentTimeUsage = "the present time (default: this machine's clock)"
 func newConfirmDisksCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "confirm-disks",
-		Short: "State that no machine was restored, so that service returns after a long outage",
-		Long: `State that no machine was restored, so that service returns after a long outage.
+		Short: "State that no machine was restored, at the first boot or after a long outage",
+		Long: `State that no machine was restored, at the first boot or after a long outage.
 
 After minutes without power the nodes cannot tell their disks from snapshots of
 whole machines. While a voter is missing, they also cannot tell a machine that
 was stopped or cut off from one that resumed from a memory image. One run of this
 command covers all nodes.
+
+A new cluster needs it once, because its disks equal those of a cluster that was
+provisioned again. Never let provisioning run the command on every start.
 
 A false confirmation revives revoked grants. If a snapshot was restored, or you
 cannot tell, start all five voters, and run "grantd recover accept-data-loss" if

@@ -9,6 +9,14 @@ const (
 
 var restoreMutants = []mutant{
 	{
+		name: "first boot needs no operator",
+		edits: []edit{
+			{"protocol/recovery/unverified_disks.go", "return !hasKnownLoss(", "return !isFirstBoot(statuses) && !hasKnownLoss("},
+		},
+		scenario:        "TestMachinesFromBeforeTheFirstBootFoundNoCluster",
+		expectedFailure: coldStartNotHeld,
+	},
+	{
 		name:            "saved mark is compared only by its sync count",
 		edits:           []edit{{"protocol/recover.go", "diskStatus = recovery.RolledBack", ""}},
 		scenario:        "TestDiskOfAReplacedMachineHidesNoThirdRestore",

@@ -136,6 +136,8 @@ func TestRunbook(t *testing.T) {
 	r.addSettings()
 	// The cluster starts ten minutes behind, so that the first step of its witnesses is a correction.
 	r.runOnNodes(`echo '{"offset": -600000000000}' > fault.json; systemctl start grantd-witness grantd`, devcluster.Voters...)
+	waitForOutput(t, "this is the first boot", "doctor")
+	r.runOnAdmin(`until grantd recover confirm-disks --time "$(date -u -d '10 minutes ago' +%FT%TZ)"; do sleep 1; done`)
 	waitForOutput(t, "5 of 5 nodes", "doctor")
 	r.setWitnessOffsets(0)
 	waitForFindings(t, "witnesses_stepped a1,a2,b1,b2,c1")

@@ -119,6 +119,7 @@ func newCluster(options Options) *cluster {
 		m.initializeDisk()
 		m.bootMachine()
 	}
+	c.confirmFirstBoot()
 	return c
 }
 

@@ -149,20 +149,6 @@ func TestKnownIssueFalseConfirmationRevivesAGrant(t *testing.T) {
 	s.expectRevivedGrant(s.machines[0])
 }
 
-func TestKnownIssueSecondFirstBootFoundsAnEmptyCluster(t *testing.T) {
-	s, _ := newUnverifiedScenario(t, Options{Seed: 1, MayRestoreSnapshots: true})
-	for _, m := range s.machines {
-		m.restoreSnapshot(snapshot{volume: m.backups[0]}, true)
-	}
-	testutil.ExpectFailure(t, "serves without the acknowledged grant", func() error {
-		s.runFor(placementTimeout)
-		if s.checkAndWait(s.machines[0], productionQuery, modeQuorum).Decision.Reason == pb.Reason_NO_GRANT {
-			return fmt.Errorf("%s serves without the acknowledged grant", s.machines[0].name)
-		}
-		return nil
-	})
-}
-
 func TestKnownIssueVoterThatMissedRebootsIsDistrusted(t *testing.T) {
 	s := newScenario(t, Options{Seed: 1, RetainLog: true})
 	s.killReplicas("c1")

@@ -80,7 +80,7 @@ func restoreMajority(m *machine, isWhole bool) func() {
 	for _, index := range c.random.Perm(voterCount)[:maxFaultyCount+1] {
 		target := c.machines[index]
 		// A disk from within the first boot has no floor to be old by.
-		if !target.isReady() || target.getStatus().CommitIndex < 10 {
+		if !target.isReady() || target.getStatus().CommitIndex < firstBootIndex {
 			return nil
 		}
 		targets, snapshots = append(targets, target), append(snapshots, target.takeSnapshot())

@@ -41,7 +41,7 @@ func newTestCluster(disks ...Local) testCluster {
 	cluster := testCluster{}
 	for index, name := range voterNames {
 		voter := &testVoter{cluster: &cluster, name: name, local: disks[index]}
-		voter.local.Nodes, voter.local.Evidence = nodes, &wire.DiskEvidence{}
+		voter.local.Nodes, voter.local.Evidence = nodes, &wire.DiskEvidence{Proved: voter.local.Condition == intact}
 		voter.machine = NewMachine(name, uint64(index), rand.New(rand.NewPCG(1, uint64(index))), voter)
 		cluster[name] = voter
 	}
@@ -130,10 +130,17 @@ func TestColdStartNeedsEveryVoter(t *testing.T) {
 	}
 }
 
-func TestFirstBootNeedsInitializedDisks(t *testing.T) {
+func TestFirstBootNeedsInitializedDisksAndAConfirmation(t *testing.T) {
 	for condition, expected := range map[wire.DiskCondition]string{initialized: "a1", empty: ""} {
 		disk := newDisk(condition, 0, 0)
 		cluster := newTestCluster(disk, disk, disk, disk, disk)
+		cluster.runTicks()
+		if founders := cluster.listFounders(); founders != "" {
+			t.Fatalf("five %s disks: founders = %q, expected none without a confirmation", condition, founders)
+		}
+		if operator := cluster["c1"]; operator.machine.CanConfirmDisks(operator.local) {
+			operator.machine.ConfirmDisks(operator.local)
+		}
 		cluster.runTicks()
 		if founders := cluster.listFounders(); founders != expected {
 			t.Errorf("five %s disks: founders = %q, expected %q", condition, founders, expected)

@@ -64,7 +64,8 @@ func (m *Machine) CanAcceptLoss(local Local, caller *wire.Caller) bool {
 		return false
 	}
 	hasConfirmation := isConfirmed(statuses) || m.confirmedIncarnations == combineIncarnations(statuses)
-	mayHaveLoss := hasKnownLoss(statuses) || findConflict(statuses) >= 0 || hasUnverifiedDisks(statuses) && !hasConfirmation
+	mayHaveLoss := hasKnownLoss(statuses) || findConflict(statuses) >= 0 ||
+		hasUnverifiedDisks(statuses) && !hasConfirmation && !isFirstBoot(statuses)
 	return mayHaveLoss && !isOther(m.recoveryCaller) &&
 		!slices.ContainsFunc(statuses, func(status *wire.RecoveryStatus) bool { return isOther(status.RecoveryCaller) })
 }

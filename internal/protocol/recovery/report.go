@@ -107,6 +107,15 @@ func (m *Machine) GetReport(local Local) Report {
 				"until `grantd recover accept-grants`.",
 			RecoverySubject: m.GetRecoverySubject(),
 		}
+	case awaitsConfirmation(statuses) && isFirstBoot(statuses):
+		return Report{
+			Phase:      PhaseColdStart,
+			WaitingFor: "an operator: no disk has a history, so this is the first boot, or all machines were restored to before it",
+			OperatorAction: "If this cluster has never served, run `grantd recover confirm-disks`, which founds it empty. " +
+				"Otherwise attach the current disks, or restore a backup.",
+			RecoverySubject: m.GetRecoverySubject(),
+			DisksUnverified: true,
+		}
 	case awaitsConfirmation(statuses):
 		return m.getUnverifiedReport(voters, statuses)
 	default:

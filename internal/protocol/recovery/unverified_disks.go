@@ -46,10 +46,6 @@ func listUnverifiedDisks(statuses []*wire.RecoveryStatus) []int {
 	for _, status := range statuses {
 		newestFloor = max(newestFloor, status.Evidence.FloorUnixNanos)
 	}
-	if newestFloor == 0 {
-		// The first boot is incomplete, so no grant was ever made.
-		return nil
-	}
 	minFloor, hasTime := getMinRecentFloor(statuses)
 	var positions []int
 	for position, status := range statuses {
@@ -58,12 +54,17 @@ func listUnverifiedDisks(statuses []*wire.RecoveryStatus) []int {
 			// The disk stopped within the first boot.
 			floor = newestFloor
 		}
-		isRecent := hasTime && floor >= minFloor && !evidence.MayBeSnapshot
+		isRecent := hasTime && floor >= max(1, minFloor) && !evidence.MayBeSnapshot
 		if status.Condition != wire.DiskCondition_DISK_INTACT || evidence.AwaitsSwap || !evidence.Proved && !isRecent {
 			positions = append(positions, position)
 		}
 	}
 	return positions
+}
+
+// isFirstBoot is also true if all machines were restored to before their first boot. Their disks are unverified in both cases.
+func isFirstBoot(statuses []*wire.RecoveryStatus) bool {
+	return !slices.ContainsFunc(statuses, (*wire.RecoveryStatus).GetHasHistory)
 }
 
 func hasUnverifiedDisks(statuses []*wire.RecoveryStatus) bool {
@@ -105,4 +106,6 @@ func (m *Machine) CanConfirmDisks(local Local) bool {
 // be true. The confirmation ends when the replica has a leader, or any voter restarts.
 func (m *Machine) ConfirmDisks(local Local) {
 	m.confirmedIncarnations = combineIncarnations(m.getAllStatuses(membership.ListVoterNames(local.Nodes)))
+	// A coordinator need not wait for its own next status.
+	m.statuses[m.node].ConfirmedIncarnations = m.confirmedIncarnations
 }
