@@ -7,4 +7,4 @@
 - **Cost:** none. A revoked or suspended admin is still refused.
 - **Tests:** `TestStagedReplacementIsCommitted` and `TestReplacementIsRepeatedWithoutAQuorum`.
 
-A model tester of the fixes found a fifth cause: the holder had missed a rotation. A replacement now matches either key. It is still dropped if the holder has also missed `retire-keys` or another replacement.
+A model tester of the fixes found a fifth cause: the holder had missed a rotation. A replacement now matches either key. [A later fix](bug-staged-replacement-of-unknown-keys.md) covers a missed `retire-keys` or replacement.

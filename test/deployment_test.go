@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/dev/devcluster"
 	"polaris.example/grantd/test/harness"
 )
@@ -86,4 +87,19 @@ func TestInitServeAndWitnessFormACluster(t *testing.T) {
 			t.Errorf("exit code %d after SIGTERM, expected 0", exitCode)
 		}
 	}
+}
+
+func TestMarkBeyondRestoreIsRefusedOnTheDataFileSystem(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "production")
+	arguments := []string{"init", "--directory", directory, "--witness-source", "simulated", "--host-clock", "continuous"}
+	for _, name := range devcluster.Voters {
+		arguments = append(arguments, "--node", fmt.Sprintf("%s,site-%s,%s", name, name[:1], reserveHost(t)))
+	}
+	harness.RequireCommand(t, arguments...)
+	configPath := filepath.Join(directory, "nodes/a1/config.json")
+	harness.RequireNoError(t, config.UpdateFile(configPath, func(c *config.Config) error {
+		c.SavedMarkFile, c.SavedMarkBeyondRestore = "protected.mark", true
+		return nil
+	}))
+	expectCommandFailure(t, "is on the file system of data_directory", "serve", "--config", configPath)
 }

@@ -130,11 +130,11 @@ type PutNodeRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	OperationId string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	Node        *Node                  `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
-	// Refuses the write with FAILED_PRECONDITION unless the node exists, and node has its newest peer key and its newest witness key.
-	// Set it when node is derived from an entry that was read earlier. It needs cluster format 4.
-	KeepsNewestKeys bool `protobuf:"varint,3,opt,name=keeps_newest_keys,json=keepsNewestKeys,proto3" json:"keeps_newest_keys,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Refuses the write with FAILED_PRECONDITION unless the node's entry equals this. Set it when node is derived
+	// from an entry that was read earlier. A retry may change it. It needs cluster format 4.
+	ExpectedNode  *Node `protobuf:"bytes,4,opt,name=expected_node,json=expectedNode,proto3" json:"expected_node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PutNodeRequest) Reset() {
@@ -181,11 +181,11 @@ func (x *PutNodeRequest) GetNode() *Node {
 	return nil
 }
 
-func (x *PutNodeRequest) GetKeepsNewestKeys() bool {
+func (x *PutNodeRequest) GetExpectedNode() *Node {
 	if x != nil {
-		return x.KeepsNewestKeys
+		return x.ExpectedNode
 	}
-	return false
+	return nil
 }
 
 type RemoveNodeRequest struct {
@@ -245,7 +245,8 @@ type StageNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The new entry, with new keys.
 	Node *Node `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	// The last of the peer_keys of the entry that it replaces.
+	// The last of the peer_keys of the entry that it replaces. Further requests with the same node
+	// can name keys of later entries, which the replica may have missed.
 	ReplacedPeerKey []byte `protobuf:"bytes,2,opt,name=replaced_peer_key,json=replacedPeerKey,proto3" json:"replaced_peer_key,omitempty"`
 	// A signature of the cluster ID and the other fields, made with the key of a trusted
 	// certificate authority. No role suffices, because the replica may have missed its removal.
@@ -557,6 +558,10 @@ type GetStatusResponse struct {
 	QuorumCheckCount uint64 `protobuf:"varint,21,opt,name=quorum_check_count,json=quorumCheckCount,proto3" json:"quorum_check_count,omitempty"`
 	// The last log index that the replica knows to be committed.
 	CommitIndex uint64 `protobuf:"varint,30,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// The end of the replica's log, which includes the entries that it does not know to be committed.
+	LastLogIndex uint64 `protobuf:"varint,130,opt,name=last_log_index,json=lastLogIndex,proto3" json:"last_log_index,omitempty"`
+	// Changes with each accepted data loss.
+	HistoryId uint64 `protobuf:"fixed64,131,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	// The version of the replica's program.
 	Version string `protobuf:"bytes,31,opt,name=version,proto3" json:"version,omitempty"`
 	// The file system of the data directory.
@@ -776,6 +781,20 @@ func (x *GetStatusResponse) GetQuorumCheckCount() uint64 {
 func (x *GetStatusResponse) GetCommitIndex() uint64 {
 	if x != nil {
 		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetLastLogIndex() uint64 {
+	if x != nil {
+		return x.LastLogIndex
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
 	}
 	return 0
 }
@@ -1343,11 +1362,11 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\fgrpc_address\x18\x05 \x01(\tR\vgrpcAddress\x12\x19\n" +
 	"\bhttp_url\x18\x06 \x01(\tR\ahttpUrl\x12\x1b\n" +
 	"\tpeer_keys\x18\a \x03(\fR\bpeerKeys\x12!\n" +
-	"\fwitness_keys\x18\b \x03(\fR\vwitnessKeys\"\x84\x01\n" +
+	"\fwitness_keys\x18\b \x03(\fR\vwitnessKeys\"\x94\x01\n" +
 	"\x0ePutNodeRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12#\n" +
-	"\x04node\x18\x02 \x01(\v2\x0f.grantd.v1.NodeR\x04node\x12*\n" +
-	"\x11keeps_newest_keys\x18\x03 \x01(\bR\x0fkeepsNewestKeys\"J\n" +
+	"\x04node\x18\x02 \x01(\v2\x0f.grantd.v1.NodeR\x04node\x124\n" +
+	"\rexpected_node\x18\x04 \x01(\v2\x0f.grantd.v1.NodeR\fexpectedNodeJ\x04\b\x03\x10\x04\"J\n" +
 	"\x11RemoveNodeRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\x81\x01\n" +
@@ -1360,7 +1379,7 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x16AcceptDataLossResponse\"\x15\n" +
 	"\x13ConfirmDisksRequest\"\x16\n" +
 	"\x14ConfirmDisksResponse\"\x12\n" +
-	"\x10GetStatusRequest\"\xfa\r\n" +
+	"\x10GetStatusRequest\"\xc1\x0e\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1d\n" +
@@ -1388,7 +1407,10 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x05nodes\x18\x13 \x03(\v2\x15.grantd.v1.NodeStatusR\x05nodes\x12*\n" +
 	"\x11lease_check_count\x18\x14 \x01(\x04R\x0fleaseCheckCount\x12,\n" +
 	"\x12quorum_check_count\x18\x15 \x01(\x04R\x10quorumCheckCount\x12!\n" +
-	"\fcommit_index\x18\x1e \x01(\x04R\vcommitIndex\x12\x18\n" +
+	"\fcommit_index\x18\x1e \x01(\x04R\vcommitIndex\x12%\n" +
+	"\x0elast_log_index\x18\x82\x01 \x01(\x04R\flastLogIndex\x12\x1e\n" +
+	"\n" +
+	"history_id\x18\x83\x01 \x01(\x06R\thistoryId\x12\x18\n" +
 	"\aversion\x18\x1f \x01(\tR\aversion\x12&\n" +
 	"\x0fdisk_size_bytes\x18  \x01(\x04R\rdiskSizeBytes\x120\n" +
 	"\x14disk_available_bytes\x18! \x01(\x04R\x12diskAvailableBytes\x12]\n" +
@@ -1488,29 +1510,30 @@ var file_grantd_v1_cluster_proto_goTypes = []any{
 }
 var file_grantd_v1_cluster_proto_depIdxs = []int32{
 	0,  // 0: grantd.v1.PutNodeRequest.node:type_name -> grantd.v1.Node
-	0,  // 1: grantd.v1.StageNodeRequest.node:type_name -> grantd.v1.Node
-	15, // 2: grantd.v1.GetStatusResponse.time_floor:type_name -> google.protobuf.Timestamp
-	16, // 3: grantd.v1.GetStatusResponse.error:type_name -> grantd.v1.Error
-	17, // 4: grantd.v1.GetStatusResponse.interval:type_name -> grantd.v1.Interval
-	18, // 5: grantd.v1.GetStatusResponse.lease_remaining:type_name -> google.protobuf.Duration
-	14, // 6: grantd.v1.GetStatusResponse.nodes:type_name -> grantd.v1.NodeStatus
-	15, // 7: grantd.v1.GetStatusResponse.server_certificate_expires_at:type_name -> google.protobuf.Timestamp
-	15, // 8: grantd.v1.GetStatusResponse.ca_certificate_expires_at:type_name -> google.protobuf.Timestamp
-	13, // 9: grantd.v1.GetStatusResponse.authorities:type_name -> grantd.v1.AuthorityStatus
-	12, // 10: grantd.v1.GetStatusResponse.audit_archive:type_name -> grantd.v1.AuditArchiveStatus
-	11, // 11: grantd.v1.GetStatusResponse.resources:type_name -> grantd.v1.ResourceStatus
-	18, // 12: grantd.v1.GetStatusResponse.max_clock_uncertainty:type_name -> google.protobuf.Duration
-	18, // 13: grantd.v1.GetStatusResponse.running_sync_duration:type_name -> google.protobuf.Duration
-	15, // 14: grantd.v1.AuditArchiveStatus.oldest_time:type_name -> google.protobuf.Timestamp
-	15, // 15: grantd.v1.AuthorityStatus.expires_at:type_name -> google.protobuf.Timestamp
-	18, // 16: grantd.v1.AuthorityStatus.idle_duration:type_name -> google.protobuf.Duration
-	0,  // 17: grantd.v1.NodeStatus.node:type_name -> grantd.v1.Node
-	17, // 18: grantd.v1.NodeStatus.interval:type_name -> grantd.v1.Interval
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	0,  // 1: grantd.v1.PutNodeRequest.expected_node:type_name -> grantd.v1.Node
+	0,  // 2: grantd.v1.StageNodeRequest.node:type_name -> grantd.v1.Node
+	15, // 3: grantd.v1.GetStatusResponse.time_floor:type_name -> google.protobuf.Timestamp
+	16, // 4: grantd.v1.GetStatusResponse.error:type_name -> grantd.v1.Error
+	17, // 5: grantd.v1.GetStatusResponse.interval:type_name -> grantd.v1.Interval
+	18, // 6: grantd.v1.GetStatusResponse.lease_remaining:type_name -> google.protobuf.Duration
+	14, // 7: grantd.v1.GetStatusResponse.nodes:type_name -> grantd.v1.NodeStatus
+	15, // 8: grantd.v1.GetStatusResponse.server_certificate_expires_at:type_name -> google.protobuf.Timestamp
+	15, // 9: grantd.v1.GetStatusResponse.ca_certificate_expires_at:type_name -> google.protobuf.Timestamp
+	13, // 10: grantd.v1.GetStatusResponse.authorities:type_name -> grantd.v1.AuthorityStatus
+	12, // 11: grantd.v1.GetStatusResponse.audit_archive:type_name -> grantd.v1.AuditArchiveStatus
+	11, // 12: grantd.v1.GetStatusResponse.resources:type_name -> grantd.v1.ResourceStatus
+	18, // 13: grantd.v1.GetStatusResponse.max_clock_uncertainty:type_name -> google.protobuf.Duration
+	18, // 14: grantd.v1.GetStatusResponse.running_sync_duration:type_name -> google.protobuf.Duration
+	15, // 15: grantd.v1.AuditArchiveStatus.oldest_time:type_name -> google.protobuf.Timestamp
+	15, // 16: grantd.v1.AuthorityStatus.expires_at:type_name -> google.protobuf.Timestamp
+	18, // 17: grantd.v1.AuthorityStatus.idle_duration:type_name -> google.protobuf.Duration
+	0,  // 18: grantd.v1.NodeStatus.node:type_name -> grantd.v1.Node
+	17, // 19: grantd.v1.NodeStatus.interval:type_name -> grantd.v1.Interval
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_cluster_proto_init() }

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/ops/admin"
 	"polaris.example/grantd/internal/ops/backup"
 )
 
@@ -66,12 +68,21 @@ func newAcceptGrantsCommand() *cobra.Command {
 Repeat any revokes that may have been lost first ("grantd recover replay-audit"):
 this command makes every surviving grant that is not revoked or expired allow
 again, and readmits every other credential with its roles. It first retires
-the authorities in the directory's ca-retired.crt again.`,
+the authorities in the directory's ca-retired.crt again.
+
+Without --without-replay, it requires the receipt that a complete replay-audit
+leaves beside --cert-file.`,
 	}
 	request := &pb.AcceptGrantsRequest{}
+	isReplayWaived := command.Flags().Bool("without-replay", false, "state that no revocation was lost, or that you have repeated them")
 	addReasonFlag(command, &request.Reason)
 	bindOperands(command)
 	return newSessionWriteCommand(command, &request.OperationId, func(ctx context.Context, s *session) (*pb.WriteResult, error) {
+		if !*isReplayWaived {
+			if err := s.cluster.VerifyReplay(ctx, s.certFile); err != nil {
+				return nil, err
+			}
+		}
 		return s.cluster.AcceptGrants(ctx, request)
 	})
 }
@@ -93,8 +104,14 @@ writes nothing unless FILE is intact and continues the cluster's own audit log.`
 			return err
 		}
 		defer file.Close()
-		report, err := backup.ReplayAudit(ctx, s.client, file)
-		if err != nil {
+		var report backup.ReplayReport
+		err = s.cluster.RunReplay(ctx, s.certFile, func() (err error) {
+			report, err = backup.ReplayAudit(ctx, s.client, file)
+			return err
+		})
+		if errors.Is(err, admin.ErrReceiptNotSaved) {
+			command.PrintErrln(err)
+		} else if err != nil {
 			return fmt.Errorf("%s: %w", file.Name(), err)
 		}
 		return s.printValue(report, func(t *table) {
@@ -103,6 +120,7 @@ writes nothing unless FILE is intact and continues the cluster's own audit log.`
 			t.addField("Targets that do not exist", fmt.Sprint(report.AbsentCount))
 			t.addField("Repeated by an earlier run", fmt.Sprint(report.SkippedCount))
 			t.addField("Unacknowledged writes reversed", fmt.Sprint(report.UnacknowledgedCount))
+			t.addField("Voters with keys retired again", fmt.Sprint(report.ChangedVoterCount))
 			t.addField("Export ends at", report.EndTime.Format(time.RFC3339))
 			if report.HasTornLine {
 				t.addField("Torn last line", "ignored")
@@ -134,7 +152,7 @@ cannot tell, start all five voters, and run "grantd recover accept-data-loss" if
 they still wait.
 
 Wrong witnesses also look like a long outage, so the command fails if three are
-over 10 s from --time.
+over 10 s from --time. It also fails if --audit-export has a write that no disk has.
 
 A restored disk may lack the removal of an admin, so the command issues itself a
 temporary certificate with the CA key in --directory. With another CA, pass a
@@ -143,8 +161,19 @@ certificate for a node's recovery_subject. It fails unless a node is waiting for
 	}
 	var presentTime timeValue
 	command.Flags().Var(&presentTime, "time", presentTimeUsage)
+	exportPath := command.Flags().String("audit-export", "", "`file` with the exported audit log, which the disks must cover")
 	bindOperands(command)
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
+		if command.Flags().Changed("audit-export") {
+			file, err := os.Open(*exportPath)
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			if err := s.cluster.VerifyDisksCoverExport(ctx, file); err != nil {
+				return fmt.Errorf("%s: %w", file.Name(), err)
+			}
+		}
 		if err := s.cluster.VerifyWitnessTime(ctx, model.TimeFromProto(cmp.Or(presentTime.timestamp, timestamppb.Now()))); err != nil {
 			return err
 		}

@@ -22,6 +22,8 @@ type session struct {
 	client *client.Client
 	// isSingleNode is true with --node.
 	isSingleNode bool
+	// certFile is empty for a caller with a token.
+	certFile string
 }
 
 func (f *connectionFlags) openSession(output printer) (*session, error) {
@@ -69,7 +71,7 @@ func (f *connectionFlags) openConfiguredSession(output printer, base client.Conf
 	if err != nil {
 		return nil, err
 	}
-	return &session{printer: output, cluster: cluster, client: cluster.Client, isSingleNode: f.node != ""}, nil
+	return &session{printer: output, cluster: cluster, client: cluster.Client, isSingleNode: f.node != "", certFile: credentials.CertFile}, nil
 }
 
 // newClientCommand adds the connection flags and --json to command, and makes it

@@ -6,6 +6,9 @@ import (
 	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/pki"
+	"polaris.example/grantd/internal/protocol/membership"
+	"polaris.example/grantd/internal/protocol/recovery"
 )
 
 // describeAuthorities returns the same text for nodes that trust the same authorities with the same scopes.
@@ -44,5 +47,28 @@ func (s *diagnosisState) compareAuthorities() {
 				fmt.Sprintf("ca_file has other authorities or scopes than that of %s, so the nodes accept different callers.", usual.GetNode()),
 				"Give all nodes the same file. `grantd authority list` shows the difference.")
 		}
+	}
+}
+
+// examineRecoveryScope finds a ca_file that would refuse the commands that end an outage.
+func (s *diagnosisState) examineRecoveryScope(status *pb.GetStatusResponse) {
+	var subjects pki.Patterns
+	for _, authority := range status.GetAuthorities() {
+		if authority.GetKeyFingerprint() != "" && !authority.GetRetired() {
+			subjects = append(subjects, authority.GetSubjects()...)
+		}
+	}
+	if len(subjects) == 0 || s.isCheckReplica(status.GetNode()) {
+		return
+	}
+	if missing := slices.DeleteFunc(
+		[]string{recovery.SubjectPrefix + "*", membership.StagingSubject},
+		subjects.MatchesName,
+	); len(
+		missing,
+	) > 0 {
+		s.AddFinding(Warning, "recovery_not_permitted", status.GetNode(),
+			fmt.Sprintf("No authority in ca_file may name %q, which `grantd recover` or a replacement without a quorum needs.", missing),
+			"Put a `grantd-subject` line for each before the certificate of the cluster's own authority.")
 	}
 }

@@ -44,6 +44,9 @@ func TestDiagnoseWhatADevClusterCannotInject(t *testing.T) {
 			a1.Ready, a1.Phase, a1.OperatorAction = false, recovery.PhaseColdStart, recovery.FreeSpaceAction
 			a1.Resources = &pb.ResourceStatus{StateSizeBytes: a1.DiskAvailableBytes + 1}
 		},
+		"warning recovery_not_permitted a1": func(_ *Input, a1 *pb.GetStatusResponse) {
+			a1.Authorities = []*pb.AuthorityStatus{{KeyFingerprint: "own", Subjects: []string{"user:*", "grantd:stage-node"}}}
+		},
 		"warning authorities_differ a1": func(input *Input, a1 *pb.GetStatusResponse) {
 			for _, observation := range input.Observations {
 				observation.Status.Authorities = []*pb.AuthorityStatus{{Fingerprint: "own", Subjects: []string{"user:*"}}}

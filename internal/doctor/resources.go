@@ -82,6 +82,7 @@ func (s *diagnosisState) examineCertificate(node, description string, expiresAt 
 }
 
 func (s *diagnosisState) examineAuthorities(status *pb.GetStatusResponse) {
+	s.examineRecoveryScope(status)
 	for _, authority := range status.GetAuthorities() {
 		switch name := fmt.Sprintf("The authority %.16s in ca_file", authority.GetFingerprint()); {
 		case authority.GetRetired():

@@ -48,7 +48,7 @@ func (n *Node) attachNodeList(status *wire.RecoveryStatus) {
 		status.NodesIndex = stored.index
 		status.NodesTerm = stored.term
 	}
-	status.StagedNodes = n.staging.active
+	status.StagedNodes = n.staging.nodes.ListEquivalents(n.staging.active)
 }
 
 // observeNodeList adopts the node list in status if it is the newest so far. A current

@@ -59,6 +59,10 @@ func (n *Node) StageNode(staged *wire.StagedNode) *apierror.Error {
 	}
 	switch {
 	case proto.Equal(current, staged.GetNode()):
+		// A further request names a key that the cluster may have committed without this replica.
+		if n.staging.isActive(name) && !bytes.Equal(staged.GetReplacedPeerKey(), newKey) {
+			n.adoptStagedNodes(staged)
+		}
 		return nil
 	case !current.GetVoter() || !staged.GetNode().GetVoter():
 		return apierror.NewForField(apierror.FailedPrecondition, "node", "%q is not a voter", name)
@@ -133,7 +137,11 @@ func (n *Node) commitStagedNode() {
 	if !n.member.isLeader() {
 		// A leader sends no probe, and may have been absent when the replacement was staged.
 		if send := n.member.getLeaderSender(); send != nil {
-			send(&wire.Envelope{Body: &wire.Envelope_RecoveryStatus{RecoveryStatus: &wire.RecoveryStatus{StagedNodes: s.active}}})
+			send(
+				&wire.Envelope{
+					Body: &wire.Envelope_RecoveryStatus{RecoveryStatus: &wire.RecoveryStatus{StagedNodes: s.nodes.ListEquivalents(s.active)}},
+				},
+			)
 		}
 		return
 	}

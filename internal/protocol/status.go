@@ -42,6 +42,8 @@ func (n *Node) GetStatus() *pb.GetStatusResponse {
 		DisksUnverified:  report.DisksUnverified,
 		ClusterFormat:    uint32(n.summary.GetClusterFormat()),
 	}
+	status.LastLogIndex, _ = n.disk.getLogPosition()
+	status.HistoryId = n.summary.GetHistoryID()
 	status.MaxClockUncertainty = durationpb.New(cmp.Or(n.config.MaxUncertainty, clock.DefaultMaxUncertainty))
 	if n.diskWork.appending {
 		status.RunningSyncDuration = durationpb.New(time.Duration(n.tick-n.diskWork.appendStartedAt) * TickInterval)

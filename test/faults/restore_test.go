@@ -210,7 +210,7 @@ func TestThreeLostDisksNeedAnOperator(t *testing.T) {
 
 		// The operator repeats the lost revoke, and reinstates the rest.
 		requireCommand(append([]string{"revoke", target.GetGrantId()}, asRecovery...)...)
-		requireCommand(append([]string{"recover", "accept-grants"}, asRecovery...)...)
+		requireCommand(append([]string{"recover", "accept-grants", "--without-replay"}, asRecovery...)...)
 		s.requireRejection("a1", lostWrite, apierror.RetryWindowClosed)
 		s.requireReason(lostGrant, pb.Reason_NO_GRANT, voters...)
 		s.requireReason(s.live, pb.Reason_ALLOWED, voters...)

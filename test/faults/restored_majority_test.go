@@ -135,8 +135,14 @@ func TestLongOutageBlocksTheColdStart(t *testing.T) {
 }
 
 func TestThreeNodesServeAfterAPowerLossWithAMarkBeyondRestore(t *testing.T) {
+	// The marks must not be on the file system of the data directories.
+	markDirectory, err := os.MkdirTemp("/dev/shm", "grantd-marks-")
+	harness.RequireNoError(t, err)
+	t.Cleanup(func() { harness.RequireNoError(t, os.RemoveAll(markDirectory)) })
 	runScenario(t, scenarioOptions{}, func(s *scenario) {
-		s.updateConfigs(func(c *config.Config) { c.SavedMarkFile, c.SavedMarkBeyondRestore = "protected.mark", true })
+		s.updateConfigs(func(c *config.Config) {
+			c.SavedMarkFile, c.SavedMarkBeyondRestore = filepath.Join(markDirectory, c.Node), true
+		})
 		s.injectEach("kill", voters...)
 		s.injectEach("start", voters...)
 		survivors := []string{"b1", "b2", "c1"}
@@ -177,7 +183,7 @@ func TestAbandonedHistoryWinsNoColdStart(t *testing.T) {
 		s.injectEach("start", survivors...)
 		prefix := filepath.Join(t.TempDir(), "recovery")
 		s.waitForCommand("recover", "accept-data-loss", "--output", prefix)
-		s.waitForCommand("recover", "accept-grants", "--cert-file", prefix+".crt", "--key-file", prefix+".key")
+		s.waitForCommand("recover", "accept-grants", "--without-replay", "--cert-file", prefix+".crt", "--key-file", prefix+".key")
 		s.requireWrite("a1", newRevoke(s.live))
 
 		s.cutPower(voters...)

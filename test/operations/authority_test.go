@@ -53,7 +53,7 @@ func TestRestoreRevivesNoAuthorityThatWasRetiredAfterTheBackup(t *testing.T) {
 		harness.RequireNoError(t, cluster.Reboot(ctx, name))
 	}
 	waitForOutput(t, "Data loss accepted", append([]string{"recover", "accept-data-loss"}, asRecovery...)...)
-	waitForOutput(t, "Applied at index", append([]string{"recover", "accept-grants"}, asRecovery...)...)
+	waitForOutput(t, "Applied at index", append([]string{"recover", "accept-grants", "--without-replay"}, asRecovery...)...)
 	harness.RequireNoError(t, cluster.WaitUntilReady(ctx))
 	expectOutput(t, 2, "is retired", asPartner...)
 }

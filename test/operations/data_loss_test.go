@@ -65,6 +65,7 @@ func TestDataLossRevivesNoRoleCertificateSubjectOrEntitlement(t *testing.T) {
 		}
 	}
 
+	expectOutput(t, 2, "no complete replay", append([]string{"recover", "accept-grants"}, asRecovery...)...)
 	expectOutput(t, 0, `"repeated_count":4`, append([]string{"recover", "replay-audit", exportPath, "--json"}, asRecovery...)...)
 	harness.RequireCommand(t, append([]string{"recover", "accept-grants"}, asRecovery...)...)
 	harness.RequireCommand(t, "check", "user:kept", "read", "db")

@@ -241,6 +241,8 @@ func (r *runbook) recoverFromFloorInFuture() {
 
 	r.runSection("Prepare")
 	r.runOnNodes("cp ../../../{cluster-id,recovery.crt,last-correct-time,prod/template.json} .", devcluster.Voters...)
+	resumeBlocks := r.blocksByHeading["Resume service"]
+	resumeBlocks[0] = strings.Replace(resumeBlocks[0], "accept-grants", "accept-grants --without-replay", 1)
 	for _, heading := range []string{"Lower the floor", "Start the restored cluster", "Resume service", "Complete the restore"} {
 		r.runSection(heading)
 	}

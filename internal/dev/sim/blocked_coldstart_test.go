@@ -57,6 +57,10 @@ func (s scenario) revokeAfterSnapshots(holders []*machine, snapshotAge time.Dura
 }
 
 func TestRestoredDirectoriesAreDetectedAcrossAReboot(t *testing.T) {
+	runWithAndWithoutSavedCommit(t, restoreDirectoriesAndReboot)
+}
+
+func restoreDirectoriesAndReboot(t *testing.T, editMark func(*machine)) {
 	for name, names := range map[string][]string{"three": {"a1", "a2", "b1"}, "five": nodeNames[:voterCount]} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, Options{Seed: 1})
@@ -67,6 +71,7 @@ func TestRestoredDirectoriesAreDetectedAcrossAReboot(t *testing.T) {
 			var currentDisks []snapshot
 			for _, m := range restored {
 				currentDisks = append(currentDisks, m.takeSnapshot())
+				editMark(m)
 			}
 			// The start with an old disk must not erase the evidence against it.
 			for range 2 {

@@ -83,7 +83,7 @@ func TestDiskThatHangsAsAPartitionHealsStartsNoColdStart(t *testing.T) {
 			s.network.healPartitions()
 			s.runFor(slowRecoveryTimeout)
 			if failure := s.confirmDisks(healthy[0]); failure != nil {
-				t.Fatal(failure)
+				t.Fatalf("a1 is not waiting for the confirmation: %v", failure)
 			}
 			s.requireReady(healthy...)
 		})

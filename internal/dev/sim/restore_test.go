@@ -201,12 +201,23 @@ func TestThreeLostDisksNeedAnOperator(t *testing.T) {
 
 // The first restore forks the disk's history. The second returns to the abandoned fork, which has more syncs.
 func TestDiskFromAnotherForkCannotResume(t *testing.T) {
+	runWithAndWithoutSavedCommit(t, restoreDiskFromAnotherFork)
+}
+
+// runWithAndWithoutSavedCommit is for a rule whose absence the log position in the saved mark would mask. Earlier releases save none.
+func runWithAndWithoutSavedCommit(t *testing.T, test func(t *testing.T, editMark func(*machine))) {
+	t.Run("with the commit", func(t *testing.T) { test(t, func(*machine) {}) })
+	t.Run("without the commit", func(t *testing.T) { test(t, func(m *machine) { m.savedMark.Commit = model.LogPosition{} }) })
+}
+
+func restoreDiskFromAnotherFork(t *testing.T, editMark func(*machine)) {
 	s := newScenario(t, Options{Seed: 1})
 	c1 := s.getMachine("c1")
 	target := s.requireGrant(c1, time.Hour)
 	c1.backUpDisk()
 	for _, backup := range c1.backups {
 		c1.replaceDisk(backup)
+		editMark(c1)
 		c1.startProcess()
 		s.requireReady(s.machines...)
 		s.requireRevoke(c1, target)

@@ -54,6 +54,20 @@ func TestStagedReplacementIsCommitted(t *testing.T) {
 			s.requireWrite(s.getMachine("b1"), rotation)
 			s.stageC1(s.machines[0], time.Hour)
 		},
+		"the holder has missed a replacement, and restarts": func(s scenario) {
+			a1 := s.machines[0]
+			s.isolateNodes("a1", "a2")
+			s.requireWrite(s.getMachine("b1"), s.newPutOfC1(3))
+			s.stageC1(a1, time.Hour)
+			for _, keyByte := range []byte{1, 2, 3} {
+				staged := &wire.StagedNode{Node: s.newEntryOfC1(2), ReplacedPeerKey: s.newEntryOfC1(keyByte).PeerKeys[0], Caller: newCaller(adminSubject)}
+				if failure := a1.process.node.StageNode(staged); failure != nil {
+					s.t.Fatal(failure)
+				}
+			}
+			s.runFor(time.Second)
+			restartProcesses(a1)
+		},
 		"the credential has expired": func(s scenario) {
 			s.network.partitionMachines(s.machines, s.machines)
 			s.stageC1(s.machines[0], time.Second)
@@ -87,6 +101,10 @@ func TestStagedReplacementIsCommitted(t *testing.T) {
 					return !proto.Equal(membership.FindNode(m.process.node.GetView().GetSummary().Nodes, "c1"), s.newEntryOfC1(2))
 				})
 			})
+			s.runFor(time.Second)
+			if slices.ContainsFunc(s.machines[1].getStatus().Nodes, (*pb.NodeStatus).GetStaged) {
+				t.Error("a2 still has a staged replacement")
+			}
 		})
 	}
 }

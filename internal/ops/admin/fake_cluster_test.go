@@ -20,13 +20,10 @@ import (
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/config"
-	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/ops/deployment"
 	"polaris.example/grantd/internal/pki"
 	"polaris.example/grantd/internal/protocol/recovery"
 )
-
-const operationIDOfFormat3 = "01a2f641-0a1f-7173-8a94-3d727b423466"
 
 // fakeReplica reports a fixed status, and records the entries of PutNode.
 type fakeReplica struct {
@@ -40,10 +37,14 @@ type fakeReplica struct {
 	// refusesWrites fails PutNode after it has recorded the entry.
 	refusesWrites atomic.Bool
 	stagedNode    atomic.Pointer[pb.Node]
+	expectedNode  atomic.Pointer[pb.Node]
+	// stagedNodesByKey has the latest entry of StageNode for each replaced_peer_key.
+	stagedNodesByKey sync.Map
 }
 
 func (r *fakeReplica) StageNode(_ context.Context, request *pb.StageNodeRequest) (*pb.StageNodeResponse, error) {
 	r.stagedNode.Store(request.GetNode())
+	r.stagedNodesByKey.Store(string(request.GetReplacedPeerKey()), request.GetNode())
 	return &pb.StageNodeResponse{}, nil
 }
 
@@ -60,9 +61,7 @@ func (r *fakeReplica) PutNode(_ context.Context, request *pb.PutNodeRequest) (*p
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.putNodes = append(r.putNodes, request.GetNode())
-	if request.GetKeepsNewestKeys() && request.GetOperationId() == operationIDOfFormat3 {
-		return nil, apierror.New(apierror.OperationIDReused, "the first request had no keeps_newest_keys")
-	}
+	r.expectedNode.Store(request.GetExpectedNode())
 	if r.refusesWrites.Load() {
 		return nil, status.Error(codes.PermissionDenied, "refusesWrites is set")
 	}

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,8 +55,8 @@ type nodeChange struct {
 	responders []Target
 	statuses   []*pb.GetStatusResponse
 	result     NodeResult
-	// keepsNewestKeys is as in pb.PutNodeRequest.
-	keepsNewestKeys bool
+	// previous is the entry that the change is derived from, or nil for a new node.
+	previous *pb.Node
 }
 
 func (c *Cluster) newNodeChange(request NodeRequest, status *pb.GetStatusResponse) *nodeChange {
@@ -63,6 +64,7 @@ func (c *Cluster) newNodeChange(request NodeRequest, status *pb.GetStatusRespons
 	for _, node := range status.GetNodes() {
 		change.nodes = append(change.nodes, node.GetNode())
 	}
+	change.previous = membership.FindNode(change.nodes, request.Name)
 	return change
 }
 
@@ -105,7 +107,6 @@ func (c *Cluster) beginNodeUpdate(ctx context.Context, request NodeRequest) (*no
 	if err != nil {
 		return nil, nil, err
 	}
-	change.keepsNewestKeys = change.status.GetClusterFormat() >= uint32(tables.Format4)
 	node, err := change.findNode()
 	return change, node, err
 }
@@ -181,12 +182,11 @@ func (c *nodeChange) setNode(node *pb.Node) {
 
 // putNode replicates node's entry.
 func (c *nodeChange) putNode(ctx context.Context, node *pb.Node) (*NodeResult, error) {
-	request := &pb.PutNodeRequest{OperationId: c.result.OperationID, Node: node, KeepsNewestKeys: c.keepsNewestKeys}
-	write, err := c.cluster.Client.PutNode(ctx, request)
-	if err != nil && c.keepsNewestKeys && client.AsError(err).Reason == client.ReasonOperationIDReused {
-		// The first attempt may precede format 4.
-		write, err = c.cluster.Client.PutNode(ctx, &pb.PutNodeRequest{OperationId: request.GetOperationId(), Node: node})
+	request := &pb.PutNodeRequest{OperationId: c.result.OperationID, Node: node}
+	if c.status.GetClusterFormat() >= uint32(tables.Format4) {
+		request.ExpectedNode = c.previous
 	}
+	write, err := c.cluster.Client.PutNode(ctx, request)
 	c.result.OperationID = request.GetOperationId()
 	if err != nil {
 		return nil, &WriteError{c.result.OperationID, err}
@@ -203,13 +203,22 @@ func (c *nodeChange) putNode(ctx context.Context, node *pb.Node) (*NodeResult, e
 func (c *nodeChange) loadOrWriteFiles(
 	outputDirectory string, writeFiles func() (*pb.Node, error),
 ) (node *pb.Node, isRetry bool, err error) {
-	if node, err = deployment.LoadSavedNode(outputDirectory, c.result.OperationID, c.name); err != nil || node != nil {
-		return node, true, err
+	saved, err := deployment.LoadSavedNode(outputDirectory, c.result.OperationID, c.name)
+	if err != nil {
+		return nil, false, err
+	}
+	if saved != nil {
+		c.previous = cmp.Or(saved.Previous, c.previous)
+		return saved.Node, true, nil
 	}
 	if node, err = writeFiles(); err != nil {
 		return nil, false, err
 	}
-	return node, false, deployment.SaveNode(outputDirectory, c.result.OperationID, node)
+	return node, false, c.saveNode(outputDirectory, node)
+}
+
+func (c *nodeChange) saveNode(outputDirectory string, node *pb.Node) error {
+	return deployment.SaveNode(outputDirectory, &deployment.SavedNode{OperationID: c.result.OperationID, Node: node, Previous: c.previous})
 }
 
 // putNodeWithFiles is putNode for the result of loadOrWriteFiles.
@@ -226,7 +235,7 @@ func (c *nodeChange) putNodeWithFiles(
 	result, err := c.putNode(ctx, node)
 	if !hasOperationID {
 		// The SDK has chosen one.
-		err = errors.Join(err, deployment.SaveNode(outputDirectory, c.result.OperationID, node))
+		err = errors.Join(err, c.saveNode(outputDirectory, node))
 	}
 	return result, err
 }

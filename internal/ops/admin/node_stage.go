@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/protocol/membership"
@@ -27,11 +29,22 @@ func (c *nodeChange) stageReplacement(
 		}
 		return os.RemoveAll(outputDirectory)
 	}
-	request := &pb.StageNodeRequest{Node: node, ReplacedPeerKey: membership.GetNewestPeerKey(previous)}
-	if err := c.cluster.Files.SignReplacement(request); err != nil {
+	// The nodes that answered can have missed changes that the template has.
+	if c.nodes, err = c.cluster.Files.LoadTemplateNodes(); err != nil {
 		return nil, errors.Join(err, removeFiles())
 	}
-	sendRequest := func(_ int, responder *client.Client) error { return responder.StageNode(ctx, request) }
+	requests, err := c.signStageRequests(previous, node, isRetry)
+	if err != nil {
+		return nil, errors.Join(err, removeFiles())
+	}
+	sendRequest := func(_ int, responder *client.Client) error {
+		for _, request := range requests {
+			if err := responder.StageNode(ctx, request); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
 	var failure error
 	for index, err := range callEachNode(c.cluster.Config, c.responders, sendRequest) {
 		if name := c.responders[index].Name; err == nil {
@@ -47,4 +60,23 @@ func (c *nodeChange) stageReplacement(
 	}
 	c.setNode(node)
 	return c.finishChange(&pb.WriteResult{})
+}
+
+// signStageRequests returns a request that replaces previous by node, and one for each other key that the cluster may have for it.
+func (c *nodeChange) signStageRequests(previous, node *pb.Node, isRetry bool) (requests []*pb.StageNodeRequest, err error) {
+	recorded, otherKeys := membership.FindNode(c.nodes, c.name), c.previous.GetPeerKeys()
+	// A retry must not replace the machine of a later command.
+	if !isRetry || proto.Equal(recorded, node) {
+		if otherKeys, err = c.cluster.Files.RecordReplacedKeys(recorded); err != nil {
+			return nil, err
+		}
+	}
+	for _, key := range append([][]byte{membership.GetNewestPeerKey(previous)}, otherKeys...) {
+		request := &pb.StageNodeRequest{Node: node, ReplacedPeerKey: key}
+		if err := c.cluster.Files.SignReplacement(request); err != nil {
+			return nil, err
+		}
+		requests = append(requests, request)
+	}
+	return requests, nil
 }

@@ -12,6 +12,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/ops/deployment"
+	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/protocol/recovery"
 )
 
@@ -144,8 +145,43 @@ func TestReplacementIsRepeatedWithoutAQuorum(t *testing.T) {
 	}
 }
 
-func TestNodeChangeIsRetriedAfterTheFormatHasRisen(t *testing.T) {
-	cluster, _ := startFakeCluster(t, func(status *pb.GetStatusResponse) { status.ClusterFormat = 4 })
-	_, err := cluster.RetireNodeKeys(t.Context(), NodeRequest{Name: "a1", OperationID: operationIDOfFormat3})
+func TestNodeChangeExpectsTheEntryThatItsFirstAttemptRead(t *testing.T) {
+	for _, subcommand := range []string{"replace", "move", "rotate"} {
+		t.Run(subcommand, func(t *testing.T) {
+			setFormat4 := func(status *pb.GetStatusResponse) { status.ClusterFormat = 4 }
+			cluster, replica := startFakeCluster(t, setFormat4)
+			expected, outputDirectory := replica.status.Nodes[0].Node, filepath.Join(t.TempDir(), "output")
+			first, err := runNodeChange(t, cluster, subcommand, NodeRequest{Name: "a1"}, outputDirectory)
+			testutil.RequireNoError(t, err)
+			// The retry reads an entry with other keys.
+			cluster, laterReplica := startFakeCluster(t, setFormat4)
+			_, err = runNodeChange(t, cluster, subcommand, NodeRequest{Name: "a1", OperationID: first.OperationID}, outputDirectory)
+			testutil.RequireNoError(t, err)
+			for _, actual := range []*pb.Node{replica.expectedNode.Load(), laterReplica.expectedNode.Load()} {
+				if !proto.Equal(actual, expected) {
+					t.Errorf("expected_node = %v, expected %v", actual, expected)
+				}
+			}
+		})
+	}
+}
+
+func TestStagedReplacementCoversTheKeysThatOnlyTheTemplateHas(t *testing.T) {
+	cluster, replica := startFakeCluster(t, func(status *pb.GetStatusResponse) {
+		status.Phase = recovery.PhaseRecovering
+		for _, node := range status.Nodes {
+			node.Node.PeerKeys[0][0]++
+		}
+	})
+	committed, err := cluster.Files.LoadTemplateNodes()
 	testutil.RequireNoError(t, err)
+	// The nodes lose the first replacement of c1.
+	for _, name := range []string{"c1", "b2", "c1"} {
+		_, err := cluster.ReplaceNode(t.Context(), NodeRequest{Name: name}, "new-"+name+".invalid", filepath.Join(t.TempDir(), "output"))
+		testutil.RequireNoError(t, err)
+		staged, _ := replica.stagedNodesByKey.Load(string(membership.FindNode(committed, name).PeerKeys[0]))
+		if actual, _ := staged.(*pb.Node); !proto.Equal(actual, replica.stagedNode.Load()) {
+			t.Fatalf("the committed key of %s is replaced by %v, expected %v", name, actual, replica.stagedNode.Load())
+		}
+	}
 }

@@ -35,6 +35,8 @@ type ReplayReport struct {
 	SkippedCount int `json:"skipped_count"`
 	// UnacknowledgedCount counts the revocations of what only the unacknowledged end of a surviving log created.
 	UnacknowledgedCount int `json:"unacknowledged_count"`
+	// ChangedVoterCount counts the voters whose lost change of keys was repeated.
+	ChangedVoterCount int `json:"changed_voter_count"`
 	// EndTime is the floor of the export's last record. Later revocations are unknown.
 	EndTime time.Time `json:"end_time"`
 	// HasTornLine is true if part of one more record followed, which was ignored.
@@ -71,6 +73,9 @@ func ReplayAudit(ctx context.Context, cluster Cluster, export io.Reader) (report
 		if err := r.sendBatch(ctx, batch); err != nil {
 			return r.report, fmt.Errorf("the replay is incomplete, so run it again: %w", err)
 		}
+	}
+	if err := r.retireVoterKeys(ctx); err != nil {
+		return r.report, fmt.Errorf("the replay is incomplete, so run it again: %w", err)
 	}
 	if len(r.failures) > 0 {
 		err = fmt.Errorf("all removals were repeated except the following; correct their causes and run the command again: %w",

@@ -33,7 +33,9 @@ type lostHistory struct {
 	lastSuspensionID string
 	// nodesByName has the last version of each changed node, or nil after its removal.
 	nodesByName map[string]*pb.Node
-	imports     lostImports
+	// earlierNodeKeys has the keys of the entries that a lost change replaced.
+	earlierNodeKeys [][]byte
+	imports         lostImports
 }
 
 type userVersion struct {
@@ -96,7 +98,7 @@ func (h *lostHistory) addEvent(event *pb.AuditEvent) {
 	case write.GetAcceptGrants() != nil:
 		h.isQuarantined = false
 	case write.GetPutNode() != nil:
-		h.nodesByName[write.GetPutNode().GetNode().GetName()] = write.GetPutNode().GetNode()
+		h.addNodeChange(write.GetPutNode())
 	case write.GetRemoveNode() != nil:
 		h.nodesByName[write.GetRemoveNode().GetName()] = nil
 	case isAdminBinding(added):

@@ -130,6 +130,9 @@ func RunReplica(ctx context.Context, options ReplicaOptions) (err error) {
 		return fmt.Errorf("saved_mark_file: %w", err)
 	}
 	defer func() { err = errors.Join(err, markFile.Close()) }()
+	if err := checkMarkFileSystem(settings); err != nil {
+		return err
+	}
 
 	hostClock := hostclock.New()
 	closeSockets, err := openLocalSockets(options, hostClock, logger)

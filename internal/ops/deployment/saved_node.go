@@ -11,26 +11,28 @@ import (
 
 const operationFileName = "operation.json"
 
-// savedNode is the PutNode request that belongs to the files of an output directory.
-type savedNode struct {
+// SavedNode is the request that belongs to the files of an output directory.
+type SavedNode struct {
 	OperationID string   `json:"operation_id"`
 	Node        *pb.Node `json:"node"`
+	// Previous is the entry that the first attempt read.
+	Previous *pb.Node `json:"previous,omitempty"`
 }
 
-// SaveNode records that the files in outputDirectory belong to the operation that puts node.
-func SaveNode(outputDirectory, operationID string, node *pb.Node) error {
-	return config.WriteJSON(filepath.Join(outputDirectory, operationFileName), savedNode{operationID, node})
+// SaveNode records that the files in outputDirectory belong to saved.
+func SaveNode(outputDirectory string, saved *SavedNode) error {
+	return config.WriteJSON(filepath.Join(outputDirectory, operationFileName), saved)
 }
 
-// LoadSavedNode returns the node that SaveNode recorded with operationID and name, or nil.
+// LoadSavedNode returns what SaveNode recorded with operationID and name, or nil.
 // The directory of any other operation may hold keys that were retired since.
-func LoadSavedNode(outputDirectory, operationID, name string) (*pb.Node, error) {
-	var saved savedNode
+func LoadSavedNode(outputDirectory, operationID, name string) (*SavedNode, error) {
+	var saved SavedNode
 	if err := config.ReadJSON(filepath.Join(outputDirectory, operationFileName), &saved); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	if operationID == "" || saved.OperationID != operationID || saved.Node.GetName() != name {
 		return nil, nil
 	}
-	return saved.Node, nil
+	return &saved, nil
 }

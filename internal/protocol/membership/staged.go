@@ -3,11 +3,16 @@ package membership
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/wire"
 )
+
+// StagingSubject is what the signer of a replacement must be permitted to name.
+// It is outside the scope of an authority that names only workloads or people.
+const StagingSubject = "grantd:stage-node"
 
 // GetNewestPeerKey returns the key that identifies node's machine to a replacement, or nil.
 func GetNewestPeerKey(node *pb.Node) []byte {
@@ -66,4 +71,17 @@ func (s StagedNodes) findReplacement(node *pb.Node) *wire.StagedNode {
 		}
 	}
 	return nil
+}
+
+// ListEquivalents returns used, and the replacements of other keys by the same machines.
+func (s StagedNodes) ListEquivalents(used []*wire.StagedNode) (equivalents []*wire.StagedNode) {
+	for _, key := range slices.Sorted(maps.Keys(s)) {
+		hasSameMachine := func(other *wire.StagedNode) bool {
+			return bytes.Equal(GetNewestPeerKey(other.GetNode()), GetNewestPeerKey(s[key].GetNode()))
+		}
+		if slices.ContainsFunc(used, hasSameMachine) {
+			equivalents = append(equivalents, s[key])
+		}
+	}
+	return equivalents
 }

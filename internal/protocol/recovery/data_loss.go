@@ -46,11 +46,14 @@ func isBlockedByLoss(statuses []*wire.RecoveryStatus) bool {
 	return hasKnownLoss(statuses) && !slices.ContainsFunc(statuses, hasConsent)
 }
 
+// SubjectPrefix starts every recovery subject.
+const SubjectPrefix = "recovery:"
+
 // GetRecoverySubject returns a subject that no certificate had before this replica
 // last had a leader. The surviving state can lack any revocation, so it cannot tell
 // who may accept a loss. A certificate for this subject proves present access to the CA.
 func (m *Machine) GetRecoverySubject() string {
-	return fmt.Sprintf("recovery:%016x-%d", m.incarnation, m.sequence-uint64(m.leaderlessTicks))
+	return SubjectPrefix + fmt.Sprintf("%016x-%d", m.incarnation, m.sequence-uint64(m.leaderlessTicks))
 }
 
 // CanAcceptLoss reports whether lost, conflicting or unverified disks block a cold start, and no

@@ -13,9 +13,6 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
-// stagingSubject is outside the scope of an authority that names only workloads or people.
-const stagingSubject = "grantd:stage-node"
-
 // StageNode needs the role for the later PutNode, and the signature because a replica
 // without a quorum cannot know that the caller still has that role.
 func (s *service) StageNode(ctx context.Context, request *pb.StageNodeRequest) (*pb.StageNodeResponse, error) {
@@ -29,9 +26,9 @@ func (s *service) StageNode(ctx context.Context, request *pb.StageNodeRequest) (
 			"%s needs the role %q to replace a node", model.Quote(caller.GetSubject()), access.RoleAdmin)
 	}
 	statement := membership.FormatStageStatement(backend.GetStatus().GetClusterId(), request)
-	if !pki.VerifyStatement(s.Trust.ListIssuers(policy, stagingSubject), statement, request.GetSignature()) {
+	if !pki.VerifyStatement(s.Trust.ListIssuers(policy, membership.StagingSubject), statement, request.GetSignature()) {
 		return nil, apierror.NewForField(apierror.FailedPrecondition, "signature",
-			"is not that of an authority that this replica trusts, and that its ca_file permits to name %q", stagingSubject)
+			"is not that of an authority that this replica trusts, and that its ca_file permits to name %q", membership.StagingSubject)
 	}
 	return &pb.StageNodeResponse{}, backend.StageNode(&wire.StagedNode{
 		Node: request.GetNode(), ReplacedPeerKey: request.GetReplacedPeerKey(), Caller: caller,

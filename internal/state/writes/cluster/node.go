@@ -7,6 +7,8 @@ import (
 	"net"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
@@ -77,9 +79,9 @@ func (o putNodeOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 		return apierror.NewForField(apierror.FailedPrecondition, "node.voter",
 			"is %t, expected %t for node %q: the set of voters is fixed", o.Node.Voter, isVoter, o.Node.Name)
 	}
-	if o.KeepsNewestKeys && (position < 0 || !hasNewestKeys(o.Node, nodes[position])) {
-		return apierror.NewForField(apierror.FailedPrecondition, keepsNewestKeysField,
-			"node %q was removed or got other keys after its entry was read; repeat the change with a new operation ID", o.Node.Name)
+	if o.ExpectedNode != nil && (position < 0 || !proto.Equal(o.ExpectedNode, nodes[position])) {
+		return apierror.NewForField(apierror.FailedPrecondition, expectedNodeField,
+			"node %q was removed or changed after its entry was read; repeat the change with a new operation ID", o.Node.Name)
 	}
 	if refusal := checkKeysDistinct(o.Node, nodes); refusal != nil {
 		return refusal
@@ -96,21 +98,22 @@ func (o putNodeOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	return nil
 }
 
-const keepsNewestKeysField = "keeps_newest_keys"
+const expectedNodeField = "expected_node"
 
 func (o putNodeOperation) FindFormat4Feature() string {
-	if o.GetKeepsNewestKeys() {
-		return keepsNewestKeysField
+	if o.GetExpectedNode() != nil {
+		return expectedNodeField
 	}
 	return ""
 }
 
-func hasNewestKeys(node, current *pb.Node) bool {
-	containsLast := func(keys, currentKeys [][]byte) bool {
-		return len(currentKeys) == 0 ||
-			slices.ContainsFunc(keys, func(key []byte) bool { return bytes.Equal(key, currentKeys[len(currentKeys)-1]) })
+// OmitExpectedNode returns the part of write that a retry must repeat. The retry reads the entry that the first attempt wrote.
+func OmitExpectedNode(write *pb.Write) *pb.Write {
+	if write.GetPutNode().GetExpectedNode() != nil {
+		write = proto.CloneOf(write)
+		write.GetPutNode().ExpectedNode = nil
 	}
-	return containsLast(node.PeerKeys, current.PeerKeys) && containsLast(node.WitnessKeys, current.WitnessKeys)
+	return write
 }
 
 // checkKeysDistinct prevents one key from speaking, or counting in a quorum, as two nodes.

@@ -89,7 +89,7 @@ func TestOutdatedUpdateUndoesNoReplacementOrRemoval(t *testing.T) {
 	expectUpdate := func(node *pb.Node, expectedReason string) {
 		t.Helper()
 		write := f.NewPutNode(node)
-		write.GetPutNode().KeepsNewestKeys = true
+		write.GetPutNode().ExpectedNode = node
 		f.ExpectWrite("admin", write, expectedReason)
 	}
 	original, replacement := statetest.NewNode("a1", true, 1), statetest.NewNode("a1", true, 9)
@@ -99,4 +99,36 @@ func TestOutdatedUpdateUndoesNoReplacementOrRemoval(t *testing.T) {
 	expectUpdate(replacement, statetest.Succeeded)
 	f.ExpectWrite("admin", f.NewRemoveNode("c9"), statetest.Succeeded)
 	expectUpdate(statetest.NewNode("c9", false, 3), apierror.FailedPrecondition)
+}
+
+// The write of a command that read the entry before another change arrives after it.
+func TestDelayedUpdateUndoesNoRetirementOrMove(t *testing.T) {
+	newRotatingNode := func() *pb.Node {
+		node := statetest.NewNode("a1", true, 1)
+		node.PeerKeys = append([][]byte{make([]byte, 32)}, node.PeerKeys...)
+		return node
+	}
+	moved := newRotatingNode()
+	moved.PeerAddress = "moved:1"
+	for name, changed := range map[string]*pb.Node{"retire-keys": statetest.NewNode("a1", true, 1), "move": moved} {
+		t.Run(name, func(t *testing.T) {
+			f := statetest.NewFixture(t)
+			f.ExpectWrite("admin", f.NewPutNode(newRotatingNode()), statetest.Succeeded)
+			first, delayed := f.NewPutNode(changed), f.NewPutNode(newRotatingNode())
+			first.GetPutNode().ExpectedNode, delayed.GetPutNode().ExpectedNode = newRotatingNode(), newRotatingNode()
+			f.ExpectWrite("admin", first, statetest.Succeeded)
+			f.ExpectWrite("admin", delayed, apierror.FailedPrecondition)
+			// The retry of the first command has read the entry again.
+			first.GetPutNode().ExpectedNode = changed
+			f.ExpectWrite("admin", first, statetest.Succeeded)
+		})
+	}
+}
+
+func TestNodeChangeIsRetriedAfterTheFormatHasRisen(t *testing.T) {
+	f := statetest.NewFixture(t)
+	write := f.NewPutNode(statetest.NewNode("a1", true, 9))
+	f.ExpectWrite("admin", write, statetest.Succeeded)
+	write.GetPutNode().ExpectedNode = statetest.NewNode("a1", true, 1)
+	f.ExpectWrite("admin", write, statetest.Succeeded)
 }
