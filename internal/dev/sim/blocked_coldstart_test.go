@@ -87,6 +87,9 @@ func restoreDirectoriesAndReboot(t *testing.T, editMark func(*machine)) {
 			for index, m := range restored[2:] {
 				m.restoreSnapshot(currentDisks[2+index], false)
 			}
+			if restored[2].savedMark.Commit.Index == 0 {
+				s.requireConfirmation()
+			}
 			s.requireReady(s.machines...)
 			s.expectReasonAt(s.machines, pb.Reason_REVOKED)
 		})
