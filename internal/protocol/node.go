@@ -113,6 +113,8 @@ type Node struct {
 	// peerNodeList is the newest node list in a recovery status. nodes is the newer of it and the stored one.
 	peerNodeList nodeList
 	staging      staging
+	// syncedNodes is the newest in a recovery status, which includes this node's own.
+	syncedNodes *wire.SyncedNodes
 
 	recovery *recovery.Machine
 	driver   recoveryDriver

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/wire"
 )
@@ -48,6 +49,9 @@ func (n *Node) attachNodeList(status *wire.RecoveryStatus) {
 		status.NodesIndex = stored.index
 		status.NodesTerm = stored.term
 	}
+	if n.summary.Floor.ToTime().Before(n.config.NodesAsOf) {
+		status.SyncedNodes = &wire.SyncedNodes{Nodes: n.config.Nodes, FloorUnixNanos: int64(model.NewTime(n.config.NodesAsOf))}
+	}
 	status.StagedNodes = n.staging.nodes.ListEquivalents(n.staging.active)
 }
 
@@ -55,6 +59,9 @@ func (n *Node) attachNodeList(status *wire.RecoveryStatus) {
 // replica trusts only another: after a data loss, a higher index can be of the lost history.
 func (n *Node) observeNodeList(status *wire.RecoveryStatus) {
 	n.adoptStagedNodes(status.StagedNodes...)
+	if status.SyncedNodes.GetFloorUnixNanos() > n.syncedNodes.GetFloorUnixNanos() {
+		n.syncedNodes = status.SyncedNodes
+	}
 	received := nodeList{nodes: status.Nodes, index: status.NodesIndex, term: status.NodesTerm}
 	if status.ProberIncarnation == n.incarnation && received.isNewerThan(n.peerNodeList) && (status.Current || n.member == nil) {
 		n.peerNodeList = received

@@ -615,9 +615,11 @@ type ColdStart struct {
 	// Entries of earlier versions have none.
 	RecoveryCaller *Caller `protobuf:"bytes,5,opt,name=recovery_caller,json=recoveryCaller,proto3" json:"recovery_caller,omitempty"`
 	// With data_loss: the commit index of the surviving disk. The entries after it may never have been acknowledged.
-	CommitIndex   uint64 `protobuf:"varint,16,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CommitIndex uint64 `protobuf:"varint,16,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// With data_loss, from format 4: the floor at which nodes was the replicated list. It replaces that of a state with a lower floor.
+	NodesAsOfUnixNanos int64 `protobuf:"fixed64,17,opt,name=nodes_as_of_unix_nanos,json=nodesAsOfUnixNanos,proto3" json:"nodes_as_of_unix_nanos,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ColdStart) Reset() {
@@ -692,6 +694,13 @@ func (x *ColdStart) GetCommitIndex() uint64 {
 	return 0
 }
 
+func (x *ColdStart) GetNodesAsOfUnixNanos() int64 {
+	if x != nil {
+		return x.NodesAsOfUnixNanos
+	}
+	return 0
+}
+
 var File_grantd_wire_v1_log_proto protoreflect.FileDescriptor
 
 const file_grantd_wire_v1_log_proto_rawDesc = "" +
@@ -746,14 +755,15 @@ const file_grantd_wire_v1_log_proto_rawDesc = "" +
 	"\aLEAVING\x10\x04\"k\n" +
 	"\x10MembershipChange\x12%\n" +
 	"\x0eprevious_index\x18\x01 \x01(\x04R\rpreviousIndex\x120\n" +
-	"\amembers\x18\x02 \x03(\v2\x16.grantd.wire.v1.MemberR\amembers\"\xfd\x01\n" +
+	"\amembers\x18\x02 \x03(\v2\x16.grantd.wire.v1.MemberR\amembers\"\xb1\x02\n" +
 	"\tColdStart\x120\n" +
 	"\amembers\x18\x01 \x03(\v2\x16.grantd.wire.v1.MemberR\amembers\x12%\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x0f.grantd.v1.NodeR\x05nodes\x12\x16\n" +
 	"\x06admins\x18\x03 \x03(\tR\x06admins\x12\x1b\n" +
 	"\tdata_loss\x18\x04 \x01(\bR\bdataLoss\x12?\n" +
 	"\x0frecovery_caller\x18\x05 \x01(\v2\x16.grantd.wire.v1.CallerR\x0erecoveryCaller\x12!\n" +
-	"\fcommit_index\x18\x10 \x01(\x04R\vcommitIndexB&Z$polaris.example/grantd/internal/wireb\x06proto3"
+	"\fcommit_index\x18\x10 \x01(\x04R\vcommitIndex\x122\n" +
+	"\x16nodes_as_of_unix_nanos\x18\x11 \x01(\x10R\x12nodesAsOfUnixNanosB&Z$polaris.example/grantd/internal/wireb\x06proto3"
 
 var (
 	file_grantd_wire_v1_log_proto_rawDescOnce sync.Once

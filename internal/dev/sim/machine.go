@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"time"
+
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/replica/witness"
@@ -39,6 +41,10 @@ type machine struct {
 	imageRaftID uint64
 	// callerClock is the monotonic clock of the callers that have streams to this machine.
 	callerClock clock.LinearClock
+
+	// syncedNodes, if set, is what "node sync" wrote into the configuration at syncedAt.
+	syncedNodes []*pb.Node
+	syncedAt    time.Time
 
 	savedMark       savedMark
 	failsMarkWrites bool

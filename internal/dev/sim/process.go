@@ -96,11 +96,15 @@ func (m *machine) startProcess() {
 		c.recordFailure("open the disk of %s: %v", m.name, err)
 		return
 	}
+	nodes := c.nodes
+	if m.syncedNodes != nil {
+		nodes = m.syncedNodes
+	}
 	p := &process{machine: m, disk: disk}
 	m.process = p
 	p.node = protocol.NewNode(protocol.NodeOptions{
 		Config: protocol.Config{
-			ClusterID: clusterID, Node: m.name, Nodes: c.nodes, Admins: []string{adminSubject},
+			ClusterID: clusterID, Node: m.name, Nodes: nodes, NodesAsOf: m.syncedAt, Admins: []string{adminSubject},
 			HasIndependentCallers: !c.options.CallersMayFreeze,
 			MayFreeze:             c.options.MayFreeze, DisableLeases: c.options.DisableLeases, MaxUncertainty: maxUncertainty, Logger: logger,
 			MaxFloorAge: c.options.MaxFloorAge, HasGenerationCounter: c.options.HasVMClock,

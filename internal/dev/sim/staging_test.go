@@ -108,3 +108,43 @@ func TestStagedReplacementIsCommitted(t *testing.T) {
 		})
 	}
 }
+
+func TestDataLossKeepsTheNewerOfTheSyncedAndTheStoredNodes(t *testing.T) {
+	for name, isSyncedAfterSnapshots := range map[string]bool{"the file is newer": true, "the disks are newer": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, Options{Seed: 1})
+			a1, b2 := s.getMachine("a1"), s.getMachine("b2")
+			changeC1 := func(keyByte byte, isSynced bool) {
+				s.requireWrite(a1, s.newPutOfC1(keyByte))
+				if summary := a1.process.node.GetView().GetSummary(); isSynced {
+					b2.syncedNodes, b2.syncedAt = summary.Nodes, summary.Floor.ToTime()
+				}
+				s.runFor(time.Second)
+			}
+			changeC1(1, true)
+			changeC1(2, false)
+			var snapshots []snapshot
+			for _, m := range s.machines {
+				snapshots = append(snapshots, m.takeSnapshot())
+			}
+			changeC1(3, isSyncedAfterSnapshots)
+			// The only synced voter does not found the cluster.
+			snapshots[slices.Index(s.machines, b2)].volume = memorykv.NewVolume()
+			for index, m := range s.machines {
+				m.restoreSnapshot(snapshots[index], false)
+			}
+			s.acceptDataLoss()
+			s.runFor(failoverTimeout)
+			expected := s.newEntryOfC1(2)
+			if isSyncedAfterSnapshots {
+				expected = s.newEntryOfC1(3)
+			}
+			for _, m := range s.machines {
+				summary := m.process.node.GetView().GetSummary()
+				if actual := membership.FindNode(summary.Nodes, "c1"); summary.GetDataLossTime() == 0 || !proto.Equal(actual, expected) {
+					t.Errorf("%s has the entry %v, expected %v after a data loss", m.name, actual, expected)
+				}
+			}
+		})
+	}
+}

@@ -110,7 +110,8 @@ func (o RestoreOptions) checkBackup(backup Description) error {
 
 func updateConfig(configPath, clusterID string, nodes []*pb.Node) error {
 	err := config.UpdateFile(configPath, func(settings *config.Config) error {
-		settings.ClusterID, settings.Nodes = clusterID, nil
+		// The restore can lower the floor to before NodesAsOf.
+		settings.ClusterID, settings.Nodes, settings.NodesAsOf = clusterID, nil, time.Time{}
 		for _, node := range nodes {
 			settings.Nodes = append(settings.Nodes, config.NewNode(node))
 		}

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/execution"
@@ -20,6 +21,9 @@ func ApplyColdStart(t *tables.Transaction, coldStart *wire.ColdStart) {
 		for _, subject := range coldStart.GetAdmins() {
 			t.AddRole(access.Principal{Name: subject}, access.RoleAdmin)
 		}
+	}
+	if t.HasFormat4() && coldStart.GetDataLoss() && model.Time(coldStart.GetNodesAsOfUnixNanos()) > t.Summary.Floor {
+		t.SetNodes(coldStart.GetNodes())
 	}
 	t.SetMembers(coldStart.GetMembers())
 	if coldStart.GetDataLoss() {
