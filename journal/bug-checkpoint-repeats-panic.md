@@ -7,4 +7,4 @@
 - **Cost:** none.
 - **Tests:** `TestPanicInApplyIsNotRepeatedByTheCheckpoint`.
 
-Damage that only changes checks still survives a restart (`TestKnownIssueCheckpointKeepsADamagedIndex`). Comparing the index with the state would read every grant, as a rebuild does; that was not tried.
+Damage that only changes checks was [fixed later](bug-checkpoint-keeps-damage.md).

@@ -7,4 +7,4 @@
 - **Cost:** 10 bytes in each progress message.
 - **Tests:** `TestReplicaWithOtherOutcomesStopsAndRejoins`, `TestOnlyAnAgreeingMajorityShowsADivergence`.
 
-It remains that the replica answers from the damage until three other voters have reported that index, and that damage which changes no audit record waits for the next start or export (`TestKnownIssueRunningStoreReadsAStaleTable`). The first scenario used a revoke, and stopped no replica; a renewal does.
+The replica still answered from the damage until three other voters had reported that index, which [a later fix](bug-stale-table-under-running-replica.md) ended. The first scenario used a revoke, and stopped no replica; a renewal does.

@@ -49,8 +49,12 @@ var restoreMutants = []mutant{
 		expectedFailure: `expected the issue time`,
 	},
 	{
-		name:            "start with an old disk lowers the saved mark",
-		edits:           []edit{{"storage/disk.go", "d.minSyncCount.Store(syncCount)", ""}},
+		name: "start with an old disk lowers the saved mark",
+		edits: []edit{
+			{"storage/disk.go", "d.minSyncCount.Store(syncCount)", ""},
+			// This rule would make the disks unverified. That fails the scenario too, but hides the consequence.
+			{"protocol/recovery/saved_mark.go", "!hasRunRaft &&", "!hasRunRaft && false &&"},
+		},
 		scenario:        "TestRestoredDirectoriesAreDetectedAcrossAReboot",
 		expectedFailure: revokedGrantAllowed,
 	},

@@ -60,7 +60,8 @@ func TestStagedReplacementIsCommitted(t *testing.T) {
 			s.requireWrite(s.getMachine("b1"), s.newPutOfC1(3))
 			s.stageC1(a1, time.Hour)
 			for _, keyByte := range []byte{1, 2, 3} {
-				staged := &wire.StagedNode{Node: s.newEntryOfC1(2), ReplacedPeerKey: s.newEntryOfC1(keyByte).PeerKeys[0], Caller: newCaller(adminSubject)}
+				key := s.newEntryOfC1(keyByte).PeerKeys[0]
+				staged := &wire.StagedNode{Node: s.newEntryOfC1(2), ReplacedPeerKey: key, Caller: newCaller(adminSubject)}
 				if failure := a1.process.node.StageNode(staged); failure != nil {
 					s.t.Fatal(failure)
 				}

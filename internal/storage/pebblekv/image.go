@@ -46,7 +46,7 @@ func (s *store) Export(writer io.Writer, verify func(kv.Reader) error) error {
 		if err := s.db.Checkpoint(path); err != nil {
 			return s.recordFileError(err)
 		}
-		return errors.Join(s.writeImage(writer, path, verify), v.options.FS.RemoveAll(path))
+		return errors.Join(s.writeImage(writer, path, verify), s.files.RemoveAll(path))
 	})
 }
 
@@ -101,7 +101,7 @@ func (s *store) writeFiles(writer io.Writer, directory string, names []string) e
 
 func (s *store) writeFile(writer io.Writer, path string, buffer []byte) error {
 	v := s.volume
-	file, err := v.options.FS.Open(path, vfs.SequentialReadsOption)
+	file, err := s.files.Open(path, vfs.SequentialReadsOption)
 	if err != nil {
 		return err
 	}

@@ -20,6 +20,7 @@ type store struct {
 	name     string
 	profile  kv.Profile
 	db       *pebble.DB
+	files    *checksumFS
 	markOnce sync.Once
 	corrupt  atomic.Bool
 	removed  bool // guarded by volume.mutex

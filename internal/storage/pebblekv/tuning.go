@@ -17,7 +17,7 @@ const formatVersion = pebble.FormatValueSeparation
 // journal/restart.md and journal/background-work.md have the measurements.
 func (s *store) newPebbleOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:                 s.volume.options.FS,
+		FS:                 s.files,
 		FormatMajorVersion: formatVersion,
 		Logger:             pebbleLogger{s},
 		EventListener: &pebble.EventListener{

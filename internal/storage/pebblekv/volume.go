@@ -156,7 +156,7 @@ func (v *Volume) Open(name string, profile kv.Profile) (kv.Store, error) {
 	if err := v.checkUnused(name); err != nil {
 		return nil, err
 	}
-	s := &store{volume: v, name: name, profile: profile, referenceCount: 1}
+	s := &store{volume: v, name: name, profile: profile, referenceCount: 1, files: &checksumFS{FS: v.options.FS, directory: v.getPath(name)}}
 	_, err := v.options.FS.Stat(v.getPath(name))
 	if errors.Is(err, fs.ErrNotExist) {
 		err = s.createDatabase()
