@@ -4,11 +4,14 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/json"
+	"fmt"
+	"reflect"
 	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/oauth2"
+	"golang.org/x/sync/singleflight"
 )
 
 // tokenRefreshLead is how long before its expiry a token is replaced. It equals that of package oauth2.
@@ -24,6 +27,8 @@ func UseTokenSource(source oauth2.TokenSource) func(context.Context) (string, er
 type bearerToken struct {
 	value  string
 	expiry time.Time
+	// isCachedTooLong is true for an ID token whose source would keep it until the access token is due, and so until too late.
+	isCachedTooLong bool
 }
 
 func (t bearerToken) isValidFor(duration time.Duration) bool {
@@ -37,7 +42,7 @@ func fetchBearerToken(source oauth2.TokenSource) (bearerToken, error) {
 	}
 	idToken, _ := issued.Extra("id_token").(string)
 	if idToken == "" {
-		return bearerToken{issued.AccessToken, issued.Expiry}, nil
+		return bearerToken{value: issued.AccessToken, expiry: issued.Expiry}, nil
 	}
 	// The replicas verify the token. If it is malformed, they report that.
 	var claims struct {
@@ -48,9 +53,9 @@ func fetchBearerToken(source oauth2.TokenSource) (bearerToken, error) {
 		_ = json.Unmarshal(payload, &claims)
 	}
 	if expiry := time.Unix(int64(claims.Expiry), 0); claims.Expiry > 0 && (issued.Expiry.IsZero() || expiry.Before(issued.Expiry)) {
-		return bearerToken{idToken, expiry}, nil
+		return bearerToken{idToken, expiry, issued.Expiry.IsZero() || issued.Expiry.Sub(expiry) > tokenRefreshLead/2}, nil
 	}
-	return bearerToken{idToken, issued.Expiry}, nil
+	return bearerToken{value: idToken, expiry: issued.Expiry}, nil
 }
 
 // tokenCache calls its source in the background, because oauth2.TokenSource takes no context.
@@ -96,16 +101,28 @@ func (c *tokenCache) startRefreshIfDue() <-chan struct{} {
 	return c.refreshed
 }
 
-func (c *tokenCache) refreshToken() {
+// refreshes joins the refreshes of clients that share a source, because fetchCurrentToken can bypass the source's own mutex.
+var refreshes singleflight.Group
+
+func (c *tokenCache) fetchCurrentToken() (any, error) {
 	token, err := fetchBearerToken(c.source)
-	if err == nil && !token.isValidFor(tokenRefreshLead) {
+	if err == nil && token.isCachedTooLong && !token.isValidFor(tokenRefreshLead) {
 		// The sources of package oauth2 cache until the access token expires. This replaces that cache by an empty one.
-		token, err = fetchBearerToken(oauth2.ReuseTokenSource(&oauth2.Token{}, c.source))
+		return fetchBearerToken(oauth2.ReuseTokenSource(&oauth2.Token{}, c.source))
 	}
+	return token, err
+}
+
+func (c *tokenCache) refreshToken() {
+	key := fmt.Sprintf("%p", c)
+	if reflect.ValueOf(c.source).Kind() == reflect.Pointer {
+		key = fmt.Sprintf("%T %[1]p", c.source)
+	}
+	token, err, _ := refreshes.Do(key, c.fetchCurrentToken)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.err = err; err == nil {
-		c.token = token
+		c.token = token.(bearerToken)
 	}
 	close(c.refreshed)
 	c.refreshed, c.nextRefreshAt = nil, time.Now().Add(credentialPollInterval)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/base64"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -63,4 +64,36 @@ func TestSilentTokenSourceBlocksNoCallBeyondItsDeadline(t *testing.T) {
 		_, err = getToken(ctx)
 		testutil.RequireEqual(t, "the error after its expiry", err, context.DeadlineExceeded)
 	})
+}
+
+// countingTokenSource counts the refreshes, which each take 100 ms.
+type countingTokenSource struct {
+	refreshCount        atomic.Int32
+	accessTokenLifetime time.Duration
+}
+
+func (s *countingTokenSource) Token() (*oauth2.Token, error) {
+	s.refreshCount.Add(1)
+	token, err := (&shortIDTokenSource{delay: 100 * time.Millisecond}).Token()
+	token.Expiry = time.Now().Add(s.accessTokenLifetime)
+	return token, err
+}
+
+func TestClientsThatShareATokenSourceRefreshItOnce(t *testing.T) {
+	// If both tokens end together, the source refreshes by itself in time.
+	for accessTokenLifetime, expectedCount := range map[time.Duration]int32{time.Hour: 2, time.Minute + 2*time.Second: 1} {
+		testutil.RunInBubble(t, func(t *testing.T) {
+			provider := &countingTokenSource{accessTokenLifetime: accessTokenLifetime}
+			source := oauth2.ReuseTokenSource(nil, provider)
+			getTokens := []func(context.Context) (string, error){client.UseTokenSource(source), client.UseTokenSource(source)}
+			for range 2 {
+				for _, getToken := range getTokens {
+					_, err := getToken(t.Context())
+					testutil.RequireNoError(t, err)
+				}
+				time.Sleep(51 * time.Second)
+			}
+			testutil.RequireEqual(t, "refresh count", provider.refreshCount.Load(), expectedCount)
+		})
+	}
 }
