@@ -153,7 +153,8 @@ func (r *replay) planWrites(ctx context.Context) ([]*pb.Write, error) {
 	if err != nil {
 		return nil, err
 	}
-	var byName, byID []*pb.Write
+	var byID []*pb.Write
+	byName := r.listRetentionWrites()
 	for _, write := range slices.Concat(r.lost.revocations, deactivations, formerUsers, renames, r.listNodeRemovals(), reversals) {
 		if write, err = r.convertToClusterFormat(ctx, write); err != nil {
 			return nil, err

@@ -30,7 +30,6 @@ var reasonsByUnreplayedKind = map[string]string{
 	"accept_time":          "a replica refuses the step again",
 	"record_notification":  "the webhook is sent again",
 	"set_quota":            "a lower quota ends no access",
-	"set_audit_retention":  "it decides no access",
 }
 
 // samplesByReplayedKind has a write with a removal for each replayed kind that is not of the class REVOCATION.
@@ -41,6 +40,7 @@ var samplesByReplayedKind = map[string]string{
 	"put_action_set":         `{name: "viewer" actions: "get"}`,
 	"put_directory_entry":    `{entry {kind: USER entry_id: "u" name: "dana" target: "dana" revision: 1}}`,
 	"delete_directory_entry": `{kind: USER entry_id: "u"}`,
+	"set_audit_retention":    `{retention {max_age {seconds: 31536000}}}`,
 	"remove_node":            `{name: "c9"}`,
 	"put_node":               fmt.Sprintf("{node {%v}}", statetest.NewNode("c9", false, 9)),
 	"update_entitlement": `{entitlement {

@@ -45,6 +45,8 @@ func (h *history) isFirstLost(ctx context.Context, record *pb.AuditRecord) (bool
 
 // ownHistory is what a replay needs of the cluster's records from the fork on.
 type ownHistory struct {
+	// retention merges the changes of the audit retention after the loss.
+	retention *pb.AuditRetention
 	// hasDataLoss is true from the data loss that explains the fork. The next two fields describe the records before it.
 	hasDataLoss         bool
 	clusterID           string
@@ -115,6 +117,8 @@ func (h *ownHistory) addEventAfterLoss(event *pb.AuditEvent) {
 		h.changedEntryIDs[write.GetPutDirectoryEntry().GetEntry().GetEntryId()] = true
 	case len(write.GetPutNode().GetNode().GetPeerKeys()) == 1: // With two, a rotation has not retired the old key yet.
 		h.changedNodeNames[write.GetPutNode().GetNode().GetName()] = true
+	case write.GetSetAuditRetention() != nil:
+		h.retention = mergeRetentions(h.retention, write.GetSetAuditRetention().GetRetention())
 	case write.GetAcceptGrants() != nil:
 		h.recoverySubject = ""
 	}

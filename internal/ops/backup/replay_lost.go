@@ -31,6 +31,8 @@ type lostHistory struct {
 	// inactiveUserIDs and lastSuspensionID are as of the last event.
 	inactiveUserIDs  map[string]bool
 	lastSuspensionID string
+	// retention merges the changes of the audit retention.
+	retention *pb.AuditRetention
 	// nodesByName has the last version of each changed node, or nil after its removal.
 	nodesByName map[string]*pb.Node
 	// earlierNodeKeys has the keys of the entries that a lost change replaced.
@@ -95,6 +97,8 @@ func (h *lostHistory) addEvent(event *pb.AuditEvent) {
 		h.inactiveUserIDs[write.GetDeprovision().GetEntryId()] = true
 	case write.GetDeprovision() != nil || write.GetDeleteDirectoryEntry() != nil:
 		h.deletedUserIDs[cmp.Or(write.GetDeprovision().GetEntryId(), write.GetDeleteDirectoryEntry().GetEntryId())] = true
+	case write.GetSetAuditRetention() != nil:
+		h.retention = mergeRetentions(h.retention, write.GetSetAuditRetention().GetRetention())
 	case write.GetAcceptGrants() != nil:
 		h.isQuarantined = false
 	case write.GetPutNode() != nil:

@@ -199,6 +199,9 @@ func (m *maintainer) getBudget(sizeBytes uint64) (uint64, error) {
 // countExpiredSegments returns how many of the oldest segments may be deleted by age. It excludes the newest one with an expired
 // record, which shows that the records before it are not missing. A restore can lower the floor, so it ends at the first unexpired record.
 func (m *maintainer) countExpiredSegments() (expiredCount int) {
+	if m.summary.GrantsSuspended {
+		return 0 // The lost writes may include a longer retention.
+	}
 	expiryTime := m.getExpiryTime()
 	for position, s := range m.segments {
 		if s.MinFloorUnixNanos < expiryTime {

@@ -40,7 +40,11 @@ func TestLoweredFloorExpiresNoEarlierRecord(t *testing.T) {
 	f.a.expectHistory("root", 1, "")
 	f.a.expectCompleteExport()
 
+	// The backup may lack a longer retention, so nothing is deleted until the operator has repeated the lost writes.
 	f.advanceTime(90 * day)
+	f.a.expectHistory("root", 1, "")
+	f.applyWrites("admin", &pb.Write{Operation: &pb.Write_AcceptGrants{AcceptGrants: &pb.AcceptGrantsRequest{OperationId: f.newID()}}})
+	f.advanceTime(day)
 	f.a.expectHistory("root", 0, "EXPIRED")
 }
 
