@@ -66,6 +66,11 @@ func (t *Transport) authenticateConnection(c *connection, node string) error {
 
 // dialRemote makes one attempt to connect to r, and completes hello. ctx bounds only the attempt.
 func (t *Transport) dialRemote(ctx context.Context, r *remote, hello *wire.Hello) (*connection, error) {
+	return t.dialRemoteWithCallback(ctx, r, hello, func() {})
+}
+
+// dialRemoteWithCallback is dialRemote, and calls onAccepted between the TCP and the TLS handshake.
+func (t *Transport) dialRemoteWithCallback(ctx context.Context, r *remote, hello *wire.Hello, onAccepted func()) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	t.mutex.RLock()
@@ -75,6 +80,7 @@ func (t *Transport) dialRemote(ctx context.Context, r *remote, hello *wire.Hello
 	if err != nil {
 		return nil, err
 	}
+	onAccepted()
 	c := t.newConnection(tls.Client(rawsocket.WrapConnection(socket), t.newTLSConfig()))
 	defer context.AfterFunc(ctx, func() { c.cancel(ctx.Err()) })()
 	hello.FormatVersion, hello.ClusterId, hello.FromNode, hello.ToNode = FormatVersion, t.options.ClusterID, t.options.Node, r.name

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"polaris.example/grantd/internal/wire"
@@ -57,21 +58,32 @@ func (t *Transport) connectChannel(r *remote, channel wire.Hello_Channel, q *que
 	connected := make(chan *connection)
 	ticker := time.NewTicker(dialInterval)
 	defer ticker.Stop()
-	for !q.isIdle(time.Now()) {
-		attempts.Go(func() {
-			c, err := t.dialRemote(ctx, r, &wire.Hello{Channel: channel})
-			if err != nil {
-				if ctx.Err() == nil {
-					r.dialLog.Do(func() { t.options.Logger.Warn("cannot connect to peer", "peer", r.name, "error", err) })
-				}
-				return
-			}
-			select {
-			case connected <- c:
-			case <-ctx.Done():
-				c.cancel(ctx.Err())
-			}
+	// acceptedAt is nil unless the attempt that r's host accepted last is still in its handshake.
+	var acceptedAt atomic.Pointer[time.Time]
+	runAttempt := func() {
+		var ownAcceptedAt time.Time
+		defer acceptedAt.CompareAndSwap(&ownAcceptedAt, nil)
+		c, err := t.dialRemoteWithCallback(ctx, r, &wire.Hello{Channel: channel}, func() {
+			ownAcceptedAt = time.Now()
+			acceptedAt.Store(&ownAcceptedAt)
 		})
+		if err != nil {
+			if ctx.Err() == nil {
+				r.dialLog.Do(func() { t.options.Logger.Warn("cannot connect to peer", "peer", r.name, "error", err) })
+			}
+			return
+		}
+		select {
+		case connected <- c:
+		case <-ctx.Done():
+			c.cancel(ctx.Err())
+		}
+	}
+	for !q.isIdle(time.Now()) {
+		// A host that accepts is reachable. If its handshake is slow, further ones would take its processor time.
+		if start := acceptedAt.Load(); start == nil || time.Since(*start) >= readTimeout {
+			attempts.Go(runAttempt)
+		}
 		select {
 		case c := <-connected:
 			return c
