@@ -124,7 +124,7 @@ func RunCheckProcess(ctx context.Context, input io.Reader, logOutput io.Writer) 
 		logger.Warn("cannot shorten the time slice, so other work on this machine can delay checks", "error", err)
 	}
 	go func() {
-		if err := adjustPriority(ctx); err != nil {
+		if err := adjustPriority(ctx, func() bool { return process.Backend.GetReadiness() == nil }); err != nil {
 			logger.Info("keeping the normal priority; LimitNICE=-10 would shorten the delays of checks beside a bulk load", "error", err)
 		}
 	}()

@@ -19,6 +19,8 @@ const (
 	priorityInterval     = 50 * time.Millisecond
 	// minLowIntervalCount consecutive intervals below that utilization precede a raise.
 	minLowIntervalCount = 20
+	// unreadyIntervalCount more follow an interval in which the replica was not ready.
+	unreadyIntervalCount = 200
 )
 
 // priorityPolicy decides when a process may run with a raised priority.
@@ -27,14 +29,17 @@ type priorityPolicy struct{ lowIntervalCount int }
 func (p *priorityPolicy) observeUtilization(utilization float64) (isRaised bool) {
 	p.lowIntervalCount++
 	if utilization > maxRaisedUtilization {
-		p.lowIntervalCount = 0
+		p.lowIntervalCount = min(p.lowIntervalCount, 0)
 	}
 	return p.lowIntervalCount >= minLowIntervalCount
 }
 
-// adjustPriority raises the priority of this process while it uses little processor time, until
+// observeUnreadiness ends the raise. On a saturated machine, it delays the replica and the witness, whose leases and evidence checks need.
+func (p *priorityPolicy) observeUnreadiness() { p.lowIntervalCount = -unreadyIntervalCount }
+
+// adjustPriority raises the priority of this process while it uses little processor time and isReady holds, until
 // ctx ends. Without CAP_SYS_NICE or a sufficient RLIMIT_NICE it fails, and changes nothing.
-func adjustPriority(ctx context.Context) error {
+func adjustPriority(ctx context.Context, isReady func() bool) error {
 	initial, err := unix.SchedGetAttr(0, 0)
 	if err != nil {
 		return err
@@ -45,6 +50,9 @@ func adjustPriority(ctx context.Context) error {
 		startedAt, startUsage := time.Now(), readProcessorTime()
 		if wait.Sleep(ctx, priorityInterval) != nil {
 			return nil
+		}
+		if !isReady() {
+			policy.observeUnreadiness()
 		}
 		nice := int(initial.Nice)
 		if policy.observeUtilization(float64(readProcessorTime()-startUsage) / float64(time.Since(startedAt)) / float64(coreCount)) {

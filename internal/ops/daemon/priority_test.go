@@ -16,3 +16,16 @@ func TestPriorityDropsAtOnceAndRisesAfterASecond(t *testing.T) {
 		}
 	}
 }
+
+func TestPriorityStaysNormalAfterTheReplicaWasNotReady(t *testing.T) {
+	policy := priorityPolicy{lowIntervalCount: minLowIntervalCount}
+	policy.observeUnreadiness()
+	policy.observeUtilization(1)
+	intervalCount := 2
+	for !policy.observeUtilization(0) {
+		intervalCount++
+	}
+	if expected := unreadyIntervalCount + minLowIntervalCount; intervalCount != expected {
+		t.Errorf("the priority rose in interval %d, expected %d", intervalCount, expected)
+	}
+}
