@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/grpc/codes"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -35,12 +36,13 @@ const (
 
 // Forwarder holds the pending writes of one replica process.
 type Forwarder struct {
-	incarnation   uint64
-	lastRequestID uint64
-	// pending is in ascending order of request ID.
-	pending []*pendingWrite
-	// Writes with request IDs up to sentRequestID were sent to the leader of sentTerm.
-	sentTerm, sentRequestID uint64
+	incarnation  uint64
+	lastSequence uint64
+	// pending is in ascending order of sequence. sequences maps the request IDs in it to theirs.
+	pending   []*pendingWrite
+	sequences map[uint64]uint64
+	// Writes with a sequence up to sentSequence were sent to the leader of sentTerm.
+	sentTerm, sentSequence uint64
 	// checkedIndex is the released index at the last pass over pending.
 	checkedIndex uint64
 	// appliedAt is when a proposal of any replica was last applied.
@@ -48,6 +50,7 @@ type Forwarder struct {
 }
 
 type pendingWrite struct {
+	sequence uint64
 	proposal *wire.Proposal
 	done     func([]*pb.WriteResult, *apierror.Error)
 
@@ -67,18 +70,21 @@ var (
 )
 
 // New returns the Forwarder of the process with incarnation.
-func New(incarnation uint64) *Forwarder { return &Forwarder{incarnation: incarnation} }
+func New(incarnation uint64) *Forwarder {
+	return &Forwarder{incarnation: incarnation, sequences: map[uint64]uint64{}}
+}
 
 // IsIdle reports whether no write is pending.
 func (f *Forwarder) IsIdle() bool { return len(f.pending) == 0 }
 
 // AddWrites starts the writes of one call, between 1 and 2^offsetBits of them. A later call calls done once.
 func (f *Forwarder) AddWrites(now clock.Ticks, caller *wire.Caller, writes []*pb.Write, done func([]*pb.WriteResult, *apierror.Error)) {
-	f.lastRequestID += 1 << offsetBits
+	requestID := f.addRequestID(caller, writes)
 	f.pending = append(f.pending, &pendingWrite{
+		sequence: f.lastSequence,
 		proposal: &wire.Proposal{
 			OriginIncarnation: f.incarnation,
-			RequestId:         f.lastRequestID,
+			RequestId:         requestID,
 			Caller:            caller,
 			Writes:            writes,
 			Format:            uint32(tables.LatestFormat),
@@ -90,23 +96,57 @@ func (f *Forwarder) AddWrites(now clock.Ticks, caller *wire.Caller, writes []*pb
 	})
 }
 
-// findPosition returns the position in pending of the first write whose request ID is at least requestID.
-func (f *Forwarder) findPosition(requestID uint64) (position int, exact bool) {
-	return slices.BinarySearchFunc(f.pending, requestID, func(write *pendingWrite, target uint64) int {
-		return cmp.Compare(write.proposal.RequestId, target)
+// addRequestID assigns the next sequence. The ID also depends on the call, because a memory image repeats the sequences of forgotten calls.
+func (f *Forwarder) addRequestID(caller *wire.Caller, writes []*pb.Write) uint64 {
+	for {
+		f.lastSequence++
+		digest := xxhash.NewWithSeed(f.lastSequence)
+		// A digest returns no error.
+		_, _ = digest.WriteString(caller.GetSubject())
+		for _, write := range writes {
+			if _, operationID := writekind.GetRequest(write); operationID != nil {
+				_, _ = digest.WriteString(*operationID)
+			}
+		}
+		if requestID := digest.Sum64() << offsetBits; f.sequences[requestID] == 0 {
+			f.sequences[requestID] = f.lastSequence
+			return requestID
+		}
+	}
+}
+
+// findPosition returns the position in pending of the write with requestID.
+func (f *Forwarder) findPosition(requestID uint64) (position int, found bool) {
+	return f.findSequence(f.sequences[requestID])
+}
+
+// findSequence returns the position in pending of the first write whose sequence is at least sequence.
+func (f *Forwarder) findSequence(sequence uint64) (position int, exact bool) {
+	return slices.BinarySearchFunc(f.pending, sequence, func(write *pendingWrite, target uint64) int {
+		return cmp.Compare(write.sequence, target)
+	})
+}
+
+func (f *Forwarder) removeWrites(isFinished func(*pendingWrite) bool) {
+	f.pending = slices.DeleteFunc(f.pending, func(write *pendingWrite) bool {
+		if !isFinished(write) {
+			return false
+		}
+		delete(f.sequences, write.proposal.RequestId)
+		return true
 	})
 }
 
 // SendWrites passes to send the writes that the leader of term has not been sent.
 func (f *Forwarder) SendWrites(now clock.Ticks, term uint64, send func(*wire.Envelope)) {
 	if term != f.sentTerm {
-		f.sentTerm, f.sentRequestID = term, 0
+		f.sentTerm, f.sentSequence = term, 0
 	}
-	start, _ := f.findPosition(f.sentRequestID + 1)
+	start, _ := f.findSequence(f.sentSequence + 1)
 	for _, write := range f.pending[start:] {
 		write.sendProposal(now, send)
 	}
-	f.sentRequestID = f.lastRequestID
+	f.sentSequence = f.lastSequence
 }
 
 func (w *pendingWrite) sendProposal(now clock.Ticks, send func(*wire.Envelope)) {
@@ -120,7 +160,7 @@ func (w *pendingWrite) sendProposal(now clock.Ticks, send func(*wire.Envelope)) 
 
 // Tick fails the writes that timed out, and repeats those that may have been lost. send is nil without a leader.
 func (f *Forwarder) Tick(now clock.Ticks, send func(*wire.Envelope)) {
-	f.pending = slices.DeleteFunc(f.pending, func(write *pendingWrite) bool {
+	f.removeWrites(func(write *pendingWrite) bool {
 		if now-write.progressedAt >= writeTimeout {
 			write.reportFailure(errNoLeader, 0)
 			return true
@@ -138,6 +178,7 @@ func (f *Forwarder) FailWrites() {
 		write.reportFailure(errNoLeader, 0)
 	}
 	f.pending = nil
+	clear(f.sequences)
 }
 
 func (w *pendingWrite) isBatch() bool { return len(w.proposal.Writes) > maxSmallWriteCount }
@@ -173,6 +214,7 @@ func (f *Forwarder) HandleRefusal(refusal *wire.ProposalRefusal) {
 	if position, found := f.findPosition(refusal.RequestId); found && refusal.OriginIncarnation == f.incarnation {
 		f.pending[position].reportFailure(errQueueFull, 1)
 		f.pending = slices.Delete(f.pending, position, position+1)
+		delete(f.sequences, refusal.RequestId)
 	}
 }
 
@@ -241,7 +283,7 @@ func (f *Forwarder) AcknowledgeWrites(releasedIndex uint64) {
 		return
 	}
 	f.checkedIndex = releasedIndex
-	f.pending = slices.DeleteFunc(f.pending, func(write *pendingWrite) bool {
+	f.removeWrites(func(write *pendingWrite) bool {
 		released := write.missingCount == 0 && write.appliedIndex <= f.checkedIndex
 		if released {
 			write.reportResults()
