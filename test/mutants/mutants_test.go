@@ -58,6 +58,7 @@ var mutants = slices.Concat(
 	leaseBackoffMutants,
 	recoveryMutants,
 	restoreMutants,
+	nodeChangeMutants,
 	consensusMutants,
 	regressionMutants,
 	availabilityMutants,

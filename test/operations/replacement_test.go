@@ -86,8 +86,13 @@ func (r *runbook) replaceDestroyedSite() {
 		}
 	}
 	r.runSection("Start the new machines", "a1", "a2")
-	waitForFindings(r.T, "disks_unverified a1,a2,b1,b2,c1")
-	r.runSection("Confirm the disks")
+	settings, err := config.Load(r.getConfigPath("b1"))
+	harness.RequireNoError(r, err)
+	if settings.MaxUnconfirmedOutage == nil {
+		waitForFindings(r.T, "disks_unverified a1,a2,b1,b2,c1")
+		r.runSection("Confirm the disks")
+	}
+	waitForFindings(r.T, "")
 	r.expectChecks(map[string]string{"user:kept": "ALLOWED", "user:site": "REVOKED"})
 
 	// No process remembers the staged entries after this, so the cluster forms only from committed ones.

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"testing/cryptotest"
 	"time"
@@ -36,16 +37,20 @@ func (s scenario) expectRevivedGrant(m *machine) {
 }
 
 // expectFencedMajority marks the known issue that the healthy and connected survivors do not serve.
+// It requires that the confirmation which their status names ends that wait.
 func (s scenario) expectFencedMajority(survivors []*machine) {
-	testutil.ExpectFailure(s.t, "may have resumed from a memory image", func() error {
-		s.runFor(recoveryTimeout)
-		for _, m := range survivors {
-			if !m.isReady() {
-				return fmt.Errorf("%s waits for %s", m.name, m.getStatus().WaitingFor)
+	s.runFor(recoveryTimeout)
+	var outage error
+	for _, m := range survivors {
+		if status := m.getStatus(); !status.Ready {
+			outage = fmt.Errorf("%s waits for %s", m.name, status.WaitingFor)
+			if failure := s.confirmDisks(m); failure != nil || !strings.Contains(status.OperatorAction, "confirm-disks") {
+				s.t.Fatalf("%s advises %q, and ConfirmDisks returned %v", m.name, status.OperatorAction, failure)
 			}
+			s.requireReady(survivors...)
 		}
-		return nil
-	})
+	}
+	testutil.ExpectFailure(s.t, "may have resumed from a memory image", func() error { return outage })
 }
 
 // removeLinkHeaders makes the messages from and to node look like those of the second release.

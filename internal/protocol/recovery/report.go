@@ -150,6 +150,6 @@ func describeDisk(status *wire.RecoveryStatus) string {
 	case status.Evidence.AwaitsSwap:
 		return "an unfinished replacement"
 	default:
-		return "last written " + model.Time(status.Evidence.FloorUnixNanos).ToTime().UTC().Truncate(time.Second).String()
+		return "last written with a clock at " + model.Time(status.Evidence.FloorUnixNanos).ToTime().UTC().Truncate(time.Second).String()
 	}
 }
