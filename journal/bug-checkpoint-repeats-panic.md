@@ -7,4 +7,4 @@
 - **Cost:** none.
 - **Tests:** `TestPanicInApplyIsNotRepeatedByTheCheckpoint`.
 
-Damage that only changes checks was [fixed later](bug-checkpoint-keeps-damage.md).
+Damage that only changes checks now ends with [a graceful restart](bug-checkpoint-keeps-damage.md).

@@ -191,6 +191,10 @@ func (r *Replica) Stop() error {
 	r.runEvent(func() { r.cancel(errStopped) })
 	transportError := r.transport.Close()
 	r.goroutines.Wait()
+	if r.Err() == nil {
+		// An operator's restart must repair a damaged index.
+		r.disk.DiscardCheckpoint()
+	}
 	return errors.Join(transportError, r.disk.Close())
 }
 

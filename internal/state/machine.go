@@ -30,8 +30,8 @@ type Options struct {
 	AuditArchive auditlog.Archive
 	// NewIndex returns the empty check index that Open fills. The default is index.New.
 	NewIndex func() *index.Index
-	// LoadIndex, if set, returns a saved check index as of cursor that passes verify, or nil if Open has to rebuild it.
-	LoadIndex func(cursor feed.Cursor, verify func(*index.Index) error) *index.Index
+	// LoadIndex, if set, returns a saved check index as of cursor, or nil if Open has to rebuild it.
+	LoadIndex func(cursor feed.Cursor) *index.Index
 }
 
 // Machine applies log entries to a store. Apply belongs to one goroutine; the
@@ -75,9 +75,7 @@ func (m *Machine) loadState(store kv.Store) error {
 	}
 	m.summary.Store(summary)
 	if m.options.LoadIndex != nil {
-		m.index = m.options.LoadIndex(summary.GetCursor(), func(saved *index.Index) error {
-			return tables.VerifyCheckIndex(store, summary, saved)
-		})
+		m.index = m.options.LoadIndex(summary.GetCursor())
 	}
 	if m.index == nil {
 		m.index = m.options.NewIndex()

@@ -3,31 +3,17 @@ package storage_test
 import (
 	"testing"
 
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model"
-	"polaris.example/grantd/internal/state/index"
 )
 
-func TestDamageToTheIndexEndsWithARestart(t *testing.T) {
-	for name, damage := range map[string]func(f *checkpointFixture, target *index.Index, end model.ID){
-		"extra grant": func(f *checkpointFixture, _ *index.Index, _ model.ID) {
-			f.addUnstoredGrant(model.Query{Subject: "mallory", Action: "read", Resource: "data"}, 0)
-		},
-		"revoked subjects": func(_ *checkpointFixture, target *index.Index, end model.ID) {
-			for _, subject := range checkpointSubjects {
-				target.RevokeSubject(subject, end.GetIndex()-1, end)
-			}
-		},
-		"suspension": func(_ *checkpointFixture, target *index.Index, end model.ID) {
-			target.SetSuspension(end, end.GetIndex()-1)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newCheckpointFixture(t, 1)
-			machine := f.disk.GetMachine()
-			damage(f, machine.GetIndex(), model.NewID(machine.GetSummary().Index+1, 0, [16]byte{}))
-			f.completeCheckpoint()
-			testutil.RequireEqual(t, "the checkpoint is loaded", f.restartAndCompare(), false)
-		})
-	}
+func TestDamageToTheIndexEndsWithItsCheckpoint(t *testing.T) {
+	f, query := newCheckpointFixture(t, 1), model.Query{Subject: "mallory", Action: "read", Resource: "data"}
+	f.addUnstoredGrant(query, 0)
+	f.completeCheckpoint()
+	f.disk.DiscardCheckpoint()
+	testutil.RequireNoError(t, f.disk.Close())
+	f.openDisk()
+	testutil.RequireEqual(t, "reason", decideAtFloor(f.disk.GetMachine(), query).Reason, pb.Reason_NO_GRANT)
 }

@@ -15,3 +15,6 @@ func (d *Disk) attachCheckpoints() {
 	current := d.state.Load()
 	d.checkpoints.Attach(d.getStoreID(current.name), current.machine)
 }
+
+// DiscardCheckpoint makes the next Open rebuild the check index. A checkpoint would keep any damage to the index's memory.
+func (d *Disk) DiscardCheckpoint() { d.checkpoints.Detach() }

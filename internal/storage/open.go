@@ -187,9 +187,7 @@ func (d *Disk) resumeState(name string) (*stateStore, error) {
 		return nil, fmt.Errorf("%w: state store %q is missing", kv.ErrCorrupt, name)
 	}
 	options := d.options.State
-	options.LoadIndex = func(cursor feed.Cursor, verify func(*index.Index) error) *index.Index {
-		return d.checkpoints.LoadIndex(d.getStoreID(name), cursor, verify)
-	}
+	options.LoadIndex = func(cursor feed.Cursor) *index.Index { return d.checkpoints.LoadIndex(d.getStoreID(name), cursor) }
 	return d.openState(name, func(store kv.Store) (*state.Machine, error) { return state.Open(store, options) })
 }
 

@@ -49,7 +49,8 @@ func TestIndexCheckpointRevivesNoRevokedGrant(t *testing.T) {
 			minLoadCount, maxLoadCount int
 		}{
 			{"crash", "kill", func() {}, 0, 1},
-			{"stop", "stop", func() {}, 1, 1},
+			{"second crash", "kill", func() {}, 0, 1},
+			{"stop", "stop", func() {}, 0, 0},
 			{"stale file", "stop", func() { replaceCheckpoint(stale) }, 0, 0},
 			{"another node's file", "stop", func() { replaceCheckpoint(s.readCheckpoint("b1")) }, 0, 0},
 			{"restored disk", "kill", func() { s.inject("restore-disk c1") }, 0, 1},
@@ -68,6 +69,9 @@ func TestIndexCheckpointRevivesNoRevokedGrant(t *testing.T) {
 			if t.Logf("%s: %d loads of the checkpoint", test.name, loadCount); loadCount < test.minLoadCount || loadCount > test.maxLoadCount {
 				t.Errorf("expected %d to %d loads", test.minLoadCount, test.maxLoadCount)
 			}
+		}
+		if s.countCheckpointLoads("c1") == 0 {
+			t.Error("no start after a crash loaded the checkpoint")
 		}
 		last := sample[len(sample)-1]
 		s.requireReason(last, pb.Reason_ALLOWED, "c1")

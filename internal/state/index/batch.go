@@ -50,9 +50,15 @@ func (x *Index) NewBatch() *Batch {
 // of Index.Add apply. It retains none of record's strings.
 func (b *Batch) Append(record *model.Record) {
 	x, firstAction := b.index, len(b.actions)
-	root, flags := splitResource(record)
-	flags |= b.appendLinkNames(record)
+	flags := b.appendLinkNames(record)
 	actions := b.actions[firstAction:]
+	root, isSubtree := model.Pattern{Text: record.Resource}.SplitRoot()
+	if isSubtree {
+		flags |= flagSubtree
+	}
+	if record.HasWildcards && model.NewPattern(root).HasWildcards {
+		flags |= flagWildcards
+	}
 	requestedNames := b.copyRequestedNames(record)
 	if len(requestedNames) > 0 {
 		flags |= flagActionSets
@@ -83,18 +89,6 @@ func (b *Batch) Append(record *model.Record) {
 		grant: ref, parent: record.Parent, path: slices.Clone(record.Path),
 		idHash: x.hasher.hashSequence(grant.sequence), subject: subject, actions: actions, requestedNames: requestedNames,
 	})
-}
-
-// splitResource returns the root of a record's pattern, and its patternFlags.
-func splitResource(record *model.Record) (root string, flags grantFlags) {
-	root, isSubtree := model.Pattern{Text: record.Resource}.SplitRoot()
-	if isSubtree {
-		flags |= flagSubtree
-	}
-	if record.HasWildcards && model.NewPattern(root).HasWildcards {
-		flags |= flagWildcards
-	}
-	return root, flags
 }
 
 // appendLinkNames appends to b.actions the name of each link of a record, and returns the flags that they imply.

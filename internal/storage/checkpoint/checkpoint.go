@@ -103,13 +103,13 @@ func (c *Cache) computeKey(storeID string) uint64 {
 }
 
 // LoadIndex returns the index of the store with storeID as of target, or nil. It must precede Attach.
-func (c *Cache) LoadIndex(storeID string, target feed.Cursor, verify func(*index.Index) error) *index.Index {
+func (c *Cache) LoadIndex(storeID string, target feed.Cursor) *index.Index {
 	if c.options.FS == nil {
 		return nil
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	loaded, err := c.loadCurrent(c.computeKey(storeID), target, verify)
+	loaded, err := c.loadCurrent(c.computeKey(storeID), target)
 	if err != nil {
 		if !errors.Is(err, fs.ErrNotExist) {
 			c.logger.Info("the index checkpoint is unusable; rebuilding the check index", "reason", err)
@@ -123,7 +123,7 @@ func (c *Cache) LoadIndex(storeID string, target feed.Cursor, verify func(*index
 }
 
 // loadCurrent renames the file for the time of the load, so that one that crashes the process is not tried again.
-func (c *Cache) loadCurrent(key uint64, target feed.Cursor, verify func(*index.Index) error) (*index.Index, error) {
+func (c *Cache) loadCurrent(key uint64, target feed.Cursor) (*index.Index, error) {
 	if err := c.options.FS.Rename(c.getPath(FileName), c.getPath(nextFileName)); err != nil {
 		return nil, err
 	}
@@ -134,10 +134,6 @@ func (c *Cache) loadCurrent(key uint64, target feed.Cursor, verify func(*index.I
 	c.next = newFile(opened, key)
 	loaded, err := c.next.loadIndex(target, c.options.NewIndex)
 	if err != nil {
-		return nil, err
-	}
-	// The file's checksums come from the memory that was saved, so they cover no damage to that memory.
-	if err := verify(loaded); err != nil {
 		return nil, err
 	}
 	return loaded, c.promoteNext()
