@@ -36,8 +36,11 @@ func getPeerSerial(ctx context.Context) string {
 }
 
 // Watch sends the serial number of the caller's certificate as the cursor.
-func (r *fakeReplica) Watch(_ *pb.WatchRequest, stream pb.AuditService_WatchServer) error {
+func (r *fakeReplica) Watch(request *pb.WatchRequest, stream pb.AuditService_WatchServer) error {
 	r.watchCount.Add(1)
+	if r.onWatch != nil {
+		return r.onWatch(request, stream)
+	}
 	for ; ; time.Sleep(10 * time.Millisecond) {
 		if err := stream.Send(&pb.WatchResponse{Cursor: getPeerSerial(stream.Context())}); err != nil {
 			return err

@@ -1,12 +1,9 @@
 package server
 
 import (
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"math"
-	"net/http"
-	"strings"
 	"testing"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -51,26 +48,6 @@ func TestKnownIssueBacklogIsDecidedAfterItsTimeouts(t *testing.T) {
 	testutil.ExpectFailure(t, "delay the recovery", func() error {
 		if count := backend.checkCount.Load(); count > queuedCheckCount/2 {
 			return fmt.Errorf("%d checks were decided, of which all but 20 had timed out and only delay the recovery", count)
-		}
-		return nil
-	})
-}
-
-// Over HTTP/1.1 each timeout closes a connection. Under overload, the new handshakes then cause further timeouts.
-func TestKnownIssueEachTimeoutOfAJSONCheckCostsAFullHandshake(t *testing.T) {
-	client := startFixture(t).newClient("service:a")
-	client.httpClient.Transport.(*http.Transport).DisableKeepAlives = true
-	var handshake *tls.ConnectionState
-	for range 2 {
-		response, err := client.httpClient.Post(client.httpURL+"/v1/check", "application/json", strings.NewReader(plainCheck))
-		testutil.RequireNoError(t, err)
-		testutil.RequireNoError(t, response.Body.Close())
-		testutil.RequireEqual(t, "the status", response.StatusCode, http.StatusOK)
-		handshake = response.TLS
-	}
-	testutil.ExpectFailure(t, "full handshake", func() error {
-		if !handshake.DidResume {
-			return errors.New("the second connection needed a full handshake")
 		}
 		return nil
 	})

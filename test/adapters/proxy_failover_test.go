@@ -4,10 +4,15 @@ package adapters
 
 import (
 	"crypto/sha256"
+	"crypto/tls"
 	"encoding/base64"
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -90,5 +95,26 @@ func TestTraefikRefusesItsConfigurationWithoutASecret(t *testing.T) {
 			}
 			return nil
 		})
+	}
+}
+
+func TestProxiesLeaveAReadyReplicaThatRefusesTheirCertificate(t *testing.T) {
+	f := newSharedFixture(t)
+	f.grantAccess("wiki/**", http.MethodGet)
+	// This relay presents no certificate, so the replica answers its probes and refuses its checks.
+	target, err := url.Parse(f.node.HTTPURL)
+	harness.RequireNoError(t, err)
+	relay := httputil.NewSingleHostReverseProxy(target)
+	relay.Transport = f.newHTTPClient(devcluster.Credentials{}).Transport
+	prefix := filepath.Join(f.cluster.Directory, "nodes", f.node.Name, "server")
+	certificate, err := tls.LoadX509KeyPair(prefix+".crt", prefix+".key")
+	harness.RequireNoError(t, err)
+	refusing := httptest.NewUnstartedServer(relay)
+	refusing.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
+	refusing.StartTLS()
+	t.Cleanup(refusing.Close)
+	for _, proxy := range []reverseProxy{nginx, caddy, traefik} {
+		baseURL := f.startReverseProxy(t, proxy, [2]string{refusing.URL, f.cluster.Nodes[1].HTTPURL}, startApplication(t))
+		requireStatus(t, proxy.program, http.StatusOK, func() httpResult { return sendRequestLine(t, baseURL, f.user, "GET /a") })
 	}
 }
