@@ -501,8 +501,10 @@ type RecordImportRequest struct {
 	// Optional: a removal or a deletion whose group a data loss removed. Their rows then fail with SUBJECT_REVOKED.
 	RemovedMember *RemoveMemberRequest `protobuf:"bytes,5,opt,name=removed_member,json=removedMember,proto3" json:"removed_member,omitempty"`
 	DeletedGroup  string               `protobuf:"bytes,6,opt,name=deleted_group,json=deletedGroup,proto3" json:"deleted_group,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Optional: the same as revoked_grant for an imported membership, whose ID is then in grant_id.
+	RevokedMembership *AddMemberRequest `protobuf:"bytes,7,opt,name=revoked_membership,json=revokedMembership,proto3" json:"revoked_membership,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RecordImportRequest) Reset() {
@@ -575,6 +577,13 @@ func (x *RecordImportRequest) GetDeletedGroup() string {
 		return x.DeletedGroup
 	}
 	return ""
+}
+
+func (x *RecordImportRequest) GetRevokedMembership() *AddMemberRequest {
+	if x != nil {
+		return x.RevokedMembership
+	}
+	return nil
 }
 
 type RevokeRequest struct {
@@ -2413,14 +2422,15 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\x03ttl\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x129\n" +
 	"\n" +
 	"expires_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12\x16\n" +
-	"\x06reason\x18\x06 \x01(\tR\x06reason\"\xc1\x02\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\"\x8d\x03\n" +
 	"\x13RecordImportRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12B\n" +
 	"\x0flast_expires_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\rlastExpiresAt\x12<\n" +
 	"\rrevoked_grant\x18\x03 \x01(\v2\x17.grantd.v1.GrantRequestR\frevokedGrant\x12\x19\n" +
 	"\bgrant_id\x18\x04 \x01(\tR\agrantId\x12E\n" +
 	"\x0eremoved_member\x18\x05 \x01(\v2\x1e.grantd.v1.RemoveMemberRequestR\rremovedMember\x12#\n" +
-	"\rdeleted_group\x18\x06 \x01(\tR\fdeletedGroup\"e\n" +
+	"\rdeleted_group\x18\x06 \x01(\tR\fdeletedGroup\x12J\n" +
+	"\x12revoked_membership\x18\a \x01(\v2\x1b.grantd.v1.AddMemberRequestR\x11revokedMembership\"e\n" +
 	"\rRevokeRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x19\n" +
 	"\bgrant_id\x18\x02 \x01(\tR\agrantId\x12\x16\n" +
@@ -2643,16 +2653,16 @@ var file_grantd_v1_write_proto_goTypes = []any{
 	(*timestamppb.Timestamp)(nil),       // 24: google.protobuf.Timestamp
 	(*ImportOptions)(nil),               // 25: grantd.v1.ImportOptions
 	(*RemoveMemberRequest)(nil),         // 26: grantd.v1.RemoveMemberRequest
-	(*PutNodeRequest)(nil),              // 27: grantd.v1.PutNodeRequest
-	(*RemoveNodeRequest)(nil),           // 28: grantd.v1.RemoveNodeRequest
-	(*CreateEntitlementRequest)(nil),    // 29: grantd.v1.CreateEntitlementRequest
-	(*RevokeEntitlementRequest)(nil),    // 30: grantd.v1.RevokeEntitlementRequest
-	(*RequestAccessRequest)(nil),        // 31: grantd.v1.RequestAccessRequest
-	(*ReviewRequest)(nil),               // 32: grantd.v1.ReviewRequest
-	(*CreateGroupRequest)(nil),          // 33: grantd.v1.CreateGroupRequest
-	(*DeleteGroupRequest)(nil),          // 34: grantd.v1.DeleteGroupRequest
-	(*GroupAdminRequest)(nil),           // 35: grantd.v1.GroupAdminRequest
-	(*AddMemberRequest)(nil),            // 36: grantd.v1.AddMemberRequest
+	(*AddMemberRequest)(nil),            // 27: grantd.v1.AddMemberRequest
+	(*PutNodeRequest)(nil),              // 28: grantd.v1.PutNodeRequest
+	(*RemoveNodeRequest)(nil),           // 29: grantd.v1.RemoveNodeRequest
+	(*CreateEntitlementRequest)(nil),    // 30: grantd.v1.CreateEntitlementRequest
+	(*RevokeEntitlementRequest)(nil),    // 31: grantd.v1.RevokeEntitlementRequest
+	(*RequestAccessRequest)(nil),        // 32: grantd.v1.RequestAccessRequest
+	(*ReviewRequest)(nil),               // 33: grantd.v1.ReviewRequest
+	(*CreateGroupRequest)(nil),          // 34: grantd.v1.CreateGroupRequest
+	(*DeleteGroupRequest)(nil),          // 35: grantd.v1.DeleteGroupRequest
+	(*GroupAdminRequest)(nil),           // 36: grantd.v1.GroupAdminRequest
 	(*ActionSetRequest)(nil),            // 37: grantd.v1.ActionSetRequest
 	(*DeleteActionSetRequest)(nil),      // 38: grantd.v1.DeleteActionSetRequest
 	(*SetQuotaRequest)(nil),             // 39: grantd.v1.SetQuotaRequest
@@ -2682,70 +2692,71 @@ var file_grantd_v1_write_proto_depIdxs = []int32{
 	24, // 9: grantd.v1.RecordImportRequest.last_expires_at:type_name -> google.protobuf.Timestamp
 	2,  // 10: grantd.v1.RecordImportRequest.revoked_grant:type_name -> grantd.v1.GrantRequest
 	26, // 11: grantd.v1.RecordImportRequest.removed_member:type_name -> grantd.v1.RemoveMemberRequest
-	23, // 12: grantd.v1.RoleRequest.max_ttl:type_name -> google.protobuf.Duration
-	23, // 13: grantd.v1.AuditRetention.max_age:type_name -> google.protobuf.Duration
-	23, // 14: grantd.v1.AuditRetention.security_max_age:type_name -> google.protobuf.Duration
-	10, // 15: grantd.v1.SetAuditRetentionRequest.retention:type_name -> grantd.v1.AuditRetention
-	24, // 16: grantd.v1.AcceptTimeRequest.time:type_name -> google.protobuf.Timestamp
-	0,  // 17: grantd.v1.WriteDeclaration.class:type_name -> grantd.v1.WriteDeclaration.Class
-	1,  // 18: grantd.v1.WriteDeclaration.audit:type_name -> grantd.v1.WriteDeclaration.Audit
-	2,  // 19: grantd.v1.Write.grant:type_name -> grantd.v1.GrantRequest
-	3,  // 20: grantd.v1.Write.delegate:type_name -> grantd.v1.DelegateRequest
-	6,  // 21: grantd.v1.Write.revoke:type_name -> grantd.v1.RevokeRequest
-	7,  // 22: grantd.v1.Write.revoke_subject:type_name -> grantd.v1.RevokeSubjectRequest
-	8,  // 23: grantd.v1.Write.add_role:type_name -> grantd.v1.RoleRequest
-	8,  // 24: grantd.v1.Write.remove_role:type_name -> grantd.v1.RoleRequest
-	12, // 25: grantd.v1.Write.revoke_certificate:type_name -> grantd.v1.RevokeCertificateRequest
-	14, // 26: grantd.v1.Write.accept_grants:type_name -> grantd.v1.AcceptGrantsRequest
-	27, // 27: grantd.v1.Write.put_node:type_name -> grantd.v1.PutNodeRequest
-	28, // 28: grantd.v1.Write.remove_node:type_name -> grantd.v1.RemoveNodeRequest
-	9,  // 29: grantd.v1.Write.suspend_subject:type_name -> grantd.v1.SuspensionRequest
-	9,  // 30: grantd.v1.Write.reinstate_subject:type_name -> grantd.v1.SuspensionRequest
-	29, // 31: grantd.v1.Write.create_entitlement:type_name -> grantd.v1.CreateEntitlementRequest
-	30, // 32: grantd.v1.Write.revoke_entitlement:type_name -> grantd.v1.RevokeEntitlementRequest
-	31, // 33: grantd.v1.Write.request_access:type_name -> grantd.v1.RequestAccessRequest
-	32, // 34: grantd.v1.Write.approve_request:type_name -> grantd.v1.ReviewRequest
-	32, // 35: grantd.v1.Write.deny_request:type_name -> grantd.v1.ReviewRequest
-	32, // 36: grantd.v1.Write.cancel_request:type_name -> grantd.v1.ReviewRequest
-	11, // 37: grantd.v1.Write.set_audit_retention:type_name -> grantd.v1.SetAuditRetentionRequest
-	15, // 38: grantd.v1.Write.accept_time:type_name -> grantd.v1.AcceptTimeRequest
-	13, // 39: grantd.v1.Write.retire_authority:type_name -> grantd.v1.RetireAuthorityRequest
-	4,  // 40: grantd.v1.Write.renew:type_name -> grantd.v1.RenewRequest
-	33, // 41: grantd.v1.Write.create_group:type_name -> grantd.v1.CreateGroupRequest
-	34, // 42: grantd.v1.Write.delete_group:type_name -> grantd.v1.DeleteGroupRequest
-	35, // 43: grantd.v1.Write.add_group_admin:type_name -> grantd.v1.GroupAdminRequest
-	35, // 44: grantd.v1.Write.remove_group_admin:type_name -> grantd.v1.GroupAdminRequest
-	36, // 45: grantd.v1.Write.add_member:type_name -> grantd.v1.AddMemberRequest
-	26, // 46: grantd.v1.Write.remove_member:type_name -> grantd.v1.RemoveMemberRequest
-	37, // 47: grantd.v1.Write.put_action_set:type_name -> grantd.v1.ActionSetRequest
-	37, // 48: grantd.v1.Write.remove_actions:type_name -> grantd.v1.ActionSetRequest
-	38, // 49: grantd.v1.Write.delete_action_set:type_name -> grantd.v1.DeleteActionSetRequest
-	39, // 50: grantd.v1.Write.set_quota:type_name -> grantd.v1.SetQuotaRequest
-	40, // 51: grantd.v1.Write.update_entitlement:type_name -> grantd.v1.UpdateEntitlementRequest
-	41, // 52: grantd.v1.Write.record_notification:type_name -> grantd.v1.RecordNotificationRequest
-	42, // 53: grantd.v1.Write.put_directory_entry:type_name -> grantd.v1.PutDirectoryEntryRequest
-	43, // 54: grantd.v1.Write.delete_directory_entry:type_name -> grantd.v1.DeleteDirectoryEntryRequest
-	44, // 55: grantd.v1.Write.deprovision:type_name -> grantd.v1.DeprovisionRequest
-	45, // 56: grantd.v1.Write.add_directory_member:type_name -> grantd.v1.DirectoryMemberRequest
-	45, // 57: grantd.v1.Write.remove_directory_member:type_name -> grantd.v1.DirectoryMemberRequest
-	22, // 58: grantd.v1.Write.revoke_token:type_name -> grantd.v1.RevokeTokenRequest
-	5,  // 59: grantd.v1.Write.record_import:type_name -> grantd.v1.RecordImportRequest
-	46, // 60: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
-	24, // 61: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
-	47, // 62: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
-	48, // 63: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
-	49, // 64: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
-	19, // 65: grantd.v1.WriteResult.removal:type_name -> grantd.v1.Removal
-	50, // 66: grantd.v1.WriteResult.membership:type_name -> grantd.v1.Membership
-	17, // 67: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
-	18, // 68: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
-	51, // 69: grantd.v1.declaration:extendee -> google.protobuf.FieldOptions
-	16, // 70: grantd.v1.declaration:type_name -> grantd.v1.WriteDeclaration
-	71, // [71:71] is the sub-list for method output_type
-	71, // [71:71] is the sub-list for method input_type
-	70, // [70:71] is the sub-list for extension type_name
-	69, // [69:70] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	27, // 12: grantd.v1.RecordImportRequest.revoked_membership:type_name -> grantd.v1.AddMemberRequest
+	23, // 13: grantd.v1.RoleRequest.max_ttl:type_name -> google.protobuf.Duration
+	23, // 14: grantd.v1.AuditRetention.max_age:type_name -> google.protobuf.Duration
+	23, // 15: grantd.v1.AuditRetention.security_max_age:type_name -> google.protobuf.Duration
+	10, // 16: grantd.v1.SetAuditRetentionRequest.retention:type_name -> grantd.v1.AuditRetention
+	24, // 17: grantd.v1.AcceptTimeRequest.time:type_name -> google.protobuf.Timestamp
+	0,  // 18: grantd.v1.WriteDeclaration.class:type_name -> grantd.v1.WriteDeclaration.Class
+	1,  // 19: grantd.v1.WriteDeclaration.audit:type_name -> grantd.v1.WriteDeclaration.Audit
+	2,  // 20: grantd.v1.Write.grant:type_name -> grantd.v1.GrantRequest
+	3,  // 21: grantd.v1.Write.delegate:type_name -> grantd.v1.DelegateRequest
+	6,  // 22: grantd.v1.Write.revoke:type_name -> grantd.v1.RevokeRequest
+	7,  // 23: grantd.v1.Write.revoke_subject:type_name -> grantd.v1.RevokeSubjectRequest
+	8,  // 24: grantd.v1.Write.add_role:type_name -> grantd.v1.RoleRequest
+	8,  // 25: grantd.v1.Write.remove_role:type_name -> grantd.v1.RoleRequest
+	12, // 26: grantd.v1.Write.revoke_certificate:type_name -> grantd.v1.RevokeCertificateRequest
+	14, // 27: grantd.v1.Write.accept_grants:type_name -> grantd.v1.AcceptGrantsRequest
+	28, // 28: grantd.v1.Write.put_node:type_name -> grantd.v1.PutNodeRequest
+	29, // 29: grantd.v1.Write.remove_node:type_name -> grantd.v1.RemoveNodeRequest
+	9,  // 30: grantd.v1.Write.suspend_subject:type_name -> grantd.v1.SuspensionRequest
+	9,  // 31: grantd.v1.Write.reinstate_subject:type_name -> grantd.v1.SuspensionRequest
+	30, // 32: grantd.v1.Write.create_entitlement:type_name -> grantd.v1.CreateEntitlementRequest
+	31, // 33: grantd.v1.Write.revoke_entitlement:type_name -> grantd.v1.RevokeEntitlementRequest
+	32, // 34: grantd.v1.Write.request_access:type_name -> grantd.v1.RequestAccessRequest
+	33, // 35: grantd.v1.Write.approve_request:type_name -> grantd.v1.ReviewRequest
+	33, // 36: grantd.v1.Write.deny_request:type_name -> grantd.v1.ReviewRequest
+	33, // 37: grantd.v1.Write.cancel_request:type_name -> grantd.v1.ReviewRequest
+	11, // 38: grantd.v1.Write.set_audit_retention:type_name -> grantd.v1.SetAuditRetentionRequest
+	15, // 39: grantd.v1.Write.accept_time:type_name -> grantd.v1.AcceptTimeRequest
+	13, // 40: grantd.v1.Write.retire_authority:type_name -> grantd.v1.RetireAuthorityRequest
+	4,  // 41: grantd.v1.Write.renew:type_name -> grantd.v1.RenewRequest
+	34, // 42: grantd.v1.Write.create_group:type_name -> grantd.v1.CreateGroupRequest
+	35, // 43: grantd.v1.Write.delete_group:type_name -> grantd.v1.DeleteGroupRequest
+	36, // 44: grantd.v1.Write.add_group_admin:type_name -> grantd.v1.GroupAdminRequest
+	36, // 45: grantd.v1.Write.remove_group_admin:type_name -> grantd.v1.GroupAdminRequest
+	27, // 46: grantd.v1.Write.add_member:type_name -> grantd.v1.AddMemberRequest
+	26, // 47: grantd.v1.Write.remove_member:type_name -> grantd.v1.RemoveMemberRequest
+	37, // 48: grantd.v1.Write.put_action_set:type_name -> grantd.v1.ActionSetRequest
+	37, // 49: grantd.v1.Write.remove_actions:type_name -> grantd.v1.ActionSetRequest
+	38, // 50: grantd.v1.Write.delete_action_set:type_name -> grantd.v1.DeleteActionSetRequest
+	39, // 51: grantd.v1.Write.set_quota:type_name -> grantd.v1.SetQuotaRequest
+	40, // 52: grantd.v1.Write.update_entitlement:type_name -> grantd.v1.UpdateEntitlementRequest
+	41, // 53: grantd.v1.Write.record_notification:type_name -> grantd.v1.RecordNotificationRequest
+	42, // 54: grantd.v1.Write.put_directory_entry:type_name -> grantd.v1.PutDirectoryEntryRequest
+	43, // 55: grantd.v1.Write.delete_directory_entry:type_name -> grantd.v1.DeleteDirectoryEntryRequest
+	44, // 56: grantd.v1.Write.deprovision:type_name -> grantd.v1.DeprovisionRequest
+	45, // 57: grantd.v1.Write.add_directory_member:type_name -> grantd.v1.DirectoryMemberRequest
+	45, // 58: grantd.v1.Write.remove_directory_member:type_name -> grantd.v1.DirectoryMemberRequest
+	22, // 59: grantd.v1.Write.revoke_token:type_name -> grantd.v1.RevokeTokenRequest
+	5,  // 60: grantd.v1.Write.record_import:type_name -> grantd.v1.RecordImportRequest
+	46, // 61: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
+	24, // 62: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
+	47, // 63: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
+	48, // 64: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
+	49, // 65: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
+	19, // 66: grantd.v1.WriteResult.removal:type_name -> grantd.v1.Removal
+	50, // 67: grantd.v1.WriteResult.membership:type_name -> grantd.v1.Membership
+	17, // 68: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
+	18, // 69: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
+	51, // 70: grantd.v1.declaration:extendee -> google.protobuf.FieldOptions
+	16, // 71: grantd.v1.declaration:type_name -> grantd.v1.WriteDeclaration
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	71, // [71:72] is the sub-list for extension type_name
+	70, // [70:71] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_write_proto_init() }

@@ -18,7 +18,7 @@ func newEntitlementUpdateCommand() *cobra.Command {
 		Use:   "update ENTITLEMENT",
 		Short: "Change an entitlement",
 		Long: "Change an entitlement. What no flag names stays as it is. Running access ends only for removed requesters.\n" +
-			"Pending requests end if the update removes anything, lowers --max-ttl or raises --approvals.",
+			"Pending requests end if the update removes anything, lowers --max-ttl or --approval-timeout, or raises --approvals.",
 		Example: "  grantd entitlement update orders-db --add-approver user:carol --max-ttl 1h",
 	}
 	request, flags := &pb.UpdateEntitlementRequest{}, command.Flags()

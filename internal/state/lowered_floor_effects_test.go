@@ -76,3 +76,22 @@ func TestRecoverySubjectDoesNotCountAsAnotherAdmin(t *testing.T) {
 	expectWrite(f.NewAddRole("bob", "admin"), statetest.Succeeded)
 	expectWrite(f.NewRemoveRole("admin", "admin"), statetest.Succeeded)
 }
+
+func TestLoweredFloorShortensAnExtendedRequestWithItsGrant(t *testing.T) {
+	f := statetest.NewFixture(t)
+	f.RunWrite("admin", `create_entitlement {entitlement {name: "docs" resource: "docs/**" actions: "read" requesters {subjects: "alice"}
+		max_ttl {seconds: 14400}}}`)
+	const extension = `request_access {earlier_request_id: %q extend: true}`
+	request, lastCorrectTime := f.ExpectWrite("alice", f.NewRequest("docs"), statetest.Succeeded).Request, f.Now
+	f.AdvanceTime(2 * time.Hour)
+	request = f.RunWrite("alice", extension, request.RequestId).Request
+	f.RestoreState(lastCorrectTime)
+	f.AcceptGrantsAsRecovery()
+	f.ExpectState(request, pb.AccessRequest_ACTIVE)
+
+	f.Now = lastCorrectTime.Add(4 * time.Hour)
+	f.AdvanceTime(time.Minute)
+	f.ExpectCheck("alice", "docs/a", pb.Reason_EXPIRED)
+	f.ExpectState(request, pb.AccessRequest_EXPIRED)
+	f.ExpectRefusal("alice", apierror.FailedPrecondition, extension, request.RequestId)
+}

@@ -129,7 +129,8 @@ func TestRepeatedImportRevivesNothingOfALostGroup(t *testing.T) {
 		lost.RunWrite("admin", "%s", removal)
 		recoverHistory(lost, own)
 		own.RunWrite("admin", `create_group {group: "sre"}`)
-		own.ExpectRefusal("admin", apierror.SubjectRevoked, rowFormat, row)
+		own.ExpectRefusal("admin", apierror.AlreadyImported, rowFormat, row)
+		own.ExpectRefusal("admin", apierror.SubjectRevoked, rowFormat, row+" not_before {seconds: 1850000000}")
 	}
 }
 

@@ -148,6 +148,7 @@ func (r *replay) convertToClusterFormat(ctx context.Context, write *pb.Write) (*
 	request := write.GetDeprovision()
 	switch format := r.getClusterFormat(); {
 	case format >= tables.Format(writekind.GetKind(write).MinFormat):
+		clearLaterFields(write, format)
 		return write, nil
 	case request == nil || format < tables.Format2:
 		return nil, nil
@@ -164,6 +165,16 @@ func (r *replay) convertToClusterFormat(ctx context.Context, write *pb.Write) (*
 	// A second write would have an outdated revision.
 	users[0].Active, r.own.changedEntryIDs[request.EntryId] = false, true
 	return newEntryReplacement(users[0]), nil
+}
+
+// clearLaterFields removes from a revocation the fields that format lacks. Each only narrows it.
+func clearLaterFields(write *pb.Write, format tables.Format) {
+	if request := write.GetRevokeCertificate(); request != nil && format < tables.Format4 {
+		request.IssuerKeyFingerprint = ""
+	}
+	if request := write.GetRemoveDirectoryMember(); request != nil && format < tables.Format4 {
+		request.ReadIndex = 0
+	}
 }
 
 func newEntryReplacement(entry *pb.DirectoryEntry) *pb.Write {

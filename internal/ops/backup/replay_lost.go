@@ -51,7 +51,7 @@ func newLostHistory() *lostHistory {
 		creationIDs: map[string]bool{}, deletedGroupIDs: map[string]bool{}, deletedUserIDs: map[string]bool{},
 		inactiveUserIDs: map[string]bool{},
 		nodesByName:     map[string]*pb.Node{},
-		imports:         lostImports{rowsByGrantID: map[string]string{}, revokedRows: map[string]bool{}},
+		imports:         newLostImports(),
 	}
 }
 
@@ -78,9 +78,7 @@ func (h *lostHistory) addEvent(event *pb.AuditEvent) {
 	if newReversal(event) != nil {
 		h.creationIDs[getOperationID(event)] = true
 	}
-	if record := h.imports.addEvent(event); record != nil {
-		h.revocations = append(h.revocations, record)
-	}
+	h.revocations = append(h.revocations, h.imports.addEvent(event)...)
 	write := event.GetWrite()
 	switch entry, added := write.GetPutDirectoryEntry().GetEntry(), write.GetAddRole(); {
 	case entry.GetKind() == pb.DirectoryEntry_USER:

@@ -95,13 +95,24 @@ func (r *Reader) ReadConsecutiveRecords(first, last uint64) ([]*wire.StoredAudit
 	if first > last {
 		return nil, nil
 	}
-	complete, isRetained := &r.Chain.complete, false
+	readable, isRetained := r.getReadableWindow(), false
 	r.scanRange(newSequencePrefix(PrefixComplete, first), newSequencePrefix(PrefixComplete, first+1), func(key, _ []byte) bool {
-		isRetained = complete.isRetained(parseRecordKey(key))
+		isRetained = readable.isRetained(parseRecordKey(key))
 		return false
 	})
 	if !isRetained {
-		return nil, newEvictedError(first, r.findFirstRecord(complete, 0).sequence)
+		return r.readArchivedRecords(first, last, r.findFirstRecord(readable, 0))
 	}
 	return r.readRecords(maxDecodedBytes, recordRange{PrefixComplete, first, last}), nil
+}
+
+// readArchivedRecords is ReadConsecutiveRecords for a first that precedes stored, the first record of the readable window.
+func (r *Reader) readArchivedRecords(first, last uint64, stored recordPosition) (records []*wire.StoredAuditRecord, _ *apierror.Error) {
+	page, refusal := r.exportSpan(r.findSpan(first, stored), first, r.Archive.FindCompleteSequence(r.HistoryID, stored.sequence))
+	for _, record := range page {
+		if record.Sequence <= last {
+			records = append(records, &wire.StoredAuditRecord{Record: record})
+		}
+	}
+	return records, refusal
 }

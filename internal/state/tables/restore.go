@@ -122,6 +122,11 @@ func (t *Transaction) shortenGrant(g entity.Grant, floor model.Time, shortenedEn
 	if end <= period.NotBefore {
 		g.NotBeforeUnixNanos, g.RevokedIndex = int64(end-1), cmp.Or(g.RevokedIndex, t.Summary.Index)
 	}
+	if q, exists := t.Requests.FindRequestOfGrant(g); exists {
+		// An active request must not outlast its grant, which an extension renews.
+		q.ExpiresAt = end.ToProto()
+		t.PutRequest(q)
+	}
 	shortenedEnds[g.ID], g.ExpiresAtUnixNanos = end, int64(end)
 	t.putValue(newGrantKey(g.ID), g.StoredGrant)
 	t.deleteKey(keyspace.NewExpiryKey(period.ExpiresAt, g.ID))

@@ -63,7 +63,7 @@ func (o updateEntitlementOperation) ExecuteWrite(e *execution.Context) *apierror
 	updated.Revision = previous.Revision + 1
 	updated.NarrowedRevision = previous.NarrowedRevision
 	kind := pb.Change_ENTITLEMENT_UPDATED
-	if isNarrowed(previous, updated) {
+	if isNarrowed(previous, updated) || e.HasFormat4() && lowersApprovalTimeout(previous, updated) {
 		kind, updated.NarrowedRevision = pb.Change_ENTITLEMENT_NARROWED, updated.Revision
 	}
 	e.PutEntitlement(updated.Entitlement)
@@ -91,6 +91,10 @@ func checkSuccessor(previous, updated entity.Entitlement) *apierror.Error {
 // isNarrowed reports whether a request or an approval that previous accepted may be unacceptable to updated.
 func isNarrowed(previous, updated entity.Entitlement) bool {
 	return !entity.CoversPrincipals(updated.Approvers, previous.Approvers) || !coversRequests(updated, previous)
+}
+
+func lowersApprovalTimeout(previous, updated entity.Entitlement) bool {
+	return updated.RequiredApprovals > 0 && updated.ApprovalTimeout.AsDuration() < previous.ApprovalTimeout.AsDuration()
 }
 
 // isWidened reports whether updated may grant what previous would not, or hide a grant that previous would flag.

@@ -194,6 +194,7 @@ func TestUpdateKeepsRunningAccessAsItIs(t *testing.T) {
 		"remove a resource":  {func(e *pb.Entitlement) { e.AdditionalResources = e.AdditionalResources[:1] }, ended},
 		"remove an action":   {func(e *pb.Entitlement) { e.AdditionalResources[0].Actions = []string{"read"} }, ended},
 		"lower max_ttl":      {func(e *pb.Entitlement) { e.MaxTtl = durationpb.New(time.Second) }, ended},
+		"lower the timeout":  {func(e *pb.Entitlement) { e.ApprovalTimeout = durationpb.New(time.Minute) }, ended},
 		"raise approvals":    {func(e *pb.Entitlement) { e.RequiredApprovals = 2 }, ended},
 	} {
 		t.Run(name, func(t *testing.T) {

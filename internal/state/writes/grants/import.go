@@ -1,6 +1,7 @@
 package grants
 
 import (
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/access"
@@ -18,6 +19,14 @@ func (o grantOperation) GetImportContent() (uint32, []string) {
 		fields = append(append(fields, ""), entity.SortDistinct(o.ActionSets)...)
 	}
 	return o.DelegationDepth, fields
+}
+
+// ImportedMembership is the row of a membership.
+type ImportedMembership struct{ *pb.AddMemberRequest }
+
+// GetImportContent implements tables.ImportedRequest. No grant has its empty resource.
+func (m ImportedMembership) GetImportContent() (uint32, []string) {
+	return 0, []string{entity.GetMember(m), "", m.Group}
 }
 
 // GetMemberBlock returns what stands for a subject in the import block that the removal of a member leaves.

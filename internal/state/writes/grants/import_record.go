@@ -7,6 +7,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/state/validation"
@@ -32,6 +33,9 @@ func (o recordImportOperation) ValidateRequest() *apierror.Error {
 	if o.DeletedGroup != "" {
 		failure = cmp.Or(failure, validation.ValidateStoredName("deleted_group", o.DeletedGroup))
 	}
+	if o.RevokedMembership != nil {
+		return cmp.Or(failure, o.validateMembership())
+	}
 	if o.RevokedGrant == nil && o.GrantId == "" {
 		return failure
 	}
@@ -40,6 +44,20 @@ func (o recordImportOperation) ValidateRequest() *apierror.Error {
 		return apierror.NewInvalid("revoked_grant.expires_at", "is required with grant_id")
 	}
 	return cmp.Or(failure, idFailure, validateGrantRequest(o.RevokedGrant))
+}
+
+func (o recordImportOperation) validateMembership() *apierror.Error {
+	member := o.RevokedMembership
+	switch _, isID := entity.MembershipIDKind.ParseID(o.GrantId); {
+	case o.RevokedGrant != nil:
+		return apierror.NewInvalid("revoked_membership", "cannot be combined with revoked_grant")
+	case !isID:
+		return apierror.NewInvalid(validation.GrantIDField, "is %s, expected the ID of revoked_membership", model.Quote(o.GrantId))
+	case member.ExpiresAt == nil:
+		return apierror.NewInvalid("revoked_membership.expires_at", "is required")
+	}
+	return cmp.Or(validation.ValidateStoredName("revoked_membership.group", member.Group),
+		validation.ValidateGrantee(member.Subject, "revoked_membership.member_group", member.MemberGroup))
 }
 
 func (o recordImportOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
@@ -53,13 +71,20 @@ func (o recordImportOperation) ExecuteWrite(e *execution.Context) *apierror.Erro
 	if o.DeletedGroup != "" {
 		e.BlockImports(model.GetGroupKey(o.DeletedGroup))
 	}
-	if o.RevokedGrant == nil {
-		return nil
-	}
-	key, _ := tables.NewImportKey(grantOperation{o.RevokedGrant})
-	if _, isImported := e.FindImport(key); !isImported {
+	if o.RevokedGrant != nil {
 		id, _ := model.ParseID(o.GrantId)
-		e.PutImport(key, id, model.TimeFromProto(o.RevokedGrant.ExpiresAt))
+		recordRow(e, grantOperation{o.RevokedGrant}, id)
+	}
+	if o.RevokedMembership != nil {
+		id, _ := entity.MembershipIDKind.ParseID(o.GrantId)
+		recordRow(e, ImportedMembership{o.RevokedMembership}, id)
 	}
 	return nil
+}
+
+func recordRow(e *execution.Context, row tables.ImportedRequest, id model.ID) {
+	key, _ := tables.NewImportKey(row)
+	if _, isImported := e.FindImport(key); !isImported {
+		e.PutImport(key, id, model.TimeFromProto(row.GetExpiresAt()))
+	}
 }

@@ -40,7 +40,7 @@ func NewAddMember(request *pb.AddMemberRequest) execution.Operation {
 
 func (o addMemberOperation) ValidateRequest() *apierror.Error {
 	return cmp.Or(validateMemberRequest(o), model.ValidateSubjectWildcards("subject", o.GetSubject()),
-		validation.ValidateValidity(o), validation.RequireEnd(o, "membership"), grants.ValidateImport(o))
+		validation.ValidateValidity(o), validation.RequireEnd(o, "membership"), grants.ValidateImport(grants.ImportedMembership(o)))
 }
 
 func (o addMemberOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
@@ -57,7 +57,7 @@ func (o addMemberOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	if refusal != nil {
 		return refusal
 	}
-	if refusal := grants.AdmitImport(e, o); refusal != nil {
+	if refusal := grants.AdmitImport(e, grants.ImportedMembership(o)); refusal != nil {
 		return refusal
 	}
 	e.PutQuotas(quotas)
@@ -178,8 +178,4 @@ func (o removeMemberOperation) DescribeRemoval(_ *removals.Reporter, result *pb.
 		removal.Description += fmt.Sprintf("; it is still a member through %q", strings.Join(removal.RemainingPath, " > "))
 	}
 	return removal
-}
-
-func (o addMemberOperation) GetImportContent() (uint32, []string) {
-	return 0, []string{entity.GetMember(o), "", o.Group}
 }
