@@ -124,6 +124,7 @@ func (s *scenario) waitForStatus(node, description string, isExpected func(*pb.G
 		}
 		return err
 	})
+	s.history.RecordClusterFormat(status.GetClusterFormat(), status.GetAppliedIndex())
 	return status
 }
 

@@ -79,16 +79,15 @@ type graph struct {
 	// writes are those that succeeded or may have.
 	writes     []*operation
 	elevations graphElevations
-	// spansUpgrade is Options.SpansUpgrade.
-	spansUpgrade bool
+	format     formatRange
 }
 
 // buildGraph creates the links. It must follow indexOperations.
-func (c *checker) buildGraph(spansUpgrade bool) {
+func (c *checker) buildGraph(format formatRange) {
 	g := &c.graph
 	*g = graph{
 		linksByID: map[string]*link{}, grants: map[grantee][]*link{}, memberships: map[grantee][]*link{}, actionsBySet: map[string][]*link{},
-		spansUpgrade: spansUpgrade,
+		format: format,
 	}
 	for _, op := range c.operations {
 		if op.graphWrite != nil && op.effect.first != never {

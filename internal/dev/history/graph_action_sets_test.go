@@ -60,3 +60,25 @@ func TestRemovedActionNeverReturnsToADelegation(t *testing.T) {
 		}
 	}
 }
+
+func TestEachPartOfAnUpgradeHasTheRulesOfItsFormat(t *testing.T) {
+	// The format rises before the write at upgradePosition: the delegation, the action's removal, its return, or none.
+	for isSetOfRoot, allowsByPosition := range map[bool][4]bool{true: {false, false, false, true}, false: {false, true, true, true}} {
+		for upgradePosition, mustAllow := range allowsByPosition {
+			for _, reason := range []pb.Reason{pb.Reason_ALLOWED, pb.Reason_NO_GRANT} {
+				s, delegation := newActionSetScenario(isSetOfRoot)
+				indexes := []uint64{s.getLastWrite().Result.Index, s.putViewerSet("list").Result.Index, s.putViewerSet("read").Result.Index}
+				upgradeIndex := append(indexes, indexes[2]+1)[upgradePosition]
+				if check := s.addAnswer(delegation, reason); reason == pb.Reason_NO_GRANT {
+					check.GrantID, check.ExpiresAt = "", 0
+				}
+				h := s.newHistory(Options{SpansUpgrade: true})
+				h.RecordClusterFormat(3, upgradeIndex-1)
+				h.RecordClusterFormat(4, upgradeIndex)
+				if err, isPermitted := h.Verify().Err(), mustAllow == (reason == pb.Reason_ALLOWED); (err == nil) != isPermitted {
+					t.Errorf("isSetOfRoot=%t, position %d, %s: error = %v, expected success = %t", isSetOfRoot, upgradePosition, reason, err, isPermitted)
+				}
+			}
+		}
+	}
+}

@@ -72,22 +72,22 @@ func (b graphBound) coversActionFor(l, delegation *link, action string) bool {
 		})
 	}
 	isNamed := slices.Contains(request.GetActions(), action) || slices.Contains(request.GetActions(), "*")
-	if len(request.GetActionSets()) > 0 && b.assumesFormat4() && !isNamed && !slices.ContainsFunc(request.ActionSets, isInSet) {
+	if len(request.GetActionSets()) > 0 && b.isInFormat4(l.creation) && !isNamed && !slices.ContainsFunc(request.ActionSets, isInSet) {
 		return false
 	}
 	return (slices.Contains(l.actions, action) || slices.Contains(l.actions, "*") || slices.ContainsFunc(l.actionSets, isInSet)) &&
 		(l.parent == nil || b.coversActionFor(l.parent, l, action))
 }
 
-// assumesFormat4 is always true for the lower bound, because format 4 allows a subset of what the earlier formats allow.
-func (b graphBound) assumesFormat4() bool { return b.isLower || !b.spansUpgrade }
-
 // isAddedAfter reports whether entry of an action set is too late for delegation: possibly in the lower bound, certainly in the upper.
 func (b graphBound) isAddedAfter(entry, delegation *link) bool {
+	if !b.isInFormat4(entry.creation) {
+		return false
+	}
 	if b.isLower {
 		return entry.creation.effect.last >= delegation.creation.effect.first
 	}
-	return b.assumesFormat4() && entry.creation.effect.first > delegation.creation.effect.last
+	return entry.creation.effect.first > delegation.creation.effect.last
 }
 
 func (l *link) coversPath(path string) bool {

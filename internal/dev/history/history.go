@@ -83,7 +83,7 @@ type Options struct {
 	ClockError time.Duration
 	// MaxUncertainty is the cluster's max_clock_uncertainty. The default is 500 ms.
 	MaxUncertainty time.Duration
-	// SpansUpgrade is true if a part of the history may have a cluster format below 4.
+	// SpansUpgrade is true if a part of the history may have a cluster format below 4. RecordClusterFormat says which part.
 	SpansUpgrade bool
 }
 
@@ -94,6 +94,7 @@ type History struct {
 	// orderError bounds the error in comparing two recorded times. It is zero until a merge.
 	orderError                    time.Duration
 	checks, writes, reads, floors recordLog
+	format                        formatRecord
 }
 
 // New returns an empty history.
