@@ -4,7 +4,7 @@
 - **Symptom:** the batch joined a group with 40,000 ancestors, and then searched from it 2,000 times.
 - **Cause:** the leader tries each search on the applied state, which lacked the batch's own membership.
 - **Fix:** the sequencer adds up the ancestors of each caller's unreleased memberships, and weighs that caller's searches by at least that sum.
-- **Cost:** one more trial for each added member, and smaller entries in a bulk load of nested groups; not measured. The sum does not cover a membership that
-  another caller adds at the same time.
-- **Rejected:** a step budget in apply, because step counts differ between replicas.
-- **Tests:** `TestSearchesAreWeighedByTheMembershipsThatPrecedeThem`.
+  Other callers' memberships count too if the search can visit one of their members, so two cooperating callers gain nothing.
+- **Cost:** one more trial for each added member, and smaller entries in a bulk load of nested groups; not measured.
+- **Rejected:** a step budget in apply, because step counts differ between replicas; one sum for all callers, with which one of them could slow everyone's removals.
+- **Tests:** `TestSearchesAreWeighedByTheMembershipsThatPrecedeThem`, `TestSearchesAreWeighedByTheMembershipsOfOtherCallersThatTheyReach`.

@@ -53,9 +53,11 @@ type leadership struct {
 }
 
 func newLeadership(member *raftMember) *leadership {
+	writeSequencer := sequencer.New(member.node.machine.EstimateSteps)
+	writeSequencer.SetMemberSearchPredicate(member.node.machine.MaySearchMember)
 	return &leadership{
 		node: member.node, member: member, raft: member.consensus.raft,
-		sequencer: sequencer.New(member.node.machine.EstimateSteps),
+		sequencer: writeSequencer,
 		handover:  election.NewHandover(member.node.tick), syncedIndexes: membership.Values{},
 		dueReceipts: map[uint64][]*wire.ProposalReceipt{},
 	}

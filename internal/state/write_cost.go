@@ -98,3 +98,18 @@ func MaySearchGroups(key CostKey, write *pb.Write) bool {
 		return write.GetAddMember().GetMemberGroup() != ""
 	}
 }
+
+// MaySearchMember reports whether the search of write, for which MaySearchGroups is true, can visit a member that isTarget accepts.
+func (m *Machine) MaySearchMember(key CostKey, write *pb.Write, isTarget func(member string) bool) bool {
+	if m.index == nil {
+		return false
+	}
+	origin := key.Subject
+	if removal := write.GetRemoveMember(); removal != nil {
+		origin = entity.GetMember(removal)
+	} else if addition := write.GetAddMember(); addition != nil {
+		origin = model.GetGroupKey(addition.GetGroup())
+	}
+	estimator := index.Estimator{Index: m.index, Horizon: m.GetSummary().GetHorizon(), MaxStepCount: maxTriedStepCount}
+	return estimator.MayReachMember(origin, isTarget)
+}

@@ -38,10 +38,17 @@ type costTable struct {
 	halvedAt      clock.Ticks
 	// pendingStepCounts has, by caller, the steps that its unreleased memberships can add to a search.
 	pendingStepCounts map[string]int
+	// pendingMembers counts those memberships by member, and totalPendingStepCount is the sum for all callers.
+	pendingMembers        map[string]int
+	totalPendingStepCount int
+	maySearchMember       MemberSearchPredicate
 }
 
 func newCostTable(estimateSteps StepEstimator) costTable {
-	return costTable{estimateSteps: estimateSteps, histories: map[state.CostKey]costHistory{}, pendingStepCounts: map[string]int{}}
+	return costTable{
+		estimateSteps: estimateSteps, histories: map[state.CostKey]costHistory{},
+		pendingStepCounts: map[string]int{}, pendingMembers: map[string]int{},
+	}
 }
 
 func convertToWeight(stepCount int) int {
@@ -88,7 +95,7 @@ func (t *costTable) estimateWeight(key state.CostKey, write *pb.Write) int {
 	}
 	stepCount := t.estimateSteps(key, write)
 	if state.MaySearchGroups(key, write) {
-		stepCount = max(stepCount, min(t.pendingStepCounts[key.Subject], maxPendingStepCount))
+		stepCount = max(stepCount, min(t.countPendingSteps(key, write), maxPendingStepCount))
 	}
 	return max(getWeight(write), history.weight, convertToWeight(stepCount))
 }

@@ -5,6 +5,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/statetest"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -29,5 +30,29 @@ func TestSearchesAreWeighedByTheMembershipsThatPrecedeThem(t *testing.T) {
 	s.ObserveProgress(0, 1, nil)
 	if writeCount := appendEntry(s, 2, &wire.ClockRecord{})["noisy"]; writeCount < 50 {
 		t.Fatalf("the entry after the release has %d writes, expected at least 50", writeCount)
+	}
+}
+
+func TestSearchesAreWeighedByTheMembershipsOfOtherCallersThatTheyReach(t *testing.T) {
+	const nesting = `add_member {group: "%v" member_group: "%v" ttl {seconds: 60}}`
+	f := statetest.NewFixture(t)
+	for _, group := range []string{"staff", "team", "squad", "unrelated", "leaf"} {
+		f.RunWrite("admin", `create_group {group: %q}`, group)
+	}
+	for ancestor := range 3000 {
+		f.ApplyWrites("admin", f.ParseWrite(`create_group {group: "%d"}`, ancestor), f.ParseWrite(nesting, ancestor, "staff"))
+	}
+	f.RunWrite("admin", nesting, "team", "squad")
+	for origin, isExpensive := range map[string]bool{"team": true, "squad": true, "unrelated": false} {
+		s := New(f.Machine.EstimateSteps)
+		s.SetMemberSearchPredicate(f.Machine.MaySearchMember)
+		search := f.ParseWrite(`remove_member {group: "leaf" member_group: %q}`, origin)
+		s.ObserveCosts(0, []state.WriteCost{{CostKey: state.NewCostKey("second", []*pb.Write{search}, 0), WriteCount: 1, StepCount: 1}})
+		s.AdmitProposal(newProposal("first", 1, f.ParseWrite(nesting, "staff", "team"), 1))
+		appendEntry(s, 1, &wire.ClockRecord{})
+		s.AdmitProposal(newProposal("second", 2, search, 2000))
+		if writeCount := appendEntry(s, 2, &wire.ClockRecord{})["second"]; writeCount == 0 || (writeCount < 50) != isExpensive {
+			t.Errorf("the entry has %d searches from %q, expected 1 to 49 = %t", writeCount, origin, isExpensive)
+		}
 	}
 }

@@ -46,3 +46,29 @@ func (e Estimator) CountAscentSteps(member string) int {
 	space.ascent.clearStates()
 	return e.countSteps(func(r *reader) { r.measureDepth(r.findName(member), &space.ascent) })
 }
+
+// MayReachMember reports whether isTarget accepts member, a subject or a group key, or a group above it.
+// It is also true if the search is abandoned. isTarget must not retain its argument.
+func (e Estimator) MayReachMember(member string, isTarget func(key string) bool) (isReached bool) {
+	if isTarget(member) {
+		return true
+	}
+	space := acquireWorkspace()
+	defer space.releaseWorkspace()
+	space.ascent.clearStates()
+	stepCount := e.countSteps(func(r *reader) { isReached = r.hasAncestor(r.findName(member), &space.ascent, isTarget) })
+	return isReached || stepCount > e.MaxStepCount
+}
+
+func (r *reader) hasAncestor(member reference, visited *groupStates, isTarget func(key string) bool) (isFound bool) {
+	if member == 0 {
+		return false
+	}
+	r.walkLiveEdges(&r.arena.getName(member).edges, func(parent *edge, _ rank) bool {
+		if _, isNew := visited.getState(parent.group); isNew {
+			isFound = isFound || isTarget(r.arena.getName(parent.group).getText()) || r.hasAncestor(parent.group, visited, isTarget)
+		}
+		return !isFound
+	})
+	return isFound
+}
