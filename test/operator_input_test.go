@@ -43,14 +43,15 @@ func TestRemovalsReportTheirEffect(t *testing.T) {
 	run("grant user:dana@ read c --ttl 90d", 0, "")
 	run("revoke "+grantID, 0, `revoked the grant of "read" on "a" to "user:dana@"`)
 	run("revoke "+grantID, 0, "was already revoked")
-	run("revoke-subject user:Dana@", 0, "warning: matched nothing")
+	run("revoke-subject user:Dana@", 1, "warning: matched nothing")
 	subjectOperationID := client.NewOperationID()
 	for range 2 {
 		run("revoke-subject user:dana@ --json --operation-id "+subjectOperationID, 0, `"matched":true,"grant_count":2,"truncated":false`)
 		run("grant user:dana@ read d --ttl 1h", 0, "")
 	}
-	run("suspend-subject user:Dana@", 0, "is suspended, but had no active grant")
+	run("suspend-subject user:Dana@", 1, "is suspended, but had no active grant")
 	run("suspend-subject user:dana@", 0, "ended 2 grants and 0 pending requests")
+	run("revoke-subject user:dana@", 0, "warning: matched nothing")
 
 	serialNumber := strings.ReplaceAll(client.NewOperationID(), "-", "")
 	run("certificate revoke "+serialNumber, 0, "revoked the hexadecimal serial number")

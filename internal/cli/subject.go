@@ -29,11 +29,13 @@ func newWhoAmICommand() *cobra.Command {
 }
 
 func newSuspendSubjectCommand() *cobra.Command {
-	return newSuspensionCommand(
+	command := newSuspensionCommand(
 		"suspend-subject",
 		"End a subject's grants and requests, and refuse its credentials",
 		(*client.Client).SuspendSubject,
 	)
+	addUnknownSubjectFlag(command)
+	return command
 }
 
 func newReinstateSubjectCommand() *cobra.Command {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,7 +51,7 @@ func newSessionWriteCommand(command *cobra.Command, operationID *string,
 			t.addField("Operation ID", *operationID)
 		})
 		if removal := result.GetRemoval(); err == nil && removal != nil && !removal.GetMatched() {
-			return reportNoMatch(command, removal)
+			return cmp.Or(reportNoMatch(command, removal), requireKnownSubject(ctx, command, s.client))
 		} else if len(removal.GetRemainingPath()) > 0 {
 			command.PrintErrln("grantd: warning:", escapeText(removal.GetDescription()))
 		}
@@ -208,6 +209,7 @@ func newRevokeSubjectCommand() *cobra.Command {
 	}
 	request := &pb.RevokeSubjectRequest{}
 	command.Flags().StringVar(&request.Subject, "subject", "", "the `subject` that loses its grants")
+	addUnknownSubjectFlag(command)
 	addReasonFlag(command, &request.Reason)
 	bindOperands(command, "subject")
 	return newWriteCommand(command, &request.OperationId, func(ctx context.Context, c *client.Client) (*pb.WriteResult, error) {

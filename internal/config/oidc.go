@@ -53,6 +53,18 @@ type OIDC struct {
 	SharesCertificateSubjects bool `json:"shares_certificate_subjects,omitempty"`
 	// GroupsClaim names the claim that lists the caller's groups. Without it, a token has none.
 	GroupsClaim string `json:"groups_claim,omitempty"`
+	// SharesCertificateGroups omits SubjectPrefix from a token's groups, so that one name serves tokens and certificates. It is off
+	// by default because whoever can name a group at the provider then has the roles of the certificates' group of that name.
+	// See journal/bug-token-group-has-certificate-roles.md.
+	SharesCertificateGroups bool `json:"shares_certificate_groups,omitempty"`
+}
+
+// GetGroupPrefix returns the text that precedes each group of a token.
+func (o *OIDC) GetGroupPrefix() string {
+	if o.SharesCertificateGroups {
+		return ""
+	}
+	return o.SubjectPrefix
 }
 
 // SetDefaults fills in the optional fields that do not depend on the node.

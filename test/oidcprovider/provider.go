@@ -81,7 +81,7 @@ func Start(t testing.TB, consoleCallbackURLs ...string) *Provider {
 
 // NewSettings returns a node's settings for this provider, without the console's client.
 func (p *Provider) NewSettings() *config.OIDC {
-	settings := &config.OIDC{Issuer: p.Issuer, ClientID: ClientID, GroupsClaim: "groups"}
+	settings := &config.OIDC{Issuer: p.Issuer, ClientID: ClientID, GroupsClaim: "groups", SharesCertificateGroups: true}
 	settings.SetDefaults()
 	return settings
 }

@@ -91,7 +91,7 @@ func TestDoctorNamesTheRootCauseOfEachFault(t *testing.T) {
 		{forEachVoter("witness %s --offset 1h"), "witnesses_stepped" + allVoters, ""},
 		{forEachVoter("stop %s") + forEachVoter("start %s"), "witnesses_stepped" + allVoters, ""},
 		{"grantd recover accept-time --time IN_ONE_HOUR", "cluster_time_wrong" + allVoters, ""},
-		{"grantd revoke-subject user:nobody;" + forEachVoter("witness %s"), "floor_in_future" + allVoters, ""},
+		{"grantd revoke-subject user:nobody --allow-unknown;" + forEachVoter("witness %s"), "floor_in_future" + allVoters, ""},
 	} {
 		if !t.Run(c.fault, func(t *testing.T) {
 			runSteps(t, cluster.Directory, strings.Replace(c.fault, "IN_ONE_HOUR", time.Now().Add(time.Hour).Format(time.RFC3339), 1))

@@ -49,6 +49,9 @@ func mapClaims(settings *config.OIDC, token *gooidc.IDToken) (*wire.Caller, erro
 	if settings.GroupsClaim != "" {
 		caller.Groups, err = mapGroups(settings.GroupsClaim, claims)
 	}
+	for index, group := range caller.Groups {
+		caller.Groups[index] = settings.GetGroupPrefix() + group
+	}
 	return caller, err
 }
 

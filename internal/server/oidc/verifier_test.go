@@ -93,7 +93,7 @@ func TestCallerCarriesValidityWithoutReadingTheClock(t *testing.T) {
 	caller, failure := f.verifier.VerifyToken(t.Context(), f.signToken(key, map[string]any{
 		"nbf": 9e8, "aud": []string{"other", "console"}, "azp": "console", "groups": []string{"b", "a", "b"},
 	}))
-	if failure != nil || caller.Subject != "oidc:alice@example.com" || !slices.Equal(caller.Groups, []string{"a", "b"}) ||
+	if failure != nil || caller.Subject != "oidc:alice@example.com" || !slices.Equal(caller.Groups, []string{"oidc:a", "oidc:b"}) ||
 		caller.CertificateSerial != "" ||
 		caller.NotAfterUnixNanos != 1e18 ||
 		caller.NotBeforeUnixNanos != 9e17-int64(notBeforeLeeway) {
