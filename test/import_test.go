@@ -52,7 +52,7 @@ func TestImportResumesWithoutDuplicatesOrRevivals(t *testing.T) {
 	expectReason("alice", "NO_GRANT")
 	runImport(firstRows, 1, importer.Summary{RowCount: 4, InvalidCount: 1, ExpiredCount: 1, CreatedCount: 2}, "--skip-invalid")
 	harness.RequireCommand(t, "revoke", expectReason("alice", "ALLOWED"), "--directory", directory)
-	harness.RequireCommand(t, "revoke-subject", prefix+"carol", "--directory", directory)
+	harness.RequireCommand(t, "revoke-subject", prefix+"carol", "--allow-unknown", "--directory", directory)
 
 	var allRows strings.Builder
 	for name, actions := range map[string]string{"alice": "write,read", "bob": "read", "carol": "read", "dave": "read"} {

@@ -40,7 +40,7 @@ func TestDataLossRevivesNoRoleCertificateSubjectOrEntitlement(t *testing.T) {
 
 	injectFault("stop", survivors...)
 	harness.RequireCommand(t, "role", "remove", "user:former", "admin")
-	harness.RequireCommand(t, "suspend-subject", "user:suspended")
+	harness.RequireCommand(t, "suspend-subject", "user:suspended", "--allow-unknown")
 	harness.RequireCommand(t, "certificate", "revoke", readSerialNumber(t, stolenCertFile))
 	harness.RequireCommand(t, "entitlement", "revoke", "db")
 	harness.RequireNoError(t, os.WriteFile(exportPath, []byte(harness.RequireCommand(t, "audit", "export")), 0o600))

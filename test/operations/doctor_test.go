@@ -86,7 +86,7 @@ func TestDoctorNamesTheRootCauseOfEachFault(t *testing.T) {
 		{forEachVoter("pause %s") + "wipe-disk a1; wipe-disk a2; wipe-disk b1; resume b2; resume c1", "data_loss" + allVoters, ""},
 		{
 			"grantd recover accept-data-loss --output recovery", "quarantined" + allVoters,
-			"grantd recover accept-grants --cert-file recovery.crt --key-file recovery.key",
+			"grantd recover accept-grants --without-replay --cert-file recovery.crt --key-file recovery.key",
 		},
 		{forEachVoter("witness %s --offset 1h"), "witnesses_stepped" + allVoters, ""},
 		{forEachVoter("stop %s") + forEachVoter("start %s"), "witnesses_stepped" + allVoters, ""},

@@ -54,7 +54,7 @@ func TestRestoreRevivesNothingThatWasRevokedAfterTheBackup(t *testing.T) {
 	harness.RequireCommand(t, "role", "remove", "user:former", "admin")
 	harness.RequireCommand(t, "certificate", "revoke", readSerialNumber(t, stolenCertFile))
 	harness.RequireCommand(t, "entitlement", "revoke", "db")
-	harness.RequireCommand(t, "suspend-subject", "user:suspended")
+	harness.RequireCommand(t, "suspend-subject", "user:suspended", "--allow-unknown")
 	harness.RequireCommand(t, "group", "remove-member", "sre", "user:removed")
 	harness.RequireCommand(t, "action-set", "put", "viewer", "list")
 	export := harness.RequireCommand(t, "audit", "export")

@@ -57,7 +57,7 @@ func TestCheckProcessAcceptsATokenOnlyWhileItIsValid(t *testing.T) {
 	}
 
 	checkBob := openChecker("bob", bob)
-	f.runAsAdmin(t, "suspend-subject", bob)
+	f.runAsAdmin(t, "suspend-subject", bob, "--allow-unknown")
 	if checkBob() == nil {
 		t.Fatal("a suspended caller got a decision")
 	}

@@ -20,7 +20,7 @@ func TestFormsNameTheGroupsThatAReinstatementRestores(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "writes.jsonl")
 	testutil.RequireNoError(t, os.WriteFile(path, []byte(strings.ReplaceAll(writes, "N", name)), 0o600))
 	s.runAsAdmin(t, "batch", path)
-	s.runAsAdmin(t, "suspend-subject", name)
+	s.runAsAdmin(t, "suspend-subject", name, "--allow-unknown")
 	for _, page := range []string{"subject", "subject/suspend", "subject/revoke", "subject/reinstate"} {
 		requireText(t, s.getPage(page+"?subject="+name), "identity provider", name+"-dba")
 	}

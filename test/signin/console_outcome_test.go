@@ -145,9 +145,9 @@ func TestApprovalSaysWhetherItGrantedTheRequest(t *testing.T) {
 func TestFormThatIsSentAgainAfterItsUndoingReportsNoSuccess(t *testing.T) {
 	s, name := startAdminSession(t)
 	s.runAsAdmin(t, "group", "create", name)
-	s.runAsAdmin(t, "suspend-subject", name)
+	s.runAsAdmin(t, "suspend-subject", name, "--allow-unknown")
 	for _, c := range []struct{ path, values, success, undo, query, expected string }{
-		{"subject/reinstate?subject=N", "", "Subject reinstated", "suspend-subject N", "grant N read db --ttl 1m", "Grant ID"},
+		{"subject/reinstate?subject=N", "", "Subject reinstated", "suspend-subject N --allow-unknown", "grant N read db --ttl 1m", "Grant ID"},
 		{"group/add-member?group=N", "subject user:m ttl 1h", "Member added", "group remove-member N user:m", "group members N", "user:m"},
 		{"group/add-admin?group=N", "subject user:m", "Administrator added", "group remove-admin N user:m", "group list --group N", "user:m"},
 		{
