@@ -29,35 +29,37 @@ func (s *scenario) startAgent(name, site string, flags ...string) *harness.Agent
 }
 
 func TestFaultyAgentNeverAllowsARevokedGrant(t *testing.T) {
-	runScenario(t, scenarioOptions{cluster: devcluster.Options{MayFreeze: true, IndependentCallers: true}}, func(s *scenario) {
-		s.startAgent("web", "c")
-		revokeDuringFault := func(fault string) *pb.Grant {
-			target := s.requireGrant("b1")
-			s.requireReason(target, pb.Reason_ALLOWED, "web")
-			s.inject("%s", fault)
-			s.requireWrite("b1", newRevoke(target))
-			return target
-		}
+	runUnderMayFreeze(t, func(t *testing.T, options devcluster.Options) {
+		runScenario(t, scenarioOptions{cluster: options}, func(s *scenario) {
+			s.startAgent("web", "c")
+			revokeDuringFault := func(fault string) *pb.Grant {
+				target := s.requireGrant("b1")
+				s.requireReason(target, pb.Reason_ALLOWED, "web")
+				s.inject("%s", fault)
+				s.requireWrite("b1", newRevoke(target))
+				return target
+			}
 
-		target := revokeDuringFault("kill web")
-		s.inject("start web")
-		s.requireReason(target, pb.Reason_REVOKED, "web")
+			target := revokeDuringFault("kill web")
+			s.inject("start web")
+			s.requireReason(target, pb.Reason_REVOKED, "web")
 
-		// The history checker verifies the answers.
-		s.sendChecksAcrossResume("web", revokeDuringFault("pause web"), agentPaths)
+			// The history checker verifies the answers.
+			s.sendChecksAcrossResume("web", revokeDuringFault("pause web"), agentPaths)
 
-		s.requireReason(revokeDuringFault("partition web c1"), pb.Reason_REVOKED, "web")
-		target = revokeDuringFault("partition web a1,a2,b1,b2")
-		ctx, cancel := context.WithTimeout(t.Context(), refusalTimeout)
-		defer cancel()
-		if check := s.sendCheck(ctx, "web", unaryPath, target.GetSubject()); check.Failure == "" {
-			t.Errorf("an agent that reaches no replica decided %+v", check)
-		}
-		s.inject("heal")
-		s.requireReason(target, pb.Reason_REVOKED, "web")
+			s.requireReason(revokeDuringFault("partition web c1"), pb.Reason_REVOKED, "web")
+			target = revokeDuringFault("partition web a1,a2,b1,b2")
+			ctx, cancel := context.WithTimeout(t.Context(), refusalTimeout)
+			defer cancel()
+			if check := s.sendCheck(ctx, "web", unaryPath, target.GetSubject()); check.Failure == "" {
+				t.Errorf("an agent that reaches no replica decided %+v", check)
+			}
+			s.inject("heal")
+			s.requireReason(target, pb.Reason_REVOKED, "web")
 
-		s.requireReason(revokeDuringFault("kill c1"), pb.Reason_REVOKED, "web")
-		s.inject("start c1")
+			s.requireReason(revokeDuringFault("kill c1"), pb.Reason_REVOKED, "web")
+			s.inject("start c1")
+		})
 	})
 }
 

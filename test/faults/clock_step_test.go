@@ -20,16 +20,18 @@ func (s *scenario) setWitnessFaults(fault witness.Fault, nodes ...string) {
 }
 
 func TestServiceReturnsAfterAFreezeOfFourNodes(t *testing.T) {
-	runScenario(t, scenarioOptions{cluster: devcluster.Options{MayFreeze: true, IndependentCallers: true}}, func(s *scenario) {
-		frozen := listOtherVoters("c1")
-		s.injectEach("host-clock --rate=0", frozen...)
-		s.injectEach("pause", frozen...)
-		s.setWitnessFaults(witness.Fault{Mode: witness.ModeFrozen}, frozen...)
-		time.Sleep(3 * time.Second)
-		s.setWitnessFaults(witness.Fault{}, frozen...)
-		s.injectEach("resume", frozen...)
-		s.requireService(voters...)
-		s.injectEach("host-clock", frozen...)
+	runUnderMayFreeze(t, func(t *testing.T, options devcluster.Options) {
+		runScenario(t, scenarioOptions{cluster: options}, func(s *scenario) {
+			frozen := listOtherVoters("c1")
+			s.injectEach("host-clock --rate=0", frozen...)
+			s.injectEach("pause", frozen...)
+			s.setWitnessFaults(witness.Fault{Mode: witness.ModeFrozen}, frozen...)
+			time.Sleep(3 * time.Second)
+			s.setWitnessFaults(witness.Fault{}, frozen...)
+			s.injectEach("resume", frozen...)
+			s.requireService(voters...)
+			s.injectEach("host-clock", frozen...)
+		})
 	})
 }
 

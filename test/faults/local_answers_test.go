@@ -106,17 +106,19 @@ func TestAgentOfAFaultyParentNeverAllowsARevokedGrant(t *testing.T) {
 }
 
 func TestAgentPausedPastAnExpiryDoesNotAllow(t *testing.T) {
-	runAgentScenario(t, devcluster.Options{MayFreeze: true, IndependentCallers: true}, func(s agentScenario) {
-		s.requireLocalAnswers(s.live, pb.Reason_ALLOWED, "agent-c")
-		target := s.requireWrite("b1", newGrant(newSubject(), time.Second)).GetGrant()
-		s.inject("pause agent-c")
-		harness.WaitUntil(t, func() error {
-			if check := s.sendCheck(t.Context(), "agent-a", unaryPath, target.GetSubject()); check.Reason != pb.Reason_EXPIRED {
-				return fmt.Errorf("the check returned %+v, expected EXPIRED", check)
-			}
-			return nil
+	runUnderMayFreeze(t, func(t *testing.T, options devcluster.Options) {
+		runAgentScenario(t, options, func(s agentScenario) {
+			s.requireLocalAnswers(s.live, pb.Reason_ALLOWED, "agent-c")
+			target := s.requireWrite("b1", newGrant(newSubject(), time.Second)).GetGrant()
+			s.inject("pause agent-c")
+			harness.WaitUntil(t, func() error {
+				if check := s.sendCheck(t.Context(), "agent-a", unaryPath, target.GetSubject()); check.Reason != pb.Reason_EXPIRED {
+					return fmt.Errorf("the check returned %+v, expected EXPIRED", check)
+				}
+				return nil
+			})
+			s.sendChecksAcrossResume("agent-c", target, agentPaths)
+			s.requireLocalAnswers(target, pb.Reason_EXPIRED, "agent-c")
 		})
-		s.sendChecksAcrossResume("agent-c", target, agentPaths)
-		s.requireLocalAnswers(target, pb.Reason_EXPIRED, "agent-c")
 	})
 }

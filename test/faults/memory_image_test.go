@@ -136,10 +136,14 @@ func (s *scenario) takeMemoryImage(node string) (resume func()) {
 
 // Site a misses a revoke. c1 acknowledges it, forgets it, and then reaches only site a.
 func TestMemoryImageRevivesNoRevokedGrant(t *testing.T) {
+	runUnderMayFreeze(t, resumeImageWithoutARevoke)
+}
+
+func resumeImageWithoutARevoke(t *testing.T, options devcluster.Options) {
 	t.Parallel()
 	for _, isHeard := range []bool{false, true} {
 		t.Run(fmt.Sprint("site a hears c1 after the image=", isHeard), func(t *testing.T) {
-			runScenario(t, mayFreezeOptions, func(s *scenario) {
+			runScenario(t, scenarioOptions{cluster: options}, func(s *scenario) {
 				target, previousIDs := s.requireGrant("b1"), s.getRaftIDs("c1")
 				if !isHeard {
 					s.injectEach("kill", "a1", "a2")

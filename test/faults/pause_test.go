@@ -38,8 +38,8 @@ func TestUnobservedFreezeGivesNoStaleAnswer(t *testing.T) {
 				s.requireReason(target, pb.Reason_ALLOWED, node)
 				// The SDK's caller timebase must be what protects its checks, so they must be using leases.
 				leaseCheckCount := s.waitForStatus(node, "ready", (*pb.GetStatusResponse).GetReady).GetLeaseCheckCount()
+				usesLease := test.options.cluster.IndependentCallers
 				s.waitForStatus(node, "a lease in use", func(status *pb.GetStatusResponse) bool {
-					usesLease := test.options.cluster.IndependentCallers
 					return status.GetLeaseRemaining().AsDuration() > 0 && (!usesLease || status.GetLeaseCheckCount() > leaseCheckCount)
 				})
 				// These calls bypass the CLI, whose start-up could outlast the lease.
@@ -57,6 +57,12 @@ func TestUnobservedFreezeGivesNoStaleAnswer(t *testing.T) {
 				s.inject("host-clock %s", node)
 				s.inject("heal")
 				s.requireReason(target, pb.Reason_REVOKED, node)
+				for _, voter := range voters {
+					count := s.waitForStatus(voter, "ready", (*pb.GetStatusResponse).GetReady).GetLeaseCheckCount()
+					if test.options.cluster.MayFreeze && !usesLease && count > 0 {
+						s.t.Errorf("%s decided %d checks under its lease, expected none without independent_callers", voter, count)
+					}
+				}
 			})
 		})
 	}

@@ -69,9 +69,9 @@ func (s *scenario) injectTemplate(template, node string) {
 // Two in five seeds run a second time, with checkProcessFaults as about half of the crash faults.
 func runEachSeed(t *testing.T, test func(s *scenario, random *rand.Rand, crashFaults []nodeFault)) {
 	t.Parallel()
-	runSeed := func(name string, seed uint64, faults []nodeFault) {
+	runSeed := func(name string, seed uint64, faults []nodeFault, hasIndependentCallers bool) {
 		t.Run(fmt.Sprint(name, seed), func(t *testing.T) {
-			options := devcluster.Options{MayFreeze: seed%3 == 0, IndependentCallers: true, DisableLeases: seed%5 == 0}
+			options := devcluster.Options{MayFreeze: seed%3 == 0, IndependentCallers: hasIndependentCallers, DisableLeases: seed%5 == 0}
 			if seed%2 == 0 {
 				options.RoundTrips = devcluster.DefaultRoundTrips
 			}
@@ -82,9 +82,12 @@ func runEachSeed(t *testing.T, test func(s *scenario, random *rand.Rand, crashFa
 		})
 	}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		runSeed("seed ", seed, crashFaults)
+		runSeed("seed ", seed, crashFaults, true)
+		if seed%3 == 0 {
+			runSeed("undeclared callers seed ", seed, crashFaults, false)
+		}
 		if seed%5 == 2 || seed%5 == 3 {
-			runSeed("check process seed ", seed, slices.Concat(crashFaults, checkProcessFaults, checkProcessFaults))
+			runSeed("check process seed ", seed, slices.Concat(crashFaults, checkProcessFaults, checkProcessFaults), true)
 		}
 	}
 }

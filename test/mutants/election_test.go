@@ -42,8 +42,7 @@ var electionMutants = []mutant{
 	{
 		name:            "campaign with a stale term is not repeated",
 		edits:           []edit{{"protocol/election/timer.go", "!leader.HasVoted", "false"}},
-		testPackage:     "protocol/election",
-		scenario:        "TestCampaignWithAStaleTermIsRepeated",
-		expectedFailure: `no campaign in term 2`,
+		scenario:        "TestVoterWithAStaleTermCampaignsAgain",
+		expectedFailure: `the write took`,
 	},
 }

@@ -14,9 +14,14 @@ var leaseBackoffMutants = []mutant{
 	{
 		name:            "back-off passes while the node is silent",
 		edits:           []edit{{leaseHealthFile, " || elapsed >= request.HonoredDuration", ""}},
-		testPackage:     "protocol/lease",
-		scenario:        "TestSilenceDoesNotCountTowardABackoff",
-		expectedFailure: `expected that it continues`,
+		scenario:        "TestSilenceOfAHolderEndsNoBackoff",
+		expectedFailure: `flaps stalled a write`,
+	},
+	{
+		name:            "back-off is reset any number of times",
+		edits:           []edit{{leaseHealthFile, " || h.resetStallCount > maxResetStallCount", ""}},
+		scenario:        "TestHolderThatFailsEveryElevenSecondsStopsStallingWrites",
+		expectedFailure: `failures stalled a write`,
 	},
 	{
 		name:            "first lag ends a lease",

@@ -53,8 +53,20 @@ var subleaseMutants = []mutant{
 	{
 		name:            "sublease counted from its receipt",
 		edits:           []edit{{"protocol/mirror/mirror.go", "lifetime: anchorAge +", "lifetime: delay + anchorAge +"}},
-		scenario:        "TestFaultyAgentNeitherDelaysNorMissesARevoke",
-		expectedFailure: revokedGrantAllowed + `|released index \d+ during a sublease`,
+		scenario:        "TestBufferedSubleaseAllowsNoRevokedGrant",
+		expectedFailure: revokedGrantAllowed,
+	},
+	{
+		name:            "sublease runs before its anchor",
+		edits:           []edit{{"protocol/mirror/decide.go", "now.Host < v.anchor.Host || now.Counter < v.anchor.Counter", "false"}},
+		scenario:        "TestStepBackOfAnAgentRevivesNoSublease",
+		expectedFailure: revokedGrantAllowed,
+	},
+	{
+		name:            "ended sublease is kept",
+		edits:           []edit{{"protocol/mirror/mirror.go", "ended.lifetime = 0", ""}},
+		scenario:        "TestStepBackOfAnAgentRevivesNoSublease",
+		expectedFailure: revokedGrantAllowed,
 	},
 	{
 		name: "sublease loaded after the lookup",

@@ -255,8 +255,8 @@ var recoveryMutants = []mutant{
 			{"storage/transfer_write.go", " && base.hash == requested.hash", ""},
 			{"storage/transfer_read.go", "kept != t.getPosition(keptIndex)", "kept.term != t.getPosition(keptIndex).term"},
 		},
-		scenario:        "TestRejoinDiscardsAForeignHistory",
-		expectedFailure: `c1 halted: stored data is corrupt: a majority has other outcomes`,
+		scenario:        "TestRejoinDiscardsAForeignHistoryWithoutOutcomeHashes",
+		expectedFailure: `wrong allow: no write explains the named grant`,
 	},
 	{
 		// Open finds the disk empty for as long as the newer log store exists.

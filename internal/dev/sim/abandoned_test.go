@@ -6,6 +6,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/replica/witness"
 	"polaris.example/grantd/internal/storage/memorykv"
 	"polaris.example/grantd/internal/wire"
 )
@@ -24,7 +25,9 @@ func (s scenario) requireQuarantine() *wire.Caller {
 	if failure := operator.process.node.AcceptDataLoss(caller); failure != nil {
 		s.t.Fatal(failure)
 	}
-	s.hasAcceptedDataLoss = true
+	if s.afterConsent != nil {
+		s.afterConsent()
+	}
 	clear(s.appliedHashes)
 	s.requireReady(s.machines...)
 	if status := operator.getStatus(); !status.GrantsSuspended || !status.Quarantined {
@@ -61,22 +64,32 @@ func (s scenario) raiseTerm(machines []*machine, count uint64) {
 }
 
 // Sites b and c reach a high term without site a, and lose their disks. A copy of one of them returns after the recovery.
-func TestAbandonedHistoryWinsNoColdStart(t *testing.T) { attachAbandonedHistory(t, false) }
-
-func TestAbandonedHistoryLosesUnderACAWithConstantDates(t *testing.T) {
-	attachAbandonedHistory(t, true)
+func TestAbandonedHistoryWinsNoColdStart(t *testing.T) {
+	attachAbandonedHistory(t, false, witness.Fault{})
 }
 
-func attachAbandonedHistory(t *testing.T, hasConstantIssueTime bool) {
+func TestAbandonedHistoryLosesUnderACAWithConstantDates(t *testing.T) {
+	attachAbandonedHistory(t, true, witness.Fault{})
+}
+
+// Only the date of the recovery certificate can raise the term.
+func TestAbandonedHistoryLosesAfterALossWithoutWitnesses(t *testing.T) {
+	attachAbandonedHistory(t, false, witness.Fault{Mode: witness.ModeSilent})
+}
+
+// attachAbandonedHistory gives all witnesses faultAtConsent from each loss until the operator has accepted it.
+func attachAbandonedHistory(t *testing.T, hasConstantIssueTime bool, faultAtConsent witness.Fault) {
 	for name, hasEarlierLoss := range map[string]bool{"first loss": false, "the abandoned history follows a loss": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, Options{Seed: 1})
 			s.hasConstantIssueTime = hasConstantIssueTime
+			s.afterConsent = func() { s.setAllWitnessFaults(witness.Fault{}) }
 			survivors, lost, c1 := s.getMachines("a1", "a2"), s.getMachines("b1", "b2", "c1"), s.getMachine("c1")
 			loseDisks := func() {
 				for _, m := range lost {
 					m.replaceDisk(memorykv.NewVolume())
 				}
+				s.setAllWitnessFaults(faultAtConsent)
 				s.bootAll()
 				s.acceptDataLoss()
 			}

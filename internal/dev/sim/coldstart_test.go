@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/storage/memorykv"
+	"polaris.example/grantd/internal/wire"
 )
 
 func (s scenario) requireCondition(description string, condition func() bool) {
@@ -117,7 +119,23 @@ func restoreVoterBehindAPartition(t *testing.T, hasVMClock bool) {
 }
 
 // Two clusters with one cluster ID and one seed have the same terms at the same indexes, but other entries.
-func TestRejoinDiscardsAForeignHistory(t *testing.T) {
+func TestRejoinDiscardsAForeignHistory(t *testing.T) { rejoinWithAForeignDisk(t, nil) }
+
+// Earlier releases send no outcome hash, which would otherwise stop a replica that has kept the foreign entries.
+func TestRejoinDiscardsAForeignHistoryWithoutOutcomeHashes(t *testing.T) {
+	rejoinWithAForeignDisk(t, func(_ link, envelope *wire.Envelope) bool {
+		if progress := getProgress(envelope); progress != nil {
+			progress.OutcomeHash = 0
+		}
+		return false
+	})
+}
+
+func getProgress(envelope *wire.Envelope) *wire.Progress {
+	return cmp.Or(envelope.GetProgress(), envelope.GetLeaseRequest().GetProgress(), envelope.GetLeaseReply().GetProgress())
+}
+
+func rejoinWithAForeignDisk(t *testing.T, intercept func(link, *wire.Envelope) bool) {
 	var foreignDisk *memorykv.Volume
 	t.Run("foreign cluster", func(t *testing.T) {
 		s := newScenario(t, Options{Seed: 1, RetainLog: true})
@@ -128,6 +146,7 @@ func TestRejoinDiscardsAForeignHistory(t *testing.T) {
 	for _, isRetained := range []bool{true, false} {
 		t.Run(fmt.Sprint("log retained ", isRetained), func(t *testing.T) {
 			s := newScenario(t, Options{Seed: 1, RetainLog: isRetained})
+			s.network.intercept = intercept
 			s.runFor(2 * time.Second)
 			c1 := s.getMachine("c1")
 			c1.replaceDisk(foreignDisk)

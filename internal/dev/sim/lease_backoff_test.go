@@ -5,6 +5,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"polaris.example/grantd/internal/wire"
 )
 
 // expectLease fails unless each of machines has a lease throughout duration.
@@ -44,6 +46,23 @@ func TestFlappingHolderGetsNoLeaseUntilItIsHealthy(t *testing.T) {
 	}
 	s.runFor(2 * time.Second)
 	s.expectLease(flapping, time.Second)
+}
+
+// Each silence outlasts the longest back-off, and each healthy period is shorter than the first.
+func TestSilenceOfAHolderEndsNoBackoff(t *testing.T) {
+	const flapCount, period, silence = 4, 10 * time.Second, 8500 * time.Millisecond
+	s := newScenario(t, Options{Seed: 1, RetainLog: true})
+	// c1 keeps following the log, because a lag would restart its back-off too.
+	dropLeaseMessages := func(path link, envelope *wire.Envelope) bool {
+		return path.from == "c1" && getProgress(envelope) != nil
+	}
+	for start := time.Duration(0); start < flapCount*period; start += period {
+		s.scheduleEvent(start, func() { s.network.intercept = dropLeaseMessages })
+		s.scheduleEvent(start+silence, func() { s.network.intercept = nil })
+	}
+	if stallCount := s.countStalls(s.machines[0], flapCount*period); stallCount > 2 {
+		t.Errorf("%d of %d flaps stalled a write, expected at most 2", stallCount, flapCount)
+	}
 }
 
 func TestHolderThatMayFreezeKeepsItsLeaseThroughBriefLag(t *testing.T) {

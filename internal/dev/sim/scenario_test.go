@@ -11,7 +11,6 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
-	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/replica/witness"
 )
@@ -24,6 +23,8 @@ type scenario struct {
 	t *testing.T
 	// hasConstantIssueTime gives every recovery certificate the same NotBefore.
 	hasConstantIssueTime bool
+	// afterConsent, if set, runs once the operator has accepted a data loss.
+	afterConsent func()
 }
 
 func newScenario(t *testing.T, options Options) scenario {
@@ -85,17 +86,10 @@ func (s scenario) getLeader() *machine { return s.getMachine(s.machines[0].getSt
 // requireWrite retries request through m until it is acknowledged, as a client would.
 func (s scenario) requireWrite(m *machine, request *pb.Write) *pb.WriteResult {
 	s.t.Helper()
-	mayChangeID := s.hasAcceptedDataLoss
 	for deadline := s.now + recoveryTimeout; ; s.runFor(100 * time.Millisecond) {
 		result, failure := s.writeAndWait(m, request)
 		if failure == nil {
 			return result
-		}
-		mayChangeID = mayChangeID && failure.Reason != apierror.OutcomeUnknown
-		if minTime, err := time.Parse(time.RFC3339, failure.Metadata[apierror.MetadataMinOperationTime]); err == nil && mayChangeID {
-			_, operationID := writekind.GetRequest(request)
-			*operationID, mayChangeID = s.newOperationIDAt(model.NewTime(minTime)), false
-			continue
 		}
 		if !failure.IsRetryable() || s.now > deadline {
 			s.t.Fatalf("write through %s: %v", m.name, failure)
