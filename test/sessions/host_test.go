@@ -36,7 +36,8 @@ func findFreePort(t testing.TB) string {
 }
 
 // startHost starts sshd and PostgreSQL on loopback, as clients of the cluster in site.
-func (f *fixture) startHost(site string) *host {
+// postgresqlFlags are further flags of unshare for that server.
+func (f *fixture) startHost(site string, postgresqlFlags ...string) *host {
 	t := f.t
 	if os.Geteuid() != 0 {
 		t.Skip("the servers need root, for a mount namespace and other accounts")
@@ -53,12 +54,13 @@ func (f *fixture) startHost(site string) *host {
 	h := &host{t: t, directory: directory, sshPort: findFreePort(t)}
 	h.startServer("Listening on", "sshd", h.sshPort)
 	h.postgresqlPort = findFreePort(t)
-	h.startServer("ready to accept connections", "postgres", h.postgresqlPort)
+	h.startServer("ready to accept connections", "postgres", h.postgresqlPort, postgresqlFlags...)
 	return h
 }
 
-func (h *host) startServer(readyMessage, name, port string) {
-	server := harness.StartProgram(h.t, "unshare", ".", "--mount", "--propagation", "private", "testdata/run-server", h.directory, name, port)
+func (h *host) startServer(readyMessage, name, port string, flags ...string) {
+	arguments := []string{"--mount", "--propagation", "private", "testdata/run-server", h.directory, name, port}
+	server := harness.StartProgram(h.t, "unshare", ".", slices.Concat(flags, arguments)...)
 	h.t.Cleanup(func() { server.Stop(h.t, syscall.SIGQUIT) })
 	harness.WaitUntil(h.t, func() error {
 		if output := server.GetOutput(h.t); !strings.Contains(output, readyMessage) {

@@ -17,11 +17,11 @@ import (
 )
 
 // startElevatedHost returns a host on which alice has one grant.
-func startElevatedHost(t *testing.T, action, resource string) (*fixture, *host, *pb.Grant) {
+func startElevatedHost(t *testing.T, action, resource string, postgresqlFlags ...string) (*fixture, *host, *pb.Grant) {
 	harness.RunInParallel(t)
 	f := newFixture(t, harness.StartCluster(t, devcluster.Options{RoundTrips: harness.ShortRoundTrips}))
 	f.query = client.Query{Subject: engineerSubject, Action: action, Resource: resource}
-	return f, f.startHost("a"), f.grantAccess(time.Hour)
+	return f, f.startHost("a", postgresqlFlags...), f.grantAccess(time.Hour)
 }
 
 func TestSSHKeepsTheRulesOfTheHost(t *testing.T) {
@@ -158,4 +158,23 @@ func TestPostgreSQLRefusesADatabaseWithoutItsPAMFile(t *testing.T) {
 	}
 	h.editFile("pam.d/other", "auth ", "# A comment.\n\n  auth\t ")
 	h.startPSQL("alice", "SELECT current_database()").requireExit(0, "orders")
+}
+
+// Such a server adopts the recipe's processes, and restarts if one ends by a signal or with a code above 1.
+func TestPostgreSQLAsProcessOneSurvivesTheEndOfASession(t *testing.T) {
+	f, h, grant := startElevatedHost(t, "connect", "db/orders", "--pid", "--fork", "--mount-proc")
+	f.query.Resource = "db/payroll"
+	otherGrant := f.grantAccess(time.Hour)
+	other := h.startPSQLWithSettings("user=alice dbname=payroll", `\warn connected`, "SELECT pg_sleep(120)")
+	other.waitForLine("connected")
+	h.startPSQL("alice", "SELECT 1").requireExit(0, "")
+	h.startPSQL("alice", "SELECT pg_terminate_backend(pg_backend_pid())").requireExit(2, "administrator command")
+	revoked := h.startPSQL("alice", `\warn connected`, "SELECT pg_sleep(120)")
+	revoked.waitForLine("connected")
+	f.revokeGrant(grant)
+	revoked.requireExit(2, "administrator command")
+	h.startPSQL("alice", "SELECT 1").requireExit(2, "PAM authentication failed")
+	time.Sleep(settleDuration)
+	f.revokeGrant(otherGrant)
+	other.requireExit(2, "administrator command")
 }
