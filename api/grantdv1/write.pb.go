@@ -503,8 +503,10 @@ type RecordImportRequest struct {
 	DeletedGroup  string               `protobuf:"bytes,6,opt,name=deleted_group,json=deletedGroup,proto3" json:"deleted_group,omitempty"`
 	// Optional: the same as revoked_grant for an imported membership, whose ID is then in grant_id.
 	RevokedMembership *AddMemberRequest `protobuf:"bytes,7,opt,name=revoked_membership,json=revokedMembership,proto3" json:"revoked_membership,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Optional: a subject that was revoked after a lost import began. Its rows then fail with SUBJECT_REVOKED.
+	RevokedSubject string `protobuf:"bytes,8,opt,name=revoked_subject,json=revokedSubject,proto3" json:"revoked_subject,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RecordImportRequest) Reset() {
@@ -584,6 +586,13 @@ func (x *RecordImportRequest) GetRevokedMembership() *AddMemberRequest {
 		return x.RevokedMembership
 	}
 	return nil
+}
+
+func (x *RecordImportRequest) GetRevokedSubject() string {
+	if x != nil {
+		return x.RevokedSubject
+	}
+	return ""
 }
 
 type RevokeRequest struct {
@@ -2422,7 +2431,7 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\x03ttl\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x129\n" +
 	"\n" +
 	"expires_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12\x16\n" +
-	"\x06reason\x18\x06 \x01(\tR\x06reason\"\x8d\x03\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\"\xb6\x03\n" +
 	"\x13RecordImportRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12B\n" +
 	"\x0flast_expires_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\rlastExpiresAt\x12<\n" +
@@ -2430,7 +2439,8 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\bgrant_id\x18\x04 \x01(\tR\agrantId\x12E\n" +
 	"\x0eremoved_member\x18\x05 \x01(\v2\x1e.grantd.v1.RemoveMemberRequestR\rremovedMember\x12#\n" +
 	"\rdeleted_group\x18\x06 \x01(\tR\fdeletedGroup\x12J\n" +
-	"\x12revoked_membership\x18\a \x01(\v2\x1b.grantd.v1.AddMemberRequestR\x11revokedMembership\"e\n" +
+	"\x12revoked_membership\x18\a \x01(\v2\x1b.grantd.v1.AddMemberRequestR\x11revokedMembership\x12'\n" +
+	"\x0frevoked_subject\x18\b \x01(\tR\x0erevokedSubject\"e\n" +
 	"\rRevokeRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x19\n" +
 	"\bgrant_id\x18\x02 \x01(\tR\agrantId\x12\x16\n" +

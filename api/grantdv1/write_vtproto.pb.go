@@ -400,6 +400,13 @@ func (m *RecordImportRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RevokedSubject) > 0 {
+		i -= len(m.RevokedSubject)
+		copy(dAtA[i:], m.RevokedSubject)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RevokedSubject)))
+		i--
+		dAtA[i] = 0x42
+	}
 	if m.RevokedMembership != nil {
 		size, err := m.RevokedMembership.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2496,6 +2503,10 @@ func (m *RecordImportRequest) SizeVT() (n int) {
 	}
 	if m.RevokedMembership != nil {
 		l = m.RevokedMembership.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.RevokedSubject)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -4783,6 +4794,38 @@ func (m *RecordImportRequest) UnmarshalVT(dAtA []byte) error {
 			if err := m.RevokedMembership.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevokedSubject", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RevokedSubject = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

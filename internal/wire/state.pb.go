@@ -1604,7 +1604,9 @@ type StoredRevocation struct {
 	FloorUnixNanos int64                  `protobuf:"fixed64,2,opt,name=floor_unix_nanos,json=floorUnixNanos,proto3" json:"floor_unix_nanos,omitempty"`
 	Reason         string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	// For a subject, from format 4 on: that of the write, which tells it from others in its log entry.
-	OperationId   []byte `protobuf:"bytes,4,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	OperationId []byte `protobuf:"bytes,4,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	// From format 4 on, the position of the write in its log entry.
+	Position      uint32 `protobuf:"varint,5,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1665,6 +1667,13 @@ func (x *StoredRevocation) GetOperationId() []byte {
 		return x.OperationId
 	}
 	return nil
+}
+
+func (x *StoredRevocation) GetPosition() uint32 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
 }
 
 // StoredShapes has the shapes of one grantee's patterns with wildcards.
@@ -3129,12 +3138,13 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\x12StoredAdminsChange\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"(\n" +
 	"\x0fStoredGroupRoot\x12\x15\n" +
-	"\x06id_key\x18\x01 \x01(\fR\x05idKey\"\x91\x01\n" +
+	"\x06id_key\x18\x01 \x01(\fR\x05idKey\"\xad\x01\n" +
 	"\x10StoredRevocation\x12\x18\n" +
 	"\arevoker\x18\x01 \x01(\tR\arevoker\x12(\n" +
 	"\x10floor_unix_nanos\x18\x02 \x01(\x10R\x0efloorUnixNanos\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12!\n" +
-	"\foperation_id\x18\x04 \x01(\fR\voperationId\"\x82\x02\n" +
+	"\foperation_id\x18\x04 \x01(\fR\voperationId\x12\x1a\n" +
+	"\bposition\x18\x05 \x01(\rR\bposition\"\x82\x02\n" +
 	"\fStoredShapes\x12:\n" +
 	"\x06shapes\x18\x01 \x03(\v2\".grantd.wire.v1.StoredShapes.ShapeR\x06shapes\x1a\xb5\x01\n" +
 	"\x05Shape\x12\x1c\n" +

@@ -10,6 +10,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/state/audit"
 )
 
@@ -69,7 +70,7 @@ func ReplayAudit(ctx context.Context, cluster Cluster, export io.Reader) (report
 	if err != nil {
 		return r.report, err
 	}
-	for batch := range slices.Chunk(writes, replayBatchLength) {
+	for _, batch := range splitIntoBatches(writes) {
 		if err := r.sendBatch(ctx, batch); err != nil {
 			return r.report, fmt.Errorf("the replay is incomplete, so run it again: %w", err)
 		}
@@ -91,6 +92,10 @@ func (r *replay) checkExportCoversLoss() error {
 		return errors.New("the export's revocations were repeated, but it is of a cluster that was restored to an older state than this one, " +
 			"so it can lack those that followed this cluster's backup; " +
 			"before accept-grants, also replay the export of the cluster that created the backup, unless you already have")
+	}
+	if r.own.hasAcceptanceBeforeLoss {
+		return errors.New("the export's revocations were repeated, but it ends at an earlier data loss, after which service resumed; " +
+			"before accept-grants, also replay the export of the cluster that was recovered then")
 	}
 	return nil
 }
@@ -176,6 +181,21 @@ func (r *replay) planWrites(ctx context.Context) ([]*pb.Write, error) {
 	// Only a write by name can affect later state, so the next run must find it even if it was refused.
 	// The refusals of the others could exhaust the audit log's quota.
 	return append(byName, byID...), nil
+}
+
+// splitIntoBatches separates a revocation from an earlier write that it ends, which could otherwise not be sent again.
+func splitIntoBatches(writes []*pb.Write) (batches [][]*pb.Write) {
+	var earlier writekind.OrderSet
+	for _, write := range writes {
+		last := len(batches) - 1
+		isRemoval := writekind.IsRevocation(write) || write.GetDeleteDirectoryEntry() != nil
+		if last < 0 || len(batches[last]) == replayBatchLength || isRemoval && earlier.DependsOnOrder(write) {
+			batches, last, earlier = append(batches, nil), last+1, writekind.OrderSet{}
+		}
+		batches[last] = append(batches[last], write)
+		earlier.AddWrite(write)
+	}
+	return batches
 }
 
 func (r *replay) sendBatch(ctx context.Context, writes []*pb.Write) error {

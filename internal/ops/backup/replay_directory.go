@@ -88,15 +88,31 @@ func (r *replay) listFormerUsers(ctx context.Context) (writes []*pb.Write, err e
 	}
 	delete(releasedSubjects, r.own.recoverySubject)
 	users, err := r.findByAttribute(ctx, pb.DirectoryEntry_USER, pb.DirectoryEntry_TARGET, slices.Sorted(maps.Keys(releasedSubjects))...)
+	usersBySubject := map[string]*pb.DirectoryEntry{}
 	for _, user := range users {
-		delete(releasedSubjects, user.Target)
+		usersBySubject[user.Target] = user
 	}
+	var deletions []*pb.Write
 	for _, subject := range slices.Sorted(maps.Keys(releasedSubjects)) {
 		entryID := fmt.Sprintf("former-%x", sha256.Sum256([]byte(subject)))
 		entry := &pb.DirectoryEntry{Kind: pb.DirectoryEntry_USER, EntryId: entryID, Name: entryID, Target: subject}
-		writes = append(writes, newEntryReplacement(entry), newUserDeprovision(entryID, false))
+		if creation, user := newEntryReplacement(entry), usersBySubject[subject]; user == nil && !r.own.executedWrites[newWriteKey(creation)] {
+			writes = append(writes, creation)
+		} else if user.GetEntryId() != entryID {
+			continue
+		}
+		// An earlier run whose creation failed has executed the deletion without effect.
+		deletion := newUserDeprovision(entryID, false)
+		delete(r.own.executedWrites, newWriteKey(deletion))
+		delete(r.own.executedWrites, newWriteKey(newFormat2Deletion(deletion.GetDeprovision())))
+		deletions = append(deletions, deletion)
 	}
-	return writes, err
+	return append(writes, deletions...), err
+}
+
+func newFormat2Deletion(request *pb.DeprovisionRequest) *pb.Write {
+	deletion := &pb.DeleteDirectoryEntryRequest{Kind: request.Kind, EntryId: request.EntryId}
+	return &pb.Write{Operation: &pb.Write_DeleteDirectoryEntry{DeleteDirectoryEntry: deletion}}
 }
 
 // findRecoveryEntryID returns the ID of the user that has the recovery subject, or "".
@@ -153,8 +169,7 @@ func (r *replay) convertToClusterFormat(ctx context.Context, write *pb.Write) (*
 	case request == nil || format < tables.Format2:
 		return nil, nil
 	case !request.KeepEntry:
-		deletion := &pb.DeleteDirectoryEntryRequest{Kind: request.Kind, EntryId: request.EntryId}
-		return &pb.Write{Operation: &pb.Write_DeleteDirectoryEntry{DeleteDirectoryEntry: deletion}}, nil
+		return newFormat2Deletion(request), nil
 	case r.own.changedEntryIDs[request.EntryId]:
 		return nil, nil
 	}

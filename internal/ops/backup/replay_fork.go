@@ -62,7 +62,9 @@ type ownHistory struct {
 	hasSharedDataLoss bool
 	// These report a successful write after the fork, and one that a data loss follows.
 	hasWrite, hasWriteBeforeLoss bool
-	lastSequence                 uint64
+	// These report the same of an acceptance of the grants after a data loss.
+	hasAcceptance, hasAcceptanceBeforeLoss bool
+	lastSequence                           uint64
 }
 
 func newOwnHistory() ownHistory {
@@ -89,7 +91,7 @@ func (h *ownHistory) addRecord(record *pb.AuditRecord) {
 			h.commitIndex = coldStart.CommitIndex
 		}
 		h.hasDataLoss, h.recoverySubject = true, cmp.Or(coldStart.Admins...)
-		h.hasWriteBeforeLoss = h.hasWrite
+		h.hasWriteBeforeLoss, h.hasAcceptanceBeforeLoss = h.hasWrite, h.hasAcceptance
 	}
 	if !h.hasDataLoss {
 		h.clusterID = cmp.Or(h.clusterID, getClusterID(record))
@@ -120,7 +122,7 @@ func (h *ownHistory) addEventAfterLoss(event *pb.AuditEvent) {
 	case write.GetSetAuditRetention() != nil:
 		h.retention = mergeRetentions(h.retention, write.GetSetAuditRetention().GetRetention())
 	case write.GetAcceptGrants() != nil:
-		h.recoverySubject = ""
+		h.recoverySubject, h.hasAcceptance = "", true
 	}
 }
 

@@ -54,6 +54,9 @@ func (i *lostImports) addEvent(event *pb.AuditEvent) (writes []*pb.Write) {
 		requests = append(requests, &pb.RecordImportRequest{RemovedMember: event.Write.GetRemoveMember()})
 	case i.horizon > 0 && event.Write.GetDeleteGroup() != nil:
 		requests = append(requests, &pb.RecordImportRequest{DeletedGroup: event.Write.GetDeleteGroup().GetGroup()})
+	case i.horizon > 0 && (event.Write.GetRevokeSubject() != nil || event.Write.GetSuspendSubject() != nil):
+		// An earlier run may have repeated the same revocation before the horizon rose, which left no block.
+		requests = append(requests, &pb.RecordImportRequest{RevokedSubject: event.GetChange().GetSubject()})
 	case i.horizon != previousHorizon:
 		requests = append(requests, &pb.RecordImportRequest{})
 	}

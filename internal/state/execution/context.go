@@ -106,6 +106,9 @@ func (e *Context) NewRevocation() *wire.StoredRevocation {
 		return nil
 	}
 	revocation := &wire.StoredRevocation{Revoker: e.Caller.GetSubject(), FloorUnixNanos: int64(e.Summary.Floor)}
+	if e.HasFormat4() {
+		revocation.Position = uint32(e.position)
+	}
 	request, _ := writekind.GetRequest(e.Write)
 	if explained, hasReason := request.(interface{ GetReason() string }); hasReason {
 		revocation.Reason = explained.GetReason()

@@ -114,8 +114,24 @@ func (r *Reporter) isEndedBy(snapshot *index.Snapshot, g entity.Grant, operation
 			return false
 		}
 	}
-	storedID := r.Grants.GetSubjectRevocation(sequence).OperationId
-	return len(storedID) == 0 || bytes.Equal(storedID, operationID[:])
+	stored := r.Grants.GetSubjectRevocation(sequence)
+	return len(stored.OperationId) == 0 ||
+		bytes.Equal(stored.OperationId, operationID[:]) && !r.hasEarlierCascade(snapshot, g, revokedIndex, stored.Position)
+}
+
+// hasEarlierCascade reports whether a write before position in the entry at logIndex revoked a record that g depends on.
+func (r *Reporter) hasEarlierCascade(snapshot *index.Snapshot, g entity.Grant, logIndex uint64, position uint32) bool {
+	return slices.ContainsFunc(append(g.GetPath(), entity.ParseOptionalID(g.ParentKey)), func(id model.ID) bool {
+		if id.IsZero() || r.Grants.GetRevokedIndex(id) != logIndex {
+			return false
+		}
+		r.remainingReadCount--
+		dependency, _ := r.Grants.FindRecord(id) // It also decodes a root, for which it returns false.
+		sequence, subjectIndex := snapshot.FindSubjectRevocation(id)
+		return dependency.RevokedIndex == logIndex && dependency.Revocation.GetPosition() < position ||
+			subjectIndex == logIndex && r.Grants.GetSubjectRevocation(sequence).Position < position ||
+			r.hasEarlierCascade(snapshot, dependency, logIndex, position)
+	})
 }
 
 // HasEndedAccess reports whether CountRevokedGrants found a grant or a membership, or may have missed one.

@@ -33,6 +33,9 @@ func (o recordImportOperation) ValidateRequest() *apierror.Error {
 	if o.DeletedGroup != "" {
 		failure = cmp.Or(failure, validation.ValidateStoredName("deleted_group", o.DeletedGroup))
 	}
+	if o.RevokedSubject != "" {
+		failure = cmp.Or(failure, model.ValidateSubject("revoked_subject", o.RevokedSubject))
+	}
 	if o.RevokedMembership != nil {
 		return cmp.Or(failure, o.validateMembership())
 	}
@@ -70,6 +73,9 @@ func (o recordImportOperation) ExecuteWrite(e *execution.Context) *apierror.Erro
 	}
 	if o.DeletedGroup != "" {
 		e.BlockImports(model.GetGroupKey(o.DeletedGroup))
+	}
+	if o.RevokedSubject != "" {
+		e.BlockImports(o.RevokedSubject)
 	}
 	if o.RevokedGrant != nil {
 		id, _ := model.ParseID(o.GrantId)

@@ -149,6 +149,10 @@ func (o removeMemberOperation) ExecuteWrite(e *execution.Context) *apierror.Erro
 	if len(ids) > 0 || e.Summary.Access.HasRole(e.Caller, access.RoleAdmin) {
 		e.BlockImports(grants.GetMemberBlock(o))
 	}
+	if e.HasFormat4() && e.Groups.GetGroup(o.Group).DeletedIndex != 0 {
+		e.RecordRemoval(&pb.Removal{}) // The deletion has ended the access.
+		return nil
+	}
 	e.RecordRemoval(&pb.Removal{Matched: len(ids) > 0, MembershipCount: uint32(len(ids)), RemainingPath: o.findRemainingPath(e)})
 	return nil
 }
