@@ -80,8 +80,8 @@ func TestExtensionThatIsSentAgainSaysThatNothingChanged(t *testing.T) {
 func TestOnlyAuditorsReadTheReasonOfAnOffboarding(t *testing.T) {
 	admin, _ := startAdminSession(t)
 	s := startHTTPSession(t, admin.cluster)
-	s.runAsAdmin(t, "revoke-subject", s.subject, "--reason", "confidential")
-	s.runAsAdmin(t, "suspend-subject", s.subject, "--reason", "confidential")
+	s.runAsAdmin(t, "revoke-subject", s.subject, "--reason", "confidential", "--allow-unknown")
+	s.runAsAdmin(t, "suspend-subject", s.subject, "--reason", "confidential", "--allow-unknown")
 	s.runAsAdmin(t, "reinstate-subject", s.subject)
 	for _, page := range []string{"audit", "audit.csv"} {
 		requireText(t, admin.getPage(page+"?subject="+s.subject), "confidential")
