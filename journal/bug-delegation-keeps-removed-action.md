@@ -6,5 +6,6 @@
 - **Fix:** from format 4, it also stores the actions and sets that it requested. A check tests them for each grant of the chain.
 - **Cost:** one byte for each grant in the check index, and a search of each named set along the chain. A delegation from before format 4 has no record of its
   sets, and keeps the old behavior until it ends.
+- **Remains:** such a delegation is stored with the same bytes as one that named its actions, so ending it would end those too. Only the audit archive has the request, and that is not replicated.
 - **Rejected:** refusing a set that the root does not name. It breaks documented use, and misses a root that also has the action through another set.
-- **Tests:** `TestDelegationLosesWhatLeavesItsOwnSet`.
+- **Tests:** `TestDelegationLosesWhatLeavesItsOwnSet`; `TestKnownIssueDelegationOfFormat3KeepsARemovedAction` is expected to fail.

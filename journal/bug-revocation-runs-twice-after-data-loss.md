@@ -6,6 +6,9 @@
 - **Fix:** from format 4, only the revoke of one grant is, whose repetition ends nothing else. A first version refused that too, which failed a fault test.
 - **Cost:** for five minutes after a recovery, a program that mints its own IDs must use the error's `min_operation_time` for the other revocations. Until the first
   clock nothing bounds the lost IDs, but only the recovery certificate can write then.
+- **Remains:** the retry of a lost revoke of one grant, with an ID that was ahead of the loss, runs again and gets another index. The cluster has lost all knowledge of it, so it equals a new revoke with that timestamp.
+  Refusing it refuses every such revoke for five minutes, as the first version did, and leaves its grant usable.
 - **Rejected:** refusing only IDs that are still ahead, which a later retry passes.
 - **Tests:** `TestLostRevocationFromAFastClockDoesNotRunAgain`. `TestDataLossClosesEveryRetryWindow` required the exemption; it still does for format 3, and
   requires the refusal and the recovery for format 4.
+  `TestKnownIssueLostRevokeFromAFastClockRunsAgain` is expected to fail.

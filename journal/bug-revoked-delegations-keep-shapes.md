@@ -5,5 +5,7 @@
 - **Cause:** a shape was kept until its last grant's expiry.
 - **Fix:** partial. From format 4, a shape counts its grants, and their purge frees it. For the hour before that, checks still probe the shape, so it still
   counts.
+- **Remains:** that hour. A check must answer `REVOKED` during it, which takes one probe for each shape. If a revoke freed its shape, a loop of delegations and revokes would make another subject's checks arbitrarily slow.
+  A second allowance for revoked shapes only doubles the number of delegators that it takes. Root grants and requests keep their own 64 shapes meanwhile.
 - **Cost:** one more stored value for each grant with wildcards.
 - **Tests:** `TestPurgeReleasesTheShapesOfRevokedGrants`; `TestKnownIssueRevokedShapesCountUntilThePurge` is expected to fail.

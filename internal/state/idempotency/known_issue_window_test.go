@@ -22,3 +22,19 @@ func TestKnownIssueRetryAfterAnHourHasNoOutcome(t *testing.T) {
 		return nil
 	})
 }
+
+func TestKnownIssueLostRevokeFromAFastClockRunsAgain(t *testing.T) {
+	lost, f := statetest.NewFixture(t), statetest.NewFixture(t)
+	f.IssueGrant("alice", time.Hour)
+	write := lost.NewRevoke(lost.IssueGrant("alice", time.Hour))
+	write.GetRevoke().OperationId = lost.NewIDAt(lost.Now.Add(4 * time.Minute))
+	original := lost.ExpectWrite("admin", write, statetest.Succeeded)
+	f.ApplyEntry(statetest.NewDataLossEntry())
+	f.AdvanceTime(time.Second)
+	testutil.ExpectFailure(t, "another outcome", func() error {
+		if retry := f.ApplyEntry(f.NewEntry(statetest.RecoveryCaller, write)).Results[0].Writes[0]; retry.Index > original.Index {
+			return errors.New("the retry got another outcome")
+		}
+		return nil
+	})
+}
