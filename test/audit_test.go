@@ -124,7 +124,7 @@ func (c commandLine) waitForExport(path, subject string) {
 }
 
 func TestAuditExportResumes(t *testing.T) {
-	admin, offline := newCommandLine(t, harness.GetSharedCluster(t), ""), commandLine{t, []string{"--chain-only", "--complete"}}
+	admin, offline := newCommandLine(t, harness.GetSharedCluster(t), ""), commandLine{t, []string{"--chain-only", "--complete", "--any-end"}}
 	path := filepath.Join(t.TempDir(), "audit.jsonl")
 	for round, removedBytes := range []int64{0, 1, 40, 0} {
 		exporter := admin.newExportCommand(path, "--follow")

@@ -21,6 +21,7 @@ type auditVerifyFlags struct {
 	configFiles, witnessKeys      []string
 	lastHash, previousHash        []byte
 	isChainOnly, requiresComplete bool
+	allowsAnyEnd                  bool
 }
 
 func newAuditVerifyCommand() *cobra.Command {
@@ -38,6 +39,7 @@ func newAuditVerifyCommand() *cobra.Command {
 	flags.StringArrayVar(&f.configFiles, "config", nil, "a node's configuration `file`, for the witness keys in it; repeatable")
 	flags.StringArrayVar(&f.witnessKeys, "witness-key", nil, "a witness's public key as `NODE=BASE64`; repeatable")
 	flags.BytesHexVar(&f.lastHash, "last-hash", nil, "the `hash` that the last record must have")
+	flags.BoolVar(&f.allowsAnyEnd, "any-end", false, "succeed without --last-hash, although the export may be cut off or recomputed")
 	flags.BoolVar(&f.isChainOnly, "chain-only", false, "do not verify signatures")
 	flags.BoolVar(&f.requiresComplete, "complete", false, "require every record from the first, or from the one after --previous-hash")
 	flags.BytesHexVar(&f.previousHash, "previous-hash", nil, "the `hash` of the record before the export's first")
@@ -99,6 +101,10 @@ func (f *auditVerifyFlags) verifyFiles(command *cobra.Command, paths []string) (
 	}
 	if command.Flags().Changed("last-hash") && !bytes.Equal(report.LastHash, f.lastHash) {
 		return reportViolation(fmt.Errorf("the last record, %d, has the hash %x, expected %x", report.LastSequence, report.LastHash, f.lastHash))
+	}
+	if !command.Flags().Changed("last-hash") && !f.allowsAnyEnd {
+		return fmt.Errorf(`records %d to %d are consistent, but may be cut off or recomputed; `+
+			`pass --last-hash from "grantd audit status", or --any-end`, report.FirstSequence, report.LastSequence)
 	}
 	t := printer{output: command.OutOrStdout()}.newTable()
 	t.addField("Intact records", fmt.Sprintf("%d to %d, with %d events", report.FirstSequence, report.LastSequence, report.EventCount))

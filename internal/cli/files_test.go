@@ -127,11 +127,21 @@ func TestFollowingExportDiscoversNodes(t *testing.T) {
 	}
 }
 
+func TestCutExportIsNotVerifiedByDefault(t *testing.T) {
+	var export strings.Builder
+	records := newAuditChain(t)
+	testutil.RequireNoError(t, audit.WriteRecord(&export, records[0]))
+	arguments := []string{"audit", "verify", "-", "--chain-only"}
+	requireCommand(t, export.String(), arguments, 2, "may be cut off")
+	requireCommand(t, export.String(), append(arguments, "--last-hash", hex.EncodeToString(records[1].Hash)), 1)
+	requireCommand(t, export.String(), append(arguments, "--last-hash", hex.EncodeToString(records[0].Hash)), 0)
+}
+
 func TestCompleteExportNeedsItsStart(t *testing.T) {
 	var export strings.Builder
 	records := newAuditChain(t)
 	testutil.RequireNoError(t, audit.WriteRecord(&export, records[1]))
-	arguments := []string{"audit", "verify", "-", "--chain-only", "--complete"}
+	arguments := []string{"audit", "verify", "-", "--chain-only", "--complete", "--any-end"}
 	requireCommand(t, export.String(), arguments, 1, "starts with record 2")
 	requireCommand(t, export.String(), append(arguments, "--previous-hash", hex.EncodeToString(records[1].Hash)), 1)
 	requireCommand(t, export.String(), append(arguments, "--previous-hash", hex.EncodeToString(records[0].Hash)), 0)

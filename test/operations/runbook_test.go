@@ -251,5 +251,5 @@ func (r *runbook) recoverFromFloorInFuture() {
 		"user:kept": "ALLOWED", "user:new": "ALLOWED", "user:second": "REVOKED", "user:third": "REVOKED",
 		"user:short": "REVOKED", "user:future": "REVOKED", "user:reclaimed": "NO_GRANT",
 	})
-	r.runOnAdmin("grantd audit export | grantd audit verify - --config prod/nodes/a1/config.json --config first.json")
+	r.runOnAdmin("grantd audit export | grantd audit verify - --any-end --config prod/nodes/a1/config.json --config first.json")
 }
