@@ -69,3 +69,17 @@ func TestDeletionRemovesTheRolesOfEveryLetterCaseExceptTheLastAdmin(t *testing.T
 	f.deleteResource(path)
 	testutil.RequireEqual(t, "role count", len(f.machine.GetSummary().Access.ListBindings("user:BOB")), 0)
 }
+
+func TestNameInAnotherLetterCaseIsAReuseOnlyForANewUser(t *testing.T) {
+	f := newFixture(t)
+	countRoles := func() int { return len(f.machine.GetSummary().Access.ListBindings("user:bob")) }
+	const addRole = `add_role {subject: "user:bob" role: "auditor"}`
+	f.runWrite("admin", addRole)
+	f.patchResource("Users/"+f.createResource("Users", `{"userName": "Bob"}`), renameFormat, "Robert")
+	path := "Users/" + f.createResource("Users", `{"userName": "BOB"}`)
+	testutil.RequireEqual(t, "role count of the new user", countRoles(), 0)
+
+	f.runWrite("admin", addRole)
+	f.patchResource(path, renameFormat, "Bob")
+	testutil.RequireEqual(t, "role count after a change of its letter case", countRoles(), 1)
+}

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/execution"
 )
 
@@ -16,9 +17,13 @@ type caseVariants struct {
 	subjects []string
 }
 
-// findCaseVariants finds none for a subject that is formed from the external ID, whose letter case matters.
+// ignoresLetterCase is false for a subject that is formed from the external ID.
+func ignoresLetterCase(e *execution.Context, user *pb.DirectoryEntry) bool {
+	return e.HasFormat4() && user.Name != "" && strings.HasSuffix(user.Target, user.Name)
+}
+
 func findCaseVariants(e *execution.Context, user *pb.DirectoryEntry) caseVariants {
-	if !e.HasFormat4() || user.Name == "" || !strings.HasSuffix(user.Target, user.Name) {
+	if !ignoresLetterCase(e, user) {
 		return caseVariants{}
 	}
 	variants := caseVariants{target: user.Target}
@@ -43,4 +48,21 @@ func (v caseVariants) endAccess(e *execution.Context) {
 			endGrantsAndRequests(e, subject, provisioningReason)
 		})
 	}
+}
+
+// releaseName records user as the former one of the lowercase subject, which stands for all spellings.
+func (v caseVariants) releaseName(e *execution.Context, user *pb.DirectoryEntry) {
+	if v.target != "" {
+		e.ReleaseSubject(&pb.DirectoryEntry{
+			Kind: user.Kind, EntryId: user.EntryId, Revision: user.Revision, Target: model.LowercaseASCII(v.target),
+		})
+	}
+}
+
+func hasFormerUserInAnyCase(e *execution.Context, user *pb.DirectoryEntry, userGeneration uint64) bool {
+	if !ignoresLetterCase(e, user) {
+		return false
+	}
+	history := e.GetSubjectHistory(model.LowercaseASCII(user.Target))
+	return history.FormerEntryId != "" && isOtherUser(history, user, userGeneration)
 }

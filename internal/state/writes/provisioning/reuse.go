@@ -54,12 +54,16 @@ func getNextHistory(e *execution.Context, previous, user *pb.DirectoryEntry) (_ 
 // Of a user that was renamed or deleted in format 2, only the suspension remains.
 func hasFormerUser(e *execution.Context, user *pb.DirectoryEntry, userGeneration uint64) bool {
 	if history := e.GetSubjectHistory(user.Target); history.FormerEntryId != "" {
-		return history.FormerEntryId != user.EntryId || history.FormerUserGeneration != userGeneration
+		return isOtherUser(history, user, userGeneration)
 	}
 	if e.GetUserTable().GetSize().BeganInFormat4 && e.Summary.GetDataLossTime() == 0 {
 		return false // Every user that this directory had has left a history.
 	}
 	return e.Summary.Access.IsSuspended(user.Target) && (!e.HasFormat4() || !e.GetSuspension(user.Target).BeganInFormat4)
+}
+
+func isOtherUser(history *wire.StoredSubjectHistory, user *pb.DirectoryEntry, userGeneration uint64) bool {
+	return history.FormerEntryId != user.EntryId || history.FormerUserGeneration != userGeneration
 }
 
 func checkReuse(e *execution.Context, subject string) *apierror.Error {

@@ -19,6 +19,8 @@ func putUser(e *execution.Context, previous, user *pb.DirectoryEntry) *apierror.
 	provisioner, changesSubject := e.Caller.GetSubject(), user.Target != previous.Target
 	history, changesPerson := getNextHistory(e, previous, user)
 	isReuse := changesPerson && !changesSubject || changesSubject && hasFormerUser(e, user, history.UserGeneration)
+	changesName := model.LowercaseASCII(user.Target) != model.LowercaseASCII(previous.Target)
+	isReuse = isReuse || changesName && hasFormerUserInAnyCase(e, user, history.UserGeneration)
 	restoresMemberships := user.Active && (changesSubject || !previous.Active || e.IsSuspendedByProvisioner(user.Target, provisioner))
 	var endedSubjects []string
 	if changesSubject && previous.Revision != 0 {
@@ -28,10 +30,12 @@ func putUser(e *execution.Context, previous, user *pb.DirectoryEntry) *apierror.
 		endedSubjects = append(endedSubjects, user.Target)
 	}
 	var formerVariants, presentVariants caseVariants
-	if model.LowercaseASCII(user.Target) != model.LowercaseASCII(previous.Target) {
+	if changesName {
 		formerVariants = findCaseVariants(e, previous)
 	}
-	if isReuse || !user.Active {
+	// After a change of only the letter case, the variants are the user's own.
+	reusesVariants := isReuse && (changesName || changesPerson)
+	if reusesVariants || !user.Active {
 		presentVariants = findCaseVariants(e, user)
 	}
 	refusedSubjects := slices.Concat(endedSubjects, formerVariants.subjects, presentVariants.subjects)
@@ -42,7 +46,10 @@ func putUser(e *execution.Context, previous, user *pb.DirectoryEntry) *apierror.
 	}
 	var reusedSubjects []string
 	if isReuse {
-		reusedSubjects = append([]string{user.Target}, presentVariants.subjects...)
+		reusedSubjects = []string{user.Target}
+	}
+	if reusesVariants {
+		reusedSubjects = append(reusedSubjects, presentVariants.subjects...)
 	}
 	for _, subject := range reusedSubjects {
 		refusal = cmp.Or(refusal, checkReuse(e, subject))
@@ -62,6 +69,7 @@ func putUser(e *execution.Context, previous, user *pb.DirectoryEntry) *apierror.
 	presentVariants.endAccess(e)
 	if changesSubject {
 		e.ReleaseSubject(previous)
+		formerVariants.releaseName(e, previous)
 	}
 	for _, subject := range reusedSubjects {
 		resetSubject(e, subject)
@@ -137,6 +145,7 @@ func deprovisionUser(e *execution.Context, user *pb.DirectoryEntry, keepsEntry b
 		for _, subject := range subjects {
 			removeRoles(e, subject)
 		}
+		variants.releaseName(e, user)
 		e.DeleteProvisionedEntry(user)
 		return nil
 	}
