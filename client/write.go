@@ -76,6 +76,11 @@ func (c *Client) RevokeToken(ctx context.Context, request *pb.RevokeTokenRequest
 	return c.runWrite(ctx, &pb.Write{Operation: &pb.Write_RevokeToken{RevokeToken: request}})
 }
 
+// RecordAuthorityScopes is what each voter sends by itself when its CA file changes.
+func (c *Client) RecordAuthorityScopes(ctx context.Context, request *pb.RecordAuthorityScopesRequest) (*pb.WriteResult, error) {
+	return c.runWrite(ctx, &pb.Write{Operation: &pb.Write_RecordAuthorityScopes{RecordAuthorityScopes: request}})
+}
+
 // RetireAuthority makes the cluster permanently refuse every client certificate of one authority.
 func (c *Client) RetireAuthority(ctx context.Context, request *pb.RetireAuthorityRequest) (*pb.WriteResult, error) {
 	return c.runWrite(ctx, &pb.Write{Operation: &pb.Write_RetireAuthority{RetireAuthority: request}})

@@ -73,7 +73,7 @@ Every certificate in `ca_file` could name `user:admin`, and SPIRE's default Orga
 | Replicated state | It cannot be restored with a machine, but the scope is needed before there is state, and adding an authority would take two steps that can disagree. |
 | Lines before the certificate in `ca_file` | Chosen. They are reloaded and copied with the certificate, and RFC 7468 has parsers skip them. |
 
-The cost is that a restored file has its old scope. To take names away from an authority for good, retire it.
+A restored file has its old scope, which the voters now [override](bug-restored-file-widens-scope.md).
 
 | Which authority is unrestricted by default | Verdict |
 |---|---|

@@ -172,6 +172,7 @@ func (f *authorizationFixture) listCases() []authorizationCase {
 		{"ListRoles", &pb.ListRolesRequest{}, withAdmins(roleAuditor)},
 		{"RevokeCertificate", &pb.RevokeCertificateRequest{SerialNumber: "1"}, admins},
 		{"RevokeToken", &pb.RevokeTokenRequest{TokenId: strings.Repeat("0", 48)}, admins},
+		{"RecordAuthorityScopes", &pb.RecordAuthorityScopesRequest{Node: "a1"}, admins},
 		{"RetireAuthority", &pb.RetireAuthorityRequest{KeyFingerprint: strings.Repeat("0", 64)}, admins},
 		{"ListRevokedCertificates", &pb.ListRevokedCertificatesRequest{}, withAdmins(roleAuditor)},
 		{"SuspendSubject", &pb.SuspensionRequest{Subject: other}, admins},

@@ -64,7 +64,7 @@ const file_grantd_v1_grantd_proto_rawDesc = "" +
 	"\vDeprovision\x12\x1d.grantd.v1.DeprovisionRequest\x1a\x16.grantd.v1.WriteResult\x12O\n" +
 	"\x12AddDirectoryMember\x12!.grantd.v1.DirectoryMemberRequest\x1a\x16.grantd.v1.WriteResult\x12R\n" +
 	"\x15RemoveDirectoryMember\x12!.grantd.v1.DirectoryMemberRequest\x1a\x16.grantd.v1.WriteResult\x12g\n" +
-	"\x14ListDirectoryEntries\x12&.grantd.v1.ListDirectoryEntriesRequest\x1a'.grantd.v1.ListDirectoryEntriesResponse2\xf6\v\n" +
+	"\x14ListDirectoryEntries\x12&.grantd.v1.ListDirectoryEntriesRequest\x1a'.grantd.v1.ListDirectoryEntriesResponse2\xd0\f\n" +
 	"\fAdminService\x129\n" +
 	"\aAddRole\x12\x16.grantd.v1.RoleRequest\x1a\x16.grantd.v1.WriteResult\x12<\n" +
 	"\n" +
@@ -76,7 +76,8 @@ const file_grantd_v1_grantd_proto_rawDesc = "" +
 	"\x11RevokeCertificate\x12#.grantd.v1.RevokeCertificateRequest\x1a\x16.grantd.v1.WriteResult\x12D\n" +
 	"\vRevokeToken\x12\x1d.grantd.v1.RevokeTokenRequest\x1a\x16.grantd.v1.WriteResult\x12p\n" +
 	"\x17ListRevokedCertificates\x12).grantd.v1.ListRevokedCertificatesRequest\x1a*.grantd.v1.ListRevokedCertificatesResponse\x12L\n" +
-	"\x0fRetireAuthority\x12!.grantd.v1.RetireAuthorityRequest\x1a\x16.grantd.v1.WriteResult\x12F\n" +
+	"\x0fRetireAuthority\x12!.grantd.v1.RetireAuthorityRequest\x1a\x16.grantd.v1.WriteResult\x12X\n" +
+	"\x15RecordAuthorityScopes\x12'.grantd.v1.RecordAuthorityScopesRequest\x1a\x16.grantd.v1.WriteResult\x12F\n" +
 	"\x0eSuspendSubject\x12\x1c.grantd.v1.SuspensionRequest\x1a\x16.grantd.v1.WriteResult\x12H\n" +
 	"\x10ReinstateSubject\x12\x1c.grantd.v1.SuspensionRequest\x1a\x16.grantd.v1.WriteResult\x12j\n" +
 	"\x15ListSuspendedSubjects\x12'.grantd.v1.ListSuspendedSubjectsRequest\x1a(.grantd.v1.ListSuspendedSubjectsResponse\x12F\n" +
@@ -130,39 +131,40 @@ var file_grantd_v1_grantd_proto_goTypes = []any{
 	(*RevokeTokenRequest)(nil),              // 35: grantd.v1.RevokeTokenRequest
 	(*ListRevokedCertificatesRequest)(nil),  // 36: grantd.v1.ListRevokedCertificatesRequest
 	(*RetireAuthorityRequest)(nil),          // 37: grantd.v1.RetireAuthorityRequest
-	(*SuspensionRequest)(nil),               // 38: grantd.v1.SuspensionRequest
-	(*ListSuspendedSubjectsRequest)(nil),    // 39: grantd.v1.ListSuspendedSubjectsRequest
-	(*GetStatusRequest)(nil),                // 40: grantd.v1.GetStatusRequest
-	(*PutNodeRequest)(nil),                  // 41: grantd.v1.PutNodeRequest
-	(*RemoveNodeRequest)(nil),               // 42: grantd.v1.RemoveNodeRequest
-	(*AcceptDataLossRequest)(nil),           // 43: grantd.v1.AcceptDataLossRequest
-	(*ConfirmDisksRequest)(nil),             // 44: grantd.v1.ConfirmDisksRequest
-	(*StageNodeRequest)(nil),                // 45: grantd.v1.StageNodeRequest
-	(*AcceptGrantsRequest)(nil),             // 46: grantd.v1.AcceptGrantsRequest
-	(*AcceptTimeRequest)(nil),               // 47: grantd.v1.AcceptTimeRequest
-	(*WriteResult)(nil),                     // 48: grantd.v1.WriteResult
-	(*BatchWriteResponse)(nil),              // 49: grantd.v1.BatchWriteResponse
-	(*CheckResponse)(nil),                   // 50: grantd.v1.CheckResponse
-	(*BatchCheckResponse)(nil),              // 51: grantd.v1.BatchCheckResponse
-	(*CheckStreamResponse)(nil),             // 52: grantd.v1.CheckStreamResponse
-	(*ExplainResponse)(nil),                 // 53: grantd.v1.ExplainResponse
-	(*GetGrantResponse)(nil),                // 54: grantd.v1.GetGrantResponse
-	(*ListGrantsResponse)(nil),              // 55: grantd.v1.ListGrantsResponse
-	(*ListSubjectsResponse)(nil),            // 56: grantd.v1.ListSubjectsResponse
-	(*ListResourcesResponse)(nil),           // 57: grantd.v1.ListResourcesResponse
-	(*ListActionsResponse)(nil),             // 58: grantd.v1.ListActionsResponse
-	(*ListGroupsResponse)(nil),              // 59: grantd.v1.ListGroupsResponse
-	(*ListMembershipsResponse)(nil),         // 60: grantd.v1.ListMembershipsResponse
-	(*ListActionSetsResponse)(nil),          // 61: grantd.v1.ListActionSetsResponse
-	(*ListDirectoryEntriesResponse)(nil),    // 62: grantd.v1.ListDirectoryEntriesResponse
-	(*ListRolesResponse)(nil),               // 63: grantd.v1.ListRolesResponse
-	(*ListQuotasResponse)(nil),              // 64: grantd.v1.ListQuotasResponse
-	(*ListRevokedCertificatesResponse)(nil), // 65: grantd.v1.ListRevokedCertificatesResponse
-	(*ListSuspendedSubjectsResponse)(nil),   // 66: grantd.v1.ListSuspendedSubjectsResponse
-	(*GetStatusResponse)(nil),               // 67: grantd.v1.GetStatusResponse
-	(*AcceptDataLossResponse)(nil),          // 68: grantd.v1.AcceptDataLossResponse
-	(*ConfirmDisksResponse)(nil),            // 69: grantd.v1.ConfirmDisksResponse
-	(*StageNodeResponse)(nil),               // 70: grantd.v1.StageNodeResponse
+	(*RecordAuthorityScopesRequest)(nil),    // 38: grantd.v1.RecordAuthorityScopesRequest
+	(*SuspensionRequest)(nil),               // 39: grantd.v1.SuspensionRequest
+	(*ListSuspendedSubjectsRequest)(nil),    // 40: grantd.v1.ListSuspendedSubjectsRequest
+	(*GetStatusRequest)(nil),                // 41: grantd.v1.GetStatusRequest
+	(*PutNodeRequest)(nil),                  // 42: grantd.v1.PutNodeRequest
+	(*RemoveNodeRequest)(nil),               // 43: grantd.v1.RemoveNodeRequest
+	(*AcceptDataLossRequest)(nil),           // 44: grantd.v1.AcceptDataLossRequest
+	(*ConfirmDisksRequest)(nil),             // 45: grantd.v1.ConfirmDisksRequest
+	(*StageNodeRequest)(nil),                // 46: grantd.v1.StageNodeRequest
+	(*AcceptGrantsRequest)(nil),             // 47: grantd.v1.AcceptGrantsRequest
+	(*AcceptTimeRequest)(nil),               // 48: grantd.v1.AcceptTimeRequest
+	(*WriteResult)(nil),                     // 49: grantd.v1.WriteResult
+	(*BatchWriteResponse)(nil),              // 50: grantd.v1.BatchWriteResponse
+	(*CheckResponse)(nil),                   // 51: grantd.v1.CheckResponse
+	(*BatchCheckResponse)(nil),              // 52: grantd.v1.BatchCheckResponse
+	(*CheckStreamResponse)(nil),             // 53: grantd.v1.CheckStreamResponse
+	(*ExplainResponse)(nil),                 // 54: grantd.v1.ExplainResponse
+	(*GetGrantResponse)(nil),                // 55: grantd.v1.GetGrantResponse
+	(*ListGrantsResponse)(nil),              // 56: grantd.v1.ListGrantsResponse
+	(*ListSubjectsResponse)(nil),            // 57: grantd.v1.ListSubjectsResponse
+	(*ListResourcesResponse)(nil),           // 58: grantd.v1.ListResourcesResponse
+	(*ListActionsResponse)(nil),             // 59: grantd.v1.ListActionsResponse
+	(*ListGroupsResponse)(nil),              // 60: grantd.v1.ListGroupsResponse
+	(*ListMembershipsResponse)(nil),         // 61: grantd.v1.ListMembershipsResponse
+	(*ListActionSetsResponse)(nil),          // 62: grantd.v1.ListActionSetsResponse
+	(*ListDirectoryEntriesResponse)(nil),    // 63: grantd.v1.ListDirectoryEntriesResponse
+	(*ListRolesResponse)(nil),               // 64: grantd.v1.ListRolesResponse
+	(*ListQuotasResponse)(nil),              // 65: grantd.v1.ListQuotasResponse
+	(*ListRevokedCertificatesResponse)(nil), // 66: grantd.v1.ListRevokedCertificatesResponse
+	(*ListSuspendedSubjectsResponse)(nil),   // 67: grantd.v1.ListSuspendedSubjectsResponse
+	(*GetStatusResponse)(nil),               // 68: grantd.v1.GetStatusResponse
+	(*AcceptDataLossResponse)(nil),          // 69: grantd.v1.AcceptDataLossResponse
+	(*ConfirmDisksResponse)(nil),            // 70: grantd.v1.ConfirmDisksResponse
+	(*StageNodeResponse)(nil),               // 71: grantd.v1.StageNodeResponse
 }
 var file_grantd_v1_grantd_proto_depIdxs = []int32{
 	0,  // 0: grantd.v1.PermissionService.Grant:input_type -> grantd.v1.GrantRequest
@@ -208,73 +210,75 @@ var file_grantd_v1_grantd_proto_depIdxs = []int32{
 	35, // 40: grantd.v1.AdminService.RevokeToken:input_type -> grantd.v1.RevokeTokenRequest
 	36, // 41: grantd.v1.AdminService.ListRevokedCertificates:input_type -> grantd.v1.ListRevokedCertificatesRequest
 	37, // 42: grantd.v1.AdminService.RetireAuthority:input_type -> grantd.v1.RetireAuthorityRequest
-	38, // 43: grantd.v1.AdminService.SuspendSubject:input_type -> grantd.v1.SuspensionRequest
-	38, // 44: grantd.v1.AdminService.ReinstateSubject:input_type -> grantd.v1.SuspensionRequest
-	39, // 45: grantd.v1.AdminService.ListSuspendedSubjects:input_type -> grantd.v1.ListSuspendedSubjectsRequest
-	40, // 46: grantd.v1.AdminService.GetStatus:input_type -> grantd.v1.GetStatusRequest
-	41, // 47: grantd.v1.AdminService.PutNode:input_type -> grantd.v1.PutNodeRequest
-	42, // 48: grantd.v1.AdminService.RemoveNode:input_type -> grantd.v1.RemoveNodeRequest
-	43, // 49: grantd.v1.AdminService.AcceptDataLoss:input_type -> grantd.v1.AcceptDataLossRequest
-	44, // 50: grantd.v1.AdminService.ConfirmDisks:input_type -> grantd.v1.ConfirmDisksRequest
-	45, // 51: grantd.v1.AdminService.StageNode:input_type -> grantd.v1.StageNodeRequest
-	46, // 52: grantd.v1.AdminService.AcceptGrants:input_type -> grantd.v1.AcceptGrantsRequest
-	47, // 53: grantd.v1.AdminService.AcceptTime:input_type -> grantd.v1.AcceptTimeRequest
-	48, // 54: grantd.v1.PermissionService.Grant:output_type -> grantd.v1.WriteResult
-	48, // 55: grantd.v1.PermissionService.Delegate:output_type -> grantd.v1.WriteResult
-	48, // 56: grantd.v1.PermissionService.Renew:output_type -> grantd.v1.WriteResult
-	48, // 57: grantd.v1.PermissionService.Revoke:output_type -> grantd.v1.WriteResult
-	48, // 58: grantd.v1.PermissionService.RevokeSubject:output_type -> grantd.v1.WriteResult
-	48, // 59: grantd.v1.PermissionService.RecordImport:output_type -> grantd.v1.WriteResult
-	49, // 60: grantd.v1.PermissionService.BatchWrite:output_type -> grantd.v1.BatchWriteResponse
-	50, // 61: grantd.v1.PermissionService.Check:output_type -> grantd.v1.CheckResponse
-	51, // 62: grantd.v1.PermissionService.BatchCheck:output_type -> grantd.v1.BatchCheckResponse
-	52, // 63: grantd.v1.PermissionService.CheckStream:output_type -> grantd.v1.CheckStreamResponse
-	53, // 64: grantd.v1.PermissionService.Explain:output_type -> grantd.v1.ExplainResponse
-	54, // 65: grantd.v1.PermissionService.GetGrant:output_type -> grantd.v1.GetGrantResponse
-	55, // 66: grantd.v1.PermissionService.ListGrants:output_type -> grantd.v1.ListGrantsResponse
-	56, // 67: grantd.v1.PermissionService.ListSubjects:output_type -> grantd.v1.ListSubjectsResponse
-	57, // 68: grantd.v1.PermissionService.ListResources:output_type -> grantd.v1.ListResourcesResponse
-	58, // 69: grantd.v1.PermissionService.ListActions:output_type -> grantd.v1.ListActionsResponse
-	48, // 70: grantd.v1.GroupService.CreateGroup:output_type -> grantd.v1.WriteResult
-	48, // 71: grantd.v1.GroupService.DeleteGroup:output_type -> grantd.v1.WriteResult
-	48, // 72: grantd.v1.GroupService.AddGroupAdmin:output_type -> grantd.v1.WriteResult
-	48, // 73: grantd.v1.GroupService.RemoveGroupAdmin:output_type -> grantd.v1.WriteResult
-	48, // 74: grantd.v1.GroupService.AddMember:output_type -> grantd.v1.WriteResult
-	48, // 75: grantd.v1.GroupService.RemoveMember:output_type -> grantd.v1.WriteResult
-	59, // 76: grantd.v1.GroupService.ListGroups:output_type -> grantd.v1.ListGroupsResponse
-	60, // 77: grantd.v1.GroupService.ListMemberships:output_type -> grantd.v1.ListMembershipsResponse
-	48, // 78: grantd.v1.GroupService.PutActionSet:output_type -> grantd.v1.WriteResult
-	48, // 79: grantd.v1.GroupService.RemoveActions:output_type -> grantd.v1.WriteResult
-	48, // 80: grantd.v1.GroupService.DeleteActionSet:output_type -> grantd.v1.WriteResult
-	61, // 81: grantd.v1.GroupService.ListActionSets:output_type -> grantd.v1.ListActionSetsResponse
-	48, // 82: grantd.v1.GroupService.PutDirectoryEntry:output_type -> grantd.v1.WriteResult
-	48, // 83: grantd.v1.GroupService.DeleteDirectoryEntry:output_type -> grantd.v1.WriteResult
-	48, // 84: grantd.v1.GroupService.Deprovision:output_type -> grantd.v1.WriteResult
-	48, // 85: grantd.v1.GroupService.AddDirectoryMember:output_type -> grantd.v1.WriteResult
-	48, // 86: grantd.v1.GroupService.RemoveDirectoryMember:output_type -> grantd.v1.WriteResult
-	62, // 87: grantd.v1.GroupService.ListDirectoryEntries:output_type -> grantd.v1.ListDirectoryEntriesResponse
-	48, // 88: grantd.v1.AdminService.AddRole:output_type -> grantd.v1.WriteResult
-	48, // 89: grantd.v1.AdminService.RemoveRole:output_type -> grantd.v1.WriteResult
-	63, // 90: grantd.v1.AdminService.ListRoles:output_type -> grantd.v1.ListRolesResponse
-	48, // 91: grantd.v1.AdminService.SetQuota:output_type -> grantd.v1.WriteResult
-	64, // 92: grantd.v1.AdminService.ListQuotas:output_type -> grantd.v1.ListQuotasResponse
-	48, // 93: grantd.v1.AdminService.RevokeCertificate:output_type -> grantd.v1.WriteResult
-	48, // 94: grantd.v1.AdminService.RevokeToken:output_type -> grantd.v1.WriteResult
-	65, // 95: grantd.v1.AdminService.ListRevokedCertificates:output_type -> grantd.v1.ListRevokedCertificatesResponse
-	48, // 96: grantd.v1.AdminService.RetireAuthority:output_type -> grantd.v1.WriteResult
-	48, // 97: grantd.v1.AdminService.SuspendSubject:output_type -> grantd.v1.WriteResult
-	48, // 98: grantd.v1.AdminService.ReinstateSubject:output_type -> grantd.v1.WriteResult
-	66, // 99: grantd.v1.AdminService.ListSuspendedSubjects:output_type -> grantd.v1.ListSuspendedSubjectsResponse
-	67, // 100: grantd.v1.AdminService.GetStatus:output_type -> grantd.v1.GetStatusResponse
-	48, // 101: grantd.v1.AdminService.PutNode:output_type -> grantd.v1.WriteResult
-	48, // 102: grantd.v1.AdminService.RemoveNode:output_type -> grantd.v1.WriteResult
-	68, // 103: grantd.v1.AdminService.AcceptDataLoss:output_type -> grantd.v1.AcceptDataLossResponse
-	69, // 104: grantd.v1.AdminService.ConfirmDisks:output_type -> grantd.v1.ConfirmDisksResponse
-	70, // 105: grantd.v1.AdminService.StageNode:output_type -> grantd.v1.StageNodeResponse
-	48, // 106: grantd.v1.AdminService.AcceptGrants:output_type -> grantd.v1.WriteResult
-	48, // 107: grantd.v1.AdminService.AcceptTime:output_type -> grantd.v1.WriteResult
-	54, // [54:108] is the sub-list for method output_type
-	0,  // [0:54] is the sub-list for method input_type
+	38, // 43: grantd.v1.AdminService.RecordAuthorityScopes:input_type -> grantd.v1.RecordAuthorityScopesRequest
+	39, // 44: grantd.v1.AdminService.SuspendSubject:input_type -> grantd.v1.SuspensionRequest
+	39, // 45: grantd.v1.AdminService.ReinstateSubject:input_type -> grantd.v1.SuspensionRequest
+	40, // 46: grantd.v1.AdminService.ListSuspendedSubjects:input_type -> grantd.v1.ListSuspendedSubjectsRequest
+	41, // 47: grantd.v1.AdminService.GetStatus:input_type -> grantd.v1.GetStatusRequest
+	42, // 48: grantd.v1.AdminService.PutNode:input_type -> grantd.v1.PutNodeRequest
+	43, // 49: grantd.v1.AdminService.RemoveNode:input_type -> grantd.v1.RemoveNodeRequest
+	44, // 50: grantd.v1.AdminService.AcceptDataLoss:input_type -> grantd.v1.AcceptDataLossRequest
+	45, // 51: grantd.v1.AdminService.ConfirmDisks:input_type -> grantd.v1.ConfirmDisksRequest
+	46, // 52: grantd.v1.AdminService.StageNode:input_type -> grantd.v1.StageNodeRequest
+	47, // 53: grantd.v1.AdminService.AcceptGrants:input_type -> grantd.v1.AcceptGrantsRequest
+	48, // 54: grantd.v1.AdminService.AcceptTime:input_type -> grantd.v1.AcceptTimeRequest
+	49, // 55: grantd.v1.PermissionService.Grant:output_type -> grantd.v1.WriteResult
+	49, // 56: grantd.v1.PermissionService.Delegate:output_type -> grantd.v1.WriteResult
+	49, // 57: grantd.v1.PermissionService.Renew:output_type -> grantd.v1.WriteResult
+	49, // 58: grantd.v1.PermissionService.Revoke:output_type -> grantd.v1.WriteResult
+	49, // 59: grantd.v1.PermissionService.RevokeSubject:output_type -> grantd.v1.WriteResult
+	49, // 60: grantd.v1.PermissionService.RecordImport:output_type -> grantd.v1.WriteResult
+	50, // 61: grantd.v1.PermissionService.BatchWrite:output_type -> grantd.v1.BatchWriteResponse
+	51, // 62: grantd.v1.PermissionService.Check:output_type -> grantd.v1.CheckResponse
+	52, // 63: grantd.v1.PermissionService.BatchCheck:output_type -> grantd.v1.BatchCheckResponse
+	53, // 64: grantd.v1.PermissionService.CheckStream:output_type -> grantd.v1.CheckStreamResponse
+	54, // 65: grantd.v1.PermissionService.Explain:output_type -> grantd.v1.ExplainResponse
+	55, // 66: grantd.v1.PermissionService.GetGrant:output_type -> grantd.v1.GetGrantResponse
+	56, // 67: grantd.v1.PermissionService.ListGrants:output_type -> grantd.v1.ListGrantsResponse
+	57, // 68: grantd.v1.PermissionService.ListSubjects:output_type -> grantd.v1.ListSubjectsResponse
+	58, // 69: grantd.v1.PermissionService.ListResources:output_type -> grantd.v1.ListResourcesResponse
+	59, // 70: grantd.v1.PermissionService.ListActions:output_type -> grantd.v1.ListActionsResponse
+	49, // 71: grantd.v1.GroupService.CreateGroup:output_type -> grantd.v1.WriteResult
+	49, // 72: grantd.v1.GroupService.DeleteGroup:output_type -> grantd.v1.WriteResult
+	49, // 73: grantd.v1.GroupService.AddGroupAdmin:output_type -> grantd.v1.WriteResult
+	49, // 74: grantd.v1.GroupService.RemoveGroupAdmin:output_type -> grantd.v1.WriteResult
+	49, // 75: grantd.v1.GroupService.AddMember:output_type -> grantd.v1.WriteResult
+	49, // 76: grantd.v1.GroupService.RemoveMember:output_type -> grantd.v1.WriteResult
+	60, // 77: grantd.v1.GroupService.ListGroups:output_type -> grantd.v1.ListGroupsResponse
+	61, // 78: grantd.v1.GroupService.ListMemberships:output_type -> grantd.v1.ListMembershipsResponse
+	49, // 79: grantd.v1.GroupService.PutActionSet:output_type -> grantd.v1.WriteResult
+	49, // 80: grantd.v1.GroupService.RemoveActions:output_type -> grantd.v1.WriteResult
+	49, // 81: grantd.v1.GroupService.DeleteActionSet:output_type -> grantd.v1.WriteResult
+	62, // 82: grantd.v1.GroupService.ListActionSets:output_type -> grantd.v1.ListActionSetsResponse
+	49, // 83: grantd.v1.GroupService.PutDirectoryEntry:output_type -> grantd.v1.WriteResult
+	49, // 84: grantd.v1.GroupService.DeleteDirectoryEntry:output_type -> grantd.v1.WriteResult
+	49, // 85: grantd.v1.GroupService.Deprovision:output_type -> grantd.v1.WriteResult
+	49, // 86: grantd.v1.GroupService.AddDirectoryMember:output_type -> grantd.v1.WriteResult
+	49, // 87: grantd.v1.GroupService.RemoveDirectoryMember:output_type -> grantd.v1.WriteResult
+	63, // 88: grantd.v1.GroupService.ListDirectoryEntries:output_type -> grantd.v1.ListDirectoryEntriesResponse
+	49, // 89: grantd.v1.AdminService.AddRole:output_type -> grantd.v1.WriteResult
+	49, // 90: grantd.v1.AdminService.RemoveRole:output_type -> grantd.v1.WriteResult
+	64, // 91: grantd.v1.AdminService.ListRoles:output_type -> grantd.v1.ListRolesResponse
+	49, // 92: grantd.v1.AdminService.SetQuota:output_type -> grantd.v1.WriteResult
+	65, // 93: grantd.v1.AdminService.ListQuotas:output_type -> grantd.v1.ListQuotasResponse
+	49, // 94: grantd.v1.AdminService.RevokeCertificate:output_type -> grantd.v1.WriteResult
+	49, // 95: grantd.v1.AdminService.RevokeToken:output_type -> grantd.v1.WriteResult
+	66, // 96: grantd.v1.AdminService.ListRevokedCertificates:output_type -> grantd.v1.ListRevokedCertificatesResponse
+	49, // 97: grantd.v1.AdminService.RetireAuthority:output_type -> grantd.v1.WriteResult
+	49, // 98: grantd.v1.AdminService.RecordAuthorityScopes:output_type -> grantd.v1.WriteResult
+	49, // 99: grantd.v1.AdminService.SuspendSubject:output_type -> grantd.v1.WriteResult
+	49, // 100: grantd.v1.AdminService.ReinstateSubject:output_type -> grantd.v1.WriteResult
+	67, // 101: grantd.v1.AdminService.ListSuspendedSubjects:output_type -> grantd.v1.ListSuspendedSubjectsResponse
+	68, // 102: grantd.v1.AdminService.GetStatus:output_type -> grantd.v1.GetStatusResponse
+	49, // 103: grantd.v1.AdminService.PutNode:output_type -> grantd.v1.WriteResult
+	49, // 104: grantd.v1.AdminService.RemoveNode:output_type -> grantd.v1.WriteResult
+	69, // 105: grantd.v1.AdminService.AcceptDataLoss:output_type -> grantd.v1.AcceptDataLossResponse
+	70, // 106: grantd.v1.AdminService.ConfirmDisks:output_type -> grantd.v1.ConfirmDisksResponse
+	71, // 107: grantd.v1.AdminService.StageNode:output_type -> grantd.v1.StageNodeResponse
+	49, // 108: grantd.v1.AdminService.AcceptGrants:output_type -> grantd.v1.WriteResult
+	49, // 109: grantd.v1.AdminService.AcceptTime:output_type -> grantd.v1.WriteResult
+	55, // [55:110] is the sub-list for method output_type
+	0,  // [0:55] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

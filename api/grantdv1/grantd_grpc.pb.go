@@ -1527,6 +1527,7 @@ const (
 	AdminService_RevokeToken_FullMethodName             = "/grantd.v1.AdminService/RevokeToken"
 	AdminService_ListRevokedCertificates_FullMethodName = "/grantd.v1.AdminService/ListRevokedCertificates"
 	AdminService_RetireAuthority_FullMethodName         = "/grantd.v1.AdminService/RetireAuthority"
+	AdminService_RecordAuthorityScopes_FullMethodName   = "/grantd.v1.AdminService/RecordAuthorityScopes"
 	AdminService_SuspendSubject_FullMethodName          = "/grantd.v1.AdminService/SuspendSubject"
 	AdminService_ReinstateSubject_FullMethodName        = "/grantd.v1.AdminService/ReinstateSubject"
 	AdminService_ListSuspendedSubjects_FullMethodName   = "/grantd.v1.AdminService/ListSuspendedSubjects"
@@ -1564,6 +1565,8 @@ type AdminServiceClient interface {
 	ListRevokedCertificates(ctx context.Context, in *ListRevokedCertificatesRequest, opts ...grpc.CallOption) (*ListRevokedCertificatesResponse, error)
 	// Permanently refuses every client certificate whose chain has this authority, whatever a node's CA file holds.
 	RetireAuthority(ctx context.Context, in *RetireAuthorityRequest, opts ...grpc.CallOption) (*WriteResult, error)
+	// Each voter calls this by itself when its CA file changes. Every node refuses a caller that the records of three voters exclude.
+	RecordAuthorityScopes(ctx context.Context, in *RecordAuthorityScopesRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// Ends a subject's grants and requests, and refuses its credentials and new grants to it.
 	SuspendSubject(ctx context.Context, in *SuspensionRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// Ends a suspension. It revives no grant or request. An active user of the SCIM directory joins its assigned groups again.
@@ -1684,6 +1687,16 @@ func (c *adminServiceClient) RetireAuthority(ctx context.Context, in *RetireAuth
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WriteResult)
 	err := c.cc.Invoke(ctx, AdminService_RetireAuthority_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminServiceClient) RecordAuthorityScopes(ctx context.Context, in *RecordAuthorityScopesRequest, opts ...grpc.CallOption) (*WriteResult, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResult)
+	err := c.cc.Invoke(ctx, AdminService_RecordAuthorityScopes_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -1824,6 +1837,8 @@ type AdminServiceServer interface {
 	ListRevokedCertificates(context.Context, *ListRevokedCertificatesRequest) (*ListRevokedCertificatesResponse, error)
 	// Permanently refuses every client certificate whose chain has this authority, whatever a node's CA file holds.
 	RetireAuthority(context.Context, *RetireAuthorityRequest) (*WriteResult, error)
+	// Each voter calls this by itself when its CA file changes. Every node refuses a caller that the records of three voters exclude.
+	RecordAuthorityScopes(context.Context, *RecordAuthorityScopesRequest) (*WriteResult, error)
 	// Ends a subject's grants and requests, and refuses its credentials and new grants to it.
 	SuspendSubject(context.Context, *SuspensionRequest) (*WriteResult, error)
 	// Ends a suspension. It revives no grant or request. An active user of the SCIM directory joins its assigned groups again.
@@ -1886,6 +1901,9 @@ func (UnimplementedAdminServiceServer) ListRevokedCertificates(context.Context, 
 }
 func (UnimplementedAdminServiceServer) RetireAuthority(context.Context, *RetireAuthorityRequest) (*WriteResult, error) {
 	return nil, status.Error(codes.Unimplemented, "method RetireAuthority not implemented")
+}
+func (UnimplementedAdminServiceServer) RecordAuthorityScopes(context.Context, *RecordAuthorityScopesRequest) (*WriteResult, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecordAuthorityScopes not implemented")
 }
 func (UnimplementedAdminServiceServer) SuspendSubject(context.Context, *SuspensionRequest) (*WriteResult, error) {
 	return nil, status.Error(codes.Unimplemented, "method SuspendSubject not implemented")
@@ -2099,6 +2117,24 @@ func _AdminService_RetireAuthority_Handler(srv interface{}, ctx context.Context,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServiceServer).RetireAuthority(ctx, req.(*RetireAuthorityRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdminService_RecordAuthorityScopes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecordAuthorityScopesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).RecordAuthorityScopes(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_RecordAuthorityScopes_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).RecordAuthorityScopes(ctx, req.(*RecordAuthorityScopesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -2343,6 +2379,10 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RetireAuthority",
 			Handler:    _AdminService_RetireAuthority_Handler,
+		},
+		{
+			MethodName: "RecordAuthorityScopes",
+			Handler:    _AdminService_RecordAuthorityScopes_Handler,
 		},
 		{
 			MethodName: "SuspendSubject",

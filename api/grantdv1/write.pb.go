@@ -1348,6 +1348,7 @@ type Write struct {
 	//	*Write_AddDirectoryMember
 	//	*Write_RemoveDirectoryMember
 	//	*Write_RevokeToken
+	//	*Write_RecordAuthorityScopes
 	//	*Write_RecordImport
 	Operation     isWrite_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
@@ -1751,6 +1752,15 @@ func (x *Write) GetRevokeToken() *RevokeTokenRequest {
 	return nil
 }
 
+func (x *Write) GetRecordAuthorityScopes() *RecordAuthorityScopesRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Write_RecordAuthorityScopes); ok {
+			return x.RecordAuthorityScopes
+		}
+	}
+	return nil
+}
+
 func (x *Write) GetRecordImport() *RecordImportRequest {
 	if x != nil {
 		if x, ok := x.Operation.(*Write_RecordImport); ok {
@@ -1924,6 +1934,10 @@ type Write_RevokeToken struct {
 	RevokeToken *RevokeTokenRequest `protobuf:"bytes,65,opt,name=revoke_token,json=revokeToken,proto3,oneof"`
 }
 
+type Write_RecordAuthorityScopes struct {
+	RecordAuthorityScopes *RecordAuthorityScopesRequest `protobuf:"bytes,66,opt,name=record_authority_scopes,json=recordAuthorityScopes,proto3,oneof"`
+}
+
 type Write_RecordImport struct {
 	RecordImport *RecordImportRequest `protobuf:"bytes,70,opt,name=record_import,json=recordImport,proto3,oneof"`
 }
@@ -2007,6 +2021,8 @@ func (*Write_AddDirectoryMember) isWrite_Operation() {}
 func (*Write_RemoveDirectoryMember) isWrite_Operation() {}
 
 func (*Write_RevokeToken) isWrite_Operation() {}
+
+func (*Write_RecordAuthorityScopes) isWrite_Operation() {}
 
 func (*Write_RecordImport) isWrite_Operation() {}
 
@@ -2369,6 +2385,131 @@ func (x *RevokeTokenRequest) GetReason() string {
 	return ""
 }
 
+type RecordAuthorityScopesRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	OperationId string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	// The name of a voter.
+	Node string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	// The authorities that the voter's CA file limits. They replace its earlier record.
+	Scopes        []*AuthorityScope `protobuf:"bytes,3,rep,name=scopes,proto3" json:"scopes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordAuthorityScopesRequest) Reset() {
+	*x = RecordAuthorityScopesRequest{}
+	mi := &file_grantd_v1_write_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordAuthorityScopesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordAuthorityScopesRequest) ProtoMessage() {}
+
+func (x *RecordAuthorityScopesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_write_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordAuthorityScopesRequest.ProtoReflect.Descriptor instead.
+func (*RecordAuthorityScopesRequest) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *RecordAuthorityScopesRequest) GetOperationId() string {
+	if x != nil {
+		return x.OperationId
+	}
+	return ""
+}
+
+func (x *RecordAuthorityScopesRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *RecordAuthorityScopesRequest) GetScopes() []*AuthorityScope {
+	if x != nil {
+		return x.Scopes
+	}
+	return nil
+}
+
+// What the certificates below one authority may name.
+type AuthorityScope struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The SHA-256 of the authority's DER SubjectPublicKeyInfo.
+	KeyFingerprint []byte `protobuf:"bytes,1,opt,name=key_fingerprint,json=keyFingerprint,proto3" json:"key_fingerprint,omitempty"`
+	// Each is a name, or a prefix followed by "*".
+	SubjectPatterns []string `protobuf:"bytes,2,rep,name=subject_patterns,json=subjectPatterns,proto3" json:"subject_patterns,omitempty"`
+	GroupPatterns   []string `protobuf:"bytes,3,rep,name=group_patterns,json=groupPatterns,proto3" json:"group_patterns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *AuthorityScope) Reset() {
+	*x = AuthorityScope{}
+	mi := &file_grantd_v1_write_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuthorityScope) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuthorityScope) ProtoMessage() {}
+
+func (x *AuthorityScope) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_write_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuthorityScope.ProtoReflect.Descriptor instead.
+func (*AuthorityScope) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_write_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *AuthorityScope) GetKeyFingerprint() []byte {
+	if x != nil {
+		return x.KeyFingerprint
+	}
+	return nil
+}
+
+func (x *AuthorityScope) GetSubjectPatterns() []string {
+	if x != nil {
+		return x.SubjectPatterns
+	}
+	return nil
+}
+
+func (x *AuthorityScope) GetGroupPatterns() []string {
+	if x != nil {
+		return x.GroupPatterns
+	}
+	return nil
+}
+
 var file_grantd_v1_write_proto_extTypes = []protoimpl.ExtensionInfo{
 	{
 		ExtendedType:  (*descriptorpb.FieldOptions)(nil),
@@ -2500,7 +2641,7 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\x05Audit\x12\x15\n" +
 	"\x11AUDIT_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aROUTINE\x10\x01\x12\f\n" +
-	"\bSECURITY\x10\x02\"\xfd\x1a\n" +
+	"\bSECURITY\x10\x02\"\xec\x1b\n" +
 	"\x05Write\x12;\n" +
 	"\x05grant\x18\x01 \x01(\v2\x17.grantd.v1.GrantRequestB\n" +
 	"\xa2\x9f\x19\x06\b\x01\x10\x01\x18\x01H\x00R\x05grant\x12D\n" +
@@ -2586,7 +2727,9 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\x17remove_directory_member\x188 \x01(\v2!.grantd.v1.DirectoryMemberRequestB\n" +
 	"\xa2\x9f\x19\x06\b\x02\x10\x01\x18\x03H\x00R\x15removeDirectoryMember\x12N\n" +
 	"\frevoke_token\x18A \x01(\v2\x1d.grantd.v1.RevokeTokenRequestB\n" +
-	"\xa2\x9f\x19\x06\b\x02\x10\x01\x18\x04H\x00R\vrevokeToken\x12Q\n" +
+	"\xa2\x9f\x19\x06\b\x02\x10\x01\x18\x04H\x00R\vrevokeToken\x12m\n" +
+	"\x17record_authority_scopes\x18B \x01(\v2'.grantd.v1.RecordAuthorityScopesRequestB\n" +
+	"\xa2\x9f\x19\x06\b\x03\x10\x02\x18\x04H\x00R\x15recordAuthorityScopes\x12Q\n" +
 	"\rrecord_import\x18F \x01(\v2\x1e.grantd.v1.RecordImportRequestB\n" +
 	"\xa2\x9f\x19\x06\b\x03\x10\x01\x18\x04H\x00R\frecordImportB\v\n" +
 	"\toperation\"\x81\x03\n" +
@@ -2618,7 +2761,15 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\x12RevokeTokenRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x19\n" +
 	"\btoken_id\x18\x02 \x01(\tR\atokenId\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason:^\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x88\x01\n" +
+	"\x1cRecordAuthorityScopesRequest\x12!\n" +
+	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x121\n" +
+	"\x06scopes\x18\x03 \x03(\v2\x19.grantd.v1.AuthorityScopeR\x06scopes\"\x8b\x01\n" +
+	"\x0eAuthorityScope\x12'\n" +
+	"\x0fkey_fingerprint\x18\x01 \x01(\fR\x0ekeyFingerprint\x12)\n" +
+	"\x10subject_patterns\x18\x02 \x03(\tR\x0fsubjectPatterns\x12%\n" +
+	"\x0egroup_patterns\x18\x03 \x03(\tR\rgroupPatterns:^\n" +
 	"\vdeclaration\x12\x1d.google.protobuf.FieldOptions\x18\xf4\x93\x03 \x01(\v2\x1b.grantd.v1.WriteDeclarationR\vdeclarationB%Z#polaris.example/grantd/api/grantdv1b\x06proto3"
 
 var (
@@ -2634,80 +2785,82 @@ func file_grantd_v1_write_proto_rawDescGZIP() []byte {
 }
 
 var file_grantd_v1_write_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_grantd_v1_write_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_grantd_v1_write_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_grantd_v1_write_proto_goTypes = []any{
-	(WriteDeclaration_Class)(0),         // 0: grantd.v1.WriteDeclaration.Class
-	(WriteDeclaration_Audit)(0),         // 1: grantd.v1.WriteDeclaration.Audit
-	(*GrantRequest)(nil),                // 2: grantd.v1.GrantRequest
-	(*DelegateRequest)(nil),             // 3: grantd.v1.DelegateRequest
-	(*RenewRequest)(nil),                // 4: grantd.v1.RenewRequest
-	(*RecordImportRequest)(nil),         // 5: grantd.v1.RecordImportRequest
-	(*RevokeRequest)(nil),               // 6: grantd.v1.RevokeRequest
-	(*RevokeSubjectRequest)(nil),        // 7: grantd.v1.RevokeSubjectRequest
-	(*RoleRequest)(nil),                 // 8: grantd.v1.RoleRequest
-	(*SuspensionRequest)(nil),           // 9: grantd.v1.SuspensionRequest
-	(*AuditRetention)(nil),              // 10: grantd.v1.AuditRetention
-	(*SetAuditRetentionRequest)(nil),    // 11: grantd.v1.SetAuditRetentionRequest
-	(*RevokeCertificateRequest)(nil),    // 12: grantd.v1.RevokeCertificateRequest
-	(*RetireAuthorityRequest)(nil),      // 13: grantd.v1.RetireAuthorityRequest
-	(*AcceptGrantsRequest)(nil),         // 14: grantd.v1.AcceptGrantsRequest
-	(*AcceptTimeRequest)(nil),           // 15: grantd.v1.AcceptTimeRequest
-	(*WriteDeclaration)(nil),            // 16: grantd.v1.WriteDeclaration
-	(*Write)(nil),                       // 17: grantd.v1.Write
-	(*WriteResult)(nil),                 // 18: grantd.v1.WriteResult
-	(*Removal)(nil),                     // 19: grantd.v1.Removal
-	(*BatchWriteRequest)(nil),           // 20: grantd.v1.BatchWriteRequest
-	(*BatchWriteResponse)(nil),          // 21: grantd.v1.BatchWriteResponse
-	(*RevokeTokenRequest)(nil),          // 22: grantd.v1.RevokeTokenRequest
-	(*durationpb.Duration)(nil),         // 23: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),       // 24: google.protobuf.Timestamp
-	(*ImportOptions)(nil),               // 25: grantd.v1.ImportOptions
-	(*RemoveMemberRequest)(nil),         // 26: grantd.v1.RemoveMemberRequest
-	(*AddMemberRequest)(nil),            // 27: grantd.v1.AddMemberRequest
-	(*PutNodeRequest)(nil),              // 28: grantd.v1.PutNodeRequest
-	(*RemoveNodeRequest)(nil),           // 29: grantd.v1.RemoveNodeRequest
-	(*CreateEntitlementRequest)(nil),    // 30: grantd.v1.CreateEntitlementRequest
-	(*RevokeEntitlementRequest)(nil),    // 31: grantd.v1.RevokeEntitlementRequest
-	(*RequestAccessRequest)(nil),        // 32: grantd.v1.RequestAccessRequest
-	(*ReviewRequest)(nil),               // 33: grantd.v1.ReviewRequest
-	(*CreateGroupRequest)(nil),          // 34: grantd.v1.CreateGroupRequest
-	(*DeleteGroupRequest)(nil),          // 35: grantd.v1.DeleteGroupRequest
-	(*GroupAdminRequest)(nil),           // 36: grantd.v1.GroupAdminRequest
-	(*ActionSetRequest)(nil),            // 37: grantd.v1.ActionSetRequest
-	(*DeleteActionSetRequest)(nil),      // 38: grantd.v1.DeleteActionSetRequest
-	(*SetQuotaRequest)(nil),             // 39: grantd.v1.SetQuotaRequest
-	(*UpdateEntitlementRequest)(nil),    // 40: grantd.v1.UpdateEntitlementRequest
-	(*RecordNotificationRequest)(nil),   // 41: grantd.v1.RecordNotificationRequest
-	(*PutDirectoryEntryRequest)(nil),    // 42: grantd.v1.PutDirectoryEntryRequest
-	(*DeleteDirectoryEntryRequest)(nil), // 43: grantd.v1.DeleteDirectoryEntryRequest
-	(*DeprovisionRequest)(nil),          // 44: grantd.v1.DeprovisionRequest
-	(*DirectoryMemberRequest)(nil),      // 45: grantd.v1.DirectoryMemberRequest
-	(*Grant)(nil),                       // 46: grantd.v1.Grant
-	(*Error)(nil),                       // 47: grantd.v1.Error
-	(*Entitlement)(nil),                 // 48: grantd.v1.Entitlement
-	(*AccessRequest)(nil),               // 49: grantd.v1.AccessRequest
-	(*Membership)(nil),                  // 50: grantd.v1.Membership
-	(*descriptorpb.FieldOptions)(nil),   // 51: google.protobuf.FieldOptions
+	(WriteDeclaration_Class)(0),          // 0: grantd.v1.WriteDeclaration.Class
+	(WriteDeclaration_Audit)(0),          // 1: grantd.v1.WriteDeclaration.Audit
+	(*GrantRequest)(nil),                 // 2: grantd.v1.GrantRequest
+	(*DelegateRequest)(nil),              // 3: grantd.v1.DelegateRequest
+	(*RenewRequest)(nil),                 // 4: grantd.v1.RenewRequest
+	(*RecordImportRequest)(nil),          // 5: grantd.v1.RecordImportRequest
+	(*RevokeRequest)(nil),                // 6: grantd.v1.RevokeRequest
+	(*RevokeSubjectRequest)(nil),         // 7: grantd.v1.RevokeSubjectRequest
+	(*RoleRequest)(nil),                  // 8: grantd.v1.RoleRequest
+	(*SuspensionRequest)(nil),            // 9: grantd.v1.SuspensionRequest
+	(*AuditRetention)(nil),               // 10: grantd.v1.AuditRetention
+	(*SetAuditRetentionRequest)(nil),     // 11: grantd.v1.SetAuditRetentionRequest
+	(*RevokeCertificateRequest)(nil),     // 12: grantd.v1.RevokeCertificateRequest
+	(*RetireAuthorityRequest)(nil),       // 13: grantd.v1.RetireAuthorityRequest
+	(*AcceptGrantsRequest)(nil),          // 14: grantd.v1.AcceptGrantsRequest
+	(*AcceptTimeRequest)(nil),            // 15: grantd.v1.AcceptTimeRequest
+	(*WriteDeclaration)(nil),             // 16: grantd.v1.WriteDeclaration
+	(*Write)(nil),                        // 17: grantd.v1.Write
+	(*WriteResult)(nil),                  // 18: grantd.v1.WriteResult
+	(*Removal)(nil),                      // 19: grantd.v1.Removal
+	(*BatchWriteRequest)(nil),            // 20: grantd.v1.BatchWriteRequest
+	(*BatchWriteResponse)(nil),           // 21: grantd.v1.BatchWriteResponse
+	(*RevokeTokenRequest)(nil),           // 22: grantd.v1.RevokeTokenRequest
+	(*RecordAuthorityScopesRequest)(nil), // 23: grantd.v1.RecordAuthorityScopesRequest
+	(*AuthorityScope)(nil),               // 24: grantd.v1.AuthorityScope
+	(*durationpb.Duration)(nil),          // 25: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),        // 26: google.protobuf.Timestamp
+	(*ImportOptions)(nil),                // 27: grantd.v1.ImportOptions
+	(*RemoveMemberRequest)(nil),          // 28: grantd.v1.RemoveMemberRequest
+	(*AddMemberRequest)(nil),             // 29: grantd.v1.AddMemberRequest
+	(*PutNodeRequest)(nil),               // 30: grantd.v1.PutNodeRequest
+	(*RemoveNodeRequest)(nil),            // 31: grantd.v1.RemoveNodeRequest
+	(*CreateEntitlementRequest)(nil),     // 32: grantd.v1.CreateEntitlementRequest
+	(*RevokeEntitlementRequest)(nil),     // 33: grantd.v1.RevokeEntitlementRequest
+	(*RequestAccessRequest)(nil),         // 34: grantd.v1.RequestAccessRequest
+	(*ReviewRequest)(nil),                // 35: grantd.v1.ReviewRequest
+	(*CreateGroupRequest)(nil),           // 36: grantd.v1.CreateGroupRequest
+	(*DeleteGroupRequest)(nil),           // 37: grantd.v1.DeleteGroupRequest
+	(*GroupAdminRequest)(nil),            // 38: grantd.v1.GroupAdminRequest
+	(*ActionSetRequest)(nil),             // 39: grantd.v1.ActionSetRequest
+	(*DeleteActionSetRequest)(nil),       // 40: grantd.v1.DeleteActionSetRequest
+	(*SetQuotaRequest)(nil),              // 41: grantd.v1.SetQuotaRequest
+	(*UpdateEntitlementRequest)(nil),     // 42: grantd.v1.UpdateEntitlementRequest
+	(*RecordNotificationRequest)(nil),    // 43: grantd.v1.RecordNotificationRequest
+	(*PutDirectoryEntryRequest)(nil),     // 44: grantd.v1.PutDirectoryEntryRequest
+	(*DeleteDirectoryEntryRequest)(nil),  // 45: grantd.v1.DeleteDirectoryEntryRequest
+	(*DeprovisionRequest)(nil),           // 46: grantd.v1.DeprovisionRequest
+	(*DirectoryMemberRequest)(nil),       // 47: grantd.v1.DirectoryMemberRequest
+	(*Grant)(nil),                        // 48: grantd.v1.Grant
+	(*Error)(nil),                        // 49: grantd.v1.Error
+	(*Entitlement)(nil),                  // 50: grantd.v1.Entitlement
+	(*AccessRequest)(nil),                // 51: grantd.v1.AccessRequest
+	(*Membership)(nil),                   // 52: grantd.v1.Membership
+	(*descriptorpb.FieldOptions)(nil),    // 53: google.protobuf.FieldOptions
 }
 var file_grantd_v1_write_proto_depIdxs = []int32{
-	23, // 0: grantd.v1.GrantRequest.ttl:type_name -> google.protobuf.Duration
-	24, // 1: grantd.v1.GrantRequest.expires_at:type_name -> google.protobuf.Timestamp
-	24, // 2: grantd.v1.GrantRequest.not_before:type_name -> google.protobuf.Timestamp
-	25, // 3: grantd.v1.GrantRequest.import_options:type_name -> grantd.v1.ImportOptions
-	23, // 4: grantd.v1.DelegateRequest.ttl:type_name -> google.protobuf.Duration
-	24, // 5: grantd.v1.DelegateRequest.expires_at:type_name -> google.protobuf.Timestamp
-	24, // 6: grantd.v1.DelegateRequest.not_before:type_name -> google.protobuf.Timestamp
-	23, // 7: grantd.v1.RenewRequest.ttl:type_name -> google.protobuf.Duration
-	24, // 8: grantd.v1.RenewRequest.expires_at:type_name -> google.protobuf.Timestamp
-	24, // 9: grantd.v1.RecordImportRequest.last_expires_at:type_name -> google.protobuf.Timestamp
+	25, // 0: grantd.v1.GrantRequest.ttl:type_name -> google.protobuf.Duration
+	26, // 1: grantd.v1.GrantRequest.expires_at:type_name -> google.protobuf.Timestamp
+	26, // 2: grantd.v1.GrantRequest.not_before:type_name -> google.protobuf.Timestamp
+	27, // 3: grantd.v1.GrantRequest.import_options:type_name -> grantd.v1.ImportOptions
+	25, // 4: grantd.v1.DelegateRequest.ttl:type_name -> google.protobuf.Duration
+	26, // 5: grantd.v1.DelegateRequest.expires_at:type_name -> google.protobuf.Timestamp
+	26, // 6: grantd.v1.DelegateRequest.not_before:type_name -> google.protobuf.Timestamp
+	25, // 7: grantd.v1.RenewRequest.ttl:type_name -> google.protobuf.Duration
+	26, // 8: grantd.v1.RenewRequest.expires_at:type_name -> google.protobuf.Timestamp
+	26, // 9: grantd.v1.RecordImportRequest.last_expires_at:type_name -> google.protobuf.Timestamp
 	2,  // 10: grantd.v1.RecordImportRequest.revoked_grant:type_name -> grantd.v1.GrantRequest
-	26, // 11: grantd.v1.RecordImportRequest.removed_member:type_name -> grantd.v1.RemoveMemberRequest
-	27, // 12: grantd.v1.RecordImportRequest.revoked_membership:type_name -> grantd.v1.AddMemberRequest
-	23, // 13: grantd.v1.RoleRequest.max_ttl:type_name -> google.protobuf.Duration
-	23, // 14: grantd.v1.AuditRetention.max_age:type_name -> google.protobuf.Duration
-	23, // 15: grantd.v1.AuditRetention.security_max_age:type_name -> google.protobuf.Duration
+	28, // 11: grantd.v1.RecordImportRequest.removed_member:type_name -> grantd.v1.RemoveMemberRequest
+	29, // 12: grantd.v1.RecordImportRequest.revoked_membership:type_name -> grantd.v1.AddMemberRequest
+	25, // 13: grantd.v1.RoleRequest.max_ttl:type_name -> google.protobuf.Duration
+	25, // 14: grantd.v1.AuditRetention.max_age:type_name -> google.protobuf.Duration
+	25, // 15: grantd.v1.AuditRetention.security_max_age:type_name -> google.protobuf.Duration
 	10, // 16: grantd.v1.SetAuditRetentionRequest.retention:type_name -> grantd.v1.AuditRetention
-	24, // 17: grantd.v1.AcceptTimeRequest.time:type_name -> google.protobuf.Timestamp
+	26, // 17: grantd.v1.AcceptTimeRequest.time:type_name -> google.protobuf.Timestamp
 	0,  // 18: grantd.v1.WriteDeclaration.class:type_name -> grantd.v1.WriteDeclaration.Class
 	1,  // 19: grantd.v1.WriteDeclaration.audit:type_name -> grantd.v1.WriteDeclaration.Audit
 	2,  // 20: grantd.v1.Write.grant:type_name -> grantd.v1.GrantRequest
@@ -2718,55 +2871,57 @@ var file_grantd_v1_write_proto_depIdxs = []int32{
 	8,  // 25: grantd.v1.Write.remove_role:type_name -> grantd.v1.RoleRequest
 	12, // 26: grantd.v1.Write.revoke_certificate:type_name -> grantd.v1.RevokeCertificateRequest
 	14, // 27: grantd.v1.Write.accept_grants:type_name -> grantd.v1.AcceptGrantsRequest
-	28, // 28: grantd.v1.Write.put_node:type_name -> grantd.v1.PutNodeRequest
-	29, // 29: grantd.v1.Write.remove_node:type_name -> grantd.v1.RemoveNodeRequest
+	30, // 28: grantd.v1.Write.put_node:type_name -> grantd.v1.PutNodeRequest
+	31, // 29: grantd.v1.Write.remove_node:type_name -> grantd.v1.RemoveNodeRequest
 	9,  // 30: grantd.v1.Write.suspend_subject:type_name -> grantd.v1.SuspensionRequest
 	9,  // 31: grantd.v1.Write.reinstate_subject:type_name -> grantd.v1.SuspensionRequest
-	30, // 32: grantd.v1.Write.create_entitlement:type_name -> grantd.v1.CreateEntitlementRequest
-	31, // 33: grantd.v1.Write.revoke_entitlement:type_name -> grantd.v1.RevokeEntitlementRequest
-	32, // 34: grantd.v1.Write.request_access:type_name -> grantd.v1.RequestAccessRequest
-	33, // 35: grantd.v1.Write.approve_request:type_name -> grantd.v1.ReviewRequest
-	33, // 36: grantd.v1.Write.deny_request:type_name -> grantd.v1.ReviewRequest
-	33, // 37: grantd.v1.Write.cancel_request:type_name -> grantd.v1.ReviewRequest
+	32, // 32: grantd.v1.Write.create_entitlement:type_name -> grantd.v1.CreateEntitlementRequest
+	33, // 33: grantd.v1.Write.revoke_entitlement:type_name -> grantd.v1.RevokeEntitlementRequest
+	34, // 34: grantd.v1.Write.request_access:type_name -> grantd.v1.RequestAccessRequest
+	35, // 35: grantd.v1.Write.approve_request:type_name -> grantd.v1.ReviewRequest
+	35, // 36: grantd.v1.Write.deny_request:type_name -> grantd.v1.ReviewRequest
+	35, // 37: grantd.v1.Write.cancel_request:type_name -> grantd.v1.ReviewRequest
 	11, // 38: grantd.v1.Write.set_audit_retention:type_name -> grantd.v1.SetAuditRetentionRequest
 	15, // 39: grantd.v1.Write.accept_time:type_name -> grantd.v1.AcceptTimeRequest
 	13, // 40: grantd.v1.Write.retire_authority:type_name -> grantd.v1.RetireAuthorityRequest
 	4,  // 41: grantd.v1.Write.renew:type_name -> grantd.v1.RenewRequest
-	34, // 42: grantd.v1.Write.create_group:type_name -> grantd.v1.CreateGroupRequest
-	35, // 43: grantd.v1.Write.delete_group:type_name -> grantd.v1.DeleteGroupRequest
-	36, // 44: grantd.v1.Write.add_group_admin:type_name -> grantd.v1.GroupAdminRequest
-	36, // 45: grantd.v1.Write.remove_group_admin:type_name -> grantd.v1.GroupAdminRequest
-	27, // 46: grantd.v1.Write.add_member:type_name -> grantd.v1.AddMemberRequest
-	26, // 47: grantd.v1.Write.remove_member:type_name -> grantd.v1.RemoveMemberRequest
-	37, // 48: grantd.v1.Write.put_action_set:type_name -> grantd.v1.ActionSetRequest
-	37, // 49: grantd.v1.Write.remove_actions:type_name -> grantd.v1.ActionSetRequest
-	38, // 50: grantd.v1.Write.delete_action_set:type_name -> grantd.v1.DeleteActionSetRequest
-	39, // 51: grantd.v1.Write.set_quota:type_name -> grantd.v1.SetQuotaRequest
-	40, // 52: grantd.v1.Write.update_entitlement:type_name -> grantd.v1.UpdateEntitlementRequest
-	41, // 53: grantd.v1.Write.record_notification:type_name -> grantd.v1.RecordNotificationRequest
-	42, // 54: grantd.v1.Write.put_directory_entry:type_name -> grantd.v1.PutDirectoryEntryRequest
-	43, // 55: grantd.v1.Write.delete_directory_entry:type_name -> grantd.v1.DeleteDirectoryEntryRequest
-	44, // 56: grantd.v1.Write.deprovision:type_name -> grantd.v1.DeprovisionRequest
-	45, // 57: grantd.v1.Write.add_directory_member:type_name -> grantd.v1.DirectoryMemberRequest
-	45, // 58: grantd.v1.Write.remove_directory_member:type_name -> grantd.v1.DirectoryMemberRequest
+	36, // 42: grantd.v1.Write.create_group:type_name -> grantd.v1.CreateGroupRequest
+	37, // 43: grantd.v1.Write.delete_group:type_name -> grantd.v1.DeleteGroupRequest
+	38, // 44: grantd.v1.Write.add_group_admin:type_name -> grantd.v1.GroupAdminRequest
+	38, // 45: grantd.v1.Write.remove_group_admin:type_name -> grantd.v1.GroupAdminRequest
+	29, // 46: grantd.v1.Write.add_member:type_name -> grantd.v1.AddMemberRequest
+	28, // 47: grantd.v1.Write.remove_member:type_name -> grantd.v1.RemoveMemberRequest
+	39, // 48: grantd.v1.Write.put_action_set:type_name -> grantd.v1.ActionSetRequest
+	39, // 49: grantd.v1.Write.remove_actions:type_name -> grantd.v1.ActionSetRequest
+	40, // 50: grantd.v1.Write.delete_action_set:type_name -> grantd.v1.DeleteActionSetRequest
+	41, // 51: grantd.v1.Write.set_quota:type_name -> grantd.v1.SetQuotaRequest
+	42, // 52: grantd.v1.Write.update_entitlement:type_name -> grantd.v1.UpdateEntitlementRequest
+	43, // 53: grantd.v1.Write.record_notification:type_name -> grantd.v1.RecordNotificationRequest
+	44, // 54: grantd.v1.Write.put_directory_entry:type_name -> grantd.v1.PutDirectoryEntryRequest
+	45, // 55: grantd.v1.Write.delete_directory_entry:type_name -> grantd.v1.DeleteDirectoryEntryRequest
+	46, // 56: grantd.v1.Write.deprovision:type_name -> grantd.v1.DeprovisionRequest
+	47, // 57: grantd.v1.Write.add_directory_member:type_name -> grantd.v1.DirectoryMemberRequest
+	47, // 58: grantd.v1.Write.remove_directory_member:type_name -> grantd.v1.DirectoryMemberRequest
 	22, // 59: grantd.v1.Write.revoke_token:type_name -> grantd.v1.RevokeTokenRequest
-	5,  // 60: grantd.v1.Write.record_import:type_name -> grantd.v1.RecordImportRequest
-	46, // 61: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
-	24, // 62: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
-	47, // 63: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
-	48, // 64: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
-	49, // 65: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
-	19, // 66: grantd.v1.WriteResult.removal:type_name -> grantd.v1.Removal
-	50, // 67: grantd.v1.WriteResult.membership:type_name -> grantd.v1.Membership
-	17, // 68: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
-	18, // 69: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
-	51, // 70: grantd.v1.declaration:extendee -> google.protobuf.FieldOptions
-	16, // 71: grantd.v1.declaration:type_name -> grantd.v1.WriteDeclaration
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	71, // [71:72] is the sub-list for extension type_name
-	70, // [70:71] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	23, // 60: grantd.v1.Write.record_authority_scopes:type_name -> grantd.v1.RecordAuthorityScopesRequest
+	5,  // 61: grantd.v1.Write.record_import:type_name -> grantd.v1.RecordImportRequest
+	48, // 62: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
+	26, // 63: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
+	49, // 64: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
+	50, // 65: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
+	51, // 66: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
+	19, // 67: grantd.v1.WriteResult.removal:type_name -> grantd.v1.Removal
+	52, // 68: grantd.v1.WriteResult.membership:type_name -> grantd.v1.Membership
+	17, // 69: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
+	18, // 70: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
+	24, // 71: grantd.v1.RecordAuthorityScopesRequest.scopes:type_name -> grantd.v1.AuthorityScope
+	53, // 72: grantd.v1.declaration:extendee -> google.protobuf.FieldOptions
+	16, // 73: grantd.v1.declaration:type_name -> grantd.v1.WriteDeclaration
+	74, // [74:74] is the sub-list for method output_type
+	74, // [74:74] is the sub-list for method input_type
+	73, // [73:74] is the sub-list for extension type_name
+	72, // [72:73] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_write_proto_init() }
@@ -2821,6 +2976,7 @@ func file_grantd_v1_write_proto_init() {
 		(*Write_AddDirectoryMember)(nil),
 		(*Write_RemoveDirectoryMember)(nil),
 		(*Write_RevokeToken)(nil),
+		(*Write_RecordAuthorityScopes)(nil),
 		(*Write_RecordImport)(nil),
 	}
 	type x struct{}
@@ -2829,7 +2985,7 @@ func file_grantd_v1_write_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_v1_write_proto_rawDesc), len(file_grantd_v1_write_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 1,
 			NumServices:   0,
 		},

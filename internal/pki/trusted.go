@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"polaris.example/grantd/internal/model"
 )
 
 // The lines that precede a certificate in a CA file. RFC 7468 lets other parsers skip them.
@@ -22,12 +24,7 @@ const (
 type Patterns []string
 
 // MatchesName reports whether name is in the set.
-func (p Patterns) MatchesName(name string) bool {
-	return slices.ContainsFunc(p, func(pattern string) bool {
-		prefix, isPrefix := strings.CutSuffix(pattern, "*")
-		return name == pattern || isPrefix && strings.HasPrefix(name, prefix)
-	})
-}
+func (p Patterns) MatchesName(name string) bool { return model.MatchesNamePattern(p, name) }
 
 // TrustedAuthority is an element of a CA file: a certificate, and the subjects and groups that its chains may name.
 type TrustedAuthority struct {

@@ -3,7 +3,6 @@ package server
 import (
 	"fmt"
 	"net/http"
-	"os"
 	"testing"
 	"time"
 
@@ -17,16 +16,6 @@ func (c *testClient) expectStatusToBeRefused() error {
 		return fmt.Errorf("got status %d, expected 401", statusCode)
 	}
 	return nil
-}
-
-func TestKnownIssueRestoredCAFileWidensAScopeAgain(t *testing.T) {
-	f := newFixture(t)
-	original := testutil.ReadFile(t, f.options.CAFile)
-	testutil.RequireNoError(t, os.WriteFile(f.options.CAFile, []byte("grantd-subject: service:*\n"+original), 0o600))
-	testutil.RequireNoError(t, f.startServer(f.backend).newClient("user:admin").expectStatusToBeRefused())
-	f.stopServer()
-	testutil.RequireNoError(t, os.WriteFile(f.options.CAFile, []byte(original), 0o600))
-	testutil.ExpectFailure(t, "got status 200", f.startServer(f.backend).newClient("user:admin").expectStatusToBeRefused)
 }
 
 func TestKnownIssueRestoredNodeServesItsStatusToARevokedCertificate(t *testing.T) {

@@ -114,6 +114,9 @@ var operationTests = []struct {
 	{"revoke token", func(f *statetest.Fixture, _ *pb.Grant) *pb.Write {
 		return f.ParseWrite(`revoke_token {token_id: "7%047d"}`, 0)
 	}, []string{"admin"}, false, true},
+	{"record authority scopes", func(f *statetest.Fixture, _ *pb.Grant) *pb.Write {
+		return f.ParseWrite(`record_authority_scopes {node: "a1"}`)
+	}, []string{"admin"}, false, false},
 	{"record import", func(f *statetest.Fixture, _ *pb.Grant) *pb.Write {
 		return f.ParseWrite(`record_import {last_expires_at {seconds: 1}}`)
 	}, []string{"admin"}, false, false},

@@ -42,6 +42,8 @@ func newOperation(write *pb.Write) execution.Operation {
 		return accesscontrol.NewRevokeCertificate(request.RevokeCertificate)
 	case *pb.Write_RevokeToken:
 		return accesscontrol.NewRevokeToken(request.RevokeToken)
+	case *pb.Write_RecordAuthorityScopes:
+		return accesscontrol.NewRecordAuthorityScopes(request.RecordAuthorityScopes)
 	case *pb.Write_RetireAuthority:
 		return accesscontrol.NewRetireAuthority(request.RetireAuthority)
 	case *pb.Write_AcceptGrants:

@@ -329,7 +329,9 @@ type Caller struct {
 	// A token's "iat", or the start of a certificate that grantd did not issue, and so did not backdate.
 	IssuedUnixNanos int64 `protobuf:"fixed64,20,opt,name=issued_unix_nanos,json=issuedUnixNanos,proto3" json:"issued_unix_nanos,omitempty"`
 	// That of RevokeTokenRequest; empty for a certificate.
-	TokenId       string `protobuf:"bytes,21,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	TokenId string `protobuf:"bytes,21,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	// How many of the last issuer_key_fingerprints are above the authority at which the chain was verified.
+	AncestorCount uint32 `protobuf:"varint,22,opt,name=ancestor_count,json=ancestorCount,proto3" json:"ancestor_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -432,6 +434,13 @@ func (x *Caller) GetTokenId() string {
 		return x.TokenId
 	}
 	return ""
+}
+
+func (x *Caller) GetAncestorCount() uint32 {
+	if x != nil {
+		return x.AncestorCount
+	}
+	return 0
 }
 
 // Membership maps Raft IDs to nodes.
@@ -725,7 +734,7 @@ const file_grantd_wire_v1_log_proto_rawDesc = "" +
 	"\x0fOrderConstraint\x12\x1f\n" +
 	"\vwrite_index\x18\x01 \x01(\rR\n" +
 	"writeIndex\x12,\n" +
-	"\x12later_operation_id\x18\x02 \x01(\tR\x10laterOperationId\"\xc5\x03\n" +
+	"\x12later_operation_id\x18\x02 \x01(\tR\x10laterOperationId\"\xec\x03\n" +
 	"\x06Caller\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\tR\x06groups\x12-\n" +
@@ -737,7 +746,8 @@ const file_grantd_wire_v1_log_proto_rawDesc = "" +
 	"\ais_node\x18\v \x01(\bR\x06isNode\x12?\n" +
 	"\x1aleaf_not_before_unix_nanos\x18\f \x01(\x10H\x00R\x16leafNotBeforeUnixNanos\x88\x01\x01\x12*\n" +
 	"\x11issued_unix_nanos\x18\x14 \x01(\x10R\x0fissuedUnixNanos\x12\x19\n" +
-	"\btoken_id\x18\x15 \x01(\tR\atokenIdB\x1d\n" +
+	"\btoken_id\x18\x15 \x01(\tR\atokenId\x12%\n" +
+	"\x0eancestor_count\x18\x16 \x01(\rR\rancestorCountB\x1d\n" +
 	"\x1b_leaf_not_before_unix_nanos\"T\n" +
 	"\n" +
 	"Membership\x12\x14\n" +

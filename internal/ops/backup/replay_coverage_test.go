@@ -16,20 +16,21 @@ import (
 
 // reasonsByUnreplayedKind says why the loss of each such write returns no access.
 var reasonsByUnreplayedKind = map[string]string{
-	"delegate":             "only adds",
-	"add_role":             "only adds, and cannot lower a max_ttl",
-	"reinstate_subject":    "only adds",
-	"create_entitlement":   "only adds",
-	"request_access":       "only adds",
-	"approve_request":      "only adds, and the recovery cancels its pending request",
-	"renew":                "cannot shorten",
-	"create_group":         "only adds",
-	"add_group_admin":      "only adds",
-	"add_directory_member": "only adds",
-	"accept_grants":        "only adds",
-	"accept_time":          "a replica refuses the step again",
-	"record_notification":  "the webhook is sent again",
-	"set_quota":            "a lower quota ends no access",
+	"delegate":                "only adds",
+	"add_role":                "only adds, and cannot lower a max_ttl",
+	"reinstate_subject":       "only adds",
+	"create_entitlement":      "only adds",
+	"request_access":          "only adds",
+	"approve_request":         "only adds, and the recovery cancels its pending request",
+	"renew":                   "cannot shorten",
+	"create_group":            "only adds",
+	"add_group_admin":         "only adds",
+	"add_directory_member":    "only adds",
+	"accept_grants":           "only adds",
+	"accept_time":             "a replica refuses the step again",
+	"record_authority_scopes": "each voter records its present file again",
+	"record_notification":     "the webhook is sent again",
+	"set_quota":               "a lower quota ends no access",
 }
 
 // samplesByReplayedKind has a write with a removal for each replayed kind that is not of the class REVOCATION.

@@ -36,6 +36,7 @@ func (a *authorities) selectCaller(chains [][]*x509.Certificate) (_ *wire.Caller
 				continue
 			}
 			caller.IssuerKeyFingerprints = append(caller.IssuerKeyFingerprints, a.ancestorKeys[index]...)
+			caller.AncestorCount = uint32(len(a.ancestorKeys[index]))
 			permitted = append(permitted, chainCaller{caller, authority.Certificate})
 		}
 	}

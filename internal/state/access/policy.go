@@ -32,6 +32,8 @@ type Policy struct {
 	// revokedTokens ascends by ID. Its array is shared with earlier copies unless ownsRevokedTokens.
 	revokedTokens     []RevokedToken
 	ownsRevokedTokens bool
+	// authorityScopesByVoter has no empty value. It is replaced, never modified.
+	authorityScopesByVoter map[string][]*pb.AuthorityScope
 	// retiredAuthorities holds key fingerprints.
 	retiredAuthorities map[string]struct{}
 	// recoverySerial, unless empty, is the only certificate that is accepted.
@@ -80,7 +82,10 @@ func (p *Policy) AuthenticateByFloor(caller *wire.Caller, floor model.Time) *api
 	if p.IsQuarantined() && !p.IsRecoveryCaller(caller) {
 		return ErrQuarantined
 	}
-	return p.AuthenticateForRecovery(caller, floor)
+	if failure := p.AuthenticateForRecovery(caller, floor); failure != nil || !p.exceedsAuthorityScopes(caller) {
+		return failure
+	}
+	return errScopeExceeded
 }
 
 // AuthenticateForRecovery is AuthenticateByFloor for a certificate that is to start a quarantine, and so replaces any present one.

@@ -10,6 +10,7 @@ import (
 // The key layout. Integers are big-endian, so that keys sort numerically.
 //
 //	A name                             wire.StoredActionSet
+//	C voter                            pb.RecordAuthorityScopesRequest, with only its scopes
 //	D kind                             wire.StoredDirectorySize
 //	D kind attribute value             pb.DirectoryEntry
 //	D a, D g, D m, D s, D x            see tables/provisioning.go
@@ -53,6 +54,7 @@ import (
 // journal/state-layout.md has the alternatives.
 const (
 	PrefixActionSet          = 'A'
+	PrefixAuthorityScopes    = 'C'
 	PrefixProvisioning       = 'D'
 	PrefixRevoker            = 'E'
 	PrefixGroup              = 'G'

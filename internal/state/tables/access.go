@@ -33,6 +33,7 @@ func (l loader) loadAccess(format Format) *access.Policy {
 	})
 	l.loadNames(keyspace.PrefixRetiredAuthority, policy.RetireAuthority)
 	l.loadReuses(policy)
+	l.loadAuthorityScopes(policy)
 	l.loadRevokedTokens(policy)
 	policy.SetRecoveryCertificate(l.loadRecoveryCertificate(format))
 	return policy

@@ -1,0 +1,78 @@
+package service
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/operationid"
+	"polaris.example/grantd/internal/base/wait"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/protocol/membership"
+	"polaris.example/grantd/internal/protocol/recovery"
+	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/wire"
+)
+
+const (
+	scopePollInterval  = 250 * time.Millisecond
+	maxScopeRetryDelay = 10 * time.Second
+)
+
+// RecordAuthorityScopes keeps this voter's record in the replicated state equal to its CA file, until ctx ends.
+// A file can be restored with its machine, and would otherwise widen a scope again.
+func (b *Backend) RecordAuthorityScopes(ctx context.Context) {
+	for delay := scopePollInterval; wait.Sleep(ctx, delay) == nil; {
+		if err := b.service.updateAuthorityScopes(ctx); err == nil || ctx.Err() != nil {
+			delay = scopePollInterval
+		} else {
+			delay = min(2*delay, maxScopeRetryDelay)
+			b.service.Logger.Warn("cannot record the scopes of ca_file", "error", err)
+		}
+	}
+}
+
+func (s *service) updateAuthorityScopes(ctx context.Context) *apierror.Error {
+	summary, scopes := s.Replica.GetSummary(), s.Trust.ListLimitedAuthorities()
+	if len(scopes)+len(summary.Access.ListScopedVoters()) == 0 || summary.GetClusterFormat() < tables.Format4 ||
+		summary.Access.IsQuarantined() || s.Replica.GetReadiness() != nil {
+		return nil
+	}
+	// These subjects end an outage, during which no record can change, so only the file limits them.
+	for _, scope := range scopes {
+		scope.SubjectPatterns = append(scope.SubjectPatterns, recovery.SubjectPrefix+"*", membership.StagingSubject)
+	}
+	node := s.Replica.GetStatus().GetNode()
+	isRecorded := slices.EqualFunc(scopes, summary.Access.GetAuthorityScopes(node), func(a, b *pb.AuthorityScope) bool {
+		return proto.Equal(a, b)
+	})
+	if !summary.HasVoter(node) || isRecorded && len(summary.ListForeignScopedVoters()) == 0 {
+		return nil
+	}
+	failure := s.writeAuthorityScopes(ctx, node, scopes, summary.Floor.ToTime())
+	if admittedTime, needsNewID := apierror.FindAdmittedTime(failure); needsNewID {
+		return s.writeAuthorityScopes(ctx, node, scopes, admittedTime)
+	}
+	return failure
+}
+
+func (s *service) writeAuthorityScopes(
+	ctx context.Context, node string, scopes []*pb.AuthorityScope, operationTime time.Time,
+) *apierror.Error {
+	request := &pb.RecordAuthorityScopesRequest{OperationId: operationid.New(operationTime), Node: node, Scopes: scopes}
+	write := &pb.Write{Operation: &pb.Write_RecordAuthorityScopes{RecordAuthorityScopes: request}}
+	if failure := state.ValidateWrite(write); failure != nil {
+		return failure
+	}
+	caller := &wire.Caller{Subject: "node:" + node, IsNode: true, NotAfterUnixNanos: math.MaxInt64}
+	results, err := s.Replica.Write(ctx, caller, []*pb.Write{write})
+	if err != nil {
+		return apierror.From(err)
+	}
+	return apierror.FromProto(results[0].GetError())
+}

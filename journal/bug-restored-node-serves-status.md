@@ -1,0 +1,10 @@
+# A restored node serves its status to a revoked certificate
+
+An earlier model's review had listed it. It is open.
+
+- **Symptom.** Until it has caught up, such a node gives its status and metrics to a credential that was revoked after its disk's copy. It decides no check or write.
+- **Cause.** Those two calls are authenticated by the applied state, because they must work without a quorum.
+- **Why it stays.** A restored node that reaches no quorum has the same disk, files and messages whether or not the certificate was revoked later. If it was not, the runbook needs that status:
+  it holds the subject that `confirm-disks` requires. So no rule refuses only the revoked caller.
+- **Partial fix, rejected on paper.** Refusing both calls while a node rejoins a live cluster would blind `status`, `doctor` and the alerts to a stuck rejoin, and leave the time before it finds that cluster.
+- **Test.** `TestKnownIssueRestoredNodeServesItsStatusToARevokedCertificate`.
