@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
@@ -20,5 +21,38 @@ func TestRecoveryCertificateRemainsOnlyIfTheConsentTookEffect(t *testing.T) {
 		requireErrorText(t, cluster.AcceptDataLossWithNewCertificate(t.Context(), pathPrefix), expectedError)
 		_, err := os.Stat(pathPrefix + ".key")
 		testutil.RequireEqual(t, "the key exists", err == nil, expectedError == "")
+	}
+}
+
+func TestAcceptDataLossIsRepeatedAfterAnUnknownOutcome(t *testing.T) {
+	for name, test := range map[string]struct {
+		earlierSubject, awaitedSubject, expectedError string
+		isQuarantined                                 bool
+		expectedKeyCount                              int
+	}{
+		"the consent did not arrive":     {"recovery:first", "recovery:first", "", false, 1},
+		"it took effect":                 {"recovery:first", "", "", true, 1},
+		"the node has restarted":         {"recovery:first", "recovery:second", "", false, 2},
+		"no loss exists":                 {"recovery:first", "", "no node reports", false, 1},
+		"the files are another caller's": {"user:alice", "recovery:first", "exists", false, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster, replica := startFakeCluster(
+				t,
+				func(status *pb.GetStatusResponse) { status.RaftId, status.Quarantined = "1", test.isQuarantined },
+			)
+			if test.awaitedSubject != "" {
+				replica.staleStatus.Store(&pb.GetStatusResponse{RecoverySubject: test.awaitedSubject})
+			}
+			pathPrefix := filepath.Join(t.TempDir(), "recovery")
+			earlier, err := cluster.Files.IssueCredentials(test.earlierSubject, time.Hour, pathPrefix)
+			testutil.RequireNoError(t, err)
+			earlierKey := testutil.ReadFile(t, earlier.KeyFile)
+			requireErrorText(t, cluster.AcceptDataLossWithNewCertificate(t.Context(), pathPrefix), test.expectedError)
+			keyPaths, err := filepath.Glob(pathPrefix + "*.key")
+			testutil.RequireNoError(t, err)
+			testutil.RequireEqual(t, "key count", len(keyPaths), test.expectedKeyCount)
+			testutil.RequireEqual(t, "the key is unchanged", testutil.ReadFile(t, earlier.KeyFile) == earlierKey, len(keyPaths) == 1)
+		})
 	}
 }

@@ -3,16 +3,21 @@ package admin
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/ops/deployment"
+	"polaris.example/grantd/internal/pki"
+	"polaris.example/grantd/internal/protocol/recovery"
 )
 
 // consentMethod is the call with which the operator lets a cold start proceed.
@@ -87,11 +92,24 @@ func (c *Cluster) AcceptDataLoss(ctx context.Context) error {
 }
 
 // AcceptDataLossWithNewCertificate writes the certificate that one waiting replica requires to pathPrefix, and presents it there.
+// It continues an earlier attempt whose certificate is at pathPrefix.
 func (c *Cluster) AcceptDataLossWithNewCertificate(ctx context.Context, pathPrefix string) error {
 	reports := c.CollectTargetStatuses(ctx)
-	index := slices.IndexFunc(reports, func(report StatusReport) bool { return report.Status.GetRecoverySubject() != "" })
+	certificates, err := pki.LoadCertificates(pathPrefix + ".crt")
+	if err == nil && strings.HasPrefix(certificates[0].Subject.CommonName, recovery.SubjectPrefix) {
+		return c.repeatAcceptance(ctx, reports, pathPrefix, certificates[0])
+	}
+	return c.startAcceptance(ctx, reports, pathPrefix)
+}
+
+var errNoDataLoss = errors.New(`no node reports a cold start that waits for the acceptance of data loss; see "grantd status"`)
+
+func hasRecoverySubject(report StatusReport) bool { return report.Status.GetRecoverySubject() != "" }
+
+func (c *Cluster) startAcceptance(ctx context.Context, reports []StatusReport, pathPrefix string) error {
+	index := slices.IndexFunc(reports, hasRecoverySubject)
 	if index < 0 {
-		return errors.New(`no node reports a cold start that waits for the acceptance of data loss; see "grantd status"`)
+		return errNoDataLoss
 	}
 	credentials, err := c.Files.IssueCredentials(reports[index].Status.GetRecoverySubject(), deployment.DefaultCertificateLifetime, pathPrefix)
 	if err != nil {
@@ -100,13 +118,55 @@ func (c *Cluster) AcceptDataLossWithNewCertificate(ctx context.Context, pathPref
 	if err := c.sendConsentWithCertificate(ctx, credentials, reports[index].Target, (*client.Client).AcceptDataLoss); err != nil {
 		return removeRefusedCredentials(credentials, err)
 	}
+	return c.finishAcceptance(ctx, credentials, reports[index])
+}
+
+// repeatAcceptance handles the certificate of an attempt whose outcome is unknown.
+func (c *Cluster) repeatAcceptance(ctx context.Context, reports []StatusReport, pathPrefix string, earlier *x509.Certificate) error {
+	credentials := config.Credentials{CertFile: pathPrefix + ".crt", KeyFile: pathPrefix + ".key"}
+	recoverer, err := c.copyWithCredentials(credentials)
+	if err != nil {
+		return err
+	}
+	for _, report := range recoverer.collectStatuses(ctx, c.Targets) {
+		switch {
+		case report.Status.GetQuarantined() && isServing(report.Status):
+			// Only the accepted certificate gets this status.
+			return nil
+		case report.Status.GetRecoverySubject() == earlier.Subject.CommonName:
+			if err := c.sendConsentWithCertificate(ctx, credentials, report.Target, (*client.Client).AcceptDataLoss); err != nil {
+				return err
+			}
+			return c.finishAcceptance(ctx, credentials, report)
+		}
+	}
+	if !slices.ContainsFunc(reports, hasRecoverySubject) {
+		return errNoDataLoss
+	}
+	// A delayed consent can still take effect, so its certificate is kept.
+	earlierPrefix := pathPrefix + "-" + earlier.SerialNumber.Text(16)
+	if err := renameCredentials(pathPrefix, earlierPrefix); err != nil {
+		return err
+	}
+	err = c.startAcceptance(ctx, reports, pathPrefix)
+	if _, statError := os.Stat(credentials.CertFile); errors.Is(statError, fs.ErrNotExist) {
+		return errors.Join(err, renameCredentials(earlierPrefix, pathPrefix))
+	}
+	return err
+}
+
+func renameCredentials(oldPrefix, newPrefix string) error {
+	return errors.Join(os.Rename(oldPrefix+".crt", newPrefix+".crt"), os.Rename(oldPrefix+".key", newPrefix+".key"))
+}
+
+func (c *Cluster) finishAcceptance(ctx context.Context, credentials config.Credentials, consenting StatusReport) error {
 	// After the cold start, only this certificate can read a status.
 	recoverer, err := c.copyWithCredentials(credentials)
 	if err != nil {
 		return err
 	}
-	if !recoverer.waitForColdStart(ctx, reports[index]) {
-		failure := fmt.Errorf("node %q restarted before the cold start, and lost the consent; repeat the command", reports[index].GetName())
+	if !recoverer.waitForColdStart(ctx, consenting) {
+		failure := fmt.Errorf("node %q restarted before the cold start, and lost the consent; repeat the command", consenting.GetName())
 		return errors.Join(failure, os.Remove(credentials.CertFile), os.Remove(credentials.KeyFile))
 	}
 	return nil
