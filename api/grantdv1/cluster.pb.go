@@ -572,8 +572,13 @@ type GetStatusResponse struct {
 	CaCertificateExpiresAt *timestamppb.Timestamp `protobuf:"bytes,35,opt,name=ca_certificate_expires_at,json=caCertificateExpiresAt,proto3" json:"ca_certificate_expires_at,omitempty"`
 	// True while the host's monotonic clock stands still, so that leases rely on the witness alone.
 	HostClockStopped bool `protobuf:"varint,36,opt,name=host_clock_stopped,json=hostClockStopped,proto3" json:"host_clock_stopped,omitempty"`
-	// True if the machine was frozen since the replica started, although its host_clock is continuous.
+	// True if the machine was frozen although its host_clock is continuous. A run under may-freeze clears it.
 	FreezeDetected bool `protobuf:"varint,110,opt,name=freeze_detected,json=freezeDetected,proto3" json:"freeze_detected,omitempty"`
+	// The time of the replica's own witness, even if that is refused; unset while it is silent.
+	WitnessInterval *Interval `protobuf:"bytes,111,opt,name=witness_interval,json=witnessInterval,proto3" json:"witness_interval,omitempty"`
+	// Set while the witness has stepped ahead as after the resume of a memory image. AcceptTime then admits
+	// it only after ConfirmDisks at this replica, with a certificate for this subject.
+	StepRecoverySubject string `protobuf:"bytes,112,opt,name=step_recovery_subject,json=stepRecoverySubject,proto3" json:"step_recovery_subject,omitempty"`
 	// True from a restore or a data loss until AcceptGrants: only the recovery certificate is accepted.
 	Quarantined bool `protobuf:"varint,37,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
 	// While the replica waits for an operator: the subject of the certificate that
@@ -846,6 +851,20 @@ func (x *GetStatusResponse) GetFreezeDetected() bool {
 		return x.FreezeDetected
 	}
 	return false
+}
+
+func (x *GetStatusResponse) GetWitnessInterval() *Interval {
+	if x != nil {
+		return x.WitnessInterval
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetStepRecoverySubject() string {
+	if x != nil {
+		return x.StepRecoverySubject
+	}
+	return ""
 }
 
 func (x *GetStatusResponse) GetQuarantined() bool {
@@ -1379,7 +1398,7 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x16AcceptDataLossResponse\"\x15\n" +
 	"\x13ConfirmDisksRequest\"\x16\n" +
 	"\x14ConfirmDisksResponse\"\x12\n" +
-	"\x10GetStatusRequest\"\xc1\x0e\n" +
+	"\x10GetStatusRequest\"\xb5\x0f\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1d\n" +
@@ -1417,7 +1436,9 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x1dserver_certificate_expires_at\x18\" \x01(\v2\x1a.google.protobuf.TimestampR\x1aserverCertificateExpiresAt\x12U\n" +
 	"\x19ca_certificate_expires_at\x18# \x01(\v2\x1a.google.protobuf.TimestampR\x16caCertificateExpiresAt\x12,\n" +
 	"\x12host_clock_stopped\x18$ \x01(\bR\x10hostClockStopped\x12'\n" +
-	"\x0ffreeze_detected\x18n \x01(\bR\x0efreezeDetected\x12 \n" +
+	"\x0ffreeze_detected\x18n \x01(\bR\x0efreezeDetected\x12>\n" +
+	"\x10witness_interval\x18o \x01(\v2\x13.grantd.v1.IntervalR\x0fwitnessInterval\x122\n" +
+	"\x15step_recovery_subject\x18p \x01(\tR\x13stepRecoverySubject\x12 \n" +
 	"\vquarantined\x18% \x01(\bR\vquarantined\x12)\n" +
 	"\x10recovery_subject\x18& \x01(\tR\x0frecoverySubject\x12)\n" +
 	"\x10disks_unverified\x18/ \x01(\bR\x0fdisksUnverified\x12<\n" +
@@ -1519,21 +1540,22 @@ var file_grantd_v1_cluster_proto_depIdxs = []int32{
 	14, // 7: grantd.v1.GetStatusResponse.nodes:type_name -> grantd.v1.NodeStatus
 	15, // 8: grantd.v1.GetStatusResponse.server_certificate_expires_at:type_name -> google.protobuf.Timestamp
 	15, // 9: grantd.v1.GetStatusResponse.ca_certificate_expires_at:type_name -> google.protobuf.Timestamp
-	13, // 10: grantd.v1.GetStatusResponse.authorities:type_name -> grantd.v1.AuthorityStatus
-	12, // 11: grantd.v1.GetStatusResponse.audit_archive:type_name -> grantd.v1.AuditArchiveStatus
-	11, // 12: grantd.v1.GetStatusResponse.resources:type_name -> grantd.v1.ResourceStatus
-	18, // 13: grantd.v1.GetStatusResponse.max_clock_uncertainty:type_name -> google.protobuf.Duration
-	18, // 14: grantd.v1.GetStatusResponse.running_sync_duration:type_name -> google.protobuf.Duration
-	15, // 15: grantd.v1.AuditArchiveStatus.oldest_time:type_name -> google.protobuf.Timestamp
-	15, // 16: grantd.v1.AuthorityStatus.expires_at:type_name -> google.protobuf.Timestamp
-	18, // 17: grantd.v1.AuthorityStatus.idle_duration:type_name -> google.protobuf.Duration
-	0,  // 18: grantd.v1.NodeStatus.node:type_name -> grantd.v1.Node
-	17, // 19: grantd.v1.NodeStatus.interval:type_name -> grantd.v1.Interval
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	17, // 10: grantd.v1.GetStatusResponse.witness_interval:type_name -> grantd.v1.Interval
+	13, // 11: grantd.v1.GetStatusResponse.authorities:type_name -> grantd.v1.AuthorityStatus
+	12, // 12: grantd.v1.GetStatusResponse.audit_archive:type_name -> grantd.v1.AuditArchiveStatus
+	11, // 13: grantd.v1.GetStatusResponse.resources:type_name -> grantd.v1.ResourceStatus
+	18, // 14: grantd.v1.GetStatusResponse.max_clock_uncertainty:type_name -> google.protobuf.Duration
+	18, // 15: grantd.v1.GetStatusResponse.running_sync_duration:type_name -> google.protobuf.Duration
+	15, // 16: grantd.v1.AuditArchiveStatus.oldest_time:type_name -> google.protobuf.Timestamp
+	15, // 17: grantd.v1.AuthorityStatus.expires_at:type_name -> google.protobuf.Timestamp
+	18, // 18: grantd.v1.AuthorityStatus.idle_duration:type_name -> google.protobuf.Duration
+	0,  // 19: grantd.v1.NodeStatus.node:type_name -> grantd.v1.Node
+	17, // 20: grantd.v1.NodeStatus.interval:type_name -> grantd.v1.Interval
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_cluster_proto_init() }

@@ -142,7 +142,8 @@ func newConfirmDisksCommand() *cobra.Command {
 After minutes without power the nodes cannot tell their disks from snapshots of
 whole machines. While a voter is missing, they also cannot tell a machine that
 was stopped or cut off from one that resumed from a memory image. One run of this
-command covers all nodes.
+command covers all nodes. After a large step ahead of the witnesses, it must
+precede "grantd recover accept-time".
 
 A new cluster needs it once, because its disks equal those of a cluster that was
 provisioned again. Never let provisioning run the command on every start.
@@ -156,7 +157,8 @@ over 10 s from --time. It also fails if --audit-export has a write that no disk 
 
 A restored disk may lack the removal of an admin, so the command issues itself a
 temporary certificate with the CA key in --directory. With another CA, pass a
-certificate for a node's recovery_subject. It fails unless a node is waiting for it.`,
+certificate for a node's recovery_subject, or in turn for the step_recovery_subject
+of three voters. It fails unless a node is waiting for it.`,
 		Example: "  grantd recover confirm-disks --directory prod",
 	}
 	var presentTime timeValue
@@ -186,6 +188,8 @@ certificate for a node's recovery_subject. It fails unless a node is waiting for
 	})
 }
 
+const defaultTimeTolerance = 100 * time.Millisecond
+
 func newAcceptTimeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "accept-time",
@@ -193,28 +197,39 @@ func newAcceptTimeCommand() *cobra.Command {
 		Long: `Confirm a large step of the witnesses.
 
 Replicas refuse a witness that steps by more than a few seconds, also after a
-restart. If the new time is right, this command makes them admit the witnesses
-that are at most 2 s behind and 10 s ahead of --time. The time floor then moves
-there, and the grants that end before it expire permanently. So take the time
-from a clock that does not follow the witnesses' time servers.
+restart. If the new time is right, this command makes them admit it. The time
+floor then moves there, and the grants that end before it expire permanently.
 
-Machines that were resumed from memory snapshots show the same step, and lack
-every later revoke. Do not run the command then; see docs/runbook.md.
+The command changes nothing unless three witnesses are within --tolerance of
+--time. So take the time from a clock that does not follow the witnesses' time
+servers. A --time without a fraction stands for any instant of that second.
+
+Machines that were resumed from memory snapshots show a step ahead too, and lack
+every later revoke. After one of over 5 s, the command therefore requires
+"grantd recover confirm-disks" first; see docs/runbook.md.
 
 The command needs the admin role. It fails unless a node then has that time.`,
 	}
-	request := &pb.AcceptTimeRequest{}
 	var presentTime timeValue
+	var reason string
 	command.Flags().Var(&presentTime, "time", presentTimeUsage)
-	addReasonFlag(command, &request.Reason)
+	tolerance := command.Flags().Duration("tolerance", defaultTimeTolerance, "the possible error of --time; grants may then be off by as much")
+	addReasonFlag(command, &reason)
 	bindOperands(command)
 	// It has no --operation-id, because each run can send another time, and repeating it is safe.
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
-		request.Time = cmp.Or(presentTime.timestamp, timestamppb.Now())
-		result, err := s.cluster.AcceptTime(ctx, request)
+		if *tolerance < 0 {
+			return fmt.Errorf("--tolerance is %v, expected at least 0", *tolerance)
+		}
+		given := model.TimeFromProto(cmp.Or(presentTime.timestamp, timestamppb.Now()))
+		interval := model.Interval{Earliest: given, Latest: given}
+		if presentTime.timestamp != nil && presentTime.timestamp.Nanos == 0 {
+			interval.Latest = given.Add(time.Second)
+		}
+		result, err := s.cluster.AcceptTime(ctx, interval.Advance(-*tolerance, *tolerance), reason)
 		if err != nil {
 			return err
 		}
-		return s.printResult(result, func(t *table) { t.addField("Accepted time", request.Time.AsTime().Format(time.RFC3339)) })
+		return s.printResult(result, func(t *table) { t.addField("Accepted time", given.ToTime().UTC().Format(time.RFC3339)) })
 	})
 }

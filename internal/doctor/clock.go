@@ -58,10 +58,14 @@ func (s *diagnosisState) explainClockFailure(status *pb.GetStatusResponse, hasQu
 			"Wait until then and run `grantd recover accept-time`, or lower the floor with a restore." +
 				formatRunbookReference("Floor in the future")
 	case clockCause == evidence.CauseStep && hasQuorumStepped:
+		commands := "`grantd recover accept-time`."
+		if status.GetStepRecoverySubject() != "" {
+			commands = "`grantd recover confirm-disks`, and then " + commands
+		}
 		return "witnesses_stepped",
 			"These witnesses stepped together, so the cluster refuses until they step back or an admin accepts their time.",
 			"Compare their time with an independent source. If it is wrong, correct it, and the cluster resumes by itself. " +
-				"If it is right, and no machine was resumed from a snapshot, run `grantd recover accept-time`." + runbook
+				"If it is right, and no machine was resumed from a snapshot, run " + commands + runbook
 	case reason == apierror.ClockDisagreement && clockCause != evidence.CauseStep && hasMajorityEvidence(status):
 		return "", "", ""
 	case reason == apierror.ClockRolledBack, reason == apierror.ClockDisagreement:

@@ -55,4 +55,5 @@ func (n *Node) expireWitnessAnswer() {
 func (n *Node) updateWitnessAhead() {
 	_, isAhead := n.tracker.GetTimeAfterForwardStep()
 	n.links.SetWitnessAhead(isAhead, n.sentRound)
+	n.updateStepRecoverySubject()
 }

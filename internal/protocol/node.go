@@ -87,6 +87,8 @@ type Node struct {
 	witnessBootID uint64
 	// hasFrozen is true once the voters have shown a freeze that MayFreeze denies.
 	hasFrozen bool
+	// stepRecoverySubject is that of the status while the tracker has an unconfirmed step.
+	stepRecoverySubject string
 	// polledAt is the tick of the local witness's last answer.
 	polledAt clock.Ticks
 	// isSavingBaseline is true while that task runs.
@@ -166,7 +168,7 @@ func NewNode(options NodeOptions) *Node {
 		forwarder:   forwarder.New(options.Incarnation),
 		tracker: clock.NewTracker(clock.TrackerConfig{
 			ClusterID: options.ClusterID, Node: options.Node, MaxUncertainty: options.MaxUncertainty, Verify: options.Verify,
-			SavedBaseline: savedBaseline,
+			SavedBaseline: savedBaseline, MinImageAge: options.getMinImageAge(),
 		}),
 	}
 	n.parent.node = n

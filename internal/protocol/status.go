@@ -54,6 +54,9 @@ func (n *Node) GetStatus() *pb.GetStatusResponse {
 	if interval, failure := view.estimate.GetInterval(now, 0, n.summary.Floor); failure == nil {
 		status.Interval = interval.ToProto()
 	}
+	if interval, isRecent := n.tracker.GetWitnessInterval(now); isRecent {
+		status.WitnessInterval, status.StepRecoverySubject = interval.ToProto(), n.getStepRecoverySubject()
+	}
 	if m := n.member; m != nil {
 		_, status.Leader = m.getLeader()
 		status.RaftId, status.ReleasedIndex = membership.FormatRaftID(m.raftID), m.leases.GetReleasedIndex()
@@ -113,7 +116,7 @@ func (n *Node) AcceptDataLoss(caller *wire.Caller) *apierror.Error {
 // ConfirmDisks lets a cold start proceed whose disks are unverified, or fenced voters trust each other.
 // No role permits it, because a caller whose role was removed would gain most from a false confirmation.
 func (n *Node) ConfirmDisks(caller *wire.Caller) *apierror.Error {
-	if failure := n.checkConsent(caller); failure != nil {
+	if failure := n.checkConsent(caller); failure != nil || n.confirmStep(caller) {
 		return failure
 	}
 	local := n.driver.getRecoveryInput()

@@ -7,6 +7,7 @@ const (
 	clockStillRefuses = `is not ready: CLOCK_`
 	stepNotRefused    = `expected that it cannot decide`
 
+	acceptanceFile     = "protocol/clock/acceptance.go"
 	baselineFile       = "protocol/clock/baseline.go"
 	stepFile           = "protocol/clock/step.go"
 	voterBaselinesFile = "protocol/clock/voter_baselines.go"
@@ -104,14 +105,14 @@ var clockStepMutants = []mutant{
 	},
 	{
 		name:            "an accepted time admits any witness",
-		edits:           []edit{{stepFile, " && interval.Overlaps(accepted.getInterval(now))", ""}},
+		edits:           []edit{{acceptanceFile, " && interval.Overlaps(accepted.getInterval(now))", ""}},
 		scenario:        "TestOnlyAnAcceptedTimeEndsALongFreezeOfAllMachines",
 		expectedFailure: `expected that it cannot decide`,
 	},
 	{
 		name: "an accepted time never expires",
 		edits: []edit{{
-			stepFile, "now.MaxElapsedSince(accepted.reading) < acceptanceLifetime && interval.Overlaps(accepted.getInterval(now))",
+			acceptanceFile, "now.MaxElapsedSince(accepted.reading) < acceptanceLifetime && interval.Overlaps(accepted.getInterval(now))",
 			"interval.Overlaps(accepted.interval)",
 		}},
 		scenario:        "TestAcceptedTimeAdmitsNoWitnessThatReachesItLater",
@@ -119,8 +120,14 @@ var clockStepMutants = []mutant{
 	},
 	{
 		name:            "an accepted time counts from its apply",
-		edits:           []edit{{"protocol/accepted_time.go", "probe.sentAt)", "m.node.environment.ReadClocks())"}},
+		edits:           []edit{{"protocol/accepted_time.go", "probe.sentAt,", "m.node.environment.ReadClocks(),"}},
 		scenario:        "TestAcceptedTimeThatIsAppliedLateAdmitsNothing",
+		expectedFailure: stepNotRefused,
+	},
+	{
+		name:            "an accepted time needs no confirmed disks",
+		edits:           []edit{{acceptanceFile, "!t.HasUnconfirmedStep(now)", "true"}},
+		scenario:        "TestAcceptedTimeResumesNoMemoryImages",
 		expectedFailure: stepNotRefused,
 	},
 	{

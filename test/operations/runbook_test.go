@@ -228,10 +228,14 @@ func (r *runbook) recoverFromFloorInFuture() {
 
 	r.setWitnessOffsets(48 * time.Hour)
 	waitForFindings(r.T, "witnesses_stepped a1,a2,b1,b2,c1")
-	if result := harness.RunCommand(r, "recover", "accept-time"); !strings.Contains(result.Stderr, "no node's time is near") {
+	if result := harness.RunCommand(r, "recover", "accept-time"); !strings.Contains(result.Stderr, "fewer than three witnesses agree") {
 		r.Fatalf("accept-time with a time that no witness has: %+v; expected a failure", result)
 	}
-	r.runOnAdmin(`grantd recover accept-time --time "$(date -u -d '48 hours' +%FT%TZ)"`)
+	const wrongTimeFlag = ` --time "$(date -u -d '48 hours' +%FT%TZ)"`
+	// The tolerance covers the start of the process on a loaded machine.
+	const acceptWrongTime = "grantd recover accept-time --tolerance 5s" + wrongTimeFlag
+	r.runOnAdmin("(! " + acceptWrongTime + " 2>&1) | grep 'recover confirm-disks'")
+	r.runOnAdmin("grantd recover confirm-disks" + wrongTimeFlag + "; " + acceptWrongTime)
 	waitForFindings(r.T, "cluster_time_wrong a1,a2,b1,b2,c1")
 	issueGrant(r.T, "user:future", "--ttl", "15m")
 	r.runOnAdmin("grantd revoke-subject user:third")

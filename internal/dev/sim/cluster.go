@@ -80,8 +80,6 @@ type cluster struct {
 	repairsCancelled        bool
 	// hasRestoredMajority is true while three disks are restored, which the operator knows.
 	hasRestoredMajority bool
-	// hasAcceptedDataLoss is true once a scenario has accepted a data loss, which closes the retry windows.
-	hasAcceptedDataLoss bool
 
 	history *history.History
 	// appliedHashes is the history that the first replica to apply each index saw.

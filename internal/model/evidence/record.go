@@ -13,7 +13,7 @@ const (
 	MaxAcceptedTimeBelowFloor = time.Minute
 	// acceptedTimeLead and acceptedTimeLag are how far a witness may be behind, and ahead of, a time
 	// that an operator has accepted. The lag includes the time until the leader has the request.
-	acceptedTimeLead, acceptedTimeLag = 2 * time.Second, 10 * time.Second
+	acceptedTimeLead, acceptedTimeLag = 100 * time.Millisecond, 500 * time.Millisecond
 )
 
 // IsWellFormed reports whether item has an observation and a valid range of ages.

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/base/wait"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/evidence"
 )
@@ -22,16 +24,24 @@ const (
 	acceptedTimePollInterval = 100 * time.Millisecond
 )
 
-// AcceptTime confirms a step of the witnesses. It fails unless a node then has the time of request.
-func (c *Cluster) AcceptTime(ctx context.Context, request *pb.AcceptTimeRequest) (result *pb.WriteResult, err error) {
-	startedAt := time.Now()
+var errStepUnconfirmed = errors.New(`machines that have resumed from memory snapshots show the same step ahead, and lack later revokes; ` +
+	`if none has, run "grantd recover confirm-disks" first; otherwise see "The witnesses step together" in docs/runbook.md`)
+
+// AcceptTime confirms a step of the witnesses. presentTime contains true time at the call. It writes
+// nothing unless three witnesses agree with that, and fails unless a node then has their time.
+func (c *Cluster) AcceptTime(ctx context.Context, presentTime model.Interval, reason string) (result *pb.WriteResult, err error) {
+	reference := referenceClock{interval: presentTime, readAt: time.Now()}
 	for range acceptTimeAttemptCount {
-		presentTime := model.TimeFromProto(request.Time).Add(time.Since(startedAt))
+		var witnessClock referenceClock
+		if witnessClock, err = selectWitnessClock(c.sampleWitnesses(ctx), reference); err != nil {
+			return nil, err
+		}
 		writeContext, cancel := context.WithTimeout(ctx, acceptTimeWriteTimeout)
-		result, err = c.Client.AcceptTime(writeContext, &pb.AcceptTimeRequest{Time: presentTime.ToProto(), Reason: request.Reason})
+		acceptedTime := getCenter(witnessClock.getInterval(time.Now()))
+		result, err = c.Client.AcceptTime(writeContext, &pb.AcceptTimeRequest{Time: acceptedTime.ToProto(), Reason: reason})
 		cancel()
 		if err == nil {
-			if err = c.waitForAcceptedTime(ctx, presentTime); err == nil {
+			if err = c.waitForAcceptedTime(ctx, witnessClock); err == nil {
 				break
 			}
 		} else if !client.AsError(err).IsRetryable() {
@@ -41,17 +51,49 @@ func (c *Cluster) AcceptTime(ctx context.Context, request *pb.AcceptTimeRequest)
 	return result, err
 }
 
-func (c *Cluster) waitForAcceptedTime(ctx context.Context, acceptedTime model.Time) error {
+func (c *Cluster) waitForAcceptedTime(ctx context.Context, witnessClock referenceClock) error {
 	ctx, cancel := context.WithTimeout(ctx, acceptedTimeTimeout)
 	defer cancel()
+	acceptedTime := getCenter(witnessClock.getInterval(time.Now()))
+	expected := evidence.GetAcceptedInterval(acceptedTime).Advance(-acceptedTimeTimeout, acceptedTimeTimeout)
 	hasAcceptedTime := func(report StatusReport) bool {
-		return evidence.GetAcceptedInterval(acceptedTime).Contains(model.TimeFromProto(report.Status.GetInterval().GetLatest()))
+		interval, maxWidth := decodeInterval(report.Status.GetInterval()), report.Status.GetMaxClockUncertainty()
+		// A wider interval still covers the step.
+		return interval.Overlaps(expected) && (maxWidth == nil || interval.GetWidth() <= maxWidth.AsDuration())
 	}
-	for !slices.ContainsFunc(c.CollectTargetStatuses(ctx), hasAcceptedTime) {
+	for !slices.ContainsFunc(c.CollectClusterStatuses(ctx), hasAcceptedTime) {
 		if wait.Sleep(ctx, acceptedTimePollInterval) != nil {
-			return fmt.Errorf("no node's time is near %s: fewer than three witnesses agree with it; see \"grantd doctor\"",
-				acceptedTime.ToTime().Format(time.RFC3339))
+			return fmt.Errorf("no node has adopted the time %s; see \"grantd doctor\"", acceptedTime.ToTime().Format(time.RFC3339))
 		}
 	}
 	return nil
+}
+
+func hasUnconfirmedStep(report StatusReport) bool {
+	return report.Status.GetStepRecoverySubject() != ""
+}
+
+// confirmSteps confirms the disks at each voter that requires that before AcceptTime. A recovery
+// certificate of another CA is valid at one voter, so it fails only if none accepts.
+func (c *Cluster) confirmSteps(ctx context.Context) error {
+	var failures []error
+	for _, report := range c.CollectClusterStatuses(ctx) {
+		if !hasUnconfirmedStep(report) {
+			continue
+		}
+		err := sendConsent(ctx, c.Config, []Target{report.Target}, (*client.Client).ConfirmDisks)
+		if err != nil {
+			err = c.Files.UseTemporaryCredentials(report.Status.GetStepRecoverySubject(), func(credentials config.Credentials) error {
+				return c.sendConsentWithCertificate(ctx, credentials, report.Target, (*client.Client).ConfirmDisks)
+			})
+		}
+		if err != nil {
+			err = fmt.Errorf("confirm the disks with a new certificate for %q: %w", report.Status.GetStepRecoverySubject(), err)
+		}
+		failures = append(failures, err)
+	}
+	if slices.Contains(failures, nil) {
+		return nil
+	}
+	return errors.Join(failures...)
 }

@@ -17,8 +17,6 @@ const (
 
 	// minCorrection is the least step of a refused witness after which it is judged anew.
 	minCorrection = maxBackwardStep / 2
-	// acceptanceLifetime is how long an accepted time is in force, from before the leader appended it.
-	acceptanceLifetime = 3 * time.Second
 )
 
 // stepRefusal is the state of a local witness that has stepped beyond the limits.
@@ -84,15 +82,4 @@ func (t *Tracker) ExpireAnswer() {
 	if t.localError == errSteppedForward || t.localError == errSteppedBack {
 		t.localError = evidence.ErrStale
 	}
-}
-
-// AcceptTime admits witnesses near a time that an admin has accepted, in a log entry that did not exist at appendedAfter.
-// The first valid estimate near that time replaces the baseline. Without one the acceptance expires, and has changed nothing.
-func (t *Tracker) AcceptTime(acceptedTime model.Time, appendedAfter Reading) {
-	t.acceptance = newBaseline(evidence.GetAcceptedInterval(acceptedTime), appendedAfter)
-}
-
-func (t *Tracker) isAccepted(interval model.Interval, now Reading) bool {
-	accepted := t.acceptance
-	return accepted.isSet && now.MaxElapsedSince(accepted.reading) < acceptanceLifetime && interval.Overlaps(accepted.getInterval(now))
 }

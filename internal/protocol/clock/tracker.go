@@ -28,6 +28,8 @@ type TrackerConfig struct {
 	ClusterID, Node string
 	// MaxUncertainty is the width above which an interval is refused. 0 selects the default.
 	MaxUncertainty time.Duration
+	// MinImageAge is the age below which no memory image is resumed, by an operator's declaration.
+	MinImageAge time.Duration
 	// Verify checks witness signatures. nil selects evidence.VerifyEd25519.
 	Verify evidence.Verifier
 	// SavedBaseline is from GetSavedBaseline of the previous process, or nil.
@@ -72,6 +74,8 @@ type Tracker struct {
 	baseline, acceptance baseline
 	refusal              stepRefusal
 	coveredStep          coveredStep
+	// confirmedStep is the local witness's time at ConfirmStep.
+	confirmedStep baseline
 	// maxWitnessLead is the most by which the local witness's upper bound has exceeded that of baseline since the two last overlapped.
 	maxWitnessLead time.Duration
 	// isCoveringStep is true if the last valid estimate, of this process or the previous one, had to be widened for the baseline.
