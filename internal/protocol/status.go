@@ -17,7 +17,7 @@ import (
 // GetStatus describes the replica.
 func (n *Node) GetStatus() *pb.GetStatusResponse {
 	view, now := n.GetView(), n.environment.ReadClocks()
-	report := n.addSpaceShortage(n.driver.getReport())
+	report := n.addClockFailure(n.addSpaceShortage(n.driver.getReport()))
 	status := &pb.GetStatusResponse{
 		Node:             n.config.Node,
 		Site:             membership.FindNode(n.nodes, n.config.Node).GetSite(),

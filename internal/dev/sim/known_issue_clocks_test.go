@@ -50,12 +50,6 @@ func TestKnownIssueWitnessesStepDuringARebootOfAllMachines(t *testing.T) {
 	testutil.ExpectFailure(t, "ahead of true time", s.takeFailures)
 }
 
-func TestKnownIssueLongFreezeOfAllMachinesStopsChecks(t *testing.T) {
-	s := newScenario(t, Options{Seed: 1, MayFreeze: true})
-	s.freezeMachines(s.machines, 10*time.Second)
-	testutil.ExpectFailure(t, "CLOCK_DISAGREEMENT", func() error { return s.verifyServiceReturns(s.machines[0]) })
-}
-
 func TestKnownIssueFastCounterWhileASiteIsDown(t *testing.T) {
 	s := newScenario(t, Options{Seed: 1})
 	b1 := s.getMachine("b1")

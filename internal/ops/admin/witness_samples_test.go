@@ -20,13 +20,15 @@ func TestAcceptedTimeNeedsThreeWitnessesThatAgreeWithTheOperator(t *testing.T) {
 		editStatus    func(*pb.GetStatusResponse)
 		expectedError string
 	}{
-		"two are wrong":      {offsets: []time.Duration{time.Hour, -time.Hour, 0, tolerance, -tolerance}},
-		"three are ahead":    {[]time.Duration{wrong, wrong, wrong, 0, 0}, nil, "node0 +0.120 s"},
-		"three are behind":   {[]time.Duration{-wrong, -wrong, -wrong, 0, 0}, nil, "node0 -0.140 s"},
-		"silent witness":     {make([]time.Duration, 3), func(s *pb.GetStatusResponse) { s.WitnessInterval = nil }, "silent witness"},
-		"check replica":      {make([]time.Duration, 3), func(s *pb.GetStatusResponse) { s.Nodes[0].Node.Voter = false }, "fewer than three"},
-		"unconfirmed disks":  {make([]time.Duration, 3), func(s *pb.GetStatusResponse) { s.StepRecoverySubject = "recovery:1" }, "confirm-disks"},
-		"an earlier release": {make([]time.Duration, 3), func(s *pb.GetStatusResponse) { s.WitnessInterval, s.Nodes[0].SupportedFormat = nil, 3 }, ""},
+		"two are wrong":     {offsets: []time.Duration{time.Hour, -time.Hour, 0, tolerance, -tolerance}},
+		"three are ahead":   {[]time.Duration{wrong, wrong, wrong, 0, 0}, nil, "node0 +0.120 s"},
+		"three are behind":  {[]time.Duration{-wrong, -wrong, -wrong, 0, 0}, nil, "node0 -0.140 s"},
+		"silent witness":    {make([]time.Duration, 3), func(s *pb.GetStatusResponse) { s.WitnessInterval = nil }, "silent witness"},
+		"check replica":     {make([]time.Duration, 3), func(s *pb.GetStatusResponse) { s.Nodes[0].Node.Voter = false }, "fewer than three"},
+		"unconfirmed disks": {make([]time.Duration, 3), func(s *pb.GetStatusResponse) { s.StepRecoverySubject = "recovery:1" }, "confirm-disks"},
+		"an earlier release": {make([]time.Duration, 3), func(s *pb.GetStatusResponse) {
+			s.WitnessInterval, s.Nodes[0].SupportedFormat = nil, 3
+		}, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var samples []witnessSample
