@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/replica/witness"
+	"polaris.example/grantd/internal/wire"
 )
 
 // The first machine to reboot hears only the two frozen voters.
@@ -119,5 +121,25 @@ func TestSteppedWitnessesConfirmNoDriftingWitness(t *testing.T) {
 			s.streamChecks(s.machines, 3*time.Second, ignoreCheck)
 			s.runFor(3 * time.Second)
 		})
+	}
+}
+
+// The witnesses that have stepped back would confirm the upper bound of a1, and so cut true time out of its baseline.
+func TestSteppedWitnessesLetNoSlowWitnessMoveABaseline(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1})
+	a1 := s.getMachine("a1")
+	setWitnessFaults(s.getMachines("a2", "b1"), witness.Fault{Offset: -80 * time.Millisecond})
+	s.runFor(evidenceLifetime)
+	a1.setWitnessFault(witness.Fault{DriftPPM: -20_000})
+	var maxLag time.Duration
+	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
+		if baseline := envelope.GetLeaseReply().GetBaseline(); baseline != nil && path.from == a1.name {
+			maxLag = max(maxLag, s.getTrueTime().Sub(model.Time(baseline.LatestUnixNanos)))
+		}
+		return false
+	}
+	s.runFor(3 * time.Second)
+	if maxLag > 0 {
+		t.Errorf("the baseline of a1 is %v behind true time, expected that it contains it", maxLag)
 	}
 }

@@ -137,10 +137,10 @@ func (t *Tracker) combineVotes(votes []vote, now Reading, floor model.Time) Esti
 	}
 	quorum, hasQuorum := bounds.getInterval()
 	result.hull = model.Interval{Earliest: min(local.Earliest, quorum.Earliest), Latest: max(local.Latest, quorum.Latest)}
-	// A witness that contradicts its own baseline confirms the lower bound of no other.
+	// A witness that contradicts its own baseline confirms no other.
 	confirmed, isConfirmed := unstepped.getInterval()
 	if isConfirmed {
-		result.hull.Earliest = min(result.hull.Earliest, confirmed.Earliest)
+		result.hull = model.Interval{Earliest: min(result.hull.Earliest, confirmed.Earliest), Latest: max(result.hull.Latest, confirmed.Latest)}
 	}
 	result.witnessed = result.hull
 	if !t.isAccepted(result.witnessed, now) {
