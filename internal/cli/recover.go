@@ -179,7 +179,11 @@ of three voters. It fails unless a node is waiting for it.`,
 		if err := s.cluster.VerifyWitnessTime(ctx, model.TimeFromProto(cmp.Or(presentTime.timestamp, timestamppb.Now()))); err != nil {
 			return err
 		}
-		if err := s.cluster.ConfirmDisks(ctx); err != nil {
+		isConfirmed, err := s.cluster.ConfirmSteps(ctx)
+		if err == nil && !isConfirmed {
+			err = s.cluster.ConfirmDisks(ctx)
+		}
+		if err != nil {
 			return err
 		}
 		return s.printResult(&pb.ConfirmDisksResponse{}, func(t *table) {

@@ -90,7 +90,7 @@ func TestDoctorNamesTheRootCauseOfEachFault(t *testing.T) {
 		},
 		{forEachVoter("witness %s --offset 1h"), "witnesses_stepped" + allVoters, ""},
 		{forEachVoter("stop %s") + forEachVoter("start %s"), "witnesses_stepped" + allVoters, ""},
-		{"grantd recover accept-time --time IN_ONE_HOUR", "cluster_time_wrong" + allVoters, ""},
+		{"grantd recover confirm-disks; grantd recover accept-time --tolerance 5s --time IN_ONE_HOUR", "cluster_time_wrong" + allVoters, ""},
 		{"grantd revoke-subject user:nobody --allow-unknown;" + forEachVoter("witness %s"), "floor_in_future" + allVoters, ""},
 	} {
 		if !t.Run(c.fault, func(t *testing.T) {

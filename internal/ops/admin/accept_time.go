@@ -73,9 +73,9 @@ func hasUnconfirmedStep(report StatusReport) bool {
 	return report.Status.GetStepRecoverySubject() != ""
 }
 
-// confirmSteps confirms the disks at each voter that requires that before AcceptTime. A recovery
+// ConfirmSteps confirms the disks at each voter that requires that before AcceptTime. A recovery
 // certificate of another CA is valid at one voter, so it fails only if none accepts.
-func (c *Cluster) confirmSteps(ctx context.Context) error {
+func (c *Cluster) ConfirmSteps(ctx context.Context) (isConfirmed bool, err error) {
 	var failures []error
 	for _, report := range c.CollectClusterStatuses(ctx) {
 		if !hasUnconfirmedStep(report) {
@@ -93,7 +93,7 @@ func (c *Cluster) confirmSteps(ctx context.Context) error {
 		failures = append(failures, err)
 	}
 	if slices.Contains(failures, nil) {
-		return nil
+		return true, nil
 	}
-	return errors.Join(failures...)
+	return false, errors.Join(failures...)
 }

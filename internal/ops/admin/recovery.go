@@ -69,9 +69,6 @@ func (c *Cluster) copyWithCredentials(credentials config.Credentials) (*Cluster,
 func (c *Cluster) ConfirmDisks(ctx context.Context) error {
 	reports := c.CollectTargetStatuses(ctx)
 	index := slices.IndexFunc(reports, func(report StatusReport) bool { return report.Status.GetDisksUnverified() })
-	if index < 0 && slices.ContainsFunc(reports, hasUnconfirmedStep) {
-		return c.confirmSteps(ctx)
-	}
 	if index < 0 {
 		return errors.New(`no node waits for the confirmation of the disks; see "grantd status"`)
 	}
