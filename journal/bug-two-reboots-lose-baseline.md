@@ -7,3 +7,4 @@ Found by an independent model tester of the promises.
 - **Fix.** Any voter's baseline gives a [provisional](bug-frozen-baselines-bind-reboots.md) one, until three voters have rebooted.
 - **Cost.** Two rebooted voters that hear only frozen ones have wide intervals, or refuse, until they hear another.
 - **Test.** `TestTwoRebootsForgetNoStepWhileVotersAreMissing`, with a mutant.
+- **Failed attempt.** The first version passed its scenario, but not the tester's script. The late reply of the paused voter had evidence and no usable baseline, so it counted as a third reboot. The script ran with its mark file on another file system, as that setting now requires.

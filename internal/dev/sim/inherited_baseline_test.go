@@ -47,14 +47,17 @@ func TestTwoRebootsForgetNoStepWhileVotersAreMissing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, Options{Seed: 1, MarkBeyondRestore: true})
 			s.allowCoveredStep(step)
-			s.stopVoters(append(test.missing, "b1", "b2")...)
+			s.stopVoters("b1", "b2")
 			s.setAllWitnessFaults(witness.Fault{Offset: step})
+			s.runFor(time.Second)
+			for _, m := range s.getMachines(test.missing...) {
+				// Its first replies afterwards are too late for their baselines to count.
+				s.scheduleEvent(test.delay+2*time.Second, pauseProcess(m))
+			}
 			for _, m := range s.getMachines("b1", "b2") {
 				m.bootMachine()
 				s.runFor(test.delay)
 			}
-			s.runFor(failoverTimeout)
-			restartReplicas(s.getMachines(test.missing...))
 			s.runFor(failoverTimeout)
 			s.verifyService(s.machines)
 		})

@@ -56,8 +56,8 @@ type source struct {
 	hasStep      bool
 	// isProvisional is wire.Baseline.Provisional of the node's baseline.
 	isProvisional bool
-	// hasEvidence is true if the latest reply had evidence.
-	hasEvidence bool
+	// These describe the latest reply, even if it came too late to count.
+	hasEvidence, lacksBaseline bool
 }
 
 // Tracker holds the latest evidence of each witness. It is not safe for concurrent use.

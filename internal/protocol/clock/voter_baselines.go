@@ -28,7 +28,7 @@ func (t *Tracker) ObserveBaseline(node string, message *wire.Baseline, roundSent
 	if origin == nil || !origin.isVoter || origin == &t.local {
 		return
 	}
-	if message == nil {
+	if origin.lacksBaseline = message == nil; origin.lacksBaseline {
 		origin.baseline, origin.isProvisional = baseline{}, false
 		return
 	}
@@ -201,7 +201,7 @@ func (t *Tracker) inheritBaseline(now Reading) {
 // hasQuorumRebooted reports whether quorumSize voters have lost their baselines without having seen a step, given that this
 // replica has. A voter that has seen one inherits a baseline before it sends evidence.
 func (t *Tracker) hasQuorumRebooted() bool {
-	count := t.countVoters(func(voter *source) bool { return voter.isProvisional || voter.hasEvidence && !voter.baseline.isSet })
+	count := t.countVoters(func(voter *source) bool { return voter.isProvisional || voter.hasEvidence && voter.lacksBaseline })
 	return count >= quorumSize || t.local.isVoter && count == quorumSize-1
 }
 
