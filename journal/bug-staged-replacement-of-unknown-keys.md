@@ -6,5 +6,5 @@ Found by an independent model tester of the recovery fixes.
 - **Cause.** A replacement names the key that it replaces, and took it from the running nodes, which had missed a `retire-keys` or a replacement. The command also wrote their outdated list into `template.json`.
 - **Fix.** It also signs a replacement of the keys in the template, and of those that earlier attempts took out of it (`replaced-keys.json`). The nodes spread them all. Only the replaced node changes in the template.
 - **Cost.** One more request for each key.
-- **Remains.** If the deployment directory is a copy that has missed the change too, nothing in reach knows the key. A replacement by name would also undo a later one, because no log orders the two.
+- **Remains.** If the deployment directory is a copy that has missed the change too, nothing in reach knows the key (`TestKnownIssueReplacementOfAnUnknownKeyIsDropped`). A replacement by name would also undo a later one, because no log orders the two.
 - **Test.** `TestStagedReplacementIsCommitted`, `TestStagedReplacementCoversTheKeysThatOnlyTheTemplateHas`.
