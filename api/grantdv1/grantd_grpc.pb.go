@@ -1591,7 +1591,8 @@ type AdminServiceClient interface {
 	StageNode(ctx context.Context, in *StageNodeRequest, opts ...grpc.CallOption) (*StageNodeResponse, error)
 	// Reinstates the grants and credentials that a recovery with data loss suspended.
 	AcceptGrants(ctx context.Context, in *AcceptGrantsRequest, opts ...grpc.CallOption) (*WriteResult, error)
-	// Makes the replicas admit witnesses that have stepped to within 2 s before and 10 s after the given time.
+	// Makes the replicas admit witnesses that have stepped to the given time. They allow 500 ms for the delay of the
+	// request, so first compare the time with the witness_interval of three voters, as "grantd recover accept-time" does.
 	AcceptTime(ctx context.Context, in *AcceptTimeRequest, opts ...grpc.CallOption) (*WriteResult, error)
 }
 
@@ -1863,7 +1864,8 @@ type AdminServiceServer interface {
 	StageNode(context.Context, *StageNodeRequest) (*StageNodeResponse, error)
 	// Reinstates the grants and credentials that a recovery with data loss suspended.
 	AcceptGrants(context.Context, *AcceptGrantsRequest) (*WriteResult, error)
-	// Makes the replicas admit witnesses that have stepped to within 2 s before and 10 s after the given time.
+	// Makes the replicas admit witnesses that have stepped to the given time. They allow 500 ms for the delay of the
+	// request, so first compare the time with the witness_interval of three voters, as "grantd recover accept-time" does.
 	AcceptTime(context.Context, *AcceptTimeRequest) (*WriteResult, error)
 	mustEmbedUnimplementedAdminServiceServer()
 }

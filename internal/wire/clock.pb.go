@@ -258,7 +258,7 @@ type Baseline struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	EarliestUnixNanos int64                  `protobuf:"fixed64,1,opt,name=earliest_unix_nanos,json=earliestUnixNanos,proto3" json:"earliest_unix_nanos,omitempty"`
 	LatestUnixNanos   int64                  `protobuf:"fixed64,2,opt,name=latest_unix_nanos,json=latestUnixNanos,proto3" json:"latest_unix_nanos,omitempty"`
-	// True if it is a copy of only two voters' baselines, which no decision interval has confirmed.
+	// True if it is a copy of one or two voters' baselines, which the local witness has never confirmed.
 	Provisional   bool `protobuf:"varint,3,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

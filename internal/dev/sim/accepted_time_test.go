@@ -76,5 +76,10 @@ func TestLongFreezeOfAllMachinesNeedsConfirmedDisksAndAnAcceptedTime(t *testing.
 		s.runFor(time.Second)
 		s.requireNarrowIntervals()
 		s.expectReasonAt(s.machines, pb.Reason_EXPIRED)
+		// This widens a retained confirmation as much as a day of drift does.
+		s.machines[0].setHostRate(50)
+		s.runFor(time.Second)
+		s.machines[0].repairClocks()
+		s.runFor(failoverTimeout)
 	}
 }

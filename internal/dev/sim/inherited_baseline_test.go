@@ -146,3 +146,18 @@ func TestSteppedWitnessesLetNoSlowWitnessMoveABaseline(t *testing.T) {
 		t.Errorf("the baseline of a1 is %v behind true time, expected that it contains it", maxLag)
 	}
 }
+
+// b1 has no decision interval after its reboot, but it sees the step itself.
+func TestStepAfterARebootOutlastsTwoMoreReboots(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, MarkBeyondRestore: true})
+	s.stopVoters("b1", "b2", "c1")
+	s.getMachine("a1").setWitnessFault(witness.Fault{Mode: witness.ModeSilent})
+	s.getMachine("b1").bootMachine()
+	s.runFor(failoverTimeout)
+	s.setAllWitnessFaults(witness.Fault{Offset: time.Minute})
+	s.runFor(time.Second)
+	for _, m := range s.getMachines("b2", "c1") {
+		m.bootMachine()
+	}
+	s.expectClockRefusals(failoverTimeout)
+}

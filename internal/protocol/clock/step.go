@@ -66,6 +66,9 @@ func (t *Tracker) checkContinuity(interval model.Interval, now Reading) *apierro
 	expected := t.baseline.getInterval(now)
 	err := cmp.Or(checkStep(interval, expected), t.refusal.checkCorrection(interval, expected, now))
 	t.refusal = stepRefusal{isActive: err != nil, witnessTime: newBaseline(interval, now)}
+	if err == nil {
+		t.confirmedStep = baseline{}
+	}
 	return err
 }
 

@@ -74,7 +74,7 @@ type Tracker struct {
 	baseline, acceptance baseline
 	refusal              stepRefusal
 	coveredStep          coveredStep
-	// confirmedStep is the local witness's time at ConfirmStep.
+	// confirmedStep is the local witness's time at ConfirmStep, until that step ends.
 	confirmedStep baseline
 	// maxWitnessLead is the most by which the local witness's upper bound has exceeded that of baseline since the two last overlapped.
 	maxWitnessLead time.Duration

@@ -174,7 +174,7 @@ func (t *Tracker) countVoters(matches func(*source) bool) (count int) {
 
 // inheritBaseline gives a replica without a baseline that of the other voters, so that a reboot forgets no step. Two can
 // have been frozen, so fewer than quorumSize count only if the replica has seen a step itself.
-// Otherwise they give a provisional baseline, which lasts until quorumSize voters turn out to have rebooted.
+// Otherwise they give a provisional baseline, which is discarded if quorumSize voters turn out to have rebooted.
 func (t *Tracker) inheritBaseline(now Reading) {
 	if t.baseline.isSet && !t.local.isProvisional {
 		return
@@ -186,7 +186,9 @@ func (t *Tracker) inheritBaseline(now Reading) {
 	}
 	switch {
 	case t.local.isProvisional:
-		t.local.isProvisional = count < quorumSize
+		local := t.local.latest.advanceTo(now)
+		isWitnessed := local.isLive() && local.getInterval().Overlaps(t.baseline.getInterval(now))
+		t.local.isProvisional = count < quorumSize && !isWitnessed
 		if t.local.isProvisional && t.hasQuorumRebooted() {
 			t.discardBaseline()
 		}
