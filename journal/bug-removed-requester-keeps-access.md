@@ -8,4 +8,4 @@
 - **Cost:** the removal of a group reads the entitlement's active requests in apply. Beyond 20,000 of those, or 2 MiB of ended ones, it is refused and changes nothing.
 - **Unchanged:** the cluster cannot see someone leave a credential group. An author's loss of authority ends no running access, just as an issuer's ends no grant.
 - **Rejected:** a hidden root for each requester, which needs no limit. Replacing names by a stored group of the same people would then end everyone's access.
-- **Tests:** `internal/state/writes/elevation/entitlement_requesters_test.go`.
+- **Tests:** `internal/state/writes/elevation/entitlement_requesters_test.go`. The history checker has the rule too, because its workload can drop a live group.

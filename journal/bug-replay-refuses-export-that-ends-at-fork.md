@@ -6,4 +6,4 @@
 - **Fix:** from format 4, the audit record of a data loss has the surviving disk's commit index. The replay accepts an export that lacks only later entries, and revokes what they created.
 - **Cost:** if the disk had not yet learned of a commit and the export ends at exactly that point, an acknowledged grant is revoked. A backup has no such index, so its case is still refused.
 - **Rejected:** a limit on the time that the entries span, which a quiet cluster meets with an export of any age.
-- **Tests:** `internal/ops/backup/replay_export_end_test.go`.
+- **Tests:** `internal/ops/backup/replay_export_end_test.go`; `TestKnownIssueReplayRefusesAnExportThatEndsBeforeABackupsUncommittedEntries` is expected to fail.

@@ -162,6 +162,7 @@ func (c *checker) resolveGraph() {
 			l.ends = append(l.ends, newEnd(op, cmp.Or(result.GetGrant().GetExpiresAt(), result.GetMembership().GetExpiresAt())))
 		}
 	}
+	g.resolveRequesterRemovals()
 }
 
 func (g *graph) findRenewedLink(write *pb.Write) *link {

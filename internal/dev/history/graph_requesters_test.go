@@ -1,0 +1,55 @@
+package history
+
+import (
+	"fmt"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/prototext"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/model/writekind"
+)
+
+// newRequesterRemovalScenario elevates alice through "sre", and then leaves "dba" as the only requester.
+func newRequesterRemovalScenario(t *testing.T, groupsOfAlice ...string) (*scenario, *pb.Grant) {
+	s := newScenario()
+	addWrite := func(format string, arguments ...any) *Write {
+		write := &pb.Write{}
+		testutil.RequireNoError(t, prototext.Unmarshal(fmt.Appendf(nil, format, arguments...), write))
+		_, operationID := writekind.GetRequest(write)
+		*operationID = s.newOperationID()
+		return s.addWrite(write)
+	}
+	for _, group := range groupsOfAlice {
+		added := addWrite(`add_member {group: %q subject: "alice" ttl {seconds: 600}}`, group)
+		added.Result.Membership = &pb.Membership{
+			MembershipId: group, Group: group, Subject: "alice", NotBefore: added.Result.TimeFloor, ExpiresAt: toTimestamp(added.Start + 600*second),
+		}
+	}
+	const definition = `{reason: "graph" entitlement {entitlement_id: "e" resource: "` + GraphPrefix + `a" actions: "read"
+		max_ttl {seconds: 60} requesters {stored_groups: %q}}}`
+	created := addWrite("create_entitlement "+definition, "sre")
+	created.Result.Entitlement = created.Request.GetCreateEntitlement().Entitlement
+	requested := addWrite(`request_access {entitlement: "e" justification: "graph"}`)
+	granted := s.setIssued(requested, "alice", GraphPrefix+"a", "", requested.Start+60*second, 0)
+	requested.Caller, granted.MembershipIds = "alice", []string{"sre"}
+	requested.Result.Request = &pb.AccessRequest{
+		RequestId: "r", EntitlementId: "e", Requester: "alice", StoredGroup: "sre", GrantId: granted.GrantId,
+		Resource: granted.Resource, Actions: granted.Actions, Ttl: created.Result.Entitlement.MaxTtl,
+	}
+	addWrite("update_entitlement "+definition, "dba")
+	return s, granted
+}
+
+func TestUpdateEndsOnlyTheElevationsOfFormerRequesters(t *testing.T) {
+	for expected, groups := range map[pb.Reason][]string{pb.Reason_REVOKED: {"sre"}, pb.Reason_ALLOWED: {"sre", "dba"}} {
+		for _, reason := range []pb.Reason{pb.Reason_ALLOWED, pb.Reason_REVOKED} {
+			s, granted := newRequesterRemovalScenario(t, groups...)
+			s.addAnswer(granted, reason)
+			if err := s.newHistory(Options{}).Verify().Err(); (err == nil) != (reason == expected) {
+				t.Errorf("groups %q, answer %s: error = %v, expected success only for %s", groups, reason, err, expected)
+			}
+		}
+	}
+}
