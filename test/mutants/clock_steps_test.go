@@ -80,6 +80,12 @@ var clockStepMutants = []mutant{
 		expectedFailure: clockStillRefuses,
 	},
 	{
+		name:            "the witness confirms no provisional baseline",
+		edits:           []edit{{voterBaselinesFile, "isWitnessed := local.isLive()", "isWitnessed := false"}},
+		scenario:        "TestStepAfterARebootOutlastsTwoMoreReboots",
+		expectedFailure: wrongTimeAdmitted,
+	},
+	{
 		name:            "no provisional baseline",
 		edits:           []edit{{voterBaselinesFile, "!t.hasDiscardedBaseline", "false"}},
 		scenario:        "TestTwoRebootsForgetNoStepWhileVotersAreMissing",

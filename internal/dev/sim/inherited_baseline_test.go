@@ -152,6 +152,7 @@ func TestStepAfterARebootOutlastsTwoMoreReboots(t *testing.T) {
 	s := newScenario(t, Options{Seed: 1, MarkBeyondRestore: true})
 	s.stopVoters("b1", "b2", "c1")
 	s.getMachine("a1").setWitnessFault(witness.Fault{Mode: witness.ModeSilent})
+	s.runFor(evidenceLifetime)
 	s.getMachine("b1").bootMachine()
 	s.runFor(failoverTimeout)
 	s.setAllWitnessFaults(witness.Fault{Offset: time.Minute})
