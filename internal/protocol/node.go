@@ -300,7 +300,7 @@ func (n *Node) Receive(from string, envelope *wire.Envelope) {
 			n.queueEnvelope(from, &wire.Envelope{Body: &wire.Envelope_RecoveryStatus{RecoveryStatus: status}})
 		}
 	case *wire.Envelope_RecoveryStatus:
-		n.observeNodeList(body.RecoveryStatus)
+		n.observeNodeList(from, body.RecoveryStatus)
 		n.recovery.HandleStatus(from, n.completeStatus(from, body.RecoveryStatus))
 	default:
 		// Raft ignores the addressee of a message, so identities are fenced here.

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol/membership"
@@ -57,10 +59,15 @@ func (n *Node) attachNodeList(status *wire.RecoveryStatus) {
 
 // observeNodeList adopts the node list in status if it is the newest so far. A current
 // replica trusts only another: after a data loss, a higher index can be of the lost history.
-func (n *Node) observeNodeList(status *wire.RecoveryStatus) {
+func (n *Node) observeNodeList(from string, status *wire.RecoveryStatus) {
 	n.adoptStagedNodes(status.StagedNodes...)
 	if status.SyncedNodes.GetFloorUnixNanos() > n.syncedNodes.GetFloorUnixNanos() {
 		n.syncedNodes = status.SyncedNodes
+	}
+	// A cold start can commit a change of its founder that the machine has not undergone. This replica must still fetch from it.
+	if n.member == nil && status.Current && status.NodesIndex == status.Membership.GetIndex() &&
+		!proto.Equal(membership.FindNode(status.Nodes, from), membership.FindNode(n.nodes, from)) {
+		return
 	}
 	received := nodeList{nodes: status.Nodes, index: status.NodesIndex, term: status.NodesTerm}
 	if status.ProberIncarnation == n.incarnation && received.isNewerThan(n.peerNodeList) && (status.Current || n.member == nil) {

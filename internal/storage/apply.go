@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -44,8 +45,13 @@ func (d *Disk) Apply(entries []*raftpb.Entry) (state.Applied, error) {
 			d.checkpoints.Detach() // If a damaged index caused the panic, its checkpoint would repeat it at every start.
 		}
 	}()
+	previousNodes := d.GetMachine().GetSummary().Nodes
 	applied, err := d.GetMachine().Apply(decoded)
 	hasReturned = true
+	if err == nil && previousNodes != nil && !slices.Equal(previousNodes, d.GetMachine().GetSummary().Nodes) {
+		// The commit index is not synced yet, and a cold start needs the new addresses and keys before it commits anything.
+		err = d.state.Load().store.Flush()
+	}
 	return applied, d.recordFailure(err)
 }
 

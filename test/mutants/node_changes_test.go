@@ -4,6 +4,18 @@ package mutants
 
 var nodeChangeMutants = []mutant{
 	{
+		name:            "node change is applied without a flush",
+		edits:           []edit{{"storage/apply.go", "err = d.state.Load().store.Flush()", ""}},
+		scenario:        "TestAcknowledgedNodeChangeAppliesAfterAPowerLoss",
+		expectedFailure: `waiting for the new entry`,
+	},
+	{
+		name:            "founder's new address is used before the fetch",
+		edits:           []edit{{"protocol/node_list.go", "if n.member == nil && status.Current", "if false && status.Current"}},
+		scenario:        "TestColdStartSurvivesAnUncommittedMoveOfItsFounder",
+		expectedFailure: `waiting for four voters`,
+	},
+	{
 		name:            "node command reads a lagging status",
 		edits:           []edit{{"ops/admin/node_change.go", "_, err = node.WhoAmI(ctx); err != nil", "false"}},
 		testPackage:     "ops/admin",

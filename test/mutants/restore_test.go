@@ -9,6 +9,12 @@ const (
 
 var restoreMutants = []mutant{
 	{
+		name:            "fenced voter retires before the others have synced",
+		edits:           []edit{{"protocol/recovery/fence.go", " && m.hasSynced(status)", ""}},
+		scenario:        "TestReturningSiteKeepsItsRaftIDsBesideAHungDisk",
+		expectedFailure: `is not waiting for the confirmation`,
+	},
+	{
 		name: "first boot needs no operator",
 		edits: []edit{
 			{"protocol/recovery/unverified_disks.go", "return !hasKnownLoss(", "return !isFirstBoot(statuses) && !hasKnownLoss("},

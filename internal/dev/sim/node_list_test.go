@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/replica/witness"
 )
 
 func findStatusOfC1(m *machine) *pb.NodeStatus {
@@ -41,4 +42,40 @@ func TestRestoredVoterUsesItsSyncedNodes(t *testing.T) {
 	if actual := findStatusOfC1(a1).Node; !proto.Equal(actual, s.newEntryOfC1(1)) {
 		t.Errorf("the entry of c1 is %v, expected the synced one", actual)
 	}
+}
+
+func TestColdStartSurvivesAnUncommittedMoveOfItsFounder(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1})
+	founder := s.getLeader()
+	move := s.newPutOfC1(1)
+	entry := move.GetPutNode().Node
+	entry.Name, entry.Site, entry.WitnessKeys = founder.name, founder.node.Site, founder.node.WitnessKeys
+	s.network.partitionMachines(s.machines, s.machines)
+	s.clients.sendWrite(founder, adminSubject, move, ignoreWrite)
+	s.runFor(time.Second)
+	s.bootAll()
+	s.network.healPartitions()
+	hasNewAddress := func(node *pb.NodeStatus) bool { return node.Node.PeerAddress == entry.PeerAddress }
+	others := s.getOthers(founder)
+	s.requireCondition("four voters that serve", func() bool {
+		for _, m := range others {
+			// The machine stays at its old address.
+			s.network.blocked[link{m.name, founder.name}] = slices.ContainsFunc(m.getStatus().Nodes, hasNewAddress)
+		}
+		return !slices.ContainsFunc(others, func(m *machine) bool { return !m.isReady() })
+	})
+	if !slices.ContainsFunc(others[0].getStatus().Nodes, hasNewAddress) {
+		t.Error("the cold start did not commit the move")
+	}
+}
+
+func TestAcknowledgedNodeChangeAppliesAfterAPowerLoss(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1})
+	// No later entry saves the commit index.
+	s.setAllWitnessFaults(witness.Fault{Mode: witness.ModeSilent})
+	s.runFor(failoverTimeout)
+	s.requireWrite(s.getLeader(), s.newPutOfC1(1))
+	s.bootAll()
+	s.killReplicas("c1")
+	s.requireCondition("the new entry of c1", func() bool { return proto.Equal(findStatusOfC1(s.machines[0]).Node, s.newEntryOfC1(1)) })
 }

@@ -186,3 +186,30 @@ func TestCatchUpOverASlowLinkRepeatsFewEntries(t *testing.T) {
 		t.Errorf("c1 received %d bytes, expected at most twice the %d that were written", receivedSize, writtenSize)
 	}
 }
+
+// The three other voters hold leases, but can commit nothing.
+func TestReturningSiteKeepsItsRaftIDsBesideAHungDisk(t *testing.T) {
+	for _, isLeader := range []bool{true, false} {
+		for _, hangDuration := range []time.Duration{0, 12 * time.Second} {
+			t.Run(fmt.Sprintf("isLeader=%t, hangDuration=%v", isLeader, hangDuration), func(t *testing.T) {
+				s := newShortTimeoutScenario(t)
+				a1, faulty := s.getMachine("a1"), s.getMachine("c1")
+				target := s.requireGrant(a1, time.Hour)
+				s.isolateNodes("a1", "a2")
+				s.runFor(longSilence)
+				if isLeader {
+					faulty = s.getMachine(faulty.getStatus().Leader)
+				}
+				faulty.process.minTaskDelay = time.Hour
+				s.runFor(hangDuration)
+				s.network.healPartitions()
+				s.runFor(failoverTimeout)
+				if failure := s.confirmDisks(a1); failure != nil {
+					t.Fatalf("a1 is not waiting for the confirmation: %v", failure)
+				}
+				s.requireRevoke(a1, target)
+				s.requireReady(s.getOthers(faulty)...)
+			})
+		}
+	}
+}

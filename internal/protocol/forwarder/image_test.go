@@ -19,7 +19,12 @@ func TestImageTakesNoResultOfAForgottenCall(t *testing.T) {
 		return call
 	}
 	original, image := startRevoke("first"), startRevoke("second")
-	result := state.Result{Index: 1, OriginIncarnation: incarnation, RequestID: original.proposals[0].RequestId, Writes: []*pb.WriteResult{applied}}
+	result := state.Result{
+		Index:             1,
+		OriginIncarnation: incarnation,
+		RequestID:         original.proposals[0].RequestId,
+		Writes:            []*pb.WriteResult{applied},
+	}
 	for _, call := range []*testCall{original, image} {
 		call.RecordResults(0, []state.Result{result})
 		call.AcknowledgeWrites(1)

@@ -30,16 +30,16 @@ func (m *Machine) canLeaveFence(local Local, leader *wire.RecoveryStatus) bool {
 	if leader == nil {
 		// Such a coordinator starts cold only once too few voters have a Raft ID.
 		statuses := m.getAllStatuses(voters)
-		return local.CoordinatorIgnoresFences && statuses != nil && needsColdStart(statuses)
+		return local.CoordinatorIgnoresFences && statuses != nil && needsColdStart(statuses) && m.haveAllSynced(statuses)
 	}
 	serving := membership.Values{}
 	for _, voter := range voters {
-		if status := m.getFreshStatus(voter); status.GetHasQuorum() && voter != m.node {
+		if status := m.getFreshStatus(voter); status.GetHasQuorum() && voter != m.node && !status.DiskStalled && m.hasSynced(status) {
 			serving[status.RaftId] = 1
 		}
 	}
 	canRejoin := membership.NewQuorum(leader.Membership).GetMajorityValue(serving) != 0
-	return canRejoin || m.getAllStatuses(voters) != nil
+	return canRejoin || m.haveAllSynced(m.getAllStatuses(voters))
 }
 
 // isAwaitingLinks reports whether the admission of the candidate ID should wait.
@@ -81,10 +81,19 @@ func (m *Machine) getConfirmedRounds() []*wire.ConfirmedRound {
 	return m.confirmation.rounds
 }
 
+// spreadConfirmation reaches the voters that hold leases without this replica, and so ask for no status.
+func (m *Machine) spreadConfirmation(local Local) {
+	if rounds := m.getConfirmedRounds(); rounds != nil {
+		for _, voter := range membership.ListVoterNames(local.Nodes) {
+			m.effects.SendProbe(voter, &wire.RecoveryProbe{Sequence: m.sequence, ConfirmedRounds: rounds})
+		}
+	}
+}
+
 // adoptConfirmation trusts only the links that had connected before the operator's statement.
-func (m *Machine) adoptConfirmation(status *wire.RecoveryStatus) {
+func (m *Machine) adoptConfirmation(rounds []*wire.ConfirmedRound) {
 	isOwn := func(round *wire.ConfirmedRound) bool { return round.Incarnation == m.incarnation }
-	if index := slices.IndexFunc(status.ConfirmedRounds, isOwn); index >= 0 {
-		m.effects.ConfirmContinuity(status.ConfirmedRounds[index].Round)
+	if index := slices.IndexFunc(rounds, isOwn); index >= 0 {
+		m.effects.ConfirmContinuity(rounds[index].Round)
 	}
 }
