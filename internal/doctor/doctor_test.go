@@ -65,6 +65,12 @@ func TestDiagnoseWhatADevClusterCannotInject(t *testing.T) {
 			input.CredentialExpiresAt = input.Now
 		},
 		"warning mixed_versions a1; warning mixed_versions a2,b1,b2,c1": func(_ *Input, a1 *pb.GetStatusResponse) { a1.Version = "new" },
+		"warning old_cluster_format a1": func(input *Input, a1 *pb.GetStatusResponse) {
+			for index, observation := range input.Observations {
+				observation.Status.ClusterFormat, observation.Status.Nodes[index].SupportedFormat = 2, 4
+			}
+			a1.Nodes[0].SupportedFormat = 2
+		},
 		"critical skipped_release a2,b1,b2,c1": func(_ *Input, a1 *pb.GetStatusResponse) {
 			a1.ClusterFormat, a1.Nodes[0].SupportedFormat = 1, 3
 		},

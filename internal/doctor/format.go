@@ -42,7 +42,8 @@ func (s *diagnosisState) examineFormat() {
 	for _, status := range s.statuses {
 		switch format := getSupportedFormat(status); {
 		case format < s.ClusterFormat:
-		case format+1 < newestFormat:
+		// Only the first release is refused, by every release after the second.
+		case format == 1 && newestFormat > 2:
 			s.AddFinding(Critical, "skipped_release", status.GetNode(),
 				fmt.Sprintf("These nodes support only format %d, so the nodes of format %d refuse their messages.", format, newestFormat),
 				fmt.Sprintf("Upgrade them to the release with format %d first.", format+1)+formatRunbookReference("Rolling upgrade"))

@@ -129,7 +129,7 @@ var imageMutants = []mutant{
 	},
 	{
 		name:            "confirmation reaches one node only",
-		edits:           []edit{{"protocol/recovery/recovery.go", "m.adoptConfirmation(status)", ""}},
+		edits:           []edit{{"protocol/recovery/fence.go", "m.effects.ConfirmContinuity(rounds[index].Round)", ""}},
 		scenario:        "TestOneConfirmationEndsAStopOfAThirdMachine",
 		expectedFailure: serviceDoesNotReturn,
 	},
@@ -141,7 +141,7 @@ var imageMutants = []mutant{
 	},
 	{
 		name:            "fenced followers keep their leader",
-		edits:           []edit{{"protocol/recovery/fence.go", " || m.getAllStatuses(voters) != nil", ""}},
+		edits:           []edit{{"protocol/recovery/fence.go", " || m.haveAllSynced(m.getAllStatuses(voters))", ""}},
 		scenario:        "TestServiceReturnsAfterOnlyTheLeaderWasConnected",
 		expectedFailure: serviceDoesNotReturn,
 	},
