@@ -47,3 +47,13 @@ func countRolesAfterFirstProvisioning(f *fixture) int {
 func TestFirstSynchronizationTakesNoEarlierSuspensionForAFormerUser(t *testing.T) {
 	testutil.RequireEqual(t, "role count", countRolesAfterFirstProvisioning(newEmptyFixture(t, tables.Format3)), 1)
 }
+
+func TestSuspensionFromFormat3FollowsItsPersonOutOfAReusedEntry(t *testing.T) {
+	f := newFormat3Fixture(t)
+	f.runWrite("admin", `suspend_subject {subject: "user:alice"}`)
+	f.raiseFormat()
+	f.patchResource(f.alice, deactivation)
+	f.patchResource(f.alice, `{"op": "replace", "path": "externalId", "value": "new-hire"}`)
+	f.createResource("Users", `{"userName": "alicia", "externalId": "x-alice"}`)
+	f.expectSuspension("alicia", true)
+}

@@ -56,7 +56,7 @@ type replay struct {
 }
 
 // ReplayAudit repeats the revocations in the part of an exported audit log that the cluster has lost.
-// It repeats nothing that adds authority, and nothing that an earlier run has repeated.
+// It leaves no added authority, and repeats nothing that an earlier run has repeated.
 // It writes nothing unless the export is intact and continues the cluster's history without a gap.
 func ReplayAudit(ctx context.Context, cluster Cluster, export io.Reader) (report ReplayReport, err error) {
 	r := &replay{cluster: cluster, lost: newLostHistory()}
@@ -65,6 +65,9 @@ func ReplayAudit(ctx context.Context, cluster Cluster, export io.Reader) (report
 	}
 	if r.status, err = cluster.GetStatus(ctx); err != nil {
 		return r.report, err
+	}
+	if err := r.reimportRevokedRows(ctx); err != nil {
+		return r.report, fmt.Errorf("the replay is incomplete, so run it again: %w", err)
 	}
 	writes, err := r.planWrites(ctx)
 	if err != nil {
@@ -160,7 +163,9 @@ func (r *replay) planWrites(ctx context.Context) ([]*pb.Write, error) {
 	}
 	var byID []*pb.Write
 	byName := r.listRetentionWrites()
-	for _, write := range slices.Concat(r.lost.revocations, deactivations, formerUsers, renames, r.listNodeRemovals(), reversals) {
+	for _, write := range slices.Concat(
+		r.own.reimportRemovals, r.lost.revocations, deactivations, formerUsers, renames, r.listNodeRemovals(), reversals,
+	) {
 		if write, err = r.convertToClusterFormat(ctx, write); err != nil {
 			return nil, err
 		}

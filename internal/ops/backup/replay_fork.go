@@ -56,6 +56,8 @@ type ownHistory struct {
 	// These describe the records after it.
 	executedWrites                    map[writeKey]bool
 	changedEntryIDs, changedNodeNames map[string]bool
+	// reimportRemovals end the rows that reimportRevokedRows has created.
+	reimportRemovals []*pb.Write
 	// recoverySubject is that of the recovery certificate, or empty after the quarantine.
 	recoverySubject string
 	// hasSharedDataLoss is true if both histories have the same record of a data loss just before the fork.
@@ -113,6 +115,7 @@ func (h *ownHistory) addEventAfterLoss(event *pb.AuditEvent) {
 	if event.ErrorReason == "" || isAbsence(event.ErrorReason) {
 		h.executedWrites[newWriteKey(write)] = true
 	}
+	h.addReimport(event)
 	switch {
 	case event.ErrorReason != "":
 	case write.GetPutDirectoryEntry() != nil && h.recoverySubject == "": // During the quarantine, it is a replay's.
@@ -200,4 +203,14 @@ func (h *history) readFromExportEnd(ctx context.Context, export audit.Report) (o
 		)
 	}
 	return own, err
+}
+
+// readNewRecords adds to the cluster's history what this run has written.
+func (r *replay) readNewRecords(ctx context.Context) error {
+	log := &history{cluster: r.cluster}
+	record, err := log.findRecord(ctx, r.own.lastSequence+1)
+	for ; record != nil; record, err = log.findRecord(ctx, record.Sequence+1) {
+		r.own.addRecord(record)
+	}
+	return err
 }

@@ -24,11 +24,7 @@ func (r *replay) sendReceipts(ctx context.Context, keys []writeKey) error {
 	if len(keys) == 0 {
 		return nil
 	}
-	log := &history{cluster: r.cluster}
-	record, err := log.findRecord(ctx, r.own.lastSequence+1)
-	for ; record != nil; record, err = log.findRecord(ctx, record.Sequence+1) {
-		r.own.addRecord(record)
-	}
+	err := r.readNewRecords(ctx)
 	keys = slices.DeleteFunc(keys, func(key writeKey) bool { return r.own.executedWrites[key] })
 	if err != nil || len(keys) == 0 {
 		return err

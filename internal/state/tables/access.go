@@ -95,7 +95,7 @@ func (t *Transaction) PutSuspension(subject string, isByProvisioner bool, provis
 		}
 		suspension.ByProvisioner, suspension.Provisioner = isByProvisioner && canEndSuspension(provisioner, suspension), provisioner
 		t.putValue(newSuspensionKey(subject), suspension)
-		t.recordSuspendedUser(t.findExternalID(subject), subject)
+		t.RecordSuspendedUser(t.findExternalID(subject), subject)
 	} else if !isByProvisioner || !wasSuspended {
 		t.putValue(newSuspensionKey(subject), &wire.StoredSuspension{ByProvisioner: isByProvisioner})
 	}

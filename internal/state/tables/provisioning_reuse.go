@@ -62,7 +62,7 @@ func (t *Transaction) recordDeletion(user *pb.DirectoryEntry) {
 		history.FormerExternalId = user.ExternalId
 		t.putValue(newProvisioningKey(infixSubjectHistory, user.Target), history)
 	}
-	t.recordSuspendedUser(user.ExternalId, user.Target)
+	t.RecordSuspendedUser(user.ExternalId, user.Target)
 }
 
 // findExternalID returns that of the subject's present user, or else of its deleted one.
@@ -73,7 +73,8 @@ func (v *View) findExternalID(subject string) string {
 	return v.GetSubjectHistory(subject).FormerExternalId
 }
 
-func (t *Transaction) recordSuspendedUser(externalID, subject string) {
+// RecordSuspendedUser lets an admin's suspension of subject, if there is one, follow the person with externalID.
+func (t *Transaction) RecordSuspendedUser(externalID, subject string) {
 	if externalID != "" && t.IsSuspendedByAdmin(subject, "") {
 		t.putValue(newProvisioningKey(infixSuspendedUser, externalID), &wire.StoredSuspendedUser{Subject: subject})
 	}

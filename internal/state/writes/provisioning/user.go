@@ -40,7 +40,9 @@ func putUser(e *execution.Context, previous, user *pb.DirectoryEntry) *apierror.
 	}
 	refusedSubjects := slices.Concat(endedSubjects, formerVariants.subjects, presentVariants.subjects)
 	refusal := e.Summary.CheckNotLastAdmin(refusedSubjects...)
-	isSuspensionInherited := inheritsSuspension(e, previous, user)
+	// A provider finds the entry for a new person by its name. If that changes too, it may be renaming the same person.
+	isNewHire := changesPerson && model.LowercaseASCII(user.Name) == model.LowercaseASCII(previous.Name)
+	isSuspensionInherited := inheritsSuspension(e, previous, user, isNewHire)
 	if e.HasFormat4() && isSuspensionInherited {
 		refusal = e.Summary.CheckNotLastAdmin(append([]string{user.Target}, refusedSubjects...)...)
 	}
@@ -62,6 +64,10 @@ func putUser(e *execution.Context, previous, user *pb.DirectoryEntry) *apierror.
 	}
 
 	keepUnattributedSuspension(e, previous)
+	if e.HasFormat4() && user.ExternalId != previous.ExternalId {
+		// A suspension from before Format4 is tied to its person only by this entry.
+		e.RecordSuspendedUser(previous.ExternalId, previous.Target)
+	}
 	for _, subject := range endedSubjects {
 		suspendAsProvisioner(e, subject)
 	}
@@ -107,7 +113,10 @@ func putUser(e *execution.Context, previous, user *pb.DirectoryEntry) *apierror.
 
 // inheritsSuspension reports whether an admin has suspended the same person under another subject:
 // the entry's previous one, or that of another entry with the same external ID, which may be deleted.
-func inheritsSuspension(e *execution.Context, previous, user *pb.DirectoryEntry) bool {
+func inheritsSuspension(e *execution.Context, previous, user *pb.DirectoryEntry, isNewHire bool) bool {
+	if isNewHire {
+		previous = &pb.DirectoryEntry{}
+	}
 	subjects := []string{previous.Target}
 	if user.ExternalId != previous.ExternalId {
 		subjects = append(subjects, e.GetSuspendedUserSubject(user.ExternalId))
