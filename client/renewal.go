@@ -145,7 +145,9 @@ func (r *replica) runCurrentStream() (hasSuccessor bool) {
 
 // setRefusal passes refusal on to the replica, unless the stream has a successor.
 func (s *checkStream) setRefusal(refusal *Error) {
-	if s.replica.stream.Load() == s {
+	if s.isCurrent() {
 		s.replica.setRefusal(refusal)
 	}
 }
+
+func (s *checkStream) isCurrent() bool { return s.replica.stream.Load() == s }

@@ -192,7 +192,9 @@ func (s *checkStream) closeStream(failure *Error) {
 	s.mutex.Lock()
 	s.failure = failure
 	s.watchdog.Stop()
-	s.replica.stalledSince.Store(0)
+	if s.isCurrent() {
+		s.replica.stalledSince.Store(0)
+	}
 	messages := s.messages
 	s.messages, s.unsentCount = nil, 0
 	s.mutex.Unlock()

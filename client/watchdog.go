@@ -128,6 +128,11 @@ func (s *checkStream) updateStall(now time.Duration) (stallStart time.Duration, 
 	if overdueStart > overdueBefore {
 		overdueStart = 0
 	}
+	// A renewal must not end or shorten a stall, so neither a superseded stream nor its unanswered successor replaces one.
+	hasAnswer := s.answeredHeartbeatCount > 0 || s.lastResultAt != 0
+	if !s.isCurrent() || !hasAnswer && s.replica.stalledSince.Load() != 0 {
+		return stallStart, false
+	}
 	s.replica.overdueSince.Store(int64(overdueStart))
 	return stallStart, s.replica.stalledSince.Swap(int64(stallStart)) == 0 && stallStart != 0
 }

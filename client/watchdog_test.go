@@ -35,3 +35,24 @@ func TestHeartbeatIntervalAfterACheck(t *testing.T) {
 		testutil.RequireEqual(t, "interval", stream.getNextHeartbeatTime()-now, expected)
 	}
 }
+
+func TestRenewalOfTheStreamKeepsTheStallOfItsReplica(t *testing.T) {
+	const stallStart, now = time.Second, 2 * time.Second
+	_, local, _ := newTestFailover(leaseCheckHedging, false)
+	superseded := &checkStream{replica: local, cancel: func() {}, watchdog: time.NewTimer(time.Hour), answeredHeartbeatCount: 1}
+	successor := &checkStream{replica: local, heartbeatQueuedAt: now}
+	local.stream.Store(successor)
+	for name, runEvent := range map[string]func(){
+		"the watchdog of the superseded stream": func() { superseded.updateStall(now) },
+		"its end":                               func() { superseded.closeStream(errSilent) },
+		"the watchdog of the successor":         func() { successor.updateStall(now + failedStallDuration) },
+	} {
+		local.stalledSince.Store(int64(stallStart))
+		if runEvent(); local.getStall(now) != now-stallStart {
+			t.Errorf("the stall is %s after %s, expected %s", local.getStall(now), name, now-stallStart)
+		}
+	}
+	successor.heartbeatQueuedAt, successor.answeredHeartbeatCount = 0, 1
+	successor.updateStall(now)
+	testutil.RequireEqual(t, "the stall after an answer", local.getStall(now), 0)
+}
