@@ -69,6 +69,7 @@ func (c *codec) transcodeManifest(x *Index, parts *contents) {
 	}
 	transcodeValue(c, &x.savedHeader)
 	transcodeValue(c, &x.grantCount)
+	transcodeValue(c, &x.lastReclaimedExpiry)
 	transcodeValue(c, &x.lastSequence)
 	transcodeValue(c, &x.reclaimedBefore)
 	transcodeMap(c, x.expiries.pages, transcodePointer)

@@ -35,6 +35,8 @@ type Index struct {
 	membershipVersion atomic.Uint64
 	lastPath          atomic.Pointer[cachedPath]
 	grantCount        atomic.Int64
+	// lastReclaimedExpiry is the result of GetLastReclaimedExpiry.
+	lastReclaimedExpiry atomic.Int64
 
 	// The remaining fields belong to the writer.
 	lastSequence uint64

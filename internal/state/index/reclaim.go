@@ -95,6 +95,9 @@ func (q *expiryQueue) findFirstGrant(limit int64) (ref reference, period int64) 
 	return 0, limit
 }
 
+// GetLastReclaimedExpiry returns the latest expiry of a grant that Reclaim has begun to free, or 0. Any goroutine may call it.
+func (x *Index) GetLastReclaimedExpiry() model.Time { return model.Time(x.lastReclaimedExpiry.Load()) }
+
 // Reclaim frees up to budget grants that ceased to exist at least a minute before floor, and
 // versions that were replaced by then. It changes no decision at a horizon that was applied
 // in that minute or later. At an older one, a decision can have a ChangedIndex above the horizon.
@@ -102,6 +105,9 @@ func (x *Index) Reclaim(floor model.Time, budget int) {
 	limit := int64(model.GetReclaimTime(floor)) >> periodBits
 	ref, period := x.expiries.findFirstGrant(limit)
 	for remaining := budget; remaining > 0 && ref != 0; remaining-- {
+		if expiry := x.arena.getLatestExpiry(x.arena.getGrant(ref)); expiry > x.GetLastReclaimedExpiry() {
+			x.lastReclaimedExpiry.Store(int64(expiry))
+		}
 		x.removeGrant(ref)
 		ref, period = x.expiries.findFirstGrant(limit)
 	}

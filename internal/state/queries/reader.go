@@ -54,6 +54,8 @@ func (r *Reader) finishQuery(changedIndex uint64, refusal *apierror.Error) error
 		refusal = apierror.From(r.view.Meter.GetError())
 	} else if err := r.view.GetError(); err != nil {
 		refusal = apierror.New(apierror.Internal, "read state: %v", err)
+	} else if r.view.Grants.HasReclaimedGrants() {
+		refusal = apierror.New(apierror.Lagging, "the cluster's time jumped during the query; retry it")
 	}
 	if refusal != nil {
 		r.changedIndex = r.summary.Index

@@ -51,6 +51,13 @@ func (t GrantTable) GetRevokedIndex(id model.ID) uint64 {
 	return revokedIndex
 }
 
+// HasReclaimedGrants reports whether the check index has freed a grant that exists in this view.
+// The floor must have risen by over a minute since the view was opened, as it does at once after an outage.
+func (t GrantTable) HasReclaimedGrants() bool {
+	expiry := t.view.index.GetLastReclaimedExpiry()
+	return expiry != 0 && expiry > t.view.Summary.Floor.Add(-model.RetryWindow)
+}
+
 // WalkChain yields g and then its ancestors, at most model.MaxDelegationDepth of them.
 func (t GrantTable) WalkChain(g entity.Grant) iter.Seq[entity.Grant] {
 	return func(yield func(entity.Grant) bool) {
