@@ -7,12 +7,15 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/state/validation"
 )
 
 // entryPageSize is the most values that one ListDirectoryEntries accepts.
@@ -86,6 +89,10 @@ func (r *replay) listFormerUsers(ctx context.Context) (writes []*pb.Write, err e
 			releasedSubjects[version.Target] = true
 		}
 	}
+	namesBySubject := r.listOffboardedNames()
+	for subject := range namesBySubject {
+		releasedSubjects[subject] = true
+	}
 	delete(releasedSubjects, r.own.recoverySubject)
 	users, err := r.findByAttribute(ctx, pb.DirectoryEntry_USER, pb.DirectoryEntry_TARGET, slices.Sorted(maps.Keys(releasedSubjects))...)
 	usersBySubject := map[string]*pb.DirectoryEntry{}
@@ -95,7 +102,8 @@ func (r *replay) listFormerUsers(ctx context.Context) (writes []*pb.Write, err e
 	var deletions []*pb.Write
 	for _, subject := range slices.Sorted(maps.Keys(releasedSubjects)) {
 		entryID := fmt.Sprintf("former-%x", sha256.Sum256([]byte(subject)))
-		entry := &pb.DirectoryEntry{Kind: pb.DirectoryEntry_USER, EntryId: entryID, Name: entryID, Target: subject}
+		name := cmp.Or(namesBySubject[subject], entryID)
+		entry := &pb.DirectoryEntry{Kind: pb.DirectoryEntry_USER, EntryId: entryID, Name: name, Target: subject}
 		if creation, user := newEntryReplacement(entry), usersBySubject[subject]; user == nil && !r.own.executedWrites[newWriteKey(creation)] {
 			writes = append(writes, creation)
 		} else if user.GetEntryId() != entryID {
@@ -108,6 +116,33 @@ func (r *replay) listFormerUsers(ctx context.Context) (writes []*pb.Write, err e
 		deletions = append(deletions, deletion)
 	}
 	return append(writes, deletions...), err
+}
+
+// listOffboardedNames returns the subjects that came from a userName and that no active user has in any letter case.
+// An entry with the name that each maps to repeats its offboarding for every spelling.
+func (r *replay) listOffboardedNames() map[string]string {
+	namesBySubject, activeNamesByID, isActive := map[string]string{}, map[string]string{}, map[string]bool{}
+	for _, version := range r.lost.userVersions {
+		if !r.lost.deletedUserIDs[version.EntryId] && !r.lost.inactiveUserIDs[version.EntryId] {
+			activeNamesByID[version.EntryId] = model.LowercaseASCII(version.Target)
+		}
+	}
+	for _, lowercase := range activeNamesByID {
+		isActive[lowercase] = true
+	}
+	isListed := map[string]bool{}
+	for _, version := range slices.Backward(r.lost.userVersions) {
+		lowercase := model.LowercaseASCII(version.Target)
+		if r.getClusterFormat() < tables.Format4 || isActive[lowercase] || isListed[lowercase] || !strings.HasSuffix(version.Target, version.Name) {
+			continue
+		}
+		// With its prefix, the name conflicts with that of no restored user.
+		namesBySubject[version.Target], isListed[lowercase] = version.Target, true
+		if len(version.Target) > validation.MaxStoredNameBytes {
+			namesBySubject[version.Target] = version.Name
+		}
+	}
+	return namesBySubject
 }
 
 func newFormat2Deletion(request *pb.DeprovisionRequest) *pb.Write {

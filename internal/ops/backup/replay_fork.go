@@ -45,8 +45,8 @@ func (h *history) isFirstLost(ctx context.Context, record *pb.AuditRecord) (bool
 
 // ownHistory is what a replay needs of the cluster's records from the fork on.
 type ownHistory struct {
-	// retention merges the changes of the audit retention after the loss.
-	retention *pb.AuditRetention
+	// retention merges the changes of the audit retention after the loss, and operatorRetention those that no replay made.
+	retention, operatorRetention *pb.AuditRetention
 	// hasDataLoss is true from the data loss that explains the fork. The next two fields describe the records before it.
 	hasDataLoss         bool
 	clusterID           string
@@ -124,6 +124,9 @@ func (h *ownHistory) addEventAfterLoss(event *pb.AuditEvent) {
 		h.changedNodeNames[write.GetPutNode().GetNode().GetName()] = true
 	case write.GetSetAuditRetention() != nil:
 		h.retention = mergeRetentions(h.retention, write.GetSetAuditRetention().GetRetention())
+		if request := write.GetSetAuditRetention(); request.Reason != retentionReason {
+			h.operatorRetention = mergeRetentions(h.operatorRetention, request.Retention)
+		}
 	case write.GetAcceptGrants() != nil:
 		h.recoverySubject, h.hasAcceptance = "", true
 	}

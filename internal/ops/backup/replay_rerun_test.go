@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -57,4 +58,29 @@ func TestReplayOfALongerExportBlocksTheImportOfARevokedSubject(t *testing.T) {
 	testutil.RequireNoError(t, replayHistory(lost, own))
 	own.AcceptGrantsAsRecovery()
 	own.ExpectWrite("admin", own.NewImport("alice", time.Hour), apierror.SubjectRevoked)
+}
+
+func TestReplayOfALongerExportRepeatsItsLaterRetention(t *testing.T) {
+	lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+	acceptDataLoss(own)
+	for _, maxAge := range []time.Duration{9000 * time.Hour, time.Hour, 9000 * time.Hour} {
+		lost.ExpectWrite("admin", lost.NewAuditRetention(maxAge, 0), statetest.Succeeded)
+		testutil.RequireNoError(t, replayHistory(lost, own))
+		testutil.RequireEqual(t, "retention", own.Machine.GetSummary().GetAuditHead().MaxAge, maxAge)
+	}
+}
+
+func TestReplayRefusesEverySpellingOfALostLeaver(t *testing.T) {
+	const putUser = `put_directory_entry {entry {kind: USER entry_id: "u" name: %q target: "oidc:%[1]s" active: true revision: %d}}`
+	for change, expected := range map[string]bool{
+		`deprovision {kind: USER entry_id: "u"}`: false, `deprovision {kind: USER entry_id: "u" keep_entry: true}`: false,
+		fmt.Sprintf(putUser, "Henry", 1): false, fmt.Sprintf(putUser, "hal", 1): true,
+	} {
+		lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+		lost.RunWrite("admin", putUser, "Hal", 0)
+		lost.RunWrite("admin", "%s", change)
+		recoverHistory(lost, own)
+		failure := own.Machine.GetSummary().Access.AuthenticateByFloor(statetest.NewCaller("oidc:hal"), own.Now)
+		testutil.RequireEqual(t, "hal is authenticated after "+change, failure == nil, expected)
+	}
 }

@@ -22,6 +22,15 @@ func (p *Policy) findSuspension(subject string) string {
 	return p.FindSuspendedSpelling(subject)
 }
 
+// IsSuspendedInAnyCase is IsSuspended, but also true for another spelling of an offboarded user.
+func (p *Policy) IsSuspendedInAnyCase(subject string) bool { return p.findSuspension(subject) != "" }
+
+// anyCaseSuffix is in no valid subject.
+const anyCaseSuffix = "\x00"
+
+// GetAnyCaseKey returns what stands for all spellings of subject in the record of a reuse or of reinstatements.
+func GetAnyCaseKey(subject string) string { return model.LowercaseASCII(subject) + anyCaseSuffix }
+
 // SetSuspensionIgnoresCase sets whether the suspension of subject refuses all its spellings. p must not be published yet.
 func (p *Policy) SetSuspensionIgnoresCase(subject string, ignoresCase bool) {
 	if present := p.FindSuspendedSpelling(subject); ignoresCase && present == "" {
@@ -33,24 +42,25 @@ func (p *Policy) SetSuspensionIgnoresCase(subject string, ignoresCase bool) {
 	}
 }
 
-// ListRoleSpellings returns, in order, the other spellings of lowercase that have a role. The caller must not modify them.
-func (p *Policy) ListRoleSpellings(lowercase string) []string {
-	return p.roleSpellings.getValue(lowercase)
+// ListKnownSpellings returns, in order, the other spellings of lowercase that have a role or a suspension.
+// The caller must not modify them.
+func (p *Policy) ListKnownSpellings(lowercase string) []string {
+	return p.knownSpellings.getValue(lowercase)
 }
 
-// indexRoleSpelling follows a change of the roles of principal.
-func (p *Policy) indexRoleSpelling(principal Principal) {
+// indexSpelling follows a change of the roles or the suspension of principal.
+func (p *Policy) indexSpelling(principal Principal) {
 	subject, lowercase := principal.Name, model.LowercaseASCII(principal.Name)
 	if principal.IsGroup || lowercase == subject {
 		return
 	}
-	spellings := slices.DeleteFunc(slices.Clone(p.ListRoleSpellings(lowercase)), func(other string) bool { return other == subject })
-	if p.rolesBySubject.getValue(subject) != 0 {
+	spellings := slices.DeleteFunc(slices.Clone(p.ListKnownSpellings(lowercase)), func(other string) bool { return other == subject })
+	if p.rolesBySubject.getValue(subject) != 0 || p.IsSuspended(subject) {
 		spellings = append(spellings, subject)
 	}
 	if slices.Sort(spellings); len(spellings) == 0 {
-		p.roleSpellings.deleteKey(lowercase)
+		p.knownSpellings.deleteKey(lowercase)
 	} else {
-		p.roleSpellings.setValue(lowercase, spellings)
+		p.knownSpellings.setValue(lowercase, spellings)
 	}
 }

@@ -23,8 +23,11 @@ type Policy struct {
 	reusesBySubject                   shardedMap[string, Reuse]
 	// These two have the lowercase form of a subject as their key. The slices are replaced, never modified.
 	suspendedSpellings     shardedMap[string, string]
-	roleSpellings          shardedMap[string, []string]
+	knownSpellings         shardedMap[string, []string]
 	suspendedSpellingCount int
+	// reusesByLowercase has the reuses that apply to every spelling.
+	reusesByLowercase shardedMap[string, Reuse]
+	hasAnyCaseReuses  bool
 	// scopes has an entry for each binding of a scoped role. Its slices are replaced, never modified.
 	scopes shardedMap[binding, []*pb.RoleScope]
 	// hasQualifiedSerials is true if revokedSerials has a result of QualifySerialNumber.
@@ -157,7 +160,7 @@ func (p *Policy) CheckNotLastAdmin(subjects []string, temporaryAdmin string) *ap
 	subject := subjects[index]
 	for other := range p.rolesBySubject.walkKeys {
 		isRemaining := other != temporaryAdmin && !slices.Contains(subjects, other)
-		if isRemaining && p.rolesBySubject.getValue(other).contains(RoleAdmin) && p.findSuspension(other) == "" {
+		if isRemaining && p.rolesBySubject.getValue(other).contains(RoleAdmin) && !p.IsSuspendedInAnyCase(other) {
 			return nil
 		}
 	}

@@ -23,7 +23,15 @@ type Reuse struct {
 }
 
 // GetReuse returns the last reuse of subject, or the zero value.
-func (p *Policy) GetReuse(subject string) Reuse { return p.reusesBySubject.getValue(subject) }
+func (p *Policy) GetReuse(subject string) Reuse {
+	reuse := p.reusesBySubject.getValue(subject)
+	if p.hasAnyCaseReuses {
+		if other := p.reusesByLowercase.getValue(model.LowercaseASCII(subject)); other.Index > reuse.Index {
+			return other
+		}
+	}
+	return reuse
+}
 
 // ListSubjectsReusedAfter returns, in lexical order, the subjects whose last reuse has a time after instant.
 func (p *Policy) ListSubjectsReusedAfter(instant model.Time) []string {

@@ -21,8 +21,9 @@ func (p *Policy) Clone() *Policy {
 	clone.revokedSerials.markShared()
 	clone.suspendedSubjects.markShared()
 	clone.suspendedSpellings.markShared()
-	clone.roleSpellings.markShared()
+	clone.knownSpellings.markShared()
 	clone.reusesBySubject.markShared()
+	clone.reusesByLowercase.markShared()
 	clone.retiredAuthorities = maps.Clone(p.retiredAuthorities)
 	clone.ownsRevokedTokens = false
 	return &clone
@@ -39,7 +40,7 @@ func (p *Policy) getRoleMap(principal Principal) *shardedMap[string, roleSet] {
 func (p *Policy) AddRole(principal Principal, role Role, scopes []*pb.RoleScope) {
 	roles := p.getRoleMap(principal)
 	roles.setValue(principal.Name, roles.getValue(principal.Name)|1<<role)
-	p.indexRoleSpelling(principal)
+	p.indexSpelling(principal)
 	if role.IsScoped() {
 		p.scopes.setValue(binding{principal, role.String()}, scopes)
 	}
@@ -54,7 +55,7 @@ func (p *Policy) RemoveRole(principal Principal, role Role) bool {
 	} else {
 		roles.setValue(principal.Name, remaining)
 	}
-	p.indexRoleSpelling(principal)
+	p.indexSpelling(principal)
 	p.scopes.deleteKey(binding{principal, role.String()})
 	return previous.contains(role)
 }
@@ -73,17 +74,23 @@ func (p *Policy) RetireAuthority(keyFingerprint string) {
 // SuspendSubject refuses the credentials of subject.
 func (p *Policy) SuspendSubject(subject string) {
 	p.suspendedSubjects.setValue(subject, true)
+	p.indexSpelling(Principal{Name: subject})
 }
 
 // ReinstateSubject undoes SuspendSubject.
 func (p *Policy) ReinstateSubject(subject string) {
 	p.suspendedSubjects.deleteKey(subject)
+	p.indexSpelling(Principal{Name: subject})
 	p.SetSuspensionIgnoresCase(subject, false)
 }
 
 // RecordReuse refuses the earlier certificates of subject.
 func (p *Policy) RecordReuse(subject string, reuse Reuse) {
 	p.reusesBySubject.setValue(subject, reuse)
+	if lowercase, ignoresCase := strings.CutSuffix(subject, anyCaseSuffix); ignoresCase {
+		p.reusesByLowercase.setValue(lowercase, reuse)
+		p.hasAnyCaseReuses = true
+	}
 }
 
 // SetRecoveryCertificate starts a quarantine or, if serialNumber is empty, ends it. An empty subject matches any.

@@ -47,7 +47,7 @@ func (r *Reader) ListEntitlements(caller *wire.Caller, request *pb.ListEntitleme
 		pageBytes += match.SizeVT()
 		source := entity.Entitlement{Entitlement: match}
 		author := &wire.Caller{Subject: source.ResolveAuthor().GetSubject(), Groups: match.Issuer.GetGroups()}
-		if match.Issuer != nil && (r.summary.Access.IsSuspended(author.Subject) || !r.coversParts(author, source)) {
+		if match.Issuer != nil && (r.summary.Access.IsSuspendedInAnyCase(author.Subject) || !r.coversParts(author, source)) {
 			response.Refusals[match.Name] = fmt.Sprintf("entitlement was defined by %q, which may no longer issue it", author.Subject)
 		}
 	}

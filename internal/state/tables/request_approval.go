@@ -5,6 +5,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/keyspace"
 	"polaris.example/grantd/internal/wire"
@@ -15,7 +16,12 @@ func newReinstatementsKey(subject string) []byte {
 }
 
 // GetReinstatementCount returns how many suspensions of subject have ended since Format4.
+// One that covers all spellings counts from its start.
 func (v *View) GetReinstatementCount(subject string) uint64 {
+	return v.getStoredReinstatements(subject) + v.getStoredReinstatements(access.GetAnyCaseKey(subject))
+}
+
+func (v *View) getStoredReinstatements(subject string) uint64 {
 	var stored wire.StoredReinstatements
 	v.getValue(newReinstatementsKey(subject), &stored)
 	return stored.Count
@@ -23,7 +29,7 @@ func (v *View) GetReinstatementCount(subject string) uint64 {
 
 func (t *Transaction) countReinstatement(subject string) {
 	if t.HasFormat4() {
-		t.putValue(newReinstatementsKey(subject), &wire.StoredReinstatements{Count: t.GetReinstatementCount(subject) + 1})
+		t.putValue(newReinstatementsKey(subject), &wire.StoredReinstatements{Count: t.getStoredReinstatements(subject) + 1})
 	}
 }
 
@@ -39,7 +45,7 @@ func (t RequestTable) DropVoidApprovals(q entity.Request) {
 			stored = q.Stored.Approvals[index]
 		}
 		if t.hasApproverLeftGroup(approval, stored) || !t.IsApprovedBy(q, approval.Subject) ||
-			policy.IsSuspended(
+			policy.IsSuspendedInAnyCase(
 				approval.Subject,
 			) || policy.IsCertificateRevoked(q.Stored.ApproverSerials[position], q.Stored.IssuerKeyFingerprints...) ||
 			t.view.GetReinstatementCount(approval.Subject) != stored.GetReinstatementCount() {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/keyspace"
 	"polaris.example/grantd/internal/wire"
@@ -14,7 +15,7 @@ import (
 const (
 	maxSpellingCount          = 8
 	maxDelegatedSpellingCount = 4
-	maxRoleSpellingCount      = 4
+	maxPolicySpellingCount    = 8
 )
 
 func newSpellingsKey(l keyspace.Listing) []byte {
@@ -65,11 +66,11 @@ func (s sweeper) deleteEndedSpellings(l keyspace.Listing) {
 	}
 }
 
-// ListCaseVariants returns, in order, the other subjects with the same lowercase form that can have a grant, a request or a role.
+// ListCaseVariants returns, in order, the other subjects with the same lowercase form that can have a grant, request, role or suspension.
 func (v *View) ListCaseVariants(subject string) []string {
 	lowercase := model.LowercaseASCII(subject)
-	roleHolders := v.Summary.Access.ListRoleSpellings(lowercase)
-	variants := append([]string{lowercase}, roleHolders[:min(len(roleHolders), maxRoleSpellingCount)]...)
+	known := v.Summary.Access.ListKnownSpellings(lowercase)
+	variants := append([]string{lowercase}, known[:min(len(known), maxPolicySpellingCount)]...)
 	for _, spelling := range v.getSpellings(keyspace.NewListing(keyspace.ListingOfSpellings, lowercase)).Spellings {
 		variants = append(variants, spelling.Subject)
 	}
@@ -83,6 +84,7 @@ func (t *Transaction) RefuseCaseVariants(subject string) {
 	if t.Summary.Access.FindSuspendedSpelling(subject) != subject {
 		t.AdmitCaseVariants(subject)
 		t.setSuspensionIgnoresCase(subject, true)
+		t.countReinstatement(access.GetAnyCaseKey(subject))
 	}
 }
 

@@ -59,7 +59,7 @@ func checkAuthorRole(e *execution.Context, source entity.Entitlement) *apierror.
 	if !e.HasFormat3() {
 		issuer.Subject = cmp.Or(source.Issuer.Subjects...)
 	}
-	if isIssuableBy(source, e.Summary.Access, issuer) && !e.Summary.Access.IsSuspended(author) {
+	if isIssuableBy(source, e.Summary.Access, issuer) && !e.Summary.Access.IsSuspendedInAnyCase(author) {
 		return nil
 	}
 	return apierror.New(apierror.FailedPrecondition,

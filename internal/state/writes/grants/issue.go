@@ -95,7 +95,7 @@ func checkGrantee(e *execution.Context, request grantRequest, maxShapeCount int)
 			return refusal
 		}
 	}
-	if subject := request.GetSubject(); e.Summary.Access.IsSuspended(subject) {
+	if subject := request.GetSubject(); e.Summary.Access.IsSuspendedInAnyCase(subject) {
 		return apierror.NewForField(apierror.FailedPrecondition, "subject", "%s is suspended and cannot receive a grant", model.Quote(subject))
 	}
 	grantee := entity.JoinGrantee(request.GetSubject(), request.GetGroup())

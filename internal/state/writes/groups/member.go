@@ -93,7 +93,7 @@ func AddMembership(e *execution.Context, created entity.Grant) {
 func CheckMember(e *execution.Context, request *pb.AddMemberRequest) *apierror.Error {
 	member, horizon := entity.GetMember(request), e.Summary.GetHorizon()
 	switch {
-	case e.Summary.Access.IsSuspended(member):
+	case e.Summary.Access.IsSuspendedInAnyCase(member):
 		return apierror.NewForField(apierror.FailedPrecondition, "subject",
 			"%s is suspended and cannot join a group", entity.QuoteGrantee(member))
 	case len(e.Graph.ListMemberships(member, request.Group, horizon)) >= maxParallelMembershipCount:

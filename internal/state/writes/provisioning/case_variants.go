@@ -1,10 +1,13 @@
 package provisioning
 
 import (
+	"slices"
 	"strings"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
 )
 
@@ -65,4 +68,48 @@ func hasFormerUserInAnyCase(e *execution.Context, user *pb.DirectoryEntry, userG
 	}
 	history := e.GetSubjectHistory(model.LowercaseASCII(user.Target))
 	return history.FormerEntryId != "" && isOtherUser(history, user, userGeneration)
+}
+
+// recordSuspensions lets an admin's suspension of a variant follow user to a later entry.
+func (v caseVariants) recordSuspensions(e *execution.Context, user *pb.DirectoryEntry) {
+	for _, subject := range v.subjects {
+		e.RecordSuspendedUser(user.ExternalId, subject)
+	}
+}
+
+// maxEntitlementSpellingCount bounds the variants that a reuse takes from entitlements.
+const maxEntitlementSpellingCount = 8
+
+// listReusedSubjects returns v.subjects, and the variants that only entitlements name.
+func (v caseVariants) listReusedSubjects(e *execution.Context) []string {
+	if v.target == "" {
+		return nil
+	}
+	var named []string
+	lowercase := model.LowercaseASCII(v.target)
+	addVariants := func(subjects ...string) {
+		for _, subject := range subjects {
+			if subject != v.target && strings.EqualFold(subject, lowercase) && model.LowercaseASCII(subject) == lowercase {
+				named = append(named, subject)
+			}
+		}
+	}
+	e.CountExpansionSteps(e.Summary.GetEntitlementCount() / entitlementsPerStep)
+	for source := range e.Summary.WalkEntitlements() {
+		addVariants(source.GetRequesters().GetSubjects()...)
+		addVariants(source.GetApprovers().GetSubjects()...)
+		addVariants(source.ResolveAuthor().GetSubject())
+	}
+	named = entity.SortDistinct(named)
+	return entity.SortDistinct(slices.Concat(v.subjects, named[:min(len(named), maxEntitlementSpellingCount)]))
+}
+
+// completeReuse refuses the earlier credentials of every spelling, and then admits the new user's.
+func (v caseVariants) completeReuse(e *execution.Context) {
+	if v.target != "" {
+		recordReuse(e, access.GetAnyCaseKey(v.target))
+	}
+	for _, subject := range v.subjects {
+		reinstateAsProvisioner(e, subject)
+	}
 }

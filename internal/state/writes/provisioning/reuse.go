@@ -77,10 +77,7 @@ func checkReuse(e *execution.Context, subject string) *apierror.Error {
 // resetSubject takes from a suspended subject what its former user left. The groups that it
 // administers are too many to search, so GroupTable compares them with the index of the reuse.
 func resetSubject(e *execution.Context, subject string) {
-	e.PutReuse(
-		subject,
-		&wire.StoredSubjectHistory{RefusesByIssueTime: e.HasFormat4(), ReusedIndex: e.Summary.Index, ReusedUnixNanos: int64(e.Summary.Floor)},
-	)
+	recordReuse(e, subject)
 	removeRoles(e, subject)
 	for _, source := range listEntitlementsOfSubject(e, subject) {
 		removeFromEntitlement(e, subject, source)
@@ -92,6 +89,13 @@ func resetSubject(e *execution.Context, subject string) {
 			e.PutQuotas([]tables.Quota{quota})
 		})
 	}
+}
+
+func recordReuse(e *execution.Context, subject string) {
+	e.PutReuse(
+		subject,
+		&wire.StoredSubjectHistory{RefusesByIssueTime: e.HasFormat4(), ReusedIndex: e.Summary.Index, ReusedUnixNanos: int64(e.Summary.Floor)},
+	)
 }
 
 func removeRoles(e *execution.Context, subject string) {

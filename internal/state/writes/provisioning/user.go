@@ -35,14 +35,14 @@ func putUser(e *execution.Context, previous, user *pb.DirectoryEntry) *apierror.
 	}
 	// After a change of only the letter case, the variants are the user's own.
 	reusesVariants := isReuse && (changesName || changesPerson)
-	if reusesVariants || !user.Active {
+	// A provider finds the entry for a new person by its name. If that changes too, it may be renaming the same person.
+	isNewHire := changesPerson && model.LowercaseASCII(user.Name) == model.LowercaseASCII(previous.Name)
+	isSuspensionInherited := inheritsSuspension(e, previous, user, formerVariants.subjects, isNewHire)
+	if reusesVariants || !user.Active || isSuspensionInherited && changesName {
 		presentVariants = findCaseVariants(e, user)
 	}
 	refusedSubjects := slices.Concat(endedSubjects, formerVariants.subjects, presentVariants.subjects)
 	refusal := e.Summary.CheckNotLastAdmin(refusedSubjects...)
-	// A provider finds the entry for a new person by its name. If that changes too, it may be renaming the same person.
-	isNewHire := changesPerson && model.LowercaseASCII(user.Name) == model.LowercaseASCII(previous.Name)
-	isSuspensionInherited := inheritsSuspension(e, previous, user, isNewHire)
 	if e.HasFormat4() && isSuspensionInherited {
 		refusal = e.Summary.CheckNotLastAdmin(append([]string{user.Target}, refusedSubjects...)...)
 	}
@@ -51,7 +51,7 @@ func putUser(e *execution.Context, previous, user *pb.DirectoryEntry) *apierror.
 		reusedSubjects = []string{user.Target}
 	}
 	if reusesVariants {
-		reusedSubjects = append(reusedSubjects, presentVariants.subjects...)
+		reusedSubjects = append(reusedSubjects, presentVariants.listReusedSubjects(e)...)
 	}
 	for _, subject := range reusedSubjects {
 		refusal = cmp.Or(refusal, checkReuse(e, subject))
@@ -66,13 +66,13 @@ func putUser(e *execution.Context, previous, user *pb.DirectoryEntry) *apierror.
 	keepUnattributedSuspension(e, previous)
 	if e.HasFormat4() && user.ExternalId != previous.ExternalId {
 		// A suspension from before Format4 is tied to its person only by this entry.
+		findCaseVariants(e, previous).recordSuspensions(e, previous)
 		e.RecordSuspendedUser(previous.ExternalId, previous.Target)
 	}
 	for _, subject := range endedSubjects {
 		suspendAsProvisioner(e, subject)
 	}
 	formerVariants.endAccess(e)
-	presentVariants.endAccess(e)
 	if changesSubject {
 		e.ReleaseSubject(previous)
 		formerVariants.releaseName(e, previous)
@@ -82,6 +82,13 @@ func putUser(e *execution.Context, previous, user *pb.DirectoryEntry) *apierror.
 	}
 	if isSuspensionInherited {
 		recordSuspension(e, user.Target, "SCIM: an admin suspended this user under an earlier name", false)
+	}
+	presentVariants.endAccess(e)
+	if reusesVariants {
+		presentVariants.completeReuse(e)
+	} else if changesSubject && !changesName && ignoresLetterCase(e, user) {
+		// The provider's tokens may keep the previous spelling.
+		reinstateAsProvisioner(e, previous.Target)
 	}
 	if changesPerson {
 		e.DeleteAssignments(user.EntryId)
@@ -96,11 +103,8 @@ func putUser(e *execution.Context, previous, user *pb.DirectoryEntry) *apierror.
 	if previous.Active && !user.Active {
 		e.RecordEntryRemoval(user, "")
 	}
-	if user.Active && e.IsSuspendedByProvisioner(user.Target, provisioner) {
-		request := &pb.SuspensionRequest{Subject: user.Target, Reason: provisioningReason}
-		e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_ReinstateSubject{ReinstateSubject: request}}, func() {
-			reinstateSubject(e, user.Target)
-		})
+	if user.Active {
+		reinstateAsProvisioner(e, user.Target)
 	}
 	if user.Active && !e.Summary.Access.IsSuspended(user.Target) {
 		e.AdmitCaseVariants(user.Target)
@@ -113,11 +117,11 @@ func putUser(e *execution.Context, previous, user *pb.DirectoryEntry) *apierror.
 
 // inheritsSuspension reports whether an admin has suspended the same person under another subject:
 // the entry's previous one, or that of another entry with the same external ID, which may be deleted.
-func inheritsSuspension(e *execution.Context, previous, user *pb.DirectoryEntry, isNewHire bool) bool {
+func inheritsSuspension(e *execution.Context, previous, user *pb.DirectoryEntry, formerVariants []string, isNewHire bool) bool {
 	if isNewHire {
-		previous = &pb.DirectoryEntry{}
+		previous, formerVariants = &pb.DirectoryEntry{}, nil
 	}
-	subjects := []string{previous.Target}
+	subjects := append([]string{previous.Target}, formerVariants...)
 	if user.ExternalId != previous.ExternalId {
 		subjects = append(subjects, e.GetSuspendedUserSubject(user.ExternalId))
 		if e.HasFormat4() {
@@ -155,6 +159,7 @@ func deprovisionUser(e *execution.Context, user *pb.DirectoryEntry, keepsEntry b
 			removeRoles(e, subject)
 		}
 		variants.releaseName(e, user)
+		variants.recordSuspensions(e, user)
 		e.DeleteProvisionedEntry(user)
 		return nil
 	}
@@ -169,6 +174,14 @@ func deprovisionUser(e *execution.Context, user *pb.DirectoryEntry, keepsEntry b
 func suspendAsProvisioner(e *execution.Context, subject string) {
 	if !e.Summary.Access.IsSuspended(subject) {
 		recordSuspension(e, subject, provisioningReason, true)
+	}
+}
+
+// reinstateAsProvisioner skips a subject without a suspension that the caller can end.
+func reinstateAsProvisioner(e *execution.Context, subject string) {
+	if e.IsSuspendedByProvisioner(subject, e.Caller.GetSubject()) {
+		request := &pb.SuspensionRequest{Subject: subject, Reason: provisioningReason}
+		e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_ReinstateSubject{ReinstateSubject: request}}, func() { reinstateSubject(e, subject) })
 	}
 }
 
