@@ -1273,6 +1273,8 @@ type NodeStatus struct {
 	Interval *Interval `protobuf:"bytes,5,opt,name=interval,proto3" json:"interval,omitempty"`
 	// True if node is a replacement from StageNode that the cluster has not committed yet.
 	Staged bool `protobuf:"varint,31,opt,name=staged,proto3" json:"staged,omitempty"`
+	// With staged: the entry that the cluster still has, and that a PutNode must expect.
+	CommittedNode *Node `protobuf:"bytes,41,opt,name=committed_node,json=committedNode,proto3" json:"committed_node,omitempty"`
 	// The newest cluster format that the node supports; 0 if it was not heard from.
 	SupportedFormat uint32 `protobuf:"varint,20,opt,name=supported_format,json=supportedFormat,proto3" json:"supported_format,omitempty"`
 	// True for a reachable voter that has answered none of the answering replica's lease rounds within the
@@ -1352,6 +1354,13 @@ func (x *NodeStatus) GetStaged() bool {
 		return x.Staged
 	}
 	return false
+}
+
+func (x *NodeStatus) GetCommittedNode() *Node {
+	if x != nil {
+		return x.CommittedNode
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetSupportedFormat() uint32 {
@@ -1482,7 +1491,7 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\bsubjects\x18\b \x03(\tR\bsubjects\x12\x16\n" +
 	"\x06groups\x18\t \x03(\tR\x06groups\x12 \n" +
 	"\vcertificate\x18\n" +
-	" \x01(\fR\vcertificate\"\xb2\x02\n" +
+	" \x01(\fR\vcertificate\"\xea\x02\n" +
 	"\n" +
 	"NodeStatus\x12#\n" +
 	"\x04node\x18\x01 \x01(\v2\x0f.grantd.v1.NodeR\x04node\x12\x1c\n" +
@@ -1491,7 +1500,8 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\vholds_lease\x18\x04 \x01(\bR\n" +
 	"holdsLease\x12/\n" +
 	"\binterval\x18\x05 \x01(\v2\x13.grantd.v1.IntervalR\binterval\x12\x16\n" +
-	"\x06staged\x18\x1f \x01(\bR\x06staged\x12)\n" +
+	"\x06staged\x18\x1f \x01(\bR\x06staged\x126\n" +
+	"\x0ecommitted_node\x18) \x01(\v2\x0f.grantd.v1.NodeR\rcommittedNode\x12)\n" +
 	"\x10supported_format\x18\x14 \x01(\rR\x0fsupportedFormat\x12'\n" +
 	"\x0freplies_missing\x18( \x01(\bR\x0erepliesMissingB%Z#polaris.example/grantd/api/grantdv1b\x06proto3"
 
@@ -1551,11 +1561,12 @@ var file_grantd_v1_cluster_proto_depIdxs = []int32{
 	18, // 18: grantd.v1.AuthorityStatus.idle_duration:type_name -> google.protobuf.Duration
 	0,  // 19: grantd.v1.NodeStatus.node:type_name -> grantd.v1.Node
 	17, // 20: grantd.v1.NodeStatus.interval:type_name -> grantd.v1.Interval
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	0,  // 21: grantd.v1.NodeStatus.committed_node:type_name -> grantd.v1.Node
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_cluster_proto_init() }

@@ -72,6 +72,9 @@ func (n *Node) GetStatus() *pb.GetStatusResponse {
 
 			SupportedFormat: uint32(n.getSupportedFormat(node.Name)),
 		}
+		if nodeStatus.Staged {
+			nodeStatus.CommittedNode = membership.FindNode(n.summary.Nodes, node.Name)
+		}
 		isAsked := n.member != nil && node.Voter && node.Name != n.config.Node
 		nodeStatus.RepliesMissing = isAsked && nodeStatus.Reachable && !peer.HasRoundTrip(n.tick)
 		if interval, found := n.tracker.GetNodeInterval(node.Name, now); found {

@@ -37,6 +37,9 @@ func (s scenario) stageC1(holder *machine, credentialLifetime time.Duration) {
 	if failure := holder.process.node.StageNode(staged); failure != nil {
 		s.t.Fatal(failure)
 	}
+	if status := findStatusOfC1(holder); !proto.Equal(status.CommittedNode, s.newEntryOfC1(1)) {
+		s.t.Fatalf("the status of c1 is %v, expected key 1 in committed_node", status)
+	}
 	s.runFor(2 * time.Second)
 }
 

@@ -55,7 +55,7 @@ type nodeChange struct {
 	responders []Target
 	statuses   []*pb.GetStatusResponse
 	result     NodeResult
-	// previous is the entry that the change is derived from, or nil for a new node.
+	// previous is the committed entry that the change has read, or nil for a new node.
 	previous *pb.Node
 }
 
@@ -63,8 +63,10 @@ func (c *Cluster) newNodeChange(request NodeRequest, status *pb.GetStatusRespons
 	change := &nodeChange{cluster: c, name: request.Name, status: status, result: NodeResult{OperationID: request.OperationID}}
 	for _, node := range status.GetNodes() {
 		change.nodes = append(change.nodes, node.GetNode())
+		if node.GetNode().GetName() == request.Name {
+			change.previous = membership.GetCommittedNode(node)
+		}
 	}
-	change.previous = membership.FindNode(change.nodes, request.Name)
 	return change
 }
 

@@ -185,3 +185,15 @@ func TestStagedReplacementCoversTheKeysThatOnlyTheTemplateHas(t *testing.T) {
 		}
 	}
 }
+
+func TestChangeOfAStagedNodeExpectsTheCommittedEntry(t *testing.T) {
+	committed := &pb.Node{Name: "a1", PeerKeys: [][]byte{make([]byte, 32)}}
+	cluster, replica := startFakeCluster(t, func(status *pb.GetStatusResponse) {
+		status.ClusterFormat, status.Nodes[0].Staged, status.Nodes[0].CommittedNode = 4, true, committed
+	})
+	_, err := runNodeChange(t, cluster, "replace", NodeRequest{Name: "a1"}, filepath.Join(t.TempDir(), "output"))
+	testutil.RequireNoError(t, err)
+	if actual := replica.expectedNode.Load(); !proto.Equal(actual, committed) {
+		t.Errorf("expected_node = %v, expected %v", actual, committed)
+	}
+}

@@ -56,6 +56,8 @@ type ownHistory struct {
 	// These describe the records after it.
 	executedWrites                    map[writeKey]bool
 	changedEntryIDs, changedNodeNames map[string]bool
+	// addedNodeKeys were given to a node since the loss.
+	addedNodeKeys [][]byte
 	// reimportRemovals end the rows that reimportRevokedRows has created.
 	reimportRemovals []*pb.Write
 	// recoverySubject is that of the recovery certificate, or empty after the quarantine.
@@ -120,8 +122,8 @@ func (h *ownHistory) addEventAfterLoss(event *pb.AuditEvent) {
 	case event.ErrorReason != "":
 	case write.GetPutDirectoryEntry() != nil && h.recoverySubject == "": // During the quarantine, it is a replay's.
 		h.changedEntryIDs[write.GetPutDirectoryEntry().GetEntry().GetEntryId()] = true
-	case len(write.GetPutNode().GetNode().GetPeerKeys()) == 1: // With two, a rotation has not retired the old key yet.
-		h.changedNodeNames[write.GetPutNode().GetNode().GetName()] = true
+	case write.GetPutNode() != nil:
+		h.addNodeChange(write.GetPutNode())
 	case write.GetSetAuditRetention() != nil:
 		h.retention = mergeRetentions(h.retention, write.GetSetAuditRetention().GetRetention())
 		if request := write.GetSetAuditRetention(); request.Reason != retentionReason {

@@ -7,8 +7,11 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/wait"
+	"polaris.example/grantd/internal/protocol/membership"
 )
 
 // disconnectionDelay outlasts the time for which a status shows a disconnected voter as reachable, and an election.
@@ -18,6 +21,36 @@ func (h *lostHistory) addNodeChange(request *pb.PutNodeRequest) {
 	name := request.GetNode().GetName()
 	h.earlierNodeKeys = append(h.earlierNodeKeys, slices.Concat(listKeys(h.nodesByName[name]), listKeys(request.GetExpectedNode()))...)
 	h.nodesByName[name] = request.GetNode()
+}
+
+func (h *ownHistory) addNodeChange(request *pb.PutNodeRequest) {
+	h.changedNodeNames[request.GetNode().GetName()] = true
+	// Without expected_node, one of two peer keys is the old one of a rotation.
+	if request.ExpectedNode != nil || len(request.GetNode().GetPeerKeys()) == 1 {
+		h.addedNodeKeys = append(h.addedNodeKeys, slices.DeleteFunc(listKeys(request.Node), newKeyMatcher(listKeys(request.ExpectedNode)))...)
+	}
+}
+
+// isNewKey reports whether key is newer than the lost history.
+func (r *replay) isNewKey(key []byte) bool {
+	return newKeyMatcher(r.own.addedNodeKeys)(key) && !newKeyMatcher(r.lost.earlierNodeKeys)(key)
+}
+
+// mergeLostChange returns the last lost entry of node, with the addresses and keys that node has got since the loss.
+func (r *replay) mergeLostChange(node *pb.Node) *pb.Node {
+	latest := r.lost.nodesByName[node.Name]
+	merged := proto.CloneOf(latest)
+	if r.own.changedNodeNames[node.Name] {
+		merged = proto.CloneOf(node)
+	}
+	selectKeys := func(keys, latestKeys [][]byte) [][]byte {
+		if index := slices.IndexFunc(keys, r.isNewKey); index >= 0 {
+			return keys[index:]
+		}
+		return latestKeys
+	}
+	merged.PeerKeys, merged.WitnessKeys = selectKeys(node.PeerKeys, latest.PeerKeys), selectKeys(node.WitnessKeys, latest.WitnessKeys)
+	return merged
 }
 
 func listKeys(node *pb.Node) [][]byte {
@@ -33,10 +66,10 @@ func newKeyMatcher(keys [][]byte) func([]byte) bool {
 // listOutdatedKeys returns the keys of node that its last lost change omits.
 func (r *replay) listOutdatedKeys(node *pb.Node) [][]byte {
 	latest, isChanged := r.lost.nodesByName[node.GetName()]
-	if !isChanged || r.own.changedNodeNames[node.Name] {
+	if !isChanged {
 		return nil
 	}
-	return slices.DeleteFunc(listKeys(node), newKeyMatcher(listKeys(latest)))
+	return slices.DeleteFunc(slices.DeleteFunc(listKeys(node), r.isNewKey), newKeyMatcher(listKeys(latest)))
 }
 
 // listNodeRemovals removes each check replica that has a key which the lost history retired, or that it removed.
@@ -53,7 +86,7 @@ func (r *replay) listNodeRemovals() (removals []*pb.Write) {
 // machine can be running with that key, so it changes one at a time, and only if the others are a majority.
 func (r *replay) retireVoterKeys(ctx context.Context) error {
 	for _, status := range r.status.GetNodes() {
-		node := status.GetNode()
+		node := membership.GetCommittedNode(status)
 		switch outdatedKeys := r.listOutdatedKeys(node); {
 		case !node.GetVoter() || len(outdatedKeys) == 0:
 		case !slices.ContainsFunc(outdatedKeys, newKeyMatcher(r.lost.earlierNodeKeys)):
@@ -62,7 +95,7 @@ func (r *replay) retireVoterKeys(ctx context.Context) error {
 				`voter %q may have a retired key; run "grantd node replace", or "grantd node rotate" and "grantd node retire-keys"`,
 				node.Name))
 		default:
-			if err := r.repeatVoterChange(ctx, r.lost.nodesByName[node.Name]); err != nil {
+			if err := r.repeatVoterChange(ctx, r.mergeLostChange(node)); err != nil {
 				return err
 			}
 		}

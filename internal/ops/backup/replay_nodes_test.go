@@ -74,3 +74,52 @@ func TestReplayRetiresTheKeysOfVotersWhileAMajorityRemains(t *testing.T) {
 		})
 	}
 }
+
+// stagingCluster shows a staged replacement of b1.
+type stagingCluster struct{ keyedCluster }
+
+func (c stagingCluster) GetStatus(ctx context.Context) (*pb.GetStatusResponse, error) {
+	status, err := c.keyedCluster.GetStatus(ctx)
+	for _, node := range status.Nodes {
+		if node.Node.Name == "b1" {
+			node.Staged, node.CommittedNode, node.Node = true, node.Node, statetest.NewNode("b1", true, 20)
+		}
+	}
+	return status, err
+}
+
+func TestChangesAfterTheLossHideNoRetiredKey(t *testing.T) {
+	latest, rotated := statetest.NewNode("b1", true, 9), statetest.NewNode("b1", true, 10)
+	for _, change := range []string{"move", "rotation", "staged replacement"} {
+		t.Run(change, func(t *testing.T) {
+			t.Parallel()
+			lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+			original := membership.FindNode(own.Machine.GetSummary().Nodes, "b1")
+			newUpdate := func(f *statetest.Fixture, node *pb.Node) *pb.Write {
+				write := f.NewPutNode(node)
+				write.GetPutNode().ExpectedNode = original
+				return write
+			}
+			lost.ExpectWrite("admin", newUpdate(lost, latest), statetest.Succeeded)
+			acceptDataLoss(own)
+			var cluster Cluster = keyedCluster{stateCluster: stateCluster{own}, spareVoterCount: 3}
+			changed, expected := proto.CloneOf(original), proto.CloneOf(latest)
+			switch change {
+			case "move":
+				changed.PeerAddress, expected.PeerAddress = "moved:1", "moved:1"
+			case "rotation":
+				changed.PeerKeys, expected.PeerKeys = append(changed.PeerKeys, rotated.PeerKeys...), rotated.PeerKeys
+			default:
+				cluster = stagingCluster{cluster.(keyedCluster)}
+			}
+			if !proto.Equal(changed, original) {
+				own.ExpectWriteBy(statetest.RecoveryCaller, newUpdate(own, changed), statetest.Succeeded)
+			}
+			for range 2 {
+				_, err := ReplayAudit(t.Context(), cluster, exportHistory(lost))
+				testutil.RequireNoError(t, err)
+				statetest.RequireSameMessage(t, membership.FindNode(own.Machine.GetSummary().Nodes, "b1"), expected)
+			}
+		})
+	}
+}

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -84,4 +85,9 @@ func (s StagedNodes) ListEquivalents(used []*wire.StagedNode) (equivalents []*wi
 		}
 	}
 	return equivalents
+}
+
+// GetCommittedNode returns the entry that the cluster's state has for the node of status.
+func GetCommittedNode(status *pb.NodeStatus) *pb.Node {
+	return cmp.Or(status.GetCommittedNode(), status.GetNode())
 }
