@@ -22,7 +22,8 @@ type nodeList struct {
 	// index is 0 for the configuration's nodes.
 	index uint64
 	// term is that of the entry at index.
-	term uint64
+	term  uint64
+	floor model.Time
 }
 
 // isNewerThan compares terms first, because a history that a data loss abandoned can have a higher index.
@@ -39,9 +40,9 @@ func (n *Node) getStoredNodeList() nodeList {
 	isOutdated := n.member == nil &&
 		(n.summary.Floor.ToTime().Before(n.config.NodesAsOf) || n.disk.GetMetadata().Condition != wire.DiskCondition_DISK_INTACT)
 	if len(n.summary.Nodes) == 0 || isOutdated {
-		return nodeList{nodes: n.config.Nodes}
+		return nodeList{nodes: n.config.Nodes, floor: max(0, model.NewTime(n.config.NodesAsOf))}
 	}
-	return nodeList{nodes: n.summary.Nodes, index: n.summary.Index, term: n.summary.Term}
+	return nodeList{nodes: n.summary.Nodes, index: n.summary.Index, term: n.summary.Term, floor: n.summary.Floor}
 }
 
 // attachNodeList adds the stored node list to status, unless it is only the configuration's.
@@ -63,6 +64,7 @@ func (n *Node) observeNodeList(from string, status *wire.RecoveryStatus) {
 	n.adoptStagedNodes(status.StagedNodes...)
 	if status.SyncedNodes.GetFloorUnixNanos() > n.syncedNodes.GetFloorUnixNanos() {
 		n.syncedNodes = status.SyncedNodes
+		n.updateNodes()
 	}
 	// A cold start can commit a change of its founder that the machine has not undergone. This replica must still fetch from it.
 	if n.member == nil && status.Current && status.NodesIndex == status.Membership.GetIndex() &&
@@ -70,6 +72,7 @@ func (n *Node) observeNodeList(from string, status *wire.RecoveryStatus) {
 		return
 	}
 	received := nodeList{nodes: status.Nodes, index: status.NodesIndex, term: status.NodesTerm}
+	received.floor = model.Time(status.Evidence.GetFloorUnixNanos())
 	if status.ProberIncarnation == n.incarnation && received.isNewerThan(n.peerNodeList) && (status.Current || n.member == nil) {
 		n.peerNodeList = received
 		n.updateNodes()
@@ -81,6 +84,9 @@ func (n *Node) updateNodes() {
 	newest := n.getStoredNodeList()
 	if n.peerNodeList.isNewerThan(newest) {
 		newest = n.peerNodeList
+	}
+	if n.member == nil && model.Time(n.syncedNodes.GetFloorUnixNanos()) > newest.floor {
+		newest = nodeList{nodes: n.syncedNodes.Nodes}
 	}
 	var nodes []*pb.Node
 	nodes, n.staging.active = n.staging.nodes.Apply(newest.nodes)

@@ -86,8 +86,8 @@ var nodeChangeMutants = []mutant{
 	},
 	{
 		name:            "older disk overrides the synced nodes",
-		edits:           []edit{{"protocol/node_list.go", "(n.summary.Floor.ToTime().Before(n.config.NodesAsOf) || ", "("}},
-		scenario:        "TestRestoredVoterUsesItsSyncedNodes",
+		edits:           []edit{{"protocol/node_list.go", "newest = nodeList{nodes: n.syncedNodes.Nodes}", ""}},
+		scenario:        "TestSyncedNodesOverrideTheOlderDisksOfOtherVoters",
 		expectedFailure: `expected the synced one`,
 	},
 }

@@ -79,3 +79,21 @@ func TestAcknowledgedNodeChangeAppliesAfterAPowerLoss(t *testing.T) {
 	s.killReplicas("c1")
 	s.requireCondition("the new entry of c1", func() bool { return proto.Equal(findStatusOfC1(s.machines[0]).Node, s.newEntryOfC1(1)) })
 }
+
+func TestSyncedNodesOverrideTheOlderDisksOfOtherVoters(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, MayRestoreSnapshots: true})
+	a1 := s.getMachine("a1")
+	snapshots := s.revokeAfterSnapshots(s.machines, time.Second)
+	s.requireWrite(a1, s.newPutOfC1(1))
+	summary := a1.process.node.GetView().GetSummary()
+	a1.syncedNodes, a1.syncedAt = summary.Nodes, summary.Floor.ToTime()
+	for index, m := range s.machines {
+		m.restoreSnapshot(snapshots[index], true)
+	}
+	s.runFor(2 * time.Second)
+	for _, m := range s.machines {
+		if actual := findStatusOfC1(m).Node; !proto.Equal(actual, s.newEntryOfC1(1)) {
+			t.Errorf("%s has the entry %v, expected the synced one", m.name, actual)
+		}
+	}
+}

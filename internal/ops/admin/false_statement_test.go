@@ -3,6 +3,7 @@ package admin
 import (
 	"bytes"
 	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -38,12 +39,20 @@ func TestOnlyACompleteReplayOfThisDataLossPermitsAcceptGrants(t *testing.T) {
 		return cluster
 	}
 	ctx, cluster, certFile := t.Context(), startAfterLoss(1), filepath.Join(t.TempDir(), "recovery.crt")
+	testutil.RequireNoError(t, os.WriteFile(certFile, []byte("first certificate"), 0o600))
 	requireErrorText(t, cluster.VerifyReplay(ctx, certFile), refusal)
 	testutil.RequireNoError(t, cluster.RunReplay(ctx, certFile, func() error { return nil }))
 	testutil.RequireNoError(t, cluster.VerifyReplay(ctx, certFile))
 	requireErrorText(t, startAfterLoss(2).VerifyReplay(ctx, certFile), refusal)
 	requireErrorText(t, cluster.RunReplay(ctx, certFile, func() error { return errors.New("refused removal") }), "refused removal")
 	requireErrorText(t, cluster.VerifyReplay(ctx, certFile), refusal)
+
+	// A release before format 4 reports no history ID.
+	earlierRelease := startAfterLoss(0)
+	testutil.RequireNoError(t, earlierRelease.RunReplay(ctx, certFile, func() error { return nil }))
+	testutil.RequireNoError(t, cluster.VerifyReplay(ctx, certFile))
+	testutil.RequireNoError(t, os.WriteFile(certFile, []byte("second certificate"), 0o600))
+	requireErrorText(t, earlierRelease.VerifyReplay(ctx, certFile), refusal)
 
 	// A retry of accept-grants finds no suspension.
 	serving, _ := startFakeCluster(t, keepStatus)

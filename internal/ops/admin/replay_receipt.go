@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -18,8 +19,25 @@ const receiptSuffix = ".replayed"
 // ErrReceiptNotSaved reports a complete replay that VerifyReplay will not find.
 var ErrReceiptNotSaved = errors.New("the replay is complete, but accept-grants needs --without-replay, because its receipt was not saved")
 
-func formatReceipt(status *pb.GetStatusResponse) string {
-	return fmt.Sprintf("%s %016x\n", status.GetClusterId(), status.GetHistoryId())
+// receipt identifies a data loss.
+type receipt struct {
+	ClusterID string `json:"cluster_id"`
+	// CertificateHash is the SHA-256 of the recovery certificate's file.
+	CertificateHash string `json:"certificate_hash"`
+	// HistoryID is 0 if a release before format 4 answered.
+	HistoryID uint64 `json:"history_id"`
+}
+
+func newReceipt(status *pb.GetStatusResponse, certFile string) (receipt, error) {
+	certificate, err := os.ReadFile(certFile)
+	return receipt{status.GetClusterId(), fmt.Sprintf("%x", sha256.Sum256(certificate)), status.GetHistoryId()}, err
+}
+
+func (r receipt) isSameLoss(other receipt) bool {
+	if r.HistoryID == 0 || other.HistoryID == 0 {
+		r.HistoryID = other.HistoryID
+	}
+	return r == other
 }
 
 // RunReplay calls replay, and leaves a receipt beside certFile only if it succeeds.
@@ -31,6 +49,10 @@ func (c *Cluster) RunReplay(ctx context.Context, certFile string, replay func() 
 	if !status.GetGrantsSuspended() || certFile == "" {
 		return replay()
 	}
+	current, err := newReceipt(status, certFile)
+	if err != nil {
+		return err
+	}
 	path := certFile + receiptSuffix
 	if _, err := os.Stat(path); err == nil {
 		if err := os.Remove(path); err != nil {
@@ -40,7 +62,7 @@ func (c *Cluster) RunReplay(ctx context.Context, certFile string, replay func() 
 	if err := replay(); err != nil {
 		return err
 	}
-	if err := config.ReplaceFile(path, []byte(formatReceipt(status)), 0o600); err != nil {
+	if err := config.WriteJSON(path, current); err != nil {
 		return fmt.Errorf("%w: %w", ErrReceiptNotSaved, err)
 	}
 	return nil
@@ -52,11 +74,15 @@ func (c *Cluster) VerifyReplay(ctx context.Context, certFile string) error {
 	if err != nil || !status.GetGrantsSuspended() {
 		return err
 	}
-	receipt, err := os.ReadFile(certFile + receiptSuffix)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	current, err := newReceipt(status, certFile)
+	if err != nil {
 		return err
 	}
-	if string(receipt) != formatReceipt(status) {
+	var saved receipt
+	if err := config.ReadJSON(certFile+receiptSuffix, &saved); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if !saved.isSameLoss(current) {
 		return fmt.Errorf("%s records no complete replay since the data loss, so revoked grants could work again; "+
 			`run "grantd recover replay-audit", or repeat the lost revocations yourself and pass --without-replay`, certFile+receiptSuffix)
 	}
