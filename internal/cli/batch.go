@@ -113,6 +113,7 @@ func runWrites(ctx context.Context, c *client.Client, writes []*pb.Write) (_ *pb
 		}
 		results = append(results, response.GetResults()...)
 	}
+	revokeOvertakenGrants(ctx, c, writes, results)
 	hasFailure = slices.ContainsFunc(results, func(result *pb.WriteResult) bool { return result.GetError() != nil })
 	return &pb.BatchWriteResponse{Results: results}, hasFailure
 }

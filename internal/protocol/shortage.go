@@ -18,10 +18,8 @@ func addsGrant(write *pb.Write) bool {
 	return write.GetGrant() != nil || write.GetDelegate() != nil || write.GetAddMember() != nil || write.GetAddDirectoryMember() != nil
 }
 
-// checkResources refuses new grants if n is short of resources, or if every reachable majority has a voter that is.
-// A minority does not stop the others: it is a fault that the cluster must serve through.
-func checkResources(n *Node, writes []*pb.Write) *apierror.Error {
-	var lowNodes []string
+// surveyResources returns the other voters that are short of resources, and whether a reachable majority is not.
+func surveyResources(n *Node) (lowPeers []string, hasHealthyMajority bool) {
 	voterCount, healthyCount := 0, 0
 	for _, node := range n.nodes {
 		if !node.Voter {
@@ -29,15 +27,23 @@ func checkResources(n *Node, writes []*pb.Write) *apierror.Error {
 		}
 		voterCount++
 		switch peer := n.peers.GetPeer(node.Name); {
+		case node.Name == n.config.Node && n.resourcesLow:
 		case peer.IsReachable(n.tick) && peer.ResourcesLow:
-			lowNodes = append(lowNodes, node.Name)
+			lowPeers = append(lowPeers, node.Name)
 		case peer.IsReachable(n.tick) || node.Name == n.config.Node:
 			healthyCount++
 		}
 	}
+	return lowPeers, 2*healthyCount > voterCount
+}
+
+// checkResources refuses new grants if n is short of resources, or if every reachable majority has a voter that is.
+// A minority does not stop the others: it is a fault that the cluster must serve through.
+func checkResources(n *Node, writes []*pb.Write) *apierror.Error {
+	lowNodes, hasHealthyMajority := surveyResources(n)
 	if n.resourcesLow {
 		lowNodes = []string{n.config.Node}
-	} else if 2*healthyCount > voterCount {
+	} else if hasHealthyMajority {
 		return nil
 	}
 	if len(lowNodes) == 0 || !slices.ContainsFunc(writes, addsGrant) {
@@ -49,12 +55,12 @@ func checkResources(n *Node, writes []*pb.Write) *apierror.Error {
 }
 
 // submitRevocations starts the revocations of a call that checkResources has refused. Its other writes get refusal, because
-// they may depend on a refused one. A call without a revocation fails as a whole, so that its client tries another replica.
+// they may depend on a refused one. A call that another replica can run in order fails as a whole, so that its client tries that one.
 func submitRevocations(
 	n *Node, caller *wire.Caller, writes []*pb.Write, refusal *apierror.Error, done func([]*pb.WriteResult, *apierror.Error),
 ) {
 	revocations := slices.DeleteFunc(slices.Clone(writes), func(write *pb.Write) bool { return !writekind.IsRevocation(write) })
-	if len(revocations) == 0 {
+	if _, hasHealthyMajority := surveyResources(n); hasHealthyMajority || len(revocations) == 0 {
 		done(nil, refusal)
 		return
 	}

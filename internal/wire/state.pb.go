@@ -1242,6 +1242,8 @@ type StoredSubjectHistory struct {
 	RefusesByIssueTime bool `protobuf:"varint,5,opt,name=refuses_by_issue_time,json=refusesByIssueTime,proto3" json:"refuses_by_issue_time,omitempty"`
 	// From format 4, the external ID of the former entry, if that was deleted.
 	FormerExternalId string `protobuf:"bytes,6,opt,name=former_external_id,json=formerExternalId,proto3" json:"former_external_id,omitempty"`
+	// From format 4, the index at which the former entry released the subject.
+	ReleasedIndex uint64 `protobuf:"varint,7,opt,name=released_index,json=releasedIndex,proto3" json:"released_index,omitempty"`
 	// Set by a restore that lowered the reuse: the times that wrong clocks showed while the former user had the subject.
 	RefusedStartUnixNanos int64 `protobuf:"fixed64,10,opt,name=refused_start_unix_nanos,json=refusedStartUnixNanos,proto3" json:"refused_start_unix_nanos,omitempty"`
 	RefusedEndUnixNanos   int64 `protobuf:"fixed64,11,opt,name=refused_end_unix_nanos,json=refusedEndUnixNanos,proto3" json:"refused_end_unix_nanos,omitempty"`
@@ -1319,6 +1321,13 @@ func (x *StoredSubjectHistory) GetFormerExternalId() string {
 		return x.FormerExternalId
 	}
 	return ""
+}
+
+func (x *StoredSubjectHistory) GetReleasedIndex() uint64 {
+	if x != nil {
+		return x.ReleasedIndex
+	}
+	return 0
 }
 
 func (x *StoredSubjectHistory) GetRefusedStartUnixNanos() int64 {
@@ -3111,14 +3120,15 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\x06groups\x18\x01 \x03(\tR\x06groups\x12 \n" +
 	"\vprovisioner\x18\x02 \x01(\tR\vprovisioner\x12\x1a\n" +
 	"\bmigrated\x18\x03 \x01(\bR\bmigrated\x12%\n" +
-	"\x0einactive_count\x18\x04 \x01(\rR\rinactiveCount\"\x92\x03\n" +
+	"\x0einactive_count\x18\x04 \x01(\rR\rinactiveCount\"\xb9\x03\n" +
 	"\x14StoredSubjectHistory\x12&\n" +
 	"\x0fformer_entry_id\x18\x01 \x01(\tR\rformerEntryId\x12!\n" +
 	"\freused_index\x18\x02 \x01(\x04R\vreusedIndex\x12*\n" +
 	"\x11reused_unix_nanos\x18\x03 \x01(\x10R\x0freusedUnixNanos\x124\n" +
 	"\x16former_user_generation\x18\x04 \x01(\x04R\x14formerUserGeneration\x121\n" +
 	"\x15refuses_by_issue_time\x18\x05 \x01(\bR\x12refusesByIssueTime\x12,\n" +
-	"\x12former_external_id\x18\x06 \x01(\tR\x10formerExternalId\x127\n" +
+	"\x12former_external_id\x18\x06 \x01(\tR\x10formerExternalId\x12%\n" +
+	"\x0ereleased_index\x18\a \x01(\x04R\rreleasedIndex\x127\n" +
 	"\x18refused_start_unix_nanos\x18\n" +
 	" \x01(\x10R\x15refusedStartUnixNanos\x123\n" +
 	"\x16refused_end_unix_nanos\x18\v \x01(\x10R\x13refusedEndUnixNanos\"\xc7\x02\n" +

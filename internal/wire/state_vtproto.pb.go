@@ -1230,6 +1230,11 @@ func (m *StoredSubjectHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i--
 		dAtA[i] = 0x51
 	}
+	if m.ReleasedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedIndex))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.FormerExternalId) > 0 {
 		i -= len(m.FormerExternalId)
 		copy(dAtA[i:], m.FormerExternalId)
@@ -3298,6 +3303,9 @@ func (m *StoredSubjectHistory) SizeVT() (n int) {
 	l = len(m.FormerExternalId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReleasedIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReleasedIndex))
 	}
 	if m.RefusedStartUnixNanos != 0 {
 		n += 9
@@ -6888,6 +6896,25 @@ func (m *StoredSubjectHistory) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FormerExternalId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedIndex", wireType)
+			}
+			m.ReleasedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleasedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 10:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RefusedStartUnixNanos", wireType)

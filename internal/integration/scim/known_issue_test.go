@@ -2,6 +2,7 @@ package scim
 
 import (
 	"errors"
+	"net/http"
 	"testing"
 	"time"
 
@@ -41,6 +42,19 @@ func TestKnownIssueOffboardingMissesAMixedCaseGrantFromFormat3(t *testing.T) {
 	testutil.ExpectFailure(t, "still has its membership", func() error {
 		if len(f.machine.GetIndex().ListGroupsByExpiry("user:Alice", testTime.Add(time.Minute), f.machine.GetSummary().GetHorizon())) > 0 {
 			return errors.New("user:Alice still has its membership")
+		}
+		return nil
+	})
+}
+
+func TestKnownIssueInactiveAssignmentToADeletedGroupUsesQuota(t *testing.T) {
+	f := newFixture(t)
+	f.runWrite("admin", twoRecordQuota, Subject)
+	inactive := f.createResource("Users", `{"userName": "inactive", "active": false}`)
+	f.deleteResource("Groups/" + f.createResource("Groups", `{"displayName": "dba", "members": [{"value": %q}]}`, inactive))
+	testutil.ExpectFailure(t, "inactive users", func() error {
+		if response := f.sendRequest(http.MethodPatch, f.sre, formatPatch(addFormat, inactive)); response.Code != http.StatusNoContent {
+			return errors.New(response.Body.String())
 		}
 		return nil
 	})

@@ -20,7 +20,11 @@ func (s userStore) createEntry(ctx context.Context, u *update) (*pb.DirectoryEnt
 	if err := s.setFields(user, u); err != nil {
 		return nil, err
 	}
-	return user, s.api.putEntry(ctx, user, 0)
+	err := s.api.putEntry(ctx, user, u.arrival.minIndex)
+	if isOvertaken(err) {
+		return nil, errUnknownOrder
+	}
+	return user, err
 }
 
 // updateEntry takes one write. A deactivation is a write of its own before that, so no other attribute can prevent it.

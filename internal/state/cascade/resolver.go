@@ -95,7 +95,8 @@ func (r *resolver) hasRevokedGrant(grantees []string, revokedIndex uint64) bool 
 }
 
 // listMembershipEnds returns the memberships that ended with the subject or the group that change removed.
-// Of a deleted group's members it returns only grantees, unless that is nil.
+// Of a deleted group's members it returns only grantees, unless that is nil. Within one log entry, a membership's
+// own removal takes precedence, and then its member's.
 func (r *resolver) listMembershipEnds(change *pb.Change, record *pb.AuditRecord, grantees []string) (ends []*pb.Change) {
 	addEnds := func(kind keyspace.ListingKind, key string, isEnded func(entity.Grant) bool) {
 		for _, id := range r.listAllIDs(keyspace.NewListing(kind, key)) {
@@ -107,12 +108,13 @@ func (r *resolver) listMembershipEnds(change *pb.Change, record *pb.AuditRecord,
 	addEndsOfMember := func(member string) {
 		addEnds(keyspace.ListingByMember, member, func(m entity.Grant) bool {
 			deletedIndex := r.view.Groups.GetGroup(m.MemberOf).DeletedIndex
-			return m.Subject == member && r.view.Grants.GetRevokedIndex(m.ID) == record.Index && (deletedIndex == 0 || deletedIndex >= record.Index)
+			return m.Subject == member && m.RevokedIndex == 0 && r.view.Grants.GetRevokedIndex(m.ID) == record.Index &&
+				(deletedIndex == 0 || deletedIndex >= record.Index)
 		})
 	}
 	isEndedByDeletion := func(m entity.Grant) bool {
 		revokedIndex := r.view.Grants.GetRevokedIndex(m.ID)
-		return m.MemberOf == change.Group && (revokedIndex == 0 || revokedIndex >= record.Index)
+		return m.MemberOf == change.Group && (revokedIndex == 0 || revokedIndex > record.Index)
 	}
 	switch {
 	case change.Kind == pb.Change_SUBJECT_REVOKED, change.Kind == pb.Change_SUBJECT_SUSPENDED:

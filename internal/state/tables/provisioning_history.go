@@ -82,3 +82,12 @@ func (v *View) CheckNoLaterRemoval(entry *pb.DirectoryEntry, group string, readI
 	}
 	return nil
 }
+
+// CheckNoLaterRelease refuses a new user whose subject another entry has given up after readIndex, unless that is 0.
+func (v *View) CheckNoLaterRelease(subject string, readIndex uint64) *apierror.Error {
+	if releasedIndex := v.GetSubjectHistory(subject).ReleasedIndex; readIndex != 0 && releasedIndex > readIndex {
+		return apierror.NewForField(apierror.FailedPrecondition, "read_index",
+			"is %d, and the user with the subject %s was deleted or renamed at index %d", readIndex, model.Quote(subject), releasedIndex)
+	}
+	return nil
+}

@@ -47,6 +47,9 @@ func (t *Transaction) ReleaseSubject(user *pb.DirectoryEntry) {
 	if user.Revision != 0 {
 		history := t.GetSubjectHistory(user.Target)
 		history.FormerEntryId, history.FormerUserGeneration = user.EntryId, t.GetEntryHistory(user).UserGeneration
+		if t.HasFormat4() {
+			history.ReleasedIndex = t.Summary.Index
+		}
 		t.putValue(newProvisioningKey(infixSubjectHistory, user.Target), history)
 	}
 }

@@ -93,6 +93,9 @@ func (o putEntryOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	if entry.Active && !previous.Active {
 		refusal = cmp.Or(refusal, e.CheckNoLaterRemoval(entry, "", o.ReadIndex))
 	}
+	if entry.Kind == pb.DirectoryEntry_USER && previous.Revision == 0 {
+		refusal = cmp.Or(refusal, e.CheckNoLaterRelease(entry.Target, o.ReadIndex))
+	}
 	switch {
 	case refusal != nil:
 	case createsGroup:
