@@ -14,14 +14,17 @@ func TestMembershipEndsOnceWithinOneEntry(t *testing.T) {
 		revocation = `revoke_subject {subject: "alice"}`
 		deletion   = `delete_group {group: "sre"}`
 	)
-	for _, pair := range [][2]string{{removal, revocation}, {removal, deletion}, {revocation, deletion}} {
+	// A search lists the cascade of a write only if it does not find the write itself.
+	for pair, request := range map[[2]string]*pb.QueryAuditRequest{
+		{removal, revocation}: {Group: "sre"}, {removal, deletion}: {Subject: "alice"}, {revocation, deletion}: {Group: "sre"},
+	} {
 		f, _, _ := statetest.NewGroupFixture(t)
 		f.ApplyWrites("admin", f.ParseWrite("%s", pair[0]), f.ParseWrite("%s", pair[1]))
-		page, err := f.NewReader().QueryAudit(statetest.NewCaller("admin"), &pb.QueryAuditRequest{Subject: "alice"})
+		page, err := f.NewReader().QueryAudit(statetest.NewCaller("admin"), request)
 		testutil.RequireNoError(t, err)
 		endCount := 0
 		for _, match := range page.Matches {
-			if match.Event.GetChange().GetKind() == pb.Change_MEMBER_REMOVED {
+			if change := match.Event.GetChange(); change.GetKind() == pb.Change_MEMBER_REMOVED && change.Subject == "alice" {
 				endCount++
 			}
 		}
