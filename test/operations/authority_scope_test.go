@@ -35,16 +35,13 @@ func TestRestoredCAFileWidensNoScope(t *testing.T) {
 		}
 	}
 	check := harness.NewCheckRequest(t)
-	waitUntilAccepted := func() {
-		harness.WaitUntil(t, func() error {
-			if failure := harness.NewCaller(t, harness.JSON, cluster, "c1", credentials).Try(check, &pb.CheckResponse{}); failure != nil {
-				return failure
-			}
-			return nil
-		})
-	}
 	installScope("user:*", devcluster.Voters...)
-	waitUntilAccepted()
+	harness.WaitUntil(t, func() error {
+		if failure := harness.NewCaller(t, harness.JSON, cluster, "c1", credentials).Try(check, &pb.CheckResponse{}); failure != nil {
+			return failure
+		}
+		return nil
+	})
 	harness.RequireNoError(t, cluster.BackupDisk(t.Context(), "c1"))
 	installScope("partner:*", devcluster.Voters...)
 	harness.WaitUntil(t, func() error {
@@ -71,6 +68,19 @@ func TestRestoredCAFileWidensNoScope(t *testing.T) {
 			return nil
 		})
 	}
+
+	// Revocations need no clock, so neither does a wider scope.
+	for _, name := range []string{"a1", "a2", "b1"} {
+		harness.RequireNoError(t, cluster.KillWitness(t.Context(), name))
+	}
+	for _, name := range devcluster.Voters {
+		harness.WaitUntil(t, func() error {
+			if status, err := cluster.GetStatus(t.Context(), name); err != nil || status.Ready {
+				return fmt.Errorf("%s does not report the clock outage", name)
+			}
+			return nil
+		})
+	}
 	installScope("user:*", devcluster.Voters...)
-	waitUntilAccepted()
+	harness.NewCaller(t, harness.JSON, cluster, "c1", credentials).RequireWrite(&pb.RevokeSubjectRequest{Subject: check.Subject})
 }

@@ -40,14 +40,19 @@ func (b *Backend) RecordAuthorityScopes(ctx context.Context) {
 func (s *service) updateAuthorityScopes(ctx context.Context) *apierror.Error {
 	summary, scopes := s.Replica.GetSummary(), s.Trust.ListLimitedAuthorities()
 	if len(scopes)+len(summary.Access.ListScopedVoters()) == 0 || summary.GetClusterFormat() < tables.Format4 ||
-		summary.Access.IsQuarantined() || s.Replica.GetReadiness() != nil {
+		summary.Access.IsQuarantined() {
 		return nil
 	}
-	// These subjects end an outage, during which no record can change, so only the file limits them.
+	// These subjects end a loss of the quorum, during which no record can change, so only the file limits them.
 	for _, scope := range scopes {
 		scope.SubjectPatterns = append(scope.SubjectPatterns, recovery.SubjectPrefix+"*", membership.StagingSubject)
 	}
-	node := s.Replica.GetStatus().GetNode()
+	// The write needs a leader, but no clock.
+	status := s.Replica.GetStatus()
+	if status.GetPhase() != recovery.PhaseServing || status.GetLeader() == "" {
+		return nil
+	}
+	node := status.GetNode()
 	isRecorded := slices.EqualFunc(scopes, summary.Access.GetAuthorityScopes(node), func(a, b *pb.AuthorityScope) bool {
 		return proto.Equal(a, b)
 	})
