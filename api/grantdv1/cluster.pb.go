@@ -560,6 +560,8 @@ type GetStatusResponse struct {
 	CommitIndex uint64 `protobuf:"varint,30,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// The end of the replica's log, which includes the entries that it does not know to be committed.
 	LastLogIndex uint64 `protobuf:"varint,130,opt,name=last_log_index,json=lastLogIndex,proto3" json:"last_log_index,omitempty"`
+	// With disks_unverified: the floor that the whole log leads to.
+	LastLogFloor *timestamppb.Timestamp `protobuf:"bytes,132,opt,name=last_log_floor,json=lastLogFloor,proto3" json:"last_log_floor,omitempty"`
 	// Changes with each accepted data loss.
 	HistoryId uint64 `protobuf:"fixed64,131,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	// The version of the replica's program.
@@ -795,6 +797,13 @@ func (x *GetStatusResponse) GetLastLogIndex() uint64 {
 		return x.LastLogIndex
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetLastLogFloor() *timestamppb.Timestamp {
+	if x != nil {
+		return x.LastLogFloor
+	}
+	return nil
 }
 
 func (x *GetStatusResponse) GetHistoryId() uint64 {
@@ -1407,7 +1416,7 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x16AcceptDataLossResponse\"\x15\n" +
 	"\x13ConfirmDisksRequest\"\x16\n" +
 	"\x14ConfirmDisksResponse\"\x12\n" +
-	"\x10GetStatusRequest\"\xb5\x0f\n" +
+	"\x10GetStatusRequest\"\xf8\x0f\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1d\n" +
@@ -1436,7 +1445,8 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x11lease_check_count\x18\x14 \x01(\x04R\x0fleaseCheckCount\x12,\n" +
 	"\x12quorum_check_count\x18\x15 \x01(\x04R\x10quorumCheckCount\x12!\n" +
 	"\fcommit_index\x18\x1e \x01(\x04R\vcommitIndex\x12%\n" +
-	"\x0elast_log_index\x18\x82\x01 \x01(\x04R\flastLogIndex\x12\x1e\n" +
+	"\x0elast_log_index\x18\x82\x01 \x01(\x04R\flastLogIndex\x12A\n" +
+	"\x0elast_log_floor\x18\x84\x01 \x01(\v2\x1a.google.protobuf.TimestampR\flastLogFloor\x12\x1e\n" +
 	"\n" +
 	"history_id\x18\x83\x01 \x01(\x06R\thistoryId\x12\x18\n" +
 	"\aversion\x18\x1f \x01(\tR\aversion\x12&\n" +
@@ -1548,25 +1558,26 @@ var file_grantd_v1_cluster_proto_depIdxs = []int32{
 	17, // 5: grantd.v1.GetStatusResponse.interval:type_name -> grantd.v1.Interval
 	18, // 6: grantd.v1.GetStatusResponse.lease_remaining:type_name -> google.protobuf.Duration
 	14, // 7: grantd.v1.GetStatusResponse.nodes:type_name -> grantd.v1.NodeStatus
-	15, // 8: grantd.v1.GetStatusResponse.server_certificate_expires_at:type_name -> google.protobuf.Timestamp
-	15, // 9: grantd.v1.GetStatusResponse.ca_certificate_expires_at:type_name -> google.protobuf.Timestamp
-	17, // 10: grantd.v1.GetStatusResponse.witness_interval:type_name -> grantd.v1.Interval
-	13, // 11: grantd.v1.GetStatusResponse.authorities:type_name -> grantd.v1.AuthorityStatus
-	12, // 12: grantd.v1.GetStatusResponse.audit_archive:type_name -> grantd.v1.AuditArchiveStatus
-	11, // 13: grantd.v1.GetStatusResponse.resources:type_name -> grantd.v1.ResourceStatus
-	18, // 14: grantd.v1.GetStatusResponse.max_clock_uncertainty:type_name -> google.protobuf.Duration
-	18, // 15: grantd.v1.GetStatusResponse.running_sync_duration:type_name -> google.protobuf.Duration
-	15, // 16: grantd.v1.AuditArchiveStatus.oldest_time:type_name -> google.protobuf.Timestamp
-	15, // 17: grantd.v1.AuthorityStatus.expires_at:type_name -> google.protobuf.Timestamp
-	18, // 18: grantd.v1.AuthorityStatus.idle_duration:type_name -> google.protobuf.Duration
-	0,  // 19: grantd.v1.NodeStatus.node:type_name -> grantd.v1.Node
-	17, // 20: grantd.v1.NodeStatus.interval:type_name -> grantd.v1.Interval
-	0,  // 21: grantd.v1.NodeStatus.committed_node:type_name -> grantd.v1.Node
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	15, // 8: grantd.v1.GetStatusResponse.last_log_floor:type_name -> google.protobuf.Timestamp
+	15, // 9: grantd.v1.GetStatusResponse.server_certificate_expires_at:type_name -> google.protobuf.Timestamp
+	15, // 10: grantd.v1.GetStatusResponse.ca_certificate_expires_at:type_name -> google.protobuf.Timestamp
+	17, // 11: grantd.v1.GetStatusResponse.witness_interval:type_name -> grantd.v1.Interval
+	13, // 12: grantd.v1.GetStatusResponse.authorities:type_name -> grantd.v1.AuthorityStatus
+	12, // 13: grantd.v1.GetStatusResponse.audit_archive:type_name -> grantd.v1.AuditArchiveStatus
+	11, // 14: grantd.v1.GetStatusResponse.resources:type_name -> grantd.v1.ResourceStatus
+	18, // 15: grantd.v1.GetStatusResponse.max_clock_uncertainty:type_name -> google.protobuf.Duration
+	18, // 16: grantd.v1.GetStatusResponse.running_sync_duration:type_name -> google.protobuf.Duration
+	15, // 17: grantd.v1.AuditArchiveStatus.oldest_time:type_name -> google.protobuf.Timestamp
+	15, // 18: grantd.v1.AuthorityStatus.expires_at:type_name -> google.protobuf.Timestamp
+	18, // 19: grantd.v1.AuthorityStatus.idle_duration:type_name -> google.protobuf.Duration
+	0,  // 20: grantd.v1.NodeStatus.node:type_name -> grantd.v1.Node
+	17, // 21: grantd.v1.NodeStatus.interval:type_name -> grantd.v1.Interval
+	0,  // 22: grantd.v1.NodeStatus.committed_node:type_name -> grantd.v1.Node
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_cluster_proto_init() }

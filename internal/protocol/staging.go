@@ -15,7 +15,6 @@ import (
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/state"
-	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -94,16 +93,7 @@ func (n *Node) StageNode(staged *wire.StagedNode) *apierror.Error {
 
 // listPendingNodes returns the node of each PutNode in the unapplied log.
 func (n *Node) listPendingNodes() (nodes []*pb.Node, err error) {
-	lastIndex, _ := n.disk.getLogPosition()
-	for index := n.summary.Index + 1; index <= lastIndex; index++ {
-		entries, err := n.disk.Entries(index, index+1, 0)
-		if err != nil {
-			return nil, err
-		}
-		record, err := storage.DecodeEntryData(entries[0])
-		if err != nil {
-			return nil, err
-		}
+	err = n.scanUnappliedLog(func(record *wire.LogEntry) {
 		for _, proposal := range record.GetProposals() {
 			for _, write := range proposal.GetWrites() {
 				if node := write.GetPutNode().GetNode(); node != nil {
@@ -111,8 +101,8 @@ func (n *Node) listPendingNodes() (nodes []*pb.Node, err error) {
 				}
 			}
 		}
-	}
-	return nodes, nil
+	})
+	return nodes, err
 }
 
 func (n *Node) adoptStagedNodes(stagedNodes ...*wire.StagedNode) {

@@ -43,6 +43,9 @@ func (n *Node) GetStatus() *pb.GetStatusResponse {
 		ClusterFormat:    uint32(n.summary.GetClusterFormat()),
 	}
 	status.LastLogIndex, _ = n.disk.getLogPosition()
+	if status.DisksUnverified {
+		status.LastLogFloor = n.getLastLogFloor().ToProto()
+	}
 	status.HistoryId = n.summary.GetHistoryID()
 	status.MaxClockUncertainty = durationpb.New(cmp.Or(n.config.MaxUncertainty, clock.DefaultMaxUncertainty))
 	if n.diskWork.appending {

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/audit"
 )
 
@@ -17,29 +19,41 @@ func (c *Cluster) VerifyDisksCoverExport(ctx context.Context, export io.Reader) 
 	if err != nil {
 		return err
 	}
-	var lastIndex uint64
-	var voters []string
-	for _, report := range c.CollectClusterStatuses(ctx) {
-		status := report.Status
-		if status != nil && clusterID != "" && clusterID != status.GetClusterId() {
+	reports := c.CollectClusterStatuses(ctx)
+	for _, report := range reports {
+		if status := report.Status; status != nil && clusterID != "" && clusterID != status.GetClusterId() {
 			return fmt.Errorf("the export is of cluster %q, but node %q belongs to %q", clusterID, status.GetNode(), status.GetClusterId())
 		}
-		for _, node := range status.GetNodes() {
-			if node.GetNode().GetVoter() && node.GetNode().GetName() == status.GetNode() {
-				// A release before format 4 reports only its commit index.
-				lastIndex, voters = max(lastIndex, status.GetLastLogIndex(), status.GetCommitIndex()), append(voters, status.GetNode())
+	}
+	return compareLogEnds(reports, last)
+}
+
+// compareLogEnds ignores a voter that is cut off from those that wait, because they would serve without it.
+func compareLogEnds(reports []StatusReport, last *pb.AuditRecord) error {
+	var voters []string
+	for _, report := range reports {
+		for _, node := range report.Status.GetNodes() {
+			if report.Status.GetDisksUnverified() && node.GetNode().GetVoter() && node.GetReachable() {
+				voters = append(voters, node.GetNode().GetName())
 			}
 		}
 	}
 	if len(voters) == 0 {
-		return errors.New(`no voter gives its status; see "grantd doctor"`)
+		return errors.New(`no voter waits for the confirmation of the disks; see "grantd status"`)
 	}
-	if last.GetIndex() > lastIndex {
-		return fmt.Errorf("the export has log index %d of %s, but the logs of %q end by index %d, so they lack acknowledged writes; "+
-			`attach a current disk, or run "grantd recover accept-data-loss"`,
-			last.GetIndex(), last.GetTimeFloor().AsTime().Format(time.RFC3339), voters, lastIndex)
+	for _, report := range reports {
+		// A release before format 4 reports only what is committed. A history that a data loss abandoned can have a higher index.
+		status := report.Status
+		lastIndex := max(status.GetLastLogIndex(), status.GetCommitIndex())
+		floor := max(model.TimeFromProto(status.GetLastLogFloor()), model.TimeFromProto(status.GetTimeFloor()))
+		if slices.Contains(voters, status.GetNode()) && lastIndex >= last.GetIndex() && floor >= model.TimeFromProto(last.GetTimeFloor()) {
+			return nil
+		}
 	}
-	return nil
+	slices.Sort(voters)
+	return fmt.Errorf("the export has log index %d of %s, but the logs of %q end earlier, so they lack acknowledged writes; "+
+		`reconnect the other voters, attach a current disk, or run "grantd recover accept-data-loss"`,
+		last.GetIndex(), last.GetTimeFloor().AsTime().Format(time.RFC3339), slices.Compact(voters))
 }
 
 // readExportEnd verifies export, and returns its last record and the cluster ID in its last clock evidence.

@@ -9,11 +9,14 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/audit"
 )
 
 func TestDisksMustCoverTheAuditExport(t *testing.T) {
-	cluster, replica := startFakeCluster(t, func(status *pb.GetStatusResponse) { status.CommitIndex, status.LastLogIndex = 9, 10 })
+	cluster, replica := startFakeCluster(t, func(status *pb.GetStatusResponse) {
+		status.DisksUnverified, status.CommitIndex, status.LastLogIndex = true, 9, 10
+	})
 	for expectedError, record := range map[string]*pb.AuditRecord{
 		"":                      {Index: 10, Evidence: []*pb.ClockEvidence{{ClusterId: replica.status.ClusterId}}},
 		"lack acknowledged":     {Index: 11},
@@ -57,4 +60,26 @@ func TestOnlyACompleteReplayOfThisDataLossPermitsAcceptGrants(t *testing.T) {
 	// A retry of accept-grants finds no suspension.
 	serving, _ := startFakeCluster(t, keepStatus)
 	testutil.RequireNoError(t, serving.VerifyReplay(ctx, certFile))
+}
+
+func TestOnlyAWaitingVoterOfTheExportsHistoryCoversIt(t *testing.T) {
+	newStatus := func(name string, lastIndex uint64, floor model.Time, reachesPeer bool) StatusReport {
+		status := &pb.GetStatusResponse{Node: name, DisksUnverified: name == "a1", LastLogIndex: lastIndex, LastLogFloor: floor.ToProto()}
+		for _, peer := range []string{"a1", "b1"} {
+			status.Nodes = append(status.Nodes, &pb.NodeStatus{Node: &pb.Node{Name: peer, Voter: true}, Reachable: reachesPeer || peer == name})
+		}
+		return StatusReport{Status: status}
+	}
+	last := &pb.AuditRecord{Index: 10, TimeFloor: model.Time(100).ToProto()}
+	for name, test := range map[string]struct {
+		reports       []StatusReport
+		expectedError string
+	}{
+		"connected voter":   {[]StatusReport{newStatus("a1", 9, 90, true), newStatus("b1", 10, 100, true)}, ""},
+		"cut-off voter":     {[]StatusReport{newStatus("a1", 9, 90, false), newStatus("b1", 10, 100, false)}, "lack acknowledged"},
+		"abandoned history": {[]StatusReport{newStatus("a1", 20, 90, true)}, "lack acknowledged"},
+		"no voter waits":    {[]StatusReport{newStatus("b1", 10, 100, true)}, "no voter waits"},
+	} {
+		t.Run(name, func(t *testing.T) { requireErrorText(t, compareLogEnds(test.reports, last), test.expectedError) })
+	}
 }
