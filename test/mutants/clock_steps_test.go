@@ -86,6 +86,12 @@ var clockStepMutants = []mutant{
 		expectedFailure: wrongTimeAdmitted,
 	},
 	{
+		name:            "a widened baseline ends a covered step",
+		edits:           []edit{{baselineFile, "t.coveredStep.isInForce(witnessed, now)", "false"}},
+		scenario:        "TestStepsOfHostClocksEndNoCoveredStepWhileASiteIsDown",
+		expectedFailure: wrongTimeAdmitted,
+	},
+	{
 		name:            "no provisional baseline",
 		edits:           []edit{{voterBaselinesFile, "!t.hasDiscardedBaseline", "false"}},
 		scenario:        "TestTwoRebootsForgetNoStepWhileVotersAreMissing",

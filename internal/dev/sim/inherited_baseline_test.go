@@ -162,3 +162,23 @@ func TestStepAfterARebootOutlastsTwoMoreReboots(t *testing.T) {
 	}
 	s.expectClockRefusals(failoverTimeout)
 }
+
+// Each fault widens a baseline until it reaches the witnesses, and two other voters are too few to narrow it.
+func TestStepsOfHostClocksEndNoCoveredStepWhileASiteIsDown(t *testing.T) {
+	const step = 2 * time.Second
+	for _, delay := range []time.Duration{0, failoverTimeout} {
+		t.Run(delay.String(), func(t *testing.T) {
+			s := newScenario(t, Options{Seed: 1})
+			s.allowCoveredStep(2 * step)
+			s.stopVoters("a1", "a2")
+			s.setAllWitnessFaults(witness.Fault{Offset: step})
+			s.runFor(evidenceLifetime)
+			for _, m := range s.getMachines("b1", "b2") {
+				m.hostClock.BaseValue += step + maxUncertainty
+				s.runFor(delay)
+			}
+			s.runFor(failoverTimeout)
+			s.verifyService(s.getMachines("b1", "b2", "c1"))
+		})
+	}
+}

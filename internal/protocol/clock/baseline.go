@@ -43,7 +43,9 @@ func (t *Tracker) coverBaseline(estimate *Estimate, local model.Interval, needsS
 	now, witnessed := estimate.reading, estimate.witnessed
 	// Otherwise a fast timebase would hide the step until a third voter has replied.
 	expected := t.lowerUpperBound(t.baseline.getInterval(now), narrowingVoterCount, now)
-	if !t.baseline.isSet || local.Overlaps(expected) && !needsSteppedVoters && t.countSteppedVoters(witnessed, now) < narrowingVoterCount {
+	hasCommonStep := needsSteppedVoters || t.countSteppedVoters(witnessed, now) >= narrowingVoterCount ||
+		t.coveredStep.isInForce(witnessed, now)
+	if !t.baseline.isSet || local.Overlaps(expected) && !hasCommonStep {
 		return
 	}
 	estimate.hasStep = true

@@ -18,6 +18,8 @@ type coveredStep struct {
 	witnessTime baseline
 	// minOffset and maxOffset bound true time less the stepped time.
 	minOffset, maxOffset time.Duration
+	// isCommon is true once other voters have seen the step too. Any other is a freeze of this machine, which the drift bound may absorb.
+	isCommon bool
 }
 
 func newCoveredStep(expected, witnessed model.Interval, now Reading) coveredStep {
@@ -32,18 +34,35 @@ func intersectIntervals(a, b model.Interval) model.Interval {
 	return model.Interval{Earliest: max(a.Earliest, b.Earliest), Latest: min(a.Latest, b.Latest)}
 }
 
-// narrowByCoveredStep measures the offset anew after another step, or a fault of a timebase.
-// A step that no other voters see is a freeze of this machine, which the drift bound may absorb.
+// continueWitnessTime returns the part of witnessed that continues the stepped time, or false if the witnesses have
+// moved again. The counter must show that too, because a faulty host clock would hide such a move.
+func (s *coveredStep) continueWitnessTime(witnessed model.Interval, now Reading) (model.Interval, bool) {
+	continued := intersectIntervals(s.witnessTime.getInterval(now), witnessed)
+	byCounter := Reading{Host: s.witnessTime.reading.Host + now.Counter - s.witnessTime.reading.Counter, Counter: now.Counter}
+	return continued, s.witnessTime.isSet && continued.GetWidth() >= 0 && continued.Overlaps(s.witnessTime.getInterval(byCounter))
+}
+
+// isInForce reports whether witnessed still has a common step, even if a faulty host clock has widened the baseline up to it.
+func (s *coveredStep) isInForce(witnessed model.Interval, now Reading) bool {
+	if !s.isCommon || s.minOffset <= 0 && s.maxOffset >= 0 {
+		return false
+	}
+	_, isContinued := s.continueWitnessTime(witnessed, now)
+	return isContinued
+}
+
+// narrowByCoveredStep measures the offset anew once the witnesses have moved again.
 func (t *Tracker) narrowByCoveredStep(witnessed model.Interval, now Reading) {
 	step, expected := &t.coveredStep, t.baseline.getInterval(now)
-	continued := intersectIntervals(step.witnessTime.getInterval(now), witnessed)
+	continued, isContinued := step.continueWitnessTime(witnessed, now)
 	narrowed := intersectIntervals(expected, continued.Advance(step.minOffset, step.maxOffset))
-	if !step.witnessTime.isSet || min(continued.GetWidth(), narrowed.GetWidth()) < 0 || now.HasDisagreementSince(step.witnessTime.reading) {
+	if !isContinued || narrowed.GetWidth() < 0 {
 		*step = newCoveredStep(expected, witnessed, now)
 		return
 	}
 	step.witnessTime = newBaseline(continued, now)
-	if t.countSteppedVoters(witnessed, now) >= narrowingVoterCount {
+	step.isCommon = step.isCommon || t.countSteppedVoters(witnessed, now) >= narrowingVoterCount
+	if step.isCommon {
 		t.baseline = newBaseline(narrowed, now)
 	}
 }
