@@ -89,6 +89,9 @@ type Tracker struct {
 	answeredAt    Reading
 	// replacement is a voter's baseline that admitted the forward step that the local witness still shows.
 	replacement baseline
+	// behindAt is when a voter's baseline was last wholly ahead of baseline, if wasBehind is true.
+	wasBehind bool
+	behindAt  Reading
 	// firstReplyAt is when the first lease reply of another node arrived, if hasReply is true.
 	hasReply     bool
 	firstReplyAt Reading

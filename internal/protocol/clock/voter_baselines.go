@@ -16,6 +16,8 @@ const (
 	// baselineTimeout is how long a replica without a baseline waits for those of
 	// the other voters, from the first reply, before it trusts the witnesses alone.
 	baselineTimeout = 200 * time.Millisecond
+	// behindLifetime covers the time until a second voter is heard after a freeze.
+	behindLifetime = 10 * time.Second
 	// maxAdoptedWidth is how much of another baseline's width a move takes over, apart from the drift across the move.
 	maxAdoptedWidth = 500 * time.Millisecond
 	// narrowingVoterCount is the number of other voters that must imply a lower bound before it narrows the baseline.
@@ -33,6 +35,7 @@ func (t *Tracker) ObserveBaseline(node string, message *wire.Baseline, roundSent
 		return
 	}
 	origin.sentBaseline = decodeBaseline(message)
+	t.compareBaseline(message, now)
 	if roundTrip >= evidence.Lifetime {
 		return
 	}
@@ -135,9 +138,12 @@ func (t *Tracker) replaceBaseline(next baseline) {
 func (t *Tracker) ObserveReplacement(node string, message *wire.Baseline, now Reading) {
 	if t.localError != errSteppedForward {
 		t.replacement = baseline{}
-		return
 	}
 	if origin := t.findSource(node); origin == nil || !origin.isVoter || message == nil {
+		return
+	}
+	t.compareBaseline(message, now)
+	if t.localError != errSteppedForward {
 		return
 	}
 	// The transit time is unknown.
@@ -214,12 +220,26 @@ func (t *Tracker) discardBaseline() {
 }
 
 // GetLowerBound returns a time that has passed, and needs no witness for that. It returns 0 if no baseline is known.
-func (t *Tracker) GetLowerBound(now Reading) (lowerBound model.Time) {
-	if t.baseline.isSet {
-		return t.baseline.getInterval(now).Earliest
-	}
+func (t *Tracker) GetLowerBound(now Reading) model.Time {
+	var others quorumBounds
 	for other := range t.iterateVoterBaselines(now) {
-		lowerBound = max(lowerBound, other.Earliest)
+		others.addInterval(other)
 	}
-	return lowerBound
+	if !t.baseline.isSet {
+		return others.lowerBounds[0]
+	}
+	// Without a witness, nothing repairs the baseline after a freeze.
+	return max(t.baseline.getInterval(now).Earliest, others.lowerBounds[narrowingVoterCount-1])
+}
+
+// compareBaseline records whether the baseline in a voter's message is ahead of this replica's. No delay can feign that.
+func (t *Tracker) compareBaseline(message *wire.Baseline, now Reading) {
+	if t.baseline.isSet && getOffset(decodeBaseline(message), t.baseline.getInterval(now)) > 0 {
+		t.wasBehind, t.behindAt = true, now
+	}
+}
+
+// WasBehindAVoter reports whether the baseline of another voter has recently been wholly ahead of this replica's.
+func (t *Tracker) WasBehindAVoter(now Reading) bool {
+	return t.wasBehind && now.MinElapsedSince(t.behindAt) < behindLifetime
 }
