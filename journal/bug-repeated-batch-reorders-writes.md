@@ -9,5 +9,6 @@
   Below format 4 the caller must still compare the indexes.
 - **Sibling:** an independent model tester found that `grantd batch` divides a file into calls of 2,000 lines. It now compares the indexes of the whole file, fails an overtaken line and revokes its grant,
   which exists until then. Withholding the removal in the first run would leave access that should end.
+- **Sibling:** the same tester found that a reinstatement was ordered against `revoke_subject`, which does not undo it, and not against `deprovision`, which does.
 - **Rejected:** recording the temporary failure of the first copy, which does not know whether its later parts will run.
 - **Tests:** `internal/protocol/sequencer/batch_order_test.go`, `internal/cli/batch_order_test.go`.

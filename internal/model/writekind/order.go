@@ -26,7 +26,10 @@ func listTargets(write *pb.Write) []target {
 	case *pb.RevokeSubjectRequest:
 		return []target{newGranteeTarget(r.Subject, ""), elevation, directory}
 	case *pb.SuspensionRequest:
-		return []target{newGranteeTarget(r.Subject, "")}
+		if IsRevocation(write) {
+			return []target{newGranteeTarget(r.Subject, ""), {"suspension", r.Subject}}
+		}
+		return []target{{"suspension", r.Subject}, {kind: "suspension"}}
 	case *pb.CreateGroupRequest:
 		return []target{newGranteeTarget("", r.Group)}
 	case *pb.DeleteGroupRequest:
@@ -57,7 +60,7 @@ func listTargets(write *pb.Write) []target {
 	case *pb.DeleteDirectoryEntryRequest:
 		return []target{{"entry", r.EntryId}}
 	case *pb.DeprovisionRequest:
-		return []target{{"entry", r.EntryId}}
+		return []target{{"entry", r.EntryId}, {kind: "suspension"}}
 	case *pb.DirectoryMemberRequest:
 		assignment := target{"assignment to " + r.GroupId, r.MemberId}
 		if IsRevocation(write) {
@@ -94,7 +97,7 @@ const (
 func getEffect(write *pb.Write) effects {
 	switch write.GetOperation().(type) {
 	case *pb.Write_Grant, *pb.Write_Delegate, *pb.Write_AddMember, *pb.Write_AddDirectoryMember, *pb.Write_RequestAccess,
-		*pb.Write_ApproveRequest:
+		*pb.Write_ApproveRequest, *pb.Write_ReinstateSubject:
 		return addition
 	}
 	if IsRevocation(write) {

@@ -80,19 +80,7 @@ func (r *replay) listDeactivations(ctx context.Context) (writes []*pb.Write, err
 // listFormerUsers creates and deletes an inactive entry for each subject that a user got and
 // gave up in the lost history. The subject's next user is then a reuse, which refuses the former one's credentials.
 func (r *replay) listFormerUsers(ctx context.Context) (writes []*pb.Write, err error) {
-	lastSubjectsByID, releasedSubjects := map[string]string{}, map[string]bool{}
-	for _, version := range r.lost.userVersions {
-		lastSubjectsByID[version.EntryId] = version.Target
-	}
-	for _, version := range r.lost.userVersions {
-		if r.lost.deletedUserIDs[version.EntryId] || lastSubjectsByID[version.EntryId] != version.Target {
-			releasedSubjects[version.Target] = true
-		}
-	}
-	namesBySubject := r.listOffboardedNames()
-	for subject := range namesBySubject {
-		releasedSubjects[subject] = true
-	}
+	releasedSubjects, offboardedUsers := r.listReleasedSubjects(), r.listOffboardedUsers()
 	delete(releasedSubjects, r.own.recoverySubject)
 	users, err := r.findByAttribute(ctx, pb.DirectoryEntry_USER, pb.DirectoryEntry_TARGET, slices.Sorted(maps.Keys(releasedSubjects))...)
 	usersBySubject := map[string]*pb.DirectoryEntry{}
@@ -102,7 +90,10 @@ func (r *replay) listFormerUsers(ctx context.Context) (writes []*pb.Write, err e
 	var deletions []*pb.Write
 	for _, subject := range slices.Sorted(maps.Keys(releasedSubjects)) {
 		entryID := fmt.Sprintf("former-%x", sha256.Sum256([]byte(subject)))
-		name := cmp.Or(namesBySubject[subject], entryID)
+		name := cmp.Or(offboardedUsers[subject].GetName(), entryID)
+		if name != entryID && len(subject) <= validation.MaxStoredNameBytes {
+			name = subject // With its prefix, the name conflicts with that of no restored user.
+		}
 		entry := &pb.DirectoryEntry{Kind: pb.DirectoryEntry_USER, EntryId: entryID, Name: name, Target: subject}
 		if creation, user := newEntryReplacement(entry), usersBySubject[subject]; user == nil && !r.own.executedWrites[newWriteKey(creation)] {
 			writes = append(writes, creation)
@@ -118,31 +109,61 @@ func (r *replay) listFormerUsers(ctx context.Context) (writes []*pb.Write, err e
 	return append(writes, deletions...), err
 }
 
-// listOffboardedNames returns the subjects that came from a userName and that no active user has in any letter case.
-// An entry with the name that each maps to repeats its offboarding for every spelling.
-func (r *replay) listOffboardedNames() map[string]string {
-	namesBySubject, activeNamesByID, isActive := map[string]string{}, map[string]string{}, map[string]bool{}
+// listOffboardedUsers returns, by subject, the last version of each user with a subject from its userName that it has since lost in
+// every letter case. Only an entry with such a name repeats that offboarding for all spellings.
+func (r *replay) listOffboardedUsers() map[string]*pb.DirectoryEntry {
+	usersBySubject, activeNamesByID, isListed := map[string]*pb.DirectoryEntry{}, map[string]string{}, map[string]bool{}
 	for _, version := range r.lost.userVersions {
 		if !r.lost.deletedUserIDs[version.EntryId] && !r.lost.inactiveUserIDs[version.EntryId] {
 			activeNamesByID[version.EntryId] = model.LowercaseASCII(version.Target)
 		}
 	}
-	for _, lowercase := range activeNamesByID {
-		isActive[lowercase] = true
-	}
-	isListed := map[string]bool{}
 	for _, version := range slices.Backward(r.lost.userVersions) {
 		lowercase := model.LowercaseASCII(version.Target)
-		if r.getClusterFormat() < tables.Format4 || isActive[lowercase] || isListed[lowercase] || !strings.HasSuffix(version.Target, version.Name) {
-			continue
-		}
-		// With its prefix, the name conflicts with that of no restored user.
-		namesBySubject[version.Target], isListed[lowercase] = version.Target, true
-		if len(version.Target) > validation.MaxStoredNameBytes {
-			namesBySubject[version.Target] = version.Name
+		if r.getClusterFormat() >= tables.Format4 && activeNamesByID[version.EntryId] != lowercase && !isListed[lowercase] &&
+			strings.HasSuffix(version.Target, version.Name) {
+			usersBySubject[version.Target], isListed[lowercase] = version.DirectoryEntry, true
 		}
 	}
-	return namesBySubject
+	return usersBySubject
+}
+
+// listInactiveUsers creates the entries of the lost users that were only deactivated. These writes must precede
+// the repeated suspensions, after which they would count as reuses.
+func (r *replay) listInactiveUsers(ctx context.Context) (writes []*pb.Write, err error) {
+	usersBySubject := r.listOffboardedUsers()
+	for subject := range r.listReleasedSubjects() {
+		delete(usersBySubject, subject)
+	}
+	delete(usersBySubject, r.own.recoverySubject)
+	present, err := r.findByAttribute(ctx, pb.DirectoryEntry_USER, pb.DirectoryEntry_TARGET, slices.Sorted(maps.Keys(usersBySubject))...)
+	for _, user := range present {
+		delete(usersBySubject, user.Target)
+	}
+	isCreated := map[string]bool{}
+	for _, version := range r.lost.userVersions {
+		isCreated[version.EntryId] = isCreated[version.EntryId] || version.Revision == 0
+	}
+	for _, subject := range slices.Sorted(maps.Keys(usersBySubject)) {
+		if user := proto.CloneOf(usersBySubject[subject]); isCreated[user.EntryId] {
+			user.Active, user.Revision = false, 0
+			writes = append(writes, newEntryReplacement(user))
+		}
+	}
+	return writes, err
+}
+
+func (r *replay) listReleasedSubjects() map[string]bool {
+	lastSubjectsByID, releasedSubjects := map[string]string{}, map[string]bool{}
+	for _, version := range r.lost.userVersions {
+		lastSubjectsByID[version.EntryId] = version.Target
+	}
+	for _, version := range r.lost.userVersions {
+		if r.lost.deletedUserIDs[version.EntryId] || lastSubjectsByID[version.EntryId] != version.Target {
+			releasedSubjects[version.Target] = true
+		}
+	}
+	return releasedSubjects
 }
 
 func newFormat2Deletion(request *pb.DeprovisionRequest) *pb.Write {

@@ -84,3 +84,27 @@ func TestReplayRefusesEverySpellingOfALostLeaver(t *testing.T) {
 		testutil.RequireEqual(t, "hal is authenticated after "+change, failure == nil, expected)
 	}
 }
+
+func TestReplayRefusesTheLeaversSpellingOfAReusedName(t *testing.T) {
+	const putUser = `put_directory_entry {entry {kind: USER entry_id: %q name: "Ivy" target: "oidc:Ivy" active: true}}`
+	lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+	lost.RunWrite("admin", putUser, "leaver")
+	lost.RunWrite("admin", `deprovision {kind: USER entry_id: "leaver"}`)
+	lost.RunWrite("admin", putUser, "new-hire")
+	recoverHistory(lost, own)
+	testutil.RequireEqual(t, "ivy is refused", own.Machine.GetSummary().Access.IsSuspendedInAnyCase("oidc:ivy"), true)
+}
+
+func TestReplayKeepsTheRolesOfALostUserThatWasOnlyDeactivated(t *testing.T) {
+	lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+		f.RunWrite("admin", `add_role {subject: "dana" role: "auditor"}`)
+	})
+	provisionDana(lost)
+	lost.RunWrite("scim", `deprovision {kind: USER entry_id: "u" keep_entry: true}`)
+	acceptDataLoss(own)
+	for range 2 {
+		testutil.RequireNoError(t, replayHistory(lost, own))
+		testutil.RequireEqual(t, "role count", len(own.Machine.GetSummary().Access.ListBindings("dana")), 1)
+		testutil.RequireEqual(t, "users", describeUsers(own), "dana active=false")
+	}
+}

@@ -82,3 +82,18 @@ func TestFormat3IgnoresOrderConstraints(t *testing.T) {
 	applyBatch(f, writes, 1)
 	testutil.RequireEqual(t, "error of the grant", applyBatch(f, writes, 0)[0].GetError().GetReason(), "")
 }
+
+func TestRepeatedBatchReinstatesUnlessALaterWriteSuspends(t *testing.T) {
+	for removal, expected := range map[string]string{
+		`deprovision {kind: USER entry_id: "u"}`: apierror.FailedPrecondition,
+		`suspend_subject {subject: "alice"}`:     apierror.FailedPrecondition,
+		`revoke_subject {subject: "alice"}`:      "",
+	} {
+		f := statetest.NewFixture(t)
+		f.RunWrite("admin", statetest.PutUserFormat, "u", "alice", 0)
+		f.ExpectWrite("admin", f.NewSuspension("alice"), statetest.Succeeded)
+		writes := []*pb.Write{f.NewReinstatement("alice"), f.ParseWrite("%s", removal)}
+		applyBatch(f, writes, 1)
+		testutil.RequireEqual(t, "error before "+removal, applyBatch(f, writes, 0)[0].GetError().GetReason(), expected)
+	}
+}

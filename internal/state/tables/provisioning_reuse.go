@@ -73,6 +73,9 @@ func (v *View) findExternalID(subject string) string {
 	if user := v.GetUserTable().GetEntry(pb.DirectoryEntry_TARGET, subject); user.Revision != 0 {
 		return user.ExternalId
 	}
+	if offboarded := v.Summary.Access.FindSuspendedSpelling(subject); offboarded != "" && offboarded != subject {
+		return v.findExternalID(offboarded)
+	}
 	return v.GetSubjectHistory(subject).FormerExternalId
 }
 

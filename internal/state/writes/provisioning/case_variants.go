@@ -66,8 +66,22 @@ func hasFormerUserInAnyCase(e *execution.Context, user *pb.DirectoryEntry, userG
 	if !ignoresLetterCase(e, user) {
 		return false
 	}
-	history := e.GetSubjectHistory(model.LowercaseASCII(user.Target))
-	return history.FormerEntryId != "" && isOtherUser(history, user, userGeneration)
+	// Before Format4, only the exact subject got a history.
+	for _, subject := range append([]string{model.LowercaseASCII(user.Target), user.Target}, e.ListCaseVariants(user.Target)...) {
+		if history := e.GetSubjectHistory(subject); history.FormerEntryId != "" {
+			return isOtherUser(history, user, userGeneration)
+		}
+	}
+	return false
+}
+
+// reinstateOwnSpellings follows a rename, which can return user to a name that it had in another letter case.
+func reinstateOwnSpellings(e *execution.Context, user *pb.DirectoryEntry, userGeneration uint64) {
+	for _, subject := range findCaseVariants(e, user).subjects {
+		if !isOtherUser(e.GetSubjectHistory(subject), user, userGeneration) {
+			reinstateAsProvisioner(e, subject)
+		}
+	}
 }
 
 // recordSuspensions lets an admin's suspension of a variant follow user to a later entry.

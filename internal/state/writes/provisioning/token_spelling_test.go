@@ -9,6 +9,7 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/statetest"
+	"polaris.example/grantd/internal/state/tables"
 )
 
 // In these tests, a person's credentials have another letter case than the provider's userName.
@@ -30,7 +31,8 @@ func expectAuthentication(f *statetest.Fixture, subject string, credentialAge ti
 
 func TestReuseResetsASpellingWithoutGrants(t *testing.T) {
 	f := statetest.NewFixture(t)
-	f.RunWrite("admin", `create_entitlement {entitlement {name: "docs" resource: "docs" actions: "read" requesters {subjects: ["Ann", "bob"]}}}`)
+	f.RunWrite("admin", `create_entitlement {entitlement {name: "docs" resource: "docs" actions: "read"
+		requesters {subjects: ["Ann", "bob"]}}}`)
 	putActiveUser(f, "u1", "leaver", "ann", 0)
 	f.RunWrite("admin", `deprovision {kind: USER entry_id: "u1"}`)
 	putActiveUser(f, "u2", "new-hire", "ann", 0)
@@ -84,4 +86,31 @@ func TestFormerSpellingSuspendsNoActiveUser(t *testing.T) {
 	putActiveUser(f, "u3", "new-hire", "Fay", 0)
 	expectAuthentication(f, "fay", 0, true)
 	expectAuthentication(f, "fay", time.Minute, false)
+}
+
+func TestSpellingOfAUserThatFormat3DeletedIsAReuse(t *testing.T) {
+	f := statetest.NewFixtureOfFormat(t, tables.Format3)
+	f.RunWrite("admin", `add_role {subject: "fay" role: "admin"}`)
+	putActiveUser(f, "u1", "leaver", "Fay", 0)
+	f.RunWrite("admin", `deprovision {kind: USER entry_id: "u1"}`)
+	f.RaiseFormat(tables.Format4)
+	putActiveUser(f, "u2", "new-hire", "fay", 0)
+	testutil.RequireEqual(t, "role count", len(f.Machine.GetSummary().Access.ListBindings("fay")), 0)
+}
+
+func TestSuspensionOfADeletedUsersSpellingFollowsItsPerson(t *testing.T) {
+	f := statetest.NewFixture(t)
+	putActiveUser(f, "u1", "x", "Dan", 0)
+	f.RunWrite("admin", `deprovision {kind: USER entry_id: "u1"}`)
+	f.RunWrite("admin", `suspend_subject {subject: "dan"}`)
+	putActiveUser(f, "u2", "x", "Daniel", 0)
+	expectAuthentication(f, "daniel", 0, false)
+}
+
+func TestUserThatRegainsItsNameInAnotherCaseIsAuthenticated(t *testing.T) {
+	f := statetest.NewFixture(t)
+	for revision, name := range []string{"bo", "bo.lee", "Bo"} {
+		putActiveUser(f, "u", "x", name, revision)
+	}
+	expectAuthentication(f, "bo", time.Minute, true)
 }

@@ -86,9 +86,8 @@ func putUser(e *execution.Context, previous, user *pb.DirectoryEntry) *apierror.
 	presentVariants.endAccess(e)
 	if reusesVariants {
 		presentVariants.completeReuse(e)
-	} else if changesSubject && !changesName && ignoresLetterCase(e, user) {
-		// The provider's tokens may keep the previous spelling.
-		reinstateAsProvisioner(e, previous.Target)
+	} else if changesSubject {
+		reinstateOwnSpellings(e, user, history.UserGeneration)
 	}
 	if changesPerson {
 		e.DeleteAssignments(user.EntryId)
