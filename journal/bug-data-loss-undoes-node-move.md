@@ -7,3 +7,5 @@ Found by an independent model tester of the operator's tools.
 - **Fix.** Recovery statuses carry a list that was synced after the sender's disk. The founder puts the newest into the entry of a data loss, and from format 4 it replaces the list of an older state. That also keeps retired keys retired. A restore clears `nodes_as_of`, because it can lower the floor.
 - **Cost.** A machine that was restored with its old keys needs the new ones at once.
 - **Test.** `TestDataLossKeepsTheNewerOfTheSyncedAndTheStoredNodes`.
+
+A model tester of the fixes found that the move was still undone if the disks preceded format 4 and a check replica was down. A dated list shows that the cluster had reached that format, so the entry now raises it if all voters support it (`TestDataLossKeepsTheSyncedNodesOverDisksOfFormat3`).

@@ -7,3 +7,5 @@ Found by an independent model tester of upgrades.
 - **Fix.** The finding `recovery_not_permitted`. The scope is still enforced as written, because an operator can mean it.
 - **Cost.** None.
 - **Test.** `TestDiagnoseWhatADevClusterCannotInject`.
+
+A model tester of the fixes found that another authority's scope hid the finding. Only the issuer of the server certificate now counts, if `ca_file` has it.

@@ -53,8 +53,10 @@ func (s *diagnosisState) compareAuthorities() {
 // examineRecoveryScope finds a ca_file that would refuse the commands that end an outage.
 func (s *diagnosisState) examineRecoveryScope(status *pb.GetStatusResponse) {
 	var subjects pki.Patterns
+	// The commands sign with the cluster's own authority, if it has one.
+	hasOwn := slices.ContainsFunc(status.GetAuthorities(), (*pb.AuthorityStatus).GetIssuedServerCertificate)
 	for _, authority := range status.GetAuthorities() {
-		if authority.GetKeyFingerprint() != "" && !authority.GetRetired() {
+		if authority.GetIssuedServerCertificate() == hasOwn && authority.GetKeyFingerprint() != "" && !authority.GetRetired() {
 			subjects = append(subjects, authority.GetSubjects()...)
 		}
 	}
@@ -68,7 +70,7 @@ func (s *diagnosisState) examineRecoveryScope(status *pb.GetStatusResponse) {
 		missing,
 	) > 0 {
 		s.AddFinding(Warning, "recovery_not_permitted", status.GetNode(),
-			fmt.Sprintf("No authority in ca_file may name %q, which `grantd recover` or a replacement without a quorum needs.", missing),
+			fmt.Sprintf("The cluster's authority may not name %q, which `grantd recover` or a replacement without a quorum needs.", missing),
 			"Put a `grantd-subject` line for each before the certificate of the cluster's own authority.")
 	}
 }

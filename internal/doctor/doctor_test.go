@@ -47,6 +47,12 @@ func TestDiagnoseWhatADevClusterCannotInject(t *testing.T) {
 		"warning recovery_not_permitted a1": func(_ *Input, a1 *pb.GetStatusResponse) {
 			a1.Authorities = []*pb.AuthorityStatus{{KeyFingerprint: "own", Subjects: []string{"user:*", "grantd:stage-node"}}}
 		},
+		"warning recovery_not_permitted a2": func(input *Input, _ *pb.GetStatusResponse) {
+			input.Observations[1].Status.Authorities = []*pb.AuthorityStatus{
+				{KeyFingerprint: "own", Subjects: []string{"user:*"}, IssuedServerCertificate: true},
+				{KeyFingerprint: "partner", Subjects: []string{"*"}},
+			}
+		},
 		"warning authorities_differ a1": func(input *Input, a1 *pb.GetStatusResponse) {
 			for _, observation := range input.Observations {
 				observation.Status.Authorities = []*pb.AuthorityStatus{{Fingerprint: "own", Subjects: []string{"user:*"}}}

@@ -82,3 +82,12 @@ func (n *Node) getFormatChange() uint32 {
 	}
 	return uint32(format)
 }
+
+// getVoterFormat returns the newest format that every voter supports.
+func (n *Node) getVoterFormat() tables.Format {
+	format := tables.LatestFormat
+	for _, voter := range membership.ListVoterNames(n.nodes) {
+		format = min(format, n.getSupportedFormat(voter))
+	}
+	return format
+}

@@ -39,7 +39,7 @@ func compareLogEnds(reports []StatusReport, last *pb.AuditRecord) error {
 		}
 	}
 	if len(voters) == 0 {
-		return errors.New(`no voter waits for the confirmation of the disks; see "grantd status"`)
+		return explainMissingWait(reports)
 	}
 	for _, report := range reports {
 		// A release before format 4 reports only what is committed. A history that a data loss abandoned can have a higher index.

@@ -36,6 +36,7 @@ type fakeReplica struct {
 	staleStatus atomic.Pointer[pb.GetStatusResponse]
 	// refusesWrites fails PutNode after it has recorded the entry.
 	refusesWrites atomic.Bool
+	refusesStatus atomic.Bool
 	stagedNode    atomic.Pointer[pb.Node]
 	expectedNode  atomic.Pointer[pb.Node]
 	// stagedNodesByKey has the latest entry of StageNode for each replaced_peer_key.
@@ -54,6 +55,9 @@ func (r *fakeReplica) WhoAmI(context.Context, *pb.WhoAmIRequest) (*pb.WhoAmIResp
 }
 
 func (r *fakeReplica) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
+	if r.refusesStatus.Load() {
+		return nil, status.Error(codes.PermissionDenied, "refusesStatus is set")
+	}
 	return cmp.Or(r.staleStatus.Load(), r.status), nil
 }
 

@@ -78,7 +78,7 @@ func TestOnlyAWaitingVoterOfTheExportsHistoryCoversIt(t *testing.T) {
 		"connected voter":   {[]StatusReport{newStatus("a1", 9, 90, true), newStatus("b1", 10, 100, true)}, ""},
 		"cut-off voter":     {[]StatusReport{newStatus("a1", 9, 90, false), newStatus("b1", 10, 100, false)}, "lack acknowledged"},
 		"abandoned history": {[]StatusReport{newStatus("a1", 20, 90, true)}, "lack acknowledged"},
-		"no voter waits":    {[]StatusReport{newStatus("b1", 10, 100, true)}, "no voter waits"},
+		"no voter waits":    {[]StatusReport{newStatus("b1", 10, 100, true)}, "no node waits"},
 	} {
 		t.Run(name, func(t *testing.T) { requireErrorText(t, compareLogEnds(test.reports, last), test.expectedError) })
 	}

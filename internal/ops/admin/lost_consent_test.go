@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
@@ -55,4 +56,21 @@ func TestAcceptDataLossIsRepeatedAfterAnUnknownOutcome(t *testing.T) {
 			testutil.RequireEqual(t, "the key is unchanged", testutil.ReadFile(t, earlier.KeyFile) == earlierKey, len(keyPaths) == 1)
 		})
 	}
+}
+
+func TestWaitForTheColdStartFailsWithoutOne(t *testing.T) {
+	cluster, _ := startFakeCluster(t, keepStatus)
+	credentials, err := cluster.Files.IssueCredentials("recovery:first", time.Hour, filepath.Join(t.TempDir(), "recovery"))
+	testutil.RequireNoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	requireErrorText(t, cluster.finishAcceptance(ctx, credentials, StatusReport{Target: cluster.Targets[0]}), "repeat the command")
+	_, err = os.Stat(credentials.KeyFile)
+	testutil.RequireNoError(t, err)
+}
+
+func TestConfirmDisksNamesTheRecoveryCertificateInAQuarantine(t *testing.T) {
+	cluster, replica := startFakeCluster(t, keepStatus)
+	replica.refusesStatus.Store(true)
+	requireErrorText(t, cluster.ConfirmDisks(t.Context()), "--cert-file")
 }

@@ -70,7 +70,7 @@ func (c *Cluster) ConfirmDisks(ctx context.Context) error {
 	reports := c.CollectTargetStatuses(ctx)
 	index := slices.IndexFunc(reports, func(report StatusReport) bool { return report.Status.GetDisksUnverified() })
 	if index < 0 {
-		return errors.New(`no node waits for the confirmation of the disks; see "grantd status"`)
+		return explainMissingWait(reports)
 	}
 	// The operator's own certificate may be a recovery certificate of another CA.
 	if sendConsent(ctx, c.Config, c.Targets, (*client.Client).ConfirmDisks) == nil {
@@ -84,6 +84,15 @@ func (c *Cluster) ConfirmDisks(ctx context.Context) error {
 		return fmt.Errorf("confirm the disks with a new certificate for %q: %w", subject, err)
 	}
 	return nil
+}
+
+// explainMissingWait returns the error for reports of which none waits for the confirmation of the disks.
+func explainMissingWait(reports []StatusReport) error {
+	if len(reports) > 0 && !slices.ContainsFunc(reports, func(report StatusReport) bool { return report.Err == nil }) {
+		return fmt.Errorf("no node gives its status; between accept-data-loss and accept-grants, "+
+			"that needs the recovery certificate in --cert-file and --key-file: %w", reports[0].Err)
+	}
+	return errors.New(`no node waits for the confirmation of the disks; see "grantd status"`)
 }
 
 // AcceptDataLoss lets a cold start proceed. The operator's own certificate must be the recovery certificate.
@@ -165,7 +174,13 @@ func (c *Cluster) finishAcceptance(ctx context.Context, credentials config.Crede
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, coldStartTimeout)
+	defer cancel()
 	if !recoverer.waitForColdStart(ctx, consenting) {
+		if ctx.Err() != nil {
+			return fmt.Errorf("node %q has not completed the cold start; keep %s and its key, and repeat the command: %w",
+				consenting.GetName(), credentials.CertFile, ctx.Err())
+		}
 		failure := fmt.Errorf("node %q restarted before the cold start, and lost the consent; repeat the command", consenting.GetName())
 		return errors.Join(failure, os.Remove(credentials.CertFile), os.Remove(credentials.KeyFile))
 	}
@@ -173,16 +188,14 @@ func (c *Cluster) finishAcceptance(ctx context.Context, credentials config.Crede
 }
 
 const (
-	// coldStartTimeout covers the restart of a replica. After it the consent is assumed to hold.
+	// coldStartTimeout covers the restart of a replica.
 	coldStartTimeout      = time.Minute
 	coldStartPollInterval = 100 * time.Millisecond
 )
 
 // waitForColdStart waits until the node of consenting, which holds the consent only in memory, has a new Raft ID.
-// It returns false if that node asks for another certificate first.
+// It returns false if that node asks for another certificate first, or ctx ends.
 func (c *Cluster) waitForColdStart(ctx context.Context, consenting StatusReport) bool {
-	ctx, cancel := context.WithTimeout(ctx, coldStartTimeout)
-	defer cancel()
 	for ; ctx.Err() == nil; time.Sleep(coldStartPollInterval) {
 		status := c.collectStatuses(ctx, []Target{consenting.Target})[0].Status
 		if raftID := status.GetRaftId(); raftID != "" && raftID != consenting.Status.GetRaftId() {
@@ -192,7 +205,7 @@ func (c *Cluster) waitForColdStart(ctx context.Context, consenting StatusReport)
 			return false
 		}
 	}
-	return true
+	return false
 }
 
 // removeRefusedCredentials deletes the recovery certificate only if failure proves that the
