@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"polaris.example/grantd/internal/base/testutil"
-"polaris.example/grantd/internal/wire"
+	"polaris.example/grantd/internal/wire"
 )
 
 func TestKnownIssueDiskThatHangsWithinAColdStartStopsFourVoters(t *testing.T) {

@@ -121,6 +121,7 @@ func TestDataLossKeepsTheSyncedNodesOverDisksOfFormat3(t *testing.T) {
 	summary := a1.process.node.GetView().GetSummary()
 	a1.syncedNodes, a1.syncedAt = summary.Nodes, summary.Floor.ToTime()
 	checkReplica.killProcess()
+	s.runFor(time.Second)
 	s.machines = voters
 	for index, m := range voters {
 		m.restoreSnapshot(snapshots[index], false)
