@@ -47,6 +47,8 @@ func (h *history) isFirstLost(ctx context.Context, record *pb.AuditRecord) (bool
 type ownHistory struct {
 	// retention merges the changes of the audit retention after the loss, and operatorRetention those that no replay made.
 	retention, operatorRetention *pb.AuditRetention
+	// replayedRetentionSequence is the highest lostHistory.retentionSequence that a replay has repeated.
+	replayedRetentionSequence uint64
 	// hasDataLoss is true from the data loss that explains the fork. The next two fields describe the records before it.
 	hasDataLoss         bool
 	clusterID           string
@@ -125,10 +127,7 @@ func (h *ownHistory) addEventAfterLoss(event *pb.AuditEvent) {
 	case write.GetPutNode() != nil:
 		h.addNodeChange(write.GetPutNode())
 	case write.GetSetAuditRetention() != nil:
-		h.retention = mergeRetentions(h.retention, write.GetSetAuditRetention().GetRetention())
-		if request := write.GetSetAuditRetention(); request.Reason != retentionReason {
-			h.operatorRetention = mergeRetentions(h.operatorRetention, request.Retention)
-		}
+		h.addRetentionChange(write.GetSetAuditRetention())
 	case write.GetAcceptGrants() != nil:
 		h.recoverySubject, h.hasAcceptance = "", true
 	}

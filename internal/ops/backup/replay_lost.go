@@ -31,8 +31,9 @@ type lostHistory struct {
 	// inactiveUserIDs and lastSuspensionID are as of the last event.
 	inactiveUserIDs  map[string]bool
 	lastSuspensionID string
-	// retention merges the changes of the audit retention.
-	retention *pb.AuditRetention
+	// retention merges the changes of the audit retention, the last of which is in the record retentionSequence.
+	retention         *pb.AuditRetention
+	retentionSequence uint64
 	// nodesByName has the last version of each changed node, or nil after its removal.
 	nodesByName map[string]*pb.Node
 	// earlierNodeKeys has the keys of the entries that a lost change replaced.
@@ -63,6 +64,9 @@ func (h *lostHistory) addRecord(record *pb.AuditRecord) {
 	for event := range audit.WalkEvents(record) {
 		if event.GetErrorReason() == "" {
 			h.addEvent(event)
+			if event.GetWrite().GetSetAuditRetention() != nil {
+				h.retentionSequence = record.GetSequence()
+			}
 		} else if h.isQuarantined && event.ErrorReason == apierror.GrantNotFound && event.GetWrite().GetRevoke() != nil {
 			// An earlier replay did not find the grant, which a newer backup can have.
 			h.revocations = append(h.revocations, newRepetition(event))

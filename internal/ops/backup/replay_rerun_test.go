@@ -108,3 +108,15 @@ func TestReplayKeepsTheRolesOfALostUserThatWasOnlyDeactivated(t *testing.T) {
 		testutil.RequireEqual(t, "users", describeUsers(own), "dana active=false")
 	}
 }
+
+func TestReplayOfAShorterExportKeepsTheLaterRetention(t *testing.T) {
+	lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+	lost.ExpectWrite("admin", lost.NewAuditRetention(time.Hour, 0), statetest.Succeeded)
+	shorter := exportHistory(lost)
+	lost.ExpectWrite("admin", lost.NewAuditRetention(9000*time.Hour, 0), statetest.Succeeded)
+	acceptDataLoss(own)
+	testutil.RequireNoError(t, replayHistory(lost, own))
+	_, err := ReplayAudit(t.Context(), stateCluster{own}, shorter)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "retention", own.Machine.GetSummary().GetAuditHead().MaxAge, 9000*time.Hour)
+}

@@ -2,13 +2,23 @@ package backup
 
 import (
 	"cmp"
+	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
 )
 
-const retentionReason = "repeated after a data loss"
+const retentionReasonFormat = "repeated from the lost record %d"
+
+func (h *ownHistory) addRetentionChange(request *pb.SetAuditRetentionRequest) {
+	h.retention = mergeRetentions(h.retention, request.Retention)
+	var sequence uint64
+	if _, err := fmt.Sscanf(request.Reason, retentionReasonFormat, &sequence); err != nil {
+		h.operatorRetention = mergeRetentions(h.operatorRetention, request.Retention)
+	}
+	h.replayedRetentionSequence = max(h.replayedRetentionSequence, sequence)
+}
 
 // mergeRetentions returns the effect of two changes, each of which keeps the bounds that it leaves unset. Either may be nil.
 func mergeRetentions(earlier, later *pb.AuditRetention) *pb.AuditRetention {
@@ -28,12 +38,9 @@ func mergeRetentions(earlier, later *pb.AuditRetention) *pb.AuditRetention {
 // listRetentionWrites restores the lost bounds of the audit retention, except for those that were set after the loss.
 func (r *replay) listRetentionWrites() []*pb.Write {
 	retention := mergeRetentions(mergeRetentions(r.own.retention, r.lost.retention), r.own.operatorRetention)
-	if proto.Equal(retention, mergeRetentions(nil, r.own.retention)) {
+	if r.lost.retentionSequence <= r.own.replayedRetentionSequence || proto.Equal(retention, mergeRetentions(nil, r.own.retention)) {
 		return nil
 	}
-	request := &pb.SetAuditRetentionRequest{Retention: retention, Reason: retentionReason}
-	write := &pb.Write{Operation: &pb.Write_SetAuditRetention{SetAuditRetention: request}}
-	// An earlier run can have sent the same bounds, and a later one others.
-	delete(r.own.executedWrites, newWriteKey(write))
-	return []*pb.Write{write}
+	request := &pb.SetAuditRetentionRequest{Retention: retention, Reason: fmt.Sprintf(retentionReasonFormat, r.lost.retentionSequence)}
+	return []*pb.Write{{Operation: &pb.Write_SetAuditRetention{SetAuditRetention: request}}}
 }
