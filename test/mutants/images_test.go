@@ -159,14 +159,14 @@ var imageMutants = []mutant{
 	},
 	{
 		name:            "fork not detected",
-		edits:           []edit{{"protocol/fork.go", "progress.GetAppliedHash() == 0", "true"}, omitLogSummary},
-		scenario:        "TestForkStopsTheCluster",
+		edits:           []edit{{"protocol/fork.go", "progress.GetAppliedHash() == 0", "true"}},
+		scenario:        "TestForkStopsTheClusterWithoutLogSummaries",
 		expectedFailure: `expected a wait for accept-data-loss`,
 	},
 	{
 		name:            "fork not announced",
-		edits:           []edit{{"protocol/links.go", "n.announceFork()", ""}, omitLogSummary},
-		scenario:        "TestForkStopsTheCluster",
+		edits:           []edit{{"protocol/links.go", "n.announceFork()", ""}},
+		scenario:        "TestForkStopsTheClusterWithoutLogSummaries",
 		expectedFailure: `expected a wait for accept-data-loss`,
 	},
 	{
