@@ -26,7 +26,7 @@
 #define GRANTING 0
 #define EXPIRED 1
 #define PINNED 2
-#define WRITABLE 3
+#define RELEASABLE 3
 byte phase[4];
 /* The voter has the machine's statement that the machine's leases against the voter's triple have expired. */
 bool hasStatement[4];
@@ -59,10 +59,10 @@ byte counted[2];
 #define MACHINE_ENDORSES_WRITE(triple) (HAS_MACHINE_EXPIRED(triple) && HAS_PIN_ID(2 * triple) && HAS_PIN_ID(2 * triple + 1))
 #if defined(MUTANT_NO_WRITE_ENDORSEMENT)
 #define ENDORSES_WRITE(voter, triple) ENDORSES_READ(voter)
-#elif defined(MUTANT_NO_READ_LEASE_WAIT)
+#elif !defined(READ_LEASE) || defined(MUTANT_NO_READ_LEASE_WAIT)
 #define ENDORSES_WRITE(voter, triple) (voter == MACHINE -> MACHINE_ENDORSES_WRITE(triple) : phase[voter] >= PINNED)
 #else
-#define ENDORSES_WRITE(voter, triple) (voter == MACHINE -> MACHINE_ENDORSES_WRITE(triple) : phase[voter] == WRITABLE)
+#define ENDORSES_WRITE(voter, triple) (voter == MACHINE -> MACHINE_ENDORSES_WRITE(triple) : phase[voter] == RELEASABLE)
 #endif
 
 /* The voters that pinned their triple after the round of the read lease was sent. Their wait outlasts that lease. */
@@ -106,7 +106,7 @@ active [4] proctype SyncLeases() {
 		hasStatement[_pid] = false;
 		phase[_pid] = PINNED
 	}
-	:: d_step { phase[_pid] == PINNED && !(awaitsReadLease & BIT(_pid)) -> phase[_pid] = WRITABLE }
+	:: d_step { phase[_pid] == PINNED && !(awaitsReadLease & BIT(_pid)) -> phase[_pid] = RELEASABLE }
 	:: d_step {
 		phase[_pid] != GRANTING ->
 #ifndef MUTANT_NO_PIN_ID

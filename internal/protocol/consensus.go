@@ -14,6 +14,7 @@ import (
 	"polaris.example/grantd/internal/protocol/exchange"
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/protocol/relay"
+	"polaris.example/grantd/internal/protocol/synclease"
 	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/wire"
 )
@@ -42,6 +43,9 @@ type consensus struct {
 	relayedAppends  relay.Appends
 	acknowledgement relay.Acknowledgement
 	earlyCommits    earlycommit.Follower
+	campaign        campaign
+	// acknowledgements is that of the latest term that this replica led.
+	acknowledgements *synclease.Acknowledgements
 }
 
 // raftStorage presents the disk to Raft.
@@ -115,6 +119,9 @@ func (m *raftMember) handleRaftMessage(from exchange.Identity, encoded []byte, p
 		m.node.logger.Warn("dropped a malformed Raft message", "from", from.Node, "error", err)
 		return
 	}
+	if !m.admitRequest(from, message) {
+		return
+	}
 	// A leader that asks for a pre-vote has stepped down. Its requests would otherwise hide its loss from a learner.
 	if from.RaftID == m.consensus.leader.RaftID && message.GetType() != raftpb.MsgPreVote {
 		m.consensus.leader.HeardAt = m.node.tick
@@ -138,7 +145,7 @@ func (m *raftMember) handleRaftMessage(from exchange.Identity, encoded []byte, p
 	if message.GetType() == raftpb.MsgAppResp && message.GetIndex() > m.consensus.lastIndex {
 		return
 	}
-	m.stepRaft(message)
+	m.stepEndorsed(from, message)
 }
 
 func (m *raftMember) stepRaft(message *raftpb.Message) {
@@ -147,6 +154,7 @@ func (m *raftMember) stepRaft(message *raftpb.Message) {
 }
 
 func (m *raftMember) sendRaftMessage(message *raftpb.Message) {
+	m.observeOutgoing(message)
 	if message.GetTo() == m.raftID {
 		m.stepRaft(message)
 		return
@@ -209,6 +217,7 @@ func (m *raftMember) processReady() {
 		return
 	}
 	m.commitEarly()
+	m.stepLimitedAcknowledgements()
 	for c.raft.HasReady() {
 		ready := c.raft.Ready()
 		if ready.SoftState != nil || ready.GetTerm() > c.leader.Term {
@@ -259,7 +268,7 @@ func (m *raftMember) observeLeadership() {
 	// The origins send their proposals again to the next leader.
 	m.leadership = nil
 	if status.RaftState == raft.StateLeader {
-		m.leadership = newLeadership(m)
+		m.leadership, c.acknowledgements = newLeadership(m), synclease.NewAcknowledgements()
 	}
 	if status.Lead != raft.None {
 		m.node.logger.Info("leader changed", "leader", m.findNodeName(status.Lead), "term", c.leader.Term)

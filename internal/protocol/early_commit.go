@@ -21,12 +21,14 @@ func (l *leadership) sendConditionalCommits() {
 		return
 	}
 	clear(l.syncedIndexes)
+	acknowledgements := l.member.consensus.acknowledgements
 	l.raft.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
-		l.syncedIndexes[raftID] = progress.Match
+		l.syncedIndexes[raftID] = max(progress.Match, acknowledgements.Indexes[raftID])
 	})
 	log := earlycommit.Log{
 		CommitIndex: l.member.consensus.appends.metadata.Commit, AppliedIndex: l.node.summary.Index,
 		Quorum: l.member.quorum, SyncedIndexes: l.syncedIndexes, OwnSyncedIndex: l.syncedIndexes[l.member.raftID],
+		Endorsements: acknowledgements.Endorsements, HasSyncLeases: l.member.sync.table.HasResumableVoter(),
 	}
 	term := l.member.consensus.leader.Term
 	for _, other := range l.member.membership.Members {

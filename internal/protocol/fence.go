@@ -24,9 +24,9 @@ func (n *Node) listIgnoredVoters() (names []string) {
 	return names
 }
 
-// isFenced reports whether the member lacks a quorum while it ignores a voter.
+// isFenced reports whether the member lacks a quorum while it ignores a voter, or needs a fourth.
 func (n *Node) isFenced() bool {
-	return n.tick-n.quorumLostAt > fenceDelay && len(n.listIgnoredVoters()) > 0
+	return n.tick-n.quorumLostAt > fenceDelay && (len(n.listIgnoredVoters()) > 0 || n.needsFourthVoter())
 }
 
 // isConnecting reports whether the link to a reachable voter has yet to complete its round trips.
@@ -49,6 +49,9 @@ func (n *Node) getFenceReport(local recovery.Local) (recovery.Report, bool) {
 		report.WaitingFor = fmt.Sprintf("three other voters without a step, or all four: the witness is over %v ahead of this node's timebases, "+
 			"so this machine may have resumed from a memory image", continuity.MaxGap)
 		report.OperatorAction = "Correct the witness if it is wrong, or start or reconnect the other voters."
+	case local.IsFenced && len(n.listIgnoredVoters()) == 0:
+		report.WaitingFor = "a fourth voter that has not rebooted, or all five: the sync leases among the three connected voters " +
+			"were interrupted, so one of them may have resumed from a memory image"
 	case local.IsFenced:
 		report.WaitingFor = awaited + strings.Join(n.listIgnoredVoters(), ", ") + " may have resumed from a memory image"
 	case n.recovery.HasFencedVoter(local):

@@ -12,6 +12,7 @@ import (
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/protocol/peers"
 	"polaris.example/grantd/internal/protocol/sequencer"
+	"polaris.example/grantd/internal/protocol/synclease"
 	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/wire"
 )
@@ -35,6 +36,7 @@ type leadership struct {
 	sequencer    *sequencer.Sequencer
 	handover     *election.Handover
 	earlyCommits earlycommit.Leader
+	monitor      synclease.Monitor
 	// scheduledReceipts is in the order of dueAt. dueReceipts waits for the next message to each Raft ID.
 	scheduledReceipts []scheduledReceipt
 	dueReceipts       map[uint64][]*wire.ProposalReceipt
@@ -80,6 +82,7 @@ func (l *leadership) evaluateHandover() {
 			leader.Candidates = append(leader.Candidates, other)
 		}
 	}
+	leader.Candidates = l.member.selectSuccessors(leader)
 	if successor, cause := l.handover.SelectSuccessor(l.node.getElectionInput(), leader); successor != nil {
 		l.node.logger.Info("handing over the leadership", "successor", successor.Node, "cause", cause)
 		l.raft.TransferLeader(successor.RaftId)

@@ -47,7 +47,7 @@ func (m *raftMember) tickLeases() {
 	} else {
 		_, leader := m.getLeader()
 		m.leases.UpdateTiming(n.tick, exchange.Topology{
-			Nodes: n.nodes, Leader: leader, CanCommitEarly: n.canCommitEarly(),
+			Nodes: n.nodes, Leader: leader, CanCommitEarly: n.canCommitEarly(), HasSyncLeases: m.sync.table.HasResumableVoter(),
 			IsCheckReplica: m.isCheckReplica(), HasSubleases: !n.parent.ledger.IsEmpty(),
 			IsSequencingBulkLoad: m.isLeader() && m.leadership.sequencer.IsBulkLoad(n.tick),
 		})
@@ -66,7 +66,7 @@ func (m *raftMember) flushLeases() {
 	n := m.node
 	hasConfirmedRound := m.leases.Flush(n.getLeaseClock(), exchange.Local{
 		Tick: n.tick, NodeCount: len(n.nodes), IsCheckReplica: m.isCheckReplica(), RelayRaftID: m.selectRelay(),
-		ReportLimit: n.parent.limitReport(n.summary.Index), HasPendingWrites: !n.forwarder.IsIdle(),
+		ReportLimit: n.parent.limitReport(n.summary.Index), HasPendingWrites: !n.forwarder.IsIdle(), Endorsement: m.getEndorsements().Release,
 	})
 	if hasConfirmedRound {
 		n.isDiskProved = true

@@ -29,6 +29,7 @@ func (n *Node) loadLinks(options NodeOptions) (wasDiskProved bool) {
 		n.links.InheritTrust()
 	default:
 		n.links.LoadState(options.Links)
+		n.savedSyncLeases = options.Links.GetSyncLeases()
 	}
 	wasStopped := n.links.Tick(n.readSample(), false)
 	return options.Links.HasDiskProof() && !wasStopped
@@ -36,7 +37,7 @@ func (n *Node) loadLinks(options NodeOptions) (wasDiskProved bool) {
 
 // saveLinks must precede this process's first disk mark, so that only an earlier release leaves a mark without links.
 func (n *Node) saveLinks() {
-	n.savedLinks = n.links.EncodeState()
+	n.savedLinks = append(n.links.EncodeState(), n.encodeSyncLeases()...)
 	n.saveDiskProof()
 }
 
@@ -89,6 +90,9 @@ func (n *Node) observeLinkHeader(from string, envelope *wire.Envelope) bool {
 		n.tracker.ObserveReplacement(from, heartbeat.Baseline, now.Reading)
 	}
 	isTrusted := n.links.ObserveMessage(from, header, getMessageKind(envelope), now, n.sentRound)
+	if states := envelope.GetLinkHeartbeat().GetSyncStates(); isTrusted && len(states) > 0 {
+		n.observeSyncStates(from, states)
+	}
 	if n.member != nil && envelope.GetLeaseReply() != nil {
 		n.member.discardRepliesOfImages()
 	}
@@ -157,14 +161,16 @@ func (n *Node) tickLinks() {
 
 // sendLinkHeartbeats saves the counters before Flush sends them.
 func (n *Node) sendLinkHeartbeats() {
+	n.startSyncRound()
 	n.saveLinks()
 	now := n.readSample()
 	timebases := n.links.GetTimebases(now)
-	body := &wire.Envelope_LinkHeartbeat{LinkHeartbeat: &wire.LinkHeartbeat{
-		HostNanos: int64(timebases.Host), CounterNanos: int64(timebases.Counter),
-		HasUnexplainedStep: n.links.HasUnexplainedStep(), Baseline: n.tracker.GetBaseline(now.Reading),
-	}}
+	baseline := n.tracker.GetBaseline(now.Reading)
 	for _, node := range n.links.ListPeers() {
+		body := &wire.Envelope_LinkHeartbeat{LinkHeartbeat: &wire.LinkHeartbeat{
+			HostNanos: int64(timebases.Host), CounterNanos: int64(timebases.Counter),
+			HasUnexplainedStep: n.links.HasUnexplainedStep(), Baseline: baseline, SyncStates: n.listSyncStates(node),
+		}}
 		n.queueEnvelope(node, &wire.Envelope{Body: body})
 	}
 	n.announceFork()

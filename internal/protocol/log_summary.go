@@ -30,6 +30,7 @@ func (n *Node) getLogSummary() *wire.LogSummary {
 	if n.member != nil || n.diskWork.acting {
 		return log
 	}
+	log.IsTailUncleared = n.config.MayFreeze && n.inheritedIndex <= n.summary.Index
 	var laterTerm uint64
 	for index, _ := n.disk.getLogPosition(); index > n.summary.Index; index-- {
 		if term, _ := n.disk.Term(index); term != laterTerm {

@@ -100,6 +100,8 @@ type Node struct {
 	links *continuity.Table
 	// savedLinks is the result of links.EncodeState that the witness page has.
 	savedLinks []byte
+	// savedSyncLeases is the previous process's, until a member has loaded it.
+	savedSyncLeases []byte
 	// quorumLostAt is the latest tick at which the node had a quorum, or no Raft ID.
 	quorumLostAt clock.Ticks
 	fork         forkState
@@ -110,8 +112,10 @@ type Node struct {
 	summary *tables.Summary
 	// loadedIndex is the lowest index as of which the check index can answer.
 	loadedIndex uint64
-	nodes       []*pb.Node
-	peers       peers.Table
+	// inheritedIndex is the end of the log at the start of the process. Earlier processes have applied no later entry.
+	inheritedIndex uint64
+	nodes          []*pb.Node
+	peers          peers.Table
 	// peerNodeList is the newest node list in a recovery status. nodes is the newer of it and the stored one.
 	peerNodeList nodeList
 	staging      staging
@@ -179,6 +183,7 @@ func NewNode(options NodeOptions) *Node {
 		HasGenerationCounter: options.HasGenerationCounter, IsNeverRestored: options.SavedMarkBeyondRestore,
 	}, n.readSample())
 	n.adoptDiskState()
+	n.inheritedIndex, _ = n.disk.getLogPosition()
 	wasDiskProved := n.loadLinks(options)
 	n.driver.verifyDisk(options.Mark, options.SavedMark, wasDiskProved)
 	n.saveLinks()

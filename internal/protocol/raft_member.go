@@ -8,6 +8,7 @@ import (
 	"polaris.example/grantd/internal/protocol/lease"
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/protocol/recovery"
+	"polaris.example/grantd/internal/protocol/synclease"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -36,6 +37,7 @@ type raftMember struct {
 	coverage   recovery.Coverage
 	divergence divergence.Detector
 	entryAge   entryAge
+	sync       syncLeases
 	// leadership is nil unless this replica leads.
 	leadership *leadership
 }
@@ -61,6 +63,7 @@ func (m *raftMember) observeApplied() {
 		m.quorum = membership.NewQuorum(m.membership)
 		m.node.logger.Info("membership changed", "index", m.membership.Index, "members", membership.Format(m.membership))
 	}
+	m.startSyncLeases()
 	m.accessHistory, m.appliedIndex = m.accessHistory.addSummary(m.appliedIndex, m.node.summary), m.node.summary.Index
 	m.releasedFloor.observeApplied(m.node.summary.Index, m.node.summary.Floor)
 	m.leases.SetApplied(m.node.getLeaseClock(), exchange.Applied{
@@ -118,6 +121,7 @@ func (m *raftMember) sendTo(node string, raftID uint64, envelope *wire.Envelope)
 	envelope.FromRaftId = m.raftID
 	envelope.FromIncarnation = m.holderIncarnation
 	envelope.ToRaftId = raftID
+	m.attachEndorsement(envelope)
 	if m.isLeader() {
 		envelope.ProposalReceipts = m.leadership.takeReceipts(raftID)
 	}
@@ -128,6 +132,7 @@ func (m *raftMember) handleEnvelope(from string, envelope *wire.Envelope) {
 	peer := m.node.peers.GetPeer(from)
 	peer.RaftID, peer.Incarnation = envelope.FromRaftId, envelope.FromIncarnation
 	sender := exchange.Identity{RaftID: envelope.FromRaftId, HolderID: lease.HolderID{Node: from, Incarnation: envelope.FromIncarnation}}
+	sender.Endorsements = synclease.NewEndorsements(envelope.Endorsement)
 	m.node.forwarder.HandleReceipts(m.node.tick, envelope.ProposalReceipts)
 	switch body := envelope.Body.(type) {
 	case *wire.Envelope_Raft:

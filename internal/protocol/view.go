@@ -84,6 +84,8 @@ func (n *Node) publishView() {
 		view.refusal = errInstalling
 	case !m.hasQuorum():
 		view.refusal = errNoQuorum
+	case n.tick < m.sync.restoringUntil:
+		view.refusal = errRestoring
 	default:
 		view.releasedIndex, view.confirmedRound = m.leases.GetReleasedIndex(), m.leases.GetConfirmedRound()
 		view.maxFinalExpiry = m.releasedFloor.getMaxFinalExpiry(view.releasedIndex)

@@ -71,6 +71,21 @@ var timingRules = []struct{ inequality, reason string }{
 	{"2*election.RaftTimeout <= protocol.fenceDelay", "the slowest election costs no Raft ID"},
 	{"protocol.fenceDelay < recovery.confirmationLifetime*protocol.recoveryInterval", "a voter that is fenced later gets the confirmation"},
 
+	// Sync leases.
+	{
+		"synclease.HeldDuration + 2*synclease.HeldDuration/clock.driftDivisor < synclease.honoredDuration",
+		"a grantor honors a sync lease for longer than its holder uses it, if their clocks drift apart",
+	},
+	{
+		"lease.mayFreezeHeldDuration + 2*lease.mayFreezeHeldDuration/clock.driftDivisor < synclease.releaseDelay",
+		"a pinned triple releases nothing during a read lease that an image has forgotten",
+	},
+	{"synclease.HeldDuration <= synclease.retainedRoundCount*toDuration(protocol.heartbeatInterval)", "every usable grant has a known round"},
+	{
+		"2*toDuration(protocol.heartbeatInterval) + 2*exchange.maxTimedDelay < synclease.maxLagRoundCount*toDuration(protocol.heartbeatInterval)",
+		"distance alone excludes no voter",
+	},
+
 	// Elections and handovers.
 	{"3*protocol.heartbeatInterval <= election.LeaderTimeout", "one lost heartbeat starts no election"},
 	{"protocol.roundInterval < election.liveTimeout", "a live voter keeps its rank in the campaign order"},

@@ -147,6 +147,8 @@ func resumeImageWithoutARevoke(t *testing.T, options devcluster.Options) {
 				target, previousIDs := s.requireGrant("b1"), s.getRaftIDs("c1")
 				if !isHeard {
 					s.injectEach("kill", "a1", "a2")
+					// Taking the image stops c1, which only a pinned triple outlasts.
+					s.requireService("b1", "b2", "c1")
 				}
 				resume := s.takeMemoryImage("c1")
 				if isHeard {
@@ -194,6 +196,7 @@ func TestOneConfirmationEndsAStopOfAThirdMachine(t *testing.T) {
 // Site a is down, so giving up any Raft ID would stop the cluster until it returns.
 func TestLongPauseOfThreeReplicasCostsNoRaftID(t *testing.T) {
 	runScenario(t, mayFreezeOptions, func(s *scenario) {
+		s.attachVMClockDevices()
 		previousIDs := s.getRaftIDs(voters...)
 		s.injectEach("kill", "a1", "a2")
 		s.injectEach("pause", "b1", "b2", "c1")

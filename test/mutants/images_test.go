@@ -22,8 +22,8 @@ var imageMutants = []mutant{
 		name: "heartbeat sent without saving its counter",
 		edits: []edit{{
 			"protocol/links.go",
-			"() {\n\tn.saveLinks()",
-			"() {\n\tif n.tick%80 == 0 { n.saveLinks() }",
+			"n.startSyncRound()\n\tn.saveLinks()",
+			"n.startSyncRound()\n\tif n.tick%80 == 0 { n.saveLinks() }",
 		}},
 		scenario:        "TestProcessRestartResumesWhileASiteIsDown",
 		expectedFailure: serviceDoesNotReturn,
@@ -31,7 +31,7 @@ var imageMutants = []mutant{
 	{
 		name:            "skipped counter value ignored",
 		edits:           []edit{{"protocol/continuity/counter.go", "header.Counter > c.Received+roundTripIncrement", "false"}},
-		scenario:        "TestYoungImageThatWasHeardFormsNoMajority",
+		scenario:        "TestWithoutSyncLeases/YoungImageThatWasHeardFormsNoMajority",
 		expectedFailure: imageFormsMajority,
 	},
 	{
@@ -48,7 +48,7 @@ var imageMutants = []mutant{
 				"header.Counter > c.Received+roundTripIncrement && c.Received%2 == 0",
 			},
 		},
-		scenario:        "TestYoungImageThatWasHeardFormsNoMajority/restarts_of_.c1.",
+		scenario:        "TestWithoutSyncLeases/YoungImageThatWasHeardFormsNoMajority/restarts_of_.c1.",
 		expectedFailure: imageFormsMajority,
 	},
 	{
@@ -80,7 +80,7 @@ var imageMutants = []mutant{
 	{
 		name:            "hash of the preceding entry not compared",
 		edits:           []edit{{"protocol/conflict.go", "localHash != precedingHash", "false"}},
-		scenario:        "TestConflictingAppendForksNoLog/one_follower_has_only_the_second_entry",
+		scenario:        "TestWithoutSyncLeases/ConflictingAppendForksNoLog/one_follower_has_only_the_second_entry",
 		expectedFailure: `applied another history`,
 	},
 	{
@@ -194,25 +194,25 @@ var imageMutants = []mutant{
 	{
 		name:            "messages from a memory image accepted",
 		edits:           []edit{{"protocol/continuity/table.go", "return !t.isBehind(l) && ", "return "}},
-		scenario:        "TestLeaderFromAMemoryImageOverwritesNoEntry",
+		scenario:        "TestWithoutSyncLeases/LeaderFromAMemoryImageOverwritesNoEntry",
 		expectedFailure: imageAppends,
 	},
 	{
 		name:            "silence measured on the slower timebase",
 		edits:           []edit{{"protocol/continuity/timer.go", "result.Measured += faster", "result.Measured += slower"}},
-		scenario:        "TestSlowClocksOfTwoVotersHideNoMemoryImage",
+		scenario:        "TestWithoutSyncLeases/SlowClocksOfTwoVotersHideNoMemoryImage",
 		expectedFailure: imageFormsMajority,
 	},
 	{
 		name:            "lead of another voter ignored",
 		edits:           []edit{{"protocol/continuity/comparison.go", "min(lead, maxLead)", "0"}},
-		scenario:        "TestUncorrectedFreezeHidesNoMemoryImage",
+		scenario:        "TestWithoutSyncLeases/UncorrectedFreezeHidesNoMemoryImage",
 		expectedFailure: imageAnswersRead,
 	},
 	{
 		name:            "earlier replies of an image retained",
 		edits:           []edit{{"protocol/links.go", "m.leases.DiscardReplies(member.RaftId)", ""}},
-		scenario:        "TestEarlierRepliesOfAnImageConfirmNoRound",
+		scenario:        "TestWithoutSyncLeases/EarlierRepliesOfAnImageConfirmNoRound",
 		expectedFailure: imageAnswersRead,
 	},
 	{
@@ -270,7 +270,7 @@ var imageMutants = []mutant{
 	{
 		name:            "a reboot hides round trips from an image",
 		edits:           []edit{{"protocol/continuity/counter.go", "hasPeerRebooted || hasRebooted", "hasPeerRebooted && hasRebooted"}},
-		scenario:        "TestImageThatWasHeardAfterARebootFormsNoMajority",
+		scenario:        "TestWithoutSyncLeases/ImageThatWasHeardAfterARebootFormsNoMajority",
 		expectedFailure: imageFormsMajority,
 	},
 	{
@@ -295,13 +295,13 @@ var imageMutants = []mutant{
 	{
 		name:            "consecutive pauses taken for fast timebases",
 		edits:           []edit{{"protocol/continuity/timer.go", "witnessRunTime > maxWitnessSilence", "false"}},
-		scenario:        "TestConsecutivePausesHideNoMemoryImage/healthy_clocks",
+		scenario:        "TestWithoutSyncLeases/ConsecutivePausesHideNoMemoryImage/healthy_clocks",
 		expectedFailure: imageFormsMajority,
 	},
 	{
 		name:            "consecutive pauses not measured without a witness",
 		edits:           []edit{{"protocol/continuity/timer.go", "t.witnessSilence > maxWitnessSilence", "false"}},
-		scenario:        "TestConsecutivePausesHideNoMemoryImage/both_faults",
+		scenario:        "TestWithoutSyncLeases/ConsecutivePausesHideNoMemoryImage/both_faults",
 		expectedFailure: imageFormsMajority,
 	},
 	{
@@ -325,7 +325,7 @@ var imageMutants = []mutant{
 	{
 		name:            "consecutive pauses not measured as the witness dies",
 		edits:           []edit{{"protocol/continuity/timer.go", " || witnessRunTime == 0", ""}},
-		scenario:        "TestConsecutivePausesHideNoMemoryImage/witnesses_die_late",
+		scenario:        "TestWithoutSyncLeases/ConsecutivePausesHideNoMemoryImage/witnesses_die_late",
 		expectedFailure: imageFormsMajority,
 	},
 }

@@ -8,7 +8,7 @@ var leaseBackoffMutants = []mutant{
 	{
 		name:            "healthy period resets no back-off",
 		edits:           []edit{{leaseHealthFile, "h.backoff, h.nextBackoff = 0, 0", ""}},
-		scenario:        "TestSiteRegainsItsLeasesAfterEachOfRepeatedPartitions",
+		scenario:        "TestWithoutSyncLeases/SiteRegainsItsLeasesAfterEachOfRepeatedPartitions",
 		expectedFailure: `has no lease`,
 	},
 	{

@@ -51,6 +51,7 @@ var mutants = slices.Concat(
 	clockStepMutants,
 	freezeMutants,
 	imageMutants,
+	syncLeaseMutants,
 	subleaseMutants,
 	electionMutants,
 	earlyCommitMutants,

@@ -26,7 +26,7 @@ var releaseMutants = []mutant{
 	{
 		name:            "release counts applied indexes",
 		edits:           []edit{{"protocol/exchange/progress.go", "HolderID, progress.GetReportedIndex()", "HolderID, peer.AppliedIndex"}},
-		scenario:        "TestHeldReportKeepsARevokeUnreleased",
+		scenario:        "TestWithoutSyncLeases/HeldReportKeepsARevokeUnreleased",
 		expectedFailure: staleAnswer,
 	},
 	{

@@ -10,7 +10,7 @@ const (
 var earlyCommitMutants = []mutant{
 	{
 		name:            "conditional commit for the leader's whole log",
-		edits:           []edit{{earlyCommitFile, "log.Quorum.GetMajorityValue(log.SyncedIndexes)", "uint64(math.MaxUint64)"}},
+		edits:           []edit{{earlyCommitFile, "log.getQuorumIndex(raftID)", "uint64(math.MaxUint64)"}},
 		scenario:        "TestFollowerAppliesNoEntryThatLacksAMajority",
 		expectedFailure: `applied another history`,
 	},

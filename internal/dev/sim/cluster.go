@@ -27,6 +27,7 @@ import (
 	"polaris.example/grantd/internal/dev/history"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -57,6 +58,10 @@ type Options struct {
 	MayRestoreSnapshots bool
 	// HasVMClock exempts every voter from the rules for memory images.
 	HasVMClock bool
+	// VMClockNodes has the nodes that have that device even without HasVMClock.
+	VMClockNodes []string
+	// MaxFormat, if set, is the newest cluster format that each node announces, as during an upgrade.
+	MaxFormat tables.Format
 	// Trace receives the replicas' logs and the faults; nil discards them.
 	Trace io.Writer
 }

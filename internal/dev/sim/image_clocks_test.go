@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/replica/witness"
 	"polaris.example/grantd/internal/wire"
@@ -16,12 +17,17 @@ import (
 // Site a has not heard the machine since, so only its run time reveals it.
 func (s scenario) verifyUnheardImageIsIgnored(advancesClocks bool, afterImage, afterResume func()) {
 	s.t.Helper()
-	b1 := s.getMachine("b1")
-	target := s.requireGrant(b1, time.Hour)
+	target := s.requireGrant(s.getMachine("b1"), time.Hour)
 	s.isolateNodes("a1", "a2")
+	s.verifyImageRevivesNoGrant(target, advancesClocks, afterImage, afterResume)
+}
+
+// verifyImageRevivesNoGrant requires that site a is cut off.
+func (s scenario) verifyImageRevivesNoGrant(target *pb.Grant, advancesClocks bool, afterImage, afterResume func()) {
+	s.t.Helper()
 	resume := takeMemoryImage(s.getMachine("c1"), advancesClocks)
 	afterImage()
-	s.requireRevoke(b1, target)
+	s.requireRevoke(s.getMachine("b1"), target)
 	s.runFor(minImageAge)
 	s.isolateNodes("b1", "b2")
 	resume()
@@ -30,22 +36,39 @@ func (s scenario) verifyUnheardImageIsIgnored(advancesClocks bool, afterImage, a
 	s.requireRevokeSurvives()
 }
 
+var concealingClockFaults = map[string]func(*machine){
+	"dead witness":                     (*machine).killWitness,
+	"fast host clock":                  func(m *machine) { m.setHostRate(100) },
+	"fast counter":                     func(m *machine) { m.setWitnessFault(witness.Fault{DriftPPM: 1e6}) },
+	"dead witness and fast host clock": func(m *machine) { m.killWitness(); m.setHostRate(100) },
+}
+
 func TestClockFaultHidesNoMemoryImage(t *testing.T) {
-	for name, injectFault := range map[string]func(*machine){
-		"dead witness":                     (*machine).killWitness,
-		"fast host clock":                  func(m *machine) { m.setHostRate(100) },
-		"fast counter":                     func(m *machine) { m.setWitnessFault(witness.Fault{DriftPPM: 1e6}) },
-		"dead witness and fast host clock": func(m *machine) { m.killWitness(); m.setHostRate(100) },
-	} {
+	for name, injectFault := range concealingClockFaults {
 		for _, advancesClocks := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, "/advancesClocks=", advancesClocks), func(t *testing.T) {
-				s := newScenario(t, Options{Seed: 1, MayFreeze: !advancesClocks})
+				s := newScenario(t, Options{Seed: 1, MayFreeze: !advancesClocks, MaxFormat: formatWithoutSyncLeases})
 				image := s.getMachine("c1")
 				injectFault(image)
 				s.runFor(time.Second)
 				s.verifyUnheardImageIsIgnored(advancesClocks, func() {}, image.repairImageClocks)
 			})
 		}
+	}
+}
+
+// Taking an image restarts its replica. With a fast host clock, that interrupts its sync leases, so the triple must be pinned first.
+func TestClockFaultHidesNoMemoryImageBesideSyncLeases(t *testing.T) {
+	for name, injectFault := range concealingClockFaults {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, Options{Seed: 1, MayFreeze: true})
+			image, target := s.getMachine("c1"), s.requireGrant(s.machines[0], time.Hour)
+			injectFault(image)
+			s.runFor(time.Second)
+			s.isolateNodes("a1", "a2")
+			s.runFor(pinTimeout)
+			s.verifyImageRevivesNoGrant(target, false, func() {}, image.repairImageClocks)
+		})
 	}
 }
 

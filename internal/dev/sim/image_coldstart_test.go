@@ -58,7 +58,7 @@ func (s scenario) requireDataLossReport() {
 func TestRejoiningVotersReportAFork(t *testing.T) {
 	// newScenario would verify the history.
 	cryptotest.SetGlobalRandom(t, 1)
-	s := scenario{cluster: newCluster(Options{Seed: 1, MayFreeze: true, RetainLog: true}), t: t}
+	s := scenario{cluster: newCluster(Options{Seed: 1, MayFreeze: true, RetainLog: true, HasVMClock: true}), t: t}
 	s.requireReady(s.machines...)
 	siteB := s.getMachines("b1", "b2")
 	target := s.requireGrant(siteB[0], time.Hour)

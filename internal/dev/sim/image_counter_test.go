@@ -8,6 +8,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/replica/witness"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -16,6 +17,10 @@ import (
 const (
 	testLinkTimeout = 8 * time.Second
 	longSilence     = testLinkTimeout + 2*time.Second
+	// formatWithoutSyncLeases is for a rule whose absence sync leases would mask.
+	formatWithoutSyncLeases = tables.Format3
+	// pinTimeout is the time from the loss of two voters until the other three have pinned their triple.
+	pinTimeout = 1500 * time.Millisecond
 )
 
 func newShortTimeoutScenario(t *testing.T) scenario {
@@ -264,12 +269,12 @@ func TestYoungImageOfALeaderAppendsNothing(t *testing.T) {
 	}
 }
 
-// This image is outside the model: it is younger than the timeout, site a has not heard it, and no clock shows a gap.
+// This image is outside the model: its VMClock device fails to report it, so its cluster has no sync leases.
 func TestForkStopsTheCluster(t *testing.T) {
 	for _, forkDuration := range []time.Duration{2 * time.Second, 6 * time.Second} {
 		t.Run(forkDuration.String(), func(t *testing.T) {
 			// newScenario would verify the history.
-			s := scenario{cluster: newCluster(Options{Seed: 1, MayFreeze: true, RetainLog: true}), t: t}
+			s := scenario{cluster: newCluster(Options{Seed: 1, MayFreeze: true, RetainLog: true, HasVMClock: true}), t: t}
 			s.requireReady(s.machines...)
 			b1 := s.getMachine("b1")
 			target := s.requireGrant(b1, time.Hour)

@@ -142,7 +142,7 @@ func resumeImageAfterConsecutivePauses(t *testing.T, advancesClocks bool, inject
 
 // The links of c1 carry what those of the second release do: time bounds, and no counter or run time.
 func TestImageOfTheSecondReleaseFormsNoMajority(t *testing.T) {
-	s := newScenario(t, Options{Seed: 1, MayFreeze: true})
+	s := newScenario(t, Options{Seed: 1, MayFreeze: true, MaxFormat: tables.Format2})
 	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
 		if path.from != "c1" && path.to != "c1" {
 			return false

@@ -11,6 +11,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/replica/witness"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -69,10 +70,11 @@ func (s scenario) killReplicas(names ...string) {
 	}
 }
 
-func TestKnownIssueYoungImageBehindAPartition(t *testing.T) {
+// Machines that are declared continuous have no sync leases.
+func TestKnownIssueYoungImageOfAContinuousMachine(t *testing.T) {
 	for _, hasReboots := range []bool{false, true} {
 		t.Run(fmt.Sprint("it hears rebooted voters: ", hasReboots), func(t *testing.T) {
-			s, target := newUnverifiedScenario(t, Options{Seed: 1, MayFreeze: true, RetainLog: true})
+			s, target := newUnverifiedScenario(t, Options{Seed: 1, RetainLog: true})
 			s.isolateNodes("a1", "a2")
 			resume := takeConcealedImage(s.getMachine("c1"))
 			s.requireRevoke(s.getMachine("b1"), target)
@@ -88,6 +90,19 @@ func TestKnownIssueYoungImageBehindAPartition(t *testing.T) {
 			s.expectRevivedGrant(s.machines[0])
 		})
 	}
+}
+
+func TestKnownIssueTwoYoungImages(t *testing.T) {
+	s, target := newUnverifiedScenario(t, Options{Seed: 1, MayFreeze: true, RetainLog: true})
+	s.isolateNodes("a1", "a2")
+	s.runFor(pinTimeout)
+	resumeB1, resumeC1 := takeConcealedImage(s.getMachine("b1")), takeConcealedImage(s.getMachine("c1"))
+	s.requireRevoke(s.getMachine("b2"), target)
+	s.network.partitionMachines(s.machines, s.machines)
+	s.isolateNodes("b2")
+	resumeB1()
+	resumeC1()
+	s.expectRevivedGrant(s.machines[0])
 }
 
 func TestKnownIssueOldImageMeetsFrozenVoters(t *testing.T) {
@@ -128,7 +143,7 @@ func TestKnownIssueThreeImagesServeTheirOldState(t *testing.T) {
 
 // Site a has heard the machine after the image, which exposes an image of the present release.
 func TestKnownIssueImageOfTheSecondRelease(t *testing.T) {
-	s, target := newUnverifiedScenario(t, Options{Seed: 1, MayFreeze: true, RetainLog: true})
+	s, target := newUnverifiedScenario(t, Options{Seed: 1, MayFreeze: true, RetainLog: true, MaxFormat: tables.Format2})
 	s.removeLinkHeaders("c1")
 	s.runFor(placementTimeout)
 	s.requireReady(s.machines...)

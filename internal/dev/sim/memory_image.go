@@ -76,7 +76,7 @@ func resumeImageBehindPartition(m *machine) func() {
 	imageCount := 1 + c.random.IntN(maxFaultyCount)
 	images, staleNodes, faulty := inside[:imageCount], inside[imageCount:], inside[:imageCount]
 	isUnsuitable := func(image *machine) bool {
-		return !image.isReady() || image.process.paused || !image.hasRunningCallerClock()
+		return !image.isReady() || image.process.paused || !image.hasRunningCallerClock() || slices.Contains(c.options.VMClockNodes, image.name)
 	}
 	if slices.ContainsFunc(images, isUnsuitable) {
 		return nil

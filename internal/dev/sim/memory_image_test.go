@@ -140,20 +140,22 @@ func TestLeaderFromAMemoryImageOverwritesNoEntry(t *testing.T) {
 	}
 }
 
+var interruptions = map[string]func(*machine) func(){
+	"pause":     pauseProcess,
+	"partition": func(m *machine) func() { return partitionNetwork(m, 1, false) },
+	"kill":      func(m *machine) func() { m.killProcess(); return m.startProcess },
+	"witness ahead": func(m *machine) func() {
+		m.setWitnessFault(witness.Fault{Offset: time.Hour})
+		return m.repairClocks
+	},
+}
+
 // Site a is down, so giving up any Raft ID would stop the cluster until it returns.
 func TestLongPauseOrPartitionCostsNoRaftID(t *testing.T) {
-	for name, inject := range map[string]func(*machine) func(){
-		"pause":     pauseProcess,
-		"partition": func(m *machine) func() { return partitionNetwork(m, 1, false) },
-		"kill":      func(m *machine) func() { m.killProcess(); return m.startProcess },
-		"witness ahead": func(m *machine) func() {
-			m.setWitnessFault(witness.Fault{Offset: time.Hour})
-			return m.repairClocks
-		},
-	} {
+	for name, inject := range interruptions {
 		for _, faultyCount := range []int{1, 3} {
 			t.Run(fmt.Sprint(name, "/", faultyCount), func(t *testing.T) {
-				s := newScenario(t, Options{Seed: 1, MayFreeze: true})
+				s := newScenario(t, Options{Seed: 1, MayFreeze: true, MaxFormat: formatWithoutSyncLeases})
 				running := s.getMachines("c1", "b1", "b2")
 				previousIDs := listRaftIDs(running)
 				s.getMachine("a1").killProcess()

@@ -44,6 +44,9 @@ func (n *network) sendEnvelope(from, to string, envelope *wire.Envelope) {
 	if envelope.GetLeaseReturn() != nil {
 		c.counts["path: lease return"]++
 	}
+	if c.options.MaxFormat != 0 {
+		envelope.SupportedFormat = uint32(c.options.MaxFormat)
+	}
 	if n.intercept != nil && n.intercept(path, envelope) || n.blocked[path] || n.drawFault() {
 		return
 	}

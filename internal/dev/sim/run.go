@@ -29,7 +29,7 @@ func Run(seed uint64, trace io.Writer) (Counts, error) { return runWithWorkloads
 
 func runWithWorkloads(seed uint64, trace io.Writer, addedWorkloads ...func(*workload)) (Counts, error) {
 	shape := rand.New(rand.NewPCG(seed, 1))
-	c := newCluster(Options{
+	return runCluster(Options{
 		Seed:                seed,
 		MayFreeze:           shape.IntN(3) == 0,
 		DisableLeases:       shape.IntN(20) == 0,
@@ -39,9 +39,13 @@ func runWithWorkloads(seed uint64, trace io.Writer, addedWorkloads ...func(*work
 		MaxFloorAge:         time.Duration(shape.IntN(2)) * shortFloorAge,
 		MayRestoreSnapshots: seed >= firstExtendedSeed && shape.IntN(2) == 0,
 		Trace:               trace,
-	})
+	}, addedWorkloads...)
+}
+
+func runCluster(options Options, addedWorkloads ...func(*workload)) (Counts, error) {
+	c := newCluster(options)
 	c.runOperator()
-	if seed >= FirstAgentSeed {
+	if options.Seed >= FirstAgentSeed {
 		c.addRandomAgents()
 	}
 	isConfined := c.drawChance(0.2)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"slices"
@@ -13,9 +14,13 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/replica/witness"
+	"polaris.example/grantd/internal/state/tables"
 )
 
 var productionQuery = model.Query{Subject: "user:alice", Action: action, Resource: "db/production"}
+
+// defaultMaxFormat is 0 outside TestWithoutSyncLeases.
+var defaultMaxFormat tables.Format
 
 // scenario is a ready cluster under a script. Its history is verified when the test ends.
 type scenario struct {
@@ -30,6 +35,7 @@ type scenario struct {
 func newScenario(t *testing.T, options Options) scenario {
 	t.Helper()
 	cryptotest.SetGlobalRandom(t, options.Seed)
+	options.MaxFormat = cmp.Or(options.MaxFormat, defaultMaxFormat)
 	if *traceRuns {
 		options.Trace = os.Stdout
 	}

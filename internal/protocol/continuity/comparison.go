@@ -97,6 +97,9 @@ func (t *Table) advanceAnchor(l *link, header Header, now event) {
 	}
 }
 
+// GetMeasuredTime returns the clock that measures the silence of a peer. It continues across restarts of the process.
+func (t *Table) GetMeasuredTime(now Sample) time.Duration { return t.timer.getInstant(now).Measured }
+
 // IsBehind reports whether the latest message of node fails to account for MaxGap.
 // A message of another voter can make this true, so the earlier replies of node must then be discarded.
 func (t *Table) IsBehind(node string) bool {

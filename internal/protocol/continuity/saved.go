@@ -12,6 +12,8 @@ const (
 	stateFormat = 1
 	// diskProofSize is the size of an optional suffix, which LoadState ignores in every release.
 	diskProofSize = 1
+	// SyncLeasesSize is the size of another, which precedes it.
+	SyncLeasesSize = 50
 )
 
 // SavedState is what the previous process left in the witness page.
@@ -31,7 +33,7 @@ type stateHeader struct {
 func (t *Table) EncodeState() []byte {
 	// Append fails only for a type of variable size.
 	data, _ := binary.Append(nil, binary.BigEndian, stateHeader{Format: stateFormat, Total: t.timer.total.addHostStep(t.timer.pendingStep)})
-	records := make([]record, min(len(t.peerNames), (MaxStateSize-len(data)-diskProofSize)/binary.Size(record{})))
+	records := make([]record, min(len(t.peerNames), (MaxStateSize-len(data)-SyncLeasesSize-diskProofSize)/binary.Size(record{})))
 	for index := range records {
 		records[index] = t.links[t.peerNames[index]].record
 	}
@@ -49,7 +51,23 @@ func AppendDiskProof(data []byte, isDiskProved bool) []byte {
 
 // HasDiskProof reports whether the previous process knew that the disk of its mark was not restored.
 func (s SavedState) HasDiskProof() bool {
-	return (len(s.Data)-binary.Size(stateHeader{}))%binary.Size(record{}) == diskProofSize && s.Data[0] == stateFormat
+	return len(s.getSuffix())%SyncLeasesSize == diskProofSize
+}
+
+// GetSyncLeases returns the SyncLeasesSize bytes that the previous process appended to the result of EncodeState, or nil.
+func (s SavedState) GetSyncLeases() []byte {
+	if suffix := s.getSuffix(); len(suffix) >= SyncLeasesSize {
+		return suffix[:SyncLeasesSize]
+	}
+	return nil
+}
+
+func (s SavedState) getSuffix() []byte {
+	recordsSize := len(s.Data) - binary.Size(stateHeader{})
+	if recordsSize < 0 || s.Data[0] != stateFormat {
+		return nil
+	}
+	return s.Data[len(s.Data)-recordsSize%binary.Size(record{}):]
 }
 
 // LoadState continues the previous process's links. It must directly follow the first SetNodes. It ignores an unknown format.

@@ -44,6 +44,9 @@ type Log struct {
 	Quorum membership.Quorum
 	// SyncedIndexes holds what each member has acknowledged in this term.
 	SyncedIndexes membership.Values
+	// Endorsements are those of SyncedIndexes. HasSyncLeases is true if some voter is known to require them.
+	Endorsements  membership.Endorsements
+	HasSyncLeases bool
 }
 
 // AdvanceCommit returns the index of a new conditional commit for the voter with raftID, or 0.
@@ -53,7 +56,7 @@ func (l *Leader) AdvanceCommit(log Log, raftID uint64) uint64 {
 	}
 	syncedIndex := log.SyncedIndexes[raftID]
 	log.SyncedIndexes[raftID] = math.MaxUint64
-	index := min(log.Quorum.GetMajorityValue(log.SyncedIndexes), log.OwnSyncedIndex)
+	index := min(log.getQuorumIndex(raftID), log.OwnSyncedIndex)
 	log.SyncedIndexes[raftID] = syncedIndex
 	if index <= max(log.CommitIndex, l.sentIndexes[raftID]) {
 		return 0
@@ -63,6 +66,15 @@ func (l *Leader) AdvanceCommit(log Log, raftID uint64) uint64 {
 	}
 	l.sentIndexes[raftID] = index
 	return index
+}
+
+// getQuorumIndex assumes no endorsement by raftID, which can withdraw it before it syncs the entry.
+func (log Log) getQuorumIndex(raftID uint64) uint64 {
+	if previous, found := log.Endorsements[raftID]; found || log.HasSyncLeases {
+		log.Endorsements[raftID] = membership.Endorsement{IsRequired: previous.IsRequired || log.HasSyncLeases}
+		defer func() { log.Endorsements[raftID] = previous }()
+	}
+	return log.Quorum.GetEndorsedValue(log.SyncedIndexes, log.Endorsements)
 }
 
 // OmitMessage reports whether message only announces a commit index that its recipient derives itself.

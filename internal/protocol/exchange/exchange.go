@@ -11,6 +11,7 @@ import (
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/protocol/peers"
 	"polaris.example/grantd/internal/protocol/relay"
+	"polaris.example/grantd/internal/protocol/synclease"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -22,6 +23,8 @@ const quorumTimeout = 500 / clock.MillisecondsPerTick
 type Identity struct {
 	lease.HolderID
 	RaftID uint64
+	// Endorsements are those of the message that the process has sent.
+	synclease.Endorsements
 }
 
 // Effects receives the output of an Exchange.
@@ -68,6 +71,8 @@ type Local struct {
 	ReportLimit uint64
 	// HasPendingWrites is true while a write waits for GetAcknowledgedIndex to rise.
 	HasPendingWrites bool
+	// Endorsement is that of this voter's own promise.
+	Endorsement membership.Endorsement
 }
 
 // Exchange is not safe for concurrent use. Each parameter now is a reading of the lease clock, unless it is a clock.Reading.
@@ -126,7 +131,7 @@ func (e *Exchange) ObserveTruncation(lastIndex uint64) { e.grantor.ObserveTrunca
 // Flush recomputes the indexes, and sends the progress messages that are due. It reports whether the confirmed round rose.
 func (e *Exchange) Flush(now time.Duration, local Local) (hasConfirmedRound bool) {
 	e.advanceReport(now, local.ReportLimit)
-	e.advanceRelease(now)
+	e.advanceRelease(now, local.Endorsement)
 	e.advanceAcknowledged(now, local.HasPendingWrites)
 	e.reportToVoters(now, local)
 	e.reportToCheckReplicas(now, local.NodeCount)
@@ -148,6 +153,9 @@ func (e *Exchange) GetLease() (round uint64, sentAt clock.Reading) {
 
 // IsHonoring reports whether this voter honors a lease of node.
 func (e *Exchange) IsHonoring(node string) bool { return e.grantor.IsHonoring(node) }
+
+// GetClearedIndexes returns what each voter is known to have cleared. The result must not be modified.
+func (e *Exchange) GetClearedIndexes() membership.Values { return e.release.GetClearedIndexes() }
 
 // GetReleasedIndex returns the highest index that is known to be released.
 func (e *Exchange) GetReleasedIndex() uint64 { return e.releasedIndex }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"polaris.example/grantd/internal/protocol/lease"
+	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/protocol/relay"
 	"polaris.example/grantd/internal/wire"
 )
@@ -35,7 +36,7 @@ func (e *Exchange) HandleProgress(now time.Duration, from Identity, progress *wi
 	e.lag.observeApplied(from.RaftID, peer.AppliedIndex)
 	e.grantor.ObserveApplied(from.HolderID, peer.AppliedIndex)
 	e.observeReport(now, from.HolderID, progress.GetReportedIndex(), progress.GetHolding(), peer)
-	promise := lease.Promise{Index: progress.GetPromisedIndex(), Incarnations: progress.GetHonoredIncarnations()}
+	promise := lease.Promise{Index: progress.GetPromisedIndex(), Incarnations: progress.GetHonoredIncarnations(), Endorsement: from.Release}
 	e.release.ObserveGrantor(from.RaftID, promise, progress.GetClearedIndex())
 	e.release.ObserveReleased(progress.GetReleasedIndex())
 	for _, holder := range progress.GetForwarded() {
@@ -47,12 +48,13 @@ func (e *Exchange) HandleProgress(now time.Duration, from Identity, progress *wi
 }
 
 // advanceRelease recomputes the promise and the cleared and released indexes.
-func (e *Exchange) advanceRelease(now time.Duration) {
+func (e *Exchange) advanceRelease(now time.Duration, endorsement membership.Endorsement) {
 	if e.applied.IsGrantor {
 		e.clearedIndex, e.promise = e.grantor.AdvanceCleared(now), e.grantor.GetPromise(now)
 		if len(e.promise.Incarnations) > maxPromisedHolderCount {
 			e.promise = lease.Promise{}
 		}
+		e.promise.Endorsement = endorsement
 		e.release.ObserveGrantor(e.self.RaftID, e.promise, e.clearedIndex)
 	}
 	e.releasedIndex = e.release.AdvanceReleased(e.applied.Quorum, e.applied.Index)

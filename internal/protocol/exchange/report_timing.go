@@ -49,6 +49,8 @@ type Topology struct {
 	// Leader is empty if none is known.
 	Leader         string
 	CanCommitEarly bool
+	// HasSyncLeases is true if an early commit takes four voters.
+	HasSyncLeases bool
 	// These describe this replica.
 	IsCheckReplica, HasSubleases, IsSequencingBulkLoad bool
 }
@@ -97,11 +99,14 @@ func (e *Exchange) UpdateTiming(tick clock.Ticks, topology Topology) {
 
 // predictCommitTiming returns the timing of a write under this replica as the leader, or nil without early commits.
 func (e *Exchange) predictCommitTiming(topology Topology, roundTrips []time.Duration, slack time.Duration) *wire.CommitTiming {
+	slices.Sort(roundTrips)
+	if topology.HasSyncLeases && len(roundTrips) > 0 {
+		roundTrips = roundTrips[1:]
+	}
 	if len(roundTrips) < 2 || !topology.CanCommitEarly {
 		return nil
 	}
 	// The leader and its nearest voter lack one for a majority of five.
-	slices.Sort(roundTrips)
 	conditionalCommitAt, commitAt := roundTrips[0], roundTrips[1]
 	// The leader's site applies last, but its report may use the slack.
 	reportAt := max(conditionalCommitAt+e.timing.maxRoundTrip/2, commitAt-slack/2)

@@ -56,7 +56,9 @@ func (e *Exchange) HandleReply(now time.Duration, from Identity, reply *wire.Lea
 	if !isRecent || reply.HolderIncarnation != e.self.Incarnation {
 		return clock.Reading{}, false
 	}
-	e.holder.ObserveReply(from.RaftID, lease.Reply{Round: reply.Round, BarrierIndex: reply.BarrierIndex, Granted: reply.Granted})
+	e.holder.ObserveReply(from.RaftID, lease.Reply{
+		Round: reply.Round, BarrierIndex: reply.BarrierIndex, Granted: reply.Granted, Endorsement: from.Read,
+	})
 	// A refused renewal means that writes wait for this replica. Returning the
 	// lease ends their wait now instead of at its expiry.
 	if !reply.Granted && e.holder.HasLease(from.RaftID) {

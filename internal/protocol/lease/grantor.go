@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"polaris.example/grantd/internal/protocol/clock"
+	"polaris.example/grantd/internal/protocol/membership"
 )
 
 // HolderID names one incarnation of a replica. A restarted replica has applied
@@ -31,6 +32,8 @@ type Request struct {
 type Promise struct {
 	Index        uint64
 	Incarnations []uint64
+	// Endorsement is that of the message with the promise. It also applies to the cleared index in that message.
+	Endorsement membership.Endorsement
 }
 
 type honoredLease struct {

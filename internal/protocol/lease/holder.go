@@ -20,6 +20,7 @@ type Reply struct {
 	Round        uint64
 	BarrierIndex uint64
 	Granted      bool
+	Endorsement  membership.Endorsement
 }
 
 // Holder collects the replies to one replica's rounds. Grantors are named by Raft ID.
@@ -35,6 +36,8 @@ type Holder struct {
 	pending map[uint64][]Reply
 	// confirmedRounds is the highest round of a reply whose barrier is applied.
 	confirmedRounds membership.Values
+	// endorsements are those of confirmedRounds. Each also covers the earlier replies of its grantor.
+	endorsements membership.Endorsements
 	// leaseRounds is the same among granted replies, or 0.
 	// returnedRounds[g] < leaseRounds[g] <= confirmedRounds[g] unless it is 0.
 	leaseRounds    membership.Values
@@ -51,6 +54,7 @@ func NewHolder(previousRound, appliedIndex uint64) *Holder {
 		appliedIndex:    appliedIndex,
 		pending:         map[uint64][]Reply{},
 		confirmedRounds: membership.Values{},
+		endorsements:    membership.Endorsements{},
 		leaseRounds:     membership.Values{},
 		returnedRounds:  membership.Values{},
 		grantedRounds:   membership.Values{},
@@ -96,7 +100,7 @@ func (h *Holder) confirmReply(grantor uint64, reply Reply) bool {
 		return false
 	}
 	h.barrierIndex = max(h.barrierIndex, reply.BarrierIndex)
-	h.confirmedRounds[grantor] = max(h.confirmedRounds[grantor], reply.Round)
+	h.endorsements.RaiseValue(h.confirmedRounds, grantor, reply.Round, reply.Endorsement)
 	if reply.Granted && reply.Round > h.returnedRounds[grantor] {
 		h.leaseRounds[grantor] = max(h.leaseRounds[grantor], reply.Round)
 	}
@@ -126,12 +130,12 @@ func (h *Holder) GetBarrierIndex() uint64 { return h.barrierIndex }
 // it or a later one with an applied barrier. It proves the applied state
 // current for every check that arrived before that round was sent.
 func (h *Holder) GetConfirmedRound(quorum membership.Quorum) uint64 {
-	return quorum.GetMajorityValue(h.confirmedRounds)
+	return quorum.GetEndorsedValue(h.confirmedRounds, h.endorsements)
 }
 
 // GetLease returns the round from whose sending a majority of leases runs, or round 0.
 func (h *Holder) GetLease(quorum membership.Quorum) (round uint64, sentAt clock.Reading) {
-	round = quorum.GetMajorityValue(h.leaseRounds)
+	round = quorum.GetEndorsedValue(h.leaseRounds, h.endorsements)
 	sentAt, known := h.GetSentAt(round)
 	if !known {
 		return 0, clock.Reading{}

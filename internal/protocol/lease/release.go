@@ -12,6 +12,7 @@ type Release struct {
 	// promises and clearedIndexes are by Raft ID.
 	promises       map[uint64]Promise
 	clearedIndexes membership.Values
+	endorsements   membership.Endorsements
 	// reportedIndexes is by incarnation, and holds only indexes above releasedIndex.
 	reportedIndexes map[uint64]uint64
 	releasedIndex   uint64
@@ -21,13 +22,20 @@ type Release struct {
 
 // NewRelease returns a Release that knows of no released index.
 func NewRelease() *Release {
-	return &Release{promises: map[uint64]Promise{}, clearedIndexes: membership.Values{}, reportedIndexes: map[uint64]uint64{}}
+	return &Release{
+		promises: map[uint64]Promise{}, clearedIndexes: membership.Values{}, endorsements: membership.Endorsements{},
+		reportedIndexes: map[uint64]uint64{},
+	}
 }
+
+// GetClearedIndexes returns what each voter has cleared, as of the last AdvanceReleased.
+func (r *Release) GetClearedIndexes() membership.Values { return r.clearedIndexes }
 
 // ObserveGrantor records a promise and the cleared index of the voter with raftID. Both stay true, so their order is irrelevant.
 func (r *Release) ObserveGrantor(raftID uint64, promise Promise, clearedIndex uint64) {
 	if promise.Index > 0 || clearedIndex > 0 {
-		r.promises[raftID], r.clearedIndexes[raftID] = promise, max(r.clearedIndexes[raftID], clearedIndex)
+		r.promises[raftID] = promise
+		r.endorsements.RaiseValue(r.clearedIndexes, raftID, clearedIndex, promise.Endorsement)
 	}
 }
 
@@ -53,9 +61,10 @@ func (r *Release) AdvanceReleased(quorum membership.Quorum, appliedIndex uint64)
 		for _, incarnation := range promise.Incarnations {
 			index = min(index, r.reportedIndexes[incarnation])
 		}
-		r.clearedIndexes[raftID] = max(r.clearedIndexes[raftID], index)
+		r.endorsements.RaiseValue(r.clearedIndexes, raftID, index, promise.Endorsement)
 	}
-	if index := min(max(r.learnedIndex, quorum.GetMajorityValue(r.clearedIndexes)), appliedIndex); index > r.releasedIndex {
+	clearedIndex := quorum.GetEndorsedValue(r.clearedIndexes, r.endorsements)
+	if index := min(max(r.learnedIndex, clearedIndex), appliedIndex); index > r.releasedIndex {
 		r.releasedIndex = index
 		maps.DeleteFunc(r.reportedIndexes, func(_, reportedIndex uint64) bool { return reportedIndex <= index })
 		maps.DeleteFunc(r.promises, func(_ uint64, promise Promise) bool { return promise.Index <= index })

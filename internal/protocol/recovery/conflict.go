@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"slices"
 
 	"polaris.example/grantd/internal/protocol/membership"
@@ -10,7 +11,8 @@ import (
 // The most up-to-date log has every committed entry only if an index and a term identify an entry, and no majority has
 // forgotten one. A memory image can break both, so a replica compares hashes before it lets another log replace its own.
 //
-// An applied entry prevails over an unapplied one, and an intact disk over an old one. Any other conflict is a data loss.
+// An applied entry prevails over an unapplied one, an intact disk over an old one, and an entry that its holder may have
+// cleared before a restart over one that it has not. If neither has, the later log prevails. Any other conflict is a data loss.
 
 // isSameHistory is false if an accepted data loss separates the two logs.
 func isSameHistory(local Local, other *wire.LogSummary) bool {
@@ -48,8 +50,33 @@ func isTailObsolete(local Local, offers []*wire.Offer) bool {
 	return slices.ContainsFunc(offers, func(offer *wire.Offer) bool {
 		applied := offer.Log.GetApplied()
 		lacksAppliedEntry := hasAppliedMore(local, offer.Log) && local.GetEntryID(applied.Index).GetHash() != applied.Hash
-		return lacksAppliedEntry || isMoreReliable(offer.Condition, local.Condition) && hasTailConflict(local, offer.Log)
+		return lacksAppliedEntry || compareTails(local, offer) < 0 && hasTailConflict(local, offer.Log)
 	})
+}
+
+// compareTails is positive if this replica's unapplied entries prevail over conflicting ones of offer, negative if those do, and else 0.
+// A released entry was cleared by a node that is no image, and that node's log never yields to one with an uncleared tail.
+func compareTails(local Local, offer *wire.Offer) int {
+	isUncleared, isOtherUncleared := local.Log.GetIsTailUncleared(), offer.Log.GetIsTailUncleared()
+	switch {
+	case isMoreReliable(local.Condition, offer.Condition):
+		return 1
+	case isMoreReliable(offer.Condition, local.Condition):
+		return -1
+	case isUncleared && isOtherUncleared:
+		own := &wire.Offer{LastTerm: local.LastTerm, LastIndex: local.LastIndex}
+		return cmp.Or(compareLogs(own, offer), slices.CompareFunc(local.Log.TermEnds, offer.Log.TermEnds, compareHashes))
+	case isOtherUncleared:
+		return 1
+	case isUncleared:
+		return -1
+	default:
+		return 0
+	}
+}
+
+func compareHashes(left, right *wire.EntryID) int {
+	return cmp.Compare(left.GetHash(), right.GetHash())
 }
 
 func isMoreReliable(condition, other wire.DiskCondition) bool {
@@ -60,7 +87,7 @@ func isMoreReliable(condition, other wire.DiskCondition) bool {
 func findConflictingNode(local Local, offers []*wire.Offer) string {
 	own := &wire.Offer{LastTerm: local.LastTerm, LastIndex: local.LastIndex}
 	for _, offer := range offers {
-		isDecided := isTailObsolete(local, offers) || isMoreReliable(local.Condition, offer.Condition) && compareLogs(own, offer) > 0
+		isDecided := isTailObsolete(local, offers) || compareTails(local, offer) > 0 && compareLogs(own, offer) > 0
 		if isForked(local, offer.Log) || hasTailConflict(local, offer.Log) && !isDecided {
 			return offer.Node
 		}

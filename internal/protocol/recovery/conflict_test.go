@@ -64,3 +64,23 @@ func TestColdStartComparesTheContentsOfLogs(t *testing.T) {
 		})
 	}
 }
+
+// Site a has the longest logs, and no voter has applied the conflicting entries.
+func TestUnclearedTailYieldsInAColdStart(t *testing.T) {
+	for name, test := range map[string]struct {
+		isSiteAUncleared, areOthersUncleared bool
+		expectedFounder                      string
+	}{
+		"the short log may be cleared": {true, false, "b1"},
+		"the long log may be cleared":  {false, true, "a1"},
+		"neither is cleared":           {true, true, "a1"},
+	} {
+		siteA, others := newLog(intact, "abxyz", 2), newLog(intact, "abr", 2)
+		siteA.Log.IsTailUncleared, others.Log.IsTailUncleared = test.isSiteAUncleared, test.areOthersUncleared
+		cluster := newTestCluster(siteA, siteA, others, others, others)
+		cluster.runTicks()
+		if founders := cluster.listFounders(); founders != test.expectedFounder {
+			t.Errorf("%s: founders = %q, expected %q", name, founders, test.expectedFounder)
+		}
+	}
+}

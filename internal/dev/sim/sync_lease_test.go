@@ -1,0 +1,186 @@
+//go:build integration
+
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/protocol/synclease"
+	"polaris.example/grantd/internal/wire"
+)
+
+// These scenarios have no image. They show when sync leases let three voters serve, and how the other waits end.
+
+var survivorNames = []string{"c1", "b1", "b2"}
+
+// interruptSurvivors kills site a, and after delay gives faultyCount of the others a long fault.
+func (s scenario) interruptSurvivors(delay time.Duration, inject func(*machine) func(), faultyCount int) (running []*machine) {
+	running = s.getMachines(survivorNames...)
+	s.killReplicas("a1", "a2")
+	s.runFor(delay)
+	var repairs []func()
+	for _, m := range running[:faultyCount] {
+		repairs = append(repairs, inject(m))
+	}
+	s.runFor(2 * minImageAge)
+	for _, repair := range repairs {
+		repair()
+	}
+	s.runFor(failoverTimeout)
+	return running
+}
+
+func runWithInterruptions(t *testing.T, options Options, delay time.Duration, repair func(s scenario, running []*machine)) {
+	for name, inject := range interruptions {
+		for _, faultyCount := range []int{1, 3} {
+			t.Run(fmt.Sprint(name, "/", faultyCount), func(t *testing.T) {
+				s := newScenario(t, options)
+				previousIDs := listRaftIDs(s.getMachines(survivorNames...))
+				running := s.interruptSurvivors(delay, inject, faultyCount)
+				repair(s, running)
+				s.verifyService(running)
+				s.expectRaftIDs(running, previousIDs)
+			})
+		}
+	}
+}
+
+func TestPinnedTripleOutlastsAnInterruption(t *testing.T) {
+	runWithInterruptions(t, Options{Seed: 1, MayFreeze: true}, pinTimeout, func(scenario, []*machine) {})
+}
+
+func TestTripleWithVMClockDevicesNeedsNoPin(t *testing.T) {
+	runWithInterruptions(t, Options{Seed: 1, MayFreeze: true, VMClockNodes: survivorNames}, 0, func(scenario, []*machine) {})
+}
+
+func (s scenario) requireWaitForFourthVoter(running []*machine) {
+	s.t.Helper()
+	for _, m := range running {
+		status := m.getStatus()
+		if status.Ready || !strings.Contains(status.WaitingFor, "a fourth voter") || !strings.Contains(status.OperatorAction, "confirm-disks") {
+			s.t.Fatalf("%s waits for %q and advises %q, expected a wait for a fourth voter", m.name, status.WaitingFor, status.OperatorAction)
+		}
+	}
+}
+
+func TestInterruptedTripleWaitsForAFourthVoter(t *testing.T) {
+	runWithInterruptions(t, Options{Seed: 1, MayFreeze: true}, 0, func(s scenario, running []*machine) {
+		s.requireWaitForFourthVoter(running)
+		s.getMachine("a1").startProcess()
+		s.runFor(failoverTimeout)
+		s.verifyService(running)
+		// The fourth voter has restored the leases among the three.
+		s.killReplicas("a1")
+		s.runFor(failoverTimeout)
+	})
+}
+
+func TestInterruptedTripleServesAfterAConfirmation(t *testing.T) {
+	runWithInterruptions(t, Options{Seed: 1, MayFreeze: true}, 0, func(s scenario, running []*machine) {
+		s.requireOneConfirmation(running)
+		s.runFor(failoverTimeout)
+	})
+}
+
+// This is what site a sees of an image of c1.
+func TestRivalOfAPinnedTripleWaitsForAConfirmation(t *testing.T) {
+	s, split := newScenario(t, Options{Seed: 1, MayFreeze: true}), imageSplits[0]
+	s.connectOnly(split.getWriters())
+	s.runFor(failoverTimeout)
+	s.connectOnly(split.getRivals())
+	rivals := s.getMachines(split.getRivals()...)
+	s.runFor(failoverTimeout)
+	s.requireWaitForFourthVoter(rivals)
+	s.requireOneConfirmation(rivals)
+	s.runFor(failoverTimeout)
+	s.verifyService(rivals)
+}
+
+// A rejoin of site a would take a quorum of the other three.
+func TestInterruptedTripleStartsColdWithRebootedVoters(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, MayFreeze: true, MayRestoreSnapshots: true})
+	running := s.interruptSurvivors(0, pauseProcess, 1)
+	s.getMachine("a1").bootMachine()
+	s.streamChecks(running, failoverTimeout, s.expectUndecided)
+	s.runFor(failoverTimeout)
+	s.getMachine("a2").bootMachine()
+	s.requireReady(s.machines...)
+}
+
+func TestLossOfTwoVotersStopsNoCheckAndStallsWritesOnce(t *testing.T) {
+	const maxStall = 2500 * time.Millisecond
+	for name, inject := range map[string]func(*machine){
+		"power loss": (*machine).killProcess,
+		"crash":      (*machine).crashProcess,
+		"hung disk":  func(m *machine) { m.process.minTaskDelay = time.Hour },
+	} {
+		for _, faultyNames := range [][]string{{"a1"}, {"a1", "a2"}, {"b1", "b2"}} {
+			for _, hasVMClock := range []bool{false, true} {
+				t.Run(fmt.Sprint(name, faultyNames, "VMClock=", hasVMClock), func(t *testing.T) {
+					s := newScenario(t, Options{Seed: 1, MayFreeze: true, HasVMClock: hasVMClock})
+					faulty := s.getMachines(faultyNames...)
+					healthy, startedAt := s.getOthers(faulty...), s.now
+					s.requireGrant(healthy[0], time.Hour)
+					for _, m := range faulty {
+						inject(m)
+					}
+					failedAt := s.now
+					s.streamChecks(healthy, failoverTimeout, s.expectAllowed)
+					s.requireGrant(healthy[0], time.Hour)
+					t.Logf("a write took %v before the fault, and %v after it", failedAt-startedAt, s.now-failedAt)
+					if s.now-failedAt > maxStall {
+						t.Errorf("writes stalled for %v, expected at most %v", s.now-failedAt, maxStall)
+					}
+					s.runFor(failoverTimeout)
+					s.verifyService(healthy)
+				})
+			}
+		}
+	}
+}
+
+// Site a reaches only c1, so it needs the leases that c1 relays from site b.
+func TestRelayedStatesRestoreSyncLeases(t *testing.T) {
+	s, split := newScenario(t, Options{Seed: 1, MayFreeze: true}), imageSplits[0]
+	previousIDs := listRaftIDs(s.machines)
+	s.connectOnly(split.getWriters(), split.staleNames)
+	s.runFor(failoverTimeout)
+	s.connectOnly(split.getWriters(), split.getRivals())
+	s.runFor(placementTimeout)
+	s.verifyService(s.machines)
+	s.expectRaftIDs(s.machines, previousIDs)
+}
+
+// An image of c1 could give site b its vote for the same term.
+func TestTripleElectsNoLeaderBeforeItsPin(t *testing.T) {
+	s, split := newScenario(t, Options{Seed: 1, MayFreeze: true}), imageSplits[0]
+	s.connectOnly(split.getRivals())
+	for _, m := range s.getMachines(split.getRivals()...) {
+		s.scheduleEvent(synclease.HeldDuration, func() {
+			if m.isLeader() {
+				s.recordFailure("%s leads, although site b may hold sync leases", m.name)
+			}
+		})
+	}
+	s.runFor(failoverTimeout)
+}
+
+// a1 acknowledges the revoke, but nothing shows that it has applied it. With an image of c1, site a could miss it.
+func TestTripleReleasesNoWriteBeforeItsPin(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, MayFreeze: true, DisableLeases: true})
+	leader := s.getLeader()
+	target := s.requireGrant(leader, time.Hour)
+	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
+		return path.from == "a2" || path.from == "a1" && envelope.GetRaft() == nil
+	}
+	cutAt := s.now
+	s.requireRevoke(leader, target)
+	if s.now-cutAt < synclease.HeldDuration {
+		t.Errorf("three voters released a revoke after %v, although site a may hold sync leases", s.now-cutAt)
+	}
+	s.expectReasonAt(s.getMachines(survivorNames...), pb.Reason_REVOKED)
+}

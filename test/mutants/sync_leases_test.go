@@ -1,0 +1,154 @@
+//go:build integration
+
+package mutants
+
+const (
+	syncHolderFile    = "protocol/synclease/holder.go"
+	syncGrantorFile   = "protocol/synclease/grantor.go"
+	syncTableFile     = "protocol/synclease/table.go"
+	syncResponsesFile = "protocol/synclease/responses.go"
+	endorsedRaftFile  = "protocol/endorsed_raft.go"
+	syncLeasePackage  = "protocol/synclease"
+)
+
+var syncLeaseMutants = []mutant{
+	{
+		name: "any three replies confirm a round",
+		edits: []edit{
+			{"protocol/lease/holder.go", "GetEndorsedValue(h.confirmedRounds, h.endorsements)", "GetMajorityValue(h.confirmedRounds)"},
+		},
+		scenario:        "TestYoungImageRevivesNoGrant/c1_.b1_b2.*",
+		expectedFailure: `P2`,
+	},
+	{
+		name: "any three voters release a write",
+		edits: []edit{
+			{"protocol/lease/release.go", "GetEndorsedValue(r.clearedIndexes, r.endorsements)", "GetMajorityValue(r.clearedIndexes)"},
+		},
+		scenario:        "TestTripleReleasesNoWriteBeforeItsPin",
+		expectedFailure: `released a revoke`,
+	},
+	{
+		name:            "any three acknowledgements commit",
+		edits:           []edit{{syncResponsesFile, "GetEndorsedValue(a.Indexes, a.Endorsements)", "GetMajorityValue(a.Indexes)"}},
+		scenario:        "TestImageWithinASyncLeaseForksNoLog",
+		expectedFailure: `applied another history`,
+	},
+	{
+		name: "any three voters commit early",
+		edits: []edit{
+			{"protocol/earlycommit/earlycommit.go", "GetEndorsedValue(log.SyncedIndexes, log.Endorsements)", "GetMajorityValue(log.SyncedIndexes)"},
+		},
+		scenario:        "TestImageWithinASyncLeaseForksNoLog",
+		expectedFailure: `applied another history`,
+	},
+	{
+		name:            "any three votes elect",
+		edits:           []edit{{syncResponsesFile, "GetEndorsedValue(v.granted, v.endorsements)", "GetMajorityValue(v.granted)"}},
+		scenario:        "TestTripleElectsNoLeaderBeforeItsPin",
+		expectedFailure: `leads, although`,
+	},
+	{
+		name:            "sync lease never expires",
+		edits:           []edit{{syncHolderFile, "now-p.requestedAt[index] > HeldDuration", "false"}},
+		scenario:        "TestYoungImageRevivesNoGrant/c1_.b1_b2.*",
+		expectedFailure: `P2`,
+	},
+	{
+		name:            "sync lease is not honored",
+		edits:           []edit{{syncTableFile, "honoredDuration = HeldDuration + 10*time.Millisecond", "honoredDuration = 0"}},
+		scenario:        "TestTripleElectsNoLeaderBeforeItsPin",
+		expectedFailure: `leads, although`,
+	},
+	{
+		name:            "one grantor restores a sync lease",
+		edits:           []edit{{syncHolderFile, "t.others&^(1<<voterIndex))", "t.others)"}},
+		scenario:        "TestYoungImageRevivesNoGrant/c1_.b1_b2.*",
+		expectedFailure: `P2`,
+	},
+	{
+		name:            "leader without a quorum gets followers",
+		edits:           []edit{{"protocol/synclease/liveness.go", "return followers.getCount() > 3 ||", "return true ||"}},
+		scenario:        "TestYoungImageOfALeaderGetsNoFollower",
+		expectedFailure: `accepted entries`,
+	},
+	{
+		name:            "restart loses the pin",
+		edits:           []edit{{"protocol/links.go", "options.Links.GetSyncLeases()", "nil"}},
+		scenario:        "TestPinnedTripleOutlastsAnInterruption/kill",
+		expectedFailure: `NO_QUORUM`,
+	},
+	{
+		name:            "sync states are not relayed",
+		edits:           []edit{{syncTableFile, "states = append(states, t.peers[index].state)", "_ = index"}},
+		scenario:        "TestRelayedStatesRestoreSyncLeases",
+		expectedFailure: `a write through the healthy`,
+	},
+	{
+		name:            "confirmation restores no sync lease",
+		edits:           []edit{{"protocol/recover.go", "d.confirmSyncLeases(sentRound)", ""}},
+		scenario:        "TestRivalOfAPinnedTripleWaitsForAConfirmation",
+		expectedFailure: `NO_QUORUM`,
+	},
+	{
+		name:            "every tail counts as cleared",
+		edits:           []edit{{"protocol/log_summary.go", "n.inheritedIndex <= n.summary.Index", "false"}},
+		scenario:        "TestUnclearedEntriesOfAnImageYieldInAColdStart",
+		expectedFailure: `contradict each other`,
+	},
+	{
+		name:            "tail counts as uncleared after a restart",
+		edits:           []edit{{"protocol/log_summary.go", "n.inheritedIndex <= n.summary.Index", "true"}},
+		scenario:        "TestUnclearedEntriesOfAnImageYieldInAColdStart",
+		expectedFailure: `expected REVOKED`,
+	},
+	{
+		name:            "restoration ignores the barrier",
+		edits:           []edit{{syncHolderFile, "local.Applied.hasReached(p.barriers[index])", "true"}},
+		testPackage:     syncLeasePackage,
+		scenario:        "TestRestorationWaitsForTheBarrier",
+		expectedFailure: `can read: true`,
+	},
+	{
+		name:            "learner restores a sync lease",
+		edits:           []edit{{syncHolderFile, "!local.canVote(p.state.GetRaftId())", "false"}},
+		testPackage:     syncLeasePackage,
+		scenario:        "TestRestorationCountsNoVoterBeforeItsSwap",
+		expectedFailure: `can read: true`,
+	},
+	{
+		name:            "pin permits a release at once",
+		edits:           []edit{{syncGrantorFile, "local.LeaseClock >= t.releasableAt[index]", "true"}},
+		testPackage:     syncLeasePackage,
+		scenario:        "TestReleaseWaitsForTheReadLeasesOfAnImage",
+		expectedFailure: `write: true; expected`,
+	},
+	{
+		name:            "pin counts an earlier statement",
+		edits:           []edit{{syncGrantorFile, " || p.answeredRound < t.expiredRounds[index]", ""}},
+		testPackage:     syncLeasePackage,
+		scenario:        "TestPinNeedsStatementsAfterTheOwnExpiry",
+		expectedFailure: `without a pin`,
+	},
+	{
+		name:            "triple is pinned after an interruption",
+		edits:           []edit{{syncGrantorFile, " && t.selectLeasedTriples()&triple != 0", ""}},
+		testPackage:     syncLeasePackage,
+		scenario:        "TestInterruptionBeforeThePinPreventsIt",
+		expectedFailure: `can read: true`,
+	},
+	{
+		name:            "two pins have one ID",
+		edits:           []edit{{syncGrantorFile, "t.expiryID++", ""}},
+		testPackage:     syncLeasePackage,
+		scenario:        "TestEachPinHasItsOwnID",
+		expectedFailure: `two pins form a quorum`,
+	},
+	{
+		name:            "returned sync lease is still used",
+		edits:           []edit{{syncHolderFile, "t.peers[voterIndex].held &^= returned", "_ = voterIndex"}},
+		testPackage:     syncLeasePackage,
+		scenario:        "TestReturnedLeasesShortenTheWaitAndStayReturned",
+		expectedFailure: `against a pinned triple`,
+	},
+}
