@@ -8,3 +8,5 @@ Found by an independent model tester of the recovery fixes.
 - **Cost.** One lookup in memory for each sync. No further I/O. If a node's first start after the upgrade has the wrong disk, the right one is unverified.
 - **Rejected.** A machine ID on the disk was designed and not built. It condemns a current disk that ran on another machine and returned, and it misses two forks of a disk on one machine.
 - **Test.** `TestDiskOfAReplacedMachineHidesNoThirdRestore`, `TestSavedMarkWithoutAHistoryVerifiesNoDisk`, and two mutants.
+
+A model tester of the fixes noticed that a mark with another machine's key passed its position on to this machine's, so a second restore of that copy counted as verified. The position is now dropped (`TestCopiedDirectoryHidesNoThirdLostDisk`).

@@ -13,12 +13,15 @@ A protocol that serves in the first run therefore allows a revoked grant in the 
 | One voter is missing, and the others have had no majority for over T. | The missing voter commits the revoke with two others, which then resume from images of the start of the outage. If only three are connected, one image suffices. |
 | A site is down, and a third machine reboots. | The site is only cut off, and commits the revoke with that machine, which is then restored from a snapshot. |
 | Three machines reboot, or a site loses power and a third machine reboots before it returns. | The three commit the revoke behind a partition, and are restored from snapshots. |
-| Under `max_unconfirmed_outage`: three machines reboot after a long clock outage. | The snapshots are from early in the outage, and older than the setting. The floor has stood still since, so it dates no disk. |
+| Under `max_unconfirmed_outage`: all five machines reboot after a long clock outage. | The snapshots are from early in the outage, and older than the setting. The floor has stood still since, so it dates no disk. |
 
-The first three rows need only a young image. A voter's log could prove an image younger than T, and so admit it without breaking the written promise for older ones.
+An independent model tester checked the rows. The fourth and the fifth are proofs within the fault model. The last two need three restores, which the manual promises to refuse.
+
+The first three are a trade-off, not an impossibility: their second run has a young image, against which the manual promised nothing when they were found. A voter's log could prove an image younger than T, and so admit it without breaking the written promise for older ones.
 That was rejected, because it would turn a refusal into a lost revoke for the young ones.
 
-One refusal is conservative. Under `max_unconfirmed_outage`, a disk that was recent when its process started becomes unverified by waiting for a site that has no power.
+Two refusals under `max_unconfirmed_outage` are conservative. If only three machines reboot after a clock outage, a revoke that the other two have just appended could date their disks.
+And a disk that was recent when its process started becomes unverified by waiting for a site that has no power.
 Judging its age at the start needs a time at that start. A node without a quorum has only its own witness, which a restore rolls back too, or its own timebases, one of which may run fast.
 
 VMClock devices or `saved_mark_beyond_restore` exclude the images, and the latter the restores too.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/model/evidence"
 	"polaris.example/grantd/internal/protocol/clock"
@@ -156,12 +157,17 @@ func NewNode(options NodeOptions) *Node {
 	if err != nil {
 		options.Logger.Warn("cannot load the clock's baseline; taking another voter's", "error", err)
 	}
+	markedCommit := options.SavedMark.Commit
+	if options.SavedMark.HasOtherKey {
+		// The machine that saved it may have committed more since.
+		markedCommit = model.LogPosition{}
+	}
 	options.MaxFloorAge = cmp.Or(options.MaxFloorAge, recovery.DefaultMaxFloorAge)
 	n := &Node{
 		config:  options.Config,
 		Checker: Checker{environment: options.Environment},
 		disk: markedDisk{
-			Disk: options.Disk, environment: options.Environment, logger: options.Logger, markedCommit: new(options.SavedMark.Commit),
+			Disk: options.Disk, environment: options.Environment, logger: options.Logger, markedCommit: &markedCommit,
 		},
 		incarnation: options.Incarnation,
 		random:      options.Random,

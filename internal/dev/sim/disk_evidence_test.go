@@ -53,7 +53,7 @@ func TestShortPowerLossNeedsOneConfirmationByDefault(t *testing.T) {
 
 func TestCopiedDirectoryHidesNoThirdLostDisk(t *testing.T) {
 	for name, editMark := range map[string]func(*savedMark){
-		"without the saved mark": func(mark *savedMark) { mark.Mark = nil },
+		"without the saved mark": func(mark *savedMark) { *mark = savedMark{} },
 		"with the saved mark":    func(mark *savedMark) { mark.HasOtherKey = true },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -66,6 +66,9 @@ func TestCopiedDirectoryHidesNoThirdLostDisk(t *testing.T) {
 			}
 			editMark(&copied.savedMark)
 			holders[2].restoreSnapshot(copied, true)
+			s.requireBlockedColdStart("c1 (an unfinished replacement)")
+			// The machine now has a saved mark of its own.
+			holders[2].restoreSnapshot(copied, false)
 			s.requireBlockedColdStart("c1 (an unfinished replacement)")
 			s.requireQuarantine()
 		})
