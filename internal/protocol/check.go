@@ -74,6 +74,8 @@ type Wait struct {
 	// index, if nonzero, must be released.
 	index       uint64
 	isExpensive bool
+	// IsForExpiry is true if a check waits until no renewal can follow. That lasts as long as writes stall.
+	IsForExpiry bool
 }
 
 // IsExpensive reports whether a check exceeded its budget, so that only an attempt with CheckBatch.Yield can decide it.
@@ -261,6 +263,7 @@ func evaluateGroup(view *View, index uint64, interval model.Interval, group []*C
 		case checkindex.IsOverBudget(check.Decision):
 		case view.checkIndex.MayBeRenewed(check.Query, &check.Decision, horizon, interval, view.maxFinalExpiry, &budget):
 			wait.lowerIndex(view.releasedIndex + 1)
+			wait.IsForExpiry = true
 		case check.awaitsNarrowerInterval(view, interval):
 			wait.round = cmp.Or(wait.round, check.narrowingRound)
 		case check.Decision.ChangedIndex <= view.releasedIndex:

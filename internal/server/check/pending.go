@@ -31,6 +31,8 @@ type pendingBatch struct {
 	onDecided func(checks []protocol.Check)
 	// onExpensive, unless nil, runs there at most once before it, with all checks. Then onDecided gets only those that were undecided.
 	onExpensive func(checks []protocol.Check)
+	// onProgress, unless nil, runs likewise after each attempt that has decided only some checks.
+	onProgress func(checks []protocol.Check)
 }
 
 // StartChecks decides the checks of batch that need neither a wait nor much work. It never blocks, and
@@ -123,15 +125,23 @@ func (b *pendingBatch) reportExpensiveChecks() {
 		b.retryChecks()
 		return
 	}
-	checks := b.batch.Checks
-	b.batch.Checks = slices.DeleteFunc(slices.Clone(checks), func(check protocol.Check) bool { return check.Decided })
-	b.onExpensive(checks)
+	b.onExpensive(b.retainUndecidedChecks())
 	b.onExpensive = nil
 	b.startWait()
 }
 
+// retainUndecidedChecks returns all checks that the batch had before.
+func (b *pendingBatch) retainUndecidedChecks() []protocol.Check {
+	checks := b.batch.Checks
+	b.batch.Checks = slices.DeleteFunc(slices.Clone(checks), func(check protocol.Check) bool { return check.Decided })
+	return checks
+}
+
 func (b *pendingBatch) retryChecks() {
 	if b.batch.CountUndecided() > 0 && !b.pipeline.StartChecks(&b.batch) {
+		if b.onProgress != nil && b.batch.CountUndecided() < len(b.batch.Checks) {
+			b.onProgress(b.retainUndecidedChecks())
+		}
 		b.startWait()
 		return
 	}

@@ -108,22 +108,31 @@ func (p *Pipeline) DecideChecks(
 
 // DecideForwardedChecks decides the checks that a check process has received. That process records them.
 // Unless batch.HasExceededBudget, it leaves the expensive ones undecided, so that the others are not answered with them.
-func (p *Pipeline) DecideForwardedChecks(ctx context.Context, batch *protocol.CheckBatch) {
+// It does the same for those that wait for a final expiry, and then returns true.
+func (p *Pipeline) DecideForwardedChecks(ctx context.Context, batch *protocol.CheckBatch) (isWaiting bool) {
 	request, err := p.Admission.StartRequest(batch.Caller.GetSubject(), admission.Check)
 	defer request.Finish()
 	if cmp.Or(err, addCheckMemory(&request, len(batch.Checks))) != nil {
 		batch.Fail(errShedCheck)
-		return
+		return false
 	}
 	if batch.HasExceededBudget {
 		if !p.tryExpensiveChecks(ctx, &request, batch) {
 			p.finishChecks(ctx, &request, batch)
 		}
-		return
+		return false
 	}
-	if !p.tryChecks(ctx, &request, batch) && !p.waitUntilExpensive(ctx, &request, batch) {
-		p.tryEachCheck(ctx, &request, batch)
+	for !p.tryChecks(ctx, &request, batch) {
+		switch {
+		case batch.Wait.IsExpensive():
+			p.tryEachCheck(ctx, &request, batch)
+			return false
+		case batch.Wait.IsForExpiry && batch.CountUndecided() < len(batch.Checks):
+			return true
+		}
+		p.waitForChecks(ctx, &request, batch)
 	}
+	return false
 }
 
 func addCheckMemory(request *admission.Request, checkCount int) *apierror.Error {
@@ -170,14 +179,18 @@ func (p *Pipeline) finishChecks(ctx context.Context, request *admission.Request,
 
 // waitUntilExpensive alternates waits and attempts until a check exceeds its budget, or all are decided.
 func (p *Pipeline) waitUntilExpensive(ctx context.Context, request *admission.Request, batch *protocol.CheckBatch) (isDone bool) {
-	resumed := make(chan struct{}, 1)
 	for !isDone && !batch.Wait.IsExpensive() {
-		request.EndStep()
-		p.Backend.WaitForChecks(ctx, batch, func() { resumed <- struct{}{} })
-		<-resumed
+		p.waitForChecks(ctx, request, batch)
 		isDone = p.tryChecks(ctx, request, batch)
 	}
 	return isDone
+}
+
+func (p *Pipeline) waitForChecks(ctx context.Context, request *admission.Request, batch *protocol.CheckBatch) {
+	resumed := make(chan struct{}, 1)
+	request.EndStep()
+	p.Backend.WaitForChecks(ctx, batch, func() { resumed <- struct{}{} })
+	<-resumed
 }
 
 // tryEachCheck decides the cheap checks of a batch that has exceeded its budget, by giving each a budget of its own.

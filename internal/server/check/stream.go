@@ -191,11 +191,16 @@ func (s *Stream) deferUndecidedChecks(buffers *sliceBuffers) {
 		forwarder.ForwardChecks(pending.batch.Checks, (&forwardedChecks{stream: s, pending: pending, ids: pendingIDs}).addDecidedCheck)
 		return
 	}
+	takeDecidedChecks := func(checks []protocol.Check) *sliceBuffers {
+		decided := &sliceBuffers{batch: protocol.CheckBatch{Caller: pending.batch.Caller, Checks: checks}, ids: pendingIDs}
+		pendingIDs = decided.removeUndecidedChecks()
+		return decided
+	}
+	pending.onProgress = func(checks []protocol.Check) { s.answerChecks(takeDecidedChecks(checks)) }
 	pending.onExpensive = func(checks []protocol.Check) {
-		cheap := sliceBuffers{batch: protocol.CheckBatch{Caller: pending.batch.Caller, Checks: checks}, ids: pendingIDs}
-		pendingIDs = cheap.removeUndecidedChecks()
+		cheap := takeDecidedChecks(checks)
 		s.owner.SendMessage(codec.AppendExpensiveIDs(nil, pendingIDs))
-		s.answerChecks(&cheap)
+		s.answerChecks(cheap)
 	}
 	pending.onDecided = func(decided []protocol.Check) {
 		s.pendingCount--

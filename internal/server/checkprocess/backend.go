@@ -88,7 +88,7 @@ func (b *Backend) WaitForChecks(ctx context.Context, batch *protocol.CheckBatch,
 		if response, err := b.callHost(ctx, newForwardRequest(batch)); err != nil {
 			batch.Fail(newHostError(err))
 		} else {
-			storeResults(batch, response.Results)
+			storeResults(batch, response)
 		}
 	}()
 }

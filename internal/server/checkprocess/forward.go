@@ -33,6 +33,8 @@ type forwardedCheck struct {
 type ForwardResponse struct {
 	Results []forwardedResult
 	Rights  protocol.CallerRights
+	// IsWaiting is true if the undecided checks are not expensive, and must be forwarded again.
+	IsWaiting bool
 	// IsCredentialRevoked also covers a retired authority.
 	IsCredentialRevoked bool
 }
@@ -73,14 +75,15 @@ func listResults(batch *protocol.CheckBatch) (results []forwardedResult) {
 	return results
 }
 
-// storeResults updates the checks of batch that newForwardRequest has taken. Those that stay undecided are expensive.
-func storeResults(batch *protocol.CheckBatch, results []forwardedResult) {
+// storeResults updates the checks of batch that newForwardRequest has taken.
+func storeResults(batch *protocol.CheckBatch, response *ForwardResponse) {
+	results := response.Results
 	for position := range batch.Checks {
 		if check := &batch.Checks[position]; !check.Decided {
 			result := results[0]
 			results = results[1:]
 			if !result.Decided {
-				batch.HasExceededBudget = true
+				batch.HasExceededBudget = !response.IsWaiting
 				continue
 			}
 			*check = protocol.Check{

@@ -126,10 +126,11 @@ func (s hostService) DecideChecks(request *ForwardRequest, response *ForwardResp
 	ctx, finish := s.requests.startRequest(s.ctx, request)
 	defer finish()
 	batch := request.newBatch()
-	s.checks.DecideForwardedChecks(ctx, batch)
+	isWaiting := s.checks.DecideForwardedChecks(ctx, batch)
 	view := s.host.view.Load()
 	*response = ForwardResponse{
 		Results:             listResults(batch),
+		IsWaiting:           isWaiting,
 		Rights:              view.GetCallerRights(batch.Caller),
 		IsCredentialRevoked: !view.GetSummary().Access.IsCredentialValid(batch.Caller, model.MinTime),
 	}

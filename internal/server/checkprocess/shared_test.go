@@ -87,7 +87,7 @@ func TestForwardingKeepsTheStampAndEachResult(t *testing.T) {
 		t.Fatalf("the replica got the checks %v", forwarded.Checks)
 	}
 	forwarded.Checks = []protocol.Check{expected[0], expected[2]}
-	storeResults(batch, copyThroughGob(t, &ForwardResponse{Results: listResults(forwarded)}).Results)
+	storeResults(batch, copyThroughGob(t, &ForwardResponse{Results: listResults(forwarded)}))
 	if !reflect.DeepEqual(batch.Checks, expected) {
 		t.Errorf("checks = %v, expected %v", batch.Checks, expected)
 	}
