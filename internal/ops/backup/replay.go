@@ -157,7 +157,7 @@ func (r *replay) planWrites(ctx context.Context) ([]*pb.Write, error) {
 	if err != nil {
 		return nil, err
 	}
-	inactiveUsers, err := r.listInactiveUsers(ctx)
+	inactiveUsers, inactiveReuses, err := r.listInactiveUsers(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -168,7 +168,8 @@ func (r *replay) planWrites(ctx context.Context) ([]*pb.Write, error) {
 	var byID []*pb.Write
 	byName := r.listRetentionWrites()
 	for _, write := range slices.Concat(
-		r.own.reimportRemovals, inactiveUsers, r.lost.revocations, deactivations, formerUsers, renames, r.listNodeRemovals(), reversals,
+		r.own.reimportRemovals, inactiveUsers, r.lost.revocations, deactivations, formerUsers, inactiveReuses,
+		renames, r.listNodeRemovals(), reversals,
 	) {
 		if write, err = r.convertToClusterFormat(ctx, write); err != nil {
 			return nil, err

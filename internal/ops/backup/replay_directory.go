@@ -128,29 +128,46 @@ func (r *replay) listOffboardedUsers() map[string]*pb.DirectoryEntry {
 	return usersBySubject
 }
 
-// listInactiveUsers creates the entries of the lost users that were only deactivated. These writes must precede
-// the repeated suspensions, after which they would count as reuses.
-func (r *replay) listInactiveUsers(ctx context.Context) (writes []*pb.Write, err error) {
+// listInactiveUsers creates the entries of the lost users that were only deactivated. writes must precede the repeated suspensions,
+// after which they would count as reuses. reuses must follow the deletions of the restored users that have their names.
+func (r *replay) listInactiveUsers(ctx context.Context) (writes, reuses []*pb.Write, err error) {
 	usersBySubject := r.listOffboardedUsers()
 	for subject := range r.listReleasedSubjects() {
 		delete(usersBySubject, subject)
 	}
 	delete(usersBySubject, r.own.recoverySubject)
 	present, err := r.findByAttribute(ctx, pb.DirectoryEntry_USER, pb.DirectoryEntry_TARGET, slices.Sorted(maps.Keys(usersBySubject))...)
+	if err != nil {
+		return nil, nil, err
+	}
 	for _, user := range present {
 		delete(usersBySubject, user.Target)
+	}
+	var names []string
+	for _, user := range usersBySubject {
+		names = append(names, user.Name)
+	}
+	namesakes, err := r.findByAttribute(ctx, pb.DirectoryEntry_USER, pb.DirectoryEntry_NAME, names...)
+	isNameUsed := map[string]bool{}
+	for _, user := range namesakes {
+		isNameUsed[model.LowercaseASCII(user.Name)] = true
 	}
 	isCreated := map[string]bool{}
 	for _, version := range r.lost.userVersions {
 		isCreated[version.EntryId] = isCreated[version.EntryId] || version.Revision == 0
 	}
 	for _, subject := range slices.Sorted(maps.Keys(usersBySubject)) {
-		if user := proto.CloneOf(usersBySubject[subject]); isCreated[user.EntryId] {
-			user.Active, user.Revision = false, 0
+		user := proto.CloneOf(usersBySubject[subject])
+		user.Active, user.Revision = false, 0
+		switch {
+		case !isCreated[user.EntryId]:
+		case isNameUsed[model.LowercaseASCII(user.Name)]:
+			reuses = append(reuses, newEntryReplacement(user))
+		default:
 			writes = append(writes, newEntryReplacement(user))
 		}
 	}
-	return writes, err
+	return writes, reuses, err
 }
 
 func (r *replay) listReleasedSubjects() map[string]bool {

@@ -120,3 +120,11 @@ func TestReplayOfAShorterExportKeepsTheLaterRetention(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "retention", own.Machine.GetSummary().GetAuditHead().MaxAge, 9000*time.Hour)
 }
+
+func TestReplayCreatesAnInactiveUserAfterDeletingItsNamesake(t *testing.T) {
+	lost, own := newForkedHistories(t, tables.LatestFormat, provisionDana)
+	lost.RunWrite("scim", `deprovision {kind: USER entry_id: "u"}`)
+	lost.RunWrite("scim", `put_directory_entry {entry {kind: USER entry_id: "u2" name: "Dana" target: "Dana"}}`)
+	recoverHistory(lost, own)
+	testutil.RequireEqual(t, "users", describeUsers(own), "Dana active=false")
+}
