@@ -49,13 +49,17 @@ func TestIndexCheckpointRevivesNoRevokedGrant(t *testing.T) {
 			minLoadCount, maxLoadCount int
 		}{
 			{"crash", "kill", func() {}, 0, 1},
-			{"second crash", "kill", func() {}, 0, 1},
+			{"crash with a current checkpoint", "kill", func() {}, 1, 1},
 			{"stop", "stop", func() {}, 0, 0},
 			{"stale file", "stop", func() { replaceCheckpoint(stale) }, 0, 0},
 			{"another node's file", "stop", func() { replaceCheckpoint(s.readCheckpoint("b1")) }, 0, 0},
 			{"restored disk", "kill", func() { s.inject("restore-disk c1") }, 0, 1},
 		} {
 			previousCount, revokedBefore, revokedAfter := s.countCheckpointLoads("c1"), sample[2*index], sample[2*index+1]
+			if test.minLoadCount > 0 {
+				// The bulk load has ended, so no flush can put the state ahead of an existing checkpoint.
+				s.readCheckpoint("c1")
+			}
 			s.requireReason(revokedBefore, pb.Reason_ALLOWED, "c1")
 			s.requireWrite("c1", newRevoke(revokedBefore))
 			s.inject("%s c1", test.stopCommand)

@@ -87,7 +87,7 @@ func restoreDirectoriesAndReboot(t *testing.T, editMark func(*machine)) {
 			for index, m := range restored[2:] {
 				m.restoreSnapshot(currentDisks[2+index], false)
 			}
-			if restored[2].savedMark.Commit.Index == 0 {
+			if strings.Contains(t.Name(), "without_the_commit") {
 				s.requireConfirmation()
 			}
 			s.requireReady(s.machines...)
