@@ -73,3 +73,62 @@ func TestKnownIssueTwoStepsStopRevokesWhileAVoterIsMissing(t *testing.T) {
 		return nil
 	})
 }
+
+// The request skips the comparison that the command makes.
+func TestKnownIssueDirectlyAcceptedTimeAdmitsASmallError(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1})
+	s.setAllWitnessFaults(witness.Fault{Offset: 300 * time.Millisecond})
+	s.runFor(evidenceLifetime)
+	s.acceptTrueTime(s.machines[0])
+	s.runFor(time.Second)
+	testutil.ExpectFailure(t, "ahead of true time", s.takeFailures)
+}
+
+func TestKnownIssueRebootOfAllMachinesInAClockOutageRevivesCredentials(t *testing.T) {
+	const outageDuration = 10 * time.Second
+	s := newScenario(t, Options{Seed: 1, MarkBeyondRestore: true})
+	s.setAllWitnessFaults(witness.Fault{Mode: witness.ModeSilent})
+	s.runFor(outageDuration)
+	previous := s.machines[0].process.node.GetTimeLowerBound()
+	s.bootAll()
+	s.runFor(failoverTimeout)
+	testutil.ExpectFailure(t, "the lower bound fell", func() error {
+		if loss := previous.Sub(s.machines[0].process.node.GetTimeLowerBound()); loss > outageDuration/2 {
+			return fmt.Errorf("the lower bound fell by %v", loss)
+		}
+		return nil
+	})
+}
+
+func TestKnownIssueFastCountersEndACoveredStepWhileASiteIsDown(t *testing.T) {
+	const step = 2 * time.Second
+	s := newScenario(t, Options{Seed: 1})
+	s.allowCoveredStep(2 * step)
+	s.stopVoters("a1", "a2")
+	s.setAllWitnessFaults(witness.Fault{Offset: step})
+	s.runFor(evidenceLifetime)
+	setWitnessFaults(s.getMachines("b1", "b2"), witness.Fault{Mode: witness.ModeSilent, DriftPPM: 1e6})
+	s.runFor(step + maxUncertainty)
+	s.setAllWitnessFaults(witness.Fault{Offset: step})
+	s.runFor(failoverTimeout)
+	testutil.ExpectFailure(t, "ahead of true time", s.takeFailures)
+}
+
+func TestKnownIssueTwoFastVotersFeignAFreeze(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1})
+	c1 := s.getMachine("c1")
+	for _, m := range s.getMachines("a1", "a2") {
+		m.setHostRate(2)
+		m.setWitnessFault(witness.Fault{Mode: witness.ModeSilent, DriftPPM: 1e6})
+	}
+	s.scheduleEvent(3*time.Second, pauseProcess(c1))
+	s.network.partitionMachines([]*machine{c1}, s.machines)
+	s.scheduleEvent(3*time.Second, s.network.healPartitions)
+	s.runFor(failoverTimeout)
+	testutil.ExpectFailure(t, "freeze_detected", func() error {
+		if c1.getStatus().GetFreezeDetected() {
+			return fmt.Errorf("%s reports freeze_detected", c1.name)
+		}
+		return nil
+	})
+}
