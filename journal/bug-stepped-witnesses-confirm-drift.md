@@ -7,3 +7,4 @@ Found by the simulator, in a sweep that a model ran.
 - **Fix.** A witness that contradicts its own baseline confirms no other. The first version covered only the lower bound, and 1 of 800 seeds then left two baselines 10 ms behind. If the rest are no quorum, the replica covers its baseline, and does not narrow it.
 - **Cost.** While a witness has stepped, intervals are as wide as without that voter.
 - **Test.** `TestSteppedWitnessesConfirmNoDriftingWitness`, with a mutant, and `TestSteppedWitnessesLetNoSlowWitnessMoveABaseline`.
+- **Regression.** In a seed that another model ran, a freeze of 43 ms gave a correct witness a step. Beside a dead witness, a drifting one then made two healthy voters refuse. The rule now widens an interval only up to the local baseline (`TestDriftingWitnessWidensNoIntervalAfterAShortFreeze`).

@@ -182,3 +182,21 @@ func TestStepsOfHostClocksEndNoCoveredStepWhileASiteIsDown(t *testing.T) {
 		})
 	}
 }
+
+// After the freeze, the correct witness of c1 contradicts its baseline, which leaves the drifting one among three without a step.
+func TestDriftingWitnessWidensNoIntervalAfterAShortFreeze(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, MayFreeze: true})
+	s.freezeMachines(s.getMachines("c1"), 55*time.Millisecond)
+	s.runFor(5 * time.Second)
+	s.getMachine("a1").killWitness()
+	s.getMachine("b1").setWitnessFault(witness.Fault{DriftPPM: 99e6})
+	s.runFor(2 * time.Second)
+	for range 200 {
+		s.runFor(25 * time.Millisecond)
+		for _, m := range s.getMachines("a2", "b2", "c1") {
+			if !m.isReady() {
+				t.Fatalf("%s refuses with %s, expected that it serves", m.name, m.getStatus().GetError().GetReason())
+			}
+		}
+	}
+}

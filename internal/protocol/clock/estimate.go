@@ -139,7 +139,9 @@ func (t *Tracker) combineVotes(votes []vote, now Reading, floor model.Time) Esti
 	result.hull = model.Interval{Earliest: min(local.Earliest, quorum.Earliest), Latest: max(local.Latest, quorum.Latest)}
 	// A witness that contradicts its own baseline confirms no other.
 	confirmed, isConfirmed := unstepped.getInterval()
-	if isConfirmed {
+	if isConfirmed && t.baseline.isSet {
+		// A correct witness can have a step after a short freeze. The baseline then limits what a falseticker adds.
+		confirmed = intersectIntervals(confirmed, t.baseline.getInterval(now))
 		result.hull = model.Interval{Earliest: min(result.hull.Earliest, confirmed.Earliest), Latest: max(result.hull.Latest, confirmed.Latest)}
 	}
 	result.witnessed = result.hull
