@@ -35,7 +35,8 @@ func TestConsoleDeployment(t *testing.T) {
 	settings.ConsoleURL = proxyURL
 	second := startGlewlwyd(t, f.cluster.Nodes[2].HTTPURL+console.CallbackPath)
 	f.restartWithSignIn(t, map[string]*config.OIDC{"a1": settings, "a2": settings, "b1": second.newSettings()})
-	f.runAsAdmin(t, "entitlement", "create", "logs", "read", "logs/**", "--requester-group", "engineers", "--approvals", "0")
+	f.runAsAdmin(t, "entitlement", "create", "logs", "read", "logs/**", "--approvals", "0",
+		"--requester-group", "engineers", "--requester-group", "oidc:engineers")
 
 	t.Run("second provider", func(t *testing.T) {
 		second.testConsoleSignIn(t, f.newHTTPUser(t), f.cluster.Nodes[2].HTTPURL+console.Path)
