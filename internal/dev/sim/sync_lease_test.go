@@ -184,3 +184,19 @@ func TestTripleReleasesNoWriteBeforeItsPin(t *testing.T) {
 	}
 	s.expectReasonAt(s.getMachines(survivorNames...), pb.Reason_REVOKED)
 }
+
+func TestStartOfSyncLeasesFailsNoCheck(t *testing.T) {
+	runWithSeveralSeeds(t, func(t *testing.T, seed uint64) {
+		s := newScenario(t, Options{Seed: seed, MayFreeze: true, CheckReplicaCount: 1, MaxFormat: formatWithoutSyncLeases})
+		s.requireGrant(s.machines[0], time.Hour)
+		s.streamChecks(s.machines, 2*time.Second, s.expectAllowed)
+		s.options.MaxFormat = 0
+		for end := s.now + 2*time.Second; s.now < end; {
+			startedAt := s.now
+			if s.requireGrant(s.machines[0], time.Hour); s.now-startedAt > time.Second {
+				t.Errorf("a write took %v, expected at most 1s", s.now-startedAt)
+			}
+		}
+		s.requireWaitForFourthVoter(s.interruptSurvivors(0, pauseProcess, 1))
+	})
+}
