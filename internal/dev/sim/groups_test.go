@@ -22,11 +22,6 @@ func TestBundlesUnderFaults(t *testing.T) {
 	defer func(previous bool) { *hasBundles = previous }(*hasBundles)
 	*hasBundles = true
 	totals := runSeeds(t, 1, 3)
-	// Most seeds extend no request.
-	const extension, maxSeed = "group write: elevation, extension=true", 30
-	for seed := uint64(4); totals[extension] == 0 && seed <= maxSeed; seed++ {
-		totals[extension] = runSeeds(t, seed, 1)[extension]
-	}
 	for _, name := range []string{"update_entitlement", "approve_request", "elevation, extension=false", "elevation, extension=true"} {
 		if totals["group write: "+name] == 0 {
 			t.Errorf("no seed reached %q", "group write: "+name)

@@ -4,6 +4,7 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -47,7 +48,12 @@ func TestClockFaultHidesNoMemoryImage(t *testing.T) {
 	for name, injectFault := range concealingClockFaults {
 		for _, advancesClocks := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, "/advancesClocks=", advancesClocks), func(t *testing.T) {
-				s := newScenario(t, Options{Seed: 1, MayFreeze: !advancesClocks, MaxFormat: formatWithoutSyncLeases})
+				options := Options{Seed: 1, MayFreeze: !advancesClocks}
+				if options.MayFreeze && strings.Contains(name, "fast host clock") {
+					// See TestRestartWithAFastHostClockInterruptsSyncLeases.
+					options.MaxFormat = formatWithoutSyncLeases
+				}
+				s := newScenario(t, options)
 				image := s.getMachine("c1")
 				injectFault(image)
 				s.runFor(time.Second)

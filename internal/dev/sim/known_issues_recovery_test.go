@@ -92,7 +92,8 @@ func TestKnownIssueYoungImageOfAContinuousMachine(t *testing.T) {
 	}
 }
 
-func TestKnownIssueTwoYoungImages(t *testing.T) {
+// resumeTwoYoungImages connects all voters but b2, which alone has the revoke.
+func resumeTwoYoungImages(t *testing.T) scenario {
 	s, target := newUnverifiedScenario(t, Options{Seed: 1, MayFreeze: true, RetainLog: true})
 	s.isolateNodes("a1", "a2")
 	s.runFor(pinTimeout)
@@ -102,6 +103,11 @@ func TestKnownIssueTwoYoungImages(t *testing.T) {
 	s.isolateNodes("b2")
 	resumeB1()
 	resumeC1()
+	return s
+}
+
+func TestKnownIssueTwoYoungImages(t *testing.T) {
+	s := resumeTwoYoungImages(t)
 	s.expectRevivedGrant(s.machines[0])
 }
 

@@ -10,28 +10,18 @@ import (
 
 // The images confirm each other, so only a stall or the remaining voter shows that they have missed time.
 func TestMajorityOfMemoryImagesWaitsForAnOperator(t *testing.T) {
-	resumeMajorityOfImages(t, Options{Seed: 1, MayFreeze: true, MaxFormat: formatWithoutSyncLeases}, 0)
-}
-
-func TestMajorityOfMemoryImagesWithSyncLeasesWaitsForAnOperator(t *testing.T) {
-	resumeMajorityOfImages(t, Options{Seed: 1, MayFreeze: true}, 500*time.Millisecond)
-}
-
-// resumeMajorityOfImages lets the other voters hear the machines for heardDuration after those are ready again.
-func resumeMajorityOfImages(t *testing.T, options Options, heardDuration time.Duration) {
 	for _, test := range []struct {
 		imageCount     int
 		advancesClocks bool
 	}{{3, false}, {4, false}, {3, true}, {4, true}, {5, true}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
-			s := newScenario(t, options)
+			s := newScenario(t, Options{Seed: 1, MayFreeze: true})
 			target := s.requireGrant(s.machines[0], time.Hour)
 			var resumes []func()
 			for _, m := range s.machines[:test.imageCount] {
 				resumes = append(resumes, takeMemoryImage(m, test.advancesClocks), m.repairClocks)
 			}
 			s.requireReady(s.machines...)
-			s.runFor(heardDuration)
 			s.network.partitionMachines(s.machines[:3], s.machines[3:])
 			s.requireRevoke(s.machines[0], target)
 			// Stopped replicas cost no simulation time.

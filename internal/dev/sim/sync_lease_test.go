@@ -200,3 +200,24 @@ func TestStartOfSyncLeasesFailsNoCheck(t *testing.T) {
 		s.requireWaitForFourthVoter(s.interruptSurvivors(0, pauseProcess, 1))
 	})
 }
+
+// By its host clock, c1 was down for seconds when site a was cut off.
+func TestRestartWithAFastHostClockInterruptsSyncLeases(t *testing.T) {
+	for _, name := range []string{"fast host clock", "dead witness and fast host clock"} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, Options{Seed: 1, MayFreeze: true})
+			concealingClockFaults[name](s.getMachine("c1"))
+			s.runFor(time.Second)
+			target := s.requireGrant(s.getMachine("b1"), time.Hour)
+			s.isolateNodes("a1", "a2")
+			s.killReplicas("c1")
+			s.runFor(drainDuration / 5)
+			takeMemoryImage(s.getMachine("c1"), false)
+			s.runFor(failoverTimeout)
+			s.requireWaitForFourthVoter(s.getMachines(survivorNames...))
+			s.network.healPartitions()
+			s.requireRevoke(s.getMachine("b1"), target)
+			s.requireRevokeSurvives()
+		})
+	}
+}

@@ -257,6 +257,20 @@ func TestImageWithinASyncLeaseForksNoLog(t *testing.T) {
 	}
 }
 
+func TestForkByTwoYoungImagesIsReported(t *testing.T) {
+	for _, hasReboot := range []bool{false, true} {
+		t.Run(fmt.Sprint("b2 reboots: ", hasReboot), func(t *testing.T) {
+			s := resumeTwoYoungImages(t)
+			s.runFor(placementTimeout)
+			if hasReboot {
+				s.getMachine("b2").bootMachine()
+			}
+			s.network.healPartitions()
+			s.requireDataLossReport()
+		})
+	}
+}
+
 // drawSplitFaults changes the links stepCount times, mostly so that one of the two triples of split is connected.
 func (s scenario) drawSplitFaults(split imageSplit, stepCount int, maxDuration time.Duration) {
 	others := slices.Concat(split.holderNames, split.staleNames)

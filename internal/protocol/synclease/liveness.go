@@ -57,11 +57,14 @@ func (t *Table) IsExcluded() bool {
 	return false
 }
 
+// minRestorationRoundCount covers two round trips of a new process, after which the link counters expose every earlier image.
+const minRestorationRoundCount = 6
+
 // IsRestored reports whether this voter endorses its triple with any two of the voters that it hears.
 func (t *Table) IsRestored() bool {
 	possible := t.ownTriples
 	for index := range listIndexes(t.others &^ (t.getHeardVoters() & t.holders)) {
 		possible &^= selectTriples(index)
 	}
-	return possible != 0 && possible&^t.getReadTriples() == 0
+	return t.round > minRestorationRoundCount && possible != 0 && possible&^t.getReadTriples() == 0
 }
