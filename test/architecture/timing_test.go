@@ -80,6 +80,7 @@ var timingRules = []struct{ inequality, reason string }{
 		"lease.mayFreezeHeldDuration + 2*lease.mayFreezeHeldDuration/clock.driftDivisor < synclease.releaseDelay",
 		"a pinned triple releases nothing during a read lease that an image has forgotten",
 	},
+	{"continuity.MaxGap + continuity.maxAnchorError < synclease.abandonmentDelay", "an image from before a confirmation is detected"},
 	{"synclease.HeldDuration <= synclease.retainedRoundCount*toDuration(protocol.heartbeatInterval)", "every usable grant has a known round"},
 	{
 		"2*toDuration(protocol.heartbeatInterval) + 2*exchange.maxTimedDelay < synclease.maxLagRoundCount*toDuration(protocol.heartbeatInterval)",

@@ -3,12 +3,13 @@
 package mutants
 
 const (
-	syncHolderFile    = "protocol/synclease/holder.go"
-	syncGrantorFile   = "protocol/synclease/grantor.go"
-	syncTableFile     = "protocol/synclease/table.go"
-	syncResponsesFile = "protocol/synclease/responses.go"
-	endorsedRaftFile  = "protocol/endorsed_raft.go"
-	syncLeasePackage  = "protocol/synclease"
+	syncConfirmationFile = "protocol/synclease/confirmation.go"
+	syncHolderFile       = "protocol/synclease/holder.go"
+	syncGrantorFile      = "protocol/synclease/grantor.go"
+	syncTableFile        = "protocol/synclease/table.go"
+	syncResponsesFile    = "protocol/synclease/responses.go"
+	endorsedRaftFile     = "protocol/endorsed_raft.go"
+	syncLeasePackage     = "protocol/synclease"
 )
 
 var syncLeaseMutants = []mutant{
@@ -89,6 +90,18 @@ var syncLeaseMutants = []mutant{
 		edits:           []edit{{"protocol/recover.go", "d.confirmSyncLeases(sentRound)", ""}},
 		scenario:        "TestRivalOfAPinnedTripleWaitsForAConfirmation",
 		expectedFailure: `NO_QUORUM`,
+	},
+	{
+		name:            "confirmation abandons no triple",
+		edits:           []edit{{syncConfirmationFile, "blocked := t.abandoned", "var blocked Triples"}},
+		scenario:        "TestImageAroundAConfirmationRevivesNoGrant",
+		expectedFailure: `P2`,
+	},
+	{
+		name:            "rival of an abandoned triple serves at once",
+		edits:           []edit{{syncConfirmationFile, "6 * time.Second", "0"}},
+		scenario:        "TestImageAroundAConfirmationRevivesNoGrant",
+		expectedFailure: `P2`,
 	},
 	{
 		name:            "every tail counts as cleared",

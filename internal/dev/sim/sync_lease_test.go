@@ -9,6 +9,7 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/protocol/continuity"
 	"polaris.example/grantd/internal/protocol/synclease"
 	"polaris.example/grantd/internal/wire"
 )
@@ -96,6 +97,8 @@ func TestRivalOfAPinnedTripleWaitsForAConfirmation(t *testing.T) {
 	s.runFor(failoverTimeout)
 	s.requireWaitForFourthVoter(rivals)
 	s.requireOneConfirmation(rivals)
+	s.streamChecks(rivals, continuity.MaxGap, s.expectUndecided)
+	s.runFor(minImageAge)
 	s.runFor(failoverTimeout)
 	s.verifyService(rivals)
 }

@@ -257,6 +257,40 @@ func TestImageWithinASyncLeaseForksNoLog(t *testing.T) {
 	}
 }
 
+// Site a keeps its pin, although a truthful confirmation lets the rival serve.
+func TestImageAroundAConfirmationRevivesNoGrant(t *testing.T) {
+	for _, imageDelay := range []time.Duration{0, 2 * placementTimeout} {
+		t.Run(fmt.Sprint("taken after ", imageDelay), func(t *testing.T) {
+			var target *pb.Grant
+			split := imageSplits[0]
+			s, resume := takeExactImage(t, Options{Seed: 1, MayFreeze: true, RetainLog: true}, func(s scenario) *machine {
+				target = s.requireGrant(s.machines[0], time.Hour)
+				for _, names := range [][]string{split.getRivals(), split.getWriters()} {
+					s.connectOnly(names, split.staleNames)
+					s.runFor(failoverTimeout)
+				}
+				if imageDelay != 0 {
+					s.requireOneConfirmation(s.getMachines(split.getWriters()...))
+					s.runFor(imageDelay)
+				}
+				return s.getMachine(split.imageName)
+			})
+			if imageDelay == 0 {
+				if failure := s.confirmDisks(s.getMachine("b1")); failure != nil {
+					t.Fatal(failure)
+				}
+			}
+			s.requireRevoke(s.getMachine("b1"), target)
+			s.connectOnly(split.staleNames)
+			s.runFor(drainDuration)
+			resume(false)
+			s.connectOnly(split.getRivals())
+			s.expectNoMajority(s.getMachines(split.getRivals()...), target)
+			s.requireRevokeSurvives()
+		})
+	}
+}
+
 func TestForkByTwoYoungImagesIsReported(t *testing.T) {
 	for _, hasReboot := range []bool{false, true} {
 		t.Run(fmt.Sprint("b2 reboots: ", hasReboot), func(t *testing.T) {

@@ -2,9 +2,6 @@ package synclease
 
 import "time"
 
-// confirmationRoundCount lets the other voters learn of a confirmation, and grant the leases that they have withheld.
-const confirmationRoundCount = 20
-
 // heldLeases are the leases that this voter holds of one peer.
 type heldLeases struct {
 	// answeredRound is the round of this voter that the peer's latest state answers, or 0.
@@ -21,9 +18,6 @@ type holder struct {
 	restoredIndex uint64
 	// returnedRounds has, by triple, the latest round that returned the leases against it.
 	returnedRounds [tripleCount]uint64
-	// Until the round confirmedUntil, the leases of confirmedVoters need no second grantor.
-	confirmedVoters Voters
-	confirmedUntil  uint64
 }
 
 func (t *Table) expireLeases(now time.Duration) {
@@ -111,7 +105,7 @@ func (t *Table) selectCoveredTriples(local Local, grantors Voters) (covered Trip
 
 // selectLeasedTriples returns the triples whose rivals at the two other members have decided nothing that this voter lacks.
 func (t *Table) selectLeasedTriples() Triples {
-	leased := t.ownTriples
+	leased := t.ownTriples &^ t.selectBlockedTriples()
 	for index := range listIndexes(t.ownTriples) {
 		for voterIndex := range listIndexes(tripleMembers[index] & t.others) {
 			if p := &t.peers[voterIndex]; !p.neverResumes() && p.uninterrupted&getRival(index, voterIndex) == 0 {
@@ -126,9 +120,3 @@ func (t *Table) getReadTriples() Triples { return t.selectLeasedTriples() | t.pi
 
 // GetReadBarrier returns the lowest barrier of an endorsed lease reply. It covers what the rivals have released.
 func (t *Table) GetReadBarrier() uint64 { return t.restoredIndex }
-
-// ConfirmContinuity records an operator's statement that none of voters has resumed from a memory image.
-func (t *Table) ConfirmContinuity(local Local, voters Voters) {
-	t.confirmedVoters, t.confirmedUntil = voters, t.round+confirmationRoundCount
-	t.removePins(local, t.pinned&^voters.getTriple())
-}

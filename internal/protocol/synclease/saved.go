@@ -9,10 +9,12 @@ import (
 
 // savedState is what outlives the process. Its encoding follows the order of the fields.
 type savedState struct {
-	RaftID  uint64
+	// RaftID is truncated.
+	RaftID  uint32
 	SavedAt time.Duration
 	Barrier Position
-	Pinned  Triples
+	Pinned, Abandoned  Triples
+	IsDelayed bool
 	// Leases has the other voters, in the order of their indexes.
 	Leases [VoterCount - 1]struct {
 		Uninterrupted Triples
@@ -24,7 +26,10 @@ type savedState struct {
 // Encode returns the state for the next process. now is as in Local.
 func (t *Table) Encode(now time.Duration) []byte {
 	t.expireLeases(now)
-	saved := savedState{RaftID: t.config.RaftID, SavedAt: now, Barrier: t.barrier, Pinned: t.pinned}
+	saved := savedState{
+		RaftID: uint32(t.config.RaftID), SavedAt: now, Barrier: t.barrier,
+		Pinned: t.pinned, Abandoned: t.abandoned, IsDelayed: t.delayedUntil != 0,
+	}
 	for position, voterIndex := range slices.Collect(listIndexes(t.others)) {
 		p, leases := &t.peers[voterIndex], &saved.Leases[position]
 		leases.Uninterrupted = p.uninterrupted
@@ -40,14 +45,17 @@ func (t *Table) Encode(now time.Duration) []byte {
 // Load continues from a result of Encode, unless that is of another Raft ID. It must directly follow NewTable.
 func (t *Table) Load(local Local, data []byte) {
 	var saved savedState
-	if _, err := binary.Decode(data, binary.BigEndian, &saved); err != nil || saved.RaftID != t.config.RaftID {
+	if _, err := binary.Decode(data, binary.BigEndian, &saved); err != nil || saved.RaftID != uint32(t.config.RaftID) {
 		return
 	}
 	t.isNeeded, t.barrier = t.isNeeded || saved.Pinned != 0, saved.Barrier
 	for index := range listIndexes(saved.Pinned & t.ownTriples) {
 		t.pinTriple(local, index)
 	}
-	t.withheld, t.expired = t.pinned, t.pinned
+	t.withheld, t.expired, t.abandoned = t.pinned, t.pinned, saved.Abandoned&t.ownTriples
+	if saved.IsDelayed {
+		t.delayRivals(local)
+	}
 	for position, voterIndex := range slices.Collect(listIndexes(t.others)) {
 		p, leases := &t.peers[voterIndex], saved.Leases[position]
 		p.held = leases.Uninterrupted & selectTriples(voterIndex)

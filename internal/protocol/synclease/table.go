@@ -85,6 +85,7 @@ type Table struct {
 
 	holder
 	grantor
+	confirmation
 }
 
 // NewTable returns a Table that holds no lease. It honors those that a previous process may have granted.
@@ -150,6 +151,7 @@ func (t *Table) GetLinkedVoters() Voters {
 func (t *Table) StartRound(local Local, demand Demand) *wire.SyncState {
 	t.round++
 	t.sentAt[t.round%retainedRoundCount] = local.Now
+	t.updateAbandoned(local)
 	returned := t.returnLeases()
 	t.restoreLeases(local)
 	t.updateGrants(local, demand)
