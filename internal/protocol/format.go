@@ -4,7 +4,9 @@ import (
 	"slices"
 	"strings"
 
+	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/membership"
+	"polaris.example/grantd/internal/protocol/peers"
 	"polaris.example/grantd/internal/protocol/recovery"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
@@ -68,6 +70,18 @@ func (n *Node) getFirstVoterFormat() tables.Format {
 	return n.getSupportedFormat(membership.ListVoterNames(n.nodes)[0])
 }
 
+// hasFourVoters reports whether three other voters have just answered a lease round.
+func (n *Node) hasFourVoters() bool {
+	const replyTimeout = 250 / clock.MillisecondsPerTick
+	otherCount := 0
+	for _, voter := range n.links.ListVoters() {
+		if peers.IsRecent(n.peers.GetPeer(voter).RepliedAt, n.tick, replyTimeout) {
+			otherCount++
+		}
+	}
+	return otherCount >= 3
+}
+
 // getFormatChange returns LogEntry.ClusterFormat for the next entry: the newest format that
 // every node supports, check replicas included, or 0 if the cluster already has it.
 func (n *Node) getFormatChange() uint32 {
@@ -76,6 +90,10 @@ func (n *Node) getFormatChange() uint32 {
 		for _, node := range n.nodes {
 			format = min(format, n.getSupportedFormat(node.Name))
 		}
+	}
+	// Format 4 starts the sync leases, which three voters cannot restore. A cold start has all five.
+	if n.summary.GetClusterFormat() < tables.Format4 && n.member != nil && !n.hasFourVoters() {
+		format = min(format, tables.Format3)
 	}
 	if format <= n.summary.GetClusterFormat() {
 		return 0

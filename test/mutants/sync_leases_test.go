@@ -104,6 +104,12 @@ var syncLeaseMutants = []mutant{
 		expectedFailure: `P2`,
 	},
 	{
+		name:            "three voters start sync leases",
+		edits:           []edit{{"protocol/format.go", "otherCount >= 3", "otherCount >= 2"}},
+		scenario:        "TestFormatWithSyncLeasesWaitsForFourVoters",
+		expectedFailure: `NO_QUORUM`,
+	},
+	{
 		name:            "every tail counts as cleared",
 		edits:           []edit{{"protocol/log_summary.go", "n.inheritedIndex <= n.summary.Index", "false"}},
 		scenario:        "TestUnclearedEntriesOfAnImageYieldInAColdStart",

@@ -224,3 +224,26 @@ func TestRestartWithAFastHostClockInterruptsSyncLeases(t *testing.T) {
 		})
 	}
 }
+
+// Three voters could not restore the sync leases that format 4 starts.
+func TestFormatWithSyncLeasesWaitsForFourVoters(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, MayFreeze: true, CheckReplicaCount: 1, MaxFormat: formatWithoutSyncLeases})
+	s.options.MaxFormat = 0
+	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
+		if path.from == "a3" {
+			envelope.SupportedFormat = uint32(formatWithoutSyncLeases)
+		}
+		return false
+	}
+	s.runFor(time.Second)
+	s.killReplicas("a1", "a2")
+	s.runFor(500 * time.Millisecond)
+	s.network.intercept = nil
+	s.runFor(failoverTimeout)
+	s.verifyService(s.getMachines(survivorNames...))
+	s.getMachine("a1").startProcess()
+	s.runFor(failoverTimeout)
+	if format := s.getMachine("c1").getStatus().ClusterFormat; format <= uint32(formatWithoutSyncLeases) {
+		t.Errorf("the cluster format is %d with four voters, expected a later one", format)
+	}
+}

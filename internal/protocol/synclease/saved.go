@@ -10,11 +10,11 @@ import (
 // savedState is what outlives the process. Its encoding follows the order of the fields.
 type savedState struct {
 	// RaftID is truncated.
-	RaftID  uint32
-	SavedAt time.Duration
-	Barrier Position
-	Pinned, Abandoned  Triples
-	IsDelayed bool
+	RaftID            uint32
+	SavedAt           time.Duration
+	Barrier           Position
+	Pinned, Abandoned Triples
+	IsDelayed         bool
 	// Leases has the other voters, in the order of their indexes.
 	Leases [VoterCount - 1]struct {
 		Uninterrupted Triples
