@@ -10,6 +10,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/ops/login"
 )
 
 // addSingleActionFlag sends a list such as "get,list" as it is, because an earlier release may have stored such an action.
@@ -44,6 +45,9 @@ The exit code is 0 for allow, 1 for deny, and 2 for cannot decide or any other e
 	query := addQueryFlags(command)
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
 		decision, err := s.client.Check(ctx, *query)
+		if err == nil && login.WaitForRefreshes() { // The exit code would otherwise be as old as that wait.
+			decision, err = s.client.Check(ctx, *query)
+		}
 		if err != nil {
 			return err
 		}

@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"os"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -26,6 +29,7 @@ func TestSignInWithoutABrowser(t *testing.T) {
 	t.Run("settings", f.testPublishedSettings)
 	t.Run("workflow", f.testCommandWorkflow)
 	t.Run("console", f.testConsoleGuards)
+	t.Run("slow refresh", f.testCheckBesideASlowRefresh)
 	t.Run("token expiry", f.testTokenExpiry)
 }
 
@@ -171,4 +175,21 @@ func (f *fixture) testTokenExpiry(t *testing.T) {
 	requireText(t, person.runCommand(2, nil, "whoami"), `run "grantd login"`)
 	f.provider.IsDown.Store(false)
 	requireText(t, person.runCommand(0, nil, "whoami", "--node", "a1"), alice)
+}
+
+// The grant ends while the command waits to save its refreshed tokens, so its exit code must not allow.
+func (f *fixture) testCheckBesideASlowRefresh(t *testing.T) {
+	user := f.newTerminal(t)
+	user.signIn("bob", 0)
+	paths, err := filepath.Glob(filepath.Join(user.configDirectory, "grantd", "login-*.json"))
+	harness.RequireNoError(t, err)
+	content, err := os.ReadFile(paths[0])
+	harness.RequireNoError(t, err)
+	content = regexp.MustCompile(`"refresh_at": *"[^"]+"`).ReplaceAll(content, []byte(`"refresh_at": "2000-01-01T00:00:00Z"`))
+	harness.RequireNoError(t, os.WriteFile(paths[0], content, 0o600))
+	f.provider.TokenDelay.Store(int64(6 * time.Second))
+	defer f.provider.TokenDelay.Store(0)
+	f.runAsAdmin(t, "role", "add", bob, "checker")
+	f.runAsAdmin(t, "grant", bob, "read", "refresh", "--ttl", "5s")
+	requireText(t, user.runCommand(1, nil, "check", bob, "read", "refresh"), "EXPIRED")
 }

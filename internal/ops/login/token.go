@@ -152,9 +152,12 @@ func (s *Store) startRefresh(ctx context.Context) *pendingRefresh {
 var exchanges sync.RWMutex
 
 // WaitForRefreshes must precede the exit of the process, which would lose a refresh token that the provider has rotated.
-func WaitForRefreshes() {
-	exchanges.Lock()
-	defer exchanges.Unlock()
+func WaitForRefreshes() (hasWaited bool) {
+	if hasWaited = !exchanges.TryLock(); hasWaited {
+		exchanges.Lock()
+	}
+	exchanges.Unlock()
+	return hasWaited
 }
 
 // loadCurrentRecord runs under the lock. It reads the file, because another process may have refreshed it.
