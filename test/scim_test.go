@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -34,6 +35,9 @@ const (
 	entraUserFormat = `{"schemas": ["urn:ietf:params:scim:schemas:core:2.0:User", "` + enterpriseUser + `"], "externalId": "x-%s",
 		"userName": %[1]q, "active": true, "meta": {"resourceType": "User"}, "roles": [], "` + enterpriseUser + `": {"department": "SRE"}}`
 )
+
+// additionPattern matches a body that can activate a user or add a member.
+var additionPattern = regexp.MustCompile(`(?is)true|"add"|"members":|"replace".*"members"`)
 
 // identityProvider sends each SCIM request to the next node.
 type identityProvider struct {
@@ -83,7 +87,11 @@ func (p *identityProvider) expectResponse(status int, fragment, method, path, bo
 		defer response.Body.Close()
 		actualStatus = response.StatusCode
 		text, err = io.ReadAll(response.Body)
-		if actualStatus >= http.StatusInternalServerError || strings.Contains(string(text), "repeat it if it is still current") {
+		isOrderUnknown := actualStatus == http.StatusConflict && strings.Contains(string(text), "repeat it if it is still current")
+		if isOrderUnknown && method != http.MethodPost && !additionPattern.MatchString(body) {
+			p.t.Errorf("%s %s %s only removes access, and returned %s", method, path, body, text)
+		}
+		if actualStatus >= http.StatusInternalServerError || isOrderUnknown {
 			return fmt.Errorf("%s %s: %s", method, path, text)
 		}
 		return err
