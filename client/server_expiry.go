@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"slices"
 	"strings"
@@ -37,11 +38,16 @@ func refuseExpiredServers(config *tls.Config) *tls.Config {
 		if err := config.VerifyConnection(state); err != nil {
 			return err
 		}
-		if now, notAfter := readWallClock(), state.PeerCertificates[0].NotAfter; now.After(notAfter) {
-			return fmt.Errorf("%s: it ended at %s, and the clock of this host shows %s",
-				serverExpiryMessage, notAfter.Format(time.RFC3339), now.UTC().Format(time.RFC3339))
+		now, chain := readWallClock(), state.PeerCertificates
+		hasExpired := func(certificate *x509.Certificate) bool { return now.After(certificate.NotAfter) }
+		index := slices.IndexFunc(chain, hasExpired)
+		// An expired intermediate does not matter if the leaf has a chain without it.
+		state.PeerCertificates = slices.DeleteFunc(slices.Clone(chain), hasExpired)
+		if index < 0 || index > 0 && config.VerifyConnection(state) == nil {
+			return nil
 		}
-		return nil
+		return fmt.Errorf("%s: %q ended at %s, and the clock of this host shows %s",
+			serverExpiryMessage, chain[index].Subject, chain[index].NotAfter.Format(time.RFC3339), now.UTC().Format(time.RFC3339))
 	}
 	return result
 }

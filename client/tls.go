@@ -57,7 +57,7 @@ func NewTLSConfig(caFile, certFile, keyFile string) (*tls.Config, error) {
 type trustedRoots struct {
 	content []byte
 	pool    *x509.CertPool
-	// verifiedLeaves makes a repeated verification cheap. Its keys are encoded certificates.
+	// verifiedLeaves makes a repeated verification cheap. Its keys are encoded chains.
 	verifiedLeaves sync.Map
 }
 
@@ -116,7 +116,11 @@ func (s *verifiedServers) removeDistrusted() (hasRemoved bool) {
 // verifyServer verifies chain, which crypto/tls guarantees to be non-empty, as of
 // the time at which its leaf became valid.
 func (r *trustedRoots) verifyServer(chain []*x509.Certificate) error {
-	if _, isVerified := r.verifiedLeaves.Load(string(chain[0].Raw)); isVerified {
+	var encoded []byte
+	for _, certificate := range chain {
+		encoded = append(encoded, certificate.Raw...)
+	}
+	if _, isVerified := r.verifiedLeaves.Load(string(encoded)); isVerified {
 		return nil
 	}
 	intermediates := x509.NewCertPool()
@@ -130,7 +134,7 @@ func (r *trustedRoots) verifyServer(chain []*x509.Certificate) error {
 		CurrentTime:   chain[0].NotBefore,
 	})
 	if err == nil {
-		r.verifiedLeaves.Store(string(chain[0].Raw), nil)
+		r.verifiedLeaves.Store(string(encoded), nil)
 	}
 	return err
 }

@@ -57,7 +57,7 @@ type checkedStream struct {
 	ctx     context.Context
 	checker Checker
 	query   client.Query
-	// refusal is the result of the last check.
+	// refusal is the first failure of a check. It fails every later message, so that the stream has no gap.
 	refusal atomic.Pointer[client.Error]
 }
 
@@ -92,8 +92,11 @@ func (s *checkedStream) RecvMsg(message any) error {
 }
 
 func (s *checkedStream) repeatCheck() error {
-	_, refusal := authorizeQuery(s.ctx, s.checker, s.query)
-	if s.refusal.Store(refusal); refusal != nil {
+	if s.refusal.Load() == nil {
+		_, refusal := authorizeQuery(s.ctx, s.checker, s.query)
+		s.refusal.CompareAndSwap(nil, refusal)
+	}
+	if refusal := s.refusal.Load(); refusal != nil {
 		return cmp.Or(findRefusal(s.ctx), refusal)
 	}
 	return nil

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/client/middleware"
@@ -177,4 +178,34 @@ func TestRevokeFailsAStreamWhoseHandlerReturnsNoError(t *testing.T) {
 	if err == nil || client.AsError(err).Reason != "REVOKED" {
 		t.Fatalf("got %v, expected REVOKED", err)
 	}
+}
+
+// failingChecker decides no check while isFailing.
+type failingChecker struct {
+	revocableChecker
+	isFailing bool
+}
+
+func (c *failingChecker) Check(ctx context.Context, query client.Query) (client.Decision, error) {
+	if c.isFailing {
+		return client.Decision{}, &client.Error{Code: codes.Unavailable, Reason: client.ReasonNoQuorum}
+	}
+	return c.revocableChecker.Check(ctx, query)
+}
+
+func (idleStream) SendMsg(any) error { return nil }
+
+func TestStreamSendsNothingAfterARefusedMessage(t *testing.T) {
+	checker := &failingChecker{revocableChecker: make(revocableChecker, 1)}
+	interceptCall := middleware.NewStreamInterceptor(checker, func(context.Context, string, any) (client.Query, error) {
+		return client.Query{}, nil
+	})
+	err := interceptCall(nil, idleStream{t: t}, &grpc.StreamServerInfo{}, func(_ any, stream grpc.ServerStream) error {
+		for index := range 3 {
+			checker.isFailing = index == 1
+			testutil.RequireEqual(t, fmt.Sprint("the success of message ", index), stream.SendMsg(index) == nil, index == 0)
+		}
+		return nil
+	})
+	testutil.RequireEqual(t, "the stream has failed", err != nil, true)
 }

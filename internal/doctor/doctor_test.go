@@ -62,6 +62,9 @@ func TestDiagnoseWhatADevClusterCannotInject(t *testing.T) {
 		"critical resources_low a1": func(_ *Input, a1 *pb.GetStatusResponse) {
 			a1.DiskAvailableBytes, a1.Resources = 1, &pb.ResourceStatus{DiskLow: true}
 		},
+		"critical certificate_expiring a1": func(input *Input, a1 *pb.GetStatusResponse) {
+			a1.ServerCertificateExpiresAt = timestamppb.New(input.Now.Add(-time.Minute))
+		},
 		"warning certificate_expiring a1": func(input *Input, a1 *pb.GetStatusResponse) {
 			a1.ServerCertificateExpiresAt = timestamppb.New(input.Now.Add(29 * 24 * time.Hour))
 			a1.CaCertificateExpiresAt = timestamppb.New(input.Now.Add(31 * 24 * time.Hour))

@@ -70,15 +70,14 @@ func (s *diagnosisState) examineReserves(status *pb.GetStatusResponse) {
 
 // examineCertificate ignores an expiry that is not set.
 func (s *diagnosisState) examineCertificate(node, description string, expiresAt time.Time, nextStep string) {
-	if expiresAt.Unix() > 0 && expiresAt.Sub(s.Now) < minCertificateLifetime {
-		s.AddFinding(
-			Warning,
-			"certificate_expiring",
-			node,
-			fmt.Sprintf("%s is valid only until %s.", description, expiresAt.UTC().Format(time.RFC3339)),
-			nextStep,
-		)
+	if expiresAt.Unix() <= 0 || expiresAt.Sub(s.Now) >= minCertificateLifetime {
+		return
 	}
+	severity, format := Warning, "%s is valid only until %s."
+	if expiresAt.Before(s.Now) {
+		severity, format = Critical, "%s expired at %s, so the checks of new connections fail."
+	}
+	s.AddFinding(severity, "certificate_expiring", node, fmt.Sprintf(format, description, expiresAt.UTC().Format(time.RFC3339)), nextStep)
 }
 
 func (s *diagnosisState) examineAuthorities(status *pb.GetStatusResponse) {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/wire"
 )
 
 // expectStatusToBeRefused sends a token, which a server without Options.VerifyToken ignores.
@@ -26,4 +28,16 @@ func TestKnownIssueRestoredNodeServesItsStatusToARevokedCertificate(t *testing.T
 	f.stopServer()
 	f.backend.readiness.Store(apierror.New(apierror.Recovering, "the replica has not caught up"))
 	testutil.ExpectFailure(t, "got status 200", f.startServer(f.backend).newClientWithChain(revoked).expectStatusToBeRefused)
+}
+
+// No voter has a baseline after all five have rebooted.
+func TestKnownIssueRestartInAClockOutageRevivesAnExpiredCredential(t *testing.T) {
+	f := newFixture(t)
+	// The floor stopped two hours ago, and the token expired an hour later.
+	f.backend.floor.Store(time.Now().Add(-2 * time.Hour).UnixNano())
+	f.options.VerifyToken = func(context.Context, string) (*wire.Caller, *apierror.Error) {
+		return &wire.Caller{Subject: "user:admin", NotAfterUnixNanos: time.Now().Add(-time.Hour).UnixNano()}, nil
+	}
+	client := f.startServer(f.backend).newClientWithChain()
+	testutil.ExpectFailure(t, "got status 200", client.expectStatusToBeRefused)
 }

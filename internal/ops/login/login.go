@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/oauth2"
 
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/server/oidc"
 )
 
@@ -92,7 +93,13 @@ func (s *Store) SignIn(ctx context.Context, options Options) error {
 		return err
 	}
 	return s.withLock(func() error {
-		previous := s.findFile()
+		previous, replaced := s.findFile(), &record{}
+		if previous != "" && config.ReadJSON(previous, replaced) == nil {
+			if previous != s.path {
+				replaced.IDToken = "" // It may be that of another cluster.
+			}
+			stored.addReplaced(replaced)
+		}
 		if err := s.saveRecord(stored); err != nil || previous == "" || previous == s.path {
 			return err
 		}

@@ -167,3 +167,19 @@ func TestRefusedTokenIsNotStored(t *testing.T) {
 		t.Errorf("got error %v and a stored login: %t", err, store.HasLogin())
 	}
 }
+
+func TestSignOutAlsoRevokesAReplacedSignIn(t *testing.T) {
+	provider, store := signIn(t)
+	first := makeRefreshDue(t, store, time.Hour)
+	provider.TokenLifetime.Store(int64(2 * time.Hour))
+	testutil.RequireNoError(t, store.SignIn(t.Context(), newOptions(t, provider)))
+	isRevoked := map[string]bool{}
+	warning, err := store.SignOut(t.Context(), func(_ context.Context, idToken string) error {
+		isRevoked[idToken] = true
+		return nil
+	})
+	testutil.RequireNoError(t, errors.Join(warning, err))
+	if len(isRevoked) != 2 || !isRevoked[first.IDToken] || first.refreshTokens(t.Context(), func() {}) == nil {
+		t.Error("a sign-in is still usable")
+	}
+}

@@ -26,6 +26,16 @@ type record struct {
 	// arrival, so a constant error of that clock does not affect them.
 	RefreshAt time.Time `json:"refresh_at"`
 	ExpiresAt time.Time `json:"expires_at"`
+	// Replaced holds the earlier sign-ins, newest first, for SignOut. Revoking one at its
+	// replacement would end the commands that use it, and at some providers the new one too.
+	Replaced []*record `json:"replaced,omitempty"`
+}
+
+const maxReplacedCount = 16
+
+func (r *record) addReplaced(previous *record) {
+	r.Replaced = append([]*record{previous}, previous.Replaced[:min(len(previous.Replaced), maxReplacedCount-1)]...)
+	previous.Replaced = nil
 }
 
 // Store is the login file of one cluster.

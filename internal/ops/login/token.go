@@ -187,24 +187,35 @@ func (s *Store) SignOut(ctx context.Context, revokeIDToken func(ctx context.Cont
 		if err := os.Remove(path); err != nil {
 			return err
 		}
-		revocationError := loadError
-		if loadError == nil && time.Since(stored.ExpiresAt) < maxRefreshMargin {
-			revocationError = fmt.Errorf("the CA file %s has changed since the sign-in", s.caFile)
-			if path == s.path {
-				revocationError = revokeIDToken(ctx, stored.IDToken)
+		if loadError != nil {
+			warning = fmt.Errorf("the tokens are deleted but not revoked: %w", loadError)
+			return nil
+		}
+		if path != s.path {
+			revokeIDToken = func(context.Context, string) error {
+				return fmt.Errorf("the CA file %s has changed since the sign-in", s.caFile)
 			}
 		}
-		if revocationError != nil {
-			warning = fmt.Errorf("the ID token is deleted but not revoked: %w", revocationError)
-		}
-		if loadError == nil && stored.RefreshToken != "" {
-			if err := stored.revokeRefreshToken(ctx); err != nil {
-				warning = errors.Join(warning, fmt.Errorf("the refresh token is deleted but not revoked: %w", err))
-			}
+		for _, signIn := range append([]*record{stored}, stored.Replaced...) {
+			warning = errors.Join(warning, signIn.revokeTokens(ctx, revokeIDToken))
 		}
 		return nil
 	})
 	return warning, err
+}
+
+func (r *record) revokeTokens(ctx context.Context, revokeIDToken func(context.Context, string) error) (failure error) {
+	if r.IDToken != "" && time.Since(r.ExpiresAt) < maxRefreshMargin {
+		if err := revokeIDToken(ctx, r.IDToken); err != nil {
+			failure = fmt.Errorf("the ID token is deleted but not revoked: %w", err)
+		}
+	}
+	if r.RefreshToken != "" {
+		if err := r.revokeRefreshToken(ctx); err != nil {
+			failure = errors.Join(failure, fmt.Errorf("the refresh token is deleted but not revoked: %w", err))
+		}
+	}
+	return failure
 }
 
 // revokeRefreshToken follows RFC 7009.

@@ -5,12 +5,14 @@ import (
 	"math"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/operationid"
 	"polaris.example/grantd/internal/base/wait"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/protocol/recovery"
@@ -22,7 +24,13 @@ import (
 const (
 	scopePollInterval  = 250 * time.Millisecond
 	maxScopeRetryDelay = 10 * time.Second
+	// maxScopeBytes is below the limit for one write.
+	maxScopeBytes = 500 << 10
 )
+
+func matchesNoName(pattern string) bool {
+	return !utf8.ValidString(pattern) || len(pattern) > model.MaxResourceBytes
+}
 
 // RecordAuthorityScopes keeps this voter's record in the replicated state equal to its CA file, until ctx ends.
 // A file can be restored with its machine, and would otherwise widen a scope again.
@@ -46,6 +54,13 @@ func (s *service) updateAuthorityScopes(ctx context.Context) *apierror.Error {
 	// These subjects end a loss of the quorum, during which no record can change, so only the file limits them.
 	for _, scope := range scopes {
 		scope.SubjectPatterns = append(scope.SubjectPatterns, recovery.SubjectPrefix+"*", membership.StagingSubject)
+		scope.SubjectPatterns = slices.DeleteFunc(scope.SubjectPatterns, matchesNoName)
+		scope.GroupPatterns = slices.DeleteFunc(scope.GroupPatterns, matchesNoName)
+	}
+	// An earlier record must not stay in force, because it may be narrower.
+	byteCount := (&pb.RecordAuthorityScopesRequest{Scopes: scopes}).SizeVT()
+	if byteCount > maxScopeBytes {
+		scopes = nil
 	}
 	// The write needs a leader, but no clock.
 	status := s.Replica.GetStatus()
@@ -58,6 +73,9 @@ func (s *service) updateAuthorityScopes(ctx context.Context) *apierror.Error {
 	})
 	if !summary.HasVoter(node) || isRecorded && len(summary.ListForeignScopedVoters()) == 0 {
 		return nil
+	}
+	if byteCount > maxScopeBytes {
+		s.Logger.Warn("the scopes of ca_file are too large to record", "size", byteCount, "limit", maxScopeBytes)
 	}
 	failure := s.writeAuthorityScopes(ctx, node, scopes, summary.Floor.ToTime())
 	if admittedTime, needsNewID := apierror.FindAdmittedTime(failure); needsNewID {

@@ -4,6 +4,7 @@ package service
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 	"polaris.example/grantd/internal/server/metrics"
 	"polaris.example/grantd/internal/server/rpc"
 	"polaris.example/grantd/internal/server/watch"
+	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/queries"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
@@ -125,6 +127,10 @@ func (s *service) AuthenticateCaller(ctx context.Context, caller *wire.Caller) *
 
 // authenticateWithoutQuorum is AuthenticateCaller for a call about this replica alone, which no other replica can answer.
 func (s *service) authenticateWithoutQuorum(ctx context.Context, caller *wire.Caller) *apierror.Error {
+	// The recorded scopes may be those of restored disks, and cannot change before the recovery that needs this call.
+	if errors.Is(s.authenticateByAppliedState(caller), access.ErrScopeExceeded) {
+		return s.stalledFloor.checkExpiry(caller, s.Replica.GetTimeLowerBound())
+	}
 	failure := s.AuthenticateCaller(ctx, caller)
 	if failure == nil {
 		return nil

@@ -14,8 +14,8 @@ import (
 // minExcludingVoterCount is a majority, so two restored CA files neither widen nor narrow a scope at other nodes.
 const minExcludingVoterCount = 3
 
-// errScopeExceeded is retryable, because a node with the current file may accept the caller without one of its groups.
-var errScopeExceeded = apierror.New(apierror.Recovering,
+// ErrScopeExceeded is retryable, because a node with the current file may accept the caller without one of its groups.
+var ErrScopeExceeded = apierror.New(apierror.Recovering,
 	"this node's ca_file lets the caller's authority name a subject or group that those of most voters do not; give all nodes the same file")
 
 // GetAuthorityScopes returns what voter has recorded of its CA file. The caller must not modify it.

@@ -88,7 +88,7 @@ func (p *Policy) AuthenticateByFloor(caller *wire.Caller, floor model.Time) *api
 	if failure := p.AuthenticateForRecovery(caller, floor); failure != nil || !p.exceedsAuthorityScopes(caller) {
 		return failure
 	}
-	return errScopeExceeded
+	return ErrScopeExceeded
 }
 
 // AuthenticateForRecovery is AuthenticateByFloor for a certificate that is to start a quarantine, and so replaces any present one.
