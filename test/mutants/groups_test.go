@@ -42,7 +42,7 @@ var groupMutants = []mutant{
 			{"state/entity/grant.go", "func (g Grant) ToRecord() model.Record {", "func (g Grant) ToRecord() model.Record {\n" +
 				"if len(g.RequestKey) > 0 { defer func(keys [][]byte) { g.PathKeys = keys }(g.PathKeys); g.PathKeys = nil }"},
 		},
-		scenario:        "TestBundlesUnderFaults",
+		scenario:        "TestEveryGrantOfABundleEnds",
 		expectedFailure: "no valid path leads to the named grant",
 	},
 	{
@@ -50,7 +50,7 @@ var groupMutants = []mutant{
 		edits: []edit{
 			{"state/writes/grants/revoke.go", "e.RevokeRecord(other, e.NewRevocation())", "_ = other"},
 		},
-		scenario:        "TestBundlesUnderFaults",
+		scenario:        "TestEveryGrantOfABundleEnds",
 		expectedFailure: "no valid path leads to the named grant",
 	},
 	{
