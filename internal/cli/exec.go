@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"os/exec"
 	"time"
 
@@ -95,8 +96,20 @@ func (f *execFlags) runProcess(ctx context.Context, arguments []string) (exitCod
 	if !isSupervisor {
 		return supervisor.RunParent(f.mode)
 	}
-	defer self.AllowTerminalOutput()
 	parent := self.WatchParent(ctx)
+	exitCode, failure := f.runSupervisor(parent, self, arguments, killDelay)
+	if failure != nil && errors.Is(context.Cause(parent), supervisor.ErrParentExited) {
+		// Only process 1 gets this code. If that is PostgreSQL, it restarts for any above 1.
+		fmt.Fprintln(os.Stderr, "grantd:", escapeText(failure.Error()))
+		return 1, nil
+	}
+	return exitCode, failure
+}
+
+func (f *execFlags) runSupervisor(
+	parent context.Context, self *supervisor.Supervisor, arguments []string, killDelay time.Duration,
+) (exitCode int, _ error) {
+	defer self.AllowTerminalOutput()
 	ctx, cancel, err := f.startSessions(parent)
 	if err != nil {
 		return 0, cmp.Or(context.Cause(parent), err)

@@ -19,7 +19,8 @@ import (
 // ErrStart matches the failure to start the command.
 var ErrStart = errors.New("cannot start the command")
 
-var errParentExited = errors.New("the command was ended because its parent process was killed")
+// ErrParentExited is a cause of the context of WatchParent.
+var ErrParentExited = errors.New("the command was ended because its parent process was killed")
 
 // Supervisor is the process that RunParent starts.
 type Supervisor struct {
@@ -62,7 +63,7 @@ func (s *Supervisor) AllowTerminalOutput() { signal.Ignore(unix.SIGTTOU) }
 func (s *Supervisor) WatchParent(ctx context.Context) context.Context {
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
-		defer cancel(errParentExited)
+		defer cancel(ErrParentExited)
 		var message [1]byte
 		for {
 			if _, err := s.parentPipe.Read(message[:]); err != nil {
