@@ -8,7 +8,6 @@ import (
 	"polaris.example/grantd/internal/protocol/lease"
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/protocol/recovery"
-	"polaris.example/grantd/internal/protocol/synclease"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -121,7 +120,7 @@ func (m *raftMember) sendTo(node string, raftID uint64, envelope *wire.Envelope)
 	envelope.FromRaftId = m.raftID
 	envelope.FromIncarnation = m.holderIncarnation
 	envelope.ToRaftId = raftID
-	m.attachEndorsement(envelope)
+	m.attachEndorsement(node, envelope)
 	if m.isLeader() {
 		envelope.ProposalReceipts = m.leadership.takeReceipts(raftID)
 	}
@@ -132,7 +131,7 @@ func (m *raftMember) handleEnvelope(from string, envelope *wire.Envelope) {
 	peer := m.node.peers.GetPeer(from)
 	peer.RaftID, peer.Incarnation = envelope.FromRaftId, envelope.FromIncarnation
 	sender := exchange.Identity{RaftID: envelope.FromRaftId, HolderID: lease.HolderID{Node: from, Incarnation: envelope.FromIncarnation}}
-	sender.Endorsements = synclease.NewEndorsements(envelope.Endorsement)
+	sender.Endorsements = m.decodeEndorsement(from, envelope.Endorsement)
 	m.node.forwarder.HandleReceipts(m.node.tick, envelope.ProposalReceipts)
 	switch body := envelope.Body.(type) {
 	case *wire.Envelope_Raft:

@@ -147,11 +147,24 @@ func (m *raftMember) getEndorsements() synclease.Endorsements {
 	return synclease.NewEndorsements(m.sync.table.GetEndorsement(m.node.getMeasuredTime()))
 }
 
-func (m *raftMember) attachEndorsement(envelope *wire.Envelope) {
+// isResumable overrules the messages of an image from before format 4, which requires no endorsement itself.
+func (m *raftMember) isResumable(node string) bool {
+	return m.sync.table.MayResume(slices.Index(m.sync.voterNames, node))
+}
+
+func (m *raftMember) decodeEndorsement(from string, encoded *wire.Endorsement) synclease.Endorsements {
+	if encoded == nil && m.isResumable(from) {
+		encoded = &wire.Endorsement{IsRequired: true}
+	}
+	return synclease.NewEndorsements(encoded)
+}
+
+func (m *raftMember) attachEndorsement(node string, envelope *wire.Envelope) {
 	if !m.sync.table.IsNeeded() {
 		return
 	}
 	envelope.Endorsement = m.sync.table.GetEndorsement(m.node.getMeasuredTime())
+	envelope.Endorsement.IsRequired = envelope.Endorsement.IsRequired || m.isResumable(node)
 	if reply := envelope.GetLeaseReply(); reply != nil {
 		reply.BarrierIndex = max(reply.BarrierIndex, m.sync.table.GetReadBarrier())
 	}

@@ -291,6 +291,28 @@ func TestImageAroundAConfirmationRevivesNoGrant(t *testing.T) {
 	}
 }
 
+// The image sends no endorsement, and site a requires none for itself.
+func TestImageFromBeforeSyncLeasesRevivesNoGrant(t *testing.T) {
+	var target *pb.Grant
+	split := imageSplits[0]
+	options := Options{Seed: 1, MayFreeze: true, RetainLog: true, VMClockNodes: split.staleNames, MaxFormat: formatWithoutSyncLeases}
+	s, resume := takeExactImage(t, options, func(s scenario) *machine {
+		target = s.requireGrant(s.machines[0], time.Hour)
+		s.connectOnly(split.getWriters(), slices.Concat(split.holderNames, split.staleNames))
+		return s.getMachine(split.imageName)
+	})
+	s.options.MaxFormat = 0
+	s.runFor(time.Second)
+	s.connectOnly(split.getWriters(), split.staleNames)
+	s.requireRevoke(s.getMachine("b1"), target)
+	s.connectOnly(split.staleNames)
+	s.runFor(drainDuration)
+	resume(true)
+	s.connectOnly(split.getRivals())
+	s.expectNoMajority(s.getMachines(split.getRivals()...), target)
+	s.requireRevokeSurvives()
+}
+
 func TestForkByTwoYoungImagesIsReported(t *testing.T) {
 	for _, hasReboot := range []bool{false, true} {
 		t.Run(fmt.Sprint("b2 reboots: ", hasReboot), func(t *testing.T) {

@@ -110,6 +110,11 @@ func NewTable(config Config, local Local) *Table {
 // IsNeeded reports whether this voter may resume or has received a state. Until then it sends no state and no endorsement.
 func (t *Table) IsNeeded() bool { return t != nil && t.isNeeded }
 
+// MayResume reports whether the latest state of the voter voterIndex says so. voterIndex may be -1.
+func (t *Table) MayResume(voterIndex int) bool {
+	return t != nil && voterIndex >= 0 && t.peers[voterIndex].state.GetMayResume()
+}
+
 // HasResumableVoter reports whether some voter is known to require endorsements.
 func (t *Table) HasResumableVoter() bool {
 	return t.IsNeeded() && (t.config.MayResume || slices.ContainsFunc(t.peers[:], func(p peer) bool { return p.state.GetMayResume() }))
