@@ -1,12 +1,16 @@
 package removals_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/state/statetest"
+	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/wire"
 )
 
 func TestSubjectRevocationCountsNoGrantThatItsEntryEndedByCascade(t *testing.T) {
@@ -30,4 +34,17 @@ func TestRemovalFromADeletedGroupMatchesNothing(t *testing.T) {
 	f, _, _ := statetest.NewGroupFixture(t)
 	f.RunWrite("admin", `delete_group {group: "sre"}`)
 	testutil.RequireEqual(t, "matched", f.RunWrite("admin", `remove_member {group: "sre" subject: "alice"}`).Removal.Matched, false)
+}
+
+// Earlier releases count every grant that ended in the write's log entry, and a retry must return what one of them returned.
+func TestReportOfARemovalFromBeforeFormat4EqualsThatOfEarlierReleases(t *testing.T) {
+	f := statetest.NewFormat1Fixture(t)
+	f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(tables.Format2)})
+	writes := []*pb.Write{f.NewRevoke(f.IssueGrant("alice", time.Hour)), f.NewRevokeSubject("alice")}
+	for _, format := range []tables.Format{tables.Format2, tables.Format3, tables.Format4} {
+		f.ApplyEntry(&wire.LogEntry{ClusterFormat: uint32(format)})
+		results := f.ApplyWrites("admin", writes...)
+		f.Machine.ReportRemovals(writes, results)
+		testutil.RequireEqual(t, fmt.Sprint("grant count in format ", format), results[1].Removal.GrantCount, 1)
+	}
 }

@@ -106,6 +106,11 @@ func (r *Reporter) CountRevokedGrants(subject, operationID string, result *pb.Wr
 // isEndedBy reports whether the revocation of its subject with operationID ended g, and no write before it.
 func (r *Reporter) isEndedBy(snapshot *index.Snapshot, g entity.Grant, operationID keyspace.OperationID) bool {
 	sequence, revokedIndex := snapshot.FindSubjectRevocation(g.ID)
+	stored := r.Grants.GetSubjectRevocation(sequence)
+	// Before Format4, an earlier release may report the same write, and counts all that ended in its entry.
+	if !r.HasFormat4() || revokedIndex != 0 && len(stored.OperationId) == 0 {
+		return true
+	}
 	if g.RevokedIndex != 0 || revokedIndex == 0 {
 		return false
 	}
@@ -114,9 +119,7 @@ func (r *Reporter) isEndedBy(snapshot *index.Snapshot, g entity.Grant, operation
 			return false
 		}
 	}
-	stored := r.Grants.GetSubjectRevocation(sequence)
-	return len(stored.OperationId) == 0 ||
-		bytes.Equal(stored.OperationId, operationID[:]) && !r.hasEarlierCascade(snapshot, g, revokedIndex, stored.Position)
+	return bytes.Equal(stored.OperationId, operationID[:]) && !r.hasEarlierCascade(snapshot, g, revokedIndex, stored.Position)
 }
 
 // hasEarlierCascade reports whether a write before position in the entry at logIndex revoked a record that g depends on.
