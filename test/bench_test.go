@@ -5,6 +5,7 @@ package test
 import (
 	"encoding/json"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -99,7 +100,10 @@ func TestBenchNamesABadFlagValue(t *testing.T) {
 
 func TestNoisyWorkloadCoversGroupsSearchesAndAgents(t *testing.T) {
 	scenarios := "denied-groups,action-sets,audit-neighbors,slow-agent"
-	report := runBench(t, append(smallLoad, "--workload", "noisy", "--scenarios", scenarios)...)
+	// A call counts only if it ends within the duration, and a paced snapshot can take over 1 s on a busy machine.
+	arguments := slices.Concat(smallLoad, []string{"--workload", "noisy", "--scenarios", scenarios})
+	arguments[slices.Index(arguments, "--duration")+1] = "4s"
+	report := runBench(t, arguments...)
 	for index, row := range report.Noisy {
 		if row.Outcomes["OK"] == 0 || row.NeighborReads.Count == 0 || row.NeighborReads.FailedCount != 0 {
 			t.Errorf("row %d of %s is %+v, expected successful calls of the noisy caller and its neighbor", index, scenarios, row)

@@ -277,10 +277,8 @@ func TestBackAndSendIsARetry(t *testing.T) {
 		name := newUniqueName()
 		s.runAsAdmin(t, "entitlement", "create", name, "read", "db/**", "--requester", s.subject, "--approver", "user:bob")
 		s.requestAccess(name, "5m", "incident")
-		evaluateScript[bool](s.browser, "history.back(), true")
-		s.waitForText("h1", "Request "+name)
-		s.typeText("ttl", "5m")
-		s.typeText("justification", "incident")
+		s.navigateBack(1, "Request "+name)
+		s.setValues("ttl", "5m", "justification", "incident")
 		s.clickAndLoad(".fields button")
 		s.requireRequestStates([]string{s.subject}, "PENDING")
 
