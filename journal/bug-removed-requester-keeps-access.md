@@ -7,7 +7,6 @@
   A request stores the credential groups that the entitlement named. One from an earlier format is assumed to have any that remain.
 - **Cost:** the removal of a group reads the entitlement's active requests in apply. Beyond 20,000 of those, or 2 MiB of ended ones, it is refused and changes nothing.
 - **Unchanged:** the cluster cannot see someone leave a credential group. An author's loss of authority ends no running access, just as an issuer's ends no grant.
-- **Remains:** access that an update keeps because of another stored group does not end when its requester leaves that group, as an independent model tester found. It cannot be extended.
-  A grant's dependencies are fixed in the check index and must be older than it. Ending that access at the update would stop valid work. `TestKnownIssueAccessOutlastsTheGroupThatReplacedItsRequester` is expected to fail.
+- **Sibling:** [access that an update keeps because of another stored group](bug-kept-access-outlasts-group.md).
 - **Rejected:** a hidden root for each requester, which needs no limit. Replacing names by a stored group of the same people would then end everyone's access.
 - **Tests:** `internal/state/writes/elevation/entitlement_requesters_test.go`. The history checker has the rule too, because its workload can drop a live group.

@@ -4,8 +4,8 @@
 - **Symptom:** four suspended delegators still blocked new shapes, for the whole lifetime of their grants.
 - **Cause:** a shape was kept until its last grant's expiry.
 - **Fix:** partial. From format 4, a shape counts its grants, and their purge frees it. For the hour before that, checks still probe the shape, so it still
-  counts.
-- **Remains:** that hour. A check must answer `REVOKED` during it, which takes one probe for each shape. If a revoke freed its shape, a loop of delegations and revokes would make another subject's checks arbitrarily slow.
+  counts, unless its issuer is suspended. Up to 64 such shapes are exempt, so an admin can free them at once, and a delegator cannot.
+- **Remains:** that hour after a revoke without a suspension, as a trade-off. A check must answer `REVOKED` during it, which takes one probe for each shape. If a revoke freed its shape, a loop of delegations and revokes would make another subject's checks arbitrarily slow.
   A second allowance for revoked shapes only doubles the number of delegators that it takes. Root grants and requests keep their own 64 shapes meanwhile.
-- **Cost:** one more stored value for each grant with wildcards.
-- **Tests:** `TestPurgeReleasesTheShapesOfRevokedGrants`; `TestKnownIssueRevokedShapesCountUntilThePurge` is expected to fail.
+- **Cost:** one more stored value for each grant with wildcards. A check can probe 192 shapes of one grantee instead of 128.
+- **Tests:** `TestPurgeReleasesTheShapesOfRevokedGrants`, `TestSuspensionFreesALimitedNumberOfShapesAtOnce`; `TestKnownIssueRevokedShapesCountUntilThePurge` is expected to fail.

@@ -241,9 +241,11 @@ type PutDirectoryEntryRequest struct {
 	// Its revision must be the present one, or 0 for a new entry.
 	Entry *DirectoryEntry `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
 	// Optional: the index of the read on which this write is based. It cannot activate a user that was deactivated after that.
-	ReadIndex     uint64 `protobuf:"varint,3,opt,name=read_index,json=readIndex,proto3" json:"read_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReadIndex uint64 `protobuf:"varint,3,opt,name=read_index,json=readIndex,proto3" json:"read_index,omitempty"`
+	// Announces that a group's members are being replaced. Any other addition to it with an earlier read_index is then refused.
+	ReplacesMembers bool `protobuf:"varint,4,opt,name=replaces_members,json=replacesMembers,proto3" json:"replaces_members,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PutDirectoryEntryRequest) Reset() {
@@ -295,6 +297,13 @@ func (x *PutDirectoryEntryRequest) GetReadIndex() uint64 {
 		return x.ReadIndex
 	}
 	return 0
+}
+
+func (x *PutDirectoryEntryRequest) GetReplacesMembers() bool {
+	if x != nil {
+		return x.ReplacesMembers
+	}
+	return false
 }
 
 type DeleteDirectoryEntryRequest struct {
@@ -434,7 +443,9 @@ type DirectoryMemberRequest struct {
 	MemberKind  DirectoryEntry_Kind    `protobuf:"varint,3,opt,name=member_kind,json=memberKind,proto3,enum=grantd.v1.DirectoryEntry_Kind" json:"member_kind,omitempty"`
 	MemberId    string                 `protobuf:"bytes,4,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
 	// Optional: the index of the read on which an addition is based. It is refused if the member was removed after that.
-	ReadIndex     uint64 `protobuf:"varint,5,opt,name=read_index,json=readIndex,proto3" json:"read_index,omitempty"`
+	ReadIndex uint64 `protobuf:"varint,5,opt,name=read_index,json=readIndex,proto3" json:"read_index,omitempty"`
+	// The addition is part of a replacement that its caller has announced after read_index.
+	InReplacement bool `protobuf:"varint,6,opt,name=in_replacement,json=inReplacement,proto3" json:"in_replacement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -502,6 +513,13 @@ func (x *DirectoryMemberRequest) GetReadIndex() uint64 {
 		return x.ReadIndex
 	}
 	return 0
+}
+
+func (x *DirectoryMemberRequest) GetInReplacement() bool {
+	if x != nil {
+		return x.InReplacement
+	}
+	return false
 }
 
 type ListDirectoryEntriesRequest struct {
@@ -700,12 +718,13 @@ const file_grantd_v1_directory_proto_rawDesc = "" +
 	"\x04NAME\x10\x02\x12\x0f\n" +
 	"\vEXTERNAL_ID\x10\x03\x12\n" +
 	"\n" +
-	"\x06TARGET\x10\x04\"\x8d\x01\n" +
+	"\x06TARGET\x10\x04\"\xb8\x01\n" +
 	"\x18PutDirectoryEntryRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12/\n" +
 	"\x05entry\x18\x02 \x01(\v2\x19.grantd.v1.DirectoryEntryR\x05entry\x12\x1d\n" +
 	"\n" +
-	"read_index\x18\x03 \x01(\x04R\treadIndex\"\x8f\x01\n" +
+	"read_index\x18\x03 \x01(\x04R\treadIndex\x12)\n" +
+	"\x10replaces_members\x18\x04 \x01(\bR\x0freplacesMembers\"\x8f\x01\n" +
 	"\x1bDeleteDirectoryEntryRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x122\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1e.grantd.v1.DirectoryEntry.KindR\x04kind\x12\x19\n" +
@@ -715,7 +734,7 @@ const file_grantd_v1_directory_proto_rawDesc = "" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1e.grantd.v1.DirectoryEntry.KindR\x04kind\x12\x19\n" +
 	"\bentry_id\x18\x03 \x01(\tR\aentryId\x12\x1d\n" +
 	"\n" +
-	"keep_entry\x18\x04 \x01(\bR\tkeepEntry\"\xd3\x01\n" +
+	"keep_entry\x18\x04 \x01(\bR\tkeepEntry\"\xfa\x01\n" +
 	"\x16DirectoryMemberRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\tR\agroupId\x12?\n" +
@@ -723,7 +742,8 @@ const file_grantd_v1_directory_proto_rawDesc = "" +
 	"memberKind\x12\x1b\n" +
 	"\tmember_id\x18\x04 \x01(\tR\bmemberId\x12\x1d\n" +
 	"\n" +
-	"read_index\x18\x05 \x01(\x04R\treadIndex\"\xae\x02\n" +
+	"read_index\x18\x05 \x01(\x04R\treadIndex\x12%\n" +
+	"\x0ein_replacement\x18\x06 \x01(\bR\rinReplacement\"\xae\x02\n" +
 	"\x1bListDirectoryEntriesRequest\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.grantd.v1.DirectoryEntry.KindR\x04kind\x12A\n" +
 	"\tattribute\x18\x02 \x01(\x0e2#.grantd.v1.DirectoryEntry.AttributeR\tattribute\x12\x16\n" +

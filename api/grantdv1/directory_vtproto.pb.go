@@ -139,6 +139,16 @@ func (m *PutDirectoryEntryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplacesMembers {
+		i--
+		if m.ReplacesMembers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.ReadIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadIndex))
 		i--
@@ -307,6 +317,16 @@ func (m *DirectoryMemberRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InReplacement {
+		i--
+		if m.InReplacement {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.ReadIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadIndex))
@@ -537,6 +557,9 @@ func (m *PutDirectoryEntryRequest) SizeVT() (n int) {
 	if m.ReadIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReadIndex))
 	}
+	if m.ReplacesMembers {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -609,6 +632,9 @@ func (m *DirectoryMemberRequest) SizeVT() (n int) {
 	}
 	if m.ReadIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReadIndex))
+	}
+	if m.InReplacement {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1051,6 +1077,26 @@ func (m *PutDirectoryEntryRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacesMembers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplacesMembers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1524,6 +1570,26 @@ func (m *DirectoryMemberRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InReplacement", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InReplacement = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

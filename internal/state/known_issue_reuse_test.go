@@ -9,6 +9,7 @@ import (
 	"polaris.example/grantd/internal/state/statetest"
 )
 
+// The token has no claim that equals the external ID.
 func TestKnownIssueReuseRefusesTheNewUsersBackdatedToken(t *testing.T) {
 	const putFormat = `put_directory_entry {entry {kind: USER entry_id: %q external_id: %[1]q name: "dana" target: "dana" active: true}}`
 	f := statetest.NewFixture(t)

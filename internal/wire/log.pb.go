@@ -332,6 +332,8 @@ type Caller struct {
 	TokenId string `protobuf:"bytes,21,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	// How many of the last issuer_key_fingerprints are above the authority at which the chain was verified.
 	AncestorCount uint32 `protobuf:"varint,22,opt,name=ancestor_count,json=ancestorCount,proto3" json:"ancestor_count,omitempty"`
+	// The digests of a token's immutable claims "sub" and "oid".
+	UserIdDigests [][]byte `protobuf:"bytes,23,rep,name=user_id_digests,json=userIdDigests,proto3" json:"user_id_digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -441,6 +443,13 @@ func (x *Caller) GetAncestorCount() uint32 {
 		return x.AncestorCount
 	}
 	return 0
+}
+
+func (x *Caller) GetUserIdDigests() [][]byte {
+	if x != nil {
+		return x.UserIdDigests
+	}
+	return nil
 }
 
 // Membership maps Raft IDs to nodes.
@@ -734,7 +743,7 @@ const file_grantd_wire_v1_log_proto_rawDesc = "" +
 	"\x0fOrderConstraint\x12\x1f\n" +
 	"\vwrite_index\x18\x01 \x01(\rR\n" +
 	"writeIndex\x12,\n" +
-	"\x12later_operation_id\x18\x02 \x01(\tR\x10laterOperationId\"\xec\x03\n" +
+	"\x12later_operation_id\x18\x02 \x01(\tR\x10laterOperationId\"\x94\x04\n" +
 	"\x06Caller\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\tR\x06groups\x12-\n" +
@@ -747,7 +756,8 @@ const file_grantd_wire_v1_log_proto_rawDesc = "" +
 	"\x1aleaf_not_before_unix_nanos\x18\f \x01(\x10H\x00R\x16leafNotBeforeUnixNanos\x88\x01\x01\x12*\n" +
 	"\x11issued_unix_nanos\x18\x14 \x01(\x10R\x0fissuedUnixNanos\x12\x19\n" +
 	"\btoken_id\x18\x15 \x01(\tR\atokenId\x12%\n" +
-	"\x0eancestor_count\x18\x16 \x01(\rR\rancestorCountB\x1d\n" +
+	"\x0eancestor_count\x18\x16 \x01(\rR\rancestorCount\x12&\n" +
+	"\x0fuser_id_digests\x18\x17 \x03(\fR\ruserIdDigestsB\x1d\n" +
 	"\x1b_leaf_not_before_unix_nanos\"T\n" +
 	"\n" +
 	"Membership\x12\x14\n" +

@@ -282,6 +282,17 @@ func (m *Caller) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UserIdDigests) > 0 {
+		for iNdEx := len(m.UserIdDigests) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UserIdDigests[iNdEx])
+			copy(dAtA[i:], m.UserIdDigests[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UserIdDigests[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xba
+		}
+	}
 	if m.AncestorCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AncestorCount))
 		i--
@@ -773,6 +784,12 @@ func (m *Caller) SizeVT() (n int) {
 	}
 	if m.AncestorCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AncestorCount))
+	}
+	if len(m.UserIdDigests) > 0 {
+		for _, b := range m.UserIdDigests {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1709,6 +1726,38 @@ func (m *Caller) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 23:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UserIdDigests", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UserIdDigests = append(m.UserIdDigests, make([]byte, postIndex-iNdEx))
+			copy(m.UserIdDigests[len(m.UserIdDigests)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

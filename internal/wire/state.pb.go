@@ -50,6 +50,8 @@ type StoredProgress struct {
 	ClosedIds         []*StoredClosedIDs `protobuf:"bytes,25,rep,name=closed_ids,json=closedIds,proto3" json:"closed_ids,omitempty"`
 	// 0 means format 1.
 	ClusterFormat uint32 `protobuf:"varint,30,opt,name=cluster_format,json=clusterFormat,proto3" json:"cluster_format,omitempty"`
+	// The index of the entry that raised the format to 4; 0 if the cluster began in that format.
+	Format4Index uint64 `protobuf:"varint,31,opt,name=format4_index,json=format4Index,proto3" json:"format4_index,omitempty"`
 	// The fields of the default quota that an admin has set.
 	DefaultQuota  *grantdv1.QuotaAmount `protobuf:"bytes,40,opt,name=default_quota,json=defaultQuota,proto3" json:"default_quota,omitempty"`
 	QuotaPeak     *StoredQuotaPeak      `protobuf:"bytes,41,opt,name=quota_peak,json=quotaPeak,proto3" json:"quota_peak,omitempty"`
@@ -196,6 +198,13 @@ func (x *StoredProgress) GetClosedIds() []*StoredClosedIDs {
 func (x *StoredProgress) GetClusterFormat() uint32 {
 	if x != nil {
 		return x.ClusterFormat
+	}
+	return 0
+}
+
+func (x *StoredProgress) GetFormat4Index() uint64 {
+	if x != nil {
+		return x.Format4Index
 	}
 	return 0
 }
@@ -1092,6 +1101,51 @@ func (x *StoredSpellings) GetSpellings() []*StoredSpellings_Spelling {
 	return nil
 }
 
+// StoredDependencies has the grants that an entitlement's update kept because of a stored group that is not on their path.
+type StoredDependencies struct {
+	state         protoimpl.MessageState           `protogen:"open.v1"`
+	Dependencies  []*StoredDependencies_Dependency `protobuf:"bytes,1,rep,name=dependencies,proto3" json:"dependencies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredDependencies) Reset() {
+	*x = StoredDependencies{}
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredDependencies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredDependencies) ProtoMessage() {}
+
+func (x *StoredDependencies) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredDependencies.ProtoReflect.Descriptor instead.
+func (*StoredDependencies) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *StoredDependencies) GetDependencies() []*StoredDependencies_Dependency {
+	if x != nil {
+		return x.Dependencies
+	}
+	return nil
+}
+
 // StoredDirectorySize counts the directory entries of one kind.
 type StoredDirectorySize struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1106,7 +1160,7 @@ type StoredDirectorySize struct {
 
 func (x *StoredDirectorySize) Reset() {
 	*x = StoredDirectorySize{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[11]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1172,7 @@ func (x *StoredDirectorySize) String() string {
 func (*StoredDirectorySize) ProtoMessage() {}
 
 func (x *StoredDirectorySize) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[11]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1185,7 @@ func (x *StoredDirectorySize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredDirectorySize.ProtoReflect.Descriptor instead.
 func (*StoredDirectorySize) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{11}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StoredDirectorySize) GetEntryCount() uint32 {
@@ -1172,7 +1226,7 @@ type StoredAssignments struct {
 
 func (x *StoredAssignments) Reset() {
 	*x = StoredAssignments{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[12]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1238,7 @@ func (x *StoredAssignments) String() string {
 func (*StoredAssignments) ProtoMessage() {}
 
 func (x *StoredAssignments) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[12]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1251,7 @@ func (x *StoredAssignments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredAssignments.ProtoReflect.Descriptor instead.
 func (*StoredAssignments) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{12}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StoredAssignments) GetGroups() []string {
@@ -1247,13 +1301,15 @@ type StoredSubjectHistory struct {
 	// Set by a restore that lowered the reuse: the times that wrong clocks showed while the former user had the subject.
 	RefusedStartUnixNanos int64 `protobuf:"fixed64,10,opt,name=refused_start_unix_nanos,json=refusedStartUnixNanos,proto3" json:"refused_start_unix_nanos,omitempty"`
 	RefusedEndUnixNanos   int64 `protobuf:"fixed64,11,opt,name=refused_end_unix_nanos,json=refusedEndUnixNanos,proto3" json:"refused_end_unix_nanos,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// From format 4, the digest of the external ID that the new user had at the reuse, if the former user had another.
+	UserIdDigest  []byte `protobuf:"bytes,12,opt,name=user_id_digest,json=userIdDigest,proto3" json:"user_id_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredSubjectHistory) Reset() {
 	*x = StoredSubjectHistory{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[13]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1321,7 @@ func (x *StoredSubjectHistory) String() string {
 func (*StoredSubjectHistory) ProtoMessage() {}
 
 func (x *StoredSubjectHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[13]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1334,7 @@ func (x *StoredSubjectHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSubjectHistory.ProtoReflect.Descriptor instead.
 func (*StoredSubjectHistory) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{13}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StoredSubjectHistory) GetFormerEntryId() string {
@@ -1344,6 +1400,13 @@ func (x *StoredSubjectHistory) GetRefusedEndUnixNanos() int64 {
 	return 0
 }
 
+func (x *StoredSubjectHistory) GetUserIdDigest() []byte {
+	if x != nil {
+		return x.UserIdDigest
+	}
+	return nil
+}
+
 // StoredEntryHistory has what later writes to a directory entry are judged by, from format 4.
 type StoredEntryHistory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1356,13 +1419,16 @@ type StoredEntryHistory struct {
 	ClearedExternalId string `protobuf:"bytes,4,opt,name=cleared_external_id,json=clearedExternalId,proto3" json:"cleared_external_id,omitempty"`
 	// How often the entry has passed to another person.
 	UserGeneration uint64 `protobuf:"varint,5,opt,name=user_generation,json=userGeneration,proto3" json:"user_generation,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The indexes of a group's last two writes with replaces_members.
+	ReplacementIndex         uint64 `protobuf:"varint,6,opt,name=replacement_index,json=replacementIndex,proto3" json:"replacement_index,omitempty"`
+	PreviousReplacementIndex uint64 `protobuf:"varint,7,opt,name=previous_replacement_index,json=previousReplacementIndex,proto3" json:"previous_replacement_index,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *StoredEntryHistory) Reset() {
 	*x = StoredEntryHistory{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[14]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1440,7 @@ func (x *StoredEntryHistory) String() string {
 func (*StoredEntryHistory) ProtoMessage() {}
 
 func (x *StoredEntryHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[14]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1453,7 @@ func (x *StoredEntryHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredEntryHistory.ProtoReflect.Descriptor instead.
 func (*StoredEntryHistory) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{14}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StoredEntryHistory) GetRemovals() []*StoredEntryHistory_Removal {
@@ -1425,6 +1491,20 @@ func (x *StoredEntryHistory) GetUserGeneration() uint64 {
 	return 0
 }
 
+func (x *StoredEntryHistory) GetReplacementIndex() uint64 {
+	if x != nil {
+		return x.ReplacementIndex
+	}
+	return 0
+}
+
+func (x *StoredEntryHistory) GetPreviousReplacementIndex() uint64 {
+	if x != nil {
+		return x.PreviousReplacementIndex
+	}
+	return 0
+}
+
 // StoredSuspendedUser is a user with an admin's suspension. Format 3 stores only those that were deleted during it.
 type StoredSuspendedUser struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1435,7 +1515,7 @@ type StoredSuspendedUser struct {
 
 func (x *StoredSuspendedUser) Reset() {
 	*x = StoredSuspendedUser{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[15]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1527,7 @@ func (x *StoredSuspendedUser) String() string {
 func (*StoredSuspendedUser) ProtoMessage() {}
 
 func (x *StoredSuspendedUser) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[15]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1540,7 @@ func (x *StoredSuspendedUser) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSuspendedUser.ProtoReflect.Descriptor instead.
 func (*StoredSuspendedUser) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{15}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StoredSuspendedUser) GetSubject() string {
@@ -1481,7 +1561,7 @@ type StoredCreatorAppointment struct {
 
 func (x *StoredCreatorAppointment) Reset() {
 	*x = StoredCreatorAppointment{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[16]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1573,7 @@ func (x *StoredCreatorAppointment) String() string {
 func (*StoredCreatorAppointment) ProtoMessage() {}
 
 func (x *StoredCreatorAppointment) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[16]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1586,7 @@ func (x *StoredCreatorAppointment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredCreatorAppointment.ProtoReflect.Descriptor instead.
 func (*StoredCreatorAppointment) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{16}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StoredCreatorAppointment) GetByAdmin() bool {
@@ -1526,7 +1606,7 @@ type StoredAdminsChange struct {
 
 func (x *StoredAdminsChange) Reset() {
 	*x = StoredAdminsChange{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[17]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1618,7 @@ func (x *StoredAdminsChange) String() string {
 func (*StoredAdminsChange) ProtoMessage() {}
 
 func (x *StoredAdminsChange) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[17]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1631,7 @@ func (x *StoredAdminsChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredAdminsChange.ProtoReflect.Descriptor instead.
 func (*StoredAdminsChange) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{17}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StoredAdminsChange) GetIndex() uint64 {
@@ -1571,7 +1651,7 @@ type StoredGroupRoot struct {
 
 func (x *StoredGroupRoot) Reset() {
 	*x = StoredGroupRoot{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[18]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1663,7 @@ func (x *StoredGroupRoot) String() string {
 func (*StoredGroupRoot) ProtoMessage() {}
 
 func (x *StoredGroupRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[18]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1676,7 @@ func (x *StoredGroupRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredGroupRoot.ProtoReflect.Descriptor instead.
 func (*StoredGroupRoot) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{18}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StoredGroupRoot) GetIdKey() []byte {
@@ -1622,7 +1702,7 @@ type StoredRevocation struct {
 
 func (x *StoredRevocation) Reset() {
 	*x = StoredRevocation{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[19]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1714,7 @@ func (x *StoredRevocation) String() string {
 func (*StoredRevocation) ProtoMessage() {}
 
 func (x *StoredRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[19]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1727,7 @@ func (x *StoredRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRevocation.ProtoReflect.Descriptor instead.
 func (*StoredRevocation) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{19}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StoredRevocation) GetRevoker() string {
@@ -1695,7 +1775,7 @@ type StoredShapes struct {
 
 func (x *StoredShapes) Reset() {
 	*x = StoredShapes{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[20]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1707,7 +1787,7 @@ func (x *StoredShapes) String() string {
 func (*StoredShapes) ProtoMessage() {}
 
 func (x *StoredShapes) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[20]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1720,7 +1800,7 @@ func (x *StoredShapes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredShapes.ProtoReflect.Descriptor instead.
 func (*StoredShapes) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{20}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StoredShapes) GetShapes() []*StoredShapes_Shape {
@@ -1744,7 +1824,7 @@ type StoredActionSet struct {
 
 func (x *StoredActionSet) Reset() {
 	*x = StoredActionSet{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[21]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1836,7 @@ func (x *StoredActionSet) String() string {
 func (*StoredActionSet) ProtoMessage() {}
 
 func (x *StoredActionSet) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[21]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +1849,7 @@ func (x *StoredActionSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredActionSet.ProtoReflect.Descriptor instead.
 func (*StoredActionSet) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{21}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StoredActionSet) GetActions() []string {
@@ -1810,7 +1890,7 @@ type StoredRoleBinding struct {
 
 func (x *StoredRoleBinding) Reset() {
 	*x = StoredRoleBinding{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[22]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1902,7 @@ func (x *StoredRoleBinding) String() string {
 func (*StoredRoleBinding) ProtoMessage() {}
 
 func (x *StoredRoleBinding) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[22]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1915,7 @@ func (x *StoredRoleBinding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRoleBinding.ProtoReflect.Descriptor instead.
 func (*StoredRoleBinding) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{22}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StoredRoleBinding) GetScopes() []*grantdv1.RoleScope {
@@ -1868,7 +1948,7 @@ type StoredRequest struct {
 
 func (x *StoredRequest) Reset() {
 	*x = StoredRequest{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +1960,7 @@ func (x *StoredRequest) String() string {
 func (*StoredRequest) ProtoMessage() {}
 
 func (x *StoredRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[23]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +1973,7 @@ func (x *StoredRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRequest.ProtoReflect.Descriptor instead.
 func (*StoredRequest) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{23}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StoredRequest) GetRequest() *grantdv1.AccessRequest {
@@ -1967,7 +2047,7 @@ type StoredApproval struct {
 
 func (x *StoredApproval) Reset() {
 	*x = StoredApproval{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1979,7 +2059,7 @@ func (x *StoredApproval) String() string {
 func (*StoredApproval) ProtoMessage() {}
 
 func (x *StoredApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[24]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +2072,7 @@ func (x *StoredApproval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredApproval.ProtoReflect.Descriptor instead.
 func (*StoredApproval) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{24}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StoredApproval) GetSubject() string {
@@ -2033,7 +2113,7 @@ type StoredReinstatements struct {
 
 func (x *StoredReinstatements) Reset() {
 	*x = StoredReinstatements{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2125,7 @@ func (x *StoredReinstatements) String() string {
 func (*StoredReinstatements) ProtoMessage() {}
 
 func (x *StoredReinstatements) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[25]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +2138,7 @@ func (x *StoredReinstatements) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredReinstatements.ProtoReflect.Descriptor instead.
 func (*StoredReinstatements) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{25}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StoredReinstatements) GetCount() uint64 {
@@ -2078,7 +2158,7 @@ type StoredPendingRequests struct {
 
 func (x *StoredPendingRequests) Reset() {
 	*x = StoredPendingRequests{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2090,7 +2170,7 @@ func (x *StoredPendingRequests) String() string {
 func (*StoredPendingRequests) ProtoMessage() {}
 
 func (x *StoredPendingRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[26]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2103,7 +2183,7 @@ func (x *StoredPendingRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPendingRequests.ProtoReflect.Descriptor instead.
 func (*StoredPendingRequests) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{26}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StoredPendingRequests) GetRequestKeys() [][]byte {
@@ -2124,7 +2204,7 @@ type StoredRequestQuota struct {
 
 func (x *StoredRequestQuota) Reset() {
 	*x = StoredRequestQuota{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2216,7 @@ func (x *StoredRequestQuota) String() string {
 func (*StoredRequestQuota) ProtoMessage() {}
 
 func (x *StoredRequestQuota) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[27]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2229,7 @@ func (x *StoredRequestQuota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRequestQuota.ProtoReflect.Descriptor instead.
 func (*StoredRequestQuota) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{27}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StoredRequestQuota) GetRefilledUnixNanos() int64 {
@@ -2177,7 +2257,7 @@ type StoredSubjectRevocation struct {
 
 func (x *StoredSubjectRevocation) Reset() {
 	*x = StoredSubjectRevocation{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2269,7 @@ func (x *StoredSubjectRevocation) String() string {
 func (*StoredSubjectRevocation) ProtoMessage() {}
 
 func (x *StoredSubjectRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[28]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2282,7 @@ func (x *StoredSubjectRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSubjectRevocation.ProtoReflect.Descriptor instead.
 func (*StoredSubjectRevocation) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{28}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StoredSubjectRevocation) GetSubject() string {
@@ -2242,7 +2322,7 @@ type StoredOutcome struct {
 
 func (x *StoredOutcome) Reset() {
 	*x = StoredOutcome{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2334,7 @@ func (x *StoredOutcome) String() string {
 func (*StoredOutcome) ProtoMessage() {}
 
 func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[29]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2347,7 @@ func (x *StoredOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredOutcome.ProtoReflect.Descriptor instead.
 func (*StoredOutcome) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{29}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StoredOutcome) GetRequestHash() []byte {
@@ -2346,7 +2426,7 @@ type StoredClosedIDs struct {
 
 func (x *StoredClosedIDs) Reset() {
 	*x = StoredClosedIDs{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2438,7 @@ func (x *StoredClosedIDs) String() string {
 func (*StoredClosedIDs) ProtoMessage() {}
 
 func (x *StoredClosedIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[30]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +2451,7 @@ func (x *StoredClosedIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredClosedIDs.ProtoReflect.Descriptor instead.
 func (*StoredClosedIDs) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{30}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StoredClosedIDs) GetStartUnixNanos() int64 {
@@ -2406,7 +2486,7 @@ type StoredQuota struct {
 
 func (x *StoredQuota) Reset() {
 	*x = StoredQuota{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2498,7 @@ func (x *StoredQuota) String() string {
 func (*StoredQuota) ProtoMessage() {}
 
 func (x *StoredQuota) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[31]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2511,7 @@ func (x *StoredQuota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredQuota.ProtoReflect.Descriptor instead.
 func (*StoredQuota) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{31}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *StoredQuota) GetLimit() *grantdv1.QuotaAmount {
@@ -2461,7 +2541,7 @@ type StoredQuotaUsage struct {
 
 func (x *StoredQuotaUsage) Reset() {
 	*x = StoredQuotaUsage{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[32]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +2553,7 @@ func (x *StoredQuotaUsage) String() string {
 func (*StoredQuotaUsage) ProtoMessage() {}
 
 func (x *StoredQuotaUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[32]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2486,7 +2566,7 @@ func (x *StoredQuotaUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredQuotaUsage.ProtoReflect.Descriptor instead.
 func (*StoredQuotaUsage) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{32}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StoredQuotaUsage) GetBucket() uint64 {
@@ -2529,7 +2609,7 @@ type StoredQuotaPeak struct {
 
 func (x *StoredQuotaPeak) Reset() {
 	*x = StoredQuotaPeak{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[33]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2541,7 +2621,7 @@ func (x *StoredQuotaPeak) String() string {
 func (*StoredQuotaPeak) ProtoMessage() {}
 
 func (x *StoredQuotaPeak) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[33]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2554,7 +2634,7 @@ func (x *StoredQuotaPeak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredQuotaPeak.ProtoReflect.Descriptor instead.
 func (*StoredQuotaPeak) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{33}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StoredQuotaPeak) GetSubject() string {
@@ -2592,7 +2672,7 @@ type StoredPurge struct {
 
 func (x *StoredPurge) Reset() {
 	*x = StoredPurge{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[34]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2604,7 +2684,7 @@ func (x *StoredPurge) String() string {
 func (*StoredPurge) ProtoMessage() {}
 
 func (x *StoredPurge) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[34]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2617,7 +2697,7 @@ func (x *StoredPurge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPurge.ProtoReflect.Descriptor instead.
 func (*StoredPurge) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{34}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StoredPurge) GetNextKey() []byte {
@@ -2668,7 +2748,7 @@ type StoredPurgeDeferral struct {
 
 func (x *StoredPurgeDeferral) Reset() {
 	*x = StoredPurgeDeferral{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[35]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +2760,7 @@ func (x *StoredPurgeDeferral) String() string {
 func (*StoredPurgeDeferral) ProtoMessage() {}
 
 func (x *StoredPurgeDeferral) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[35]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2693,7 +2773,7 @@ func (x *StoredPurgeDeferral) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPurgeDeferral.ProtoReflect.Descriptor instead.
 func (*StoredPurgeDeferral) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{35}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StoredPurgeDeferral) GetBucket() uint64 {
@@ -2722,14 +2802,16 @@ type StoredPurgeFrame struct {
 	// In place of id_key: a deleted group, whose memberships are the records.
 	MemberOf string `protobuf:"bytes,6,opt,name=member_of,json=memberOf,proto3" json:"member_of,omitempty"`
 	// The frame searches the groups after after_key for those that were deleted before id_key.
-	SweepsGroups  bool `protobuf:"varint,7,opt,name=sweeps_groups,json=sweepsGroups,proto3" json:"sweeps_groups,omitempty"`
+	SweepsGroups bool `protobuf:"varint,7,opt,name=sweeps_groups,json=sweepsGroups,proto3" json:"sweeps_groups,omitempty"`
+	// In place of id_key, from format 4: a deleted group, whose assignments after after_key remain.
+	AssignedGroup string `protobuf:"bytes,8,opt,name=assigned_group,json=assignedGroup,proto3" json:"assigned_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredPurgeFrame) Reset() {
 	*x = StoredPurgeFrame{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[36]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2741,7 +2823,7 @@ func (x *StoredPurgeFrame) String() string {
 func (*StoredPurgeFrame) ProtoMessage() {}
 
 func (x *StoredPurgeFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[36]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2754,7 +2836,7 @@ func (x *StoredPurgeFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPurgeFrame.ProtoReflect.Descriptor instead.
 func (*StoredPurgeFrame) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{36}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StoredPurgeFrame) GetIdKey() []byte {
@@ -2806,6 +2888,13 @@ func (x *StoredPurgeFrame) GetSweepsGroups() bool {
 	return false
 }
 
+func (x *StoredPurgeFrame) GetAssignedGroup() string {
+	if x != nil {
+		return x.AssignedGroup
+	}
+	return ""
+}
+
 type StoredSpellings_Spelling struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
@@ -2817,7 +2906,7 @@ type StoredSpellings_Spelling struct {
 
 func (x *StoredSpellings_Spelling) Reset() {
 	*x = StoredSpellings_Spelling{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[37]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2829,7 +2918,7 @@ func (x *StoredSpellings_Spelling) String() string {
 func (*StoredSpellings_Spelling) ProtoMessage() {}
 
 func (x *StoredSpellings_Spelling) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[37]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2859,6 +2948,67 @@ func (x *StoredSpellings_Spelling) GetBucket() uint64 {
 	return 0
 }
 
+type StoredDependencies_Dependency struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The hash of a group, or of a group and its direct member.
+	TargetHash         uint64 `protobuf:"fixed64,1,opt,name=target_hash,json=targetHash,proto3" json:"target_hash,omitempty"`
+	GrantKey           []byte `protobuf:"bytes,2,opt,name=grant_key,json=grantKey,proto3" json:"grant_key,omitempty"`
+	ExpiresAtUnixNanos int64  `protobuf:"fixed64,3,opt,name=expires_at_unix_nanos,json=expiresAtUnixNanos,proto3" json:"expires_at_unix_nanos,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *StoredDependencies_Dependency) Reset() {
+	*x = StoredDependencies_Dependency{}
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredDependencies_Dependency) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredDependencies_Dependency) ProtoMessage() {}
+
+func (x *StoredDependencies_Dependency) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredDependencies_Dependency.ProtoReflect.Descriptor instead.
+func (*StoredDependencies_Dependency) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{11, 0}
+}
+
+func (x *StoredDependencies_Dependency) GetTargetHash() uint64 {
+	if x != nil {
+		return x.TargetHash
+	}
+	return 0
+}
+
+func (x *StoredDependencies_Dependency) GetGrantKey() []byte {
+	if x != nil {
+		return x.GrantKey
+	}
+	return nil
+}
+
+func (x *StoredDependencies_Dependency) GetExpiresAtUnixNanos() int64 {
+	if x != nil {
+		return x.ExpiresAtUnixNanos
+	}
+	return 0
+}
+
 type StoredEntryHistory_Removal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The stored group that the entry has left, or empty for a deactivation.
@@ -2870,7 +3020,7 @@ type StoredEntryHistory_Removal struct {
 
 func (x *StoredEntryHistory_Removal) Reset() {
 	*x = StoredEntryHistory_Removal{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[38]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2882,7 +3032,7 @@ func (x *StoredEntryHistory_Removal) String() string {
 func (*StoredEntryHistory_Removal) ProtoMessage() {}
 
 func (x *StoredEntryHistory_Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[38]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2895,7 +3045,7 @@ func (x *StoredEntryHistory_Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredEntryHistory_Removal.ProtoReflect.Descriptor instead.
 func (*StoredEntryHistory_Removal) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{14, 0}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *StoredEntryHistory_Removal) GetGroup() string {
@@ -2929,7 +3079,7 @@ type StoredShapes_Shape struct {
 
 func (x *StoredShapes_Shape) Reset() {
 	*x = StoredShapes_Shape{}
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[39]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2941,7 +3091,7 @@ func (x *StoredShapes_Shape) String() string {
 func (*StoredShapes_Shape) ProtoMessage() {}
 
 func (x *StoredShapes_Shape) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_wire_v1_state_proto_msgTypes[39]
+	mi := &file_grantd_wire_v1_state_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2954,7 +3104,7 @@ func (x *StoredShapes_Shape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredShapes_Shape.ProtoReflect.Descriptor instead.
 func (*StoredShapes_Shape) Descriptor() ([]byte, []int) {
-	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{20, 0}
+	return file_grantd_wire_v1_state_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *StoredShapes_Shape) GetWildcards() uint64 {
@@ -3003,7 +3153,7 @@ var File_grantd_wire_v1_state_proto protoreflect.FileDescriptor
 
 const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1agrantd/wire/v1/state.proto\x12\x0egrantd.wire.v1\x1a\x15grantd/v1/audit.proto\x1a\x17grantd/v1/cluster.proto\x1a\x19grantd/v1/elevation.proto\x1a\x15grantd/v1/model.proto\x1a\x15grantd/v1/quota.proto\x1a\x15grantd/v1/write.proto\"\xf2\x06\n" +
+	"\x1agrantd/wire/v1/state.proto\x12\x0egrantd.wire.v1\x1a\x15grantd/v1/audit.proto\x1a\x17grantd/v1/cluster.proto\x1a\x19grantd/v1/elevation.proto\x1a\x15grantd/v1/model.proto\x1a\x15grantd/v1/quota.proto\x1a\x15grantd/v1/write.proto\"\x97\a\n" +
 	"\x0eStoredProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -3023,7 +3173,8 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\x13accepted_unix_nanos\x18\x18 \x01(\x10R\x11acceptedUnixNanos\x12>\n" +
 	"\n" +
 	"closed_ids\x18\x19 \x03(\v2\x1f.grantd.wire.v1.StoredClosedIDsR\tclosedIds\x12%\n" +
-	"\x0ecluster_format\x18\x1e \x01(\rR\rclusterFormat\x12;\n" +
+	"\x0ecluster_format\x18\x1e \x01(\rR\rclusterFormat\x12#\n" +
+	"\rformat4_index\x18\x1f \x01(\x04R\fformat4Index\x12;\n" +
 	"\rdefault_quota\x18( \x01(\v2\x16.grantd.v1.QuotaAmountR\fdefaultQuota\x12>\n" +
 	"\n" +
 	"quota_peak\x18) \x01(\v2\x1f.grantd.wire.v1.StoredQuotaPeakR\tquotaPeak\x121\n" +
@@ -3110,7 +3261,15 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\tspellings\x18\x01 \x03(\v2(.grantd.wire.v1.StoredSpellings.SpellingR\tspellings\x1a<\n" +
 	"\bSpelling\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
-	"\x06bucket\x18\x02 \x01(\x04R\x06bucket\"\x9c\x01\n" +
+	"\x06bucket\x18\x02 \x01(\x04R\x06bucket\"\xe6\x01\n" +
+	"\x12StoredDependencies\x12Q\n" +
+	"\fdependencies\x18\x01 \x03(\v2-.grantd.wire.v1.StoredDependencies.DependencyR\fdependencies\x1a}\n" +
+	"\n" +
+	"Dependency\x12\x1f\n" +
+	"\vtarget_hash\x18\x01 \x01(\x06R\n" +
+	"targetHash\x12\x1b\n" +
+	"\tgrant_key\x18\x02 \x01(\fR\bgrantKey\x121\n" +
+	"\x15expires_at_unix_nanos\x18\x03 \x01(\x10R\x12expiresAtUnixNanos\"\x9c\x01\n" +
 	"\x13StoredDirectorySize\x12\x1f\n" +
 	"\ventry_count\x18\x01 \x01(\rR\n" +
 	"entryCount\x12(\n" +
@@ -3120,7 +3279,7 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\x06groups\x18\x01 \x03(\tR\x06groups\x12 \n" +
 	"\vprovisioner\x18\x02 \x01(\tR\vprovisioner\x12\x1a\n" +
 	"\bmigrated\x18\x03 \x01(\bR\bmigrated\x12%\n" +
-	"\x0einactive_count\x18\x04 \x01(\rR\rinactiveCount\"\xb9\x03\n" +
+	"\x0einactive_count\x18\x04 \x01(\rR\rinactiveCount\"\xdf\x03\n" +
 	"\x14StoredSubjectHistory\x12&\n" +
 	"\x0fformer_entry_id\x18\x01 \x01(\tR\rformerEntryId\x12!\n" +
 	"\freused_index\x18\x02 \x01(\x04R\vreusedIndex\x12*\n" +
@@ -3131,13 +3290,16 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\x0ereleased_index\x18\a \x01(\x04R\rreleasedIndex\x127\n" +
 	"\x18refused_start_unix_nanos\x18\n" +
 	" \x01(\x10R\x15refusedStartUnixNanos\x123\n" +
-	"\x16refused_end_unix_nanos\x18\v \x01(\x10R\x13refusedEndUnixNanos\"\xc7\x02\n" +
+	"\x16refused_end_unix_nanos\x18\v \x01(\x10R\x13refusedEndUnixNanos\x12$\n" +
+	"\x0euser_id_digest\x18\f \x01(\fR\fuserIdDigest\"\xb2\x03\n" +
 	"\x12StoredEntryHistory\x12F\n" +
 	"\bremovals\x18\x01 \x03(\v2*.grantd.wire.v1.StoredEntryHistory.RemovalR\bremovals\x12#\n" +
 	"\rdropped_index\x18\x02 \x01(\x04R\fdroppedIndex\x124\n" +
 	"\x16reactivated_unix_nanos\x18\x03 \x01(\x10R\x14reactivatedUnixNanos\x12.\n" +
 	"\x13cleared_external_id\x18\x04 \x01(\tR\x11clearedExternalId\x12'\n" +
-	"\x0fuser_generation\x18\x05 \x01(\x04R\x0euserGeneration\x1a5\n" +
+	"\x0fuser_generation\x18\x05 \x01(\x04R\x0euserGeneration\x12+\n" +
+	"\x11replacement_index\x18\x06 \x01(\x04R\x10replacementIndex\x12<\n" +
+	"\x1aprevious_replacement_index\x18\a \x01(\x04R\x18previousReplacementIndex\x1a5\n" +
 	"\aRemoval\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"/\n" +
@@ -3233,7 +3395,7 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\tdeferrals\x18\x05 \x03(\v2#.grantd.wire.v1.StoredPurgeDeferralR\tdeferrals\"S\n" +
 	"\x13StoredPurgeDeferral\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\x04R\x06bucket\x12$\n" +
-	"\x0eend_unix_nanos\x18\x02 \x01(\x10R\fendUnixNanos\"\xe1\x01\n" +
+	"\x0eend_unix_nanos\x18\x02 \x01(\x10R\fendUnixNanos\"\x88\x02\n" +
 	"\x10StoredPurgeFrame\x12\x15\n" +
 	"\x06id_key\x18\x01 \x01(\fR\x05idKey\x12\x18\n" +
 	"\agrantee\x18\x02 \x01(\tR\agrantee\x12%\n" +
@@ -3241,7 +3403,8 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\x06bucket\x18\x04 \x01(\x04R\x06bucket\x12\x1b\n" +
 	"\tafter_key\x18\x05 \x01(\fR\bafterKey\x12\x1b\n" +
 	"\tmember_of\x18\x06 \x01(\tR\bmemberOf\x12#\n" +
-	"\rsweeps_groups\x18\a \x01(\bR\fsweepsGroupsB&Z$polaris.example/grantd/internal/wireb\x06proto3"
+	"\rsweeps_groups\x18\a \x01(\bR\fsweepsGroups\x12%\n" +
+	"\x0eassigned_group\x18\b \x01(\tR\rassignedGroupB&Z$polaris.example/grantd/internal/wireb\x06proto3"
 
 var (
 	file_grantd_wire_v1_state_proto_rawDescOnce sync.Once
@@ -3255,89 +3418,92 @@ func file_grantd_wire_v1_state_proto_rawDescGZIP() []byte {
 	return file_grantd_wire_v1_state_proto_rawDescData
 }
 
-var file_grantd_wire_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_grantd_wire_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_grantd_wire_v1_state_proto_goTypes = []any{
-	(*StoredProgress)(nil),             // 0: grantd.wire.v1.StoredProgress
-	(*StoredAuditChain)(nil),           // 1: grantd.wire.v1.StoredAuditChain
-	(*StoredRefusalUsage)(nil),         // 2: grantd.wire.v1.StoredRefusalUsage
-	(*StoredAuditWindow)(nil),          // 3: grantd.wire.v1.StoredAuditWindow
-	(*StoredRecentObservation)(nil),    // 4: grantd.wire.v1.StoredRecentObservation
-	(*StoredAuditRecord)(nil),          // 5: grantd.wire.v1.StoredAuditRecord
-	(*StoredEvidenceReference)(nil),    // 6: grantd.wire.v1.StoredEvidenceReference
-	(*StoredNodes)(nil),                // 7: grantd.wire.v1.StoredNodes
-	(*StoredGrant)(nil),                // 8: grantd.wire.v1.StoredGrant
-	(*StoredSuspension)(nil),           // 9: grantd.wire.v1.StoredSuspension
-	(*StoredSpellings)(nil),            // 10: grantd.wire.v1.StoredSpellings
-	(*StoredDirectorySize)(nil),        // 11: grantd.wire.v1.StoredDirectorySize
-	(*StoredAssignments)(nil),          // 12: grantd.wire.v1.StoredAssignments
-	(*StoredSubjectHistory)(nil),       // 13: grantd.wire.v1.StoredSubjectHistory
-	(*StoredEntryHistory)(nil),         // 14: grantd.wire.v1.StoredEntryHistory
-	(*StoredSuspendedUser)(nil),        // 15: grantd.wire.v1.StoredSuspendedUser
-	(*StoredCreatorAppointment)(nil),   // 16: grantd.wire.v1.StoredCreatorAppointment
-	(*StoredAdminsChange)(nil),         // 17: grantd.wire.v1.StoredAdminsChange
-	(*StoredGroupRoot)(nil),            // 18: grantd.wire.v1.StoredGroupRoot
-	(*StoredRevocation)(nil),           // 19: grantd.wire.v1.StoredRevocation
-	(*StoredShapes)(nil),               // 20: grantd.wire.v1.StoredShapes
-	(*StoredActionSet)(nil),            // 21: grantd.wire.v1.StoredActionSet
-	(*StoredRoleBinding)(nil),          // 22: grantd.wire.v1.StoredRoleBinding
-	(*StoredRequest)(nil),              // 23: grantd.wire.v1.StoredRequest
-	(*StoredApproval)(nil),             // 24: grantd.wire.v1.StoredApproval
-	(*StoredReinstatements)(nil),       // 25: grantd.wire.v1.StoredReinstatements
-	(*StoredPendingRequests)(nil),      // 26: grantd.wire.v1.StoredPendingRequests
-	(*StoredRequestQuota)(nil),         // 27: grantd.wire.v1.StoredRequestQuota
-	(*StoredSubjectRevocation)(nil),    // 28: grantd.wire.v1.StoredSubjectRevocation
-	(*StoredOutcome)(nil),              // 29: grantd.wire.v1.StoredOutcome
-	(*StoredClosedIDs)(nil),            // 30: grantd.wire.v1.StoredClosedIDs
-	(*StoredQuota)(nil),                // 31: grantd.wire.v1.StoredQuota
-	(*StoredQuotaUsage)(nil),           // 32: grantd.wire.v1.StoredQuotaUsage
-	(*StoredQuotaPeak)(nil),            // 33: grantd.wire.v1.StoredQuotaPeak
-	(*StoredPurge)(nil),                // 34: grantd.wire.v1.StoredPurge
-	(*StoredPurgeDeferral)(nil),        // 35: grantd.wire.v1.StoredPurgeDeferral
-	(*StoredPurgeFrame)(nil),           // 36: grantd.wire.v1.StoredPurgeFrame
-	(*StoredSpellings_Spelling)(nil),   // 37: grantd.wire.v1.StoredSpellings.Spelling
-	(*StoredEntryHistory_Removal)(nil), // 38: grantd.wire.v1.StoredEntryHistory.Removal
-	(*StoredShapes_Shape)(nil),         // 39: grantd.wire.v1.StoredShapes.Shape
-	(*grantdv1.QuotaAmount)(nil),       // 40: grantd.v1.QuotaAmount
-	(*grantdv1.AuditRecord)(nil),       // 41: grantd.v1.AuditRecord
-	(*grantdv1.Node)(nil),              // 42: grantd.v1.Node
-	(*grantdv1.RoleScope)(nil),         // 43: grantd.v1.RoleScope
-	(*grantdv1.AccessRequest)(nil),     // 44: grantd.v1.AccessRequest
-	(*grantdv1.Principals)(nil),        // 45: grantd.v1.Principals
-	(*grantdv1.Error)(nil),             // 46: grantd.v1.Error
-	(*grantdv1.WriteResult)(nil),       // 47: grantd.v1.WriteResult
+	(*StoredProgress)(nil),                // 0: grantd.wire.v1.StoredProgress
+	(*StoredAuditChain)(nil),              // 1: grantd.wire.v1.StoredAuditChain
+	(*StoredRefusalUsage)(nil),            // 2: grantd.wire.v1.StoredRefusalUsage
+	(*StoredAuditWindow)(nil),             // 3: grantd.wire.v1.StoredAuditWindow
+	(*StoredRecentObservation)(nil),       // 4: grantd.wire.v1.StoredRecentObservation
+	(*StoredAuditRecord)(nil),             // 5: grantd.wire.v1.StoredAuditRecord
+	(*StoredEvidenceReference)(nil),       // 6: grantd.wire.v1.StoredEvidenceReference
+	(*StoredNodes)(nil),                   // 7: grantd.wire.v1.StoredNodes
+	(*StoredGrant)(nil),                   // 8: grantd.wire.v1.StoredGrant
+	(*StoredSuspension)(nil),              // 9: grantd.wire.v1.StoredSuspension
+	(*StoredSpellings)(nil),               // 10: grantd.wire.v1.StoredSpellings
+	(*StoredDependencies)(nil),            // 11: grantd.wire.v1.StoredDependencies
+	(*StoredDirectorySize)(nil),           // 12: grantd.wire.v1.StoredDirectorySize
+	(*StoredAssignments)(nil),             // 13: grantd.wire.v1.StoredAssignments
+	(*StoredSubjectHistory)(nil),          // 14: grantd.wire.v1.StoredSubjectHistory
+	(*StoredEntryHistory)(nil),            // 15: grantd.wire.v1.StoredEntryHistory
+	(*StoredSuspendedUser)(nil),           // 16: grantd.wire.v1.StoredSuspendedUser
+	(*StoredCreatorAppointment)(nil),      // 17: grantd.wire.v1.StoredCreatorAppointment
+	(*StoredAdminsChange)(nil),            // 18: grantd.wire.v1.StoredAdminsChange
+	(*StoredGroupRoot)(nil),               // 19: grantd.wire.v1.StoredGroupRoot
+	(*StoredRevocation)(nil),              // 20: grantd.wire.v1.StoredRevocation
+	(*StoredShapes)(nil),                  // 21: grantd.wire.v1.StoredShapes
+	(*StoredActionSet)(nil),               // 22: grantd.wire.v1.StoredActionSet
+	(*StoredRoleBinding)(nil),             // 23: grantd.wire.v1.StoredRoleBinding
+	(*StoredRequest)(nil),                 // 24: grantd.wire.v1.StoredRequest
+	(*StoredApproval)(nil),                // 25: grantd.wire.v1.StoredApproval
+	(*StoredReinstatements)(nil),          // 26: grantd.wire.v1.StoredReinstatements
+	(*StoredPendingRequests)(nil),         // 27: grantd.wire.v1.StoredPendingRequests
+	(*StoredRequestQuota)(nil),            // 28: grantd.wire.v1.StoredRequestQuota
+	(*StoredSubjectRevocation)(nil),       // 29: grantd.wire.v1.StoredSubjectRevocation
+	(*StoredOutcome)(nil),                 // 30: grantd.wire.v1.StoredOutcome
+	(*StoredClosedIDs)(nil),               // 31: grantd.wire.v1.StoredClosedIDs
+	(*StoredQuota)(nil),                   // 32: grantd.wire.v1.StoredQuota
+	(*StoredQuotaUsage)(nil),              // 33: grantd.wire.v1.StoredQuotaUsage
+	(*StoredQuotaPeak)(nil),               // 34: grantd.wire.v1.StoredQuotaPeak
+	(*StoredPurge)(nil),                   // 35: grantd.wire.v1.StoredPurge
+	(*StoredPurgeDeferral)(nil),           // 36: grantd.wire.v1.StoredPurgeDeferral
+	(*StoredPurgeFrame)(nil),              // 37: grantd.wire.v1.StoredPurgeFrame
+	(*StoredSpellings_Spelling)(nil),      // 38: grantd.wire.v1.StoredSpellings.Spelling
+	(*StoredDependencies_Dependency)(nil), // 39: grantd.wire.v1.StoredDependencies.Dependency
+	(*StoredEntryHistory_Removal)(nil),    // 40: grantd.wire.v1.StoredEntryHistory.Removal
+	(*StoredShapes_Shape)(nil),            // 41: grantd.wire.v1.StoredShapes.Shape
+	(*grantdv1.QuotaAmount)(nil),          // 42: grantd.v1.QuotaAmount
+	(*grantdv1.AuditRecord)(nil),          // 43: grantd.v1.AuditRecord
+	(*grantdv1.Node)(nil),                 // 44: grantd.v1.Node
+	(*grantdv1.RoleScope)(nil),            // 45: grantd.v1.RoleScope
+	(*grantdv1.AccessRequest)(nil),        // 46: grantd.v1.AccessRequest
+	(*grantdv1.Principals)(nil),           // 47: grantd.v1.Principals
+	(*grantdv1.Error)(nil),                // 48: grantd.v1.Error
+	(*grantdv1.WriteResult)(nil),          // 49: grantd.v1.WriteResult
 }
 var file_grantd_wire_v1_state_proto_depIdxs = []int32{
 	1,  // 0: grantd.wire.v1.StoredProgress.audit:type_name -> grantd.wire.v1.StoredAuditChain
-	30, // 1: grantd.wire.v1.StoredProgress.closed_ids:type_name -> grantd.wire.v1.StoredClosedIDs
-	40, // 2: grantd.wire.v1.StoredProgress.default_quota:type_name -> grantd.v1.QuotaAmount
-	33, // 3: grantd.wire.v1.StoredProgress.quota_peak:type_name -> grantd.wire.v1.StoredQuotaPeak
-	34, // 4: grantd.wire.v1.StoredProgress.purge:type_name -> grantd.wire.v1.StoredPurge
+	31, // 1: grantd.wire.v1.StoredProgress.closed_ids:type_name -> grantd.wire.v1.StoredClosedIDs
+	42, // 2: grantd.wire.v1.StoredProgress.default_quota:type_name -> grantd.v1.QuotaAmount
+	34, // 3: grantd.wire.v1.StoredProgress.quota_peak:type_name -> grantd.wire.v1.StoredQuotaPeak
+	35, // 4: grantd.wire.v1.StoredProgress.purge:type_name -> grantd.wire.v1.StoredPurge
 	3,  // 5: grantd.wire.v1.StoredAuditChain.complete:type_name -> grantd.wire.v1.StoredAuditWindow
 	3,  // 6: grantd.wire.v1.StoredAuditChain.security:type_name -> grantd.wire.v1.StoredAuditWindow
 	4,  // 7: grantd.wire.v1.StoredAuditChain.recent_observations:type_name -> grantd.wire.v1.StoredRecentObservation
 	2,  // 8: grantd.wire.v1.StoredAuditChain.refusal_usages:type_name -> grantd.wire.v1.StoredRefusalUsage
-	41, // 9: grantd.wire.v1.StoredAuditRecord.record:type_name -> grantd.v1.AuditRecord
+	43, // 9: grantd.wire.v1.StoredAuditRecord.record:type_name -> grantd.v1.AuditRecord
 	6,  // 10: grantd.wire.v1.StoredAuditRecord.evidence:type_name -> grantd.wire.v1.StoredEvidenceReference
-	42, // 11: grantd.wire.v1.StoredNodes.nodes:type_name -> grantd.v1.Node
-	19, // 12: grantd.wire.v1.StoredGrant.revocation:type_name -> grantd.wire.v1.StoredRevocation
-	37, // 13: grantd.wire.v1.StoredSpellings.spellings:type_name -> grantd.wire.v1.StoredSpellings.Spelling
-	38, // 14: grantd.wire.v1.StoredEntryHistory.removals:type_name -> grantd.wire.v1.StoredEntryHistory.Removal
-	39, // 15: grantd.wire.v1.StoredShapes.shapes:type_name -> grantd.wire.v1.StoredShapes.Shape
-	43, // 16: grantd.wire.v1.StoredRoleBinding.scopes:type_name -> grantd.v1.RoleScope
-	44, // 17: grantd.wire.v1.StoredRequest.request:type_name -> grantd.v1.AccessRequest
-	24, // 18: grantd.wire.v1.StoredRequest.approvals:type_name -> grantd.wire.v1.StoredApproval
-	45, // 19: grantd.wire.v1.StoredRequest.requester_groups:type_name -> grantd.v1.Principals
-	46, // 20: grantd.wire.v1.StoredOutcome.error:type_name -> grantd.v1.Error
-	47, // 21: grantd.wire.v1.StoredOutcome.result:type_name -> grantd.v1.WriteResult
-	40, // 22: grantd.wire.v1.StoredQuota.limit:type_name -> grantd.v1.QuotaAmount
-	32, // 23: grantd.wire.v1.StoredQuota.usages:type_name -> grantd.wire.v1.StoredQuotaUsage
-	36, // 24: grantd.wire.v1.StoredPurge.stack:type_name -> grantd.wire.v1.StoredPurgeFrame
-	35, // 25: grantd.wire.v1.StoredPurge.deferrals:type_name -> grantd.wire.v1.StoredPurgeDeferral
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	44, // 11: grantd.wire.v1.StoredNodes.nodes:type_name -> grantd.v1.Node
+	20, // 12: grantd.wire.v1.StoredGrant.revocation:type_name -> grantd.wire.v1.StoredRevocation
+	38, // 13: grantd.wire.v1.StoredSpellings.spellings:type_name -> grantd.wire.v1.StoredSpellings.Spelling
+	39, // 14: grantd.wire.v1.StoredDependencies.dependencies:type_name -> grantd.wire.v1.StoredDependencies.Dependency
+	40, // 15: grantd.wire.v1.StoredEntryHistory.removals:type_name -> grantd.wire.v1.StoredEntryHistory.Removal
+	41, // 16: grantd.wire.v1.StoredShapes.shapes:type_name -> grantd.wire.v1.StoredShapes.Shape
+	45, // 17: grantd.wire.v1.StoredRoleBinding.scopes:type_name -> grantd.v1.RoleScope
+	46, // 18: grantd.wire.v1.StoredRequest.request:type_name -> grantd.v1.AccessRequest
+	25, // 19: grantd.wire.v1.StoredRequest.approvals:type_name -> grantd.wire.v1.StoredApproval
+	47, // 20: grantd.wire.v1.StoredRequest.requester_groups:type_name -> grantd.v1.Principals
+	48, // 21: grantd.wire.v1.StoredOutcome.error:type_name -> grantd.v1.Error
+	49, // 22: grantd.wire.v1.StoredOutcome.result:type_name -> grantd.v1.WriteResult
+	42, // 23: grantd.wire.v1.StoredQuota.limit:type_name -> grantd.v1.QuotaAmount
+	33, // 24: grantd.wire.v1.StoredQuota.usages:type_name -> grantd.wire.v1.StoredQuotaUsage
+	37, // 25: grantd.wire.v1.StoredPurge.stack:type_name -> grantd.wire.v1.StoredPurgeFrame
+	36, // 26: grantd.wire.v1.StoredPurge.deferrals:type_name -> grantd.wire.v1.StoredPurgeDeferral
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_grantd_wire_v1_state_proto_init() }
@@ -3351,7 +3517,7 @@ func file_grantd_wire_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_wire_v1_state_proto_rawDesc), len(file_grantd_wire_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   40,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

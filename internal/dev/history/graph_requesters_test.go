@@ -53,3 +53,17 @@ func TestUpdateEndsOnlyTheElevationsOfFormerRequesters(t *testing.T) {
 		}
 	}
 }
+
+func TestKeptElevationEndsWithTheRemainingMembership(t *testing.T) {
+	for expected, removed := range map[pb.Reason]string{pb.Reason_REVOKED: "alice", pb.Reason_ALLOWED: "bob"} {
+		for _, reason := range []pb.Reason{pb.Reason_ALLOWED, pb.Reason_REVOKED} {
+			s, granted := newRequesterRemovalScenario(t, "sre", "dba")
+			removal := &pb.RemoveMemberRequest{OperationId: s.newOperationID(), Group: "dba", Subject: removed}
+			s.addWrite(&pb.Write{Operation: &pb.Write_RemoveMember{RemoveMember: removal}})
+			s.addAnswer(granted, reason)
+			if err := s.newHistory(Options{}).Verify().Err(); (err == nil) != (reason == expected) {
+				t.Errorf("removal of %s, answer %s: error = %v, expected success only for %s", removed, reason, err, expected)
+			}
+		}
+	}
+}

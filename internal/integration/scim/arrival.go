@@ -22,7 +22,7 @@ const (
 
 // errUnknownOrder is no 503, after which a proxy would send the outdated request to the next node.
 var errUnknownOrder = newError(http.StatusConflict, "",
-	"the request would undo a deactivation or a removal that may have followed it; repeat it if it is still current")
+	"the request would undo a deactivation, a removal or a replacement that may have followed it; repeat it if it is still current")
 
 // indexRange contains the cluster's log index at the arrival of a request. It is zero while the cluster format has no read_index.
 type indexRange struct{ minIndex, maxIndex uint64 }

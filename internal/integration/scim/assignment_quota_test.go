@@ -36,3 +36,16 @@ func TestDeactivationFreesNoQuota(t *testing.T) {
 	f.patchResource(f.sre, addFormat, f.createResource("Users", `{"userName": "first"}`))
 	f.expectPatch(http.StatusBadRequest, f.sre, addFormat, f.createResource("Users", `{"userName": "second"}`))
 }
+
+func TestPurgeFreesTheQuotaOfAssignmentsToADeletedGroup(t *testing.T) {
+	f := newFixture(t)
+	f.runWrite("admin", twoRecordQuota, Subject)
+	inactive := f.createResource("Users", `{"userName": "inactive", "active": false}`)
+	f.deleteResource("Groups/" + f.createResource("Groups", `{"displayName": "dba", "members": [{"value": %q}]}`, inactive))
+	for range 8 {
+		f.elapsed += 10 * time.Minute
+		f.applyEntry(&wire.LogEntry{})
+	}
+	f.patchResource(f.sre, addFormat, inactive)
+	f.expectPatch(http.StatusBadRequest, f.sre, addFormat, f.createResource("Users", `{"userName": "third"}`))
+}

@@ -1,7 +1,9 @@
 package scim
 
 import (
+	"net/http"
 	"testing"
+	"time"
 
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/state/tables"
@@ -56,4 +58,31 @@ func TestSuspensionFromFormat3FollowsItsPersonOutOfAReusedEntry(t *testing.T) {
 	f.patchResource(f.alice, `{"op": "replace", "path": "externalId", "value": "new-hire"}`)
 	f.createResource("Users", `{"userName": "alicia", "externalId": "x-alice"}`)
 	f.expectSuspension("alicia", true)
+}
+
+func TestAmbiguousSuspensionFromFormat3NeedsAnAdminsDecision(t *testing.T) {
+	for decision, keepsRole := range map[string]bool{
+		`reinstate_subject {subject: "user:bob"}`: true, `remove_role {subject: "user:bob" role: "auditor"}`: false,
+	} {
+		f := newFormat3Fixture(t)
+		f.runWrite("admin", `add_role {subject: "user:bob" role: "auditor"}`)
+		f.runWrite("admin", `suspend_subject {subject: "user:bob"}`)
+		f.raiseFormat()
+		f.expectResponse(http.StatusConflict, http.MethodPost, "Users", `{"userName": "bob"}`, "reinstate it first")
+		f.expectAuditorRole("bob", true)
+		f.runWrite("admin", "%s", decision)
+		f.createResource("Users", `{"userName": "bob"}`)
+		f.expectAuditorRole("bob", keepsRole)
+		testutil.RequireEqual(t, "the subject is reused", f.machine.GetSummary().Access.GetReuse("user:bob").Index != 0, !keepsRole)
+	}
+}
+
+func TestOffboardingEndsAMixedCaseMembershipFromFormat3(t *testing.T) {
+	f := newFormat3Fixture(t)
+	f.addManualMember("Alice")
+	f.raiseFormat()
+	f.patchResource(f.alice, deactivation)
+	f.expectAuthentication("Alice", false)
+	groups := f.machine.GetIndex().ListGroupsByExpiry("user:Alice", testTime.Add(time.Minute), f.machine.GetSummary().GetHorizon())
+	testutil.RequireEqual(t, "membership count of user:Alice", len(groups), 0)
 }

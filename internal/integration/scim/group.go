@@ -40,11 +40,25 @@ func (s groupStore) createEntry(ctx context.Context, u *update) (*pb.DirectoryEn
 	if group, err = s.api.findEntry(ctx, group.Kind, group.EntryId); err != nil {
 		return nil, err
 	}
-	return s.updateEntry(ctx, group, u)
+	return s.applyUpdate(ctx, group, u, false)
 }
 
-// updateEntry removes members first, so no other part of the request can prevent that.
+// updateEntry announces a replacement before it lists the members, so that no running request adds one after that.
 func (s groupStore) updateEntry(ctx context.Context, group *pb.DirectoryEntry, u *update) (*pb.DirectoryEntry, error) {
+	isAnnounced := u.replacesMembers && !u.mayOmitMembers && u.arrival.minIndex != 0
+	if isAnnounced {
+		_, err := s.api.updateEntry(ctx, group, func(group *pb.DirectoryEntry) error {
+			write := newEntryWrite(group)
+			write.GetPutDirectoryEntry().ReplacesMembers = true
+			return s.api.runWrites(ctx, nil, write)
+		})
+		u.failure = cmp.Or(u.failure, err)
+	}
+	return s.applyUpdate(ctx, group, u, isAnnounced)
+}
+
+// applyUpdate removes members first, so no other part of the request can prevent that.
+func (s groupStore) applyUpdate(ctx context.Context, group *pb.DirectoryEntry, u *update, isAnnounced bool) (*pb.DirectoryEntry, error) {
 	removed, added, err := s.computeDifference(ctx, group, u)
 	if err != nil {
 		return nil, err
@@ -55,7 +69,7 @@ func (s groupStore) updateEntry(ctx context.Context, group *pb.DirectoryEntry, u
 	if group, err = s.changeEntry(ctx, group, u.setFields); err != nil {
 		return nil, err
 	}
-	if err := s.addMembers(ctx, group, added, u.arrival); err != nil {
+	if err := s.addMembers(ctx, group, added, u.arrival, isAnnounced); err != nil {
 		return nil, err
 	}
 	return s.changeEntry(ctx, group, func(group *pb.DirectoryEntry) { group.Incomplete = false })
@@ -131,14 +145,16 @@ func (s groupStore) removeMembers(ctx context.Context, group *pb.DirectoryEntry,
 	return s.api.runRevocations(ctx, writesByID, func() error { return s.api.runWrites(ctx, nil, writesByName...) })
 }
 
-func (s groupStore) addMembers(ctx context.Context, group *pb.DirectoryEntry, entries []*pb.DirectoryEntry, arrival indexRange) error {
+func (s groupStore) addMembers(
+	ctx context.Context, group *pb.DirectoryEntry, entries []*pb.DirectoryEntry, arrival indexRange, isAnnounced bool,
+) error {
 	if len(entries) > 0 && !s.api.hasFormat3() {
 		return errUpgradeInProgress
 	}
 	var writes []*pb.Write
 	for _, entry := range entries {
 		request := newMemberRequest(group, entry)
-		request.ReadIndex = arrival.minIndex
+		request.ReadIndex, request.InReplacement = arrival.minIndex, isAnnounced
 		writes = append(writes, &pb.Write{Operation: &pb.Write_AddDirectoryMember{AddDirectoryMember: request}})
 	}
 	isDeletedMember := func(err error) bool {

@@ -2,22 +2,10 @@ package scim
 
 import (
 	"errors"
-	"net/http"
 	"testing"
-	"time"
 
 	"polaris.example/grantd/internal/base/testutil"
 )
-
-func TestKnownIssueEarlierSuspensionCountsAsAFormerUser(t *testing.T) {
-	roleCount := countRolesAfterFirstProvisioning(newFormat3Fixture(t))
-	testutil.ExpectFailure(t, "lost its role", func() error {
-		if roleCount == 0 {
-			return errors.New("the suspended person lost its role")
-		}
-		return nil
-	})
-}
 
 func TestKnownIssueNewHireWithTheSameExternalIDInheritsRoles(t *testing.T) {
 	f := newFixture(t)
@@ -33,28 +21,16 @@ func TestKnownIssueNewHireWithTheSameExternalIDInheritsRoles(t *testing.T) {
 	})
 }
 
-func TestKnownIssueOffboardingMissesAMixedCaseGrantFromFormat3(t *testing.T) {
+func TestKnownIssueEarlierSuspensionCountsAsAFormerUser(t *testing.T) {
 	f := newFormat3Fixture(t)
-	f.addManualMember("Alice")
+	f.runWrite("admin", `create_group {group: "team" admins {subjects: "user:bob"}}`)
+	f.runWrite("admin", `suspend_subject {subject: "user:bob"}`)
 	f.raiseFormat()
-	f.patchResource(f.alice, deactivation)
-	f.expectAuthentication("Alice", false)
-	testutil.ExpectFailure(t, "still has its membership", func() error {
-		if len(f.machine.GetIndex().ListGroupsByExpiry("user:Alice", testTime.Add(time.Minute), f.machine.GetSummary().GetHorizon())) > 0 {
-			return errors.New("user:Alice still has its membership")
-		}
-		return nil
-	})
-}
-
-func TestKnownIssueInactiveAssignmentToADeletedGroupUsesQuota(t *testing.T) {
-	f := newFixture(t)
-	f.runWrite("admin", twoRecordQuota, Subject)
-	inactive := f.createResource("Users", `{"userName": "inactive", "active": false}`)
-	f.deleteResource("Groups/" + f.createResource("Groups", `{"displayName": "dba", "members": [{"value": %q}]}`, inactive))
-	testutil.ExpectFailure(t, "inactive users", func() error {
-		if response := f.sendRequest(http.MethodPatch, f.sre, formatPatch(addFormat, inactive)); response.Code != http.StatusNoContent {
-			return errors.New(response.Body.String())
+	f.createResource("Users", `{"userName": "bob"}`)
+	f.runWrite("admin", `reinstate_subject {subject: "user:bob"}`)
+	testutil.ExpectFailure(t, "no longer administers", func() error {
+		if f.tryWrite("user:bob", `add_member {group: "team" subject: "job" ttl {seconds: 60}}`) != "" {
+			return errors.New("the suspended person no longer administers its group")
 		}
 		return nil
 	})

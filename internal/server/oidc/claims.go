@@ -43,6 +43,12 @@ func mapClaims(settings *config.OIDC, token *gooidc.IDToken) (*wire.Caller, erro
 	if registered.IssuedAt != nil {
 		caller.IssuedUnixNanos = int64(model.NewTime(registered.IssuedAt.Time()))
 	}
+	for _, claim := range []string{"sub", "oid"} {
+		// An ID that equals the name passes to the next user with it.
+		if id, _ := claims[claim].(string); id != "" && !strings.EqualFold(settings.SubjectPrefix+id, subject) {
+			caller.UserIdDigests = append(caller.UserIdDigests, model.HashUserID(id))
+		}
+	}
 	if registered.NotBefore != nil {
 		caller.NotBeforeUnixNanos = int64(model.NewTime(registered.NotBefore.Time()).Add(-notBeforeLeeway))
 	}

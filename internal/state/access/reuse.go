@@ -12,6 +12,9 @@ import (
 // issuerClockTolerance keeps a certificate that is issued just after a reuse valid if its issuer's clock is behind.
 const issuerClockTolerance = time.Minute
 
+// maxTokenBackdating is twice that of Entra ID.
+const maxTokenBackdating = 10 * time.Minute
+
 // Reuse is the write that passed a subject from one provisioned user to another.
 type Reuse struct {
 	Index uint64
@@ -20,6 +23,8 @@ type Reuse struct {
 	RefusesByIssueTime bool
 	// After a lowered floor, the former user may have credentials with issue times from RefusedStart to RefusedEnd.
 	RefusedStart, RefusedEnd model.Time
+	// UserIDDigest, unless empty, is in the tokens of the new user and not in those of the former one.
+	UserIDDigest string
 }
 
 // GetReuse returns the last reuse of subject, or the zero value.
@@ -52,13 +57,22 @@ func (p *Policy) checkPresentUser(caller *wire.Caller) *apierror.Error {
 			"the credential of %s has an issue time that wrong clocks showed while another user had that subject; issue a new one after %s",
 			model.Quote(caller.GetSubject()), reuse.RefusedEnd)
 	}
-	if reuse.Index == 0 || !reuse.isIssuedBefore(caller, reuse.Time) {
+	if reuse.Index == 0 || !reuse.isIssuedBefore(caller, reuse.getFirstIssueTime(caller)) {
 		return nil
 	}
 	return apierror.New(apierror.Unauthenticated,
 		"the credential of %s was issued before that subject passed to another user at %s; "+
 			"issue a new one, and if its issuer backdates, as Entra ID does by 5 minutes, first wait that long",
 		model.Quote(caller.GetSubject()), reuse.Time)
+}
+
+// getFirstIssueTime allows for backdating if the token of caller identifies the new user.
+func (r Reuse) getFirstIssueTime(caller *wire.Caller) model.Time {
+	isNewUser := func(digest []byte) bool { return string(digest) == r.UserIDDigest }
+	if r.UserIDDigest != "" && slices.ContainsFunc(caller.GetUserIdDigests(), isNewUser) {
+		return r.Time.Add(-maxTokenBackdating)
+	}
+	return r.Time
 }
 
 func (r Reuse) isIssuedBefore(caller *wire.Caller, instant model.Time) bool {

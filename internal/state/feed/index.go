@@ -14,6 +14,7 @@ type unrecorded interface {
 	NewMetered(counter index.StepCounter) index.Metered
 	GetWriterStepCount() int
 	ListGroupsByExpiry(member string, expiresAt model.Time, at model.Horizon) []string
+	ListNamesWithUppercase() []string
 	GetLastReclaimedExpiry() model.Time
 	GetSize() index.Size
 	Reclaim(floor model.Time, budget int)

@@ -11,6 +11,9 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
+// maxOffboardingIDCount exceeds the positions that an offboarding needs as IDs, one for each spelling of its subject.
+const maxOffboardingIDCount = 64
+
 // DescribeFailedOutcome marks the error of a recorded outcome. Only those have a request hash.
 func DescribeFailedOutcome(outcome *wire.StoredOutcome) *pb.Error {
 	failure := apierror.FromProto(outcome.Error)
@@ -33,7 +36,8 @@ func FindOutcome(e *execution.Context, requestHash []byte) *wire.StoredOutcome {
 
 // AdmitOperation decides whether an operation without a recorded outcome may run in this entry.
 func AdmitOperation(e *execution.Context, class pb.WriteDeclaration_Class) *apierror.Error {
-	if e.GetPosition() > model.MaxPosition || e.HasFormat2() && e.GetPosition()+entity.MaxBundleSize > model.MaxPosition {
+	if e.GetPosition() > model.MaxPosition || e.HasFormat2() && e.GetPosition()+entity.MaxBundleSize > model.MaxPosition ||
+		e.HasFormat4() && e.GetPosition()+maxOffboardingIDCount > model.MaxPosition {
 		return apierror.New(apierror.Overloaded, "the log entry has more than %d writes; retry with the same operation_id", model.MaxPosition)
 	}
 	// The other classes need no clock, so only a start that is certainly in the future refuses them.

@@ -17,6 +17,7 @@ import (
 //	E sequence                         wire.StoredRevocation: that of the v key with this sequence
 //	G name                             pb.Group
 //	H name                             wire.StoredGroupRoot
+//	K shard(1)                         wire.StoredDependencies
 //	Q subject                          wire.StoredQuota
 //	R due second(8) ID                 wire.StoredPurgeFrame: a revocation to purge
 //	T token ID(48) subject             empty: a bearer token that subject has revoked
@@ -59,6 +60,7 @@ const (
 	PrefixRevoker            = 'E'
 	PrefixGroup              = 'G'
 	PrefixGroupRoot          = 'H'
+	PrefixDependencies       = 'K'
 	PrefixQuota              = 'Q'
 	PrefixPurge              = 'R'
 	PrefixRevokedToken       = 'T'

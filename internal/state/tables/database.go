@@ -15,6 +15,8 @@ type Database struct {
 	workspace        *workspace
 	reclaimer        reclaimer
 	recentOperations *recentOperations
+	// candidateSpellings is the cache of listCandidateSpellings.
+	candidateSpellings map[string][]string
 }
 
 // OpenDatabase takes the check index of the state in store. archive has the audit records that have left the state.

@@ -40,6 +40,9 @@ func (t *Transaction) RaiseClusterFormat(format uint32) {
 	if t.Summary.GetClusterFormat() == Format2 && Format(format) > Format2 {
 		t.scheduleGroupSweep()
 	}
+	if !t.HasFormat4() && Format(format) >= Format4 && t.Summary.Membership.GetIndex() != 0 {
+		t.Summary.format4Index = t.Summary.Index
+	}
 	t.Summary.clusterFormat = max(t.Summary.clusterFormat, format)
 	t.bindRecoverySubject()
 }

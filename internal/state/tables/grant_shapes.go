@@ -54,12 +54,22 @@ func (t GrantTable) CheckShape(grantee string, pattern model.Pattern, maxCount i
 		return nil
 	}
 	stored := t.getShapes(keyspace.NewListing(keyspace.ListingOfShapes, grantee))
-	if len(stored.Shapes) < maxCount || findOrAddShape(stored, pattern).Bucket != 0 {
+	if len(stored.Shapes)-t.countExemptShapes(stored) < maxCount || findOrAddShape(stored, pattern).Bucket != 0 {
 		return nil
 	}
 	return apierror.NewForField(apierror.LimitExceeded, "resource",
 		`%s would be a new shape (the number of segments and the positions of "*") for %s, whose grants have the limit of %d shapes`,
 		model.Quote(pattern.Text), entity.QuoteGrantee(grantee), maxCount)
+}
+
+// countExemptShapes counts, up to MaxDelegatedShapeCount, the shapes of suspended issuers. Checks probe them until the purge.
+func (t GrantTable) countExemptShapes(stored *wire.StoredShapes) (count int) {
+	for _, shape := range stored.Shapes {
+		if t.view.HasFormat4() && t.view.Summary.Access.IsSuspendedInAnyCase(shape.Issuer) {
+			count++
+		}
+	}
+	return min(count, MaxDelegatedShapeCount)
 }
 
 // CheckIssuerShape refuses a pattern whose shape is new to a grantee that has MaxShapeCountPerIssuer from the caller. An admin is exempt.

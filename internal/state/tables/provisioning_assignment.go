@@ -47,18 +47,19 @@ func (t *Transaction) IndexAssignment(group, userID string) {
 // RemoveAssignment accompanies every removal of a member, so that no later activation undoes it.
 func (t *Transaction) RemoveAssignment(subject, group string) (isRemoved bool) {
 	user := t.GetUserTable().GetEntry(pb.DirectoryEntry_TARGET, subject)
-	if user.Revision == 0 {
-		return false
-	}
-	assignments := t.GetAssignments(user.EntryId)
+	return user.Revision != 0 && t.removeUserAssignment(user.EntryId, group)
+}
+
+func (t *Transaction) removeUserAssignment(userID, group string) (isRemoved bool) {
+	assignments := t.GetAssignments(userID)
 	index := slices.Index(assignments.Groups, group)
 	if index < 0 {
 		return false
 	}
 	assignments.Groups = slices.Delete(assignments.Groups, index, index+1)
 	t.CountInactiveAssignments(assignments, min(int(assignments.InactiveCount), len(assignments.Groups)))
-	t.PutAssignments(user.EntryId, assignments)
-	t.deleteKey(newAssignmentKey(group, user.EntryId))
+	t.PutAssignments(userID, assignments)
+	t.deleteKey(newAssignmentKey(group, userID))
 	return true
 }
 

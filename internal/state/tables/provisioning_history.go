@@ -91,3 +91,24 @@ func (v *View) CheckNoLaterRelease(subject string, readIndex uint64) *apierror.E
 	}
 	return nil
 }
+
+// RecordReplacement records that the members of group are being replaced.
+func (t *Transaction) RecordReplacement(group *pb.DirectoryEntry) {
+	history := t.GetEntryHistory(group)
+	history.PreviousReplacementIndex, history.ReplacementIndex = history.ReplacementIndex, t.Summary.Index
+	t.PutEntryHistory(group, history)
+}
+
+// CheckNoLaterReplacement refuses an addition if another caller's RecordReplacement has followed its read_index.
+func (v *View) CheckNoLaterReplacement(addition *pb.DirectoryMemberRequest) *apierror.Error {
+	history := v.GetEntryHistory(&pb.DirectoryEntry{Kind: pb.DirectoryEntry_GROUP, EntryId: addition.GroupId})
+	index := history.ReplacementIndex
+	if addition.InReplacement {
+		index = history.PreviousReplacementIndex
+	}
+	if index <= addition.ReadIndex {
+		return nil
+	}
+	return apierror.NewForField(apierror.FailedPrecondition, "read_index",
+		"is %d, and another request has replaced the group's members since", addition.ReadIndex)
+}

@@ -21,6 +21,7 @@ func decodeReuse(history *wire.StoredSubjectHistory) access.Reuse {
 	return access.Reuse{
 		Index: history.ReusedIndex, Time: model.Time(history.ReusedUnixNanos), RefusesByIssueTime: history.RefusesByIssueTime,
 		RefusedStart: model.Time(history.RefusedStartUnixNanos), RefusedEnd: model.Time(history.RefusedEndUnixNanos),
+		UserIDDigest: string(history.UserIdDigest),
 	}
 }
 

@@ -150,6 +150,10 @@ func (p purger) advanceTraversal() {
 		p.advanceGroupSweep(frame)
 		return
 	}
+	if frame.AssignedGroup != "" {
+		p.advanceAssignmentPurge(frame)
+		return
+	}
 	// The entries of a released bucket differ between replicas.
 	position, _ := slices.BinarySearch(p.buckets, max(frame.Bucket, uint64(p.Summary.getLastReleasedBucket())+1))
 	if position == len(p.buckets) {

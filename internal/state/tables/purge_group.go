@@ -14,9 +14,26 @@ import (
 
 // pushGroupMembers starts to traverse the memberships in a deleted group.
 func (p purger) pushGroupMembers(group string) {
-	assignments := newAssignmentKey(group, "")
-	sweeper{p.Transaction}.deleteOccupiedRange(assignments, getPrefixEnd(assignments))
+	if assignments := newAssignmentKey(group, ""); p.HasFormat4() {
+		p.pushFrame(&wire.StoredPurgeFrame{AssignedGroup: group, AfterKey: assignments})
+	} else {
+		sweeper{p.Transaction}.deleteOccupiedRange(assignments, getPrefixEnd(assignments))
+	}
 	p.pushFrame(&wire.StoredPurgeFrame{MemberOf: group})
+}
+
+// advanceAssignmentPurge deletes one assignment for frame, which is the top of the stack.
+func (p purger) advanceAssignmentPurge(frame *wire.StoredPurgeFrame) {
+	prefix, userID := newAssignmentKey(frame.AssignedGroup, ""), ""
+	p.scanRange(getKeyAfter(frame.AfterKey), getPrefixEnd(prefix), func(key, _ []byte) bool {
+		frame.AfterKey, userID = bytes.Clone(key), string(key[len(prefix):])
+		return false
+	})
+	if userID == "" {
+		p.popFrame()
+	} else if !p.removeUserAssignment(userID, frame.AssignedGroup) {
+		p.deleteKey(frame.AfterKey)
+	}
 }
 
 // scheduleGroupSweep accompanies the rise from format 2, which kept the memberships of its deleted groups.

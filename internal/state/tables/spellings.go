@@ -67,16 +67,53 @@ func (s sweeper) deleteEndedSpellings(l keyspace.Listing) {
 }
 
 // ListCaseVariants returns, in order, the other subjects with the same lowercase form that can have a grant, request, role or suspension.
-func (v *View) ListCaseVariants(subject string) []string {
+func (t *Transaction) ListCaseVariants(subject string) []string {
 	lowercase := model.LowercaseASCII(subject)
-	known := v.Summary.Access.ListKnownSpellings(lowercase)
+	known := t.Summary.Access.ListKnownSpellings(lowercase)
 	variants := append([]string{lowercase}, known[:min(len(known), maxPolicySpellingCount)]...)
-	for _, spelling := range v.getSpellings(keyspace.NewListing(keyspace.ListingOfSpellings, lowercase)).Spellings {
+	for _, spelling := range t.getSpellings(keyspace.NewListing(keyspace.ListingOfSpellings, lowercase)).Spellings {
 		variants = append(variants, spelling.Subject)
 	}
+	variants = append(variants, t.listEarlierSpellings(subject, variants)...)
 	return slices.DeleteFunc(entity.SortDistinct(variants), func(variant string) bool {
 		return variant == subject || model.LowercaseASCII(variant) != lowercase
 	})
+}
+
+// listEarlierSpellings returns the other spellings of subject, except known, that hold a live grant or membership from before Format4.
+func (t *Transaction) listEarlierSpellings(subject string, known []string) (spellings []string) {
+	if t.Summary.format4Index == 0 {
+		return nil
+	}
+	for _, candidate := range t.database.listCandidateSpellings(model.LowercaseASCII(subject)) {
+		if candidate == subject || slices.Contains(known, candidate) || len(spellings) == maxSpellingCount {
+			continue
+		}
+		if slices.ContainsFunc(t.ListUnexpiredIDs(keyspace.NewListing(keyspace.ListingBySubject, candidate)), func(id model.ID) bool {
+			if id.GetIndex() >= t.Summary.format4Index || t.Grants.GetRevokedIndex(id) != 0 {
+				return false
+			}
+			g, exists := t.Grants.FindRecord(id)
+			return exists && g.Subject == candidate && g.GetValidity().ExpiresAt > t.Summary.Floor
+		}) {
+			spellings = append(spellings, candidate)
+		}
+	}
+	return spellings
+}
+
+// listCandidateSpellings returns, in order, a superset of the spellings of lowercase that hold a live record from before Format4.
+// It differs between replicas. No such record is added in Format4, so only the first call searches the check index.
+func (d *Database) listCandidateSpellings(lowercase string) []string {
+	if d.candidateSpellings == nil {
+		d.candidateSpellings = map[string][]string{}
+		for _, name := range d.index.ListNamesWithUppercase() {
+			key := model.LowercaseASCII(name)
+			d.candidateSpellings[key] = append(d.candidateSpellings[key], name)
+		}
+	}
+	slices.Sort(d.candidateSpellings[lowercase])
+	return d.candidateSpellings[lowercase]
 }
 
 // RefuseCaseVariants extends the suspension of subject to the credentials of all subjects with the same lowercase form.

@@ -45,6 +45,8 @@ type Summary struct {
 	historyID uint64
 	// clusterFormat is 0 until an entry raises it.
 	clusterFormat uint32
+	// format4Index is the index of the upgrade to Format4, or 0.
+	format4Index uint64
 }
 
 // GetCursor returns the position of the summary in its history.
@@ -70,6 +72,7 @@ func (s *Summary) EncodeProgress() *wire.StoredProgress {
 		QuotaPeak:              s.quotaPeak,
 		HistoryId:              s.historyID,
 		ClusterFormat:          s.clusterFormat,
+		Format4Index:           s.format4Index,
 	}
 }
 
@@ -116,6 +119,7 @@ func (l loader) loadSummary() *Summary {
 		defaultQuota:       progress.DefaultQuota,
 		quotaPeak:          progress.QuotaPeak,
 		historyID:          progress.HistoryId,
+		format4Index:       progress.Format4Index,
 		clusterFormat:      progress.ClusterFormat,
 		dataLoss: dataLoss{
 			suspendedBeforeIndex:   progress.SuspendedBeforeIndex,

@@ -5,10 +5,12 @@ import (
 	"slices"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/state/writes/grants"
 	"polaris.example/grantd/internal/wire"
 )
@@ -31,12 +33,14 @@ func recordRequesterGroups(e *execution.Context, q entity.Request, source entity
 }
 
 // listRequestsOfRemovedRequesters returns the active requests under source whose requesters are not among remaining.
+// It also returns the dependencies of those that only another stored group keeps.
 func listRequestsOfRemovedRequesters(
 	e *execution.Context, source entity.Entitlement, remaining *pb.Principals,
-) (ended []entity.Request, refusal *apierror.Error) {
+) (ended []entity.Request, dependencies tables.DependencyShards, refusal *apierror.Error) {
 	if !e.HasFormat4() || entity.CoversPrincipals(remaining, source.Requesters) {
-		return nil, nil
+		return nil, nil, nil
 	}
+	dependencies = tables.DependencyShards{}
 	examinedCount, endedBytes := 0, 0
 	for q := range walkAffectedRequests(e, source, remaining) {
 		if q.State != pb.AccessRequest_ACTIVE || q.EntitlementId != source.EntitlementId {
@@ -44,17 +48,21 @@ func listRequestsOfRemovedRequesters(
 		}
 		examinedCount += 1 + len(remaining.GetStoredGroups())/groupsPerRequest
 		e.CountExpansionSteps(1)
-		if !isRemainingRequester(e, q, remaining) {
-			ended, endedBytes = append(ended, q), endedBytes+q.SizeVT()
+		newPath, isRemaining := matchRemainingRequester(e, q, remaining)
+		if !isRemaining {
+			ended = append(ended, q)
 		}
-		if examinedCount > maxExaminedRequestCount || endedBytes > maxEndedRequestBytes {
-			return nil, apierror.NewForField(apierror.LimitExceeded, "entitlement.requesters",
-				"the removal would examine more than %d active requests, or end more than %d bytes of them; "+
+		if !isRemaining || len(newPath.Memberships) > 0 {
+			endedBytes += q.SizeVT()
+		}
+		if examinedCount > maxExaminedRequestCount || endedBytes > maxEndedRequestBytes || !e.AddDependencies(dependencies, q, newPath) {
+			return nil, nil, apierror.NewForField(apierror.LimitExceeded, "entitlement.requesters",
+				"the removal would examine more than %d active requests, or end or move to another group more than about %d bytes of them; "+
 					"remove fewer requesters at a time, or revoke the entitlement and create another",
 				maxExaminedRequestCount, maxEndedRequestBytes)
 		}
 	}
-	return ended, nil
+	return ended, dependencies, nil
 }
 
 // walkAffectedRequests yields, once each, the requests of the removed subjects or, if a group is removed, all under source.
@@ -82,13 +90,22 @@ func walkAffectedRequests(e *execution.Context, source entity.Entitlement, remai
 	}
 }
 
-// isRemainingRequester assumes that a request from before Format4, whose credential groups are unknown, had all of them.
-func isRemainingRequester(e *execution.Context, q entity.Request, remaining *pb.Principals) bool {
+// matchRemainingRequester returns a path if q remains only through a stored group on which it does not depend.
+// That path must last as long as q, whose grants cannot be shortened.
+// A request from before Format4, whose credential groups are unknown, is assumed to have had all of them.
+func matchRemainingRequester(e *execution.Context, q entity.Request, remaining *pb.Principals) (newPath model.Path, isRemaining bool) {
 	requester := &wire.Caller{Subject: q.Requester, Groups: remaining.GetGroups()}
 	if q.Stored.RequesterGroups != nil {
 		requester.Groups = q.Stored.RequesterGroups.Groups
 	}
-	return e.Groups.IsPrincipalAtFloor(remaining, requester)
+	if entity.IncludesCaller(remaining, requester) || slices.Contains(remaining.GetStoredGroups(), q.StoredGroup) {
+		return model.Path{}, true
+	}
+	match, isMatch := e.Groups.MatchPrincipal(remaining, requester, model.Interval{Earliest: e.Summary.Floor, Latest: e.Summary.Floor})
+	if !isMatch || match.Path.ExpiresAt < model.TimeFromProto(q.ExpiresAt) {
+		return model.Path{}, false
+	}
+	return match.Path, true
 }
 
 func revokeRequests(e *execution.Context, requests []entity.Request) {

@@ -116,3 +116,44 @@ func TestRemovalOfARequesterEndsItsWholeBundle(t *testing.T) {
 	expectRequestState(f, active, pb.AccessRequest_REVOKED)
 	expectRequestState(f, pending, pb.AccessRequest_REVOKED)
 }
+
+func TestKeptAccessEndsWithTheGroupThatReplacedItsRequester(t *testing.T) {
+	for removal, endedSubjects := range map[string][]string{
+		`remove_member {group: "sre" subject: "bob"}`:       {"bob"},
+		`remove_member {group: "team" subject: "alice"}`:    {"alice"},
+		`remove_member {group: "sre" member_group: "team"}`: {"alice"},
+		`delete_group {group: "team"}`:                      {"alice"},
+		`delete_group {group: "sre"}`:                       {"alice", "bob"},
+		`remove_member {group: "sre" subject: "carol"}`:     nil,
+		`remove_member {group: "sre" subject: "alice"}`:     nil,
+	} {
+		t.Run(removal, func(t *testing.T) {
+			f := statetest.NewFixture(t)
+			present := createEntitlementForEveryKind(f)
+			f.RunWrite("admin", `create_group {group: "team"}`)
+			f.RunWrite("admin", `add_member {group: "sre" member_group: "team" ttl {seconds: 9000}}`)
+			f.RunWrite("admin", `add_member {group: "team" subject: "alice" ttl {seconds: 9000}}`)
+			f.ExpectWrite("alice", f.NewRequest("docs"), statetest.Succeeded)
+			f.ExpectWrite("bob", f.NewRequest("docs"), statetest.Succeeded)
+			f.ExpectWrite("admin", f.NewUpdate(present, func(e *pb.Entitlement) { e.Requesters.Subjects = nil }), statetest.Succeeded)
+			f.ExpectStoredCheck("alice", "docs/a", pb.Reason_ALLOWED)
+			f.RunWrite("admin", "%s", removal)
+			for _, subject := range []string{"alice", "bob"} {
+				expected := pb.Reason_ALLOWED
+				if slices.Contains(endedSubjects, subject) {
+					expected = pb.Reason_REVOKED
+				}
+				f.ExpectStoredCheck(subject, "docs/a", expected)
+			}
+		})
+	}
+}
+
+func TestUpdateKeepsNoAccessBeyondTheEndOfTheRemainingMembership(t *testing.T) {
+	f := statetest.NewFixture(t)
+	present := createEntitlementForEveryKind(f)
+	f.RunWrite("admin", `add_member {group: "sre" subject: "alice" ttl {seconds: 10}}`)
+	f.ExpectWrite("alice", f.NewRequest("docs"), statetest.Succeeded)
+	f.ExpectWrite("admin", f.NewUpdate(present, func(e *pb.Entitlement) { e.Requesters.Subjects = nil }), statetest.Succeeded)
+	f.ExpectCheck("alice", "docs/a", pb.Reason_REVOKED)
+}

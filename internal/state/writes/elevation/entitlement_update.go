@@ -54,11 +54,12 @@ func (o updateEntitlementOperation) ExecuteWrite(e *execution.Context) *apierror
 	if refusal := assignAuthor(e, previous, updated); refusal != nil {
 		return refusal
 	}
-	ended, refusal := listRequestsOfRemovedRequesters(e, previous, updated.Requesters)
+	ended, dependencies, refusal := listRequestsOfRemovedRequesters(e, previous, updated.Requesters)
 	if refusal != nil {
 		return refusal
 	}
 	revokeRequests(e, ended)
+	e.PutDependencies(dependencies)
 	updated.Creator, updated.Updater = previous.Creator, e.Caller.GetSubject()
 	updated.Revision = previous.Revision + 1
 	updated.NarrowedRevision = previous.NarrowedRevision

@@ -30,17 +30,3 @@ func TestKnownIssueEmptyActionsOverProtobufRequestEverything(t *testing.T) {
 		return nil
 	})
 }
-
-func TestKnownIssueAccessOutlastsTheGroupThatReplacedItsRequester(t *testing.T) {
-	f := statetest.NewFixture(t)
-	present := createEntitlementForEveryKind(f)
-	f.ExpectWrite("bob", f.NewRequest("docs"), statetest.Succeeded)
-	f.ExpectWrite("admin", f.NewUpdate(present, func(e *pb.Entitlement) { e.Requesters.Subjects = nil }), statetest.Succeeded)
-	f.RunWrite("admin", `remove_member {group: "sre" subject: "bob"}`)
-	testutil.ExpectFailure(t, "still allowed", func() error {
-		if f.DecideCheck("bob", "docs/a").Reason == pb.Reason_ALLOWED {
-			return errors.New("the former requester is still allowed")
-		}
-		return nil
-	})
-}

@@ -5,10 +5,12 @@ import (
 
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/statetest"
+	"polaris.example/grantd/internal/state/tables"
 )
 
 func TestKnownIssueRevokedShapesCountUntilThePurge(t *testing.T) {
-	f, newDelegation := newRevokedShapesFixture(t)
+	f, newDelegation := newRevokedShapesFixture(t, tables.MaxDelegatedShapeCount, (*statetest.Fixture).NewRevokeSubject)
 	testutil.ExpectFailure(t, "limit of 64 shapes", func() error {
 		if failure := apierror.FromProto(f.ApplyWrites("alice", newDelegation())[0].Error); failure != nil {
 			return failure

@@ -59,6 +59,20 @@ func RevokeGrant(e *execution.Context, target entity.Grant) {
 	}
 }
 
+// RevokeDependents accompanies the removal of target, and ends the access that an entitlement's update kept because of it.
+// It can use up the positions of the log entry, so the write must not take an ID after it.
+func RevokeDependents(e *execution.Context, target tables.DependencyTarget) {
+	if !e.HasFormat4() {
+		return
+	}
+	for _, id := range e.RemoveDependencies(target) {
+		if dependent, exists := e.Grants.FindGrant(id); exists && e.Grants.GetRevokedIndex(id) == 0 {
+			request := &pb.RevokeRequest{GrantId: id.String(), Reason: "no longer in the group that made it a requester of the entitlement"}
+			e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_Revoke{Revoke: request}}, func() { RevokeGrant(e, dependent) })
+		}
+	}
+}
+
 type revokeSubjectOperation struct{ *pb.RevokeSubjectRequest }
 
 // NewRevokeSubject returns the operation of Write.RevokeSubject.

@@ -6,16 +6,19 @@ import (
 	"testing"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/statetest"
 	"polaris.example/grantd/internal/state/tables"
 )
 
-// newRevokedShapesFixture returns a state in which suspended delegators have used up the shapes of bob, and a delegation of a new shape.
-func newRevokedShapesFixture(t *testing.T) (f *statetest.Fixture, newDelegation func() *pb.Write) {
+// newRevokedShapesFixture returns a state in which removed delegators have given bob shapeCount shapes, and a delegation of a new shape.
+func newRevokedShapesFixture(
+	t *testing.T, shapeCount int, newRemoval func(f *statetest.Fixture, subject string) *pb.Write,
+) (f *statetest.Fixture, newDelegation func() *pb.Write) {
 	const delegationFormat = `delegate {parent_grant_id: %q subject: "bob" resource: "docs/%s" actions: "read"}`
 	f = statetest.NewFixture(t)
 	var parent *pb.Grant
-	for index := range tables.MaxDelegatedShapeCount {
+	for index := range shapeCount {
 		if index%tables.MaxShapeCountPerIssuer == 0 {
 			parent = f.IssueGrant(fmt.Sprint("delegator", index), statetest.LastingTTL)
 		}
@@ -26,7 +29,7 @@ func newRevokedShapesFixture(t *testing.T) (f *statetest.Fixture, newDelegation 
 			strings.NewReplacer("0", "x/", "1", "*/").Replace(fmt.Sprintf("%06b*", index)),
 		)
 		if (index+1)%tables.MaxShapeCountPerIssuer == 0 {
-			f.ExpectWrite("admin", f.NewSuspension(parent.Subject), statetest.Succeeded)
+			f.ExpectWrite("admin", newRemoval(f, parent.Subject), statetest.Succeeded)
 		}
 	}
 	parent = f.IssueGrant("alice", statetest.LastingTTL)
@@ -34,7 +37,20 @@ func newRevokedShapesFixture(t *testing.T) (f *statetest.Fixture, newDelegation 
 }
 
 func TestPurgeReleasesTheShapesOfRevokedGrants(t *testing.T) {
-	f, newDelegation := newRevokedShapesFixture(t)
+	f, newDelegation := newRevokedShapesFixture(t, tables.MaxDelegatedShapeCount, (*statetest.Fixture).NewRevokeSubject)
 	f.FinishPurge()
 	f.ExpectWrite("alice", newDelegation(), statetest.Succeeded)
+}
+
+func TestSuspensionFreesALimitedNumberOfShapesAtOnce(t *testing.T) {
+	for shapeCount, expected := range map[int]string{
+		tables.MaxDelegatedShapeCount: statetest.Succeeded, 2 * tables.MaxDelegatedShapeCount: apierror.LimitExceeded,
+	} {
+		f, newDelegation := newRevokedShapesFixture(t, shapeCount, (*statetest.Fixture).NewSuspension)
+		f.ExpectWrite("alice", newDelegation(), expected)
+		f.RunWrite("admin", `grant {subject: "bob" resource: "*/logs" actions: "read" ttl {seconds: 60}}`)
+		f.ExpectCheck("bob", "any/logs", pb.Reason_ALLOWED)
+		f.FinishPurge()
+		f.ExpectWrite("alice", newDelegation(), statetest.Succeeded)
+	}
 }

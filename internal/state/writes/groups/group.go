@@ -11,7 +11,9 @@ import (
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/removals"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/state/validation"
+	"polaris.example/grantd/internal/state/writes/grants"
 )
 
 type createGroupOperation struct{ *pb.CreateGroupRequest }
@@ -99,6 +101,7 @@ func (o deleteGroupOperation) ExecuteWrite(e *execution.Context) *apierror.Error
 	e.PutGroup(group)
 	e.RevokeGrantee(model.GetGroupKey(o.Group), e.NewGrantID(), e.NewRevocation())
 	e.RevokeGroupRoot(o.Group, e.NewRevocation())
+	grants.RevokeDependents(e, tables.DependencyTarget{Group: o.Group})
 	e.Change.Kind, e.Change.Cascades = pb.Change_GROUP_DELETED, true
 	return nil
 }

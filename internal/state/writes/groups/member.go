@@ -15,6 +15,7 @@ import (
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/removals"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/state/validation"
 	"polaris.example/grantd/internal/state/writes/grants"
 	"polaris.example/grantd/internal/state/writes/quota"
@@ -144,6 +145,7 @@ func (o removeMemberOperation) ExecuteWrite(e *execution.Context) *apierror.Erro
 		e.Change.Kind = pb.Change_MEMBER_REMOVED
 		e.Change.MembershipIds = entity.MembershipIDKind.FormatIDs(ids...)
 		e.Change.Cascades = true
+		grants.RevokeDependents(e, tables.DependencyTarget{Group: o.Group, Member: entity.GetMember(o)})
 	}
 	// A caller without a role must not be able to store blocks for any number of names.
 	if len(ids) > 0 || e.Summary.Access.HasRole(e.Caller, access.RoleAdmin) {

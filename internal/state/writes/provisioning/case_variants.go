@@ -119,9 +119,9 @@ func (v caseVariants) listReusedSubjects(e *execution.Context) []string {
 }
 
 // completeReuse refuses the earlier credentials of every spelling, and then admits the new user's.
-func (v caseVariants) completeReuse(e *execution.Context) {
+func (v caseVariants) completeReuse(e *execution.Context, userIDDigest []byte) {
 	if v.target != "" {
-		recordReuse(e, access.GetAnyCaseKey(v.target))
+		recordReuse(e, access.GetAnyCaseKey(v.target), userIDDigest)
 	}
 	for _, subject := range v.subjects {
 		reinstateAsProvisioner(e, subject)

@@ -68,7 +68,12 @@ func (o putEntryOperation) FindFormat3Feature() string {
 	}
 }
 
-func (o putEntryOperation) FindFormat4Feature() string { return findReadIndexFeature(o.GetReadIndex()) }
+func (o putEntryOperation) FindFormat4Feature() string {
+	if o.GetReplacesMembers() {
+		return "replaces_members"
+	}
+	return findReadIndexFeature(o.GetReadIndex())
+}
 
 func findReadIndexFeature(readIndex uint64) string {
 	if readIndex != 0 {
@@ -108,6 +113,9 @@ func (o putEntryOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	}
 	if refusal == nil {
 		e.PutProvisionedEntry(previous, entry)
+		if o.ReplacesMembers {
+			e.RecordReplacement(entry)
+		}
 	}
 	return refusal
 }
@@ -216,6 +224,9 @@ func (o assignmentOperation) ValidateRequest() *apierror.Error {
 }
 
 func (o assignmentOperation) FindFormat4Feature() string {
+	if o.GetInReplacement() {
+		return "in_replacement"
+	}
 	return findReadIndexFeature(o.GetReadIndex())
 }
 
@@ -251,7 +262,9 @@ func (o addAssignmentOperation) ExecuteWrite(e *execution.Context) *apierror.Err
 	}
 	if o.ReadIndex != 0 && e.HasFormat4() {
 		member := e.GetEntryTable(o.MemberKind).GetEntry(pb.DirectoryEntry_ENTRY_ID, o.MemberId)
-		if refusal := e.CheckNoLaterRemoval(member, targets.Group, o.ReadIndex); refusal != nil {
+		if refusal := cmp.Or(
+			e.CheckNoLaterRemoval(member, targets.Group, o.ReadIndex), e.CheckNoLaterReplacement(o.DirectoryMemberRequest),
+		); refusal != nil {
 			return refusal
 		}
 	}

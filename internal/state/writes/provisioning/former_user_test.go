@@ -1,6 +1,7 @@
 package provisioning_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -52,4 +53,38 @@ func TestReplayedSuspensionIsATraceOfAFormerUser(t *testing.T) {
 	f.AcceptGrantsAsRecovery()
 	f.RunWrite("scim", statetest.PutUserFormat, "new", "alex", 0)
 	testutil.RequireEqual(t, "the subject is reused", f.Machine.GetSummary().Access.GetReuse("alex").Index != 0, true)
+}
+
+func TestReuseAdmitsABackdatedTokenOnlyWithTheNewUsersID(t *testing.T) {
+	const putFormat = `put_directory_entry {entry {kind: USER entry_id: %q external_id: %q name: %q target: %[3]q active: true revision: %d}}`
+	for name, test := range map[string]struct {
+		formerID, tokenUserID string
+		backdating            time.Duration
+		isValid               bool
+	}{
+		"new user":          {"former", "new", 5 * time.Minute, true},
+		"former user":       {"former", "former", 5 * time.Minute, false},
+		"old token":         {"former", "new", time.Hour, false},
+		"same ID":           {"new", "new", 5 * time.Minute, false},
+		"unknown former ID": {"", "new", 5 * time.Minute, false},
+	} {
+		creation := fmt.Sprintf(putFormat, "second", "new", "dana", 0)
+		for _, writes := range [][2]string{
+			{`deprovision {kind: USER entry_id: "first"}`, creation},
+			{fmt.Sprintf(putFormat, "first", test.formerID, "erin", 1), creation},
+		} {
+			f := statetest.NewFixture(t)
+			f.RunWrite("admin", putFormat, "first", test.formerID, "dana", 0)
+			f.RunWrite("admin", "%s", writes[0])
+			f.RunWrite("admin", "%s", writes[1])
+			f.ReopenMachine(state.Options{})
+			for _, subject := range []string{"dana", "Dana"} {
+				token := &wire.Caller{
+					Subject: subject, NotAfterUnixNanos: int64(model.MaxTime), IssuedUnixNanos: int64(f.Now.Add(-test.backdating)),
+					UserIdDigests: [][]byte{model.HashUserID("pairwise"), model.HashUserID(test.tokenUserID)},
+				}
+				testutil.RequireEqual(t, name, f.Machine.GetSummary().Access.Authenticate(token, f.GetInterval()) == nil, test.isValid)
+			}
+		}
+	}
 }

@@ -76,8 +76,8 @@ func checkReuse(e *execution.Context, subject string) *apierror.Error {
 
 // resetSubject takes from a suspended subject what its former user left. The groups that it
 // administers are too many to search, so GroupTable compares them with the index of the reuse.
-func resetSubject(e *execution.Context, subject string) {
-	recordReuse(e, subject)
+func resetSubject(e *execution.Context, subject string, userIDDigest []byte) {
+	recordReuse(e, subject, userIDDigest)
 	removeRoles(e, subject)
 	for _, source := range listEntitlementsOfSubject(e, subject) {
 		removeFromEntitlement(e, subject, source)
@@ -91,11 +91,37 @@ func resetSubject(e *execution.Context, subject string) {
 	}
 }
 
-func recordReuse(e *execution.Context, subject string) {
-	e.PutReuse(
-		subject,
-		&wire.StoredSubjectHistory{RefusesByIssueTime: e.HasFormat4(), ReusedIndex: e.Summary.Index, ReusedUnixNanos: int64(e.Summary.Floor)},
-	)
+func recordReuse(e *execution.Context, subject string, userIDDigest []byte) {
+	e.PutReuse(subject, &wire.StoredSubjectHistory{
+		RefusesByIssueTime: e.HasFormat4(), ReusedIndex: e.Summary.Index, ReusedUnixNanos: int64(e.Summary.Floor), UserIdDigest: userIDDigest,
+	})
+}
+
+// hashNewUserID returns the digest of the external ID of user, or nil unless the former user of its subject is known to have another.
+func hashNewUserID(e *execution.Context, user *pb.DirectoryEntry, changesPerson bool) []byte {
+	history := e.GetSubjectHistory(model.LowercaseASCII(user.Target))
+	if history.FormerEntryId == "" || !ignoresLetterCase(e, user) {
+		history = e.GetSubjectHistory(user.Target)
+	}
+	formerID := cmp.Or(history.FormerExternalId, e.GetUserTable().GetEntry(pb.DirectoryEntry_ENTRY_ID, history.FormerEntryId).ExternalId)
+	if !e.HasFormat4() || user.ExternalId == "" || !changesPerson && (formerID == "" || formerID == user.ExternalId) {
+		return nil
+	}
+	return model.HashUserID(user.ExternalId)
+}
+
+// checkAmbiguousReuse refuses a reuse that would remove a role or change an entitlement, if its only evidence is an admin's suspension
+// from before Format4. That can be the suspension of user itself, or all that remains of a user that format 2 deleted.
+func checkAmbiguousReuse(e *execution.Context, user *pb.DirectoryEntry, userGeneration uint64) *apierror.Error {
+	subject := user.Target
+	if !e.HasFormat4() || e.Summary.GetDataLossTime() != 0 || e.Summary.Access.IsQuarantined() || !e.IsSuspendedByAdmin(subject, "") ||
+		e.GetSubjectHistory(subject).FormerEntryId != "" || hasFormerUserInAnyCase(e, user, userGeneration) ||
+		len(e.Summary.Access.ListBindings(subject))+len(listEntitlementsOfSubject(e, subject)) == 0 {
+		return nil
+	}
+	return apierror.NewForField(apierror.FailedPrecondition, "entry.target",
+		"an admin suspended %s before the upgrade, so it may have belonged to another user; if this is the same person, "+
+			"reinstate it first, and otherwise first remove its roles and take it out of the entitlements that name it", model.Quote(subject))
 }
 
 func removeRoles(e *execution.Context, subject string) {

@@ -47,8 +47,12 @@ func putUser(e *execution.Context, previous, user *pb.DirectoryEntry) *apierror.
 		refusal = e.Summary.CheckNotLastAdmin(append([]string{user.Target}, refusedSubjects...)...)
 	}
 	var reusedSubjects []string
+	var userIDDigest []byte
 	if isReuse {
-		reusedSubjects = []string{user.Target}
+		reusedSubjects, userIDDigest = []string{user.Target}, hashNewUserID(e, user, changesPerson && !changesName)
+	}
+	if isReuse && changesSubject && !changesPerson {
+		refusal = cmp.Or(refusal, checkAmbiguousReuse(e, user, history.UserGeneration))
 	}
 	if reusesVariants {
 		reusedSubjects = append(reusedSubjects, presentVariants.listReusedSubjects(e)...)
@@ -78,14 +82,14 @@ func putUser(e *execution.Context, previous, user *pb.DirectoryEntry) *apierror.
 		formerVariants.releaseName(e, previous)
 	}
 	for _, subject := range reusedSubjects {
-		resetSubject(e, subject)
+		resetSubject(e, subject, userIDDigest)
 	}
 	if isSuspensionInherited {
 		recordSuspension(e, user.Target, "SCIM: an admin suspended this user under an earlier name", false)
 	}
 	presentVariants.endAccess(e)
 	if reusesVariants {
-		presentVariants.completeReuse(e)
+		presentVariants.completeReuse(e, userIDDigest)
 	} else if changesSubject {
 		reinstateOwnSpellings(e, user, history.UserGeneration)
 	}

@@ -1,0 +1,46 @@
+package provisioning_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state"
+	"polaris.example/grantd/internal/state/statetest"
+	"polaris.example/grantd/internal/state/tables"
+)
+
+const namedUserFormat = `put_directory_entry {entry {kind: USER entry_id: %q name: %[1]q target: %[1]q active: true}}`
+
+func TestOffboardingFindsEverySpellingFromFormat3WithOrWithoutARestart(t *testing.T) {
+	const userCount = 200
+	f := statetest.NewFixtureOfFormat(t, tables.Format3)
+	for index := range userCount {
+		f.RunWrite("admin", namedUserFormat, fmt.Sprint("dana", index))
+		f.IssueGrant(fmt.Sprint("Dana", index), time.Hour)
+		f.IssueGrant(fmt.Sprint("DANA", index), time.Hour)
+	}
+	f.RaiseFormat(tables.Format4)
+	for index := range userCount {
+		if index == userCount/2 {
+			f.ReopenMachine(state.Options{})
+		}
+		f.ExpectCheck(fmt.Sprint("Dana", index), "docs/a", pb.Reason_ALLOWED)
+		f.RunWrite("admin", `deprovision {kind: USER entry_id: "dana%d"}`, index)
+		f.ExpectCheck(fmt.Sprint("Dana", index), "docs/a", pb.Reason_REVOKED)
+		f.ExpectCheck(fmt.Sprint("DANA", index), "docs/a", pb.Reason_REVOKED)
+	}
+}
+
+func TestRequestOfAnotherSpellingFromFormat3IsNotGrantedAfterTheOffboarding(t *testing.T) {
+	f := statetest.NewFixtureOfFormat(t, tables.Format3)
+	f.RunWrite("admin", namedUserFormat, "dana")
+	f.RunWrite("admin", `create_entitlement {entitlement {name: "docs" resource: "docs/**" actions: "read"
+		requesters {subjects: "Dana"} approvers {subjects: "bob"} required_approvals: 1}}`)
+	request := f.ExpectWrite("Dana", f.NewRequest("docs"), statetest.Succeeded).Request
+	f.RaiseFormat(tables.Format4)
+	f.RunWrite("admin", `deprovision {kind: USER entry_id: "dana"}`)
+	f.ExpectWrite("bob", f.NewApproval(request), apierror.FailedPrecondition, "offboarded")
+}
