@@ -86,7 +86,7 @@ func (c *Client) CheckAsync(query Query, callback func(Decision, error)) {
 // and possibly concurrently. Unlike [Client.BatchCheck], it fails each query by itself.
 func (c *Client) CheckAllAsync(queries []Query, callback func(index int, decision Decision, err error)) {
 	now := readClock()
-	stream := c.router.getStream(c.router.selectReplica(now, nil))
+	stream := c.router.getStream(c.router.selectCheckReplica(now))
 	for index, query := range queries {
 		check := pendingCheck{query: query, deadline: now + c.config.CheckTimeout}
 		check.callback = func(decision Decision, err error) { callback(index, decision, err) }
@@ -99,7 +99,7 @@ func (c *Client) CheckAllAsync(queries []Query, callback func(index int, decisio
 
 // startCheck returns the replica that gets the first attempt.
 func (c *Client) startCheck(check pendingCheck, now time.Duration) *replica {
-	target := c.router.selectReplica(now, nil)
+	target := c.router.selectCheckReplica(now)
 	if err := check.query.validateEncoding(); err != nil {
 		check.callback(Decision{}, err)
 		return target

@@ -32,6 +32,8 @@ const (
 	maxBacklog = 250 * time.Millisecond
 	// maxSpareBacklog is the backlog from which a replica has no capacity for the checks that another has shed.
 	maxSpareBacklog = maxQueueDelay / 3
+	// congestionDuration is the mean time for which new checks avoid a slow replica.
+	congestionDuration = 2 * time.Second
 )
 
 // health is what the client knows about one replica. Its stream writes it, and
@@ -57,6 +59,8 @@ type health struct {
 	overdueSince atomic.Int64
 	// saturatedUntil is throttleDuration after the replica last shed a check or reported its saturation.
 	saturatedUntil atomic.Int64
+	// congestionDelay is how long the replica last kept this client waiting. It counts until congestedUntil.
+	congestionDelay, congestedUntil atomic.Int64
 	// refusal is why the replica cannot decide checks; nil if it can.
 	refusal atomic.Pointer[Error]
 }
@@ -105,6 +109,21 @@ func (h *health) hasStoppedDeciding(now time.Duration) bool {
 
 func (h *health) observeSaturation(now time.Duration) {
 	h.saturatedUntil.Store(int64(now + throttleDuration))
+}
+
+// observeCongestion has a jitter, so that the clients that have left a replica together do not return together.
+func (h *health) observeCongestion(now, delay time.Duration) {
+	if delay >= maxSpareBacklog && delay >= h.getCongestionDelay(now) {
+		h.congestionDelay.Store(int64(min(delay, maxBacklog)))
+		h.congestedUntil.Store(int64(now + addJitter(congestionDuration)))
+	}
+}
+
+func (h *health) getCongestionDelay(now time.Duration) time.Duration {
+	if int64(now) >= h.congestedUntil.Load() {
+		return 0
+	}
+	return time.Duration(h.congestionDelay.Load())
 }
 
 // hasSpareCapacity reports whether the replica decides checks without any sign of an overload.

@@ -63,6 +63,20 @@ func (r *router) selectEligibleReplica(now time.Duration, isEligible func(*repli
 	return best
 }
 
+// selectCheckReplica returns the replica for the first attempt at a check. It passes over
+// a congested one if the round trip to one with spare capacity is shorter than that delay.
+func (r *router) selectCheckReplica(now time.Duration) *replica {
+	best := r.selectReplica(now, nil)
+	delay := best.getCongestionDelay(now)
+	if delay == 0 {
+		return best
+	}
+	maxCost := best.getCost(now) + delay
+	return cmp.Or(r.selectEligibleReplica(now, func(candidate *replica) bool {
+		return candidate.hasSpareCapacity(now) && candidate.getCongestionDelay(now) == 0 && candidate.getCost(now) < maxCost
+	}), best)
+}
+
 // mayRetryShedCheck reports whether another replica could get a check that its first one has refused with OVERLOADED.
 func (r *router) mayRetryShedCheck(now time.Duration) bool {
 	return len(*r.replicas.Load()) > 1 && (r.selectSpareReplica(now, nil) != nil || r.hedgeBudget.hasAttempt(now))

@@ -70,6 +70,10 @@ func (s *checkStream) removeAnswered(response *streamResponse, answered []answer
 		if result.GetError().GetReason() == ReasonOverloaded {
 			shedCount++
 		}
+		// Latency alone can be a wait for a write, which is as long at every replica.
+		if now-m.queuedAt >= slowCheckDelay && !check.isExpensive && (result.Error != nil || check.isHedged && check.isFinished()) {
+			s.replica.observeCongestion(now, now-m.queuedAt)
+		}
 		answered = append(answered, answeredCheck{pendingCheck: *check, result: result, queuedAt: m.queuedAt})
 		*check = pendingCheck{}
 		s.highestAnsweredID = max(s.highestAnsweredID, result.Id)

@@ -100,6 +100,9 @@ func (s *checkStream) receiveHeartbeat(response *streamResponse) {
 	s.needsCallerClock = s.needsCallerClock || response.header.NeedsCallerClock
 	if s.heartbeatSentAt != 0 {
 		s.replica.observeHeartbeat(now - s.heartbeatSentAt)
+		if s.answeredHeartbeatCount >= initialHeartbeatCount {
+			s.replica.observeCongestion(now, s.replica.getBacklog())
+		}
 		if len(s.messages) == 0 {
 			// A replica that is avoided for its latency has no other samples.
 			s.replica.observeLatency(now - s.heartbeatSentAt)
