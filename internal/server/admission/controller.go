@@ -72,6 +72,9 @@ func NewController(coreCount, memoryBytes int) *Controller {
 	}
 }
 
+// GetCoreCount returns the number of processors that c shares.
+func (c *Controller) GetCoreCount() float64 { return c.coreCount }
+
 func (c *Controller) getTime() time.Duration { return time.Since(c.epoch) }
 
 // releaseAccount needs the mutex.

@@ -25,6 +25,16 @@ type handshake struct {
 	// received is the input so far, until it exceeds MaxPassedBytes.
 	received []byte
 	isPassed bool
+	// cost is the elapsed time of the ended steps. stepStart is zero between steps.
+	cost      time.Duration
+	stepStart time.Time
+}
+
+func (h *handshake) endStep() {
+	if !h.stepStart.IsZero() {
+		h.cost, h.stepStart = h.cost+time.Since(h.stepStart), time.Time{}
+	}
+	h.request.EndStep()
 }
 
 // runHandshake identifies the peer and returns the stream that carries its requests.
@@ -53,7 +63,8 @@ func (c *Connection) runHandshake(ctx context.Context) (net.Conn, error) {
 	c.Protocol, c.chain = negotiated.NegotiatedProtocol, negotiated.PeerCertificates
 	// Only a valid certificate is cached, so that a connection whose calls use tokens is not closed for its certificate.
 	verified := c.authenticator.Trust.authorities.Load().newIdentity(c.chain)
-	c.handshake.request.EndStep() // In a check process, AdmitCaller waits for the replica.
+	c.handshake.endStep() // In a check process, AdmitCaller waits for the replica.
+	c.listener.reconnects.observeHandshake(c.handshake.cost, c.authenticator.Admission.GetCoreCount())
 	if verified.isAdmitted = c.AdmitCaller(verified.caller); verified.isAdmitted {
 		c.identity.Store(verified)
 	}
@@ -66,7 +77,7 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 	if h == nil {
 		return c.readAfterHandshake(buffer)
 	}
-	h.request.EndStep()
+	h.endStep()
 	byteCount, err := c.readHandshakeInput(buffer)
 	if err != nil {
 		return byteCount, err
@@ -80,6 +91,7 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 	if err := h.request.StartStep(h.ctx); err != nil {
 		return 0, err
 	}
+	h.stepStart = time.Now()
 	return byteCount, nil
 }
 
@@ -112,7 +124,7 @@ func (c *Connection) Write(data []byte) (int, error) {
 	if h := c.handshake; h != nil && h.isPassed {
 		return 0, errPassed
 	} else if h != nil {
-		h.request.EndStep()
+		h.endStep()
 	}
 	return c.Socket.Write(data)
 }
@@ -122,6 +134,9 @@ func (c *Connection) Write(data []byte) (int, error) {
 func (c *Connection) admitHandshake(ctx context.Context) error {
 	c.listener.queuedCount.Add(1)
 	defer c.listener.queuedCount.Add(-1)
+	if err := c.listener.reconnects.waitForTurn(ctx, c.hostSubject); err != nil {
+		return err
+	}
 	input := admission.Input{Subject: c.GetSubject(), Class: admission.Session, Rank: -c.GetRank(), Cost: acceptCost}
 	if err := c.authenticator.Admission.PaceInput(ctx, input); err != nil {
 		return err

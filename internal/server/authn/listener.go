@@ -56,6 +56,7 @@ type Listener struct {
 	capacity       chan struct{}
 	anonymousLimit int
 	queuedCount    atomic.Int32
+	reconnects     reconnectPacer
 
 	mutex sync.Mutex
 	// Each open *Connection is in one of these lists. anonymous ascends by acceptedAt.

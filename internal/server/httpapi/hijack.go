@@ -21,6 +21,9 @@ func (s *Server) withEventLoop(handler routeHandler) routeHandler {
 	return func(writer http.ResponseWriter, request *http.Request) *apierror.Error {
 		err := handler(writer, request)
 		hijacker, canHijack := writer.(http.Hijacker)
+		if canHijack {
+			getCredentials(request).Connection.ObserveAnswer()
+		}
 		if canHijack && err == nil && isLoopRequest(request) && http.NewResponseController(writer).Flush() == nil {
 			s.moveToLoop(hijacker, request)
 		}
