@@ -30,6 +30,11 @@ const (
 	// maxStreamResponseBytes is the size at which a response takes no more
 	// results. It keeps messages below the 4 MiB that gRPC clients accept by default.
 	maxStreamResponseBytes = 1 << 20
+
+	// Protobuf lets a field repeat, and an event loop decodes without interruption. These limits bound such padding.
+	// maxStreamCheckBytes exceeds the size of any valid check.
+	maxStreamHeaderFieldCount = 64
+	maxStreamCheckBytes       = 4 << 10
 )
 
 // StreamRequest is a CheckStreamRequest without its checks, which are decoded a slice at a time.
@@ -42,7 +47,11 @@ type StreamRequest struct {
 // ParseStreamRequest reads the top-level fields of a CheckStreamRequest.
 func ParseStreamRequest(data []byte) (StreamRequest, *apierror.Error) {
 	var request StreamRequest
-	for len(data) > 0 {
+	for fieldCount := 0; len(data) > 0; fieldCount++ {
+		if fieldCount-request.CheckCount > maxStreamHeaderFieldCount {
+			return request, apierror.NewForField(apierror.LimitExceeded, bodyField,
+				"first_id and caller_nanos occur more than the limit of %d times", maxStreamHeaderFieldCount)
+		}
 		tag, value, _, length := consumeStreamField(data)
 		if length < 0 {
 			return request, newMalformedProtobufError(protowire.ParseError(length))
@@ -71,11 +80,31 @@ func DecodeStreamChecks(data []byte, checks []protocol.Check, maxCount int) ([]p
 	for limit := len(checks) + maxCount; len(data) > 0 && len(checks) < limit; {
 		tag, _, content, length := consumeStreamField(data)
 		if tag == uint64(tagStreamCheck) {
-			checks = append(checks, decodeProtobufCheck(content))
+			checks = append(checks, decodeStreamCheck(content))
 		}
 		data = data[length:]
 	}
 	return checks, data
+}
+
+func decodeStreamCheck(data []byte) protocol.Check {
+	if len(data) <= maxStreamCheckBytes {
+		return decodeProtobufCheck(data)
+	}
+	// Without padding, one of the strings exceeds its own limit.
+	var query model.Query
+	rest := data
+	for index, target := range [...]*string{&query.Subject, &query.Action, &query.Resource} {
+		if len(rest) > 0 && rest[0] == [...]byte{tagRequestSubject, tagRequestAction, tagRequestResource}[index] {
+			rest = rest[1+max(consumeString(rest[1:], target), 0):]
+		}
+	}
+	err := model.ValidateQuery(query)
+	if err == nil || err.Reason != apierror.LimitExceeded {
+		err = apierror.NewForField(apierror.LimitExceeded, bodyField,
+			"the check has %d bytes; the limit is %d bytes", len(data), maxStreamCheckBytes)
+	}
+	return protocol.Check{Query: query, Decided: true, Err: err}
 }
 
 // consumeStreamField reads one check or one varint field. A negative length is a protowire error.
