@@ -50,7 +50,7 @@ The exit code is 0 if all succeed, 1 if any fails, and 2 for any other error.`,
 			defer file.Close()
 			input = file
 		}
-		writes, lineNumbers, err := readWrites(input)
+		writes, lineNumbers, err := readWritesUntilCanceled(ctx, input)
 		if err != nil {
 			return err
 		}
@@ -123,4 +123,22 @@ func formatError(err *pb.Error) string {
 		return ""
 	}
 	return err.GetReason() + ": " + err.GetMessage()
+}
+
+// readWritesUntilCanceled abandons a blocked read when ctx ends, because the command catches the signals that would end it.
+func readWritesUntilCanceled(ctx context.Context, input io.Reader) ([]*pb.Write, []int, error) {
+	var writes []*pb.Write
+	var lineNumbers []int
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		writes, lineNumbers, err = readWrites(input)
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return writes, lineNumbers, err
+	case <-ctx.Done():
+		return nil, nil, fmt.Errorf("no write was sent: %w", context.Cause(ctx))
+	}
 }
