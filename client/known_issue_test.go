@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 )
 
@@ -18,6 +21,29 @@ func TestKnownIssueSessionThatIsCutOffCanMissARevoke(t *testing.T) {
 	testutil.ExpectFailure(t, "without a confirmation", func() error {
 		if isRunning {
 			return errors.New("the session ran for 2 s without a confirmation")
+		}
+		return nil
+	})
+}
+
+func TestKnownIssueSessionMissesAGrantThatStartsJustBeforeItsExpiry(t *testing.T) {
+	const overlap = 200 * time.Millisecond
+	now := time.Now()
+	expiresAt := now.Add(5 * time.Second)
+	s := newConfirmedSession(t, newAllow("first", expiresAt, 0))
+	s.adoptLatestAllow(&pb.ExplainResponse{
+		Decision: &pb.CheckResponse{
+			Allowed: true, Reason: Allowed, GrantId: "first", ExpiresAt: timestamppb.New(expiresAt),
+			Interval: &pb.Interval{Earliest: timestamppb.New(now), Latest: timestamppb.New(now)},
+		},
+		Candidates: []*pb.ExplainedGrant{{
+			Reason: NotYetValid, ExpiresAt: timestamppb.New(expiresAt.Add(time.Hour)),
+			Chain: []*pb.Grant{{GrantId: "second", NotBefore: timestamppb.New(expiresAt.Add(-overlap))}},
+		}},
+	}, convertToClock(now))
+	testutil.ExpectFailure(t, "before the second grant starts", func() error {
+		if s.deadline < s.allow.toClock(expiresAt.Add(-overlap)) {
+			return errors.New("the session ends before the second grant starts")
 		}
 		return nil
 	})

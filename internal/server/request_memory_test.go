@@ -146,8 +146,17 @@ func TestRefusedCredentialSpendsNeitherMemoryNorTheLog(t *testing.T) {
 		testutil.RequireEqual(t, "the status of a write", statusCode, http.StatusUnauthorized)
 	}
 	testutil.RequireEqual(t, "the number of proposals", backend.writeCount.Load(), 0)
+	requireRefusalBeforeReading(t, f, f.newClientWithChain(revoked), "is revoked")
+}
 
-	connection, script := f.dialFrames(f.newClientWithChain(revoked)), newFrameScript()
+func TestExpiredCertificateSpendsNoMemory(t *testing.T) {
+	f := startFixture(t)
+	f.backend.floor.Store(time.Now().Add(2 * time.Hour).UnixNano())
+	requireRefusalBeforeReading(t, f, f.newClientWithChain(requireValue(f.authority.IssueClient("user:admin", time.Hour))), "expired")
+}
+
+func requireRefusalBeforeReading(t *testing.T, f *fixture, client *testClient, expectedText string) {
+	connection, script := f.dialFrames(client), newFrameScript()
 	defer connection.Close()
 	paths := []string{
 		pb.PermissionService_Revoke_FullMethodName, pb.PermissionService_BatchWrite_FullMethodName,
@@ -158,7 +167,7 @@ func TestRefusedCredentialSpendsNeitherMemoryNorTheLog(t *testing.T) {
 	}
 	connection.sendBytes(script.takeBytes())
 	for streamID, result := range connection.readResults(len(paths)) {
-		if !strings.Contains(result, "is revoked") {
+		if !strings.Contains(result, expectedText) {
 			t.Errorf("the result of stream %d is %s, expected a refusal before the request is read", streamID, result)
 		}
 	}
