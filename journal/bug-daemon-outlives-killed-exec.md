@@ -1,0 +1,9 @@
+# A command's descendants outlive `SIGKILL` to both processes of `exec`
+
+Found by an independent model tester of the clients. It is open.
+
+- **Symptom.** If both are killed together, the command dies but its descendants run on without a session.
+- **Cause.** Each process ends the tree when the other exits, and `Pdeathsig` reaches only the direct child.
+- **Why it is open.** Only the kernel can act then. This is a trade-off, and both options were rejected on paper. A PID namespace needs a privilege or a user namespace, and changes what the command sees.
+  A signal to the process group through `F_SETOWN` would kill the caller's script, and miss a daemon. Under systemd, the unit's cgroup ends them.
+- **Test.** `TestKnownIssueDaemonOutlivesBothKilledProcessesOfExec`
