@@ -10,5 +10,11 @@
 | 01c408a | 7.2% | 3.10 | 10.2 | 125 | 91 | 76 |
 | cc7d7f3 | 6.5% | 2.40 | 10.1 | 127 | 91 | 85 |
 | 01c408a | 1.9% | 0.99 | 5.3 | 118 | 91 | 93 |
+| cc7d7f3 | 3.8% | 1.20 | 5.6 | 119 | 94 | 113 |
+| 7d7d31d | 0.2% | 0.72 | 5.2 | 117 | 87 | 78 |
+| cc7d7f3 | 4.9% | 2.11 | 14.3 | 123 | 93 | 85 |
+| 7d7d31d | 9.7% | 2.62 | 12.7 | 127 | 96 | 78 |
+| cc7d7f3 | 0.5% | 0.75 | 3.3 | 116 | 89 | 70 |
+| 7d7d31d | 0.7% | 0.79 | 3.9 | 117 | 93 | 78 |
 
-The latencies follow the steal, and show neither a cost nor a gain. These runs have no expiry storm, and do not cover `may-freeze` without `independent_callers`.
+The latencies follow the steal, and show neither a cost nor a gain. These runs have no expiry storm, and do not cover `may-freeze` without `independent_callers`. Both commits precede sync leases.
