@@ -5,6 +5,6 @@
 - **Cause:** the checkpoint's checksums come from the damaged memory.
 - **Fix:** a panic in apply deletes the checkpoint.
 - **Cost:** none.
-- **Tests:** `TestPanicInApplyIsNotRepeatedByTheCheckpoint`.
+- **Tests:** removed with the checkpoint, because [every start now rebuilds the index](bug-checkpoint-keeps-damage.md).
 
 Damage that only changes checks now ends with [a graceful restart](bug-checkpoint-keeps-damage.md).

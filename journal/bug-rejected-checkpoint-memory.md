@@ -5,4 +5,4 @@
 - **Cause:** only a garbage collection releases an index.
 - **Fix:** the rejection forces one.
 - **Cost:** one collection at such a start.
-- **Tests:** `TestIndexOfARejectedCheckpointIsReleasedBeforeTheRebuild`.
+- **Tests:** removed with the checkpoint, because [every start now rebuilds the index](bug-checkpoint-keeps-damage.md).

@@ -1,5 +1,7 @@
 # Restart time
 
+A replica no longer uses the index checkpoint that this file describes, because it [kept damage to the index](bug-checkpoint-keeps-damage.md).
+
 ## Problem
 
 A replica must serve again 10 s after a process restart and 30 s after a restore, on two cores, with 3M live grants and a full

@@ -1,45 +1,22 @@
 package replica
 
 import (
-	"io"
+	"errors"
+	"io/fs"
 	"log/slog"
 	"os"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/zeebo/xxh3"
-
-	"polaris.example/grantd/internal/base/wait"
-	"polaris.example/grantd/internal/replica/resources"
-	"polaris.example/grantd/internal/storage/checkpoint"
+	"path/filepath"
 )
 
-// newCheckpointOptions puts the index checkpoint in the directory of monitor, if it has one.
-func newCheckpointOptions(monitor resources.Monitor, logger *slog.Logger) checkpoint.Options {
-	if monitor.Directory == "" {
-		return checkpoint.Options{}
+// removeIndexCheckpoints deletes the third release's copies of the check index from dataDirectory, unless that is "".
+// They are never loaded, because they keep any damage to the index's memory.
+func removeIndexCheckpoints(dataDirectory string, logger *slog.Logger) {
+	if dataDirectory == "" {
+		return
 	}
-	hash, err := hashExecutable()
-	if err != nil {
-		logger.Warn("cannot read the executable, so every start rebuilds the check index", "error", err)
-		return checkpoint.Options{}
-	}
-	return checkpoint.Options{FS: vfs.Default, Directory: monitor.Directory, ExecutableHash: hash, GetSpareSize: monitor.ReadSpareDiskBytes}
-}
-
-// hashExecutable reads the running executable, also if an upgrade has replaced its file.
-func hashExecutable() (uint64, error) {
-	executable, err := os.Open("/proc/self/exe")
-	if err != nil {
-		return 0, err
-	}
-	defer executable.Close()
-	hasher := xxh3.New()
-	_, err = io.Copy(hasher, executable)
-	return hasher.Sum64(), err
-}
-
-func (r *Replica) maintainCheckpoint() {
-	for r.ctx.Err() == nil {
-		_ = wait.Sleep(r.ctx, r.disk.AdvanceCheckpoint())
+	for _, name := range []string{"index.checkpoint", "index.checkpoint.next"} {
+		if err := os.Remove(filepath.Join(dataDirectory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			logger.Warn("cannot delete an index checkpoint", "error", err)
+		}
 	}
 }

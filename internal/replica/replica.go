@@ -110,11 +110,10 @@ func Start(options Options) (*Replica, error) {
 		stateOptions.NewIndex = options.CheckProcess.NewIndex
 	}
 	disk, err := storage.Open(options.Volume, storage.Options{
-		Identity:   storage.Identity{ClusterID: options.ClusterID, Node: options.Node},
-		Random:     cryptorand.Reader,
-		State:      stateOptions,
-		Logger:     options.Logger,
-		Checkpoint: newCheckpointOptions(options.Resources, options.Logger),
+		Identity: storage.Identity{ClusterID: options.ClusterID, Node: options.Node},
+		Random:   cryptorand.Reader,
+		State:    stateOptions,
+		Logger:   options.Logger,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the disk: %w", err)
@@ -145,7 +144,7 @@ func Start(options Options) (*Replica, error) {
 	}
 	r.node.Flush()
 	r.goroutines.Go(r.runTicker)
-	r.goroutines.Go(r.maintainCheckpoint)
+	r.goroutines.Go(func() { removeIndexCheckpoints(options.Resources.Directory, options.Logger) })
 	r.goroutines.Go(func() { r.monitorResources(options.Resources, options.Logger) })
 	r.goroutines.Go(func() { r.archive.Run(r.ctx, processEnvironment{r}) })
 	r.goroutines.Go(func() {
@@ -191,10 +190,6 @@ func (r *Replica) Stop() error {
 	r.runEvent(func() { r.cancel(errStopped) })
 	transportError := r.transport.Close()
 	r.goroutines.Wait()
-	if r.Err() == nil {
-		// An operator's restart must repair a damaged index.
-		r.disk.DiscardCheckpoint()
-	}
 	return errors.Join(transportError, r.disk.Close())
 }
 

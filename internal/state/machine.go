@@ -30,8 +30,6 @@ type Options struct {
 	AuditArchive auditlog.Archive
 	// NewIndex returns the empty check index that Open fills. The default is index.New.
 	NewIndex func() *index.Index
-	// LoadIndex, if set, returns a saved check index as of cursor, or nil if Open has to rebuild it.
-	LoadIndex func(cursor feed.Cursor) *index.Index
 }
 
 // Machine applies log entries to a store. Apply belongs to one goroutine; the
@@ -74,14 +72,9 @@ func (m *Machine) loadState(store kv.Store) error {
 		return err
 	}
 	m.summary.Store(summary)
-	if m.options.LoadIndex != nil {
-		m.index = m.options.LoadIndex(summary.GetCursor())
-	}
-	if m.index == nil {
-		m.index = m.options.NewIndex()
-		if err := tables.LoadCheckIndex(store, summary, m.index); err != nil {
-			return err
-		}
+	m.index = m.options.NewIndex()
+	if err := tables.LoadCheckIndex(store, summary, m.index); err != nil {
+		return err
 	}
 	m.feedLog = feed.NewLog(summary.GetCursor(), cmp.Or(m.options.FeedLogSize, feed.DefaultLogSize))
 	m.database, err = tables.OpenDatabase(store, feed.NewIndex(m.index, m.feedLog), m.options.AuditArchive)
@@ -108,14 +101,6 @@ func (m *Machine) GetSummary() *tables.Summary { return m.summary.Load() }
 
 // GetIndex returns the check index, which is at or ahead of GetSummary.
 func (m *Machine) GetIndex() *index.Index { return m.index }
-
-// RunBetweenApplies calls action as the writer of the check index. Unless it returns an error, that index was exactly at GetSummary.
-func (m *Machine) RunBetweenApplies(action func()) error {
-	m.applyMutex.Lock()
-	defer m.applyMutex.Unlock()
-	action()
-	return m.failure
-}
 
 // GetFeedLog returns the recent changes of the check index, up to GetSummary at least.
 func (m *Machine) GetFeedLog() *feed.Log { return m.feedLog }

@@ -39,15 +39,8 @@ func (d *Disk) Apply(entries []*raftpb.Entry) (state.Applied, error) {
 		}
 		decoded[i] = state.Entry{Index: saved.index, Term: saved.term, Hash: saved.hash, Data: data}
 	}
-	hasReturned := false
-	defer func() {
-		if !hasReturned {
-			d.checkpoints.Detach() // If a damaged index caused the panic, its checkpoint would repeat it at every start.
-		}
-	}()
 	previousNodes := d.GetMachine().GetSummary().Nodes
 	applied, err := d.GetMachine().Apply(decoded)
-	hasReturned = true
 	if err == nil && previousNodes != nil && !slices.Equal(previousNodes, d.GetMachine().GetSummary().Nodes) {
 		// The commit index is not synced yet, and a cold start needs the new addresses and keys before it commits anything.
 		err = d.state.Load().store.Flush()

@@ -14,7 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/uuid"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -23,7 +22,6 @@ import (
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/ops/daemon"
 	"polaris.example/grantd/internal/storage"
-	"polaris.example/grantd/internal/storage/checkpoint"
 	"polaris.example/grantd/internal/storage/pebblekv"
 	"polaris.example/grantd/internal/wire"
 )
@@ -34,10 +32,7 @@ var churnDirectory = flag.String(
 	"data directory that BenchmarkChurn creates and keeps, and that BenchmarkRestart and BenchmarkRestore open",
 )
 
-var (
-	hasCheckpoint = flag.Bool("checkpoint", true, "keep an index checkpoint in the directory, and start from it")
-	skipsClose    = flag.Bool("skip-close", false, "leave the directory as a crash would")
-)
+var skipsClose = flag.Bool("skip-close", false, "leave the directory as a crash would")
 
 const (
 	churnEntryInterval  = 20 * time.Millisecond
@@ -163,9 +158,6 @@ func (d *churnDriver) commitWrites(writes []*wire.Proposal) time.Duration {
 			d.grantCount++
 		}
 	}
-	for elapsed := time.Duration(0); elapsed < churnEntryInterval; {
-		elapsed += d.disk.AdvanceCheckpoint()
-	}
 	if d.now.Nanosecond() == 0 {
 		testutil.RequireNoError(d, d.disk.Compact(math.MaxUint64))
 	}
@@ -252,11 +244,7 @@ func openChurnDisk(b *testing.B, directory string) *storage.Disk {
 	daemon.TuneRuntime(b.Context())
 	volume, err := pebblekv.OpenVolume(directory, pebblekv.Options{})
 	testutil.RequireNoError(b, err)
-	var options storage.Options
-	if *hasCheckpoint {
-		options.Checkpoint = checkpoint.Options{FS: vfs.Default, Directory: directory, GetSpareSize: func() int64 { return math.MaxInt64 }}
-	}
-	disk := openDisk(b, volume, options)
+	disk := openDisk(b, volume, storage.Options{})
 	b.Cleanup(func() {
 		if *skipsClose {
 			return

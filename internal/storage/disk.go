@@ -7,7 +7,7 @@
 // the current state store, so one atomic write replaces both (see Install).
 //
 // The package uses other goroutines only within Open, reads no clock and does I/O only through
-// kv.Volume and Options.Checkpoint, so the simulator runs it unchanged. docs/contributing/formats.md has the layout.
+// kv.Volume, so the simulator runs it unchanged. docs/contributing/formats.md has the layout.
 package storage
 
 import (
@@ -25,7 +25,6 @@ import (
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/kv"
 	"polaris.example/grantd/internal/state/tables"
-	"polaris.example/grantd/internal/storage/checkpoint"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -39,8 +38,6 @@ type Options struct {
 	Random io.Reader
 	State  state.Options
 	Logger *slog.Logger
-	// Checkpoint is disabled by its zero value.
-	Checkpoint checkpoint.Options
 	// FlushSize is how much log is applied before Compact flushes the state. It
 	// bounds the replay at a restart. The default is 2 MiB.
 	FlushSize uint64
@@ -90,12 +87,11 @@ type stateStore struct {
 // Disk is an open volume. After a failed write or the detection of corruption,
 // all writes fail: what is durable is then known only to the next Open.
 type Disk struct {
-	volume      kv.Volume
-	options     Options
-	logName     string
-	log         kv.Store
-	state       atomic.Pointer[stateStore]
-	checkpoints *checkpoint.Cache
+	volume  kv.Volume
+	options Options
+	logName string
+	log     kv.Store
+	state   atomic.Pointer[stateStore]
 	// lastGeneration is the highest generation in any store's name.
 	lastGeneration atomic.Uint64
 	// formatVersion is that of the manifest.
@@ -217,7 +213,7 @@ func (d *Disk) commitLog(batch kv.Batch, metadata Metadata, logEnd position, syn
 	return metadata, nil
 }
 
-// Compact flushes the state once Options.FlushSize of log has been applied or a new checkpoint needs it, and
+// Compact flushes the state once Options.FlushSize of log has been applied, and
 // then drops the log that is more than Options.TailSize behind the flush.
 // It drops no entry after maxIndex.
 func (d *Disk) Compact(maxIndex uint64) error {
@@ -230,14 +226,13 @@ func (d *Disk) Compact(maxIndex uint64) error {
 	d.mutex.RLock()
 	unflushedSize := d.index.getSize(d.flushedIndex.Load(), appliedIndex)
 	d.mutex.RUnlock()
-	if unflushedSize < d.options.FlushSize && d.checkpoints.GetAwaitedIndex() <= d.flushedIndex.Load() {
+	if unflushedSize < d.options.FlushSize {
 		return nil
 	}
 	if err := d.state.Load().store.Flush(); err != nil {
 		return d.recordFailure(fmt.Errorf("flush state: %w", err))
 	}
 	d.flushedIndex.Store(appliedIndex)
-	d.AdvanceCheckpoint() // A checkpoint is unusable while its changes are behind the durable state.
 	grantCount := uint64(d.GetMachine().GetGrantCount())
 
 	d.rewriteMutex.Lock()
@@ -273,7 +268,6 @@ func (d *Disk) Close() error {
 	if d.getFailure() == nil {
 		flushErr = d.recordFailure(current.store.Flush())
 	}
-	d.checkpoints.Close(d.getFailure() == nil)
 	d.failure.CompareAndSwap(nil, &kv.ErrClosed)
 	return errors.Join(flushErr, current.store.Close(), d.log.Close())
 }

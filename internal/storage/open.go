@@ -11,11 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"polaris.example/grantd/internal/state"
-	"polaris.example/grantd/internal/state/feed"
-	"polaris.example/grantd/internal/state/index"
 	"polaris.example/grantd/internal/state/kv"
 	"polaris.example/grantd/internal/state/tables"
-	"polaris.example/grantd/internal/storage/checkpoint"
 	"polaris.example/grantd/internal/storage/digestkv"
 	"polaris.example/grantd/internal/wire"
 )
@@ -42,8 +39,7 @@ func Open(volume kv.Volume, options Options) (*Disk, error) {
 	if err != nil {
 		return nil, err
 	}
-	options.Checkpoint.NewIndex = options.State.NewIndex
-	d := &Disk{volume: volume, options: options, checkpoints: checkpoint.NewCache(options.Checkpoint, options.Logger)}
+	d := &Disk{volume: volume, options: options}
 	for _, name := range names {
 		generation := parseGeneration(name)
 		d.lastGeneration.Store(max(d.lastGeneration.Load(), generation))
@@ -106,7 +102,6 @@ func (d *Disk) loadStores() (err error) {
 	}
 	defer func() {
 		if err != nil {
-			d.checkpoints.Detach()
 			err = errors.Join(fmt.Errorf("load store %q: %w", d.logName, err), d.log.Close())
 		}
 	}()
@@ -130,7 +125,6 @@ func (d *Disk) loadStores() (err error) {
 	}
 	d.state.Store(loaded)
 	d.flushedIndex.Store(applied.index)
-	d.attachCheckpoints()
 	// Commit indexes are saved without a sync, so the state can be ahead.
 	d.metadata.Commit = max(d.metadata.Commit, applied.index)
 	d.removeStores(func(name string) bool {
@@ -177,7 +171,7 @@ func (d *Disk) loadLog() error {
 	return nil
 }
 
-// resumeState opens an existing state store, with the check index from the checkpoint if that fits.
+// resumeState opens an existing state store.
 func (d *Disk) resumeState(name string) (*stateStore, error) {
 	names, err := d.volume.List()
 	if err != nil {
@@ -186,9 +180,7 @@ func (d *Disk) resumeState(name string) (*stateStore, error) {
 	if !slices.Contains(names, name) {
 		return nil, fmt.Errorf("%w: state store %q is missing", kv.ErrCorrupt, name)
 	}
-	options := d.options.State
-	options.LoadIndex = func(cursor feed.Cursor) *index.Index { return d.checkpoints.LoadIndex(d.getStoreID(name), cursor) }
-	return d.openState(name, func(store kv.Store) (*state.Machine, error) { return state.Open(store, options) })
+	return d.openState(name, d.loadMachine)
 }
 
 func (d *Disk) loadMachine(store kv.Store) (*state.Machine, error) {

@@ -170,8 +170,6 @@ func (d *Disk) Install(t *Transfer, metadata Metadata) (Metadata, error) {
 	}
 	install := d.installEntries
 	if t.image != nil {
-		d.checkpoints.Detach()
-		defer d.attachCheckpoints()
 		if err := d.loadImage(t.image); err != nil {
 			return Metadata{}, err
 		}

@@ -60,16 +60,6 @@ func (m Monitor) ReadStatus(previous *pb.ResourceStatus) *pb.ResourceStatus {
 	return status
 }
 
-// ReadSpareDiskBytes returns the available space beyond four times the reserve, which a cache may take without causing
-// a shortage or shrinking the audit archive. It is negative if there is less, or if the disk cannot be measured.
-func (m Monitor) ReadSpareDiskBytes() int64 {
-	disk, err := ReadDiskCapacity(m.Directory)
-	if err != nil {
-		return -1
-	}
-	return int64(disk.AvailableBytes) - 4*int64(max(m.DiskReserveBytes, GetDiskReserve(disk.TotalBytes)))
-}
-
 func isLow(availableBytes, reserveBytes uint64, wasLow bool) bool {
 	return availableBytes < reserveBytes || wasLow && availableBytes < reserveBytes+reserveBytes/8
 }
