@@ -22,6 +22,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/background"
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/replica/resources"
 	"polaris.example/grantd/internal/state/auditlog"
 	"polaris.example/grantd/internal/state/queries"
 	"polaris.example/grantd/internal/wire"
@@ -33,9 +34,9 @@ const DirectoryName = "audit.archive"
 // Options configures an Archive.
 type Options struct {
 	Directory, Node string
-	// MaxBytes is the disk budget. The default is half of the file system.
+	// MaxBytes is the disk budget. By default, the archive grows until the replica refuses grants.
 	MaxBytes uint64
-	// DiskReserveBytes is that of resources.Monitor. The archive leaves half as much again available, so it stops no grant.
+	// DiskReserveBytes is that of resources.Monitor. The budget leaves half as much again available, so a fetch stops no grant.
 	DiskReserveBytes uint64
 	Logger           *slog.Logger
 }
@@ -97,6 +98,7 @@ func New(options Options) *Archive {
 	a := &Archive{options: options}
 	a.catalog.Store(&catalog{isVoter: true})
 	a.maintainer = maintainer{Archive: a, segmentBytes: segmentBytes, readClock: time.Now, attemptsByLast: map[uint64]fetchAttempt{}}
+	a.maintainer.readDiskCapacity = resources.ReadDiskCapacity
 	return a
 }
 

@@ -34,7 +34,7 @@ const (
 	overdueAge   = 2 * maxUnsealedAge
 	// Only a bulk load leaves a backlog of bulkLoadBytes. It is limited by the processors, so its records are compressed faster.
 	bulkLoadBytes = 4 * segmentBytes
-	// The archive leaves a tenth of the file system available for the log and the state, or maxReserveBytes if that is less.
+	// The budget leaves a tenth of the file system available for the log and the state, or maxReserveBytes if that is less.
 	maxReserveBytes = 8 << 30
 )
 
@@ -45,6 +45,8 @@ type maintainer struct {
 	segmentBytes int
 	readClock    func() time.Time
 	builder      audit.SegmentBuilder
+
+	readDiskCapacity func(directory string) (resources.Capacity, error)
 
 	isListed bool
 	// segments is replaced, never modified, because catalogs share it.
@@ -184,16 +186,22 @@ func (m *maintainer) getExpiryTime() int64 {
 	return int64(min(m.summary.Floor, model.Time(m.readClock().UnixNano())).Add(-m.summary.GetAuditHead().MaxAge))
 }
 
-// getBudget returns the most that the charged size, now sizeBytes, may be.
-func (m *maintainer) getBudget(sizeBytes uint64) (uint64, error) {
-	disk, err := resources.ReadDiskCapacity(m.options.Directory)
+// getSizeLimits returns two limits of the charged size, now sizeBytes. The archive fetches up to budgetBytes, and drops above maxBytes.
+// Without Options.MaxBytes, it drops only once grants are refused and the revocations are left with half of the disk reserve.
+func (m *maintainer) getSizeLimits(sizeBytes uint64) (budgetBytes, maxBytes uint64, err error) {
+	disk, err := m.readDiskCapacity(m.options.Directory)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	totalBytes, usableBytes := disk.TotalBytes, sizeBytes+disk.AvailableBytes
-	reserveBytes := max(min(totalBytes/10, maxReserveBytes), 3*cmp.Or(m.options.DiskReserveBytes, resources.GetDiskReserve(totalBytes))/2)
+	diskReserveBytes := cmp.Or(m.options.DiskReserveBytes, resources.GetDiskReserve(totalBytes))
+	reserveBytes := max(min(totalBytes/10, maxReserveBytes), 3*diskReserveBytes/2)
 	// Deleting an archive that is smaller than a hundredth of the reserve would not save the service.
-	return min(cmp.Or(m.options.MaxBytes, totalBytes/2), max(usableBytes-min(usableBytes, reserveBytes), reserveBytes/100)), nil
+	budgetBytes = min(cmp.Or(m.options.MaxBytes, totalBytes), max(usableBytes-min(usableBytes, reserveBytes), reserveBytes/100))
+	if m.options.MaxBytes != 0 {
+		return budgetBytes, budgetBytes, nil
+	}
+	return budgetBytes, max(budgetBytes, usableBytes-min(usableBytes, diskReserveBytes/2)), nil
 }
 
 // countExpiredSegments returns how many of the oldest segments may be deleted by age. It excludes the newest one with an expired
@@ -220,10 +228,11 @@ func (m *maintainer) deleteOldSegments(status *pb.AuditArchiveStatus) (err error
 	for _, s := range m.segments {
 		status.SizeBytes += s.getChargedBytes()
 	}
-	if status.BudgetBytes, err = m.getBudget(status.SizeBytes); err != nil {
+	var maxBytes uint64
+	if status.BudgetBytes, maxBytes, err = m.getSizeLimits(status.SizeBytes); err != nil {
 		return err
 	}
-	for ; len(m.segments) > 1 && (expiredCount > 0 || status.SizeBytes > status.BudgetBytes); expiredCount-- {
+	for ; len(m.segments) > 1 && (expiredCount > 0 || status.SizeBytes > maxBytes); expiredCount-- {
 		oldest := m.segments[0]
 		if err := ignoreAbsence(os.Remove(m.getPath(oldest.SegmentHeader))); err != nil {
 			return err
