@@ -485,7 +485,7 @@ type AuditColdStart struct {
 	// The state was restored from a backup. admins then has the subject of the recovery
 	// certificate, and this is the one kind of record whose time_floor can be lower than the last.
 	Restored bool `protobuf:"varint,3,opt,name=restored,proto3" json:"restored,omitempty"`
-	// After a data loss, the last index that the surviving disk knew to be committed. It is 0 for a backup and before cluster format 4.
+	// After a data loss, the last index that the surviving disk knew to be committed. It is 0 for an online backup and before cluster format 4.
 	CommitIndex   uint64 `protobuf:"varint,4,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

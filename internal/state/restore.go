@@ -29,6 +29,8 @@ type Restore struct {
 	LastCorrectTime model.Time
 	// PresentTime, by the corrected clocks, is required with LastCorrectTime.
 	PresentTime model.Time
+	// CommitIndex is the last index that the source of an offline backup knew to be committed, or 0 for another backup.
+	CommitIndex uint64
 }
 
 func (r Restore) validateAgainst(summary *tables.Summary) error {
@@ -68,7 +70,7 @@ func (m *Machine) Restore(restore Restore, hash [32]byte) (endedGrantCount int, 
 		endedGrantCount = t.LowerFloor(restore.LastCorrectTime, restore.PresentTime,
 			func(caller string, write *pb.Write) { closeOperation(t, caller, write) })
 	}
-	coldStart := &wire.ColdStart{DataLoss: true, Admins: []string{restore.Admin.GetSubject()}}
+	coldStart := &wire.ColdStart{DataLoss: true, Admins: []string{restore.Admin.GetSubject()}, CommitIndex: restore.CommitIndex}
 	cluster.ApplyColdStart(t, coldStart)
 	t.SetNodes(restore.Nodes)
 	t.AddRole(access.Principal{Name: restore.Admin.GetSubject()}, access.RoleAdmin)

@@ -94,6 +94,10 @@ func writeDirectory(writer io.Writer, directory string, identity storage.Identit
 		if lastIndex, _ := disk.LastIndex(); lastIndex == 0 {
 			return fmt.Errorf("data directory %s is empty, has no history, or is corrupt", directory)
 		}
+		// The log tail then has only the entries that the node did not know to be committed.
+		if _, err := disk.ApplyCommitted(); err != nil {
+			return err
+		}
 		return writeBackup(writer, identity, true, func(writer io.Writer) error {
 			return errors.Join(disk.WriteImage(writer), disk.WriteLogTail(writer))
 		})

@@ -43,6 +43,9 @@ type Description struct {
 	// GrantCount includes ended grants that are still retained.
 	GrantCount int `json:"grant_count"`
 	KeyCount   int `json:"key_count"`
+
+	// commitIndex is the index before the log tail, or 0 without one.
+	commitIndex uint64
 }
 
 // writeBackup writes the signature, a header, what writeBody writes, and the SHA-256
@@ -107,6 +110,7 @@ func loadBackup(disk *storage.Disk, path string) (description Description, err e
 		err = disk.LoadTransfer(body)
 	}
 	if err == nil && header.HasLogTail {
+		description.commitIndex = disk.GetMachine().GetSummary().Index
 		err = disk.LoadTransfer(body)
 	}
 	if err == nil {

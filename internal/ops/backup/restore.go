@@ -65,6 +65,7 @@ func Restore(options RestoreOptions) (report RestoreReport, err error) {
 		if report.FloorLowered = restore.LastCorrectTime != 0 && options.LastCorrectTime.Before(report.Backup.TimeFloor); !report.FloorLowered {
 			restore.LastCorrectTime = 0
 		}
+		restore.CommitIndex = report.Backup.commitIndex
 		report.EndedGrantCount, err = disk.Restore(restore)
 		return err
 	})
