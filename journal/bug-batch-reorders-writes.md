@@ -8,4 +8,4 @@ Found by a model that read the manual, the journal and the tests.
 - **The caller's own IDs.** Such a revocation may be a retry, so it keeps its original outcome. [Apply refuses the late write](bug-repeated-batch-reorders-writes.md) instead.
 - **Cost.** Such a batch reports the temporary error instead of hiding it.
 - **Rejected.** Refusing the late write in apply would miss large batches, which the sequencer divides between entries. A first version added the error at the replica. That changed the outcome of a retry, which a fault test found.
-- **Test.** `TestBatchResendsNoWritePastOneThatDependsOnTheOrder`, `TestRevocationThatASecondCopyOvertookFailsUnlessItIsARetry`
+- **Test.** `TestBatchResendsNoWritePastOneThatDependsOnTheOrder`, `TestRevocationThatASecondCopyOvertookFailsUnlessItIsARetry`, and three mutants.

@@ -6,6 +6,7 @@
 - **Fix:** from format 4, it also stores the actions and sets that it requested. A check tests them for each grant of the chain.
 - **Cost:** one byte for each grant in the check index, and a search of each named set along the chain. A delegation from before format 4 has no record of its
   sets, and keeps the old behavior until it ends.
-- **Remains:** such a delegation is stored with the same bytes as one that named its actions, so ending it would end those too. Only the audit archive has the request, and that is not replicated.
+- **Remains:** such a delegation is stored with the same bytes as one that named its actions, so ending it would end those too. Apply therefore has no exact fix, because the audit archive, which has the request, is not replicated.
+  A command could search the archive and revoke those delegations. It was not built. It would miss those whose record has left the archive, and a revoke also ends the actions that remain in the set.
 - **Rejected:** refusing a set that the root does not name. It breaks documented use, and misses a root that also has the action through another set.
 - **Tests:** `TestDelegationLosesWhatLeavesItsOwnSet`; `TestKnownIssueDelegationOfFormat3KeepsARemovedAction` is expected to fail.

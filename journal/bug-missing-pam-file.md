@@ -8,4 +8,5 @@ An earlier model's review had listed it as open.
   A check before the server's start was rejected, because it misses a reload and a later removal.
 - **Cost.** One more line in the set-up, and in an upgrade of the helper.
 - **Limit.** If both the database's file and that rule are missing, no program of grantd runs for that database, as with a `trust` line in `pg_hba.conf`. `TestKnownIssueMissingPAMFileAdmitsWithoutAGrant` shows that.
+  Any further guard, such as a check at the server's start, is a third file that can be missing. Only a method that `pg_hba.conf` alone configures, such as RADIUS, would fail closed. It needs a new server and another way to find the backend, and was not built.
 - **Test.** `TestPostgreSQLRefusesADatabaseWithoutItsPAMFile`, which takes the rule from the manual.

@@ -8,5 +8,7 @@ Found by an independent model tester of the connectors.
 - **Cost.** A returning person whose `externalId` has changed needs roles and groups again.
 - **Remains.** A provider that keeps or omits the ID sends exactly the requests of a rehire, so any rule treats both alike. Removing roles and assignments at each deactivation would leave a returning person
   without groups for good, because the provider does not send them again. Names and addresses prove nothing: they change for one person, and are equal for namesakes.
+- **Tried.** Removing only the roles at a deactivation takes one line, and passes the expected-failure test. It fails `TestReturningUserKeepsRolesAndGroups` and `TestUserKeepsItsAuthorityWhenItsNameReturns`,
+  because the manual promises that roles apply again. A provider's mistaken deactivation would delete roles and their scopes for good, and the groups would still be inherited. So this is a trade-off between two promises, and no rule keeps both.
 - **Rejected.** Counting every change of the ID would strip active users, because Entra ID's default for it is a mail alias.
 - **Test.** `TestAnotherPersonInheritsNothingFromAnInactiveEntry`, `TestReturningUserKeepsRolesAndGroups`; `TestKnownIssueNewHireWithTheSameExternalIDInheritsRoles` is expected to fail.

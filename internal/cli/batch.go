@@ -36,10 +36,11 @@ func newBatchCommand() *cobra.Command {
 
 Each line is one element of "writes" in /v1/batch-write; operation_id is optional.
 Nothing is sent unless every line parses. Each write succeeds or fails by itself.
-The exit code is 0 if all succeed, 1 if any fails, and 2 for any other error.`,
+The exit code is 0 if all succeed, 1 if any fails or removes an unknown subject, and 2 for any other error.`,
 		Example: `  echo '{"grant": {"subject": "user:alice", "actions": ["read"], "resource": "a/b", "ttl": "900s"}}' | grantd batch`,
 		Args:    cobra.MaximumNArgs(1),
 	}
+	addUnknownSubjectFlag(command)
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
 		input := command.InOrStdin()
 		if path := command.Flags().Arg(0); path != "" && path != "-" {
@@ -62,6 +63,9 @@ The exit code is 0 if all succeed, 1 if any fails, and 2 for any other error.`,
 					result.GetGrant().GetGrantId(), formatError(result.GetError()), result.GetRemoval().GetDescription())
 			}
 		})
+		if err == nil {
+			err = requireKnownBatchSubjects(ctx, command, s.client, writes, response.GetResults())
+		}
 		if err == nil && hasFailure {
 			return exitError(exitRefused)
 		}

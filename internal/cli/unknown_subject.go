@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -22,11 +23,29 @@ func addUnknownSubjectFlag(command *cobra.Command) {
 
 // requireKnownSubject follows a removal that matched nothing. If command removes a subject, it fails for one that may be misspelled.
 func requireKnownSubject(ctx context.Context, command *cobra.Command, c *client.Client) error {
-	if flag := command.Flag(allowUnknownFlag); flag == nil || flag.Value.String() == "true" {
+	if command.Flag(allowUnknownFlag) == nil {
 		return nil
 	}
-	subject := command.Flag("subject").Value.String()
-	if isKnownSubject(ctx, c, subject) {
+	return reportUnknownSubject(ctx, command, c, command.Flag("subject").Value.String())
+}
+
+// requireKnownBatchSubjects is requireKnownSubject for a batch. It stops at the first unknown subject, whose search may have timed out.
+func requireKnownBatchSubjects(
+	ctx context.Context, command *cobra.Command, c *client.Client, writes []*pb.Write, results []*pb.WriteResult,
+) error {
+	for index, write := range writes {
+		subject := cmp.Or(write.GetRevokeSubject().GetSubject(), write.GetSuspendSubject().GetSubject())
+		if removal := results[index].GetRemoval(); subject != "" && removal != nil && !removal.Matched {
+			if err := reportUnknownSubject(ctx, command, c, subject); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func reportUnknownSubject(ctx context.Context, command *cobra.Command, c *client.Client, subject string) error {
+	if command.Flag(allowUnknownFlag).Value.String() == "true" || isKnownSubject(ctx, c, subject) {
 		return nil
 	}
 	command.PrintErrf("grantd: found no recent grant, membership, role or SCIM user of %q; check its spelling, or pass --%s\n",

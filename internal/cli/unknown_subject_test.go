@@ -21,3 +21,19 @@ func TestRemovalOfAMisspelledSubjectFails(t *testing.T) {
 	requireCommand(t, "", []string{"revoke-subject", "user:alcie", "--allow-unknown"}, 0)
 	requireCommand(t, "", []string{"revoke-subject", "user:alice"}, 0, "matched nothing")
 }
+
+func (n *fakeNode) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
+	if len(request.Writes) == 1 && request.Writes[0].GetSuspendSubject().GetReason() == "matches nothing" {
+		return &pb.BatchWriteResponse{Results: []*pb.WriteResult{{Index: 7, Removal: &pb.Removal{}}}}, nil
+	}
+	return n.fakeAPI.BatchWrite(ctx, request)
+}
+
+func TestBatchWithAMisspelledSubjectFails(t *testing.T) {
+	api := startFakeAPI(t)
+	api.setAddresses(t, (&fakeNode{fakeAPI: api}).startServer(t))
+	formatLine := func(subject string) string { return `{"suspend_subject": {"reason": "matches nothing", "subject": "` + subject + `"}}` }
+	requireCommand(t, formatLine("user:alcie"), []string{"batch"}, 1, "user:alcie", "check its spelling")
+	requireCommand(t, formatLine("user:alcie"), []string{"batch", "--allow-unknown"}, 0)
+	requireCommand(t, formatLine("user:alice"), []string{"batch"}, 0)
+}

@@ -32,6 +32,33 @@ var sdkMutants = []mutant{
 		expectedFailure: "expired during the call",
 	},
 	{
+		name: "a batch resends a grant past its revocation",
+		edits: []edit{
+			{"../client/write.go", "if !finished.DependsOnOrder(item.write) {", "if true {"},
+		},
+		testPackage:     "../client",
+		scenario:        "TestBatchResendsNoWritePastOneThatDependsOnTheOrder",
+		expectedFailure: "the first write is resent",
+	},
+	{
+		name: "a batch hides that its revocation ran too early",
+		edits: []edit{
+			{"../client/write.go", "if isNewID[position] {", "if false {"},
+		},
+		testPackage:     "../client",
+		scenario:        "TestRevocationThatASecondCopyOvertookFailsUnlessItIsARetry",
+		expectedFailure: "FAILED_PRECONDITION",
+	},
+	{
+		name: "a repeated batch runs a grant after its revocation",
+		edits: []edit{
+			{"state/apply.go", "idempotency.CheckBatchOrder(e, laterIDs)", "idempotency.CheckBatchOrder(e, nil)"},
+		},
+		testPackage:     "protocol/sequencer",
+		scenario:        "TestRepeatedBatchRunsNoGrantAfterItsRevocation",
+		expectedFailure: "check of alice",
+	},
+	{
 		name: "a session starts without looking for a takeover",
 		edits: []edit{
 			{"../client/session.go", "s.waitForLatestAllow()", ""},

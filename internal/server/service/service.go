@@ -220,7 +220,7 @@ func (s *service) runWrites(ctx context.Context, caller *wire.Caller, writes []*
 	request, overloadError := s.Admission.StartRequest(caller.GetSubject(), class)
 	defer request.Finish()
 	// The text is held again in the proposal and in the results.
-	byteCount := len(writes)*writeBytes + 2*(&pb.BatchWriteRequest{Writes: writes}).SizeVT()
+	byteCount := len(writes)*writeBytes + 2*(&pb.BatchWriteRequest{Writes: writes}).SizeVT() + s.estimateRenewalBytes(ctx, caller, writes)
 	if overloadError = cmp.Or(overloadError, request.ReserveMemory(ctx, byteCount, byteCount > minWaitingBytes)); overloadError != nil {
 		return nil, overloadError
 	}

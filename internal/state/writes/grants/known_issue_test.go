@@ -1,7 +1,9 @@
 package grants_test
 
 import (
+	"errors"
 	"testing"
+	"time"
 
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
@@ -14,6 +16,17 @@ func TestKnownIssueRevokedShapesCountUntilThePurge(t *testing.T) {
 	testutil.ExpectFailure(t, "limit of 64 shapes", func() error {
 		if failure := apierror.FromProto(f.ApplyWrites("alice", newDelegation())[0].Error); failure != nil {
 			return failure
+		}
+		return nil
+	})
+}
+
+func TestKnownIssueRemovalOfAMisspelledSubjectSucceeds(t *testing.T) {
+	f := statetest.NewFixture(t)
+	f.IssueGrant("alice", time.Hour)
+	testutil.ExpectFailure(t, "has no error", func() error {
+		if f.ApplyWrites("admin", f.NewRevokeSubject("alcie"))[0].Error == nil {
+			return errors.New("the removal of a misspelled subject has no error")
 		}
 		return nil
 	})
