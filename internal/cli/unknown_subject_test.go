@@ -32,7 +32,9 @@ func (n *fakeNode) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest
 func TestBatchWithAMisspelledSubjectFails(t *testing.T) {
 	api := startFakeAPI(t)
 	api.setAddresses(t, (&fakeNode{fakeAPI: api}).startServer(t))
-	formatLine := func(subject string) string { return `{"suspend_subject": {"reason": "matches nothing", "subject": "` + subject + `"}}` }
+	formatLine := func(subject string) string {
+		return `{"suspend_subject": {"reason": "matches nothing", "subject": "` + subject + `"}}`
+	}
 	requireCommand(t, formatLine("user:alcie"), []string{"batch"}, 1, "user:alcie", "check its spelling")
 	requireCommand(t, formatLine("user:alcie"), []string{"batch", "--allow-unknown"}, 0)
 	requireCommand(t, formatLine("user:alice"), []string{"batch"}, 0)

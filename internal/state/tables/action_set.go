@@ -72,6 +72,16 @@ func (t ActionSetTable) FindMissingAction(sortedActions, sets, required []string
 	})
 }
 
+// HasActionSince reports whether one of sets has had action without interruption since before the write with id.
+func (t ActionSetTable) HasActionSince(sets []string, action string, id model.ID) bool {
+	t.view.Meter.CountSteps(len(sets))
+	return slices.ContainsFunc(sets, func(name string) bool {
+		stored := t.GetSet(name)
+		index, isIncluded := slices.BinarySearch(stored.Actions, action)
+		return isIncluded && (len(stored.AddedSequences) == 0 || stored.AddedSequences[index] < id.GetSequence())
+	})
+}
+
 // QuoteActions returns the quoted list of the expanded actions. It reads only as many of each set as model.Quote can show.
 func (t ActionSetTable) QuoteActions(actions, sets []string) string {
 	const separator = ", "

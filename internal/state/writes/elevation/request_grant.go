@@ -18,6 +18,20 @@ func encodeIDs(ids []model.ID) (keys [][]byte) {
 	return keys
 }
 
+// listRemainingActions returns the actions of the pending request q that neither it nor the grant that it extends has lost through a set.
+func listRemainingActions(e *execution.Context, q entity.Request, source entity.Entitlement) []string {
+	if !e.HasFormat4() || len(source.ActionSets) == 0 {
+		return q.Actions
+	}
+	originID := q.ID
+	if extended, isExtension := e.Requests.FindExtendedRequest(q); isExtension {
+		originID = extended.ParseGrantID()
+	}
+	return slices.DeleteFunc(slices.Clone(q.Actions), func(action string) bool {
+		return !entity.HasAction(source.Actions, action) && !e.ActionSets.HasActionSince(source.ActionSets, action, originID)
+	})
+}
+
 // grantRequest creates or extends the grants of q.
 func grantRequest(e *execution.Context, q entity.Request, source entity.Entitlement) {
 	expiresAt := min(e.Summary.Floor.Add(q.Ttl.AsDuration()), e.Requests.GetMembershipEnd(q))
