@@ -30,6 +30,8 @@ const (
 	Watch
 	// Bulk is for reads of the store and for batches of writes.
 	Bulk
+	// Deferred is for the memory of checks that are read but not started, which must not displace those in progress.
+	Deferred
 	classCount
 )
 

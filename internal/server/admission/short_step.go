@@ -26,7 +26,7 @@ const (
 
 // costFactors weights the classes: while two are backlogged, their processor time is in
 // the inverse ratio. Strict priorities would let one caller's checks stop all grants.
-var costFactors = [classCount]time.Duration{Urgent: 1, Check: 1, Write: 4, Session: 8, Watch: 8, Bulk: 8}
+var costFactors = [classCount]time.Duration{Urgent: 1, Check: 1, Write: 4, Session: 8, Watch: 8, Bulk: 8, Deferred: 8}
 
 // shortScheduler runs one short step per processor, by start-time fair queueing: first
 // between the classes, and then between the callers of a class.

@@ -54,6 +54,11 @@ type Connection struct {
 
 	input inputBuffer
 	tasks []func()
+	// deferredStep may be nil. It does not run in a turn with isInputTurn.
+	deferredStep func()
+	isInputTurn  bool
+	// fullTurnAt is the start of the last other turn. inputReadyAt is when input last followed only handled input.
+	fullTurnAt, inputReadyAt time.Duration
 	// needsInput is true if the handler can do nothing with input, and isPaused if it needs a task.
 	needsInput, isPaused        bool
 	mayHaveInput, hasInputEnded bool
@@ -69,8 +74,8 @@ func (c *Connection) GetContext() context.Context { return c.ctx }
 // Post may be called from any goroutine. It makes run a step of the connection. After its end, run has no output.
 func (c *Connection) Post(run func()) { c.loop.postTask(task{c, run}) }
 
-// GetReadyTime returns when the connection began to wait for the present turn, by ReadClock.
-func (c *Connection) GetReadyTime() time.Duration { return c.position.queuedAt }
+// GetReadyTime returns when the connection began to wait for the present turn with its input, by ReadClock.
+func (c *Connection) GetReadyTime() time.Duration { return max(c.position.queuedAt, c.inputReadyAt) }
 
 // SetTimeout closes the connection after timeout, unless it is called again before.
 func (c *Connection) SetTimeout(timeout time.Duration) { c.deadline = c.loop.now + timeout }
@@ -84,6 +89,13 @@ func (c *Connection) SetRank(rank int64) { c.rank = rank }
 // SetMultiplexed declares that the client sends requests without waiting for the earlier answers. Under a lasting
 // backlog they are then read several at a time. The lowest ranks would otherwise take two system calls for each.
 func (c *Connection) SetMultiplexed() { c.isMultiplexed = true }
+
+// HasBacklog reports whether the connection's last turns have all left work.
+func (c *Connection) HasBacklog() bool { return c.preemptionCount >= maxPreemptionCount }
+
+// SetDeferredStep makes step run repeatedly while all input is handled, until it is called with nil. With
+// HasBacklog, a multiplexed connection must defer its requests, because its input is promoted regardless of its rank.
+func (c *Connection) SetDeferredStep(step func()) { c.deferredStep = step }
 
 // AppendOutput sends what appendTo appends, at the end of the turn. No further turn follows until the socket has taken it.
 func (c *Connection) AppendOutput(appendTo func(output []byte) []byte) {
@@ -135,10 +147,20 @@ func (c *Connection) handleEvents(events uint32) {
 		return
 	}
 	if events&(unix.EPOLLIN|unix.EPOLLRDHUP) != 0 {
+		if !c.hasUnhandledInput() {
+			c.inputReadyAt = c.loop.now
+		}
 		c.mayHaveInput, socket.mayHaveInput = true, true
 		socket.hasPeerFinished = socket.hasPeerFinished || events&unix.EPOLLRDHUP != 0
 	}
+	if c.isQueued {
+		c.queue.updatePromotion(c)
+	}
 	c.scheduleIfReady()
+}
+
+func (c *Connection) hasUnhandledInput() bool {
+	return !c.needsInput || c.mayHaveInput && !c.hasInputEnded
 }
 
 func (c *Connection) hasStep() bool {
@@ -147,7 +169,10 @@ func (c *Connection) hasStep() bool {
 	}
 	// The end of the input closes the connection only once the socket has taken all output.
 	canClose := c.hasInputEnded && len(c.loop.output) == 0
-	return len(c.tasks) > 0 || !c.isPaused && (!c.needsInput || c.mayHaveInput && !c.hasInputEnded || canClose)
+	if c.deferredStep != nil {
+		return len(c.tasks) > 0 || c.hasUnhandledInput() || !c.isInputTurn
+	}
+	return len(c.tasks) > 0 || !c.isPaused && (c.hasUnhandledInput() || canClose)
 }
 
 func (c *Connection) scheduleIfReady() {
@@ -199,6 +224,9 @@ func (c *Connection) runStep() {
 		if consumedCount := c.handler.HandleInput(c.input.data); consumedCount > 0 {
 			c.input.data, c.needsInput = c.input.data[consumedCount:], false
 		}
+	case c.deferredStep != nil && !c.hasUnhandledInput():
+		c.needsInput = false
+		c.deferredStep()
 	case c.hasInputEnded:
 		c.isClosing = true
 	default:

@@ -111,8 +111,14 @@ func (l *loop) runTurn() {
 		c, stepDeadline := caller.takePromotedConnection(l.now), l.now+longTurnDuration
 		if c == nil {
 			c, stepDeadline = caller.takeConnection(l.now), deadline
+		} else {
+			c.isInputTurn = c.HasBacklog() && l.now-c.fullTurnAt < starvationDelay
+		}
+		if !c.isInputTurn {
+			c.fullTurnAt = l.now
 		}
 		c.runSteps(stepDeadline)
+		c.isInputTurn = false
 		if c.preemptionCount++; !c.hasStep() {
 			c.preemptionCount = 0
 		}

@@ -23,6 +23,7 @@ const (
 	starvationDelay = 4 * time.Second
 	// A connection without a backlog of its own may hold a revocation. After promotionDelay it gets a long turn regardless of its
 	// rank, but only one of a caller in each promotionInterval. maxPreemptionCount turns in a row that leave work show a backlog.
+	// A multiplexed connection with a backlog gets such turns only for its input.
 	promotionDelay     = 20 * time.Millisecond
 	promotionInterval  = time.Millisecond
 	maxPreemptionCount = 4
@@ -51,7 +52,7 @@ type callerQueue struct {
 	backlog  connectionHeap
 	// coalescing holds ready connections that are not yet in backlog, in the order of their arrival.
 	coalescing []*Connection
-	// promotable holds each ranked *Connection in backlog that is below maxPreemptionCount, in the order of their arrival there.
+	// promotable holds each ranked *Connection in backlog that may hold a revocation, in the order of their arrival there.
 	promotable list.List
 	promotedAt time.Duration
 }
@@ -165,7 +166,13 @@ func (q *callerQueue) takePromotedConnection(now time.Duration) *Connection {
 
 func (q *callerQueue) addToBacklog(c *Connection) {
 	heap.Push(&q.backlog, c)
-	if c.position.rank != 0 && c.preemptionCount < maxPreemptionCount {
+	q.updatePromotion(c)
+}
+
+func (q *callerQueue) updatePromotion(c *Connection) {
+	isInBacklog := c.position.heapIndex < len(q.backlog) && q.backlog[c.position.heapIndex] == c
+	mayHoldRevocation := !c.HasBacklog() || c.isMultiplexed && c.hasUnhandledInput()
+	if isInBacklog && mayHoldRevocation && c.position.rank != 0 && c.position.promotableElement == nil {
 		c.position.promotableElement = q.promotable.PushBack(c)
 	}
 }

@@ -40,8 +40,8 @@ type loopCall struct {
 	streamID   uint32
 	method     *loopMethod
 	// caller is nil if the loop could not identify it.
-	caller    *wire.Caller
-	startedAt time.Duration
+	caller                *wire.Caller
+	startedAt, deferredAt time.Duration
 
 	fields []hpack.HeaderField
 	// request and response start with the header of their message.
@@ -114,7 +114,7 @@ func (c *loopConnection) handleData(frame *http2.DataFrame) (isConsumed bool) {
 	switch {
 	case call.hasRequestEnded && len(call.request) == expectedBytes && call.request[0] == 0:
 		c.setBufferedBytes(call, 0)
-		c.startCall(call)
+		c.startOrDeferCall(call)
 	case !call.hasRequestEnded && len(call.request) <= expectedBytes && expectedBytes <= maxLoopCallBytes:
 		c.setBufferedBytes(call, call.bufferedBytes+frameBytes)
 	default:
@@ -156,7 +156,7 @@ func (c *loopConnection) admitMemory(call *loopCall) bool {
 	c.releaseMemory(call)
 	byteCount := call.countMemoryBytes()
 	if c.unchargedBytes+byteCount > maxUnchargedLoopBytes {
-		return c.chargeMemory(call, byteCount) == nil
+		return c.chargeMemory(call, admission.Check, byteCount) == nil
 	}
 	call.unchargedBytes = byteCount
 	c.unchargedBytes += byteCount
@@ -166,13 +166,13 @@ func (c *loopConnection) admitMemory(call *loopCall) bool {
 // chargeWait charges a call that is about to wait for its answer, if it is unusually large.
 func (c *loopConnection) chargeWait(call *loopCall) *apierror.Error {
 	if byteCount := call.countMemoryBytes(); byteCount > maxTypicalCallBytes {
-		return c.chargeMemory(call, byteCount)
+		return c.chargeMemory(call, admission.Check, byteCount)
 	}
 	return nil
 }
 
-func (c *loopConnection) chargeMemory(call *loopCall, byteCount int) (err *apierror.Error) {
-	call.charge, err = c.server.api.Admission.StartRequest(cmp.Or(call.caller.GetSubject(), authn.RefusedSubject), admission.Check)
+func (c *loopConnection) chargeMemory(call *loopCall, class admission.Class, byteCount int) (err *apierror.Error) {
+	call.charge, err = c.server.api.Admission.StartRequest(cmp.Or(call.caller.GetSubject(), authn.RefusedSubject), class)
 	return cmp.Or(err, call.charge.AddMemory(max(byteCount-maxTypicalCallBytes, 0)))
 }
 

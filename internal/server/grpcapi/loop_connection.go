@@ -57,6 +57,8 @@ type loopConnection struct {
 
 	calls        map[uint32]*loopCall
 	lastStreamID uint32
+	// deferredIDs are the streams of checks that are read but not started, the oldest first. Some may have been canceled.
+	deferredIDs []uint32
 	// blockedCalls have a response that waits for sendWindow.
 	blockedCalls []*loopCall
 	// bufferedBytes and unchargedBytes are the sums of those fields of calls. handlerCount is the number of goroutines that run a handler.
@@ -105,6 +107,9 @@ func (c *loopConnection) HandleInput(input []byte) (consumedCount int) {
 		c.RepeatStep()
 	case c.phase == phaseDraining && len(c.calls) == 0:
 		c.Close()
+	case c.isDeferralFull():
+		c.startDeferredCall()
+		c.RepeatStep()
 	default:
 		return c.consumeFrame(input)
 	}
