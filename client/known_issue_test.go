@@ -48,3 +48,17 @@ func TestKnownIssueSessionMissesAGrantThatStartsJustBeforeItsExpiry(t *testing.T
 		return nil
 	})
 }
+
+func TestKnownIssueSessionWithoutAStandbyAsksAnotherSiteLate(t *testing.T) {
+	f, local, remote := newTestFailover(leaseCheckHedging, false)
+	remote.stream.Store(nil)
+	// The site falls silent at time 0, and the session checks again at maxUnconfirmedDuration.
+	local.stalledSince.Store(int64(maxUnconfirmedDuration))
+	target := f.selectHedge(f.addAttempt(local), time.Second, time.Second-maxUnconfirmedDuration)
+	testutil.ExpectFailure(t, "no other site", func() error {
+		if target == nil {
+			return errors.New("no other site is asked within 1 s")
+		}
+		return nil
+	})
+}

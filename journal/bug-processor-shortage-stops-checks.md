@@ -15,5 +15,6 @@ A model found it in [CI's failures](test-scheduling.md). It is partly open.
 - **Fix.** The check process gives up the raise for 11 s whenever the replica is not ready. That is not enough: beside four busy loops, `TestSessionLifetime` still took 37, 47, 35 and 29 s with the capability,
   and 23, 25, 30 and 16 s without, in alternation. One of 40 subtests failed with it and none without, so CI's race step still drops it.
 - **Cost.** Beside a bulk load, checks take twice as long during that time.
+- **A stricter policy would not help.** A replica with 0.42 of a core lost its lease and the leadership also without the raise, in one run. [The SDK now leaves it](bug-shed-checks-stay-in-site.md).
 - **Open.** Without fresh evidence a replica must refuse. Raising the replica too was rejected on paper, because its compactions would again delay checks. Reserve the cores.
 - **Test.** `TestPriorityStaysNormalAfterTheReplicaWasNotReady`, and `TestKnownIssueStarvedReplicasRefuseChecks` for what is open.

@@ -7,4 +7,4 @@ An independent model tester of the check path found it.
 - **Fix.** A revoked or expired credential, or a former user's certificate, is refused before a request is read or a stream starts. The read that confirms the refusal is charged to one shared account.
   Every write is authenticated before it is proposed, which also covers a suspended admin. Such a batch now fails as a whole, not in each result.
 - **Cost.** A batch with a refused credential fails as a whole.
-- **Test.** `TestRefusedCredentialSpendsNeitherMemoryNorTheLog`.
+- **Test.** `TestRefusedCredentialSpendsNeitherMemoryNorTheLog`, `TestExpiredCertificateSpendsNoMemory`.
