@@ -59,7 +59,7 @@ var restoreMutants = []mutant{
 			// This rule would make the disks unverified. That fails the scenario too, but hides the consequence.
 			{"protocol/recovery/saved_mark.go", "!hasRunRaft &&", "!hasRunRaft && false &&"},
 		},
-		scenario:        "TestRestoredDirectoriesAreDetectedAcrossAReboot",
+		scenario:        "TestReattachedDisksNeedConfirmationWithoutASavedCommit",
 		expectedFailure: revokedGrantAllowed,
 	},
 	{

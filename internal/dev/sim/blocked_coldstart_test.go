@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol/recovery"
 	"polaris.example/grantd/internal/replica/witness"
@@ -57,10 +58,16 @@ func (s scenario) revokeAfterSnapshots(holders []*machine, snapshotAge time.Dura
 }
 
 func TestRestoredDirectoriesAreDetectedAcrossAReboot(t *testing.T) {
-	runWithAndWithoutSavedCommit(t, restoreDirectoriesAndReboot)
+	restoreDirectoriesAndReboot(t, func(*machine) {}, func(scenario) {})
 }
 
-func restoreDirectoriesAndReboot(t *testing.T, editMark func(*machine)) {
+// An earlier release's mark has no log position. Once a start with an old disk has replaced its token, it cannot
+// tell the current disk from the copy of a replaced machine, as in TestSavedMarkWithoutAHistoryVerifiesNoDisk.
+func TestReattachedDisksNeedConfirmationWithoutASavedCommit(t *testing.T) {
+	restoreDirectoriesAndReboot(t, func(m *machine) { m.savedMark.Commit = model.LogPosition{} }, scenario.requireConfirmation)
+}
+
+func restoreDirectoriesAndReboot(t *testing.T, editMark func(*machine), runAfterReattachment func(scenario)) {
 	for name, names := range map[string][]string{"three": {"a1", "a2", "b1"}, "five": nodeNames[:voterCount]} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, Options{Seed: 1})
@@ -87,9 +94,7 @@ func restoreDirectoriesAndReboot(t *testing.T, editMark func(*machine)) {
 			for index, m := range restored[2:] {
 				m.restoreSnapshot(currentDisks[2+index], false)
 			}
-			if strings.Contains(t.Name(), "without_the_commit") {
-				s.requireConfirmation()
-			}
+			runAfterReattachment(s)
 			s.requireReady(s.machines...)
 			s.expectReasonAt(s.machines, pb.Reason_REVOKED)
 		})
