@@ -1129,11 +1129,14 @@ func (x *RetireAuthorityRequest) GetReason() string {
 }
 
 type AcceptGrantsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	OperationId   string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
-	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	OperationId string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	Reason      string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// States that every lost revocation has been repeated, or that none was lost.
+	// Cluster format 4 requires it to end a suspension, and earlier formats refuse it.
+	RevocationsRepeated bool `protobuf:"varint,3,opt,name=revocations_repeated,json=revocationsRepeated,proto3" json:"revocations_repeated,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *AcceptGrantsRequest) Reset() {
@@ -1178,6 +1181,13 @@ func (x *AcceptGrantsRequest) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *AcceptGrantsRequest) GetRevocationsRepeated() bool {
+	if x != nil {
+		return x.RevocationsRepeated
+	}
+	return false
 }
 
 type AcceptTimeRequest struct {
@@ -2618,10 +2628,11 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\x16RetireAuthorityRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12'\n" +
 	"\x0fkey_fingerprint\x18\x02 \x01(\tR\x0ekeyFingerprint\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"P\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x83\x01\n" +
 	"\x13AcceptGrantsRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"~\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x121\n" +
+	"\x14revocations_repeated\x18\x03 \x01(\bR\x13revocationsRepeated\"~\n" +
 	"\x11AcceptTimeRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x16\n" +

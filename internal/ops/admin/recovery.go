@@ -18,6 +18,7 @@ import (
 	"polaris.example/grantd/internal/ops/deployment"
 	"polaris.example/grantd/internal/pki"
 	"polaris.example/grantd/internal/protocol/recovery"
+	"polaris.example/grantd/internal/state/tables"
 )
 
 // consentMethod is the call with which the operator lets a cold start proceed.
@@ -226,6 +227,7 @@ func removeRefusedCredentials(credentials config.Credentials, failure error) err
 
 // AcceptGrants reinstates what a recovery with data loss suspended. It first retires the
 // authorities that the deployment directory lists as retired, because those writes may be lost.
+// It sets request.RevocationsRepeated, so VerifyReplay or the operator's waiver must precede it.
 func (c *Cluster) AcceptGrants(ctx context.Context, request *pb.AcceptGrantsRequest) (*pb.WriteResult, error) {
 	retired, err := c.Files.ListRetiredAuthorities()
 	if err != nil {
@@ -236,5 +238,10 @@ func (c *Cluster) AcceptGrants(ctx context.Context, request *pb.AcceptGrantsRequ
 			return nil, err
 		}
 	}
+	status, err := c.readCurrentStatus(ctx, c.Targets)
+	if err != nil {
+		return nil, err
+	}
+	request.RevocationsRepeated = status.GetClusterFormat() >= uint32(tables.Format4)
 	return c.Client.AcceptGrants(ctx, request)
 }

@@ -43,7 +43,8 @@ func TestLoweredFloorExpiresNoEarlierRecord(t *testing.T) {
 	// The backup may lack a longer retention, so nothing is deleted until the operator has repeated the lost writes.
 	f.advanceTime(90 * day)
 	f.a.expectHistory("root", 1, "")
-	f.applyWrites("admin", &pb.Write{Operation: &pb.Write_AcceptGrants{AcceptGrants: &pb.AcceptGrantsRequest{OperationId: f.newID()}}})
+	acceptance := &pb.AcceptGrantsRequest{OperationId: f.newID(), RevocationsRepeated: true}
+	f.applyWrites("admin", &pb.Write{Operation: &pb.Write_AcceptGrants{AcceptGrants: acceptance}})
 	f.advanceTime(day)
 	f.a.expectHistory("root", 0, "EXPIRED")
 }

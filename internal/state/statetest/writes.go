@@ -51,7 +51,9 @@ func (f *Fixture) NewRevokeCertificate(serialNumber string) *pb.Write {
 }
 
 func (f *Fixture) NewAcceptGrants() *pb.Write {
-	return &pb.Write{Operation: &pb.Write_AcceptGrants{AcceptGrants: &pb.AcceptGrantsRequest{OperationId: f.NewID()}}}
+	request := &pb.AcceptGrantsRequest{OperationId: f.NewID()}
+	request.RevocationsRepeated = f.Machine.GetSummary().GetClusterFormat() >= tables.Format4
+	return &pb.Write{Operation: &pb.Write_AcceptGrants{AcceptGrants: request}}
 }
 
 func (f *Fixture) NewPutNode(node *pb.Node) *pb.Write {

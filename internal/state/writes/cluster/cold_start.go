@@ -52,11 +52,23 @@ type acceptGrantsOperation struct{ *pb.AcceptGrantsRequest }
 
 func (acceptGrantsOperation) ValidateRequest() *apierror.Error { return nil }
 
-func (acceptGrantsOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
+func (op acceptGrantsOperation) FindFormat4Feature() string {
+	if op.RevocationsRepeated {
+		return "revocations_repeated"
+	}
+	return ""
+}
+
+func (op acceptGrantsOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	if refusal := e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "accept suspended grants"); refusal != nil {
 		return refusal
 	}
 	if e.Summary.GrantsSuspended {
+		if e.HasFormat4() && !op.RevocationsRepeated {
+			return apierror.NewForField(apierror.FailedPrecondition, "revocations_repeated",
+				`it is false, so revoked grants could work again; run "grantd recover replay-audit", `+
+					`then "grantd recover accept-grants" of this release, or set the field and use a new operation_id`)
+		}
 		e.SuspendGrantsBefore(0)
 		e.EndQuarantine()
 		e.Change.Kind = pb.Change_GRANTS_ACCEPTED

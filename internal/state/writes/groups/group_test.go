@@ -192,7 +192,7 @@ func TestDataLossSuspendsMembershipsWhichCanStillBeRemoved(t *testing.T) {
 	f.ExpectStoredCheck("bob", "new", pb.Reason_REVOKED)
 	f.ExpectRefusal("admin", apierror.FailedPrecondition, `renew {membership_id: %q ttl {seconds: 7200}}`, alice.MembershipId)
 	f.RunWrite("admin", `remove_member {group: "sre" subject: "alice"}`)
-	f.RunWrite("admin", `accept_grants {}`)
+	f.RunWrite("admin", `accept_grants {revocations_repeated: true}`)
 	f.ExpectCheck("bob", "new", pb.Reason_ALLOWED)
 	f.ExpectStoredCheck("alice", "new", pb.Reason_REVOKED)
 }
