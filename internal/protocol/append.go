@@ -69,6 +69,7 @@ func (m *raftMember) startAppend() {
 				if len(batch.entries) > 0 {
 					m.leases.ObserveTruncation(batch.entries[0].GetIndex() - 1)
 				}
+				c.log.dropSaved(batch.entries)
 				deliverResponses()
 				m.startAppend()
 			}

@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"bytes"
-	"math"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -30,20 +29,13 @@ func (d markedDisk) getEntryHash(index, term uint64) uint64 {
 	return truncateHash(hash)
 }
 
-// findConflict returns the index and term of a stored entry that Raft would wrongly take for that of the sender of message, or zeros.
-func (d markedDisk) findConflict(message *raftpb.Message, precedingHash uint64) (index, term uint64) {
-	localHash := d.getEntryHash(message.GetIndex(), message.GetLogTerm())
+// findConflict returns the index and term of an entry that Raft would wrongly take for that of the sender of message, or zeros.
+func (l *unsavedLog) findConflict(message *raftpb.Message, precedingHash uint64) (index, term uint64) {
+	localHash := l.getEntryHash(message.GetIndex(), message.GetLogTerm())
 	if precedingHash != 0 && localHash != 0 && localHash != precedingHash {
 		return message.GetIndex(), message.GetLogTerm()
 	}
-	lastIndex, _ := d.getLogPosition()
-	overlapEnd := min(lastIndex, message.GetIndex()+uint64(len(message.Entries)))
-	if overlapEnd <= message.GetIndex() {
-		return 0, 0
-	}
-	// After an error nothing is compared: the entries are compacted or replaced, or Raft gets the error too.
-	stored, _ := d.Entries(message.GetIndex()+1, overlapEnd+1, math.MaxUint64)
-	for offset, entry := range stored {
+	for offset, entry := range l.listEntries(message.GetIndex()+1, message.GetIndex()+1+uint64(len(message.Entries))) {
 		received := message.Entries[offset]
 		if entry.GetTerm() == received.GetTerm() && !bytes.Equal(entry.Data, received.Data) {
 			return entry.GetIndex(), entry.GetTerm()
@@ -54,7 +46,9 @@ func (d markedDisk) findConflict(message *raftpb.Message, precedingHash uint64) 
 
 // refuseConflictingAppend reports whether Raft must not see the append in message. One of the two nodes then rejoins.
 func (m *raftMember) refuseConflictingAppend(from exchange.Identity, message *raftpb.Message, precedingHash uint64) bool {
-	index, term := m.node.disk.findConflict(message, precedingHash)
+	// Raft may hold the entries of an append that arrived since the last Flush.
+	m.processReady()
+	index, term := m.consensus.log.findConflict(message, precedingHash)
 	if index == 0 {
 		return false
 	}
@@ -69,4 +63,26 @@ func (m *raftMember) refuseConflictingAppend(from exchange.Identity, message *ra
 		m.hasConflictingEntry = true
 	}
 	return true
+}
+
+// isForeignAcknowledgement reports whether message acknowledges other entries than this log has. hash is the sender's at that index, or 0.
+func (c *consensus) isForeignAcknowledgement(message *raftpb.Message, hash uint64) bool {
+	// Raft would panic at the next append.
+	if message.GetIndex() > c.lastIndex {
+		return true
+	}
+	ownHash := c.log.getEntryHash(message.GetIndex(), c.log.getTerm(message.GetIndex()))
+	return hash != 0 && ownHash != 0 && hash != ownHash
+}
+
+// getMessageHash returns Envelope.PrecedingHash for message.
+func (l *unsavedLog) getMessageHash(message *raftpb.Message) uint64 {
+	switch index := message.GetIndex(); {
+	case message.GetType() == raftpb.MsgApp:
+		return l.getEntryHash(index, message.GetLogTerm())
+	case message.GetType() == raftpb.MsgAppResp && !message.GetReject():
+		return l.getEntryHash(index, l.getTerm(index))
+	default:
+		return 0
+	}
 }

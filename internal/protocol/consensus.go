@@ -34,6 +34,7 @@ type consensus struct {
 	leader        election.Leader
 	electionTimer election.Timer
 	appends       appendQueue
+	log           unsavedLog
 	applies       applyQueue
 	// leaderlessTermCount is the number of terms that this replica has entered since it last knew a leader.
 	leaderlessTermCount int
@@ -104,6 +105,7 @@ func (m *raftMember) startConsensus() {
 		raft:      rawNode,
 		leader:    election.Leader{Term: metadata.Term, HeardAt: m.node.tick},
 		appends:   appendQueue{metadata: metadata},
+		log:       unsavedLog{disk: m.node.disk},
 		lastIndex: lastIndex,
 	}
 }
@@ -141,8 +143,7 @@ func (m *raftMember) handleRaftMessage(from exchange.Identity, encoded []byte, p
 	if message.GetType() == raftpb.MsgApp && m.refuseConflictingAppend(from, message, precedingHash) {
 		return
 	}
-	// A follower with another history can acknowledge an index past this log. Raft would panic at the next append.
-	if message.GetType() == raftpb.MsgAppResp && message.GetIndex() > m.consensus.lastIndex {
+	if message.GetType() == raftpb.MsgAppResp && m.consensus.isForeignAcknowledgement(message, precedingHash) {
 		return
 	}
 	m.stepEndorsed(from, message)
@@ -196,9 +197,7 @@ func (m *raftMember) sendRaftEnvelope(node string, message *raftpb.Message) {
 	// An acknowledgement behind a backlog of proposals would stall the commits that drain the backlog.
 	body := &wire.Envelope_Raft{Raft: m.encodeRaftMessage(message)}
 	envelope := &wire.Envelope{Urgent: raft.IsResponseMsg(message.GetType()), Body: body}
-	if message.GetType() == raftpb.MsgApp {
-		envelope.PrecedingHash = m.node.disk.getEntryHash(message.GetIndex(), message.GetLogTerm())
-	}
+	envelope.PrecedingHash = m.consensus.log.getMessageHash(message)
 	m.sendTo(node, message.GetTo(), envelope)
 }
 
@@ -225,6 +224,7 @@ func (m *raftMember) processReady() {
 		}
 		if len(ready.Entries) > 0 {
 			c.lastIndex = getLastEntry(ready.Entries).GetIndex()
+			c.log.addEntries(ready.Entries)
 		}
 		if m.isLeader() && len(ready.Entries) > 0 {
 			m.leadership.sequencer.ObserveAppended(m.node.tick, getLastEntry(ready.Entries).GetIndex())

@@ -141,9 +141,9 @@ func (m *raftMember) handleEnvelope(from string, envelope *wire.Envelope) {
 	case *wire.Envelope_ConditionalCommit:
 		m.handleConditionalCommit(body.ConditionalCommit)
 	case *wire.Envelope_RelayRequest:
-		m.handleRelayRequest(body.RelayRequest)
+		m.handleRelayRequest(body.RelayRequest, envelope.PrecedingHash)
 	case *wire.Envelope_RelayedAppend:
-		m.handleRelayedAppend(sender, body.RelayedAppend)
+		m.handleRelayedAppend(sender, body.RelayedAppend, envelope.PrecedingHash)
 	case *wire.Envelope_LeaseRequest:
 		m.handleLeaseRequest(sender, body.LeaseRequest)
 	case *wire.Envelope_LeaseReply:

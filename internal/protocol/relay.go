@@ -47,21 +47,23 @@ func (m *raftMember) queueForRelay(node string, message *raftpb.Message) bool {
 func (m *raftMember) sendRelayedAppends() {
 	for _, queued := range m.consensus.relayedAppends {
 		request := &wire.RelayRequest{Append: m.encodeRaftMessage(queued.Message), RaftIds: queued.RaftIDs}
-		m.sendTo(queued.Relay.Node, queued.Relay.RaftId, &wire.Envelope{Body: &wire.Envelope_RelayRequest{RelayRequest: request}})
+		m.sendTo(queued.Relay.Node, queued.Relay.RaftId, &wire.Envelope{
+			PrecedingHash: m.consensus.log.getMessageHash(queued.Message), Body: &wire.Envelope_RelayRequest{RelayRequest: request},
+		})
 	}
 	m.consensus.relayedAppends = nil
 }
 
-func (m *raftMember) handleRelayRequest(request *wire.RelayRequest) {
+func (m *raftMember) handleRelayRequest(request *wire.RelayRequest, precedingHash uint64) {
 	body := &wire.Envelope_RelayedAppend{RelayedAppend: request.Append}
 	for _, raftID := range request.RaftIds {
 		if node := m.findNodeName(raftID); node != "" {
-			m.sendTo(node, raftID, &wire.Envelope{Body: body})
+			m.sendTo(node, raftID, &wire.Envelope{PrecedingHash: precedingHash, Body: body})
 		}
 	}
 }
 
-func (m *raftMember) handleRelayedAppend(from exchange.Identity, encoded []byte) {
+func (m *raftMember) handleRelayedAppend(from exchange.Identity, encoded []byte, precedingHash uint64) {
 	if m.consensus == nil || !m.isCheckReplica() {
 		return
 	}
@@ -71,7 +73,10 @@ func (m *raftMember) handleRelayedAppend(from exchange.Identity, encoded []byte)
 		return
 	}
 	message.To = new(m.raftID)
-	m.stepRaft(message)
+	leader := exchange.Identity{RaftID: message.GetFrom()}
+	if leader.Node = m.findNodeName(leader.RaftID); leader.Node != "" && !m.refuseConflictingAppend(leader, message, precedingHash) {
+		m.stepRaft(message)
+	}
 }
 
 func (m *raftMember) sendDeferredAcknowledgement() {

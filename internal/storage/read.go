@@ -51,6 +51,11 @@ func (d *Disk) GetHash(index uint64) ([32]byte, bool) {
 	return found.hash, err == nil
 }
 
+// ExtendHash returns the chain hash at entry. previous is the one at the preceding index.
+func ExtendHash(previous [32]byte, entry *raftpb.Entry) [32]byte {
+	return position{hash: previous}.chainEntry(entry).hash
+}
+
 func (d *Disk) getPosition(index uint64) (position, error) {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()

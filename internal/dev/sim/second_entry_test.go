@@ -1,0 +1,87 @@
+//go:build integration
+
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/wire"
+)
+
+// In these scenarios, a leader and its memory image append different entries with the same indexes and term.
+
+// sendRevocations makes the leader append several entries, also without a clock.
+func (s scenario) sendRevocations(leaderName string) {
+	for range 4 {
+		request := &pb.RevokeSubjectRequest{OperationId: s.newOperationID(), Subject: "user:bob"}
+		write := &pb.Write{Operation: &pb.Write_RevokeSubject{RevokeSubject: request}}
+		s.clients.sendWrite(s.getMachine(leaderName), adminSubject, write, ignoreWrite)
+		s.runFor(30 * time.Millisecond)
+	}
+}
+
+// appendTwoVersions gives the entries of the original only to holderName, whose syncs then take syncDuration.
+// The entries of the image reach all other nodes. No link counter exposes the image until the caller ends the interception.
+func appendTwoVersions(t *testing.T, holderName string, syncDuration time.Duration) (s scenario, leaderName string) {
+	options := Options{Seed: 1, MayFreeze: true, RetainLog: true, CheckReplicaCount: 1}
+	s, resume := takeExactImage(t, options, scenario.getLeader)
+	leaderName = s.getLeader().name
+	holder, hasResumed := s.getMachine(holderName).process, false
+	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
+		if envelope.GetLinkHeartbeat() != nil {
+			return slices.Contains([]string{path.from, path.to}, leaderName)
+		}
+		message := &raftpb.Message{}
+		isAppend := proto.Unmarshal(envelope.GetRaft(), message) == nil && message.GetType() == raftpb.MsgApp
+		isReplication := path.from == leaderName && (isAppend || envelope.GetRelayRequest() != nil)
+		recipient := path.to
+		if envelope.GetRelayRequest() != nil {
+			recipient = "a3"
+		}
+		return isReplication && (recipient == holderName) == hasResumed
+	}
+	holder.minTaskDelay = syncDuration
+	s.sendRevocations(leaderName)
+	s.getMachine(leaderName).killProcess()
+	s.runFor(50 * time.Millisecond)
+	holder.minTaskDelay, hasResumed = 0, true
+	resume(true)
+	s.sendRevocations(leaderName)
+	return s, leaderName
+}
+
+func TestSecondVersionOfAnEntryIsNeverApplied(t *testing.T) {
+	for name, test := range map[string]struct {
+		holderName   string
+		syncDuration time.Duration
+	}{
+		"relayed append":  {"a3", 0},
+		"unsaved entries": {"c1", 2 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, leaderName := appendTwoVersions(t, test.holderName, test.syncDuration)
+			s.killReplicas(leaderName)
+			s.network.intercept = nil
+			s.runFor(failoverTimeout)
+			others := s.getOthers(s.getMachine(leaderName))
+			s.requireReady(others...)
+			s.runFor(failoverTimeout)
+			s.verifyService(others)
+		})
+	}
+}
+
+// The image would take the acknowledgement of the original's entries for one of its own.
+func TestLateAcknowledgementCommitsNoEntryOfAnImage(t *testing.T) {
+	s, _ := appendTwoVersions(t, "c1", 450*time.Millisecond)
+	s.runFor(500 * time.Millisecond)
+	s.network.intercept = nil
+	s.runFor(failoverTimeout)
+	s.requireReady(s.machines...)
+}
