@@ -2,10 +2,13 @@ package protocol
 
 import (
 	"bytes"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"polaris.example/grantd/internal/protocol/exchange"
+	"polaris.example/grantd/internal/protocol/membership"
+	"polaris.example/grantd/internal/protocol/recovery"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -60,7 +63,7 @@ func (m *raftMember) refuseConflictingAppend(from exchange.Identity, message *ra
 	if term == message.GetTerm() || index <= status.GetCommit() {
 		m.sendTo(from.Node, from.RaftID, &wire.Envelope{Body: &wire.Envelope_AppendConflict{AppendConflict: &wire.AppendConflict{}}})
 	} else {
-		m.hasConflictingEntry = true
+		m.recordConflict(term)
 	}
 	return true
 }
@@ -78,11 +81,43 @@ func (c *consensus) isForeignAcknowledgement(message *raftpb.Message, hash uint6
 // getMessageHash returns Envelope.PrecedingHash for message.
 func (l *unsavedLog) getMessageHash(message *raftpb.Message) uint64 {
 	switch index := message.GetIndex(); {
-	case message.GetType() == raftpb.MsgApp:
+	case message.GetType() == raftpb.MsgApp || isVoteResponse(message):
 		return l.getEntryHash(index, message.GetLogTerm())
 	case message.GetType() == raftpb.MsgAppResp && !message.GetReject():
 		return l.getEntryHash(index, l.getTerm(index))
 	default:
 		return 0
 	}
+}
+
+// recordConflict makes this member rejoin, because its entries of term are not those that the cluster keeps.
+func (m *raftMember) recordConflict(term uint64) {
+	m.conflictCause = recovery.CauseConflict
+	if slices.Contains(m.consensus.followedTerms[:], term) {
+		m.conflictCause = recovery.CauseForeignEntry
+	}
+}
+
+func isVoteResponse(message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgVoteResp || message.GetType() == raftpb.MsgPreVoteResp
+}
+
+// attachCommit names this voter's last committed entry in two fields of a vote that Raft ignores.
+func (c *consensus) attachCommit(vote *raftpb.Message) {
+	commitIndex := c.raft.BasicStatus().GetCommit()
+	vote.Index, vote.LogTerm = new(commitIndex), new(c.log.getTerm(commitIndex))
+}
+
+// refuseConflictingVote reports whether this candidate has another version of the committed entry that vote names.
+func (m *raftMember) refuseConflictingVote(from exchange.Identity, vote *raftpb.Message, hash uint64) bool {
+	index, term := m.consensus.log.findConflict(vote, hash)
+	if index == 0 || membership.FindMember(m.membership, from.RaftID) == nil {
+		return false
+	}
+	// Otherwise the log has forked, which detectFork reports.
+	if index > m.consensus.raft.BasicStatus().GetCommit() {
+		m.node.logger.Warn("a voter has committed another entry with the same index and term", "from", from.Node, "index", index, "term", term)
+		m.recordConflict(term)
+	}
+	return true
 }

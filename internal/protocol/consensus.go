@@ -38,6 +38,8 @@ type consensus struct {
 	applies       applyQueue
 	// leaderlessTermCount is the number of terms that this replica has entered since it last knew a leader.
 	leaderlessTermCount int
+	// followedTerms has the latest terms that another member led. This node is no image that appended in them.
+	followedTerms [8]uint64
 	// lastIndex is the end of the log, including the entries that are not yet synced.
 	lastIndex uint64
 	// relayedAppends is empty outside processReady.
@@ -146,6 +148,9 @@ func (m *raftMember) handleRaftMessage(from exchange.Identity, encoded []byte, p
 	if message.GetType() == raftpb.MsgAppResp && m.consensus.isForeignAcknowledgement(message, precedingHash) {
 		return
 	}
+	if isVoteResponse(message) && m.refuseConflictingVote(from, message, precedingHash) {
+		return
+	}
 	m.stepEndorsed(from, message)
 }
 
@@ -169,6 +174,9 @@ func (m *raftMember) sendRaftMessage(message *raftpb.Message) {
 		return
 	}
 	m.shortenProbe(message)
+	if isVoteResponse(message) {
+		m.consensus.attachCommit(message)
+	}
 	m.sendRaftEnvelope(node, message)
 	if message.GetType() == raftpb.MsgSnap {
 		// Raft resumes probing, and repeats the message until the follower has caught up.
@@ -268,7 +276,10 @@ func (m *raftMember) observeLeadership() {
 	// The origins send their proposals again to the next leader.
 	m.leadership = nil
 	if status.RaftState == raft.StateLeader {
-		m.leadership, c.acknowledgements = newLeadership(m), synclease.NewAcknowledgements()
+		m.leadership, c.acknowledgements = newLeadership(m), synclease.NewAcknowledgements(c.lastIndex)
+	}
+	if status.Lead != raft.None && status.Lead != m.raftID {
+		c.followedTerms[c.leader.Term%uint64(len(c.followedTerms))] = c.leader.Term
 	}
 	if status.Lead != raft.None {
 		m.node.logger.Info("leader changed", "leader", m.findNodeName(status.Lead), "term", c.leader.Term)

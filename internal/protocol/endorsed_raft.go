@@ -44,11 +44,24 @@ func (m *raftMember) admitRequest(from exchange.Identity, message *raftpb.Messag
 
 // selectSuccessors omits the candidates whose election would stall the writes of a healthy leader.
 func (m *raftMember) selectSuccessors(leader election.LeaderState) []*wire.Member {
-	if !m.sync.table.HasResumableVoter() || leader.IsStopping || leader.IsSlow || !leader.HasClock || !leader.HasQuorum {
+	if !m.sync.table.HasResumableVoter() {
+		return leader.Candidates
+	}
+	if leader.IsStopping || leader.IsSlow || !leader.HasClock || !leader.HasQuorum {
+		isSlow := func(candidate *wire.Member) bool {
+			return m.leadership.monitor.IsSlow(slices.Index(m.sync.voterNames, candidate.Node))
+		}
+		// With two voters faulty, two candidates remain.
+		if prompt := slices.DeleteFunc(slices.Clone(leader.Candidates), isSlow); len(prompt) >= 2 {
+			return prompt
+		}
 		return leader.Candidates
 	}
 	return slices.DeleteFunc(leader.Candidates, func(candidate *wire.Member) bool {
 		voterIndex := slices.Index(m.sync.voterNames, candidate.Node)
+		if leader.NeedsPin {
+			return !m.leadership.monitor.IsSuccessor(voterIndex)
+		}
 		return !m.sync.table.CanTakeOver(voterIndex) || m.leadership.monitor.IsSlow(voterIndex)
 	})
 }
@@ -57,7 +70,7 @@ func (m *raftMember) selectSuccessors(leader election.LeaderState) []*wire.Membe
 func (m *raftMember) stepEndorsed(from exchange.Identity, message *raftpb.Message) {
 	c := m.consensus
 	// Whatever Raft counts without delay is among voters that need no endorsement.
-	isRequired := from.Write.IsRequired || m.sync.table != nil && m.node.config.mayResume()
+	isRequired := from.Write.IsRequired || m.sync.table == nil && from.Write.ResumableVoters != 0 || m.sync.table != nil && m.node.config.mayResume()
 	switch kind, term := message.GetType(), message.GetTerm(); {
 	case message.GetReject() && kind == raftpb.MsgVoteResp:
 		c.campaign.refusedTerm = term
@@ -164,7 +177,11 @@ func (m *raftMember) getSyncDemand() synclease.Demand {
 		AcknowledgedIndex: m.quorum.GetMajorityValue(acknowledged),
 		ClearedIndex:      m.quorum.GetMajorityValue(cleared),
 	}
-	return synclease.Demand{Responsive: m.leadership.monitor.ObserveRound(m.sync.table.GetLinkedVoters(), progress, majority), IsLeader: true}
+	responsive := m.leadership.monitor.ObserveRound(m.sync.table.GetLinkedVoters(), progress, majority)
+	if m.leadership.monitor.DeferRequest(m.sync.table.SelectBetterLinked(responsive)) {
+		responsive = 0
+	}
+	return synclease.Demand{Responsive: responsive, IsLeader: true}
 }
 
 // getVoterRaftID returns 0 during the swap of the voter voterIndex.

@@ -73,7 +73,7 @@ func (l *leadership) evaluateHandover() {
 	}
 	leader := election.LeaderState{
 		IsStopping: l.node.stopping, HasClock: l.node.getClockFailure() == nil, HasQuorum: l.member.hasQuorum(),
-		IsSlow: l.member.leases.IsSlow(), ReleasedIndex: l.member.leases.GetReleasedIndex(),
+		IsSlow: l.member.leases.IsSlow(), ReleasedIndex: l.member.leases.GetReleasedIndex(), NeedsPin: l.monitor.HasSuccessor(),
 	}
 	// The acknowledgement of a distant voter can arrive after the release.
 	requiredIndex := min(leader.ReleasedIndex, l.member.leases.GetDueIndex())

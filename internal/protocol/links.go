@@ -187,8 +187,8 @@ func (n *Node) retireIfDiscontinuous() {
 	case n.fork.isPending:
 		n.driver.markDiskOld(recovery.CauseFork)
 		n.fork.isPending = false
-	case n.member != nil && n.member.hasConflictingEntry:
-		n.driver.Retire(recovery.CauseConflict)
+	case n.member != nil && n.member.conflictCause != "":
+		n.driver.Retire(n.member.conflictCause)
 	// Without a Raft ID the gap stays pending, because the candidate ID may have been used after the image was taken.
 	case n.member != nil && n.links.HasMissedTime():
 		n.logger.Warn("the machine did not run for several seconds, and may have resumed from a memory image", "max_gap", continuity.MaxGap)

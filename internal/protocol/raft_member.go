@@ -20,8 +20,8 @@ type raftMember struct {
 
 	// consensus is nil while a transfer is being installed.
 	consensus *consensus
-	// hasConflictingEntry is true if the log has an uncommitted entry of a memory image, which only a rejoin removes.
-	hasConflictingEntry bool
+	// conflictCause is set if the log has an uncommitted entry of a memory image, which only a rejoin removes.
+	conflictCause string
 	// membership is that of summary; self is this replica's entry in it, or nil.
 	membership *wire.Membership
 	self       *wire.Member

@@ -48,10 +48,12 @@ func (c Config) mayResume() bool {
 // startSyncLeases creates the table once the cluster has format 4, in which every node evaluates endorsements.
 func (m *raftMember) startSyncLeases() {
 	n := m.node
-	if m.sync.voterNames != nil || n.summary.GetClusterFormat() < tables.Format4 {
+	if len(m.sync.voterNames) == 0 {
+		m.sync.voterNames = membership.ListVoterNames(n.nodes)
+	}
+	if m.sync.table != nil || n.summary.GetClusterFormat() < tables.Format4 {
 		return
 	}
-	m.sync.voterNames = membership.ListVoterNames(n.nodes)
 	voterIndex := slices.Index(m.sync.voterNames, n.config.Node)
 	if voterIndex < 0 || len(m.sync.voterNames) != synclease.VoterCount {
 		return
@@ -141,10 +143,11 @@ func (n *Node) observeSyncStates(from string, states []*wire.SyncState) {
 
 // getEndorsements returns those of a message that is sent now.
 func (m *raftMember) getEndorsements() synclease.Endorsements {
-	if !m.sync.table.IsNeeded() {
-		return synclease.Endorsements{}
+	var encoded *wire.Endorsement
+	if m.sync.table.IsNeeded() {
+		encoded = m.sync.table.GetEndorsement(m.node.getMeasuredTime())
 	}
-	return synclease.NewEndorsements(m.sync.table.GetEndorsement(m.node.getMeasuredTime()))
+	return m.decodeEndorsement(m.node.config.Node, encoded)
 }
 
 // isResumable overrules the messages of an image from before format 4, which requires no endorsement itself.
@@ -156,7 +159,7 @@ func (m *raftMember) decodeEndorsement(from string, encoded *wire.Endorsement) s
 	if encoded == nil && m.isResumable(from) {
 		encoded = &wire.Endorsement{IsRequired: true}
 	}
-	return synclease.NewEndorsements(encoded)
+	return synclease.NewEndorsements(encoded, slices.Index(m.sync.voterNames, from))
 }
 
 func (m *raftMember) attachEndorsement(node string, envelope *wire.Envelope) {

@@ -33,9 +33,11 @@ type Endorsement struct {
 	WriteTriple uint32 `protobuf:"varint,3,opt,name=write_triple,json=writeTriple,proto3" json:"write_triple,omitempty"`
 	PinId       uint64 `protobuf:"fixed64,4,opt,name=pin_id,json=pinId,proto3" json:"pin_id,omitempty"`
 	// A promise and a cleared index count in write_triple too.
-	CanRelease    bool `protobuf:"varint,5,opt,name=can_release,json=canRelease,proto3" json:"can_release,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CanRelease bool `protobuf:"varint,5,opt,name=can_release,json=canRelease,proto3" json:"can_release,omitempty"`
+	// The voters that the sender knows as resumable, as one bit for each voter index. Their images may not say so.
+	ResumableVoters uint32 `protobuf:"varint,6,opt,name=resumable_voters,json=resumableVoters,proto3" json:"resumable_voters,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Endorsement) Reset() {
@@ -101,6 +103,13 @@ func (x *Endorsement) GetCanRelease() bool {
 		return x.CanRelease
 	}
 	return false
+}
+
+func (x *Endorsement) GetResumableVoters() uint32 {
+	if x != nil {
+		return x.ResumableVoters
+	}
+	return 0
 }
 
 // SyncState is one voter's request for sync leases, and its answer to the requests of the others.
@@ -317,7 +326,7 @@ var File_grantd_wire_v1_sync_lease_proto protoreflect.FileDescriptor
 
 const file_grantd_wire_v1_sync_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x1fgrantd/wire/v1/sync_lease.proto\x12\x0egrantd.wire.v1\"\xac\x01\n" +
+	"\x1fgrantd/wire/v1/sync_lease.proto\x12\x0egrantd.wire.v1\"\xd7\x01\n" +
 	"\vEndorsement\x12\x1f\n" +
 	"\vis_required\x18\x01 \x01(\bR\n" +
 	"isRequired\x12!\n" +
@@ -325,7 +334,8 @@ const file_grantd_wire_v1_sync_lease_proto_rawDesc = "" +
 	"\fwrite_triple\x18\x03 \x01(\rR\vwriteTriple\x12\x15\n" +
 	"\x06pin_id\x18\x04 \x01(\x06R\x05pinId\x12\x1f\n" +
 	"\vcan_release\x18\x05 \x01(\bR\n" +
-	"canRelease\"\xe0\x05\n" +
+	"canRelease\x12)\n" +
+	"\x10resumable_voters\x18\x06 \x01(\rR\x0fresumableVoters\"\xe0\x05\n" +
 	"\tSyncState\x12\x1f\n" +
 	"\vvoter_index\x18\x01 \x01(\rR\n" +
 	"voterIndex\x12\x17\n" +

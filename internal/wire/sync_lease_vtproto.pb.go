@@ -49,6 +49,11 @@ func (m *Endorsement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ResumableVoters != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumableVoters))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.CanRelease {
 		i--
 		if m.CanRelease {
@@ -289,6 +294,9 @@ func (m *Endorsement) SizeVT() (n int) {
 	if m.CanRelease {
 		n += 2
 	}
+	if m.ResumableVoters != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResumableVoters))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -484,6 +492,25 @@ func (m *Endorsement) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CanRelease = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumableVoters", wireType)
+			}
+			m.ResumableVoters = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResumableVoters |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -37,9 +37,7 @@ func appendTwoVersions(t *testing.T, holderName string, syncDuration time.Durati
 		if envelope.GetLinkHeartbeat() != nil {
 			return slices.Contains([]string{path.from, path.to}, leaderName)
 		}
-		message := &raftpb.Message{}
-		isAppend := proto.Unmarshal(envelope.GetRaft(), message) == nil && message.GetType() == raftpb.MsgApp
-		isReplication := path.from == leaderName && (isAppend || envelope.GetRelayRequest() != nil)
+		isReplication := path.from == leaderName && (isAppend(envelope) || envelope.GetRelayRequest() != nil)
 		recipient := path.to
 		if envelope.GetRelayRequest() != nil {
 			recipient = "a3"
@@ -84,4 +82,39 @@ func TestLateAcknowledgementCommitsNoEntryOfAnImage(t *testing.T) {
 	s.network.intercept = nil
 	s.runFor(failoverTimeout)
 	s.requireReady(s.machines...)
+}
+
+// Site a has the longer log, so its voters are elected in turn. Their disks have forgotten nothing.
+func TestLeadersWithTheEntriesOfAnImageNeedNoOperator(t *testing.T) {
+	var target *pb.Grant
+	s, resume := takeExactImage(t, Options{Seed: 1, MayFreeze: true, RetainLog: true, MayRestoreSnapshots: true}, func(s scenario) *machine {
+		target = s.requireGrant(s.machines[0], time.Hour)
+		leader := s.getLeader()
+		s.network.intercept = func(path link, envelope *wire.Envelope) bool { return path.to[0] == 'a' && isAppend(envelope) }
+		s.runFor(failoverTimeout)
+		return leader
+	})
+	leaderName := s.getMachine("c1").getStatus().Leader
+	holders := s.getOthers(s.getMachines("a1", "a2", leaderName)...)
+	s.network.partitionMachines(s.getMachines(leaderName), s.getMachines("a1", "a2"))
+	s.requireRevoke(s.getMachine(leaderName), target)
+	s.isolateNodes(leaderName)
+	s.runFor(40 * time.Millisecond)
+	resume(true)
+	s.connectOnly([]string{"a1", "a2", leaderName})
+	s.network.intercept = nil
+	for range 3 {
+		s.sendRevocations(leaderName)
+	}
+	if s.getMachine("a1").getStatus().LastLogIndex <= holders[0].getStatus().LastLogIndex {
+		t.Fatal("a1 has not accepted the entries of the image")
+	}
+	s.network.healPartitions()
+	s.runFor(failoverTimeout)
+	s.requireRevokeSurvives()
+}
+
+func isAppend(envelope *wire.Envelope) bool {
+	message := &raftpb.Message{}
+	return proto.Unmarshal(envelope.GetRaft(), message) == nil && message.GetType() == raftpb.MsgApp
 }

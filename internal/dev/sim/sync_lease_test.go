@@ -247,3 +247,72 @@ func TestFormatWithSyncLeasesWaitsForFourVoters(t *testing.T) {
 		t.Errorf("the cluster format is %d with four voters, expected a later one", format)
 	}
 }
+
+func TestBrokenSiteLinkExcludesNoHealthyVoter(t *testing.T) {
+	runWithSeveralSeeds(t, func(t *testing.T, seed uint64) {
+		const step = 10 * time.Millisecond
+		s, split := newScenario(t, Options{Seed: seed, MayFreeze: true}), imageSplits[0]
+		s.connectOnly(split.getWriters(), split.getRivals())
+		var refusedDuration time.Duration
+		for end := s.now + placementTimeout; s.now < end; s.runFor(step) {
+			if !s.getMachine("a1").isReady() {
+				refusedDuration += step
+			}
+		}
+		if t.Logf("a1 refused checks for %v", refusedDuration); refusedDuration > time.Second {
+			t.Errorf("a1 refused checks for %v, expected at most 1s", refusedDuration)
+		}
+	})
+}
+
+// A pin of site b with c1 would stop site a and c1, although only site b is ever faulty.
+func TestSiteThatFailsAfterItsLinkStopsNoService(t *testing.T) {
+	for delay := time.Duration(0); delay <= 1500*time.Millisecond; delay += 300 * time.Millisecond {
+		t.Run(delay.String(), func(t *testing.T) {
+			s, split := newScenario(t, Options{Seed: 1, MayFreeze: true}), imageSplits[0]
+			s.connectOnly(split.getWriters(), split.getRivals())
+			s.runFor(delay)
+			s.killReplicas(split.holderNames...)
+			s.runFor(failoverTimeout)
+			s.verifyService(s.getMachines(split.getRivals()...))
+		})
+	}
+}
+
+// The leader loses the answers of site a first, and so asks c1 for the rival of the healthy triple.
+func TestLeaderThatReceivesNothingInterruptsNoSyncLease(t *testing.T) {
+	runWithSeveralSeeds(t, func(t *testing.T, seed uint64) {
+		s := newScenario(t, Options{Seed: seed, MayFreeze: true})
+		leader := s.getLeader()
+		healthy := s.getMachines(imageSplits[0].getRivals()...)
+		s.network.blockTraffic(s.getMachines("a1", "a2"), []*machine{leader})
+		s.runFor(100 * time.Millisecond)
+		s.network.blockTraffic(s.machines, s.getOthers(healthy...))
+		s.runFor(failoverTimeout)
+		s.verifyService(healthy)
+	})
+}
+
+// Such a follower ignores every append that starts below its commit index.
+func TestTripleServesIfAFollowerHasCommittedMoreThanItsNewLeader(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, MayFreeze: true, RetainLog: true})
+	leader, a1 := s.getLeader(), s.getMachine("a1")
+	successor := s.getOthers(s.getMachines("a1", "a2", "c1", leader.name)...)[0]
+	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
+		isAcknowledgement := path.to == leader.name && (path.from == "a1" || path.from == "c1") && envelope.GetRaft() != nil
+		return isAcknowledgement || path.to == successor.name && envelope.GetConditionalCommit() != nil
+	}
+	s.clients.sendWrite(leader, adminSubject, newGrantWrite(s.newOperationID(), productionQuery, time.Hour), ignoreWrite)
+	// The leader never sees a fourth acknowledgement, so only conditional commits commit the entry.
+	s.runFor(250 * time.Millisecond)
+	if a1.getStatus().AppliedIndex <= successor.getStatus().AppliedIndex {
+		t.Fatalf("a1 has applied no more than %s", successor.name)
+	}
+	leader.crashProcess()
+	if !s.runUntil(time.Second, successor.isLeader) {
+		t.Fatalf("%s does not lead", successor.name)
+	}
+	s.killReplicas("a2")
+	s.runFor(failoverTimeout)
+	s.verifyService(s.getMachines("a1", "c1", successor.name))
+}

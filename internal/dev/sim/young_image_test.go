@@ -313,6 +313,38 @@ func TestImageFromBeforeSyncLeasesRevivesNoGrant(t *testing.T) {
 	s.requireRevokeSurvives()
 }
 
+// Neither a check replica nor a restarted voter has received a sync state of the machine.
+func TestImageFromBeforeSyncLeasesMisleadsNoOtherProcess(t *testing.T) {
+	for name, restartedNames := range map[string][]string{"check replica": nil, "restarted voters": imageSplits[0].staleNames} {
+		t.Run(name, func(t *testing.T) {
+			var target *pb.Grant
+			split := imageSplit{"c1", []string{"b1", "b2"}, []string{"a1", "a2", "a3"}}
+			options := Options{
+				Seed: 1, MayFreeze: true, RetainLog: true, CheckReplicaCount: 1, VMClockNodes: split.staleNames, MaxFormat: formatWithoutSyncLeases,
+			}
+			s, resume := takeExactImage(t, options, func(s scenario) *machine {
+				target = s.requireGrant(s.machines[0], time.Hour)
+				s.connectOnly(split.getWriters(), slices.Concat(split.holderNames, split.staleNames))
+				return s.getMachine(split.imageName)
+			})
+			s.options.MaxFormat = 0
+			s.runFor(time.Second)
+			s.connectOnly(split.getWriters(), split.staleNames)
+			s.requireRevoke(s.getMachine("b1"), target)
+			s.connectOnly(split.staleNames)
+			for _, m := range s.getMachines(restartedNames...) {
+				m.killProcess()
+				m.startProcess()
+			}
+			s.runFor(drainDuration)
+			resume(true)
+			s.connectOnly(split.getRivals())
+			s.expectNoMajority(s.getMachines(split.getRivals()...), target)
+			s.requireRevokeSurvives()
+		})
+	}
+}
+
 func TestForkByTwoYoungImagesIsReported(t *testing.T) {
 	for _, hasReboot := range []bool{false, true} {
 		t.Run(fmt.Sprint("b2 reboots: ", hasReboot), func(t *testing.T) {

@@ -13,7 +13,7 @@ const (
 	// diskProofSize is the size of an optional suffix, which LoadState ignores in every release.
 	diskProofSize = 1
 	// SyncLeasesSize is the size of another, which precedes it.
-	SyncLeasesSize = 49
+	SyncLeasesSize = 50
 )
 
 // SavedState is what the previous process left in the witness page.

@@ -34,6 +34,8 @@ type LeaderState struct {
 	// IsSlow is true while it applies the log much later than a majority.
 	IsSlow        bool
 	ReleasedIndex uint64
+	// NeedsPin is true if this leader would have to exclude two voters, and Candidates would not.
+	NeedsPin bool
 	// Candidates are the other voters that keep up with the log.
 	Candidates []*wire.Member
 }
@@ -103,6 +105,8 @@ func (h *Handover) getCause(now clock.Ticks, leader LeaderState, isUrgent, hasSu
 		return "stop"
 	case now-h.clockValidAt >= ClocklessTimeout && hasSuccessorWithClock:
 		return "clock"
+	case leader.NeedsPin:
+		return "placement"
 	case now-h.wellPlacedAt < delay:
 		return ""
 	case leader.isLagging():

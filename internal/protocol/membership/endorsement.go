@@ -12,6 +12,8 @@ import (
 type Endorsement struct {
 	// IsRequired is true if the sender can resume from a memory image.
 	IsRequired bool
+	// Sender has the bit of the sender's voter index. ResumableVoters has those of the voters for which IsRequired is implied.
+	Sender, ResumableVoters uint8
 	// Triples has a bit for each endorsed set of three voters. All of them include the sender.
 	Triples uint16
 	PinID   uint64
@@ -40,7 +42,7 @@ func (q Quorum) GetEndorsedValue(values Values, endorsements Endorsements) uint6
 
 func requiresEndorsement(half quorum.MajorityConfig, endorsements Endorsements) bool {
 	for raftID := range half {
-		if endorsements[raftID].IsRequired {
+		if endorsement := endorsements[raftID]; endorsement.IsRequired || endorsement.ResumableVoters != 0 {
 			return true
 		}
 	}
@@ -61,7 +63,8 @@ func getEndorsedValue(half quorum.MajorityConfig, values Values, endorsements En
 	slices.SortFunc(sorted, func(left, right endorsedValue) int { return cmp.Compare(right.value, left.value) })
 	// Any other three have reached no more than the first four.
 	first, second, third, fourth := buffer[0], buffer[1], buffer[2], buffer[3]
-	isRequired := first.IsRequired || second.IsRequired || third.IsRequired
+	resumable := (first.ResumableVoters | second.ResumableVoters | third.ResumableVoters) & (first.Sender | second.Sender | third.Sender)
+	isRequired := first.IsRequired || second.IsRequired || third.IsRequired || resumable != 0
 	isEndorsed := first.Triples&second.Triples&third.Triples != 0 && first.PinID == second.PinID && second.PinID == third.PinID
 	if isRequired && !isEndorsed {
 		return fourth.value

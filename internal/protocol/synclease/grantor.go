@@ -82,6 +82,10 @@ func (t *Table) collectRequests(demand Demand) (requested Triples, hasFourVoters
 	}
 	requested, hasFourVoters = t.requested, demand.leadsFourVoters()
 	for index := range listIndexes(t.others) {
+		// A voter that no longer hears this one can complete no pin, and withholding would interrupt the rival.
+		if t.peers[index].repeatCount > maxRepeatCount {
+			continue
+		}
 		state := t.getRecentState(index)
 		requested, hasFourVoters = requested|Triples(state.GetRequestedTriple()), hasFourVoters || state.GetLeadsFourVoters()
 	}

@@ -3,10 +3,16 @@ package synclease
 const (
 	// maxLagRoundCount is how far a responsive voter may trail the majority.
 	maxLagRoundCount = 8
+	// maxClearingRoundCount replaces it for the cleared index, which at a healthy voter can wait for the end of a read lease.
+	maxClearingRoundCount = 22
 	// minStableRoundCount is how long a voter must keep up to become responsive.
 	minStableRoundCount = 4
 	// recoveryRoundCount replaces it for a slow voter, which also keeps up whenever the log waits for it.
 	recoveryRoundCount = 24
+	// handoverRoundCount outlasts the time that the voters take to agree on the loss of a voter.
+	handoverRoundCount = 4
+	// maxDeferredRoundCount bounds the wait for that handover.
+	maxDeferredRoundCount = 12
 )
 
 // Progress holds the indexes that a write needs of a voter.
@@ -16,10 +22,13 @@ type Progress struct{ AcknowledgedIndex, ClearedIndex uint64 }
 type Monitor struct {
 	roundCount int
 	// majorities holds the progress of the majority in the latest rounds.
-	majorities        [maxLagRoundCount]Progress
+	majorities        [maxClearingRoundCount]Progress
 	stableRoundCounts [VoterCount]int
 	// slow has the voters that fell behind although they were linked.
 	responsive, slow Voters
+	// These count the consecutive rounds in which each argument of DeferRequest had a voter.
+	deferredRoundCount, certainRoundCount int
+	successors                            Voters
 }
 
 // IsSlow reports whether the voter voterIndex has recently fallen behind.
@@ -27,14 +36,16 @@ func (m *Monitor) IsSlow(voterIndex int) bool { return m.slow&(1<<voterIndex) !=
 
 // ObserveRound returns the responsive voters among linked. It returns none in the first rounds of a term.
 func (m *Monitor) ObserveRound(linked Voters, voters [VoterCount]Progress, majority Progress) Voters {
-	due := &m.majorities[m.roundCount%maxLagRoundCount]
+	oldest := &m.majorities[m.roundCount%maxClearingRoundCount]
+	due := m.majorities[(m.roundCount+maxClearingRoundCount-maxLagRoundCount)%maxClearingRoundCount]
+	due.ClearedIndex = oldest.ClearedIndex
 	for index, progress := range voters {
 		isCurrent := progress.AcknowledgedIndex >= due.AcknowledgedIndex && progress.ClearedIndex >= due.ClearedIndex
 		if m.stableRoundCounts[index]++; due.AcknowledgedIndex == 0 || linked&(1<<index) == 0 || !isCurrent {
 			m.stableRoundCounts[index] = 0
 		}
 	}
-	*due = majority
+	*oldest = majority
 	m.roundCount++
 
 	current, responsive := m.selectStable(1), m.selectStable(minStableRoundCount)
@@ -58,3 +69,25 @@ func (m *Monitor) selectStable(minRoundCount int) (stable Voters) {
 	}
 	return stable
 }
+
+// DeferRequest reports whether the leader should wait for a handover instead of excluding two voters.
+// It must be called once in each round, with the results of Table.SelectBetterLinked.
+func (m *Monitor) DeferRequest(possible, certain Voters) bool {
+	if m.deferredRoundCount++; possible == 0 {
+		m.deferredRoundCount = 0
+	}
+	if m.certainRoundCount++; certain == 0 {
+		m.certainRoundCount = 0
+	}
+	isDeferred := possible != 0 && m.deferredRoundCount <= maxDeferredRoundCount
+	if m.successors = 0; isDeferred && m.certainRoundCount >= handoverRoundCount {
+		m.successors = certain
+	}
+	return isDeferred
+}
+
+// IsSuccessor reports whether a handover to the voter voterIndex is due, because it avoids a pin.
+func (m *Monitor) IsSuccessor(voterIndex int) bool { return m.successors&(1<<voterIndex) != 0 }
+
+// HasSuccessor reports whether IsSuccessor is true for some voter.
+func (m *Monitor) HasSuccessor() bool { return m.successors != 0 }

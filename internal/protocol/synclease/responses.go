@@ -19,9 +19,12 @@ type Acknowledgements struct {
 	limitedIndexes membership.Values
 }
 
-// NewAcknowledgements returns the state at the start of a term.
-func NewAcknowledgements() *Acknowledgements {
-	return &Acknowledgements{Indexes: membership.Values{}, Endorsements: membership.Endorsements{}, limitedIndexes: membership.Values{}}
+// NewAcknowledgements returns the state of a term whose entries follow previousIndex. Raft commits no earlier entry by
+// counting, and must see those acknowledged, because a follower ignores an append that starts below its commit index.
+func NewAcknowledgements(previousIndex uint64) *Acknowledgements {
+	return &Acknowledgements{
+		Indexes: membership.Values{}, Endorsements: membership.Endorsements{}, limit: previousIndex, limitedIndexes: membership.Values{},
+	}
 }
 
 // RecordIndex records an acknowledgement, which may be the leader's own.

@@ -15,6 +15,7 @@ type savedState struct {
 	Barrier           Position
 	Pinned, Abandoned Triples
 	IsDelayed         bool
+	Resumable         Voters
 	// Leases has the other voters, in the order of their indexes.
 	Leases [VoterCount - 1]struct {
 		Uninterrupted Triples
@@ -28,7 +29,7 @@ func (t *Table) Encode(now time.Duration) []byte {
 	t.expireLeases(now)
 	saved := savedState{
 		RaftID: uint32(t.config.RaftID), SavedAt: now, Barrier: t.barrier,
-		Pinned: t.pinned, Abandoned: t.abandoned, IsDelayed: t.delayedUntil != 0,
+		Pinned: t.pinned, Abandoned: t.abandoned, IsDelayed: t.delayedUntil != 0, Resumable: t.resumable,
 	}
 	for position, voterIndex := range slices.Collect(listIndexes(t.others)) {
 		p, leases := &t.peers[voterIndex], &saved.Leases[position]
@@ -48,7 +49,8 @@ func (t *Table) Load(local Local, data []byte) {
 	if _, err := binary.Decode(data, binary.BigEndian, &saved); err != nil || saved.RaftID != uint32(t.config.RaftID) {
 		return
 	}
-	t.isNeeded, t.barrier = t.isNeeded || saved.Pinned != 0, saved.Barrier
+	t.isNeeded, t.barrier = t.isNeeded || saved.Pinned != 0 || saved.Resumable != 0, saved.Barrier
+	t.resumable = saved.Resumable & t.others
 	for index := range listIndexes(saved.Pinned & t.ownTriples) {
 		t.pinTriple(local, index)
 	}

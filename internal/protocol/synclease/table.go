@@ -14,7 +14,6 @@ package synclease
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"polaris.example/grantd/internal/protocol/clock"
@@ -79,6 +78,8 @@ type Table struct {
 	ownTriples   Triples
 	peers        [VoterCount]peer
 	isNeeded     bool
+	// resumable has the other voters whose latest state, to this process or an earlier one, said that they may resume.
+	resumable Voters
 
 	round  uint64
 	sentAt [retainedRoundCount]time.Duration
@@ -112,12 +113,12 @@ func (t *Table) IsNeeded() bool { return t != nil && t.isNeeded }
 
 // MayResume reports whether the latest state of the voter voterIndex says so. voterIndex may be -1.
 func (t *Table) MayResume(voterIndex int) bool {
-	return t != nil && voterIndex >= 0 && t.peers[voterIndex].state.GetMayResume()
+	return t != nil && voterIndex >= 0 && t.resumable&(1<<voterIndex) != 0
 }
 
 // HasResumableVoter reports whether some voter is known to require endorsements.
 func (t *Table) HasResumableVoter() bool {
-	return t.IsNeeded() && (t.config.MayResume || slices.ContainsFunc(t.peers[:], func(p peer) bool { return p.state.GetMayResume() }))
+	return t.IsNeeded() && (t.config.MayResume || t.resumable != 0)
 }
 
 func (t *Table) isRecent(round uint64) bool {
@@ -211,6 +212,9 @@ func (t *Table) ObserveState(local Local, senderIndex int, state *wire.SyncState
 		t.barrier = local.Promised
 	}
 	t.isNeeded = true
+	if t.resumable &^= 1 << voterIndex; state.MayResume {
+		t.resumable |= 1 << voterIndex
+	}
 	p.state, p.honoredUntil = state, t.config.Timebases.GetDeadline(local.LeaseClock, honoredDuration)
 	if p.repeatCount++; round != 0 && round != p.answeredRound {
 		p.repeatCount = 0
@@ -226,9 +230,12 @@ func (t *Table) ObserveState(local Local, senderIndex int, state *wire.SyncState
 // Endorsements are those of one message. Read is for a lease reply, Write for a vote or an acknowledgement, and Release for a promise.
 type Endorsements struct{ Read, Write, Release membership.Endorsement }
 
-// NewEndorsements decodes encoded, which may be nil.
-func NewEndorsements(encoded *wire.Endorsement) Endorsements {
-	none := membership.Endorsement{IsRequired: encoded.GetIsRequired()}
+// NewEndorsements decodes encoded, which may be nil. senderIndex is a voter index, or -1.
+func NewEndorsements(encoded *wire.Endorsement, senderIndex int) Endorsements {
+	none := membership.Endorsement{IsRequired: encoded.GetIsRequired(), ResumableVoters: uint8(encoded.GetResumableVoters())}
+	if senderIndex >= 0 {
+		none.Sender = 1 << senderIndex
+	}
 	result := Endorsements{Read: none, Write: none, Release: none}
 	result.Read.Triples = uint16(encoded.GetReadTriples())
 	result.Write.Triples, result.Write.PinID = uint16(encoded.GetWriteTriple()), encoded.GetPinId()
@@ -242,7 +249,7 @@ func NewEndorsements(encoded *wire.Endorsement) Endorsements {
 func (t *Table) GetEndorsement(now time.Duration) *wire.Endorsement {
 	t.expireLeases(now)
 	return &wire.Endorsement{
-		IsRequired: t.config.MayResume, ReadTriples: uint32(t.getReadTriples()),
+		IsRequired: t.config.MayResume, ResumableVoters: uint32(t.resumable), ReadTriples: uint32(t.getReadTriples()),
 		WriteTriple: uint32(t.writeTriple), PinId: t.getPinID(), CanRelease: t.writeTriple&t.releasable != 0,
 	}
 }

@@ -98,7 +98,7 @@ func (c *testCluster) applyEverywhere(position Position) {
 }
 
 func (c *testCluster) getEndorsements(index int) Endorsements {
-	return NewEndorsements(c.tables[index].GetEndorsement(c.now))
+	return NewEndorsements(c.tables[index].GetEndorsement(c.now), index)
 }
 
 func (c *testCluster) evaluateQuorum(voters Voters) (canRead, canWrite bool) {
