@@ -100,6 +100,11 @@ type CallerTimebase struct {
 // round sent so far, and usableRound the round that checks currently rely on.
 func (c *CallerTimebase) Observe(stamp int64, now Reading, sentRound, usableRound uint64) {
 	latest := &c.latest
+	if stamp == 0 {
+		// The message has no caller_nanos. Beside a frozen local timebase, a constant stamp would count as a running clock.
+		*latest = Stamp{}
+		return
+	}
 	if time.Duration(stamp) < latest.value {
 		// The caller's clock stepped back, so the anchors would understate its elapsed time.
 		*latest = Stamp{}
