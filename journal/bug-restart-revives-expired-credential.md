@@ -6,5 +6,5 @@ Found by an independent model tester of the server.
 - **Cause.** The time since the last floor was counted from the start of the process.
 - **Fix.** The server also judges expiry by the lower bound of the clock's baseline, which is saved, or taken from the first voters that reply.
 - **Cost.** One reading of the clocks for each published view.
-- **Remains.** If all five machines reboot during the outage, no node has measured the time, and the count restarts. Refusing every credential then would stop revokes.
+- **Reboots.** A [later fix](bug-reboots-revive-expired-credential.md) covers a reboot of all five machines.
 - **Test.** `TestRestartInAClockOutageRevivesNoExpiredCredential` and `TestTimePassesAcrossARestartInAClockOutage`.

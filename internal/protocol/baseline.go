@@ -12,6 +12,7 @@ import (
 func (n *Node) tickBaseline() {
 	boot := n.environment.GetWitnessBoot()
 	n.tracker.LoadBaseline(boot)
+	n.tracker.LoadLowerBound(n.environment.ReadClocks())
 	n.tracker.Tick(n.environment.ReadClocks())
 	if n.tick%compactionInterval == 0 || n.baselineBootID != 0 && boot.ID != n.baselineBootID {
 		n.startBaselineSave(boot)
@@ -21,11 +22,19 @@ func (n *Node) tickBaseline() {
 // startBaselineSave stores the clock's baseline, so that a restart of all replicas forgets no step of the witnesses.
 func (n *Node) startBaselineSave(boot clock.WitnessBoot) {
 	saved := n.tracker.GetSavedBaseline(boot, n.environment.ReadClocks())
+	if saved == nil && n.tick%compactionInterval == 0 {
+		// The floor is a stored lower bound too, unless a clock outage has stopped it.
+		saved = n.tracker.RenewSavedLowerBound(n.summary.Floor.Add(evidence.Lifetime), n.environment.ReadClocks())
+	}
 	if saved == nil || n.isSavingBaseline {
 		return
 	}
 	saved.FreezeDetected = n.hasFrozen
-	n.isSavingBaseline, n.baselineBootID = true, boot.ID
+	n.tracker.RecordSave(saved)
+	n.isSavingBaseline = true
+	if saved.BootId == boot.ID {
+		n.baselineBootID = boot.ID
+	}
 	n.environment.Run(func() func() {
 		err := n.disk.SaveBaseline(saved)
 		return func() {

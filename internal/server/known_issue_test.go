@@ -30,7 +30,7 @@ func TestKnownIssueRestoredNodeServesItsStatusToARevokedCertificate(t *testing.T
 	testutil.ExpectFailure(t, "got status 200", f.startServer(f.backend).newClientWithChain(revoked).expectStatusToBeRefused)
 }
 
-// No voter has a baseline after all five have rebooted.
+// No voter has measured the time for which all five were off.
 func TestKnownIssueRestartInAClockOutageRevivesAnExpiredCredential(t *testing.T) {
 	f := newFixture(t)
 	// The floor stopped two hours ago, and the token expired an hour later.

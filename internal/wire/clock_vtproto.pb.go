@@ -303,6 +303,11 @@ func (m *SavedBaseline) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LowerBoundUnixNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LowerBoundUnixNanos))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.FreezeDetected {
 		i--
 		if m.FreezeDetected {
@@ -491,6 +496,9 @@ func (m *SavedBaseline) SizeVT() (n int) {
 	}
 	if m.FreezeDetected {
 		n += 2
+	}
+	if m.LowerBoundUnixNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LowerBoundUnixNanos))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1241,6 +1249,25 @@ func (m *SavedBaseline) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FreezeDetected = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LowerBoundUnixNanos", wireType)
+			}
+			m.LowerBoundUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LowerBoundUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -84,17 +84,19 @@ func TestKnownIssueDirectlyAcceptedTimeAdmitsASmallError(t *testing.T) {
 	testutil.ExpectFailure(t, "ahead of true time", s.takeFailures)
 }
 
-func TestKnownIssueRebootOfAllMachinesInAClockOutageRevivesCredentials(t *testing.T) {
-	const outageDuration = 10 * time.Second
+func TestKnownIssueDowntimeOfAllMachinesInAClockOutageProlongsCredentials(t *testing.T) {
+	const downtime = 10 * time.Second
 	s := newScenario(t, Options{Seed: 1, MarkBeyondRestore: true})
 	s.setAllWitnessFaults(witness.Fault{Mode: witness.ModeSilent})
-	s.runFor(outageDuration)
-	previous := s.machines[0].process.node.GetTimeLowerBound()
+	for _, m := range s.machines {
+		m.killProcess()
+	}
+	s.runFor(downtime)
 	s.bootAll()
 	s.runFor(failoverTimeout)
-	testutil.ExpectFailure(t, "the lower bound fell", func() error {
-		if loss := previous.Sub(s.machines[0].process.node.GetTimeLowerBound()); loss > outageDuration/2 {
-			return fmt.Errorf("the lower bound fell by %v", loss)
+	testutil.ExpectFailure(t, "behind true time", func() error {
+		if lag := s.getTrueTime().Sub(s.machines[0].process.node.GetTimeLowerBound()); lag > downtime/2 {
+			return fmt.Errorf("the lower bound is %v behind true time", lag)
 		}
 		return nil
 	})

@@ -11,6 +11,8 @@ var (
 		"the local witness has not provided an observation")
 	errBaselineMissing = evidence.NewRefusal(apierror.ClockEvidenceMissing, evidence.CauseQuorumMissing,
 		"the replica has just started, and waits for the other voters' baselines")
+	errBaselineLost = evidence.NewRefusal(apierror.ClockEvidenceMissing, evidence.CauseStep,
+		"the replica lost its baseline during a step of the witnesses, and waits for that of another voter or for an accepted time")
 	errQuorumMissing = evidence.NewRefusal(apierror.ClockEvidenceMissing, evidence.CauseQuorumMissing,
 		"fewer than %d voters have live clock evidence", quorumSize)
 	errCounterStopped = apierror.New(apierror.ClockEvidenceStale,

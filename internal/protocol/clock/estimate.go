@@ -150,6 +150,8 @@ func (t *Tracker) combineVotes(votes []vote, now Reading, floor model.Time) Esti
 		result.hull.Latest = max(result.hull.Latest, corrected.upperBounds[quorumSize-1])
 	}
 	switch {
+	case t.isAwaitingLostBaseline(local, now):
+		return Estimate{err: errBaselineLost}
 	case !hasQuorum:
 		return Estimate{err: errQuorumMissing}
 	case t.isAwaitingBaseline(now):

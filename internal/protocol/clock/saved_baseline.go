@@ -3,6 +3,9 @@ package clock
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -32,4 +35,35 @@ func (t *Tracker) LoadBaseline(boot WitnessBoot) {
 		savedAt := Reading{Host: time.Duration(saved.GetHostNanos()), Counter: time.Duration(saved.GetCounterNanos()) + boot.CounterOffset}
 		t.baseline = newBaseline(decodeBaseline(saved.GetBaseline()), savedAt)
 	}
+}
+
+// LoadLowerBound continues the previous process's lower bound from now. Unlike its baseline, that holds after a reboot too.
+func (t *Tracker) LoadLowerBound(now Reading) {
+	saved := t.config.SavedBaseline
+	if saved.GetBaseline() != nil && !t.savedLowerBound.isSet {
+		lowerBound := max(decodeBaseline(saved.GetBaseline()).Earliest, model.Time(saved.GetLowerBoundUnixNanos()))
+		t.savedLowerBound = newBaseline(model.Interval{Earliest: lowerBound, Latest: lowerBound}, now)
+	}
+}
+
+// getSavedLowerBound returns 0 once the replica has a baseline, which an accepted time can have moved back.
+func (t *Tracker) getSavedLowerBound(now Reading) model.Time {
+	if !t.savedLowerBound.isSet || t.baseline.isSet && !t.local.isProvisional {
+		return 0
+	}
+	return t.savedLowerBound.getInterval(now).Earliest
+}
+
+// RecordSave records that saved is being stored.
+func (t *Tracker) RecordSave(saved *wire.SavedBaseline) { t.lastSaved = saved }
+
+// RenewSavedLowerBound returns the last saved baseline with the present lower bound, or nil unless that exceeds minLowerBound.
+func (t *Tracker) RenewSavedLowerBound(minLowerBound model.Time, now Reading) *wire.SavedBaseline {
+	lowerBound := t.GetLowerBound(now)
+	if t.lastSaved == nil || lowerBound <= minLowerBound {
+		return nil
+	}
+	saved := proto.CloneOf(t.lastSaved)
+	saved.LowerBoundUnixNanos = int64(lowerBound)
+	return saved
 }

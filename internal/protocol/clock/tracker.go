@@ -96,6 +96,11 @@ type Tracker struct {
 	hasReply     bool
 	firstReplyAt Reading
 
+	// savedLowerBound continues the lower bound in config.SavedBaseline from the start of this process. Its upper bound is unused.
+	savedLowerBound baseline
+	// lastSaved is config.SavedBaseline, or the argument of the last RecordSave.
+	lastSaved *wire.SavedBaseline
+
 	// votes is the buffer of collectVotes.
 	votes []vote
 }
@@ -107,7 +112,7 @@ func NewTracker(config TrackerConfig) *Tracker {
 		config.Verify = evidence.VerifyEd25519
 	}
 	return &Tracker{
-		config: config, local: source{node: config.Node}, localError: errLocalMissing,
+		config: config, local: source{node: config.Node}, localError: errLocalMissing, lastSaved: config.SavedBaseline,
 		refusal: stepRefusal{isActive: config.SavedBaseline.GetRefusingStep()}, isCoveringStep: config.SavedBaseline.GetCoveringStep(),
 	}
 }
@@ -280,7 +285,7 @@ func (t *Tracker) GetLocalEvidence(now Reading) *wire.Evidence {
 	t.inheritBaseline(now)
 	local := t.local.latest.advanceTo(now)
 	// After a reboot, nothing has tested the witness against the step limits yet.
-	if !local.isLive() || t.config.SavedBaseline != nil && t.isAwaitingBaseline(now) {
+	if !local.isLive() || t.config.SavedBaseline != nil && t.isAwaitingBaseline(now) || t.isAwaitingLostBaseline(local.getInterval(), now) {
 		return nil
 	}
 	return local.toEvidence()

@@ -169,6 +169,13 @@ func (t *Tracker) isAwaitingBaseline(now Reading) bool {
 	return t.countVoters(func(voter *source) bool { return !voter.hasReplied }) > 0
 }
 
+// isAwaitingLostBaseline reports whether a voter may still have the baseline that showed the previous process a step.
+// That wait has no timeout. An accepted time near local, the interval of the local witness, ends it.
+func (t *Tracker) isAwaitingLostBaseline(local model.Interval, now Reading) bool {
+	return !t.baseline.isSet && (t.refusal.isActive || t.isCoveringStep) && !t.isAccepted(local, now) &&
+		t.countVoters(func(voter *source) bool { return !voter.lacksBaseline && !voter.isProvisional }) > 0
+}
+
 func (t *Tracker) countVoters(matches func(*source) bool) (count int) {
 	for index := range t.remotes {
 		if t.remotes[index].isVoter && matches(&t.remotes[index]) {
@@ -226,10 +233,10 @@ func (t *Tracker) GetLowerBound(now Reading) model.Time {
 		others.addInterval(other)
 	}
 	if !t.baseline.isSet {
-		return others.lowerBounds[0]
+		return max(others.lowerBounds[0], t.getSavedLowerBound(now))
 	}
 	// Without a witness, nothing repairs the baseline after a freeze.
-	return max(t.baseline.getInterval(now).Earliest, others.lowerBounds[narrowingVoterCount-1])
+	return max(t.baseline.getInterval(now).Earliest, others.lowerBounds[narrowingVoterCount-1], t.getSavedLowerBound(now))
 }
 
 // compareBaseline records whether the baseline in a voter's message is ahead of this replica's. No delay can feign that.

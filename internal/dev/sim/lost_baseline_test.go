@@ -1,0 +1,65 @@
+//go:build integration
+
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"polaris.example/grantd/internal/replica/witness"
+)
+
+// rebootThreeDuringAStep leaves the only baselines on a2 and b2, which are cut off.
+func rebootThreeDuringAStep(t *testing.T, step time.Duration) (scenario, []*machine) {
+	s := newScenario(t, Options{Seed: 1, MarkBeyondRestore: true})
+	s.allowCoveredStep(step)
+	s.setAllWitnessFaults(witness.Fault{Offset: step})
+	s.runFor(3 * time.Second)
+	rebooted := s.getMachines("a1", "b1", "c1")
+	s.network.partitionMachines(s.getMachines("a2", "b2"), rebooted)
+	for _, m := range rebooted {
+		m.bootMachine()
+	}
+	s.streamChecks(rebooted, 8*time.Second, s.expectUndecided)
+	s.runFor(9 * time.Second)
+	return s, rebooted
+}
+
+func TestThreeRebootsForgetNoStepWhileTheOtherVotersAreLate(t *testing.T) {
+	for _, step := range []time.Duration{3 * time.Second, 20 * time.Second} {
+		t.Run(step.String(), func(t *testing.T) {
+			s, _ := rebootThreeDuringAStep(t, step)
+			s.network.healPartitions()
+			s.runFor(failoverTimeout)
+			s.setAllWitnessFaults(witness.Fault{})
+			s.requireReady(s.machines...)
+		})
+	}
+}
+
+func TestAcceptedTimeEndsTheWaitForALostBaseline(t *testing.T) {
+	s, rebooted := rebootThreeDuringAStep(t, 20*time.Second)
+	s.setAllWitnessFaults(witness.Fault{})
+	s.runFor(evidenceLifetime)
+	s.acceptTrueTime(rebooted[0])
+	s.requireReady(rebooted...)
+}
+
+func TestTimePassesAcrossRebootsOfAllMachinesInAClockOutage(t *testing.T) {
+	// The lower bound is saved once a second.
+	const maxLoss = 1500 * time.Millisecond
+	s := newScenario(t, Options{Seed: 1, MarkBeyondRestore: true})
+	s.runFor(2 * time.Second)
+	s.setAllWitnessFaults(witness.Fault{Mode: witness.ModeSilent})
+	for rebootCount := 1; rebootCount <= 3; rebootCount++ {
+		s.runFor(10 * time.Second)
+		s.bootAll()
+		s.runFor(failoverTimeout)
+		maxLag := time.Duration(rebootCount) * maxLoss
+		for _, m := range s.machines {
+			if lag := s.getTrueTime().Sub(m.process.node.GetTimeLowerBound()); lag < 0 || lag > maxLag {
+				t.Fatalf("the lower bound of %s is %v behind true time after %d reboots, expected 0 to %v", m.name, lag, rebootCount, maxLag)
+			}
+		}
+	}
+}
