@@ -7,4 +7,5 @@ An earlier model's review had listed it. It is open.
 - **Why it stays.** A restored node that reaches no quorum has the same disk, files and messages whether or not the certificate was revoked later. If it was not, the runbook needs that status:
   it holds the subject that `confirm-disks` requires. So no rule refuses only the revoked caller.
 - **Partial fix, rejected on paper.** Refusing both calls while a node rejoins a live cluster would blind `status`, `doctor` and the alerts to a stuck rejoin, and leave the time before it finds that cluster.
+- **Not tried.** A node that reaches a current peer could ask it about the caller. The argument above covers only a node that reaches none.
 - **Test.** `TestKnownIssueRestoredNodeServesItsStatusToARevokedCertificate`.

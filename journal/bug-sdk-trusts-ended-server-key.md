@@ -20,4 +20,6 @@ Only a change of those files helps, which the rotation of the authority is. The 
 | Trust a key only once another replica confirms it | Clients with one endpoint, behind a balancer or in a site that is cut off would stop. |
 | Drop the configured endpoints that the cluster does not list | They can be balancers or other names of a node. |
 
+Two partial fixes are possible, and have not been tried: a list of retired keys that the authority signs, which would protect every client that reaches one honest replica, and short-lived server certificates.
+
 `TestKnownIssueReplacedMachineStillDecidesChecks` shows it.

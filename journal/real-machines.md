@@ -240,6 +240,9 @@ Both runs ended before 3M. Each missed the target by one late check, and by a p9
 In the second run, the generator of site b reported 8.3M violations. I had left its machine without a time server, and afterwards measured its clock 75 ms behind, where 30 were declared. The 20 retained examples all say
 that an interval does not contain true time. The others cannot be inspected, so that generator's 22M checks count as unverified. The other two generators had no violation.
 
+A model later reproduced that on one machine, with a generator that was patched to read its clock 75 ms behind (20,000 grants, 20 s, no bulk load). With `--clock-error 30ms` it reported
+64,254 violations in 65,426 checks. A second run with `80ms` had none in 65,481. So the wrong declaration suffices for such a count, although the original answers stay unverified.
+
 ### Revokes across a failure
 
 Neither target is met on these machines: 0.3 s across a crash, and 0.6 s across the loss of a site.
