@@ -41,8 +41,11 @@ var clockStepMutants = []mutant{
 		expectedFailure: wrongTimeAdmitted,
 	},
 	{
-		name:            "no wait for a baseline",
-		edits:           []edit{{voterBaselinesFile, "return !voter.hasReplied", "return false"}},
+		name: "no wait for a baseline",
+		edits: []edit{
+			{voterBaselinesFile, "return !voter.hasReplied", "return false"},
+			{voterBaselinesFile, "return !voter.lacksBaseline && !voter.isProvisional", "return false"},
+		},
 		scenario:        "TestNoRestartAdmitsALargeStepOfAllWitnesses",
 		expectedFailure: wrongTimeAdmitted,
 	},
