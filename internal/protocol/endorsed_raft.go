@@ -70,7 +70,8 @@ func (m *raftMember) selectSuccessors(leader election.LeaderState) []*wire.Membe
 func (m *raftMember) stepEndorsed(from exchange.Identity, message *raftpb.Message) {
 	c := m.consensus
 	// Whatever Raft counts without delay is among voters that need no endorsement.
-	isRequired := from.Write.IsRequired || m.sync.table == nil && from.Write.ResumableVoters != 0 || m.sync.table != nil && m.node.config.mayResume()
+	isRequired := from.Write.IsRequired || m.sync.table == nil && from.Write.ResumableVoters != 0 ||
+		m.sync.table != nil && m.node.config.mayResume()
 	switch kind, term := message.GetType(), message.GetTerm(); {
 	case message.GetReject() && kind == raftpb.MsgVoteResp:
 		c.campaign.refusedTerm = term
