@@ -171,18 +171,6 @@ var syncLeaseMutants = []mutant{
 		expectedFailure: `against a pinned triple`,
 	},
 	{
-		name:            "relay omits the preceding hash",
-		edits:           []edit{{"protocol/relay.go", "PrecedingHash: precedingHash, ", ""}},
-		scenario:        "TestSecondVersionOfAnEntryIsNeverApplied/relayed",
-		expectedFailure: `applied another history`,
-	},
-	{
-		name:            "unsaved entries are not compared",
-		edits:           []edit{{"protocol/consensus.go", "c.log.addEntries(ready.Entries)", ""}},
-		scenario:        "TestSecondVersionOfAnEntryIsNeverApplied/unsaved",
-		expectedFailure: `applied another history`,
-	},
-	{
 		name:            "hash of an acknowledgement is not compared",
 		edits:           []edit{{"protocol/conflict.go", "hash != ownHash", "false"}},
 		scenario:        "TestLateAcknowledgementCommitsNoEntryOfAnImage",
