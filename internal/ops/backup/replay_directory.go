@@ -60,8 +60,12 @@ func (r *replay) listDeactivations(ctx context.Context) (writes []*pb.Write, err
 		}
 	}
 	users, err := r.findEntries(ctx, pb.DirectoryEntry_USER, slices.Sorted(maps.Keys(versionsByID))...)
+	reuseIndexesByID := r.findLastReuseIndexes()
 	for _, user := range users {
 		isReused := cmp.Or(lastIDsBySubject[user.Target], user.EntryId) != user.EntryId
+		if !isReused && reuseIndexesByID[user.EntryId] == 0 && slices.ContainsFunc(versionsByID[user.EntryId], r.isCreatedByReplay) {
+			continue
+		}
 		wasRestoredInactive := !user.Active && !r.own.executedWrites[newWriteKey(newUserDeprovision(user.EntryId, true))]
 		isEnded, knownID := false, user.ExternalId
 		for index, version := range versionsByID[user.EntryId] {
@@ -95,8 +99,8 @@ func (r *replay) listFormerUsers(ctx context.Context) (writes []*pb.Write, err e
 			name = subject // With its prefix, the name conflicts with that of no restored user.
 		}
 		entry := &pb.DirectoryEntry{Kind: pb.DirectoryEntry_USER, EntryId: entryID, Name: name, Target: subject}
-		if creation, user := newEntryReplacement(entry), usersBySubject[subject]; user == nil && !r.own.executedWrites[newWriteKey(creation)] {
-			writes = append(writes, creation)
+		if user := usersBySubject[subject]; user == nil && !r.own.provisionedSubjects[subject] {
+			writes = append(writes, newEntryReplacement(entry))
 		} else if user.GetEntryId() != entryID {
 			continue
 		}
@@ -118,10 +122,11 @@ func (r *replay) listOffboardedUsers() map[string]*pb.DirectoryEntry {
 			activeNamesByID[version.EntryId] = model.LowercaseASCII(version.Target)
 		}
 	}
-	for _, version := range slices.Backward(r.lost.userVersions) {
+	reuseIndexesByID := r.findLastReuseIndexes()
+	for index, version := range slices.Backward(r.lost.userVersions) {
 		lowercase := model.LowercaseASCII(version.Target)
-		if r.getClusterFormat() >= tables.Format4 && activeNamesByID[version.EntryId] != lowercase && !isListed[lowercase] &&
-			strings.HasSuffix(version.Target, version.Name) {
+		isOffboarded := activeNamesByID[version.EntryId] != lowercase || index < reuseIndexesByID[version.EntryId]
+		if r.getClusterFormat() >= tables.Format4 && isOffboarded && !isListed[lowercase] && strings.HasSuffix(version.Target, version.Name) {
 			usersBySubject[version.Target], isListed[lowercase] = version.DirectoryEntry, true
 		}
 	}
@@ -133,6 +138,9 @@ func (r *replay) listOffboardedUsers() map[string]*pb.DirectoryEntry {
 func (r *replay) listInactiveUsers(ctx context.Context) (writes, reuses []*pb.Write, err error) {
 	usersBySubject := r.listOffboardedUsers()
 	for subject := range r.listReleasedSubjects() {
+		delete(usersBySubject, subject)
+	}
+	for subject := range r.own.provisionedSubjects {
 		delete(usersBySubject, subject)
 	}
 	delete(usersBySubject, r.own.recoverySubject)
@@ -157,17 +165,41 @@ func (r *replay) listInactiveUsers(ctx context.Context) (writes, reuses []*pb.Wr
 		isCreated[version.EntryId] = isCreated[version.EntryId] || version.Revision == 0
 	}
 	for _, subject := range slices.Sorted(maps.Keys(usersBySubject)) {
-		user := proto.CloneOf(usersBySubject[subject])
-		user.Active, user.Revision = false, 0
-		switch {
+		switch user := usersBySubject[subject]; {
 		case !isCreated[user.EntryId]:
 		case isNameUsed[model.LowercaseASCII(user.Name)]:
-			reuses = append(reuses, newEntryReplacement(user))
+			reuses = append(reuses, newInactiveUserCreation(user))
 		default:
-			writes = append(writes, newEntryReplacement(user))
+			writes = append(writes, newInactiveUserCreation(user))
 		}
 	}
 	return writes, reuses, err
+}
+
+func newInactiveUserCreation(user *pb.DirectoryEntry) *pb.Write {
+	user = proto.CloneOf(user)
+	user.Active, user.Revision = false, 0
+	return newEntryReplacement(user)
+}
+
+// isCreatedByReplay reports whether an earlier run has created an inactive entry from version.
+func (r *replay) isCreatedByReplay(version userVersion) bool {
+	return r.own.executedWrites[newWriteKey(newInactiveUserCreation(version.DirectoryEntry))]
+}
+
+// findLastReuseIndexes returns, by entry ID, the index in userVersions of the last version whose external ID
+// gave the entry to another person. The entry's versions before that index are those of former users.
+func (r *replay) findLastReuseIndexes() map[string]int {
+	indexesByID, externalIDsByID, isActiveSinceCreation := map[string]int{}, map[string]string{}, map[string]bool{}
+	for index, version := range r.lost.userVersions {
+		entryID, knownID := version.EntryId, externalIDsByID[version.EntryId]
+		externalIDsByID[entryID] = cmp.Or(version.ExternalId, knownID)
+		isActiveSinceCreation[entryID] = version.Revision == 0 || isActiveSinceCreation[entryID] && !version.followsDeactivation
+		if version.wasInactive && !isActiveSinceCreation[entryID] && knownID != "" && externalIDsByID[entryID] != knownID {
+			indexesByID[entryID] = index
+		}
+	}
+	return indexesByID
 }
 
 func (r *replay) listReleasedSubjects() map[string]bool {
@@ -175,8 +207,9 @@ func (r *replay) listReleasedSubjects() map[string]bool {
 	for _, version := range r.lost.userVersions {
 		lastSubjectsByID[version.EntryId] = version.Target
 	}
-	for _, version := range r.lost.userVersions {
-		if r.lost.deletedUserIDs[version.EntryId] || lastSubjectsByID[version.EntryId] != version.Target {
+	reuseIndexesByID := r.findLastReuseIndexes()
+	for index, version := range r.lost.userVersions {
+		if id := version.EntryId; r.lost.deletedUserIDs[id] || lastSubjectsByID[id] != version.Target || index < reuseIndexesByID[id] {
 			releasedSubjects[version.Target] = true
 		}
 	}
@@ -197,34 +230,39 @@ func (r *replay) findRecoveryEntryID(ctx context.Context) (string, error) {
 	return cmp.Or(users...).GetEntryId(), err
 }
 
-// listGroupRenames repeats the lost changes of the groups' names, in order, so that none conflicts. Otherwise
-// a push would match a later group of the old name with the restored entry, and give its members that one's grants.
-func (r *replay) listGroupRenames(ctx context.Context) (writes []*pb.Write, err error) {
-	groupsByID := map[string]*pb.DirectoryEntry{}
+// listGroupRenames gives each group its last name in the lost history. Otherwise a push would
+// match a later group of the old name with the restored entry, and give its members that one's grants.
+// A group whose present name passes to another first gets a temporary name, so that no rename conflicts.
+func (r *replay) listGroupRenames(ctx context.Context) ([]*pb.Write, error) {
+	lastNamesByID := map[string]string{}
 	for _, version := range r.lost.groupVersions {
-		if !r.own.changedEntryIDs[version.EntryId] && !r.lost.deletedGroupIDs[version.EntryId] {
-			groupsByID[version.EntryId] = nil
+		if !r.lost.deletedGroupIDs[version.EntryId] {
+			lastNamesByID[version.EntryId] = version.Name
 		}
 	}
-	groups, err := r.findEntries(ctx, pb.DirectoryEntry_GROUP, slices.Sorted(maps.Keys(groupsByID))...)
+	groups, err := r.findEntries(ctx, pb.DirectoryEntry_GROUP, slices.Sorted(maps.Keys(lastNamesByID))...)
+	groups = slices.DeleteFunc(groups, func(group *pb.DirectoryEntry) bool {
+		return group.Name == lastNamesByID[group.EntryId] || r.own.changedEntryIDs[group.EntryId] && group.Name != getTemporaryName(group)
+	})
+	isNewName := map[string]bool{}
 	for _, group := range groups {
-		groupsByID[group.EntryId] = group
+		isNewName[model.LowercaseASCII(lastNamesByID[group.EntryId])] = true
 	}
-	// An earlier run may have repeated the renames up to the present name.
-	startsByID := map[string]int{}
-	for index, version := range r.lost.groupVersions {
-		if groupsByID[version.EntryId].GetName() == version.Name {
-			startsByID[version.EntryId] = index
-		}
-	}
-	for index, version := range r.lost.groupVersions {
-		if group := groupsByID[version.EntryId]; group != nil && group.Name != version.Name && index >= startsByID[version.EntryId] {
-			group.Name = version.Name
-			writes = append(writes, newEntryReplacement(proto.CloneOf(group)))
+	var temporaryRenames, finalRenames []*pb.Write
+	for _, group := range groups {
+		if isNewName[model.LowercaseASCII(group.Name)] {
+			group.Name = getTemporaryName(group)
+			temporaryRenames = append(temporaryRenames, newEntryReplacement(proto.CloneOf(group)))
 			group.Revision++
 		}
+		group.Name = lastNamesByID[group.EntryId]
+		finalRenames = append(finalRenames, newEntryReplacement(group))
 	}
-	return writes, err
+	return append(temporaryRenames, finalRenames...), err
+}
+
+func getTemporaryName(group *pb.DirectoryEntry) string {
+	return fmt.Sprintf("renaming-%x", sha256.Sum256([]byte(group.EntryId)))
 }
 
 func (r *replay) getClusterFormat() tables.Format {

@@ -58,6 +58,8 @@ type ownHistory struct {
 	// These describe the records after it.
 	executedWrites                    map[writeKey]bool
 	changedEntryIDs, changedNodeNames map[string]bool
+	// provisionedSubjects have had a user since the loss, so the cluster has that user or has recorded it as the former one.
+	provisionedSubjects map[string]bool
 	// addedNodeKeys were given to a node since the loss.
 	addedNodeKeys [][]byte
 	// reimportRemovals end the rows that reimportRevokedRows has created.
@@ -74,7 +76,10 @@ type ownHistory struct {
 }
 
 func newOwnHistory() ownHistory {
-	return ownHistory{executedWrites: map[writeKey]bool{}, changedEntryIDs: map[string]bool{}, changedNodeNames: map[string]bool{}}
+	return ownHistory{
+		executedWrites: map[writeKey]bool{}, changedEntryIDs: map[string]bool{}, changedNodeNames: map[string]bool{},
+		provisionedSubjects: map[string]bool{},
+	}
 }
 
 // writeKey identifies a write without its operation ID.
@@ -120,6 +125,11 @@ func (h *ownHistory) addEventAfterLoss(event *pb.AuditEvent) {
 		h.executedWrites[newWriteKey(write)] = true
 	}
 	h.addReimport(event)
+	kind := cmp.Or(write.GetPutDirectoryEntry().GetEntry().GetKind(),
+		write.GetDeprovision().GetKind(), write.GetDeleteDirectoryEntry().GetKind())
+	if event.ErrorReason == "" && kind == pb.DirectoryEntry_USER {
+		h.provisionedSubjects[event.GetChange().GetSubject()] = true
+	}
 	switch {
 	case event.ErrorReason != "":
 	case write.GetPutDirectoryEntry() != nil && h.recoverySubject == "": // During the quarantine, it is a replay's.

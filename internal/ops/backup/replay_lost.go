@@ -45,6 +45,8 @@ type userVersion struct {
 	*pb.DirectoryEntry
 	// wasInactive is true if the export shows the user as inactive before this version, or as suspended by it.
 	wasInactive bool
+	// followsDeactivation is true only in the first case.
+	followsDeactivation bool
 }
 
 func newLostHistory() *lostHistory {
@@ -87,7 +89,7 @@ func (h *lostHistory) addEvent(event *pb.AuditEvent) {
 	switch entry, added := write.GetPutDirectoryEntry().GetEntry(), write.GetAddRole(); {
 	case entry.GetKind() == pb.DirectoryEntry_USER:
 		wasInactive := h.inactiveUserIDs[entry.EntryId] || h.lastSuspensionID == getOperationID(event)
-		h.userVersions = append(h.userVersions, userVersion{entry, wasInactive})
+		h.userVersions = append(h.userVersions, userVersion{entry, wasInactive, h.inactiveUserIDs[entry.EntryId]})
 		h.inactiveUserIDs[entry.EntryId] = !entry.Active
 	case write.GetSuspendSubject() != nil:
 		h.lastSuspensionID = getOperationID(event)

@@ -1,0 +1,97 @@
+package backup
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/statetest"
+	"polaris.example/grantd/internal/state/tables"
+)
+
+func formatUserWrite(entryID, externalID string, isActive bool, revision int) string {
+	return fmt.Sprintf(
+		`put_directory_entry {entry {kind: USER entry_id: %q name: "dana" target: "dana" external_id: %q active: %t revision: %d}}`,
+		entryID, externalID, isActive, revision)
+}
+
+func TestReplayRepeatsTheReuseOfAnEntryThatTheBackupLacks(t *testing.T) {
+	type version struct {
+		externalID string
+		isActive   bool
+	}
+	for name, test := range map[string]struct {
+		versions []version
+		isReuse  bool
+	}{
+		"inactive at the end":     {[]version{{"1", true}, {"1", false}, {"2", true}, {"2", false}}, true},
+		"active at the end":       {[]version{{"1", true}, {"1", false}, {"2", true}}, true},
+		"cleared external ID":     {[]version{{"1", true}, {"", false}, {"2", false}}, true},
+		"change after activation": {[]version{{"1", false}, {"1", true}, {"2", true}, {"2", false}}, true},
+		"change while active":     {[]version{{"1", true}, {"2", true}, {"2", false}}, false},
+		"change in deactivation":  {[]version{{"1", true}, {"2", false}}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+			for revision, version := range test.versions {
+				lost.RunWrite("admin", "%s", formatUserWrite("u", version.externalID, version.isActive, revision))
+			}
+			recoverHistory(lost, own)
+			if describeUsers(own) == "" {
+				own.RunWrite("admin", "%s", formatUserWrite("v", "2", true, 0))
+			} else {
+				own.RunWrite("admin", "%s", formatUserWrite("u", "2", true, 1))
+			}
+			for _, key := range []string{"dana", access.GetAnyCaseKey("dana")} {
+				testutil.RequireEqual(t, key+" is reused before the loss", lost.Machine.GetSummary().Access.GetReuse(key).Index != 0, test.isReuse)
+				testutil.RequireEqual(t, key+" is reused", own.Machine.GetSummary().Access.GetReuse(key).Index != 0, test.isReuse)
+			}
+		})
+	}
+}
+
+func TestSecondReplayDoesNotSuspendAReinstatedSubject(t *testing.T) {
+	const deletion = `deprovision {kind: USER entry_id: "u"}`
+	for name, test := range map[string]struct {
+		writeShared func(*statetest.Fixture)
+		lostWrites  []string
+	}{
+		"update and deletion":    {provisionDana, []string{formatUserWrite("u", "1", true, 1), deletion}},
+		"inactive successor":     {provisionDana, []string{deletion, formatUserWrite("v", "2", false, 0)}},
+		"reused restored entry":  {provisionDana, []string{formatUserWrite("u", "1", false, 1), formatUserWrite("u", "2", true, 2)}},
+		"deactivated lost entry": {grantToAlice, []string{formatUserWrite("u", "1", true, 0), formatUserWrite("u", "1", false, 1)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			lost, own := newForkedHistories(t, tables.LatestFormat, test.writeShared)
+			for _, write := range test.lostWrites {
+				lost.RunWrite("admin", "%s", write)
+			}
+			acceptDataLoss(own)
+			testutil.RequireNoError(t, replayHistory(lost, own))
+			own.ExpectWriteBy(statetest.RecoveryCaller, own.NewReinstatement("dana"), statetest.Succeeded)
+			own.ExpectWriteBy(statetest.RecoveryCaller, own.NewGrant("dana", time.Hour), statetest.Succeeded)
+			testutil.RequireNoError(t, replayHistory(lost, own))
+			own.AcceptGrantsAsRecovery()
+			own.ExpectCheck("dana", "docs/a", pb.Reason_ALLOWED)
+		})
+	}
+}
+
+func TestReplayAcceptsRevertedRenamesOfGroups(t *testing.T) {
+	const renameFormat = `put_directory_entry {entry {kind: GROUP entry_id: "g%d" target: "g%[1]d" name: %q revision: %d}}`
+	lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) { f.ProvisionUser(2) })
+	lost.RunWrite("scim", renameFormat, 0, "old", 1)
+	lost.RunWrite("scim", renameFormat, 1, "g0", 1)
+	lost.RunWrite("scim", renameFormat, 1, "next", 2)
+	lost.RunWrite("scim", renameFormat, 0, "g0", 2)
+	acceptDataLoss(own)
+	for range 2 {
+		testutil.RequireNoError(t, replayHistory(lost, own))
+		page, err := stateCluster{own}.ListDirectoryEntries(t.Context(), &pb.ListDirectoryEntriesRequest{Kind: pb.DirectoryEntry_GROUP})
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "names", page.Entries[0].Name+" "+page.Entries[1].Name, "g0 next")
+	}
+}
