@@ -117,7 +117,7 @@ func TestAgentForwardsWritesChecksAndStreams(t *testing.T) {
 
 func TestAgentOnLoopbackHasOnlyItsOwnAuthority(t *testing.T) {
 	cluster, directory := harness.GetSharedCluster(t), t.TempDir()
-	port, reservation, err := devcluster.ReservePorts(0, 1)
+	port, reservation, err := devcluster.ReservePorts(1)
 	harness.RequireNoError(t, err)
 	defer reservation.Close()
 	address, credentials := fmt.Sprint("127.0.0.1:", port), issueCredentials(t, cluster, "service:loopback")

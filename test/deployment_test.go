@@ -18,7 +18,7 @@ import (
 // reserveHost returns a loopback HOST:PORT with three free ports.
 func reserveHost(t *testing.T) string {
 	t.Helper()
-	port, reservation, err := devcluster.ReservePorts(0, 3)
+	port, reservation, err := devcluster.ReservePorts(3)
 	harness.RequireNoError(t, err)
 	t.Cleanup(func() { _ = reservation.Close() })
 	return fmt.Sprint("127.0.0.1:", port)

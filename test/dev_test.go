@@ -5,6 +5,7 @@ package test
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net"
 	"os"
 	"os/exec"
@@ -19,6 +20,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/dev/devcluster"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/test/harness"
@@ -62,9 +64,26 @@ func (d devDirectory) waitUntilProcessCount(t *testing.T, expected int) {
 	})
 }
 
+// moveSavedPorts moves the ports of a stopped cluster below the range from which
+// other clusters draw, so that no concurrent test takes one while it is stopped.
+func (d devDirectory) moveSavedPorts(t *testing.T) {
+	t.Helper()
+	const firstPrivatePort = 7100
+	path := filepath.Join(string(d), "run", "ports.json")
+	var portsByName map[string]int
+	harness.RequireNoError(t, config.ReadJSON(path, &portsByName))
+	for index, name := range slices.Sorted(maps.Keys(portsByName)) {
+		portsByName[name] = firstPrivatePort + index
+	}
+	harness.RequireNoError(t, config.WriteJSON(path, portsByName))
+}
+
 func TestDevDownAndUpKeepTheData(t *testing.T) {
 	directory := newDevDirectory(t)
 	directory.requireCommand(t, "up --detach "+shortRoundTripsFlag)
+	directory.requireCommand(t, "down")
+	directory.moveSavedPorts(t)
+	directory.requireCommand(t, "up --detach")
 	before := directory.openCluster(t)
 	admin := harness.NewCaller(t, harness.JSON, before, "a1", before.Admin)
 	keptCheck, revokedCheck := harness.NewCheckRequest(t), harness.NewCheckRequest(t)

@@ -146,7 +146,7 @@ func TestSCIMListenerServesARenewedCertificateOfAnotherAuthority(t *testing.T) {
 		return newProviderClient(authority.Certificate)
 	}
 	firstClient := installCertificate()
-	firstPort, reservation, err := devcluster.ReservePorts(0, 5)
+	firstPort, reservation, err := devcluster.ReservePorts(5)
 	harness.RequireNoError(t, err)
 	defer reservation.Close()
 	var origins []string

@@ -53,7 +53,7 @@ type cluster struct {
 // startCluster returns once every member serves and s.Leader leads. It pins this process to the load's cores.
 func startCluster(ctx context.Context, s settings, roundTrips [3]time.Duration, cores bench.CoreLayout) (_ *cluster, err error) {
 	c := &cluster{topology: topology{settings: s, RoundTrips: roundTrips}, cores: cores, processes: map[string]*exec.Cmd{}}
-	if c.FirstPort, c.reservation, err = devcluster.ReservePorts(0, 2*len(devcluster.Voters)); err != nil {
+	if c.FirstPort, c.reservation, err = devcluster.ReservePorts(2 * len(devcluster.Voters)); err != nil {
 		return nil, err
 	}
 	defer func() {

@@ -34,7 +34,7 @@ func TestGuides(t *testing.T) {
 	for _, name := range []string{"go.mod", "go.sum", "api", "client", "cmd", "examples", "internal", "localcheck"} {
 		harness.RequireNoError(t, os.Symlink(filepath.Join(root, name), filepath.Join(directory, name)))
 	}
-	port, reservation, err := devcluster.ReservePorts(0, 1)
+	port, reservation, err := devcluster.ReservePorts(1)
 	harness.RequireNoError(t, err)
 	defer reservation.Close()
 	// With -trimpath, the build cache does not depend on the temporary directory.

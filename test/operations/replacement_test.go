@@ -31,7 +31,7 @@ func (r *runbook) addSettings() {
 }
 
 func (r *runbook) reserveAddress() string {
-	port, reservation, err := devcluster.ReservePorts(0, 3)
+	port, reservation, err := devcluster.ReservePorts(3)
 	harness.RequireNoError(r, err)
 	r.Cleanup(func() { _ = reservation.Close() })
 	return fmt.Sprintf("127.0.0.1:%d", port)

@@ -192,7 +192,7 @@ func readConsoleSnippet(t *testing.T, caFile string) string {
 }
 
 func reserveAddress(t *testing.T) string {
-	port, reservation, err := devcluster.ReservePorts(0, 1)
+	port, reservation, err := devcluster.ReservePorts(1)
 	harness.RequireNoError(t, err)
 	t.Cleanup(func() { _ = reservation.Close() })
 	return fmt.Sprintf("127.0.0.1:%d", port)

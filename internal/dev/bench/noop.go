@@ -70,7 +70,7 @@ func startNoopTarget(ctx context.Context, directory string, nodes []string, core
 	if err != nil {
 		return nil, err
 	}
-	firstPort, reservation, err := devcluster.ReservePorts(0, 2*len(nodes))
+	firstPort, reservation, err := devcluster.ReservePorts(2 * len(nodes))
 	if err != nil {
 		return nil, err
 	}

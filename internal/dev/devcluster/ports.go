@@ -30,16 +30,27 @@ type portAllocator struct {
 	reservations []io.Closer
 }
 
+// newPortAllocator reserves every saved port that is free, so that no new name draws one of them.
 func newPortAllocator(savedPath string) (*portAllocator, error) {
-	allocator := &portAllocator{portsByName: map[string]int{}}
-	if err := config.ReadJSON(savedPath, &allocator.portsByName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	var savedPortsByName map[string]int
+	if err := config.ReadJSON(savedPath, &savedPortsByName); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
+	}
+	allocator := &portAllocator{portsByName: map[string]int{}}
+	for name, port := range savedPortsByName {
+		if reservation, err := reserveRange(port, 1); err == nil {
+			allocator.portsByName[name] = port
+			allocator.reservations = append(allocator.reservations, reservation)
+		}
 	}
 	return allocator, nil
 }
 
 func (a *portAllocator) reservePort(name string) (int, error) {
-	port, reservation, err := ReservePorts(a.portsByName[name], 1)
+	if port, isReserved := a.portsByName[name]; isReserved {
+		return port, nil
+	}
+	port, reservation, err := ReservePorts(1)
 	if err != nil {
 		return 0, fmt.Errorf("reserve the port %q: %w", name, err)
 	}
@@ -50,18 +61,15 @@ func (a *portAllocator) reservePort(name string) (int, error) {
 
 func (a *portAllocator) releasePorts() { _ = closers(a.reservations).Close() }
 
-// ReservePorts finds count consecutive free loopback ports, starting at
-// preferred if that is nonzero and possible. No other caller on this machine
+// ReservePorts finds count consecutive free loopback ports. No other caller on this machine
 // gets one of them before the reservation is closed or this process ends.
 //
 // A reservation is an abstract Unix socket named after the port. Unlike a
 // listener on the port itself, it can be held while a child process uses the port.
-func ReservePorts(preferred, count int) (first int, reservation io.Closer, err error) {
+func ReservePorts(count int) (first int, reservation io.Closer, err error) {
 	portLimit := readPortLimit(ephemeralRangePath)
-	for attempt := range maxPortAttempts {
-		if first = preferred; first == 0 || attempt > 0 {
-			first = firstPort + rand.IntN(portLimit-firstPort-count)
-		}
+	for range maxPortAttempts {
+		first = firstPort + rand.IntN(portLimit-firstPort-count)
 		if reservation, err = reserveRange(first, count); err == nil {
 			return first, reservation, nil
 		}
