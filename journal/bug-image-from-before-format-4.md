@@ -6,9 +6,9 @@
 
 **Cause.** Only a sender's own message said that it requires endorsements, and that image sends none.
 
-**Fix.** A voter that knows a peer as resumable requires endorsements in the messages from it and to it. What remains: both other voters restart and forget that knowledge,
-or a check replica counts their replies with the image's. That remainder is reasoned, and has no test. A complete fix would store the resumable voters in the log.
+**Fix.** A voter that knows a peer as resumable requires endorsements in the messages from it and to it. Each endorsement also names those peers, for a check replica
+that counts it with the image's reply, and the witness's page keeps them across a restart.
 
 **Cost.** None.
 
-**Test.** `TestImageFromBeforeSyncLeasesRevivesNoGrant`.
+**Test.** `TestImageFromBeforeSyncLeasesRevivesNoGrant` and `TestImageFromBeforeSyncLeasesMisleadsNoOtherProcess`.

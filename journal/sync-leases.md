@@ -53,12 +53,11 @@ Three voters now wait for a fourth or an operator in these cases. Each is what t
 - They are the first three to return from an outage that began while four or five served.
 - They are not the pinned triple, and the members of that triple who could vouch for them are gone. This wait is not always necessary: a triple that shares two voters with the pinned one would be safe while those two stay connected.
 
-The seeds still require service from any three healthy voters, and about 1 in 1,000 of `TestSyncLeaseSeeds` ends in the third case: a partial partition
-causes a pin, and two members of that triple fail within the next second.
+The seeds still require service from any three healthy voters. A [handover](bug-site-link-excludes-healthy-voters.md) avoids the pins that made them end in the third case.
 
 ## Limits
 
 - The rule covers one image. A second resume before the first has been exposed or has caught up counts as a second image, and so does a replaced machine that still runs.
-- A leader's image can still append a second version of an entry. If voters that hold either version have restarted, or two holders of the second version are elected in turn, the cluster stops for an operator. It gives no wrong answer.
+- A leader's image can still append a second version of an entry. If voters that hold either version have restarted, the cluster stops for an operator. It gives no wrong answer.
 - If the disks of two members of a pinned triple hang before the excluded voters are back, writes wait until one of those disks works. Once both replicas are stopped, `confirm-disks` also ends that wait.
 - `continuous` machines have no sync leases. They are declared never to be paused, so they keep their timing.

@@ -70,12 +70,13 @@ func (n *Node) getFirstVoterFormat() tables.Format {
 	return n.getSupportedFormat(membership.ListVoterNames(n.nodes)[0])
 }
 
-// hasFourVoters reports whether three other voters have just answered a lease round.
+// hasFourVoters reports whether three other voters have just answered a lease round, and keep up with the log.
 func (n *Node) hasFourVoters() bool {
 	const replyTimeout = 250 / clock.MillisecondsPerTick
 	otherCount := 0
 	for _, voter := range n.links.ListVoters() {
-		if peers.IsRecent(n.peers.GetPeer(voter).RepliedAt, n.tick, replyTimeout) {
+		peer := n.peers.GetPeer(voter)
+		if peers.IsRecent(peer.RepliedAt, n.tick, replyTimeout) && peer.AppliedIndex >= n.member.leases.GetDueIndex() {
 			otherCount++
 		}
 	}

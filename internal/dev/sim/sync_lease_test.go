@@ -316,3 +316,15 @@ func TestTripleServesIfAFollowerHasCommittedMoreThanItsNewLeader(t *testing.T) {
 	s.runFor(failoverTimeout)
 	s.verifyService(s.getMachines("a1", "c1", successor.name))
 }
+
+// A voter with a hung disk answers lease rounds, but never starts its sync leases.
+func TestFormatWithSyncLeasesCountsNoHungDisk(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, MayFreeze: true, MaxFormat: formatWithoutSyncLeases})
+	for _, m := range s.getMachines("a1", "a2") {
+		m.process.minTaskDelay = time.Hour
+	}
+	s.runFor(2 * time.Second)
+	s.options.MaxFormat = 0
+	s.runFor(failoverTimeout)
+	s.verifyService(s.getMachines(survivorNames...))
+}

@@ -4,7 +4,7 @@ const (
 	// maxLagRoundCount is how far a responsive voter may trail the majority.
 	maxLagRoundCount = 8
 	// maxClearingRoundCount replaces it for the cleared index, which at a healthy voter can wait for the end of a read lease.
-	maxClearingRoundCount = 22
+	maxClearingRoundCount = 17
 	// minStableRoundCount is how long a voter must keep up to become responsive.
 	minStableRoundCount = 4
 	// recoveryRoundCount replaces it for a slow voter, which also keeps up whenever the log waits for it.
