@@ -40,6 +40,7 @@ func (t RequestTable) resolveState(q entity.Request) pb.AccessRequest_State {
 	source, hasEntitlement := t.view.Summary.FindEntitlement(q.EntitlementId)
 	switch {
 	case isPending && (!hasEntitlement || q.EntitlementRevision < source.NarrowedRevision),
+		isPending && t.view.isBeforeUpgradeAndOffboarding(q),
 		isActive && t.view.Grants.GetRevokedIndex(q.ParseGrantID()) != 0:
 		return pb.AccessRequest_REVOKED
 	case isPending && model.TimeFromProto(q.ApprovalDeadline) <= t.view.Summary.Floor:

@@ -116,6 +116,12 @@ func (d *Database) listCandidateSpellings(lowercase string) []string {
 	return d.candidateSpellings[lowercase]
 }
 
+// isBeforeUpgradeAndOffboarding reports whether q precedes Format4, and all spellings of its requester have since been offboarded.
+// The spelling of such a request is not recorded, so the offboarding may not have found it.
+func (v *View) isBeforeUpgradeAndOffboarding(q entity.Request) bool {
+	return q.ID.GetIndex() < v.Summary.format4Index && v.getStoredReinstatements(access.GetAnyCaseKey(q.Requester)) > 0
+}
+
 // RefuseCaseVariants extends the suspension of subject to the credentials of all subjects with the same lowercase form.
 func (t *Transaction) RefuseCaseVariants(subject string) {
 	if t.Summary.Access.FindSuspendedSpelling(subject) != subject {

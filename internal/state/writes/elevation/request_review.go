@@ -148,7 +148,7 @@ func checkApprovable(e *execution.Context, q entity.Request) *apierror.Error {
 	case e.Requests.GetMembershipEnd(q) <= e.Interval.Latest:
 		return newRefusal("the membership of %s in group %s may have ended", model.Quote(q.Requester), model.Quote(q.StoredGroup))
 	case e.HasFormat4() && (e.Summary.Access.IsSuspendedInAnyCase(q.Requester) || !e.Requests.IsRequestedBy(q, q.Requester)):
-		// An offboarding does not find a request that another spelling of its subject made before Format4.
+		// An offboarding does not find the request of a spelling beyond the limit of recorded spellings.
 		return newRefusal("the user %s that made request %s was offboarded", model.Quote(q.Requester), q.RequestId)
 	case e.Requests.IsApprovedBy(q, e.Caller.GetSubject()):
 		return newRefusal("%s has already approved request %s", model.Quote(e.Caller.GetSubject()), q.RequestId)

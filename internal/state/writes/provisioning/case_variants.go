@@ -44,13 +44,14 @@ func (v caseVariants) endAccess(e *execution.Context) {
 	if v.target == "" {
 		return
 	}
-	e.RefuseCaseVariants(v.target)
 	for _, subject := range v.subjects {
 		request := &pb.RevokeSubjectRequest{Subject: subject, Reason: provisioningReason}
 		e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_RevokeSubject{RevokeSubject: request}}, func() {
 			endGrantsAndRequests(e, subject, provisioningReason)
 		})
 	}
+	// This ends the requests from before Format4 without a closure, so it must follow the loop.
+	e.RefuseCaseVariants(v.target)
 }
 
 // releaseName records user as the former one of the lowercase subject, which stands for all spellings.

@@ -34,13 +34,28 @@ func TestOffboardingFindsEverySpellingFromFormat3WithOrWithoutARestart(t *testin
 	}
 }
 
-func TestRequestOfAnotherSpellingFromFormat3IsNotGrantedAfterTheOffboarding(t *testing.T) {
+func TestOffboardingEndsTheRequestOfAnotherSpellingFromFormat3(t *testing.T) {
 	f := statetest.NewFixtureOfFormat(t, tables.Format3)
 	f.RunWrite("admin", namedUserFormat, "dana")
 	f.RunWrite("admin", `create_entitlement {entitlement {name: "docs" resource: "docs/**" actions: "read"
-		requesters {subjects: "Dana"} approvers {subjects: "bob"} required_approvals: 1}}`)
-	request := f.ExpectWrite("Dana", f.NewRequest("docs"), statetest.Succeeded).Request
+		requesters {subjects: ["Dana", "DANA", "Erin"]} approvers {subjects: "bob"} required_approvals: 1}}`)
+	requestAccess := func(subject string) *pb.AccessRequest {
+		return f.ExpectWrite(subject, f.NewRequest("docs"), statetest.Succeeded).Request
+	}
+	earlier, unrelated, ofKnownSpelling := requestAccess("Dana"), requestAccess("Erin"), requestAccess("DANA")
 	f.RaiseFormat(tables.Format4)
-	f.RunWrite("admin", `deprovision {kind: USER entry_id: "dana"}`)
-	f.ExpectWrite("bob", f.NewApproval(request), apierror.FailedPrecondition, "offboarded")
+	f.IssueGrant("DANA", time.Hour)
+	f.ExpectState(earlier, pb.AccessRequest_PENDING)
+
+	f.RunWrite("admin", `deprovision {kind: USER entry_id: "dana" keep_entry: true}`)
+	f.ExpectWrite("bob", f.NewApproval(earlier), apierror.FailedPrecondition)
+	f.RunWrite("admin", `put_directory_entry {entry {kind: USER entry_id: "dana" name: "dana" target: "dana" active: true revision: 2}}`)
+	f.ReopenMachine(state.Options{})
+	for _, request := range []*pb.AccessRequest{earlier, ofKnownSpelling} {
+		f.ExpectWrite("bob", f.NewApproval(request), apierror.FailedPrecondition, "is REVOKED")
+	}
+	f.ExpectCheck("Dana", "docs/a", pb.Reason_NO_GRANT)
+	f.ExpectWrite("bob", f.NewApproval(unrelated), statetest.Succeeded)
+	f.ExpectWrite("bob", f.NewApproval(requestAccess("Dana")), statetest.Succeeded)
+	f.ExpectCheck("Dana", "docs/a", pb.Reason_ALLOWED)
 }
