@@ -7,5 +7,5 @@ Found by an independent model tester of the core.
 - **Fix.** The status has the time of a refused witness. The command reads it within a round trip, and writes nothing unless three voters agree with its clock within `--tolerance`, 100 ms by default. It then sends the witnesses' time as of the request's arrival, so the replicas' window is only 100 ms back and 500 ms ahead, plus the time to commit.
 - **Cost.** An admin with a less accurate clock must pass `--tolerance`. Three voters must answer a status request.
 - **Rejected.** Keeping the accepted window as the baseline would cover every admitted error, but then no acceptance could end a covered step.
-- **Remains.** An error within the tolerance and one round trip cannot be told from that of the admin's clock. A program that calls `AcceptTime` itself has only the replicas' window, and voters of an earlier release keep their own.
+- **Remains.** An error within the tolerance and one round trip cannot be told from that of the admin's clock. A program that calls `AcceptTime` itself has only the replicas' window (`TestKnownIssueDirectlyAcceptedTimeAdmitsASmallError`), and voters of an earlier release keep their own.
 - **Test.** `TestCorrectAcceptedTimeEndsNoCoverOfAWrongStep`, `TestAcceptedTimeNeedsThreeWitnessesThatAgreeWithTheOperator` and `TestAcceptTimeEndsOnlyAStepThatTheOperatorsClockShows`.

@@ -16,4 +16,4 @@ so a replay, a transfer or a late apply admits nothing. The command gives each w
 **Test.** `TestAcceptedTimeAdmitsNoWitnessThatReachesItLater` and `TestAcceptedTimeThatIsAppliedLateAdmitsNothing`, each with a mutant.
 
 **Review.** An independent model tester of this fix found that the correct time still admitted witnesses 8 s behind or 45 s ahead. The tolerance fell from 10 s and 1 min
-to 2 s and 10 s (`TestCorrectAcceptedTimeAdmitsNoLargeWrongStep`). It must cover the error of the operator's clock and the delay of the request, so a smaller wrong step is still accepted.
+to 2 s and 10 s (`TestCorrectAcceptedTimeAdmitsNoLargeWrongStep`). [A later fix](bug-accepted-time-admits-wrong-witnesses.md) narrowed it further.

@@ -3,8 +3,6 @@
 - **Found by:** a model that read the code.
 - **Symptom:** in a test that damages the index, apply panicked again after each restart. No cause of such damage is known.
 - **Cause:** the checkpoint's checksums come from the damaged memory.
-- **Fix:** a panic in apply deletes the checkpoint.
+- **Fix:** at first, a panic in apply deleted the checkpoint.
 - **Cost:** none.
 - **Tests:** removed with the checkpoint, because [every start now rebuilds the index](bug-checkpoint-keeps-damage.md).
-
-Damage that only changes checks now ends with [a graceful restart](bug-checkpoint-keeps-damage.md).

@@ -7,4 +7,6 @@
 - **Cost:** under `saved_mark_beyond_restore`, a new peer key that is first loaded at a reboot costs a rejoin.
 - **Tests:** `TestCopiedDirectoryHidesNoThirdLostDisk` and `TestSavedMarkOfAnotherPeerKeyProvesNothing`.
 
-A second machine with the same keys sends the same messages as the first, so no protocol can exclude it.
+**Remains.** A second machine with a node's keys can still hide a third lost disk. It joins in place of the first, acknowledges a revoke with two voters, and all three lose their disks.
+The first machine then returns with a disk that its own marks prove current. A voter that has heard the second machine exposes it by its link counter, so this takes two survivors that never did.
+The two machines authenticate alike, and `node replace` avoids the case by issuing new keys. `TestKnownIssueSecondMachineWithTheSameKeysHidesAThirdLostDisk` is expected to fail.

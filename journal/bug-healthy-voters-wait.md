@@ -27,4 +27,5 @@ Judging its age at the start needs a time at that start. A node without a quorum
 VMClock devices or `saved_mark_beyond_restore` exclude the images, and the latter the restores too.
 
 **The way out.** On real processes, `status` and `doctor` named it in each case, and it restored service: starting the site in the fifth row, and `confirm-disks` in the others.
-The status now says that a disk's time is that of its last write with a clock. `expectFencedMajority` shows the first three rows as known issues, and requires that the confirmation ends them.
+The status now says that a disk's time is that of its last write with a clock. `TestKnownIssueVoterThatMissedRebootsIsDistrusted`, `TestKnownIssueLongBrokenLinkIsDistrustedAfterASiteFails` and `TestKnownIssueRollbackToTheSecondReleaseNeedsThreeOtherVoters`
+show the first three rows, and require that the confirmation ends them.

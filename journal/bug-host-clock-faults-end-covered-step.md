@@ -7,5 +7,5 @@ Found by an independent model tester of the clocks.
 - **Fix.** A common step stays in force, and keeps narrowing the baseline, for as long as the witnesses continue it by the counter.
 - **Failed attempt.** Advancing the stepped time by the counter alone let one fast counter move a baseline ahead, in 1 of 200 seeds of `TestStepSeeds`. It advances by both timebases.
 - **Cost.** None. A correction that a time daemon slews changes both timebases too, so it still needs `accept-time`.
-- **Remains.** Faulty counters or restarts on those two voters, in addition to the step of all witnesses and the site's outage, have the old effect.
+- **Remains.** Faulty counters or restarts on those two voters, in addition to the step of all witnesses and the site's outage, have the old effect (`TestKnownIssueFastCountersEndACoveredStepWhileASiteIsDown`).
 - **Test.** `TestStepsOfHostClocksEndNoCoveredStepWhileASiteIsDown` with a mutant.

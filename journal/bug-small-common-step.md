@@ -9,10 +9,10 @@ Found by a model that audited the project's documents and history.
 **Fix.** While the local witness contradicts the baseline, the interval covers both, so it is right if either is. `max_clock_uncertainty` applies to the evidence. `accept-time` or a step back
 ends that state. `doctor` reports it as `step_unconfirmed`, and `GrantdClockUncertain` fires.
 
-**Cost.** Checks within up to twice the step of a grant's start or end answer `VALIDITY_UNCERTAIN`, also after a short freeze of all five machines. The drift bound makes the baseline reach
-the witnesses after 2,000 s for each second of the step. From then on the cluster follows them, as it follows any drift below 500 ppm.
+**Cost.** Checks within up to twice the step of a grant's start or end answer `VALIDITY_UNCERTAIN`, also after a short freeze of all five machines. At first, the drift bound made the baseline reach
+the witnesses after 2,000 s for each second of the step. From then on the cluster followed them, as it follows any drift below 500 ppm.
 
-One case remains, in 1 of 300 seeds of `TestStepSeeds`, which missed true time by 2 ms. Two witnesses have stepped ahead and two back, so the fifth alone decides the
+One case remained, in 1 of 300 seeds of `TestStepSeeds`, which missed true time by 2 ms. Two witnesses have stepped ahead and two back, so the fifth alone decides the
 quorum interval, and that one drifts together with its counter. Its own replica follows it.
 
 **Other attempts.** The last observation of a witness that had just frozen cut true time out of the baseline, and the interval then stayed 2 s wide. Narrowing now leaves a margin of the timebases' disagreement.

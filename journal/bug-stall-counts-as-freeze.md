@@ -6,5 +6,5 @@ Found by an independent model tester of the clocks.
 - **Cause.** The peers' run times lead the local one if a link's first message was delayed.
 - **Fix.** A voter's baseline must also have been wholly ahead of the local one, which no delay can cause.
 - **Cost.** None.
-- **Remains.** Two voters whose timebases are all fast show the same as a freeze. Requiring three would miss a freeze while a site is down.
+- **Remains.** Two voters whose timebases are all fast show the same as a freeze (`TestKnownIssueTwoFastVotersFeignAFreeze`). Requiring three would miss a freeze while a site is down.
 - **Test.** `TestLeadOfRunTimesAloneIsNoFreeze`.

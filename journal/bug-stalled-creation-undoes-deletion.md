@@ -5,6 +5,5 @@
 - **Cause:** a removal's index is in the entry's history, which a deletion drops.
 - **Fix:** the subject's history keeps the index of its release, and a creation that may have arrived earlier gets 409.
 - **Cost:** a node that lags can give that answer to a creation that directly follows a deletion. Its repetition succeeds.
-- **Not changed:** a stalled addition of a member can follow a group's later PUT that omits that member. The PUT removes nobody, and the two requests overlap, so either order is valid.
-  Refusing it would take a write for every PUT, and fail each addition that overlaps one.
+- **Sibling:** [a stalled addition of a member](bug-scim-stalled-request-adds-omitted-member.md).
 - **Test:** `TestStalledCreationUndoesNoDeletion`.

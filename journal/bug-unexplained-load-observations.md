@@ -1,6 +1,6 @@
-# Seven observations under load without a proven cause
+# Eight observations under load without a proven cause
 
-The models that ran the load tests recorded them. None had a wrong answer. The runs of comparison are on one machine, mostly [those with 2,100 sessions](bug-session-watches-saturate-replicas.md#recovery-at-the-full-load).
+The models that ran the load tests recorded them. None showed a wrong answer. The runs of comparison are on one machine, mostly [those with 2,100 sessions](bug-session-watches-saturate-replicas.md#recovery-at-the-full-load).
 
 | Observation | Evidence since | State |
 |---|---|---|
@@ -11,3 +11,4 @@ The models that ran the load tests recorded them. None had a wrong answer. The r
 | [A load of 3M grants](bulk-pacing.md) on 8 cores took over 420 s | Two loads with ten cores for the replicas took 76 and 111 s. | Not reproduced |
 | [A kill at 30M grants](real-machines.md) failed 167,000 checks | At 3M grants, two kills failed 1 and 38. | Not run at that size |
 | [An expiry storm](storm-outage.md) with a site down failed 82 to 162 checks | One of those runs also failed 860 before its fault, with a nearly saturated generator. | Not repeated |
+| [A generator](real-machines.md) reported 8.3M violations | Its clock was 75 ms behind, where 30 were declared. That error alone gave 64,254 in 65,426 checks, and a true declaration none. | Explained by the generator, but the original answers stay unverified |

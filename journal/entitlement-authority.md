@@ -16,7 +16,7 @@ The cluster never learns that someone has left a credential group. It knows only
 | Option | Verdict |
 |---|---|
 | Refuse entitlements from an issuer that has the role through a group | Safe, but a team's leads could no longer manage the team's entitlements. |
-| Require the group only in the author's own requests and approvals | Nothing stops unexpectedly, but a second identity that she has listed keeps the access. Used only for entitlements of format 2, which have no recorded credential, and would otherwise all stop at the upgrade. |
+| Require the group only in the author's own requests and approvals | Nothing stops unexpectedly, but a second identity that she has listed keeps the access. Used only for entitlements of format 2, which have no recorded credential, [until format 4](bug-format-2-entitlement-outlives-author.md). |
 | End the entitlement with the recorded credential | Exact, but a token lasts about an hour. |
 | The same, unless the caller whose write creates the grant could issue it anyway | Chosen. Every grant then rests on a credential that is valid at that moment, or on a binding by name. |
 
