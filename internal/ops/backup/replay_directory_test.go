@@ -53,6 +53,34 @@ func TestReplayRepeatsTheReuseOfAnEntryThatTheBackupLacks(t *testing.T) {
 	}
 }
 
+func TestReplayRepeatsAReuseDuringAnAdminsSuspension(t *testing.T) {
+	writes := []string{
+		formatUserWrite("u", "1", false, 0), formatUserWrite("u", "1", true, 1),
+		`suspend_subject {subject: "dana"}`, formatUserWrite("u", "2", true, 2),
+	}
+	for sharedCount := range writes {
+		t.Run(fmt.Sprintf("%d writes in the backup", sharedCount), func(t *testing.T) {
+			lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+				grantToAlice(f)
+				for _, write := range writes[:sharedCount] {
+					f.RunWrite("admin", "%s", write)
+				}
+			})
+			for _, write := range writes[sharedCount:] {
+				lost.RunWrite("admin", "%s", write)
+			}
+			recoverHistory(lost, own)
+			testutil.RequireEqual(t, "users after the replay", describeUsers(own), "")
+			own.RunWrite("admin", "%s", formatUserWrite("v", "2", true, 0))
+			for name, f := range map[string]*statetest.Fixture{"lost": lost, "restored": own} {
+				policy := f.Machine.GetSummary().Access
+				testutil.RequireEqual(t, "dana is reused in the "+name+" history", policy.GetReuse("dana").Index != 0, true)
+				testutil.RequireEqual(t, "dana is suspended in the "+name+" history", policy.IsSuspended("dana"), true)
+			}
+		})
+	}
+}
+
 func TestSecondReplayDoesNotSuspendAReinstatedSubject(t *testing.T) {
 	const deletion = `deprovision {kind: USER entry_id: "u"}`
 	for name, test := range map[string]struct {

@@ -91,7 +91,8 @@ func (h *lostHistory) addEvent(event *pb.AuditEvent) {
 		wasInactive := h.inactiveUserIDs[entry.EntryId] || h.lastSuspensionID == getOperationID(event)
 		h.userVersions = append(h.userVersions, userVersion{entry, wasInactive, h.inactiveUserIDs[entry.EntryId]})
 		h.inactiveUserIDs[entry.EntryId] = !entry.Active
-	case write.GetSuspendSubject() != nil:
+	case write.GetSuspendSubject() != nil || write.GetRevokeSubject() != nil:
+		// A reuse revokes a subject that is already suspended.
 		h.lastSuspensionID = getOperationID(event)
 	case entry.GetKind() == pb.DirectoryEntry_GROUP:
 		h.groupVersions = append(h.groupVersions, entry)

@@ -45,10 +45,7 @@ func (v caseVariants) endAccess(e *execution.Context) {
 		return
 	}
 	for _, subject := range v.subjects {
-		request := &pb.RevokeSubjectRequest{Subject: subject, Reason: provisioningReason}
-		e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_RevokeSubject{RevokeSubject: request}}, func() {
-			endGrantsAndRequests(e, subject, provisioningReason)
-		})
+		recordRevocation(e, subject)
 	}
 	// This ends the requests from before Format4 without a closure, so it must follow the loop.
 	e.RefuseCaseVariants(v.target)

@@ -73,6 +73,10 @@ func putUser(e *execution.Context, previous, user *pb.DirectoryEntry) *apierror.
 		findCaseVariants(e, previous).recordSuspensions(e, previous)
 		e.RecordSuspendedUser(previous.ExternalId, previous.Target)
 	}
+	if changesPerson && previous.Active && e.Summary.Access.IsSuspended(user.Target) {
+		// Without a new suspension, only this event shows replay-audit that the entry has passed to another person.
+		recordRevocation(e, user.Target)
+	}
 	for _, subject := range endedSubjects {
 		suspendAsProvisioner(e, subject)
 	}
@@ -192,5 +196,12 @@ func recordSuspension(e *execution.Context, subject, reason string, isByProvisio
 	request := &pb.SuspensionRequest{Subject: subject, Reason: reason}
 	e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_SuspendSubject{SuspendSubject: request}}, func() {
 		suspendSubject(e, request, isByProvisioner, "")
+	})
+}
+
+func recordRevocation(e *execution.Context, subject string) {
+	request := &pb.RevokeSubjectRequest{Subject: subject, Reason: provisioningReason}
+	e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_RevokeSubject{RevokeSubject: request}}, func() {
+		endGrantsAndRequests(e, subject, provisioningReason)
 	})
 }
