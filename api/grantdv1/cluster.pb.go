@@ -131,7 +131,8 @@ type PutNodeRequest struct {
 	OperationId string                 `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	Node        *Node                  `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	// Refuses the write with FAILED_PRECONDITION unless the node's entry equals this. Set it when node is derived
-	// from an entry that was read earlier. A retry may change it. It needs cluster format 4.
+	// from an entry that was read earlier. An empty message requires that there is no entry. A retry may change it.
+	// It needs cluster format 4.
 	ExpectedNode  *Node `protobuf:"bytes,4,opt,name=expected_node,json=expectedNode,proto3" json:"expected_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -72,6 +72,10 @@ func (r *fakeReplica) PutNode(_ context.Context, request *pb.PutNodeRequest) (*p
 	return &pb.WriteResult{Index: 1}, nil
 }
 
+func (r *fakeReplica) RemoveNode(context.Context, *pb.RemoveNodeRequest) (*pb.WriteResult, error) {
+	return &pb.WriteResult{Index: 1}, nil
+}
+
 func (r *fakeReplica) listPutNodes() []*pb.Node {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

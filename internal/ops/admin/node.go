@@ -57,6 +57,7 @@ func (c *Cluster) AddNode(ctx context.Context, request NodeRequest, site, addres
 	if addError != nil && (entry.Site != site || entry.GRPCAddress != spec.GetEndpoints().GRPCAddress) {
 		return nil, addError
 	}
+	change.previous = &pb.Node{}
 	return change.putNode(ctx, entry.ToProto())
 }
 
@@ -72,7 +73,10 @@ func (c *Cluster) RemoveNode(ctx context.Context, request NodeRequest) (*NodeRes
 		return nil, &WriteError{removal.GetOperationId(), err}
 	}
 	change.result.OperationID = removal.GetOperationId()
-	change.nodes = slices.DeleteFunc(change.nodes, func(node *pb.Node) bool { return node.GetName() == request.Name })
+	// A retry returns the result of an earlier write, after which the node may have been added again.
+	if write.GetIndex() > change.status.GetAppliedIndex() {
+		change.nodes = slices.DeleteFunc(change.nodes, func(node *pb.Node) bool { return node.GetName() == request.Name })
+	}
 	return change.finishChange(write)
 }
 

@@ -55,7 +55,7 @@ type nodeChange struct {
 	responders []Target
 	statuses   []*pb.GetStatusResponse
 	result     NodeResult
-	// previous is the committed entry that the change has read, or nil for a new node.
+	// previous is the committed entry that the change has read. AddNode sets an empty one, which requires that there is none.
 	previous *pb.Node
 }
 

@@ -130,6 +130,35 @@ func TestAddNodeReusesOnlyTheKeysOfAnUnfinishedAttempt(t *testing.T) {
 	testutil.RequireEqual(t, "a later node has the same key", addNode("") == firstKey, false)
 }
 
+func TestAddNodeExpectsNoEntryFromFormat4(t *testing.T) {
+	for format, expected := range map[uint32]*pb.Node{3: nil, 4: {}} {
+		cluster, replica := startFakeCluster(t, func(status *pb.GetStatusResponse) { status.ClusterFormat = format })
+		_, err := runNodeChange(t, cluster, "add", NodeRequest{Name: "r1"}, "")
+		testutil.RequireNoError(t, err)
+		if actual := replica.expectedNode.Load(); !proto.Equal(actual, expected) {
+			t.Errorf("expected_node in format %d = %v, expected %v", format, actual, expected)
+		}
+	}
+}
+
+// The fake replica reports the index 1 for the removal, so with the applied index 2 the node was added again since.
+func TestRetriedRemovalKeepsALaterNodeInTheTemplate(t *testing.T) {
+	for appliedIndex, isKept := range map[uint64]bool{0: false, 2: true} {
+		cluster, _ := startFakeCluster(t, func(status *pb.GetStatusResponse) {
+			node := proto.CloneOf(status.Nodes[0].Node)
+			node.Name, node.Voter = "r1", false
+			node.PeerKeys[0][0]++
+			node.WitnessKeys[0][0]++
+			status.AppliedIndex, status.Nodes = appliedIndex, append(status.Nodes, &pb.NodeStatus{Node: node})
+		})
+		_, err := runNodeChange(t, cluster, "remove", NodeRequest{Name: "r1"}, "")
+		testutil.RequireNoError(t, err)
+		nodes, err := cluster.Files.LoadTemplateNodes()
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "the template has r1", membership.FindNode(nodes, "r1") != nil, isKept)
+	}
+}
+
 func TestReplacementIsRepeatedWithoutAQuorum(t *testing.T) {
 	cluster, replica := startFakeCluster(t, keepStatus)
 	outputDirectory := filepath.Join(t.TempDir(), "output")

@@ -75,13 +75,17 @@ func (o putNodeOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	}
 	nodes := slices.Clone(e.Summary.Nodes)
 	position := findNodeIndex(nodes, o.Node.Name)
-	if isVoter := position >= 0 && nodes[position].GetVoter(); o.Node.Voter != isVoter {
+	present := &pb.Node{}
+	if position >= 0 {
+		present = nodes[position]
+	}
+	if isVoter := present.GetVoter(); o.Node.Voter != isVoter {
 		return apierror.NewForField(apierror.FailedPrecondition, "node.voter",
 			"is %t, expected %t for node %q: the set of voters is fixed", o.Node.Voter, isVoter, o.Node.Name)
 	}
-	if o.ExpectedNode != nil && (position < 0 || !proto.Equal(o.ExpectedNode, nodes[position])) {
+	if o.ExpectedNode != nil && !proto.Equal(o.ExpectedNode, present) {
 		return apierror.NewForField(apierror.FailedPrecondition, expectedNodeField,
-			"node %q was removed or changed after its entry was read; repeat the change with a new operation ID", o.Node.Name)
+			"node %q was added, removed or changed after its entry was read; repeat the change with a new operation ID", o.Node.Name)
 	}
 	if refusal := checkKeysDistinct(o.Node, nodes); refusal != nil {
 		return refusal

@@ -125,6 +125,16 @@ func TestDelayedUpdateUndoesNoRetirementOrMove(t *testing.T) {
 	}
 }
 
+func TestDelayedAdditionUndoesNoReplacement(t *testing.T) {
+	f := statetest.NewFixture(t)
+	first, delayed := f.NewPutNode(statetest.NewNode("r1", false, 8)), f.NewPutNode(statetest.NewNode("r1", false, 8))
+	first.GetPutNode().ExpectedNode, delayed.GetPutNode().ExpectedNode = &pb.Node{}, &pb.Node{}
+	f.ExpectWrite("admin", first, statetest.Succeeded)
+	f.ExpectWrite("admin", f.NewPutNode(statetest.NewNode("r1", false, 9)), statetest.Succeeded)
+	f.ExpectWrite("admin", delayed, apierror.FailedPrecondition)
+	f.ExpectWrite("admin", first, statetest.Succeeded)
+}
+
 func TestNodeChangeIsRetriedAfterTheFormatHasRisen(t *testing.T) {
 	f := statetest.NewFixture(t)
 	write := f.NewPutNode(statetest.NewNode("a1", true, 9))
