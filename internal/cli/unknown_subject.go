@@ -3,6 +3,8 @@ package cli
 import (
 	"cmp"
 	"context"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,6 +17,8 @@ const (
 	allowUnknownFlag = "allow-unknown"
 	// subjectSearchTimeout is short because a removal, unlike a read, succeeds without a clock.
 	subjectSearchTimeout = 3 * time.Second
+	// concurrentSearchCount subjects are searched at once, because each search can take a quorum round.
+	concurrentSearchCount = 16
 )
 
 func addUnknownSubjectFlag(command *cobra.Command) {
@@ -26,31 +30,50 @@ func requireKnownSubject(ctx context.Context, command *cobra.Command, c *client.
 	if command.Flag(allowUnknownFlag) == nil {
 		return nil
 	}
-	return reportUnknownSubject(ctx, command, c, command.Flag("subject").Value.String())
+	return reportUnknownSubject(ctx, command, c, []string{command.Flag("subject").Value.String()})
 }
 
-// requireKnownBatchSubjects is requireKnownSubject for a batch. It stops at the first unknown subject, whose search may have timed out.
+// requireKnownBatchSubjects is requireKnownSubject for a batch.
 func requireKnownBatchSubjects(
 	ctx context.Context, command *cobra.Command, c *client.Client, writes []*pb.Write, results []*pb.WriteResult,
 ) error {
+	var subjects []string
 	for index, write := range writes {
 		subject := cmp.Or(write.GetRevokeSubject().GetSubject(), write.GetSuspendSubject().GetSubject())
 		if removal := results[index].GetRemoval(); subject != "" && removal != nil && !removal.Matched {
-			if err := reportUnknownSubject(ctx, command, c, subject); err != nil {
-				return err
-			}
+			subjects = append(subjects, subject)
 		}
 	}
-	return nil
+	return reportUnknownSubject(ctx, command, c, subjects)
 }
 
-func reportUnknownSubject(ctx context.Context, command *cobra.Command, c *client.Client, subject string) error {
-	if command.Flag(allowUnknownFlag).Value.String() == "true" || isKnownSubject(ctx, c, subject) {
+func reportUnknownSubject(ctx context.Context, command *cobra.Command, c *client.Client, subjects []string) error {
+	if command.Flag(allowUnknownFlag).Value.String() == "true" {
+		return nil
+	}
+	subject, isFound := findUnknownSubject(subjects, func(subject string) bool { return isKnownSubject(ctx, c, subject) })
+	if !isFound {
 		return nil
 	}
 	command.PrintErrf("grantd: found no recent grant, membership, role or SCIM user of %q; check its spelling, or pass --%s\n",
 		subject, allowUnknownFlag)
 	return exitError(exitRefused)
+}
+
+// findUnknownSubject stops at the first unknown subject, whose search may have timed out.
+func findUnknownSubject(subjects []string, isKnown func(subject string) bool) (subject string, isFound bool) {
+	for chunk := range slices.Chunk(subjects, concurrentSearchCount) {
+		results := make([]bool, len(chunk))
+		var searches sync.WaitGroup
+		for index, subject := range chunk {
+			searches.Go(func() { results[index] = isKnown(subject) })
+		}
+		searches.Wait()
+		if index := slices.Index(results, false); index >= 0 {
+			return chunk[index], true
+		}
+	}
+	return "", false
 }
 
 // isKnownSubject treats a query that fails like one without a result.

@@ -2,9 +2,12 @@ package cli
 
 import (
 	"context"
+	"strconv"
 	"testing"
+	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
 )
 
 func (n *fakeNode) ListGrants(ctx context.Context, request *pb.ListGrantsRequest) (*pb.ListGrantsResponse, error) {
@@ -38,4 +41,20 @@ func TestBatchWithAMisspelledSubjectFails(t *testing.T) {
 	requireCommand(t, formatLine("user:alcie"), []string{"batch"}, 1, "user:alcie", "check its spelling")
 	requireCommand(t, formatLine("user:alcie"), []string{"batch", "--allow-unknown"}, 0)
 	requireCommand(t, formatLine("user:alice"), []string{"batch"}, 0)
+}
+
+func TestSubjectsOfABatchShareTheirRoundTrips(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
+		subjects := make([]string, 4*concurrentSearchCount)
+		for index := range subjects {
+			subjects[index] = strconv.Itoa(index)
+		}
+		expected, startedAt := subjects[concurrentSearchCount+1], time.Now()
+		subject, _ := findUnknownSubject(subjects, func(subject string) bool {
+			time.Sleep(time.Second)
+			return subject != expected && subject != subjects[concurrentSearchCount+2]
+		})
+		testutil.RequireEqual(t, "first unknown subject", subject, expected)
+		testutil.RequireEqual(t, "round trip count", time.Since(startedAt)/time.Second, 2)
+	})
 }
