@@ -134,7 +134,7 @@ func (c *Connection) Write(data []byte) (int, error) {
 func (c *Connection) admitHandshake(ctx context.Context) error {
 	c.listener.queuedCount.Add(1)
 	defer c.listener.queuedCount.Add(-1)
-	if err := c.listener.reconnects.waitForTurn(ctx, c.hostSubject); err != nil {
+	if err := c.listener.reconnects.waitForTurn(ctx, c.hostSubject, func() bool { return isDisconnected(c.Conn) }); err != nil {
 		return err
 	}
 	input := admission.Input{Subject: c.GetSubject(), Class: admission.Session, Rank: -c.GetRank(), Cost: acceptCost}

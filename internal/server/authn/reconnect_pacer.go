@@ -15,6 +15,8 @@ const (
 	pacedHandshakeShare = 0.25
 	// maxHandshakeCost bounds a sample, which can include a pause of the process.
 	maxHandshakeCost = 20 * time.Millisecond
+	// One in turnsPerOldestWaiter turns goes to the oldest waiter. It has outlasted the timeouts of its host's checks, and can be a revocation.
+	turnsPerOldestWaiter = 16
 )
 
 // reconnectPacer limits the handshakes of the hosts whose checks time out. Over HTTP/1.1 a timeout closes its
@@ -26,9 +28,15 @@ type reconnectPacer struct {
 	counts, previousCounts map[string]answerCounts
 	// interval is the time between two paced handshakes.
 	interval time.Duration
-	// waiters holds a channel for each waiting handshake, the newest last. It is empty unless isInInterval.
+	// waiters holds each handshakeWaiter, the newest last. It is empty unless isInInterval.
 	waiters      list.List
 	isInInterval bool
+	turnCount    int
+}
+
+type handshakeWaiter struct {
+	turn           chan struct{}
+	isDisconnected func() bool
 }
 
 type answerCounts struct{ totalCount, abandonedCount int }
@@ -69,8 +77,8 @@ func (p *reconnectPacer) observeHandshake(cost time.Duration, coreCount float64)
 	p.interval += (sample - p.interval) / 16
 }
 
-// waitForTurn returns when a handshake of host may start. The newest goes first, as in admitHandshake.
-func (p *reconnectPacer) waitForTurn(ctx context.Context, host string) error {
+// waitForTurn returns when a handshake of host may start, or isDisconnected. The newest normally goes first, as in admitHandshake.
+func (p *reconnectPacer) waitForTurn(ctx context.Context, host string, isDisconnected func() bool) error {
 	p.mutex.Lock()
 	p.advanceWindow()
 	current, previous := p.counts[host], p.previousCounts[host]
@@ -79,7 +87,7 @@ func (p *reconnectPacer) waitForTurn(ctx context.Context, host string) error {
 		return nil
 	}
 	turn := make(chan struct{})
-	waiter := p.waiters.PushBack(turn)
+	waiter := p.waiters.PushBack(handshakeWaiter{turn: turn, isDisconnected: isDisconnected})
 	if !p.isInInterval {
 		p.startInterval()
 	}
@@ -95,12 +103,25 @@ func (p *reconnectPacer) waitForTurn(ctx context.Context, host string) error {
 	}
 }
 
-// startInterval gives the newest waiter its turn. It needs the mutex.
+// releaseWaiter gives a connected waiter its turn, if there is one. The disconnected ones before it take no turn. It needs the mutex.
+func (p *reconnectPacer) releaseWaiter() (isTurnTaken bool) {
+	getNext := p.waiters.Back
+	if p.turnCount++; p.turnCount%turnsPerOldestWaiter == 0 {
+		getNext = p.waiters.Front
+	}
+	for !isTurnTaken && p.waiters.Len() > 0 {
+		waiter := p.waiters.Remove(getNext()).(handshakeWaiter)
+		isTurnTaken = !waiter.isDisconnected()
+		close(waiter.turn)
+	}
+	return isTurnTaken
+}
+
+// startInterval needs the mutex.
 func (p *reconnectPacer) startInterval() {
-	if p.isInInterval = p.waiters.Len() > 0; !p.isInInterval {
+	if p.isInInterval = p.releaseWaiter(); !p.isInInterval {
 		return
 	}
-	close(p.waiters.Remove(p.waiters.Back()).(chan struct{}))
 	time.AfterFunc(p.interval, func() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
