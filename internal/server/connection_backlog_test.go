@@ -1,8 +1,10 @@
 package server
 
 import (
+	"context"
 	"io"
 	"math"
+	"runtime/metrics"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -58,6 +60,41 @@ func TestRevokePassesTheChecksOfItsOwnConnection(t *testing.T) {
 	connection.readResults(queuedCheckCount + 1)
 	if backend.hasTimedOut.Load() {
 		t.Error("the revoke waited for the second half of the checks")
+	}
+}
+
+// yieldingBackend starts each check only once the input is sent and no other goroutine can run.
+// A write that the checks overtake was therefore blocked, and not merely short of processor time.
+type yieldingBackend struct {
+	slowCheckBackend
+	inputSent context.Context
+	deadline  time.Time
+}
+
+func (b *yieldingBackend) TryChecks(batch *protocol.CheckBatch) bool {
+	<-b.inputSent.Done()
+	counts := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/goroutines/running:goroutines"}}
+	for b.checkCountAtWrite.Load() == 0 && time.Now().Before(b.deadline) {
+		if metrics.Read(counts); counts[0].Value.Uint64()+counts[1].Value.Uint64() <= 1 {
+			break
+		}
+		time.Sleep(time.Millisecond)
+	}
+	return b.slowCheckBackend.TryChecks(batch)
+}
+
+func TestRevokeRunsBeforeTheLastCheckOfItsOwnConnection(t *testing.T) {
+	f := newFixture(t)
+	inputSent, markInputSent := context.WithTimeout(t.Context(), testTimeout/2)
+	defer markInputSent()
+	backend := &yieldingBackend{slowCheckBackend{fakeBackend: f.backend}, inputSent, time.Now().Add(testTimeout / 2)}
+	connection, script := queueChecks(t, f, backend, "1H")
+	script.addRevocation()
+	connection.sendBytes(script.takeBytes())
+	markInputSent()
+	connection.readResults(queuedCheckCount + 1)
+	if count := backend.checkCountAtWrite.Load(); count >= queuedCheckCount {
+		t.Errorf("the revoke waited for all %d checks", count)
 	}
 }
 
