@@ -16,6 +16,11 @@ import (
 
 // Explain lists the grant that Check names and, for user:renewed, a second one that lasts a day.
 func (r *fakeReplica) Explain(ctx context.Context, check *pb.CheckRequest) (*pb.ExplainResponse, error) {
+	if r.onExplain != nil {
+		if err := r.onExplain(); err != nil {
+			return nil, err
+		}
+	}
 	decision, err := r.Check(ctx, check)
 	response := &pb.ExplainResponse{Decision: decision, Candidates: []*pb.ExplainedGrant{
 		{Reason: decision.GetReason(), ExpiresAt: decision.GetExpiresAt(), Chain: []*pb.Grant{{GrantId: decision.GetGrantId()}}},

@@ -56,7 +56,7 @@ type Config struct {
 	// that the replicas advertise are not the ones that this caller must dial.
 	DisableDiscovery bool
 	// DisableRemoteStandby postpones connections to other sites until a request
-	// needs one. It saves one idle connection per site, and is off by default
+	// needs one or a session is 200 ms old. It saves one idle connection per site, and is off by default
 	// because the first failover then waits for a handshake. Set it in short-lived
 	// processes and load generators. See journal/sdk-failover.md.
 	DisableRemoteStandby bool

@@ -118,6 +118,7 @@ type fakeReplica struct {
 	onRevoke   func(context.Context, *pb.RevokeRequest) error
 	onBatch    func(*pb.BatchWriteRequest) (*pb.BatchWriteResponse, error)
 	onWatch    func(*pb.WatchRequest, pb.AuditService_WatchServer) error
+	onExplain  func() error
 	nodes      atomic.Pointer[[]*pb.NodeStatus]
 	watchCount atomic.Int64
 	// isWatchIdle makes a watch send only its first response.

@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/types/known/timestamppb"
-
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 )
@@ -26,38 +24,11 @@ func TestKnownIssueSessionThatIsCutOffCanMissARevoke(t *testing.T) {
 	})
 }
 
-func TestKnownIssueSessionMissesAGrantThatStartsJustBeforeItsExpiry(t *testing.T) {
-	const overlap = 200 * time.Millisecond
-	now := time.Now()
-	expiresAt := now.Add(5 * time.Second)
-	s := newConfirmedSession(t, newAllow("first", expiresAt, 0))
-	s.adoptLatestAllow(&pb.ExplainResponse{
-		Decision: &pb.CheckResponse{
-			Allowed: true, Reason: Allowed, GrantId: "first", ExpiresAt: timestamppb.New(expiresAt),
-			Interval: &pb.Interval{Earliest: timestamppb.New(now), Latest: timestamppb.New(now)},
-		},
-		Candidates: []*pb.ExplainedGrant{{
-			Reason: NotYetValid, ExpiresAt: timestamppb.New(expiresAt.Add(time.Hour)),
-			Chain: []*pb.Grant{{GrantId: "second", NotBefore: timestamppb.New(expiresAt.Add(-overlap))}},
-		}},
-	}, convertToClock(now))
+func TestKnownIssueSessionMissesAGroupsGrantThatStartsJustBeforeItsExpiry(t *testing.T) {
+	_, outlastsExpiry := newSessionWithSuccessor(t, NotYetValid, 200*time.Millisecond, []*pb.PathLink{{Group: "sre"}})
 	testutil.ExpectFailure(t, "before the second grant starts", func() error {
-		if s.deadline < s.allow.toClock(expiresAt.Add(-overlap)) {
+		if !outlastsExpiry {
 			return errors.New("the session ends before the second grant starts")
-		}
-		return nil
-	})
-}
-
-func TestKnownIssueSessionWithoutAStandbyAsksAnotherSiteLate(t *testing.T) {
-	f, local, remote := newTestFailover(leaseCheckHedging, false)
-	remote.stream.Store(nil)
-	// The site falls silent at time 0, and the session checks again at maxUnconfirmedDuration.
-	local.stalledSince.Store(int64(maxUnconfirmedDuration))
-	target := f.selectHedge(f.addAttempt(local), time.Second, time.Second-maxUnconfirmedDuration)
-	testutil.ExpectFailure(t, "no other site", func() error {
-		if target == nil {
-			return errors.New("no other site is asked within 1 s")
 		}
 		return nil
 	})

@@ -96,11 +96,18 @@ func (r *router) getStream(target *replica) *checkStream {
 		target.dialConnection()
 		r.mutex.Unlock()
 		// The own site did not suffice, so measure which other site is nearest.
-		if r.client.config.Site != "" && !r.needsStandbys.Swap(true) {
-			r.connectReplicas()
+		if r.client.config.Site != "" {
+			r.requireStandbys()
 		}
 	}
 	return target.stream.Load()
+}
+
+// requireStandbys sets needsStandbys.
+func (r *router) requireStandbys() {
+	if !r.needsStandbys.Load() && !r.needsStandbys.Swap(true) {
+		r.connectReplicas()
+	}
 }
 
 // requireCallConnections sets needsCallConnections.

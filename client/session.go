@@ -46,6 +46,10 @@ func (c *Client) StartSession(ctx context.Context, query Query) (session context
 		return nil, nil, newDenial(query, decision.Reason)
 	}
 	session, cancel = c.ContinueSession(ctx, query, decision, sentAt)
+	if cause := context.Cause(session); ctx.Err() == nil && cause != nil && !errors.Is(cause, ErrDenied) {
+		cancel()
+		return nil, nil, cause
+	}
 	return session, cancel, nil
 }
 
@@ -53,7 +57,8 @@ func (c *Client) StartSession(ctx context.Context, query Query) (session context
 // sentAt is a result of [time.Now] from before that check.
 //
 // It blocks only if decision expires within Config.SessionExpiryMargin plus 500 ms. It then
-// waits for one Explain call, which shows whether another grant or membership takes over.
+// waits for one Explain call, which shows whether another grant or membership takes over,
+// and for another check if that call has failed and decision has expired.
 func (c *Client) ContinueSession(
 	ctx context.Context,
 	query Query,
@@ -70,6 +75,12 @@ func (c *Client) ContinueSession(
 	if s.allow.getExpiry()-readClock() < c.config.SessionExpiryMargin+explainDuration {
 		s.waitForLatestAllow()
 	}
+	if !s.isExplained && s.allow.getExpiry() <= readClock() {
+		if err := s.replaceExpiredAllow(); err != nil {
+			s.cancel(err)
+			return s.ctx, func() {}
+		}
+	}
 	remaining := s.allow.getExpiry() - readClock()
 	if remaining <= 0 {
 		s.endBeforeExpiry()
@@ -82,6 +93,20 @@ func (c *Client) ContinueSession(
 		timer.Stop()
 		s.cancel(nil)
 	}
+}
+
+// replaceExpiredAllow checks a session that is not monitored yet. The check no longer names the expired grant.
+func (s *session) replaceExpiredAllow() error {
+	sentAt := readClock()
+	decision, err := s.client.Check(s.ctx, s.query)
+	if err != nil {
+		return err
+	}
+	if !decision.Allowed {
+		return newDenial(s.query, decision.Reason)
+	}
+	s.allow = allow{Decision: decision, sentAt: sentAt}
+	return nil
 }
 
 func newDenial(query Query, reason Reason) error {
@@ -131,12 +156,19 @@ type session struct {
 func (s *session) endBeforeExpiry() {
 	s.client.sessions.mutex.Lock()
 	defer s.client.sessions.mutex.Unlock()
-	s.denyAccess(Expired)
+	if s.isExplained {
+		s.denyAccess(Expired)
+	} else {
+		s.cancelWithExpiry(newError(ReasonDecisionPending, "the access expires, and no Explain call has shown whether another grant takes over"))
+	}
 }
 
 // denyAccess requires sessionMonitor.mutex.
-func (s *session) denyAccess(reason Reason) {
-	remaining, cause := s.allow.getExpiry()-readClock(), newDenial(s.query, reason)
+func (s *session) denyAccess(reason Reason) { s.cancelWithExpiry(newDenial(s.query, reason)) }
+
+// cancelWithExpiry adds MetadataExpiresIn to cause. It requires sessionMonitor.mutex.
+func (s *session) cancelWithExpiry(cause error) {
+	remaining := s.allow.getExpiry() - readClock()
 	AsError(cause).Metadata = map[string]string{MetadataExpiresIn: remaining.String()}
 	s.cancel(cause)
 }
@@ -153,6 +185,8 @@ func (s *session) needsLatestAllow(now time.Duration) bool {
 func (s *session) joinMonitor() {
 	s.expiryTimer = time.AfterFunc(s.deadline-readClock(), s.endBeforeExpiry)
 	s.client.sessions.addSession(s)
+	// A session has a second to fail over, which leaves no time for a handshake.
+	s.client.router.requireStandbys()
 	unregister := context.AfterFunc(s.client.lifetime, func() { s.cancel(errClosed) })
 	context.AfterFunc(s.ctx, func() {
 		unregister()

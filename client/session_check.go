@@ -34,6 +34,8 @@ type recheckState struct {
 	impact                   model.Impact
 	checkedAt                time.Duration
 	isChecking, isExplaining bool
+	// isExplained is true once an Explain call was answered. Until then a longer grant than the known one can allow.
+	isExplained bool
 	// impactClearedAt is the latest checkedAt of a check that followed a change.
 	impactClearedAt time.Duration
 	// checkError is that of the last check.

@@ -7,8 +7,11 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/model"
 )
 
 // newAllow returns an allow that was decided at this moment, after a wait of latency.
@@ -78,4 +81,61 @@ func TestEveryDenialOfASessionNamesItsRemainingTime(t *testing.T) {
 	s.finishCheck(allow{}, &Error{Metadata: map[string]string{"suspended_subject": "alice"}}, s.impact)
 	remaining, _ := time.ParseDuration(AsError(context.Cause(s.ctx)).Metadata[MetadataExpiresIn])
 	testutil.RequireEqual(t, "remaining time", remaining.Round(time.Hour), time.Hour)
+}
+
+func TestSessionEndsAsExpiredOnlyAfterAnExplain(t *testing.T) {
+	for _, isExplained := range []bool{false, true} {
+		s := newConfirmedSession(t, newAllow("g", time.Now().Add(time.Hour), 0))
+		s.isExplained = isExplained
+		s.endBeforeExpiry()
+		cause := context.Cause(s.ctx)
+		testutil.RequireEqual(t, "matches ErrDenied", errors.Is(cause, ErrDenied), isExplained)
+		testutil.RequireEqual(t, "is retryable", AsError(cause).IsRetryable(), !isExplained)
+		testutil.RequireEqual(t, "has the remaining time", AsError(cause).Metadata[MetadataExpiresIn] != "", true)
+	}
+}
+
+// newSessionWithSuccessor returns a session whose grant expires in 5 s, after an Explain with an interval of 10 ms
+// has listed a candidate that starts overlap before that. outlastsExpiry is true if the session relies on that candidate.
+func newSessionWithSuccessor(t *testing.T, reason Reason, overlap time.Duration, path []*pb.PathLink) (s *session, outlastsExpiry bool) {
+	now := time.Now()
+	expiresAt := now.Add(5 * time.Second)
+	s = newConfirmedSession(t, newAllow("first", expiresAt, 0))
+	s.adoptLatestAllow(&pb.ExplainResponse{
+		Decision: &pb.CheckResponse{
+			Allowed: true, Reason: Allowed, GrantId: "first", ExpiresAt: timestamppb.New(expiresAt),
+			Interval: &pb.Interval{Earliest: timestamppb.New(now.Add(-10 * time.Millisecond)), Latest: timestamppb.New(now)},
+		},
+		Candidates: []*pb.ExplainedGrant{{
+			Reason: reason, ExpiresAt: timestamppb.New(expiresAt.Add(time.Hour)), Path: path,
+			Chain: []*pb.Grant{{GrantId: "second", NotBefore: timestamppb.New(expiresAt.Add(-overlap))}},
+		}},
+	}, convertToClock(now))
+	return s, s.deadline > convertToClock(expiresAt.Add(time.Minute))
+}
+
+func TestScheduledGrantTakesOverOnlyIfChecksAllowThroughout(t *testing.T) {
+	for name, test := range map[string]struct {
+		reason          Reason
+		overlap         time.Duration
+		expectsTakeover bool
+	}{
+		"short overlap":               {NotYetValid, 200 * time.Millisecond, true},
+		"starting grant":              {ValidityUncertain, 5 * time.Second, true},
+		"overlap within the interval": {NotYetValid, 10 * time.Millisecond, false},
+		"gap":                         {NotYetValid, -time.Millisecond, false},
+		"revoked grant":               {Revoked, time.Second, false},
+		"other action":                {NoGrant, time.Second, false},
+	} {
+		_, outlastsExpiry := newSessionWithSuccessor(t, test.reason, test.overlap, nil)
+		testutil.RequireEqual(t, name+": the session outlasts the expiry", outlastsExpiry, test.expectsTakeover)
+	}
+}
+
+func TestSessionWithAScheduledGrantDependsOnTheDelegatorsOfBoth(t *testing.T) {
+	for _, grantID := range []string{"first", "second"} {
+		s, _ := newSessionWithSuccessor(t, NotYetValid, time.Second, nil)
+		s.origin, s.impact = origin{grantID: grantID, isComplete: true}, model.EndsDelegatedAllow
+		testutil.RequireEqual(t, "a check is due although the origin of "+grantID+" is known", s.isAffected(), true)
+	}
 }

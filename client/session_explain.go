@@ -26,16 +26,38 @@ func (s *session) waitForLatestAllow() {
 		defer cancel()
 		sentAt := readClock()
 		response, err := c.Explain(ctx, s.query)
-		decision, _ := findLatestAllow(response)
-		return allow{Decision: decision, sentAt: sentAt}, err
+		return allow{Decision: findContinuousAllow(response), sentAt: sentAt}, err
 	})
 	select {
 	case result := <-results:
+		s.isExplained = isAnswered(result.Err)
 		if latest := result.Val.(allow); latest.Allowed && latest.getExpiry() > s.allow.getExpiry() {
 			s.allow = latest
 		}
 	case <-s.ctx.Done():
 	}
+}
+
+// isAnswered reports whether a call that returned err has an answer, which can be a refusal.
+func isAnswered(err error) bool { return err == nil || !AsError(err).IsRetryable() }
+
+// findContinuousAllow is findLatestAllow, extended by a scheduled grant that checks allow before that one expires.
+// The result then has no GrantID, because it depends on both grants and the origin of one does not suffice.
+// A grant of a group does not count, because response omits the starts of the memberships.
+func findContinuousAllow(response *pb.ExplainResponse) Decision {
+	decision, _ := findLatestAllow(response)
+	maxStart := decision.ExpiresAt.Add(-decision.Latest.Sub(decision.Earliest))
+	for _, candidate := range response.GetCandidates() {
+		isScheduled := candidate.GetReason() == NotYetValid || candidate.GetReason() == ValidityUncertain
+		if !decision.Allowed || !isScheduled || len(candidate.GetPath()) > 0 || len(candidate.GetChain()) == 0 {
+			continue
+		}
+		expiresAt := candidate.GetExpiresAt().AsTime()
+		if candidate.GetChain()[0].GetNotBefore().AsTime().Before(maxStart) && expiresAt.After(decision.ExpiresAt) {
+			decision.GrantID, decision.ExpiresAt = "", expiresAt
+		}
+	}
+	return decision
 }
 
 // explainCheck finds the allowing grant that expires last, and its origin. It runs
@@ -50,6 +72,7 @@ func (s *session) explainCheck() {
 		sentAt := readClock()
 		response, err := s.client.Explain(s.ctx, s.query)
 		monitor.mutex.Lock()
+		s.isExplained = s.isExplained || isAnswered(err)
 		// A later check has cleared the impact of changes that the response can lack.
 		isCurrent := err != nil || s.impactClearedAt < sentAt
 		if isCurrent {
@@ -71,7 +94,7 @@ func (s *session) explainCheck() {
 }
 
 func (s *session) adoptLatestAllow(response *pb.ExplainResponse, sentAt time.Duration) {
-	if decision, _ := findLatestAllow(response); decision.Allowed && s.needsLatestAllow(sentAt) {
+	if decision := findContinuousAllow(response); decision.Allowed && s.needsLatestAllow(sentAt) {
 		latest := allow{Decision: decision, sentAt: sentAt}
 		s.adoptAllow(latest, (readClock()+latest.getExpiry())/2)
 	}
@@ -84,7 +107,7 @@ func (s *session) findOrigin(response *pb.ExplainResponse, grantID string) {
 	for grant.GetParentGrantId() != "" {
 		found.delegators = append(found.delegators, grant.GetIssuer())
 		response, err := s.client.Explain(s.ctx, Query{Subject: grant.GetIssuer(), Action: s.query.Action, Resource: s.query.Resource})
-		if err != nil && AsError(err).IsRetryable() {
+		if !isAnswered(err) {
 			return
 		}
 		grant = findCandidate(response, grant.GetParentGrantId())

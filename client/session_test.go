@@ -9,6 +9,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/model/apierror"
 )
 
 // continueExpiringSession starts a session whose first check has named a grant with the given remaining time.
@@ -58,4 +59,42 @@ func TestSessionThatStartsJustBeforeTheLastExpiryEnds(t *testing.T) {
 			t.Errorf("with %v remaining the session has the cause %v, expected EXPIRED", remaining, cause)
 		}
 	}
+}
+
+// continueExpiredSession starts a session whose first check has named a grant that expires now.
+func continueExpiredSession(t *testing.T, sdk *client.Client, subject string) (cause error) {
+	now := time.Now()
+	decision := client.Decision{Allowed: true, Reason: client.Allowed, ExpiresAt: now, Earliest: now, Latest: now}
+	session, cancel := sdk.ContinueSession(t.Context(), client.Query{Subject: subject, Action: "read", Resource: "logs"}, decision, now)
+	defer cancel()
+	return context.Cause(session)
+}
+
+func TestTimeoutOfTheFirstExplainIsNoDenial(t *testing.T) {
+	cluster := newFakeCluster(t)
+	cluster.config.CheckTimeout = time.Nanosecond
+	cluster.addReplica("a1").isPaused.Store(true)
+	if cause := continueExpiredSession(t, cluster.newClient(), "user:renewed"); cause == nil || !client.AsError(cause).IsRetryable() {
+		t.Errorf("the session has the cause %v, expected a retryable error", cause)
+	}
+}
+
+func TestCheckDecidesAnExpiredSessionWhoseFirstExplainFails(t *testing.T) {
+	cluster := newFakeCluster(t)
+	cluster.config.CheckTimeout, cluster.config.CallTimeout = testTimeout, 50*time.Millisecond
+	cluster.addReplica("a1").onExplain = func() error { return apierror.New(apierror.Overloaded, "Explain is shed") }
+	sdk := cluster.newReadyClient()
+	testutil.RequireNoError(t, continueExpiredSession(t, sdk, "user:renewed"))
+	testutil.RequireEqual(t, "denial of user:mallory", errors.Is(continueExpiredSession(t, sdk, "user:mallory"), client.ErrDenied), true)
+}
+
+func TestMonitoredSessionConnectsAStandby(t *testing.T) {
+	cluster := newFakeCluster(t)
+	cluster.config.DisableRemoteStandby, cluster.config.HedgeDelay, cluster.config.SessionGracePeriod = true, testTimeout, testTimeout
+	cluster.addReplica("a1")
+	b1 := cluster.addReplica("b1")
+	_, cancel, err := cluster.newReadyClient().StartSession(t.Context(), aliceQuery)
+	testutil.RequireNoError(t, err)
+	defer cancel()
+	testutil.WaitUntil(t, testTimeout, "b1 has a stream", func() bool { return b1.streamCount.Load() > 0 })
 }

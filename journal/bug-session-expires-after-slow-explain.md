@@ -1,10 +1,13 @@
-# A session that starts just before a takeover ends if Explain is slow
+# A session that started just before a takeover ended as `EXPIRED` if Explain was slow
 
-An independent model tester of the promises found it in histories of overloaded clusters. It is open.
+An independent model tester of the promises found it in histories of overloaded clusters.
 
 - **Symptom.** Eight sessions ended with `EXPIRED` although a longer grant allowed. The seven that were examined lasted 0.4 to 1.1 s.
-- **Cause.** A check names the oldest allowing grant, and only `Explain` finds the longer one. If that call times out or answers after the
-  deadline, the session ends as if no other grant existed: `waitForLatestAllow` drops the error. The test shows this path. That the eight sessions took it is inferred from their timing.
-- **Why it is open.** Ending the session is a trade-off: it would otherwise outlast the only expiry that it knows. The cause `EXPIRED` is wrong, because the cluster
-  did not decide. A fix is possible and was not attempted: report the error of `Explain`, or check again before the session starts.
-- **Test.** `TestKnownIssueTimeoutOfTheFirstExplainEndsASessionAsExpired`
+- **Cause.** A check names the oldest allowing grant, and only `Explain` finds the longer one. If that call failed or answered after the
+  deadline, the session ended as if no other grant existed. That the eight sessions took this path is inferred from their timing.
+- **Fix.** If the first `Explain` fails and the known grant has expired, another check decides, and `StartSession` returns its error.
+  A session that reaches its deadline before any `Explain` has answered still ends, because it may not outlast the only expiry that it knows.
+  Its cause is then `DECISION_PENDING`, which is no denial. `exec` exits with 75 for it, and still sends `SIGKILL` before the expiry.
+- **Cost.** Such a start can block for two check timeouts.
+- **Test.** `TestTimeoutOfTheFirstExplainIsNoDenial`, `TestCheckDecidesAnExpiredSessionWhoseFirstExplainFails`, `TestSessionEndsAsExpiredOnlyAfterAnExplain`,
+  `TestKillDelayEndsBeforeTheExpiryOfAnUndecidedSession`

@@ -157,10 +157,11 @@ func retryWhileUndecided(ctx context.Context, timeout time.Duration, attempt fun
 
 // limitKillDelay keeps SIGKILL before the expiry of a session that began within its margin.
 func limitKillDelay(killDelay time.Duration, cause error) time.Duration {
-	if !errors.Is(cause, client.ErrDenied) {
+	failure, isClientError := errors.AsType[*client.Error](cause)
+	if !isClientError {
 		return killDelay
 	}
-	remaining, err := time.ParseDuration(client.AsError(cause).Metadata[client.MetadataExpiresIn])
+	remaining, err := time.ParseDuration(failure.Metadata[client.MetadataExpiresIn])
 	if err != nil {
 		return killDelay
 	}

@@ -25,3 +25,9 @@ func TestFirstCheckOfASessionIsRepeatedWhileUndecided(t *testing.T) {
 		}
 	})
 }
+
+func TestKillDelayEndsBeforeTheExpiryOfAnUndecidedSession(t *testing.T) {
+	cause := &client.Error{Reason: client.ReasonDecisionPending, Metadata: map[string]string{client.MetadataExpiresIn: "1s"}}
+	testutil.RequireEqual(t, "kill delay", limitKillDelay(time.Hour, cause), time.Second-client.DefaultSessionExpiryMargin)
+	testutil.RequireEqual(t, "kill delay without a cause", limitKillDelay(time.Hour, nil), time.Hour)
+}
