@@ -15,7 +15,7 @@ const (
 	pacedHandshakeShare = 0.25
 	// maxHandshakeCost bounds a sample, which can include a pause of the process.
 	maxHandshakeCost = 20 * time.Millisecond
-	// One in turnsPerOldestWaiter turns goes to the oldest waiter. It has outlasted the timeouts of its host's checks, and can be a revocation.
+	// One in turnsPerOldestWaiter turns goes to the oldest waiter, which has outlasted the checks and can be a revocation.
 	turnsPerOldestWaiter = 16
 )
 
