@@ -153,6 +153,10 @@ func (r *replay) planWrites(ctx context.Context) ([]*pb.Write, error) {
 	if err != nil {
 		return nil, err
 	}
+	userRenames, err := r.listUserRenames(ctx)
+	if err != nil {
+		return nil, err
+	}
 	formerUsers, err := r.listFormerUsers(ctx)
 	if err != nil {
 		return nil, err
@@ -168,7 +172,7 @@ func (r *replay) planWrites(ctx context.Context) ([]*pb.Write, error) {
 	var byID []*pb.Write
 	byName := r.listRetentionWrites()
 	for _, write := range slices.Concat(
-		r.own.reimportRemovals, inactiveUsers, r.lost.revocations, deactivations, formerUsers, inactiveReuses,
+		r.own.reimportRemovals, userRenames, inactiveUsers, r.lost.revocations, deactivations, formerUsers, inactiveReuses,
 		renames, r.listNodeRemovals(), reversals,
 	) {
 		if write, err = r.convertToClusterFormat(ctx, write); err != nil {

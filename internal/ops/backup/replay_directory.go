@@ -52,9 +52,10 @@ func (r *replay) findByAttribute(
 // listDeactivations deactivates each user whose deactivation or rename was lost, because a reinstatement would give its groups
 // to whoever has its old subject. If another user has taken that subject, it deletes the entry, so that the next push is a reuse.
 func (r *replay) listDeactivations(ctx context.Context) (writes []*pb.Write, err error) {
-	versionsByID, lastIDsBySubject := map[string][]userVersion{}, map[string]string{}
+	versionsByID, versionsBySubject := map[string][]userVersion{}, map[string][]userVersion{}
 	for _, version := range r.lost.userVersions {
-		lastIDsBySubject[version.Target] = version.EntryId
+		lowercase := model.LowercaseASCII(version.Target)
+		versionsBySubject[lowercase] = append(versionsBySubject[lowercase], version)
 		if !r.own.changedEntryIDs[version.EntryId] {
 			versionsByID[version.EntryId] = append(versionsByID[version.EntryId], version)
 		}
@@ -62,7 +63,7 @@ func (r *replay) listDeactivations(ctx context.Context) (writes []*pb.Write, err
 	users, err := r.findEntries(ctx, pb.DirectoryEntry_USER, slices.Sorted(maps.Keys(versionsByID))...)
 	reuseIndexesByID := r.findLastReuseIndexes()
 	for _, user := range users {
-		isReused := cmp.Or(lastIDsBySubject[user.Target], user.EntryId) != user.EntryId
+		isReused := r.hasLaterUser(user, versionsBySubject[model.LowercaseASCII(user.Target)])
 		if !isReused && reuseIndexesByID[user.EntryId] == 0 && slices.ContainsFunc(versionsByID[user.EntryId], r.isCreatedByReplay) {
 			continue
 		}
@@ -79,6 +80,70 @@ func (r *replay) listDeactivations(ctx context.Context) (writes []*pb.Write, err
 		}
 	}
 	return writes, err
+}
+
+// hasLaterUser reports whether another entry had the subject of user after the cluster's version of user.
+// versions has, in order, the lost ones with any spelling of that subject. The letter case matters unless a subject is from its userName.
+func (r *replay) hasLaterUser(user *pb.DirectoryEntry, versions []userVersion) bool {
+	for _, version := range slices.Backward(versions) {
+		if version.EntryId == user.EntryId {
+			if r.isCreatedByReplay(version) {
+				return false
+			}
+		} else if version.Target == user.Target || strings.HasSuffix(version.Target, version.Name) && strings.HasSuffix(user.Target, user.Name) {
+			return true
+		}
+	}
+	return false
+}
+
+// listUserRenames repeats each change of a userName that kept the subject. Otherwise a push would match a later user of the
+// old name with the restored entry, and give it that one's groups. A user whose last name is still in use gets a temporary name.
+// The writes must precede every other change of these entries.
+func (r *replay) listUserRenames(ctx context.Context) (writes []*pb.Write, err error) {
+	if r.getClusterFormat() < tables.Format3 {
+		return nil, nil // The deactivation is a write with a revision too.
+	}
+	lastVersionsByID := map[string]userVersion{}
+	for _, version := range r.lost.userVersions {
+		if !r.lost.deletedUserIDs[version.EntryId] && !r.own.changedEntryIDs[version.EntryId] {
+			lastVersionsByID[version.EntryId] = version
+		}
+	}
+	users, err := r.findEntries(ctx, pb.DirectoryEntry_USER, slices.Sorted(maps.Keys(lastVersionsByID))...)
+	if err != nil {
+		return nil, err
+	}
+	users = slices.DeleteFunc(users, func(user *pb.DirectoryEntry) bool {
+		last := lastVersionsByID[user.EntryId]
+		return last.Target != user.Target || model.LowercaseASCII(last.Name) == model.LowercaseASCII(user.Name)
+	})
+	var names []string
+	for _, user := range users {
+		names = append(names, lastVersionsByID[user.EntryId].Name)
+	}
+	isNameUsed, err := r.findUsedNames(ctx, names)
+	for index, user := range users {
+		name := names[index]
+		if isNameUsed[model.LowercaseASCII(name)] {
+			name = getTemporaryName(user)
+		}
+		if name != user.Name {
+			user.Name = name
+			writes = append(writes, newEntryReplacement(user))
+		}
+	}
+	return writes, err
+}
+
+// findUsedNames returns the lowercase form of each of names that a user of the cluster has.
+func (r *replay) findUsedNames(ctx context.Context, names []string) (map[string]bool, error) {
+	users, err := r.findByAttribute(ctx, pb.DirectoryEntry_USER, pb.DirectoryEntry_NAME, names...)
+	isNameUsed := map[string]bool{}
+	for _, user := range users {
+		isNameUsed[model.LowercaseASCII(user.Name)] = true
+	}
+	return isNameUsed, err
 }
 
 // listFormerUsers creates and deletes an inactive entry for each subject that a user got and
@@ -155,11 +220,7 @@ func (r *replay) listInactiveUsers(ctx context.Context) (writes, reuses []*pb.Wr
 	for _, user := range usersBySubject {
 		names = append(names, user.Name)
 	}
-	namesakes, err := r.findByAttribute(ctx, pb.DirectoryEntry_USER, pb.DirectoryEntry_NAME, names...)
-	isNameUsed := map[string]bool{}
-	for _, user := range namesakes {
-		isNameUsed[model.LowercaseASCII(user.Name)] = true
-	}
+	isNameUsed, err := r.findUsedNames(ctx, names)
 	isCreated := map[string]bool{}
 	for _, version := range r.lost.userVersions {
 		isCreated[version.EntryId] = isCreated[version.EntryId] || version.Revision == 0
@@ -261,8 +322,8 @@ func (r *replay) listGroupRenames(ctx context.Context) ([]*pb.Write, error) {
 	return append(temporaryRenames, finalRenames...), err
 }
 
-func getTemporaryName(group *pb.DirectoryEntry) string {
-	return fmt.Sprintf("renaming-%x", sha256.Sum256([]byte(group.EntryId)))
+func getTemporaryName(entry *pb.DirectoryEntry) string {
+	return fmt.Sprintf("renaming-%x", sha256.Sum256([]byte(entry.EntryId)))
 }
 
 func (r *replay) getClusterFormat() tables.Format {

@@ -123,3 +123,94 @@ func TestReplayAcceptsRevertedRenamesOfGroups(t *testing.T) {
 		testutil.RequireEqual(t, "names", page.Entries[0].Name+" "+page.Entries[1].Name, "g0 next")
 	}
 }
+
+// formatNamedUserWrite returns the write of a user whose external ID is its entry ID.
+func formatNamedUserWrite(entryID, name, subject string, isActive bool, revision int) string {
+	return fmt.Sprintf(`put_directory_entry {entry {kind: USER entry_id: %q external_id: %[1]q name: %q target: %q active: %t revision: %d}}`,
+		entryID, name, subject, isActive, revision)
+}
+
+func runAdminWrites(f *statetest.Fixture, writes ...string) {
+	f.Helper()
+	for _, write := range writes {
+		f.RunWrite("admin", "%s", write)
+	}
+}
+
+func TestReplayDeletesAUserWhoseNamePassedToAnother(t *testing.T) {
+	putUser := func(entryID, name string, isActive bool, revision int) string {
+		return formatNamedUserWrite(entryID, name, name, isActive, revision)
+	}
+	const deletion = `deprovision {kind: USER entry_id: "v"}`
+	rename := putUser("u", "erin", true, 1)
+	for name, test := range map[string]struct {
+		lostWrites    []string
+		expectedUsers string
+	}{
+		"interim user":                 {[]string{rename, putUser("v", "Dana", true, 0), deletion, putUser("u", "Dana", true, 2)}, ""},
+		"interim user in another case": {[]string{rename, putUser("v", "dana", true, 0), deletion, putUser("u", "Dana", true, 2)}, ""},
+		"inactive successor in another case": {
+			[]string{putUser("u", "Dana", true, 1), putUser("u", "erin", true, 2), putUser("v", "dana", true, 0), putUser("v", "dana", false, 1)},
+			"dana active=false",
+		},
+		"no other user": {[]string{rename, putUser("u", "Dana", true, 2)}, "Dana active=false"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) { runAdminWrites(f, putUser("u", "Dana", true, 0)) })
+			runAdminWrites(lost, test.lostWrites...)
+			acceptDataLoss(own)
+			for range 2 {
+				testutil.RequireNoError(t, replayHistory(lost, own))
+				testutil.RequireEqual(t, "users", describeUsers(own), test.expectedUsers)
+			}
+			own.AcceptGrantsAsRecovery()
+			if test.expectedUsers == "" {
+				runAdminWrites(own, putUser("w", "Dana", true, 0))
+			}
+			isReused := func(f *statetest.Fixture) bool { return f.Machine.GetSummary().Access.GetReuse("dana").Index != 0 }
+			testutil.RequireEqual(t, "dana is reused", isReused(own), isReused(lost))
+		})
+	}
+}
+
+func TestReplayFreesTheFormerNameOfAUserThatKeptItsSubject(t *testing.T) {
+	putUser := func(entryID, name string, isActive bool, revision int) string {
+		return formatNamedUserWrite(entryID, name, "id-"+entryID, isActive, revision)
+	}
+	for _, format := range []tables.Format{tables.Format3, tables.LatestFormat} {
+		lost, own := newForkedHistories(t, format, func(f *statetest.Fixture) {
+			runAdminWrites(f, putUser("1", "a", true, 0), putUser("2", "b", true, 0), putUser("3", "c", true, 0))
+			f.IssueGrant("id-1", time.Hour)
+			f.IssueGrant("id-2", time.Hour)
+		})
+		runAdminWrites(lost, putUser("1", "d", true, 1), putUser("2", "a", false, 1), putUser("3", "c", true, 1), putUser("4", "b", true, 0))
+		acceptDataLoss(own)
+		testutil.RequireNoError(t, replayHistory(lost, own))
+		describeNames := func() (description string) {
+			page, err := stateCluster{own}.ListDirectoryEntries(t.Context(), &pb.ListDirectoryEntriesRequest{Kind: pb.DirectoryEntry_USER})
+			testutil.RequireNoError(t, err)
+			for _, user := range page.Entries {
+				description += fmt.Sprintf("%s=%.8s,%t ", user.EntryId, user.Name, user.Active)
+			}
+			return description
+		}
+		testutil.RequireEqual(t, "users", describeNames(), "1=d,true 2=renaming,false 3=c,true ")
+		testutil.RequireNoError(t, replayHistory(lost, own))
+		testutil.RequireEqual(t, "users after a second replay", describeNames(), "1=d,true 2=a,false 3=c,true ")
+		own.AcceptGrantsAsRecovery()
+		own.ExpectCheck("id-1", "docs/a", pb.Reason_ALLOWED)
+		own.ExpectCheck("id-2", "docs/a", pb.Reason_REVOKED)
+	}
+}
+
+func TestReinstatementAfterAReplayAdmitsAUserWhoseNameChangedInLetterCase(t *testing.T) {
+	lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+		runAdminWrites(f, formatNamedUserWrite("u", "Dana", "Dana", true, 0))
+	})
+	runAdminWrites(lost, formatNamedUserWrite("u", "dana", "dana", true, 1))
+	recoverHistory(lost, own)
+	runAdminWrites(own, formatNamedUserWrite("u", "dana", "dana", true, 2), `reinstate_subject {subject: "dana"}`)
+	for subject, expected := range map[string]bool{"dana": false, "Dana": true} {
+		testutil.RequireEqual(t, subject+" is refused", own.Machine.GetSummary().Access.IsSuspendedInAnyCase(subject), expected)
+	}
+}

@@ -118,6 +118,10 @@ func findProvisioner(e *execution.Context, membershipIDs []model.ID) string {
 // would never add it again. The assignments of a provisioner that has been shut out are stale, and restore nothing.
 func restoreAfterReinstatement(e *execution.Context, subject string) {
 	user := e.GetUserTable().GetEntry(pb.DirectoryEntry_TARGET, subject)
+	if user.Active {
+		// The user may have been offboarded under another spelling, which its activation could not admit during this suspension.
+		e.AdmitCaseVariants(subject)
+	}
 	provisioner := &wire.Caller{Subject: e.GetAssignments(user.EntryId).Provisioner}
 	if policy := e.Summary.Access; user.Active && policy.HasRole(provisioner, access.RoleProvisioner) &&
 		!policy.IsSuspended(provisioner.Subject) {
