@@ -8,3 +8,5 @@ Found by the simulator, in a sweep that a model ran.
 - **Cost.** While a witness has stepped, intervals are as wide as without that voter.
 - **Test.** `TestSteppedWitnessesConfirmNoDriftingWitness`, with a mutant, and `TestSteppedWitnessesLetNoSlowWitnessMoveABaseline`.
 - **Regression.** In a seed that another model ran, a freeze of 43 ms gave a correct witness a step. Beside a dead witness, a drifting one then made two healthy voters refuse. The rule now widens an interval only up to the local baseline (`TestDriftingWitnessWidensNoIntervalAfterAShortFreeze`).
+- **Second path.** A seed of `TestStepSeeds` later missed true time by up to 8 ms. A check under a lease lowers its upper bound by retained evidence, and that quorum still counted the stepped witnesses.
+  It no longer does (`TestSteppedWitnessesConfirmNoRetainedUpperBound`, with a mutant).

@@ -262,4 +262,16 @@ var clockStepMutants = []mutant{
 		scenario:        "TestCorrectAcceptedTimeEndsNoCoverOfAWrongStep",
 		expectedFailure: wrongTimeAdmitted,
 	},
+	{
+		name:            "a rebooted voter adopts the first baseline",
+		edits:           []edit{{voterBaselinesFile, "return !voter.hasReplied", "return false"}},
+		scenario:        "TestRebootedVotersAdoptNoFrozenBaselineThatArrivesFirst",
+		expectedFailure: wrongTimeAdmitted,
+	},
+	{
+		name:            "stepped witnesses confirm a retained upper bound",
+		edits:           []edit{{"protocol/clock/upper_bound.go", " && !origin.hasStep", ""}},
+		scenario:        "TestSteppedWitnessesConfirmNoRetainedUpperBound",
+		expectedFailure: intervalMissesTime,
+	},
 }

@@ -200,3 +200,15 @@ func TestDriftingWitnessWidensNoIntervalAfterAShortFreeze(t *testing.T) {
 		}
 	}
 }
+
+// The witnesses that have stepped back would confirm the upper bound of c1 in the retained evidence of a check under a lease.
+func TestSteppedWitnessesConfirmNoRetainedUpperBound(t *testing.T) {
+	const step = -300 * time.Millisecond
+	s := newScenario(t, Options{Seed: 1})
+	s.allowCoveredStep(step)
+	setWitnessFaults(s.getMachines("a1", "a2"), witness.Fault{Offset: step})
+	s.runFor(evidenceLifetime)
+	s.getMachine("c1").setWitnessFault(witness.Fault{DriftPPM: -20_000})
+	s.streamChecks(s.machines, 3*time.Second, ignoreCheck)
+	s.runFor(3 * time.Second)
+}

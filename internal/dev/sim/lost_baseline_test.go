@@ -63,3 +63,19 @@ func TestTimePassesAcrossRebootsOfAllMachinesInAClockOutage(t *testing.T) {
 		}
 	}
 }
+
+// The step agrees with the baseline of the frozen voter, whose reply reaches the rebooted voters before that of c1.
+func TestRebootedVotersAdoptNoFrozenBaselineThatArrivesFirst(t *testing.T) {
+	const freezeDuration = 4 * time.Second
+	s := newScenario(t, Options{Seed: 1, MayFreeze: true, MarkBeyondRestore: true})
+	frozen := s.getMachines("a2")
+	setWitnessFaults(frozen, witness.Fault{Mode: witness.ModeSilent})
+	s.freezeMachines(frozen, freezeDuration)
+	s.runFor(failoverTimeout)
+	s.setAllWitnessFaults(witness.Fault{Offset: -freezeDuration})
+	s.runFor(failoverTimeout)
+	for _, m := range s.getMachines("a1", "b1", "b2") {
+		m.bootMachine()
+	}
+	s.expectClockRefusals(2 * failoverTimeout)
+}

@@ -33,6 +33,7 @@ func (s *source) updateRetained() {
 }
 
 // findUpperBound returns the upper bound of estimate with each remote voter's retained evidence in place of its latest.
+// A witness that contradicts its own baseline confirms no other, as in combineVotes.
 func (t *Tracker) findUpperBound(estimate *Estimate) upperBound {
 	var bounds quorumBounds
 	local := t.local.latest.advanceTo(estimate.reading)
@@ -43,7 +44,7 @@ func (t *Tracker) findUpperBound(estimate *Estimate) upperBound {
 	for index := range t.remotes {
 		origin := &t.remotes[index]
 		retained := origin.retained.advanceTo(estimate.reading)
-		if origin.isVoter && retained.isLive() && retained.maxAge < preferredAgeLimit {
+		if origin.isVoter && !origin.hasStep && retained.isLive() && retained.maxAge < preferredAgeLimit {
 			bounds.addInterval(retained.getInterval())
 			result.maxAge, result.round = max(result.maxAge, retained.maxAge), min(result.round, origin.retainedRound)
 		}
