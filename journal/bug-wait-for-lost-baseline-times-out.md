@@ -7,5 +7,6 @@ Found by a model that read the code after an unexplained failure of `TestNoResta
 - **Cause.** A rebooted replica waited 200 ms for other baselines, and then trusted the witnesses, although its disk said that it had seen a step.
 - **Fix.** Such a replica offers no evidence and decides no check until it inherits a baseline, all other voters say that they have none, or an admin accepts the time.
 - **Cost.** If the other voters stay away, `accept-time` is needed even after the step is undone.
-- **Remains.** A step is followed once all five have lost their baselines. A replica also loses it if it ends between its witness's restart and the next save.
+- **Remains.** A step is followed once all five have lost their baselines.
 - **Test.** `TestThreeRebootsForgetNoStepWhileTheOtherVotersAreLate` with a mutant, and `TestAcceptedTimeEndsTheWaitForALostBaseline`.
+- **The timed wait** still has a purpose: without it, such a replica inherits only the first baseline that arrives, which can be a frozen voter's (`TestRebootedVotersAdoptNoFrozenBaselineThatArrivesFirst`, with a mutant).

@@ -274,4 +274,10 @@ var clockStepMutants = []mutant{
 		scenario:        "TestSteppedWitnessesConfirmNoRetainedUpperBound",
 		expectedFailure: intervalMissesTime,
 	},
+	{
+		name:            "a saved baseline ends with its witness",
+		edits:           []edit{{"protocol/clock/saved_baseline.go", "saved.GetBootId() == boot.PreviousID", "false"}},
+		scenario:        "TestRestartsDirectlyAfterThoseOfTheWitnessesForgetNoStep",
+		expectedFailure: wrongTimeAdmitted,
+	},
 }

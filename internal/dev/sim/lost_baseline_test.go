@@ -79,3 +79,22 @@ func TestRebootedVotersAdoptNoFrozenBaselineThatArrivesFirst(t *testing.T) {
 	}
 	s.expectClockRefusals(2 * failoverTimeout)
 }
+
+// Each replica marks the page of the new witness, and ends before it can save its baseline for that page.
+func TestRestartsDirectlyAfterThoseOfTheWitnessesForgetNoStep(t *testing.T) {
+	for _, step := range []time.Duration{-4 * time.Second, 20 * time.Second} {
+		t.Run(step.String(), func(t *testing.T) {
+			s := newScenario(t, Options{Seed: 1})
+			s.setAllWitnessFaults(witness.Fault{Offset: step})
+			s.runFor(failoverTimeout)
+			for _, m := range s.machines {
+				m.restartWitness()
+			}
+			s.runFor(time.Millisecond)
+			restartReplicas(s.machines)
+			s.expectClockRefusals(failoverTimeout)
+			s.setAllWitnessFaults(witness.Fault{})
+			s.requireNarrowIntervals()
+		})
+	}
+}

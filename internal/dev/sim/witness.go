@@ -28,6 +28,8 @@ type witnessState struct {
 	holdover *clock.LinearClock
 	// counterOffset continues the counter across witness restarts, as the production client does.
 	counterOffset time.Duration
+	// previousBoot is the boot before this one, once a replica has written it to the page.
+	previousBoot clock.WitnessBoot
 	// uptime is the machine's monotonic clock, which drives the device.
 	uptime clock.LinearClock
 }
@@ -57,7 +59,10 @@ func (p *process) GetWitnessBoot() clock.WitnessBoot {
 	if p.witness.holdover != nil {
 		return clock.WitnessBoot{}
 	}
-	return clock.WitnessBoot{ID: p.witness.bootID, CounterOffset: p.witness.counterOffset}
+	return clock.WitnessBoot{
+		ID: p.witness.bootID, CounterOffset: p.witness.counterOffset,
+		PreviousID: p.witness.previousBoot.ID, PreviousCounterOffset: p.witness.previousBoot.CounterOffset,
+	}
 }
 
 func (m *machine) setWitnessFault(fault witness.Fault) {
@@ -74,10 +79,11 @@ func (m *machine) killWitness() {
 // restartWitness blanks the page. A running replica writes its mark again.
 func (m *machine) restartWitness() {
 	w := &m.witness
+	previousBoot := clock.WitnessBoot{ID: w.bootID, CounterOffset: w.counterOffset}
 	if w.device != nil {
 		w.counterOffset = m.readCounter()
 	}
-	w.bootID, w.mark, w.holdover = m.cluster.random.Uint64(), nil, nil
+	w.bootID, w.mark, w.holdover, w.previousBoot = m.cluster.random.Uint64(), nil, nil, clock.WitnessBoot{}
 	w.links, w.runTime = savedLinks{}, w.runTime.ChangeRate(m.getUptime(), 1)
 	w.device = witness.NewDevice(witness.DeviceConfig{
 		ClusterID: clusterID, Node: m.name, BootID: w.bootID,
@@ -85,7 +91,7 @@ func (m *machine) restartWitness() {
 	}, m.getUptime())
 	m.setWitnessFault(w.fault)
 	if p := m.process; p != nil {
-		p.postEvent(func() { w.mark, w.links = p.mark, p.links })
+		p.postEvent(func() { w.mark, w.links, w.previousBoot = p.mark, p.links, previousBoot })
 	}
 }
 

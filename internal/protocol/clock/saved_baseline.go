@@ -14,6 +14,9 @@ type WitnessBoot struct {
 	ID uint64
 	// CounterOffset is Reading.Counter less the counter in the page.
 	CounterOffset time.Duration
+	// PreviousID and PreviousCounterOffset are the same for the boot before, if a replica process outlived that. Otherwise PreviousID is 0.
+	PreviousID            uint64
+	PreviousCounterOffset time.Duration
 }
 
 // GetSavedBaseline returns the baseline for TrackerConfig.SavedBaseline of the next process, or nil.
@@ -28,9 +31,12 @@ func (t *Tracker) GetSavedBaseline(boot WitnessBoot, now Reading) *wire.SavedBas
 	}
 }
 
-// LoadBaseline continues the previous process's baseline on both timebases, if the witness has run since.
+// LoadBaseline continues the previous process's baseline on both timebases, if the witness or that process has run since.
 func (t *Tracker) LoadBaseline(boot WitnessBoot) {
 	saved := t.config.SavedBaseline
+	if saved.GetBootId() == boot.PreviousID {
+		boot = WitnessBoot{ID: boot.PreviousID, CounterOffset: boot.PreviousCounterOffset}
+	}
 	if !t.baseline.isSet && saved.GetBaseline() != nil && saved.GetBootId() == boot.ID {
 		savedAt := Reading{Host: time.Duration(saved.GetHostNanos()), Counter: time.Duration(saved.GetCounterNanos()) + boot.CounterOffset}
 		t.baseline = newBaseline(decodeBaseline(saved.GetBaseline()), savedAt)

@@ -92,7 +92,10 @@ func (c *Client) GetBoot() clock.WitnessBoot {
 	if counter.page == nil {
 		return clock.WitnessBoot{}
 	}
-	return clock.WitnessBoot{ID: counter.page.bootID, CounterOffset: counter.offset}
+	previousID, counterLag := counter.page.readPreviousBoot()
+	return clock.WitnessBoot{
+		ID: counter.page.bootID, CounterOffset: counter.offset, PreviousID: previousID, PreviousCounterOffset: counter.offset + counterLag,
+	}
 }
 
 // CheckGeneration ends the process if its memory was restored from a snapshot. The replica calls it before each message.
@@ -179,8 +182,12 @@ func (c *Client) attachPage(witness *connection) (uint64, error) {
 		if err != nil {
 			return 0, err
 		}
-		// The links precede the mark, because a mark without links denotes an earlier release.
+		previousView := c.pageView
 		c.switchCounter(next)
+		if c.page != nil {
+			next.writePreviousBoot(c.page.bootID, previousView.offset-c.pageView.offset)
+		}
+		// The links precede the mark, because a mark without links denotes an earlier release.
 		if c.links != nil {
 			c.storeLinks(next)
 		}

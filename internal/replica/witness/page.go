@@ -54,6 +54,10 @@ type pageLayout struct {
 	// Read and written by the owner of the lock.
 	linkGeneration atomic.Uint64
 	links          [2]linkSlot
+
+	// Written once, by a replica that was attached to the page of the previous witness. previousCounterLag is this counter less that page's.
+	previousCounterLag atomic.Int64
+	previousBootID     atomic.Uint64
 }
 
 // page is a mapping of the shared memory. It is unmapped by the garbage collector, because
@@ -130,6 +134,18 @@ func (p *page) readCounterClock() (counter clock.LinearClock) {
 	p.layout.counter.Load(&counter)
 	runtime.KeepAlive(p)
 	return counter
+}
+
+func (p *page) writePreviousBoot(bootID uint64, counterLag time.Duration) {
+	p.layout.previousCounterLag.Store(int64(counterLag))
+	p.layout.previousBootID.Store(bootID)
+	runtime.KeepAlive(p)
+}
+
+// readPreviousBoot returns the arguments of writePreviousBoot. bootID is 0 if that was not called.
+func (p *page) readPreviousBoot() (bootID uint64, counterLag time.Duration) {
+	defer runtime.KeepAlive(p)
+	return p.layout.previousBootID.Load(), time.Duration(p.layout.previousCounterLag.Load())
 }
 
 func (p *page) writeMark(mark []byte) {

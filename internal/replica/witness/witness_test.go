@@ -169,6 +169,33 @@ func TestClientFollowsWitnessRestart(t *testing.T) {
 	requireMark(t, options, "written while detached")
 }
 
+func TestPageContinuesTheCounterOfThePreviousWitness(t *testing.T) {
+	options := newOptions(t)
+	stopWitness := startWitness(t, options)
+	client := requireMark(t, options, "")
+	waitForPoll := startPolling(t, client)
+	waitForPoll(acceptAnyPoll)
+	first := client.GetBoot()
+	if first.PreviousID != 0 {
+		t.Errorf("PreviousID of the first boot is %d, expected 0", first.PreviousID)
+	}
+	stopWitness()
+	startWitness(t, options)
+	waitForPoll(func(poll clock.Poll) bool { return poll.BootID != first.ID })
+	second := client.GetBoot()
+	client.Close()
+
+	boot := requireMark(t, options, "").GetBoot()
+	if boot.PreviousID != first.ID {
+		t.Errorf("PreviousID is %d, expected %d", boot.PreviousID, first.ID)
+	}
+	// A second attachment to the first page can have changed its offset by the drift of the holdover.
+	lag, expected := boot.PreviousCounterOffset-boot.CounterOffset, first.CounterOffset-second.CounterOffset
+	if (lag - expected).Abs() > time.Millisecond {
+		t.Errorf("the offsets of the two counters differ by %v, expected %v", lag, expected)
+	}
+}
+
 func TestLateAttachReplacesStoredMark(t *testing.T) {
 	options := newOptions(t)
 	startWitness(t, options)
