@@ -4,5 +4,6 @@
 - **Symptom:** `revoke-subject` reported a match, and the membership's `revoked_index` moved.
 - **Cause:** a deletion revokes no membership, and only lists compensated.
 - **Fix:** the count skips them, and lists show the lower index.
-- **Cost:** none. A deletion in the same log entry is not ordered against the removal.
-- **Tests:** `TestRemovalDoesNotCountAMembershipOfADeletedGroup`.
+- **Cost:** none.
+- **In one entry:** another such tester found that a deletion earlier in the same log entry was missed. The count now compares the sequences of the two revocations.
+- **Tests:** `TestRemovalDoesNotCountAMembershipOfADeletedGroup`, `TestRemovalIsOrderedAgainstTheDeletionOfAGroupInItsEntry`.

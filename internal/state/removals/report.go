@@ -115,7 +115,8 @@ func (r *Reporter) isEndedBy(snapshot *index.Snapshot, g entity.Grant, operation
 		return false
 	}
 	if g.MemberOf != "" {
-		if deletedIndex := r.Groups.GetGroup(g.MemberOf).DeletedIndex; deletedIndex != 0 && deletedIndex < revokedIndex {
+		deletedIndex := r.Groups.GetGroup(g.MemberOf).DeletedIndex
+		if deletedIndex != 0 && deletedIndex < revokedIndex || deletedIndex == revokedIndex && snapshot.FindGroupDeletion(g.MemberOf) < sequence {
 			return false
 		}
 	}

@@ -2,6 +2,7 @@ package removals_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -74,6 +75,17 @@ func TestRemovalDoesNotCountAMembershipOfADeletedGroup(t *testing.T) {
 	)
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "revoked_index", page.Memberships[0].RevokedIndex, deletedIndex)
+}
+
+func TestRemovalIsOrderedAgainstTheDeletionOfAGroupInItsEntry(t *testing.T) {
+	for removalPosition, expectedCount := range []uint32{1, 0} {
+		f, _, _ := statetest.NewGroupFixture(t)
+		writes := slices.Insert([]*pb.Write{f.ParseWrite(`delete_group {group: "sre"}`)}, removalPosition, f.NewRevokeSubject("alice"))
+		for range 2 {
+			testutil.RequireEqual(t, "membership count", reportRemovals(f, writes...)[removalPosition].MembershipCount, expectedCount)
+			f.ReopenMachine(state.Options{})
+		}
+	}
 }
 
 func TestRemovalsInOneEntryCountEachGrantOnce(t *testing.T) {
