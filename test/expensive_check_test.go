@@ -71,7 +71,11 @@ func (f expensiveFixture) newSDK() *client.Client {
 func TestExpensiveChecks(t *testing.T) {
 	for _, mayFreeze := range []bool{false, true} {
 		t.Run(fmt.Sprint("may-freeze=", mayFreeze), func(t *testing.T) {
-			options := devcluster.Options{RoundTrips: harness.ShortRoundTrips, MayFreeze: mayFreeze, IndependentCallers: true}
+			options := devcluster.Options{IndependentCallers: true}
+			if mayFreeze {
+				options = harness.NewCallerClockOptions(t)
+			}
+			options.RoundTrips = harness.ShortRoundTrips
 			cluster := harness.StartCluster(t, options)
 			f := expensiveFixture{t, cluster, harness.NewCaller(t, harness.GRPC, cluster, "c1", cluster.Admin)}
 			f.writeForEachGroup("team", func(group string) *pb.Write {

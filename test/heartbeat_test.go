@@ -12,9 +12,11 @@ import (
 )
 
 func TestHeartbeatSaysWhetherTheReplicaNeedsTheCallersClock(t *testing.T) {
+	options := harness.NewCallerClockOptions(t)
+	options.RoundTrips = harness.ShortRoundTrips
 	for mayFreeze, cluster := range map[bool]*devcluster.Cluster{
 		false: harness.GetSharedCluster(t),
-		true:  harness.StartCluster(t, devcluster.Options{RoundTrips: harness.ShortRoundTrips, MayFreeze: true, IndependentCallers: true}),
+		true:  harness.StartCluster(t, options),
 	} {
 		stream, err := pb.NewPermissionServiceClient(harness.DialGRPC(t, cluster, "c1", cluster.Admin)).CheckStream(harness.NewContext(t))
 		harness.RequireNoError(t, err)

@@ -28,7 +28,7 @@ Each node gets one self-contained directory to copy to its machine. Nothing is o
 --host-clock has no default. Choose "continuous" only if the host's clock or the
 witness keeps running whenever real time does, as on bare metal. Choose "may-freeze"
 for virtual machines: checks then take a quorum round, unless they bring the
-clock of --independent-callers.`,
+clock of --independent-callers and the machine has a VMClock device.`,
 		Example: `  grantd init --directory prod --host-clock may-freeze \
     --node a1,east,10.0.1.1 --node a2,east,10.0.1.2 \
     --node b1,central,10.0.2.1 --node b2,central,10.0.2.2 \

@@ -45,8 +45,8 @@ type Config struct {
 	HostClock           string   `json:"host_clock"`
 	MaxClockUncertainty Duration `json:"max_clock_uncertainty"`
 	// IndependentCallers declares that no caller's clock stops together with this machine's. Under may-freeze, checks with a caller's
-	// clock then need no quorum round. It is off because a false declaration gives stale answers; see
-	// journal/bug-caller-freezes-with-replica.md.
+	// clock then need no quorum round, given a VMClock device or saved_mark_beyond_restore. It is off because a false
+	// declaration gives stale answers; see journal/bug-caller-freezes-with-replica.md.
 	IndependentCallers bool `json:"independent_callers,omitempty"`
 	// DisableLeases makes every check take a quorum round.
 	DisableLeases bool `json:"disable_leases"`

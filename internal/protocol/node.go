@@ -33,7 +33,7 @@ type Config struct {
 	// NodesAsOf, if set, is the floor at which Nodes was the replicated list.
 	NodesAsOf time.Time
 	// MayFreeze says that the host can stop both local timebases unnoticed.
-	// Only checks with a caller timebase then use leases, and only with HasIndependentCallers.
+	// Only checks with a caller timebase then use leases, and only if canUseCallerClocks.
 	MayFreeze bool
 	// HasIndependentCallers says that no caller's clock stops together with this machine's.
 	HasIndependentCallers bool

@@ -94,7 +94,7 @@ func (n *Node) publishView() {
 		view.accessHistory, view.checkIndex = m.accessHistory, n.machine.GetIndex().GetReader()
 		view.loadedIndex, view.readIndex = n.loadedIndex, max(m.leases.GetReadIndex(), n.loadedIndex)
 		view.durations = lease.GetDurations(n.config.MayFreeze)
-		view.mayFreeze, view.hasIndependentCallers = n.mayFreeze(), n.config.HasIndependentCallers
+		view.mayFreeze, view.hasIndependentCallers = n.mayFreeze(), n.config.canUseCallerClocks()
 		view.delay = m.predictDelay(&view)
 	}
 	view.accessGeneration = getAccessGeneration(previous, view.accessHistory)
@@ -110,6 +110,10 @@ func (n *Node) publishView() {
 func (n *Node) mayFreeze() bool {
 	return n.config.MayFreeze || n.hasFrozen || n.timebases.HasDisagreement()
 }
+
+// canUseCallerClocks reports whether a caller timebase lets a check use the lease. It does not at a resumable machine,
+// whose memory image can have forgotten a report although its lease has ended by no clock.
+func (c Config) canUseCallerClocks() bool { return c.HasIndependentCallers && !c.mayResume() }
 
 // ShareViews makes the Node pass each View to share before it sends any message that follows from that View.
 func (n *Node) ShareViews(share func(*View)) {

@@ -14,7 +14,7 @@ import (
 
 func TestTimeThatTheCallersClockLostHidesNoFreeze(t *testing.T) {
 	const callerStopDuration = 3 * time.Second
-	runScenario(t, mayFreezeOptions, func(s *scenario) {
+	runScenario(t, scenarioOptions{cluster: harness.NewCallerClockOptions(t)}, func(s *scenario) {
 		target := s.requireGrant("c1")
 		s.requireReason(target, pb.Reason_ALLOWED, "c1")
 		connection := harness.DialGRPC(t, s.cluster, "c1", s.cluster.Admin)

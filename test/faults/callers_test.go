@@ -9,7 +9,7 @@ import (
 	"polaris.example/grantd/internal/dev/devcluster"
 )
 
-// runUnderMayFreeze runs test with the declaration independent_callers, and with the default, under which no check uses a lease.
+// runUnderMayFreeze runs test with and without the declaration independent_callers.
 func runUnderMayFreeze(t *testing.T, test func(*testing.T, devcluster.Options)) {
 	t.Parallel()
 	for _, isDeclared := range []bool{true, false} {

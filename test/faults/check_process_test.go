@@ -121,7 +121,7 @@ func listDescriptors(pid int, prefix string) (paths []string) {
 
 func TestEitherProcessOfAReplicaFailsAlone(t *testing.T) {
 	t.Parallel()
-	for name, options := range map[string]scenarioOptions{"continuous": {}, "may-freeze": mayFreezeOptions} {
+	for name, options := range map[string]scenarioOptions{"continuous": {}, "may-freeze": {cluster: harness.NewCallerClockOptions(t)}} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, options, func(s *scenario) {
 				node := s.getLeader()
@@ -147,7 +147,7 @@ func TestEitherProcessOfAReplicaFailsAlone(t *testing.T) {
 
 // The check process keeps running on clocks that have stopped, and no replica tells it that the lease has ended.
 func TestCheckProcessOnFrozenClocksGivesNoStaleAnswer(t *testing.T) {
-	runScenario(t, mayFreezeOptions, func(s *scenario) {
+	runScenario(t, scenarioOptions{cluster: harness.NewCallerClockOptions(t)}, func(s *scenario) {
 		target := s.requireGrant("c1")
 		s.inject("host-clock --rate=0 c1")
 		s.requireReasonFromCheckProcess(target, pb.Reason_ALLOWED, "c1")

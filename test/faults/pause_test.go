@@ -25,7 +25,7 @@ func TestUnobservedFreezeGivesNoStaleAnswer(t *testing.T) {
 		options scenarioOptions
 		paths   []checkPath
 	}{
-		"may-freeze": {scenarioOptions{cluster: devcluster.Options{MayFreeze: true, IndependentCallers: true}}, checkPaths},
+		"may-freeze": {scenarioOptions{cluster: harness.NewCallerClockOptions(t)}, checkPaths},
 
 		"may-freeze, callers not declared": {scenarioOptions{cluster: devcluster.Options{MayFreeze: true}}, checkPaths},
 		"CONSISTENCY_QUORUM":               {scenarioOptions{quorumOnly: true}, []checkPath{unaryQuorumPath, streamQuorumPath}},

@@ -171,6 +171,26 @@ var syncLeaseMutants = []mutant{
 		expectedFailure: `against a pinned triple`,
 	},
 	{
+		name:            "resumable machine uses its read lease",
+		edits:           []edit{{"protocol/view.go", " && !c.mayResume()", ""}},
+		scenario:        "TestImageWithinItsReadLeaseAllowsNoRevokedGrant",
+		expectedFailure: revokedGrantAllowed,
+	},
+	{
+		name:            "barrier omits the holder's report",
+		edits:           []edit{{"protocol/lease/grantor.go", "max(lease.barrierIndex, lease.reportedIndex)", "lease.barrierIndex"}},
+		testPackage:     "protocol/lease",
+		scenario:        "TestBarrierCoversAReportThatTheHolderHasForgotten",
+		expectedFailure: `barrier = 10`,
+	},
+	{
+		name:            "stream without a caller's clock has an anchor",
+		edits:           []edit{{"protocol/clock/caller.go", "if stamp == 0 {", "if false {"}},
+		testPackage:     "protocol/clock",
+		scenario:        "TestStreamWithoutCallerNanosIsNotMeasuredWhileTheHostClockIsFrozen",
+		expectedFailure: `IsMeasured = true`,
+	},
+	{
 		name:            "hash of an acknowledgement is not compared",
 		edits:           []edit{{"protocol/conflict.go", "hash != ownHash", "false"}},
 		scenario:        "TestLateAcknowledgementCommitsNoEntryOfAnImage",

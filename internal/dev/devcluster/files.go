@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -51,6 +52,7 @@ func writeClusterFiles(directory string, options Options, links *network) error 
 			// No dev fault restores a saved mark, so reboots need no operator.
 			nodeConfig.MaxUnconfirmedOutage = new(config.Duration(nodeConfig.GetMaxUnconfirmedOutage()))
 			nodeConfig.IndependentCallers = options.IndependentCallers
+			nodeConfig.VMClockFile = cmp.Or(options.VMClockFile, nodeConfig.VMClockFile)
 			nodeConfig.PeerAddressOverrides = links.getPeerAddresses(spec.Name)
 			for _, other := range links.nodes {
 				other.SetAddresses(nodeConfig)

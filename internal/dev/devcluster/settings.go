@@ -56,6 +56,8 @@ type Options struct {
 	DisableLeases bool             `json:"disable_leases"`
 	// IndependentCallers is the nodes' independent_callers.
 	IndependentCallers bool `json:"independent_callers,omitempty"`
+	// VMClockFile is the nodes' vmclock_file, if it is set.
+	VMClockFile string `json:"vmclock_file,omitempty"`
 	// CheckReplicas is the number of non-voting nodes r1, r2, ..., which take the sites in turn.
 	CheckReplicas int `json:"check_replicas"`
 	// CoresPerReplica, if positive, pins the nodes to consecutive ranges of that many CPUs from FirstCore.

@@ -15,7 +15,7 @@ import (
 func TestChecksUnderALeaseDoNotAllocate(t *testing.T) {
 	for _, mayFreeze := range []bool{false, true} {
 		t.Run(fmt.Sprint("MayFreeze=", mayFreeze), func(t *testing.T) {
-			s := newScenario(t, Options{Seed: 1, MayFreeze: mayFreeze})
+			s := newScenario(t, Options{Seed: 1, MayFreeze: mayFreeze, HasVMClock: mayFreeze})
 			m := s.machines[0]
 			newQuery := func(subject string) model.Query {
 				return model.Query{Subject: subject, Action: action, Resource: "wiki"}

@@ -12,7 +12,7 @@ import (
 func TestCheckProcessOfAPausedReplicaAnswersOnlyUnderItsLease(t *testing.T) {
 	for _, mayFreeze := range []bool{false, true} {
 		t.Run(fmt.Sprint("may freeze: ", mayFreeze), func(t *testing.T) {
-			s := newScenario(t, Options{MayFreeze: mayFreeze})
+			s := newScenario(t, Options{MayFreeze: mayFreeze, HasVMClock: mayFreeze})
 			writer, paused := s.getMachine("a1"), s.getMachine("c1")
 			target := s.requireGrant(writer, time.Hour)
 			allowCount := 0

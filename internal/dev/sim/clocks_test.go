@@ -86,7 +86,7 @@ func TestUnnoticedFreeze(t *testing.T) {
 		"continuous, wrongly declared": {false, modeUnary, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newScenario(t, Options{Seed: 1, MayFreeze: testCase.mayFreeze})
+			s := newScenario(t, Options{Seed: 1, MayFreeze: testCase.mayFreeze, HasVMClock: testCase.mayFreeze})
 			a1, frozen := s.getMachine("a1"), s.getMachines("c1")
 			target := s.requireGrant(a1, time.Hour)
 			s.streamChecks(frozen, time.Second, s.expectAllowed, testCase.mode)

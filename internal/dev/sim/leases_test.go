@@ -230,7 +230,7 @@ func TestRestartedGrantorsCoverAnEntryThatTheyHaveNotReapplied(t *testing.T) {
 
 // The holder has applied the revoke and holds its report back, because it alone does not learn that c1 has exited.
 func TestHeldReportKeepsARevokeUnreleased(t *testing.T) {
-	s := newScenario(t, Options{Seed: 1, MayFreeze: true})
+	s := newScenario(t, Options{Seed: 1, MayFreeze: true, HasVMClock: true})
 	holder, leader, dead := s.getMachine("a1"), s.getLeader(), s.getMachine("c1").process
 	target := s.requireGrant(leader, time.Hour)
 	s.streamChecks([]*machine{holder}, 2*time.Second, ignoreCheck, modeStream)

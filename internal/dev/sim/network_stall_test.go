@@ -23,7 +23,7 @@ func (s scenario) stallLinks(m *machine, duration time.Duration) {
 func TestNetworkStallMakesNoValidGrantUncertain(t *testing.T) {
 	for mayFreeze, mode := range map[bool]checkMode{false: modeUnary, true: modeStream} {
 		t.Run(fmt.Sprint("mayFreeze=", mayFreeze), func(t *testing.T) {
-			s := newScenario(t, Options{Seed: 1, MayFreeze: mayFreeze})
+			s := newScenario(t, Options{Seed: 1, MayFreeze: mayFreeze, HasVMClock: mayFreeze})
 			survivors := s.getMachines("a1", "a2", "c1")
 			s.requireGrant(survivors[0], time.Hour)
 			for _, m := range s.getOthers(survivors...) {
@@ -47,7 +47,7 @@ func TestNetworkStallMakesNoValidGrantUncertain(t *testing.T) {
 // Delayed replies make the evidence from before a short freeze look more precise than that from after it.
 func TestRetainedEvidenceHidesNoFreeze(t *testing.T) {
 	const freezeDuration, replyDelay = 100 * time.Millisecond, 150 * time.Millisecond
-	s := newScenario(t, Options{Seed: 1, MayFreeze: true})
+	s := newScenario(t, Options{Seed: 1, MayFreeze: true, HasVMClock: true})
 	frozen := s.getMachine("c1")
 	s.requireGrant(frozen, time.Hour)
 	s.streamChecks([]*machine{frozen}, time.Second, ignoreCheck, modeStream)

@@ -110,7 +110,7 @@ func TestFaultyCallerClockHidesNoFreeze(t *testing.T) {
 		"slow clock":                  {faultRate: 0.05, laterRate: 0.05},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newScenario(t, Options{Seed: 1, MayFreeze: true})
+			s := newScenario(t, Options{Seed: 1, MayFreeze: true, HasVMClock: true})
 			a1, c1 := s.getMachine("a1"), s.getMachine("c1")
 			target := s.requireGrant(a1, time.Hour)
 			streamDuration := time.Second

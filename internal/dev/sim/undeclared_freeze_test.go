@@ -38,7 +38,7 @@ func (s scenario) countAllowsAfterAFreeze(frozen *machine) (allowedCount int) {
 }
 
 func TestCallerThatFreezesWithTheReplicaGetsNoStaleAnswer(t *testing.T) {
-	s := newScenario(t, Options{Seed: 1, MayFreeze: true, CallersMayFreeze: true})
+	s := newScenario(t, Options{Seed: 1, MayFreeze: true, HasVMClock: true, CallersMayFreeze: true})
 	if count := s.countAllowsAfterAFreeze(s.getMachine("c1")); count > 0 {
 		t.Errorf("%d checks allowed the revoked grant", count)
 	}

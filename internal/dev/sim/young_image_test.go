@@ -257,6 +257,23 @@ func TestImageWithinASyncLeaseForksNoLog(t *testing.T) {
 	}
 }
 
+// The image has forgotten that it reported the revoke, and its read lease has ended by no clock.
+func TestImageWithinItsReadLeaseAllowsNoRevokedGrant(t *testing.T) {
+	var target *pb.Grant
+	s, resume := takeExactImage(t, Options{Seed: 1, MayFreeze: true, RetainLog: true}, func(s scenario) *machine {
+		target = s.requireGrant(s.machines[0], time.Hour)
+		s.streamChecks(s.getMachines("c1"), time.Second, ignoreCheck, modeStream)
+		s.runFor(time.Second)
+		return s.getMachine("c1")
+	})
+	s.requireRevoke(s.getLeader(), target)
+	resume(true)
+	s.streamChecks(s.getMachines("c1"), 400*time.Millisecond, ignoreCheck, modeStream)
+	s.runFor(failoverTimeout)
+	s.requireReady(s.machines...)
+	s.expectReasonAt(s.machines, pb.Reason_REVOKED)
+}
+
 // Site a keeps its pin, although a truthful confirmation lets the rival serve.
 func TestImageAroundAConfirmationRevivesNoGrant(t *testing.T) {
 	for _, imageDelay := range []time.Duration{0, 2 * placementTimeout} {

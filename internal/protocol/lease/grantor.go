@@ -89,7 +89,8 @@ func (g *Grantor) HandleRequest(now time.Duration, holder HolderID, request Requ
 	isValid := request.HonoredDuration > 0 && request.HonoredDuration <= MaxHonoredDuration && g.exited[holder.Node] != holder.Incarnation
 	granted, barrierIndex := isValid && g.grantLease(now, holder, request), g.appliedIndex
 	if lease := g.leases[holder]; lease != nil {
-		barrierIndex = lease.barrierIndex
+		// A memory image of the holder can have forgotten its report.
+		barrierIndex = max(lease.barrierIndex, lease.reportedIndex)
 	}
 	return Reply{Round: request.Round, BarrierIndex: max(barrierIndex, g.restartBarrier), Granted: granted}
 }

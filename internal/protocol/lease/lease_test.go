@@ -51,6 +51,18 @@ func TestGrantorClearsOnlyWhatHonoredHoldersApplied(t *testing.T) {
 	expectEqual(t, "cleared at expiry", grantor.AdvanceCleared(MaxHonoredDuration), 20)
 }
 
+// The second request is that of a memory image from before the report.
+func TestBarrierCoversAReportThatTheHolderHasForgotten(t *testing.T) {
+	grantor := newSettledGrantor()
+	request := Request{Round: 1, ReportedIndex: 10, AppliedIndex: 10, HonoredDuration: MaxHonoredDuration}
+	grantor.HandleRequest(0, holderA, request)
+	grantor.SetApplied(0, 20)
+	grantor.ObserveReport(holderA, 15, false)
+	expectEqual(t, "cleared", grantor.AdvanceCleared(0), 15)
+	request.Round++
+	expectEqual(t, "barrier", grantor.HandleRequest(0, holderA, request).BarrierIndex, 15)
+}
+
 func TestGrantorIgnoresReturnOfOlderRound(t *testing.T) {
 	grantor := newSettledGrantor()
 	grantor.HandleRequest(0, holderA, Request{Round: 5, ReportedIndex: 10, AppliedIndex: 10, HonoredDuration: MaxHonoredDuration})
