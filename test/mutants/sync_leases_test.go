@@ -171,6 +171,37 @@ var syncLeaseMutants = []mutant{
 		expectedFailure: `against a pinned triple`,
 	},
 	{
+		name:            "relay omits the preceding hash",
+		edits:           []edit{{"protocol/relay.go", "PrecedingHash: precedingHash, ", ""}},
+		scenario:        "TestSecondVersionOfAnEntryIsNeverApplied/relayed_append",
+		expectedFailure: `applied another history`,
+	},
+	{
+		name:            "unsaved entries are not compared",
+		edits:           []edit{{"protocol/consensus.go", "c.log.addEntries(ready.Entries)", ""}},
+		scenario:        "TestSecondVersionOfAnEntryIsNeverApplied/unsaved_entries",
+		expectedFailure: `applied another history`,
+	},
+	{
+		name:            "successor needs every link of the leader",
+		edits:           []edit{{"protocol/synclease/liveness.go", " && active.IsTriple()", " && false"}},
+		scenario:        "TestLeaderHandsOverToAVoterWithFourOtherLinks",
+		expectedFailure: `a write through the healthy \w+ failed`,
+	},
+	{
+		name:            "slow leader waits for a handover",
+		edits:           []edit{{"protocol/synclease/liveness.go", "responsive|t.self", "responsive"}},
+		testPackage:     "protocol/synclease",
+		scenario:        "TestSlowLeaderAwaitsNoVoterWithTheSameLinks",
+		expectedFailure: `possible = `,
+	},
+	{
+		name:            "hung disk counts toward format 4",
+		edits:           []edit{{"protocol/format.go", " && peer.AppliedIndex >= n.member.leases.GetDueIndex()", ""}},
+		scenario:        "TestFormatWithSyncLeasesCountsNoHungDisk",
+		expectedFailure: `a write through the healthy \w+ failed`,
+	},
+	{
 		name:            "resumable machine uses its read lease",
 		edits:           []edit{{"protocol/view.go", " && !c.mayResume()", ""}},
 		scenario:        "TestImageWithinItsReadLeaseAllowsNoRevokedGrant",

@@ -279,6 +279,19 @@ func TestSiteThatFailsAfterItsLinkStopsNoService(t *testing.T) {
 	}
 }
 
+// The leader reaches only a1 and c1, which lack a link. A pin of those three would outlast the service of the leader.
+func TestLeaderHandsOverToAVoterWithFourOtherLinks(t *testing.T) {
+	runWithSeveralSeeds(t, func(t *testing.T, seed uint64) {
+		s := newScenario(t, Options{Seed: seed, MayFreeze: true})
+		leader := s.getLeader()
+		healthy := s.getOthers(leader, s.getMachine("c1"))
+		s.connectOnly([]string{"a1", "a2", healthy[2].name}, []string{"a1", leader.name}, []string{"c1", leader.name})
+		leader.process.minTaskDelay = time.Hour
+		s.runFor(placementTimeout)
+		s.verifyService(healthy)
+	})
+}
+
 // The leader loses the answers of site a first, and so asks c1 for the rival of the healthy triple.
 func TestLeaderThatReceivesNothingInterruptsNoSyncLease(t *testing.T) {
 	runWithSeveralSeeds(t, func(t *testing.T, seed uint64) {

@@ -26,20 +26,21 @@ func (t *Table) hasFourLinks(voterIndex int) bool {
 	return Voters(t.getRecentState(voterIndex).GetLinkedVoters()).getCount() > 3
 }
 
-// SelectBetterLinked returns the members of the triple responsive that have all the links of this voter and another, so that
-// they could lead without a pin. certain omits those that may only have yet to notice the loss of a voter.
+// SelectBetterLinked returns the members of the triple responsive that could lead without a pin, because they have all the links
+// of this voter and another, or four links with both that it lacks. certain omits those that may only have yet to notice the loss of a voter.
 func (t *Table) SelectBetterLinked(responsive Voters) (possible, certain Voters) {
 	if !t.HasResumableVoter() || responsive.getTriple()&^t.pinned == 0 {
 		return 0, 0
 	}
-	linked, active := t.GetLinkedVoters(), responsive
+	linked, active := t.GetLinkedVoters(), responsive|t.self
 	for index := range listIndexes(linked &^ responsive) {
 		if p := &t.peers[index]; p.repeatCount <= maxRepeatCount && t.round-p.heardAt <= maxRepeatCount {
 			active |= 1 << index
 		}
 	}
 	for index := range listIndexes(responsive & t.others) {
-		if other := Voters(t.getRecentState(index).GetLinkedVoters()); other != active && other&active == active {
+		other := Voters(t.getRecentState(index).GetLinkedVoters())
+		if other != active && other&active == active || other.getCount() > 3 && other|active == allVoters && active.IsTriple() {
 			possible |= 1 << index
 			if other&^linked != 0 {
 				certain |= 1 << index

@@ -268,3 +268,13 @@ func TestReturnedLeasesShortenTheWaitAndStayReturned(t *testing.T) {
 		t.Error("a voter holds leases against a pinned triple")
 	}
 }
+
+// The leader is not among the responsive voters, but its links are theirs.
+func TestSlowLeaderAwaitsNoVoterWithTheSameLinks(t *testing.T) {
+	const leaderIndex = 3
+	c := newTestCluster(t)
+	c.runFor(HeldDuration, left|1<<leaderIndex)
+	if possible, _ := c.tables[leaderIndex].SelectBetterLinked(left); possible != 0 {
+		t.Errorf("possible = %05b, expected no voter", possible)
+	}
+}
