@@ -8,6 +8,7 @@
 
 **Fix.** A vote names its sender's last committed entry, and a candidate with another version rejoins. Its disk stays verified if another member led that term.
 
-**Remains.** If the holders of both versions restart, a cold start cannot decide, and waits for an operator. One seed of about 20,000 with young images did so. It has no scripted test.
+**Remains.** If the holders of both versions restart, a cold start cannot decide, and waits for an operator. About one seed in 10,000 with young images does so.
+No fix was tried. A version that fewer than three voters may have cleared was never released, so a count of all five offers could decide most cases.
 
-**Test.** `TestLeadersWithTheEntriesOfAnImageNeedNoOperator`.
+**Tests.** `TestLeadersWithTheEntriesOfAnImageNeedNoOperator`. `TestKnownIssueRebootedHoldersOfTwoVersionsNeedAnOperator` is expected to fail.

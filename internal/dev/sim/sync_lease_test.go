@@ -330,6 +330,24 @@ func TestTripleServesIfAFollowerHasCommittedMoreThanItsNewLeader(t *testing.T) {
 	s.verifyService(s.getMachines("a1", "c1", successor.name))
 }
 
+func TestReturningVoterSaysWhatItWaitsFor(t *testing.T) {
+	s, split := newScenario(t, Options{Seed: 1, MayFreeze: true, RetainLog: true}), imageSplits[0]
+	s.connectOnly(split.getWriters(), split.staleNames)
+	s.runFor(failoverTimeout)
+	s.network.healPartitions()
+	hasNamedLeases := false
+	s.requireCondition("a1 is ready", func() bool {
+		status := s.getMachine("a1").getStatus()
+		if hasNamedLeases = hasNamedLeases || strings.Contains(status.WaitingFor, "sync leases"); !status.Ready && status.WaitingFor == "" {
+			t.Fatalf("a1 refuses calls with %v, but waiting_for is empty", status.Error)
+		}
+		return status.Ready
+	})
+	if !hasNamedLeases {
+		t.Error("waiting_for never named the sync leases")
+	}
+}
+
 // A voter with a hung disk answers lease rounds, but never starts its sync leases.
 func TestFormatWithSyncLeasesCountsNoHungDisk(t *testing.T) {
 	s := newScenario(t, Options{Seed: 1, MayFreeze: true, MaxFormat: formatWithoutSyncLeases})
