@@ -24,8 +24,12 @@ var releaseMutants = []mutant{
 		expectedFailure: staleAnswer,
 	},
 	{
-		name:            "release counts applied indexes",
-		edits:           []edit{{"protocol/exchange/progress.go", "HolderID, progress.GetReportedIndex()", "HolderID, peer.AppliedIndex"}},
+		name: "release counts applied indexes",
+		edits: []edit{
+			{"protocol/exchange/progress.go", "HolderID, progress.GetReportedIndex()", "HolderID, peer.AppliedIndex"},
+			// The barrier would otherwise follow the applied index too, and make the holder read there.
+			{"protocol/lease/grantor.go", "max(lease.barrierIndex, lease.reportedIndex)", "lease.barrierIndex"},
+		},
 		scenario:        "TestWithoutSyncLeases/HeldReportKeepsARevokeUnreleased",
 		expectedFailure: staleAnswer,
 	},
