@@ -27,7 +27,8 @@ func (t *Table) hasFourLinks(voterIndex int) bool {
 }
 
 // SelectBetterLinked returns the members of the triple responsive that could lead without a pin, because they have all the links
-// of this voter and another, or four links with both that it lacks. certain omits those that may only have yet to notice the loss of a voter.
+// of this voter and another, or four links with both that it lacks.
+// certain omits those that may only have yet to notice the loss of a voter.
 func (t *Table) SelectBetterLinked(responsive Voters) (possible, certain Voters) {
 	if !t.HasResumableVoter() || responsive.getTriple()&^t.pinned == 0 {
 		return 0, 0
