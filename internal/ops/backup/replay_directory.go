@@ -116,7 +116,8 @@ func (r *replay) listUserRenames(ctx context.Context) (writes []*pb.Write, err e
 	}
 	users = slices.DeleteFunc(users, func(user *pb.DirectoryEntry) bool {
 		last := lastVersionsByID[user.EntryId]
-		return last.Target != user.Target || model.LowercaseASCII(last.Name) == model.LowercaseASCII(user.Name)
+		return last.Target != user.Target || model.LowercaseASCII(last.Name) == model.LowercaseASCII(user.Name) ||
+			r.own.executedWrites[newSupersededKey(last.DirectoryEntry)]
 	})
 	var names []string
 	for _, user := range users {
@@ -221,20 +222,34 @@ func (r *replay) listInactiveUsers(ctx context.Context) (writes, reuses []*pb.Wr
 		names = append(names, user.Name)
 	}
 	isNameUsed, err := r.findUsedNames(ctx, names)
+	if err != nil {
+		return nil, nil, err
+	}
 	isCreated := map[string]bool{}
 	for _, version := range r.lost.userVersions {
 		isCreated[version.EntryId] = isCreated[version.EntryId] || version.Revision == 0
 	}
+	var entryIDs []string
 	for _, subject := range slices.Sorted(maps.Keys(usersBySubject)) {
-		switch user := usersBySubject[subject]; {
-		case !isCreated[user.EntryId]:
-		case isNameUsed[model.LowercaseASCII(user.Name)]:
+		user := usersBySubject[subject]
+		if !isCreated[user.EntryId] || r.own.changedEntryIDs[user.EntryId] {
+			continue
+		}
+		if entryIDs = append(entryIDs, user.EntryId); isNameUsed[model.LowercaseASCII(user.Name)] {
 			reuses = append(reuses, newInactiveUserCreation(user))
-		default:
+		} else {
 			writes = append(writes, newInactiveUserCreation(user))
 		}
 	}
-	return writes, reuses, err
+	// The replay of a shorter export may have created these entries under earlier names.
+	outdated, err := r.findEntries(ctx, pb.DirectoryEntry_USER, entryIDs...)
+	var deletions []*pb.Write
+	for _, user := range outdated {
+		deletion := newUserDeprovision(user.EntryId, false)
+		delete(r.own.executedWrites, newWriteKey(deletion))
+		deletions = append(deletions, deletion)
+	}
+	return append(deletions, writes...), reuses, err
 }
 
 func newInactiveUserCreation(user *pb.DirectoryEntry) *pb.Write {
@@ -295,15 +310,16 @@ func (r *replay) findRecoveryEntryID(ctx context.Context) (string, error) {
 // match a later group of the old name with the restored entry, and give its members that one's grants.
 // A group whose present name passes to another first gets a temporary name, so that no rename conflicts.
 func (r *replay) listGroupRenames(ctx context.Context) ([]*pb.Write, error) {
-	lastNamesByID := map[string]string{}
+	lastNamesByID, isSuperseded := map[string]string{}, map[string]bool{}
 	for _, version := range r.lost.groupVersions {
 		if !r.lost.deletedGroupIDs[version.EntryId] {
-			lastNamesByID[version.EntryId] = version.Name
+			lastNamesByID[version.EntryId], isSuperseded[version.EntryId] = version.Name, r.own.executedWrites[newSupersededKey(version)]
 		}
 	}
 	groups, err := r.findEntries(ctx, pb.DirectoryEntry_GROUP, slices.Sorted(maps.Keys(lastNamesByID))...)
 	groups = slices.DeleteFunc(groups, func(group *pb.DirectoryEntry) bool {
-		return group.Name == lastNamesByID[group.EntryId] || r.own.changedEntryIDs[group.EntryId] && group.Name != getTemporaryName(group)
+		return group.Name == lastNamesByID[group.EntryId] || isSuperseded[group.EntryId] ||
+			r.own.changedEntryIDs[group.EntryId] && group.Name != getTemporaryName(group)
 	})
 	isNewName := map[string]bool{}
 	for _, group := range groups {
@@ -320,6 +336,31 @@ func (r *replay) listGroupRenames(ctx context.Context) ([]*pb.Write, error) {
 		finalRenames = append(finalRenames, newEntryReplacement(group))
 	}
 	return append(temporaryRenames, finalRenames...), err
+}
+
+// newSupersededKey returns what a receipt lists for a lost version of an entry that was later renamed. It is the key of no write.
+func newSupersededKey(version *pb.DirectoryEntry) writeKey {
+	key := newWriteKey(newEntryReplacement(version))
+	key[0]++
+	return key
+}
+
+// listSupersededKeys returns the receipts that keep the replay of a shorter export from restoring an earlier name.
+func (h *lostHistory) listSupersededKeys() (keys []writeKey) {
+	var userVersions []*pb.DirectoryEntry
+	for _, version := range h.userVersions {
+		userVersions = append(userVersions, version.DirectoryEntry)
+	}
+	for _, versions := range [][]*pb.DirectoryEntry{h.groupVersions, userVersions} {
+		lastVersionsByID := map[string]*pb.DirectoryEntry{}
+		for _, version := range slices.Backward(versions) {
+			last := cmp.Or(lastVersionsByID[version.EntryId], version)
+			if lastVersionsByID[version.EntryId] = last; version.Name != last.Name && version.Target == last.Target {
+				keys = append(keys, newSupersededKey(version))
+			}
+		}
+	}
+	return keys
 }
 
 func getTemporaryName(entry *pb.DirectoryEntry) string {

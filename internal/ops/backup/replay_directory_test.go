@@ -1,7 +1,10 @@
 package backup
 
 import (
+	"bytes"
 	"fmt"
+	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -212,5 +215,47 @@ func TestReinstatementAfterAReplayAdmitsAUserWhoseNameChangedInLetterCase(t *tes
 	runAdminWrites(own, formatNamedUserWrite("u", "dana", "dana", true, 2), `reinstate_subject {subject: "dana"}`)
 	for subject, expected := range map[string]bool{"dana": false, "Dana": true} {
 		testutil.RequireEqual(t, subject+" is refused", own.Machine.GetSummary().Access.IsSuspendedInAnyCase(subject), expected)
+	}
+}
+
+func TestReplayOfALongerExportFollowsTheRenamesOfAnInactiveUser(t *testing.T) {
+	lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+	runAdminWrites(lost, formatNamedUserWrite("u", "dana", "dana", true, 0))
+	acceptDataLoss(own)
+	for index, name := range []string{"dana", "erin", "fay"} {
+		runAdminWrites(lost, formatNamedUserWrite("u", name, name, false, index+1))
+		for range 2 {
+			testutil.RequireNoError(t, replayHistory(lost, own))
+			testutil.RequireEqual(t, "users", describeUsers(own), name+" active=false")
+		}
+	}
+	for subject, expected := range map[string]bool{"dana": true, "erin": true, "fay": false} {
+		testutil.RequireEqual(t, subject+" has a former user", own.OpenTables().GetSubjectHistory(subject).FormerEntryId != "", expected)
+	}
+}
+
+func TestReplayOfAShorterExportUndoesNoRename(t *testing.T) {
+	for kind, format := range map[pb.DirectoryEntry_Kind]string{
+		pb.DirectoryEntry_GROUP: `put_directory_entry {entry {kind: GROUP entry_id: "e" target: "t" name: %q revision: %d}}`,
+		pb.DirectoryEntry_USER:  `put_directory_entry {entry {kind: USER entry_id: "e" target: "t" active: true name: %q revision: %d}}`,
+	} {
+		t.Run(kind.String(), func(t *testing.T) {
+			lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) { f.RunWrite("admin", format, "a", 0) })
+			acceptDataLoss(own)
+			var exports [][]byte
+			for index, name := range []string{"a", "b", "a", "c", "b"} {
+				lost.RunWrite("admin", format, name, index+1)
+				export, err := io.ReadAll(exportHistory(lost))
+				testutil.RequireNoError(t, err)
+				exports = append(exports, export)
+				for _, export := range slices.Backward(exports) {
+					_, err := ReplayAudit(t.Context(), stateCluster{own}, bytes.NewReader(export))
+					testutil.RequireNoError(t, err)
+					page, err := stateCluster{own}.ListDirectoryEntries(t.Context(), &pb.ListDirectoryEntriesRequest{Kind: kind})
+					testutil.RequireNoError(t, err)
+					testutil.RequireEqual(t, "name", page.Entries[0].Name, name)
+				}
+			}
+		})
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 // The audit log omits a caller's refused writes beyond a quota. A replay lists those in receipts, so that its next run skips them too.
 // A receipt is a revocation of receiptSubject with their keys as its reason: in every format, an admin's is always audited.
+// Receipts also list the results of listSupersededKeys.
 const (
 	receiptSubject = "grantd:replay-audit"
 	keysPerReceipt = validation.MaxReasonBytes * 3 / 4 / len(writeKey{})
