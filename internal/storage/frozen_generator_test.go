@@ -57,17 +57,23 @@ func newFrozenEntry(index uint64, caller string, write *pb.Write) *raftpb.Entry 
 	}))
 }
 
-// runFrozenWrite commits and applies one write.
-func runFrozenWrite(t *testing.T, disk *storage.Disk, caller string, write *pb.Write) *pb.WriteResult {
+// applyFrozenEntry commits and applies the next entry, and returns the results of its only proposal.
+func applyFrozenEntry(t *testing.T, disk *storage.Disk, entry *raftpb.Entry) []*pb.WriteResult {
 	t.Helper()
 	metadata := disk.GetMetadata()
 	metadata.Commit++
-	entries := []*raftpb.Entry{newFrozenEntry(metadata.Commit, caller, write)}
+	entries := []*raftpb.Entry{entry}
 	_, err := disk.Save(metadata, entries, true)
 	testutil.RequireNoError(t, err)
 	applied, err := disk.Apply(entries)
 	testutil.RequireNoError(t, err)
-	result := applied.Results[0].Writes[0]
+	return applied.Results[0].Writes
+}
+
+// runFrozenWrite commits and applies one write.
+func runFrozenWrite(t *testing.T, disk *storage.Disk, caller string, write *pb.Write) *pb.WriteResult {
+	t.Helper()
+	result := applyFrozenEntry(t, disk, newFrozenEntry(disk.GetMetadata().Commit+1, caller, write))[0]
 	if result.GetError() != nil {
 		t.Fatalf("%v: %v", write, result.GetError())
 	}

@@ -1,11 +1,8 @@
 package storage_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"google.golang.org/protobuf/encoding/prototext"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
@@ -18,8 +15,7 @@ import (
 // newFrozenWriter returns a function that runs a write in protobuf text format, with the operation numbers after operationNumber.
 func newFrozenWriter(t *testing.T, disk *storage.Disk, operationNumber int) func(caller, format string, arguments ...any) *pb.WriteResult {
 	return func(caller, format string, arguments ...any) *pb.WriteResult {
-		write := &pb.Write{}
-		testutil.RequireNoError(t, prototext.Unmarshal(fmt.Appendf(nil, format, arguments...), write))
+		write := parseFrozenWrite(t, format, arguments...)
 		operationNumber++
 		_, operationID := writekind.GetRequest(write)
 		*operationID = newFrozenOperationID(operationNumber)

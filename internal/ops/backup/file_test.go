@@ -39,10 +39,19 @@ func TestGenerateFrozenBackup(t *testing.T) {
 func TestFrozenBackupsStayReadable(t *testing.T) {
 	paths, err := filepath.Glob("testdata/format-*.backup")
 	testutil.RequireNoError(t, err)
-	for _, path := range paths {
+	for index, path := range paths {
 		description, err := Verify(path)
 		testutil.RequireNoError(t, err)
 		testutil.RequireEqual(t, "cluster ID of "+path, description.ClusterID, "frozen")
+
+		newPath := filepath.Join(t.TempDir(), "backup")
+		_, err = CreateFile(newPath, func(writer io.Writer) error { return writeFrozenDisk(t, writer, uint32(index+1)) })
+		testutil.RequireNoError(t, err)
+		expected, err := Verify(newPath)
+		testutil.RequireNoError(t, err)
+		// Earlier releases left the committed entries that were not applied in the log tail.
+		expected.ProgramVersion, expected.commitIndex = description.ProgramVersion, description.commitIndex
+		testutil.RequireEqual(t, "content of "+path, description, expected)
 	}
 }
 
