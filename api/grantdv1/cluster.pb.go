@@ -577,6 +577,8 @@ type GetStatusResponse struct {
 	HostClockStopped bool `protobuf:"varint,36,opt,name=host_clock_stopped,json=hostClockStopped,proto3" json:"host_clock_stopped,omitempty"`
 	// True if the machine was frozen although its host_clock is continuous. A run under may-freeze clears it.
 	FreezeDetected bool `protobuf:"varint,110,opt,name=freeze_detected,json=freezeDetected,proto3" json:"freeze_detected,omitempty"`
+	// True if independent_callers has no effect, because the node has neither a VMClock device nor saved_mark_beyond_restore.
+	IndependentCallersIgnored bool `protobuf:"varint,113,opt,name=independent_callers_ignored,json=independentCallersIgnored,proto3" json:"independent_callers_ignored,omitempty"`
 	// The time of the replica's own witness, even if that is refused; unset while it is silent.
 	WitnessInterval *Interval `protobuf:"bytes,111,opt,name=witness_interval,json=witnessInterval,proto3" json:"witness_interval,omitempty"`
 	// Set while the witness has stepped ahead as after the resume of a memory image. AcceptTime then admits
@@ -859,6 +861,13 @@ func (x *GetStatusResponse) GetHostClockStopped() bool {
 func (x *GetStatusResponse) GetFreezeDetected() bool {
 	if x != nil {
 		return x.FreezeDetected
+	}
+	return false
+}
+
+func (x *GetStatusResponse) GetIndependentCallersIgnored() bool {
+	if x != nil {
+		return x.IndependentCallersIgnored
 	}
 	return false
 }
@@ -1417,7 +1426,7 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x16AcceptDataLossResponse\"\x15\n" +
 	"\x13ConfirmDisksRequest\"\x16\n" +
 	"\x14ConfirmDisksResponse\"\x12\n" +
-	"\x10GetStatusRequest\"\xf8\x0f\n" +
+	"\x10GetStatusRequest\"\xb8\x10\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1d\n" +
@@ -1457,6 +1466,7 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x19ca_certificate_expires_at\x18# \x01(\v2\x1a.google.protobuf.TimestampR\x16caCertificateExpiresAt\x12,\n" +
 	"\x12host_clock_stopped\x18$ \x01(\bR\x10hostClockStopped\x12'\n" +
 	"\x0ffreeze_detected\x18n \x01(\bR\x0efreezeDetected\x12>\n" +
+	"\x1bindependent_callers_ignored\x18q \x01(\bR\x19independentCallersIgnored\x12>\n" +
 	"\x10witness_interval\x18o \x01(\v2\x13.grantd.v1.IntervalR\x0fwitnessInterval\x122\n" +
 	"\x15step_recovery_subject\x18p \x01(\tR\x13stepRecoverySubject\x12 \n" +
 	"\vquarantined\x18% \x01(\bR\vquarantined\x12)\n" +

@@ -539,6 +539,18 @@ func (m *GetStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.IndependentCallersIgnored {
+		i--
+		if m.IndependentCallersIgnored {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x88
+	}
 	if len(m.StepRecoverySubject) > 0 {
 		i -= len(m.StepRecoverySubject)
 		copy(dAtA[i:], m.StepRecoverySubject)
@@ -1650,6 +1662,9 @@ func (m *GetStatusResponse) SizeVT() (n int) {
 	l = len(m.StepRecoverySubject)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IndependentCallersIgnored {
+		n += 3
 	}
 	if m.LastLogIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastLogIndex))
@@ -4045,6 +4060,26 @@ func (m *GetStatusResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.StepRecoverySubject = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 113:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IndependentCallersIgnored", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IndependentCallersIgnored = bool(v != 0)
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastLogIndex", wireType)

@@ -64,6 +64,9 @@ clock of --independent-callers and the machine has a VMClock device.`,
 				nodeStartInstructions,
 				directory,
 			)
+			if spec.IndependentCallers {
+				fmt.Fprintln(output, "independent_callers takes effect only on a node with a VMClock device or saved_mark_beyond_restore.")
+			}
 			return nil
 		},
 	}

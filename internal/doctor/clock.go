@@ -153,6 +153,11 @@ func (s *diagnosisState) examineClusterTime() {
 				`Set host_clock to "may-freeze" in its config.json, and restart the replica.`,
 			)
 		}
+		if status.GetIndependentCallersIgnored() {
+			s.AddFinding(Warning, "independent_callers_ignored", status.GetNode(),
+				"independent_callers has no effect, so every check takes a quorum round. A memory image of the machine could use its lease.",
+				"Attach a VMClock device, set saved_mark_beyond_restore if the machine never resumes from an image, or remove the setting.")
+		}
 		if status.GetHostClockStopped() {
 			s.AddFinding(
 				Warning,

@@ -22,6 +22,15 @@ func TestDiagnoseAnIntervalThatCoversAStep(t *testing.T) {
 	}
 }
 
+func TestDiagnoseIgnoredIndependentCallers(t *testing.T) {
+	input := newHealthyInput()
+	input.Observations[0].Status.IndependentCallersIgnored = true
+	findings := Diagnose(input).Findings
+	if len(findings) != 1 || findings[0].Code != "independent_callers_ignored" || findings[0].Severity != Warning {
+		t.Errorf("the findings are %v, expected the warning independent_callers_ignored", findings)
+	}
+}
+
 func TestDiagnoseAFreezeOfAContinuousMachine(t *testing.T) {
 	input := newHealthyInput()
 	input.Observations[0].Status.FreezeDetected = true

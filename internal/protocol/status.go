@@ -46,6 +46,7 @@ func (n *Node) GetStatus() *pb.GetStatusResponse {
 	if status.DisksUnverified {
 		status.LastLogFloor = n.getLastLogFloor().ToProto()
 	}
+	status.IndependentCallersIgnored = n.config.HasIndependentCallers && !n.config.canUseCallerClocks()
 	status.HistoryId = n.summary.GetHistoryID()
 	status.MaxClockUncertainty = durationpb.New(cmp.Or(n.config.MaxUncertainty, clock.DefaultMaxUncertainty))
 	if n.diskWork.appending {

@@ -274,6 +274,15 @@ func TestImageWithinItsReadLeaseAllowsNoRevokedGrant(t *testing.T) {
 	s.expectReasonAt(s.machines, pb.Reason_REVOKED)
 }
 
+func TestStatusSaysWhetherIndependentCallersIsIgnored(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, MayFreeze: true, VMClockNodes: []string{"a1"}})
+	for name, expected := range map[string]bool{"a1": false, "a2": true} {
+		if actual := s.getMachine(name).getStatus().IndependentCallersIgnored; actual != expected {
+			t.Errorf("independent_callers_ignored of %s = %v, expected %v", name, actual, expected)
+		}
+	}
+}
+
 // Site a keeps its pin, although a truthful confirmation lets the rival serve.
 func TestImageAroundAConfirmationRevivesNoGrant(t *testing.T) {
 	for _, imageDelay := range []time.Duration{0, 2 * placementTimeout} {
