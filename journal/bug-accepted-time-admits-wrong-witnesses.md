@@ -8,4 +8,5 @@ Found by an independent model tester of the core.
 - **Cost.** An admin with a less accurate clock must pass `--tolerance`. Three voters must answer a status request.
 - **Rejected.** Keeping the accepted window as the baseline would cover every admitted error, but then no acceptance could end a covered step.
 - **Remains.** An error within the tolerance and one round trip cannot be told from that of the admin's clock. A program that calls `AcceptTime` itself has only the replicas' window (`TestKnownIssueDirectlyAcceptedTimeAdmitsASmallError`), and voters of an earlier release keep their own.
+  A request that has traveled for 300 ms looks like witnesses that are 300 ms ahead, so a narrower window would refuse correct calls. Only a round trip tells them apart, and requiring one would break the API. That was not tried.
 - **Test.** `TestCorrectAcceptedTimeEndsNoCoverOfAWrongStep`, `TestAcceptedTimeNeedsThreeWitnessesThatAgreeWithTheOperator` and `TestAcceptTimeEndsOnlyAStepThatTheOperatorsClockShows`.

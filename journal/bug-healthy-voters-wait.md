@@ -21,6 +21,7 @@ The first three are a trade-off, not an impossibility: their second run has a yo
 That was rejected, because it would turn a refusal into a lost revoke for the young ones.
 
 Two refusals under `max_unconfirmed_outage` are conservative. If only three machines reboot after a clock outage, a revoke that the other two have just appended could date their disks.
+The tester's script for that case expects service, and so still fails. A copy passes that requires a refusal until `confirm-disks`, and then both the valid grant and the revoke on all five.
 And a disk that was recent when its process started becomes unverified by waiting for a site that has no power.
 Judging its age at the start needs a time at that start. A node without a quorum has only its own witness, which a restore rolls back too, or its own timebases, one of which may run fast.
 

@@ -9,6 +9,6 @@ Found by an independent model tester of the clocks.
 **Fix.** A frozen voter's baseline moves to the others' as soon as its witness agrees, and [cannot move theirs back](bug-wide-baseline-adopted.md). After an admitted step the interval
 [covers the baseline](bug-small-common-step.md) and the furthest that the witness has been ahead of it since.
 
-**Cost.** The limits apply to the sum of the steps that no admin has accepted, so 4.5 s and then 1 s ahead are refused. The tester's script expected service there; a copy that accepts the first step was run instead.
+**Cost.** The limits apply to the sum of the steps that no admin has accepted, so 4.5 s and then 1 s ahead are refused. The tester's script expects service there, and so still fails. A copy that accepts the first step passes, and requires that all five serve and none allows after the expiry.
 
 **Test.** `TestIntervalCoversAnAdmittedStepUntilItIsAccepted`, and the freezes in `TestNoFaultOfTwoVotersDisablesTheStepLimits`.

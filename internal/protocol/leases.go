@@ -3,6 +3,7 @@ package protocol
 import (
 	"time"
 
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol/exchange"
 	"polaris.example/grantd/internal/protocol/lease"
 	"polaris.example/grantd/internal/wire"
@@ -108,6 +109,7 @@ func (m *raftMember) handleLeaseRequest(from exchange.Identity, request *wire.Le
 	now := n.environment.ReadClocks()
 	reply.Evidence = n.tracker.GetLocalEvidence(now)
 	reply.Baseline = n.tracker.GetBaseline(now)
+	reply.LowerBoundUnixNanos = int64(n.tracker.GetSavedLowerBound(now))
 	m.attachLogPosition(reply)
 	m.sendTo(from.Node, from.RaftID, &wire.Envelope{Body: &wire.Envelope_LeaseReply{LeaseReply: reply}})
 }
@@ -130,6 +132,7 @@ func (m *raftMember) handleLeaseReply(from exchange.Identity, reply *wire.LeaseR
 			peer.ObserveRoundTrip(n.tick, now.MaxElapsedSince(sentAt))
 		}
 		n.tracker.ObserveBaseline(from.Node, reply.Baseline, sentAt, now)
+		n.tracker.ObserveLowerBound(from.Node, model.Time(reply.LowerBoundUnixNanos), now)
 		n.tracker.ObserveRemote(from.Node, reply.Evidence, reply.Round, sentAt, now)
 		n.estimate = nil
 	}

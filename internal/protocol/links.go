@@ -88,6 +88,9 @@ func (n *Node) observeLinkHeader(from string, envelope *wire.Envelope) bool {
 		header.Timebases = clock.Reading{Host: time.Duration(heartbeat.HostNanos), Counter: time.Duration(heartbeat.CounterNanos)}
 		header.HasUnexplainedStep = heartbeat.HasUnexplainedStep
 		n.tracker.ObserveReplacement(from, heartbeat.Baseline, now.Reading)
+		if heartbeat.HasUnexplainedStep {
+			n.tracker.ObservePeerStep()
+		}
 	}
 	isTrusted := n.links.ObserveMessage(from, header, getMessageKind(envelope), now, n.sentRound)
 	if states := envelope.GetLinkHeartbeat().GetSyncStates(); isTrusted && len(states) > 0 {

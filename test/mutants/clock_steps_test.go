@@ -280,4 +280,34 @@ var clockStepMutants = []mutant{
 		scenario:        "TestRestartsDirectlyAfterThoseOfTheWitnessesForgetNoStep",
 		expectedFailure: wrongTimeAdmitted,
 	},
+	{
+		name:            "voters share no lower bound",
+		edits:           []edit{{"protocol/clock/saved_baseline.go", "origin != nil && origin.isVoter", "origin != nil && false"}},
+		scenario:        "TestVotersShareTheLowerBoundAfterRebootsInAClockOutage",
+		expectedFailure: `behind true time`,
+	},
+	{
+		name:            "a step of one witness is saved",
+		edits:           []edit{{"protocol/clock/saved_baseline.go", "if t.hasIsolatedStep {", "if false {"}},
+		scenario:        "TestStepOfOneWitnessBlocksNoVoterAfterAPowerLoss",
+		expectedFailure: clockStillRefuses,
+	},
+	{
+		name:            "an isolated step stays isolated",
+		edits:           []edit{{"protocol/clock/saved_baseline.go", ">= maxFalsetickerCount {", ">= 5 {"}},
+		scenario:        "TestStepOfOneWitnessHidesNoLaterStepOfAll",
+		expectedFailure: wrongTimeAdmitted,
+	},
+	{
+		name:            "a step in a heartbeat ends no isolated step",
+		edits:           []edit{{"protocol/links.go", "n.tracker.ObservePeerStep()", ""}},
+		scenario:        "TestStepOfOneWitnessHidesNoLaterStepOfAll",
+		expectedFailure: wrongTimeAdmitted,
+	},
+	{
+		name:            "a heartbeat replaces a discarded baseline",
+		edits:           []edit{{voterBaselinesFile, "t.ExpireAnswer()", ""}},
+		scenario:        "TestDiscardedBaselineIsNotReplacedByAFrozenOne",
+		expectedFailure: clockStillRefuses + `|has the width`,
+	},
 }

@@ -212,3 +212,23 @@ func TestSteppedWitnessesConfirmNoRetainedUpperBound(t *testing.T) {
 	s.streamChecks(s.machines, 3*time.Second, ignoreCheck)
 	s.runFor(3 * time.Second)
 }
+
+// The freeze is just beyond the step limit, so the baselines in heartbeats admit the witnesses by their unknown transit time.
+func TestDiscardedBaselineIsNotReplacedByAFrozenOne(t *testing.T) {
+	for seed := range uint64(4) {
+		s := newScenario(t, Options{Seed: seed + 1, MayFreeze: true, MarkBeyondRestore: true})
+		frozen, rebooted := s.machines[:2], s.machines[2:]
+		for _, m := range rebooted {
+			m.killProcess()
+		}
+		setWitnessFaults(frozen, witness.Fault{Mode: witness.ModeSilent})
+		s.freezeMachines(frozen, 5400*time.Millisecond)
+		for _, m := range rebooted {
+			m.bootMachine()
+			s.runFor(2 * time.Second)
+		}
+		setWitnessFaults(frozen, witness.Fault{})
+		s.runFor(failoverTimeout)
+		s.requireNarrowIntervals()
+	}
+}

@@ -98,3 +98,70 @@ func TestRestartsDirectlyAfterThoseOfTheWitnessesForgetNoStep(t *testing.T) {
 		})
 	}
 }
+
+// No voter has a baseline after the reboots, so only the others' lower bounds can correct that of c1.
+func TestVotersShareTheLowerBoundAfterRebootsInAClockOutage(t *testing.T) {
+	const faultDuration, maxLag = 10 * time.Second, 2 * time.Second
+	for name, injectFault := range map[string]func(scenario, *machine){
+		"restored disk":     func(s scenario, m *machine) { s.runFor(faultDuration); m.restoreDisk(); m.startProcess() },
+		"stopped replica":   func(s scenario, m *machine) { m.killProcess(); s.runFor(faultDuration); m.startProcess() },
+		"frozen host clock": func(s scenario, m *machine) { m.setHostRate(0); s.runFor(faultDuration) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, Options{Seed: 1, MarkBeyondRestore: true})
+			c1 := s.getMachine("c1")
+			s.runFor(2 * time.Second)
+			c1.backUpDisk()
+			s.setAllWitnessFaults(witness.Fault{Mode: witness.ModeSilent})
+			s.bootAll()
+			s.runFor(failoverTimeout)
+			injectFault(s, c1)
+			if !s.runUntil(recoveryTimeout, func() bool { return c1.process.node.GetView().GetRefusal() == nil }) {
+				t.Fatal("c1 accepts no write")
+			}
+			if lag := s.getTrueTime().Sub(c1.process.node.GetTimeLowerBound()); lag < 0 || lag > maxLag {
+				t.Errorf("the lower bound is %v behind true time, expected 0 to %v", lag, maxLag)
+			}
+		})
+	}
+}
+
+func TestStepOfOneWitnessBlocksNoVoterAfterAPowerLoss(t *testing.T) {
+	for _, shutdownInterval := range []time.Duration{0, 2 * time.Second} {
+		t.Run(shutdownInterval.String(), func(t *testing.T) {
+			s := newScenario(t, Options{Seed: 1, MarkBeyondRestore: true})
+			c1, returning := s.getMachine("c1"), s.getMachines("a1", "a2", "c1")
+			c1.setWitnessFault(witness.Fault{Offset: -time.Hour})
+			s.runFor(failoverTimeout)
+			for _, m := range s.machines {
+				m.killProcess()
+				s.runFor(shutdownInterval)
+			}
+			c1.repairClocks()
+			for _, m := range returning {
+				m.bootMachine()
+			}
+			s.requireReady(returning...)
+		})
+	}
+}
+
+func TestStepOfOneWitnessHidesNoLaterStepOfAll(t *testing.T) {
+	for _, step := range []time.Duration{20 * time.Second, -3 * time.Second} {
+		t.Run(step.String(), func(t *testing.T) {
+			s := newScenario(t, Options{Seed: 1, MarkBeyondRestore: true})
+			rebooted := s.getMachines("a1", "b1", "c1")
+			s.getMachine("c1").setWitnessFault(witness.Fault{Offset: step})
+			s.runFor(failoverTimeout)
+			// Of the rebooted voters, only c1 sees the other witnesses step.
+			s.stopVoters("a1", "b1")
+			s.setAllWitnessFaults(witness.Fault{Offset: step})
+			s.runFor(failoverTimeout)
+			s.network.partitionMachines(s.getMachines("a2", "b2"), rebooted)
+			for _, m := range rebooted {
+				m.bootMachine()
+			}
+			s.expectClockRefusals(failoverTimeout)
+		})
+	}
+}

@@ -108,6 +108,7 @@ func (t *Tracker) Tick(now Reading) {
 	if !t.baseline.isSet {
 		return
 	}
+	t.updateIsolatedStep(now)
 	expected := t.baseline.getInterval(now)
 	t.tickedTime = min(max(t.tickedTime.Add(subtractDrift(TickInterval)), expected.Earliest), expected.Latest)
 	if earliest := t.tickedTime.Add(-maxTickLead); earliest > expected.Earliest {

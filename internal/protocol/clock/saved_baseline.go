@@ -25,9 +25,35 @@ func (t *Tracker) GetSavedBaseline(boot WitnessBoot, now Reading) *wire.SavedBas
 	if !t.baseline.isSet || t.local.isProvisional || boot.ID == 0 {
 		return nil
 	}
-	return &wire.SavedBaseline{
+	saved := &wire.SavedBaseline{
 		BootId: boot.ID, CounterNanos: int64(now.Counter - boot.CounterOffset), HostNanos: int64(now.Host),
 		Baseline: t.GetBaseline(now), RefusingStep: t.refusal.isActive, CoveringStep: t.isCoveringStep,
+	}
+	// The quorum interval exposes a falseticker, so the next process need not wait for a baseline.
+	if t.hasIsolatedStep {
+		saved.RefusingStep, saved.CoveringStep = false, false
+	}
+	return saved
+}
+
+// ObservePeerStep records that the witness of another node has stepped ahead, which can stop its lease replies.
+func (t *Tracker) ObservePeerStep() { t.hasIsolatedStep = false }
+
+// updateIsolatedStep keeps its result while too few voters reply, as during a loss of power.
+func (t *Tracker) updateIsolatedStep(now Reading) {
+	if !t.refusal.isActive && !t.isCoveringStep {
+		t.hasIsolatedStep = false
+		return
+	}
+	expected := t.baseline.getInterval(now)
+	confirmsBaseline := func(voter *source) bool {
+		latest := voter.latest.advanceTo(now)
+		return voter.hasEvidence && !voter.hasStep && latest.isLive() && latest.getInterval().Overlaps(expected)
+	}
+	if t.countVoters(confirmsBaseline) >= quorumSize {
+		t.hasIsolatedStep = true
+	} else if t.countVoters(func(voter *source) bool { return !voter.hasEvidence || voter.hasStep }) >= maxFalsetickerCount {
+		t.hasIsolatedStep = false
 	}
 }
 
@@ -52,8 +78,17 @@ func (t *Tracker) LoadLowerBound(now Reading) {
 	}
 }
 
-// getSavedLowerBound returns 0 once the replica has a baseline, which an accepted time can have moved back.
-func (t *Tracker) getSavedLowerBound(now Reading) model.Time {
+// ObserveLowerBound raises the saved lower bound to that in node's lease reply. That makes up
+// for a lost disk, a stop or a slow timebase while no voter has a baseline.
+func (t *Tracker) ObserveLowerBound(node string, lowerBound model.Time, now Reading) {
+	t.LoadLowerBound(now)
+	if origin := t.findSource(node); origin != nil && origin.isVoter && lowerBound > t.GetSavedLowerBound(now) {
+		t.savedLowerBound = newBaseline(model.Interval{Earliest: lowerBound, Latest: lowerBound}, now)
+	}
+}
+
+// GetSavedLowerBound returns 0 once the replica has a baseline, which an accepted time can have moved back.
+func (t *Tracker) GetSavedLowerBound(now Reading) model.Time {
 	if !t.savedLowerBound.isSet || t.baseline.isSet && !t.local.isProvisional {
 		return 0
 	}

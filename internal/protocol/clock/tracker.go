@@ -80,6 +80,8 @@ type Tracker struct {
 	maxWitnessLead time.Duration
 	// isCoveringStep is true if the last valid estimate, of this process or the previous one, had to be widened for the baseline.
 	isCoveringStep bool
+	// hasIsolatedStep is true if the local witness has a step, and those of quorumSize other voters have confirmed baseline since.
+	hasIsolatedStep bool
 	// hasDiscardedBaseline keeps the rebooted voters from taking provisional baselines again in turn.
 	hasDiscardedBaseline bool
 	// tickedTime is an earlier lower bound of baseline, advanced by the ticks since.
@@ -96,7 +98,8 @@ type Tracker struct {
 	hasReply     bool
 	firstReplyAt Reading
 
-	// savedLowerBound continues the lower bound in config.SavedBaseline from the start of this process. Its upper bound is unused.
+	// savedLowerBound continues the lower bound in config.SavedBaseline from the start of this process, or a higher one of another voter.
+	// Its upper bound is unused.
 	savedLowerBound baseline
 	// lastSaved is config.SavedBaseline, or the argument of the last RecordSave.
 	lastSaved *wire.SavedBaseline

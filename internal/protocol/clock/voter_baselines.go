@@ -224,6 +224,8 @@ func (t *Tracker) discardBaseline() {
 	t.baseline, t.refusal, t.maxWitnessLead, t.tickedTime = baseline{}, stepRefusal{}, 0, 0
 	t.coveredStep, t.isCoveringStep, t.local.isProvisional = coveredStep{}, false, false
 	t.hasDiscardedBaseline = true
+	// The step was one from the discarded baseline, so no heartbeat may provide a replacement for that.
+	t.ExpireAnswer()
 }
 
 // GetLowerBound returns a time that has passed, and needs no witness for that. It returns 0 if no baseline is known.
@@ -233,10 +235,10 @@ func (t *Tracker) GetLowerBound(now Reading) model.Time {
 		others.addInterval(other)
 	}
 	if !t.baseline.isSet {
-		return max(others.lowerBounds[0], t.getSavedLowerBound(now))
+		return max(others.lowerBounds[0], t.GetSavedLowerBound(now))
 	}
 	// Without a witness, nothing repairs the baseline after a freeze.
-	return max(t.baseline.getInterval(now).Earliest, others.lowerBounds[narrowingVoterCount-1], t.getSavedLowerBound(now))
+	return max(t.baseline.getInterval(now).Earliest, others.lowerBounds[narrowingVoterCount-1], t.GetSavedLowerBound(now))
 }
 
 // compareBaseline records whether the baseline in a voter's message is ahead of this replica's. No delay can feign that.
