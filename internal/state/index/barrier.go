@@ -2,11 +2,11 @@ package index
 
 import "unsafe"
 
-// maxWrittenRangeCount bounds the memory of a barrier whose checkpoint does not keep up with the writer.
+// maxWrittenRangeCount bounds the memory of a barrier.
 const maxWrittenRangeCount = 1 << 17
 
-// writeBarrier records the memory that the writer changes during a checkpoint. The
-// checkpoint copies between two calls of the writer, so a mark may also follow its write.
+// writeBarrier records the memory that the writer changes while it is enabled.
+// Only tests enable it, to bound the work of a write. A mark may also follow its write.
 type writeBarrier struct {
 	isEnabled bool
 	written   []writtenRange

@@ -38,10 +38,4 @@
 // Every change carries its log index, so a reader can decide as of an index that
 // the writer has passed. Readers may be in other processes (shared.go), and count
 // their steps, so that a caller can bound or slice a query (budget.go).
-//
-// # Checkpoints
-//
-// The memory holds no addresses, so a copy of it is an index again in another process of
-// the same program (checkpoint.go). The writer therefore passes each change to an existing
-// block or bucket through a write barrier (barrier.go).
 package index

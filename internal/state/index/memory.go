@@ -2,7 +2,6 @@ package index
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 	"unsafe"
 
@@ -66,28 +65,6 @@ func (m *memory) prepareRange(offset, size int64) {
 	}
 	for start := (offset + hugePageBytes - 1) &^ (hugePageBytes - 1); start < offset+size; start += hugePageBytes {
 		m.shared.RequestHugePage(start)
-	}
-}
-
-// span is a range of words in a region. Unlike an address, it is valid in another process.
-type span struct{ region, offset, wordCount uint32 }
-
-// findSpan returns the words that cover size bytes from start on.
-func (m *memory) findSpan(start unsafe.Pointer, size uintptr) span {
-	for number, region := range slices.Backward(m.regions) {
-		if offset := uintptr(start) - uintptr(unsafe.Pointer(&region[0])); offset < uintptr(len(region))*wordBytes {
-			return span{uint32(number), uint32(offset / wordBytes), uint32((offset%wordBytes + size + wordBytes - 1) / wordBytes)}
-		}
-	}
-	panic("index: the address is in no region")
-}
-
-func (m *memory) getWords(s span) []uint64 { return m.regions[s.region][s.offset:][:s.wordCount] }
-
-// prepareSpan is prepareRange for a span of any region.
-func (m *memory) prepareSpan(s span) {
-	if len(m.regions[s.region])*wordBytes >= hugePageBytes {
-		m.prepareRange(m.offsets[s.region]+int64(s.offset)*wordBytes, int64(s.wordCount)*wordBytes)
 	}
 }
 

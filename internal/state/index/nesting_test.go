@@ -208,9 +208,6 @@ func TestNewAncestorsAllowWhileTheyPropagate(t *testing.T) {
 			decision := f.decideQuery(newQuery(fmt.Sprint("user", random.IntN(groupCount)), "read", fmt.Sprint("grantee", number)))
 			testutil.RequireEqual(t, "is allowed", decision.Reason == pb.Reason_ALLOWED && decision.GrantID == grant, true)
 		}
-		if round == 3 {
-			f.Index = copyByCheckpoint(t, f.Index, func() {})
-		}
 		for round%10 == 9 && len(f.propagation.groups) > 0 {
 			f.Reclaim(f.now, 0)
 		}
@@ -246,34 +243,33 @@ func TestCachedPathEndsWithAWriteInTheSameEntry(t *testing.T) {
 }
 
 func TestSkippedEdgesStayVisibleToOlderReaders(t *testing.T) {
-	f, query := newFixture(), newQuery("alice", "read", "a")
-	f.addGroupTree(2000, 2000)
-	grant := f.addGrant(model.ID{}, newQuery(getNumberedKey(0), "read", "a"), time.Hour)
-	f.now = startTime.Add(-time.Minute)
-	for group := 1; group < 1000; group++ {
-		f.addMember("alice", fmt.Sprint(group))
-	}
-	f.now = startTime
-	older, later := *f, *f
-	later.now = startTime.Add(time.Hour - time.Second)
 	for _, step := range []struct {
-		write    func()
-		source   *fixture
+		write    func(f *fixture)
 		expected pb.Reason
 	}{
-		{func() { f.SetSuspension(newTestID(f.index, 0), f.index) }, f, pb.Reason_REVOKED},
-		{func() { f.SetSuspension(model.ID{}, f.index) }, &later, pb.Reason_EXPIRED},
-		{func() { f.RevokeSubject("alice", f.index, newTestID(f.index, 0)) }, f, pb.Reason_REVOKED},
+		{func(f *fixture) { f.SetSuspension(newTestID(f.index, 0), f.index) }, pb.Reason_REVOKED},
+		{func(f *fixture) { f.SetSuspension(model.ID{}, f.index) }, pb.Reason_EXPIRED},
+		{func(f *fixture) { f.RevokeSubject("alice", f.index, newTestID(f.index, 0)) }, pb.Reason_REVOKED},
 	} {
-		f.Index = copyByCheckpoint(t, older.Index, func() {})
-		later.Index = f.Index
+		f, query := newFixture(), newQuery("alice", "read", "a")
+		f.addGroupTree(2000, 2000)
+		grant := f.addGrant(model.ID{}, newQuery(getNumberedKey(0), "read", "a"), time.Hour)
+		f.now = startTime.Add(-time.Minute)
+		for group := 1; group < 1000; group++ {
+			f.addMember("alice", fmt.Sprint(group))
+		}
+		f.now = startTime
+		older, later, source := *f, *f, f
+		if step.expected == pb.Reason_EXPIRED {
+			later.now, source = startTime.Add(time.Hour-time.Second), &later
+		}
 		f.index++
-		step.write()
+		step.write(f)
 		for range 2 {
-			decision := step.source.decideQuery(query)
+			decision := source.decideQuery(query)
 			testutil.RequireEqual(t, "Reason", decision.Reason, step.expected)
-			testutil.RequireEqual(t, "depends on the write", decision.ChangedIndex == f.index, step.source == f)
-			decision = (&fixture{f.Index, older.index, older.now}).decideQuery(query)
+			testutil.RequireEqual(t, "depends on the write", decision.ChangedIndex == f.index, source == f)
+			decision = older.decideQuery(query)
 			testutil.RequireEqual(t, "is allowed earlier", decision.Reason == pb.Reason_ALLOWED && decision.GrantID == grant, true)
 		}
 	}

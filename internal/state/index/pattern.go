@@ -13,7 +13,7 @@ import (
 )
 
 // hasher has a seed, which keeps callers from choosing colliding keys. No result depends on it.
-// Package maphash only draws it: its hashes differ between processes, and a checkpoint stores hashes.
+// Package maphash only draws it: its hashes differ between processes, and a reader can be in another process.
 type hasher struct {
 	seed uint64
 	// allActionsHash also seeds the hashes of numbers.

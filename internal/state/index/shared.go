@@ -46,14 +46,14 @@ const headerFormat = 0x6772616e7464<<16 | uint64(unsafe.Sizeof(header{}))
 // header has all that a reader needs besides the arena and the buckets. It holds no pointers.
 type header struct {
 	readers epochs
-	savedHeader
+	contentHeader
 	format uint64
 	// externalGeneration counts the calls of ResetExternalReaders.
 	externalGeneration atomic.Uint64
 }
 
-// savedHeader is the part of the header that a checkpoint stores.
-type savedHeader struct {
+// contentHeader is the part of the header that describes the content.
+type contentHeader struct {
 	hasher hasher
 	// actionSetIndex is the last log index that changed an action set.
 	actionSetIndex atomic.Uint64

@@ -241,7 +241,7 @@ func TestResetReleasesWhatAKilledReaderHeld(t *testing.T) {
 	testutil.RequireEqual(t, "hit after the reset", cache.loadResult(&scanResult{}, 0), true)
 }
 
-func TestReaderAgreesWithModelAfterACheckpoint(t *testing.T) {
+func TestEachNewMappingAgreesWithModel(t *testing.T) {
 	for seed := range uint64(4) {
 		h, x := newHistory(seed), newSharedIndex(t)
 		for range 3 {
@@ -250,9 +250,6 @@ func TestReaderAgreesWithModelAfterACheckpoint(t *testing.T) {
 				applyWrites(x, h.appendEntry())
 				compareWithModel(t, second.index, h)
 			}
-			loaded := copyByCheckpointInto(t, newSharedIndex(t), x, func() {})
-			requireEqualIndexes(t, loaded, x)
-			x = loaded
 		}
 	}
 }

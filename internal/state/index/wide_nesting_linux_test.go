@@ -76,7 +76,6 @@ func TestWideNestingChangesNoDecisionOfAConcurrentReader(t *testing.T) {
 				for range 5 {
 					applyWideEntryBesideReader(t, x, source, h)
 				}
-				x = copyByCheckpointInto(t, newSharedIndex(t), x, func() {})
 			}
 			var empty descendantFilter
 			if empty.includesFilter(&x.unpropagatedDescendants) {
