@@ -8,4 +8,5 @@ An earlier model's review had listed it. It is open.
   it holds the subject that `confirm-disks` requires. So no rule refuses only the revoked caller.
 - **Partial fix, rejected on paper.** Refusing both calls while a node rejoins a live cluster would blind `status`, `doctor` and the alerts to a stuck rejoin, and leave the time before it finds that cluster.
 - **Not tried.** A node that reaches a current peer could ask it about the caller. The argument above covers only a node that reaches none.
+  It needs a new peer message, which earlier releases would not answer, and protects only the status and the metrics.
 - **Test.** `TestKnownIssueRestoredNodeServesItsStatusToARevokedCertificate`.

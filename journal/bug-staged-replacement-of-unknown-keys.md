@@ -7,4 +7,5 @@ Found by an independent model tester of the recovery fixes.
 - **Fix.** It also signs a replacement of the keys in the template, and of those that earlier attempts took out of it (`replaced-keys.json`). The nodes spread them all. Only the replaced node changes in the template.
 - **Cost.** One more request for each key.
 - **Remains.** If the deployment directory is a copy that has missed the change too, nothing in reach knows the key (`TestKnownIssueReplacementOfAnUnknownKeyIsDropped`). A replacement by name would also undo a later one, because no log orders the two.
+- **Not built.** The cluster could store when each node last changed, and let a signed replacement by name apply to any entry from before its signature. That needs a new stored field, a new signed request and a trusted time without a quorum.
 - **Test.** `TestStagedReplacementIsCommitted`, `TestStagedReplacementCoversTheKeysThatOnlyTheTemplateHas`.
