@@ -6,3 +6,5 @@
 - **Fix:** it announces the declaration itself.
 - **Cost:** none.
 - **Tests:** `TestMarkBeyondRestoreAppliesFromTheFirstStart`.
+
+The tester's script passes with its mark files on another file system, as [that setting now requires](bug-unchecked-operator-statements.md).

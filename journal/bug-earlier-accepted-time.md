@@ -11,3 +11,5 @@ Found by an independent model tester of the clocks.
 **Cost.** None.
 
 **Test.** `TestEarlierAcceptedTimeAdmitsNoLaterStep`.
+
+The tester's script passes once its set-up runs [`confirm-disks` before `accept-time`](bug-accepted-time-resumes-images.md), and gives that a `--tolerance`.

@@ -6,3 +6,5 @@
 - **Fix:** from format 4, an extended request exists for as long as its grant. Reclamation moves it to the grant's bucket.
 - **Cost:** such requests stay stored for longer.
 - **Tests:** `TestExtendedRequestIsRetainedWithItsGrant`.
+
+The tester's script passes once its set-up runs [`confirm-disks` before `accept-time`](bug-accepted-time-resumes-images.md), and gives that a `--tolerance`.

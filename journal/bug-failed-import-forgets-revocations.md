@@ -6,3 +6,5 @@
 - **Fix:** from format 4, the importer first sends `RecordImport`, which needs no clock. If that fails too, it says that revocations are not remembered.
 - **Cost:** one write for each import.
 - **Tests:** `TestAnnouncedImportRemembersRevocationsBeforeItsFirstRow`.
+
+The tester's script passes with `--allow-unknown` in its set-up, which [the command now needs](bug-misspelled-subject-exits-zero.md) for that subject.

@@ -6,3 +6,5 @@
 - **Fix:** `WriteMark` returns the error, which ends the task.
 - **Cost:** none.
 - **Tests:** `TestFailedMarkWritesCostNoRaftID`.
+
+The tester's script passes with its mark files on another file system, as [that setting now requires](bug-unchecked-operator-statements.md).

@@ -7,3 +7,5 @@
 - **Cost:** one step.
 - **Rejected:** refusing old exporters, whose requests equal those of any other API client.
 - **Tests:** none, because the defect is in a released binary.
+
+The tester's script passes with `--any-end`, which [`audit verify` now needs](bug-audit-verify-accepts-cut-export.md) without a last hash.

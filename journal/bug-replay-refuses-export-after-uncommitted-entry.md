@@ -9,3 +9,5 @@
 - **Cost:** the replay reads the cluster's audit log from the fork to its end.
 - **Rejected:** accepting any equal, nonempty `previous_hash`: the export of another cluster would then have revoked every grant as unacknowledged.
 - **Tests:** `TestReplayRevokesWhatUncommittedEntriesCreated`, `TestReplayRefusesAForkThatNoDataLossExplains`.
+
+The tester's script passes with `--any-end`, which [`audit verify` now needs](bug-audit-verify-accepts-cut-export.md) without a last hash.

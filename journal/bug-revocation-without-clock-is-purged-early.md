@@ -8,3 +8,5 @@
   minutes of the window of an ID that was ahead of true time.
 - **Rejected:** a pause as long as the outage, which is too short for one of under an hour.
 - **Tests:** `TestRetryOfARevocationWithoutAClockKeepsItsReport`.
+
+The tester's script passes once its set-up runs [`confirm-disks` before `accept-time`](bug-accepted-time-resumes-images.md), and gives that a `--tolerance`.

@@ -8,3 +8,5 @@
 - **Tests:** `TestStagedReplacementIsCommitted` and `TestReplacementIsRepeatedWithoutAQuorum`.
 
 A model tester of the fixes found a fifth cause: the holder had missed a rotation. A replacement now matches either key. [A later fix](bug-staged-replacement-of-unknown-keys.md) covers a missed `retire-keys` or replacement.
+
+Two of the tester's scripts reboot or replace three machines, and pass once they run [the `confirm-disks` that this now needs](bug-recent-snapshots.md).

@@ -6,3 +6,5 @@
 - **Fix:** `--complete` requires record 1, or the preceding hash in `--previous-hash`.
 - **Cost:** a script that verifies a later part must pass that hash.
 - **Tests:** `TestCompleteExportNeedsItsStart`.
+
+The tester's script passes with `--any-end` for its intact export, which [`audit verify` now needs](bug-audit-verify-accepts-cut-export.md) without a last hash.

@@ -10,3 +10,5 @@
 - **Tests:** `TestVoidApprovalNeverCountsAgain` and the two tests after it.
 - **Review:** a new independent model tester found that a backdated `not_before` hid the gap, and that a move between two subgroups voided an approval.
   A membership now counts from its creation, and a removed path can be continued. `TestBackdatedMembershipDoesNotContinueAnApproval` and the next test show both.
+
+The tester's script passes with `--allow-unknown` in its set-up, which [the command now needs](bug-misspelled-subject-exits-zero.md) for that subject.
