@@ -8,5 +8,8 @@
 
 **Fix.** It also hands over to a member of that triple with four links that include both absent voters.
 A leader that was itself slow took its own link for one that it lacked, and waited 600 ms for a handover. It no longer does.
+In a later seed, a candidate pinned its triple beside a voter with five links. Its first campaign now requests no pin there.
 
-**Tests.** `TestLeaderHandsOverToAVoterWithFourOtherLinks` and `TestSlowLeaderAwaitsNoVoterWithTheSameLinks`, each with a mutant.
+**Cost.** If that voter cannot win, the election takes one more timeout of up to 1.4 s.
+
+**Tests.** `TestLeaderHandsOverToAVoterWithFourOtherLinks`, `TestFirstCampaignPinsNoTripleBesideAVoterWithFourLinks` and `TestSlowLeaderAwaitsNoVoterWithTheSameLinks`, each with a mutant.

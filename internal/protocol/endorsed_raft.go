@@ -214,5 +214,9 @@ func (m *raftMember) advanceCampaign() (voted synclease.Voters) {
 		m.runElectionAction(election.Campaign)
 		return 0
 	}
+	// A voter with four links needs no pin. It may be unable to win, so only the first campaign yields to it.
+	if _, certain := m.sync.table.SelectBetterLinked(voted); certain != 0 && c.leaderlessTermCount <= 1 {
+		return 0
+	}
 	return voted
 }

@@ -189,6 +189,12 @@ var syncLeaseMutants = []mutant{
 		expectedFailure: `a write through the healthy \w+ failed`,
 	},
 	{
+		name:            "first campaign pins beside a voter with four links",
+		edits:           []edit{{"protocol/endorsed_raft.go", "c.leaderlessTermCount <= 1", "false"}},
+		scenario:        "TestFirstCampaignPinsNoTripleBesideAVoterWithFourLinks",
+		expectedFailure: `has pinned its triple`,
+	},
+	{
 		name:            "slow leader waits for a handover",
 		edits:           []edit{{"protocol/synclease/liveness.go", "responsive|t.self", "responsive"}},
 		testPackage:     "protocol/synclease",

@@ -8,6 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/protocol/continuity"
 	"polaris.example/grantd/internal/protocol/synclease"
@@ -290,6 +294,27 @@ func TestLeaderHandsOverToAVoterWithFourOtherLinks(t *testing.T) {
 		s.runFor(placementTimeout)
 		s.verifyService(healthy)
 	})
+}
+
+// Only a2 may campaign at first. It lacks two links that its voters have.
+func TestFirstCampaignPinsNoTripleBesideAVoterWithFourLinks(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, MayFreeze: true})
+	candidate, isCandidate := s.getMachine("a2"), false
+	s.network.partitionMachines([]*machine{candidate}, []*machine{s.getMachine("a1"), s.getLeader()})
+	term := candidate.getStatus().Term
+	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
+		message := &raftpb.Message{}
+		return !isCandidate && proto.Unmarshal(envelope.GetRaft(), message) == nil && envelope.GetRaft() != nil &&
+			!raft.IsResponseMsg(message.GetType()) && path.from != candidate.name
+	}
+	s.requireCondition("a2 campaigns", func() bool { return candidate.getStatus().Term > term })
+	isCandidate = true
+	s.runUntil(failoverTimeout, func() bool { return candidate.getStatus().Term > term+1 })
+	if s.counts["replica: three voters may decide without the other two"] > 0 {
+		t.Error("a2 has pinned its triple in its first campaign")
+	}
+	s.runFor(placementTimeout)
+	s.verifyService(s.getOthers(candidate))
 }
 
 // The leader loses the answers of site a first, and so asks c1 for the rival of the healthy triple.
