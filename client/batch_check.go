@@ -37,7 +37,7 @@ func (c *Client) BatchCheck(ctx context.Context, queries []Query) ([]Decision, e
 	// Asking again for only the expired allows would never end if grants expire less than
 	// a round trip apart. Those that are about to expire therefore get their latest expiry,
 	// after which no further request is needed (journal/sdk-failover.md).
-	startedAt := readClock()
+	startedAt, isFirstExplanation := readClock(), true
 	err := c.decideEntries(ctx, entries)
 	for isFirstRepetition := true; err == nil; isFirstRepetition = false {
 		now := readClock()
@@ -48,7 +48,7 @@ func (c *Client) BatchCheck(ctx context.Context, queries []Query) ([]Decision, e
 		case len(expiring) > maxExplainedCount && isFirstRepetition:
 			err = c.decideEntries(ctx, expired)
 		default:
-			err = c.explainEntries(ctx, expiring)
+			err, isFirstExplanation = c.explainEntries(ctx, expiring, isFirstExplanation), false
 		}
 	}
 	return nil, err
@@ -95,7 +95,8 @@ func (c *Client) decideEntries(ctx context.Context, entries []*batchEntry) error
 }
 
 // explainEntries decides entries again, each by the allowing grant that expires last.
-func (c *Client) explainEntries(ctx context.Context, entries []*batchEntry) error {
+// A slow call overstates the time by its duration, so with isRepeatable its result does not become a denial.
+func (c *Client) explainEntries(ctx context.Context, entries []*batchEntry, isRepeatable bool) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxExplainedCount)
 	for _, entry := range entries {
@@ -103,6 +104,9 @@ func (c *Client) explainEntries(ctx context.Context, entries []*batchEntry) erro
 			entry.sentAt = readClock()
 			response, err := c.Explain(ctx, *entry.query)
 			*entry.decision, entry.hasLatestExpiry = findLatestAllow(response)
+			if isRepeatable && readClock()-entry.sentAt > slowCallDelay {
+				entry.hasLatestExpiry = false
+			}
 			return err
 		})
 	}

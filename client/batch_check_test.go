@@ -4,6 +4,7 @@ import (
 	"context"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -72,4 +73,26 @@ func TestBatchCheckEndsWhileItsGrantsExpire(t *testing.T) {
 			t.Errorf("query %d has a valid grant and got %+v", index, decision)
 		}
 	}
+}
+
+func TestBatchCheckAsksAgainAfterASlowExplain(t *testing.T) {
+	const stallDuration = 400 * time.Millisecond
+	cluster := newFakeCluster(t)
+	a1 := cluster.addReplica("a1")
+	var explainCount atomic.Int64
+	a1.onExplain = func() error {
+		if explainCount.Add(1) == 1 {
+			time.Sleep(stallDuration)
+		}
+		return nil
+	}
+	// The batch names a grant that expires at once, and the first Explain one that expires sooner than its stall.
+	a1.editResult = func(result *pb.CheckStreamResult) {
+		if count := explainCount.Load(); count < 2 {
+			result.ExpiresAtUnixNanos = time.Now().Add(time.Duration(count) * stallDuration / 2).UnixNano()
+		}
+	}
+	decisions, err := cluster.newReadyClient().BatchCheck(t.Context(), []client.Query{aliceQuery})
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "reason", decisions[0].Reason, client.Allowed)
 }
