@@ -34,6 +34,9 @@ const MetadataExpiresIn = "expires_in"
 // The error, and later [context.Cause], matches [ErrDenied] unless the cluster could not decide.
 // Call cancel when the work is done.
 //
+// If the grant that the check names expires within the grace period, StartSession also waits
+// for an Explain call, so that a stall after the start cannot hide a longer grant.
+//
 // The sessions of a client share one watch, and are checked again only after a change that can end
 // them and before an expiry. While there is no current watch, as for a caller without a role, they poll.
 func (c *Client) StartSession(ctx context.Context, query Query) (session context.Context, cancel context.CancelFunc, err error) {
@@ -45,7 +48,7 @@ func (c *Client) StartSession(ctx context.Context, query Query) (session context
 	if !decision.Allowed {
 		return nil, nil, newDenial(query, decision.Reason)
 	}
-	session, cancel = c.ContinueSession(ctx, query, decision, sentAt)
+	session, cancel = c.startAllowedSession(ctx, query, decision, sentAt, min(c.config.SessionGracePeriod, maxExpiryLead))
 	if cause := context.Cause(session); ctx.Err() == nil && cause != nil && !errors.Is(cause, ErrDenied) {
 		cancel()
 		return nil, nil, cause
@@ -65,6 +68,12 @@ func (c *Client) ContinueSession(
 	decision Decision,
 	sentAt time.Time,
 ) (context.Context, context.CancelFunc) {
+	return c.startAllowedSession(ctx, query, decision, sentAt, explainDuration)
+}
+
+// startAllowedSession waits for an Explain call if decision expires within Config.SessionExpiryMargin plus explainLead.
+func (c *Client) startAllowedSession(ctx context.Context, query Query, decision Decision, sentAt time.Time, explainLead time.Duration,
+) (context.Context, context.CancelFunc) {
 	s := &session{client: c, query: query}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	if !decision.Allowed {
@@ -72,8 +81,12 @@ func (c *Client) ContinueSession(
 		return s.ctx, func() {}
 	}
 	s.allow = allow{Decision: decision, sentAt: convertToClock(sentAt)}
-	if s.allow.getExpiry()-readClock() < c.config.SessionExpiryMargin+explainDuration {
-		s.waitForLatestAllow()
+	if lead := s.allow.getExpiry() - readClock() - c.config.SessionExpiryMargin; lead < explainLead {
+		var timeout <-chan time.Time
+		if lead >= explainDuration {
+			timeout = time.After(lead / 4) // The known grant must remain usable if Explain is slow.
+		}
+		s.waitForLatestAllow(timeout)
 	}
 	if !s.isExplained && s.allow.getExpiry() <= readClock() {
 		if err := s.replaceExpiredAllow(); err != nil {

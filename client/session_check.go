@@ -34,7 +34,7 @@ type recheckState struct {
 	impact                   model.Impact
 	checkedAt                time.Duration
 	isChecking, isExplaining bool
-	// isExplained is true once an Explain call was answered. Until then a longer grant than the known one can allow.
+	// isExplained is true once an Explain call was answered near the expiry of allow. Until then a longer grant can allow.
 	isExplained bool
 	// impactClearedAt is the latest checkedAt of a check that followed a change.
 	impactClearedAt time.Duration
@@ -118,6 +118,7 @@ func (s *session) finishCheck(result allow, err error, impact model.Impact) {
 	graceEnd := s.confirmedAt + s.client.config.SessionGracePeriod
 	s.confirmedAt = result.sentAt
 	s.client.sessions.latestAllow = result
+	s.isExplained = s.isExplained && result.ExpiresAt.Equal(s.allow.ExpiresAt)
 	// A check names the oldest allowing grant, which can be about to expire after another has
 	// taken over. Until Explain has found that one again or refuted it, it has the grace period of any unconfirmed access.
 	s.adoptAllow(result, max(graceEnd, result.sentAt+explainDuration))

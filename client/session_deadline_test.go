@@ -139,3 +139,11 @@ func TestSessionWithAScheduledGrantDependsOnTheDelegatorsOfBoth(t *testing.T) {
 		testutil.RequireEqual(t, "a check is due although the origin of "+grantID+" is known", s.isAffected(), true)
 	}
 }
+
+func TestEndOfARetainedDeadlineIsNoDenial(t *testing.T) {
+	s := newConfirmedSession(t, newAllow("long", time.Now().Add(time.Hour), 0))
+	s.isExplained = true
+	s.finishCheck(newAllow("oldest", time.Now().Add(time.Second), 0), nil, s.impact)
+	s.endBeforeExpiry()
+	testutil.RequireEqual(t, "reason", AsError(context.Cause(s.ctx)).Reason, ReasonDecisionPending)
+}

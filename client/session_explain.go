@@ -19,7 +19,7 @@ type origin struct {
 
 // waitForLatestAllow replaces the allow of a session that is not monitored yet by the one that expires last.
 // Concurrent sessions of one query share a call. Its result can precede a revoke, as that of the first check can.
-func (s *session) waitForLatestAllow() {
+func (s *session) waitForLatestAllow(timeout <-chan time.Time) {
 	c := s.client
 	results := c.sessions.initialExplains.DoChan(fmt.Sprintf("%#v", s.query), func() (any, error) {
 		ctx, cancel := context.WithTimeout(c.lifetime, c.config.CheckTimeout)
@@ -34,6 +34,7 @@ func (s *session) waitForLatestAllow() {
 		if latest := result.Val.(allow); latest.Allowed && latest.getExpiry() > s.allow.getExpiry() {
 			s.allow = latest
 		}
+	case <-timeout:
 	case <-s.ctx.Done():
 	}
 }
@@ -72,7 +73,7 @@ func (s *session) explainCheck() {
 		sentAt := readClock()
 		response, err := s.client.Explain(s.ctx, s.query)
 		monitor.mutex.Lock()
-		s.isExplained = s.isExplained || isAnswered(err)
+		s.isExplained = s.isExplained || isAnswered(err) && s.needsLatestAllow(sentAt)
 		// A later check has cleared the impact of changes that the response can lack.
 		isCurrent := err != nil || s.impactClearedAt < sentAt
 		if isCurrent {

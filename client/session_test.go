@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -97,4 +98,23 @@ func TestMonitoredSessionConnectsAStandby(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	defer cancel()
 	testutil.WaitUntil(t, testTimeout, "b1 has a stream", func() bool { return b1.streamCount.Load() > 0 })
+}
+
+func TestStartSessionExplainsAGrantThatExpiresWithinTheGracePeriod(t *testing.T) {
+	cluster := newFakeCluster(t)
+	cluster.config.SessionGracePeriod = testTimeout
+	a1 := cluster.addReplica("a1")
+	var isExplained atomic.Bool
+	a1.editResult = func(result *pb.CheckStreamResult) {
+		result.ExpiresAtUnixNanos = time.Now().Add(8 * time.Second).UnixNano()
+	}
+	a1.onExplain = func() error {
+		isExplained.Store(true)
+		return nil
+	}
+	_, cancel, err := cluster.newReadyClient().StartSession(t.Context(), aliceQuery)
+	testutil.RequireNoError(t, err)
+	// A session that is canceled before it is monitored makes no request of its own.
+	cancel()
+	testutil.WaitUntil(t, testTimeout, "Explain is called", isExplained.Load)
 }

@@ -8,6 +8,8 @@ An independent model tester of the promises found it in histories of overloaded 
 - **Fix.** If the first `Explain` fails and the known grant has expired, another check decides, and `StartSession` returns its error.
   A session that reaches its deadline before any `Explain` has answered still ends, because it may not outlast the only expiry that it knows.
   Its cause is then `DECISION_PENDING`, which is no denial. `exec` exits with 75 for it, and still sends `SIGKILL` before the expiry.
-- **Cost.** Such a start can block for two check timeouts.
+- **Siblings.** An independent model tester of the promises showed that a stall of 1.2 s just after the start had the same effect. `StartSession` now waits for `Explain` if the named grant
+  ends within the grace period. That tester also saw `EXPIRED` at the end of a longer grant's grace period. A check that names another expiry now discards the earlier `Explain`.
+- **Cost.** A start can block for two check timeouts. `ContinueSession`, which the middleware calls for each request, keeps its shorter lead, so a stall can still end its session undecided.
 - **Test.** `TestTimeoutOfTheFirstExplainIsNoDenial`, `TestCheckDecidesAnExpiredSessionWhoseFirstExplainFails`, `TestSessionEndsAsExpiredOnlyAfterAnExplain`,
-  `TestKillDelayEndsBeforeTheExpiryOfAnUndecidedSession`
+  `TestEndOfARetainedDeadlineIsNoDenial`, `TestStartSessionExplainsAGrantThatExpiresWithinTheGracePeriod`, `TestKillDelayEndsBeforeTheExpiryOfAnUndecidedSession`

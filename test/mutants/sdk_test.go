@@ -61,7 +61,7 @@ var sdkMutants = []mutant{
 	{
 		name: "a session starts without looking for a takeover",
 		edits: []edit{
-			{"../client/session.go", "s.waitForLatestAllow()", "s.isExplained = true"},
+			{"../client/session.go", "s.waitForLatestAllow(timeout)", "s.isExplained, _ = true, timeout"},
 		},
 		testPackage:     "../client",
 		scenario:        "TestSessionThatStartsJustBeforeATakeoverContinues",
