@@ -215,7 +215,7 @@ var clockStepMutants = []mutant{
 	},
 	{
 		name:            "a reboot forgets the lower bound",
-		edits:           []edit{{"protocol/baseline.go", "n.tracker.LoadLowerBound(n.environment.ReadClocks())", ""}},
+		edits:           []edit{{"protocol/clock/saved_baseline.go", "!t.savedLowerBound.isSet {", "false {"}},
 		scenario:        "TestTimePassesAcrossRebootsOfAllMachinesInAClockOutage",
 		expectedFailure: `behind true time`,
 	},
