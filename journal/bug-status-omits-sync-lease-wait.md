@@ -6,6 +6,6 @@
 
 **Cause.** The report of a voter that followed a leader had no case for that wait.
 
-**Fix.** `waiting_for` names it. The phase stays `serving`, as during a clock outage.
+**Fix.** `waiting_for` names it, and any other lack of a quorum. The phase stays `serving`, as during a clock outage.
 
-**Test.** `TestReturningVoterSaysWhatItWaitsFor`.
+**Tests.** `TestReturningVoterSaysWhatItWaitsFor` and `TestFollowerWithoutAQuorumSaysWhatItWaitsFor`.

@@ -4,6 +4,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -48,4 +49,22 @@ func TestKnownIssuePinOutlastsTwoOfItsMembers(t *testing.T) {
 	s.killReplicas(split.holderNames...)
 	s.network.healPartitions()
 	s.expectFencedMajority(s.getMachines(split.getRivals()...))
+}
+
+// The leases of the isolated voter do not end at a1, so a1 clears nothing, and the other three must exclude both.
+func TestKnownIssueSlowClockBesideALostVoterProlongsTheStall(t *testing.T) {
+	const maxStall = 2 * time.Second
+	s := newScenario(t, Options{Seed: 1, MayFreeze: true, RetainLog: true})
+	slow := s.getMachine("a1")
+	slow.clockFaulty = true
+	slow.setHostRate(0.01)
+	s.isolateNodes("a2")
+	startedAt := s.now
+	s.requireGrant(s.getMachine("c1"), time.Hour)
+	testutil.ExpectFailure(t, "the write took", func() error {
+		if stall := s.now - startedAt; stall > maxStall {
+			return fmt.Errorf("the write took %v, expected at most %v", stall, maxStall)
+		}
+		return nil
+	})
 }

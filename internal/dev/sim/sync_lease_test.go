@@ -373,6 +373,17 @@ func TestReturningVoterSaysWhatItWaitsFor(t *testing.T) {
 	}
 }
 
+func TestFollowerWithoutAQuorumSaysWhatItWaitsFor(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1, MayFreeze: true, RetainLog: true})
+	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
+		return path.to == "a1" && envelope.GetLeaseReply() != nil
+	}
+	s.runFor(failoverTimeout)
+	if status := s.getMachine("a1").getStatus(); status.Ready || !strings.Contains(status.WaitingFor, "a majority of voters") {
+		t.Errorf("ready = %v and waiting_for = %q, expected a wait for a majority", status.Ready, status.WaitingFor)
+	}
+}
+
 // A voter with a hung disk answers lease rounds, but never starts its sync leases.
 func TestFormatWithSyncLeasesCountsNoHungDisk(t *testing.T) {
 	s := newScenario(t, Options{Seed: 1, MayFreeze: true, MaxFormat: formatWithoutSyncLeases})
