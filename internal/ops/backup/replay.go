@@ -78,10 +78,8 @@ func ReplayAudit(ctx context.Context, cluster Cluster, export io.Reader) (report
 			return r.report, fmt.Errorf("the replay is incomplete, so run it again: %w", err)
 		}
 	}
-	for keys := range slices.Chunk(r.lost.listSupersededKeys(), replayBatchLength) {
-		if err := r.sendReceipts(ctx, keys); err != nil {
-			return r.report, fmt.Errorf("the replay is incomplete, so run it again: %w", err)
-		}
+	if err := r.finishRenames(ctx); err != nil {
+		return r.report, fmt.Errorf("the replay is incomplete, so run it again: %w", err)
 	}
 	if err := r.retireVoterKeys(ctx); err != nil {
 		return r.report, fmt.Errorf("the replay is incomplete, so run it again: %w", err)

@@ -137,6 +137,25 @@ func (r *replay) listUserRenames(ctx context.Context) (writes []*pb.Write, err e
 	return writes, err
 }
 
+// finishRenames replaces the temporary names of users whose last names the planned writes have freed, and sends the receipts.
+func (r *replay) finishRenames(ctx context.Context) error {
+	writes, err := r.listUserRenames(ctx)
+	if err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(writes, replayBatchLength) {
+		if err := r.sendBatch(ctx, batch); err != nil {
+			return err
+		}
+	}
+	for keys := range slices.Chunk(r.lost.listSupersededKeys(), replayBatchLength) {
+		if err := r.sendReceipts(ctx, keys); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // findUsedNames returns the lowercase form of each of names that a user of the cluster has.
 func (r *replay) findUsedNames(ctx context.Context, names []string) (map[string]bool, error) {
 	users, err := r.findByAttribute(ctx, pb.DirectoryEntry_USER, pb.DirectoryEntry_NAME, names...)

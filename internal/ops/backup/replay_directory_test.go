@@ -193,11 +193,11 @@ func TestReplayFreesTheFormerNameOfAUserThatKeptItsSubject(t *testing.T) {
 			page, err := stateCluster{own}.ListDirectoryEntries(t.Context(), &pb.ListDirectoryEntriesRequest{Kind: pb.DirectoryEntry_USER})
 			testutil.RequireNoError(t, err)
 			for _, user := range page.Entries {
-				description += fmt.Sprintf("%s=%.8s,%t ", user.EntryId, user.Name, user.Active)
+				description += fmt.Sprintf("%s=%s,%t ", user.EntryId, user.Name, user.Active)
 			}
 			return description
 		}
-		testutil.RequireEqual(t, "users", describeNames(), "1=d,true 2=renaming,false 3=c,true ")
+		testutil.RequireEqual(t, "users", describeNames(), "1=d,true 2=a,false 3=c,true ")
 		testutil.RequireNoError(t, replayHistory(lost, own))
 		testutil.RequireEqual(t, "users after a second replay", describeNames(), "1=d,true 2=a,false 3=c,true ")
 		own.AcceptGrantsAsRecovery()
