@@ -41,6 +41,11 @@ type candidate struct {
 	reason, grantReason pb.Reason
 }
 
+// getStart returns the latest start among the grant and its path.
+func (c candidate) getStart() model.Time {
+	return max(c.GetValidity().NotBefore, c.membership.NotBefore)
+}
+
 // getExpiry returns the earliest end among the grant and its path.
 func (c candidate) getExpiry() model.Time {
 	return min(c.GetValidity().ExpiresAt, c.membership.ExpiresAt)
@@ -120,10 +125,13 @@ func (e *explainer) findCandidates(deciding model.ID) (candidates []candidate, i
 
 // compareCandidates orders by relevance, and then newest first. Among those that allow, the one
 // that ends last is the most relevant, because a truncated list must still show how long the access lasts.
+// For the same reason, the one that starts first is the most relevant of those that are not yet valid.
 func compareCandidates(a, b candidate) int {
 	order := slices.Index(reasonsByRelevance, a.reason) - slices.Index(reasonsByRelevance, b.reason)
 	if order == 0 && a.reason == pb.Reason_ALLOWED {
 		order = cmp.Compare(b.getExpiry(), a.getExpiry())
+	} else if order == 0 && a.reason == pb.Reason_NOT_YET_VALID {
+		order = cmp.Compare(a.getStart(), b.getStart())
 	}
 	return cmp.Or(order, b.ID.Compare(a.ID))
 }
@@ -207,8 +215,7 @@ func hasEnded(reason pb.Reason) bool {
 }
 
 func (e *explainer) explainCandidate(c candidate) *pb.ExplainedGrant {
-	notBefore := max(c.GetValidity().NotBefore, c.membership.NotBefore)
-	expiresAt := c.getExpiry()
+	notBefore, expiresAt := c.getStart(), c.getExpiry()
 	result := &pb.ExplainedGrant{
 		Chain: e.getVisibleChain(e.caller, c.Grant), Reason: c.reason, Path: convertPath(c.membership.Path), ExpiresAt: expiresAt.ToProto(),
 	}

@@ -40,3 +40,15 @@ func TestTruncatedExplanationHasTheGrantThatEndsLast(t *testing.T) {
 	}
 	testutil.RequireEqual(t, "lifetime", getLongestLifetime(f, "dan"), time.Minute)
 }
+
+func TestTruncatedExplanationHasTheGrantThatStartsNext(t *testing.T) {
+	f := statetest.NewFixture(t)
+	for index := range queries.MaxCandidateCount + 1 {
+		write := f.NewGrant("dan", time.Hour)
+		write.GetGrant().NotBefore = f.Now.Add(time.Duration(index+1) * time.Hour).ToProto()
+		f.ExpectWrite("admin", write, statetest.Succeeded)
+	}
+	f.IssueGrant("dan", time.Minute)
+	start := explainCheck(f, "dan", "dan").Candidates[1].Chain[0].NotBefore
+	testutil.RequireEqual(t, "time until the start", time.Duration(model.TimeFromProto(start)-f.Now).Round(time.Hour), time.Hour)
+}
