@@ -75,24 +75,29 @@ func TestBatchCheckEndsWhileItsGrantsExpire(t *testing.T) {
 	}
 }
 
-func TestBatchCheckAsksAgainAfterASlowExplain(t *testing.T) {
+// checkBatchWithStalls returns the reason for a valid query whose first stallCount Explain calls are slow.
+func checkBatchWithStalls(t *testing.T, stallCount int64) client.Reason {
 	const stallDuration = 400 * time.Millisecond
 	cluster := newFakeCluster(t)
 	a1 := cluster.addReplica("a1")
 	var explainCount atomic.Int64
 	a1.onExplain = func() error {
-		if explainCount.Add(1) == 1 {
+		if explainCount.Add(1) <= stallCount {
 			time.Sleep(stallDuration)
 		}
 		return nil
 	}
-	// The batch names a grant that expires at once, and the first Explain one that expires sooner than its stall.
+	// The batch names a grant that expires at once, and each slow Explain one that expires sooner than its stall.
 	a1.editResult = func(result *pb.CheckStreamResult) {
-		if count := explainCount.Load(); count < 2 {
-			result.ExpiresAtUnixNanos = time.Now().Add(time.Duration(count) * stallDuration / 2).UnixNano()
+		if count := explainCount.Load(); count <= stallCount {
+			result.ExpiresAtUnixNanos = time.Now().Add(time.Duration(min(count, 1)) * stallDuration / 2).UnixNano()
 		}
 	}
 	decisions, err := cluster.newReadyClient().BatchCheck(t.Context(), []client.Query{aliceQuery})
 	testutil.RequireNoError(t, err)
-	testutil.RequireEqual(t, "reason", decisions[0].Reason, client.Allowed)
+	return decisions[0].Reason
+}
+
+func TestBatchCheckAsksAgainAfterASlowExplain(t *testing.T) {
+	testutil.RequireEqual(t, "reason", checkBatchWithStalls(t, 1), client.Allowed)
 }

@@ -7,4 +7,4 @@ An independent model tester of the promises found it in a history.
 - **Fix.** In a batch's first round of `Explain` calls, one that took over 300 ms is repeated instead of becoming a denial.
 - **Cost.** One more round after such a call.
 - **Remains.** A stall in a later round. Repeating those too would never end in an [expiry storm](bug-batch-check-repeats-in-expiry-storm.md) with slow calls.
-- **Test.** `TestBatchCheckAsksAgainAfterASlowExplain`
+- **Test.** `TestBatchCheckAsksAgainAfterASlowExplain`, and `TestKnownIssueBatchCheckDeniesAfterTwoSlowExplains` for what remains.

@@ -25,7 +25,7 @@ A cell has the failed checks from the fault to the sample, and then the sample's
 | Site c cut off | 87; 1; 72%; 252 ms | 6; 0; 100%; 305 ms | 24,920; 120; 96%; 261 ms |
 
 The tester's script passes too, with 86% before and 92% after. No run without faults was made, so the drift of the second column is unexplained.
-So is the burst of the first column at site a, in which the three connected voters reported `NO_QUORUM` for about 2 s. At 3M grants, the killed replica took 42 and 44 s to become ready, and in the first case used a sixth of a core for most of it.
+So is the burst of the first column at site a, in which the three connected voters reported `NO_QUORUM` for about 2 s. At 3M grants, the killed replica took [42 and 44 s](bug-slow-restart-under-load.md) to become ready, and in the first case used a sixth of a core for most of it.
 Some [sessions ended late](bug-session-without-standby-ends-late.md).
 
 In one run each of `bench --grants 100000 --duration 20s`, with and without `--may-freeze` and its sync leases, no check failed.

@@ -12,3 +12,9 @@ The models that ran the load tests recorded them. None showed a wrong answer. Th
 | [A kill at 30M grants](real-machines.md) failed 167,000 checks | At 3M grants, two kills failed 1 and 38. | Not run at that size |
 | [An expiry storm](storm-outage.md) with a site down failed 82 to 162 checks | One of those runs also failed 860 before its fault, with a nearly saturated generator. | Not repeated |
 | [A generator](real-machines.md) reported 8.3M violations | Its clock was 75 ms behind, where 30 were declared. That error alone gave 64,254 in 65,426 checks, and a true declaration none. | Explained by the generator, but the original answers stay unverified |
+
+## The SDK's routing and the burst at a site's loss
+
+Sending checks past a slow replica was suspected of the 79,833 failures. That number matches the 2 s for which the voters reported `NO_QUORUM`, at 40,000 checks/s, but their cause is unknown.
+On four shared cores, `bench --grants 50000 --check-rate 40000 --remote-standby --faults cut-off-site --fault-site a` failed 9, 3 and 6 of 1.2M checks with that routing, and 1, 4 and 5 without. The burst did not recur.
+The routing does move checks to another site after a fault: site c's p99 was 46 ms with it in each run, and 5 to 6 ms without. A replica near its capacity could suffer from that load, so it is not ruled out.
