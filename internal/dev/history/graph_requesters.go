@@ -69,7 +69,7 @@ func (g *graph) resolveLaterRemovals(update *operation, elevation *link, groups 
 }
 
 // findMembershipBounds reports whether the requester of elevation is certainly in one of groups from op until the elevation's last end,
-// and whether it is possibly in one when op takes effect.
+// and whether it is possibly in one from op until the last end that certainly precedes op.
 // deletionIndexes has the first index at which each group may be deleted.
 func (g *graph) findMembershipBounds(
 	op *operation, elevation *link, groups []string, deletionIndexes map[string]uint64,
@@ -85,6 +85,9 @@ func (g *graph) findMembershipBounds(
 	member := elevation.grantee
 	for _, end := range elevation.ends {
 		before.latest = max(before.latest, end.expiresAt-1)
+		if end.write.outcome == succeeded && end.write.effect.last < op.effect.first {
+			upper.latest = max(upper.latest, end.expiresAt-1)
+		}
 	}
 	isValidThroughout := func(l *link) bool { return before.isValid(l) && after.isValid(l) }
 	isCertain = slices.ContainsFunc(g.appendGroups([]grantee{member}, isValidThroughout), func(reached grantee) bool {

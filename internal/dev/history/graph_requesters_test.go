@@ -12,7 +12,8 @@ import (
 )
 
 // newRequesterRemovalScenario elevates alice through "sre", and then leaves "dba" as the only requester.
-func newRequesterRemovalScenario(t *testing.T, groupsOfAlice ...string) (*scenario, *pb.Grant) {
+// The membership in "dba" ends dbaMargin after the elevation.
+func newRequesterRemovalScenario(t *testing.T, dbaMargin Time, groupsOfAlice ...string) (*scenario, *pb.Grant) {
 	s := newScenario()
 	addWrite := func(format string, arguments ...any) *Write {
 		write := &pb.Write{}
@@ -21,11 +22,13 @@ func newRequesterRemovalScenario(t *testing.T, groupsOfAlice ...string) (*scenar
 		*operationID = s.newOperationID()
 		return s.addWrite(write)
 	}
+	memberships := map[string]*pb.Membership{}
 	for _, group := range groupsOfAlice {
 		added := addWrite(`add_member {group: %q subject: "alice" ttl {seconds: 600}}`, group)
 		added.Result.Membership = &pb.Membership{
 			MembershipId: group, Group: group, Subject: "alice", NotBefore: added.Result.TimeFloor, ExpiresAt: toTimestamp(added.Start + 600*second),
 		}
+		memberships[group] = added.Result.Membership
 	}
 	const definition = `{reason: "graph" entitlement {entitlement_id: "e" resource: "` + GraphPrefix + `a" actions: "read"
 		max_ttl {seconds: 60} requesters {stored_groups: %q}}}`
@@ -38,6 +41,9 @@ func newRequesterRemovalScenario(t *testing.T, groupsOfAlice ...string) (*scenar
 		RequestId: "r", EntitlementId: "e", Requester: "alice", StoredGroup: "sre", GrantId: granted.GrantId,
 		Resource: granted.Resource, Actions: granted.Actions, Ttl: created.Result.Entitlement.MaxTtl,
 	}
+	if membership := memberships["dba"]; membership != nil {
+		membership.ExpiresAt = toTimestamp(toTime(granted.ExpiresAt) + dbaMargin)
+	}
 	addWrite("update_entitlement "+definition, "dba")
 	return s, granted
 }
@@ -45,7 +51,7 @@ func newRequesterRemovalScenario(t *testing.T, groupsOfAlice ...string) (*scenar
 func TestUpdateEndsOnlyTheElevationsOfFormerRequesters(t *testing.T) {
 	for expected, groups := range map[pb.Reason][]string{pb.Reason_REVOKED: {"sre"}, pb.Reason_ALLOWED: {"sre", "dba"}} {
 		for _, reason := range []pb.Reason{pb.Reason_ALLOWED, pb.Reason_REVOKED} {
-			s, granted := newRequesterRemovalScenario(t, groups...)
+			s, granted := newRequesterRemovalScenario(t, second, groups...)
 			s.addAnswer(granted, reason)
 			if err := s.newHistory(Options{}).Verify().Err(); (err == nil) != (reason == expected) {
 				t.Errorf("groups %q, answer %s: error = %v, expected success only for %s", groups, reason, err, expected)
@@ -54,10 +60,22 @@ func TestUpdateEndsOnlyTheElevationsOfFormerRequesters(t *testing.T) {
 	}
 }
 
+func TestUpdateEndsAnElevationThatOutlastsTheRemainingMembership(t *testing.T) {
+	for margin, expected := range map[Time]pb.Reason{-30 * second: pb.Reason_REVOKED, -1: pb.Reason_REVOKED, 0: pb.Reason_ALLOWED} {
+		for _, reason := range []pb.Reason{pb.Reason_ALLOWED, pb.Reason_REVOKED} {
+			s, granted := newRequesterRemovalScenario(t, margin, "sre", "dba")
+			s.addAnswer(granted, reason)
+			if err := s.newHistory(Options{}).Verify().Err(); (err == nil) != (reason == expected) {
+				t.Errorf("margin %d, answer %s: error = %v, expected success only for %s", margin, reason, err, expected)
+			}
+		}
+	}
+}
+
 func TestKeptElevationEndsWithTheRemainingMembership(t *testing.T) {
 	for expected, removed := range map[pb.Reason]string{pb.Reason_REVOKED: "alice", pb.Reason_ALLOWED: "bob"} {
 		for _, reason := range []pb.Reason{pb.Reason_ALLOWED, pb.Reason_REVOKED} {
-			s, granted := newRequesterRemovalScenario(t, "sre", "dba")
+			s, granted := newRequesterRemovalScenario(t, second, "sre", "dba")
 			removal := &pb.RemoveMemberRequest{OperationId: s.newOperationID(), Group: "dba", Subject: removed}
 			s.addWrite(&pb.Write{Operation: &pb.Write_RemoveMember{RemoveMember: removal}})
 			s.addAnswer(granted, reason)
