@@ -21,6 +21,7 @@ func putUser(e *execution.Context, previous, user *pb.DirectoryEntry) *apierror.
 	isReuse := changesPerson && !changesSubject || changesSubject && hasFormerUser(e, user, history.UserGeneration)
 	changesName := model.LowercaseASCII(user.Target) != model.LowercaseASCII(previous.Target)
 	isReuse = isReuse || changesName && hasFormerUserInAnyCase(e, user, history.UserGeneration)
+	isReuse = isReuse || changesPerson && !changesName && ignoresLetterCase(e, user)
 	restoresMemberships := user.Active && (changesSubject || !previous.Active || e.IsSuspendedByProvisioner(user.Target, provisioner))
 	var endedSubjects []string
 	if changesSubject && previous.Revision != 0 {
