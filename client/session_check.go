@@ -36,6 +36,8 @@ type recheckState struct {
 	isChecking, isExplaining bool
 	// isExplained is true once an Explain call was answered near the expiry of allow. Until then a longer grant can allow.
 	isExplained bool
+	// explainedExpiry is the latest expiry that was known at that answer.
+	explainedExpiry time.Time
 	// impactClearedAt is the latest checkedAt of a check that followed a change.
 	impactClearedAt time.Duration
 	// checkError is that of the last check.
@@ -118,10 +120,14 @@ func (s *session) finishCheck(result allow, err error, impact model.Impact) {
 	graceEnd := s.confirmedAt + s.client.config.SessionGracePeriod
 	s.confirmedAt = result.sentAt
 	s.client.sessions.latestAllow = result
-	s.isExplained = s.isExplained && result.ExpiresAt.Equal(s.allow.ExpiresAt)
+	previousDeadline := s.deadline
 	// A check names the oldest allowing grant, which can be about to expire after another has
 	// taken over. Until Explain has found that one again or refuted it, it has the grace period of any unconfirmed access.
 	s.adoptAllow(result, max(graceEnd, result.sentAt+explainDuration))
+	// An Explain no longer accounts for the deadline after an extension, or if the deadline falls short of the explained expiry.
+	if result.ExpiresAt.After(s.explainedExpiry) || result.ExpiresAt.Before(s.explainedExpiry) && s.deadline < previousDeadline {
+		s.isExplained = false
+	}
 	needsOrigin := impact == model.EndsDelegatedAllow && result.GrantID != s.origin.grantID
 	if !s.isExplaining && (needsOrigin || s.needsLatestAllow(result.sentAt)) {
 		s.isExplaining = true

@@ -142,8 +142,18 @@ func TestSessionWithAScheduledGrantDependsOnTheDelegatorsOfBoth(t *testing.T) {
 
 func TestEndOfARetainedDeadlineIsNoDenial(t *testing.T) {
 	s := newConfirmedSession(t, newAllow("long", time.Now().Add(time.Hour), 0))
-	s.isExplained = true
+	s.markExplained(s.allow.Decision)
 	s.finishCheck(newAllow("oldest", time.Now().Add(time.Second), 0), nil, s.impact)
 	s.endBeforeExpiry()
 	testutil.RequireEqual(t, "reason", AsError(context.Cause(s.ctx)).Reason, ReasonDecisionPending)
+}
+
+func TestCheckOfASlightlyOlderGrantKeepsTheExplainedExpiry(t *testing.T) {
+	expiresAt := time.Now().Add(30 * time.Second)
+	s := newConfirmedSession(t, newAllow("newer", expiresAt, 0))
+	s.markExplained(s.allow.Decision)
+	for _, offset := range []time.Duration{-100 * time.Millisecond, -time.Nanosecond, 0, time.Second} {
+		s.finishCheck(newAllow("g", expiresAt.Add(offset), 0), nil, s.impact)
+		testutil.RequireEqual(t, "isExplained after an expiry at "+offset.String(), s.isExplained, offset <= 0)
+	}
 }

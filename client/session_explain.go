@@ -30,12 +30,22 @@ func (s *session) waitForLatestAllow(timeout <-chan time.Time) {
 	})
 	select {
 	case result := <-results:
-		s.isExplained = isAnswered(result.Err)
+		if isAnswered(result.Err) {
+			s.markExplained(result.Val.(allow).Decision)
+		}
 		if latest := result.Val.(allow); latest.Allowed && latest.getExpiry() > s.allow.getExpiry() {
 			s.allow = latest
 		}
 	case <-timeout:
 	case <-s.ctx.Done():
+	}
+}
+
+// markExplained takes the result of findContinuousAllow.
+func (s *session) markExplained(latest Decision) {
+	s.isExplained, s.explainedExpiry = true, s.allow.ExpiresAt
+	if latest.Allowed {
+		s.explainedExpiry = latest.ExpiresAt
 	}
 }
 
@@ -73,7 +83,9 @@ func (s *session) explainCheck() {
 		sentAt := readClock()
 		response, err := s.client.Explain(s.ctx, s.query)
 		monitor.mutex.Lock()
-		s.isExplained = s.isExplained || isAnswered(err) && s.needsLatestAllow(sentAt)
+		if isAnswered(err) && s.needsLatestAllow(sentAt) {
+			s.markExplained(findContinuousAllow(response))
+		}
 		// A later check has cleared the impact of changes that the response can lack.
 		isCurrent := err != nil || s.impactClearedAt < sentAt
 		if isCurrent {

@@ -9,7 +9,8 @@ An independent model tester of the promises found it in histories of overloaded 
   A session that reaches its deadline before any `Explain` has answered still ends, because it may not outlast the only expiry that it knows.
   Its cause is then `DECISION_PENDING`, which is no denial. `exec` exits with 75 for it, and still sends `SIGKILL` before the expiry.
 - **Siblings.** An independent model tester of the promises showed that a stall of 1.2 s just after the start had the same effect. `StartSession` now waits for `Explain` if the named grant
-  ends within the grace period. That tester also saw `EXPIRED` at the end of a longer grant's grace period. A check that names another expiry now discards the earlier `Explain`.
+  ends within the grace period. That tester also saw `EXPIRED` at the end of a longer grant's grace period. A check that extends the access or shortens the deadline now discards the earlier `Explain`.
+  A first version did so for any other expiry, and an independent model tester of the fix got `DECISION_PENDING` at the plain expiry of two grants (`TestCheckOfASlightlyOlderGrantKeepsTheExplainedExpiry`).
 - **Cost.** A start can block for two check timeouts. `ContinueSession`, which the middleware calls for each request, keeps its shorter lead, so a stall can still end its session undecided.
 - **Test.** `TestTimeoutOfTheFirstExplainIsNoDenial`, `TestCheckDecidesAnExpiredSessionWhoseFirstExplainFails`, `TestSessionEndsAsExpiredOnlyAfterAnExplain`,
   `TestEndOfARetainedDeadlineIsNoDenial`, `TestStartSessionExplainsAGrantThatExpiresWithinTheGracePeriod`, `TestKillDelayEndsBeforeTheExpiryOfAnUndecidedSession`
