@@ -8,4 +8,4 @@ Found by the model that fixed [the same for restarts](bug-restart-revives-expire
 - **Cost.** One sync a second in that state, as with a baseline. A lower bound that was wrongly ahead refuses credentials until the replica has a baseline again.
 - **Remains.** No timebase measures the time from the last save to the next start, so until the outage ends, credentials last longer by that much. This is a trade-off:
   the host's wall clock could measure it, but a wrong one would refuse the credentials that revokes need.
-- **Test.** `TestTimePassesAcrossRebootsOfAllMachinesInAClockOutage` with a mutant. `TestKnownIssueDowntimeOfAllMachinesInAClockOutageProlongsCredentials` and `TestKnownIssueRestartInAClockOutageRevivesAnExpiredCredential` show the rest.
+- **Test.** `TestTimePassesAcrossRebootsOfAllMachinesInAClockOutage` and `TestTimePassesAcrossRebootsOfPartitionedMachinesInAClockOutage`, each with a mutant. `TestKnownIssueDowntimeOfAllMachinesInAClockOutageProlongsCredentials` and `TestKnownIssueRestartInAClockOutageRevivesAnExpiredCredential` show the rest.

@@ -214,6 +214,12 @@ var clockStepMutants = []mutant{
 		expectedFailure: wrongTimeAdmitted,
 	},
 	{
+		name:            "only a lease reply loads the saved lower bound",
+		edits:           []edit{{"protocol/baseline.go", "n.tracker.LoadLowerBound(n.environment.ReadClocks())", ""}},
+		scenario:        "TestTimePassesAcrossRebootsOfPartitionedMachinesInAClockOutage",
+		expectedFailure: `behind true time`,
+	},
+	{
 		name:            "a reboot forgets the lower bound",
 		edits:           []edit{{"protocol/clock/saved_baseline.go", "!t.savedLowerBound.isSet {", "false {"}},
 		scenario:        "TestTimePassesAcrossRebootsOfAllMachinesInAClockOutage",

@@ -46,6 +46,15 @@ func TestAcceptedTimeEndsTheWaitForALostBaseline(t *testing.T) {
 }
 
 func TestTimePassesAcrossRebootsOfAllMachinesInAClockOutage(t *testing.T) {
+	rebootAllInAClockOutage(t, false)
+}
+
+// A partitioned voter receives no lease reply, so it depends on its own saved lower bound.
+func TestTimePassesAcrossRebootsOfPartitionedMachinesInAClockOutage(t *testing.T) {
+	rebootAllInAClockOutage(t, true)
+}
+
+func rebootAllInAClockOutage(t *testing.T, isPartitioned bool) {
 	// The lower bound is saved once a second.
 	const maxLoss = 1500 * time.Millisecond
 	s := newScenario(t, Options{Seed: 1, MarkBeyondRestore: true})
@@ -53,6 +62,11 @@ func TestTimePassesAcrossRebootsOfAllMachinesInAClockOutage(t *testing.T) {
 	s.setAllWitnessFaults(witness.Fault{Mode: witness.ModeSilent})
 	for rebootCount := 1; rebootCount <= 3; rebootCount++ {
 		s.runFor(10 * time.Second)
+		if isPartitioned {
+			for _, m := range s.machines {
+				s.network.partitionMachines([]*machine{m}, s.getOthers(m))
+			}
+		}
 		s.bootAll()
 		s.runFor(failoverTimeout)
 		maxLag := time.Duration(rebootCount) * maxLoss
