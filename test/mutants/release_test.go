@@ -24,6 +24,20 @@ var releaseMutants = []mutant{
 		expectedFailure: staleAnswer,
 	},
 	{
+		name: "release counts the applied indexes of peers",
+		edits: []edit{{
+			"protocol/exchange/progress.go",
+			"e.observeReport(now, from.HolderID, progress.GetReportedIndex(),",
+			`reportedIndex := peer.AppliedIndex
+			if from.Node == e.self.Node {
+				reportedIndex = progress.GetReportedIndex()
+			}
+			e.observeReport(now, from.HolderID, reportedIndex,`,
+		}},
+		scenario:        "TestWithoutSyncLeases/HeldReportKeepsARevokeUnreleasedWithoutLeaseReplies",
+		expectedFailure: staleAnswer,
+	},
+	{
 		name: "release counts applied indexes",
 		edits: []edit{
 			{"protocol/exchange/progress.go", "HolderID, progress.GetReportedIndex()", "HolderID, peer.AppliedIndex"},

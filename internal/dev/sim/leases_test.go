@@ -230,12 +230,26 @@ func TestRestartedGrantorsCoverAnEntryThatTheyHaveNotReapplied(t *testing.T) {
 
 // The holder has applied the revoke and holds its report back, because it alone does not learn that c1 has exited.
 func TestHeldReportKeepsARevokeUnreleased(t *testing.T) {
+	revokeDuringHeldReport(t, false)
+}
+
+// Without lease replies, the holder receives no barrier from its peers that would make it read at the revoke's index.
+func TestHeldReportKeepsARevokeUnreleasedWithoutLeaseReplies(t *testing.T) {
+	revokeDuringHeldReport(t, true)
+}
+
+func revokeDuringHeldReport(t *testing.T, dropsLeaseReplies bool) {
 	s := newScenario(t, Options{Seed: 1, MayFreeze: true, HasVMClock: true})
 	holder, leader, dead := s.getMachine("a1"), s.getLeader(), s.getMachine("c1").process
 	target := s.requireGrant(leader, time.Hour)
 	s.streamChecks([]*machine{holder}, 2*time.Second, ignoreCheck, modeStream)
 	dead.killProcess()
 	s.runFor(250 * time.Millisecond)
+	if dropsLeaseReplies {
+		s.network.intercept = func(path link, envelope *wire.Envelope) bool {
+			return path.to == holder.name && envelope.GetLeaseReply() != nil
+		}
+	}
 	s.scheduleEvent(150*time.Millisecond, func() {
 		s.network.partitionMachines([]*machine{holder}, s.machines)
 		dead.sendExitNotice()

@@ -12,6 +12,7 @@ func TestWithoutSyncLeases(t *testing.T) {
 	t.Run("ConsecutivePausesHideNoMemoryImage", TestConsecutivePausesHideNoMemoryImage)
 	t.Run("EarlierRepliesOfAnImageConfirmNoRound", TestEarlierRepliesOfAnImageConfirmNoRound)
 	t.Run("HeldReportKeepsARevokeUnreleased", TestHeldReportKeepsARevokeUnreleased)
+	t.Run("HeldReportKeepsARevokeUnreleasedWithoutLeaseReplies", TestHeldReportKeepsARevokeUnreleasedWithoutLeaseReplies)
 	t.Run("ImageThatWasHeardAfterARebootFormsNoMajority", TestImageThatWasHeardAfterARebootFormsNoMajority)
 	t.Run("LeaderFromAMemoryImageOverwritesNoEntry", TestLeaderFromAMemoryImageOverwritesNoEntry)
 	t.Run("SiteRegainsItsLeasesAfterEachOfRepeatedPartitions", TestSiteRegainsItsLeasesAfterEachOfRepeatedPartitions)
