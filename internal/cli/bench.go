@@ -127,7 +127,8 @@ func newBenchCommand() *cobra.Command {
 	flags.DurationVar(&values.options.ClockError, "clock-error", time.Millisecond, "how far this machine's clock can be from true time")
 
 	flags.BoolVar(&values.setup.DisableLeases, "disable-leases", false, "start replicas that take a quorum round for every check")
-	flags.BoolVar(&values.setup.MayFreeze, "may-freeze", false, "start replicas with host_clock: may-freeze and independent_callers")
+	flags.BoolVar(&values.setup.MayFreeze, "may-freeze", false,
+		"start may-freeze replicas with independent_callers; without a VMClock device, every check takes a quorum round")
 	for _, name := range []string{"executable", "may-freeze", "rtt", "disable-leases", "first-core", "replica-cores", "load-cores"} {
 		command.MarkFlagsMutuallyExclusive("directory", name)
 	}

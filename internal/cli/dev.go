@@ -92,7 +92,8 @@ If it is running, its missing processes are started.`,
 	flags.BoolVar(&values.options.Detach, "detach", false, "return once all nodes are ready, and leave them running")
 	addRoundTripsFlag(command, &values.roundTrips)
 	flags.StringVar(&values.hostClock, "host-clock", config.HostClockContinuous, `"continuous" or "may-freeze"`)
-	flags.BoolVar(&values.options.IndependentCallers, "independent-callers", false, independentCallersUsage)
+	flags.BoolVar(&values.options.IndependentCallers, "independent-callers", false,
+		independentCallersUsage+"; no effect without a VMClock device")
 	flags.BoolVar(&values.options.DisableLeases, "disable-leases", false, "make every check take a quorum round")
 	flags.IntVar(&values.options.CheckReplicas, "check-replicas", 0, "the `count` of non-voting nodes r1, r2, ...")
 	flags.IntVar(&values.options.CoresPerReplica, "cores-per-replica", 0, "pin each node to this `count` of CPUs of its own")
