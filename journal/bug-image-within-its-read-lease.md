@@ -13,4 +13,4 @@ A quorum round had the same flaw until a link counter exposed the image, because
 An image looks like a pause of the same length. A lease that outlasts a pause of some length therefore needs every write to wait for as long, which is why no shorter lease was chosen.
 
 **Tests.** `TestImageWithinItsReadLeaseAllowsNoRevokedGrant` and `TestBarrierCoversAReportThatTheHolderHasForgotten`, each with a mutant.
-The tests of leases under `may-freeze` now have a VMClock device.
+The tests of leases under `may-freeze` now have a VMClock device. `TestSeedsWithVMClock` and the `vmclock` variants in `test/faults` run faults with one.

@@ -136,7 +136,7 @@ func (s *scenario) takeMemoryImage(node string) (resume func()) {
 
 // Site a misses a revoke. c1 acknowledges it, forgets it, and then reaches only site a.
 func TestMemoryImageRevivesNoRevokedGrant(t *testing.T) {
-	runUnderMayFreeze(t, resumeImageWithoutARevoke)
+	runWithoutVMClock(t, resumeImageWithoutARevoke)
 }
 
 func resumeImageWithoutARevoke(t *testing.T, options devcluster.Options) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"polaris.example/grantd/internal/dev/devcluster"
+	"polaris.example/grantd/test/harness"
 )
 
 var (
@@ -69,9 +70,12 @@ func (s *scenario) injectTemplate(template, node string) {
 // Two in five seeds run a second time, with checkProcessFaults as about half of the crash faults.
 func runEachSeed(t *testing.T, test func(s *scenario, random *rand.Rand, crashFaults []nodeFault)) {
 	t.Parallel()
-	runSeed := func(name string, seed uint64, faults []nodeFault, hasIndependentCallers bool) {
+	runSeed := func(name string, seed uint64, faults []nodeFault, hasIndependentCallers, hasVMClock bool) {
 		t.Run(fmt.Sprint(name, seed), func(t *testing.T) {
 			options := devcluster.Options{MayFreeze: seed%3 == 0, IndependentCallers: hasIndependentCallers, DisableLeases: seed%5 == 0}
+			if hasVMClock {
+				options.VMClockFile = harness.NewCallerClockOptions(t).VMClockFile
+			}
 			if seed%2 == 0 {
 				options.RoundTrips = devcluster.DefaultRoundTrips
 			}
@@ -82,12 +86,13 @@ func runEachSeed(t *testing.T, test func(s *scenario, random *rand.Rand, crashFa
 		})
 	}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		runSeed("seed ", seed, crashFaults, true)
+		runSeed("seed ", seed, crashFaults, true, false)
 		if seed%3 == 0 {
-			runSeed("undeclared callers seed ", seed, crashFaults, false)
+			runSeed("undeclared callers seed ", seed, crashFaults, false, false)
+			runSeed("vmclock seed ", seed, crashFaults, true, true)
 		}
 		if seed%5 == 2 || seed%5 == 3 {
-			runSeed("check process seed ", seed, slices.Concat(crashFaults, checkProcessFaults, checkProcessFaults), true)
+			runSeed("check process seed ", seed, slices.Concat(crashFaults, checkProcessFaults, checkProcessFaults), true, false)
 		}
 	}
 }

@@ -62,9 +62,19 @@ func TestReplicaThatHasSeenAFreezeTrustsNoContinuousClock(t *testing.T) {
 
 // TestSeedsWithoutIndependentCallers runs the random faults under the default of may-freeze, which TestSeeds does not draw.
 func TestSeedsWithoutIndependentCallers(t *testing.T) {
+	runSeedsWithOptions(t, Options{MayFreeze: true, CallersMayFreeze: true})
+}
+
+// TestSeedsWithVMClock runs the random faults under may-freeze with a VMClock device, so that leases cover stream checks.
+func TestSeedsWithVMClock(t *testing.T) {
+	runSeedsWithOptions(t, Options{MayFreeze: true, HasVMClock: true})
+}
+
+func runSeedsWithOptions(t *testing.T, options Options) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			s := newScenario(t, Options{Seed: seed, MayFreeze: true, CallersMayFreeze: true})
+			options.Seed = seed
+			s := newScenario(t, options)
 			s.runOperator()
 			load := startWorkload(s.cluster)
 			s.runFaultPhase()
