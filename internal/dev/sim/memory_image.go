@@ -49,6 +49,11 @@ func takeMemoryImage(image *machine, advancesClocks bool) (resume func()) {
 	}
 }
 
+// hasVMClock reports whether m has the device. Its processes would exit at a resume, which takeMemoryImage does not model.
+func (m *machine) hasVMClock() bool {
+	return m.cluster.options.HasVMClock || slices.Contains(m.cluster.options.VMClockNodes, m.name)
+}
+
 // imageClockFaults each begin before an image is taken, and last until after its resume.
 var imageClockFaults = []func(*machine){
 	func(*machine) {},
@@ -76,7 +81,7 @@ func resumeImageBehindPartition(m *machine) func() {
 	imageCount := 1 + c.random.IntN(maxFaultyCount)
 	images, staleNodes, faulty := inside[:imageCount], inside[imageCount:], inside[:imageCount]
 	isUnsuitable := func(image *machine) bool {
-		return !image.isReady() || image.process.paused || !image.hasRunningCallerClock() || slices.Contains(c.options.VMClockNodes, image.name)
+		return !image.isReady() || image.process.paused || !image.hasRunningCallerClock() || image.hasVMClock()
 	}
 	if slices.ContainsFunc(images, isUnsuitable) {
 		return nil

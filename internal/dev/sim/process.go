@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -108,7 +107,7 @@ func (m *machine) startProcess() {
 			ClusterID: clusterID, Node: m.name, Nodes: nodes, NodesAsOf: m.syncedAt, Admins: []string{adminSubject},
 			HasIndependentCallers: !c.options.CallersMayFreeze,
 			MayFreeze:             c.options.MayFreeze, DisableLeases: c.options.DisableLeases, MaxUncertainty: maxUncertainty, Logger: logger,
-			MaxFloorAge: c.options.MaxFloorAge, HasGenerationCounter: c.options.HasVMClock || slices.Contains(c.options.VMClockNodes, m.name),
+			MaxFloorAge: c.options.MaxFloorAge, HasGenerationCounter: m.hasVMClock(),
 			SnapshotsNeverRestored: !c.options.MayRestoreSnapshots, SavedMarkBeyondRestore: c.options.MarkBeyondRestore,
 		},
 		Environment: p, Disk: disk, Incarnation: incarnation, Mark: m.witness.mark, SavedMark: m.savedMark.SavedMark,
