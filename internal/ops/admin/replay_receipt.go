@@ -10,6 +10,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/config"
+	"polaris.example/grantd/internal/ops/backup"
 )
 
 // A receipt says that an audit export was replayed after one data loss. Only the recovery
@@ -41,6 +42,7 @@ func (r receipt) isSameLoss(other receipt) bool {
 }
 
 // RunReplay calls replay, and leaves a receipt beside certFile only if it succeeds.
+// A replay that only asks for another export keeps the receipt of an earlier one, so their order does not matter.
 func (c *Cluster) RunReplay(ctx context.Context, certFile string, replay func() error) error {
 	status, err := c.readCurrentStatus(ctx, c.Targets)
 	if err != nil {
@@ -54,12 +56,16 @@ func (c *Cluster) RunReplay(ctx context.Context, certFile string, replay func() 
 		return err
 	}
 	path := certFile + receiptSuffix
+	var saved receipt
+	hadReceipt := config.ReadJSON(path, &saved) == nil && saved.isSameLoss(current)
 	if _, err := os.Stat(path); err == nil {
 		if err := os.Remove(path); err != nil {
 			return err
 		}
 	}
-	if err := replay(); err != nil {
+	if err := replay(); hadReceipt && errors.Is(err, backup.ErrOtherExportNeeded) {
+		return errors.Join(err, config.WriteJSON(path, current))
+	} else if err != nil {
 		return err
 	}
 	if err := config.WriteJSON(path, current); err != nil {
@@ -68,7 +74,7 @@ func (c *Cluster) RunReplay(ctx context.Context, certFile string, replay func() 
 	return nil
 }
 
-// VerifyReplay fails if the grants are suspended, unless the latest RunReplay with certFile has succeeded since that data loss.
+// VerifyReplay fails if the grants are suspended, unless RunReplay has left a receipt beside certFile since that data loss.
 func (c *Cluster) VerifyReplay(ctx context.Context, certFile string) error {
 	status, err := c.readCurrentStatus(ctx, c.Targets)
 	if err != nil || !status.GetGrantsSuspended() {

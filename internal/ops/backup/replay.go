@@ -88,19 +88,27 @@ func ReplayAudit(ctx context.Context, cluster Cluster, export io.Reader) (report
 		err = fmt.Errorf("all removals were repeated except the following; correct their causes and run the command again: %w",
 			errors.Join(r.failures...))
 	}
-	return r.report, errors.Join(err, r.checkExportCoversLoss())
+	if demand := r.checkExportCoversLoss(); demand != nil && err == nil {
+		err = fmt.Errorf("%w, but %w", ErrOtherExportNeeded, demand)
+	} else if demand != nil {
+		err = fmt.Errorf("%w\nthe export does not suffice either: %w", err, demand)
+	}
+	return r.report, err
 }
+
+// ErrOtherExportNeeded reports a replay without a failure, whose export alone does not cover the data loss.
+var ErrOtherExportNeeded = errors.New("the export's revocations were repeated")
 
 // checkExportCoversLoss fails if the export's history left the cluster's through a data loss of its own, before the state that
 // the cluster has recovered. Such an export can lack the revocations that followed that state.
 func (r *replay) checkExportCoversLoss() error {
 	if r.own.hasWriteBeforeLoss && (r.lost.hasDataLoss || r.own.hasSharedDataLoss) {
-		return errors.New("the export's revocations were repeated, but it is of a cluster that was restored to an older state than this one, " +
+		return errors.New("it is of a cluster that was restored to an older state than this one, " +
 			"so it can lack those that followed this cluster's backup; " +
 			"before accept-grants, also replay the export of the cluster that created the backup, unless you already have")
 	}
 	if r.own.hasAcceptanceBeforeLoss {
-		return errors.New("the export's revocations were repeated, but it ends at an earlier data loss, after which service resumed; " +
+		return errors.New("it ends at an earlier data loss, after which service resumed; " +
 			"before accept-grants, also replay the export of the cluster that was recovered then")
 	}
 	return nil

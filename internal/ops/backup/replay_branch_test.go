@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -26,7 +27,9 @@ func TestReplayRequiresTheExportThatContinuesTheBackup(t *testing.T) {
 		intermediate.AcceptGrantsAsRecovery()
 
 		own.RestoreState(0)
-		requireErrorText(t, replayHistory(intermediate, own), "also replay the export")
+		err := replayHistory(intermediate, own)
+		requireErrorText(t, err, "also replay the export")
+		testutil.RequireEqual(t, "is ErrOtherExportNeeded", errors.Is(err, ErrOtherExportNeeded), true)
 		if !hasEarlierReplay {
 			testutil.RequireNoError(t, replayHistory(original, own))
 		}

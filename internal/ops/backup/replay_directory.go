@@ -116,8 +116,7 @@ func (r *replay) listUserRenames(ctx context.Context) (writes []*pb.Write, err e
 	}
 	users = slices.DeleteFunc(users, func(user *pb.DirectoryEntry) bool {
 		last := lastVersionsByID[user.EntryId]
-		return last.Target != user.Target || model.LowercaseASCII(last.Name) == model.LowercaseASCII(user.Name) ||
-			r.own.executedWrites[newSupersededKey(last.DirectoryEntry)]
+		return last.Target != user.Target || model.LowercaseASCII(last.Name) == model.LowercaseASCII(user.Name) || !r.beginRename(user)
 	})
 	var names []string
 	for _, user := range users {
@@ -148,7 +147,7 @@ func (r *replay) finishRenames(ctx context.Context) error {
 			return err
 		}
 	}
-	for keys := range slices.Chunk(r.lost.listSupersededKeys(), replayBatchLength) {
+	for keys := range slices.Chunk(r.lost.listRenameKeys(), replayBatchLength) {
 		if err := r.sendReceipts(ctx, keys); err != nil {
 			return err
 		}
@@ -170,6 +169,9 @@ func (r *replay) findUsedNames(ctx context.Context, names []string) (map[string]
 // gave up in the lost history. The subject's next user is then a reuse, which refuses the former one's credentials.
 func (r *replay) listFormerUsers(ctx context.Context) (writes []*pb.Write, err error) {
 	releasedSubjects, offboardedUsers := r.listReleasedSubjects(), r.listOffboardedUsers()
+	if err := r.addSubjectsOfRenamedUsers(ctx, releasedSubjects, offboardedUsers); err != nil {
+		return nil, err
+	}
 	delete(releasedSubjects, r.own.recoverySubject)
 	users, err := r.findByAttribute(ctx, pb.DirectoryEntry_USER, pb.DirectoryEntry_TARGET, slices.Sorted(maps.Keys(releasedSubjects))...)
 	usersBySubject := map[string]*pb.DirectoryEntry{}
@@ -196,6 +198,34 @@ func (r *replay) listFormerUsers(ctx context.Context) (writes []*pb.Write, err e
 		deletions = append(deletions, deletion)
 	}
 	return append(writes, deletions...), err
+}
+
+// addSubjectsOfRenamedUsers adds to subjects those of offboardedUsers whose restored entries have other names.
+// The deactivation of such an entry refuses only the spellings of its restored name.
+func (r *replay) addSubjectsOfRenamedUsers(
+	ctx context.Context, subjects map[string]bool, offboardedUsers map[string]*pb.DirectoryEntry,
+) error {
+	isCreated, subjectsByID := r.findCreatedUserIDs(), map[string]string{}
+	for subject, user := range offboardedUsers {
+		if !subjects[subject] && !isCreated[user.EntryId] && !r.own.changedEntryIDs[user.EntryId] {
+			subjectsByID[user.EntryId] = subject
+		}
+	}
+	users, err := r.findEntries(ctx, pb.DirectoryEntry_USER, slices.Sorted(maps.Keys(subjectsByID))...)
+	for _, user := range users {
+		if subject := subjectsByID[user.EntryId]; model.LowercaseASCII(subject) != model.LowercaseASCII(user.Target) {
+			subjects[subject] = true
+		}
+	}
+	return err
+}
+
+func (r *replay) findCreatedUserIDs() map[string]bool {
+	isCreated := map[string]bool{}
+	for _, version := range r.lost.userVersions {
+		isCreated[version.EntryId] = isCreated[version.EntryId] || version.Revision == 0
+	}
+	return isCreated
 }
 
 // listOffboardedUsers returns, by subject, the last version of each user with a subject from its userName that it has since lost in
@@ -244,10 +274,7 @@ func (r *replay) listInactiveUsers(ctx context.Context) (writes, reuses []*pb.Wr
 	if err != nil {
 		return nil, nil, err
 	}
-	isCreated := map[string]bool{}
-	for _, version := range r.lost.userVersions {
-		isCreated[version.EntryId] = isCreated[version.EntryId] || version.Revision == 0
-	}
+	isCreated := r.findCreatedUserIDs()
 	var entryIDs []string
 	for _, subject := range slices.Sorted(maps.Keys(usersBySubject)) {
 		user := usersBySubject[subject]
@@ -329,16 +356,16 @@ func (r *replay) findRecoveryEntryID(ctx context.Context) (string, error) {
 // match a later group of the old name with the restored entry, and give its members that one's grants.
 // A group whose present name passes to another first gets a temporary name, so that no rename conflicts.
 func (r *replay) listGroupRenames(ctx context.Context) ([]*pb.Write, error) {
-	lastNamesByID, isSuperseded := map[string]string{}, map[string]bool{}
+	lastNamesByID := map[string]string{}
 	for _, version := range r.lost.groupVersions {
 		if !r.lost.deletedGroupIDs[version.EntryId] {
-			lastNamesByID[version.EntryId], isSuperseded[version.EntryId] = version.Name, r.own.executedWrites[newSupersededKey(version)]
+			lastNamesByID[version.EntryId] = version.Name
 		}
 	}
 	groups, err := r.findEntries(ctx, pb.DirectoryEntry_GROUP, slices.Sorted(maps.Keys(lastNamesByID))...)
 	groups = slices.DeleteFunc(groups, func(group *pb.DirectoryEntry) bool {
-		return group.Name == lastNamesByID[group.EntryId] || isSuperseded[group.EntryId] ||
-			r.own.changedEntryIDs[group.EntryId] && group.Name != getTemporaryName(group)
+		return group.Name == lastNamesByID[group.EntryId] ||
+			r.own.changedEntryIDs[group.EntryId] && group.Name != getTemporaryName(group) || !r.beginRename(group)
 	})
 	isNewName := map[string]bool{}
 	for _, group := range groups {
@@ -355,31 +382,6 @@ func (r *replay) listGroupRenames(ctx context.Context) ([]*pb.Write, error) {
 		finalRenames = append(finalRenames, newEntryReplacement(group))
 	}
 	return append(temporaryRenames, finalRenames...), err
-}
-
-// newSupersededKey returns what a receipt lists for a lost version of an entry that was later renamed. It is the key of no write.
-func newSupersededKey(version *pb.DirectoryEntry) writeKey {
-	key := newWriteKey(newEntryReplacement(version))
-	key[0]++
-	return key
-}
-
-// listSupersededKeys returns the receipts that keep the replay of a shorter export from restoring an earlier name.
-func (h *lostHistory) listSupersededKeys() (keys []writeKey) {
-	var userVersions []*pb.DirectoryEntry
-	for _, version := range h.userVersions {
-		userVersions = append(userVersions, version.DirectoryEntry)
-	}
-	for _, versions := range [][]*pb.DirectoryEntry{h.groupVersions, userVersions} {
-		lastVersionsByID := map[string]*pb.DirectoryEntry{}
-		for _, version := range slices.Backward(versions) {
-			last := cmp.Or(lastVersionsByID[version.EntryId], version)
-			if lastVersionsByID[version.EntryId] = last; version.Name != last.Name && version.Target == last.Target {
-				keys = append(keys, newSupersededKey(version))
-			}
-		}
-	}
-	return keys
 }
 
 func getTemporaryName(entry *pb.DirectoryEntry) string {

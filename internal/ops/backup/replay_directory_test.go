@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -258,4 +259,42 @@ func TestReplayOfAShorterExportUndoesNoRename(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestReplayRefusesEverySpellingOfARenamedInactiveUser(t *testing.T) {
+	for _, name := range []string{"Erin", "DANA"} {
+		lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+			runAdminWrites(f, formatNamedUserWrite("u", "Dana", "Dana", true, 0))
+		})
+		runAdminWrites(lost, formatNamedUserWrite("u", name, name, true, 1), formatNamedUserWrite("u", name, name, false, 2))
+		acceptDataLoss(own)
+		for range 2 {
+			testutil.RequireNoError(t, replayHistory(lost, own))
+		}
+		own.AcceptGrantsAsRecovery()
+		isRefused := func() bool { return own.Machine.GetSummary().Access.IsSuspendedInAnyCase(strings.ToLower(name)) }
+		testutil.RequireEqual(t, name+" is refused in lowercase", isRefused(), true)
+		runAdminWrites(own, formatNamedUserWrite("u", name, name, true, 2), fmt.Sprintf(`reinstate_subject {subject: %q}`, name))
+		testutil.RequireEqual(t, name+" is refused after its reinstatement", isRefused(), false)
+	}
+}
+
+func TestReplayOfAnEarlierHistoryUndoesNoRename(t *testing.T) {
+	const renameFormat = `put_directory_entry {entry {kind: GROUP entry_id: "e" target: "t" name: %q revision: %d}}`
+	writeOlderBackup := func(f *statetest.Fixture) { f.RunWrite("admin", renameFormat, "ops", 0) }
+	original, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+		writeOlderBackup(f)
+		f.RunWrite("admin", renameFormat, "ops", 1)
+	})
+	original.RunWrite("admin", renameFormat, "sre", 2)
+	intermediate, _ := newForkedHistories(t, tables.LatestFormat, writeOlderBackup)
+	recoverHistory(original, intermediate)
+	intermediate.RunWrite("admin", renameFormat, "dba", 2)
+
+	acceptDataLoss(own)
+	requireErrorText(t, replayHistory(intermediate, own), "also replay the export")
+	testutil.RequireNoError(t, replayHistory(original, own))
+	page, err := stateCluster{own}.ListDirectoryEntries(t.Context(), &pb.ListDirectoryEntriesRequest{Kind: pb.DirectoryEntry_GROUP})
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "name", page.Entries[0].Name, "dba")
 }

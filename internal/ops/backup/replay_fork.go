@@ -60,6 +60,8 @@ type ownHistory struct {
 	changedEntryIDs, changedNodeNames map[string]bool
 	// provisionedSubjects have had a user since the loss, so the cluster has that user or has recorded it as the former one.
 	provisionedSubjects map[string]bool
+	// renamePositions has, by hashEntry, the latest position in a receipt.
+	renamePositions map[uint64]uint64
 	// addedNodeKeys were given to a node since the loss.
 	addedNodeKeys [][]byte
 	// reimportRemovals end the rows that reimportRevokedRows has created.
@@ -78,7 +80,7 @@ type ownHistory struct {
 func newOwnHistory() ownHistory {
 	return ownHistory{
 		executedWrites: map[writeKey]bool{}, changedEntryIDs: map[string]bool{}, changedNodeNames: map[string]bool{},
-		provisionedSubjects: map[string]bool{},
+		provisionedSubjects: map[string]bool{}, renamePositions: map[uint64]uint64{},
 	}
 }
 

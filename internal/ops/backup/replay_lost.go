@@ -28,6 +28,9 @@ type lostHistory struct {
 	userVersions                    []userVersion
 	groupVersions                   []*pb.DirectoryEntry
 	deletedGroupIDs, deletedUserIDs map[string]bool
+	// lastVersions is by hashEntry, and position is the highest so far.
+	lastVersions map[uint64]lastVersion
+	position     uint64
 	// inactiveUserIDs and lastSuspensionID are as of the last event.
 	inactiveUserIDs  map[string]bool
 	lastSuspensionID string
@@ -53,6 +56,7 @@ func newLostHistory() *lostHistory {
 	return &lostHistory{
 		creationIDs: map[string]bool{}, deletedGroupIDs: map[string]bool{}, deletedUserIDs: map[string]bool{},
 		inactiveUserIDs: map[string]bool{},
+		lastVersions:    map[uint64]lastVersion{},
 		nodesByName:     map[string]*pb.Node{},
 		imports:         newLostImports(),
 	}
@@ -60,6 +64,7 @@ func newLostHistory() *lostHistory {
 
 func (h *lostHistory) addRecord(record *pb.AuditRecord) {
 	h.clusterID = cmp.Or(h.clusterID, getClusterID(record))
+	h.position = max(h.position, uint64(record.GetTimeFloor().AsTime().UnixNano()))
 	if coldStart := record.GetColdStart(); coldStart.GetDataLoss() {
 		h.hasDataLoss, h.isQuarantined = true, len(coldStart.Admins) > 0
 	}
@@ -86,6 +91,9 @@ func (h *lostHistory) addEvent(event *pb.AuditEvent) {
 	}
 	h.revocations = append(h.revocations, h.imports.addEvent(event)...)
 	write := event.GetWrite()
+	if entry := write.GetPutDirectoryEntry().GetEntry(); entry != nil {
+		h.addVersion(entry)
+	}
 	switch entry, added := write.GetPutDirectoryEntry().GetEntry(), write.GetAddRole(); {
 	case entry.GetKind() == pb.DirectoryEntry_USER:
 		wasInactive := h.inactiveUserIDs[entry.EntryId] || h.lastSuspensionID == getOperationID(event)

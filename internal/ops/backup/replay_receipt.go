@@ -12,7 +12,7 @@ import (
 
 // The audit log omits a caller's refused writes beyond a quota. A replay lists those in receipts, so that its next run skips them too.
 // A receipt is a revocation of receiptSubject with their keys as its reason: in every format, an admin's is always audited.
-// Receipts also list the results of listSupersededKeys.
+// Receipts also list the results of listRenameKeys.
 const (
 	receiptSubject = "grantd:replay-audit"
 	keysPerReceipt = validation.MaxReasonBytes * 3 / 4 / len(writeKey{})
@@ -62,6 +62,7 @@ func (h *ownHistory) addReceipts(record *pb.AuditRecord) {
 			joined, _ := base64.RawStdEncoding.DecodeString(event.Write.GetRevokeSubject().Reason) // Other text matches no write.
 			for ; len(joined) >= len(writeKey{}); joined = joined[len(writeKey{}):] {
 				h.executedWrites[writeKey(joined)] = true
+				h.addRenameKey(writeKey(joined))
 			}
 		}
 	}
