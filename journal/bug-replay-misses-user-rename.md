@@ -5,5 +5,5 @@
 - **Cause:** the replay compared only subjects, which such a rename does not change.
 - **Fix:** it first repeats those renames. A user whose new name another restored entry still has is named `renaming-HASH` until the other writes have freed that name.
   A model tester of the fixes found that the first version left that name until the next run or a push by ID.
-- **Remains:** a cluster that is restored to format 2 does not get these renames.
+- **Remains:** a cluster that is restored to format 2 does not get these renames, because its deactivations are writes with a revision too (`TestKnownIssueReplayInFormat2KeepsTheFormerNameOfAUser`). No fix was tried.
 - **Test:** `TestReplayFreesTheFormerNameOfAUserThatKeptItsSubject`.
