@@ -118,8 +118,9 @@ func (m mutant) searchSeeds(t *testing.T, executable string, expected *regexp.Re
 }
 
 // runSimulator returns the output of a run that failed, or "" if it passed.
+// Its timeout only ends a hang, so it allows for the steps of CI that share the cores.
 func runSimulator(t *testing.T, executable string, arguments ...string) string {
-	command := exec.CommandContext(t.Context(), executable, append(arguments, "-test.timeout=2m")...)
+	command := exec.CommandContext(t.Context(), executable, append(arguments, "-test.timeout=10m")...)
 	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400")
 	output, err := command.CombinedOutput()
 	if err == nil {
