@@ -3,7 +3,6 @@ package protocol
 import (
 	"time"
 
-	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol/exchange"
 	"polaris.example/grantd/internal/protocol/lease"
 	"polaris.example/grantd/internal/wire"
@@ -132,7 +131,7 @@ func (m *raftMember) handleLeaseReply(from exchange.Identity, reply *wire.LeaseR
 			peer.ObserveRoundTrip(n.tick, now.MaxElapsedSince(sentAt))
 		}
 		n.tracker.ObserveBaseline(from.Node, reply.Baseline, sentAt, now)
-		n.tracker.ObserveLowerBound(from.Node, model.Time(reply.LowerBoundUnixNanos), now)
+		n.tracker.ObserveLowerBound(from.Node, reply, sentAt, now)
 		n.tracker.ObserveRemote(from.Node, reply.Evidence, reply.Round, sentAt, now)
 		n.estimate = nil
 	}

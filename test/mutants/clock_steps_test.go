@@ -10,6 +10,7 @@ const (
 	acceptanceFile     = "protocol/clock/acceptance.go"
 	baselineFile       = "protocol/clock/baseline.go"
 	stepFile           = "protocol/clock/step.go"
+	reportedBoundsFile = "protocol/clock/reported_bounds.go"
 	voterBaselinesFile = "protocol/clock/voter_baselines.go"
 )
 
@@ -288,9 +289,45 @@ var clockStepMutants = []mutant{
 	},
 	{
 		name:            "voters share no lower bound",
-		edits:           []edit{{"protocol/clock/saved_baseline.go", "origin != nil && origin.isVoter", "origin != nil && false"}},
+		edits:           []edit{{reportedBoundsFile, "origin == nil || !origin.isVoter", "origin == nil || true"}},
 		scenario:        "TestVotersShareTheLowerBoundAfterRebootsInAClockOutage",
 		expectedFailure: `behind true time`,
+	},
+	{
+		name:            "a voter's baseline raises no saved lower bound",
+		edits:           []edit{{reportedBoundsFile, "sent != nil && !sent.GetProvisional()", "false"}},
+		scenario:        "TestLowerBoundOutlastsTheLastBaselines",
+		expectedFailure: `behind true time`,
+	},
+	{
+		name:            "one voter's lower bound has no limit",
+		edits:           []edit{{reportedBoundsFile, "min(lowerBound, r.limit.getInterval(now).Latest)", "lowerBound"}},
+		scenario:        "TestOneFastVoterRaisesNoOtherLowerBound",
+		expectedFailure: `ahead of true time`,
+	},
+	{
+		name:            "a step of one voter's lower bound is ignored",
+		edits:           []edit{{reportedBoundsFile, "> minBoundStep {", "> time.Hour {"}},
+		scenario:        "TestOneVoterCorrectsTheLowerBoundsOfFour",
+		expectedFailure: `behind true time`,
+	},
+	{
+		name:            "two voters confirm no lower bound",
+		edits:           []edit{{reportedBoundsFile, "max(lowerBound, t.getConfirmedLowerBound(now))", "max(lowerBound, 0)"}},
+		scenario:        "TestTwoVotersCorrectTheLowerBoundOfASlowVoter",
+		expectedFailure: `behind true time`,
+	},
+	{
+		name:            "a replaced disk stores no lower bound",
+		edits:           []edit{{"protocol/clock/saved_baseline.go", "if lowerBound <= minLowerBound {", "if t.lastSaved == nil || lowerBound <= minLowerBound {"}},
+		scenario:        "TestReplacedDiskStoresTheAdoptedLowerBound",
+		expectedFailure: `behind true time`,
+	},
+	{
+		name:            "the saved lower bound outlasts an accepted time",
+		edits:           []edit{{"protocol/clock/saved_baseline.go", "|| t.baseline.isSet && !t.local.isProvisional {", "{"}},
+		scenario:        "TestAcceptedTimeLowersAnAdoptedLowerBound",
+		expectedFailure: `ahead of true time`,
 	},
 	{
 		name:            "a step of one witness is saved",

@@ -103,6 +103,15 @@ func TestKnownIssueDowntimeOfAllMachinesInAClockOutageProlongsCredentials(t *tes
 	})
 }
 
+func TestKnownIssueRestartSpreadsTheLowerBoundOfAFastVoter(t *testing.T) {
+	s := startOutageWithoutBaselines(t)
+	c1 := s.getMachine("c1")
+	s.accelerateTimebases(c1)
+	restartReplicas(s.getMachines("a1"))
+	s.runFor(failoverTimeout)
+	testutil.ExpectFailure(t, "ahead of true time", func() error { return s.verifyLowerBounds(s.getOthers(c1)) })
+}
+
 func TestKnownIssueFastCountersEndACoveredStepWhileASiteIsDown(t *testing.T) {
 	const step = 2 * time.Second
 	s := newScenario(t, Options{Seed: 1})

@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"cmp"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -72,17 +73,8 @@ func (t *Tracker) LoadBaseline(boot WitnessBoot) {
 // LoadLowerBound continues the previous process's lower bound from now. Unlike its baseline, that holds after a reboot too.
 func (t *Tracker) LoadLowerBound(now Reading) {
 	saved := t.config.SavedBaseline
-	if saved.GetBaseline() != nil && !t.savedLowerBound.isSet {
+	if saved != nil && !t.savedLowerBound.isSet {
 		lowerBound := max(decodeBaseline(saved.GetBaseline()).Earliest, model.Time(saved.GetLowerBoundUnixNanos()))
-		t.savedLowerBound = newBaseline(model.Interval{Earliest: lowerBound, Latest: lowerBound}, now)
-	}
-}
-
-// ObserveLowerBound raises the saved lower bound to that in node's lease reply. That makes up
-// for a lost disk, a stop or a slow timebase while no voter has a baseline.
-func (t *Tracker) ObserveLowerBound(node string, lowerBound model.Time, now Reading) {
-	t.LoadLowerBound(now)
-	if origin := t.findSource(node); origin != nil && origin.isVoter && lowerBound > t.GetSavedLowerBound(now) {
 		t.savedLowerBound = newBaseline(model.Interval{Earliest: lowerBound, Latest: lowerBound}, now)
 	}
 }
@@ -98,13 +90,13 @@ func (t *Tracker) GetSavedLowerBound(now Reading) model.Time {
 // RecordSave records that saved is being stored.
 func (t *Tracker) RecordSave(saved *wire.SavedBaseline) { t.lastSaved = saved }
 
-// RenewSavedLowerBound returns the last saved baseline with the present lower bound, or nil unless that exceeds minLowerBound.
+// RenewSavedLowerBound returns the last saved baseline, if any, with the present lower bound, or nil unless that exceeds minLowerBound.
 func (t *Tracker) RenewSavedLowerBound(minLowerBound model.Time, now Reading) *wire.SavedBaseline {
 	lowerBound := t.GetLowerBound(now)
-	if t.lastSaved == nil || lowerBound <= minLowerBound {
+	if lowerBound <= minLowerBound {
 		return nil
 	}
-	saved := proto.CloneOf(t.lastSaved)
+	saved := cmp.Or(proto.CloneOf(t.lastSaved), &wire.SavedBaseline{})
 	saved.LowerBoundUnixNanos = int64(lowerBound)
 	return saved
 }

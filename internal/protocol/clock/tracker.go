@@ -58,6 +58,8 @@ type source struct {
 	isProvisional bool
 	// These describe the latest reply, even if it came too late to count.
 	hasEvidence, lacksBaseline bool
+	// reportedBound is unused for the local witness.
+	reportedBound reportedBound
 }
 
 // Tracker holds the latest evidence of each witness. It is not safe for concurrent use.
@@ -133,7 +135,11 @@ func (t *Tracker) SetNodes(nodes []*pb.Node) {
 		if next.isVoter {
 			countedKeys = append(countedKeys, next.keys...)
 		}
-		if previous := t.findSource(next.node); previous != nil && containsKey(next.keys, previous.latest.key) {
+		previous := t.findSource(next.node)
+		if previous != nil {
+			next.reportedBound = previous.reportedBound
+		}
+		if previous != nil && containsKey(next.keys, previous.latest.key) {
 			next.latest, next.round = previous.latest, previous.round
 			next.baseline, next.sentBaseline, next.hasStep = previous.baseline, previous.sentBaseline, previous.hasStep
 			next.isProvisional = previous.isProvisional

@@ -1,0 +1,151 @@
+//go:build integration
+
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"polaris.example/grantd/internal/replica/witness"
+	"polaris.example/grantd/internal/storage/memorykv"
+)
+
+// verifyLowerBounds returns an error unless the lower bound of each machine is near true time.
+func (s scenario) verifyLowerBounds(machines []*machine) error {
+	const maxLag, maxLead = 3 * time.Second, 500 * time.Millisecond
+	for _, m := range machines {
+		if lag := s.getTrueTime().Sub(m.process.node.GetTimeLowerBound()); lag > maxLag {
+			return fmt.Errorf("the lower bound of %s is %v behind true time, expected at most %v", m.name, lag, maxLag)
+		} else if -lag > maxLead {
+			return fmt.Errorf("the lower bound of %s is %v ahead of true time, expected at most %v", m.name, -lag, maxLead)
+		}
+	}
+	return nil
+}
+
+func (s scenario) requireLowerBounds(machines []*machine) {
+	s.t.Helper()
+	if err := s.verifyLowerBounds(machines); err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func startClockOutage(t *testing.T) scenario {
+	s := newScenario(t, Options{Seed: 1, MayFreeze: true, MarkBeyondRestore: true})
+	s.runFor(2 * time.Second)
+	s.setAllWitnessFaults(witness.Fault{Mode: witness.ModeSilent})
+	s.runFor(2 * time.Second)
+	return s
+}
+
+func startOutageWithoutBaselines(t *testing.T) scenario {
+	s := startClockOutage(t)
+	s.bootAll()
+	s.runFor(failoverTimeout)
+	return s
+}
+
+func (s scenario) rebootAfterDowntime(machines []*machine) {
+	for _, m := range machines {
+		m.killProcess()
+	}
+	s.runFor(10 * time.Second)
+	for _, m := range machines {
+		m.bootMachine()
+	}
+	s.runFor(failoverTimeout)
+}
+
+// accelerateTimebases gives each machine a lead of 20 s.
+func (s scenario) accelerateTimebases(machines ...*machine) {
+	for _, m := range machines {
+		m.setWitnessFault(witness.Fault{Mode: witness.ModeSilent, DriftPPM: 2e6})
+		m.setHostRate(3)
+	}
+	s.runFor(10 * time.Second)
+}
+
+func TestLowerBoundOutlastsTheLastBaselines(t *testing.T) {
+	for _, names := range [][]string{{"b1", "b2"}, {"b1"}} {
+		t.Run(strings.Join(names, ","), func(t *testing.T) {
+			s := startClockOutage(t)
+			rebooted := s.getOthers(s.getMachines(names...)...)
+			s.rebootAfterDowntime(rebooted)
+			s.requireLowerBounds(s.machines)
+			s.killReplicas(names...)
+			s.runFor(failoverTimeout)
+			s.requireLowerBounds(rebooted)
+		})
+	}
+}
+
+func TestOneFastVoterRaisesNoOtherLowerBound(t *testing.T) {
+	s := startOutageWithoutBaselines(t)
+	c1 := s.getMachine("c1")
+	s.accelerateTimebases(c1)
+	s.requireLowerBounds(s.getOthers(c1))
+}
+
+func TestOneVoterCorrectsTheLowerBoundsOfFour(t *testing.T) {
+	for name, injectFault := range map[string]func(scenario, []*machine){
+		"downtime": scenario.rebootAfterDowntime,
+		"freeze":   func(s scenario, machines []*machine) { s.freezeMachines(machines, 10*time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startOutageWithoutBaselines(t)
+			injectFault(s, s.getOthers(s.getMachine("c1")))
+			s.runFor(failoverTimeout)
+			s.requireLowerBounds(s.machines)
+		})
+	}
+}
+
+func TestTwoVotersCorrectTheLowerBoundOfASlowVoter(t *testing.T) {
+	s := startOutageWithoutBaselines(t)
+	s.killReplicas("a1", "a2")
+	c1 := s.getMachine("c1")
+	c1.setWitnessFault(witness.Fault{Mode: witness.ModeSilent, DriftPPM: -5e5})
+	c1.setHostRate(0.5)
+	s.runFor(20 * time.Second)
+	s.requireLowerBounds([]*machine{c1})
+}
+
+func TestReplacedDiskStoresTheAdoptedLowerBound(t *testing.T) {
+	s := startOutageWithoutBaselines(t)
+	c1 := s.getMachine("c1")
+	c1.replaceDisk(memorykv.NewVolume())
+	c1.startProcess()
+	s.runFor(2 * failoverTimeout)
+	s.requireLowerBounds(s.machines)
+	s.network.partitionMachines([]*machine{c1}, s.getOthers(c1))
+	c1.bootMachine()
+	s.runFor(time.Second)
+	s.requireLowerBounds(s.machines)
+}
+
+// All baselines are ahead, and c1 adopts their lower bound before it inherits them.
+func TestAcceptedTimeLowersAnAdoptedLowerBound(t *testing.T) {
+	s := startClockOutage(t)
+	s.accelerateTimebases(s.machines...)
+	for _, m := range s.machines {
+		m.setWitnessFault(witness.Fault{Mode: witness.ModeSilent})
+		m.setHostRate(1)
+	}
+	c1 := s.getMachine("c1")
+	c1.bootMachine()
+	s.runFor(failoverTimeout)
+	s.setAllWitnessFaults(witness.Fault{})
+	s.runFor(failoverTimeout)
+	if lead := c1.process.node.GetTimeLowerBound().Sub(s.getTrueTime()); lead < 10*time.Second {
+		t.Fatalf("the lower bound of c1 leads by %v before the accepted time, expected at least 10s", lead)
+	}
+	s.acceptTrueTime(s.machines[0])
+	s.runFor(failoverTimeout)
+	s.requireLowerBounds(s.machines)
+	s.setAllWitnessFaults(witness.Fault{Mode: witness.ModeSilent})
+	s.bootAll()
+	s.runFor(failoverTimeout)
+	s.requireLowerBounds(s.machines)
+}
