@@ -319,7 +319,7 @@ var clockStepMutants = []mutant{
 	},
 	{
 		name:            "a replaced disk stores no lower bound",
-		edits:           []edit{{"protocol/clock/saved_baseline.go", "if lowerBound <= minLowerBound {", "if t.lastSaved == nil || lowerBound <= minLowerBound {"}},
+		edits:           []edit{{"protocol/clock/saved_baseline.go", "<= minLowerBound {", "<= minLowerBound || t.lastSaved == nil {"}},
 		scenario:        "TestReplacedDiskStoresTheAdoptedLowerBound",
 		expectedFailure: `behind true time`,
 	},
