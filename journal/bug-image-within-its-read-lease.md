@@ -9,7 +9,8 @@ A quorum round had the same flaw until a link counter exposed the image, because
 
 **Fix.** A `may-freeze` node with neither a VMClock device nor `saved_mark_beyond_restore` decides no check under its lease. A barrier covers the holder's report.
 
-**Cost.** On such a node `independent_callers` has no effect, so every check takes a quorum round, as it does by default. That was not measured.
+**Cost.** On such a node `independent_callers` has no effect, so every check takes a quorum round, as it does by default. At the reference load, two-core replicas then [fail 99% of the checks](cost-of-fixes.md#machines-that-can-freeze).
+The fix stays, because the bug is a wrong allow, and either setting restores the leases.
 An image looks like a pause of the same length. A lease that outlasts a pause of some length therefore needs every write to wait for as long, which is why no shorter lease was chosen.
 
 **Tests.** `TestImageWithinItsReadLeaseAllowsNoRevokedGrant` and `TestBarrierCoversAReportThatTheHolderHasForgotten`, each with a mutant.

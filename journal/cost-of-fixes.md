@@ -18,3 +18,17 @@
 | 7d7d31d | 0.7% | 0.79 | 3.9 | 117 | 93 | 78 |
 
 The latencies follow the steal, and show neither a cost nor a gain. These runs have no expiry storm, and do not cover `may-freeze` without `independent_callers`. Both commits precede sync leases.
+
+## Machines that can freeze
+
+The same load with `--may-freeze`, which declares `independent_callers` where that exists, on machines without a VMClock device. Each row has three runs, with no violation and no failed write.
+
+| Commit | Checks | Steal | Failed checks | Check p99, ms | Revoke p99, ms | Grant p99, ms | CPU per check, µs |
+|---|---|---|---|---|---|---|---|
+| cc7d7f3 | Under a lease | 0.1–0.8% | 0 | 0.73–0.86 | 116–121 | 116–118 | 90–100 |
+| 26a2c9d | Under a lease, with sync leases | 0.5–9.9% | 0 | 0.84–2.3 | 150–160 | 184–193 | 101–109 |
+| edd4f1d | A quorum round each | 0.8–1.7% | 99.4–99.5% | Failed | 223 | 266 | 245 |
+
+The first and last rows alternated for 120 s each, and the middle one ran for 240 s on another machine. Sync leases thus cost a revoke about 35 ms.
+The last row follows the fix of the [image within its read lease](bug-image-within-its-read-lease.md). Its replicas were saturated, and most of the failures were late answers.
+By reading, a `may-freeze` node without `independent_callers` takes the same path, with or without the device.
