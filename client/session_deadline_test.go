@@ -157,3 +157,20 @@ func TestCheckOfASlightlyOlderGrantKeepsTheExplainedExpiry(t *testing.T) {
 		testutil.RequireEqual(t, "isExplained after an expiry at "+offset.String(), s.isExplained, offset <= 0)
 	}
 }
+
+func TestScheduledGrantsTakeOverInTurnUntilAGap(t *testing.T) {
+	now := time.Now()
+	getTimestamp := func(milliseconds time.Duration) *timestamppb.Timestamp {
+		return timestamppb.New(now.Add(milliseconds * time.Millisecond))
+	}
+	response := &pb.ExplainResponse{Decision: &pb.CheckResponse{
+		Allowed: true, Reason: Allowed, ExpiresAt: getTimestamp(1000),
+		Interval: &pb.Interval{Earliest: getTimestamp(-10), Latest: getTimestamp(0)},
+	}}
+	for _, validity := range [][2]time.Duration{{850, 1150}, {1000, 2000}, {1995, 3000}} {
+		response.Candidates = append(response.Candidates, &pb.ExplainedGrant{
+			Reason: NotYetValid, ExpiresAt: getTimestamp(validity[1]), Chain: []*pb.Grant{{NotBefore: getTimestamp(validity[0])}},
+		})
+	}
+	testutil.RequireEqual(t, "remaining access", findContinuousAllow(response).ExpiresAt.Sub(now), 2*time.Second)
+}

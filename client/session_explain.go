@@ -52,18 +52,18 @@ func (s *session) markExplained(latest Decision) {
 // isAnswered reports whether a call that returned err has an answer, which can be a refusal.
 func isAnswered(err error) bool { return err == nil || !AsError(err).IsRetryable() }
 
-// findContinuousAllow is findLatestAllow, extended by a scheduled grant that checks allow before that one expires.
-// The result then has no GrantID, because it depends on both grants and the origin of one does not suffice.
+// findContinuousAllow is findLatestAllow, extended by each scheduled grant that checks allow before the previous one expires.
+// The result then has no GrantID, because it depends on several grants and the origin of one does not suffice.
 // A grant of a group does not count, because response omits the starts of the memberships.
 func findContinuousAllow(response *pb.ExplainResponse) Decision {
 	decision, _ := findLatestAllow(response)
-	maxStart := decision.ExpiresAt.Add(-decision.Latest.Sub(decision.Earliest))
+	intervalWidth := decision.Latest.Sub(decision.Earliest)
 	for _, candidate := range response.GetCandidates() {
 		isScheduled := candidate.GetReason() == NotYetValid || candidate.GetReason() == ValidityUncertain
 		if !decision.Allowed || !isScheduled || len(candidate.GetPath()) > 0 || len(candidate.GetChain()) == 0 {
 			continue
 		}
-		expiresAt := candidate.GetExpiresAt().AsTime()
+		expiresAt, maxStart := candidate.GetExpiresAt().AsTime(), decision.ExpiresAt.Add(-intervalWidth)
 		if candidate.GetChain()[0].GetNotBefore().AsTime().Before(maxStart) && expiresAt.After(decision.ExpiresAt) {
 			decision.GrantID, decision.ExpiresAt = "", expiresAt
 		}

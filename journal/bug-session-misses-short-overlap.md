@@ -8,6 +8,7 @@ An independent model tester of the clients found it by reading. It is fixed for 
   Until the takeover the session depends on both grants, so every change that can end a delegation has it checked again.
 - **On processes.** `exec` now outlasted overlaps of 300 and 100 ms. It still ended before the expiry with one of 30 or 0 ms, with a gap, and after a revoke of either grant.
 - **Sibling.** An independent model tester of the fix showed that `Explain` dropped the next of over 20 scheduled grants. It now lists them by their start (`TestTruncatedExplanationHasTheGrantThatStartsNext`).
+  Another showed that only one scheduled grant was followed, so a very short one between two others ended the session (`TestScheduledGrantsTakeOverInTurnUntilAGap`).
 - **Remains.** A scheduled membership, or a group's scheduled grant. `Explain` lists only the best path to a group, and omits the starts of its memberships. A fix needs both in the API.
 - **Test.** `TestScheduledGrantTakesOverOnlyIfChecksAllowThroughout`, `TestSessionWithAScheduledGrantDependsOnTheDelegatorsOfBoth`, and
   `TestKnownIssueSessionMissesAGroupsGrantThatStartsJustBeforeItsExpiry` for what remains.
