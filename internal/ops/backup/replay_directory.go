@@ -21,6 +21,9 @@ import (
 // entryPageSize is the most values that one ListDirectoryEntries accepts.
 const entryPageSize = 1000
 
+// formerEntryIDPrefix starts the IDs of the entries that listFormerUsers creates.
+const formerEntryIDPrefix = "former-"
+
 func newUserDeprovision(entryID string, keepsEntry bool) *pb.Write {
 	request := &pb.DeprovisionRequest{Kind: pb.DirectoryEntry_USER, EntryId: entryID, KeepEntry: keepsEntry}
 	return &pb.Write{Operation: &pb.Write_Deprovision{Deprovision: request}}
@@ -61,6 +64,9 @@ func (r *replay) listDeactivations(ctx context.Context) (writes []*pb.Write, err
 		}
 	}
 	users, err := r.findEntries(ctx, pb.DirectoryEntry_USER, slices.Sorted(maps.Keys(versionsByID))...)
+	if err != nil {
+		return nil, err
+	}
 	reuseIndexesByID := r.findLastReuseIndexes()
 	for _, user := range users {
 		isReused := r.hasLaterUser(user, versionsBySubject[model.LowercaseASCII(user.Target)])
@@ -79,22 +85,28 @@ func (r *replay) listDeactivations(ctx context.Context) (writes []*pb.Write, err
 			writes = append(writes, newUserDeprovision(user.EntryId, !isReused))
 		}
 	}
-	return writes, err
+	offboardings, err := r.listRecreatedUserOffboardings(ctx, versionsBySubject)
+	return append(writes, offboardings...), err
 }
 
 // hasLaterUser reports whether another entry had the subject of user after the cluster's version of user.
-// versions has, in order, the lost ones with any spelling of that subject. The letter case matters unless a subject is from its userName.
+// versions has, in order, the lost ones with any spelling of that subject.
 func (r *replay) hasLaterUser(user *pb.DirectoryEntry, versions []userVersion) bool {
 	for _, version := range slices.Backward(versions) {
 		if version.EntryId == user.EntryId {
 			if r.isCreatedByReplay(version) {
 				return false
 			}
-		} else if version.Target == user.Target || strings.HasSuffix(version.Target, version.Name) && strings.HasSuffix(user.Target, user.Name) {
+		} else if hasSameSubject(version.DirectoryEntry, user) {
 			return true
 		}
 	}
 	return false
+}
+
+// hasSameSubject takes users whose subjects are equal in lowercase. The letter case matters unless both are from their userNames.
+func hasSameSubject(first, second *pb.DirectoryEntry) bool {
+	return first.Target == second.Target || strings.HasSuffix(first.Target, first.Name) && strings.HasSuffix(second.Target, second.Name)
 }
 
 // listUserRenames repeats each change of a userName that kept the subject. Otherwise a push would match a later user of the
@@ -180,7 +192,7 @@ func (r *replay) listFormerUsers(ctx context.Context) (writes []*pb.Write, err e
 	}
 	var deletions []*pb.Write
 	for _, subject := range slices.Sorted(maps.Keys(releasedSubjects)) {
-		entryID := fmt.Sprintf("former-%x", sha256.Sum256([]byte(subject)))
+		entryID := fmt.Sprintf("%s%x", formerEntryIDPrefix, sha256.Sum256([]byte(subject)))
 		name := cmp.Or(offboardedUsers[subject].GetName(), entryID)
 		if name != entryID && len(subject) <= validation.MaxStoredNameBytes {
 			name = subject // With its prefix, the name conflicts with that of no restored user.
@@ -201,7 +213,7 @@ func (r *replay) listFormerUsers(ctx context.Context) (writes []*pb.Write, err e
 }
 
 // addSubjectsOfRenamedUsers adds to subjects those of offboardedUsers whose restored entries have other names.
-// The deactivation of such an entry refuses only the spellings of its restored name.
+// The deactivation of such an entry refuses only the spellings of its restored name. So does its deletion by an earlier run.
 func (r *replay) addSubjectsOfRenamedUsers(
 	ctx context.Context, subjects map[string]bool, offboardedUsers map[string]*pb.DirectoryEntry,
 ) error {
@@ -214,6 +226,16 @@ func (r *replay) addSubjectsOfRenamedUsers(
 	users, err := r.findEntries(ctx, pb.DirectoryEntry_USER, slices.Sorted(maps.Keys(subjectsByID))...)
 	for _, user := range users {
 		if subject := subjectsByID[user.EntryId]; model.LowercaseASCII(subject) != model.LowercaseASCII(user.Target) {
+			subjects[subject] = true
+		}
+		delete(subjectsByID, user.EntryId)
+	}
+	isProvisioned := map[string]bool{}
+	for subject := range r.own.provisionedSubjects {
+		isProvisioned[model.LowercaseASCII(subject)] = true
+	}
+	for _, subject := range subjectsByID {
+		if !isProvisioned[model.LowercaseASCII(subject)] {
 			subjects[subject] = true
 		}
 	}

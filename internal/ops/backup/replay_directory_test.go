@@ -298,3 +298,19 @@ func TestReplayOfAnEarlierHistoryUndoesNoRename(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "name", page.Entries[0].Name, "dba")
 }
+
+func TestReplayRefusesEverySpellingOfARenamedUserThatAnEarlierRunDeleted(t *testing.T) {
+	lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+		runAdminWrites(f, formatNamedUserWrite("u", "Dana", "Dana", true, 0))
+	})
+	runAdminWrites(lost, formatNamedUserWrite("u", "Erin", "Erin", true, 1), formatNamedUserWrite("v", "Dana", "Dana", true, 0))
+	acceptDataLoss(own)
+	testutil.RequireNoError(t, replayHistory(lost, own))
+	runAdminWrites(lost, formatNamedUserWrite("u", "Erin", "Erin", false, 2))
+	testutil.RequireNoError(t, replayHistory(lost, own))
+	testutil.RequireEqual(t, "erin is refused", own.Machine.GetSummary().Access.IsSuspendedInAnyCase("erin"), true)
+
+	own.ExpectWriteBy(statetest.RecoveryCaller, own.NewReinstatement("Erin"), statetest.Succeeded)
+	testutil.RequireNoError(t, replayHistory(lost, own))
+	testutil.RequireEqual(t, "Erin is suspended after its reinstatement", own.Machine.GetSummary().Access.IsSuspended("Erin"), false)
+}

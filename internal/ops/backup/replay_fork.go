@@ -53,6 +53,8 @@ type ownHistory struct {
 	hasDataLoss         bool
 	clusterID           string
 	creationsBeforeLoss []*pb.AuditEvent
+	// userIDsBeforeLoss has the entry IDs of the users that those records wrote.
+	userIDsBeforeLoss map[string]bool
 	// commitIndex is that of this data loss, or 0 if it is unknown.
 	commitIndex uint64
 	// These describe the records after it.
@@ -80,7 +82,7 @@ type ownHistory struct {
 func newOwnHistory() ownHistory {
 	return ownHistory{
 		executedWrites: map[writeKey]bool{}, changedEntryIDs: map[string]bool{}, changedNodeNames: map[string]bool{},
-		provisionedSubjects: map[string]bool{}, renamePositions: map[uint64]uint64{},
+		provisionedSubjects: map[string]bool{}, renamePositions: map[uint64]uint64{}, userIDsBeforeLoss: map[string]bool{},
 	}
 }
 
@@ -117,6 +119,10 @@ func (h *ownHistory) addRecord(record *pb.AuditRecord) {
 			h.addEventAfterLoss(event)
 		} else if newReversal(event) != nil {
 			h.creationsBeforeLoss = append(h.creationsBeforeLoss, event)
+		}
+		entry := event.GetWrite().GetPutDirectoryEntry().GetEntry()
+		if !h.hasDataLoss && event.ErrorReason == "" && entry.GetKind() == pb.DirectoryEntry_USER {
+			h.userIDsBeforeLoss[entry.EntryId] = true
 		}
 	}
 }

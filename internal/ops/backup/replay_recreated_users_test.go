@@ -1,0 +1,59 @@
+package backup
+
+import (
+	"testing"
+
+	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/state/statetest"
+	"polaris.example/grantd/internal/state/tables"
+)
+
+// newTwoRestoreHistories returns a cluster restored from a backup before newerWrites, and one from a backup after them.
+func newTwoRestoreHistories(t *testing.T, newerWrites ...string) (intermediate, own *statetest.Fixture) {
+	original, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+		grantToAlice(f)
+		runAdminWrites(f, newerWrites...)
+	})
+	intermediate, _ = newForkedHistories(t, tables.LatestFormat, grantToAlice)
+	recoverHistory(original, intermediate)
+	acceptDataLoss(own)
+	return intermediate, own
+}
+
+func TestReplayOffboardsAUserThatWasRecreatedUnderAnotherID(t *testing.T) {
+	putUser := func(entryID, name string, isActive bool, revision int) string {
+		return formatNamedUserWrite(entryID, name, name, isActive, revision)
+	}
+	const deletion = `deprovision {kind: USER entry_id: "v"}`
+	creation := putUser("v", "dana", true, 0)
+	for name, test := range map[string]struct {
+		lostWrites    []string
+		expectedUsers string
+	}{
+		"no change":                    {[]string{creation}, "dana active=true"},
+		"deactivation":                 {[]string{creation, putUser("v", "dana", false, 1)}, "dana active=false"},
+		"deactivation by ID":           {[]string{creation, `deprovision {kind: USER entry_id: "v" keep_entry: true}`}, "dana active=false"},
+		"deactivation in another case": {[]string{putUser("v", "Dana", true, 0), putUser("v", "Dana", false, 1)}, "Dana active=false"},
+		"deletion":                     {[]string{creation, deletion}, ""},
+		"deletion and reuse":           {[]string{creation, deletion, putUser("w", "dana", true, 0)}, ""},
+		"rename":                       {[]string{creation, putUser("v", "erin", true, 1)}, ""},
+		"deletion of another user":     {[]string{putUser("v", "erin", true, 0), deletion}, "dana active=true"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			intermediate, own := newTwoRestoreHistories(t, putUser("u", "dana", true, 0))
+			runAdminWrites(intermediate, test.lostWrites...)
+			for range 2 {
+				requireErrorText(t, replayHistory(intermediate, own), ErrOtherExportNeeded.Error())
+				testutil.RequireEqual(t, "users", describeUsers(own), test.expectedUsers)
+			}
+		})
+	}
+}
+
+func TestReplayKeepsTheSuccessorOfAFormerUserThatAnotherReplayRecorded(t *testing.T) {
+	intermediate, own := newTwoRestoreHistories(t,
+		formatUserWrite("u", "1", true, 0), `deprovision {kind: USER entry_id: "u"}`, formatUserWrite("v", "2", true, 0))
+	runAdminWrites(intermediate, formatUserWrite("w", "2", true, 0))
+	requireErrorText(t, replayHistory(intermediate, own), ErrOtherExportNeeded.Error())
+	testutil.RequireEqual(t, "users", describeUsers(own), "dana active=true")
+}
