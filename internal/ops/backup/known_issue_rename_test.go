@@ -2,6 +2,7 @@ package backup
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -25,4 +26,26 @@ func TestKnownIssueReplayInFormat2KeepsTheFormerNameOfAUser(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestKnownIssueReplayKeepsTheFormerNameOfARecreatedEntry(t *testing.T) {
+	const writeFormat = `put_directory_entry {entry {kind: %v entry_id: %q target: "t" active: %t name: %q revision: %d}}`
+	for _, kind := range []pb.DirectoryEntry_Kind{pb.DirectoryEntry_GROUP, pb.DirectoryEntry_USER} {
+		t.Run(kind.String(), func(t *testing.T) {
+			formatWrite := func(entryID, name string, revision int) string {
+				return fmt.Sprintf(writeFormat, kind, entryID, kind == pb.DirectoryEntry_USER, name, revision)
+			}
+			intermediate, own := newTwoRestoreHistories(t, formatWrite("e", "former", 0))
+			runAdminWrites(intermediate, formatWrite("f", "former", 0), formatWrite("f", "present", 1))
+			requireErrorText(t, replayHistory(intermediate, own), ErrOtherExportNeeded.Error())
+			page, err := stateCluster{own}.ListDirectoryEntries(t.Context(), &pb.ListDirectoryEntriesRequest{Kind: kind})
+			testutil.RequireNoError(t, err)
+			testutil.ExpectFailure(t, "former name", func() error {
+				if len(page.Entries) > 0 && page.Entries[0].Name == "former" {
+					return errors.New("the entry has its former name")
+				}
+				return nil
+			})
+		})
+	}
 }

@@ -181,6 +181,7 @@ func (r *replay) findUsedNames(ctx context.Context, names []string) (map[string]
 // gave up in the lost history. The subject's next user is then a reuse, which refuses the former one's credentials.
 func (r *replay) listFormerUsers(ctx context.Context) (writes []*pb.Write, err error) {
 	releasedSubjects, offboardedUsers := r.listReleasedSubjects(), r.listOffboardedUsers()
+	r.addSuspendedUsers(releasedSubjects, offboardedUsers)
 	if err := r.addSubjectsOfRenamedUsers(ctx, releasedSubjects, offboardedUsers); err != nil {
 		return nil, err
 	}
@@ -210,6 +211,22 @@ func (r *replay) listFormerUsers(ctx context.Context) (writes []*pb.Write, err e
 		deletions = append(deletions, deletion)
 	}
 	return append(writes, deletions...), err
+}
+
+// addSuspendedUsers adds to offboardedUsers the active users that inherited an admin's suspension under their last userName,
+// which refused all of its spellings. It adds to subjects those whose entries the backup lacks.
+func (r *replay) addSuspendedUsers(subjects map[string]bool, offboardedUsers map[string]*pb.DirectoryEntry) {
+	isCreated := r.findCreatedUserIDs()
+	for subject, user := range r.lost.suspendedUsers {
+		isLastSubject := r.lost.lastVersions[hashEntry(user)].Target == subject && !r.lost.deletedUserIDs[user.EntryId]
+		if r.getClusterFormat() < tables.Format4 || !isLastSubject || r.lost.inactiveUserIDs[user.EntryId] || !strings.HasSuffix(subject, user.Name) {
+			continue
+		}
+		offboardedUsers[subject] = user
+		if isCreated[user.EntryId] && !r.own.changedEntryIDs[user.EntryId] {
+			subjects[subject] = true
+		}
+	}
 }
 
 // addSubjectsOfRenamedUsers adds to subjects those of offboardedUsers whose restored entries have other names.

@@ -314,3 +314,37 @@ func TestReplayRefusesEverySpellingOfARenamedUserThatAnEarlierRunDeleted(t *test
 	testutil.RequireNoError(t, replayHistory(lost, own))
 	testutil.RequireEqual(t, "Erin is suspended after its reinstatement", own.Machine.GetSummary().Access.IsSuspended("Erin"), false)
 }
+
+func TestReplayRefusesEverySpellingOfARenamedSuspendedUser(t *testing.T) {
+	writes := []string{
+		formatNamedUserWrite("u", "Dana", "Dana", true, 0), `suspend_subject {subject: "Dana"}`,
+		formatNamedUserWrite("u", "Erin", "Erin", true, 1),
+	}
+	for sharedCount := range writes {
+		for _, isReinstated := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%d writes in the backup, reinstated=%t", sharedCount, isReinstated), func(t *testing.T) {
+				lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+					grantToAlice(f)
+					runAdminWrites(f, writes[:sharedCount]...)
+				})
+				runAdminWrites(lost, writes[sharedCount:]...)
+				if isReinstated {
+					runAdminWrites(lost, `reinstate_subject {subject: "Erin"}`)
+				}
+				acceptDataLoss(own)
+				for range 2 {
+					testutil.RequireNoError(t, replayHistory(lost, own))
+				}
+				own.AcceptGrantsAsRecovery()
+				isRefused := func(f *statetest.Fixture) bool { return f.Machine.GetSummary().Access.IsSuspendedInAnyCase("erin") }
+				testutil.RequireEqual(t, "erin is refused before the loss", isRefused(lost), !isReinstated)
+				testutil.RequireEqual(t, "erin is refused", isRefused(own), !isReinstated)
+
+				runAdminWrites(own, formatNamedUserWrite("u", "Erin", "Erin", true, 2*min(sharedCount, 1)))
+				testutil.RequireEqual(t, "Erin is suspended after the push", own.Machine.GetSummary().Access.IsSuspended("Erin"), true)
+				runAdminWrites(own, `reinstate_subject {subject: "Erin"}`)
+				testutil.RequireEqual(t, "erin is refused after the reinstatement", isRefused(own), false)
+			})
+		}
+	}
+}

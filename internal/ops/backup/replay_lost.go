@@ -34,6 +34,10 @@ type lostHistory struct {
 	// inactiveUserIDs and lastSuspensionID are as of the last event.
 	inactiveUserIDs  map[string]bool
 	lastSuspensionID string
+	// suspensionIDs has, by subject, the operation ID of each suspension that no reinstatement has ended.
+	suspensionIDs map[string]string
+	// suspendedUsers has, by subject, the active version of a user whose write made such a suspension, by inheriting an admin's.
+	suspendedUsers map[string]*pb.DirectoryEntry
 	// retention merges the changes of the audit retention, the last of which is in the record retentionSequence.
 	retention         *pb.AuditRetention
 	retentionSequence uint64
@@ -56,6 +60,8 @@ func newLostHistory() *lostHistory {
 	return &lostHistory{
 		creationIDs: map[string]bool{}, deletedGroupIDs: map[string]bool{}, deletedUserIDs: map[string]bool{},
 		inactiveUserIDs: map[string]bool{},
+		suspensionIDs:   map[string]string{},
+		suspendedUsers:  map[string]*pb.DirectoryEntry{},
 		lastVersions:    map[uint64]lastVersion{},
 		nodesByName:     map[string]*pb.Node{},
 		imports:         newLostImports(),
@@ -94,6 +100,7 @@ func (h *lostHistory) addEvent(event *pb.AuditEvent) {
 	if entry := write.GetPutDirectoryEntry().GetEntry(); entry != nil {
 		h.addVersion(entry)
 	}
+	h.trackSuspensions(event)
 	switch entry, added := write.GetPutDirectoryEntry().GetEntry(), write.GetAddRole(); {
 	case entry.GetKind() == pb.DirectoryEntry_USER:
 		wasInactive := h.inactiveUserIDs[entry.EntryId] || h.lastSuspensionID == getOperationID(event)
@@ -123,6 +130,20 @@ func (h *lostHistory) addEvent(event *pb.AuditEvent) {
 		h.revocations = slices.DeleteFunc(h.revocations, func(write *pb.Write) bool {
 			return isAdminBinding(write.GetRemoveRole()) && write.GetRemoveRole().GetSubject() == added.GetSubject()
 		})
+	}
+}
+
+// trackSuspensions relies on the events of derived writes, which precede that of their user's write.
+func (h *lostHistory) trackSuspensions(event *pb.AuditEvent) {
+	write := event.GetWrite()
+	switch entry := write.GetPutDirectoryEntry().GetEntry(); {
+	case write.GetSuspendSubject() != nil:
+		h.suspensionIDs[write.GetSuspendSubject().GetSubject()] = getOperationID(event)
+	case write.GetReinstateSubject() != nil:
+		delete(h.suspensionIDs, write.GetReinstateSubject().GetSubject())
+		delete(h.suspendedUsers, write.GetReinstateSubject().GetSubject())
+	case entry.GetKind() == pb.DirectoryEntry_USER && entry.Active && h.suspensionIDs[entry.Target] == getOperationID(event):
+		h.suspendedUsers[entry.Target] = entry
 	}
 }
 
