@@ -2,7 +2,6 @@ package backup
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -28,24 +27,34 @@ func TestKnownIssueReplayInFormat2KeepsTheFormerNameOfAUser(t *testing.T) {
 	})
 }
 
-func TestKnownIssueReplayKeepsTheFormerNameOfARecreatedEntry(t *testing.T) {
-	const writeFormat = `put_directory_entry {entry {kind: %v entry_id: %q target: "t" active: %t name: %q revision: %d}}`
-	for _, kind := range []pb.DirectoryEntry_Kind{pb.DirectoryEntry_GROUP, pb.DirectoryEntry_USER} {
-		t.Run(kind.String(), func(t *testing.T) {
-			formatWrite := func(entryID, name string, revision int) string {
-				return fmt.Sprintf(writeFormat, kind, entryID, kind == pb.DirectoryEntry_USER, name, revision)
-			}
-			intermediate, own := newTwoRestoreHistories(t, formatWrite("e", "former", 0))
-			runAdminWrites(intermediate, formatWrite("f", "former", 0), formatWrite("f", "present", 1))
-			requireErrorText(t, replayHistory(intermediate, own), ErrOtherExportNeeded.Error())
-			page, err := stateCluster{own}.ListDirectoryEntries(t.Context(), &pb.ListDirectoryEntriesRequest{Kind: kind})
-			testutil.RequireNoError(t, err)
-			testutil.ExpectFailure(t, "former name", func() error {
-				if len(page.Entries) > 0 && page.Entries[0].Name == "former" {
-					return errors.New("the entry has its former name")
-				}
-				return nil
-			})
-		})
-	}
+func TestKnownIssueReplayKeepsTheFormerNameOfARecreatedUser(t *testing.T) {
+	intermediate, own := newTwoRestoreHistories(t, formatNamedUserWrite("u", "former", "id", true, 0))
+	runAdminWrites(intermediate, formatNamedUserWrite("v", "former", "id", true, 0), formatNamedUserWrite("v", "present", "id", true, 1))
+	requireErrorText(t, replayHistory(intermediate, own), ErrOtherExportNeeded.Error())
+	testutil.ExpectFailure(t, "former name", func() error {
+		if describeEntryNames(t, own, pb.DirectoryEntry_USER) == "former" {
+			return errors.New("the user has its former name")
+		}
+		return nil
+	})
+}
+
+func TestKnownIssueReplayOfTheEarlierExportGivesARecreatedGroupAFormerName(t *testing.T) {
+	original, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+		grantToAlice(f)
+		runAdminWrites(f, formatGroupWrite("e", "sre", 0))
+	})
+	runAdminWrites(original, formatGroupWrite("e", "former", 1))
+	intermediate, _ := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+	recoverHistory(original, intermediate)
+	runAdminWrites(intermediate, formatGroupWrite("f", "former", 0), formatGroupWrite("f", "present", 1))
+	acceptDataLoss(own)
+	requireErrorText(t, replayHistory(intermediate, own), ErrOtherExportNeeded.Error())
+	testutil.RequireNoError(t, replayHistory(original, own))
+	testutil.ExpectFailure(t, "former name", func() error {
+		if describeEntryNames(t, own, pb.DirectoryEntry_GROUP) == "former" {
+			return errors.New("the group has its former name")
+		}
+		return nil
+	})
 }

@@ -160,6 +160,10 @@ func (r *replay) planWrites(ctx context.Context) ([]*pb.Write, error) {
 	if err != nil {
 		return nil, err
 	}
+	groupDeletions, err := r.listRecreatedGroupDeletions(ctx)
+	if err != nil {
+		return nil, err
+	}
 	renames, err := r.listGroupRenames(ctx)
 	if err != nil {
 		return nil, err
@@ -184,7 +188,7 @@ func (r *replay) planWrites(ctx context.Context) ([]*pb.Write, error) {
 	byName := r.listRetentionWrites()
 	for _, write := range slices.Concat(
 		r.own.reimportRemovals, userRenames, inactiveUsers, r.lost.revocations, deactivations, formerUsers, inactiveReuses,
-		renames, r.listNodeRemovals(), reversals,
+		groupDeletions, renames, r.listNodeRemovals(), reversals,
 	) {
 		if write, err = r.convertToClusterFormat(ctx, write); err != nil {
 			return nil, err

@@ -53,8 +53,8 @@ type ownHistory struct {
 	hasDataLoss         bool
 	clusterID           string
 	creationsBeforeLoss []*pb.AuditEvent
-	// userIDsBeforeLoss has the entry IDs of the users that those records wrote.
-	userIDsBeforeLoss map[string]bool
+	// entriesBeforeLoss has, by hashEntry, the SCIM entries that those records wrote.
+	entriesBeforeLoss map[uint64]*pb.DirectoryEntry
 	// commitIndex is that of this data loss, or 0 if it is unknown.
 	commitIndex uint64
 	// These describe the records after it.
@@ -82,7 +82,7 @@ type ownHistory struct {
 func newOwnHistory() ownHistory {
 	return ownHistory{
 		executedWrites: map[writeKey]bool{}, changedEntryIDs: map[string]bool{}, changedNodeNames: map[string]bool{},
-		provisionedSubjects: map[string]bool{}, renamePositions: map[uint64]uint64{}, userIDsBeforeLoss: map[string]bool{},
+		provisionedSubjects: map[string]bool{}, renamePositions: map[uint64]uint64{}, entriesBeforeLoss: map[uint64]*pb.DirectoryEntry{},
 	}
 }
 
@@ -121,8 +121,8 @@ func (h *ownHistory) addRecord(record *pb.AuditRecord) {
 			h.creationsBeforeLoss = append(h.creationsBeforeLoss, event)
 		}
 		entry := event.GetWrite().GetPutDirectoryEntry().GetEntry()
-		if !h.hasDataLoss && event.ErrorReason == "" && entry.GetKind() == pb.DirectoryEntry_USER {
-			h.userIDsBeforeLoss[entry.EntryId] = true
+		if !h.hasDataLoss && event.ErrorReason == "" && entry != nil {
+			h.entriesBeforeLoss[hashEntry(entry)] = entry
 		}
 	}
 }

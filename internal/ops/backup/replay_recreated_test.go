@@ -1,8 +1,10 @@
 package backup
 
 import (
+	"fmt"
 	"testing"
 
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/state/statetest"
 	"polaris.example/grantd/internal/state/tables"
@@ -56,4 +58,41 @@ func TestReplayKeepsTheSuccessorOfAFormerUserThatAnotherReplayRecorded(t *testin
 	runAdminWrites(intermediate, formatUserWrite("w", "2", true, 0))
 	requireErrorText(t, replayHistory(intermediate, own), ErrOtherExportNeeded.Error())
 	testutil.RequireEqual(t, "users", describeUsers(own), "dana active=true")
+}
+
+func formatGroupWrite(entryID, name string, revision int) string {
+	return fmt.Sprintf(`put_directory_entry {entry {kind: GROUP entry_id: %q target: "sre" name: %q revision: %d}}`, entryID, name, revision)
+}
+
+func describeEntryNames(t *testing.T, f *statetest.Fixture, kind pb.DirectoryEntry_Kind) (description string) {
+	page, err := stateCluster{f}.ListDirectoryEntries(t.Context(), &pb.ListDirectoryEntriesRequest{Kind: kind})
+	testutil.RequireNoError(t, err)
+	for _, entry := range page.Entries {
+		description += entry.Name
+	}
+	return description
+}
+
+func TestReplayDeletesAGroupWhoseRecreatedEntryReleasedItsName(t *testing.T) {
+	creation, rename := formatGroupWrite("f", "sre", 0), formatGroupWrite("f", "dba", 1)
+	for name, test := range map[string]struct {
+		lostWrites    []string
+		expectedNames string
+	}{
+		"no change":             {[]string{creation}, "sre"},
+		"rename":                {[]string{creation, rename}, ""},
+		"rename and reuse":      {[]string{creation, rename, formatGroupWrite("g", "sre", 0)}, ""},
+		"reverted rename":       {[]string{creation, rename, formatGroupWrite("f", "sre", 2)}, "sre"},
+		"change of letter case": {[]string{creation, formatGroupWrite("f", "SRE", 1)}, "sre"},
+		"deletion":              {[]string{creation, `deprovision {kind: GROUP entry_id: "f"}`}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			intermediate, own := newTwoRestoreHistories(t, formatGroupWrite("e", "sre", 0))
+			runAdminWrites(intermediate, test.lostWrites...)
+			for range 2 {
+				requireErrorText(t, replayHistory(intermediate, own), ErrOtherExportNeeded.Error())
+				testutil.RequireEqual(t, "groups", describeEntryNames(t, own, pb.DirectoryEntry_GROUP), test.expectedNames)
+			}
+		})
+	}
 }
