@@ -219,7 +219,8 @@ func (r *replay) addSuspendedUsers(subjects map[string]bool, offboardedUsers map
 	isCreated := r.findCreatedUserIDs()
 	for subject, user := range r.lost.suspendedUsers {
 		isLastSubject := r.lost.lastVersions[hashEntry(user)].Target == subject && !r.lost.deletedUserIDs[user.EntryId]
-		if r.getClusterFormat() < tables.Format4 || !isLastSubject || r.lost.inactiveUserIDs[user.EntryId] || !strings.HasSuffix(subject, user.Name) {
+		if r.getClusterFormat() < tables.Format4 || !isLastSubject ||
+			r.lost.inactiveUserIDs[user.EntryId] || !strings.HasSuffix(subject, user.Name) {
 			continue
 		}
 		offboardedUsers[subject] = user
