@@ -5,5 +5,6 @@
 - **Cause:** the replay matched groups only by entry ID.
 - **Fix:** it deletes a group that the cluster wrote after the fork, whose ID the export lacks, and whose name a group of the export has released. A rename could give the grants to another group, because an equal name proves no identity.
 - **Cost:** that group's grants end. The cluster that was restored from the older backup lacked them too.
-- **Remains:** if the earlier export renames the group to the released name and is replayed last, the entry survives. A fix must carry the released names from one run to the next, which was not tried, for lack of time.
-- **Tests:** `TestReplayDeletesAGroupWhoseRecreatedEntryReleasedItsName`, and `TestKnownIssueReplayOfTheEarlierExportGivesARecreatedGroupAFormerName` for what remains.
+- **Sibling:** if the earlier export renamed the group to the released name and was replayed last, the entry survived. The receipts of an export with a data loss now list each released name with its position,
+  and a later run deletes a group whose last version has such a name from an earlier position.
+- **Tests:** `TestReplayDeletesAGroupWhoseRecreatedEntryReleasedItsName`, `TestReplayOfTheEarlierExportGivesNoGroupAReleasedName`, `TestNoEntryKeepsAFormerNameAfterTwoRestores`.

@@ -5,5 +5,5 @@
 - **Cause:** the replay matched users only by entry ID.
 - **Fix:** a user that the cluster wrote after the fork, and whose ID the export lacks, is matched by its subject. The replay deletes it if that subject was released, and deactivates it after a deactivation.
 - **Cost:** a rename in the export also deletes such an entry, with its roles.
-- **Remains:** with subjects from `externalId`, such an entry keeps its former `userName`, so a push can give it to a new hire. Repeating that rename was not tried, for lack of time.
-- **Tests:** `TestReplayOffboardsAUserThatWasRecreatedUnderAnotherID`, `TestReplayKeepsTheSuccessorOfAFormerUserThatAnotherReplayRecorded`, and `TestKnownIssueReplayKeepsTheFormerNameOfARecreatedUser` for what remains.
+- **Sibling:** with subjects from `externalId`, such an entry kept its former `userName`, so a push could give it to a new hire. It now gets the last name of the export's user that has its subject.
+- **Tests:** `TestReplayOffboardsAUserThatWasRecreatedUnderAnotherID`, `TestReplayKeepsTheSuccessorOfAFormerUserThatAnotherReplayRecorded`, `TestReplayRenamesAUserThatWasRecreatedUnderAnotherID`, `TestNoEntryKeepsAFormerNameAfterTwoRestores`.

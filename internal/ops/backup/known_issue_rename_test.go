@@ -27,32 +27,13 @@ func TestKnownIssueReplayInFormat2KeepsTheFormerNameOfAUser(t *testing.T) {
 	})
 }
 
-func TestKnownIssueReplayKeepsTheFormerNameOfARecreatedUser(t *testing.T) {
-	intermediate, own := newTwoRestoreHistories(t, formatNamedUserWrite("u", "former", "id", true, 0))
-	runAdminWrites(intermediate, formatNamedUserWrite("v", "former", "id", true, 0), formatNamedUserWrite("v", "present", "id", true, 1))
+// The provider renamed "sre" to "dba" while the running cluster lacked that group, so no export has the rename.
+func TestKnownIssueRenameThatNoExportHasGivesANewGroupOldGrants(t *testing.T) {
+	intermediate, own := newTwoRestoreHistories(t, formatGroupWrite("e", "sre", 0))
+	runAdminWrites(intermediate, formatGroupWrite("f", "dba", 0), formatGroupWrite("g", "sre", 0))
 	requireErrorText(t, replayHistory(intermediate, own), ErrOtherExportNeeded.Error())
 	testutil.ExpectFailure(t, "former name", func() error {
-		if describeEntryNames(t, own, pb.DirectoryEntry_USER) == "former" {
-			return errors.New("the user has its former name")
-		}
-		return nil
-	})
-}
-
-func TestKnownIssueReplayOfTheEarlierExportGivesARecreatedGroupAFormerName(t *testing.T) {
-	original, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
-		grantToAlice(f)
-		runAdminWrites(f, formatGroupWrite("e", "sre", 0))
-	})
-	runAdminWrites(original, formatGroupWrite("e", "former", 1))
-	intermediate, _ := newForkedHistories(t, tables.LatestFormat, grantToAlice)
-	recoverHistory(original, intermediate)
-	runAdminWrites(intermediate, formatGroupWrite("f", "former", 0), formatGroupWrite("f", "present", 1))
-	acceptDataLoss(own)
-	requireErrorText(t, replayHistory(intermediate, own), ErrOtherExportNeeded.Error())
-	testutil.RequireNoError(t, replayHistory(original, own))
-	testutil.ExpectFailure(t, "former name", func() error {
-		if describeEntryNames(t, own, pb.DirectoryEntry_GROUP) == "former" {
+		if describeEntryNames(t, own, pb.DirectoryEntry_GROUP) == "sre" {
 			return errors.New("the group has its former name")
 		}
 		return nil

@@ -53,6 +53,8 @@ type replay struct {
 	own     ownHistory
 	// failures has the removals that could not be repeated. They stop no other.
 	failures []error
+	// conflictingNames has the names for which the last call of listUserRenames substituted temporary ones.
+	conflictingNames []string
 }
 
 // ReplayAudit repeats the revocations in the part of an exported audit log that the cluster has lost.
@@ -88,7 +90,12 @@ func ReplayAudit(ctx context.Context, cluster Cluster, export io.Reader) (report
 		err = fmt.Errorf("all removals were repeated except the following; correct their causes and run the command again: %w",
 			errors.Join(r.failures...))
 	}
-	if demand := r.checkExportCoversLoss(); demand != nil && err == nil {
+	demand := r.checkExportCoversLoss()
+	if demand != nil && len(r.conflictingNames) > 0 {
+		demand = fmt.Errorf("%w; after that one, run the command again with this export, because users keep temporary names "+
+			"while others have theirs, such as %q", demand, r.conflictingNames[0])
+	}
+	if demand != nil && err == nil {
 		err = fmt.Errorf("%w, but %w", ErrOtherExportNeeded, demand)
 	} else if demand != nil {
 		err = fmt.Errorf("%w\nthe export does not suffice either: %w", err, demand)

@@ -116,11 +116,14 @@ func (r *replay) listUserRenames(ctx context.Context) (writes []*pb.Write, err e
 	if r.getClusterFormat() < tables.Format3 {
 		return nil, nil // The deactivation is a write with a revision too.
 	}
-	lastVersionsByID := map[string]userVersion{}
+	lastVersionsByID := map[string]*pb.DirectoryEntry{}
 	for _, version := range r.lost.userVersions {
 		if !r.lost.deletedUserIDs[version.EntryId] && !r.own.changedEntryIDs[version.EntryId] {
-			lastVersionsByID[version.EntryId] = version
+			lastVersionsByID[version.EntryId] = version.DirectoryEntry
 		}
+	}
+	if err := r.matchRecreatedUsers(ctx, lastVersionsByID); err != nil {
+		return nil, err
 	}
 	users, err := r.findEntries(ctx, pb.DirectoryEntry_USER, slices.Sorted(maps.Keys(lastVersionsByID))...)
 	if err != nil {
@@ -135,9 +138,11 @@ func (r *replay) listUserRenames(ctx context.Context) (writes []*pb.Write, err e
 		names = append(names, lastVersionsByID[user.EntryId].Name)
 	}
 	isNameUsed, err := r.findUsedNames(ctx, names)
+	r.conflictingNames = nil
 	for index, user := range users {
 		name := names[index]
 		if isNameUsed[model.LowercaseASCII(name)] {
+			r.conflictingNames = append(r.conflictingNames, name)
 			name = getTemporaryName(user)
 		}
 		if name != user.Name {
@@ -159,7 +164,7 @@ func (r *replay) finishRenames(ctx context.Context) error {
 			return err
 		}
 	}
-	for keys := range slices.Chunk(r.lost.listRenameKeys(), replayBatchLength) {
+	for keys := range slices.Chunk(r.lost.listRenameKeys(r.own.entriesBeforeLoss), replayBatchLength) {
 		if err := r.sendReceipts(ctx, keys); err != nil {
 			return err
 		}
@@ -395,6 +400,7 @@ func (r *replay) findRecoveryEntryID(ctx context.Context) (string, error) {
 // listGroupRenames gives each group its last name in the lost history. Otherwise a push would
 // match a later group of the old name with the restored entry, and give its members that one's grants.
 // A group whose present name passes to another first gets a temporary name, so that no rename conflicts.
+// So does each group if another export is needed, because only that one may free the last name.
 func (r *replay) listGroupRenames(ctx context.Context) ([]*pb.Write, error) {
 	lastNamesByID := map[string]string{}
 	for _, version := range r.lost.groupVersions {
@@ -412,8 +418,9 @@ func (r *replay) listGroupRenames(ctx context.Context) ([]*pb.Write, error) {
 		isNewName[model.LowercaseASCII(lastNamesByID[group.EntryId])] = true
 	}
 	var temporaryRenames, finalRenames []*pb.Write
+	needsOtherExport := r.checkExportCoversLoss() != nil
 	for _, group := range groups {
-		if isNewName[model.LowercaseASCII(group.Name)] {
+		if needsOtherExport && group.Name != getTemporaryName(group) || isNewName[model.LowercaseASCII(group.Name)] {
 			group.Name = getTemporaryName(group)
 			temporaryRenames = append(temporaryRenames, newEntryReplacement(proto.CloneOf(group)))
 			group.Revision++

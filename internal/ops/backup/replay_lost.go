@@ -26,7 +26,7 @@ type lostHistory struct {
 	creationIDs map[string]bool
 	// These have each version of a SCIM entry, in order.
 	userVersions                    []userVersion
-	groupVersions                   []*pb.DirectoryEntry
+	groupVersions                   []lastVersion
 	deletedGroupIDs, deletedUserIDs map[string]bool
 	// lastVersions is by hashEntry, and position is the highest so far.
 	lastVersions map[uint64]lastVersion
@@ -110,7 +110,7 @@ func (h *lostHistory) addEvent(event *pb.AuditEvent) {
 		// A reuse revokes a subject that is already suspended.
 		h.lastSuspensionID = getOperationID(event)
 	case entry.GetKind() == pb.DirectoryEntry_GROUP:
-		h.groupVersions = append(h.groupVersions, entry)
+		h.groupVersions = append(h.groupVersions, h.lastVersions[hashEntry(entry)])
 	case cmp.Or(write.GetDeprovision().GetKind(), write.GetDeleteDirectoryEntry().GetKind()) == pb.DirectoryEntry_GROUP:
 		h.deletedGroupIDs[cmp.Or(write.GetDeprovision().GetEntryId(), write.GetDeleteDirectoryEntry().GetEntryId())] = true
 	case write.GetDeprovision().GetKeepEntry():

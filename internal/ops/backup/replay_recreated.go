@@ -16,7 +16,7 @@ func (r *replay) findUnmatchedEntries(
 ) ([]*pb.DirectoryEntry, error) {
 	var entryIDs []string
 	for hash, entry := range r.own.entriesBeforeLoss {
-		_, hasLostVersion := r.lost.lastVersions[hash]
+		hasLostVersion := r.lost.lastVersions[hash].GetEntryId() == entry.EntryId
 		if entry.Kind == kind && !hasLostVersion && !deletedIDs[entry.EntryId] && !r.own.changedEntryIDs[entry.EntryId] {
 			entryIDs = append(entryIDs, entry.EntryId)
 		}
@@ -25,22 +25,47 @@ func (r *replay) findUnmatchedEntries(
 	return r.findEntries(ctx, kind, entryIDs...)
 }
 
-// listRecreatedGroupDeletions deletes each unmatched group whose name a lost group has released, so that a push gives no later group
-// its grants. A rename is unsafe, because an equal name does not prove that both entries are of the same group.
-func (r *replay) listRecreatedGroupDeletions(ctx context.Context) (writes []*pb.Write, err error) {
-	isReleased := map[string]bool{}
-	for _, version := range r.lost.groupVersions {
-		name := model.LowercaseASCII(version.Name)
-		if r.lost.deletedGroupIDs[version.EntryId] || model.LowercaseASCII(r.lost.lastVersions[hashEntry(version)].Name) != name {
-			isReleased[name] = true
+// matchRecreatedUsers gives each unmatched user the last version of the lost user that has its subject.
+// It adds those to lastVersionsByID, which has the versions of the lost users that were not deleted.
+func (r *replay) matchRecreatedUsers(ctx context.Context, lastVersionsByID map[string]*pb.DirectoryEntry) error {
+	versionsBySubject := map[string]*pb.DirectoryEntry{}
+	for _, version := range r.lost.userVersions {
+		if lastVersionsByID[version.EntryId] == version.DirectoryEntry {
+			versionsBySubject[version.Target] = version.DirectoryEntry
 		}
 	}
-	groups, err := r.findUnmatchedEntries(ctx, pb.DirectoryEntry_GROUP, r.lost.deletedGroupIDs)
-	for _, group := range groups {
-		if isReleased[model.LowercaseASCII(group.Name)] {
-			request := &pb.DeprovisionRequest{Kind: pb.DirectoryEntry_GROUP, EntryId: group.EntryId}
-			writes = append(writes, &pb.Write{Operation: &pb.Write_Deprovision{Deprovision: request}})
+	users, err := r.findUnmatchedEntries(ctx, pb.DirectoryEntry_USER, r.lost.deletedUserIDs)
+	for _, user := range users {
+		if version := versionsBySubject[user.Target]; version != nil {
+			r.lost.lastVersions[hashEntry(user)], lastVersionsByID[user.EntryId] = r.lost.lastVersions[hashEntry(version)], version
 		}
+	}
+	return err
+}
+
+// listRecreatedGroupDeletions deletes each group that would keep or get a name which a later history has released, so that a push
+// gives no later group its grants. A rename is unsafe, because an equal name does not prove that two entries are of the same group.
+func (r *replay) listRecreatedGroupDeletions(ctx context.Context) (writes []*pb.Write, err error) {
+	groups, err := r.findUnmatchedEntries(ctx, pb.DirectoryEntry_GROUP, r.lost.deletedGroupIDs)
+	if err != nil {
+		return nil, err
+	}
+	releasedNames := r.lost.findReleasedGroupNames()
+	groups = slices.DeleteFunc(groups, func(group *pb.DirectoryEntry) bool { return releasedNames[hashGroupName(group.Name)] == 0 })
+	var outdatedIDs []string
+	for hash, last := range r.lost.lastVersions {
+		// The later history can also be that of an earlier run.
+		if last.Kind == pb.DirectoryEntry_GROUP && !r.lost.deletedGroupIDs[last.EntryId] && !r.own.changedEntryIDs[last.EntryId] &&
+			r.own.renamePositions[hash] <= last.position && last.position < r.own.renamePositions[hashGroupName(last.Name)] {
+			outdatedIDs = append(outdatedIDs, last.EntryId)
+		}
+	}
+	slices.Sort(outdatedIDs)
+	outdated, err := r.findEntries(ctx, pb.DirectoryEntry_GROUP, outdatedIDs...)
+	for _, group := range append(groups, outdated...) {
+		r.lost.deletedGroupIDs[group.EntryId] = true
+		request := &pb.DeprovisionRequest{Kind: pb.DirectoryEntry_GROUP, EntryId: group.EntryId}
+		writes = append(writes, &pb.Write{Operation: &pb.Write_Deprovision{Deprovision: request}})
 	}
 	return writes, err
 }

@@ -96,3 +96,32 @@ func TestReplayDeletesAGroupWhoseRecreatedEntryReleasedItsName(t *testing.T) {
 		})
 	}
 }
+
+func TestReplayRenamesAUserThatWasRecreatedUnderAnotherID(t *testing.T) {
+	intermediate, own := newTwoRestoreHistories(t, formatNamedUserWrite("u", "former", "id", true, 0))
+	runAdminWrites(intermediate, formatNamedUserWrite("v", "former", "id", true, 0), formatNamedUserWrite("v", "present", "id", true, 1))
+	for range 2 {
+		requireErrorText(t, replayHistory(intermediate, own), ErrOtherExportNeeded.Error())
+		testutil.RequireEqual(t, "names", describeEntryNames(t, own, pb.DirectoryEntry_USER), "present")
+		testutil.RequireEqual(t, "users", describeUsers(own), "id active=true")
+	}
+}
+
+func TestReplayOfTheEarlierExportGivesNoGroupAReleasedName(t *testing.T) {
+	for lastName, expectedNames := range map[string]string{"present": "", "former": "former"} {
+		original, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+			grantToAlice(f)
+			runAdminWrites(f, formatGroupWrite("e", "sre", 0))
+		})
+		runAdminWrites(original, formatGroupWrite("e", "former", 1))
+		intermediate, _ := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+		recoverHistory(original, intermediate)
+		runAdminWrites(intermediate, formatGroupWrite("f", "former", 0), formatGroupWrite("f", lastName, 1))
+		acceptDataLoss(own)
+		for range 2 {
+			requireErrorText(t, replayHistory(intermediate, own), ErrOtherExportNeeded.Error())
+			testutil.RequireNoError(t, replayHistory(original, own))
+			testutil.RequireEqual(t, "groups", describeEntryNames(t, own, pb.DirectoryEntry_GROUP), expectedNames)
+		}
+	}
+}
