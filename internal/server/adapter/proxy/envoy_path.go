@@ -12,8 +12,13 @@ const replacedByte = "!"
 
 // parseUnambiguousRequest is parseCheckRequest, but refuses a path in which such bytes could change the segments:
 // two or more can be an overlong dot or slash, and a server may drop a single one.
+// With encode_raw_headers, it uses the original bytes instead.
 func parseUnambiguousRequest(data []byte) (proxiedRequest, error) {
 	request, err := parseCheckRequest(data)
+	if request.rawTarget != "" {
+		request.target = request.rawTarget
+		return request, err
+	}
 	path, _, _ := strings.Cut(request.target, "?")
 	if err != nil || !strings.Contains(path, replacedByte) {
 		return request, err

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"iter"
 	"strings"
 	"unicode/utf8"
@@ -46,6 +47,9 @@ func parsePlainCheckRequest(message plainMessage) proxiedRequest {
 	attributes := message.getField(fieldAttributes)
 	request := attributes.getField(fieldRequest).getField(fieldHTTP)
 	result := proxiedRequest{method: string(request.getField(fieldMethod)), target: string(request.getField(fieldPath))}
+	if strings.Contains(result.target, replacedByte) {
+		result.rawTarget = cmp.Or(getRawHeaderValues(request, ":path")...)
+	}
 	result.resourcePrefix, _ = attributes.findMapValue(fieldExtensions, resourcePrefixSetting)
 	result.subjectPrefix, _ = attributes.findMapValue(fieldExtensions, subjectPrefixSetting)
 	if name, isSet := attributes.findMapValue(fieldExtensions, subjectHeaderSetting); isSet {
@@ -61,7 +65,10 @@ func getHeaderValues(request plainMessage, name string) []string {
 	if joined, found := request.findMapValue(fieldHeaders, name); found {
 		return strings.Split(joined, ",") // Envoy joins the values of a repeated header.
 	}
-	var values []string
+	return getRawHeaderValues(request, name)
+}
+
+func getRawHeaderValues(request plainMessage, name string) (values []string) {
 	for header := range request.getField(fieldHeaderMap).listFields(fieldRawHeaders) {
 		if string(header.getField(fieldKey)) == name {
 			values = append(values, string(header.getField(fieldRawValue)))

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"reflect"
 	"slices"
@@ -45,6 +46,10 @@ func readWithLibrary(data []byte) (proxiedRequest, error) {
 	for _, header := range request.GetHeaderMap().GetHeaders() {
 		valuesByName[header.Key] = append(valuesByName[header.Key], string(header.RawValue))
 	}
+	var rawTarget string
+	if strings.Contains(request.GetPath(), replacedByte) {
+		rawTarget = cmp.Or(valuesByName[":path"]...)
+	}
 	for name, joined := range request.GetHeaders() {
 		valuesByName[name] = strings.Split(joined, ",")
 	}
@@ -58,6 +63,7 @@ func readWithLibrary(data []byte) (proxiedRequest, error) {
 		identities,
 		request.GetMethod(),
 		request.GetPath(),
+		rawTarget,
 	}, nil
 }
 

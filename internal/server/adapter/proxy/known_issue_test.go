@@ -10,6 +10,7 @@ import (
 	"polaris.example/grantd/internal/base/testutil"
 )
 
+// The request lacks the raw headers that the documented configuration selects.
 func TestKnownIssueEnvoyHidesOneInvalidByteWithinAName(t *testing.T) {
 	reportedPath := strings.ToValidUTF8("/a\xffb", "!")
 	data := encodeTestRequest(t, func(a *authpb.AttributeContext) { a.Request.Http.Path = reportedPath })

@@ -38,6 +38,8 @@ type proxiedRequest struct {
 	// identities should hold exactly one value, which the proxy has authenticated.
 	identities     []string
 	method, target string
+	// rawTarget has the original bytes of a target that Envoy may have changed, or is empty if Envoy did not send them.
+	rawTarget string
 }
 
 // verdict is the answer for a proxied request. Only http.StatusOK lets it pass.
