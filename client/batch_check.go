@@ -133,5 +133,5 @@ func findLatestAllow(response *pb.ExplainResponse) (decision Decision, isFinal b
 			isFinal = true // The allowing candidates come first.
 		}
 	}
-	return decision, isFinal
+	return decision, isFinal && response.GetContinuesUntil() == nil
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 )
 
@@ -19,16 +18,6 @@ func TestKnownIssueSessionThatIsCutOffCanMissARevoke(t *testing.T) {
 	testutil.ExpectFailure(t, "without a confirmation", func() error {
 		if isRunning {
 			return errors.New("the session ran for 2 s without a confirmation")
-		}
-		return nil
-	})
-}
-
-func TestKnownIssueSessionMissesAGroupsGrantThatStartsJustBeforeItsExpiry(t *testing.T) {
-	_, outlastsExpiry := newSessionWithSuccessor(t, NotYetValid, 200*time.Millisecond, []*pb.PathLink{{Group: "sre"}})
-	testutil.ExpectFailure(t, "before the second grant starts", func() error {
-		if !outlastsExpiry {
-			return errors.New("the session ends before the second grant starts")
 		}
 		return nil
 	})

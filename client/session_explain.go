@@ -54,9 +54,13 @@ func isAnswered(err error) bool { return err == nil || !AsError(err).IsRetryable
 
 // findContinuousAllow is findLatestAllow, extended by each scheduled grant that checks allow before the previous one expires.
 // The result then has no GrantID, because it depends on several grants and the origin of one does not suffice.
-// A grant of a group does not count, because response omits the starts of the memberships.
+// The candidates serve for a replica that does not set ContinuesUntil. One of a group does not count, because it omits
+// the starts of its memberships.
 func findContinuousAllow(response *pb.ExplainResponse) Decision {
 	decision, _ := findLatestAllow(response)
+	if end := response.GetContinuesUntil(); end != nil && decision.Allowed {
+		decision.GrantID, decision.ExpiresAt = "", end.AsTime()
+	}
 	intervalWidth := decision.Latest.Sub(decision.Earliest)
 	for _, candidate := range response.GetCandidates() {
 		isScheduled := candidate.GetReason() == NotYetValid || candidate.GetReason() == ValidityUncertain

@@ -694,9 +694,12 @@ type ExplainResponse struct {
 	// The grants of the subject and its groups whose resource covers the checked path, most relevant first.
 	Candidates []*ExplainedGrant `protobuf:"bytes,2,rep,name=candidates,proto3" json:"candidates,omitempty"`
 	// True if more candidates exist than are listed.
-	Truncated     bool `protobuf:"varint,3,opt,name=truncated,proto3" json:"truncated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Truncated bool `protobuf:"varint,3,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	// Set if scheduled grants or memberships continue an allow beyond every allowing candidate. Checks then allow
+	// at least until this time, unless a write ends the access or the clock's interval widens.
+	ContinuesUntil *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=continues_until,json=continuesUntil,proto3" json:"continues_until,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ExplainResponse) Reset() {
@@ -748,6 +751,13 @@ func (x *ExplainResponse) GetTruncated() bool {
 		return x.Truncated
 	}
 	return false
+}
+
+func (x *ExplainResponse) GetContinuesUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ContinuesUntil
+	}
+	return nil
 }
 
 type ExplainedGrant struct {
@@ -1008,13 +1018,14 @@ const file_grantd_v1_check_proto_rawDesc = "" +
 	"\x06reason\x18\x02 \x01(\x0e2\x11.grantd.v1.ReasonR\x06reason\x12\x19\n" +
 	"\bgrant_id\x18\x03 \x01(\tR\agrantId\x121\n" +
 	"\x15expires_at_unix_nanos\x18\x04 \x01(\x10R\x12expiresAtUnixNanos\x12&\n" +
-	"\x05error\x18\x05 \x01(\v2\x10.grantd.v1.ErrorR\x05error\"\xa0\x01\n" +
+	"\x05error\x18\x05 \x01(\v2\x10.grantd.v1.ErrorR\x05error\"\xe5\x01\n" +
 	"\x0fExplainResponse\x124\n" +
 	"\bdecision\x18\x01 \x01(\v2\x18.grantd.v1.CheckResponseR\bdecision\x129\n" +
 	"\n" +
 	"candidates\x18\x02 \x03(\v2\x19.grantd.v1.ExplainedGrantR\n" +
 	"candidates\x12\x1c\n" +
-	"\ttruncated\x18\x03 \x01(\bR\ttruncated\"\x94\x02\n" +
+	"\ttruncated\x18\x03 \x01(\bR\ttruncated\x12C\n" +
+	"\x0fcontinues_until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x0econtinuesUntil\"\x94\x02\n" +
 	"\x0eExplainedGrant\x12&\n" +
 	"\x05chain\x18\x01 \x03(\v2\x10.grantd.v1.GrantR\x05chain\x12)\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x11.grantd.v1.ReasonR\x06reason\x12 \n" +
@@ -1103,18 +1114,19 @@ var file_grantd_v1_check_proto_depIdxs = []int32{
 	15, // 9: grantd.v1.CheckStreamResult.error:type_name -> grantd.v1.Error
 	4,  // 10: grantd.v1.ExplainResponse.decision:type_name -> grantd.v1.CheckResponse
 	11, // 11: grantd.v1.ExplainResponse.candidates:type_name -> grantd.v1.ExplainedGrant
-	16, // 12: grantd.v1.ExplainedGrant.chain:type_name -> grantd.v1.Grant
-	1,  // 13: grantd.v1.ExplainedGrant.reason:type_name -> grantd.v1.Reason
-	17, // 14: grantd.v1.ExplainedGrant.path:type_name -> grantd.v1.PathLink
-	13, // 15: grantd.v1.ExplainedGrant.expires_at:type_name -> google.protobuf.Timestamp
-	12, // 16: grantd.v1.ExplainedGrant.ending:type_name -> grantd.v1.Ending
-	2,  // 17: grantd.v1.Ending.cause:type_name -> grantd.v1.Ending.Cause
-	13, // 18: grantd.v1.Ending.ended_at:type_name -> google.protobuf.Timestamp
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	13, // 12: grantd.v1.ExplainResponse.continues_until:type_name -> google.protobuf.Timestamp
+	16, // 13: grantd.v1.ExplainedGrant.chain:type_name -> grantd.v1.Grant
+	1,  // 14: grantd.v1.ExplainedGrant.reason:type_name -> grantd.v1.Reason
+	17, // 15: grantd.v1.ExplainedGrant.path:type_name -> grantd.v1.PathLink
+	13, // 16: grantd.v1.ExplainedGrant.expires_at:type_name -> google.protobuf.Timestamp
+	12, // 17: grantd.v1.ExplainedGrant.ending:type_name -> grantd.v1.Ending
+	2,  // 18: grantd.v1.Ending.cause:type_name -> grantd.v1.Ending.Cause
+	13, // 19: grantd.v1.Ending.ended_at:type_name -> google.protobuf.Timestamp
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_check_proto_init() }

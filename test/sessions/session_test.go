@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
@@ -114,6 +115,19 @@ func TestEveryRemovalEndsOnlyItsSession(t *testing.T) {
 	runConcurrently(t, tests)
 }
 
+// openWithScheduledMembership opens a session on a short grant. A membership takes over within the session's expiry margin.
+func (s *expiringSession) openWithScheduledMembership() error {
+	s.expiryMargin = time.Second
+	s.requireResult(s.admin.CreateGroup(s.t.Context(), &pb.CreateGroupRequest{Group: s.name}))
+	s.createGrant(&pb.GrantRequest{Group: s.name, Resource: s.query.Resource, Actions: []string{"read"}, Ttl: durationpb.New(time.Hour)})
+	s.expiresAt = s.grantAccess(shortTTL + s.expiryMargin).GetExpiresAt()
+	s.requireResult(s.admin.AddMember(s.t.Context(), &pb.AddMemberRequest{
+		Group: s.name, Subject: s.query.Subject, Ttl: durationpb.New(time.Hour),
+		NotBefore: timestamppb.New(s.expiresAt.AsTime().Add(-s.expiryMargin)),
+	}))
+	return s.openSession(settleDuration)
+}
+
 func TestSessionLifetime(t *testing.T) {
 	runConcurrently(t, map[string]func(*fixture){
 		"no grant": func(f *fixture) {
@@ -161,6 +175,18 @@ func TestSessionLifetime(t *testing.T) {
 				f.requireResult(f.admin.AddMember(f.t.Context(), request))
 			}
 			f.requireOpen(f.startSession(f.newClient(f.credentials), f.query), shortTTL+settleDuration)
+		},
+		"a scheduled membership takes over": func(f *fixture) {
+			s := f.setUpBeforeExpiry((*expiringSession).openWithScheduledMembership)
+			s.requireOpen(s.ctx, time.Until(s.expiresAt.AsTime())+settleDuration)
+		},
+		"the scheduled membership is removed first": func(f *fixture) {
+			s := f.setUpBeforeExpiry(func(s *expiringSession) error {
+				err := s.openWithScheduledMembership()
+				s.requireResult(s.admin.RemoveMember(s.t.Context(), &pb.RemoveMemberRequest{Group: s.name, Subject: s.query.Subject}))
+				return err
+			})
+			s.requireDenial(s.ctx, client.Expired)
 		},
 		"sessions start throughout a takeover": func(f *fixture) {
 			sdk, expiresAt := f.newClient(f.credentials), f.grantAccess(shortTTL).GetExpiresAt().AsTime()

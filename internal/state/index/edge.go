@@ -107,7 +107,7 @@ func (r *reader) walkEdgeNode(ref reference, walk *edgeWalk, visit liveEdgeVisit
 		if item, hasEnded := r.walkEdgeItem(node, position, walk, visit); hasEnded {
 			all.addEnding(item)
 			endedItems |= 1 << position
-			if cache != nil {
+			if cache != nil && !r.isFuture {
 				// Each item is stored at once, so that an abandoned check leaves less for the next.
 				storeMaximum(&cache.minIndex, all.minIndex)
 				storeMaximum(&cache.minEarliest, uint64(all.minEarliest))

@@ -42,3 +42,31 @@ func TestDenialDependsOnTheEndedMembershipsThatItSkips(t *testing.T) {
 	}
 	testutil.RequireEqual(t, "reason before the revocations", decideAt(createdIndex).Reason, pb.Reason_ALLOWED)
 }
+
+func TestSearchForAContinuationKeepsTheCacheOfEndedEdges(t *testing.T) {
+	x, query, expiresAt := New(), newQuery("alice", "read", "a"), startTime.Add(time.Hour)
+	for number := range minSkippingEdgeCount {
+		group := fmt.Sprint("team", number)
+		x.Add(model.Record{
+			ID: newTestID(1, 2*number), Subject: model.GetGroupKey(group), Actions: []string{query.Action}, Resource: query.Resource,
+			ExpiresAt: expiresAt.Add(time.Hour),
+		})
+		membership := model.Record{ID: newTestID(1, 2*number+1), Subject: query.Subject, MemberOf: group, ExpiresAt: startTime}
+		if number == minSkippingEdgeCount-1 {
+			membership.ExpiresAt = expiresAt
+		}
+		x.Add(membership)
+	}
+	horizon, interval := model.Horizon{Index: 1, Floor: startTime}, model.Interval{Earliest: startTime, Latest: startTime}
+	countCheckSteps := func() int {
+		var budget Budget
+		x.DecideWithinBudget([]model.Query{query}, horizon, interval, make([]model.Decision, 1), &budget)
+		return budget.StepCount
+	}
+	countCheckSteps() // This check fills the cache.
+	expected := countCheckSteps()
+	snapshot := x.OpenSnapshot(horizon, interval)
+	defer snapshot.Close()
+	testutil.RequireEqual(t, "continuous expiry", snapshot.FindContinuousExpiry(query, expiresAt), expiresAt)
+	testutil.RequireEqual(t, "steps of the next check", countCheckSteps(), expected)
+}

@@ -34,10 +34,12 @@ type reader struct {
 	firstDescentSteps int
 	// prefetches is nil except during the passes over a batch.
 	prefetches *prefetchQueue
+	// isFuture is set if interval is in the future. The reader then stores nothing in the caches, where it would displace the results of checks.
+	isFuture bool
 }
 
 func newReader(x *Index, at model.Horizon, interval model.Interval) reader {
-	return reader{x, &x.arena, at, interval, x.findSuspension(at.Index), false, unlimitedMeter, firstDescentSteps, nil}
+	return reader{x, &x.arena, at, interval, x.findSuspension(at.Index), false, unlimitedMeter, firstDescentSteps, nil, false}
 }
 
 func (r *reader) findName(text string) reference {
@@ -163,7 +165,7 @@ func (r *reader) scanTree(tree reference, current *scan) {
 		for position := 0; position < int(node.childCount) && !inner.isFinished; position++ {
 			r.scanTree(node.getChild(position), &inner)
 		}
-		if node.hasCache() && !inner.isOutdated {
+		if node.hasCache() && !inner.isOutdated && !r.isFuture {
 			node.getCache().storeResult(&inner.scanResult, r.index)
 		}
 	}

@@ -91,6 +91,30 @@ func (s *Snapshot) FindAccess(query model.Query) Access {
 	return s.newAccess(decision, path)
 }
 
+// maxContinuationSteps bounds the work of FindContinuousExpiry.
+const maxContinuationSteps = 4 * StepsPerSlice
+
+// FindContinuousExpiry extends expiresAt, the end of an allow of query, by each grant and path that checks allow before
+// the previous one ends, given the width of the snapshot's interval. After maxContinuationSteps it returns the end found so far.
+func (s *Snapshot) FindContinuousExpiry(query model.Query, expiresAt model.Time) model.Time {
+	present := s.reader.interval
+	r := newReader(s.reader.index, s.reader.horizon, present)
+	r.isFuture = true
+	r.meter.runWithinSteps(maxContinuationSteps, func() {
+		for {
+			// This is the first interval in which the previous allow no longer holds.
+			r.interval = model.Interval{Earliest: expiresAt - (present.Latest - present.Earliest), Latest: expiresAt}
+			var next model.Decision
+			if r.decideQuery(&query, nil, &next); next.Reason != pb.Reason_ALLOWED || r.lacksVersion {
+				return
+			}
+			expiresAt, s.changedIndex = next.ExpiresAt, max(s.changedIndex, next.ChangedIndex)
+		}
+	})
+	s.reader.meter.countSteps(r.meter.stepCount)
+	return expiresAt
+}
+
 // FindPatternAccess is FindAccess among the grants with exactly this pattern.
 func (s *Snapshot) FindPatternAccess(subject, action string, pattern model.Pattern) Access {
 	r := &s.reader

@@ -87,11 +87,28 @@ func (r *Reader) ExplainCheck(caller *wire.Caller, request *pb.CheckRequest, int
 	for _, c := range candidates {
 		response.Candidates = append(response.Candidates, e.explainCandidate(c))
 	}
+	if decision.Reason == pb.Reason_ALLOWED {
+		expiresAt := findLatestExpiry(decision, candidates)
+		if continuesUntil := e.snapshot.FindContinuousExpiry(query, expiresAt); continuesUntil > expiresAt {
+			response.ContinuesUntil = continuesUntil.ToProto()
+		}
+	}
 	if err := r.finishQuery(max(e.snapshot.GetChangedIndex(), r.summary.GetSuspensionChangedIndex()), nil); err != nil {
 		return nil, err
 	}
 	response.Decision = NewCheckResponse(decision, r.GetChangedIndex(), interval)
 	return response, nil
+}
+
+// findLatestExpiry returns the latest end among decision, which must allow, and the allowing candidates.
+func findLatestExpiry(decision model.Decision, candidates []candidate) model.Time {
+	expiresAt := decision.ExpiresAt
+	for _, c := range candidates {
+		if c.reason == pb.Reason_ALLOWED {
+			expiresAt = max(expiresAt, c.getExpiry())
+		}
+	}
+	return expiresAt
 }
 
 // NewCheckResponse returns the API form of a decision made at index and interval.

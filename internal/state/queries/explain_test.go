@@ -52,3 +52,36 @@ func TestTruncatedExplanationHasTheGrantThatStartsNext(t *testing.T) {
 	start := explainCheck(f, "dan", "dan").Candidates[1].Chain[0].NotBefore
 	testutil.RequireEqual(t, "time until the start", time.Duration(model.TimeFromProto(start)-f.Now).Round(time.Hour), time.Hour)
 }
+
+func TestExplainFollowsScheduledMembershipsUntilAGap(t *testing.T) {
+	for name, test := range map[string]struct {
+		group            string
+		overlap          time.Duration
+		expectedDuration time.Duration
+	}{
+		"same group":                  {"sre", 200 * time.Millisecond, 2 * time.Minute},
+		"other path":                  {"engineers", 200 * time.Millisecond, 2 * time.Minute},
+		"overlap of the interval":     {"sre", statetest.IntervalWidth, 2 * time.Minute},
+		"overlap within the interval": {"sre", statetest.IntervalWidth - 1, time.Minute},
+		"gap":                         {"sre", -time.Millisecond, time.Minute},
+	} {
+		f, _, alice := statetest.NewGroupFixture(t)
+		expiresAt := model.TimeFromProto(alice.ExpiresAt)
+		const addMember = `add_member {group: %q subject: "alice" not_before {%v} expires_at {%v}}`
+		f.RunWrite("admin", addMember, "sre", expiresAt.Add(-time.Second).ToProto(), expiresAt.Add(time.Minute).ToProto())
+		f.RunWrite("admin", addMember, test.group, expiresAt.Add(time.Minute-test.overlap).ToProto(), expiresAt.Add(2*time.Minute).ToProto())
+		continuesUntil := explainCheck(f, "alice", "alice").ContinuesUntil.AsTime()
+		testutil.RequireEqual(t, name+": access after the expiry", continuesUntil.Sub(expiresAt.ToTime()), test.expectedDuration)
+	}
+}
+
+func TestExplainFollowsAScheduledGrantOfAGroupUnlessItIsRevoked(t *testing.T) {
+	f, granted, alice := statetest.NewGroupFixture(t)
+	f.RunWrite("admin", `revoke {grant_id: %q}`, granted.GrantId)
+	first := f.RunWrite("admin", `grant {group: "sre" resource: "docs/a" actions: "read" ttl {seconds: 60}}`).Grant
+	second := f.RunWrite("admin", `grant {group: "sre" resource: "docs/a" actions: "read" not_before {%v} ttl {seconds: 7200}}`,
+		model.TimeFromProto(first.ExpiresAt).Add(-200*time.Millisecond).ToProto()).Grant
+	statetest.RequireSameMessage(t, explainCheck(f, "alice", "alice").ContinuesUntil, alice.ExpiresAt)
+	f.RunWrite("admin", `revoke {grant_id: %q}`, second.GrantId)
+	testutil.RequireEqual(t, "ContinuesUntil is set after the revoke", explainCheck(f, "alice", "alice").ContinuesUntil != nil, false)
+}
