@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,13 +17,37 @@ const (
 	maxExplainedCount = 256
 )
 
-// batchEntry is one query of a batch with its latest decision, which was requested at sentAt.
+// batchEntry is one query of a batch with its latest decision, which was made at sentAt or later.
 type batchEntry struct {
 	query    *Query
 	decision *Decision
 	sentAt   time.Duration
 	// hasLatestExpiry is true if no allowing grant outlasts the one in decision.
 	hasLatestExpiry bool
+}
+
+// batchClock relates the cluster's time to readClock by all calls of a batch. A slow call alone overstates the time by up to its duration.
+type batchClock struct {
+	mutex sync.Mutex
+	// reference is the allow that gives the lowest upper bound on the cluster's time.
+	reference allow
+	// isPrecise is true once an allow has arrived within slowCallDelay.
+	isPrecise bool
+}
+
+// recordDecision returns a lower bound on readClock at decision.Latest, which is at least sentAt.
+func (b *batchClock) recordDecision(decision Decision, sentAt, receivedAt time.Duration) time.Duration {
+	if !decision.Allowed {
+		return sentAt
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.isPrecise = b.isPrecise || receivedAt-sentAt <= slowCallDelay
+	next := allow{Decision: decision, sentAt: sentAt}
+	if next.inheritClock(&b.reference, receivedAt); next.minDelay == 0 {
+		b.reference = next
+	}
+	return min(sentAt+next.minDelay, receivedAt)
 }
 
 // BatchCheck decides up to 10,000 queries in one call and returns the decisions in
@@ -37,8 +62,8 @@ func (c *Client) BatchCheck(ctx context.Context, queries []Query) ([]Decision, e
 	// Asking again for only the expired allows would never end if grants expire less than
 	// a round trip apart. Those that are about to expire therefore get their latest expiry,
 	// after which no further request is needed (journal/sdk-failover.md).
-	startedAt, isFirstExplanation := readClock(), true
-	err := c.decideEntries(ctx, entries)
+	startedAt, clock := readClock(), new(batchClock)
+	err := c.decideEntries(ctx, entries, clock)
 	for isFirstRepetition := true; err == nil; isFirstRepetition = false {
 		now := readClock()
 		expired, expiring := listExpiringAllows(entries, now, 2*(now-startedAt))
@@ -46,9 +71,9 @@ func (c *Client) BatchCheck(ctx context.Context, queries []Query) ([]Decision, e
 		case len(expired) == 0:
 			return decisions, nil
 		case len(expiring) > maxExplainedCount && isFirstRepetition:
-			err = c.decideEntries(ctx, expired)
+			err = c.decideEntries(ctx, expired, clock)
 		default:
-			err, isFirstExplanation = c.explainEntries(ctx, expiring, isFirstExplanation), false
+			err = c.explainEntries(ctx, expiring, clock)
 		}
 	}
 	return nil, err
@@ -73,7 +98,7 @@ func listExpiringAllows(entries []*batchEntry, now, margin time.Duration) (expir
 	return expired, expiring
 }
 
-func (c *Client) decideEntries(ctx context.Context, entries []*batchEntry) error {
+func (c *Client) decideEntries(ctx context.Context, entries []*batchEntry, clock *batchClock) error {
 	request := &pb.BatchCheckRequest{Checks: make([]*pb.CheckRequest, len(entries))}
 	for i, entry := range entries {
 		request.Checks[i] = entry.query.toProto()
@@ -88,29 +113,33 @@ func (c *Client) decideEntries(ctx context.Context, entries []*batchEntry) error
 	if len(results) != len(entries) {
 		return newError(ReasonInternal, "%d results for %d checks", len(results), len(entries))
 	}
+	receivedAt := readClock()
 	for i, entry := range entries {
-		*entry.decision, entry.sentAt = newDecision(results[i]), outcome.sentAt
+		*entry.decision = newDecision(results[i])
+		entry.sentAt = clock.recordDecision(*entry.decision, outcome.sentAt, receivedAt)
 	}
 	return nil
 }
 
 // explainEntries decides entries again, each by the allowing grant that expires last.
-// A slow call overstates the time by its duration, so with isRepeatable its result does not become a denial.
-func (c *Client) explainEntries(ctx context.Context, entries []*batchEntry, isRepeatable bool) error {
+// Until clock is precise, a result that may have expired is requested again and does not become a denial.
+func (c *Client) explainEntries(ctx context.Context, entries []*batchEntry, clock *batchClock) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxExplainedCount)
 	for _, entry := range entries {
 		group.Go(func() error {
-			entry.sentAt = readClock()
+			sentAt := readClock()
 			response, err := c.Explain(ctx, *entry.query)
 			*entry.decision, entry.hasLatestExpiry = findLatestAllow(response)
-			if isRepeatable && readClock()-entry.sentAt > slowCallDelay {
-				entry.hasLatestExpiry = false
-			}
+			entry.sentAt = clock.recordDecision(*entry.decision, sentAt, readClock())
 			return err
 		})
 	}
-	return group.Wait()
+	err := group.Wait()
+	for _, entry := range entries {
+		entry.hasLatestExpiry = entry.hasLatestExpiry && clock.isPrecise
+	}
+	return err
 }
 
 // findLatestAllow returns the decision of response, by the allowing candidate that expires last.

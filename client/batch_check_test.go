@@ -75,9 +75,8 @@ func TestBatchCheckEndsWhileItsGrantsExpire(t *testing.T) {
 	}
 }
 
-// checkBatchWithStalls returns the reason for a valid query whose first stallCount Explain calls are slow.
-func checkBatchWithStalls(t *testing.T, stallCount int64) client.Reason {
-	const stallDuration = 400 * time.Millisecond
+func TestBatchCheckAllowsAfterSlowExplains(t *testing.T) {
+	const stallCount, stallDuration = 2, 400 * time.Millisecond
 	cluster := newFakeCluster(t)
 	a1 := cluster.addReplica("a1")
 	var explainCount atomic.Int64
@@ -87,17 +86,16 @@ func checkBatchWithStalls(t *testing.T, stallCount int64) client.Reason {
 		}
 		return nil
 	}
-	// The batch names a grant that expires at once, and each slow Explain one that expires sooner than its stall.
+	// The slow batch names a grant that expires at once, and each slow Explain one that expires sooner than its stall.
 	a1.editResult = func(result *pb.CheckStreamResult) {
-		if count := explainCount.Load(); count <= stallCount {
-			result.ExpiresAtUnixNanos = time.Now().Add(time.Duration(min(count, 1)) * stallDuration / 2).UnixNano()
+		if count := explainCount.Load(); count == 0 {
+			result.ExpiresAtUnixNanos = time.Now().UnixNano()
+			time.Sleep(stallDuration)
+		} else if count <= stallCount {
+			result.ExpiresAtUnixNanos = time.Now().Add(stallDuration / 2).UnixNano()
 		}
 	}
 	decisions, err := cluster.newReadyClient().BatchCheck(t.Context(), []client.Query{aliceQuery})
 	testutil.RequireNoError(t, err)
-	return decisions[0].Reason
-}
-
-func TestBatchCheckAsksAgainAfterASlowExplain(t *testing.T) {
-	testutil.RequireEqual(t, "reason", checkBatchWithStalls(t, 1), client.Allowed)
+	testutil.RequireEqual(t, "reason", decisions[0].Reason, client.Allowed)
 }
