@@ -6,11 +6,12 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc/codes"
 )
 
 const (
-	// monitorDelay is the age at which a session joins the monitor. A shorter one costs a timer and no request.
+	// monitorDelay is the age at which a session joins the monitor. A shorter one costs no request, except near an expiry.
 	monitorDelay = 200 * time.Millisecond
 	// explainDuration is the time that a running session is given to find a grant that outlasts the one that a check names.
 	explainDuration = 500 * time.Millisecond
@@ -62,6 +63,7 @@ func (c *Client) StartSession(ctx context.Context, query Query) (session context
 // It blocks only if decision expires within Config.SessionExpiryMargin plus 500 ms. It then
 // waits for one Explain call, which shows whether another grant or membership takes over,
 // and for another check if that call has failed and decision has expired.
+// For a later expiry within the grace period it makes that call in the background, up to 32 times a second.
 func (c *Client) ContinueSession(
 	ctx context.Context,
 	query Query,
@@ -87,6 +89,8 @@ func (c *Client) startAllowedSession(ctx context.Context, query Query, decision 
 			timeout = time.After(lead / 4) // The known grant must remain usable if Explain is slow.
 		}
 		s.waitForLatestAllow(timeout)
+	} else if lead < min(c.config.SessionGracePeriod, maxExpiryLead) && c.sessions.admitPrefetch(readClock()) {
+		s.prefetch = c.requestLatestAllow(query)
 	}
 	if !s.isExplained && s.allow.getExpiry() <= readClock() {
 		if err := s.replaceExpiredAllow(); err != nil {
@@ -157,6 +161,8 @@ type session struct {
 	query  Query
 	ctx    context.Context
 	cancel context.CancelCauseFunc
+	// prefetch, unless nil, delivers the result of an Explain call that began with the session.
+	prefetch <-chan singleflight.Result
 
 	// Once the session runs, sessionMonitor.mutex guards the fields below.
 	allow allow
@@ -169,6 +175,22 @@ type session struct {
 func (s *session) endBeforeExpiry() {
 	s.client.sessions.mutex.Lock()
 	defer s.client.sessions.mutex.Unlock()
+	s.cancelAtDeadline()
+}
+
+// handleExpiryTimer ends the session, unless its deadline was extended while the timer's goroutine waited for the mutex.
+func (s *session) handleExpiryTimer() {
+	s.client.sessions.mutex.Lock()
+	defer s.client.sessions.mutex.Unlock()
+	if remaining := s.deadline - readClock(); remaining > 0 && s.ctx.Err() == nil {
+		s.expiryTimer.Reset(remaining)
+	} else {
+		s.cancelAtDeadline()
+	}
+}
+
+// cancelAtDeadline requires sessionMonitor.mutex.
+func (s *session) cancelAtDeadline() {
 	if s.isExplained {
 		s.denyAccess(Expired)
 	} else {
@@ -196,8 +218,12 @@ func (s *session) needsLatestAllow(now time.Duration) bool {
 
 // joinMonitor has the session monitored until it ends.
 func (s *session) joinMonitor() {
-	s.expiryTimer = time.AfterFunc(s.deadline-readClock(), s.endBeforeExpiry)
+	s.expiryTimer = time.AfterFunc(time.Hour, s.handleExpiryTimer)
+	s.expiryTimer.Reset(s.deadline - readClock()) // handleExpiryTimer reads s.expiryTimer.
 	s.client.sessions.addSession(s)
+	if s.prefetch != nil {
+		go s.receivePrefetchedAllow()
+	}
 	// A session has a second to fail over, which leaves no time for a handshake.
 	s.client.router.requireStandbys()
 	unregister := context.AfterFunc(s.client.lifetime, func() { s.cancel(errClosed) })

@@ -21,7 +21,9 @@ const (
 	maxExpiryLead = 8 * time.Second
 	minExpiryLead = 125 * time.Millisecond
 	// maxSessionExplainCount bounds the concurrent Explain calls of all sessions.
-	maxSessionExplainCount = 32
+	maxSessionExplainCount = 128
+	// maxPrefetchCount bounds the Explain calls in each budgetWindow that new sessions start without waiting for them.
+	maxPrefetchCount = 32
 )
 
 var errUnconfirmed = newError(ReasonUnreachable, "no replica has answered")

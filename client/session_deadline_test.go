@@ -174,3 +174,24 @@ func TestScheduledGrantsTakeOverInTurnUntilAGap(t *testing.T) {
 	}
 	testutil.RequireEqual(t, "remaining access", findContinuousAllow(response).ExpiresAt.Sub(now), 2*time.Second)
 }
+
+func TestUnconfirmedAllowLastsForTheGracePeriodOrUntilItIsRefuted(t *testing.T) {
+	expiresAt := time.Now().Add(5 * time.Second)
+	s := newConfirmedSession(t, newAllow("oldest", expiresAt, 0))
+	longer := newAllow("longer", time.Now().Add(time.Hour), time.Second)
+	s.markExplained(longer.Decision)
+	s.applyUnconfirmedAllow(longer)
+	testutil.RequireEqual(t, "deadline", s.deadline, longer.sentAt+s.client.config.SessionGracePeriod)
+	testutil.RequireEqual(t, "isExplained", s.isExplained, false)
+	s.applyUnconfirmedAllow(s.allow)
+	testutil.RequireEqual(t, "the deadline precedes the expiry after the refutation", s.deadline < convertToClock(expiresAt), true)
+}
+
+func TestExpiryTimerDoesNotEndAnExtendedSession(t *testing.T) {
+	s := newConfirmedSession(t, newAllow("g", time.Now().Add(time.Hour), 0))
+	s.handleExpiryTimer()
+	testutil.RequireNoError(t, context.Cause(s.ctx))
+	s.deadline = readClock()
+	s.handleExpiryTimer()
+	testutil.RequireEqual(t, "the session has ended at its deadline", s.ctx.Err() != nil, true)
+}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 )
@@ -17,23 +19,51 @@ type origin struct {
 	isComplete bool
 }
 
-// waitForLatestAllow replaces the allow of a session that is not monitored yet by the one that expires last.
+// requestLatestAllow returns a channel for the allow of query that expires last.
 // Concurrent sessions of one query share a call. Its result can precede a revoke, as that of the first check can.
-func (s *session) waitForLatestAllow(timeout <-chan time.Time) {
-	c := s.client
-	results := c.sessions.initialExplains.DoChan(fmt.Sprintf("%#v", s.query), func() (any, error) {
+func (c *Client) requestLatestAllow(query Query) <-chan singleflight.Result {
+	return c.sessions.initialExplains.DoChan(fmt.Sprintf("%#v", query), func() (any, error) {
 		ctx, cancel := context.WithTimeout(c.lifetime, c.config.CheckTimeout)
 		defer cancel()
 		sentAt := readClock()
-		response, err := c.Explain(ctx, s.query)
+		response, err := c.Explain(ctx, query)
 		return allow{Decision: findContinuousAllow(response), sentAt: sentAt}, err
 	})
+}
+
+// admitPrefetch reports whether maxPrefetchCount admits another Explain call, and counts it if so.
+func (m *sessionMonitor) admitPrefetch(now time.Duration) bool {
+	m.prefetchMutex.Lock()
+	defer m.prefetchMutex.Unlock()
+	if now-m.prefetchWindowStart >= budgetWindow {
+		m.prefetchWindowStart, m.prefetchCount = now, 0
+	}
+	if m.prefetchCount == maxPrefetchCount {
+		return false
+	}
+	m.prefetchCount++
+	return true
+}
+
+// receivePrefetchedAllow applies the result of s.prefetch to a monitored session, unless a later Explain call was answered first.
+func (s *session) receivePrefetchedAllow() {
+	result := <-s.prefetch
+	s.client.sessions.enqueueUpdate(func() {
+		if s.explainedExpiry.IsZero() {
+			s.applyUnconfirmedAllow(result.Val.(allow))
+		}
+	})
+}
+
+// waitForLatestAllow replaces the allow of a session that is not monitored yet by the one that expires last.
+func (s *session) waitForLatestAllow(timeout <-chan time.Time) {
 	select {
-	case result := <-results:
+	case result := <-s.client.requestLatestAllow(s.query):
 		if isAnswered(result.Err) {
 			s.markExplained(result.Val.(allow).Decision)
 		}
-		if latest := result.Val.(allow); latest.Allowed && latest.getExpiry() > s.allow.getExpiry() {
+		latest := result.Val.(allow)
+		if latest.inheritClock(&s.allow, readClock()); latest.Allowed && latest.getExpiry() > s.allow.getExpiry() {
 			s.allow = latest
 		}
 	case <-timeout:
@@ -75,26 +105,54 @@ func findContinuousAllow(response *pb.ExplainResponse) Decision {
 	return decision
 }
 
+// sharedExplain is the result of a call of waitForExplain. isCanceled is true if the session that made the call has ended.
+type sharedExplain struct {
+	response   *pb.ExplainResponse
+	sentAt     time.Duration
+	isCanceled bool
+}
+
+// waitForExplain calls Explain within maxSessionExplainCount. Sessions share a call for query until it is sent.
+func (s *session) waitForExplain(query Query) (response *pb.ExplainResponse, sentAt time.Duration, err error) {
+	monitor, key := &s.client.sessions, fmt.Sprintf("%#v", query)
+	for s.ctx.Err() == nil {
+		value, err, _ := monitor.queuedExplains.Do(key, func() (any, error) {
+			if err := monitor.explainLimit.Acquire(s.ctx, 1); err != nil {
+				return sharedExplain{isCanceled: true}, err
+			}
+			defer monitor.explainLimit.Release(1)
+			monitor.queuedExplains.Forget(key)
+			sentAt := readClock()
+			response, err := s.client.Explain(s.ctx, query)
+			return sharedExplain{response, sentAt, err != nil && getContextError(s.ctx) != nil}, err
+		})
+		if result := value.(sharedExplain); !result.isCanceled {
+			return result.response, result.sentAt, err
+		}
+	}
+	return nil, 0, wrapContextError(s.ctx, errNotSent)
+}
+
 // explainCheck finds the allowing grant that expires last, and its origin. It runs
 // beside the session's checks, so that a queue of Explain calls delays no revocation.
 func (s *session) explainCheck() {
 	monitor := &s.client.sessions
-	if monitor.explainLimit.Acquire(s.ctx, 1) != nil {
-		return
-	}
-	defer monitor.explainLimit.Release(1)
 	for {
-		sentAt := readClock()
-		response, err := s.client.Explain(s.ctx, s.query)
+		response, sentAt, err := s.waitForExplain(s.query)
+		if s.ctx.Err() != nil {
+			return
+		}
 		monitor.mutex.Lock()
 		if isAnswered(err) && s.needsLatestAllow(sentAt) {
 			s.markExplained(findContinuousAllow(response))
 		}
-		// A later check has cleared the impact of changes that the response can lack.
-		isCurrent := err != nil || s.impactClearedAt < sentAt
+		// A later check has cleared the impact of changes that the response can lack. They cannot change an origin.
+		isCurrent := err != nil || s.impactClearedAt < sentAt || !s.needsLatestAllow(readClock())
 		if isCurrent {
 			s.isExplaining = false
 			s.adoptLatestAllow(response, sentAt)
+		} else {
+			s.applyUnconfirmedAllow(allow{Decision: findContinuousAllow(response), sentAt: sentAt})
 		}
 		if err != nil && s.needsLatestAllow(sentAt) {
 			s.expiryCheckAt = min(s.expiryCheckAt, readClock()+minRecheckInterval)
@@ -117,13 +175,33 @@ func (s *session) adoptLatestAllow(response *pb.ExplainResponse, sentAt time.Dur
 	}
 }
 
+// applyUnconfirmedAllow sets the deadline by a result of Explain that can precede a change which the session has already
+// checked. Access beyond s.allow has the grace period from that call's sending, and the next Explain confirms or refutes it.
+func (s *session) applyUnconfirmedAllow(latest allow) {
+	if !latest.Allowed || s.ctx.Err() != nil {
+		return
+	}
+	now, config := readClock(), &s.client.config
+	latest.inheritClock(&s.allow, now)
+	getDeadline := func(a *allow) time.Duration {
+		return max(a.getExpiry()-config.SessionExpiryMargin, min(s.deadline, (now+a.getExpiry())/2))
+	}
+	latestDeadline := getDeadline(&latest)
+	s.deadline = max(getDeadline(&s.allow), min(latestDeadline, latest.sentAt+config.SessionGracePeriod))
+	s.isExplained = s.isExplained && s.deadline >= latestDeadline
+	s.expiryTimer.Reset(s.deadline - now)
+	dueAt := s.expiryCheckAt
+	s.scheduleExpiryCheck(now)
+	s.expiryCheckAt = min(s.expiryCheckAt, dueAt)
+}
+
 // findOrigin sets s.origin, unless the cluster cannot decide. A checker is shown no
 // ancestors, but a grant's parent is a candidate for the same query of its issuer.
 func (s *session) findOrigin(response *pb.ExplainResponse, grantID string) {
 	found, grant := origin{grantID: grantID}, findCandidate(response, grantID)
 	for grant.GetParentGrantId() != "" {
 		found.delegators = append(found.delegators, grant.GetIssuer())
-		response, err := s.client.Explain(s.ctx, Query{Subject: grant.GetIssuer(), Action: s.query.Action, Resource: s.query.Resource})
+		response, _, err := s.waitForExplain(Query{Subject: grant.GetIssuer(), Action: s.query.Action, Resource: s.query.Resource})
 		if !isAnswered(err) {
 			return
 		}

@@ -32,8 +32,13 @@ const (
 type sessionMonitor struct {
 	client       *Client
 	explainLimit *semaphore.Weighted
-	// initialExplains has the calls of waitForLatestAllow, by query.
-	initialExplains singleflight.Group
+	// initialExplains has the calls of requestLatestAllow, and queuedExplains those of waitForExplain, by query.
+	initialExplains, queuedExplains singleflight.Group
+
+	// prefetchMutex guards prefetchCount, the calls that admitPrefetch has admitted since prefetchWindowStart.
+	prefetchMutex       sync.Mutex
+	prefetchCount       int
+	prefetchWindowStart time.Duration
 
 	// updateMutex guards updates, which wait for mutex.
 	updateMutex sync.Mutex

@@ -1,8 +1,10 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -117,4 +119,134 @@ func TestStartSessionExplainsAGrantThatExpiresWithinTheGracePeriod(t *testing.T)
 	// A session that is canceled before it is monitored makes no request of its own.
 	cancel()
 	testutil.WaitUntil(t, testTimeout, "Explain is called", isExplained.Load)
+}
+
+// continueRenewedSession starts a session whose first check has named a grant that expires after remaining, although a longer one allows.
+func continueRenewedSession(t *testing.T, sdk *client.Client, resource string, remaining time.Duration,
+) (context.Context, context.CancelFunc) {
+	now := time.Now()
+	decision := client.Decision{Allowed: true, Reason: client.Allowed, ExpiresAt: now.Add(remaining), Earliest: now, Latest: now}
+	return sdk.ContinueSession(t.Context(), client.Query{Subject: "user:renewed", Action: "read", Resource: resource}, decision, now)
+}
+
+func TestShortSessionsBeforeAnExpiryHaveALimitedRateOfExplains(t *testing.T) {
+	const sessionCount, maxExplainsPerSecond = 500, 32
+	cluster := newFakeCluster(t)
+	var explainCount atomic.Int64
+	cluster.addReplica("a1").onExplain = func() error {
+		explainCount.Add(1)
+		return nil
+	}
+	sdk, start := cluster.newReadyClient(), time.Now()
+	var slowSessionCount int64
+	for index := range sessionCount {
+		startedAt := time.Now()
+		_, cancel := continueRenewedSession(t, sdk, strconv.Itoa(index), 5*time.Second)
+		cancel()
+		if time.Since(startedAt) > 100*time.Millisecond {
+			slowSessionCount++ // A session that joins the monitor is exempt from the limit.
+		}
+		time.Sleep(time.Millisecond)
+	}
+	testutil.WaitUntil(t, testTimeout, "Explain is called", func() bool { return explainCount.Load() > 0 })
+	count := explainCount.Load() - slowSessionCount
+	// The run can overlap a partial window at each end.
+	if limit := int64(maxExplainsPerSecond * (2 + time.Since(start).Seconds())); count > limit {
+		t.Errorf("%d sessions made %d Explain calls, expected at most %d", sessionCount, count, limit)
+	}
+}
+
+func TestStalledRecheckDoesNotHideALongerGrantFromANewSession(t *testing.T) {
+	const remaining = 3 * time.Second
+	cluster := newFakeCluster(t)
+	cluster.config.SessionGracePeriod = testTimeout
+	cluster.addReplica("a1").dropsChecks.Store(true)
+	session, cancel := continueRenewedSession(t, cluster.newReadyClient(), "logs", remaining)
+	defer cancel()
+	time.Sleep(remaining)
+	testutil.RequireNoError(t, context.Cause(session))
+}
+
+// Each Explain call is answered only after a change has caused another check.
+func TestSessionFindsALongerGrantWhileChangesOvertakeEachExplain(t *testing.T) {
+	const remaining = 5 * time.Second
+	cluster := newFakeCluster(t)
+	cluster.config.SessionGracePeriod = testTimeout
+	a1 := cluster.addReplica("a1")
+	var expiresAt, explainCount atomic.Int64
+	a1.editResult = func(result *pb.CheckStreamResult) {
+		if time.Now().UnixNano() < expiresAt.Load() {
+			result.ExpiresAtUnixNanos = expiresAt.Load()
+		}
+	}
+	a1.onExplain = func() error {
+		if explainCount.Add(1) == 1 {
+			return apierror.New(apierror.PermissionDenied, "the call at the session's start is refused")
+		}
+		time.Sleep(600 * time.Millisecond)
+		return nil
+	}
+	a1.onWatch = func(_ *pb.WatchRequest, stream pb.AuditService_WatchServer) error {
+		change := &pb.Change{Kind: pb.Change_SUBJECT_REVOKED, Subject: "user:other"}
+		for stream.Send(&pb.WatchResponse{Cursor: "c", Events: []*pb.WatchEvent{{Change: change}}}) == nil {
+			time.Sleep(20 * time.Millisecond)
+		}
+		return nil
+	}
+	sdk := cluster.newReadyClient()
+	expiresAt.Store(time.Now().Add(remaining).UnixNano())
+	session, cancel := continueRenewedSession(t, sdk, "logs", remaining)
+	defer cancel()
+	time.Sleep(remaining)
+	testutil.RequireNoError(t, context.Cause(session))
+}
+
+func TestSlowFirstExplainDoesNotAdvanceTheExpiry(t *testing.T) {
+	const stallDuration = 3 * time.Second
+	cluster := newFakeCluster(t)
+	cluster.config.SessionGracePeriod = testTimeout
+	a1 := cluster.addReplica("a1")
+	a1.onExplain = func() error {
+		time.Sleep(stallDuration)
+		return nil
+	}
+	a1.editResult = func(result *pb.CheckStreamResult) {
+		result.ExpiresAtUnixNanos = time.Now().Add(stallDuration).UnixNano()
+	}
+	testutil.RequireNoError(t, continueExpiredSession(t, cluster.newReadyClient(), "user:alice"))
+}
+
+// runTakeover returns the cause of one of 1,000 sessions that has ended at a takeover, or nil. Each Explain call takes a second.
+func runTakeover(t *testing.T, queryCount int) (cause error) {
+	const sessionCount, remaining = 1000, 6 * time.Second
+	cluster := newFakeCluster(t)
+	cluster.config.SessionGracePeriod = testTimeout
+	a1 := cluster.addReplica("a1")
+	var expiresAt atomic.Int64
+	a1.editResult = func(result *pb.CheckStreamResult) {
+		if time.Now().UnixNano() < expiresAt.Load() {
+			result.ExpiresAtUnixNanos = expiresAt.Load()
+		}
+	}
+	a1.onExplain = func() error {
+		time.Sleep(time.Second)
+		return nil
+	}
+	sdk := cluster.newReadyClient()
+	expiresAt.Store(time.Now().Add(remaining).UnixNano())
+	sessions := make([]context.Context, sessionCount)
+	for index := range sessions {
+		session, cancel := continueRenewedSession(t, sdk, strconv.Itoa(index%queryCount), time.Until(time.Unix(0, expiresAt.Load())))
+		t.Cleanup(cancel)
+		sessions[index] = session
+	}
+	time.Sleep(remaining)
+	for _, session := range sessions {
+		cause = cmp.Or(cause, context.Cause(session))
+	}
+	return cause
+}
+
+func TestSessionsOfOneQueryShareTheExplainsOfATakeover(t *testing.T) {
+	testutil.RequireNoError(t, runTakeover(t, 1))
 }

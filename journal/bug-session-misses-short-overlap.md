@@ -12,6 +12,7 @@ An independent model tester of the clients found it by reading.
 - **Groups.** The candidates could not show a scheduled membership or a group's scheduled grant, because they have only the best path and omit its starts.
   The replica now decides the query again for the first interval in which the allow has ended, repeats that while it allows, and returns the end as `continues_until`.
   That search stores nothing in the index's caches: a future time would disable the cache of ended memberships until then.
+  It also finds a successor that 20 allowing candidates hide, which an independent model tester of the clients showed (`TestExplainFollowsAScheduledGrantThatItOmits`).
 - **Cost.** One field in `ExplainResponse`, and at least one more decision for each `Explain` that allows. The search stops after 4,096 steps, where a usual check takes under 30.
   Beyond that, or on a replica of an earlier release, an overlap through a group still needs 0.4 s.
 - **Test.** `TestScheduledGrantTakesOverOnlyIfChecksAllowThroughout`, `TestSessionWithAScheduledGrantDependsOnTheDelegatorsOfBoth`, `TestExplainFollowsScheduledMembershipsUntilAGap`,

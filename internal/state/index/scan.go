@@ -34,7 +34,7 @@ type reader struct {
 	firstDescentSteps int
 	// prefetches is nil except during the passes over a batch.
 	prefetches *prefetchQueue
-	// isFuture is set if interval is in the future. The reader then stores nothing in the caches, where it would displace the results of checks.
+	// isFuture is set if interval is in the future. The reader then stores nothing in the caches, which serve the present.
 	isFuture bool
 }
 

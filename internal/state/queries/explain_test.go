@@ -85,3 +85,13 @@ func TestExplainFollowsAScheduledGrantOfAGroupUnlessItIsRevoked(t *testing.T) {
 	f.RunWrite("admin", `revoke {grant_id: %q}`, second.GrantId)
 	testutil.RequireEqual(t, "ContinuesUntil is set after the revoke", explainCheck(f, "alice", "alice").ContinuesUntil != nil, false)
 }
+
+func TestExplainFollowsAScheduledGrantThatItOmits(t *testing.T) {
+	f := statetest.NewFixture(t)
+	for range queries.MaxCandidateCount {
+		f.IssueGrant("dan", time.Minute)
+	}
+	next := f.RunWrite("admin", `grant {subject: "dan" resource: "docs/a" actions: "read" not_before {%v} ttl {seconds: 3600}}`,
+		f.Now.Add(30*time.Second).ToProto()).Grant
+	statetest.RequireSameMessage(t, explainCheck(f, "dan", "dan").ContinuesUntil, next.ExpiresAt)
+}
