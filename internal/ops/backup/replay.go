@@ -22,6 +22,7 @@ type Cluster interface {
 	GetStatus(context.Context) (*pb.GetStatusResponse, error)
 	ExportAudit(context.Context, *pb.ExportAuditRequest) (*pb.ExportAuditResponse, error)
 	ListDirectoryEntries(context.Context, *pb.ListDirectoryEntriesRequest) (*pb.ListDirectoryEntriesResponse, error)
+	ListGroups(context.Context, *pb.ListGroupsRequest) (*pb.ListGroupsResponse, error)
 	BatchWrite(context.Context, *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error)
 }
 
@@ -53,8 +54,6 @@ type replay struct {
 	own     ownHistory
 	// failures has the removals that could not be repeated. They stop no other.
 	failures []error
-	// conflictingNames has the names for which the last call of listUserRenames substituted temporary ones.
-	conflictingNames []string
 }
 
 // ReplayAudit repeats the revocations in the part of an exported audit log that the cluster has lost.
@@ -83,6 +82,9 @@ func ReplayAudit(ctx context.Context, cluster Cluster, export io.Reader) (report
 	if err := r.finishRenames(ctx); err != nil {
 		return r.report, fmt.Errorf("the replay is incomplete, so run it again: %w", err)
 	}
+	if err := r.linkSuspensionsToUsers(ctx); err != nil {
+		return r.report, fmt.Errorf("the replay is incomplete, so run it again: %w", err)
+	}
 	if err := r.retireVoterKeys(ctx); err != nil {
 		return r.report, fmt.Errorf("the replay is incomplete, so run it again: %w", err)
 	}
@@ -90,12 +92,7 @@ func ReplayAudit(ctx context.Context, cluster Cluster, export io.Reader) (report
 		err = fmt.Errorf("all removals were repeated except the following; correct their causes and run the command again: %w",
 			errors.Join(r.failures...))
 	}
-	demand := r.checkExportCoversLoss()
-	if demand != nil && len(r.conflictingNames) > 0 {
-		demand = fmt.Errorf("%w; after that one, run the command again with this export, because users keep temporary names "+
-			"while others have theirs, such as %q", demand, r.conflictingNames[0])
-	}
-	if demand != nil && err == nil {
+	if demand := r.checkExportCoversLoss(); demand != nil && err == nil {
 		err = fmt.Errorf("%w, but %w", ErrOtherExportNeeded, demand)
 	} else if demand != nil {
 		err = fmt.Errorf("%w\nthe export does not suffice either: %w", err, demand)
@@ -112,7 +109,8 @@ func (r *replay) checkExportCoversLoss() error {
 	if r.own.hasWriteBeforeLoss && (r.lost.hasDataLoss || r.own.hasSharedDataLoss) {
 		return errors.New("it is of a cluster that was restored to an older state than this one, " +
 			"so it can lack those that followed this cluster's backup; " +
-			"before accept-grants, also replay the export of the cluster that created the backup, unless you already have")
+			"before accept-grants, also replay the export of the cluster that created the backup, unless you already have; " +
+			"with SCIM, this export must be the last that you replay")
 	}
 	if r.own.hasAcceptanceBeforeLoss {
 		return errors.New("it ends at an earlier data loss, after which service resumed; " +
@@ -161,6 +159,9 @@ func (r *replay) readExport(ctx context.Context, export io.Reader) error {
 
 // planWrites returns the writes that remain to be sent, in a form that the cluster's format accepts.
 func (r *replay) planWrites(ctx context.Context) ([]*pb.Write, error) {
+	if err := r.addEntriesOfGap(ctx); err != nil {
+		return nil, err
+	}
 	reversals := r.listReversals()
 	r.report.UnacknowledgedCount = len(reversals)
 	deactivations, err := r.listDeactivations(ctx)
@@ -172,6 +173,14 @@ func (r *replay) planWrites(ctx context.Context) ([]*pb.Write, error) {
 		return nil, err
 	}
 	renames, err := r.listGroupRenames(ctx)
+	if err != nil {
+		return nil, err
+	}
+	memberRemovals, err := r.listRecreatedGroupRemovals(ctx)
+	if err != nil {
+		return nil, err
+	}
+	handovers, err := r.listHandovers(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -195,7 +204,7 @@ func (r *replay) planWrites(ctx context.Context) ([]*pb.Write, error) {
 	byName := r.listRetentionWrites()
 	for _, write := range slices.Concat(
 		r.own.reimportRemovals, userRenames, inactiveUsers, r.lost.revocations, deactivations, formerUsers, inactiveReuses,
-		groupDeletions, renames, r.listNodeRemovals(), reversals,
+		memberRemovals, groupDeletions, renames, handovers, r.listNodeRemovals(), reversals,
 	) {
 		if write, err = r.convertToClusterFormat(ctx, write); err != nil {
 			return nil, err

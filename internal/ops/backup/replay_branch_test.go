@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -58,4 +60,46 @@ func countRemovalsOfSecondReplay(t *testing.T, format tables.Format) int {
 func TestSecondReplaySkipsRemovalsBeyondTheAuditQuota(t *testing.T) {
 	testutil.RequireEqual(t, "removals sent again in format 3", countRemovalsOfSecondReplay(t, tables.Format3), 0)
 	testutil.RequireEqual(t, "removals sent again in format 4", countRemovalsOfSecondReplay(t, tables.Format4), 0)
+}
+
+// evictingCluster has only the security records up to lastEvictedSequence.
+type evictingCluster struct {
+	stateCluster
+	lastEvictedSequence uint64
+}
+
+func (c evictingCluster) ExportAudit(ctx context.Context, request *pb.ExportAuditRequest) (*pb.ExportAuditResponse, error) {
+	response, err := c.stateCluster.ExportAudit(ctx, request)
+	isEvicted := func(record *pb.AuditRecord) bool { return !record.Security && record.Sequence <= c.lastEvictedSequence }
+	return &pb.ExportAuditResponse{Records: slices.DeleteFunc(response.GetRecords(), isEvicted)}, err
+}
+
+func TestReplayFindsAForkAmongEvictedRecords(t *testing.T) {
+	original, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+		grantToAlice(f)
+		runAdminWrites(f, formatUserWrite("u", "1", true, 0))
+		for range 20 {
+			f.IssueGrant("bob", time.Hour)
+		}
+	})
+	cluster := evictingCluster{stateCluster{own}, own.Machine.GetSummary().GetLastAuditSequence()}
+	acceptDataLoss(own)
+	intermediate, _ := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+	recoverHistory(original, intermediate)
+	runAdminWrites(intermediate, `revoke_subject {subject: "alice"}`,
+		formatUserWrite("v", "1", true, 0), formatUserWrite("v", "1", false, 1))
+	_, err := ReplayAudit(t.Context(), cluster, exportHistory(intermediate))
+	requireErrorText(t, err, ErrOtherExportNeeded.Error())
+	testutil.RequireEqual(t, "users", describeUsers(own), "dana active=false")
+
+	unrelated, _ := newForkedHistories(t, tables.LatestFormat, provisionDana)
+	acceptDataLoss(unrelated)
+	unrelated.AcceptGrantsAsRecovery()
+	runAdminWrites(unrelated, `revoke_subject {subject: "bob"}`)
+	_, err = ReplayAudit(t.Context(), cluster, exportHistory(unrelated))
+	requireErrorText(t, err, "has nothing that the cluster lacks")
+
+	own.AcceptGrantsAsRecovery()
+	own.ExpectCheck("alice", "docs/a", pb.Reason_REVOKED)
+	own.ExpectCheck("bob", "docs/a", pb.Reason_ALLOWED)
 }

@@ -138,11 +138,9 @@ func (r *replay) listUserRenames(ctx context.Context) (writes []*pb.Write, err e
 		names = append(names, lastVersionsByID[user.EntryId].Name)
 	}
 	isNameUsed, err := r.findUsedNames(ctx, names)
-	r.conflictingNames = nil
 	for index, user := range users {
 		name := names[index]
 		if isNameUsed[model.LowercaseASCII(name)] {
-			r.conflictingNames = append(r.conflictingNames, name)
 			name = getTemporaryName(user)
 		}
 		if name != user.Name {

@@ -40,7 +40,14 @@ func (h *history) findRecord(ctx context.Context, sequence uint64) (*pb.AuditRec
 // isFirstLost reports whether the histories fork at record, the first of the export that may differ.
 func (h *history) isFirstLost(ctx context.Context, record *pb.AuditRecord) (bool, error) {
 	own, err := h.findRecord(ctx, record.GetSequence())
-	return own.GetSequence() <= record.GetSequence() && !bytes.Equal(own.GetHash(), record.GetHash()), err
+	return own.GetSequence() <= record.GetSequence() && !bytes.Equal(own.GetHash(), record.GetHash()) || isForkInGap(record, own), err
+}
+
+// isForkInGap reports whether the histories fork at exported, although the cluster has evicted its own record of that sequence.
+// next is the cluster's first later record. It would link to a shared data loss, which is a security record.
+func isForkInGap(exported, next *pb.AuditRecord) bool {
+	return exported.GetColdStart().GetDataLoss() && next.GetSequence() > exported.Sequence &&
+		bytes.Equal(next.PreviousSecurityHash, exported.PreviousSecurityHash)
 }
 
 // ownHistory is what a replay needs of the cluster's records from the fork on.
@@ -55,6 +62,8 @@ type ownHistory struct {
 	creationsBeforeLoss []*pb.AuditEvent
 	// entriesBeforeLoss has, by hashEntry, the SCIM entries that those records wrote.
 	entriesBeforeLoss map[uint64]*pb.DirectoryEntry
+	// hasGap is true if the cluster has evicted some of those records.
+	hasGap bool
 	// commitIndex is that of this data loss, or 0 if it is unknown.
 	commitIndex uint64
 	// These describe the records after it.
@@ -62,6 +71,7 @@ type ownHistory struct {
 	changedEntryIDs, changedNodeNames map[string]bool
 	// provisionedSubjects have had a user since the loss, so the cluster has that user or has recorded it as the former one.
 	provisionedSubjects map[string]bool
+	reinstatedSubjects  map[string]bool
 	// renamePositions has, by hashEntry, the latest position in a receipt.
 	renamePositions map[uint64]uint64
 	// addedNodeKeys were given to a node since the loss.
@@ -83,6 +93,7 @@ func newOwnHistory() ownHistory {
 	return ownHistory{
 		executedWrites: map[writeKey]bool{}, changedEntryIDs: map[string]bool{}, changedNodeNames: map[string]bool{},
 		provisionedSubjects: map[string]bool{}, renamePositions: map[uint64]uint64{}, entriesBeforeLoss: map[uint64]*pb.DirectoryEntry{},
+		reinstatedSubjects: map[string]bool{},
 	}
 }
 
@@ -142,6 +153,8 @@ func (h *ownHistory) addEventAfterLoss(event *pb.AuditEvent) {
 	case event.ErrorReason != "":
 	case write.GetPutDirectoryEntry() != nil && h.recoverySubject == "": // During the quarantine, it is a replay's.
 		h.changedEntryIDs[write.GetPutDirectoryEntry().GetEntry().GetEntryId()] = true
+	case write.GetReinstateSubject() != nil:
+		h.reinstatedSubjects[write.GetReinstateSubject().GetSubject()] = true
 	case write.GetPutNode() != nil:
 		h.addNodeChange(write.GetPutNode())
 	case write.GetSetAuditRetention() != nil:
@@ -173,7 +186,11 @@ func (h *history) readFromFork(ctx context.Context, firstLost *pb.AuditRecord, l
 		previousHash = record.GetPreviousHash()
 	}
 	isSameCluster := lastShared != nil || record.GetColdStart().GetDataLoss()
-	for ; record != nil; record, err = h.findRecord(ctx, record.Sequence+1) {
+	if isForkInGap(firstLost, record) {
+		previousHash, isSameCluster, own.hasWrite = firstLost.PreviousHash, true, true
+	}
+	for own.lastSequence = firstLost.Sequence - 1; record != nil; record, err = h.findRecord(ctx, record.Sequence+1) {
+		own.hasGap = own.hasGap || !own.hasDataLoss && record.Sequence != own.lastSequence+1
 		own.addRecord(record)
 	}
 	// Clusters with equal names have equal records until their first write.

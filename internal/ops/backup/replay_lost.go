@@ -2,6 +2,7 @@ package backup
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
@@ -36,8 +37,15 @@ type lostHistory struct {
 	lastSuspensionID string
 	// suspensionIDs has, by subject, the operation ID of each suspension that no reinstatement has ended.
 	suspensionIDs map[string]string
-	// suspendedUsers has, by subject, the active version of a user whose write made such a suspension, by inheriting an admin's.
-	suspendedUsers map[string]*pb.DirectoryEntry
+	// suspendedUsers has, by subject, the active version of a user whose write inherited an admin's suspension, or activated it during one.
+	suspendedUsers     map[string]*pb.DirectoryEntry
+	isSuspendedByAdmin map[string]bool
+	// suspendedUsersByExternalID has each person's last version under an admin's suspension that no reinstatement has ended.
+	suspendedUsersByExternalID, lastUsersBySubject map[string]*pb.DirectoryEntry
+	// These are by the name of a stored group.
+	createdEntriesByGroup map[string]*pb.DirectoryEntry
+	adminsByCreatedGroup  map[string]*pb.Principals
+	deletedGroups         map[string]bool
 	// retention merges the changes of the audit retention, the last of which is in the record retentionSequence.
 	retention         *pb.AuditRetention
 	retentionSequence uint64
@@ -65,6 +73,13 @@ func newLostHistory() *lostHistory {
 		lastVersions:    map[uint64]lastVersion{},
 		nodesByName:     map[string]*pb.Node{},
 		imports:         newLostImports(),
+
+		isSuspendedByAdmin:         map[string]bool{},
+		suspendedUsersByExternalID: map[string]*pb.DirectoryEntry{},
+		lastUsersBySubject:         map[string]*pb.DirectoryEntry{},
+		createdEntriesByGroup:      map[string]*pb.DirectoryEntry{},
+		adminsByCreatedGroup:       map[string]*pb.Principals{},
+		deletedGroups:              map[string]bool{},
 	}
 }
 
@@ -101,6 +116,7 @@ func (h *lostHistory) addEvent(event *pb.AuditEvent) {
 		h.addVersion(entry)
 	}
 	h.trackSuspensions(event)
+	h.trackStoredGroups(event)
 	switch entry, added := write.GetPutDirectoryEntry().GetEntry(), write.GetAddRole(); {
 	case entry.GetKind() == pb.DirectoryEntry_USER:
 		wasInactive := h.inactiveUserIDs[entry.EntryId] || h.lastSuspensionID == getOperationID(event)
@@ -138,12 +154,27 @@ func (h *lostHistory) trackSuspensions(event *pb.AuditEvent) {
 	write := event.GetWrite()
 	switch entry := write.GetPutDirectoryEntry().GetEntry(); {
 	case write.GetSuspendSubject() != nil:
-		h.suspensionIDs[write.GetSuspendSubject().GetSubject()] = getOperationID(event)
+		request := write.GetSuspendSubject()
+		h.suspensionIDs[request.Subject] = getOperationID(event)
+		if request.Reason != scimReason {
+			h.isSuspendedByAdmin[request.Subject] = true
+			h.trackSuspendedPerson(h.lastUsersBySubject[request.Subject])
+		}
 	case write.GetReinstateSubject() != nil:
-		delete(h.suspensionIDs, write.GetReinstateSubject().GetSubject())
-		delete(h.suspendedUsers, write.GetReinstateSubject().GetSubject())
-	case entry.GetKind() == pb.DirectoryEntry_USER && entry.Active && h.suspensionIDs[entry.Target] == getOperationID(event):
-		h.suspendedUsers[entry.Target] = entry
+		subject := write.GetReinstateSubject().GetSubject()
+		if h.isSuspendedByAdmin[subject] {
+			maps.DeleteFunc(h.suspendedUsersByExternalID, func(_ string, user *pb.DirectoryEntry) bool { return user.Target == subject })
+		}
+		delete(h.suspensionIDs, subject)
+		delete(h.suspendedUsers, subject)
+		delete(h.isSuspendedByAdmin, subject)
+	case entry.GetKind() == pb.DirectoryEntry_USER:
+		inheritsSuspension := h.suspensionIDs[entry.Target] == getOperationID(event)
+		if entry.Active && (inheritsSuspension || h.inactiveUserIDs[entry.EntryId] && h.isSuspendedByAdmin[entry.Target]) {
+			h.suspendedUsers[entry.Target] = entry
+		}
+		h.lastUsersBySubject[entry.Target] = entry
+		h.trackSuspendedPerson(entry)
 	}
 }
 

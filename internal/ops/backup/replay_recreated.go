@@ -1,13 +1,40 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/tables"
 )
+
+// addEntriesOfGap assumes that the evicted records wrote every entry. One that both histories have
+// matches no other lost entry, because names, subjects and external IDs are unique.
+func (r *replay) addEntriesOfGap(ctx context.Context) error {
+	if !r.own.hasGap || r.getClusterFormat() < tables.Format2 {
+		return nil
+	}
+	for _, kind := range []pb.DirectoryEntry_Kind{pb.DirectoryEntry_USER, pb.DirectoryEntry_GROUP} {
+		for offset := uint32(0); ; {
+			page, err := r.cluster.ListDirectoryEntries(ctx, &pb.ListDirectoryEntriesRequest{Kind: kind, Offset: offset, PageSize: entryPageSize})
+			if err != nil {
+				return err
+			} else if len(page.GetEntries()) == 0 {
+				break
+			}
+			for _, entry := range page.Entries {
+				r.own.entriesBeforeLoss[hashEntry(entry)] = entry
+				offset++
+			}
+		}
+	}
+	return nil
+}
 
 // findUnmatchedEntries returns the entries that the cluster wrote between the fork and the loss, and whose IDs the lost history lacks.
 // A history that continues an older backup has them under other IDs, because the provider's push created them again.
@@ -66,6 +93,31 @@ func (r *replay) listRecreatedGroupDeletions(ctx context.Context) (writes []*pb.
 		r.lost.deletedGroupIDs[group.EntryId] = true
 		request := &pb.DeprovisionRequest{Kind: pb.DirectoryEntry_GROUP, EntryId: group.EntryId}
 		writes = append(writes, &pb.Write{Operation: &pb.Write_Deprovision{Deprovision: request}})
+	}
+	return writes, err
+}
+
+// listRecreatedGroupRemovals repeats the removals of a lost group's memberships for each unmatched group with its name or external ID.
+// Their stored groups have different names if the provider renamed the group before it created it again.
+func (r *replay) listRecreatedGroupRemovals(ctx context.Context) (writes []*pb.Write, err error) {
+	groups, err := r.findUnmatchedEntries(ctx, pb.DirectoryEntry_GROUP, r.lost.deletedGroupIDs)
+	targetsByName, targetsByExternalID := map[string]string{}, map[string]string{}
+	for _, group := range groups {
+		targetsByName[model.LowercaseASCII(group.Name)], targetsByExternalID[group.ExternalId] = group.Target, group.Target
+	}
+	delete(targetsByExternalID, "")
+	findRestoredGroup := func(group string) string {
+		entry := r.lost.createdEntriesByGroup[group]
+		return cmp.Or(targetsByExternalID[entry.GetExternalId()], targetsByName[model.LowercaseASCII(entry.GetName())], group)
+	}
+	for _, write := range r.lost.revocations {
+		if lost := write.GetRemoveMember(); lost != nil {
+			request := proto.CloneOf(lost)
+			request.Group, request.MemberGroup = findRestoredGroup(lost.Group), findRestoredGroup(lost.MemberGroup)
+			if !proto.Equal(request, lost) {
+				writes = append(writes, &pb.Write{Operation: &pb.Write_RemoveMember{RemoveMember: request}})
+			}
+		}
 	}
 	return writes, err
 }

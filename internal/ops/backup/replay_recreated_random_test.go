@@ -1,12 +1,10 @@
 package backup
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -78,9 +76,9 @@ func (p *providerModel) changeEntries(clusters ...*statetest.Fixture) {
 }
 
 // runTwoRestores returns the exporting clusters in chronological order, and the one that was restored from the newer backup.
-func (p *providerModel) runTwoRestores(t *testing.T) (exporters []*statetest.Fixture, own *statetest.Fixture) {
-	original, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
-	intermediate, _ := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+func (p *providerModel) runTwoRestores(t *testing.T) (original, intermediate, own *statetest.Fixture) {
+	original, own = newForkedHistories(t, tables.LatestFormat, grantToAlice)
+	intermediate, _ = newForkedHistories(t, tables.LatestFormat, grantToAlice)
 	p.changeEntries(original, own, intermediate)
 	grantToAlice(original)
 	grantToAlice(own)
@@ -94,7 +92,7 @@ func (p *providerModel) runTwoRestores(t *testing.T) (exporters []*statetest.Fix
 	intermediate.AdvanceTime(time.Second)
 	p.changeEntries(intermediate)
 	acceptDataLoss(own)
-	return []*statetest.Fixture{original, intermediate}, own
+	return original, intermediate, own
 }
 
 func TestNoEntryKeepsAFormerNameAfterTwoRestores(t *testing.T) {
@@ -107,31 +105,32 @@ func TestNoEntryKeepsAFormerNameAfterTwoRestores(t *testing.T) {
 			t.Run(fmt.Sprint(kind, seed), func(t *testing.T) {
 				t.Parallel()
 				provider := &providerModel{kind: kind, random: rand.New(rand.NewPCG(seed/2, 0)), namesByExternalID: map[string]string{}}
-				exporters, own := provider.runTwoRestores(t)
-				if seed%2 == 1 {
-					slices.Reverse(exporters)
-				}
+				original, intermediate, own := provider.runTwoRestores(t)
 				restored := provider.listEntries(own)
-				// A run that asks for it is repeated once, after the other export.
-				var failed []*statetest.Fixture
-				for _, exporter := range exporters {
-					if err := replayHistory(exporter, own); err != nil && strings.Contains(err.Error(), "run the command again") {
-						failed = append(failed, exporter)
-					}
+				if seed%2 == 1 {
+					requireErrorText(t, replayHistory(intermediate, own), "this export must be the last")
+					testutil.RequireNoError(t, replayHistory(original, own))
+					provider.requirePresentNames(own, restored, true)
+				} else {
+					testutil.RequireNoError(t, replayHistory(original, own))
 				}
-				for _, exporter := range failed {
-					if err := replayHistory(exporter, own); !errors.Is(err, ErrOtherExportNeeded) {
-						testutil.RequireNoError(t, err)
-					}
-				}
-				replayed := provider.listEntries(own)
-				for externalID := range restored {
-					// Only a name identifies a recreated group, so the replay may delete one that the provider still has.
-					if entry := replayed[externalID]; entry != nil || kind == pb.DirectoryEntry_USER {
-						testutil.RequireEqual(t, "the name of "+externalID, entry.GetName(), provider.namesByExternalID[externalID])
-					}
-				}
+				requireErrorText(t, replayHistory(intermediate, own), ErrOtherExportNeeded.Error())
+				provider.requirePresentNames(own, restored, false)
 			})
 		}
+	}
+}
+
+// requirePresentNames requires that each entry of restored has the provider's name in f.
+func (p *providerModel) requirePresentNames(f *statetest.Fixture, restored map[string]*pb.DirectoryEntry, allowsTemporaryNames bool) {
+	f.Helper()
+	replayed := p.listEntries(f)
+	for externalID, before := range restored {
+		name := replayed[externalID].GetName()
+		// Only a name identifies a recreated group, so the replay may delete one that the provider still has.
+		if name == "" && p.kind == pb.DirectoryEntry_GROUP || allowsTemporaryNames && name == getTemporaryName(before) {
+			continue
+		}
+		testutil.RequireEqual(f, "the name of "+externalID, name, p.namesByExternalID[externalID])
 	}
 }

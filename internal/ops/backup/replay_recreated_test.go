@@ -125,3 +125,28 @@ func TestReplayOfTheEarlierExportGivesNoGroupAReleasedName(t *testing.T) {
 		}
 	}
 }
+
+func TestReplayRemovesAMemberFromAGroupThatWasRecreatedUnderAnotherStoredName(t *testing.T) {
+	const creationFormat = `put_directory_entry {entry {kind: GROUP entry_id: %q target: %q name: %q external_id: %q}}`
+	for name, test := range map[string]struct {
+		restoredName, externalID string
+		isRemoved                bool
+	}{"same name": {"sre", "", true}, "same external ID": {"ops", "1", true}, "another group": {"ops", "", false}} {
+		t.Run(name, func(t *testing.T) {
+			intermediate, own := newTwoRestoreHistories(t, fmt.Sprintf(creationFormat, "e", "ops", test.restoredName, test.externalID),
+				`create_group {group: "staff"}`, `add_member {group: "staff" member_group: "ops" ttl {seconds: 3600}}`,
+				`add_member {group: "ops" subject: "bob" ttl {seconds: 3600}}`, `add_member {group: "ops" subject: "carol" ttl {seconds: 3600}}`)
+			runAdminWrites(intermediate, fmt.Sprintf(creationFormat, "f", "sre", "sre", test.externalID), `create_group {group: "staff"}`,
+				`remove_member {group: "sre" subject: "bob"}`, `remove_member {group: "staff" member_group: "sre"}`)
+			requireErrorText(t, replayHistory(intermediate, own), ErrOtherExportNeeded.Error())
+			own.AcceptGrantsAsRecovery()
+			isMember := func(subject, group string) bool {
+				_, isFound := own.OpenTables().Groups.FindPathAtFloor(subject, group)
+				return isFound
+			}
+			testutil.RequireEqual(t, "bob is in ops", isMember("bob", "ops"), !test.isRemoved)
+			testutil.RequireEqual(t, "carol is in ops", isMember("carol", "ops"), true)
+			testutil.RequireEqual(t, "carol is in staff", isMember("carol", "staff"), !test.isRemoved)
+		})
+	}
+}

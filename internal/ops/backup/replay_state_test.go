@@ -39,6 +39,10 @@ func (c stateCluster) ListDirectoryEntries(_ context.Context, r *pb.ListDirector
 	return c.NewReader().ListDirectoryEntries(statetest.RecoveryCaller, r)
 }
 
+func (c stateCluster) ListGroups(_ context.Context, request *pb.ListGroupsRequest) (*pb.ListGroupsResponse, error) {
+	return c.NewReader().ListGroups(statetest.RecoveryCaller, request)
+}
+
 func (c stateCluster) BatchWrite(_ context.Context, request *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
 	for _, write := range request.Writes {
 		_, operationID := writekind.GetRequest(write)

@@ -1,0 +1,69 @@
+package backup
+
+import (
+	"fmt"
+	"testing"
+
+	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/state/statetest"
+	"polaris.example/grantd/internal/state/tables"
+)
+
+func TestReplayLetsAnAdminsSuspensionFollowALostUser(t *testing.T) {
+	const suspension, deletion = `suspend_subject {subject: "dana"}`, `deprovision {kind: USER entry_id: "u"}`
+	const recreation = `put_directory_entry {entry {kind: USER entry_id: "w" name: "erin" target: "erin" external_id: "u" active: true}}`
+	rename, successor := formatNamedUserWrite("u", "fay", "fay", true, 1), formatUserWrite("v", "v", true, 0)
+	for name, test := range map[string]struct {
+		lostWrites  []string
+		isSuspended bool
+	}{
+		"suspension":                  {[]string{suspension}, true},
+		"suspension and deletion":     {[]string{suspension, deletion}, true},
+		"deletion and suspension":     {[]string{deletion, suspension}, true},
+		"suspension and rename":       {[]string{suspension, rename, deletion}, true},
+		"suspension and reuse":        {[]string{suspension, deletion, successor}, true},
+		"inactive successor":          {[]string{suspension, deletion, formatUserWrite("v", "v", false, 0)}, true},
+		"deletion":                    {[]string{deletion}, false},
+		"reinstatement":               {[]string{suspension, `reinstate_subject {subject: "dana"}`, deletion}, false},
+		"reinstatement after rename":  {[]string{suspension, rename, `reinstate_subject {subject: "fay"}`}, false},
+		"suspension of a successor":   {[]string{deletion, successor, suspension}, false},
+		"suspension of a former name": {[]string{rename, suspension}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+			runAdminWrites(lost, formatUserWrite("u", "u", true, 0))
+			runAdminWrites(lost, test.lostWrites...)
+			acceptDataLoss(own)
+			for range 2 {
+				testutil.RequireNoError(t, replayHistory(lost, own))
+			}
+			own.AcceptGrantsAsRecovery()
+			runAdminWrites(own, recreation)
+			testutil.RequireEqual(t, "erin is suspended", own.Machine.GetSummary().Access.IsSuspended("erin"), test.isSuspended)
+		})
+	}
+}
+
+func TestReplayRefusesEverySpellingOfASuspendedUserThatWasActivated(t *testing.T) {
+	putUser := func(name string, isActive bool, revision int) string {
+		return formatNamedUserWrite("u", name, name, isActive, revision)
+	}
+	for _, name := range []string{"Dana", "Erin"} {
+		writes := []string{
+			putUser(name, true, 0), fmt.Sprintf(`suspend_subject {subject: %q}`, name),
+			putUser(name, false, 1), putUser("Erin", false, 2), putUser("Erin", true, 3),
+		}
+		for sharedCount := range writes {
+			t.Run(fmt.Sprintf("%s with %d writes in the backup", name, sharedCount), func(t *testing.T) {
+				lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+					grantToAlice(f)
+					runAdminWrites(f, writes[:sharedCount]...)
+				})
+				runAdminWrites(lost, writes[sharedCount:]...)
+				recoverHistory(lost, own)
+				testutil.RequireEqual(t, "erin is refused before the loss", lost.Machine.GetSummary().Access.IsSuspendedInAnyCase("erin"), true)
+				testutil.RequireEqual(t, "erin is refused", own.Machine.GetSummary().Access.IsSuspendedInAnyCase("erin"), true)
+			})
+		}
+	}
+}
