@@ -307,7 +307,7 @@ var clockStepMutants = []mutant{
 	},
 	{
 		name:            "a step of one voter's lower bound is ignored",
-		edits:           []edit{{reportedBoundsFile, "> minBoundStep {", "> time.Hour {"}},
+		edits:           []edit{{reportedBoundsFile, "<= minBoundStep:", "<= time.Hour:"}},
 		scenario:        "TestOneVoterCorrectsTheLowerBoundsOfFour",
 		expectedFailure: `behind true time`,
 	},
@@ -316,6 +316,36 @@ var clockStepMutants = []mutant{
 		edits:           []edit{{reportedBoundsFile, "max(lowerBound, t.getConfirmedLowerBound(now))", "max(lowerBound, 0)"}},
 		scenario:        "TestTwoVotersCorrectTheLowerBoundOfASlowVoter",
 		expectedFailure: `behind true time`,
+	},
+	{
+		name:            "a voter with a baseline ignores the shared lower bound",
+		edits:           []edit{{voterBaselinesFile, "t.getConfirmedLowerBound(now)", "0"}},
+		scenario:        "TestRebootedVotersCorrectTheLowerBoundOfAFrozenBaseline",
+		expectedFailure: `behind true time`,
+	},
+	{
+		name:            "one rebooted voter confirms a fast lower bound",
+		edits:           []edit{{voterBaselinesFile, "others.count == quorumSize-1", "false"}},
+		scenario:        "TestRebootSpreadsNoLeadToVotersWithBaselines",
+		expectedFailure: `ahead of true time`,
+	},
+	{
+		name:            "every step of a lower bound counts at once",
+		edits:           []edit{{reportedBoundsFile, "s.stepCount == 1", "true"}},
+		scenario:        "TestOneFastVoterRaisesOtherLowerBoundsByAtMostOneStep",
+		expectedFailure: `ahead of true time`,
+	},
+	{
+		name:            "a long series of steps of a lower bound counts",
+		edits:           []edit{{reportedBoundsFile, "s.stepCount <= maxSeriesStepCount", "true"}},
+		scenario:        "TestOneFastVoterRaisesOtherLowerBoundsByAtMostOneStep",
+		expectedFailure: `ahead of true time`,
+	},
+	{
+		name:            "an interruption turns the gain of a lower bound into a step",
+		edits:           []edit{{reportedBoundsFile, "case r.isGaining &&", "case false &&"}},
+		scenario:        "TestInterruptedLinkSpreadsNoLeadOfAFastVoter",
+		expectedFailure: `ahead of true time`,
 	},
 	{
 		name:            "a replaced disk stores no lower bound",

@@ -112,6 +112,28 @@ func TestKnownIssueRestartSpreadsTheLowerBoundOfAFastVoter(t *testing.T) {
 	testutil.ExpectFailure(t, "ahead of true time", func() error { return s.verifyLowerBounds(s.getOthers(c1)) })
 }
 
+// The others see the same as after a freeze of their own machines.
+func TestKnownIssueFirstStepOfAFastVoterSpreads(t *testing.T) {
+	s := startOutageWithoutBaselines(t)
+	c1 := s.getMachine("c1")
+	setTimebaseRates(c1, 50)
+	s.runFor(time.Second)
+	testutil.ExpectFailure(t, "ahead of true time", func() error { return s.verifyLowerBounds(s.getOthers(c1)) })
+}
+
+// The rebooted voters inherit the second-highest lower bound, and the correct baseline of c1 then looks like a fast one.
+func TestKnownIssueTwoFreezesAndTwoRebootsInAClockOutageProlongCredentials(t *testing.T) {
+	s := startClockOutage(t)
+	s.freezeMachines(s.getMachines("b1", "b2"), 20*time.Second)
+	s.runFor(failoverTimeout)
+	s.requireLowerBounds(s.machines)
+	for _, m := range s.getMachines("a1", "a2") {
+		m.bootMachine()
+	}
+	s.runFor(failoverTimeout)
+	testutil.ExpectFailure(t, "behind true time", func() error { return s.verifyLowerBounds(s.machines) })
+}
+
 func TestKnownIssueFastCountersEndACoveredStepWhileASiteIsDown(t *testing.T) {
 	const step = 2 * time.Second
 	s := newScenario(t, Options{Seed: 1})

@@ -10,6 +10,7 @@ import (
 
 	"polaris.example/grantd/internal/replica/witness"
 	"polaris.example/grantd/internal/storage/memorykv"
+	"polaris.example/grantd/internal/wire"
 )
 
 // verifyLowerBounds returns an error unless the lower bound of each machine is near true time.
@@ -148,4 +149,81 @@ func TestAcceptedTimeLowersAnAdoptedLowerBound(t *testing.T) {
 	s.bootAll()
 	s.runFor(failoverTimeout)
 	s.requireLowerBounds(s.machines)
+}
+
+// Only b1 and b2 keep their baselines, so no two other baselines can correct either.
+func TestRebootedVotersCorrectTheLowerBoundOfAFrozenBaseline(t *testing.T) {
+	for name, test := range map[string]struct{ frozen, stopped []string }{
+		"one frozen":              {frozen: []string{"b1"}},
+		"two frozen":              {frozen: []string{"b1", "b2"}},
+		"one frozen, two stopped": {frozen: []string{"b1"}, stopped: []string{"a1", "b2"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startClockOutage(t)
+			s.rebootAfterDowntime(s.getMachines("a1", "a2", "c1"))
+			s.stopVoters(test.stopped...)
+			frozen, running := s.getMachines(test.frozen...), s.getOthers(s.getMachines(test.stopped...)...)
+			s.freezeMachines(frozen, 20*time.Second)
+			s.requireLowerBounds(running)
+			restartReplicas(frozen)
+			s.runFor(failoverTimeout)
+			s.requireLowerBounds(running)
+		})
+	}
+}
+
+func setTimebaseRates(m *machine, rate float64) {
+	m.setWitnessFault(witness.Fault{Mode: witness.ModeSilent, DriftPPM: (rate - 1) * 1e6})
+	m.setHostRate(rate)
+}
+
+// The rebooted a1 repeats the lead of a2, because it receives too few baselines to inherit them.
+func TestRebootSpreadsNoLeadToVotersWithBaselines(t *testing.T) {
+	s := startClockOutage(t)
+	s.accelerateTimebases(s.getMachine("a2"))
+	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
+		return envelope.GetLeaseReply() != nil && path.to == "a1" && path.from == "b2"
+	}
+	s.stopVoters("c1")
+	a1 := s.getMachine("a1")
+	a1.bootMachine()
+	s.runFor(failoverTimeout)
+	if lead := a1.process.node.GetTimeLowerBound().Sub(s.getTrueTime()); lead < 10*time.Second {
+		t.Fatalf("the lower bound of a1 leads by %v, expected at least 10s", lead)
+	}
+	s.requireLowerBounds(s.getMachines("b1", "b2"))
+}
+
+// At a rate of 21, only some replies gain enough for a step.
+func TestOneFastVoterRaisesOtherLowerBoundsByAtMostOneStep(t *testing.T) {
+	const maxReplyInterval = 100 * time.Millisecond
+	for _, rate := range []float64{21, 50, 1000} {
+		t.Run(fmt.Sprint(rate), func(t *testing.T) {
+			s := startOutageWithoutBaselines(t)
+			c1 := s.getMachine("c1")
+			maxLead := time.Duration(rate) * maxReplyInterval
+			for _, currentRate := range []float64{rate, 1} {
+				setTimebaseRates(c1, currentRate)
+				s.runFor(10 * time.Second)
+				for _, m := range s.getOthers(c1) {
+					if lead := m.process.node.GetTimeLowerBound().Sub(s.getTrueTime()); lead > maxLead {
+						t.Fatalf("the lower bound of %s is %v ahead of true time at rate %v, expected at most %v", m.name, lead, currentRate, maxLead)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestInterruptedLinkSpreadsNoLeadOfAFastVoter(t *testing.T) {
+	s := startOutageWithoutBaselines(t)
+	c1 := s.getMachine("c1")
+	setTimebaseRates(c1, 10)
+	s.runFor(time.Second)
+	s.network.partitionMachines([]*machine{c1}, s.getOthers(c1))
+	s.runFor(3 * time.Second)
+	setTimebaseRates(c1, 1)
+	s.network.healPartitions()
+	s.runFor(failoverTimeout)
+	s.requireLowerBounds(s.getOthers(c1))
 }

@@ -238,7 +238,12 @@ func (t *Tracker) GetLowerBound(now Reading) model.Time {
 		return max(others.lowerBounds[0], t.GetSavedLowerBound(now))
 	}
 	// Without a witness, nothing repairs the baseline after a freeze.
-	return max(t.baseline.getInterval(now).Earliest, others.lowerBounds[narrowingVoterCount-1], t.GetSavedLowerBound(now))
+	lowerBound := max(t.baseline.getInterval(now).Earliest, others.lowerBounds[narrowingVoterCount-1], t.GetSavedLowerBound(now))
+	if others.count >= quorumSize || t.local.isVoter && others.count == quorumSize-1 {
+		// A rebooted voter inherits these baselines. Until then, it can repeat the lead of one fast voter.
+		return lowerBound
+	}
+	return max(lowerBound, t.getConfirmedLowerBound(now))
 }
 
 // compareBaseline records whether the baseline in a voter's message is ahead of this replica's. No delay can feign that.
