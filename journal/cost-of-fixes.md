@@ -16,8 +16,17 @@
 | 7d7d31d | 9.7% | 2.62 | 12.7 | 127 | 96 | 78 |
 | cc7d7f3 | 0.5% | 0.75 | 3.3 | 116 | 89 | 70 |
 | 7d7d31d | 0.7% | 0.79 | 3.9 | 117 | 93 | 78 |
+| cc7d7f3 | 0.1% | 0.75 | 3.8 | 115 | 88 | 82 |
+| 9fba0b1 | 0.2% | 0.70 | 3.2 | 115 | 84 | 74 |
+| cc7d7f3 | 0.5% | 0.72 | 2.9 | 115 | 84 | 78 |
+| 9fba0b1 | 0.4% | 1.02 | 6.3 | 117 | 86 | 82 |
+| cc7d7f3 | 0.2% | 0.69 | 3.0 | 115 | 83 | 71 |
+| 9fba0b1 | 0.3% | 0.73 | 2.9 | 116 | 86 | 80 |
 
-The latencies follow the steal, and show neither a cost nor a gain. These runs have no expiry storm, and do not cover `may-freeze` without `independent_callers`. Both commits precede sync leases.
+The latencies mostly follow the steal, and show neither a cost nor a gain. These runs have no expiry storm, and do not cover `may-freeze` without `independent_callers`. 01c408a and 7d7d31d precede sync leases.
+
+The last six runs had little steal, and all used the generator of 9fba0b1. In this table, that commit's medians lie within the range of cc7d7f3, except that its revoke p99 is 1 ms higher.
+Its second run has a worse tail, which the steal does not explain: the worst second's p99 was 8.1 ms, against 1.5 to 2.1 in the other five. Three runs cannot tell whether the fixes caused that.
 
 ## Machines that can freeze
 
