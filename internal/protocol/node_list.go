@@ -88,6 +88,13 @@ func (n *Node) updateNodes() {
 	if n.member == nil && model.Time(n.syncedNodes.GetFloorUnixNanos()) > newest.floor {
 		newest = nodeList{nodes: n.syncedNodes.Nodes}
 	}
+	// A resumed member's disk can lack the keys of every voter that it could catch up from.
+	if m := n.member; m != nil && !m.hasCaughtUp && newest.floor.ToTime().Before(n.config.NodesAsOf) {
+		m.hasCaughtUp = m.leases.GetConfirmedRound() > 0 && n.summary.Index >= m.leases.GetReadIndex()
+		if !m.hasCaughtUp {
+			newest = nodeList{nodes: n.config.Nodes}
+		}
+	}
 	var nodes []*pb.Node
 	nodes, n.staging.active = n.staging.nodes.Apply(newest.nodes)
 	if !slices.Equal(nodes, n.nodes) {

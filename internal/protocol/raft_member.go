@@ -31,6 +31,8 @@ type raftMember struct {
 	accessHistory *accessVersion
 	appliedIndex  uint64
 	releasedFloor releasedFloor
+	// hasCaughtUp ends the precedence of Config.Nodes, even if the floor stays before Config.NodesAsOf.
+	hasCaughtUp bool
 
 	leases     *exchange.Exchange
 	coverage   recovery.Coverage
