@@ -86,3 +86,22 @@ func TestOffboardingEndsAMixedCaseMembershipFromFormat3(t *testing.T) {
 	groups := f.machine.GetIndex().ListGroupsByExpiry("user:Alice", testTime.Add(time.Minute), f.machine.GetSummary().GetHorizon())
 	testutil.RequireEqual(t, "membership count of user:Alice", len(groups), 0)
 }
+
+func TestAmbiguousSuspensionOfAGroupsAdministratorOrQuotaHolderNeedsADecision(t *testing.T) {
+	for addition, removal := range map[string]string{
+		`create_group {group: "team" admins {subjects: "user:bob"}}`: `remove_group_admin {group: "team" subject: "user:bob"}`,
+		`create_group {group: "old" admins {subjects: "user:bob"}}`:  `delete_group {group: "old"}`,
+		`set_quota {subject: "user:bob" limit {grant_count: 1}}`:     `set_quota {subject: "user:bob" clear_limit: true}`,
+	} {
+		for _, decision := range []string{`reinstate_subject {subject: "user:bob"}`, removal} {
+			f := newFormat3Fixture(t)
+			f.runWrite("admin", "%s", addition)
+			f.runWrite("admin", `suspend_subject {subject: "user:bob"}`)
+			f.raiseFormat()
+			f.expectResponse(http.StatusConflict, http.MethodPost, "Users", `{"userName": "bob"}`, "reinstate it first")
+			f.runWrite("admin", "%s", decision)
+			f.createResource("Users", `{"userName": "bob"}`)
+			testutil.RequireEqual(t, "the subject is reused", f.machine.GetSummary().Access.GetReuse("user:bob").Index != 0, decision == removal)
+		}
+	}
+}

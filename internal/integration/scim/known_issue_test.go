@@ -23,14 +23,13 @@ func TestKnownIssueNewHireWithTheSameExternalIDInheritsRoles(t *testing.T) {
 
 func TestKnownIssueEarlierSuspensionCountsAsAFormerUser(t *testing.T) {
 	f := newFormat3Fixture(t)
-	f.runWrite("admin", `create_group {group: "team" admins {subjects: "user:bob"}}`)
 	f.runWrite("admin", `suspend_subject {subject: "user:bob"}`)
 	f.raiseFormat()
 	f.createResource("Users", `{"userName": "bob"}`)
 	f.runWrite("admin", `reinstate_subject {subject: "user:bob"}`)
-	testutil.ExpectFailure(t, "no longer administers", func() error {
-		if f.tryWrite("user:bob", `add_member {group: "team" subject: "job" ttl {seconds: 60}}`) != "" {
-			return errors.New("the suspended person no longer administers its group")
+	testutil.ExpectFailure(t, "counts as a new user", func() error {
+		if f.machine.GetSummary().Access.GetReuse("user:bob").Index != 0 {
+			return errors.New("the suspended person counts as a new user, whose earlier credentials are refused")
 		}
 		return nil
 	})

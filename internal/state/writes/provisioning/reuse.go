@@ -110,18 +110,35 @@ func hashNewUserID(e *execution.Context, user *pb.DirectoryEntry, changesPerson 
 	return model.HashUserID(user.ExternalId)
 }
 
-// checkAmbiguousReuse refuses a reuse that would remove a role or change an entitlement, if its only evidence is an admin's suspension
+// checkAmbiguousReuse refuses a reuse that would take more than credentials from the subject, if its only evidence is an admin's suspension
 // from before Format4. That can be the suspension of user itself, or all that remains of a user that format 2 deleted.
 func checkAmbiguousReuse(e *execution.Context, user *pb.DirectoryEntry, userGeneration uint64) *apierror.Error {
 	subject := user.Target
 	if !e.HasFormat4() || e.Summary.GetDataLossTime() != 0 || e.Summary.Access.IsQuarantined() || !e.IsSuspendedByAdmin(subject, "") ||
 		e.GetSubjectHistory(subject).FormerEntryId != "" || hasFormerUserInAnyCase(e, user, userGeneration) ||
-		len(e.Summary.Access.ListBindings(subject))+len(listEntitlementsOfSubject(e, subject)) == 0 {
+		!isSubjectReferenced(e, subject) {
 		return nil
 	}
 	return apierror.NewForField(apierror.FailedPrecondition, "entry.target",
 		"an admin suspended %s before the upgrade, so it may have belonged to another user; if this is the same person, "+
-			"reinstate it first, and otherwise first remove its roles and take it out of the entitlements that name it", model.Quote(subject))
+			"reinstate it first, and otherwise first remove its roles, its own quota and its administration of groups, "+
+			"and take it out of the entitlements that name it", model.Quote(subject))
+}
+
+// isSubjectReferenced reports whether a role, an entitlement, a quota or a group's administrators name subject.
+// No index has the administrators, so it examines at most MaxExpansionStepCount groups.
+func isSubjectReferenced(e *execution.Context, subject string) bool {
+	if len(e.Summary.Access.ListBindings(subject))+len(listEntitlementsOfSubject(e, subject)) > 0 || e.Quotas.GetQuota(subject).Limit != nil {
+		return true
+	}
+	isAdministrator, groupCount, caller := false, 0, &wire.Caller{Subject: subject}
+	e.Groups.ScanGroups("", "", func(group *pb.Group) bool {
+		isAdministrator = group.DeletedIndex == 0 && e.Groups.IsListedAdministrator(caller, group)
+		groupCount++
+		return !isAdministrator && groupCount < execution.MaxExpansionStepCount
+	})
+	e.CountExpansionSteps(groupCount)
+	return isAdministrator
 }
 
 func removeRoles(e *execution.Context, subject string) {
