@@ -51,6 +51,8 @@ type lostHistory struct {
 	retentionSequence uint64
 	// nodesByName has the last version of each changed node, or nil after its removal.
 	nodesByName map[string]*pb.Node
+	// keepsNodeKeys is true, by name, for a node none of whose lost changes altered its keys.
+	keepsNodeKeys map[string]bool
 	// earlierNodeKeys has the keys of the entries that a lost change replaced.
 	earlierNodeKeys [][]byte
 	imports         lostImports
@@ -72,6 +74,7 @@ func newLostHistory() *lostHistory {
 		suspendedUsers:  map[string]*pb.DirectoryEntry{},
 		lastVersions:    map[uint64]lastVersion{},
 		nodesByName:     map[string]*pb.Node{},
+		keepsNodeKeys:   map[string]bool{},
 		imports:         newLostImports(),
 
 		isSuspendedByAdmin:         map[string]bool{},

@@ -20,7 +20,9 @@ const disconnectionDelay = 2 * time.Second
 func (h *lostHistory) addNodeChange(request *pb.PutNodeRequest) {
 	name := request.GetNode().GetName()
 	h.earlierNodeKeys = append(h.earlierNodeKeys, slices.Concat(listKeys(h.nodesByName[name]), listKeys(request.GetExpectedNode()))...)
-	h.nodesByName[name] = request.GetNode()
+	keepsKeys := request.ExpectedNode != nil && slices.EqualFunc(listKeys(request.Node), listKeys(request.ExpectedNode), bytes.Equal)
+	_, wasChanged := h.nodesByName[name]
+	h.nodesByName[name], h.keepsNodeKeys[name] = request.GetNode(), keepsKeys && (!wasChanged || h.keepsNodeKeys[name])
 }
 
 func (h *ownHistory) addNodeChange(request *pb.PutNodeRequest) {
@@ -88,7 +90,7 @@ func (r *replay) retireVoterKeys(ctx context.Context) error {
 	for _, status := range r.status.GetNodes() {
 		node := membership.GetCommittedNode(status)
 		switch outdatedKeys := r.listOutdatedKeys(node); {
-		case !node.GetVoter() || len(outdatedKeys) == 0:
+		case !node.GetVoter() || len(outdatedKeys) == 0 || r.lost.keepsNodeKeys[node.Name] && !r.lost.hasDataLoss:
 		case !slices.ContainsFunc(outdatedKeys, newKeyMatcher(r.lost.earlierNodeKeys)):
 			// A restore can have given the voter keys that are newer than the export.
 			r.failures = append(r.failures, fmt.Errorf(

@@ -123,3 +123,16 @@ func TestChangesAfterTheLossHideNoRetiredKey(t *testing.T) {
 		})
 	}
 }
+
+func TestReplayAcceptsNewerKeysOfAVoterWhoseLostChangeKeptItsKeys(t *testing.T) {
+	lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+	original := membership.FindNode(lost.Machine.GetSummary().Nodes, "b1")
+	moved := proto.CloneOf(original)
+	moved.PeerAddress = "moved:1"
+	write := lost.NewPutNode(moved)
+	write.GetPutNode().ExpectedNode = original
+	lost.ExpectWrite("admin", write, statetest.Succeeded)
+	own.ExpectWrite("admin", own.NewPutNode(statetest.NewNode("b1", true, 9)), statetest.Succeeded)
+	acceptDataLoss(own)
+	testutil.RequireNoError(t, replayHistory(lost, own))
+}
