@@ -8,5 +8,6 @@
   sets, and keeps the old behavior until it ends.
 - **Remains:** such a delegation is stored with the same bytes as one that named its actions, so ending it would end those too. Apply therefore has no exact fix, because the audit archive, which has the request, is not replicated.
   A command could search the archive and revoke those delegations. It was not built. It would miss those whose record has left the archive, and a revoke also ends the actions that remain in the set.
+- **Failed attempt:** at each removal, revoking every delegation without recorded sets that has all of the set's actions. It fixed the test, but also revoked a delegation that had named `read` and `write` itself, and it read every grant in one apply.
 - **Rejected:** refusing a set that the root does not name. It breaks documented use, and misses a root that also has the action through another set.
 - **Tests:** `TestDelegationLosesWhatLeavesItsOwnSet`; `TestKnownIssueDelegationOfFormat3KeepsARemovedAction` is expected to fail.

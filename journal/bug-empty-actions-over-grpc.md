@@ -5,5 +5,6 @@
 - **Cause:** protobuf encodes an empty list or string as no bytes.
 - **Why it stays, as a trade-off:** the mistaken request is byte for byte the documented one for the whole entitlement, which every released SDK and command line sends. Any rule of the server gives both one answer.
   Requiring a new field for the whole entitlement would fix it. That was not built, because it would refuse those clients' requests, break-glass included, from the upgrade on. An optional field would not change what the mistaken caller sends.
+- **Failed attempt:** refusing a request that names an entitlement and no action. It fixed the test, but refused the request for the whole entitlement too, so 45 other tests of elevation failed.
 - **Extent:** the caller may request those actions anyway, and the result and the approvers show them. JSON, the flags and the SDK can see the difference, and refuse the empty list.
 - **Test:** `TestKnownIssueEmptyActionsOverProtobufRequestEverything` is expected to fail.

@@ -5,4 +5,5 @@
 - **Cause:** the replay repeated the suspension without an entry that had the external ID.
 - **Fix:** it creates and deletes such an entry for each lost user whose admin's suspension had not ended. Any suspension whose reason is not exactly `SCIM` counts as an admin's.
 - **Cost:** two queries and two sequential writes for each such user. Its subject counts as reused from the replay on, instead of from the push.
-- **Test:** `TestReplayLetsAnAdminsSuspensionFollowALostUser`.
+- **Regression of the first version:** that entry counted as the record of a former user, so a longer export no longer refused the other spellings of its name. The tester's fuzzer found that.
+- **Tests:** `TestReplayLetsAnAdminsSuspensionFollowALostUser`, `TestReplayOfALongerExportRefusesEverySpellingOfASuspendedUsersFormerName`.

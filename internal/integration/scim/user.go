@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model/apierror"
 )
 
 // userStore keeps userName, externalId and active. Names and addresses would stay in the audit log, so it drops them.
@@ -23,8 +24,21 @@ func (s userStore) createEntry(ctx context.Context, u *update) (*pb.DirectoryEnt
 	err := s.api.putEntry(ctx, user, u.arrival.minIndex)
 	if isOvertaken(err) {
 		return nil, errUnknownOrder
+	} else if isRefusalOf(err, apierror.FailedPrecondition, "entry") {
+		return s.completeRecreatedUser(ctx, user, u, err)
 	}
 	return user, err
+}
+
+// completeRecreatedUser applies a creation to the entry that replay-audit has created for the same person, or else returns conflict.
+func (s userStore) completeRecreatedUser(
+	ctx context.Context, user *pb.DirectoryEntry, u *update, conflict error,
+) (*pb.DirectoryEntry, error) {
+	existing, err := s.api.findEntries(ctx, user.Kind, pb.DirectoryEntry_TARGET, user.Target)
+	if len(existing) == 0 || !existing[0].Incomplete || !existing[0].Active || existing[0].ExternalId != user.ExternalId {
+		return nil, cmp.Or(err, conflict)
+	}
+	return s.updateEntry(ctx, existing[0], u)
 }
 
 // updateEntry takes one write. A deactivation is a write of its own before that, so no other attribute can prevent it.
@@ -61,6 +75,7 @@ func (s userStore) updateEntry(ctx context.Context, user *pb.DirectoryEntry, u *
 
 func (s userStore) setFields(user *pb.DirectoryEntry, u *update) error {
 	u.setFields(user)
+	user.Incomplete = false
 	attribute, value := "userName", user.Name
 	if s.options.UsesExternalID && user.Name != "" {
 		attribute, value = "externalId", user.ExternalId

@@ -39,3 +39,15 @@ func TestKnownIssueRenameThatNoExportHasGivesANewGroupOldGrants(t *testing.T) {
 		return nil
 	})
 }
+
+func TestKnownIssueReplayInFormat3ForgetsAnActiveUser(t *testing.T) {
+	lost, own := newForkedHistories(t, tables.Format3, grantToAlice)
+	runAdminWrites(lost, formatUserWrite("u", "1", true, 0))
+	recoverHistory(lost, own)
+	testutil.ExpectFailure(t, "cannot offboard", func() error {
+		if describeUsers(own) == "" {
+			return errors.New("the provider cannot offboard the user")
+		}
+		return nil
+	})
+}

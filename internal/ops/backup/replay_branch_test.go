@@ -75,7 +75,7 @@ func (c evictingCluster) ExportAudit(ctx context.Context, request *pb.ExportAudi
 }
 
 func TestReplayFindsAForkAmongEvictedRecords(t *testing.T) {
-	original, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+	_, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
 		grantToAlice(f)
 		runAdminWrites(f, formatUserWrite("u", "1", true, 0))
 		for range 20 {
@@ -85,7 +85,8 @@ func TestReplayFindsAForkAmongEvictedRecords(t *testing.T) {
 	cluster := evictingCluster{stateCluster{own}, own.Machine.GetSummary().GetLastAuditSequence()}
 	acceptDataLoss(own)
 	intermediate, _ := newForkedHistories(t, tables.LatestFormat, grantToAlice)
-	recoverHistory(original, intermediate)
+	acceptDataLoss(intermediate)
+	intermediate.AcceptGrantsAsRecovery()
 	runAdminWrites(intermediate, `revoke_subject {subject: "alice"}`,
 		formatUserWrite("v", "1", true, 0), formatUserWrite("v", "1", false, 1))
 	_, err := ReplayAudit(t.Context(), cluster, exportHistory(intermediate))

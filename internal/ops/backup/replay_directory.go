@@ -63,6 +63,13 @@ func (r *replay) listDeactivations(ctx context.Context) (writes []*pb.Write, err
 			versionsByID[version.EntryId] = append(versionsByID[version.EntryId], version)
 		}
 	}
+	for _, user := range r.listActiveUsers() {
+		// An earlier run has created this user from the same version or a later one.
+		if hash := hashEntry(user); r.own.renamePositions[hash] > r.lost.lastVersions[hash].position ||
+			r.own.executedWrites[newWriteKey(newEntryReplacement(user))] {
+			delete(versionsByID, user.EntryId)
+		}
+	}
 	users, err := r.findEntries(ctx, pb.DirectoryEntry_USER, slices.Sorted(maps.Keys(versionsByID))...)
 	if err != nil {
 		return nil, err
@@ -188,6 +195,8 @@ func (r *replay) listFormerUsers(ctx context.Context) (writes []*pb.Write, err e
 	if err := r.addSubjectsOfRenamedUsers(ctx, releasedSubjects, offboardedUsers); err != nil {
 		return nil, err
 	}
+	maps.Copy(releasedSubjects, r.own.provisionedSubjects) // An interrupted run may have left their entries.
+	delete(releasedSubjects, "")
 	delete(releasedSubjects, r.own.recoverySubject)
 	users, err := r.findByAttribute(ctx, pb.DirectoryEntry_USER, pb.DirectoryEntry_TARGET, slices.Sorted(maps.Keys(releasedSubjects))...)
 	usersBySubject := map[string]*pb.DirectoryEntry{}

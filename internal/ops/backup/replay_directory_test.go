@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"slices"
@@ -198,9 +199,13 @@ func TestReplayFreesTheFormerNameOfAUserThatKeptItsSubject(t *testing.T) {
 			}
 			return description
 		}
-		testutil.RequireEqual(t, "users", describeNames(), "1=d,true 2=a,false 3=c,true ")
+		expected := "1=d,true 2=a,false 3=c,true "
+		if format >= tables.Format4 {
+			expected += "4=b,true "
+		}
+		testutil.RequireEqual(t, "users", describeNames(), expected)
 		testutil.RequireNoError(t, replayHistory(lost, own))
-		testutil.RequireEqual(t, "users after a second replay", describeNames(), "1=d,true 2=a,false 3=c,true ")
+		testutil.RequireEqual(t, "users after a second replay", describeNames(), expected)
 		own.AcceptGrantsAsRecovery()
 		own.ExpectCheck("id-1", "docs/a", pb.Reason_ALLOWED)
 		own.ExpectCheck("id-2", "docs/a", pb.Reason_REVOKED)
@@ -347,4 +352,26 @@ func TestReplayRefusesEverySpellingOfARenamedSuspendedUser(t *testing.T) {
 			})
 		}
 	}
+}
+
+// formerUserKeepingCluster fails at the batch that would delete the entry of a former user.
+type formerUserKeepingCluster struct{ stateCluster }
+
+func (c formerUserKeepingCluster) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
+	if strings.HasPrefix(request.Writes[0].GetDeprovision().GetEntryId(), formerEntryIDPrefix) {
+		return nil, context.Canceled
+	}
+	return c.stateCluster.BatchWrite(ctx, request)
+}
+
+func TestReplayDeletesTheEntryOfAFormerUserThatAnInterruptedRunLeft(t *testing.T) {
+	lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+		runAdminWrites(f, formatNamedUserWrite("u", "dana", "dana", true, 0))
+	})
+	runAdminWrites(lost, formatNamedUserWrite("u", "erin", "erin", false, 1), formatNamedUserWrite("v", "dana", "dana", true, 0))
+	acceptDataLoss(own)
+	_, err := ReplayAudit(t.Context(), formerUserKeepingCluster{stateCluster{own}}, exportHistory(lost))
+	requireErrorText(t, err, "run it again")
+	testutil.RequireNoError(t, replayHistory(lost, own))
+	testutil.RequireEqual(t, "users", describeUsers(own), "")
 }

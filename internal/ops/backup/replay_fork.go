@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -60,7 +61,7 @@ type ownHistory struct {
 	hasDataLoss         bool
 	clusterID           string
 	creationsBeforeLoss []*pb.AuditEvent
-	// entriesBeforeLoss has, by hashEntry, the SCIM entries that those records wrote.
+	// entriesBeforeLoss has, by hashEntry, the SCIM entries that those records wrote, and the users that recreateActiveUsers has added.
 	entriesBeforeLoss map[uint64]*pb.DirectoryEntry
 	// hasGap is true if the cluster has evicted some of those records.
 	hasGap bool
@@ -72,6 +73,8 @@ type ownHistory struct {
 	// provisionedSubjects have had a user since the loss, so the cluster has that user or has recorded it as the former one.
 	provisionedSubjects map[string]bool
 	reinstatedSubjects  map[string]bool
+	// hadSuspension is like that of lostHistory.
+	hadSuspension map[string]bool
 	// renamePositions has, by hashEntry, the latest position in a receipt.
 	renamePositions map[uint64]uint64
 	// addedNodeKeys were given to a node since the loss.
@@ -93,7 +96,7 @@ func newOwnHistory() ownHistory {
 	return ownHistory{
 		executedWrites: map[writeKey]bool{}, changedEntryIDs: map[string]bool{}, changedNodeNames: map[string]bool{},
 		provisionedSubjects: map[string]bool{}, renamePositions: map[uint64]uint64{}, entriesBeforeLoss: map[uint64]*pb.DirectoryEntry{},
-		reinstatedSubjects: map[string]bool{},
+		reinstatedSubjects: map[string]bool{}, hadSuspension: map[string]bool{},
 	}
 }
 
@@ -132,7 +135,8 @@ func (h *ownHistory) addRecord(record *pb.AuditRecord) {
 			h.creationsBeforeLoss = append(h.creationsBeforeLoss, event)
 		}
 		entry := event.GetWrite().GetPutDirectoryEntry().GetEntry()
-		if !h.hasDataLoss && event.ErrorReason == "" && entry != nil {
+		isRecreated := entry.GetKind() == pb.DirectoryEntry_USER && entry.Incomplete
+		if (!h.hasDataLoss || isRecreated) && event.ErrorReason == "" && entry != nil {
 			h.entriesBeforeLoss[hashEntry(entry)] = entry
 		}
 	}
@@ -144,9 +148,11 @@ func (h *ownHistory) addEventAfterLoss(event *pb.AuditEvent) {
 		h.executedWrites[newWriteKey(write)] = true
 	}
 	h.addReimport(event)
+	h.hadSuspension[getSuspensionSubject(write)] = true
 	kind := cmp.Or(write.GetPutDirectoryEntry().GetEntry().GetKind(),
 		write.GetDeprovision().GetKind(), write.GetDeleteDirectoryEntry().GetKind())
-	if event.ErrorReason == "" && kind == pb.DirectoryEntry_USER {
+	entryID := cmp.Or(write.GetPutDirectoryEntry().GetEntry().GetEntryId(), write.GetDeprovision().GetEntryId())
+	if event.ErrorReason == "" && kind == pb.DirectoryEntry_USER && !strings.HasPrefix(entryID, linkEntryIDPrefix) {
 		h.provisionedSubjects[event.GetChange().GetSubject()] = true
 	}
 	switch {

@@ -47,7 +47,7 @@ func (r *replay) listHandovers(ctx context.Context) (writes []*pb.Write, err err
 		}
 		if len(present) == 0 && r.beginRename(entry) {
 			entry = proto.CloneOf(r.lost.lastVersions[hashEntry(entry)].DirectoryEntry)
-			entry.Target, entry.Revision, entry.Incomplete = group, 0, false
+			entry.Target, entry.Revision, entry.Incomplete = group, 0, r.getClusterFormat() >= tables.Format3
 			writes = append(writes, newEntryReplacement(entry))
 		}
 	}

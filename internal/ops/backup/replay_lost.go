@@ -42,6 +42,8 @@ type lostHistory struct {
 	isSuspendedByAdmin map[string]bool
 	// suspendedUsersByExternalID has each person's last version under an admin's suspension that no reinstatement has ended.
 	suspendedUsersByExternalID, lastUsersBySubject map[string]*pb.DirectoryEntry
+	// hadSuspension has, in lowercase, each subject that was suspended or reinstated.
+	hadSuspension map[string]bool
 	// These are by the name of a stored group.
 	createdEntriesByGroup map[string]*pb.DirectoryEntry
 	adminsByCreatedGroup  map[string]*pb.Principals
@@ -75,6 +77,7 @@ func newLostHistory() *lostHistory {
 		lastVersions:    map[uint64]lastVersion{},
 		nodesByName:     map[string]*pb.Node{},
 		keepsNodeKeys:   map[string]bool{},
+		hadSuspension:   map[string]bool{},
 		imports:         newLostImports(),
 
 		isSuspendedByAdmin:         map[string]bool{},
@@ -118,6 +121,7 @@ func (h *lostHistory) addEvent(event *pb.AuditEvent) {
 	if entry := write.GetPutDirectoryEntry().GetEntry(); entry != nil {
 		h.addVersion(entry)
 	}
+	h.hadSuspension[getSuspensionSubject(write)] = true
 	h.trackSuspensions(event)
 	h.trackStoredGroups(event)
 	switch entry, added := write.GetPutDirectoryEntry().GetEntry(), write.GetAddRole(); {

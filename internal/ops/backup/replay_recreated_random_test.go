@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -75,8 +76,18 @@ func (p *providerModel) changeEntries(clusters ...*statetest.Fixture) {
 	}
 }
 
+// recreationDroppingCluster leaves the lost users to the push, as the replay of an earlier release does.
+type recreationDroppingCluster struct{ stateCluster }
+
+func (c recreationDroppingCluster) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
+	if request.Writes[0].GetPutDirectoryEntry().GetEntry().GetIncomplete() {
+		return &pb.BatchWriteResponse{}, nil
+	}
+	return c.stateCluster.BatchWrite(ctx, request)
+}
+
 // runTwoRestores returns the exporting clusters in chronological order, and the one that was restored from the newer backup.
-func (p *providerModel) runTwoRestores(t *testing.T) (original, intermediate, own *statetest.Fixture) {
+func (p *providerModel) runTwoRestores(t *testing.T, recreatesUsers bool) (original, intermediate, own *statetest.Fixture) {
 	original, own = newForkedHistories(t, tables.LatestFormat, grantToAlice)
 	intermediate, _ = newForkedHistories(t, tables.LatestFormat, grantToAlice)
 	p.changeEntries(original, own, intermediate)
@@ -84,7 +95,14 @@ func (p *providerModel) runTwoRestores(t *testing.T) (original, intermediate, ow
 	grantToAlice(own)
 	p.changeEntries(original, own)
 	p.changeEntries(original)
-	recoverHistory(original, intermediate)
+	var cluster Cluster = stateCluster{intermediate}
+	if !recreatesUsers {
+		cluster = recreationDroppingCluster{stateCluster{intermediate}}
+	}
+	acceptDataLoss(intermediate)
+	_, err := ReplayAudit(t.Context(), cluster, exportHistory(original))
+	testutil.RequireNoError(t, err)
+	intermediate.AcceptGrantsAsRecovery()
 	t.Log("restored the older backup")
 	for _, externalID := range slices.Sorted(maps.Keys(p.namesByExternalID)) {
 		p.pushEntry(externalID, intermediate)
@@ -105,7 +123,7 @@ func TestNoEntryKeepsAFormerNameAfterTwoRestores(t *testing.T) {
 			t.Run(fmt.Sprint(kind, seed), func(t *testing.T) {
 				t.Parallel()
 				provider := &providerModel{kind: kind, random: rand.New(rand.NewPCG(seed/2, 0)), namesByExternalID: map[string]string{}}
-				original, intermediate, own := provider.runTwoRestores(t)
+				original, intermediate, own := provider.runTwoRestores(t, seed%4 < 2)
 				restored := provider.listEntries(own)
 				if seed%2 == 1 {
 					requireErrorText(t, replayHistory(intermediate, own), "this export must be the last")

@@ -11,13 +11,15 @@ import (
 )
 
 // newTwoRestoreHistories returns a cluster restored from a backup before newerWrites, and one from a backup after them.
+// The first has run no replay, so it lacks their entries.
 func newTwoRestoreHistories(t *testing.T, newerWrites ...string) (intermediate, own *statetest.Fixture) {
-	original, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+	_, own = newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
 		grantToAlice(f)
 		runAdminWrites(f, newerWrites...)
 	})
 	intermediate, _ = newForkedHistories(t, tables.LatestFormat, grantToAlice)
-	recoverHistory(original, intermediate)
+	acceptDataLoss(intermediate)
+	intermediate.AcceptGrantsAsRecovery()
 	acceptDataLoss(own)
 	return intermediate, own
 }
@@ -38,7 +40,7 @@ func TestReplayOffboardsAUserThatWasRecreatedUnderAnotherID(t *testing.T) {
 		"deactivation in another case": {[]string{putUser("v", "Dana", true, 0), putUser("v", "Dana", false, 1)}, "Dana active=false"},
 		"deletion":                     {[]string{creation, deletion}, ""},
 		"deletion and reuse":           {[]string{creation, deletion, putUser("w", "dana", true, 0)}, ""},
-		"rename":                       {[]string{creation, putUser("v", "erin", true, 1)}, ""},
+		"rename":                       {[]string{creation, putUser("v", "erin", true, 1)}, "erin active=true"},
 		"deletion of another user":     {[]string{putUser("v", "erin", true, 0), deletion}, "dana active=true"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -53,8 +55,13 @@ func TestReplayOffboardsAUserThatWasRecreatedUnderAnotherID(t *testing.T) {
 }
 
 func TestReplayKeepsTheSuccessorOfAFormerUserThatAnotherReplayRecorded(t *testing.T) {
-	intermediate, own := newTwoRestoreHistories(t,
-		formatUserWrite("u", "1", true, 0), `deprovision {kind: USER entry_id: "u"}`, formatUserWrite("v", "2", true, 0))
+	original, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+		grantToAlice(f)
+		runAdminWrites(f, formatUserWrite("u", "1", true, 0), `deprovision {kind: USER entry_id: "u"}`, formatUserWrite("v", "2", true, 0))
+	})
+	intermediate, _ := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+	recoverHistory(original, intermediate)
+	acceptDataLoss(own)
 	runAdminWrites(intermediate, formatUserWrite("w", "2", true, 0))
 	requireErrorText(t, replayHistory(intermediate, own), ErrOtherExportNeeded.Error())
 	testutil.RequireEqual(t, "users", describeUsers(own), "dana active=true")

@@ -272,8 +272,9 @@ func TestReplayRemembersAFormerUserThatTheBackupLacks(t *testing.T) {
 	lost.RunWrite("scim", `deprovision {kind: USER entry_id: "u"}`)
 	lost.RunWrite("scim", statetest.PutUserFormat, "w", "erin", 0)
 	recoverHistory(lost, own)
+	own.RunWrite("admin", statetest.PutUserFormat, "new", "dana", 0)
+	own.RunWrite("admin", statetest.PutUserFormat, "w", "erin", 1)
 	for subject, isReuse := range map[string]bool{"dana": true, "erin": false} {
-		own.RunWrite("admin", statetest.PutUserFormat, "new-"+subject, subject, 0)
 		testutil.RequireEqual(t, subject+" is reused", own.Machine.GetSummary().Access.GetReuse(subject).Index != 0, isReuse)
 	}
 }

@@ -14,6 +14,9 @@ import (
 // scimReason is the reason of the suspensions that SCIM makes, and can lift.
 const scimReason = "SCIM"
 
+// linkEntryIDPrefix starts the IDs of the entries that linkSuspensionsToUsers creates. They refuse no other spelling.
+const linkEntryIDPrefix = formerEntryIDPrefix + "link-"
+
 // trackSuspendedPerson records user, which may be nil or outdated, if an admin has suspended its subject.
 func (h *lostHistory) trackSuspendedPerson(user *pb.DirectoryEntry) {
 	if user.GetExternalId() != "" && h.isSuspendedByAdmin[user.Target] && h.lastVersions[hashEntry(user)].DirectoryEntry == user {
@@ -45,7 +48,7 @@ func (r *replay) linkSuspensionsToUsers(ctx context.Context) error {
 
 // listLinkWrites returns nothing if another entry has the subject or the external ID of user.
 func (r *replay) listLinkWrites(ctx context.Context, user *pb.DirectoryEntry) ([]*pb.Write, error) {
-	entryID := fmt.Sprintf("%s%x", formerEntryIDPrefix, sha256.Sum256([]byte("external ID "+user.ExternalId)))
+	entryID := fmt.Sprintf("%s%x", linkEntryIDPrefix, sha256.Sum256([]byte(user.ExternalId)))
 	entry := &pb.DirectoryEntry{Kind: user.Kind, EntryId: entryID, Name: entryID, Target: user.Target, ExternalId: user.ExternalId}
 	creation, deletion := newEntryReplacement(entry), newUserDeprovision(entryID, false)
 	present, err := r.findByAttribute(ctx, user.Kind, pb.DirectoryEntry_EXTERNAL_ID, user.ExternalId)

@@ -67,3 +67,13 @@ func TestReplayRefusesEverySpellingOfASuspendedUserThatWasActivated(t *testing.T
 		}
 	}
 }
+
+func TestReplayOfALongerExportRefusesEverySpellingOfASuspendedUsersFormerName(t *testing.T) {
+	lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+	runAdminWrites(lost, formatNamedUserWrite("u", "dana", "dana", true, 0), `suspend_subject {subject: "dana"}`)
+	acceptDataLoss(own)
+	testutil.RequireNoError(t, replayHistory(lost, own))
+	runAdminWrites(lost, formatNamedUserWrite("u", "erin", "erin", true, 1))
+	testutil.RequireNoError(t, replayHistory(lost, own))
+	testutil.RequireEqual(t, "Dana is refused", own.Machine.GetSummary().Access.IsSuspendedInAnyCase("Dana"), true)
+}
