@@ -25,6 +25,8 @@ type campaign struct {
 	requests []*raftpb.Message
 	// These are the latest terms in which a voter refused its vote, and in which that ended the campaign.
 	refusedTerm, repeatedTerm uint64
+	// contestedTerm is the latest term in which this voter refused its own vote.
+	contestedTerm uint64
 	// stalledRoundCount counts the consecutive rounds with exactly three votes.
 	stalledRoundCount int
 }
@@ -101,12 +103,14 @@ func (m *raftMember) stepVotes(votes *synclease.Votes, endorsement membership.En
 	}
 }
 
-// observeOutgoing records the messages that count toward this node's own quorums.
+// observeOutgoing records the messages that count toward this node's own quorums, and its refusals of a vote.
 func (m *raftMember) observeOutgoing(message *raftpb.Message) {
 	switch c := m.consensus; {
 	case message.GetType() == raftpb.MsgVote:
 		isOutdated := func(request *raftpb.Message) bool { return request.GetTerm() != message.GetTerm() }
 		c.campaign.requests = append(slices.DeleteFunc(c.campaign.requests, isOutdated), message)
+	case message.GetType() == raftpb.MsgVoteResp && message.GetReject():
+		c.campaign.contestedTerm = message.GetTerm()
 	case message.GetType() == raftpb.MsgAppResp && message.GetTo() == m.raftID && m.isLeader() && message.GetTerm() == c.leader.Term:
 		c.acknowledgements.RecordIndex(m.raftID, message.GetIndex(), m.getEndorsements().Write)
 	}
