@@ -18,6 +18,9 @@ import (
 // voteRoundCount is how long a candidate waits for a fourth vote before it asks for a pin.
 const voteRoundCount = 3
 
+// yieldRoundCount is how long a candidate waits for the campaign of a voter that has refused it.
+const yieldRoundCount = 3 * voteRoundCount
+
 // campaign is a candidate's state. A pre-vote needs only the endorsement of reads, so that the election can start before the pin.
 type campaign struct {
 	preVotes, votes synclease.Votes
@@ -214,6 +217,10 @@ func (m *raftMember) advanceCampaign() (voted synclease.Voters) {
 	}
 	// After a split vote, a second campaign gets a fourth vote, and excludes no healthy voter.
 	if c.campaign.refusedTerm == c.leader.Term && c.leader.Term > c.campaign.repeatedTerm+1 {
+		// Without a known rival, the refusal can be that of a longer log, whose own campaign must not meet this one.
+		if c.campaign.contestedTerm != c.leader.Term && c.campaign.stalledRoundCount < yieldRoundCount {
+			return 0
+		}
 		c.campaign.repeatedTerm = c.leader.Term
 		m.runElectionAction(election.Campaign)
 		return 0

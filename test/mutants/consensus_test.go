@@ -97,6 +97,18 @@ var consensusMutants = []mutant{
 		expectedFailure: `waiting for a commit`,
 	},
 	{
+		name:            "backoff after a refused vote",
+		edits:           []edit{{"protocol/consensus.go", "c.campaign.contestedTerm == c.leader.Term ||", ""}},
+		scenario:        "TestVoterThatRefusedAVoteCampaignsWithoutBackoff",
+		expectedFailure: `a1 does not lead`,
+	},
+	{
+		name:            "repeated campaign meets that of a longer log",
+		edits:           []edit{{"protocol/endorsed_raft.go", "= 3 * voteRoundCount", "= 0"}},
+		scenario:        "TestRepeatedCampaignYieldsToALongerLog",
+		expectedFailure: `expected a1 in term`,
+	},
+	{
 		name:            "cold start times out during a sync",
 		edits:           []edit{{"protocol/recovery/coldstart.go", "&& status.Offer == nil", "&& false"}},
 		scenario:        "TestColdStartOutlastsOneFault",

@@ -9,14 +9,19 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
-func TestSplitVoteIsRepeatedWithoutBackoff(t *testing.T) {
-	s := newScenario(t, Options{Seed: 1})
+// isolateLeaderAfterAppend leaves follower with a longer log than the other voters, so that it refuses each of them its vote.
+func (s scenario) isolateLeaderAfterAppend(follower *machine) {
 	leader := s.getLeader()
-	voters, firstTerm := s.getOthers(leader), leader.getStatus().Term
-	refuser := voters[0]
-	// A longer log makes a voter refuse each vote, as a rival does in a split vote.
-	s.network.partitionMachines([]*machine{leader}, voters[1:])
+	s.network.partitionMachines([]*machine{leader}, s.getOthers(leader, follower))
 	s.clients.sendWrite(leader, adminSubject, s.newPutOfC1(1), ignoreWrite)
+	s.runFor(100 * time.Millisecond)
+	s.network.partitionMachines([]*machine{leader}, []*machine{follower})
+}
+
+func TestVoterThatRefusedAVoteCampaignsWithoutBackoff(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1})
+	refuser, firstTerm := s.getMachine("a1"), s.getLeader().getStatus().Term
+	s.isolateLeaderAfterAppend(refuser)
 	mayWin := false
 	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
 		if envelope.GetRaft() == nil || mayWin && path.to == refuser.name {
@@ -25,8 +30,6 @@ func TestSplitVoteIsRepeatedWithoutBackoff(t *testing.T) {
 		kind := s.decodeRaftMessage(envelope).GetType()
 		return kind == raftpb.MsgVoteResp || kind == raftpb.MsgPreVoteResp && path.to == refuser.name
 	}
-	s.runFor(100 * time.Millisecond)
-	leader.crashProcess()
 	if !s.runUntil(time.Minute, func() bool { return refuser.getStatus().Term >= firstTerm+6 }) {
 		t.Fatal("fewer than six elections have failed")
 	}
@@ -35,4 +38,25 @@ func TestSplitVoteIsRepeatedWithoutBackoff(t *testing.T) {
 	if !s.runUntil(2*time.Second, refuser.isLeader) {
 		t.Errorf("%s does not lead 2.5 s after it refused a vote", refuser.name)
 	}
+}
+
+func TestRepeatedCampaignYieldsToALongerLog(t *testing.T) {
+	runWithSeveralSeeds(t, func(t *testing.T, seed uint64) {
+		s := newScenario(t, Options{Seed: seed, MayFreeze: true})
+		refuser, candidate, firstTerm := s.getMachine("a1"), s.getMachine("c1"), s.getLeader().getStatus().Term
+		s.isolateLeaderAfterAppend(refuser)
+		// Only c1 may campaign in the next term, and only c1 and a1 in later ones.
+		s.network.intercept = func(path link, envelope *wire.Envelope) bool {
+			if envelope.GetRaft() == nil || path.from == candidate.name {
+				return false
+			}
+			message := s.decodeRaftMessage(envelope)
+			return message.GetType() == raftpb.MsgPreVote && (path.from != refuser.name || message.GetTerm() == firstTerm+1)
+		}
+		s.requireCondition("the campaign of c1", func() bool { return refuser.getStatus().Term > firstTerm })
+		s.requireCondition("a leader", func() bool { return refuser.getStatus().Leader != "" })
+		if status := refuser.getStatus(); status.Leader != refuser.name || status.Term != firstTerm+2 {
+			t.Errorf("%s leads term %d, expected a1 in term %d", status.Leader, status.Term, firstTerm+2)
+		}
+	})
 }
