@@ -15,6 +15,8 @@ const (
 	batchCheckDelayPerItem = 10 * time.Microsecond
 	// maxExplainedCount bounds the concurrent Explain calls of one batch.
 	maxExplainedCount = 256
+	// maxRepeatableRoundCount bounds the rounds of Explain calls in which a stalled call is repeated, so that the batch ends.
+	maxRepeatableRoundCount = 3
 )
 
 // batchEntry is one query of a batch with its latest decision, which was made at sentAt or later.
@@ -31,8 +33,8 @@ type batchClock struct {
 	mutex sync.Mutex
 	// reference is the allow that gives the lowest upper bound on the cluster's time.
 	reference allow
-	// isPrecise is true once an allow has arrived within slowCallDelay.
-	isPrecise bool
+	// minDuration is that of the fastest call that has allowed.
+	minDuration time.Duration
 }
 
 // recordDecision returns a lower bound on readClock at decision.Latest, which is at least sentAt.
@@ -42,12 +44,23 @@ func (b *batchClock) recordDecision(decision Decision, sentAt, receivedAt time.D
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.isPrecise = b.isPrecise || receivedAt-sentAt <= slowCallDelay
+	if !b.reference.Allowed || receivedAt-sentAt < b.minDuration {
+		b.minDuration = receivedAt - sentAt
+	}
 	next := allow{Decision: decision, sentAt: sentAt}
 	if next.inheritClock(&b.reference, receivedAt); next.minDelay == 0 {
 		b.reference = next
 	}
 	return min(sentAt+next.minDelay, receivedAt)
+}
+
+// isRepeatable reports whether the result of an Explain call that took duration is requested again once it may have expired.
+// A renewal can have overtaken it. After the first round, a call that is about as slow as the fastest one has not stalled.
+func (b *batchClock) isRepeatable(duration time.Duration, roundIndex int) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	hasStalled := roundIndex == 0 || duration > b.minDuration+failedStallDuration
+	return duration > slowCallDelay && hasStalled && roundIndex < maxRepeatableRoundCount
 }
 
 // BatchCheck decides up to 10,000 queries in one call and returns the decisions in
@@ -62,7 +75,7 @@ func (c *Client) BatchCheck(ctx context.Context, queries []Query) ([]Decision, e
 	// Asking again for only the expired allows would never end if grants expire less than
 	// a round trip apart. Those that are about to expire therefore get their latest expiry,
 	// after which no further request is needed (journal/sdk-failover.md).
-	startedAt, clock := readClock(), new(batchClock)
+	startedAt, clock, roundIndex := readClock(), new(batchClock), 0
 	err := c.decideEntries(ctx, entries, clock)
 	for isFirstRepetition := true; err == nil; isFirstRepetition = false {
 		now := readClock()
@@ -73,7 +86,8 @@ func (c *Client) BatchCheck(ctx context.Context, queries []Query) ([]Decision, e
 		case len(expiring) > maxExplainedCount && isFirstRepetition:
 			err = c.decideEntries(ctx, expired, clock)
 		default:
-			err = c.explainEntries(ctx, expiring, clock)
+			err = c.explainEntries(ctx, expiring, clock, roundIndex)
+			roundIndex++
 		}
 	}
 	return nil, err
@@ -122,8 +136,7 @@ func (c *Client) decideEntries(ctx context.Context, entries []*batchEntry, clock
 }
 
 // explainEntries decides entries again, each by the allowing grant that expires last.
-// Until clock is precise, a result that may have expired is requested again and does not become a denial.
-func (c *Client) explainEntries(ctx context.Context, entries []*batchEntry, clock *batchClock) error {
+func (c *Client) explainEntries(ctx context.Context, entries []*batchEntry, clock *batchClock, roundIndex int) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxExplainedCount)
 	for _, entry := range entries {
@@ -132,14 +145,13 @@ func (c *Client) explainEntries(ctx context.Context, entries []*batchEntry, cloc
 			response, err := c.Explain(ctx, *entry.query)
 			*entry.decision, entry.hasLatestExpiry = findLatestAllow(response)
 			entry.sentAt = clock.recordDecision(*entry.decision, sentAt, readClock())
+			if clock.isRepeatable(readClock()-sentAt, roundIndex) {
+				entry.hasLatestExpiry = false
+			}
 			return err
 		})
 	}
-	err := group.Wait()
-	for _, entry := range entries {
-		entry.hasLatestExpiry = entry.hasLatestExpiry && clock.isPrecise
-	}
-	return err
+	return group.Wait()
 }
 
 // findLatestAllow returns the decision of response, by the allowing candidate that expires last.

@@ -75,27 +75,55 @@ func TestBatchCheckEndsWhileItsGrantsExpire(t *testing.T) {
 	}
 }
 
-func TestBatchCheckAllowsAfterSlowExplains(t *testing.T) {
-	const stallCount, stallDuration = 2, 400 * time.Millisecond
+// checkBatchWithStalls returns the reason for a valid query whose Explain calls all stall, and with isBatchStalled its first call too.
+func checkBatchWithStalls(t *testing.T, isBatchStalled bool, remaining time.Duration) client.Reason {
+	const stallDuration = 2 * time.Second
 	cluster := newFakeCluster(t)
 	a1 := cluster.addReplica("a1")
-	var explainCount atomic.Int64
+	var isExplained atomic.Bool
 	a1.onExplain = func() error {
-		if explainCount.Add(1) <= stallCount {
-			time.Sleep(stallDuration)
-		}
+		isExplained.Store(true)
+		time.Sleep(stallDuration)
 		return nil
 	}
-	// The slow batch names a grant that expires at once, and each slow Explain one that expires sooner than its stall.
+	// The batch names a grant that expires at once, and each Explain one that expires after remaining.
 	a1.editResult = func(result *pb.CheckStreamResult) {
-		if count := explainCount.Load(); count == 0 {
+		if result.ExpiresAtUnixNanos = time.Now().UnixNano(); isExplained.Load() {
+			result.ExpiresAtUnixNanos += int64(remaining)
+		}
+	}
+	sdk := cluster.newReadyClient()
+	a1.isPaused.Store(isBatchStalled)
+	time.AfterFunc(stallDuration, func() { a1.isPaused.Store(false) })
+	decisions, err := sdk.BatchCheck(t.Context(), []client.Query{aliceQuery})
+	testutil.RequireNoError(t, err)
+	return decisions[0].Reason
+}
+
+func TestBatchCheckAllowsAfterSlowExplains(t *testing.T) {
+	testutil.RequireEqual(t, "reason", checkBatchWithStalls(t, false, 1900*time.Millisecond), client.Allowed)
+}
+
+func TestBatchCheckFindsARenewalDuringAStalledResponse(t *testing.T) {
+	cluster := newFakeCluster(t)
+	var resultCount atomic.Int64
+	cluster.addReplica("a1").editResult = func(result *pb.CheckStreamResult) {
+		if count := resultCount.Add(1); count <= 2 {
 			result.ExpiresAtUnixNanos = time.Now().UnixNano()
-			time.Sleep(stallDuration)
-		} else if count <= stallCount {
-			result.ExpiresAtUnixNanos = time.Now().Add(stallDuration / 2).UnixNano()
+			time.Sleep(time.Duration(count-1) * 400 * time.Millisecond)
 		}
 	}
 	decisions, err := cluster.newReadyClient().BatchCheck(t.Context(), []client.Query{aliceQuery})
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "reason", decisions[0].Reason, client.Allowed)
+}
+
+func TestBatchCheckEndsIfAnAllowExpiresDuringEachSlowCall(t *testing.T) {
+	cluster := newFakeCluster(t)
+	cluster.addReplica("a1").editResult = func(result *pb.CheckStreamResult) {
+		result.ExpiresAtUnixNanos = time.Now().UnixNano()
+		time.Sleep(310 * time.Millisecond)
+	}
+	_, err := cluster.newReadyClient().BatchCheck(t.Context(), []client.Query{aliceQuery})
+	testutil.RequireNoError(t, err)
 }

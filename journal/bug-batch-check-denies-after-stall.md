@@ -6,6 +6,10 @@ An independent model tester of the promises found it in a history.
 - **Cause.** The SDK adds the time since the sending to the decision's time. It took that bound as final for the last grant, however slow the call had been.
 - **First fix.** A call of the first round that took over 300 ms was repeated. A stall in a later round still gave the denial.
 - **Fix.** All calls of a batch share the tightest bound on the cluster's time that any of them has given, so a stall no longer adds to it.
-  Until one call has allowed within 300 ms, an allow that may have expired is requested again. A denial is thus early by at most the fastest call's duration.
-- **Cost.** If every call takes over 300 ms during an [expiry storm](bug-batch-check-repeats-in-expiry-storm.md), the batch can time out where it used to deny.
-- **Test.** `TestBatchCheckAllowsAfterSlowExplains`, `TestStalledCallOfABatchUsesTheClockOfAFasterOne`
+  In the second and third round, a call that took over 300 ms is repeated too, if it was 100 ms slower than the fastest.
+- **Failed attempt.** A first version repeated every call until one had been fast, and none afterwards. An independent model tester of the fix showed two regressions.
+  It denied a grant that was renewed during a stalled response. At a round trip of 310 ms, five expiries a second made the whole batch time out.
+- **Cost.** Up to three more rounds after stalls.
+- **Remains.** If every call stalls, a denial is early by up to the fastest one's duration: the client cannot tell that from a slow link. A stall in the fourth round can hide a renewal.
+- **Test.** `TestBatchCheckAllowsAfterSlowExplains`, `TestStalledCallOfABatchUsesTheClockOfAFasterOne`, `TestBatchCheckFindsARenewalDuringAStalledResponse`,
+  `TestBatchCheckEndsIfAnAllowExpiresDuringEachSlowCall`, and `TestKnownIssueBatchCheckDeniesIfEveryCallStalls` for what remains.
