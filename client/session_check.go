@@ -42,6 +42,8 @@ type recheckState struct {
 	explainedExpiry time.Time
 	// impactClearedAt is the latest checkedAt of a check that followed a change.
 	impactClearedAt time.Duration
+	// changedAt, unless 0, is when the watch last delivered a change with the impact EndsAnyAllow.
+	changedAt time.Duration
 	// checkError is that of the last check.
 	checkError *Error
 	// expiryCheckAt is the time of the next search for a later expiry.
@@ -55,8 +57,18 @@ func (s *session) recordChange(change *pb.Change) {
 	if impact == model.EndsDelegatedAllow && slices.Contains(s.origin.delegators, change.GetSubject()) {
 		impact = model.EndsAnyAllow
 	}
-	s.impact = max(s.impact, impact)
+	s.recordImpact(impact)
 }
+
+// recordImpact takes the impact of a change that the watch has delivered.
+func (s *session) recordImpact(impact model.Impact) {
+	if s.impact = max(s.impact, impact); impact == model.EndsAnyAllow {
+		s.changedAt = readClock()
+	}
+}
+
+// mayBeRevoked reports whether the watch has delivered a change since a was requested that can have ended its grant.
+func (s *session) mayBeRevoked(a *allow) bool { return s.changedAt != 0 && s.changedAt >= a.sentAt }
 
 // isAffected reports whether a change since the last check can have ended the session.
 func (s *session) isAffected() bool {
@@ -120,6 +132,9 @@ func (s *session) finishCheck(result allow, err error, impact model.Impact) {
 		return
 	}
 	graceEnd := s.confirmedAt + s.client.config.SessionGracePeriod
+	if s.mayBeRevoked(&s.allow) {
+		graceEnd = min(graceEnd, s.changedAt+explainDuration)
+	}
 	s.confirmedAt = result.sentAt
 	s.client.sessions.latestAllow = result
 	previousDeadline := s.deadline

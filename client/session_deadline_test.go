@@ -195,3 +195,14 @@ func TestExpiryTimerDoesNotEndAnExtendedSession(t *testing.T) {
 	s.handleExpiryTimer()
 	testutil.RequireEqual(t, "the session has ended at its deadline", s.ctx.Err() != nil, true)
 }
+
+func TestLongerGrantHasNoGracePeriodAfterAChangeThatCanEndIt(t *testing.T) {
+	longer, expiresAt := newAllow("longer", time.Now().Add(time.Hour), 0), time.Now().Add(30*time.Second)
+	s := newConfirmedSession(t, longer)
+	s.query = Query{Subject: "alice", Resource: "logs"}
+	s.recordChange(&pb.Change{Kind: pb.Change_GRANT_REVOKED, Subject: "alice", Resource: "logs"})
+	s.finishCheck(newAllow("shorter", expiresAt, 0), nil, s.impact)
+	testutil.RequireEqual(t, "the deadline precedes the expiry", s.deadline < convertToClock(expiresAt), true)
+	s.applyUnconfirmedAllow(longer)
+	testutil.RequireEqual(t, "it does after an Explain from before the change", s.deadline < convertToClock(expiresAt), true)
+}

@@ -186,8 +186,11 @@ func (s *session) applyUnconfirmedAllow(latest allow) {
 	getDeadline := func(a *allow) time.Duration {
 		return max(a.getExpiry()-config.SessionExpiryMargin, min(s.deadline, (now+a.getExpiry())/2))
 	}
-	latestDeadline := getDeadline(&latest)
-	s.deadline = max(getDeadline(&s.allow), min(latestDeadline, latest.sentAt+config.SessionGracePeriod))
+	latestDeadline, gracePeriod := getDeadline(&latest), config.SessionGracePeriod
+	if s.mayBeRevoked(&latest) {
+		gracePeriod = min(gracePeriod, 2*explainDuration) // This covers that call and the next.
+	}
+	s.deadline = max(getDeadline(&s.allow), min(latestDeadline, latest.sentAt+gracePeriod))
 	s.isExplained = s.isExplained && s.deadline >= latestDeadline
 	s.expiryTimer.Reset(s.deadline - now)
 	dueAt := s.expiryCheckAt

@@ -7,5 +7,5 @@ An independent model tester of the clients found both with `exec`, at a round tr
   and only an accepted `Explain` finds the origin. So no call that took over 250 ms extended or refuted the deadline.
 - **Fix.** Such an answer now sets the deadline. Access beyond the checked grant lasts only for the grace period from that call's sending, and the next call confirms or refutes it.
   A call that only looks for the origin is never discarded.
-- **Cost.** No further call. A longer grant that is revoked during such a call counts until the next answer, or for the grace period if there is none.
+- **Cost.** No further call. A longer grant that is revoked during such a call counts until the next answer, or for [a second](bug-queued-explain-outlasts-expiry.md) if there is none.
 - **Test.** `TestSessionFindsALongerGrantWhileChangesOvertakeEachExplain`, `TestUnconfirmedAllowLastsForTheGracePeriodOrUntilItIsRefuted`
