@@ -57,8 +57,9 @@ func (s *session) receivePrefetchedAllow() {
 
 // waitForLatestAllow replaces the allow of a session that is not monitored yet by the one that expires last.
 func (s *session) waitForLatestAllow(timeout <-chan time.Time) {
+	results := s.client.requestLatestAllow(s.query)
 	select {
-	case result := <-s.client.requestLatestAllow(s.query):
+	case result := <-results:
 		if isAnswered(result.Err) {
 			s.markExplained(result.Val.(allow).Decision)
 		}
@@ -67,6 +68,7 @@ func (s *session) waitForLatestAllow(timeout <-chan time.Time) {
 			s.allow = latest
 		}
 	case <-timeout:
+		s.prefetch = results
 	case <-s.ctx.Done():
 	}
 }

@@ -250,3 +250,21 @@ func runTakeover(t *testing.T, queryCount int) (cause error) {
 func TestSessionsOfOneQueryShareTheExplainsOfATakeover(t *testing.T) {
 	testutil.RequireNoError(t, runTakeover(t, 1))
 }
+
+func TestStartSessionUsesAnExplainThatOutlastsItsWait(t *testing.T) {
+	const remaining = 5 * time.Second
+	cluster := newFakeCluster(t)
+	cluster.config.SessionGracePeriod = testTimeout
+	a1 := cluster.addReplica("a1")
+	a1.editResult = func(result *pb.CheckStreamResult) { result.ExpiresAtUnixNanos = time.Now().Add(remaining).UnixNano() }
+	a1.onExplain = func() error {
+		a1.dropsChecks.Store(true)
+		time.Sleep(remaining / 4)
+		return nil
+	}
+	session, cancel, err := cluster.newReadyClient().StartSession(t.Context(), client.Query{Subject: "user:renewed", Resource: "logs"})
+	testutil.RequireNoError(t, err)
+	defer cancel()
+	time.Sleep(remaining)
+	testutil.RequireNoError(t, context.Cause(session))
+}
