@@ -20,6 +20,7 @@ import (
 	"polaris.example/grantd/internal/model/evidence"
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/protocol/clock"
+	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/replica/auditarchive"
 	"polaris.example/grantd/internal/replica/peer"
 	"polaris.example/grantd/internal/replica/resources"
@@ -134,9 +135,10 @@ func Start(options Options) (*Replica, error) {
 		return nil, errors.Join(err, disk.Close())
 	}
 	r.cooldown = time.AfterFunc(protocol.FlushInterval, func() { r.runEvent(func() { r.node.EndCooldown() }) })
+	savedMark := options.MarkFile.ResolveInitialMark(membership.FindNode(disk.GetMachine().GetSummary().Nodes, options.Node).GetPeerKeys())
 	r.node = protocol.NewNode(protocol.NodeOptions{
 		Config: options.Config, Environment: processEnvironment{r}, Disk: disk, Links: options.Witness.ReadLinks(),
-		Incarnation: incarnation, Mark: mark, SavedMark: options.MarkFile.GetInitialMark(), Random: random, Verify: evidence.VerifyEd25519,
+		Incarnation: incarnation, Mark: mark, SavedMark: savedMark, Random: random, Verify: evidence.VerifyEd25519,
 	})
 	if options.CheckProcess != nil {
 		r.checkProcess = options.CheckProcess

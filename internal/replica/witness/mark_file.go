@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -49,6 +50,8 @@ type MarkFile struct {
 	options     MarkFileOptions
 	file        *os.File
 	initialMark model.SavedMark
+	// otherKeyPrefix is the prefix of the peer key of initialMark, if only that key keeps IsLatest false.
+	otherKeyPrefix []byte
 
 	// mutex serializes Save, and is held during I/O only with IsBeyondRestore.
 	mutex sync.Mutex
@@ -98,6 +101,9 @@ func (f *MarkFile) loadMark() error {
 		keyPrefix := record[keyPrefixOffset:markRecordBodySize]
 		f.initialMark.HasOtherKey = binary.BigEndian.Uint64(keyPrefix) != 0 && !bytes.HasPrefix(f.options.PeerKey, keyPrefix)
 		f.initialMark.IsLatest = wasSynchronous && f.options.IsBeyondRestore && !f.initialMark.HasOtherKey
+		if wasSynchronous && f.options.IsBeyondRestore && f.initialMark.HasOtherKey {
+			f.otherKeyPrefix = keyPrefix
+		}
 	}
 	if wasSynchronous && !f.options.IsBeyondRestore {
 		// The flag must not outlast the first sync that this record misses.
@@ -135,6 +141,19 @@ func (f *MarkFile) syncFile() error { return unix.Fdatasync(int(f.file.Fd())) }
 
 // GetInitialMark returns the mark that the file held when it was opened.
 func (f *MarkFile) GetInitialMark() model.SavedMark { return f.initialMark }
+
+// ResolveInitialMark is GetInitialMark, except that a mark beyond restore outlasts a rotation of the peer key.
+// peerKeys are this node's keys in the disk's node list. A rotation lists both keys there, and a replacement never does.
+func (f *MarkFile) ResolveInitialMark(peerKeys [][]byte) model.SavedMark {
+	isListed := func(prefix []byte) bool {
+		return slices.ContainsFunc(peerKeys, func(key []byte) bool { return bytes.HasPrefix(key, prefix) })
+	}
+	saved := f.GetInitialMark()
+	if f.otherKeyPrefix != nil && isListed(f.otherKeyPrefix) && isListed(f.options.PeerKey) {
+		saved.IsLatest, saved.HasOtherKey = true, false
+	}
+	return saved
+}
 
 // Save replaces the mark. Without IsBeyondRestore it neither blocks nor fails.
 // After an error, nothing may depend on the sync that mark describes.

@@ -36,3 +36,33 @@ func TestSavedMarkKeepsItsCommitWhenTheDeclarationIsRemoved(t *testing.T) {
 		testutil.RequireNoError(t, file.Close())
 	}
 }
+
+func TestOnlyADeclaredMarkOutlastsAKeyRotation(t *testing.T) {
+	previousKey, currentKey, otherKey := []byte("previous key"), []byte("current key"), []byte("another key")
+	bothKeys := [][]byte{previousKey, currentKey}
+	for name, test := range map[string]struct {
+		peerKeys                                  [][]byte
+		wasDeclared, isDeclared, expectedIsLatest bool
+	}{
+		"rotation":                       {bothKeys, true, true, true},
+		"empty disk":                     {nil, true, true, false},
+		"disk from before a replacement": {[][]byte{previousKey, otherKey}, true, true, false},
+		"disk from after a replacement":  {[][]byte{otherKey, currentKey}, true, true, false},
+		"new declaration":                {bothKeys, false, true, false},
+		"removed declaration":            {bothKeys, true, false, false},
+		"no declaration":                 {bothKeys, false, false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			options := newMarkFileOptions(t)
+			options.IsBeyondRestore, options.PeerKey = test.wasDeclared, previousKey
+			reopenMarkFile(t, options, "", false, "mark")
+			options.IsBeyondRestore, options.PeerKey = test.isDeclared, currentKey
+			file, err := OpenMarkFile(options)
+			testutil.RequireNoError(t, err)
+			saved := file.ResolveInitialMark(test.peerKeys)
+			testutil.RequireEqual(t, "IsLatest", saved.IsLatest, test.expectedIsLatest)
+			testutil.RequireEqual(t, "HasOtherKey", saved.HasOtherKey, !test.expectedIsLatest)
+			testutil.RequireNoError(t, file.Close())
+		})
+	}
+}
