@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -36,5 +37,14 @@ func TestDiagnoseAFreezeOfAContinuousMachine(t *testing.T) {
 	input.Observations[0].Status.FreezeDetected = true
 	if findings := Diagnose(input).Findings; len(findings) != 1 || findings[0].Code != "freeze_detected" || findings[0].Severity != Critical {
 		t.Errorf("the findings are %v, expected the critical freeze_detected", findings)
+	}
+}
+
+func TestAdviceAfterAFreezeRequiresFourVoters(t *testing.T) {
+	input := newHealthyInput()
+	input.Observations[0].Status.FreezeDetected = true
+	action := Diagnose(input).Findings[0].NextStep
+	if !strings.Contains(action, "four voters") || !strings.Contains(action, "confirm-disks") {
+		t.Errorf("the action is %q, expected that it names four voters and confirm-disks", action)
 	}
 }

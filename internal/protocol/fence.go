@@ -51,7 +51,7 @@ func (n *Node) getFenceReport(local recovery.Local) (recovery.Report, bool) {
 		report.OperatorAction = "Correct the witness if it is wrong, or start or reconnect the other voters."
 	case local.IsFenced && len(n.listIgnoredVoters()) == 0:
 		report.WaitingFor = "a fourth voter that has not rebooted, or all five: the sync leases among the three connected voters " +
-			"were interrupted, so one of them may have resumed from a memory image"
+			"were interrupted or have just been enabled, so one of them may have resumed from a memory image"
 	case local.IsFenced:
 		report.WaitingFor = awaited + strings.Join(n.listIgnoredVoters(), ", ") + " may have resumed from a memory image"
 	case n.recovery.HasFencedVoter(local):

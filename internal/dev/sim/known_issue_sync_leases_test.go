@@ -68,3 +68,17 @@ func TestKnownIssueSlowClockBesideALostVoterProlongsTheStall(t *testing.T) {
 		return nil
 	})
 }
+
+// The three have served without sync leases, so they have no pin that distinguishes them from their rival.
+func TestKnownIssueStartOfSyncLeasesStopsThreeVoters(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1})
+	s.stopVoters("a1", "a2")
+	s.verifyService(s.getMachines(survivorNames...))
+	s.enableSyncLeases()
+	testutil.ExpectFailure(t, "a fourth voter", func() error {
+		if b1 := s.getMachine("b1"); !s.runUntil(recoveryTimeout, b1.isReady) {
+			return errors.New(b1.getStatus().WaitingFor)
+		}
+		return nil
+	})
+}
