@@ -40,12 +40,14 @@ func findCaseVariants(e *execution.Context, user *pb.DirectoryEntry) caseVariant
 }
 
 // endAccess follows the suspension of v.target.
-func (v caseVariants) endAccess(e *execution.Context) {
+func (v caseVariants) endAccess(e *execution.Context) { v.endAccessWithReason(e, provisioningReason) }
+
+func (v caseVariants) endAccessWithReason(e *execution.Context, reason string) {
 	if v.target == "" {
 		return
 	}
 	for _, subject := range v.subjects {
-		recordRevocation(e, subject)
+		recordRevocationWithReason(e, subject, reason)
 	}
 	// This ends the requests from before Format4 without a closure, so it must follow the loop.
 	e.RefuseCaseVariants(v.target)

@@ -32,10 +32,12 @@ func (o suspendSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.Er
 	if refusal := e.RequireAdminOrProvisioner("suspend a subject"); refusal != nil {
 		return refusal
 	}
-	if refusal := e.Summary.CheckNotLastAdmin(o.Subject); refusal != nil {
+	variants := findCaseVariants(e, e.GetUserTable().GetEntry(pb.DirectoryEntry_TARGET, o.Subject))
+	if refusal := e.Summary.CheckNotLastAdmin(append([]string{o.Subject}, variants.subjects...)...); refusal != nil {
 		return refusal
 	}
 	suspendSubject(e, o.SuspensionRequest, !e.Summary.Access.HasRole(e.Caller, access.RoleAdmin), e.Caller.GetSubject())
+	variants.endAccessWithReason(e, "the user was suspended under another spelling")
 	return nil
 }
 
@@ -90,6 +92,11 @@ func (o suspendSubjectOperation) DescribeRemoval(r *removals.Reporter, result *p
 		return nil
 	}
 	r.CountRevokedGrants(o.Subject, o.OperationId, result, removal)
+	if r.Summary.Access.FindSuspendedSpelling(o.Subject) == o.Subject {
+		return removals.DescribeMatch(removal,
+			"suspended %q, and ended %s and %s, and any grant that it delegated, as well as those of its other letter cases"+suspensionRemainder,
+			o.Subject, removals.FormatGrantCount(removal), removals.FormatCount(removal.RequestCount, "pending request"))
+	}
 	if !removals.HasEndedAccess(removal) && removal.RequestCount == 0 {
 		return removals.DescribeNoMatch("%q is suspended, but had no active grant or pending request; subjects are matched exactly"+
 			suspensionRemainder, o.Subject)

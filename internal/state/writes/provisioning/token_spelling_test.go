@@ -114,3 +114,20 @@ func TestUserThatRegainsItsNameInAnotherCaseIsAuthenticated(t *testing.T) {
 	}
 	expectAuthentication(f, "bo", time.Minute, true)
 }
+
+func TestAdminsSuspensionOfAUserCoversEverySpelling(t *testing.T) {
+	f := statetest.NewFixture(t)
+	putActiveUser(f, "u", "x", "Alice", 0)
+	pending := f.RequestAccess(1)
+	f.IssueGrant("ALICE", time.Hour)
+	f.RunWrite("admin", `suspend_subject {subject: "Alice"}`)
+	putActiveUser(f, "u", "x", "Alice", 1)
+	f.ExpectStoredCheck("ALICE", "docs/a", pb.Reason_REVOKED)
+	f.ExpectState(pending, pb.AccessRequest_REVOKED)
+	expectAuthentication(f, "alice", 0, false)
+	f.RunWrite("admin", `reinstate_subject {subject: "Alice"}`)
+	expectAuthentication(f, "alice", 0, true)
+
+	putActiveUser(f, "u2", "y", "Admin", 0)
+	f.ExpectWrite("admin", f.NewSuspension("Admin"), apierror.FailedPrecondition, "last admin")
+}

@@ -201,8 +201,12 @@ func recordSuspension(e *execution.Context, subject, reason string, isByProvisio
 }
 
 func recordRevocation(e *execution.Context, subject string) {
-	request := &pb.RevokeSubjectRequest{Subject: subject, Reason: provisioningReason}
+	recordRevocationWithReason(e, subject, provisioningReason)
+}
+
+func recordRevocationWithReason(e *execution.Context, subject, reason string) {
+	request := &pb.RevokeSubjectRequest{Subject: subject, Reason: reason}
 	e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_RevokeSubject{RevokeSubject: request}}, func() {
-		endGrantsAndRequests(e, subject, provisioningReason)
+		endGrantsAndRequests(e, subject, reason)
 	})
 }
