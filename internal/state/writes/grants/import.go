@@ -56,12 +56,7 @@ func AdmitImport(e *execution.Context, request tables.ImportedRequest) *apierror
 	key, grantee := tables.NewImportKey(request)
 	membership, isMembership := request.(entity.MemberRequest)
 	if id, isImported := e.FindImport(key); isImported {
-		if isMembership {
-			return apierror.New(apierror.AlreadyImported, "it was imported as membership %s", entity.MembershipIDKind.FormatID(id))
-		}
-		refusal := apierror.New(apierror.AlreadyImported, "it was imported as grant %s", id)
-		refusal.Metadata = map[string]string{validation.GrantIDField: id.String()}
-		return refusal
+		return newAlreadyImported(request, id)
 	}
 	isBlocked := func(name string) bool { return !options.IncludeRevokedSubjects && e.IsImportBlocked(name) }
 	if isBlocked(grantee) {
@@ -78,4 +73,26 @@ func AdmitImport(e *execution.Context, request tables.ImportedRequest) *apierror
 	}
 	e.PutImport(key, e.NewGrantID(), max(model.TimeFromProto(options.LastExpiresAt), model.TimeFromProto(request.GetExpiresAt())))
 	return nil
+}
+
+// PreferAlreadyImported replaces the refusal of an unexpired row that was imported before the cause of that refusal arose.
+func PreferAlreadyImported(e *execution.Context, request tables.ImportedRequest, refusal *apierror.Error) *apierror.Error {
+	if request.GetImportOptions() == nil || !e.HasFormat4() || !e.Summary.Access.HasRole(e.Caller, access.RoleAdmin) ||
+		model.TimeFromProto(request.GetExpiresAt()) <= e.Summary.Floor {
+		return refusal
+	}
+	key, _ := tables.NewImportKey(request)
+	if id, isImported := e.FindImport(key); isImported {
+		return newAlreadyImported(request, id)
+	}
+	return refusal
+}
+
+func newAlreadyImported(request tables.ImportedRequest, id model.ID) *apierror.Error {
+	if _, isMembership := request.(entity.MemberRequest); isMembership {
+		return apierror.New(apierror.AlreadyImported, "it was imported as membership %s", entity.MembershipIDKind.FormatID(id))
+	}
+	refusal := apierror.New(apierror.AlreadyImported, "it was imported as grant %s", id)
+	refusal.Metadata = map[string]string{validation.GrantIDField: id.String()}
+	return refusal
 }

@@ -79,3 +79,19 @@ func TestAnnouncedImportRemembersRevocationsBeforeItsFirstRow(t *testing.T) {
 	f.ExpectWrite("admin", f.NewImport("bob", time.Hour), apierror.SubjectRevoked)
 	f.ExpectWrite("admin", f.NewImport("alice", time.Hour), statetest.Succeeded)
 }
+
+func TestImportedRowIsRecognizedAfterASuspensionOrGroupDeletion(t *testing.T) {
+	const rowFormat = `add_member {group: "sre" subject: "alice" expires_at {seconds: %d} import_options {}}`
+	f := statetest.NewFixture(t)
+	expirySeconds := f.Now.Add(time.Hour).ToProto().Seconds
+	f.RunWrite("admin", `create_group {group: "sre"}`)
+	f.RunWrite("admin", rowFormat, expirySeconds)
+	f.ExpectWrite("admin", f.NewImport("alice", time.Hour), statetest.Succeeded)
+	f.ExpectWrite("admin", f.NewSuspension("alice"), statetest.Succeeded)
+	f.ExpectWrite("admin", f.NewImport("alice", time.Hour), apierror.AlreadyImported)
+	f.ExpectWrite("admin", f.NewImport("alice", 2*time.Hour), apierror.FailedPrecondition)
+	f.ExpectWrite("bob", f.NewImport("alice", time.Hour), apierror.PermissionDenied)
+	f.ExpectRefusal("admin", apierror.AlreadyImported, rowFormat, expirySeconds)
+	f.RunWrite("admin", `delete_group {group: "sre"}`)
+	f.ExpectRefusal("admin", apierror.AlreadyImported, rowFormat, expirySeconds)
+}

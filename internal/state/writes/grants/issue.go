@@ -124,7 +124,7 @@ func (o grantOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 		checkGrantee(e, o, tables.MaxIssuedShapeCount),
 		e.ActionSets.CheckNames(validation.ActionSetsField, o.ActionSets),
 	); refusal != nil {
-		return refusal
+		return PreferAlreadyImported(e, o, refusal)
 	}
 	period, refusal := entity.ResolveValidity(o, entity.Validity{NotBefore: e.Summary.Floor}, e.Summary.Floor)
 	if refusal = cmp.Or(refusal, authorizeEnd(e, o, e.ParsePattern(o.Resource), period.ExpiresAt)); refusal != nil {

@@ -47,16 +47,16 @@ func (o addMemberOperation) ValidateRequest() *apierror.Error {
 func (o addMemberOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	e.Change.Group, e.Change.MemberGroup = o.Group, o.MemberGroup
 	if refusal := e.Groups.AuthorizeMembership(e.Caller, o.Group, o.MemberGroup); refusal != nil {
-		return refusal
+		return grants.PreferAlreadyImported(e, grants.ImportedMembership(o), refusal)
 	}
 	period, refusal := entity.ResolveValidity(o, entity.Validity{NotBefore: e.Summary.Floor}, e.Summary.Floor)
 	if refusal = cmp.Or(refusal, CheckMember(e, o.AddMemberRequest)); refusal != nil {
-		return refusal
+		return grants.PreferAlreadyImported(e, grants.ImportedMembership(o), refusal)
 	}
 	created := NewMembership(e, o.AddMemberRequest, e.Caller.GetSubject(), period)
 	quotas, refusal := quota.ChargeRecord(e, created, nil)
 	if refusal != nil {
-		return refusal
+		return grants.PreferAlreadyImported(e, grants.ImportedMembership(o), refusal)
 	}
 	if refusal := grants.AdmitImport(e, grants.ImportedMembership(o)); refusal != nil {
 		return refusal
