@@ -100,7 +100,9 @@ func TestBundleSurvivesAnUpdateAndAnExtensionButNotLeavingTheGroup(t *testing.T)
 		testutil.RequireEqual(t, "repeated request", summary, "PENDING incident 1 1\n")
 	}
 	// Only the audit log is searched by an entitlement's ID. The last write leads back to the first.
-	testutil.RequireEqual(t, "justification", requester.requireRequest("requests", "repeat", first.EntitlementId).Justification, "incident 1")
+	requester.expectExit(2, "now covers more", "requests", "repeat", first.EntitlementId)
+	part := requester.requireRequest("requests", "repeat", first.EntitlementId, "--resource", "bundle/db")
+	testutil.RequireEqual(t, "justification", part.Justification, "incident 1")
 	admin.requireOutput(
 		"entitlement",
 		"update",
@@ -113,4 +115,23 @@ func TestBundleSurvivesAnUpdateAndAnExtensionButNotLeavingTheGroup(t *testing.T)
 		"bundle:carol",
 	)
 	admin.expectExit(0, "read on bundle/new", "entitlement", "update", name, "--remove-resource", "bundle/ssh/**")
+}
+
+// An entitlement's ID selects the audit log, as does a request that ended over an hour ago.
+func TestRepetitionFromTheAuditLogIgnoresAWiderEntitlement(t *testing.T) {
+	cluster := harness.StartCluster(t, devcluster.Options{RoundTrips: harness.ShortRoundTrips})
+	admin, requester := newCommandLine(t, cluster, ""), newCommandLine(t, cluster, "repetition:alice")
+	admin.requireOutput("entitlement", "create", "repetition", "read", "repetition/db", "--requester", "repetition:alice", "--approvals", "0")
+	describeAccess := func(r *pb.AccessRequest) string {
+		return fmt.Sprintln(r.Resource, r.Actions, r.Ttl.AsDuration(), len(r.AdditionalResources))
+	}
+	for _, update := range [][]string{
+		{"--action", "read,drop", "--resource", "repetition/**", "--add-resource", "read=repetition-logs", "--max-ttl", "4h"},
+		{"--max-ttl", "8h"},
+	} {
+		earlier := requester.requireRequest("request", "repetition", "incident")
+		admin.requireOutput(append([]string{"entitlement", "update", "repetition"}, update...)...)
+		repeated := requester.requireRequest("requests", "repeat", earlier.EntitlementId)
+		testutil.RequireEqual(t, "repeated access", describeAccess(repeated), describeAccess(earlier))
+	}
 }

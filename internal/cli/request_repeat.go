@@ -8,8 +8,10 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
 )
 
 func newRequestsExtendCommand() *cobra.Command {
@@ -50,7 +52,7 @@ func newFollowUpCommand(command *cobra.Command, request *pb.RequestAccessRequest
 	bindOperands(command, "request")
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
 		request.Ttl = ttl.toProto()
-		if err := s.resolveEarlierRequest(ctx, *reference, request); err != nil {
+		if err := s.resolveEarlierRequest(ctx, *reference, request, narrowed.Resource != ""); err != nil {
 			return err
 		}
 		if err := s.narrowRepetition(ctx, request, narrowed); err != nil {
@@ -91,7 +93,9 @@ func (s *session) narrowRepetition(ctx context.Context, request *pb.RequestAcces
 }
 
 // resolveEarlierRequest makes request follow from the one that reference names.
-func (s *session) resolveEarlierRequest(ctx context.Context, reference string, request *pb.RequestAccessRequest) error {
+func (s *session) resolveEarlierRequest(
+	ctx context.Context, reference string, request *pb.RequestAccessRequest, hasOwnResource bool,
+) error {
 	isRetry, err := s.copyEarlierAttempt(ctx, reference, request)
 	if err != nil || isRetry {
 		return err
@@ -103,7 +107,11 @@ func (s *session) resolveEarlierRequest(ctx context.Context, reference string, r
 	case request.Extend:
 		return fmt.Errorf("the caller has no active request with the ID or the entitlement %q; use `requests repeat`", reference)
 	default:
-		return s.copyAuditedRequest(ctx, reference, request)
+		event, err := s.copyAuditedRequest(ctx, reference, request)
+		if err != nil || len(event.AdditionalChanges) == 0 || hasOwnResource {
+			return err
+		}
+		return s.checkBundleNotWidened(ctx, request.Entitlement, event)
 	}
 }
 
@@ -154,36 +162,84 @@ func (s *session) findOwnRequest(ctx context.Context, reference string, mustBeAc
 
 // copyAuditedRequest fills the empty fields of request from the write that created the request that reference names.
 // If that write named an earlier request, the search continues with it, because events arrive newest first.
-func (s *session) copyAuditedRequest(ctx context.Context, reference string, request *pb.RequestAccessRequest) error {
+// It returns the event of the named request, whose changes have the access that the write's empty fields then stood for.
+func (s *session) copyAuditedRequest(ctx context.Context, reference string, request *pb.RequestAccessRequest) (*pb.AuditEvent, error) {
 	caller, err := s.client.WhoAmI(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	entitlements, err := s.client.ListEntitlements(ctx, &pb.ListEntitlementsRequest{Entitlement: reference})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	id := strings.ToLower(reference)
 	if len(entitlements.GetEntitlements()) == 1 {
 		id = entitlements.Entitlements[0].EntitlementId
 	}
+	var named *pb.AuditEvent
+	var grantedTTL *durationpb.Duration
+	grantedTTLsByRequestID := map[string]*durationpb.Duration{}
 	query := &pb.QueryAuditRequest{Subject: caller.GetSubject(), SecurityOnly: true, PageSize: listPageSize}
 	for hasMore := true; hasMore; hasMore = query.PageToken != "" {
 		page, err := s.client.QueryAudit(ctx, query)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for _, match := range page.GetMatches() {
 			earlier, change := match.GetEvent().GetWrite().GetRequestAccess(), match.GetEvent().GetChange()
+			if kind := change.GetKind(); change.GetRequestId() != "" && (kind == pb.Change_GRANT_CREATED || kind == pb.Change_GRANT_RENEWED) {
+				grantedTTLsByRequestID[change.RequestId] = durationpb.New(change.ExpiresAt.AsTime().Sub(match.TimeFloor.AsTime()))
+			}
 			if earlier == nil || match.Event.ErrorReason != "" || !slices.Contains([]string{change.RequestId, change.EntitlementId}, id) {
 				continue
 			}
 			copyRequestDefaults(request, earlier)
+			named, grantedTTL = cmp.Or(named, match.Event), cmp.Or(grantedTTL, grantedTTLsByRequestID[change.RequestId])
 			if id = strings.ToLower(earlier.EarlierRequestId); id == "" {
-				return nil
+				request.Ttl = cmp.Or(request.Ttl, grantedTTL)
+				if len(named.AdditionalChanges) == 0 {
+					request.Resource, request.Actions = named.Change.Resource, named.Change.Actions
+				}
+				return named, nil
 			}
 		}
 		query.PageToken = page.GetNextPageToken()
 	}
-	return fmt.Errorf("the audit log has no request of the caller with the ID or the entitlement %q", reference)
+	return nil, fmt.Errorf("the audit log has no request of the caller with the ID or the entitlement %q", reference)
+}
+
+// checkBundleNotWidened fails if entitlement covers more than the bundle that event requested. A request names one part or all.
+func (s *session) checkBundleNotWidened(ctx context.Context, entitlement string, event *pb.AuditEvent) error {
+	response, err := s.client.ListEntitlements(ctx, &pb.ListEntitlementsRequest{Entitlement: entitlement})
+	if err != nil || len(response.GetEntitlements()) == 0 {
+		return err // The cluster refuses a request under an entitlement that the caller cannot see.
+	}
+	present := response.Entitlements[0]
+	first := &pb.ResourceAccess{Resource: present.Resource, Actions: present.Actions}
+	query := &pb.ListActionSetsRequest{PageSize: listPageSize}
+	for hasMore := len(present.ActionSets) > 0; hasMore; hasMore = query.PageToken != "" {
+		page, err := s.client.ListActionSets(ctx, query)
+		if err != nil {
+			return err
+		}
+		for _, set := range page.GetActionSets() {
+			if slices.Contains(present.ActionSets, set.Name) {
+				first.Actions = append(first.Actions, set.Actions...)
+			}
+		}
+		query.PageToken = page.GetNextPageToken()
+	}
+	for _, part := range append(present.AdditionalResources, first) {
+		coversPart := func(change *pb.Change) bool {
+			isNewAction := func(action string) bool {
+				return !slices.Contains(change.Actions, action) && !slices.Contains(change.Actions, model.AllActions)
+			}
+			return model.NewPattern(change.Resource).Covers(model.NewPattern(part.Resource)) && !slices.ContainsFunc(part.Actions, isNewAction)
+		}
+		if !coversPart(event.Change) && !slices.ContainsFunc(event.AdditionalChanges, coversPart) {
+			return fmt.Errorf("entitlement %q now covers more than request %s did: %q on %q; pass --resource for one part, or use `request` for all",
+				present.Name, event.Change.RequestId, part.Actions, part.Resource)
+		}
+	}
+	return nil
 }
