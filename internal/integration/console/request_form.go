@@ -124,11 +124,12 @@ func describeRequestForm(p *page) (*form, error) {
 	return view, err
 }
 
-// findPartActions returns the actions of the first part of entitlement that covers resource, or else of its first part.
+// findPartActions returns the actions of the narrowest part of entitlement that covers resource, or else of its first part.
 func findPartActions(entitlement *pb.Entitlement, resource string) []string {
-	for _, part := range listParts(entitlement) {
-		if resource != "" && model.NewPattern(part.GetResource()).Covers(model.NewPattern(resource)) {
-			return part.GetActions()
+	if parts := listParts(entitlement); resource != "" {
+		getPattern := func(part *pb.ResourceAccess) model.Pattern { return model.NewPattern(part.GetResource()) }
+		if index := model.FindNarrowestCover(parts, model.NewPattern(resource), getPattern); index >= 0 {
+			return parts[index].GetActions()
 		}
 	}
 	return entitlement.GetActions()

@@ -93,8 +93,8 @@ func (r *Reader) selectRequests(
 				keyspace.PendingListing,
 				after,
 			), func(q entity.Request) bool {
-				return q.State == pb.AccessRequest_PENDING && q.Requester != subject &&
-					!r.view.Requests.IsApprovedBy(q, subject) && r.view.Requests.IsApprover(caller, q)
+				return q.State == pb.AccessRequest_PENDING && !r.view.Requests.MayBeSamePerson(q.Requester, subject) &&
+					!r.view.Requests.IsApprovedInAnyCase(q, subject) && r.view.Requests.IsApprover(caller, q)
 			}
 	case pb.ListRequestsRequest_ALL:
 		return r.view.Requests.WalkIDs(after), func(entity.Request) bool { return true }
@@ -112,11 +112,14 @@ func (r *Reader) selectRequests(
 // with break_glass, and at most limit without. It authorizes nobody, and is not part of the API.
 func (r *Reader) ListUnnotifiedRequests(limit int, isDue func(requestID string) bool) (requests []*pb.AccessRequest, _ error) {
 	countsByBreakGlass := map[bool]int{}
+	var previousID model.ID // A requeued request is in two buckets.
 	for id := range r.view.Listings.MergeListing(r.view.Listings.ListSearchedBuckets(true), keyspace.UnnotifiedListing, model.ID{}) {
-		if !isDue(entity.RequestIDKind.FormatID(id)) {
+		if id == previousID || !isDue(entity.RequestIDKind.FormatID(id)) {
 			continue
 		}
-		if q, exists := r.view.Requests.FindRequest(id); exists && q.NeedsNotification() && countsByBreakGlass[q.BreakGlass] < limit {
+		previousID = id
+		q, exists := r.view.Requests.FindRequest(id)
+		if exists && q.NotifiedAt == nil && q.NeedsNotification() && countsByBreakGlass[q.BreakGlass] < limit {
 			countsByBreakGlass[q.BreakGlass]++
 			requests = append(requests, q.AccessRequest)
 		}

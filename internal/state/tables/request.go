@@ -129,6 +129,11 @@ func (t *Transaction) AddToListing(q entity.Request, l keyspace.Listing) {
 	}
 }
 
+// RequeueNotification also lists q as unnotified in the bucket b. The key stays until b is reclaimed.
+func (t *Transaction) RequeueNotification(q entity.Request, b keyspace.Bucket) {
+	t.putKey(newListingKey(b, keyspace.UnnotifiedListing, q.ID))
+}
+
 // RemoveFromListing undoes AddToListing.
 func (t *Transaction) RemoveFromListing(q entity.Request, l keyspace.Listing) {
 	t.deleteKey(newListingKey(q.GetBucket(), l, q.ID))

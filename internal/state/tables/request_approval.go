@@ -86,3 +86,20 @@ func (t RequestTable) hasApproverLeftGroup(approval *pb.Review, stored *wire.Sto
 		return revokedIndex != 0 && (revokedIndex <= newest.GetIndex() || model.Time(earlier.Revocation.GetFloorUnixNanos()) < start)
 	})
 }
+
+// MayBeSamePerson reports whether two subjects are equal or, from Format4, differ only in
+// ASCII letter case, which a provider's tokens can vary. Two provisioned users are always distinct.
+func (t RequestTable) MayBeSamePerson(subject, other string) bool {
+	if subject == other || !t.view.HasFormat4() || model.LowercaseASCII(subject) != model.LowercaseASCII(other) {
+		return subject == other
+	}
+	users := t.view.GetUserTable()
+	return users.GetEntry(pb.DirectoryEntry_TARGET, subject).Revision == 0 || users.GetEntry(pb.DirectoryEntry_TARGET, other).Revision == 0
+}
+
+// IsApprovedInAnyCase is IsApprovedBy for every subject that MayBeSamePerson as subject.
+func (t RequestTable) IsApprovedInAnyCase(q entity.Request, subject string) bool {
+	return slices.ContainsFunc(q.Approvals, func(approval *pb.Review) bool {
+		return t.MayBeSamePerson(approval.Subject, subject) && t.IsApprovedBy(q, approval.Subject)
+	})
+}

@@ -30,3 +30,23 @@ func TestKnownIssueEmptyActionsOverProtobufRequestEverything(t *testing.T) {
 		return nil
 	})
 }
+
+func TestKnownIssueLeavingOneOfTwoTeamsEndsRequestedAccess(t *testing.T) {
+	f := statetest.NewFixture(t)
+	f.RunWrite("admin", `create_group {group: "engineers"}`)
+	for index, team := range []string{"dba", "sre"} {
+		f.RunWrite("admin", `create_group {group: %q}`, team)
+		f.RunWrite("admin", `add_member {group: "engineers" member_group: %q ttl {seconds: 86400}}`, team)
+		f.RunWrite("admin", `add_member {group: %q subject: "alice" ttl {seconds: %d}}`, team, 7200*(index+1))
+	}
+	f.RunWrite("admin", `create_entitlement {entitlement {name: "db" requesters {stored_groups: "engineers"} resource: "db" actions: "read"}}`)
+	f.ExpectWrite("alice", f.NewRequest("db"), statetest.Succeeded)
+	f.ExpectCheck("alice", "db", pb.Reason_ALLOWED)
+	f.RunWrite("admin", `remove_member {group: "sre" subject: "alice"}`)
+	testutil.ExpectFailure(t, "a remaining member is denied", func() error {
+		if reason := f.DecideCheck("alice", "db").Reason; reason != pb.Reason_ALLOWED {
+			return fmt.Errorf("a remaining member is denied with %s", reason)
+		}
+		return nil
+	})
+}

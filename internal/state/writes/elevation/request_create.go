@@ -152,6 +152,9 @@ func (o requestAccessOperation) selectParts(
 	} else if o.Resource != "" {
 		pattern := e.ParsePattern(o.Resource)
 		position := slices.IndexFunc(allowed, func(part *pb.ResourceAccess) bool { return entity.GetPartPattern(part).Covers(pattern) })
+		if e.HasFormat4() {
+			position = model.FindNarrowestCover(allowed, pattern, entity.GetPartPattern)
+		}
 		selected = []*pb.ResourceAccess{entity.NewPart(pattern, allowed[max(position, 0)].Actions)}
 	}
 	for _, part := range selected {

@@ -45,6 +45,20 @@ func (o recordNotificationOperation) ExecuteWrite(e *execution.Context) *apierro
 		q.NotifiedAt = e.Summary.Floor.ToProto()
 		e.RemoveFromListing(q, keyspace.UnnotifiedListing)
 		e.PutRequest(q)
+		requeueExtendedRequest(e, q)
 	}
 	return nil
+}
+
+// requeueExtendedRequest keeps the undelivered break-glass request that q extends in the queue for as long as their access
+// is retained. Each delivery does this for one predecessor, so the work does not grow with the number of extensions.
+func requeueExtendedRequest(e *execution.Context, q entity.Request) {
+	if !e.HasFormat4() {
+		return
+	}
+	if extended, exists := e.Requests.FindExtendedRequest(q); exists && extended.BreakGlass && extended.NotifiedAt == nil {
+		if latest, _ := e.Requests.FindActiveExtension(extended); latest.AccessRequest != nil {
+			e.RequeueNotification(extended, latest.GetBucket())
+		}
+	}
 }

@@ -96,7 +96,7 @@ func (o approveRequestOperation) ExecuteWrite(e *execution.Context) *apierror.Er
 	if refusal != nil {
 		return refusal
 	}
-	if q.Requester == e.Caller.GetSubject() {
+	if e.Requests.MayBeSamePerson(q.Requester, e.Caller.GetSubject()) {
 		return apierror.New(apierror.PermissionDenied, "%s cannot approve its own request", model.Quote(q.Requester))
 	}
 	if refusal := cmp.Or(checkPending(q), requireApprover(e, q)); refusal != nil {
@@ -150,7 +150,7 @@ func checkApprovable(e *execution.Context, q entity.Request) *apierror.Error {
 	case e.HasFormat4() && (e.Summary.Access.IsSuspendedInAnyCase(q.Requester) || !e.Requests.IsRequestedBy(q, q.Requester)):
 		// An offboarding does not find the request of a spelling beyond the limit of recorded spellings.
 		return newRefusal("the user %s that made request %s was offboarded", model.Quote(q.Requester), q.RequestId)
-	case e.Requests.IsApprovedBy(q, e.Caller.GetSubject()):
+	case e.Requests.IsApprovedInAnyCase(q, e.Caller.GetSubject()):
 		return newRefusal("%s has already approved request %s", model.Quote(e.Caller.GetSubject()), q.RequestId)
 	case e.Summary.Access.IsCertificateRevoked(q.Stored.RequesterSerial, q.Stored.IssuerKeyFingerprints...):
 		return newRefusal("request %s was made with the certificate %s, which is revoked", q.RequestId, q.Stored.RequesterSerial)
