@@ -144,6 +144,7 @@ type DirectoryEntry struct {
 	// The number of writes to the entry so far.
 	Revision uint64 `protobuf:"varint,7,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Set for a group until the request that creates it has added its members. A retry of that request takes it over.
+	// "replay-audit" also sets it on an entry that it creates again.
 	Incomplete    bool `protobuf:"varint,8,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -46,6 +47,25 @@ func TestKnownIssueLeavingOneOfTwoTeamsEndsRequestedAccess(t *testing.T) {
 	testutil.ExpectFailure(t, "a remaining member is denied", func() error {
 		if reason := f.DecideCheck("alice", "db").Reason; reason != pb.Reason_ALLOWED {
 			return fmt.Errorf("a remaining member is denied with %s", reason)
+		}
+		return nil
+	})
+}
+
+func TestKnownIssueExtensionWithoutBreakGlassDropsTheFirstMessage(t *testing.T) {
+	f := statetest.NewFixture(t)
+	entitlement := f.RunWrite("admin", `create_entitlement {entitlement {name: "db" requesters {subjects: "ann"} resource: "db" actions: "read"
+		break_glass: true max_ttl {seconds: 28800}}}`).Entitlement
+	first := f.RunWrite("ann", `request_access {entitlement: "db" justification: "x" ttl {seconds: 900}}`).Request
+	f.ExpectWrite("admin", f.NewUpdate(entitlement, func(updated *pb.Entitlement) { updated.BreakGlass = false }), statetest.Succeeded)
+	f.RunWrite("ann", `request_access {earlier_request_id: %q extend: true ttl {seconds: 28800}}`, first.RequestId)
+	f.AdvanceTime(4 * time.Hour)
+	f.ExpectCheck("ann", "db", pb.Reason_ALLOWED)
+	due, err := f.NewReader().ListUnnotifiedRequests(10, func(string) bool { return true })
+	testutil.RequireNoError(t, err)
+	testutil.ExpectFailure(t, "no message is due", func() error {
+		if len(due) == 0 {
+			return errors.New("no message is due for access that still runs")
 		}
 		return nil
 	})
