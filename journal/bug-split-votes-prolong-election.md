@@ -4,6 +4,7 @@
 - **Symptom:** with [sync leases](sync-leases.md), a partial partition cut the leader off. Three voters had all their links, and yet seven terms elected nobody.
 - **Cause:** a candidate with three votes and a refusal campaigns again after three rounds. A voter that refused it for its longer log campaigns after 200 ms, so the two always split the next vote.
   The [backoff for slow disks](bug-slow-disk-prevents-election.md) then delayed each further term by up to 11 s.
-- **Fix:** a candidate that has seen no rival waits nine rounds. A voter that has refused its vote does not back off in that term.
+- **Fix:** a candidate that has seen no rival waits nine rounds.
+- **Undone:** a voter that had refused its vote also skipped the backoff. An independent model tester showed that two voters then split every vote beside a third with syncs of 2.5 s.
 - **Cost:** after a split vote with a rival that it does not hear, a candidate campaigns 300 ms later.
-- **Tests:** `TestRepeatedCampaignYieldsToALongerLog` and `TestVoterThatRefusedAVoteCampaignsWithoutBackoff`, each with a mutant.
+- **Test:** `TestRepeatedCampaignYieldsToALongerLog`, with a mutant.

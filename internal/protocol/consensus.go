@@ -291,11 +291,9 @@ func (n *Node) getElectionInput() election.Cluster {
 }
 
 // isElectionTickDue slows Raft's election timer, so that it voids no vote that only waits for a slow sync.
-// A voter that has refused its vote does not back off: the vote is split, or its own log is the longer one.
 func (m *raftMember) isElectionTickDue() bool {
 	c := m.consensus
-	return c.leader.Term <= m.node.disk.GetMetadata().Term &&
-		(c.campaign.contestedTerm == c.leader.Term || m.node.tick%election.GetTimeoutFactor(c.leaderlessTermCount) == 0)
+	return c.leader.Term <= m.node.disk.GetMetadata().Term && m.node.tick%election.GetTimeoutFactor(c.leaderlessTermCount) == 0
 }
 
 func (m *raftMember) advanceElection() {

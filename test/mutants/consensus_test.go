@@ -97,12 +97,6 @@ var consensusMutants = []mutant{
 		expectedFailure: `waiting for a commit`,
 	},
 	{
-		name:            "backoff after a refused vote",
-		edits:           []edit{{"protocol/consensus.go", "c.campaign.contestedTerm == c.leader.Term ||", ""}},
-		scenario:        "TestVoterThatRefusedAVoteCampaignsWithoutBackoff",
-		expectedFailure: `a1 does not lead`,
-	},
-	{
 		name:            "repeated campaign meets that of a longer log",
 		edits:           []edit{{"protocol/endorsed_raft.go", "= 3 * voteRoundCount", "= 0"}},
 		scenario:        "TestRepeatedCampaignYieldsToALongerLog",

@@ -18,28 +18,6 @@ func (s scenario) isolateLeaderAfterAppend(follower *machine) {
 	s.network.partitionMachines([]*machine{leader}, []*machine{follower})
 }
 
-func TestVoterThatRefusedAVoteCampaignsWithoutBackoff(t *testing.T) {
-	s := newScenario(t, Options{Seed: 1})
-	refuser, firstTerm := s.getMachine("a1"), s.getLeader().getStatus().Term
-	s.isolateLeaderAfterAppend(refuser)
-	mayWin := false
-	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
-		if envelope.GetRaft() == nil || mayWin && path.to == refuser.name {
-			return false
-		}
-		kind := s.decodeRaftMessage(envelope).GetType()
-		return kind == raftpb.MsgVoteResp || kind == raftpb.MsgPreVoteResp && path.to == refuser.name
-	}
-	if !s.runUntil(time.Minute, func() bool { return refuser.getStatus().Term >= firstTerm+6 }) {
-		t.Fatal("fewer than six elections have failed")
-	}
-	s.runFor(500 * time.Millisecond)
-	mayWin = true
-	if !s.runUntil(2*time.Second, refuser.isLeader) {
-		t.Errorf("%s does not lead 2.5 s after it refused a vote", refuser.name)
-	}
-}
-
 func TestRepeatedCampaignYieldsToALongerLog(t *testing.T) {
 	runWithSeveralSeeds(t, func(t *testing.T, seed uint64) {
 		s := newScenario(t, Options{Seed: seed, MayFreeze: true})
