@@ -92,7 +92,7 @@ func (n *Node) updateNodes() {
 	if m := n.member; m != nil && !m.hasCaughtUp && newest.floor.ToTime().Before(n.config.NodesAsOf) {
 		m.hasCaughtUp = m.leases.GetConfirmedRound() > 0 && n.summary.Index >= m.leases.GetReadIndex()
 		if !m.hasCaughtUp {
-			newest = nodeList{nodes: n.config.Nodes}
+			newest = nodeList{nodes: n.mergeConfiguredNodes(newest.nodes)}
 		}
 	}
 	var nodes []*pb.Node
@@ -106,6 +106,30 @@ func (n *Node) updateNodes() {
 		n.environment.SetNodes(n.nodes)
 		n.estimate = nil
 	}
+}
+
+// mergeConfiguredNodes returns Config.Nodes with the keys of stored too, because the configuration omits the former keys of a rotation.
+func (n *Node) mergeConfiguredNodes(stored []*pb.Node) []*pb.Node {
+	merged := make([]*pb.Node, len(n.config.Nodes))
+	for index, configured := range n.config.Nodes {
+		node, storedNode := proto.CloneOf(configured), membership.FindNode(stored, configured.Name)
+		node.PeerKeys = mergeKeys(storedNode.GetPeerKeys(), node.PeerKeys)
+		node.WitnessKeys = mergeKeys(storedNode.GetWitnessKeys(), node.WitnessKeys)
+		// updateNodes compares the entries by pointer.
+		if current := membership.FindNode(n.nodes, node.Name); proto.Equal(current, node) {
+			node = current
+		}
+		merged[index] = node
+	}
+	return merged
+}
+
+// mergeKeys returns each key of older and newer once, with those of newer last.
+func mergeKeys(older, newer [][]byte) [][]byte {
+	isInNewer := func(key []byte) bool {
+		return slices.ContainsFunc(newer, func(other []byte) bool { return bytes.Equal(key, other) })
+	}
+	return append(slices.DeleteFunc(slices.Clone(older), isInNewer), newer...)
 }
 
 // discardRepliesOfChangedNodes keeps the last replies of a replaced or moved machine from counting for its entry in nodes.

@@ -2,12 +2,14 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/replica/witness"
 )
 
 // expectFormerKeyOfC1 marks the known issue that the cluster lacks the acknowledged change of c1 to key 2.
@@ -47,4 +49,23 @@ func TestKnownIssueRetiredKeyWorksUntilTheReplay(t *testing.T) {
 	}
 	s.acceptDataLoss()
 	s.expectFormerKeyOfC1()
+}
+
+func TestKnownIssueSyncWithinAClockOutageIsIgnored(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1})
+	a1, b1 := s.getMachine("a1"), s.getMachine("b1")
+	s.setAllWitnessFaults(witness.Fault{Mode: witness.ModeSilent})
+	s.runFor(failoverTimeout)
+	s.requireWrite(a1, s.newPutOfC1(1))
+	a1.crashProcess()
+	s.runFor(failoverTimeout)
+	s.requireWrite(b1, s.newPutOfC1(2))
+	summary := b1.process.node.GetView().GetSummary()
+	s.resumeWithoutCatchingUp(a1, summary.Nodes, summary.Floor.ToTime())
+	testutil.ExpectFailure(t, "lacks the synced key", func() error {
+		if entry := findStatusOfC1(a1).Node; !slices.ContainsFunc(entry.PeerKeys, func(key []byte) bool { return key[0] == 2 }) {
+			return fmt.Errorf("the entry %v lacks the synced key", entry)
+		}
+		return nil
+	})
 }

@@ -48,32 +48,42 @@ func TestRestoredVoterUsesItsSyncedNodes(t *testing.T) {
 	}
 }
 
-func TestResumedVoterUsesItsSyncedNodesUntilItHasCaughtUp(t *testing.T) {
-	s := newScenario(t, Options{Seed: 1})
-	a1, b1 := s.getMachine("a1"), s.getMachine("b1")
-	a1.crashProcess()
-	s.runFor(failoverTimeout)
-	s.requireWrite(b1, s.newPutOfC1(1))
-	// A restore or a data loss can leave the floor before the time of the file.
-	summary := b1.process.node.GetView().GetSummary()
-	a1.syncedNodes, a1.syncedAt = summary.Nodes, summary.Floor.ToTime().Add(time.Hour)
+// resumeWithoutCatchingUp starts m with nodes in its configuration, and withholds the log and the node lists of its peers.
+func (s scenario) resumeWithoutCatchingUp(m *machine, nodes []*pb.Node, syncedAt time.Time) {
+	m.syncedNodes, m.syncedAt = nodes, syncedAt
 	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
 		if status := envelope.GetRecoveryStatus(); status != nil {
 			status.Nodes, status.NodesIndex, status.NodesTerm = nil, 0, 0
 		}
-		return path.to == a1.name && envelope.GetRaft() != nil
+		return path.to == m.name && envelope.GetRaft() != nil
 	}
-	a1.startProcess()
-	s.requireCondition("a Raft ID at a1", func() bool { return a1.getStatus().RaftId != "" })
+	m.startProcess()
+	s.requireCondition("a Raft ID", func() bool { return m.getStatus().RaftId != "" })
 	s.runFor(time.Second)
-	if actual := findStatusOfC1(a1).Node; !proto.Equal(actual, s.newEntryOfC1(1)) {
-		t.Errorf("before a1 has caught up, the entry of c1 is %v, expected the synced one", actual)
+}
+
+func TestResumedVoterUsesItsSyncedNodesUntilItHasCaughtUp(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1})
+	a1, b1 := s.getMachine("a1"), s.getMachine("b1")
+	s.requireWrite(a1, s.newPutOfC1(1))
+	s.runFor(2 * time.Second)
+	a1.crashProcess()
+	s.runFor(failoverTimeout)
+	s.requireWrite(b1, s.newPutOfC1(2))
+	// A restore or a data loss can leave the floor before the time of the file.
+	summary := b1.process.node.GetView().GetSummary()
+	s.resumeWithoutCatchingUp(a1, summary.Nodes, summary.Floor.ToTime().Add(time.Hour))
+	// The file omits the former key even during a rotation.
+	expected := s.newEntryOfC1(1)
+	expected.PeerKeys = append(expected.PeerKeys, s.newEntryOfC1(2).PeerKeys...)
+	if actual := findStatusOfC1(a1).Node; !proto.Equal(actual, expected) {
+		t.Errorf("before a1 has caught up, the entry of c1 is %v, expected the stored and the synced key", actual)
 	}
 
 	s.network.intercept = nil
 	s.requireReady(a1)
-	s.requireWrite(a1, s.newPutOfC1(2))
-	if actual := findStatusOfC1(a1).Node; !proto.Equal(actual, s.newEntryOfC1(2)) {
+	s.requireWrite(a1, s.newPutOfC1(3))
+	if actual := findStatusOfC1(a1).Node; !proto.Equal(actual, s.newEntryOfC1(3)) {
 		t.Errorf("after a1 has caught up, the entry of c1 is %v, expected the replicated one", actual)
 	}
 }
