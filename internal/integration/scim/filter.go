@@ -131,6 +131,9 @@ func (c collection) planComparison(ctx context.Context, comparison *filter.Attri
 	switch {
 	case isUnique && isText:
 		entries, err := c.api.findEntries(ctx, c.kind, uniqueAttribute, text)
+		if users, isUserStore := c.store.(userStore); isUserStore && uniqueAttribute == pb.DirectoryEntry_NAME {
+			entries = slices.DeleteFunc(entries, users.hasUnconfirmedName)
+		}
 		return filterPlan{entries, true, func(entry *pb.DirectoryEntry) (bool, error) {
 			return slices.ContainsFunc(entries, func(match *pb.DirectoryEntry) bool { return match.EntryId == entry.EntryId }), nil
 		}}, err

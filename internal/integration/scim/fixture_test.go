@@ -58,7 +58,7 @@ func newCaller(subject string) *wire.Caller {
 	return &wire.Caller{Subject: subject, NotAfterUnixNanos: math.MaxInt64}
 }
 
-func newEmptyFixture(t *testing.T, format tables.Format) *fixture {
+func newEmptyFixture(t *testing.T, format tables.Format, optionSetters ...func(*Options)) *fixture {
 	store, err := memorykv.NewVolume().Open("state", kv.ProfileState)
 	testutil.RequireNoError(t, err)
 	f := &fixture{T: t}
@@ -68,11 +68,15 @@ func newEmptyFixture(t *testing.T, format tables.Format) *fixture {
 		Members: []*wire.Member{{RaftId: 1, Node: "a1", Role: wire.Member_VOTER}}, Admins: []string{"admin"},
 	}})
 	f.runWrite("admin", `add_role {subject: %q role: "provisioner"}`, Subject)
-	f.handler, err = NewHandler(func(*wire.Caller) grpc.ClientConnInterface { return f }, Options{
+	options := Options{
 		Tokens: []string{testToken}, SubjectPrefix: "user:", HasFormat3: func() bool { return f.machine.GetClusterFormat() >= tables.Format3 },
 		HasFormat4:      func() bool { return f.machine.GetClusterFormat() >= tables.Format4 },
 		GetArrivalIndex: func() uint64 { return f.machine.GetSummary().Index },
-	})
+	}
+	for _, setOptions := range optionSetters {
+		setOptions(&options)
+	}
+	f.handler, err = NewHandler(func(*wire.Caller) grpc.ClientConnInterface { return f }, options)
 	testutil.RequireNoError(t, err)
 	return f
 }

@@ -105,3 +105,19 @@ func TestAmbiguousSuspensionOfAGroupsAdministratorOrQuotaHolderNeedsADecision(t 
 		}
 	}
 }
+
+func TestAmbiguousSuspensionNeedsADecisionIfAnotherSpellingHasARole(t *testing.T) {
+	for _, addition := range []string{
+		`add_role {subject: "user:bob" role: "auditor"}`, `create_group {group: "team" admins {subjects: "user:bob"}}`,
+	} {
+		f := newFormat3Fixture(t)
+		f.runWrite("admin", "%s", addition)
+		f.runWrite("admin", `suspend_subject {subject: "user:bob"}`)
+		f.runWrite("admin", `suspend_subject {subject: "user:Bob"}`)
+		f.raiseFormat()
+		f.expectResponse(http.StatusConflict, http.MethodPost, "Users", `{"userName": "Bob"}`, "reinstate it first")
+		f.runWrite("admin", `reinstate_subject {subject: "user:Bob"}`)
+		f.createResource("Users", `{"userName": "Bob"}`)
+		testutil.RequireEqual(t, "index of the reuse", f.machine.GetSummary().Access.GetReuse("user:bob").Index, 0)
+	}
+}

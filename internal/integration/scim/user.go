@@ -21,6 +21,9 @@ func (s userStore) createEntry(ctx context.Context, u *update) (*pb.DirectoryEnt
 	if err := s.setFields(user, u); err != nil {
 		return nil, err
 	}
+	if err := s.releaseUnconfirmedName(ctx, user); err != nil {
+		return nil, err
+	}
 	err := s.api.putEntry(ctx, user, u.arrival.minIndex)
 	if isOvertaken(err) {
 		return nil, errUnknownOrder
@@ -28,6 +31,31 @@ func (s userStore) createEntry(ctx context.Context, u *update) (*pb.DirectoryEnt
 		return s.completeRecreatedUser(ctx, user, u, err)
 	}
 	return user, err
+}
+
+// hasUnconfirmedName reports whether replay-audit has created user under a userName that is not its subject, and may since have passed
+// to another person. No filter matches that name, because the other person's update would end the access of user.
+func (s userStore) hasUnconfirmedName(user *pb.DirectoryEntry) bool {
+	return s.options.UsesExternalID && user.Incomplete && user.Active
+}
+
+// releaseUnconfirmedName renames the entry of another subject that has the name of user as an unconfirmed one.
+func (s userStore) releaseUnconfirmedName(ctx context.Context, user *pb.DirectoryEntry) error {
+	if !s.options.UsesExternalID {
+		return nil
+	}
+	existing, err := s.api.findEntries(ctx, user.Kind, pb.DirectoryEntry_NAME, user.Name)
+	if len(existing) == 0 {
+		return err
+	}
+	_, err = s.api.updateEntry(ctx, existing[0], func(other *pb.DirectoryEntry) error {
+		if !s.hasUnconfirmedName(other) || other.Target == user.Target {
+			return nil
+		}
+		other.Name = "renaming-" + other.EntryId
+		return s.api.putEntry(ctx, other, 0)
+	})
+	return err
 }
 
 // completeRecreatedUser applies a creation to the entry that replay-audit has created for the same person, or else returns conflict.
@@ -75,7 +103,8 @@ func (s userStore) updateEntry(ctx context.Context, user *pb.DirectoryEntry, u *
 
 func (s userStore) setFields(user *pb.DirectoryEntry, u *update) error {
 	u.setFields(user)
-	user.Incomplete = false
+	// Only externalId shows whether the entry that replay-audit has created is still the same person's.
+	user.Incomplete = user.Incomplete && user.ExternalId != "" && u.externalID == nil && !s.options.UsesExternalID
 	attribute, value := "userName", user.Name
 	if s.options.UsesExternalID && user.Name != "" {
 		attribute, value = "externalId", user.ExternalId

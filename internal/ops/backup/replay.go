@@ -23,6 +23,7 @@ type Cluster interface {
 	ExportAudit(context.Context, *pb.ExportAuditRequest) (*pb.ExportAuditResponse, error)
 	ListDirectoryEntries(context.Context, *pb.ListDirectoryEntriesRequest) (*pb.ListDirectoryEntriesResponse, error)
 	ListGroups(context.Context, *pb.ListGroupsRequest) (*pb.ListGroupsResponse, error)
+	ListSuspendedSubjects(context.Context, *pb.ListSuspendedSubjectsRequest) (*pb.ListSuspendedSubjectsResponse, error)
 	BatchWrite(context.Context, *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error)
 }
 
@@ -65,6 +66,9 @@ func ReplayAudit(ctx context.Context, cluster Cluster, export io.Reader) (report
 		return r.report, err
 	}
 	if r.status, err = cluster.GetStatus(ctx); err != nil {
+		return r.report, err
+	}
+	if err := r.trackRestoredSuspensions(ctx); err != nil {
 		return r.report, err
 	}
 	if err := r.reimportRevokedRows(ctx); err != nil {

@@ -1,31 +1,43 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/tables"
 )
 
-// getSuspensionSubject returns, in lowercase, the subject that write suspends or reinstates, or "".
-func getSuspensionSubject(write *pb.Write) string {
-	return model.LowercaseASCII(cmp.Or(write.GetSuspendSubject(), write.GetReinstateSubject()).GetSubject())
+// suspensionSet has the subjects that a history has suspended. A suspension by SCIM stands for all spellings.
+type suspensionSet map[string]bool
+
+func (s suspensionSet) addWrite(write *pb.Write) {
+	if request := write.GetSuspendSubject(); request != nil {
+		s[request.Subject] = true
+		if strings.HasPrefix(request.Reason, scimReason) {
+			s[access.GetAnyCaseKey(request.Subject)] = true
+		}
+	}
 }
 
-// listActiveUsers returns, as new entries, the users that the lost history created, and whose last subjects it never suspended
-// or reinstated. Any other subject is suspended after the replay, so that its next user counts as a reuse.
+func (s suspensionSet) hasSubject(subject string) bool {
+	return s[subject] || s[access.GetAnyCaseKey(subject)]
+}
+
+// listActiveUsers returns, as new entries, the users that the lost history created, and whose last subjects it never suspended.
+// The replay suspends any other subject, so that its next user counts as a reuse.
 func (r *replay) listActiveUsers() (users []*pb.DirectoryEntry) {
 	isCreated := r.findCreatedUserIDs()
 	for _, version := range r.lost.userVersions {
 		user := version.DirectoryEntry
 		if r.getClusterFormat() >= tables.Format4 && isCreated[user.EntryId] && r.lost.lastVersions[hashEntry(user)].DirectoryEntry == user &&
 			!r.lost.deletedUserIDs[user.EntryId] && !r.lost.inactiveUserIDs[user.EntryId] &&
-			!r.lost.hadSuspension[model.LowercaseASCII(user.Target)] {
+			!r.lost.hadSuspension.hasSubject(user.Target) {
 			user = proto.CloneOf(user)
 			user.Revision, user.Incomplete = 0, true
 			users = append(users, user)
@@ -39,12 +51,12 @@ func (r *replay) listActiveUsers() (users []*pb.DirectoryEntry) {
 func (r *replay) recreateActiveUsers(ctx context.Context) error {
 	users := slices.DeleteFunc(r.listActiveUsers(), func(user *pb.DirectoryEntry) bool {
 		return r.own.recoverySubject == "" || user.Target == r.own.recoverySubject ||
-			r.own.provisionedSubjects[user.Target] || r.own.hadSuspension[model.LowercaseASCII(user.Target)] || !r.beginRename(user)
+			r.own.provisionedSubjects[user.Target] || r.own.hadSuspension.hasSubject(user.Target) ||
+			r.own.reinstatedSubjects[user.Target] || !r.beginRename(user)
 	})
 	for attribute, getValue := range map[pb.DirectoryEntry_Attribute]func(*pb.DirectoryEntry) string{
 		pb.DirectoryEntry_ENTRY_ID: (*pb.DirectoryEntry).GetEntryId, pb.DirectoryEntry_TARGET: (*pb.DirectoryEntry).GetTarget,
-		pb.DirectoryEntry_EXTERNAL_ID: (*pb.DirectoryEntry).GetExternalId,
-		pb.DirectoryEntry_NAME:        func(user *pb.DirectoryEntry) string { return model.LowercaseASCII(user.Name) },
+		pb.DirectoryEntry_NAME: func(user *pb.DirectoryEntry) string { return model.LowercaseASCII(user.Name) },
 	} {
 		var values []string
 		for _, user := range users {

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/state/statetest"
 	"polaris.example/grantd/internal/state/tables"
 )
 
@@ -44,4 +46,58 @@ func TestReplayOfALongerExportOffboardsARecreatedUser(t *testing.T) {
 		}
 		testutil.RequireEqual(t, "users", describeUsers(own), expectedUsers)
 	}
+}
+
+func isSubjectReused(f *statetest.Fixture, subject string) bool {
+	return f.Machine.GetSummary().Access.GetReuse(subject).Index != 0
+}
+
+func TestAnotherExternalIDGivesARecreatedUserToAnotherPerson(t *testing.T) {
+	for externalID, isReuse := range map[string]bool{"1": false, "2": true} {
+		lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+		runAdminWrites(lost, formatUserWrite("u", "1", true, 0))
+		recoverHistory(lost, own)
+		runAdminWrites(own, formatUserWrite("u", externalID, true, 1))
+		testutil.RequireEqual(t, "dana is reused", isSubjectReused(own, "dana"), isReuse)
+
+		second, _ := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+		second.AdvanceTime(time.Second)
+		recoverHistory(own, second)
+		testutil.RequireEqual(t, "dana has a former user after a second restore",
+			second.OpenTables().GetSubjectHistory("dana").FormerEntryId != "", isReuse)
+	}
+}
+
+func TestSuccessorOfALostUserIsAReuseAfterAnySuspension(t *testing.T) {
+	const suspension, reinstatement = `suspend_subject {subject: "dana"}`, `reinstate_subject {subject: "dana"}`
+	creation := formatUserWrite("u", "1", true, 0)
+	for name, test := range map[string]struct{ sharedWrites, lostWrites []string }{
+		"lost reinstatement": {[]string{suspension}, []string{reinstatement, creation}},
+		"second suspension":  {[]string{suspension}, []string{reinstatement, formatUserWrite("u", "", true, 0), suspension}},
+		"another spelling":   {nil, []string{creation, `suspend_subject {subject: "Dana"}`}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+				grantToAlice(f)
+				runAdminWrites(f, test.sharedWrites...)
+			})
+			runAdminWrites(lost, test.lostWrites...)
+			recoverHistory(lost, own)
+			if describeUsers(own) != "" {
+				runAdminWrites(own, `deprovision {kind: USER entry_id: "u"}`)
+			}
+			runAdminWrites(own, formatUserWrite("v", "2", true, 0))
+			testutil.RequireEqual(t, "dana is reused", isSubjectReused(own, "dana"), true)
+		})
+	}
+}
+
+func TestReplayRecreatesAUserThatSharesAnExternalID(t *testing.T) {
+	lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+		runAdminWrites(f, formatNamedUserWrite("u", "erin", "erin", true, 0))
+	})
+	runAdminWrites(lost, formatUserWrite("v", "u", true, 0))
+	recoverHistory(lost, own)
+	runAdminWrites(own, `deprovision {kind: USER entry_id: "u"}`)
+	testutil.RequireEqual(t, "users", describeUsers(own), "dana active=true")
 }

@@ -365,11 +365,14 @@ func (r *replay) isCreatedByReplay(version userVersion) bool {
 // gave the entry to another person. The entry's versions before that index are those of former users.
 func (r *replay) findLastReuseIndexes() map[string]int {
 	indexesByID, externalIDsByID, isActiveSinceCreation := map[string]int{}, map[string]string{}, map[string]bool{}
+	isIncomplete := map[string]bool{}
 	for index, version := range r.lost.userVersions {
 		entryID, knownID := version.EntryId, externalIDsByID[version.EntryId]
 		externalIDsByID[entryID] = cmp.Or(version.ExternalId, knownID)
 		isActiveSinceCreation[entryID] = version.Revision == 0 || isActiveSinceCreation[entryID] && !version.followsDeactivation
-		if version.wasInactive && !isActiveSinceCreation[entryID] && knownID != "" && externalIDsByID[entryID] != knownID {
+		mayBeOffboarded := !isActiveSinceCreation[entryID] || isIncomplete[entryID]
+		isIncomplete[entryID] = version.Incomplete
+		if version.wasInactive && mayBeOffboarded && knownID != "" && externalIDsByID[entryID] != knownID {
 			indexesByID[entryID] = index
 		}
 	}

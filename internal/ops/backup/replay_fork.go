@@ -74,7 +74,7 @@ type ownHistory struct {
 	provisionedSubjects map[string]bool
 	reinstatedSubjects  map[string]bool
 	// hadSuspension is like that of lostHistory.
-	hadSuspension map[string]bool
+	hadSuspension suspensionSet
 	// renamePositions has, by hashEntry, the latest position in a receipt.
 	renamePositions map[uint64]uint64
 	// addedNodeKeys were given to a node since the loss.
@@ -148,7 +148,7 @@ func (h *ownHistory) addEventAfterLoss(event *pb.AuditEvent) {
 		h.executedWrites[newWriteKey(write)] = true
 	}
 	h.addReimport(event)
-	h.hadSuspension[getSuspensionSubject(write)] = true
+	h.hadSuspension.addWrite(write)
 	kind := cmp.Or(write.GetPutDirectoryEntry().GetEntry().GetKind(),
 		write.GetDeprovision().GetKind(), write.GetDeleteDirectoryEntry().GetKind())
 	entryID := cmp.Or(write.GetPutDirectoryEntry().GetEntry().GetEntryId(), write.GetDeprovision().GetEntryId())

@@ -42,8 +42,11 @@ type lostHistory struct {
 	isSuspendedByAdmin map[string]bool
 	// suspendedUsersByExternalID has each person's last version under an admin's suspension that no reinstatement has ended.
 	suspendedUsersByExternalID, lastUsersBySubject map[string]*pb.DirectoryEntry
-	// hadSuspension has, in lowercase, each subject that was suspended or reinstated.
-	hadSuspension map[string]bool
+	// hadSuspension includes the subjects that were reinstated later.
+	hadSuspension suspensionSet
+	wasReinstated map[string]bool
+	// suspendedSpellings has, by their lowercase form, the subjects that have been in isSuspendedByAdmin.
+	suspendedSpellings map[string][]string
 	// These are by the name of a stored group.
 	createdEntriesByGroup map[string]*pb.DirectoryEntry
 	adminsByCreatedGroup  map[string]*pb.Principals
@@ -80,6 +83,8 @@ func newLostHistory() *lostHistory {
 		hadSuspension:   map[string]bool{},
 		imports:         newLostImports(),
 
+		wasReinstated:              map[string]bool{},
+		suspendedSpellings:         map[string][]string{},
 		isSuspendedByAdmin:         map[string]bool{},
 		suspendedUsersByExternalID: map[string]*pb.DirectoryEntry{},
 		lastUsersBySubject:         map[string]*pb.DirectoryEntry{},
@@ -121,7 +126,7 @@ func (h *lostHistory) addEvent(event *pb.AuditEvent) {
 	if entry := write.GetPutDirectoryEntry().GetEntry(); entry != nil {
 		h.addVersion(entry)
 	}
-	h.hadSuspension[getSuspensionSubject(write)] = true
+	h.hadSuspension.addWrite(write)
 	h.trackSuspensions(event)
 	h.trackStoredGroups(event)
 	switch entry, added := write.GetPutDirectoryEntry().GetEntry(), write.GetAddRole(); {
@@ -166,12 +171,16 @@ func (h *lostHistory) trackSuspensions(event *pb.AuditEvent) {
 		if request.Reason != scimReason {
 			h.isSuspendedByAdmin[request.Subject] = true
 			h.trackSuspendedPerson(h.lastUsersBySubject[request.Subject])
+			h.addSuspendedSpelling(request.Subject)
 		}
+	case write.GetDeprovision().GetKind() == pb.DirectoryEntry_USER && !write.GetDeprovision().GetKeepEntry():
+		h.trackSuspendedSpelling(h.getLastUser(write.GetDeprovision().GetEntryId()))
 	case write.GetReinstateSubject() != nil:
 		subject := write.GetReinstateSubject().GetSubject()
 		if h.isSuspendedByAdmin[subject] {
 			maps.DeleteFunc(h.suspendedUsersByExternalID, func(_ string, user *pb.DirectoryEntry) bool { return user.Target == subject })
 		}
+		h.wasReinstated[subject] = true
 		delete(h.suspensionIDs, subject)
 		delete(h.suspendedUsers, subject)
 		delete(h.isSuspendedByAdmin, subject)
@@ -180,7 +189,7 @@ func (h *lostHistory) trackSuspensions(event *pb.AuditEvent) {
 		if entry.Active && (inheritsSuspension || h.inactiveUserIDs[entry.EntryId] && h.isSuspendedByAdmin[entry.Target]) {
 			h.suspendedUsers[entry.Target] = entry
 		}
-		h.lastUsersBySubject[entry.Target] = entry
+		h.lastUsersBySubject[entry.Target], h.lastUsersBySubject[access.GetAnyCaseKey(entry.Target)] = entry, entry
 		h.trackSuspendedPerson(entry)
 	}
 }

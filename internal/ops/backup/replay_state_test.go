@@ -43,6 +43,12 @@ func (c stateCluster) ListGroups(_ context.Context, request *pb.ListGroupsReques
 	return c.NewReader().ListGroups(statetest.RecoveryCaller, request)
 }
 
+func (c stateCluster) ListSuspendedSubjects(
+	_ context.Context, request *pb.ListSuspendedSubjectsRequest,
+) (*pb.ListSuspendedSubjectsResponse, error) {
+	return c.NewReader().ListSuspendedSubjects(statetest.RecoveryCaller, request)
+}
+
 func (c stateCluster) BatchWrite(_ context.Context, request *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
 	for _, write := range request.Writes {
 		_, operationID := writekind.GetRequest(write)

@@ -77,3 +77,39 @@ func TestReplayOfALongerExportRefusesEverySpellingOfASuspendedUsersFormerName(t 
 	testutil.RequireNoError(t, replayHistory(lost, own))
 	testutil.RequireEqual(t, "Dana is refused", own.Machine.GetSummary().Access.IsSuspendedInAnyCase("Dana"), true)
 }
+
+func TestReplayLetsARestoredSuspensionOrThatOfAnotherSpellingFollowALostUser(t *testing.T) {
+	const suspension, variantSuspension = `suspend_subject {subject: "dana"}`, `suspend_subject {subject: "Dana"}`
+	const reinstatement, deletion = `reinstate_subject {subject: "dana"}`, `deprovision {kind: USER entry_id: "u"}`
+	creation := formatUserWrite("u", "w", true, 0)
+	for name, test := range map[string]struct {
+		sharedWrites, lostWrites []string
+		isSuspended              bool
+	}{
+		"restored":                 {[]string{suspension}, []string{creation, deletion}, true},
+		"reinstatement first":      {[]string{suspension}, []string{creation, reinstatement, deletion}, false},
+		"reinstatement last":       {[]string{suspension}, []string{creation, deletion, reinstatement}, false},
+		"variant":                  {nil, []string{creation, variantSuspension, deletion}, true},
+		"variant after a deletion": {nil, []string{creation, deletion, variantSuspension}, true},
+		"restored variant":         {[]string{variantSuspension}, []string{creation, deletion}, true},
+		"reinstated variant":       {nil, []string{creation, variantSuspension, deletion, `reinstate_subject {subject: "Dana"}`}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+				grantToAlice(f)
+				runAdminWrites(f, test.sharedWrites...)
+			})
+			runAdminWrites(lost, test.lostWrites...)
+			acceptDataLoss(own)
+			for range 2 {
+				testutil.RequireNoError(t, replayHistory(lost, own))
+			}
+			own.AcceptGrantsAsRecovery()
+			for history, f := range map[string]*statetest.Fixture{"lost": lost, "restored": own} {
+				runAdminWrites(f, formatNamedUserWrite("w", "erin", "erin", true, 0))
+				isSuspended := f.Machine.GetSummary().Access.IsSuspended("erin")
+				testutil.RequireEqual(t, "erin is suspended in the "+history+" history", isSuspended, test.isSuspended)
+			}
+		})
+	}
+}

@@ -92,6 +92,7 @@ func (t *Transaction) PutSuspension(subject string, isByProvisioner bool, provis
 		suspension := &wire.StoredSuspension{ByProvisioner: true, BeganInFormat4: !t.Summary.Access.IsQuarantined()}
 		if wasSuspended {
 			suspension = t.GetSuspension(subject)
+			suspension.BeganInFormat4 = suspension.BeganInFormat4 && !t.Summary.Access.IsQuarantined()
 		}
 		suspension.ByProvisioner, suspension.Provisioner = isByProvisioner && canEndSuspension(provisioner, suspension), provisioner
 		t.putValue(newSuspensionKey(subject), suspension)

@@ -38,7 +38,9 @@ func getNextHistory(e *execution.Context, previous, user *pb.DirectoryEntry) (_ 
 	}
 	knownID := cmp.Or(previous.ExternalId, history.ClearedExternalId)
 	wasInactive := !previous.Active || e.Summary.Floor < model.Time(history.ReactivatedUnixNanos).Add(reactivationWindow)
-	if changesPerson = wasInactive && knownID != "" && user.ExternalId != "" && user.ExternalId != knownID; changesPerson {
+	// The provider may have offboarded the user of an incomplete entry, which replay-audit has created, after the export's end.
+	mayBeOffboarded := wasInactive || previous.Incomplete
+	if changesPerson = mayBeOffboarded && knownID != "" && user.ExternalId != "" && user.ExternalId != knownID; changesPerson {
 		history.UserGeneration++
 	}
 	if history.ClearedExternalId = ""; user.ExternalId == "" {
@@ -115,25 +117,31 @@ func hashNewUserID(e *execution.Context, user *pb.DirectoryEntry, changesPerson 
 func checkAmbiguousReuse(e *execution.Context, user *pb.DirectoryEntry, userGeneration uint64) *apierror.Error {
 	subject := user.Target
 	if !e.HasFormat4() || e.Summary.GetDataLossTime() != 0 || e.Summary.Access.IsQuarantined() || !e.IsSuspendedByAdmin(subject, "") ||
-		e.GetSubjectHistory(subject).FormerEntryId != "" || hasFormerUserInAnyCase(e, user, userGeneration) ||
-		!isSubjectReferenced(e, subject) {
+		e.GetSubjectHistory(subject).FormerEntryId != "" || hasFormerUserInAnyCase(e, user, userGeneration) {
+		return nil
+	}
+	if !isAnySubjectReferenced(e, append(findCaseVariants(e, user).listReusedSubjects(e), subject)) {
 		return nil
 	}
 	return apierror.NewForField(apierror.FailedPrecondition, "entry.target",
 		"an admin suspended %s before the upgrade, so it may have belonged to another user; if this is the same person, "+
 			"reinstate it first, and otherwise first remove its roles, its own quota and its administration of groups, "+
-			"and take it out of the entitlements that name it", model.Quote(subject))
+			"and take it out of the entitlements that name it, in any letter case", model.Quote(subject))
 }
 
-// isSubjectReferenced reports whether a role, an entitlement, a quota or a group's administrators name subject.
+// isAnySubjectReferenced reports whether a role, an entitlement, a quota or a group's administrators name one of subjects.
 // No index has the administrators, so it examines at most MaxExpansionStepCount groups.
-func isSubjectReferenced(e *execution.Context, subject string) bool {
-	if len(e.Summary.Access.ListBindings(subject))+len(listEntitlementsOfSubject(e, subject)) > 0 || e.Quotas.GetQuota(subject).Limit != nil {
-		return true
+func isAnySubjectReferenced(e *execution.Context, subjects []string) bool {
+	for _, subject := range subjects {
+		if len(e.Summary.Access.ListBindings(subject))+len(listEntitlementsOfSubject(e, subject)) > 0 || e.Quotas.GetQuota(subject).Limit != nil {
+			return true
+		}
 	}
-	isAdministrator, groupCount, caller := false, 0, &wire.Caller{Subject: subject}
+	isAdministrator, groupCount := false, 0
 	e.Groups.ScanGroups("", "", func(group *pb.Group) bool {
-		isAdministrator = group.DeletedIndex == 0 && e.Groups.IsListedAdministrator(caller, group)
+		isAdministrator = group.DeletedIndex == 0 && slices.ContainsFunc(subjects, func(subject string) bool {
+			return e.Groups.IsListedAdministrator(&wire.Caller{Subject: subject}, group)
+		})
 		groupCount++
 		return !isAdministrator && groupCount < execution.MaxExpansionStepCount
 	})
