@@ -75,7 +75,14 @@ func (c evictingCluster) ExportAudit(ctx context.Context, request *pb.ExportAudi
 }
 
 func TestReplayFindsAForkAmongEvictedRecords(t *testing.T) {
-	_, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+	t.Run("user from the replay", func(t *testing.T) { requireForkAmongEvictedRecords(t, true, formatUserWrite("u", "1", false, 1)) })
+	t.Run("user from the push", func(t *testing.T) {
+		requireForkAmongEvictedRecords(t, false, formatUserWrite("v", "1", true, 0), formatUserWrite("v", "1", false, 1))
+	})
+}
+
+func requireForkAmongEvictedRecords(t *testing.T, recreatesUsers bool, userWrites ...string) {
+	original, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
 		grantToAlice(f)
 		runAdminWrites(f, formatUserWrite("u", "1", true, 0))
 		for range 20 {
@@ -85,10 +92,9 @@ func TestReplayFindsAForkAmongEvictedRecords(t *testing.T) {
 	cluster := evictingCluster{stateCluster{own}, own.Machine.GetSummary().GetLastAuditSequence()}
 	acceptDataLoss(own)
 	intermediate, _ := newForkedHistories(t, tables.LatestFormat, grantToAlice)
-	acceptDataLoss(intermediate)
-	intermediate.AcceptGrantsAsRecovery()
-	runAdminWrites(intermediate, `revoke_subject {subject: "alice"}`,
-		formatUserWrite("v", "1", true, 0), formatUserWrite("v", "1", false, 1))
+	recoverUsers(original, intermediate, recreatesUsers)
+	runAdminWrites(intermediate, `revoke_subject {subject: "alice"}`)
+	runAdminWrites(intermediate, userWrites...)
 	_, err := ReplayAudit(t.Context(), cluster, exportHistory(intermediate))
 	requireErrorText(t, err, ErrOtherExportNeeded.Error())
 	testutil.RequireEqual(t, "users", describeUsers(own), "dana active=false")

@@ -11,15 +11,14 @@ import (
 )
 
 // newTwoRestoreHistories returns a cluster restored from a backup before newerWrites, and one from a backup after them.
-// The first has run no replay, so it lacks their entries.
+// The first has replayed them without recreating their users.
 func newTwoRestoreHistories(t *testing.T, newerWrites ...string) (intermediate, own *statetest.Fixture) {
-	_, own = newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+	original, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
 		grantToAlice(f)
 		runAdminWrites(f, newerWrites...)
 	})
 	intermediate, _ = newForkedHistories(t, tables.LatestFormat, grantToAlice)
-	acceptDataLoss(intermediate)
-	intermediate.AcceptGrantsAsRecovery()
+	recoverUsers(original, intermediate, false)
 	acceptDataLoss(own)
 	return intermediate, own
 }

@@ -273,15 +273,22 @@ func TestReplayKeepsAUserWhoseExternalIDChangedWhileItWasActive(t *testing.T) {
 }
 
 func TestReplayRemembersAFormerUserThatTheBackupLacks(t *testing.T) {
-	lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
-	provisionDana(lost)
-	lost.RunWrite("scim", `deprovision {kind: USER entry_id: "u"}`)
-	lost.RunWrite("scim", statetest.PutUserFormat, "w", "erin", 0)
-	recoverHistory(lost, own)
-	own.RunWrite("admin", statetest.PutUserFormat, "new", "dana", 0)
-	own.RunWrite("admin", statetest.PutUserFormat, "w", "erin", 1)
-	for subject, isReuse := range map[string]bool{"dana": true, "erin": false} {
-		testutil.RequireEqual(t, subject+" is reused", own.Machine.GetSummary().Access.GetReuse(subject).Index != 0, isReuse)
+	for _, recreatesUsers := range []bool{false, true} {
+		lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)
+		provisionDana(lost)
+		lost.RunWrite("scim", `deprovision {kind: USER entry_id: "u"}`)
+		lost.RunWrite("scim", statetest.PutUserFormat, "w", "erin", 0)
+		recoverUsers(lost, own, recreatesUsers)
+		testutil.RequireEqual(t, "the former user of erin", own.OpenTables().GetSubjectHistory("erin").FormerEntryId, "")
+		own.RunWrite("admin", statetest.PutUserFormat, "new", "dana", 0)
+		if recreatesUsers {
+			own.RunWrite("admin", statetest.PutUserFormat, "w", "erin", 1)
+		} else {
+			own.RunWrite("admin", statetest.PutUserFormat, "new-erin", "erin", 0)
+		}
+		for subject, isReuse := range map[string]bool{"dana": true, "erin": false} {
+			testutil.RequireEqual(t, subject+" is reused", own.Machine.GetSummary().Access.GetReuse(subject).Index != 0, isReuse)
+		}
 	}
 }
 
