@@ -51,3 +51,30 @@ func TestKnownIssueReplayInFormat3ForgetsAnActiveUser(t *testing.T) {
 		return nil
 	})
 }
+
+func TestKnownIssueOffboardingInFormat3MissesALostRename(t *testing.T) {
+	expectMissedOffboarding(t, tables.Format3)
+}
+
+func TestKnownIssueOffboardingMissesALostRenameIfTheFormerNameWasReused(t *testing.T) {
+	expectMissedOffboarding(t, tables.LatestFormat, formatNamedUserWrite("v", "dana", "dana", true, 0))
+}
+
+// expectMissedOffboarding loses a rename and laterWrites, and then deletes the renamed user if the cluster has it.
+func expectMissedOffboarding(t *testing.T, format tables.Format, laterWrites ...string) {
+	lost, own := newForkedHistories(t, format, func(f *statetest.Fixture) {
+		runAdminWrites(f, formatNamedUserWrite("u", "dana", "dana", true, 0))
+	})
+	runAdminWrites(lost, formatNamedUserWrite("u", "erin", "erin", true, 1))
+	runAdminWrites(lost, laterWrites...)
+	recoverHistory(lost, own)
+	if describeUsers(own) != "" {
+		runAdminWrites(own, `deprovision {kind: USER entry_id: "u"}`)
+	}
+	testutil.ExpectFailure(t, "not suspended", func() error {
+		if !own.Machine.GetSummary().Access.IsSuspended("erin") {
+			return errors.New("the user's last subject is not suspended")
+		}
+		return nil
+	})
+}

@@ -83,6 +83,9 @@ func ReplayAudit(ctx context.Context, cluster Cluster, export io.Reader) (report
 			return r.report, fmt.Errorf("the replay is incomplete, so run it again: %w", err)
 		}
 	}
+	if err := r.repeatSubjectChanges(ctx); err != nil {
+		return r.report, fmt.Errorf("the replay is incomplete, so run it again: %w", err)
+	}
 	if err := r.recreateActiveUsers(ctx); err != nil {
 		return r.report, fmt.Errorf("the replay is incomplete, so run it again: %w", err)
 	}

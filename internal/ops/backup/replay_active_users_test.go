@@ -101,3 +101,41 @@ func TestReplayRecreatesAUserThatSharesAnExternalID(t *testing.T) {
 	runAdminWrites(own, `deprovision {kind: USER entry_id: "u"}`)
 	testutil.RequireEqual(t, "users", describeUsers(own), "dana active=true")
 }
+
+func TestOffboardingAfterALostRenameSuspendsTheLastSubject(t *testing.T) {
+	for _, offboarding := range []string{`deprovision {kind: USER entry_id: "u"}`, `deprovision {kind: USER entry_id: "u" keep_entry: true}`} {
+		for _, isInLongerExport := range []bool{false, true} {
+			lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+				runAdminWrites(f, formatNamedUserWrite("u", "dana", "dana", true, 0))
+			})
+			runAdminWrites(lost, formatNamedUserWrite("u", "erin", "erin", true, 1))
+			acceptDataLoss(own)
+			for range 2 {
+				testutil.RequireNoError(t, replayHistory(lost, own))
+				testutil.RequireEqual(t, "users after the replay", describeUsers(own), "erin active=false")
+			}
+			if isInLongerExport {
+				runAdminWrites(lost, offboarding)
+				testutil.RequireNoError(t, replayHistory(lost, own))
+				testutil.RequireEqual(t, "users", describeUsers(own), describeUsers(lost))
+			} else {
+				own.AcceptGrantsAsRecovery()
+				runAdminWrites(own, offboarding)
+			}
+			testutil.RequireEqual(t, "erin is suspended", own.Machine.GetSummary().Access.IsSuspended("erin"), true)
+		}
+	}
+}
+
+func TestPushAfterALostRenameReusesTheLastSubjectOnlyForAnotherPerson(t *testing.T) {
+	for externalID, isReuse := range map[string]bool{"u": false, "v": true} {
+		lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+			runAdminWrites(f, formatNamedUserWrite("u", "erin", "erin", true, 0))
+		})
+		runAdminWrites(lost, formatUserWrite("u", "u", true, 1))
+		recoverHistory(lost, own)
+		runAdminWrites(own, formatUserWrite("u", externalID, true, 3), `reinstate_subject {subject: "dana"}`)
+		testutil.RequireEqual(t, "dana is reused", isSubjectReused(own, "dana"), isReuse)
+		testutil.RequireEqual(t, "Dana is refused", own.Machine.GetSummary().Access.IsSuspendedInAnyCase("Dana"), false)
+	}
+}
