@@ -4,6 +4,7 @@ package test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -133,5 +134,25 @@ func TestRepetitionFromTheAuditLogIgnoresAWiderEntitlement(t *testing.T) {
 		admin.requireOutput(append([]string{"entitlement", "update", "repetition"}, update...)...)
 		repeated := requester.requireRequest("requests", "repeat", earlier.EntitlementId)
 		testutil.RequireEqual(t, "repeated access", describeAccess(repeated), describeAccess(earlier))
+	}
+}
+
+func TestRepeatedPartOfABundleKeepsItsActions(t *testing.T) {
+	cluster := harness.GetSharedCluster(t)
+	admin := newCommandLine(t, cluster, "")
+	for _, isAudited := range []bool{false, true} {
+		name := fmt.Sprintf("part-%x", rand.Uint64())
+		requester := newCommandLine(t, cluster, "user:"+name)
+		admin.requireOutput("entitlement", "create", name, "read", "part/db/**", "--add-resource", "list=part/logs",
+			"--requester", "user:"+name, "--approvals", "0")
+		earlier := requester.requireRequest("request", name, "incident")
+		reference := earlier.RequestId
+		if isAudited {
+			reference = earlier.EntitlementId
+		}
+		admin.requireOutput("entitlement", "update", name, "--action", "read,drop", "--add-resource", "drop=part/new")
+		requester.expectExit(2, "pass --action", "requests", "repeat", reference, "--resource", "part/new")
+		repeated := requester.requireRequest("requests", "repeat", reference, "--resource", "part/db/orders")
+		testutil.RequireEqual(t, "repeated actions", fmt.Sprint(repeated.Actions), "[read]")
 	}
 }

@@ -52,7 +52,7 @@ func newFollowUpCommand(command *cobra.Command, request *pb.RequestAccessRequest
 	bindOperands(command, "request")
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
 		request.Ttl = ttl.toProto()
-		if err := s.resolveEarlierRequest(ctx, *reference, request, narrowed.Resource != ""); err != nil {
+		if err := s.resolveEarlierRequest(ctx, *reference, request, narrowed); err != nil {
 			return err
 		}
 		if err := s.narrowRepetition(ctx, request, narrowed); err != nil {
@@ -81,6 +81,11 @@ func (s *session) narrowRepetition(ctx context.Context, request *pb.RequestAcces
 		defaults := &pb.RequestAccessRequest{Entitlement: earlier.EntitlementName, Ttl: earlier.Ttl, Justification: earlier.Justification}
 		if len(earlier.AdditionalResources) == 0 {
 			defaults.Resource, defaults.Actions = earlier.Resource, earlier.Actions
+		} else {
+			parts := append([]*pb.ResourceAccess{{Resource: earlier.Resource, Actions: earlier.Actions}}, earlier.AdditionalResources...)
+			if defaults.Actions, err = selectPartActions(parts, narrowed); err != nil {
+				return err
+			}
 		}
 		copyRequestDefaults(request, defaults)
 		request.EarlierRequestId = ""
@@ -92,9 +97,22 @@ func (s *session) narrowRepetition(ctx context.Context, request *pb.RequestAcces
 	return nil
 }
 
+// selectPartActions returns narrowed.Actions or, if that is empty, those of the narrowest of parts that covers narrowed.Resource.
+func selectPartActions(parts []*pb.ResourceAccess, narrowed *pb.ResourceAccess) ([]string, error) {
+	if len(narrowed.Actions) > 0 {
+		return narrowed.Actions, nil
+	}
+	getPattern := func(part *pb.ResourceAccess) model.Pattern { return model.NewPattern(part.Resource) }
+	index := model.FindNarrowestCover(parts, getPattern(narrowed), getPattern)
+	if index < 0 {
+		return nil, fmt.Errorf("no part of the earlier request covers --resource %q; pass --action too, or use `request`", narrowed.Resource)
+	}
+	return parts[index].Actions, nil
+}
+
 // resolveEarlierRequest makes request follow from the one that reference names.
 func (s *session) resolveEarlierRequest(
-	ctx context.Context, reference string, request *pb.RequestAccessRequest, hasOwnResource bool,
+	ctx context.Context, reference string, request *pb.RequestAccessRequest, narrowed *pb.ResourceAccess,
 ) error {
 	isRetry, err := s.copyEarlierAttempt(ctx, reference, request)
 	if err != nil || isRetry {
@@ -108,7 +126,15 @@ func (s *session) resolveEarlierRequest(
 		return fmt.Errorf("the caller has no active request with the ID or the entitlement %q; use `requests repeat`", reference)
 	default:
 		event, err := s.copyAuditedRequest(ctx, reference, request)
-		if err != nil || len(event.AdditionalChanges) == 0 || hasOwnResource {
+		if err != nil || len(event.AdditionalChanges) == 0 {
+			return err
+		}
+		if narrowed.Resource != "" {
+			var parts []*pb.ResourceAccess
+			for _, change := range append([]*pb.Change{event.Change}, event.AdditionalChanges...) {
+				parts = append(parts, &pb.ResourceAccess{Resource: change.Resource, Actions: change.Actions})
+			}
+			request.Actions, err = selectPartActions(parts, narrowed)
 			return err
 		}
 		return s.checkBundleNotWidened(ctx, request.Entitlement, event)
