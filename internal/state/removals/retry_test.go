@@ -99,3 +99,13 @@ func TestRemovalsInOneEntryCountEachGrantOnce(t *testing.T) {
 	}
 	testutil.RequireEqual(t, "grant counts", fmt.Sprint(counts), "[1 0 1 0 0 1]")
 }
+
+func TestRetryOfAUsersSuspensionKeepsItsReportAfterAReinstatement(t *testing.T) {
+	f := statetest.NewFixture(t)
+	f.RunWrite("admin", statetest.PutUserFormat, "u", "alice", 0)
+	suspension := f.NewSuspension("alice")
+	original := reportRemovals(f, suspension)[0]
+	testutil.RequireEqual(t, "matched", original.Matched, true)
+	f.RunWrite("admin", `reinstate_subject {subject: "alice"}`)
+	testutil.RequireEqual(t, "retried report", reportRemovals(f, suspension)[0].String(), original.String())
+}

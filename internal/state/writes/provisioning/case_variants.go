@@ -6,6 +6,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
@@ -37,6 +38,17 @@ func findCaseVariants(e *execution.Context, user *pb.DirectoryEntry) caseVariant
 		variants.subjects = append(variants.subjects, subject)
 	}
 	return variants
+}
+
+// checkNotRecoverySubject fails during a quarantine if a variant is the subject of the only certificate that can end it.
+func (v caseVariants) checkNotRecoverySubject(e *execution.Context) *apierror.Error {
+	subject := e.Summary.Access.GetRecoverySubject()
+	if subject == v.target || model.LowercaseASCII(subject) != model.LowercaseASCII(v.target) {
+		return nil
+	}
+	return apierror.NewForField(apierror.FailedPrecondition, "subject",
+		"the suspension of %s would refuse the recovery certificate of %s, so it must follow accept-grants",
+		model.Quote(v.target), model.Quote(subject))
 }
 
 // endAccess follows the suspension of v.target.

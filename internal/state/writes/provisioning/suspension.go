@@ -36,8 +36,14 @@ func (o suspendSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.Er
 	if refusal := e.Summary.CheckNotLastAdmin(append([]string{o.Subject}, variants.subjects...)...); refusal != nil {
 		return refusal
 	}
+	if refusal := variants.checkNotRecoverySubject(e); refusal != nil {
+		return refusal
+	}
 	suspendSubject(e, o.SuspensionRequest, !e.Summary.Access.HasRole(e.Caller, access.RoleAdmin), e.Caller.GetSubject())
 	variants.endAccessWithReason(e, "the user was suspended under another spelling")
+	if removal := e.Outcome.Result.GetRemoval(); removal != nil && variants.target != "" {
+		removals.DescribeMatch(removal, anyCaseDescription)
+	}
 	return nil
 }
 
@@ -83,6 +89,9 @@ func reinstateSubject(e *execution.Context, subject string) {
 	e.Change.Kind, e.IsSecurityEvent = pb.Change_SUBJECT_REINSTATED, true
 }
 
+// anyCaseDescription marks the stored outcome of a suspension that covers the case variants. It is part of Format4.
+const anyCaseDescription = "suspended every letter case"
+
 // suspensionRemainder ends the description of a suspension.
 const suspensionRemainder = "; the root grants that it issued, the members that it added, its roles and its group administration remain"
 
@@ -92,7 +101,7 @@ func (o suspendSubjectOperation) DescribeRemoval(r *removals.Reporter, result *p
 		return nil
 	}
 	r.CountRevokedGrants(o.Subject, o.OperationId, result, removal)
-	if r.Summary.Access.FindSuspendedSpelling(o.Subject) == o.Subject {
+	if removal.Description == anyCaseDescription {
 		return removals.DescribeMatch(removal,
 			"suspended %q, and ended %s and %s, and any grant that it delegated, as well as those of its other letter cases"+suspensionRemainder,
 			o.Subject, removals.FormatGrantCount(removal), removals.FormatCount(removal.RequestCount, "pending request"))

@@ -47,6 +47,10 @@ func putUser(e *execution.Context, previous, user *pb.DirectoryEntry) *apierror.
 	if e.HasFormat4() && isSuspensionInherited {
 		refusal = e.Summary.CheckNotLastAdmin(append([]string{user.Target}, refusedSubjects...)...)
 	}
+	refusal = cmp.Or(refusal, formerVariants.checkNotRecoverySubject(e))
+	if !user.Active || isSuspensionInherited {
+		refusal = cmp.Or(refusal, presentVariants.checkNotRecoverySubject(e))
+	}
 	var reusedSubjects []string
 	var userIDDigest []byte
 	if isReuse {
@@ -156,7 +160,7 @@ func keepUnattributedSuspension(e *execution.Context, user *pb.DirectoryEntry) {
 func deprovisionUser(e *execution.Context, user *pb.DirectoryEntry, keepsEntry bool) *apierror.Error {
 	variants := findCaseVariants(e, user)
 	subjects := append([]string{user.Target}, variants.subjects...)
-	if refusal := e.Summary.CheckNotLastAdmin(subjects...); refusal != nil {
+	if refusal := cmp.Or(e.Summary.CheckNotLastAdmin(subjects...), variants.checkNotRecoverySubject(e)); refusal != nil {
 		return refusal
 	}
 	keepUnattributedSuspension(e, user)
