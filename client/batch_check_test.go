@@ -100,8 +100,37 @@ func checkBatchWithStalls(t *testing.T, isBatchStalled bool, remaining time.Dura
 	return decisions[0].Reason
 }
 
+func TestBatchCheckAllowsIfOnlyItsFirstCallIsFast(t *testing.T) {
+	testutil.RequireEqual(t, "reason", checkBatchWithStalls(t, false, time.Second), client.Allowed)
+}
+
 func TestBatchCheckAllowsAfterSlowExplains(t *testing.T) {
-	testutil.RequireEqual(t, "reason", checkBatchWithStalls(t, false, 1900*time.Millisecond), client.Allowed)
+	const stallCount, stallDuration = 2, 400 * time.Millisecond
+	for name, batchDelay := range map[string]time.Duration{"fast batch": 0, "slow batch": stallDuration} {
+		t.Run(name, func(t *testing.T) {
+			cluster := newFakeCluster(t)
+			a1 := cluster.addReplica("a1")
+			var explainCount atomic.Int64
+			a1.onExplain = func() error {
+				if explainCount.Add(1) <= stallCount {
+					time.Sleep(stallDuration)
+				}
+				return nil
+			}
+			// The batch names a grant that expires at once, and each slow Explain one that expires sooner than its stall.
+			a1.editResult = func(result *pb.CheckStreamResult) {
+				if count := explainCount.Load(); count == 0 {
+					result.ExpiresAtUnixNanos = time.Now().UnixNano()
+					time.Sleep(batchDelay)
+				} else if count <= stallCount {
+					result.ExpiresAtUnixNanos = time.Now().Add(stallDuration / 2).UnixNano()
+				}
+			}
+			decisions, err := cluster.newReadyClient().BatchCheck(t.Context(), []client.Query{aliceQuery})
+			testutil.RequireNoError(t, err)
+			testutil.RequireEqual(t, "reason", decisions[0].Reason, client.Allowed)
+		})
+	}
 }
 
 func TestBatchCheckFindsARenewalDuringAStalledResponse(t *testing.T) {

@@ -11,5 +11,5 @@ An independent model tester of the promises found it in a history.
   It denied a grant that was renewed during a stalled response. At a round trip of 310 ms, five expiries a second made the whole batch time out.
 - **Cost.** Up to three more rounds after stalls.
 - **Remains.** If every call stalls, a denial is early by up to the fastest one's duration: the client cannot tell that from a slow link. A stall in the fourth round can hide a renewal.
-- **Test.** `TestBatchCheckAllowsAfterSlowExplains`, `TestStalledCallOfABatchUsesTheClockOfAFasterOne`, `TestBatchCheckFindsARenewalDuringAStalledResponse`,
+- **Test.** `TestBatchCheckAllowsAfterSlowExplains`, `TestBatchCheckAllowsIfOnlyItsFirstCallIsFast`, `TestStalledCallOfABatchUsesTheClockOfAFasterOne`, `TestBatchCheckFindsARenewalDuringAStalledResponse`,
   `TestBatchCheckEndsIfAnAllowExpiresDuringEachSlowCall`, and `TestKnownIssueBatchCheckDeniesIfEveryCallStalls` for what remains.
