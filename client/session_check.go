@@ -42,8 +42,11 @@ type recheckState struct {
 	explainedExpiry time.Time
 	// impactClearedAt is the latest checkedAt of a check that followed a change.
 	impactClearedAt time.Duration
-	// changedAt, unless 0, is when the watch last delivered a change with the impact EndsAnyAllow.
-	changedAt time.Duration
+	// retainedGrantID is the grant that the deadline relies on while it exceeds the expiry of allow.
+	retainedGrantID string
+	// revokedGrantID is the grant whose revoke the watch delivered at revokedAt. That of the deadline's grant is not overwritten.
+	revokedGrantID string
+	revokedAt      time.Duration
 	// checkError is that of the last check.
 	checkError *Error
 	// expiryCheckAt is the time of the next search for a later expiry.
@@ -57,18 +60,22 @@ func (s *session) recordChange(change *pb.Change) {
 	if impact == model.EndsDelegatedAllow && slices.Contains(s.origin.delegators, change.GetSubject()) {
 		impact = model.EndsAnyAllow
 	}
-	s.recordImpact(impact)
-}
-
-// recordImpact takes the impact of a change that the watch has delivered.
-func (s *session) recordImpact(impact model.Impact) {
-	if s.impact = max(s.impact, impact); impact == model.EndsAnyAllow {
-		s.changedAt = readClock()
+	s.impact = max(s.impact, impact)
+	if impact == model.EndsAnyAllow && change.GetKind() == pb.Change_GRANT_REVOKED && !s.isRevoked(s.getDeadlineGrantID()) {
+		s.revokedGrantID, s.revokedAt = change.GetGrantId(), readClock()
 	}
 }
 
-// mayBeRevoked reports whether the watch has delivered a change since a was requested that can have ended its grant.
-func (s *session) mayBeRevoked(a *allow) bool { return s.changedAt != 0 && s.changedAt >= a.sentAt }
+// isRevoked reports whether grantID is known to be revoked. A change that only may have ended it does not count.
+func (s *session) isRevoked(grantID string) bool { return grantID != "" && grantID == s.revokedGrantID }
+
+// getDeadlineGrantID returns the grant that s.deadline relies on, or "" if it relies on several.
+func (s *session) getDeadlineGrantID() string {
+	if s.getAllowDeadline() < s.deadline {
+		return s.retainedGrantID
+	}
+	return s.allow.GrantID
+}
 
 // isAffected reports whether a change since the last check can have ended the session.
 func (s *session) isAffected() bool {
@@ -132,8 +139,9 @@ func (s *session) finishCheck(result allow, err error, impact model.Impact) {
 		return
 	}
 	graceEnd := s.confirmedAt + s.client.config.SessionGracePeriod
-	if s.mayBeRevoked(&s.allow) {
-		graceEnd = min(graceEnd, s.changedAt+explainDuration)
+	s.retainedGrantID = s.getDeadlineGrantID()
+	if s.isRevoked(s.retainedGrantID) {
+		graceEnd = min(graceEnd, s.revokedAt+explainDuration)
 	}
 	s.confirmedAt = result.sentAt
 	s.client.sessions.latestAllow = result

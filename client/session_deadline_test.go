@@ -196,13 +196,45 @@ func TestExpiryTimerDoesNotEndAnExtendedSession(t *testing.T) {
 	testutil.RequireEqual(t, "the session has ended at its deadline", s.ctx.Err() != nil, true)
 }
 
-func TestLongerGrantHasNoGracePeriodAfterAChangeThatCanEndIt(t *testing.T) {
+func TestLongerGrantHasNoGracePeriodAfterItsRevoke(t *testing.T) {
 	longer, expiresAt := newAllow("longer", time.Now().Add(time.Hour), 0), time.Now().Add(30*time.Second)
 	s := newConfirmedSession(t, longer)
 	s.query = Query{Subject: "alice", Resource: "logs"}
-	s.recordChange(&pb.Change{Kind: pb.Change_GRANT_REVOKED, Subject: "alice", Resource: "logs"})
+	s.recordChange(&pb.Change{Kind: pb.Change_GRANT_REVOKED, Subject: "alice", Resource: "logs", GrantId: "longer"})
 	s.finishCheck(newAllow("shorter", expiresAt, 0), nil, s.impact)
 	testutil.RequireEqual(t, "the deadline precedes the expiry", s.deadline < convertToClock(expiresAt), true)
 	s.applyUnconfirmedAllow(longer)
 	testutil.RequireEqual(t, "it does after an Explain from before the change", s.deadline < convertToClock(expiresAt), true)
+}
+
+func TestLongerGrantKeepsItsGracePeriodAfterAnUnrelatedChange(t *testing.T) {
+	for name, change := range map[string]*pb.Change{
+		"group":           {Kind: pb.Change_GROUP_DELETED, Group: "other"},
+		"membership":      {Kind: pb.Change_MEMBER_REMOVED, Subject: "alice", Group: "other"},
+		"own grant":       {Kind: pb.Change_GRANT_REVOKED, Subject: "alice", Resource: "logs", GrantId: "other"},
+		"delegable grant": {Kind: pb.Change_GRANT_REVOKED, Subject: "bob", Resource: "logs", GrantId: "other", Cascades: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			longer := newAllow("longer", time.Now().Add(time.Hour), 0)
+			s := newConfirmedSession(t, longer)
+			s.query = Query{Subject: "alice", Resource: "logs"}
+			s.recordChange(change)
+			s.finishCheck(newAllow("shorter", time.Now().Add(30*time.Second), 0), nil, s.impact)
+			graceEnd := longer.sentAt + s.client.config.SessionGracePeriod
+			testutil.RequireEqual(t, "deadline", s.deadline, graceEnd)
+			s.applyUnconfirmedAllow(longer)
+			testutil.RequireEqual(t, "deadline after an Explain from before the change", s.deadline, graceEnd)
+		})
+	}
+}
+
+func TestRevokeAmongOthersEndsTheGracePeriodOfARetainedGrant(t *testing.T) {
+	s, expiresAt := newConfirmedSession(t, newAllow("longer", time.Now().Add(time.Hour), 0)), time.Now().Add(30*time.Second)
+	s.query = Query{Subject: "alice", Resource: "logs"}
+	s.finishCheck(newAllow("shorter", expiresAt, 0), nil, s.impact)
+	for _, grantID := range []string{"previous", "longer", "next"} {
+		s.recordChange(&pb.Change{Kind: pb.Change_GRANT_REVOKED, Subject: "alice", Resource: "logs", GrantId: grantID})
+	}
+	s.finishCheck(newAllow("shorter", expiresAt, 0), nil, s.impact)
+	testutil.RequireEqual(t, "the deadline precedes the expiry", s.deadline < convertToClock(expiresAt), true)
 }

@@ -189,7 +189,8 @@ func (s *session) applyUnconfirmedAllow(latest allow) {
 		return max(a.getExpiry()-config.SessionExpiryMargin, min(s.deadline, (now+a.getExpiry())/2))
 	}
 	latestDeadline, gracePeriod := getDeadline(&latest), config.SessionGracePeriod
-	if s.mayBeRevoked(&latest) {
+	s.retainedGrantID = latest.GrantID
+	if s.isRevoked(latest.GrantID) {
 		gracePeriod = min(gracePeriod, 2*explainDuration) // This covers that call and the next.
 	}
 	s.deadline = max(getDeadline(&s.allow), min(latestDeadline, latest.sentAt+gracePeriod))

@@ -190,8 +190,7 @@ func (m *sessionMonitor) applyResponse(ctx context.Context, response *pb.WatchRe
 	}
 	// The deadlines are late if readClock has stood still, as it does while the machine is suspended.
 	hasLostTime := floor.After(m.latestAllow.Latest.Add(elapsed + monitorInterval))
-	affected, changeImpact := m.index.recordChanges(changes)
-	sharedImpact := changeImpact
+	affected, sharedImpact := m.index.recordChanges(changes)
 	if followsGap || hasLostTime {
 		sharedImpact = model.EndsAnyAllow
 	}
@@ -199,7 +198,6 @@ func (m *sessionMonitor) applyResponse(ctx context.Context, response *pb.WatchRe
 		affected = m.index.all
 	}
 	for s := range affected {
-		s.recordImpact(changeImpact)
 		s.impact = max(s.impact, sharedImpact)
 		s.advanceState(now, m.watchedAt)
 	}
