@@ -50,7 +50,7 @@ func (n *Node) startBaselineSave(boot clock.WitnessBoot) {
 func (n *Node) GetTimeLowerBound() model.Time { return model.Time(n.timeLowerBound.Load()) }
 
 func (n *Node) publishTimeLowerBound() {
-	n.timeLowerBound.Store(int64(max(n.summary.Floor, n.tracker.GetLowerBound(n.environment.ReadClocks()))))
+	n.timeLowerBound.Store(int64(max(n.summary.Floor, n.tracker.AdvanceLowerBound(n.environment.ReadClocks()))))
 }
 
 // expireWitnessAnswer counts ticks, so that a pause of the replica ends no step that the witness still shows.

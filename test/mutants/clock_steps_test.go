@@ -228,7 +228,7 @@ var clockStepMutants = []mutant{
 	},
 	{
 		name:            "the lower bound is the floor",
-		edits:           []edit{{"protocol/baseline.go", "n.tracker.GetLowerBound(n.environment.ReadClocks())", "0"}},
+		edits:           []edit{{"protocol/baseline.go", "n.tracker.AdvanceLowerBound(n.environment.ReadClocks())", "0"}},
 		scenario:        "TestTimePassesAcrossARestartInAClockOutage",
 		expectedFailure: `behind true time`,
 	},
@@ -327,6 +327,18 @@ var clockStepMutants = []mutant{
 		name:            "one rebooted voter confirms a fast lower bound",
 		edits:           []edit{{voterBaselinesFile, "others.count == quorumSize-1", "false"}},
 		scenario:        "TestRebootSpreadsNoLeadToVotersWithBaselines",
+		expectedFailure: `ahead of true time`,
+	},
+	{
+		name:            "correction of a lower bound expires with its replies",
+		edits:           []edit{{"protocol/baseline.go", "n.tracker.AdvanceLowerBound(", "n.tracker.GetLowerBound("}},
+		scenario:        "TestCorrectionOfAFrozenBaselineOutlastsItsVoters",
+		expectedFailure: `behind true time`,
+	},
+	{
+		name:            "correction of a lower bound outlasts a clock outage",
+		edits:           []edit{{"protocol/clock/baseline.go", "t.correctedLowerBound = baseline{}", ""}},
+		scenario:        "TestWitnessedTimeEndsTheLeadOfTwoFastVoters",
 		expectedFailure: `ahead of true time`,
 	},
 	{

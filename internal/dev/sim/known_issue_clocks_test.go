@@ -198,3 +198,13 @@ func TestKnownIssueVoterOfAnEarlierReleaseSpreadsAStep(t *testing.T) {
 	s.runFor(failoverTimeout)
 	testutil.ExpectFailure(t, "ahead of true time", s.takeFailures)
 }
+
+func TestKnownIssueRestartForgetsTheCorrectionOfAFrozenBaseline(t *testing.T) {
+	s := startClockOutage(t)
+	frozen := s.getMachines("b2", "c1")
+	s.freezeMachines(frozen, 20*time.Second)
+	s.stopVoters("a1", "a2")
+	restartReplicas(frozen)
+	s.runFor(failoverTimeout)
+	testutil.ExpectFailure(t, "behind true time", func() error { return s.verifyLowerBounds(frozen) })
+}

@@ -227,3 +227,23 @@ func TestInterruptedLinkSpreadsNoLeadOfAFastVoter(t *testing.T) {
 	s.runFor(failoverTimeout)
 	s.requireLowerBounds(s.getOthers(c1))
 }
+
+func TestCorrectionOfAFrozenBaselineOutlastsItsVoters(t *testing.T) {
+	s := startClockOutage(t)
+	frozen := s.getMachines("b2", "c1")
+	s.freezeMachines(frozen, 20*time.Second)
+	s.requireLowerBounds(frozen)
+	s.stopVoters("a1", "a2")
+	s.runFor(failoverTimeout)
+	s.requireLowerBounds(frozen)
+}
+
+func TestWitnessedTimeEndsTheLeadOfTwoFastVoters(t *testing.T) {
+	s := startClockOutage(t)
+	fast := s.getMachines("a1", "a2")
+	s.accelerateTimebases(fast...)
+	s.stopVoters("a1", "a2")
+	s.setAllWitnessFaults(witness.Fault{})
+	s.runFor(failoverTimeout)
+	s.requireLowerBounds(s.getOthers(fast...))
+}

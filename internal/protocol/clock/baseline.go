@@ -100,6 +100,7 @@ func (t *Tracker) narrowBaseline(estimate *Estimate) {
 	}
 	t.baseline, t.maxWitnessLead = newBaseline(witnessed, now), 0
 	t.coveredStep, t.local.isProvisional = coveredStep{}, false
+	t.correctedLowerBound = baseline{}
 }
 
 // Tick must be called every TickInterval. A timer can be late but not early, so the ticks

@@ -129,3 +129,22 @@ func (t *Tracker) getConfirmedLowerBound(now Reading) model.Time {
 	}
 	return bounds.lowerBounds[narrowingVoterCount-1]
 }
+
+// AdvanceLowerBound is GetLowerBound, but keeps a correction by other voters after their replies have expired.
+// A witnessed time or a replacement of the baseline ends that correction.
+func (t *Tracker) AdvanceLowerBound(now Reading) model.Time {
+	lowerBound := t.GetLowerBound(now)
+	if !t.baseline.isSet || t.local.isProvisional {
+		t.correctedLowerBound = baseline{}
+		return lowerBound
+	}
+	if t.correctedLowerBound.isSet {
+		if corrected := t.correctedLowerBound.getInterval(now).Earliest; corrected >= lowerBound {
+			return corrected
+		}
+	}
+	if lowerBound > t.baseline.getInterval(now).Earliest {
+		t.correctedLowerBound = newBaseline(model.Interval{Earliest: lowerBound, Latest: lowerBound}, now)
+	}
+	return lowerBound
+}

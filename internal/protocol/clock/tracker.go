@@ -103,6 +103,8 @@ type Tracker struct {
 	// savedLowerBound continues the lower bound in config.SavedBaseline from the start of this process, or a higher one of another voter.
 	// Its upper bound is unused.
 	savedLowerBound baseline
+	// correctedLowerBound continues the highest lower bound by which other voters have corrected the baseline.
+	correctedLowerBound baseline
 	// lastSaved is config.SavedBaseline, or the argument of the last RecordSave.
 	lastSaved *wire.SavedBaseline
 

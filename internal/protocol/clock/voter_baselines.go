@@ -129,6 +129,7 @@ func (t *Tracker) getMovedBaseline(target, witnessed model.Interval, now Reading
 func (t *Tracker) replaceBaseline(next baseline) {
 	if next.isSet {
 		t.baseline, t.refusal, t.maxWitnessLead, t.tickedTime = next, stepRefusal{}, 0, 0
+		t.correctedLowerBound = baseline{}
 		t.coveredStep = coveredStep{}
 	}
 }
