@@ -9,4 +9,5 @@ An independent model tester of the latest fixes found it with 5,000 sessions on 
 - **Failed attempt.** Counting changes that only may have ended the grant [ended valid sessions](bug-unrelated-change-ends-sessions.md).
 - **Rejected.** A check that names a newer grant does not prove that the older one has ended, because a direct grant takes precedence over a group's.
 - **Not tried.** Each session could load its grant's ancestors and memberships at its start, at the cost of `Explain` calls. Or a check could return the latest expiry.
-- **Test.** `TestKnownIssueIndirectlyEndedGrantCountsWhileExplainIsQueued`, which is expected to fail.
+- **Tests.** `TestKnownIssueIndirectlyEndedGrantCountsWhileExplainIsQueued` is expected to fail. So is `TestKnownIssueRevokedSuccessorCountsWhileExplainIsQueued`,
+  which another model tester showed with 1,000 sessions at a round trip of 300 ms.

@@ -69,3 +69,21 @@ func TestKnownIssueSyncWithinAClockOutageIsIgnored(t *testing.T) {
 		return nil
 	})
 }
+
+func TestKnownIssueResumedVoterAcceptsAReplacedKeyUntilItHasCaughtUp(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1})
+	a1, b1 := s.getMachine("a1"), s.getMachine("b1")
+	s.requireWrite(a1, s.newPutOfC1(1))
+	s.runFor(2 * time.Second)
+	a1.crashProcess()
+	s.runFor(failoverTimeout)
+	s.requireWrite(b1, s.newPutOfC1(2))
+	summary := b1.process.node.GetView().GetSummary()
+	s.resumeWithoutCatchingUp(a1, summary.Nodes, summary.Floor.ToTime())
+	testutil.ExpectFailure(t, "has the replaced key", func() error {
+		if entry := findStatusOfC1(a1).Node; entry.PeerKeys[0][0] == 1 {
+			return fmt.Errorf("the entry %v has the replaced key", entry)
+		}
+		return nil
+	})
+}
