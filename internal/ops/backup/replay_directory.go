@@ -225,7 +225,7 @@ func (r *replay) listFormerUsers(ctx context.Context) (writes []*pb.Write, err e
 	return append(writes, deletions...), err
 }
 
-// addSuspendedUsers adds to offboardedUsers the active users that inherited an admin's suspension under their last userName,
+// addSuspendedUsers adds to offboardedUsers the active users that got or inherited an admin's suspension under their last userName,
 // which refused all of its spellings. It adds to subjects those whose entries the backup lacks.
 func (r *replay) addSuspendedUsers(subjects map[string]bool, offboardedUsers map[string]*pb.DirectoryEntry) {
 	isCreated := r.findCreatedUserIDs()

@@ -37,7 +37,8 @@ type lostHistory struct {
 	lastSuspensionID string
 	// suspensionIDs has, by subject, the operation ID of each suspension that no reinstatement has ended.
 	suspensionIDs map[string]string
-	// suspendedUsers has, by subject, the active version of a user whose write inherited an admin's suspension, or activated it during one.
+	// suspendedUsers has, by subject, the active version of a user that an admin suspended,
+	// or whose write inherited such a suspension or activated it during one.
 	suspendedUsers     map[string]*pb.DirectoryEntry
 	isSuspendedByAdmin map[string]bool
 	// suspendedUsersByExternalID has each person's last version under an admin's suspension that no reinstatement has ended.
@@ -172,6 +173,9 @@ func (h *lostHistory) trackSuspensions(event *pb.AuditEvent) {
 			h.isSuspendedByAdmin[request.Subject] = true
 			h.trackSuspendedPerson(h.lastUsersBySubject[request.Subject])
 			h.addSuspendedSpelling(request.Subject)
+			if user := h.lastUsersBySubject[request.Subject]; user.GetActive() && h.getLastUser(user.EntryId) == user {
+				h.suspendedUsers[request.Subject] = user
+			}
 		}
 	case write.GetDeprovision().GetKind() == pb.DirectoryEntry_USER && !write.GetDeprovision().GetKeepEntry():
 		h.trackSuspendedSpelling(h.getLastUser(write.GetDeprovision().GetEntryId()))

@@ -18,9 +18,6 @@ func TestReplayDefersTheSuspensionOfAnotherSpellingOfTheRecoverySubject(t *testi
 	} {
 		writes := []string{formatNamedUserWrite("u", "Recovery", "Recovery", true, 0), write}
 		for sharedCount := range writes {
-			if name == "suspension" && sharedCount == 0 {
-				continue // See TestKnownIssueReplayedSuspensionOfALostUserIsExact.
-			}
 			t.Run(fmt.Sprintf("%s with %d writes in the backup", name, sharedCount), func(t *testing.T) {
 				lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
 					grantToAlice(f)

@@ -113,3 +113,36 @@ func TestReplayLetsARestoredSuspensionOrThatOfAnotherSpellingFollowALostUser(t *
 		})
 	}
 }
+
+func TestReplayRefusesEverySpellingOfALostUserThatWasSuspended(t *testing.T) {
+	const suspension = `suspend_subject {subject: "Dana"}`
+	putUser := func(name string, revision int) string { return formatNamedUserWrite("u", name, name, true, revision) }
+	for name, test := range map[string]struct {
+		writes    []string
+		isRefused bool
+	}{
+		"creation":                 {[]string{putUser("Dana", 0), suspension}, true},
+		"rename":                   {[]string{putUser("Erin", 0), putUser("Dana", 1), suspension}, true},
+		"change of letter case":    {[]string{putUser("DANA", 0), putUser("Dana", 1), suspension}, true},
+		"later update":             {[]string{putUser("Dana", 0), suspension, putUser("Dana", 1)}, true},
+		"subject from external ID": {[]string{formatNamedUserWrite("u", "erin", "Dana", true, 0), suspension}, false},
+	} {
+		for sharedCount := range test.writes {
+			t.Run(fmt.Sprintf("%s with %d writes in the backup", name, sharedCount), func(t *testing.T) {
+				lost, own := newForkedHistories(t, tables.LatestFormat, func(f *statetest.Fixture) {
+					grantToAlice(f)
+					runAdminWrites(f, test.writes[:sharedCount]...)
+				})
+				runAdminWrites(lost, test.writes[sharedCount:]...)
+				acceptDataLoss(own)
+				for range 2 {
+					testutil.RequireNoError(t, replayHistory(lost, own))
+					for history, f := range map[string]*statetest.Fixture{"lost": lost, "restored": own} {
+						isRefused := f.Machine.GetSummary().Access.IsSuspendedInAnyCase("dana")
+						testutil.RequireEqual(t, "dana is refused in the "+history+" history", isRefused, test.isRefused)
+					}
+				}
+			})
+		}
+	}
+}
