@@ -74,7 +74,7 @@ func (c *Client) BatchCheck(ctx context.Context, queries []Query) ([]Decision, e
 	}
 	// Asking again for only the expired allows would never end if grants expire less than
 	// a round trip apart. Those that are about to expire therefore get their latest expiry,
-	// after which no further request is needed (journal/sdk-failover.md).
+	// after which no further request is needed (journal/decisions/sdk-failover.md).
 	startedAt, clock, roundIndex := readClock(), new(batchClock), 0
 	err := c.decideEntries(ctx, entries, clock)
 	for isFirstRepetition := true; err == nil; isFirstRepetition = false {

@@ -58,11 +58,11 @@ type Config struct {
 	// DisableRemoteStandby postpones connections to other sites until a request
 	// needs one or a session is 200 ms old. It saves one idle connection per site, and is off by default
 	// because the first failover then waits for a handshake. Set it in short-lived
-	// processes and load generators. See journal/sdk-failover.md.
+	// processes and load generators. See journal/decisions/sdk-failover.md.
 	DisableRemoteStandby bool
 	// UnaryChecks sends each check as a unary call, for proxies that balance or
 	// log by request. It is off by default because it costs over 20 times the CPU
-	// under load and offers the replica no caller timebase. See journal/sdk-failover.md.
+	// under load and offers the replica no caller timebase. See journal/decisions/sdk-failover.md.
 	UnaryChecks bool
 
 	// CheckTimeout bounds a check, including all of its attempts.

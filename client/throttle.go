@@ -51,7 +51,7 @@ func (t *throttle) reduceLimit(now time.Duration, limit int) {
 
 // observeResults sets the limit by Little's law while a queue grows at a saturated replica.
 // Latency alone proves no overload: a slow network raises it at an idle replica, and
-// the backlog of a burst or a pause shrinks by itself (journal/overload.md).
+// the backlog of a burst or a pause shrinks by itself (journal/decisions/overload.md).
 func (t *throttle) observeResults(now, latency, roundTrip time.Duration, resultCount int, isSaturated bool) {
 	if !isSaturated {
 		// The limit doubles with each round trip.

@@ -2,105 +2,105 @@
 
 Each entry is the history of one decision: the problem, the options with their measurements, the wrong guesses and the choice.
 The [glossary](../docs/glossary.md) defines the terms, Polaris among them. An entry's figures, names and limits are from the time of writing. The current figures are in [docs/performance.md](../docs/performance.md).
-Each `bug-NAME.md` has one bug: its finder, symptom, cause, fix and test. [cost-of-fixes](cost-of-fixes.md) measures them together. A file that names no cost has none that we know of.
+Each `bug-NAME.md` has one bug: its finder, symptom, cause, fix and test. [cost-of-fixes](measurements/cost-of-fixes.md) measures them together. A file that names no cost has none that we know of.
 
 | Area | Entry | Question |
 |---|---|---|
-| Consistency | [read-path](read-path.md) | How can a check be local and still linearizable? |
-|  | [racing-checks](racing-checks.md) | How short can the wait of a check that races a write be? |
-|  | [lease-stall](lease-stall.md) | How long must writes and racing checks wait for a failed holder? |
-|  | [lease-backoff](lease-backoff.md) | When does a node that has stalled writes get leases again? |
-|  | [revoke-latency](revoke-latency.md) | Which part of a revoke's latency can be avoided? |
-|  | [early-commit](early-commit.md) | Can a follower commit without a round trip to the leader? |
-|  | [lease-exchange](lease-exchange.md) | What may the lease protocol depend on? |
-|  | [protocol-cpu](protocol-cpu.md) | What do the log and the leases cost a replica that answers no check? |
-|  | [halving-cpu](halving-cpu.md) | Where does the CPU time of a check go, and why did ten attempts not halve it? |
-|  | [bulk-pacing](bulk-pacing.md) | How fast may writes enter the log before a lease is lost or a revoke is late? |
-|  | [lagging-replica](lagging-replica.md) | When should a slow replica refuse checks? |
-|  | [partial-partitions](partial-partitions.md) | Which voter must lead when only some links are broken? |
-|  | [failover](failover.md) | What made a short stall at peak load last, and elections slow? |
-|  | [operation-ids](operation-ids.md) | How can outcomes be forgotten without running a write twice? |
-| Time and recovery | [time-model](time-model.md) | How is the time bounded when two of five witnesses are wrong? |
-|  | [clock-steps](clock-steps.md) | Which steps of all clocks are followed, and how is a wrong one refused and undone? |
-|  | [recovery](recovery.md) | How does a replica know that its disk was restored? |
-|  | [restored-disks](restored-disks.md) | What stops a restored majority, or an abandoned history, from serving? |
-|  | [memory-images](memory-images.md) | How does a node notice that it was resumed from a snapshot? |
-|  | [disaster-recovery](disaster-recovery.md) | How is a backup restored, or the floor lowered, without reviving access? |
-|  | [site-replacement](site-replacement.md) | How do new machines join without a quorum, with the right settings and list of nodes? |
-| Checks | [check-index](check-index.md) | How does one writer share millions of grants with lock-free readers? |
-|  | [bounded-checks](bounded-checks.md) | What keeps one caller's grants from making a check slow? |
-|  | [group-checks](group-checks.md) | How does a check find a path through nested groups, and what does it cost? |
-|  | [smaller-side](smaller-side.md) | What bounds a check or an index write among many groups, shapes or ended records? |
-|  | [group-check-cost](group-check-cost.md) | Why does an ordinary check through groups cost more, and what made it cheaper? |
-|  | [shared-index](shared-index.md) | How does another process read the index, without a copy or a lock? |
-|  | [check-latency](check-latency.md) | Where does the latency of a check go? |
-|  | [cpu-per-check](cpu-per-check.md) | Where does a replica's CPU go, and what stalls unary calls and a write storm? |
-|  | [event-loops](event-loops.md) | What drives a connection, and what is the least that a check can cost? |
-|  | [check-process](check-process.md) | Do checks need a process of their own? |
-|  | [check-plane-review](check-plane-review.md) | What did an independent review of the event loops, the check process and the group search find? |
-|  | [isolation-review](isolation-review.md) | Which floods of cheap requests let one caller stop the others? |
-| Clients and transports | [sdk-failover](sdk-failover.md) | How does the SDK batch checks and leave a silent replica? |
-|  | [sdk-overload](sdk-overload.md) | How does the SDK avoid prolonging an overload? |
-|  | [unary-grpc](unary-grpc.md) | How do unary gRPC checks avoid grpc-go, and what does a check cost an agent? |
-|  | [sdk-cpu](sdk-cpu.md) | What does a check cost the SDK, and what is the least that it could? |
-|  | [direct-stream](direct-stream.md) | Why do the SDK's checks bypass HTTP/2? |
-|  | [server-transport](server-transport.md) | What do gRPC and JSON cost, and how is overload shed? |
-|  | [subleases](subleases.md) | How can a copy on the caller's machine be linearizable without delaying a write when it dies? |
-|  | [sublease-durations](sublease-durations.md) | How long should a sublease last? |
-|  | [forwarding-agent](forwarding-agent.md) | What does a check cost through an agent, against the SDK? |
-|  | [sessions](sessions.md) | How does open access end with its grant, without polling? |
-|  | [ssh-recipe](ssh-recipe.md) | How does `sshd` keep its own rules under a session, and how does PAM learn the database? |
-|  | [adapters](adapters.md) | How do other systems' requests map safely onto checks? |
-| Overload | [saturation](saturation.md) | What limits the checks per second of one replica? |
-|  | [overload](overload.md) | What happens at three times the capacity? |
-|  | [overload-order](overload-order.md) | In which order is a backlog served, and why were unary checks late under `may-freeze`? |
-|  | [storm-outage](storm-outage.md) | Does a storm during the loss of a site still collapse the cluster, and what limits an overload? |
-|  | [bounded-work](bounded-work.md) | What keeps one caller's writes, queries and snapshots from delaying the others? |
-|  | [admission](admission.md) | How is one caller kept from hurting the others? |
-|  | [anonymous-callers](anonymous-callers.md) | What can a caller without a credential hold, and when is a connection closed? |
-|  | [state-bounds](state-bounds.md) | What keeps one caller from filling every replica, and how does a revoked tree leave the state? |
-| Storage | [state-layout](state-layout.md) | How are grants laid out so that apply is fast? |
-|  | [storage](storage.md) | How are the log, the state and transfers stored and sent? |
-|  | [write-cost](write-cost.md) | What does an applied write cost, and how is that kept away from checks? |
-|  | [churn](churn.md) | Do memory, disk and apply latency stay flat for hours? |
-|  | [background-work](background-work.md) | How are sealing, compactions and checkpoints kept cheap, and behind other work? |
-|  | [restart](restart.md) | Where does the time of a restart or a restore go, and how is the index saved while it changes? |
-|  | [cluster-format](cluster-format.md) | How do the rules of apply change during a rolling upgrade? |
-| Features | [group-writes](group-writes.md) | How are memberships, action sets and issuers stored and verified, so that nothing widens? |
-|  | [renewal](renewal.md) | How is a grant extended in place, and what if the renewal races its expiry? |
-|  | [lookups](lookups.md) | How does a paged lookup list each subject once, without state? |
-|  | [elevation](elevation.md) | How does one write end all the grants of an entitlement? |
-|  | [elevation-workflow](elevation-workflow.md) | How do bundles, stored groups, updates and extensions avoid changing the check? |
-|  | [entitlement-authority](entitlement-authority.md) | How is an entitlement kept from outliving the authority of its author? |
-|  | [approver-webhook](approver-webhook.md) | How do five nodes send one message? |
-|  | [scim](scim.md) | What must be stored for an identity provider, and what may it do? |
-|  | [audit](audit.md) | How is every write recorded and streamed without slowing checks? |
-|  | [audit-archive](audit-archive.md) | How do 3 billion audit records stay searchable, and how is a flood kept from evicting them? |
-|  | [sign-in](sign-in.md) | How are tokens verified without the wall clock? |
-|  | [console](console.md) | How does the console work without authority or state of its own? |
-|  | [import](import.md) | How does an interrupted import resume without duplicates? |
-|  | [certificate-authority](certificate-authority.md) | How is the CA replaced without refusing a caller, and how does it stay retired? |
-|  | [operator-input](operator-input.md) | How is input kept from being dropped or widened, and how does a removal report its effect? |
-| Code | [package-layout](package-layout.md) | Where do the package boundaries run? |
-|  | [write-declarations](write-declarations.md) | Where is a kind of write declared, so that no layer can forget it? |
-| Verification | [models](models.md) | What did model checking find? |
-|  | [simulator](simulator.md) | What does the simulator cover, and can it fail? |
-|  | [test-scheduling](test-scheduling.md) | How many clusters can tests run at once, and what keeps `go test ./...` quick? |
-|  | [history-checker](history-checker.md) | How is every answer of a long run judged? |
-|  | [independent-check](independent-check.md) | Do the promises hold on real processes? |
-|  | [access-check](access-check.md) | Do sessions, SCIM and the console hold where they meet other features? |
-|  | [storage-and-reuse-review](storage-and-reuse-review.md) | What did a review of reused subjects, operation IDs, sealing and early commits find? |
-|  | [lease-and-epoch-review](lease-and-epoch-review.md) | What did a review of the lease exchange, link epochs and changed tests find? |
-| Scale | [real-machines](real-machines.md) | What did separate machines, real clocks and power loss show? |
-|  | [soak](soak.md) | Do answers, memory and disk hold through two hours of faults? |
-|  | [agent-scaling](agent-scaling.md) | What do 1,000 agents cost, and where do local answers stop scaling? |
-|  | [check-replicas](check-replicas.md) | What do many check replicas cost the leader and the links between sites? |
-|  | [scaling-limits](scaling-limits.md) | Where does the design stop scaling? |
-| Measurement | [load-generator](load-generator.md) | How does the generator stay out of the latency that it measures? |
-|  | [delay-proxy](delay-proxy.md) | How are delay and partitions simulated without root? |
-|  | [operation-latency](operation-latency.md) | Which of the other calls were slow, and why? |
-|  | [etcd-comparison](etcd-comparison.md) | How is the comparison with etcd kept fair? |
-|  | [peer-comparison](peer-comparison.md) | How do checks compare with SpiceDB and OpenFGA, and the agent with OPA? |
-|  | [first-release-performance](first-release-performance.md) | What did the first release measure on one machine? |
-|  | [first-release-scaling](first-release-scaling.md) | What did it measure on separate machines? |
-|  | [second-release-machines](second-release-machines.md) | What did the second release and its agents measure there? |
+| Consistency | [read-path](decisions/read-path.md) | How can a check be local and still linearizable? |
+|  | [racing-checks](decisions/racing-checks.md) | How short can the wait of a check that races a write be? |
+|  | [lease-stall](decisions/lease-stall.md) | How long must writes and racing checks wait for a failed holder? |
+|  | [lease-backoff](decisions/lease-backoff.md) | When does a node that has stalled writes get leases again? |
+|  | [revoke-latency](decisions/revoke-latency.md) | Which part of a revoke's latency can be avoided? |
+|  | [early-commit](decisions/early-commit.md) | Can a follower commit without a round trip to the leader? |
+|  | [lease-exchange](decisions/lease-exchange.md) | What may the lease protocol depend on? |
+|  | [protocol-cpu](measurements/protocol-cpu.md) | What do the log and the leases cost a replica that answers no check? |
+|  | [halving-cpu](measurements/halving-cpu.md) | Where does the CPU time of a check go, and why did ten attempts not halve it? |
+|  | [bulk-pacing](decisions/bulk-pacing.md) | How fast may writes enter the log before a lease is lost or a revoke is late? |
+|  | [lagging-replica](decisions/lagging-replica.md) | When should a slow replica refuse checks? |
+|  | [partial-partitions](decisions/partial-partitions.md) | Which voter must lead when only some links are broken? |
+|  | [failover](decisions/failover.md) | What made a short stall at peak load last, and elections slow? |
+|  | [operation-ids](decisions/operation-ids.md) | How can outcomes be forgotten without running a write twice? |
+| Time and recovery | [time-model](decisions/time-model.md) | How is the time bounded when two of five witnesses are wrong? |
+|  | [clock-steps](decisions/clock-steps.md) | Which steps of all clocks are followed, and how is a wrong one refused and undone? |
+|  | [recovery](decisions/recovery.md) | How does a replica know that its disk was restored? |
+|  | [restored-disks](decisions/restored-disks.md) | What stops a restored majority, or an abandoned history, from serving? |
+|  | [memory-images](decisions/memory-images.md) | How does a node notice that it was resumed from a snapshot? |
+|  | [disaster-recovery](decisions/disaster-recovery.md) | How is a backup restored, or the floor lowered, without reviving access? |
+|  | [site-replacement](decisions/site-replacement.md) | How do new machines join without a quorum, with the right settings and list of nodes? |
+| Checks | [check-index](decisions/check-index.md) | How does one writer share millions of grants with lock-free readers? |
+|  | [bounded-checks](decisions/bounded-checks.md) | What keeps one caller's grants from making a check slow? |
+|  | [group-checks](decisions/group-checks.md) | How does a check find a path through nested groups, and what does it cost? |
+|  | [smaller-side](decisions/smaller-side.md) | What bounds a check or an index write among many groups, shapes or ended records? |
+|  | [group-check-cost](measurements/group-check-cost.md) | Why does an ordinary check through groups cost more, and what made it cheaper? |
+|  | [shared-index](decisions/shared-index.md) | How does another process read the index, without a copy or a lock? |
+|  | [check-latency](measurements/check-latency.md) | Where does the latency of a check go? |
+|  | [cpu-per-check](measurements/cpu-per-check.md) | Where does a replica's CPU go, and what stalls unary calls and a write storm? |
+|  | [event-loops](decisions/event-loops.md) | What drives a connection, and what is the least that a check can cost? |
+|  | [check-process](decisions/check-process.md) | Do checks need a process of their own? |
+|  | [check-plane-review](bugs/check-plane-review.md) | What did an independent review of the event loops, the check process and the group search find? |
+|  | [isolation-review](bugs/isolation-review.md) | Which floods of cheap requests let one caller stop the others? |
+| Clients and transports | [sdk-failover](decisions/sdk-failover.md) | How does the SDK batch checks and leave a silent replica? |
+|  | [sdk-overload](decisions/sdk-overload.md) | How does the SDK avoid prolonging an overload? |
+|  | [unary-grpc](decisions/unary-grpc.md) | How do unary gRPC checks avoid grpc-go, and what does a check cost an agent? |
+|  | [sdk-cpu](measurements/sdk-cpu.md) | What does a check cost the SDK, and what is the least that it could? |
+|  | [direct-stream](decisions/direct-stream.md) | Why do the SDK's checks bypass HTTP/2? |
+|  | [server-transport](decisions/server-transport.md) | What do gRPC and JSON cost, and how is overload shed? |
+|  | [subleases](decisions/subleases.md) | How can a copy on the caller's machine be linearizable without delaying a write when it dies? |
+|  | [sublease-durations](decisions/sublease-durations.md) | How long should a sublease last? |
+|  | [forwarding-agent](decisions/forwarding-agent.md) | What does a check cost through an agent, against the SDK? |
+|  | [sessions](decisions/sessions.md) | How does open access end with its grant, without polling? |
+|  | [ssh-recipe](decisions/ssh-recipe.md) | How does `sshd` keep its own rules under a session, and how does PAM learn the database? |
+|  | [adapters](decisions/adapters.md) | How do other systems' requests map safely onto checks? |
+| Overload | [saturation](measurements/saturation.md) | What limits the checks per second of one replica? |
+|  | [overload](decisions/overload.md) | What happens at three times the capacity? |
+|  | [overload-order](decisions/overload-order.md) | In which order is a backlog served, and why were unary checks late under `may-freeze`? |
+|  | [storm-outage](decisions/storm-outage.md) | Does a storm during the loss of a site still collapse the cluster, and what limits an overload? |
+|  | [bounded-work](decisions/bounded-work.md) | What keeps one caller's writes, queries and snapshots from delaying the others? |
+|  | [admission](decisions/admission.md) | How is one caller kept from hurting the others? |
+|  | [anonymous-callers](decisions/anonymous-callers.md) | What can a caller without a credential hold, and when is a connection closed? |
+|  | [state-bounds](decisions/state-bounds.md) | What keeps one caller from filling every replica, and how does a revoked tree leave the state? |
+| Storage | [state-layout](decisions/state-layout.md) | How are grants laid out so that apply is fast? |
+|  | [storage](decisions/storage.md) | How are the log, the state and transfers stored and sent? |
+|  | [write-cost](measurements/write-cost.md) | What does an applied write cost, and how is that kept away from checks? |
+|  | [churn](measurements/churn.md) | Do memory, disk and apply latency stay flat for hours? |
+|  | [background-work](decisions/background-work.md) | How are sealing, compactions and checkpoints kept cheap, and behind other work? |
+|  | [restart](decisions/restart.md) | Where does the time of a restart or a restore go, and how is the index saved while it changes? |
+|  | [cluster-format](decisions/cluster-format.md) | How do the rules of apply change during a rolling upgrade? |
+| Features | [group-writes](decisions/group-writes.md) | How are memberships, action sets and issuers stored and verified, so that nothing widens? |
+|  | [renewal](decisions/renewal.md) | How is a grant extended in place, and what if the renewal races its expiry? |
+|  | [lookups](decisions/lookups.md) | How does a paged lookup list each subject once, without state? |
+|  | [elevation](decisions/elevation.md) | How does one write end all the grants of an entitlement? |
+|  | [elevation-workflow](decisions/elevation-workflow.md) | How do bundles, stored groups, updates and extensions avoid changing the check? |
+|  | [entitlement-authority](decisions/entitlement-authority.md) | How is an entitlement kept from outliving the authority of its author? |
+|  | [approver-webhook](decisions/approver-webhook.md) | How do five nodes send one message? |
+|  | [scim](decisions/scim.md) | What must be stored for an identity provider, and what may it do? |
+|  | [audit](decisions/audit.md) | How is every write recorded and streamed without slowing checks? |
+|  | [audit-archive](decisions/audit-archive.md) | How do 3 billion audit records stay searchable, and how is a flood kept from evicting them? |
+|  | [sign-in](decisions/sign-in.md) | How are tokens verified without the wall clock? |
+|  | [console](decisions/console.md) | How does the console work without authority or state of its own? |
+|  | [import](decisions/import.md) | How does an interrupted import resume without duplicates? |
+|  | [certificate-authority](decisions/certificate-authority.md) | How is the CA replaced without refusing a caller, and how does it stay retired? |
+|  | [operator-input](decisions/operator-input.md) | How is input kept from being dropped or widened, and how does a removal report its effect? |
+| Code | [package-layout](decisions/package-layout.md) | Where do the package boundaries run? |
+|  | [write-declarations](decisions/write-declarations.md) | Where is a kind of write declared, so that no layer can forget it? |
+| Verification | [models](decisions/models.md) | What did model checking find? |
+|  | [simulator](decisions/simulator.md) | What does the simulator cover, and can it fail? |
+|  | [test-scheduling](decisions/test-scheduling.md) | How many clusters can tests run at once, and what keeps `go test ./...` quick? |
+|  | [history-checker](decisions/history-checker.md) | How is every answer of a long run judged? |
+|  | [independent-check](bugs/independent-check.md) | Do the promises hold on real processes? |
+|  | [access-check](decisions/access-check.md) | Do sessions, SCIM and the console hold where they meet other features? |
+|  | [storage-and-reuse-review](bugs/storage-and-reuse-review.md) | What did a review of reused subjects, operation IDs, sealing and early commits find? |
+|  | [lease-and-epoch-review](bugs/lease-and-epoch-review.md) | What did a review of the lease exchange, link epochs and changed tests find? |
+| Scale | [real-machines](measurements/real-machines.md) | What did separate machines, real clocks and power loss show? |
+|  | [soak](measurements/soak.md) | Do answers, memory and disk hold through two hours of faults? |
+|  | [agent-scaling](measurements/agent-scaling.md) | What do 1,000 agents cost, and where do local answers stop scaling? |
+|  | [check-replicas](decisions/check-replicas.md) | What do many check replicas cost the leader and the links between sites? |
+|  | [scaling-limits](measurements/scaling-limits.md) | Where does the design stop scaling? |
+| Measurement | [load-generator](decisions/load-generator.md) | How does the generator stay out of the latency that it measures? |
+|  | [delay-proxy](decisions/delay-proxy.md) | How are delay and partitions simulated without root? |
+|  | [operation-latency](measurements/operation-latency.md) | Which of the other calls were slow, and why? |
+|  | [etcd-comparison](measurements/etcd-comparison.md) | How is the comparison with etcd kept fair? |
+|  | [peer-comparison](measurements/peer-comparison.md) | How do checks compare with SpiceDB and OpenFGA, and the agent with OPA? |
+|  | [first-release-performance](measurements/first-release-performance.md) | What did the first release measure on one machine? |
+|  | [first-release-scaling](measurements/first-release-scaling.md) | What did it measure on separate machines? |
+|  | [second-release-machines](measurements/second-release-machines.md) | What did the second release and its agents measure there? |

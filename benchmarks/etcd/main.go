@@ -2,7 +2,7 @@
 //
 // The sites, the delay proxy, the core layout, the load generator and the report
 // are those of `grantd bench`. The members are this program, which embeds etcd.
-// journal/etcd-comparison.md has the measurements behind the default settings.
+// journal/measurements/etcd-comparison.md has the measurements behind the default settings.
 package main
 
 import (

@@ -40,7 +40,7 @@ type Options struct {
 }
 
 // coresPerLoop is high because an agent shares its machine with its callers. Few loops stay busy and so keep their
-// processors, whereas many would each pass through Go's scheduler for most checks. journal/unary-grpc.md has the cost.
+// processors, whereas many would each pass through Go's scheduler for most checks. journal/decisions/unary-grpc.md has the cost.
 const coresPerLoop = 8
 
 // GetLoopCount returns the number of event loops of an agent with coreCount cores.

@@ -46,7 +46,7 @@ type Config struct {
 	MaxClockUncertainty Duration `json:"max_clock_uncertainty"`
 	// IndependentCallers declares that no caller's clock stops together with this machine's. Under may-freeze, checks with a caller's
 	// clock then need no quorum round, given a VMClock device or saved_mark_beyond_restore. It is off because a false
-	// declaration gives stale answers; see journal/bug-caller-freezes-with-replica.md.
+	// declaration gives stale answers; see journal/bugs/caller-freezes-with-replica.md.
 	IndependentCallers bool `json:"independent_callers,omitempty"`
 	// DisableLeases makes every check take a quorum round.
 	DisableLeases bool `json:"disable_leases"`
@@ -70,7 +70,7 @@ type Config struct {
 	// DecisionLogFile, if set, receives one JSON line for each check that this replica
 	// answers, which shows who used a grant. It is off by default because 8,000
 	// checks/s write about 2 MB/s that someone must rotate. Turn it on where every
-	// access must be on record. journal/audit.md has its cost.
+	// access must be on record. journal/decisions/audit.md has its cost.
 	DecisionLogFile string `json:"decision_log_file,omitempty"`
 
 	// The replica refuses new grants while less than ReservedDiskMiB or ReservedMemoryMiB is available. 0 selects a default by capacity.
@@ -80,7 +80,7 @@ type Config struct {
 	AuditArchiveMaxMiB uint32 `json:"audit_archive_max_mib,omitempty"`
 
 	// VMClockFile, if set, is a VMClock device without which neither process starts. By default
-	// they use /dev/vmclock0 if it is usable. journal/memory-images.md has the reasoning.
+	// they use /dev/vmclock0 if it is usable. journal/decisions/memory-images.md has the reasoning.
 	VMClockFile string `json:"vmclock_file,omitempty"`
 
 	// SavedMarkFile keeps the disk mark across a reboot. Load sets it to a file beside WitnessSocket if it is empty.
@@ -88,10 +88,10 @@ type Config struct {
 	// SavedMarkBeyondRestore declares that SavedMarkFile is never restored. A rebooted node then
 	// resumes at once, so three nodes suffice after a power loss. It is off by default because only
 	// the operator knows that, and because it adds a sync to each append. Turn it on where the file
-	// is on a local device that no snapshot covers. journal/restored-disks.md has its cost.
+	// is on a local device that no snapshot covers. journal/decisions/restored-disks.md has its cost.
 	SavedMarkBeyondRestore bool `json:"saved_mark_beyond_restore,omitempty"`
 	// MaxUnconfirmedOutage, if set, declares that no snapshot this young is ever restored, so that a cold start after a shorter outage
-	// needs no operator. It is unset by default because such a restore would silently lose writes; see journal/bug-recent-snapshots.md.
+	// needs no operator. It is unset by default because such a restore would silently lose writes; see journal/bugs/recent-snapshots.md.
 	// It is also the longest silence after which a peer is still trusted, for which nil selects the default.
 	MaxUnconfirmedOutage *Duration `json:"max_unconfirmed_outage,omitempty"`
 

@@ -49,13 +49,13 @@ type OIDC struct {
 	// SharesCertificateSubjects permits a SubjectPrefix that does not start with
 	// "oidc". It lets a person be one subject by token and by certificate. It is off
 	// by default because whoever controls the claim can then be any subject with that
-	// prefix, an admin included. See journal/sign-in.md.
+	// prefix, an admin included. See journal/decisions/sign-in.md.
 	SharesCertificateSubjects bool `json:"shares_certificate_subjects,omitempty"`
 	// GroupsClaim names the claim that lists the caller's groups. Without it, a token has none.
 	GroupsClaim string `json:"groups_claim,omitempty"`
 	// SharesCertificateGroups omits SubjectPrefix from a token's groups, so that one name serves tokens and certificates. It is off
 	// by default because whoever can name a group at the provider then has the roles of the certificates' group of that name.
-	// See journal/bug-token-group-has-certificate-roles.md.
+	// See journal/bugs/token-group-has-certificate-roles.md.
 	SharesCertificateGroups bool `json:"shares_certificate_groups,omitempty"`
 }
 

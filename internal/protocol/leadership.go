@@ -21,7 +21,7 @@ import (
 const clockWaitTimeout = election.ClocklessTimeout + 250/clock.MillisecondsPerTick
 
 // entryInterval separates two entries, unless writes are backlogged. An entry costs each
-// replica a sync and a dozen messages, however few writes it has. See journal/protocol-cpu.md.
+// replica a sync and a dozen messages, however few writes it has. See journal/measurements/protocol-cpu.md.
 const entryInterval = 24 * time.Millisecond
 
 // maxPacedSilence is the silence after which bulk writes no longer wait for a replica.

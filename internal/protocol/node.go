@@ -40,7 +40,7 @@ type Config struct {
 	// DisableLeases makes every check take a quorum round. Writes then neither
 	// wait for the farthest replica nor stall when one dies. It is off because
 	// each check costs a round trip to another site; turn it on if checks are
-	// rare and revoke latency matters most. See journal/read-path.md.
+	// rare and revoke latency matters most. See journal/decisions/read-path.md.
 	DisableLeases bool
 	// HasGenerationCounter says that the process exits when its machine resumes from a memory image.
 	HasGenerationCounter bool

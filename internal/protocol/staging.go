@@ -27,7 +27,7 @@ const (
 
 // staging holds the replacements of voters that were made without a quorum. They are only in
 // memory: recovery statuses spread them, the transport uses them, and the next leader commits them.
-// To the recovery protocols such a node is its old name with an empty disk. See journal/site-replacement.md.
+// To the recovery protocols such a node is its old name with an empty disk. See journal/decisions/site-replacement.md.
 type staging struct {
 	nodes membership.StagedNodes
 	// active is the part of nodes that applies to the newest node list.

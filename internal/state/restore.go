@@ -18,7 +18,7 @@ import (
 var errRestored = errors.New("the state was restored and must be opened again")
 
 // Restore turns the state of a backup into the first state of a new cluster.
-// journal/disaster-recovery.md has the reasoning.
+// journal/decisions/disaster-recovery.md has the reasoning.
 type Restore struct {
 	// Nodes replaces the list of nodes, which may name keys that were retired since.
 	Nodes []*pb.Node

@@ -257,7 +257,7 @@ func openChurnDisk(b *testing.B, directory string) *storage.Disk {
 
 // BenchmarkChurn loads 3M grants, then runs b.N periods of 10 simulated minutes
 // at 400 writes a second and prints a row for each. Use -benchtime=36x for six
-// hours. It needs Linux. journal/churn.md has results.
+// hours. It needs Linux. journal/measurements/churn.md has results.
 func BenchmarkChurn(b *testing.B) {
 	directory := *churnDirectory
 	if directory == "" {

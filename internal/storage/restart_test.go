@@ -13,7 +13,7 @@ import (
 )
 
 // The benchmarks here use the directory that BenchmarkChurn kept. Run each by
-// itself with -benchtime=1x. journal/restart.md has results.
+// itself with -benchtime=1x. journal/decisions/restart.md has results.
 
 func reportDuration(b *testing.B, unit string, run func()) {
 	start := time.Now()

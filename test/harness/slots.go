@@ -14,7 +14,7 @@ import (
 )
 
 // A slot is the share of the machine that one cluster needs to keep its leases and its clock
-// evidence while the host withholds part of each core. journal/test-scheduling.md has the measurements.
+// evidence while the host withholds part of each core. journal/decisions/test-scheduling.md has the measurements.
 const (
 	coresPerSlot     = 4
 	coresPerRaceSlot = 10

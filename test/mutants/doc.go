@@ -3,5 +3,5 @@
 // The edits exist only in a `go test -overlay` build of a test binary, so none
 // can reach the production binary.
 //
-// The tests need the build tag "integration". journal/simulator.md has the results.
+// The tests need the build tag "integration". journal/decisions/simulator.md has the results.
 package mutants

@@ -22,7 +22,7 @@ const (
 // thread was waiting, it also sleeps. The work thus runs at full speed on an idle core, and slows down on a busy one.
 //
 // A low thread priority would not do: the kernel could then suspend the thread while it holds a lock, or while
-// the garbage collector waits for it. journal/background-work.md has the measurements.
+// the garbage collector waits for it. journal/decisions/background-work.md has the measurements.
 //
 // A Pacer belongs to one goroutine at a time.
 type Pacer struct {

@@ -21,7 +21,7 @@ const (
 )
 
 // reduceGCFrequency makes garbage collections rare until ctx ends. With thousands of
-// connections one collection delays checks by up to 200 ms (journal/load-generator.md).
+// connections one collection delays checks by up to 200 ms (journal/decisions/load-generator.md).
 // It sets a memory limit instead of GOGC, with which Go also collects every two minutes.
 func reduceGCFrequency(ctx context.Context, workload *Workload, processCount int) {
 	limitBytes, err := resources.ReadMemoryLimit()

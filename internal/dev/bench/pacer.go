@@ -28,7 +28,7 @@ func (c runClock) getTime() history.Time {
 // The schedule depends only on random, so a late send does not delay the next.
 //
 // It sleeps in nanosleep on a thread of its own, because an idle Go scheduler
-// rounds timers up to a millisecond (journal/load-generator.md).
+// rounds timers up to a millisecond (journal/decisions/load-generator.md).
 func (c runClock) paceArrivals(
 	ctx context.Context,
 	start, end history.Time,

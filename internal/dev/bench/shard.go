@@ -21,7 +21,7 @@ import (
 
 const (
 	// One process with more connections delays its own checks: it has one network poller, and each
-	// garbage collection scans all their stacks (journal/load-generator.md).
+	// garbage collection scans all their stacks (journal/decisions/load-generator.md).
 	maxShardConnectionCount = 1250
 	minShardCoreCount       = 4
 	maxShardCount           = 64

@@ -12,7 +12,7 @@ import (
 // preciseTimer sleeps on a timerfd. An idle Go runtime waits for its own timers
 // in epoll_wait, whose timeout is in whole milliseconds, so time.Sleep wakes up
 // to a millisecond late. A timerfd ends that same wait at the exact time.
-// journal/delay-proxy.md has the measurements.
+// journal/decisions/delay-proxy.md has the measurements.
 type preciseTimer struct{ file *os.File }
 
 // idleTimers lets connections share timers, so that a quiet one holds no descriptor for them.

@@ -1,5 +1,5 @@
 // Package webhook tells approvers of access requests. The queue is replicated state,
-// and only the leader sends from it. journal/approver-webhook.md has the alternatives.
+// and only the leader sends from it. journal/decisions/approver-webhook.md has the alternatives.
 package webhook
 
 import (

@@ -5,7 +5,7 @@
 // the old cluster. It founds a new one, under a new cluster ID, in which all grants
 // are suspended and one certificate is accepted, until that certificate's owner
 // has repeated the lost revocations. docs/backup.md has the procedure, docs/contributing/formats.md the file
-// format, and journal/disaster-recovery.md the reasoning.
+// format, and journal/decisions/disaster-recovery.md the reasoning.
 package backup
 
 import (

@@ -12,7 +12,7 @@ import (
 
 const (
 	// A short time slice preempts other threads only while its owner has used less than its share of the processor, and a bulk
-	// load makes that share small. niceReduction multiplies it by nine. journal/check-process.md has the measurements.
+	// load makes that share small. niceReduction multiplies it by nine. journal/decisions/check-process.md has the measurements.
 	niceReduction = 10
 	// Above maxRaisedUtilization of the cores, that share would starve the replica's leases.
 	maxRaisedUtilization = 0.5

@@ -32,7 +32,7 @@ const checkTimeSlice = 100 * time.Microsecond
 // spareProcessorCount is how many more goroutines than cores may run at once. Go
 // preempts a collection or a compaction only after 10 ms, and meanwhile a check
 // waits for its processor. With spare ones the kernel schedules the check at
-// once. journal/check-latency.md has the measurements.
+// once. journal/measurements/check-latency.md has the measurements.
 const spareProcessorCount = 2
 
 // coreCount is read before TuneRuntime raises GOMAXPROCS.

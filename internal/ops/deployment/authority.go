@@ -18,7 +18,7 @@ import (
 
 // A rotation of the certificate authority has three steps: BeginAuthorityRotation, ActivateAuthority
 // and RetireAuthority. The key files that exist say which is next. Each step can be repeated
-// after an interruption. journal/certificate-authority.md has the reasoning.
+// after an interruption. journal/decisions/certificate-authority.md has the reasoning.
 const (
 	nextKeyFileName     = "ca-next.key"
 	previousKeyFileName = "ca-previous.key"

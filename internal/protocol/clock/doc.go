@@ -19,5 +19,5 @@
 //
 // Beyond that model, a baseline keeps a step of many witnesses from moving the floor or deciding a check.
 //
-// journal/time-model.md and journal/clock-steps.md record the alternatives and measurements.
+// journal/decisions/time-model.md and journal/decisions/clock-steps.md record the alternatives and measurements.
 package clock

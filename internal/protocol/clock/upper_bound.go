@@ -10,7 +10,7 @@ import (
 
 // The upper bound of remote evidence includes its whole round trip, so a delayed reply is less precise than an
 // earlier one. A check under a lease needs no recent round, and may therefore use the earlier evidence while that is live.
-// See journal/time-model.md.
+// See journal/decisions/time-model.md.
 
 // minNarrowing is the least gain for which earlier evidence is retained.
 const minNarrowing = 10 * time.Millisecond

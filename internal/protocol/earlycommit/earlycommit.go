@@ -5,7 +5,7 @@
 // what the leader will conclude from its acknowledgement. A lost message costs only time, because Raft's
 // next append or heartbeat carries the commit index.
 //
-// spec/earlycommit.pml is a model of this package, and journal/early-commit.md has the measurements.
+// spec/earlycommit.pml is a model of this package, and journal/decisions/early-commit.md has the measurements.
 package earlycommit
 
 import (

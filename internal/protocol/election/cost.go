@@ -14,7 +14,7 @@ const linkTimeout = 1000 / clock.MillisecondsPerTick
 
 // A connected majority is a majority of voters that all have links with each other. Its members must
 // serve, so the leader needs a link with each. Among five voters, one always has links with the members
-// of all connected majorities, and it has the lowest leader cost. See journal/partial-partitions.md.
+// of all connected majorities, and it has the lowest leader cost. See journal/decisions/partial-partitions.md.
 const (
 	// connectivityUnit is the step of the part of a leader cost that counts links. It outweighs any round trip.
 	connectivityUnit = 10 * time.Second

@@ -16,7 +16,7 @@ import (
 // Raft's random election timeouts collide often when an election takes two
 // round trips between sites, and each collision costs another timeout. So the
 // voters first campaign in an order that they all derive alike, and Raft's own
-// timer is only the fallback. See journal/failover.md.
+// timer is only the fallback. See journal/decisions/failover.md.
 const (
 	// LeaderTimeout is the silence after which a follower gives up on its leader.
 	LeaderTimeout = 150 / clock.MillisecondsPerTick

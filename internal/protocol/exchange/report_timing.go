@@ -13,7 +13,7 @@ import (
 )
 
 // This file derives from the measured round trips when to report an index and when to acknowledge
-// a write. A wrong estimate costs latency, and never an answer. See journal/racing-checks.md.
+// a write. A wrong estimate costs latency, and never an answer. See journal/decisions/racing-checks.md.
 
 const (
 	// maxTimedDelay bounds each predicted one-way delay, and so the cost of a wrong estimate.
@@ -27,7 +27,7 @@ const (
 // reportTiming is recomputed at each tick. The zero value delays nothing.
 type reportTiming struct {
 	isEnabled bool
-	// isBulkLoad is the leader's statement that the time of an apply cannot be predicted. See journal/bulk-pacing.md.
+	// isBulkLoad is the leader's statement that the time of an apply cannot be predicted. See journal/decisions/bulk-pacing.md.
 	isBulkLoad bool
 	// reportDelay is the time from applying an entry to reporting it.
 	reportDelay time.Duration

@@ -2,7 +2,7 @@ package lease
 
 import "time"
 
-// See journal/lease-backoff.md.
+// See journal/decisions/lease-backoff.md.
 const (
 	initialBackoff = 2 * time.Second
 	maxBackoff     = 8 * time.Second

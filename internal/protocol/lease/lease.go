@@ -45,7 +45,7 @@ const (
 	continuousHonoredDuration = 310 * time.Millisecond
 )
 
-// GetDurations returns the durations of a holder. journal/lease-stall.md prices them.
+// GetDurations returns the durations of a holder. journal/decisions/lease-stall.md prices them.
 func GetDurations(mayFreeze bool) Durations {
 	if mayFreeze {
 		return Durations{Held: mayFreezeHeldDuration, Honored: MaxHonoredDuration}

@@ -2,7 +2,7 @@
 // replicas. Each selects a voter in its site as its relay, which passes appends and the
 // released index down and the reported index up. It acknowledges appends once per round.
 // To Raft and to the leases all this is only delay and loss of messages. Lease rounds are
-// never relayed and repeat every index. It is pure. See journal/check-replicas.md.
+// never relayed and repeat every index. It is pure. See journal/decisions/check-replicas.md.
 package relay
 
 import (

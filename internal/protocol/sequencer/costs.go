@@ -9,7 +9,7 @@ import (
 )
 
 // The time to apply a write can depend on the state, so each is weighed by an estimate of its steps, or by
-// those that its caller's recent writes of the same kind took at the leader, whichever is higher. See journal/bounded-work.md.
+// those that its caller's recent writes of the same kind took at the leader, whichever is higher. See journal/decisions/bounded-work.md.
 const (
 	// A grant or a revoke takes under freeStepCount steps. Each stepsPerWeight beyond that count as one more write.
 	freeStepCount  = 100

@@ -8,7 +8,7 @@ import (
 )
 
 // The pacer is a congestion control on the time from an append until the slowest replica has applied it.
-// See journal/bulk-pacing.md.
+// See journal/decisions/bulk-pacing.md.
 const (
 	// The window grows until bulk writes add this much to that time. The delay is what a replica lags, and what other writes wait.
 	maxQueueDelay       = 175 / clock.MillisecondsPerTick

@@ -10,7 +10,7 @@
 // the time that it saw pass since. A delay of either message, or a freeze of the parent's
 // machine, therefore shortens the sublease, and the parent needs no trust in its own clocks.
 //
-// spec/subleases.pml is a model of both sides, and journal/subleases.md has the alternatives.
+// spec/subleases.pml is a model of both sides, and journal/decisions/subleases.md has the alternatives.
 package sublease
 
 import (
@@ -24,7 +24,7 @@ import (
 )
 
 // The difference of the two is the delay that a sublease can suffer without a gap
-// before the next. journal/sublease-durations.md has the measurements.
+// before the next. journal/decisions/sublease-durations.md has the measurements.
 const (
 	// Interval is the time between two offers.
 	Interval = 15 * time.Millisecond

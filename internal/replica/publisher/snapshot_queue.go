@@ -14,7 +14,7 @@ const (
 )
 
 // snapshotQueue starts one scan for all the agents that are waiting. The next starts when that one has ended, or
-// has begun to wait for its agents and so leaves the processor idle. journal/bounded-work.md has the alternatives.
+// has begun to wait for its agents and so leaves the processor idle. journal/decisions/bounded-work.md has the alternatives.
 type snapshotQueue struct {
 	runScan func(*snapshotScan)
 

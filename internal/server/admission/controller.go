@@ -3,7 +3,7 @@
 // All work for a caller is a Request. A Request reserves memory before it buffers
 // bytes, and computes only in steps, whose measured time is charged to the caller.
 // There is no quota to configure, and no state for a caller that is idle.
-// journal/admission.md has the reasons and the measurements.
+// journal/decisions/admission.md has the reasons and the measurements.
 package admission
 
 import (

@@ -1,5 +1,5 @@
 // Package checkprocess answers the SDK's checks in a child process of the replica, so that they share no heap
-// and no Go scheduler with storage, queries and writes. journal/check-process.md has the reasons and the measurements.
+// and no Go scheduler with storage, queries and writes. journal/decisions/check-process.md has the reasons and the measurements.
 //
 // The Host, in the replica, passes the child each socket whose ClientHello offers the direct stream. The Backend, in
 // the child, reads the replica's view and check index from shared memory. It answers the checks that a lease covers,

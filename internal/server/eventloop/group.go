@@ -7,7 +7,7 @@
 // Nothing on a loop may block. Work that waits resumes through Connection.Post, and work that
 // needs a blocking socket or much time moves to a goroutine through Connection.LeaveLoop.
 //
-// journal/event-loops.md has the alternatives and the measurements.
+// journal/decisions/event-loops.md has the alternatives and the measurements.
 package eventloop
 
 import (

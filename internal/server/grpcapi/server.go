@@ -1,7 +1,7 @@
 // Package grpcapi serves an rpc.API, and added services, over gRPC.
 //
 // A connection starts on an event loop, which answers unary checks without a goroutine. At the first call or frame
-// that needs more, it moves to grpc-go permanently. journal/unary-grpc.md has the alternatives and the measurements.
+// that needs more, it moves to grpc-go permanently. journal/decisions/unary-grpc.md has the alternatives and the measurements.
 package grpcapi
 
 import (

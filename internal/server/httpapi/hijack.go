@@ -13,7 +13,7 @@ import (
 )
 
 // For each HTTP/1.1 request, net/http starts a goroutine and allocates kilobytes, which costs far more than the
-// check (journal/cpu-per-check.md). So a connection moves to an event loop after a successful check. It
+// check (journal/measurements/cpu-per-check.md). So a connection moves to an event loop after a successful check. It
 // returns to net/http, with its unread bytes, at any request that is not a plain and valid check.
 
 // withEventLoop returns a handler that hijacks the connection after handler has succeeded, and so has read the whole body.

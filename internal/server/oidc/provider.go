@@ -6,7 +6,7 @@
 // cluster, and copies the token's validity into the caller, which the replica
 // judges by cluster time. A verified token can therefore be cached without a
 // lifetime: only a change or the age of the provider's keys invalidates it.
-// journal/sign-in.md has the alternatives.
+// journal/decisions/sign-in.md has the alternatives.
 package oidc
 
 import (

@@ -17,7 +17,7 @@ import (
 )
 
 // A write that is refused or matches nothing is charged to no quota, but takes log space and leaves an outcome.
-// journal/state-bounds.md has the alternatives to this rate limit.
+// journal/decisions/state-bounds.md has the alternatives to this rate limit.
 const (
 	refusalBurstBytes     = 16 << 20
 	refusalBytesPerSecond = 8 << 10

@@ -38,7 +38,7 @@ func (s Entitlement) NewRoot() Grant {
 }
 
 // An entitlement with an Issuer grants on the authority of its author, and only while that
-// authority lasts. journal/entitlement-authority.md has the reasoning.
+// authority lasts. journal/decisions/entitlement-authority.md has the reasoning.
 
 // ResolveAuthor returns nil for an admin's entitlement. Format 2 recorded no credential.
 func (s Entitlement) ResolveAuthor() *pb.EntitlementAuthor {

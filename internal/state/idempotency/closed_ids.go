@@ -16,7 +16,7 @@ import (
 // A wrong floor that lasted longer than the retry window has reclaimed outcomes of IDs with
 // wrong timestamps. Once the floor is lowered, true time reaches those timestamps again. Their
 // whole range is therefore closed, and new operations use the millisecond after it meanwhile.
-// journal/clock-steps.md has the alternatives.
+// journal/decisions/clock-steps.md has the alternatives.
 
 // dataLossShiftDivisor moves that millisecond by one for each second up to the last data loss, which so closes the IDs that used it.
 const dataLossShiftDivisor = 1000

@@ -52,7 +52,7 @@ import (
 // and a range delete removes old outcomes. Listing entries are the only random
 // inserts. They are partitioned by expiry, so a range delete removes them too,
 // and a bucket doubles as the list of the grants to delete.
-// journal/state-layout.md has the alternatives.
+// journal/decisions/state-layout.md has the alternatives.
 const (
 	PrefixActionSet          = 'A'
 	PrefixAuthorityScopes    = 'C'

@@ -2,7 +2,7 @@ package metering
 
 // The state machine reads no clock, so it counts its work in steps of about 100 ns. The counts depend on
 // caches and differ between replicas: they schedule work, and must never decide a result.
-// journal/bounded-work.md has the measurements.
+// journal/decisions/bounded-work.md has the measurements.
 const (
 	StepsPerGet     = 20
 	stepsPerSeek    = 40

@@ -8,7 +8,7 @@ import (
 // dataLoss is the consequence of cold starts that may have lost acknowledged
 // writes. A lost revoke must not leave its grant usable, so grants are
 // suspended. A lost outcome must not let its operation run twice, so the
-// watermark is raised. journal/operation-ids.md has the reasoning.
+// watermark is raised. journal/decisions/operation-ids.md has the reasoning.
 type dataLoss struct {
 	// Grants created before suspendedBeforeIndex are suspended. It is 0 if none are.
 	suspendedBeforeIndex   uint64

@@ -18,7 +18,7 @@ import (
 // A row that an interrupted import had not reached has no key. So that resuming
 // does not undo a revocation of its subject, such a revocation leaves an import block until
 // the import horizon: the latest expiry of any row of any import that has begun.
-// journal/import.md has the alternatives.
+// journal/decisions/import.md has the alternatives.
 //
 //	i expires_at hash(16)    wire.StoredImport
 //	j subject                wire.StoredImportHorizon: a revoked subject's block

@@ -82,7 +82,7 @@ type loadRange struct {
 
 // loadGrants scans and decodes ranges of grants on all cores. The ranges enter
 // the index in order, so scheduling affects no result.
-// journal/restart.md has the measurements.
+// journal/decisions/restart.md has the measurements.
 func (l loader) loadGrants(store kv.Store, target *index.Index) {
 	ranges := make(chan loadRange)
 	loaders := make([]loader, min(runtime.GOMAXPROCS(0), maxLoaderCount))

@@ -11,7 +11,7 @@ import (
 )
 
 // Provisioned entries hold what an identity provider has sent. Beside the entries, formats 3 and 4 store the keys below.
-// journal/scim.md has the alternatives.
+// journal/decisions/scim.md has the alternatives.
 //
 //	D a group                  wire.StoredAdminsChange
 //	D p group                  wire.StoredCreatorAppointment

@@ -15,7 +15,7 @@ import (
 )
 
 // A quota bounds the delegations and memberships that a subject without the admin role keeps in the state.
-// Its usage is stored by bucket, so the floor alone releases what has expired. journal/state-bounds.md has the alternatives.
+// Its usage is stored by bucket, so the floor alone releases what has expired. journal/decisions/state-bounds.md has the alternatives.
 const (
 	defaultQuotaCount = 250_000
 	defaultQuotaBytes = 64 << 20

@@ -2,7 +2,7 @@
 // leaves every checksum valid, such as a table with earlier contents, or a store that mixes two versions.
 //
 // The digest is the sum of a hash of each covered key and its value, so a commit updates it from its own changes.
-// It differs between replicas with the pace of reclamation. journal/bug-stale-table.md has the design.
+// It differs between replicas with the pace of reclamation. journal/bugs/stale-table.md has the design.
 package digestkv
 
 import (

@@ -13,8 +13,8 @@ import (
 const formatVersion = pebble.FormatValueSeparation
 
 // newPebbleOptions tunes a store for a replica with two cores, on which checks
-// have priority and most memory belongs to the check index. journal/storage.md,
-// journal/restart.md and journal/background-work.md have the measurements.
+// have priority and most memory belongs to the check index. journal/decisions/storage.md,
+// journal/decisions/restart.md and journal/decisions/background-work.md have the measurements.
 func (s *store) newPebbleOptions() *pebble.Options {
 	options := &pebble.Options{
 		FS:                 s.files,

@@ -3,7 +3,7 @@
 //
 // grpc-go passes each message through three goroutines on either side. Here the
 // goroutine that has a message writes it, and the one that reads a message handles
-// it. journal/direct-stream.md has the measurements.
+// it. journal/decisions/direct-stream.md has the measurements.
 //
 // The payload of each frame is a kind byte and a body. The client sends the value of
 // its Authorization header, which may be empty, and then CheckStreamRequests. The

@@ -7,7 +7,7 @@ import "polaris.example/grantd/internal/model/mapping"
 // A subtree grant covers every resource and subresource below it, and grants cannot exclude
 // any. The action therefore separates what a verb alone understates: Kubernetes opens a shell
 // and reads a Secret with "get". The subresources that keep the plain verb are an allowlist,
-// because an aggregated API can add any other. See journal/adapters.md.
+// because an aggregated API can add any other. See journal/decisions/adapters.md.
 func mapAction(attributes *resourceAttributes) string {
 	switch subresource := attributes.Subresource; {
 	case subresource == "exec" || subresource == "attach" || subresource == "portforward" || subresource == "proxy":

@@ -13,7 +13,7 @@ import (
 )
 
 // Envoy sends every header of the proxied request, and proto.Unmarshal allocates for each. This file reads the few
-// fields that a check needs from the encoding itself. journal/unary-grpc.md has the measurements.
+// fields that a check needs from the encoding itself. journal/decisions/unary-grpc.md has the measurements.
 
 // The field numbers of envoy.service.auth.v3.CheckRequest and of the messages in it.
 const (

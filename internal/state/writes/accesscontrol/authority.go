@@ -15,7 +15,7 @@ import (
 )
 
 // A node's CA file can be restored with its machine, so the removal of an authority is
-// replicated state. journal/certificate-authority.md has the reasoning.
+// replicated state. journal/decisions/certificate-authority.md has the reasoning.
 
 func parseKeyFingerprint(field, text string) ([]byte, *apierror.Error) {
 	fingerprint, err := hex.DecodeString(strings.ReplaceAll(text, ":", ""))

@@ -1,11 +1,0 @@
-# A slow voter beside a lost one prolongs the stall of writes (open)
-
-**Found by** a model that ran simulator seeds on the [sync leases](sync-leases.md).
-
-**How it shows.** One voter is lost, and another has a slow clock. Writes stall for 2.4 s. With a handover in that time, a racing check has waited for over 3 s, which is its timeout.
-
-**Cause.** The read leases of the lost voter must end, the slow voter's cleared index must then trail for 850 ms, and the pin releases nothing for 410 ms. A new leader measures the lag anew.
-
-**Remains.** The limit fell from 1.1 s, and a slow leader [no longer waits for a handover](bug-pin-of-unlinked-voters.md). Followers could measure the lag too, which was not tried.
-
-**Test.** `TestKnownIssueSlowClockBesideALostVoterProlongsTheStall` is expected to fail.
