@@ -58,7 +58,8 @@ func (m *Machine) Apply(entries []Entry) (applied Applied, err error) {
 	return Applied{}, m.failure
 }
 
-// applyTransaction commits a prefix of entries in one batch, and returns the rest. An entry that purges starts a transaction.
+// applyTransaction commits a prefix of entries in one batch, and returns the rest.
+// An entry that purges or raises the cluster format starts a transaction, because both scan the store.
 func (m *Machine) applyTransaction(entries []Entry, applied *Applied) []Entry {
 	t := m.newTransaction()
 	// Reclamation scans the store, so it runs while nothing is uncommitted.
@@ -74,7 +75,7 @@ func (m *Machine) applyTransaction(entries []Entry, applied *Applied) []Entry {
 		m.applyEntry(t, entries[0], applied)
 		t.FinishEntry()
 		entries = entries[1:]
-		if t.Summary.IsPurgeDue() {
+		if t.Summary.IsPurgeDue() || len(entries) > 0 && entries[0].Data.GetClusterFormat() != 0 {
 			break
 		}
 	}
@@ -122,6 +123,7 @@ func (m *Machine) applyEntry(t *tables.Transaction, entry Entry, applied *Applie
 	if entry.Data == nil {
 		return
 	}
+	previousFormat := t.Summary.GetClusterFormat()
 	t.RaiseClusterFormat(entry.Data.GetClusterFormat())
 	isFirstStart := t.Summary.Membership.GetIndex() == 0
 	if coldStart := entry.Data.GetColdStart(); coldStart != nil {
@@ -133,6 +135,7 @@ func (m *Machine) applyEntry(t *tables.Transaction, entry Entry, applied *Applie
 	e := execution.NewContext(t, &m.buffers)
 	e.Interval, e.ClockFailure = t.AdvanceFloor(entry.Data)
 	e.AuditMembers(entry.Data.GetColdStart(), isFirstStart)
+	migrateData(e, previousFormat)
 
 	for _, proposal := range entry.Data.GetProposals() {
 		m.applyProposal(e, proposal, applied)

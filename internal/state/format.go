@@ -25,6 +25,12 @@ type format4Operation interface {
 	FindFormat4Feature() string
 }
 
+// format5Operation is an operation of an earlier format that has fields or values of format 5.
+type format5Operation interface {
+	// FindFormat5Feature names one that the request uses, or returns "".
+	FindFormat5Feature() string
+}
+
 // findUnavailableFeature names a feature of write that the cluster format lacks, and the format
 // that adds it. The name is empty if there is none.
 func findUnavailableFeature(s *tables.Summary, write *pb.Write) (feature string, required tables.Format) {
@@ -36,6 +42,9 @@ func findUnavailableFeature(s *tables.Summary, write *pb.Write) (feature string,
 		return kind.Name, tables.Format(kind.MinFormat)
 	}
 	op := newOperation(write)
+	if op, hasFeatures := op.(format5Operation); hasFeatures && op.FindFormat5Feature() != "" {
+		return op.FindFormat5Feature(), tables.Format5
+	}
 	if op, hasFeatures := op.(format4Operation); hasFeatures && current < tables.Format4 && op.FindFormat4Feature() != "" {
 		return op.FindFormat4Feature(), tables.Format4
 	}

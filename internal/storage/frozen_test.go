@@ -42,6 +42,7 @@ var frozenFormats = map[tables.Format]frozenFormat{
 	tables.Format2: {addedEntryCount: format2EntryCount, addedRecordCount: format2RecordCount, verifyAdditions: verifyFormat2State},
 	tables.Format3: {addedEntryCount: format3EntryCount, addedRecordCount: format3RecordCount, verifyAdditions: verifyFormat3State},
 	tables.Format4: {addedEntryCount: format4EntryCount, addedRecordCount: format4RecordCount, verifyAdditions: verifyFormat4State},
+	tables.Format5: {addedEntryCount: format4EntryCount + 1, addedRecordCount: format4RecordCount, verifyAdditions: verifyFormat4State},
 }
 
 // TestFrozenFixturesStayReadable must pass with every later version. If it fails,

@@ -1,27 +1,28 @@
 package tables
 
-import "polaris.example/grantd/internal/model"
+import "polaris.example/grantd/internal/state/migration"
 
-// Format is a version of the rules by which entries are applied and stored. Replicas of
-// two releases share one log during an upgrade, so newer rules apply only after an entry
-// has raised the cluster format. The leader appends it once every node supports them.
-type Format uint32
+// Format is the cluster format, which package migration defines.
+type Format = migration.Format
 
+// The formats of package migration.
 const (
-	// Format1 is that of the first release.
-	Format1 Format = 1
-	// Format2 is that of the second release. docs/contributing/formats.md lists what each format adds.
-	Format2 Format = 2
-	// Format3 is that of the third release.
-	Format3 Format = 3
-	// Format4 is that of the fourth release.
-	Format4 Format = 4
-	// LatestFormat is the newest format that this program can apply.
-	LatestFormat Format = model.LatestClusterFormat
+	Format1      = migration.Format1
+	Format2      = migration.Format2
+	Format3      = migration.Format3
+	Format4      = migration.Format4
+	Format5      = migration.Format5
+	LatestFormat = migration.LatestFormat
 )
 
-// DecodeFormat converts a message's field, which the first release does not set.
-func DecodeFormat(field uint32) Format { return max(Format(field), Format1) }
+// DecodeFormat is migration.DecodeFormat.
+func DecodeFormat(field uint32) Format { return migration.DecodeFormat(field) }
+
+// HasRule reports whether rule holds in the cluster format of the state.
+func (s *Summary) HasRule(rule *migration.Rule) bool { return s.GetClusterFormat().HasRule(rule) }
+
+// HasRule is Summary.HasRule.
+func (v *View) HasRule(rule *migration.Rule) bool { return v.Summary.HasRule(rule) }
 
 // GetClusterFormat returns the format of the state. It never decreases within one history.
 func (s *Summary) GetClusterFormat() Format { return DecodeFormat(s.clusterFormat) }
