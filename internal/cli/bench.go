@@ -128,7 +128,7 @@ func newBenchCommand() *cobra.Command {
 
 	flags.BoolVar(&values.setup.DisableLeases, "disable-leases", false, "start replicas that take a quorum round for every check")
 	flags.BoolVar(&values.setup.MayFreeze, "may-freeze", false,
-		"start may-freeze replicas with independent_callers; without a VMClock device, every check takes a quorum round")
+		"start may-freeze replicas without any declaration, so that every check takes a quorum round")
 	for _, name := range []string{"executable", "may-freeze", "rtt", "disable-leases", "first-core", "replica-cores", "load-cores"} {
 		command.MarkFlagsMutuallyExclusive("directory", name)
 	}

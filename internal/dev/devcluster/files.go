@@ -49,8 +49,10 @@ func writeClusterFiles(directory string, options Options, links *network) error 
 		endpoints := links.endpointsByNode[spec.Name]
 		err := config.UpdateFile(files.GetConfigPath(spec.Name), func(nodeConfig *config.Config) error {
 			nodeConfig.HostClock, nodeConfig.DisableLeases = options.getHostClock(), options.DisableLeases
-			// No dev fault restores a saved mark, so reboots need no operator.
-			nodeConfig.MaxUnconfirmedOutage = new(config.Duration(nodeConfig.GetMaxUnconfirmedOutage()))
+			if !options.OmitOutageDeclaration {
+				// No dev fault restores a saved mark, so reboots need no operator.
+				nodeConfig.MaxUnconfirmedOutage = new(config.Duration(nodeConfig.GetMaxUnconfirmedOutage()))
+			}
 			nodeConfig.IndependentCallers = options.IndependentCallers
 			nodeConfig.VMClockFile = cmp.Or(options.VMClockFile, nodeConfig.VMClockFile)
 			nodeConfig.PeerAddressOverrides = links.getPeerAddresses(spec.Name)
