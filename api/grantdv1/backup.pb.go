@@ -9,6 +9,7 @@ package grantdv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -20,6 +21,61 @@ const (
 	// Verify that runtime/protoimpl is sufficiently up-to-date.
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
+
+type ReadLogSegmentsResponse_Continuity int32
+
+const (
+	ReadLogSegmentsResponse_CONTINUITY_UNSPECIFIED ReadLogSegmentsResponse_Continuity = 0
+	// The cluster's log contains the requested entry.
+	ReadLogSegmentsResponse_CONTINUED ReadLogSegmentsResponse_Continuity = 1
+	// The voter no longer has the requested entry.
+	ReadLogSegmentsResponse_COMPACTED ReadLogSegmentsResponse_Continuity = 2
+	// The cluster's log ends before after_index, or has another entry there.
+	ReadLogSegmentsResponse_DIVERGED ReadLogSegmentsResponse_Continuity = 3
+)
+
+// Enum value maps for ReadLogSegmentsResponse_Continuity.
+var (
+	ReadLogSegmentsResponse_Continuity_name = map[int32]string{
+		0: "CONTINUITY_UNSPECIFIED",
+		1: "CONTINUED",
+		2: "COMPACTED",
+		3: "DIVERGED",
+	}
+	ReadLogSegmentsResponse_Continuity_value = map[string]int32{
+		"CONTINUITY_UNSPECIFIED": 0,
+		"CONTINUED":              1,
+		"COMPACTED":              2,
+		"DIVERGED":               3,
+	}
+)
+
+func (x ReadLogSegmentsResponse_Continuity) Enum() *ReadLogSegmentsResponse_Continuity {
+	p := new(ReadLogSegmentsResponse_Continuity)
+	*p = x
+	return p
+}
+
+func (x ReadLogSegmentsResponse_Continuity) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ReadLogSegmentsResponse_Continuity) Descriptor() protoreflect.EnumDescriptor {
+	return file_grantd_v1_backup_proto_enumTypes[0].Descriptor()
+}
+
+func (ReadLogSegmentsResponse_Continuity) Type() protoreflect.EnumType {
+	return &file_grantd_v1_backup_proto_enumTypes[0]
+}
+
+func (x ReadLogSegmentsResponse_Continuity) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ReadLogSegmentsResponse_Continuity.Descriptor instead.
+func (ReadLogSegmentsResponse_Continuity) EnumDescriptor() ([]byte, []int) {
+	return file_grantd_v1_backup_proto_rawDescGZIP(), []int{3, 0}
+}
 
 type CreateBackupRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -102,16 +158,285 @@ func (x *CreateBackupResponse) GetData() []byte {
 	return nil
 }
 
+type ReadLogSegmentsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The index and the hash of the last entry that the caller has.
+	AfterIndex    uint64 `protobuf:"varint,1,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	AfterHash     []byte `protobuf:"bytes,2,opt,name=after_hash,json=afterHash,proto3" json:"after_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadLogSegmentsRequest) Reset() {
+	*x = ReadLogSegmentsRequest{}
+	mi := &file_grantd_v1_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadLogSegmentsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadLogSegmentsRequest) ProtoMessage() {}
+
+func (x *ReadLogSegmentsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadLogSegmentsRequest.ProtoReflect.Descriptor instead.
+func (*ReadLogSegmentsRequest) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ReadLogSegmentsRequest) GetAfterIndex() uint64 {
+	if x != nil {
+		return x.AfterIndex
+	}
+	return 0
+}
+
+func (x *ReadLogSegmentsRequest) GetAfterHash() []byte {
+	if x != nil {
+		return x.AfterHash
+	}
+	return nil
+}
+
+type ReadLogSegmentsResponse struct {
+	state      protoimpl.MessageState             `protogen:"open.v1"`
+	Continuity ReadLogSegmentsResponse_Continuity `protobuf:"varint,1,opt,name=continuity,proto3,enum=grantd.v1.ReadLogSegmentsResponse_Continuity" json:"continuity,omitempty"`
+	// Consecutive encoded segments, starting with the entry after after_index. Empty if there is no such entry yet.
+	Segments  [][]byte `protobuf:"bytes,2,rep,name=segments,proto3" json:"segments,omitempty"`
+	ClusterId string   `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The last index that the replica has applied.
+	AppliedIndex uint64 `protobuf:"varint,4,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// The peer keys of the cluster's present nodes. A restore trusts only their signatures.
+	PeerKeys [][]byte `protobuf:"bytes,5,rep,name=peer_keys,json=peerKeys,proto3" json:"peer_keys,omitempty"`
+	// Changes with each restore and each accepted data loss.
+	HistoryId     uint64 `protobuf:"fixed64,6,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadLogSegmentsResponse) Reset() {
+	*x = ReadLogSegmentsResponse{}
+	mi := &file_grantd_v1_backup_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadLogSegmentsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadLogSegmentsResponse) ProtoMessage() {}
+
+func (x *ReadLogSegmentsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_backup_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadLogSegmentsResponse.ProtoReflect.Descriptor instead.
+func (*ReadLogSegmentsResponse) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_backup_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReadLogSegmentsResponse) GetContinuity() ReadLogSegmentsResponse_Continuity {
+	if x != nil {
+		return x.Continuity
+	}
+	return ReadLogSegmentsResponse_CONTINUITY_UNSPECIFIED
+}
+
+func (x *ReadLogSegmentsResponse) GetSegments() [][]byte {
+	if x != nil {
+		return x.Segments
+	}
+	return nil
+}
+
+func (x *ReadLogSegmentsResponse) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *ReadLogSegmentsResponse) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *ReadLogSegmentsResponse) GetPeerKeys() [][]byte {
+	if x != nil {
+		return x.PeerKeys
+	}
+	return nil
+}
+
+func (x *ReadLogSegmentsResponse) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+type ReadAuditSegmentRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sequence of the last audit record that the caller has.
+	AfterSequence uint64 `protobuf:"varint,1,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadAuditSegmentRequest) Reset() {
+	*x = ReadAuditSegmentRequest{}
+	mi := &file_grantd_v1_backup_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadAuditSegmentRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadAuditSegmentRequest) ProtoMessage() {}
+
+func (x *ReadAuditSegmentRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_backup_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadAuditSegmentRequest.ProtoReflect.Descriptor instead.
+func (*ReadAuditSegmentRequest) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_backup_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReadAuditSegmentRequest) GetAfterSequence() uint64 {
+	if x != nil {
+		return x.AfterSequence
+	}
+	return 0
+}
+
+type ReadAuditSegmentResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The voter's first segment with a record after after_sequence. Empty if none is sealed yet.
+	Segment []byte `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
+	// Records before this time have passed the audit retention. Unset while grants are suspended.
+	ExpiredBefore *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=expired_before,json=expiredBefore,proto3" json:"expired_before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadAuditSegmentResponse) Reset() {
+	*x = ReadAuditSegmentResponse{}
+	mi := &file_grantd_v1_backup_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadAuditSegmentResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadAuditSegmentResponse) ProtoMessage() {}
+
+func (x *ReadAuditSegmentResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_backup_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadAuditSegmentResponse.ProtoReflect.Descriptor instead.
+func (*ReadAuditSegmentResponse) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_backup_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReadAuditSegmentResponse) GetSegment() []byte {
+	if x != nil {
+		return x.Segment
+	}
+	return nil
+}
+
+func (x *ReadAuditSegmentResponse) GetExpiredBefore() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpiredBefore
+	}
+	return nil
+}
+
 var File_grantd_v1_backup_proto protoreflect.FileDescriptor
 
 const file_grantd_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x16grantd/v1/backup.proto\x12\tgrantd.v1\"\x15\n" +
+	"\x16grantd/v1/backup.proto\x12\tgrantd.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x15\n" +
 	"\x13CreateBackupRequest\"*\n" +
 	"\x14CreateBackupResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data2b\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"X\n" +
+	"\x16ReadLogSegmentsRequest\x12\x1f\n" +
+	"\vafter_index\x18\x01 \x01(\x04R\n" +
+	"afterIndex\x12\x1d\n" +
+	"\n" +
+	"after_hash\x18\x02 \x01(\fR\tafterHash\"\xda\x02\n" +
+	"\x17ReadLogSegmentsResponse\x12M\n" +
+	"\n" +
+	"continuity\x18\x01 \x01(\x0e2-.grantd.v1.ReadLogSegmentsResponse.ContinuityR\n" +
+	"continuity\x12\x1a\n" +
+	"\bsegments\x18\x02 \x03(\fR\bsegments\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x03 \x01(\tR\tclusterId\x12#\n" +
+	"\rapplied_index\x18\x04 \x01(\x04R\fappliedIndex\x12\x1b\n" +
+	"\tpeer_keys\x18\x05 \x03(\fR\bpeerKeys\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x06 \x01(\x06R\thistoryId\"T\n" +
+	"\n" +
+	"Continuity\x12\x1a\n" +
+	"\x16CONTINUITY_UNSPECIFIED\x10\x00\x12\r\n" +
+	"\tCONTINUED\x10\x01\x12\r\n" +
+	"\tCOMPACTED\x10\x02\x12\f\n" +
+	"\bDIVERGED\x10\x03\"@\n" +
+	"\x17ReadAuditSegmentRequest\x12%\n" +
+	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\"w\n" +
+	"\x18ReadAuditSegmentResponse\x12\x18\n" +
+	"\asegment\x18\x01 \x01(\fR\asegment\x12A\n" +
+	"\x0eexpired_before\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\rexpiredBefore2\x99\x02\n" +
 	"\rBackupService\x12Q\n" +
-	"\fCreateBackup\x12\x1e.grantd.v1.CreateBackupRequest\x1a\x1f.grantd.v1.CreateBackupResponse0\x01B%Z#polaris.example/grantd/api/grantdv1b\x06proto3"
+	"\fCreateBackup\x12\x1e.grantd.v1.CreateBackupRequest\x1a\x1f.grantd.v1.CreateBackupResponse0\x01\x12X\n" +
+	"\x0fReadLogSegments\x12!.grantd.v1.ReadLogSegmentsRequest\x1a\".grantd.v1.ReadLogSegmentsResponse\x12[\n" +
+	"\x10ReadAuditSegment\x12\".grantd.v1.ReadAuditSegmentRequest\x1a#.grantd.v1.ReadAuditSegmentResponseB%Z#polaris.example/grantd/api/grantdv1b\x06proto3"
 
 var (
 	file_grantd_v1_backup_proto_rawDescOnce sync.Once
@@ -125,19 +450,32 @@ func file_grantd_v1_backup_proto_rawDescGZIP() []byte {
 	return file_grantd_v1_backup_proto_rawDescData
 }
 
-var file_grantd_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_grantd_v1_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_grantd_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_grantd_v1_backup_proto_goTypes = []any{
-	(*CreateBackupRequest)(nil),  // 0: grantd.v1.CreateBackupRequest
-	(*CreateBackupResponse)(nil), // 1: grantd.v1.CreateBackupResponse
+	(ReadLogSegmentsResponse_Continuity)(0), // 0: grantd.v1.ReadLogSegmentsResponse.Continuity
+	(*CreateBackupRequest)(nil),             // 1: grantd.v1.CreateBackupRequest
+	(*CreateBackupResponse)(nil),            // 2: grantd.v1.CreateBackupResponse
+	(*ReadLogSegmentsRequest)(nil),          // 3: grantd.v1.ReadLogSegmentsRequest
+	(*ReadLogSegmentsResponse)(nil),         // 4: grantd.v1.ReadLogSegmentsResponse
+	(*ReadAuditSegmentRequest)(nil),         // 5: grantd.v1.ReadAuditSegmentRequest
+	(*ReadAuditSegmentResponse)(nil),        // 6: grantd.v1.ReadAuditSegmentResponse
+	(*timestamppb.Timestamp)(nil),           // 7: google.protobuf.Timestamp
 }
 var file_grantd_v1_backup_proto_depIdxs = []int32{
-	0, // 0: grantd.v1.BackupService.CreateBackup:input_type -> grantd.v1.CreateBackupRequest
-	1, // 1: grantd.v1.BackupService.CreateBackup:output_type -> grantd.v1.CreateBackupResponse
-	1, // [1:2] is the sub-list for method output_type
-	0, // [0:1] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	0, // 0: grantd.v1.ReadLogSegmentsResponse.continuity:type_name -> grantd.v1.ReadLogSegmentsResponse.Continuity
+	7, // 1: grantd.v1.ReadAuditSegmentResponse.expired_before:type_name -> google.protobuf.Timestamp
+	1, // 2: grantd.v1.BackupService.CreateBackup:input_type -> grantd.v1.CreateBackupRequest
+	3, // 3: grantd.v1.BackupService.ReadLogSegments:input_type -> grantd.v1.ReadLogSegmentsRequest
+	5, // 4: grantd.v1.BackupService.ReadAuditSegment:input_type -> grantd.v1.ReadAuditSegmentRequest
+	2, // 5: grantd.v1.BackupService.CreateBackup:output_type -> grantd.v1.CreateBackupResponse
+	4, // 6: grantd.v1.BackupService.ReadLogSegments:output_type -> grantd.v1.ReadLogSegmentsResponse
+	6, // 7: grantd.v1.BackupService.ReadAuditSegment:output_type -> grantd.v1.ReadAuditSegmentResponse
+	5, // [5:8] is the sub-list for method output_type
+	2, // [2:5] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_backup_proto_init() }
@@ -150,13 +488,14 @@ func file_grantd_v1_backup_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_v1_backup_proto_rawDesc), len(file_grantd_v1_backup_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   2,
+			NumEnums:      1,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_grantd_v1_backup_proto_goTypes,
 		DependencyIndexes: file_grantd_v1_backup_proto_depIdxs,
+		EnumInfos:         file_grantd_v1_backup_proto_enumTypes,
 		MessageInfos:      file_grantd_v1_backup_proto_msgTypes,
 	}.Build()
 	File_grantd_v1_backup_proto = out.File

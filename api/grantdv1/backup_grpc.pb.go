@@ -19,18 +19,24 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	BackupService_CreateBackup_FullMethodName = "/grantd.v1.BackupService/CreateBackup"
+	BackupService_CreateBackup_FullMethodName     = "/grantd.v1.BackupService/CreateBackup"
+	BackupService_ReadLogSegments_FullMethodName  = "/grantd.v1.BackupService/ReadLogSegments"
+	BackupService_ReadAuditSegment_FullMethodName = "/grantd.v1.BackupService/ReadAuditSegment"
 )
 
 // BackupServiceClient is the client API for BackupService service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// BackupService copies the cluster's state. It has no JSON form.
+// BackupService copies the cluster's state and its log. It has no JSON form.
+// Its methods require the admin role, and a quorum but no clock.
 type BackupServiceClient interface {
-	// Streams a backup file with every write that was acknowledged before the
-	// call. Requires the admin role, and a quorum but no clock.
+	// Streams a backup file with every write that was acknowledged before the call.
 	CreateBackup(ctx context.Context, in *CreateBackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CreateBackupResponse], error)
+	// Returns committed log entries as signed segments.
+	ReadLogSegments(ctx context.Context, in *ReadLogSegmentsRequest, opts ...grpc.CallOption) (*ReadLogSegmentsResponse, error)
+	// Returns one file of a voter's audit archive.
+	ReadAuditSegment(ctx context.Context, in *ReadAuditSegmentRequest, opts ...grpc.CallOption) (*ReadAuditSegmentResponse, error)
 }
 
 type backupServiceClient struct {
@@ -60,15 +66,39 @@ func (c *backupServiceClient) CreateBackup(ctx context.Context, in *CreateBackup
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type BackupService_CreateBackupClient = grpc.ServerStreamingClient[CreateBackupResponse]
 
+func (c *backupServiceClient) ReadLogSegments(ctx context.Context, in *ReadLogSegmentsRequest, opts ...grpc.CallOption) (*ReadLogSegmentsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReadLogSegmentsResponse)
+	err := c.cc.Invoke(ctx, BackupService_ReadLogSegments_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *backupServiceClient) ReadAuditSegment(ctx context.Context, in *ReadAuditSegmentRequest, opts ...grpc.CallOption) (*ReadAuditSegmentResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReadAuditSegmentResponse)
+	err := c.cc.Invoke(ctx, BackupService_ReadAuditSegment_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BackupServiceServer is the server API for BackupService service.
 // All implementations must embed UnimplementedBackupServiceServer
 // for forward compatibility.
 //
-// BackupService copies the cluster's state. It has no JSON form.
+// BackupService copies the cluster's state and its log. It has no JSON form.
+// Its methods require the admin role, and a quorum but no clock.
 type BackupServiceServer interface {
-	// Streams a backup file with every write that was acknowledged before the
-	// call. Requires the admin role, and a quorum but no clock.
+	// Streams a backup file with every write that was acknowledged before the call.
 	CreateBackup(*CreateBackupRequest, grpc.ServerStreamingServer[CreateBackupResponse]) error
+	// Returns committed log entries as signed segments.
+	ReadLogSegments(context.Context, *ReadLogSegmentsRequest) (*ReadLogSegmentsResponse, error)
+	// Returns one file of a voter's audit archive.
+	ReadAuditSegment(context.Context, *ReadAuditSegmentRequest) (*ReadAuditSegmentResponse, error)
 	mustEmbedUnimplementedBackupServiceServer()
 }
 
@@ -81,6 +111,12 @@ type UnimplementedBackupServiceServer struct{}
 
 func (UnimplementedBackupServiceServer) CreateBackup(*CreateBackupRequest, grpc.ServerStreamingServer[CreateBackupResponse]) error {
 	return status.Error(codes.Unimplemented, "method CreateBackup not implemented")
+}
+func (UnimplementedBackupServiceServer) ReadLogSegments(context.Context, *ReadLogSegmentsRequest) (*ReadLogSegmentsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadLogSegments not implemented")
+}
+func (UnimplementedBackupServiceServer) ReadAuditSegment(context.Context, *ReadAuditSegmentRequest) (*ReadAuditSegmentResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadAuditSegment not implemented")
 }
 func (UnimplementedBackupServiceServer) mustEmbedUnimplementedBackupServiceServer() {}
 func (UnimplementedBackupServiceServer) testEmbeddedByValue()                       {}
@@ -114,13 +150,58 @@ func _BackupService_CreateBackup_Handler(srv interface{}, stream grpc.ServerStre
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type BackupService_CreateBackupServer = grpc.ServerStreamingServer[CreateBackupResponse]
 
+func _BackupService_ReadLogSegments_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadLogSegmentsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServiceServer).ReadLogSegments(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: BackupService_ReadLogSegments_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServiceServer).ReadLogSegments(ctx, req.(*ReadLogSegmentsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _BackupService_ReadAuditSegment_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadAuditSegmentRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServiceServer).ReadAuditSegment(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: BackupService_ReadAuditSegment_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServiceServer).ReadAuditSegment(ctx, req.(*ReadAuditSegmentRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // BackupService_ServiceDesc is the grpc.ServiceDesc for BackupService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var BackupService_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "grantd.v1.BackupService",
 	HandlerType: (*BackupServiceServer)(nil),
-	Methods:     []grpc.MethodDesc{},
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "ReadLogSegments",
+			Handler:    _BackupService_ReadLogSegments_Handler,
+		},
+		{
+			MethodName: "ReadAuditSegment",
+			Handler:    _BackupService_ReadAuditSegment_Handler,
+		},
+	},
 	Streams: []grpc.StreamDesc{
 		{
 			StreamName:    "CreateBackup",

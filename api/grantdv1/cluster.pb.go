@@ -600,7 +600,9 @@ type GetStatusResponse struct {
 	ClusterFormat uint32 `protobuf:"varint,60,opt,name=cluster_format,json=clusterFormat,proto3" json:"cluster_format,omitempty"`
 	// Unset on a check replica.
 	AuditArchive *AuditArchiveStatus `protobuf:"bytes,70,opt,name=audit_archive,json=auditArchive,proto3" json:"audit_archive,omitempty"`
-	Resources    *ResourceStatus     `protobuf:"bytes,90,opt,name=resources,proto3" json:"resources,omitempty"`
+	// Unset on a check replica.
+	LogArchive *LogArchiveStatus `protobuf:"bytes,171,opt,name=log_archive,json=logArchive,proto3" json:"log_archive,omitempty"`
+	Resources  *ResourceStatus   `protobuf:"bytes,90,opt,name=resources,proto3" json:"resources,omitempty"`
 	// The highest Quota.utilization among the subjects that were charged or refused in the last ten minutes.
 	PeakQuotaUtilization float64 `protobuf:"fixed64,91,opt,name=peak_quota_utilization,json=peakQuotaUtilization,proto3" json:"peak_quota_utilization,omitempty"`
 	// The widest interval with which this replica decides.
@@ -935,6 +937,13 @@ func (x *GetStatusResponse) GetAuditArchive() *AuditArchiveStatus {
 	return nil
 }
 
+func (x *GetStatusResponse) GetLogArchive() *LogArchiveStatus {
+	if x != nil {
+		return x.LogArchive
+	}
+	return nil
+}
+
 func (x *GetStatusResponse) GetResources() *ResourceStatus {
 	if x != nil {
 		return x.Resources
@@ -1050,6 +1059,87 @@ func (x *ResourceStatus) GetStateSizeBytes() uint64 {
 	return 0
 }
 
+// LogArchiveStatus describes one voter's archive of the committed log.
+type LogArchiveStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last archived entry.
+	LastIndex uint64 `protobuf:"varint,1,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	SizeBytes uint64 `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// The entries that left the Raft log before this process had archived them, as when it installs an image of the state.
+	SkippedEntryCount uint64 `protobuf:"varint,3,opt,name=skipped_entry_count,json=skippedEntryCount,proto3" json:"skipped_entry_count,omitempty"`
+	// The last entry that "grantd backup follow" has reported to this process as stored.
+	CopiedIndex uint64 `protobuf:"varint,4,opt,name=copied_index,json=copiedIndex,proto3" json:"copied_index,omitempty"`
+	// Why the voter cannot archive at present. Empty if it can.
+	Error         string `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogArchiveStatus) Reset() {
+	*x = LogArchiveStatus{}
+	mi := &file_grantd_v1_cluster_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogArchiveStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogArchiveStatus) ProtoMessage() {}
+
+func (x *LogArchiveStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_v1_cluster_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogArchiveStatus.ProtoReflect.Descriptor instead.
+func (*LogArchiveStatus) Descriptor() ([]byte, []int) {
+	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *LogArchiveStatus) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *LogArchiveStatus) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *LogArchiveStatus) GetSkippedEntryCount() uint64 {
+	if x != nil {
+		return x.SkippedEntryCount
+	}
+	return 0
+}
+
+func (x *LogArchiveStatus) GetCopiedIndex() uint64 {
+	if x != nil {
+		return x.CopiedIndex
+	}
+	return 0
+}
+
+func (x *LogArchiveStatus) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
 // AuditArchiveStatus describes the sealed audit records on one voter's disk.
 type AuditArchiveStatus struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1070,7 +1160,7 @@ type AuditArchiveStatus struct {
 
 func (x *AuditArchiveStatus) Reset() {
 	*x = AuditArchiveStatus{}
-	mi := &file_grantd_v1_cluster_proto_msgTypes[12]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1172,7 @@ func (x *AuditArchiveStatus) String() string {
 func (*AuditArchiveStatus) ProtoMessage() {}
 
 func (x *AuditArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_cluster_proto_msgTypes[12]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1185,7 @@ func (x *AuditArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditArchiveStatus.ProtoReflect.Descriptor instead.
 func (*AuditArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AuditArchiveStatus) GetSegmentCount() uint64 {
@@ -1181,7 +1271,7 @@ type AuthorityStatus struct {
 
 func (x *AuthorityStatus) Reset() {
 	*x = AuthorityStatus{}
-	mi := &file_grantd_v1_cluster_proto_msgTypes[13]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1283,7 @@ func (x *AuthorityStatus) String() string {
 func (*AuthorityStatus) ProtoMessage() {}
 
 func (x *AuthorityStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_cluster_proto_msgTypes[13]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1296,7 @@ func (x *AuthorityStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorityStatus.ProtoReflect.Descriptor instead.
 func (*AuthorityStatus) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AuthorityStatus) GetFingerprint() string {
@@ -1305,7 +1395,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_grantd_v1_cluster_proto_msgTypes[14]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1407,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_grantd_v1_cluster_proto_msgTypes[14]
+	mi := &file_grantd_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1420,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_grantd_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -1426,7 +1516,7 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x16AcceptDataLossResponse\"\x15\n" +
 	"\x13ConfirmDisksRequest\"\x16\n" +
 	"\x14ConfirmDisksResponse\"\x12\n" +
-	"\x10GetStatusRequest\"\xb8\x10\n" +
+	"\x10GetStatusRequest\"\xf7\x10\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1d\n" +
@@ -1475,7 +1565,9 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\vauthorities\x18' \x03(\v2\x1a.grantd.v1.AuthorityStatusR\vauthorities\x12\x1a\n" +
 	"\bsettings\x18G \x01(\tR\bsettings\x12%\n" +
 	"\x0ecluster_format\x18< \x01(\rR\rclusterFormat\x12B\n" +
-	"\raudit_archive\x18F \x01(\v2\x1d.grantd.v1.AuditArchiveStatusR\fauditArchive\x127\n" +
+	"\raudit_archive\x18F \x01(\v2\x1d.grantd.v1.AuditArchiveStatusR\fauditArchive\x12=\n" +
+	"\vlog_archive\x18\xab\x01 \x01(\v2\x1b.grantd.v1.LogArchiveStatusR\n" +
+	"logArchive\x127\n" +
 	"\tresources\x18Z \x01(\v2\x19.grantd.v1.ResourceStatusR\tresources\x124\n" +
 	"\x16peak_quota_utilization\x18[ \x01(\x01R\x14peakQuotaUtilization\x12M\n" +
 	"\x15max_clock_uncertainty\x18_ \x01(\v2\x19.google.protobuf.DurationR\x13maxClockUncertainty\x12M\n" +
@@ -1487,7 +1579,15 @@ const file_grantd_v1_cluster_proto_rawDesc = "" +
 	"\x14memory_reserve_bytes\x18\x04 \x01(\x04R\x12memoryReserveBytes\x12\x1d\n" +
 	"\n" +
 	"memory_low\x18\x05 \x01(\bR\tmemoryLow\x12(\n" +
-	"\x10state_size_bytes\x18\x06 \x01(\x04R\x0estateSizeBytes\"\xe7\x02\n" +
+	"\x10state_size_bytes\x18\x06 \x01(\x04R\x0estateSizeBytes\"\xb9\x01\n" +
+	"\x10LogArchiveStatus\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x01 \x01(\x04R\tlastIndex\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12.\n" +
+	"\x13skipped_entry_count\x18\x03 \x01(\x04R\x11skippedEntryCount\x12!\n" +
+	"\fcopied_index\x18\x04 \x01(\x04R\vcopiedIndex\x12\x14\n" +
+	"\x05error\x18\x05 \x01(\tR\x05error\"\xe7\x02\n" +
 	"\x12AuditArchiveStatus\x12#\n" +
 	"\rsegment_count\x18\x01 \x01(\x04R\fsegmentCount\x12\x1d\n" +
 	"\n" +
@@ -1538,7 +1638,7 @@ func file_grantd_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_grantd_v1_cluster_proto_rawDescData
 }
 
-var file_grantd_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_grantd_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_grantd_v1_cluster_proto_goTypes = []any{
 	(*Node)(nil),                   // 0: grantd.v1.Node
 	(*PutNodeRequest)(nil),         // 1: grantd.v1.PutNodeRequest
@@ -1552,43 +1652,45 @@ var file_grantd_v1_cluster_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),       // 9: grantd.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),      // 10: grantd.v1.GetStatusResponse
 	(*ResourceStatus)(nil),         // 11: grantd.v1.ResourceStatus
-	(*AuditArchiveStatus)(nil),     // 12: grantd.v1.AuditArchiveStatus
-	(*AuthorityStatus)(nil),        // 13: grantd.v1.AuthorityStatus
-	(*NodeStatus)(nil),             // 14: grantd.v1.NodeStatus
-	(*timestamppb.Timestamp)(nil),  // 15: google.protobuf.Timestamp
-	(*Error)(nil),                  // 16: grantd.v1.Error
-	(*Interval)(nil),               // 17: grantd.v1.Interval
-	(*durationpb.Duration)(nil),    // 18: google.protobuf.Duration
+	(*LogArchiveStatus)(nil),       // 12: grantd.v1.LogArchiveStatus
+	(*AuditArchiveStatus)(nil),     // 13: grantd.v1.AuditArchiveStatus
+	(*AuthorityStatus)(nil),        // 14: grantd.v1.AuthorityStatus
+	(*NodeStatus)(nil),             // 15: grantd.v1.NodeStatus
+	(*timestamppb.Timestamp)(nil),  // 16: google.protobuf.Timestamp
+	(*Error)(nil),                  // 17: grantd.v1.Error
+	(*Interval)(nil),               // 18: grantd.v1.Interval
+	(*durationpb.Duration)(nil),    // 19: google.protobuf.Duration
 }
 var file_grantd_v1_cluster_proto_depIdxs = []int32{
 	0,  // 0: grantd.v1.PutNodeRequest.node:type_name -> grantd.v1.Node
 	0,  // 1: grantd.v1.PutNodeRequest.expected_node:type_name -> grantd.v1.Node
 	0,  // 2: grantd.v1.StageNodeRequest.node:type_name -> grantd.v1.Node
-	15, // 3: grantd.v1.GetStatusResponse.time_floor:type_name -> google.protobuf.Timestamp
-	16, // 4: grantd.v1.GetStatusResponse.error:type_name -> grantd.v1.Error
-	17, // 5: grantd.v1.GetStatusResponse.interval:type_name -> grantd.v1.Interval
-	18, // 6: grantd.v1.GetStatusResponse.lease_remaining:type_name -> google.protobuf.Duration
-	14, // 7: grantd.v1.GetStatusResponse.nodes:type_name -> grantd.v1.NodeStatus
-	15, // 8: grantd.v1.GetStatusResponse.last_log_floor:type_name -> google.protobuf.Timestamp
-	15, // 9: grantd.v1.GetStatusResponse.server_certificate_expires_at:type_name -> google.protobuf.Timestamp
-	15, // 10: grantd.v1.GetStatusResponse.ca_certificate_expires_at:type_name -> google.protobuf.Timestamp
-	17, // 11: grantd.v1.GetStatusResponse.witness_interval:type_name -> grantd.v1.Interval
-	13, // 12: grantd.v1.GetStatusResponse.authorities:type_name -> grantd.v1.AuthorityStatus
-	12, // 13: grantd.v1.GetStatusResponse.audit_archive:type_name -> grantd.v1.AuditArchiveStatus
-	11, // 14: grantd.v1.GetStatusResponse.resources:type_name -> grantd.v1.ResourceStatus
-	18, // 15: grantd.v1.GetStatusResponse.max_clock_uncertainty:type_name -> google.protobuf.Duration
-	18, // 16: grantd.v1.GetStatusResponse.running_sync_duration:type_name -> google.protobuf.Duration
-	15, // 17: grantd.v1.AuditArchiveStatus.oldest_time:type_name -> google.protobuf.Timestamp
-	15, // 18: grantd.v1.AuthorityStatus.expires_at:type_name -> google.protobuf.Timestamp
-	18, // 19: grantd.v1.AuthorityStatus.idle_duration:type_name -> google.protobuf.Duration
-	0,  // 20: grantd.v1.NodeStatus.node:type_name -> grantd.v1.Node
-	17, // 21: grantd.v1.NodeStatus.interval:type_name -> grantd.v1.Interval
-	0,  // 22: grantd.v1.NodeStatus.committed_node:type_name -> grantd.v1.Node
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	16, // 3: grantd.v1.GetStatusResponse.time_floor:type_name -> google.protobuf.Timestamp
+	17, // 4: grantd.v1.GetStatusResponse.error:type_name -> grantd.v1.Error
+	18, // 5: grantd.v1.GetStatusResponse.interval:type_name -> grantd.v1.Interval
+	19, // 6: grantd.v1.GetStatusResponse.lease_remaining:type_name -> google.protobuf.Duration
+	15, // 7: grantd.v1.GetStatusResponse.nodes:type_name -> grantd.v1.NodeStatus
+	16, // 8: grantd.v1.GetStatusResponse.last_log_floor:type_name -> google.protobuf.Timestamp
+	16, // 9: grantd.v1.GetStatusResponse.server_certificate_expires_at:type_name -> google.protobuf.Timestamp
+	16, // 10: grantd.v1.GetStatusResponse.ca_certificate_expires_at:type_name -> google.protobuf.Timestamp
+	18, // 11: grantd.v1.GetStatusResponse.witness_interval:type_name -> grantd.v1.Interval
+	14, // 12: grantd.v1.GetStatusResponse.authorities:type_name -> grantd.v1.AuthorityStatus
+	13, // 13: grantd.v1.GetStatusResponse.audit_archive:type_name -> grantd.v1.AuditArchiveStatus
+	12, // 14: grantd.v1.GetStatusResponse.log_archive:type_name -> grantd.v1.LogArchiveStatus
+	11, // 15: grantd.v1.GetStatusResponse.resources:type_name -> grantd.v1.ResourceStatus
+	19, // 16: grantd.v1.GetStatusResponse.max_clock_uncertainty:type_name -> google.protobuf.Duration
+	19, // 17: grantd.v1.GetStatusResponse.running_sync_duration:type_name -> google.protobuf.Duration
+	16, // 18: grantd.v1.AuditArchiveStatus.oldest_time:type_name -> google.protobuf.Timestamp
+	16, // 19: grantd.v1.AuthorityStatus.expires_at:type_name -> google.protobuf.Timestamp
+	19, // 20: grantd.v1.AuthorityStatus.idle_duration:type_name -> google.protobuf.Duration
+	0,  // 21: grantd.v1.NodeStatus.node:type_name -> grantd.v1.Node
+	18, // 22: grantd.v1.NodeStatus.interval:type_name -> grantd.v1.Interval
+	0,  // 23: grantd.v1.NodeStatus.committed_node:type_name -> grantd.v1.Node
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_cluster_proto_init() }
@@ -1603,7 +1705,7 @@ func file_grantd_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_v1_cluster_proto_rawDesc), len(file_grantd_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

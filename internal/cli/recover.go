@@ -14,7 +14,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/ops/admin"
-	"polaris.example/grantd/internal/ops/backup"
+	"polaris.example/grantd/internal/ops/replay"
 )
 
 func newRecoverCommand() *cobra.Command {
@@ -104,9 +104,9 @@ writes nothing unless FILE is intact and continues the cluster's own audit log.`
 			return err
 		}
 		defer file.Close()
-		var report backup.ReplayReport
+		var report replay.Report
 		err = s.cluster.RunReplay(ctx, s.certFile, func() (err error) {
-			report, err = backup.ReplayAudit(ctx, s.client, file)
+			report, err = replay.RepeatRevocations(ctx, s.client, file)
 			return err
 		})
 		if errors.Is(err, admin.ErrReceiptNotSaved) {

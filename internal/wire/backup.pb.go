@@ -9,6 +9,7 @@ package wire
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	grantdv1 "polaris.example/grantd/api/grantdv1"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -29,7 +30,9 @@ type BackupHeader struct {
 	// The version of the program that wrote the file.
 	ProgramVersion string `protobuf:"bytes,3,opt,name=program_version,json=programVersion,proto3" json:"program_version,omitempty"`
 	// A transfer of the unapplied log follows the transfer of the image.
-	HasLogTail    bool `protobuf:"varint,4,opt,name=has_log_tail,json=hasLogTail,proto3" json:"has_log_tail,omitempty"`
+	HasLogTail bool `protobuf:"varint,4,opt,name=has_log_tail,json=hasLogTail,proto3" json:"has_log_tail,omitempty"`
+	// The public peer key whose signature ends the file. Empty in file version 1, which is unsigned.
+	SignerKey     []byte `protobuf:"bytes,5,opt,name=signer_key,json=signerKey,proto3" json:"signer_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,18 +95,221 @@ func (x *BackupHeader) GetHasLogTail() bool {
 	return false
 }
 
+func (x *BackupHeader) GetSignerKey() []byte {
+	if x != nil {
+		return x.SignerKey
+	}
+	return nil
+}
+
+// LogSegmentHeader describes consecutive committed log entries in a log archive.
+type LogSegmentHeader struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	ClusterId     string                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Node          string                 `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
+	// The public peer key that has signed this header.
+	SignerKey []byte `protobuf:"bytes,4,opt,name=signer_key,json=signerKey,proto3" json:"signer_key,omitempty"`
+	// The entry before the segment's first.
+	Previous *LogPosition `protobuf:"bytes,5,opt,name=previous,proto3" json:"previous,omitempty"`
+	// The segment's last entry. Its hash covers all earlier entries.
+	Last *LogPosition `protobuf:"bytes,6,opt,name=last,proto3" json:"last,omitempty"`
+	// The node's time floor when it signed the segment, which is at least the floor of the last entry.
+	FloorUnixNanos int64 `protobuf:"fixed64,7,opt,name=floor_unix_nanos,json=floorUnixNanos,proto3" json:"floor_unix_nanos,omitempty"`
+	// The state's outcome hash after the last entry, or 0 if the node had already applied later entries.
+	OutcomeHash   uint64 `protobuf:"fixed64,8,opt,name=outcome_hash,json=outcomeHash,proto3" json:"outcome_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogSegmentHeader) Reset() {
+	*x = LogSegmentHeader{}
+	mi := &file_grantd_wire_v1_backup_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogSegmentHeader) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogSegmentHeader) ProtoMessage() {}
+
+func (x *LogSegmentHeader) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_backup_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogSegmentHeader.ProtoReflect.Descriptor instead.
+func (*LogSegmentHeader) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_backup_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LogSegmentHeader) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *LogSegmentHeader) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *LogSegmentHeader) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *LogSegmentHeader) GetSignerKey() []byte {
+	if x != nil {
+		return x.SignerKey
+	}
+	return nil
+}
+
+func (x *LogSegmentHeader) GetPrevious() *LogPosition {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
+}
+
+func (x *LogSegmentHeader) GetLast() *LogPosition {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *LogSegmentHeader) GetFloorUnixNanos() int64 {
+	if x != nil {
+		return x.FloorUnixNanos
+	}
+	return 0
+}
+
+func (x *LogSegmentHeader) GetOutcomeHash() uint64 {
+	if x != nil {
+		return x.OutcomeHash
+	}
+	return 0
+}
+
+// RestoreRecord is the log entry with which a restore founds a new cluster. Only log archives contain it.
+type RestoreRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ID of the new cluster.
+	ClusterId string `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The remaining fields are those of state.Restore.
+	Nodes         []*grantdv1.Node `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Admin         *Caller          `protobuf:"bytes,3,opt,name=admin,proto3" json:"admin,omitempty"`
+	CommitIndex   uint64           `protobuf:"varint,4,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreRecord) Reset() {
+	*x = RestoreRecord{}
+	mi := &file_grantd_wire_v1_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreRecord) ProtoMessage() {}
+
+func (x *RestoreRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_grantd_wire_v1_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreRecord.ProtoReflect.Descriptor instead.
+func (*RestoreRecord) Descriptor() ([]byte, []int) {
+	return file_grantd_wire_v1_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RestoreRecord) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *RestoreRecord) GetNodes() []*grantdv1.Node {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *RestoreRecord) GetAdmin() *Caller {
+	if x != nil {
+		return x.Admin
+	}
+	return nil
+}
+
+func (x *RestoreRecord) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
 var File_grantd_wire_v1_backup_proto protoreflect.FileDescriptor
 
 const file_grantd_wire_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1bgrantd/wire/v1/backup.proto\x12\x0egrantd.wire.v1\"\x8c\x01\n" +
+	"\x1bgrantd/wire/v1/backup.proto\x12\x0egrantd.wire.v1\x1a\x17grantd/v1/cluster.proto\x1a\x18grantd/wire/v1/log.proto\x1a\x1cgrantd/wire/v1/storage.proto\"\xab\x01\n" +
 	"\fBackupHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12'\n" +
 	"\x0fprogram_version\x18\x03 \x01(\tR\x0eprogramVersion\x12 \n" +
 	"\fhas_log_tail\x18\x04 \x01(\bR\n" +
-	"hasLogTailB&Z$polaris.example/grantd/internal/wireb\x06proto3"
+	"hasLogTail\x12\x1d\n" +
+	"\n" +
+	"signer_key\x18\x05 \x01(\fR\tsignerKey\"\xc2\x02\n" +
+	"\x10LogSegmentHeader\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x12\n" +
+	"\x04node\x18\x03 \x01(\tR\x04node\x12\x1d\n" +
+	"\n" +
+	"signer_key\x18\x04 \x01(\fR\tsignerKey\x127\n" +
+	"\bprevious\x18\x05 \x01(\v2\x1b.grantd.wire.v1.LogPositionR\bprevious\x12/\n" +
+	"\x04last\x18\x06 \x01(\v2\x1b.grantd.wire.v1.LogPositionR\x04last\x12(\n" +
+	"\x10floor_unix_nanos\x18\a \x01(\x10R\x0efloorUnixNanos\x12!\n" +
+	"\foutcome_hash\x18\b \x01(\x06R\voutcomeHash\"\xa6\x01\n" +
+	"\rRestoreRecord\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12%\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x0f.grantd.v1.NodeR\x05nodes\x12,\n" +
+	"\x05admin\x18\x03 \x01(\v2\x16.grantd.wire.v1.CallerR\x05admin\x12!\n" +
+	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndexB&Z$polaris.example/grantd/internal/wireb\x06proto3"
 
 var (
 	file_grantd_wire_v1_backup_proto_rawDescOnce sync.Once
@@ -117,16 +323,25 @@ func file_grantd_wire_v1_backup_proto_rawDescGZIP() []byte {
 	return file_grantd_wire_v1_backup_proto_rawDescData
 }
 
-var file_grantd_wire_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_grantd_wire_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_grantd_wire_v1_backup_proto_goTypes = []any{
-	(*BackupHeader)(nil), // 0: grantd.wire.v1.BackupHeader
+	(*BackupHeader)(nil),     // 0: grantd.wire.v1.BackupHeader
+	(*LogSegmentHeader)(nil), // 1: grantd.wire.v1.LogSegmentHeader
+	(*RestoreRecord)(nil),    // 2: grantd.wire.v1.RestoreRecord
+	(*LogPosition)(nil),      // 3: grantd.wire.v1.LogPosition
+	(*grantdv1.Node)(nil),    // 4: grantd.v1.Node
+	(*Caller)(nil),           // 5: grantd.wire.v1.Caller
 }
 var file_grantd_wire_v1_backup_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	3, // 0: grantd.wire.v1.LogSegmentHeader.previous:type_name -> grantd.wire.v1.LogPosition
+	3, // 1: grantd.wire.v1.LogSegmentHeader.last:type_name -> grantd.wire.v1.LogPosition
+	4, // 2: grantd.wire.v1.RestoreRecord.nodes:type_name -> grantd.v1.Node
+	5, // 3: grantd.wire.v1.RestoreRecord.admin:type_name -> grantd.wire.v1.Caller
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_grantd_wire_v1_backup_proto_init() }
@@ -134,13 +349,15 @@ func file_grantd_wire_v1_backup_proto_init() {
 	if File_grantd_wire_v1_backup_proto != nil {
 		return
 	}
+	file_grantd_wire_v1_log_proto_init()
+	file_grantd_wire_v1_storage_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_grantd_wire_v1_backup_proto_rawDesc), len(file_grantd_wire_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -10,7 +10,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model"
-	"polaris.example/grantd/internal/ops/backup"
+	"polaris.example/grantd/internal/ops/replay"
 	"polaris.example/grantd/internal/state/audit"
 )
 
@@ -48,7 +48,7 @@ func TestOnlyACompleteReplayOfThisDataLossPermitsAcceptGrants(t *testing.T) {
 	testutil.RequireNoError(t, cluster.RunReplay(ctx, certFile, func() error { return nil }))
 	testutil.RequireNoError(t, cluster.VerifyReplay(ctx, certFile))
 	requireErrorText(t, startAfterLoss(2).VerifyReplay(ctx, certFile), refusal)
-	replayLaterExport := func() error { return backup.ErrOtherExportNeeded }
+	replayLaterExport := func() error { return replay.ErrOtherExportNeeded }
 	requireErrorText(t, cluster.RunReplay(ctx, certFile, replayLaterExport), "were repeated")
 	testutil.RequireNoError(t, cluster.VerifyReplay(ctx, certFile))
 	requireErrorText(t, cluster.RunReplay(ctx, certFile, func() error { return errors.New("refused removal") }), "refused removal")

@@ -10,7 +10,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/config"
-	"polaris.example/grantd/internal/ops/backup"
+	"polaris.example/grantd/internal/ops/replay"
 )
 
 // A receipt says that an audit export was replayed after one data loss. Only the recovery
@@ -41,15 +41,15 @@ func (r receipt) isSameLoss(other receipt) bool {
 	return r == other
 }
 
-// RunReplay calls replay, and leaves a receipt beside certFile only if it succeeds.
+// RunReplay calls runReplay, and leaves a receipt beside certFile only if it succeeds.
 // A replay that only asks for another export keeps the receipt of an earlier one, so their order does not matter.
-func (c *Cluster) RunReplay(ctx context.Context, certFile string, replay func() error) error {
+func (c *Cluster) RunReplay(ctx context.Context, certFile string, runReplay func() error) error {
 	status, err := c.readCurrentStatus(ctx, c.Targets)
 	if err != nil {
 		return err
 	}
 	if !status.GetGrantsSuspended() || certFile == "" {
-		return replay()
+		return runReplay()
 	}
 	current, err := newReceipt(status, certFile)
 	if err != nil {
@@ -63,7 +63,7 @@ func (c *Cluster) RunReplay(ctx context.Context, certFile string, replay func() 
 			return err
 		}
 	}
-	if err := replay(); hadReceipt && errors.Is(err, backup.ErrOtherExportNeeded) {
+	if err := runReplay(); hadReceipt && errors.Is(err, replay.ErrOtherExportNeeded) {
 		return errors.Join(err, config.WriteJSON(path, current))
 	} else if err != nil {
 		return err
