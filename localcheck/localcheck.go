@@ -21,6 +21,7 @@ import (
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/agent/local"
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/protocol/check"
 	"polaris.example/grantd/internal/protocol/mirror"
 )
 
@@ -104,9 +105,9 @@ func (c *Checker) TryCheck(query client.Query) (decision client.Decision, isLoca
 	return client.Decision{}, false
 }
 
-func convertDecision(decision *model.Decision, proof mirror.Proof) client.Decision {
+func convertDecision(decision *model.Decision, proof check.Proof) client.Decision {
 	result := client.Decision{
-		Allowed: decision.Reason == client.Allowed, Reason: decision.Reason, Index: proof.Index,
+		Allowed: decision.Reason == client.Allowed, Reason: decision.Reason, Index: proof.ReleasedIndex,
 		Earliest: proof.Interval.Earliest.ToTime(), Latest: proof.Interval.Latest.ToTime(),
 	}
 	if !decision.GrantID.IsZero() {

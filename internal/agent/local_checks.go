@@ -76,6 +76,6 @@ func (d *LocalDecider) tryGroup(group []*protocol.Check, countForward func(reaso
 			countForward(string(causes[position]))
 			continue
 		}
-		check.Decided, check.Decision, check.Index, check.Interval = true, decisions[position], proof.Index, proof.Interval
+		check.Decided, check.Decision, check.Index, check.Interval = true, decisions[position], proof.ReleasedIndex, proof.Interval
 	}
 }

@@ -66,7 +66,7 @@ func (n *Node) updateStepRecoverySubject() {
 
 // getStepRecoverySubject is empty without a quorum, because ConfirmDisks then has another purpose.
 func (n *Node) getStepRecoverySubject() string {
-	if n.GetView().refusal != nil || !membership.FindNode(n.nodes, n.config.Node).GetVoter() {
+	if n.GetView().Refusal != nil || !membership.FindNode(n.nodes, n.config.Node).GetVoter() {
 		return ""
 	}
 	return n.stepRecoverySubject

@@ -9,8 +9,8 @@ import (
 // addClockFailure completes the report of a replica that lacks only a decision interval.
 func (n *Node) addClockFailure(report recovery.Report) recovery.Report {
 	view := n.GetView()
-	switch failure := view.clockFailure; {
-	case failure == nil || view.refusal != nil || report.WaitingFor != "":
+	switch failure := view.ClockFailure; {
+	case failure == nil || view.Refusal != nil || report.WaitingFor != "":
 	case evidence.GetCause(failure.Metadata) == evidence.CauseStep:
 		commands := "`grantd recover accept-time`."
 		if n.getStepRecoverySubject() != "" {

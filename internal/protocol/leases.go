@@ -76,7 +76,7 @@ func (m *raftMember) flushLeases() {
 }
 
 func (m *raftMember) sendRequestedRound() bool {
-	if !m.node.roundRequested.Load() {
+	if !m.node.views.IsRoundRequested() {
 		return false
 	}
 	m.sendRound()
@@ -85,7 +85,7 @@ func (m *raftMember) sendRequestedRound() bool {
 
 func (m *raftMember) sendRound() {
 	n := m.node
-	n.roundRequested.Store(false)
+	n.views.CloseRound(n.sentRound + 1)
 	isClockValid := n.getClockFailure() == nil && !n.stopping
 	cluster := n.getElectionInput()
 	n.sentRound = m.leases.SendRound(n.environment.ReadClocks(), &wire.LeaseRequest{

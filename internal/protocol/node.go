@@ -11,6 +11,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/model/evidence"
+	"polaris.example/grantd/internal/protocol/check"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/continuity"
 	"polaris.example/grantd/internal/protocol/forwarder"
@@ -73,7 +74,9 @@ type NodeOptions struct {
 // Node is the protocol state of one replica process. Every call but those of its Checker
 // belongs to one thread, and must be followed by Flush.
 type Node struct {
-	Checker
+	*check.Checker
+	views       *check.Publisher
+	environment Environment
 	config      Config
 	disk        markedDisk
 	incarnation uint64
@@ -164,8 +167,8 @@ func NewNode(options NodeOptions) *Node {
 	}
 	options.MaxFloorAge = cmp.Or(options.MaxFloorAge, recovery.DefaultMaxFloorAge)
 	n := &Node{
-		config:  options.Config,
-		Checker: Checker{environment: options.Environment},
+		config:      options.Config,
+		environment: options.Environment,
 		disk: markedDisk{
 			Disk: options.Disk, environment: options.Environment, logger: options.Logger, markedCommit: &markedCommit,
 		},
@@ -181,6 +184,7 @@ func NewNode(options NodeOptions) *Node {
 			SavedBaseline: savedBaseline, MinImageAge: options.getMinImageAge(),
 		}),
 	}
+	n.Checker, n.views = check.NewChecker(options.Environment.ReadClocks)
 	n.parent.node = n
 	n.driver = recoveryDriver{n}
 	n.recovery = recovery.NewMachine(options.Node, options.Incarnation, options.Random, n.driver)
@@ -243,7 +247,7 @@ func (n *Node) Tick() {
 // Submit starts the validated writes of one call, at most 65,536 of them.
 // It calls done once, on the Node's thread, with released results or an error.
 func (n *Node) Submit(caller *wire.Caller, writes []*pb.Write, done func([]*pb.WriteResult, *apierror.Error)) {
-	if refusal := n.GetView().refusal; refusal != nil || len(writes) == 0 {
+	if refusal := n.GetView().Refusal; refusal != nil || len(writes) == 0 {
 		done(nil, refusal)
 		return
 	}

@@ -32,7 +32,7 @@ func (l *leadership) handleProposal(from exchange.Identity, proposal *wire.Propo
 		return
 	}
 	if l.node.mayFreeze() && !writekind.AreRevocations(proposal.Writes) {
-		l.node.roundRequested.Store(true)
+		l.node.views.RequestNextRound()
 	}
 	l.scheduleReceipt(scheduledReceipt{raftID: from.RaftID, originIncarnation: proposal.OriginIncarnation, requestID: proposal.RequestId})
 }

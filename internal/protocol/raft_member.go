@@ -3,6 +3,7 @@ package protocol
 import (
 	"go.etcd.io/raft/v3"
 
+	"polaris.example/grantd/internal/protocol/check"
 	"polaris.example/grantd/internal/protocol/divergence"
 	"polaris.example/grantd/internal/protocol/exchange"
 	"polaris.example/grantd/internal/protocol/lease"
@@ -28,9 +29,9 @@ type raftMember struct {
 	quorum     membership.Quorum
 
 	// accessHistory is as of appliedIndex.
-	accessHistory *accessVersion
+	accessHistory *check.AccessHistory
 	appliedIndex  uint64
-	releasedFloor releasedFloor
+	releasedFloor check.ReleasedFloor
 	// hasCaughtUp ends the precedence of Config.Nodes, even if the floor stays before Config.NodesAsOf.
 	hasCaughtUp bool
 
@@ -65,8 +66,8 @@ func (m *raftMember) observeApplied() {
 		m.node.logger.Info("membership changed", "index", m.membership.Index, "members", membership.Format(m.membership))
 	}
 	m.startSyncLeases()
-	m.accessHistory, m.appliedIndex = m.accessHistory.addSummary(m.appliedIndex, m.node.summary), m.node.summary.Index
-	m.releasedFloor.observeApplied(m.node.summary.Index, m.node.summary.Floor)
+	m.accessHistory, m.appliedIndex = m.accessHistory.AddSummary(m.appliedIndex, m.node.summary), m.node.summary.Index
+	m.releasedFloor.ObserveApplied(m.node.summary.Index, m.node.summary.Floor)
 	m.leases.SetApplied(m.node.getLeaseClock(), exchange.Applied{
 		Index: m.node.summary.Index, Hash: truncateHash(m.node.summary.Hash), OutcomeHash: m.node.summary.GetOutcomeHash(),
 		Membership: m.membership, Quorum: m.quorum, IsGrantor: membership.IsGrantor(m.self),

@@ -8,6 +8,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/protocol/check"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/protocol/recovery"
@@ -25,15 +26,15 @@ func (n *Node) GetStatus() *pb.GetStatusResponse {
 		Term:             n.disk.GetMetadata().Term,
 		AppliedIndex:     n.summary.Index,
 		TimeFloor:        n.summary.Floor.ToProto(),
-		Ready:            view.getFailure() == nil,
+		Ready:            view.GetFailure() == nil,
 		Phase:            report.Phase,
 		WaitingFor:       report.WaitingFor,
 		OperatorAction:   report.OperatorAction,
-		LeaseRemaining:   durationpb.New(max(0, view.getLeaseRemaining(now))),
+		LeaseRemaining:   durationpb.New(max(0, view.GetLeaseRemaining(now))),
 		GrantCount:       uint64(n.disk.GetMachine().GetGrantCount()),
 		GrantsSuspended:  n.summary.GrantsSuspended,
-		LeaseCheckCount:  n.checkCounts.lease.Load(),
-		QuorumCheckCount: n.checkCounts.quorum.Load(),
+		LeaseCheckCount:  n.GetCheckCount(check.Lease),
+		QuorumCheckCount: n.GetCheckCount(check.QuorumRound),
 		CommitIndex:      n.disk.GetMetadata().Commit,
 		HostClockStopped: n.timebases.IsHostDead(),
 		FreezeDetected:   n.hasFrozen,
@@ -53,9 +54,9 @@ func (n *Node) GetStatus() *pb.GetStatusResponse {
 		status.RunningSyncDuration = durationpb.New(time.Duration(n.tick-n.diskWork.appendStartedAt) * TickInterval)
 	}
 	if !status.Ready {
-		status.Error = view.getFailure().ToProto()
+		status.Error = view.GetFailure().ToProto()
 	}
-	if interval, failure := view.estimate.GetInterval(now, 0, n.summary.Floor); failure == nil {
+	if interval, failure := view.Estimate.GetInterval(now, 0, n.summary.Floor); failure == nil {
 		status.Interval = interval.ToProto()
 	}
 	if interval, isRecent := n.tracker.GetWitnessInterval(now); isRecent {

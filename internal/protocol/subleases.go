@@ -22,22 +22,22 @@ func (n *Node) GetParent() *Parent { return &n.parent }
 // Like a method of the Node, it must be followed by Flush.
 func (p *Parent) OfferSublease(isRequested bool) *sublease.Offer {
 	view := p.node.GetView()
-	if view.refusal != nil {
-		return &sublease.Offer{Refusal: view.refusal}
+	if view.Refusal != nil {
+		return &sublease.Offer{Refusal: view.Refusal}
 	}
 	now := p.node.environment.ReadClocks()
-	duration := min(sublease.MaxDuration, view.getLeaseRemaining(now))
+	duration := min(sublease.MaxDuration, view.GetLeaseRemaining(now))
 	// Counting the whole duration as unobserved time makes the interval and the evidence hold until its end.
-	interval, failure := view.estimate.GetInterval(now, duration, view.summary.Floor)
-	offer := &sublease.Offer{Machine: view.machine, Summary: view.summary}
+	interval, failure := view.Estimate.GetInterval(now, duration, view.Summary.Floor)
+	offer := &sublease.Offer{Machine: view.Machine, Summary: view.Summary}
 	// With a faulty timebase, a promise could block writes for much longer than its duration.
-	offer.HasLease = duration > 0 && failure == nil && view.clockFailure == nil && !p.node.timebases.HasDisagreement()
+	offer.HasLease = duration > 0 && failure == nil && view.ClockFailure == nil && !p.node.timebases.HasDisagreement()
 	if offer.HasLease && isRequested {
 		offer.Terms = &sublease.Terms{
-			StartedAt: now, Duration: duration, Round: view.getAnchorRound(), ReleasedIndex: view.releasedIndex, Interval: interval,
-			MaxFinalExpiry: view.maxFinalExpiry,
+			StartedAt: now, Duration: duration, Round: view.GetAnchorRound(), ReleasedIndex: view.ReleasedIndex, Interval: interval,
+			MaxFinalExpiry: view.MaxFinalExpiry,
 		}
-		p.ledger.AddPromise(p.node.timebases.GetDeadline(p.node.getLeaseClock(), duration), view.summary.Index, offer.Terms)
+		p.ledger.AddPromise(p.node.timebases.GetDeadline(p.node.getLeaseClock(), duration), view.Summary.Index, offer.Terms)
 		p.node.environment.ScheduleFlush(duration + duration/timerMarginDivisor)
 	}
 	return offer
@@ -45,7 +45,7 @@ func (p *Parent) OfferSublease(isRequested bool) *sublease.Offer {
 
 // ObserveHeartbeat passes an agent's heartbeat to its subscription. Any thread may call it.
 func (p *Parent) ObserveHeartbeat(subscription *sublease.Subscription, heartbeat *wire.FeedHeartbeat) {
-	subscription.HandleHeartbeat(heartbeat, p.node.environment.ReadClocks(), p.node.GetView().sentRound)
+	subscription.HandleHeartbeat(heartbeat, p.node.environment.ReadClocks(), p.node.GetView().SentRound)
 }
 
 // expirePromises falls back on the witnesses' time if a slow timebase delays the lease clock.

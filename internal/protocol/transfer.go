@@ -49,7 +49,7 @@ const noSpaceRetryDelay = 10_000 / clock.MillisecondsPerTick
 // addSpaceShortage completes report if the replica needs an image that did not fit on its disk.
 func (n *Node) addSpaceShortage(report recovery.Report) recovery.Report {
 	isRetrying := n.diskWork.fetching || n.tick < n.diskWork.fetchRetryAt+noSpaceRetryDelay
-	if n.diskWork.fetchRetryAt == 0 || !isRetrying || n.GetView().getFailure() == nil {
+	if n.diskWork.fetchRetryAt == 0 || !isRetrying || n.GetView().GetFailure() == nil {
 		return report
 	}
 	if report.OperatorAction == "" || report.OperatorAction == recovery.NoAction {

@@ -8,15 +8,14 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol"
+	"polaris.example/grantd/internal/protocol/check"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/forwarder"
+	"polaris.example/grantd/internal/replica/waiters"
 	"polaris.example/grantd/internal/state/queries"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
-
-// waitTimeout bounds the waits of one check or read. It covers an election followed by the expiry of a dead holder's leases.
-const waitTimeout = 3 * time.Second
 
 // ObserveCaller records the caller's clock in one stream message, and returns the Stamp of its checks.
 func (r *Replica) ObserveCaller(timebase *clock.CallerTimebase, stamp int64) clock.Stamp {
@@ -36,15 +35,7 @@ func (r *Replica) TryChecks(batch *protocol.CheckBatch) bool {
 
 // WaitForChecks implements check.Backend.
 func (r *Replica) WaitForChecks(ctx context.Context, batch *protocol.CheckBatch, resume func()) {
-	if batch.WaitDeadline.IsZero() {
-		batch.WaitDeadline = time.Now().Add(waitTimeout)
-	}
-	r.startWait(ctx, batch.Wait, batch.WaitDeadline, func(failure *apierror.Error) {
-		if failure != nil {
-			batch.Fail(failure)
-		}
-		resume()
-	})
+	r.waiters.WaitForChecks(ctx, batch, resume)
 }
 
 // Read runs query on linearizable state, and returns once that state is released.
@@ -53,9 +44,9 @@ func (r *Replica) Read(ctx context.Context, caller *wire.Caller, query func(*que
 	if r.node.TryRead(read) {
 		return read.Err
 	}
-	failures, deadline := make(chan *apierror.Error, 1), time.Now().Add(waitTimeout)
+	failures, deadline := make(chan *apierror.Error, 1), time.Now().Add(waiters.Timeout)
 	for {
-		r.startWait(ctx, read.Wait, deadline, func(failure *apierror.Error) { failures <- failure })
+		r.waiters.AddWait(ctx, read.Wait, deadline, func(failure *apierror.Error) { failures <- failure })
 		if failure := <-failures; failure != nil {
 			return failure
 		}
@@ -65,10 +56,9 @@ func (r *Replica) Read(ctx context.Context, caller *wire.Caller, query func(*que
 	}
 }
 
-// startWait calls onEnd once, with nil if wait is over before deadline and the end of ctx. Neither may block.
-func (r *Replica) startWait(ctx context.Context, wait protocol.Wait, deadline time.Time, onEnd func(*apierror.Error)) {
-	r.waiters.addWait(ctx, wait, deadline, r.node, onEnd)
-	if wait.NeedsRound(r.node.GetView()) && r.node.RequestRound() {
+// RequestRound makes the replica send round ahead of its timer, unless that has been sent. It does not block.
+func (r *Replica) RequestRound(round uint64) {
+	if r.node.RequestRound(round) {
 		go r.runEvent(func() {})
 	}
 }
@@ -106,7 +96,8 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 	status := r.node.GetStatus()
 	status.AuditArchive, status.Resources = r.archive.GetStatus(), r.resourceStatus.Load()
 	if r.checkProcess != nil {
-		status.LeaseCheckCount += r.checkProcess.GetLeaseCheckCount()
+		status.LeaseCheckCount += r.checkProcess.GetCheckCount(check.Lease)
+		status.QuorumCheckCount += r.checkProcess.GetCheckCount(check.QuorumRound)
 	}
 	status.PeakQuotaUtilization = r.GetSummary().GetPeakQuotaUtilization()
 	return status

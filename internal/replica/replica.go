@@ -19,11 +19,13 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/evidence"
 	"polaris.example/grantd/internal/protocol"
+	"polaris.example/grantd/internal/protocol/check"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/replica/auditarchive"
 	"polaris.example/grantd/internal/replica/peer"
 	"polaris.example/grantd/internal/replica/resources"
+	"polaris.example/grantd/internal/replica/waiters"
 	"polaris.example/grantd/internal/replica/witness"
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/index"
@@ -55,11 +57,12 @@ type Options struct {
 	CheckProcess CheckProcess
 }
 
-// CheckProcess is another process that answers checks under the leases of this one. checkprocess.Host documents the methods.
+// CheckProcess is another process that answers checks from the views of this one. checkprocess.Host documents the methods.
 type CheckProcess interface {
 	NewIndex() *index.Index
 	ShareView(view *protocol.View, clocks witness.ClockMapping)
-	GetLeaseCheckCount() uint64
+	SetRoundRequester(requestRound func(round uint64))
+	GetCheckCount(kind check.ProofKind) uint64
 }
 
 // Replica runs a Node on real clocks, sockets and disks. It is safe for concurrent use.
@@ -81,7 +84,7 @@ type Replica struct {
 	cooldown *time.Timer
 	// cancelExitChannels ends the channels of the previous exit notice. It is nil before the first.
 	cancelExitChannels context.CancelFunc
-	waiters            waiterSet
+	waiters            *waiters.Set
 
 	// ctx ends when the replica halts or stops; the Node is not called after that.
 	ctx        context.Context
@@ -122,6 +125,7 @@ func Start(options Options) (*Replica, error) {
 
 	r := &Replica{witness: options.Witness, markFile: options.MarkFile, disk: disk, logger: options.Logger, archive: options.Archive}
 	r.ctx, r.cancel = context.WithCancelCause(context.Background())
+	r.waiters = waiters.NewSet(func() check.WaitState { return r.node.GetView().GetWaitState() }, r.RequestRound)
 	// Messages that arrive before the Node exists wait here.
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -142,6 +146,7 @@ func Start(options Options) (*Replica, error) {
 	})
 	if options.CheckProcess != nil {
 		r.checkProcess = options.CheckProcess
+		r.checkProcess.SetRoundRequester(r.RequestRound)
 		r.node.ShareViews(func(view *protocol.View) { r.checkProcess.ShareView(view, r.witness.GetClockMapping()) })
 	}
 	r.node.Flush()
@@ -167,7 +172,7 @@ func (r *Replica) runEvent(event func()) bool {
 	event()
 	if r.ctx.Err() == nil {
 		r.node.Flush()
-		r.waiters.wakeWaiters(r.node.GetView())
+		r.waiters.EndFinishedWaits()
 	}
 	return true
 }

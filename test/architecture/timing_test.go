@@ -48,11 +48,11 @@ var timingRules = []struct{ inequality, reason string }{
 	// A replica refuses checks before they would be late, and no sooner.
 	{"toDuration(exchange.maxRoundSilence) < lease.continuousHeldDuration", "a cut-off replica refuses before its lease ends"},
 	{"lease.mayFreezeHeldDuration < toDuration(exchange.quorumTimeout)", "a replica with a lease has a quorum"},
-	{"toDuration(exchange.quorumTimeout) < protocol.maxLeaseAge", "readiness by the clocks only adds the case of a pause"},
+	{"toDuration(exchange.quorumTimeout) < check.maxLeaseAge", "readiness by the clocks only adds the case of a pause"},
 	{"2*exchange.maxTimedDelay < toDuration(exchange.maxApplyLag)", "the farthest replica does not count as lagging"},
 	{"toDuration(exchange.maxApplyLag) < lease.maxLag", "a replica that lost its lease through lag refuses at once"},
 	{"2*sequencer.maxQueueDelay < exchange.slowLag", "a bulk load alone makes no leader hand over"},
-	{"2*lease.MaxHonoredDuration < replica.waitTimeout", "a racing check outlasts the leases of two holders that fail in turn"},
+	{"2*lease.MaxHonoredDuration < waiters.Timeout", "a racing check outlasts the leases of two holders that fail in turn"},
 
 	// Clock evidence.
 	{

@@ -2,54 +2,60 @@
 
 package mutants
 
-const sharedViewFile = "protocol/shared_view.go"
+const (
+	sharedViewFile = "protocol/check/shared_view.go"
+	attemptFile    = "protocol/check/decide.go"
+	proofFile      = "protocol/check/proof.go"
+	rightsFile     = "protocol/check/rights.go"
+)
 
 var checkProcessMutants = []mutant{
 	{
 		name:            "view shared after the messages",
-		edits:           []edit{{"protocol/view.go", "n.shareView(n.view.Load())", "n.shareView(previous)"}},
+		edits:           []edit{{"protocol/check/checker.go", "p.share(p.checker.GetView())", "p.share(latest)"}},
 		scenario:        "TestCheckProcessOfAPausedReplicaAnswersOnlyUnderItsLease",
 		expectedFailure: "sent a message before it shared its view",
 	},
 	{
 		name: "check process with the clocks of its view",
-		edits: []edit{{sharedViewFile, "batch.Wait = Wait{}", `batch.Wait, batch.Stamp = Wait{}, clock.Stamp{}
-			readClocks = func() clock.Reading { return s.leaseSentAt }`}},
+		edits: []edit{{sharedViewFile, "view.CheckIndex = checkIndex", `view.CheckIndex, batch.Stamp = checkIndex, clock.Stamp{}
+			readClocks = func() clock.Reading { return s.LeaseSentAt }`}},
 		scenario:        "TestCheckProcessOfAPausedReplicaAnswersOnlyUnderItsLease",
 		expectedFailure: revokedGrantAllowed + "|" + intervalMissesTime,
 	},
 	{
-		name:            "no second clock read in the check process",
-		edits:           []edit{{sharedViewFile, "confirmation := view.getProof(batch, readClocks())", "confirmation := before"}},
+		name: "no second clock read in the check process",
+		edits: []edit{{sharedViewFile, "view := s.toView()", `view, now := s.toView(), readClocks()
+			readClocks = func() clock.Reading { return now }`}},
 		expectedFailure: intervalMissesTime,
 	},
 	{
 		name:            "check process with the rights of an earlier policy",
-		edits:           []edit{{sharedViewFile, "rights.Generation != s.accessGeneration", "rights.Generation == 0"}},
+		edits:           []edit{{rightsFile, "cached.Generation != v.accessGeneration", "cached.Generation == 0"}},
 		scenario:        "TestChangesOfAccessAreLinearizable",
 		expectedFailure: "applied an old access rule",
 	},
 	{
 		name:            "check process with the rights at the read index",
-		edits:           []edit{{sharedViewFile, "caller, math.MaxUint64)", "caller, min(v.readIndex, math.MaxUint64))"}},
+		edits:           []edit{{rightsFile, "caller, math.MaxUint64)", "caller, min(v.ReadIndex, math.MaxUint64))"}},
 		scenario:        "TestChangesOfAccessAreLinearizable",
 		expectedFailure: "applied an old access rule",
 	},
 	{
 		name:            "check process that accepts an expired credential",
-		edits:           []edit{{sharedViewFile, " || !isWithinValidity(batch.Caller, before.interval)", ""}},
+		edits:           []edit{{rightsFile, " || !isWithinValidity(batch.Caller, proof.Interval)", ""}},
 		scenario:        "TestCheckProcessRefusesAnExpiredCredential",
 		expectedFailure: "the check process answered: true",
 	},
 	{
 		name:            "expensive check confirmed by the clocks from before it",
-		edits:           []edit{{"protocol/check.go", "after = c.getLatestProof(batch)", "after = before"}},
+		edits:           []edit{{attemptFile, "confirmingView = getLatestView()", "return v.confirmChecks(batch, &before, counts)"}},
 		scenario:        "TestExpensiveCheckOutlastsItsLease",
 		expectedFailure: "expected EXPIRED",
 	},
 	{
 		name:            "expensive check confirmed under the lease from before it",
-		edits:           []edit{{"protocol/check.go", "after = c.getLatestProof(batch)", "after = c.getProof(view, batch)"}},
+		edits:           []edit{{attemptFile, "confirmingView = getLatestView()", ""}},
 		scenario:        "TestExpensiveCheckOutlastsItsLease",
 		expectedFailure: "expected ALLOWED",
 	},

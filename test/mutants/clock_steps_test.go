@@ -186,19 +186,19 @@ var clockStepMutants = []mutant{
 	},
 	{
 		name:            "an expiry is final by the replica's clock",
-		edits:           []edit{{"protocol/check.go", "interval, view.maxFinalExpiry,", "interval, model.MaxTime,"}},
+		edits:           []edit{{proofFile, "MaxFinalExpiry: v.MaxFinalExpiry", "MaxFinalExpiry: model.MaxTime"}},
 		scenario:        "TestDelayedRenewalFollowsNoDenial",
 		expectedFailure: `no path to a matching grant gives the reason`,
 	},
 	{
 		name:            "an expiry is final by the sublease's interval",
-		edits:           []edit{{"protocol/mirror/decide.go", "current.markRenewable(queries, decisions, &budget)", ""}},
+		edits:           []edit{{"protocol/mirror/mirror.go", "model.Time(sublease.MaxFinalExpiryUnixNanos), ", ""}},
 		scenario:        "TestDelayedRenewalFollowsNoDenial",
 		expectedFailure: `no path to a matching grant gives the reason`,
 	},
 	{
 		name:            "a delayed round is not repeated",
-		edits:           []edit{{"protocol/check.go", "case check.awaitsNarrowerInterval(view, interval):", "case false:"}},
+		edits:           []edit{{attemptFile, "case v.awaitsNarrowerInterval(check, proof.Interval):", "case false:"}},
 		scenario:        "TestNetworkStallMakesNoQuorumCheckUncertainEarly",
 		expectedFailure: `a check was uncertain`,
 	},

@@ -41,7 +41,7 @@ var freezeMutants = []mutant{
 	},
 	{
 		name:            "stopped caller clock trusted",
-		edits:           []edit{{"protocol/view.go", "caller.IsMeasured && ", "caller != clock.Unobserved{} && "}},
+		edits:           []edit{{proofFile, "caller.IsMeasured && ", "caller != clock.Unobserved{} && "}},
 		scenario:        "TestFaultyCallerClockHidesNoFreeze",
 		expectedFailure: revokedGrantAllowed,
 	},
@@ -53,7 +53,7 @@ var freezeMutants = []mutant{
 	},
 	{
 		name:            "every caller's clock is independent",
-		edits:           []edit{{"protocol/view.go", "v.hasIndependentCallers && ", ""}},
+		edits:           []edit{{proofFile, "v.HasIndependentCallers && ", ""}},
 		scenario:        "TestCallerThatFreezesWithTheReplicaGetsNoStaleAnswer",
 		expectedFailure: revokedGrantAllowed,
 	},
@@ -64,10 +64,8 @@ var freezeMutants = []mutant{
 		expectedFailure: revokedGrantAllowed,
 	},
 	{
-		name: "read uses evidence from before its arrival",
-		edits: []edit{{"protocol/read.go", "view.getProvenRound() <", "view.confirmedRound <"}, {
-			"protocol/check.go", "failure = view.refusal", "failure, round = view.refusal, view.confirmedRound",
-		}},
+		name:            "read uses evidence from before its arrival",
+		edits:           []edit{{"protocol/check/view.go", "min(v.ConfirmedRound, v.Estimate.GetRound())", "v.ConfirmedRound"}},
 		scenario:        "TestReadAfterAFreezeGetsANewInterval",
 		expectedFailure: intervalMissesTime,
 	},

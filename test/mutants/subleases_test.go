@@ -40,7 +40,7 @@ var subleaseMutants = []mutant{
 	},
 	{
 		name:            "sublease outlasts the parent's lease",
-		edits:           []edit{{parentFile, "min(sublease.MaxDuration, view.getLeaseRemaining(now))", "sublease.MaxDuration"}},
+		edits:           []edit{{parentFile, "min(sublease.MaxDuration, view.GetLeaseRemaining(now))", "sublease.MaxDuration"}},
 		scenario:        "TestPausedParentGrantsNoSubleaseBeyondItsLease",
 		expectedFailure: revokedGrantAllowed,
 	},
@@ -79,7 +79,7 @@ var subleaseMutants = []mutant{
 	},
 	{
 		name:            "agent answers before the release",
-		edits:           []edit{{decideFile, "case decision.ChangedIndex > current.proof.Index:", "case false:"}},
+		edits:           []edit{{decideFile, "case obstacle != check.NoObstacle:", "case false:"}},
 		scenario:        "TestAgentsAnswerLocallyAndFollowEveryWrite",
 		expectedFailure: `agent\d+`,
 	},

@@ -15,7 +15,7 @@ var leaseMutants = []mutant{
 		name: "leader trusts its leadership",
 		edits: []edit{{"protocol/view.go", "= m.leases.GetLease()", `= m.leases.GetLease()
 			if m.isLeader() {
-				view.leaseRound, view.leaseSentAt = view.confirmedRound, clock.Reading{Host: 1 << 62, Counter: 1 << 62}
+				view.LeaseRound, view.LeaseSentAt.Host, view.LeaseSentAt.Counter = view.ConfirmedRound, 1<<62, 1<<62
 			}`}},
 		scenario:        "TestPausedReplicaAnswersNothingStale",
 		expectedFailure: revokedGrantAllowed + `|lost write: a revocation that had taken effect is missing`,
@@ -29,11 +29,11 @@ var leaseMutants = []mutant{
 	{
 		name: "only the acknowledgement waits for the release",
 		edits: []edit{
-			{"protocol/check.go", "check.Decision.ChangedIndex <= view.releasedIndex", "true"},
+			{attemptFile, "obstacle == UnreleasedWrite", "false"},
 			{
-				"protocol/check.go",
-				"decisions[position], view.releasedIndex",
-				"decisions[position], max(view.releasedIndex, decisions[position].ChangedIndex)",
+				attemptFile,
+				"decisions[position], proof.ReleasedIndex",
+				"decisions[position], max(proof.ReleasedIndex, decisions[position].ChangedIndex)",
 			},
 		},
 		scenario:        "TestRevokeIsInvisibleWhileAnIsolatedHolderHasALease",
@@ -82,35 +82,43 @@ var leaseMutants = []mutant{
 var checkMutants = []mutant{
 	{
 		name:            "round sent before the check counts",
-		edits:           []edit{{"protocol/check.go", "a.firstRound = view.sentRound + 1", "a.firstRound = view.sentRound"}},
+		edits:           []edit{{proofFile, "a.firstRound = view.SentRound + 1", "a.firstRound = view.SentRound"}},
 		scenario:        "TestPausedReplicaAnswersNothingStale",
 		expectedFailure: revokedGrantAllowed,
 	},
 	{
 		name: "check waits for the index applied at its arrival",
-		edits: []edit{{"protocol/check.go", "batch.Wait.round = batch.arrival.firstRound", `batch.Wait.round = batch.arrival.firstRound
-			check.readIndex = cmp.Or(check.readIndex, view.summary.Index)`}, {
-			"protocol/check.go", "evaluateGroup(view, view.releasedIndex, before", "evaluateGroup(view, check.readIndex, before",
-		}},
+		edits: []edit{
+			{attemptFile, "if before.Kind == NoProof {", `if progress := &batch.Checks[0].Progress; !before.coversCheck(&batch.Checks[0]) {
+				progress.readIndex = cmp.Or(progress.readIndex, v.ReadIndex)
+			}
+			if before.Kind == NoProof {`},
+			{attemptFile, "released.Horizon.Index = v.ReleasedIndex", "released.Horizon.Index = progress.readIndex"},
+		},
 		scenario:        "TestCheckAnswersFromTheStateThatItsRoundProved",
 		expectedFailure: revokedGrantAllowed,
 	},
 	{
 		name: "barriers compared with a later index than the grants",
-		edits: []edit{{"protocol/check.go", "return view.getProof(batch, c.environment.ReadClocks())", `now := c.environment.ReadClocks()
-			return c.GetView().getProof(batch, now)`}},
+		edits: []edit{{"protocol/check/checker.go", "return c.GetView().tryChecks(", `view := *c.GetView()
+			batch.Wait.startAttempt(&view)
+			c.readClocks()
+			later := c.GetView()
+			view.ConfirmedRound, view.LeaseRound, view.LeaseSentAt = later.ConfirmedRound, later.LeaseRound, later.LeaseSentAt
+			view.Estimate = later.Estimate
+			return view.tryChecks(`}},
 		scenario:        "TestCheckAnswersFromTheStateThatItsRoundProved",
 		expectedFailure: revokedGrantAllowed,
 	},
 	{
 		name:            "no second clock read",
-		edits:           []edit{{"protocol/check.go", "after := c.getProof(view, batch)", "after := before"}},
+		edits:           []edit{{attemptFile, "confirmingView.getProof(batch, readClocks())", "before, confirmingView.Refusal"}},
 		expectedFailure: intervalMissesTime,
 	},
 	{
 		name: "some valid grants denied",
 		edits: []edit{
-			{"protocol/check.go", "check.Decided, check.Interval = true, after.interval", `check.Decided, check.Interval = true, after.interval
+			{attemptFile, "check.Decided, check.Interval = true, after.Interval", `check.Decided, check.Interval = true, after.Interval
 			if check.Decision.Reason == pb.Reason_ALLOWED && check.Index%100 == 0 {
 				check.Decision = model.Decision{Reason: pb.Reason_NO_GRANT}
 			}`},
@@ -120,16 +128,16 @@ var checkMutants = []mutant{
 	{
 		// The replica still reports that it is ready.
 		name: "every check refused",
-		edits: []edit{{"protocol/check.go", "batch.arrival.observeView(view)", `if view != nil {
-				return batch.Fail(errNoQuorum)
+		edits: []edit{{attemptFile, "batch.Wait.startAttempt(v)", `if v != nil {
+				return batch.Fail(ErrNoQuorum)
 			}`}},
 		expectedFailure: healthyNodeRefuses,
 	},
 	{
 		name: "needless VALIDITY_UNCERTAIN",
 		edits: []edit{
-			{"protocol/check.go", "check.Decided, check.Interval = true, after.interval", `check.Decided, check.Interval = true, after.interval
-			if check.Decision.Reason == pb.Reason_EXPIRED && after.interval.Earliest.Sub(check.Decision.ExpiresAt) < 100*time.Millisecond {
+			{attemptFile, "check.Decided, check.Interval = true, after.Interval", `check.Decided, check.Interval = true, after.Interval
+			if check.Decision.Reason == pb.Reason_EXPIRED && after.Interval.Earliest.Sub(check.Decision.ExpiresAt) < 100*time.Millisecond {
 				check.Decision.Reason = pb.Reason_VALIDITY_UNCERTAIN
 			}`},
 		},
@@ -154,7 +162,7 @@ var clockMutants = []mutant{
 	},
 	{
 		name:            "smaller elapsed time for a held lease",
-		edits:           []edit{{"protocol/view.go", "now.MaxElapsedSince(v.leaseSentAt)", "now.MinElapsedSince(v.leaseSentAt)"}},
+		edits:           []edit{{"protocol/check/view.go", "now.MaxElapsedSince(s.LeaseSentAt)", "now.MinElapsedSince(s.LeaseSentAt)"}},
 		scenario:        "TestPausedReplicaAnswersNothingStale",
 		expectedFailure: revokedGrantAllowed + `|lost write: a revocation that had taken effect is missing`,
 	},
@@ -328,13 +336,13 @@ var regressionMutants = []mutant{
 	},
 	{
 		name:            "check applies an unreleased access rule",
-		edits:           []edit{{"protocol/access_history.go", "; v.previous != nil;", "; false;"}},
+		edits:           []edit{{"protocol/check/access_history.go", "; v.previous != nil;", "; false;"}},
 		scenario:        "TestChangesOfAccessAreLinearizable",
 		expectedFailure: `applied an old access rule`,
 	},
 	{
 		name:            "read shows an unreleased suspension",
-		edits:           []edit{{"protocol/read.go", "r.Wait.index = summary.AccessChangedIndex", ""}},
+		edits:           []edit{{"protocol/check/read.go", "r.Wait.index = summary.AccessChangedIndex", ""}},
 		scenario:        "TestChangesOfAccessAreLinearizable",
 		expectedFailure: `applied an old access rule`,
 	},

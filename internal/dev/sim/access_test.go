@@ -37,7 +37,7 @@ func (s scenario) callAs(m *machine, caller *wire.Caller, isRead bool, done func
 		if p.tryInCheckProcess(repeated) {
 			done(repeated.Checks[0].Err)
 		} else {
-			p.forwardChecks(repeated)
+			p.renewRights(caller)
 		}
 	}
 }

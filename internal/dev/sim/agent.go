@@ -119,7 +119,7 @@ func (a *agent) checkLocally(query model.Query) (model.Decision, mirror.Cause) {
 			max(proof.Interval.Earliest.Sub(now), now.Sub(proof.Interval.Latest)))
 	}
 	extent := history.Call{Start: history.Time(start), End: history.Time(c.getTrueTime()), Node: a.name}
-	c.clients.recordCheck(extent, protocol.Check{Query: query, Decision: decisions[0], Index: proof.Index, Interval: proof.Interval})
+	c.clients.recordCheck(extent, protocol.Check{Query: query, Decision: decisions[0], Index: proof.ReleasedIndex, Interval: proof.Interval})
 	return decisions[0], mirror.CauseNone
 }
 

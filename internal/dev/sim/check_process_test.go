@@ -42,7 +42,7 @@ func TestCheckProcessRefusesAnExpiredCredential(t *testing.T) {
 		return &protocol.CheckBatch{Caller: caller, Checks: []protocol.Check{{Query: productionQuery}}}
 	}
 	s.runFor(time.Second)
-	p.forwardChecks(newBatch())
+	p.renewRights(caller)
 	for _, expected := range []bool{true, false} {
 		if isAnswered := p.tryInCheckProcess(newBatch()); isAnswered != expected {
 			t.Errorf("the check process answered: %t, expected %t", isAnswered, expected)

@@ -125,34 +125,29 @@ func (cl *clients) sendCheck(m *machine, query model.Query, mode checkMode, done
 	batch := &protocol.CheckBatch{Caller: newCaller(adminSubject), Checks: []protocol.Check{{Query: query, Quorum: mode == modeQuorum}}}
 	stamp, stream := int64(m.callerClock.GetValue(c.now))+1, c.random.IntN(streamCount)
 	handle := func(p *process, reply func()) {
-		attemptWith := func(tryChecks func(*protocol.CheckBatch) bool) bool {
+		isInCheckProcess := mode != modeUnary && stream == checkProcessStream
+		p.runCall(&call{wait: &batch.Wait, isInCheckProcess: isInCheckProcess, attempt: func() bool {
+			switch {
+			case mode != modeStream || stamp == 0:
+			case isInCheckProcess:
+				batch.Stamp, stamp = p.child.shared.ObserveCaller(&p.streams[stream], stamp, p.ReadClocks()), 0
+			default:
+				batch.Stamp, stamp = p.node.ObserveCaller(&p.streams[stream], stamp), 0
+			}
+			tryChecks := p.node.TryChecks
+			if batch.Wait.NeedsReplica() {
+				tryChecks = p.tryForwardedChecks
+			} else if isInCheckProcess {
+				tryChecks = p.tryInCheckProcess
+			}
 			decided := cl.attemptCheck(p, batch, tryChecks)
-			if decided && p.isAlive() {
+			if !decided {
+				cl.countWait(p, batch, mode)
+			} else if p.isAlive() {
 				reply()
 			}
 			return decided
-		}
-		inReplica := &call{wait: &batch.Wait, attempt: func() bool {
-			if mode == modeStream && stamp != 0 {
-				batch.Stamp, stamp = p.node.ObserveCaller(&p.streams[stream], stamp), 0
-			}
-			decided := attemptWith(p.node.TryChecks)
-			if !decided {
-				cl.countWait(p, batch, mode)
-			}
-			return decided
-		}}
-		if mode != modeStream || stream != checkProcessStream {
-			p.runCall(inReplica)
-			return
-		}
-		p.runInCheckProcess(func() bool {
-			batch.Stamp, stamp = p.child.shared.ObserveCaller(&p.streams[stream], stamp, p.ReadClocks()), 0
-			return attemptWith(p.tryInCheckProcess)
-		}, func() {
-			*batch = p.forwardChecks(batch)
-			p.runCall(inReplica)
-		})
+		}})
 	}
 	mustAnswer := m.mustAnswer
 	cl.startCall(m, handle, func(extent history.Call, replied bool) {
@@ -172,9 +167,11 @@ func (cl *clients) sendCheck(m *machine, query model.Query, mode checkMode, done
 func (cl *clients) countWait(p *process, batch *protocol.CheckBatch, mode checkMode) {
 	c := cl.cluster
 	switch view := p.node.GetView(); {
-	case batch.Wait.IsOver(view):
+	case batch.Wait.NeedsReplica():
+		c.counts["path: attempt forwarded by the check process"]++
+	case batch.Wait.IsOver(view.GetWaitState()):
 		c.counts["path: check repeated at once"]++
-	case !batch.Wait.NeedsRound(view):
+	case batch.Wait.GetRound() <= view.SentRound:
 		c.counts["path: check waits for a release"]++
 	case mode == modeUnary && !c.options.MayFreeze && !c.options.DisableLeases:
 		c.counts["path: check falls back to a quorum round"]++

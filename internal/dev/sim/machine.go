@@ -4,6 +4,7 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/protocol/check"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/replica/witness"
 	"polaris.example/grantd/internal/storage"
@@ -148,7 +149,8 @@ func (m *machine) getStatus() *pb.GetStatusResponse {
 		return nil
 	}
 	status := m.process.node.GetStatus()
-	status.LeaseCheckCount += m.process.child.leaseCheckCount
+	status.LeaseCheckCount += m.process.child.counts[check.Lease].Load()
+	status.QuorumCheckCount += m.process.child.counts[check.QuorumRound].Load()
 	return status
 }
 

@@ -68,6 +68,8 @@ type call struct {
 	wait *protocol.Wait
 	// attempt reports whether the call is complete.
 	attempt func() bool
+	// isInCheckProcess is true if the check process holds the call.
+	isInCheckProcess bool
 }
 
 func (m *machine) startProcess() {
@@ -181,18 +183,22 @@ func (p *process) observeView() {
 func (p *process) runCall(current *call) {
 	switch {
 	case !p.isAlive():
-	case p.paused:
+	case p.paused && (!current.isInCheckProcess || !p.child.ignoresPause || current.wait.NeedsReplica()):
 		p.backlog = append(p.backlog, func() { p.cluster.scheduleEvent(0, func() { p.runCall(current) }) })
 	case !current.attempt() && p.isAlive():
 		p.waitForView(current)
-		if current.wait.NeedsRound(p.node.GetView()) && p.node.RequestRound() {
+		if p.node.RequestRound(current.wait.GetRound()) {
 			p.postEvent(func() {})
 		}
 	}
 }
 
 func (p *process) waitForView(waiting *call) {
-	if waiting.wait.IsOver(p.node.GetView()) {
+	state := p.node.GetView().GetWaitState()
+	if waiting.isInCheckProcess {
+		state = p.child.shared.GetWaitState()
+	}
+	if waiting.wait.IsOver(state) {
 		p.cluster.scheduleEvent(p.cluster.drawDuration(0, 100*time.Microsecond), func() { p.runCall(waiting) })
 	} else {
 		p.calls = append(p.calls, waiting)

@@ -5,6 +5,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/protocol/check"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/state/index"
 )
@@ -35,23 +36,14 @@ const (
 // expensive query takes two slices, first in its batch and then alone, and so forwards no other.
 const maxCallStepCount = 3 * index.StepsPerSlice
 
-// Proof is what the answers of one call have in common.
-type Proof struct {
-	// Index is a released log index as of which they hold.
-	Index    uint64
-	Interval model.Interval
-}
-
 // view is an immutable sublease with the state that it covers.
 type view struct {
 	// cause is set if there is no usable sublease. No other field is set then.
 	cause Cause
 
 	index *index.Index
-	// While the sublease runs, proof.Index <= the cluster's released index <= horizon.Index.
-	horizon        model.Horizon
-	proof          Proof
-	maxFinalExpiry model.Time
+	// While the sublease runs, proof.ReleasedIndex <= the cluster's released index <= proof.Horizon.Index.
+	proof check.Proof
 	// The sublease runs for lifetime from anchor.
 	anchor          clock.Reading
 	lifetime, delay time.Duration
@@ -71,12 +63,20 @@ func (v *view) verifySublease(now clock.Reading) Cause {
 	}
 }
 
-// markRenewable makes each denial that a renewal may yet reverse depend on an unreleased index.
-func (v *view) markRenewable(queries []model.Query, decisions []model.Decision, budget *index.Budget) {
-	reader := v.index.GetReader()
+// lookUpQueries sets each of decisions, and each of causes as if the sublease were still running.
+func (v *view) lookUpQueries(queries []model.Query, decisions []model.Decision, causes []Cause) {
+	reader, budget := v.index.GetReader(), index.Budget{MaxStepCount: maxCallStepCount}
+	reader.DecideWithinBudget(queries, v.proof.Horizon, v.proof.Interval, decisions, &budget)
 	for position, query := range queries {
-		if decision := &decisions[position]; reader.MayBeRenewed(query, decision, v.horizon, v.proof.Interval, v.maxFinalExpiry, budget) {
-			decision.ChangedIndex = max(decision.ChangedIndex, v.proof.Index+1)
+		switch obstacle := v.proof.FindObstacle(&reader, query, &decisions[position], &budget); {
+		case obstacle == check.OverBudget:
+			causes[position] = CauseExpensive
+		case obstacle != check.NoObstacle:
+			causes[position] = CauseUnreleased
+		case decisions[position].Reason == pb.Reason_VALIDITY_UNCERTAIN:
+			causes[position] = CauseUncertain
+		default:
+			causes[position] = CauseNone
 		}
 	}
 }
@@ -86,32 +86,22 @@ func (v *view) markRenewable(queries []model.Query, decisions []model.Decision, 
 //
 // The sublease's interval holds until its end, so one reading of the clocks, after the
 // lookups, confirms the state, the time and the age of the evidence.
-func (m *Mirror) DecideQueries(queries []model.Query, decisions []model.Decision, causes []Cause) Proof {
+func (m *Mirror) DecideQueries(queries []model.Query, decisions []model.Decision, causes []Cause) check.Proof {
 	if !m.hasCheck.Load() {
 		m.hasCheck.Store(true)
 	}
 	current := m.view.Load()
 	sharedCause := current.cause
 	if sharedCause == CauseNone {
-		budget := index.Budget{MaxStepCount: maxCallStepCount}
-		current.index.DecideWithinBudget(queries, current.horizon, current.proof.Interval, decisions, &budget)
-		current.markRenewable(queries, decisions, &budget)
+		current.lookUpQueries(queries, decisions, causes)
 		sharedCause = current.verifySublease(m.readClocks())
 	}
 	for position := range queries {
-		switch decision := &decisions[position]; {
+		switch {
 		case !m.scope.ContainsPath(queries[position].Resource):
 			causes[position] = CauseOutOfScope
 		case sharedCause != CauseNone:
 			causes[position] = sharedCause
-		case index.IsOverBudget(*decision):
-			causes[position] = CauseExpensive
-		case decision.ChangedIndex > current.proof.Index:
-			causes[position] = CauseUnreleased
-		case decision.Reason == pb.Reason_VALIDITY_UNCERTAIN:
-			causes[position] = CauseUncertain
-		default:
-			causes[position] = CauseNone
 		}
 	}
 	return current.proof

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/protocol/check"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/state/feed"
 	"polaris.example/grantd/internal/state/index"
@@ -174,13 +175,13 @@ func (m *Mirror) buildView(sublease *wire.Sublease, floor model.Time) *view {
 		return &view{cause: CauseUnreleased}
 	}
 	return &view{
-		index: m.index, horizon: model.Horizon{Index: m.cursor.Index, Floor: floor},
-		proof: Proof{
-			Index:    sublease.ReleasedIndex,
-			Interval: model.Interval{Earliest: model.Time(sublease.EarliestUnixNanos), Latest: model.Time(sublease.LatestUnixNanos)},
+		index: m.index,
+		proof: check.Proof{
+			Kind: check.Sublease, Horizon: model.Horizon{Index: m.cursor.Index, Floor: floor}, ReleasedIndex: sublease.ReleasedIndex,
+			MaxFinalExpiry: cmp.Or(model.Time(sublease.MaxFinalExpiryUnixNanos), model.MaxTime),
+			Interval:       model.Interval{Earliest: model.Time(sublease.EarliestUnixNanos), Latest: model.Time(sublease.LatestUnixNanos)},
 		},
 		anchor: anchor, lifetime: anchorAge + time.Duration(sublease.DurationNanos), delay: delay,
-		maxFinalExpiry: cmp.Or(model.Time(sublease.MaxFinalExpiryUnixNanos), model.MaxTime),
 	}
 }
 
@@ -202,7 +203,7 @@ func (m *Mirror) GetStatus() Status {
 		return Status{Cause: current.cause}
 	}
 	return Status{
-		Cause: current.verifySublease(m.readClocks()), Index: current.horizon.Index, GrantCount: current.index.GetGrantCount(),
+		Cause: current.verifySublease(m.readClocks()), Index: current.proof.Horizon.Index, GrantCount: current.index.GetGrantCount(),
 		Delay: current.delay,
 	}
 }

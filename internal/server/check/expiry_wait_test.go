@@ -14,7 +14,7 @@ import (
 type stalledBackend struct{ Backend }
 
 func (stalledBackend) TryChecks(batch *protocol.CheckBatch) bool {
-	batch.Checks[0].Decided, batch.Wait.IsForExpiry = true, true
+	batch.Checks[0].Decided = true
 	return batch.CountUndecided() == 0
 }
 
@@ -26,6 +26,6 @@ func (stalledBackend) WaitForChecks(_ context.Context, batch *protocol.CheckBatc
 func TestForwardedCheckWaitsForNoExpiryOfAnother(t *testing.T) {
 	p := &Pipeline{Backend: stalledBackend{}, Admission: admission.NewController(1, admission.GetDefaultMemoryBytes(1))}
 	batch := &protocol.CheckBatch{Caller: &wire.Caller{Subject: "service:a"}, Checks: make([]protocol.Check, 2)}
-	p.DecideForwardedChecks(t.Context(), batch)
+	p.TryForwardedChecks(t.Context(), batch)
 	testutil.RequireEqual(t, "undecided checks", batch.CountUndecided(), 1)
 }

@@ -106,33 +106,19 @@ func (p *Pipeline) DecideChecks(
 	return nil
 }
 
-// DecideForwardedChecks decides the checks that a check process has received. That process records them.
-// Unless batch.HasExceededBudget, it leaves the expensive ones undecided, so that the others are not answered with them.
-// It does the same for those that wait for a final expiry, and then returns true.
-func (p *Pipeline) DecideForwardedChecks(ctx context.Context, batch *protocol.CheckBatch) (isWaiting bool) {
+// TryForwardedChecks makes one attempt at the checks that a check process has received. That process waits for them and records them.
+// Unless batch.HasExceededBudget, it leaves the expensive ones undecided, so that they do not delay the others.
+func (p *Pipeline) TryForwardedChecks(ctx context.Context, batch *protocol.CheckBatch) {
 	request, err := p.Admission.StartRequest(batch.Caller.GetSubject(), admission.Check)
 	defer request.Finish()
-	if cmp.Or(err, addCheckMemory(&request, len(batch.Checks))) != nil {
+	switch {
+	case cmp.Or(err, addCheckMemory(&request, len(batch.Checks))) != nil:
 		batch.Fail(errShedCheck)
-		return false
+	case batch.HasExceededBudget:
+		p.tryExpensiveChecks(ctx, &request, batch)
+	case !p.tryChecks(ctx, &request, batch) && batch.Wait.IsExpensive():
+		p.tryEachCheck(ctx, &request, batch)
 	}
-	if batch.HasExceededBudget {
-		if !p.tryExpensiveChecks(ctx, &request, batch) {
-			p.finishChecks(ctx, &request, batch)
-		}
-		return false
-	}
-	for !p.tryChecks(ctx, &request, batch) {
-		switch {
-		case batch.Wait.IsExpensive():
-			p.tryEachCheck(ctx, &request, batch)
-			return false
-		case batch.Wait.IsForExpiry && batch.CountUndecided() < len(batch.Checks):
-			return true
-		}
-		p.waitForChecks(ctx, &request, batch)
-	}
-	return false
 }
 
 func addCheckMemory(request *admission.Request, checkCount int) *apierror.Error {

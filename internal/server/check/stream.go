@@ -1,7 +1,6 @@
 package check
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -123,7 +122,6 @@ func (s *Stream) AnswerSlice(rest []byte) []byte {
 	}
 	s.remainingCount -= len(batch.Checks)
 	if !isDone {
-		s.deferQuorumChecks(buffers)
 		s.deferUndecidedChecks(buffers)
 	}
 	s.answerChecks(buffers)
@@ -154,28 +152,6 @@ func (s *Stream) startSlice(batch *protocol.CheckBatch, message []byte) (rest []
 	s.isolatedCount = len(batch.Checks)
 	clear(batch.Checks)
 	return s.startSlice(batch, message)
-}
-
-// deferQuorumChecks moves the undecided quorum checks of buffers to a pending batch of their own, unless no
-// other check is undecided. A backend that forwards a pending batch answers all of its checks together.
-func (s *Stream) deferQuorumChecks(buffers *sliceBuffers) {
-	checks, ids := buffers.batch.Checks, buffers.ids
-	if !slices.ContainsFunc(checks, func(check protocol.Check) bool { return !check.Decided && check.Quorum }) ||
-		!slices.ContainsFunc(checks, func(check protocol.Check) bool { return !check.Decided && !check.Quorum }) {
-		return
-	}
-	quorum := &sliceBuffers{batch: buffers.batch}
-	quorum.batch.Checks, buffers.batch.Checks, buffers.ids = nil, checks[:0], ids[:0]
-	for index, check := range checks {
-		target := buffers
-		if !check.Decided && check.Quorum {
-			target = quorum
-		}
-		target.batch.Checks, target.ids = append(target.batch.Checks, check), append(target.ids, ids[index])
-	}
-	clear(checks[len(buffers.ids):])
-	s.deferUndecidedChecks(quorum)
-	s.answerChecks(quorum)
 }
 
 // deferUndecidedChecks makes them a pending batch, or sheds them. Either way, the checks that remain in buffers are decided.

@@ -2,6 +2,7 @@ package checkprocess
 
 import (
 	"context"
+	"net"
 	"net/rpc"
 	"sync"
 	"sync/atomic"
@@ -10,9 +11,10 @@ import (
 	"polaris.example/grantd/internal/base/sharedmemory"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
-	"polaris.example/grantd/internal/protocol"
+	"polaris.example/grantd/internal/protocol/check"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/replica/hostclock"
+	"polaris.example/grantd/internal/replica/waiters"
 	"polaris.example/grantd/internal/state/index"
 	"polaris.example/grantd/internal/wire"
 )
@@ -27,6 +29,8 @@ type Backend struct {
 	hostClock     *hostclock.Clock
 	generation    *hostclock.GenerationGuard
 	host          *rpc.Client
+	signals       net.Conn
+	waiters       *waiters.Set
 	rights        rightsCache
 	windows       sendWindows
 	lastRequestID atomic.Uint64
@@ -34,6 +38,13 @@ type Backend struct {
 	// indexMutex keeps the index mapped while it is read.
 	indexMutex sync.RWMutex
 	index      mappedIndex
+}
+
+func newBackend(shared *page, generation *hostclock.GenerationGuard, hostCalls, signals net.Conn) *Backend {
+	b := &Backend{page: shared, hostClock: hostclock.New(), generation: generation, host: rpc.NewClient(hostCalls), signals: signals}
+	b.waiters = waiters.NewSet(b.getWaitState, b.requestRound)
+	go b.followViews()
+	return b
 }
 
 // mappedIndex is the latest index that the replica has sent. memory is nil if that was none.
@@ -61,12 +72,7 @@ func (b *Backend) readClocks(state *replicaState) clock.Reading {
 }
 
 // TryChecks implements check.Backend.
-func (b *Backend) TryChecks(batch *protocol.CheckBatch) bool {
-	if batch.HasExceededBudget {
-		// An expensive check is forwarded, so that it competes with no loop for this process.
-		batch.Wait = protocol.Wait{}
-		return false
-	}
+func (b *Backend) TryChecks(batch *check.Batch) bool {
 	var state replicaState
 	b.page.state.Load(&state)
 	if !state.view.IsUsable() {
@@ -74,23 +80,43 @@ func (b *Backend) TryChecks(batch *protocol.CheckBatch) bool {
 	}
 	b.indexMutex.RLock()
 	defer b.indexMutex.RUnlock()
-	if b.index.memory != nil && b.index.number == state.indexNumber {
-		readClocks := func() clock.Reading { return b.readClocks(&state) }
-		b.page.leaseCheckCount.Add(state.view.TryChecks(batch, b.rights.findRights(batch.Caller), *b.index.reader, readClocks))
+	// The replica decides an expensive check, so that it competes with no loop for this process.
+	if batch.HasExceededBudget || b.index.memory == nil || b.index.number != state.indexNumber {
+		batch.Wait.RequireReplica()
+		return false
 	}
-	return batch.CountUndecided() == 0
+	readClocks := func() clock.Reading { return b.readClocks(&state) }
+	return state.view.TryChecks(batch, b.rights.findRights(batch.Caller), *b.index.reader, readClocks, &b.page.checkCounts)
 }
 
-// WaitForChecks forwards the undecided checks. The replica limits their wait.
-func (b *Backend) WaitForChecks(ctx context.Context, batch *protocol.CheckBatch, resume func()) {
-	go func() {
-		defer resume()
-		if response, err := b.callHost(ctx, newForwardRequest(batch)); err != nil {
-			batch.Fail(newHostError(err))
-		} else {
-			storeResults(batch, response)
-		}
-	}()
+// WaitForChecks implements check.Backend. Every wait for a round or a release happens in this process.
+func (b *Backend) WaitForChecks(ctx context.Context, batch *check.Batch, resume func()) {
+	if batch.Wait.NeedsReplica() {
+		go b.tryInReplica(ctx, batch, resume)
+	} else {
+		b.waiters.WaitForChecks(ctx, batch, resume)
+	}
+}
+
+// tryInReplica has the replica make one attempt. If that decides no check, it waits as the attempt requires.
+func (b *Backend) tryInReplica(ctx context.Context, batch *check.Batch, resume func()) {
+	request := newForwardRequest(batch)
+	if response, err := b.callHost(ctx, request); err != nil {
+		batch.Fail(newHostError(err))
+	} else {
+		storeResults(batch, response)
+	}
+	if batch.CountUndecided() < len(request.Checks) || batch.Wait.IsExpensive() {
+		resume()
+	} else {
+		b.waiters.WaitForChecks(ctx, batch, resume)
+	}
+}
+
+func (b *Backend) getWaitState() check.WaitState {
+	var state replicaState
+	b.page.state.Load(&state)
+	return state.view.GetWaitState()
 }
 
 func (b *Backend) callHost(ctx context.Context, request *ForwardRequest) (*ForwardResponse, error) {
@@ -120,7 +146,7 @@ func (b *Backend) GetReadiness() *apierror.Error {
 	if !state.view.IsUsable() {
 		return b.page.loadFailure()
 	}
-	return state.view.GetReadiness(b.readClocks(&state))
+	return state.view.GetLeaseReadiness(b.readClocks(&state))
 }
 
 // IsCredentialValid implements authn.Validator. A server calls it for each new connection, and
@@ -128,7 +154,7 @@ func (b *Backend) GetReadiness() *apierror.Error {
 func (b *Backend) IsCredentialValid(caller *wire.Caller, margin time.Duration) bool {
 	var state replicaState
 	b.page.state.Load(&state)
-	if model.Time(caller.GetNotAfterUnixNanos()) <= state.view.GetFloor().Add(margin) {
+	if model.Time(caller.GetNotAfterUnixNanos()) <= state.view.Floor.Add(margin) {
 		return false
 	}
 	if rights := b.rights.findRights(caller); rights.Generation != 0 && rights.Generation == state.view.GetAccessGeneration() {

@@ -48,6 +48,7 @@ func TestForwardedCheckEndsWithItsContext(t *testing.T) {
 			defer cancel()
 			batch := &protocol.CheckBatch{Caller: &wire.Caller{Subject: "user:a"}, Checks: make([]protocol.Check, 1)}
 			resumed := make(chan struct{}, 1)
+			batch.Wait.RequireReplica()
 			backend.WaitForChecks(ctx, batch, func() { resumed <- struct{}{} })
 			if test.timeout == time.Hour {
 				<-service.hasArrived

@@ -54,6 +54,7 @@ func (h *Host) runChild(ctx context.Context, options RunOptions) error {
 	sockets := make([]*net.UnixConn, inheritedFileCount)
 	for position, socketType := range map[int]int{
 		passedFilesSocket: unix.SOCK_SEQPACKET, hostCallsSocket: unix.SOCK_STREAM, childCallsSocket: unix.SOCK_STREAM,
+		signalSocket: unix.SOCK_STREAM,
 	} {
 		hostEnd, childEnd, err := newSocketPair(socketType)
 		if err != nil {
@@ -64,6 +65,8 @@ func (h *Host) runChild(ctx context.Context, options RunOptions) error {
 		sockets[position], files[position] = hostEnd, childEnd
 	}
 	files[pageFile] = h.pageMemory.GetFile()
+	h.signals.Store(sockets[signalSocket])
+	go h.serveRoundRequests(sockets[signalSocket])
 
 	lifetime, endLifetime := context.WithCancel(context.Background())
 	defer endLifetime()

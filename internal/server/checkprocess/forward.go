@@ -7,6 +7,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol"
+	"polaris.example/grantd/internal/protocol/check"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/wire"
 )
@@ -19,22 +20,23 @@ type ForwardRequest struct {
 	Timeout time.Duration
 	Caller  encodedCaller
 	Stamp   rawValue[clock.Stamp]
+	Wait    rawValue[check.Wait]
 	Checks  []forwardedCheck
 	// HasExceededBudget marks checks that are known to be expensive. Without it, the replica returns expensive ones undecided.
 	HasExceededBudget bool
 }
 
 type forwardedCheck struct {
-	Query  model.Query
-	Quorum bool
+	Query    model.Query
+	Quorum   bool
+	Progress rawValue[check.Progress]
 }
 
 // ForwardResponse holds the results, and what the child may assume about their caller.
 type ForwardResponse struct {
 	Results []forwardedResult
-	Rights  protocol.CallerRights
-	// IsWaiting is true if the undecided checks are not expensive, and must be forwarded again.
-	IsWaiting bool
+	Rights  check.CallerRights
+	Wait    rawValue[check.Wait]
 	// IsCredentialRevoked also covers a retired authority.
 	IsCredentialRevoked bool
 }
@@ -45,32 +47,34 @@ type forwardedResult struct {
 	Index    uint64
 	Interval model.Interval
 	Err      *apierror.Error
+	Progress rawValue[check.Progress]
 }
 
 func newForwardRequest(batch *protocol.CheckBatch) *ForwardRequest {
 	request := &ForwardRequest{
-		Caller: encodedCaller{batch.Caller}, Stamp: rawValue[clock.Stamp]{batch.Stamp}, HasExceededBudget: batch.HasExceededBudget,
+		Caller: encodedCaller{batch.Caller}, Stamp: newRawValue(batch.Stamp), HasExceededBudget: batch.HasExceededBudget,
+		Wait: newRawValue(batch.Wait),
 	}
 	for _, check := range batch.Checks {
 		if !check.Decided {
-			request.Checks = append(request.Checks, forwardedCheck{check.Query, check.Quorum})
+			request.Checks = append(request.Checks, forwardedCheck{check.Query, check.Quorum, newRawValue(check.Progress)})
 		}
 	}
 	return request
 }
 
 func (r *ForwardRequest) newBatch() *protocol.CheckBatch {
-	batch := &protocol.CheckBatch{Caller: r.Caller.value, Stamp: r.Stamp.value, HasExceededBudget: r.HasExceededBudget}
+	batch := &protocol.CheckBatch{Caller: r.Caller.value, Stamp: r.Stamp.value, Wait: r.Wait.value, HasExceededBudget: r.HasExceededBudget}
 	for _, check := range r.Checks {
-		batch.Checks = append(batch.Checks, protocol.Check{Query: check.Query, Quorum: check.Quorum})
+		batch.Checks = append(batch.Checks, protocol.Check{Query: check.Query, Quorum: check.Quorum, Progress: check.Progress.value})
 	}
 	return batch
 }
 
 func listResults(batch *protocol.CheckBatch) (results []forwardedResult) {
 	for _, check := range batch.Checks {
-		decision := rawValue[model.Decision]{check.Decision}
-		results = append(results, forwardedResult{check.Decided, decision, check.Index, check.Interval, check.Err})
+		decision, progress := newRawValue(check.Decision), newRawValue(check.Progress)
+		results = append(results, forwardedResult{check.Decided, decision, check.Index, check.Interval, check.Err, progress})
 	}
 	return results
 }
@@ -80,17 +84,14 @@ func storeResults(batch *protocol.CheckBatch, response *ForwardResponse) {
 	results := response.Results
 	for position := range batch.Checks {
 		if check := &batch.Checks[position]; !check.Decided {
-			result := results[0]
+			result := &results[0]
 			results = results[1:]
-			if !result.Decided {
-				batch.HasExceededBudget = !response.IsWaiting
-				continue
-			}
-			*check = protocol.Check{
-				Query: check.Query, Decided: true, Decision: result.Decision.value, Index: result.Index, Interval: result.Interval, Err: result.Err,
-			}
+			check.Decided, check.Decision, check.Index, check.Interval = result.Decided, result.Decision.value, result.Index, result.Interval
+			check.Err, check.Progress = result.Err, result.Progress.value
 		}
 	}
+	batch.Wait = response.Wait.value
+	batch.HasExceededBudget = batch.HasExceededBudget || batch.Wait.IsExpensive()
 }
 
 // encodedCaller is encoded as protobuf, because gob omits an optional field whose value is zero.
@@ -105,6 +106,8 @@ func (c *encodedCaller) GobDecode(data []byte) error {
 
 // rawValue is encoded as its memory, which must hold no address. Both processes run the same executable.
 type rawValue[T any] struct{ value T }
+
+func newRawValue[T any](value T) rawValue[T] { return rawValue[T]{value} }
 
 func (v *rawValue[T]) getBytes() []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(v)), unsafe.Sizeof(*v))

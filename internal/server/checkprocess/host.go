@@ -3,29 +3,33 @@ package checkprocess
 import (
 	"context"
 	"log/slog"
+	"net"
 	"sync"
 	"sync/atomic"
 
 	"polaris.example/grantd/internal/base/sharedmemory"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
-	"polaris.example/grantd/internal/protocol"
+	"polaris.example/grantd/internal/protocol/check"
 	"polaris.example/grantd/internal/replica/witness"
-	"polaris.example/grantd/internal/server/check"
+	servercheck "polaris.example/grantd/internal/server/check"
 	"polaris.example/grantd/internal/server/metrics"
 	"polaris.example/grantd/internal/state/index"
 )
 
 // Host is the replica's side. It shares the replica's state, and supervises the child.
 type Host struct {
-	pageMemory *sharedmemory.Memory
-	page       *page
-	logger     *slog.Logger
+	pageMemory   *sharedmemory.Memory
+	page         *page
+	logger       *slog.Logger
+	requestRound func(round uint64)
 	// view is the one in page.
-	view atomic.Pointer[protocol.View]
+	view atomic.Pointer[check.View]
 	// state and failure are those in page. They belong to ShareView.
 	state   replicaState
 	failure *apierror.Error
+	// signals leads to the latest child. It is set before that child starts.
+	signals atomic.Pointer[net.UnixConn]
 
 	currentIndex atomic.Pointer[numberedIndex]
 	// indexChanges has capacity 1.
@@ -79,7 +83,7 @@ func (h *Host) NewIndex() *index.Index {
 }
 
 // ShareView makes view the one that every later check of the child uses. It never blocks. Only the Node's thread may call it.
-func (h *Host) ShareView(view *protocol.View, clocks witness.ClockMapping) {
+func (h *Host) ShareView(view *check.View, clocks witness.ClockMapping) {
 	shared, failure := view.Share()
 	if failure != nil && failure != h.failure {
 		h.failure = failure
@@ -87,13 +91,17 @@ func (h *Host) ShareView(view *protocol.View, clocks witness.ClockMapping) {
 	}
 	state := replicaState{view: shared, clocks: clocks, indexNumber: h.updateIndex(view)}
 	if state != h.state {
+		mayEndWaits := shared.GetWaitState() != h.state.view.GetWaitState()
 		h.state = state
 		h.page.state.Store(&h.state)
+		if mayEndWaits {
+			h.signalViewChange()
+		}
 	}
 	h.view.Store(view)
 }
 
-func (h *Host) updateIndex(view *protocol.View) (number uint64) {
+func (h *Host) updateIndex(view *check.View) (number uint64) {
 	var latest *index.Index
 	if machine := view.GetMachine(); machine != nil {
 		latest = machine.GetIndex()
@@ -110,27 +118,27 @@ func (h *Host) updateIndex(view *protocol.View) (number uint64) {
 	return previous.number + 1
 }
 
-// GetLeaseCheckCount returns the number of checks that all children have answered by themselves.
-func (h *Host) GetLeaseCheckCount() uint64 { return h.page.leaseCheckCount.Load() }
+// GetCheckCount returns the number of checks that all children have decided by themselves with a proof of kind.
+func (h *Host) GetCheckCount(kind check.ProofKind) uint64 { return h.page.checkCounts[kind].Load() }
 
 // hostService answers the calls of one child.
 type hostService struct {
 	ctx      context.Context
 	host     *Host
-	checks   *check.Pipeline
+	checks   *servercheck.Pipeline
 	requests *runningRequests
 }
 
-// DecideChecks leaves it to the child to count and to log them.
+// DecideChecks makes one attempt at the checks of request. The child waits for the undecided ones, and records all.
 func (s hostService) DecideChecks(request *ForwardRequest, response *ForwardResponse) error {
 	ctx, finish := s.requests.startRequest(s.ctx, request)
 	defer finish()
 	batch := request.newBatch()
-	isWaiting := s.checks.DecideForwardedChecks(ctx, batch)
+	s.checks.TryForwardedChecks(ctx, batch)
 	view := s.host.view.Load()
 	*response = ForwardResponse{
 		Results:             listResults(batch),
-		IsWaiting:           isWaiting,
+		Wait:                newRawValue(batch.Wait),
 		Rights:              view.GetCallerRights(batch.Caller),
 		IsCredentialRevoked: !view.GetSummary().Access.IsCredentialValid(batch.Caller, model.MinTime),
 	}

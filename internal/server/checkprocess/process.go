@@ -39,10 +39,11 @@ func OpenProcess(generation *hostclock.GenerationGuard) (*Process, error) {
 	passedFiles, passedFilesError := openConnection(openFile(passedFilesSocket))
 	hostCalls, hostCallsError := openConnection(openFile(hostCallsSocket))
 	childCalls, childCallsError := openConnection(openFile(childCallsSocket))
-	if err := errors.Join(passedFilesError, hostCallsError, childCallsError); err != nil {
+	signals, signalsError := openConnection(openFile(signalSocket))
+	if err := errors.Join(passedFilesError, hostCallsError, childCallsError, signalsError); err != nil {
 		return nil, err
 	}
-	backend := &Backend{page: getPage(memory), hostClock: hostclock.New(), generation: generation, host: rpc.NewClient(hostCalls)}
+	backend := newBackend(getPage(memory), generation, hostCalls, signals)
 	return &Process{Backend: backend, passedFiles: passedFiles.(*net.UnixConn), childCalls: childCalls}, nil
 }
 

@@ -2,13 +2,15 @@
 // and no Go scheduler with storage, queries and writes. journal/decisions/check-process.md has the reasons and the measurements.
 //
 // The Host, in the replica, passes the child each socket whose ClientHello offers the direct stream. The Backend, in
-// the child, reads the replica's view and check index from shared memory. It answers the checks that a lease covers,
-// and forwards all others to the Host. It never talks to another node, and has no state that must survive it.
+// the child, reads the replica's view and check index from shared memory. It decides checks under leases and
+// quorum rounds, and does all of their waiting. It forwards an attempt to the Host only if the check is expensive, or
+// the child lacks the caller's rights or the index. It never talks to another node, and has no state that must survive it.
 //
 // These rules keep its answers linearizable, and spec/checkprocess.pml shows that each is needed:
 //
 //   - The replica stores a view in the page before it sends any message that follows from it, such as a report or the return of a lease.
 //   - The child loads the view after it has read a check, and reads the clocks after that.
+//   - A check counts only a round that had not been sent as of the first view that the child loaded for it.
 //   - The child holds the replica's lifetime pipe, so the witness sends an exit notice only once both processes have ended.
 //   - A view names its index and its generation of the access policy. The child uses no other index and no other rights.
 //   - The replica forgets the readers of a child only after it has reaped that child.
@@ -27,7 +29,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/sharedmemory"
 	"polaris.example/grantd/internal/model/apierror"
-	"polaris.example/grantd/internal/protocol"
+	"polaris.example/grantd/internal/protocol/check"
 	"polaris.example/grantd/internal/replica/witness"
 )
 
@@ -39,6 +41,7 @@ const (
 	// hostCallsSocket carries the child's calls to a hostService, and childCallsSocket the replica's to a childService.
 	hostCallsSocket
 	childCallsSocket
+	signalSocket
 	// The lifetime pipe follows these. The child only keeps it open.
 	inheritedFileCount
 
@@ -61,8 +64,13 @@ type page struct {
 	state sharedmemory.Value[replicaState]
 	// failure is stored before a state whose view is not usable.
 	failure sharedmemory.Value[encodedError]
-	// leaseCheckCount is the only field that a child writes.
-	leaseCheckCount atomic.Uint64
+
+	// The child writes the remaining fields.
+	checkCounts check.Counts
+	// requestedRound is the highest round that a check has waited for.
+	requestedRound atomic.Uint64
+	// needsSignal asks for a signal at the next change of the check.WaitState. The replica clears it.
+	needsSignal atomic.Bool
 }
 
 const pageBytes = int64(unsafe.Sizeof(page{}))
@@ -72,7 +80,7 @@ func getPage(memory *sharedmemory.Memory) *page {
 }
 
 type replicaState struct {
-	view   protocol.SharedView
+	view   check.SharedView
 	clocks witness.ClockMapping
 	// indexNumber counts the indexes that the replica has had.
 	indexNumber uint64

@@ -13,6 +13,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol"
+	"polaris.example/grantd/internal/protocol/check"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/wire"
 )
@@ -33,19 +34,15 @@ func listAddressFields(path string, valueType reflect.Type) (paths []string) {
 
 func TestSharedTypesHoldNoAddress(t *testing.T) {
 	type shared struct {
-		page     page
-		stamp    clock.Stamp
-		decision model.Decision
+		Page     page
+		Stamp    clock.Stamp
+		Decision model.Decision
+		Wait     check.Wait
+		Progress check.Progress
 	}
 	// View.Share copies only an estimate whose error is nil.
-	expected := []string{".page.state.slots.view.estimate.err"}
-	if paths := listAddressFields(
-		"",
-		reflect.TypeOf(&shared{page{}, clock.Stamp{}, model.Decision{}}).Elem(),
-	); !slices.Equal(
-		paths,
-		expected,
-	) {
+	expected := []string{".Page.state.slots.view.estimate.err"}
+	if paths := listAddressFields("", reflect.TypeFor[shared]()); !slices.Equal(paths, expected) {
 		t.Errorf("the fields with an address are %q, expected %q", paths, expected)
 	}
 }
@@ -76,6 +73,7 @@ func TestForwardingKeepsTheStampAndEachResult(t *testing.T) {
 		{Query: model.Query{Resource: "b"}, Decided: true, Decision: model.Decision{Reason: pb.Reason_NO_GRANT}},
 		{Query: model.Query{Resource: "c"}, Decided: true, Err: apierror.New(apierror.NoQuorum, "no majority")},
 	}
+	expected[0].Quorum = true
 	// The last check holds a decision that is not released.
 	batch := &protocol.CheckBatch{Caller: &wire.Caller{Subject: "user:a", Groups: []string{"g"}}, Stamp: timebase.GetStamp()}
 	batch.Checks = []protocol.Check{{Query: expected[0].Query, Quorum: true}, expected[1], {Query: expected[2].Query, Decision: allow}}

@@ -11,9 +11,10 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"polaris.example/grantd/internal/base/wait"
+	"polaris.example/grantd/internal/protocol/check"
 	"polaris.example/grantd/internal/server/admission"
 	"polaris.example/grantd/internal/server/authn"
-	"polaris.example/grantd/internal/server/check"
+	servercheck "polaris.example/grantd/internal/server/check"
 	"polaris.example/grantd/internal/server/metrics"
 )
 
@@ -33,7 +34,7 @@ type RunOptions struct {
 	// LifetimePipe is witness.OpenLifetimePipe.
 	LifetimePipe *os.File
 	// Checks and Trust are those of the replica's server.
-	Checks *check.Pipeline
+	Checks *servercheck.Pipeline
 	Trust  *authn.TrustStore
 }
 
@@ -58,7 +59,7 @@ func (h *Host) Run(ctx context.Context, options RunOptions) {
 // reportActivity is check.Pipeline.ReportActivity for the checks of the children. It returns when ctx ends.
 func (h *Host) reportActivity(ctx context.Context, controller *admission.Controller) {
 	for reportedCount := uint64(0); wait.Sleep(ctx, activityInterval) == nil; {
-		if count := h.GetLeaseCheckCount(); count != reportedCount {
+		if count := h.GetCheckCount(check.Lease) + h.GetCheckCount(check.QuorumRound); count != reportedCount {
 			reportedCount = count
 			controller.ObserveChecks()
 		}

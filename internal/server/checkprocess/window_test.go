@@ -53,6 +53,7 @@ func forwardChecks(ctx context.Context, backend *Backend, subject string, count 
 	var endedCount atomic.Int32
 	for range count {
 		batch := &protocol.CheckBatch{Caller: &wire.Caller{Subject: subject}, Checks: make([]protocol.Check, 1)}
+		batch.Wait.RequireReplica()
 		backend.WaitForChecks(ctx, batch, func() { endedCount.Add(1) })
 	}
 	return func() bool { return int(endedCount.Load()) == count }

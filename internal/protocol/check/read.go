@@ -1,4 +1,4 @@
-package protocol
+package check
 
 import (
 	"polaris.example/grantd/internal/model"
@@ -19,8 +19,7 @@ type Read struct {
 	// Wait is what the read waits for until then.
 	Wait Wait
 
-	arrival  arrival
-	executed bool
+	isExecuted bool
 }
 
 // TryRead advances read and reports whether it is complete. If not, call it
@@ -28,34 +27,33 @@ type Read struct {
 // only after completion, because it can depend on entries that are not released.
 func (c *Checker) TryRead(read *Read) bool {
 	view := c.GetView()
-	read.arrival.observeView(view)
-	if view.refusal != nil {
-		read.Err = view.refusal
+	if view.Refusal != nil {
+		read.Err = view.Refusal
 		return true
 	}
-	if !read.executed {
-		now := c.environment.ReadClocks()
-		leased := !view.mayFreeze && view.clockFailure == nil && view.getLeaseRemaining(now) > 0
+	if wait := &read.Wait; !read.isExecuted {
+		wait.startAttempt(view)
+		wait.ignoresClock = true
+		now := c.readClocks()
 		// After a freeze, only evidence from a round after the arrival yields an interval that contains true time.
-		if !leased && view.getProvenRound() < read.arrival.firstRound {
-			read.Wait = Wait{round: read.arrival.firstRound, stateOnly: true}
+		if kind, _ := view.selectProofKind(wait.arrival, &clock.Stamp{}, now); kind == NoProof || kind == Lease && view.ClockFailure != nil {
+			wait.round = wait.arrival.firstRound
 			return false
 		}
-		read.executed, read.Wait = true, Wait{stateOnly: true}
-		read.Err = read.executeQuery(view, now)
+		read.isExecuted, read.Err = true, read.executeQuery(view, now)
 	}
-	return view.releasedIndex >= read.Wait.index
+	return view.ReleasedIndex >= read.Wait.index
 }
 
 func (r *Read) executeQuery(view *View, now clock.Reading) error {
-	reader, err := view.machine.NewReader()
+	reader, err := view.Machine.NewReader()
 	if err != nil {
 		return apierror.New(apierror.Recovering, "the state is being replaced: %v", err)
 	}
 	defer reader.Close()
 	summary := reader.GetSummary()
-	interval, failure := view.estimate.GetInterval(now, 0, summary.Floor)
-	if failure == nil && view.clockFailure == nil {
+	interval, failure := view.Estimate.GetInterval(now, 0, summary.Floor)
+	if failure == nil && view.ClockFailure == nil {
 		failure = summary.Access.Authenticate(r.Caller, interval)
 	} else {
 		interval = model.Interval{Earliest: summary.Floor, Latest: model.MaxTime}

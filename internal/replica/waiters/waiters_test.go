@@ -1,4 +1,4 @@
-package replica
+package waiters
 
 import (
 	"context"
@@ -15,7 +15,7 @@ func TestSharedTimerEndsEachWaitOnce(t *testing.T) {
 			elapsed time.Duration
 			failure *apierror.Error
 		}
-		var set waiterSet
+		var set Set
 		start, outcomes := time.Now(), make(chan outcome, 8)
 		startWait := func(ctx context.Context, timeout time.Duration) {
 			set.mutex.Lock()

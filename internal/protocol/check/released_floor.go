@@ -1,4 +1,4 @@
-package protocol
+package check
 
 import (
 	"polaris.example/grantd/internal/model"
@@ -16,18 +16,19 @@ type appliedFloor struct {
 	floor model.Time
 }
 
-// releasedFloor follows the floor as of the released index. The zero value is usable.
-type releasedFloor struct {
+// ReleasedFloor follows the floor as of the released index. The zero value is usable.
+type ReleasedFloor struct {
 	floor   model.Time
 	pending []appliedFloor
 }
 
-func (r *releasedFloor) observeApplied(index uint64, floor model.Time) {
+// ObserveApplied records the floor of the entry at index.
+func (r *ReleasedFloor) ObserveApplied(index uint64, floor model.Time) {
 	r.pending = append(r.pending[:min(len(r.pending), maxPendingFloorCount-1)], appliedFloor{index, floor})
 }
 
-// getMaxFinalExpiry returns the latest end of a grant or a membership that no entry after releasedIndex can renew.
-func (r *releasedFloor) getMaxFinalExpiry(releasedIndex uint64) model.Time {
+// GetMaxFinalExpiry returns the latest end of a grant or a membership that no entry after releasedIndex can renew.
+func (r *ReleasedFloor) GetMaxFinalExpiry(releasedIndex uint64) model.Time {
 	for ; len(r.pending) > 0 && r.pending[0].index <= releasedIndex; r.pending = r.pending[1:] {
 		r.floor = r.pending[0].floor
 	}

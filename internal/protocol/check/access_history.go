@@ -1,4 +1,4 @@
-package protocol
+package check
 
 import (
 	"polaris.example/grantd/internal/model"
@@ -7,45 +7,45 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
-// accessVersion is an immutable list, newest first, of the versions of access.Policy from the
+// AccessHistory is an immutable list, newest first, of the versions of access.Policy from the
 // released index on. A suspension or a role changes what a caller is answered, so
 // it must stay invisible until its release, as a revocation does.
-type accessVersion struct {
+type AccessHistory struct {
 	// access is nil for the versions that this replica did not observe.
 	access     *access.Policy
 	firstIndex uint64
 	// previous is nil only if firstIndex is released.
-	previous *accessVersion
+	previous *AccessHistory
 }
 
-// addSummary returns the list after the state has gone from the index appliedIndex to summary. v may be nil.
-func (v *accessVersion) addSummary(appliedIndex uint64, summary *tables.Summary) *accessVersion {
+// AddSummary returns the list after the state has gone from the index appliedIndex to summary. v may be nil.
+func (v *AccessHistory) AddSummary(appliedIndex uint64, summary *tables.Summary) *AccessHistory {
 	switch {
 	case v == nil:
-		v = &accessVersion{}
+		v = &AccessHistory{}
 	case v.access == summary.Access:
 		return v
 	case v.firstIndex != summary.PreviousAccessChangedIndex:
-		v = &accessVersion{firstIndex: appliedIndex + 1, previous: v}
+		v = &AccessHistory{firstIndex: appliedIndex + 1, previous: v}
 	}
-	return &accessVersion{access: summary.Access, firstIndex: summary.AccessChangedIndex, previous: v}
+	return &AccessHistory{access: summary.Access, firstIndex: summary.AccessChangedIndex, previous: v}
 }
 
-// dropReleased returns the list without the versions that were replaced at or before releasedIndex.
-func (v *accessVersion) dropReleased(releasedIndex uint64) *accessVersion {
-	var previous *accessVersion
+// DropReleased returns the list without the versions that were replaced at or before releasedIndex.
+func (v *AccessHistory) DropReleased(releasedIndex uint64) *AccessHistory {
+	var previous *AccessHistory
 	if v.firstIndex > releasedIndex {
-		previous = v.previous.dropReleased(releasedIndex)
+		previous = v.previous.DropReleased(releasedIndex)
 	}
 	if previous == v.previous {
 		return v
 	}
-	return &accessVersion{access: v.access, firstIndex: v.firstIndex, previous: previous}
+	return &AccessHistory{access: v.access, firstIndex: v.firstIndex, previous: previous}
 }
 
 // findAccess returns the Access at readIndex if every version from the released one on treats
 // caller alike. Otherwise it returns the index whose release the caller's checks must wait for.
-func (v *accessVersion) findAccess(caller *wire.Caller, readIndex uint64) (access *access.Policy, waitIndex uint64) {
+func (v *AccessHistory) findAccess(caller *wire.Caller, readIndex uint64) (access *access.Policy, waitIndex uint64) {
 	for ; v.firstIndex > readIndex; v = v.previous {
 		waitIndex = v.firstIndex
 	}

@@ -1,0 +1,158 @@
+// Package waiters holds the checks and reads that wait for a later View. The replica and its check process each have one Set.
+package waiters
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/protocol/check"
+)
+
+// Timeout bounds the waits of one check or read. It covers an election followed by the expiry of a dead holder's leases.
+const Timeout = 3 * time.Second
+
+// cancellationInterval is the longest that a wait outlasts the cancellation of its context.
+const cancellationInterval = 50 * time.Millisecond
+
+var (
+	errWaitTimeout  = apierror.New(apierror.NoQuorum, "a majority of voters did not confirm or release the state in time")
+	errWaitCanceled = &apierror.Error{Code: codes.Canceled, Reason: apierror.Unreachable, Message: "the call was canceled while it waited"}
+)
+
+// Set holds the waiting calls of one process. It notifies each only when its own Wait is over, and is safe for concurrent use.
+//
+// Under may-freeze every check waits here, so the waits share one timer and register with no context.
+type Set struct {
+	getState     func() check.WaitState
+	requestRound func(round uint64)
+
+	mutex   sync.Mutex
+	waiters []*waiter
+	// If isCompared, no wait is over in comparedState.
+	comparedState check.WaitState
+	isCompared    bool
+	// timer calls endExpiredWaits at timerDeadline, unless that is zero.
+	timer         *time.Timer
+	timerDeadline time.Time
+}
+
+type waiter struct {
+	ctx      context.Context
+	wait     check.Wait
+	deadline time.Time
+	onEnd    func(*apierror.Error)
+}
+
+// NewSet returns an empty Set. getState reads the latest View, and requestRound asks the replica for a round. Neither may block.
+func NewSet(getState func() check.WaitState, requestRound func(round uint64)) *Set {
+	return &Set{getState: getState, requestRound: requestRound}
+}
+
+// WaitForChecks calls resume once batch.Wait is over, or once it has failed the batch. All waits of a batch share one Timeout.
+func (s *Set) WaitForChecks(ctx context.Context, batch *check.Batch, resume func()) {
+	if batch.WaitDeadline.IsZero() {
+		batch.WaitDeadline = time.Now().Add(Timeout)
+	}
+	s.AddWait(ctx, batch.Wait, batch.WaitDeadline, func(failure *apierror.Error) {
+		if failure != nil {
+			batch.Fail(failure)
+		}
+		resume()
+	})
+}
+
+// AddWait calls onEnd once, with nil if wait is over before deadline and the end of ctx. onEnd must not block.
+func (s *Set) AddWait(ctx context.Context, wait check.Wait, deadline time.Time, onEnd func(*apierror.Error)) {
+	if callDeadline, hasDeadline := ctx.Deadline(); hasDeadline && callDeadline.Before(deadline) {
+		deadline = callDeadline
+	}
+	s.mutex.Lock()
+	state := s.getState()
+	isOver := wait.IsOver(state)
+	if !isOver {
+		s.isCompared = s.isCompared && state == s.comparedState
+		s.appendWaiter(&waiter{ctx: ctx, wait: wait, deadline: deadline, onEnd: onEnd})
+	}
+	s.mutex.Unlock()
+	if isOver {
+		onEnd(nil)
+	} else {
+		s.requestRound(wait.GetRound())
+	}
+}
+
+// appendWaiter needs the mutex.
+func (s *Set) appendWaiter(w *waiter) {
+	s.waiters = append(s.waiters, w)
+	s.advanceTimer(w.deadline)
+}
+
+// advanceTimer makes the timer fire by deadline, and within cancellationInterval. It needs the mutex.
+func (s *Set) advanceTimer(deadline time.Time) {
+	if !s.timerDeadline.IsZero() && !deadline.Before(s.timerDeadline) {
+		return
+	}
+	now := time.Now()
+	delay := min(deadline.Sub(now), cancellationInterval)
+	s.timerDeadline = now.Add(delay)
+	if s.timer == nil {
+		s.timer = time.AfterFunc(delay, s.endExpiredWaits)
+	} else {
+		s.timer.Reset(delay)
+	}
+}
+
+// endExpiredWaits fails the waits that are canceled or past their deadline.
+func (s *Set) endExpiredWaits() {
+	now := time.Now()
+	s.mutex.Lock()
+	expired := s.takeWaiters(func(w *waiter) bool { return !now.Before(w.deadline) || w.ctx.Err() != nil })
+	s.timerDeadline = time.Time{}
+	for _, w := range s.waiters {
+		s.advanceTimer(w.deadline)
+	}
+	s.mutex.Unlock()
+	for _, w := range expired {
+		if errors.Is(w.ctx.Err(), context.Canceled) {
+			w.onEnd(errWaitCanceled)
+		} else {
+			w.onEnd(errWaitTimeout)
+		}
+	}
+}
+
+// EndFinishedWaits ends the waits that are over. It must follow each change of the result of getState.
+func (s *Set) EndFinishedWaits() {
+	for _, w := range s.takeFinishedWaiters() {
+		w.onEnd(nil)
+	}
+}
+
+func (s *Set) takeFinishedWaiters() []*waiter {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	state := s.getState()
+	if s.isCompared && state == s.comparedState {
+		return nil
+	}
+	s.comparedState, s.isCompared = state, true
+	return s.takeWaiters(func(w *waiter) bool { return w.wait.IsOver(state) })
+}
+
+// takeWaiters needs the mutex.
+func (s *Set) takeWaiters(isTaken func(*waiter) bool) (taken []*waiter) {
+	s.waiters = slices.DeleteFunc(s.waiters, func(w *waiter) bool {
+		if !isTaken(w) {
+			return false
+		}
+		taken = append(taken, w)
+		return true
+	})
+	return taken
+}
