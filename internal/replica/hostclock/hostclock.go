@@ -55,11 +55,11 @@ func New() *Clock {
 	return result
 }
 
-// ReadClocks returns CLOCK_BOOTTIME as distorted by the fault, and the real CLOCK_MONOTONIC.
-func (c *Clock) ReadClocks() (bootTime, monotonic time.Duration) {
+// ReadClocks returns CLOCK_BOOTTIME as distorted by the fault, and the real CLOCK_MONOTONIC_RAW.
+func (c *Clock) ReadClocks() (bootTime, rawTime time.Duration) {
 	current := c.view.Load()
 	realBootTime, monotonic := c.readRealClocks()
-	return current.bootTime.GetValue(realBootTime) + current.offset, monotonic
+	return current.bootTime.GetValue(realBootTime) + current.offset, kernelRawClock.getRawTime(monotonic)
 }
 
 func (c *Clock) readRealClocks() (bootTime, monotonic time.Duration) {

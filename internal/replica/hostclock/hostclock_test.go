@@ -98,3 +98,37 @@ func BenchmarkBootTimeSystemCall(b *testing.B) {
 		readKernelClock(unix.CLOCK_BOOTTIME)
 	}
 }
+
+func TestRawTimeMatchesKernel(t *testing.T) {
+	host := New()
+	for range 1000 {
+		before := readKernelClock(unix.CLOCK_MONOTONIC_RAW)
+		_, rawTime := host.ReadClocks()
+		after := readKernelClock(unix.CLOCK_MONOTONIC_RAW)
+		if rawTime < before-cacheTolerance || rawTime > after+cacheTolerance {
+			t.Fatalf("raw time = %v between kernel values %v and %v", rawTime, before, after)
+		}
+	}
+}
+
+func TestRawTimeIgnoresSlewsAndPreemptedMeasurements(t *testing.T) {
+	for _, slewRate := range []float64{-0.1, 0, 0.1} {
+		var trueTime, monotonic time.Duration
+		callCount := 0
+		reader := rawClockReader{measureOffset: func() (offset, maxError time.Duration) {
+			if callCount++; callCount%3 == 0 {
+				return trueTime - monotonic + time.Second, time.Second
+			}
+			return trueTime - monotonic, time.Microsecond
+		}}
+		for ; trueTime < time.Second; trueTime += 10 * time.Microsecond {
+			monotonic = time.Hour + time.Duration(float64(trueTime)*(1+slewRate))
+			if actual := reader.getRawTime(monotonic); (actual - trueTime).Abs() > cacheTolerance {
+				t.Fatalf("getRawTime = %v at slew rate %v, expected %v", actual, slewRate, trueTime)
+			}
+		}
+		if callCount > 2000 {
+			t.Errorf("100,000 readings at slew rate %v took %d measurements, expected at most 2000", slewRate, callCount)
+		}
+	}
+}

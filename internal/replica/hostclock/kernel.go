@@ -34,8 +34,8 @@ func calibrateMonotonic() (bestTime time.Time, bestMonotonic time.Duration) {
 
 func toMonotonic(instant time.Time) time.Duration { return originMonotonic + instant.Sub(originTime) }
 
-// GetMonotonic returns the real CLOCK_MONOTONIC without a system call.
-func GetMonotonic() time.Duration { return originMonotonic + time.Since(originTime) }
+// getMonotonic returns the real CLOCK_MONOTONIC without a system call.
+func getMonotonic() time.Duration { return originMonotonic + time.Since(originTime) }
 
 func readKernelClock(clockID int32) time.Duration {
 	var value unix.Timespec
@@ -47,7 +47,7 @@ func readKernelClock(clockID int32) time.Duration {
 
 // readKernelBootTime returns CLOCK_BOOTTIME, and CLOCK_MONOTONIC read after it.
 func readKernelBootTime() (bootTime, monotonic time.Duration) {
-	return readKernelClock(unix.CLOCK_BOOTTIME), GetMonotonic()
+	return readKernelClock(unix.CLOCK_BOOTTIME), getMonotonic()
 }
 
 // bootTimeReader computes CLOCK_BOOTTIME, which Go can read only by a system call, as

@@ -39,11 +39,11 @@ type counterView struct {
 	runTimeOffset time.Duration
 }
 
-func (v *counterView) getValue(monotonic time.Duration) time.Duration {
+func (v *counterView) getValue(rawTime time.Duration) time.Duration {
 	if v.page == nil {
-		return v.holdover.GetValue(monotonic)
+		return v.holdover.GetValue(rawTime)
 	}
-	return v.offset + v.page.readCounter(monotonic)
+	return v.offset + v.page.readCounter(rawTime)
 }
 
 // Client is a replica's connection to its witness. It is safe for concurrent use, except
@@ -73,17 +73,17 @@ type Client struct {
 // NewClient returns a Client that is not attached. generation may be nil.
 func NewClient(socketPath string, host *hostclock.Clock, generation *hostclock.GenerationGuard, logger *slog.Logger) *Client {
 	result := &Client{socketPath: socketPath, host: host, generation: generation, logger: cmp.Or(logger, slog.Default())}
-	result.counter.Store(&counterView{holdover: NewHoldoverCounter(0, hostclock.GetMonotonic())})
+	result.counter.Store(&counterView{holdover: NewHoldoverCounter(0, hostclock.GetRawTime())})
 	return result
 }
 
 // ReadClocks reads both timebases. It takes no lock and does not allocate.
 func (c *Client) ReadClocks() clock.Reading {
 	counter := c.counter.Load()
-	bootTime, monotonic := c.host.ReadClocks()
+	bootTime, rawTime := c.host.ReadClocks()
 	// Every answer to a check or a read depends on a reading that follows its arrival.
 	c.CheckGeneration()
-	return clock.Reading{Host: bootTime, Counter: counter.getValue(monotonic)}
+	return clock.Reading{Host: bootTime, Counter: counter.getValue(rawTime)}
 }
 
 // GetBoot returns the boot of the witness whose page is attached.
@@ -209,10 +209,10 @@ func (c *Client) attachPage(witness *connection) (uint64, error) {
 
 // switchCounter continues the counter on next, or in holdover if next is nil. It requires c.mutex.
 func (c *Client) switchCounter(next *page) {
-	monotonic := hostclock.GetMonotonic()
-	value := c.counter.Load().getValue(monotonic)
-	view := &counterView{page: next, holdover: NewHoldoverCounter(value, monotonic)}
-	view.offset = value - view.getValue(monotonic)
+	rawTime := hostclock.GetRawTime()
+	value := c.counter.Load().getValue(rawTime)
+	view := &counterView{page: next, holdover: NewHoldoverCounter(value, rawTime)}
+	view.offset = value - view.getValue(rawTime)
 	view.runTimeOffset = c.GetRunTime() - view.getRunTime()
 	c.counter.Store(view)
 	if next != nil {

@@ -22,6 +22,6 @@ func (c *Client) GetClockMapping() ClockMapping {
 
 // ReadClocks is Client.ReadClocks, without the check of the VM generation. kernel must have no fault.
 func (m *ClockMapping) ReadClocks(kernel *hostclock.Clock) clock.Reading {
-	bootTime, monotonic := kernel.ReadClocks()
-	return clock.Reading{Host: m.host.GetValue(bootTime), Counter: m.counter.GetValue(monotonic)}
+	bootTime, rawTime := kernel.ReadClocks()
+	return clock.Reading{Host: m.host.GetValue(bootTime), Counter: m.counter.GetValue(rawTime)}
 }

@@ -35,11 +35,11 @@ func NewCounterReader(socketPath string, host *hostclock.Clock) *CounterReader {
 // jumps with each boot of one. Both show as a disagreement between the timebases.
 func (r *CounterReader) ReadClocks() clock.Reading {
 	attached := r.page.Load()
-	bootTime, monotonic := r.host.ReadClocks()
+	bootTime, rawTime := r.host.ReadClocks()
 	if attached == nil {
 		return clock.Reading{Host: bootTime}
 	}
-	return clock.Reading{Host: bootTime, Counter: attached.readCounter(monotonic)}
+	return clock.Reading{Host: bootTime, Counter: attached.readCounter(rawTime)}
 }
 
 // Attach maps the witness's page. The caller must then call waitForExit, which detaches it when the witness exits or ctx ends.

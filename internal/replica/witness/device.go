@@ -18,7 +18,7 @@ type DeviceConfig struct {
 }
 
 // Device produces observations and applies faults to them. It is pure: each method takes
-// the real monotonic time. It is not safe for concurrent use.
+// rawTime, the real CLOCK_MONOTONIC_RAW. It is not safe for concurrent use.
 type Device struct {
 	config DeviceConfig
 	fault  Fault
@@ -28,24 +28,24 @@ type Device struct {
 	last *wire.Observation
 }
 
-// NewDevice returns a healthy Device whose counter is 0 at monotonic.
-func NewDevice(config DeviceConfig, monotonic time.Duration) *Device {
-	return &Device{config: config, counter: clock.LinearClock{BaseReference: monotonic, Rate: 1}}
+// NewDevice returns a healthy Device whose counter is 0 at rawTime.
+func NewDevice(config DeviceConfig, rawTime time.Duration) *Device {
+	return &Device{config: config, counter: clock.LinearClock{BaseReference: rawTime, Rate: 1}}
 }
 
 // SetFault replaces the fault, which must pass Validate. The counter continues without a
 // step, and the signed time loses any error from the previous fault.
-func (d *Device) SetFault(fault Fault, monotonic time.Duration) {
+func (d *Device) SetFault(fault Fault, rawTime time.Duration) {
 	d.fault = fault
-	d.counter = d.counter.ChangeRate(monotonic, fault.getRate())
+	d.counter = d.counter.ChangeRate(rawTime, fault.getRate())
 }
 
-// GetCounter returns the counter as a function of the monotonic time, valid until the next SetFault.
+// GetCounter returns the counter as a function of rawTime, valid until the next SetFault.
 func (d *Device) GetCounter() clock.LinearClock { return d.counter }
 
-// Observe answers nonce. trueTime is the time source's interval at monotonic, read after
+// Observe answers nonce. trueTime is the time source's interval at rawTime, read after
 // nonce arrived. The result is nil in ModeSilent, and must not be modified.
-func (d *Device) Observe(nonce []byte, monotonic time.Duration, trueTime model.Interval) *wire.Observation {
+func (d *Device) Observe(nonce []byte, rawTime time.Duration, trueTime model.Interval) *wire.Observation {
 	switch {
 	case d.fault.Mode == ModeSilent:
 		return nil
@@ -54,7 +54,7 @@ func (d *Device) Observe(nonce []byte, monotonic time.Duration, trueTime model.I
 	case d.fault.Mode == ModeReplay:
 		nonce = nil // With nothing to repeat, answer a nonce that was never sent.
 	}
-	drift := d.counter.GetDrift(monotonic)
+	drift := d.counter.GetDrift(rawTime)
 	observation := &wire.Observation{
 		ClusterId:         d.config.ClusterID,
 		Node:              d.config.Node,
@@ -63,7 +63,7 @@ func (d *Device) Observe(nonce []byte, monotonic time.Duration, trueTime model.I
 		Nonce:             nonce,
 		EarliestUnixNanos: int64(trueTime.Earliest.Add(d.fault.Offset - d.fault.Uncertainty).Add(drift)),
 		LatestUnixNanos:   int64(trueTime.Latest.Add(d.fault.Offset + d.fault.Uncertainty).Add(drift)),
-		CounterNanos:      int64(d.counter.GetValue(monotonic)),
+		CounterNanos:      int64(d.counter.GetValue(rawTime)),
 	}
 	if d.fault.Mode == ModeWrongBoot {
 		observation.BootId = ^d.config.BootID

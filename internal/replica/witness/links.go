@@ -53,13 +53,13 @@ func (c *Client) ReadLinks() continuity.SavedState {
 	if slot.length == 0 || c.page.layout.timeBounds[0].Load() != 0 {
 		return continuity.SavedState{}
 	}
-	bootTime, monotonic := c.host.ReadClocks()
+	bootTime, rawTime := c.host.ReadClocks()
 	return continuity.SavedState{
 		Data: slices.Clone(slot.data[:min(slot.length, continuity.MaxStateSize)]),
 		Age: continuity.Sample{
 			Reading: clock.Reading{
 				Host:    model.SubtractSaturating(bootTime, slot.host),
-				Counter: c.page.readCounter(monotonic) - slot.counter,
+				Counter: c.page.readCounter(rawTime) - slot.counter,
 			},
 			WitnessRunTime: c.page.readRunTime() - slot.witnessRunTime,
 		},

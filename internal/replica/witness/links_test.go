@@ -48,8 +48,8 @@ func TestLinksOutliveAClientAndAWitness(t *testing.T) {
 func TestRunTimeOmitsAStalledOrDeadWitness(t *testing.T) {
 	const stall = time.Minute
 	stalled := &page{layout: &pageLayout{}}
-	for _, monotonic := range []time.Duration{time.Second, 2 * time.Second, 2*time.Second + stall, 3*time.Second + stall} {
-		stalled.writeHeartbeat(monotonic)
+	for _, rawTime := range []time.Duration{time.Second, 2 * time.Second, 2*time.Second + stall, 3*time.Second + stall} {
+		stalled.writeHeartbeat(rawTime)
 	}
 	if runTime := stalled.readRunTime(); runTime != 3*time.Second {
 		t.Errorf("the run time is %v after a stall, expected 3s", runTime)

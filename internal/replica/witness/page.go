@@ -48,7 +48,7 @@ type pageLayout struct {
 	// Only a replica of the second release writes nonzero values here, so they show that links is out of date.
 	timeBounds [2]atomic.Int64
 
-	// Written by the witness, in nanoseconds of the monotonic clock.
+	// Written by the witness, in nanoseconds of CLOCK_MONOTONIC_RAW.
 	heartbeatAt, totalStall atomic.Int64
 
 	// Read and written by the owner of the lock.
@@ -125,9 +125,9 @@ func (p *page) writeCounter(counter clock.LinearClock) {
 	runtime.KeepAlive(p)
 }
 
-// readCounter returns the counter at monotonic.
-func (p *page) readCounter(monotonic time.Duration) time.Duration {
-	return p.readCounterClock().GetValue(monotonic)
+// readCounter returns the counter at rawTime.
+func (p *page) readCounter(rawTime time.Duration) time.Duration {
+	return p.readCounterClock().GetValue(rawTime)
 }
 
 func (p *page) readCounterClock() (counter clock.LinearClock) {

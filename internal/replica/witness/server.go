@@ -84,7 +84,7 @@ func Run(ctx context.Context, options Options) error {
 	context.AfterFunc(serveContext, func() { listener.Close() })
 	defer listener.Close()
 	// No client may see the page without a heartbeat.
-	witness.page.writeHeartbeat(hostclock.GetMonotonic())
+	witness.page.writeHeartbeat(hostclock.GetRawTime())
 	go witness.page.runHeartbeat(serveContext)
 	for {
 		socket, err := listener.AcceptUnix()
@@ -130,7 +130,7 @@ func newServer(options Options) (*server, error) {
 			Node:      options.Node,
 			BootID:    bootID,
 			Sign:      func(message []byte) []byte { return ed25519.Sign(options.Key, message) },
-		}, hostclock.GetMonotonic()),
+		}, hostclock.GetRawTime()),
 	}
 	result.setFault(fault)
 	return result, nil
@@ -254,7 +254,7 @@ func (s *server) observeTime(nonce []byte) (*wire.Observation, error) {
 	if s.isSourceFailing {
 		return nil, nil
 	}
-	return s.device.Observe(nonce, hostclock.GetMonotonic(), trueTime), nil
+	return s.device.Observe(nonce, hostclock.GetRawTime(), trueTime), nil
 }
 
 func (s *server) injectFault(encoded []byte) error {
@@ -273,6 +273,6 @@ func (s *server) injectFault(encoded []byte) error {
 func (s *server) setFault(fault Fault) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.device.SetFault(fault, hostclock.GetMonotonic())
+	s.device.SetFault(fault, hostclock.GetRawTime())
 	s.page.writeCounter(s.device.GetCounter())
 }

@@ -25,6 +25,10 @@ const (
 	kernelErrorMargin = time.Millisecond
 	// maxErrorGrowth is what the kernel adds to maxerror each second, in microseconds.
 	maxErrorGrowth = 500
+	// maxPreciseError is the highest esterror, in microseconds, of a chrony whose next bound may be below 1 µs.
+	maxPreciseError = 10
+	// maxPreciseUpdateInterval is in seconds. chrony's default for a reference clock is 16, and systemd-timesyncd's least is 32.
+	maxPreciseUpdateInterval = 20
 )
 
 var (
@@ -53,13 +57,16 @@ func readSimulatedTime() (model.Interval, error) {
 
 // kernelSource signs only under a daemon that reports an error bound. It is not safe for concurrent use.
 //
-// systemd-timesyncd and phc2sys write maxerror = 0 whatever their error is, after which the
-// value is always a multiple of maxErrorGrowth. A measured bound rarely is one.
+// systemd-timesyncd and phc2sys write maxerror = 0 whatever their error is, after which the value is always a
+// multiple of maxErrorGrowth. A measured bound rarely is one, except that chrony truncates a bound below 1 µs to 0.
+// isPreciseChrony tells that case from the two other daemons.
 type kernelSource struct {
 	// hasErrorBound is true if maxerror was measured, and cannot have been reset since.
 	hasErrorBound bool
-	// lastSecond is the kernel's time at the previous reading.
-	lastSecond int64
+	// lastSecond and lastMaxError are the kernel's time and maxerror at the previous reading.
+	lastSecond, lastMaxError int64
+	// wasPrecise is the result of isPreciseChrony for the previous reading.
+	wasPrecise bool
 }
 
 func (s *kernelSource) readTime() (model.Interval, error) {
@@ -74,14 +81,25 @@ func (s *kernelSource) readTime() (model.Interval, error) {
 func (s *kernelSource) observeTimex(state int, timex *unix.Timex) (model.Interval, error) {
 	second, _ := timex.Time.Unix()
 	elapsedSeconds, maxError := second-s.lastSecond, int64(timex.Maxerror) //nolint:unconvert // It is an int32 on 32-bit platforms.
-	s.lastSecond = second
 	interval, err := convertTimex(state, timex)
 	mayBeReset := elapsedSeconds < 0 || maxError <= elapsedSeconds*maxErrorGrowth
-	s.hasErrorBound = err == nil && (maxError%maxErrorGrowth != 0 || s.hasErrorBound && !mayBeReset)
+	wasReset := elapsedSeconds >= 0 && elapsedSeconds <= 1 && maxError < s.lastMaxError+elapsedSeconds*maxErrorGrowth
+	// systemd-timesyncd looks like a precise chrony from a step of the clock until its next poll, so an update must lie
+	// between two such readings. That daemon polls less often than maxPreciseUpdateInterval.
+	isPrecise := err == nil && isPreciseChrony(timex)
+	isMeasured := maxError%maxErrorGrowth != 0 || isPrecise && s.wasPrecise && (wasReset || s.hasErrorBound)
+	s.hasErrorBound = err == nil && (isMeasured || s.hasErrorBound && !mayBeReset)
+	s.lastSecond, s.lastMaxError, s.wasPrecise = second, maxError, isPrecise
 	if err == nil && !s.hasErrorBound {
 		return model.Interval{}, errNoErrorBound
 	}
 	return interval, err
+}
+
+// isPreciseChrony reports whether timex is what chrony leaves with a precise reference clock. systemd-timesyncd
+// sets STA_PLL whenever it slews, and phc2sys leaves esterror at the kernel's initial 16 s.
+func isPreciseChrony(timex *unix.Timex) bool {
+	return timex.Status&unix.STA_PLL == 0 && timex.Esterror <= maxPreciseError && timex.Maxerror <= maxPreciseUpdateInterval*maxErrorGrowth
 }
 
 func convertTimex(state int, timex *unix.Timex) (model.Interval, error) {

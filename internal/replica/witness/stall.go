@@ -16,7 +16,7 @@ const heartbeatInterval = 250 * time.Millisecond
 // advance the clocks when they resume a memory image, and only such a stall then shows the gap.
 func (p *page) runHeartbeat(ctx context.Context) {
 	for {
-		p.writeHeartbeat(hostclock.GetMonotonic())
+		p.writeHeartbeat(hostclock.GetRawTime())
 		if wait.Sleep(ctx, heartbeatInterval) != nil {
 			return
 		}
@@ -25,12 +25,12 @@ func (p *page) runHeartbeat(ctx context.Context) {
 
 // writeHeartbeat adds a stall longer than continuity.MaxGap to the total. It stores
 // the total first, so that a concurrent reader never takes a stall for run time.
-func (p *page) writeHeartbeat(monotonic time.Duration) {
+func (p *page) writeHeartbeat(rawTime time.Duration) {
 	previous := time.Duration(p.layout.heartbeatAt.Load())
-	if previous != 0 && monotonic-previous > continuity.MaxGap {
-		p.layout.totalStall.Add(int64(monotonic - previous))
+	if previous != 0 && rawTime-previous > continuity.MaxGap {
+		p.layout.totalStall.Add(int64(rawTime - previous))
 	}
-	p.layout.heartbeatAt.Store(int64(monotonic))
+	p.layout.heartbeatAt.Store(int64(rawTime))
 	runtime.KeepAlive(p)
 }
 
