@@ -15,3 +15,11 @@ still need it: they look like a suspension during which the two other machines r
 
 **Review.** An independent model tester of this fix found that a step of 3.5 s now stopped service for 30 s instead of 1.5 s. The wait applies only to a step over 5 s,
 which would end the trust (`TestSmallHostClockStepStopsServiceOnlyBrieflyWhileASiteIsDown`).
+
+## A step back, and a restart during the step
+
+An independent model tester found two gaps. The return of a clock that had first stepped *back* counted as a new step ahead, and a restart counted a pending step for good.
+
+The timer now remembers a step back and discounts its return. That could hide a suspension, so it is forgotten 2 s after three other voters run, who can refute the return themselves.
+A fixed lifetime of 30 s was the first idea, but it only moves the outage to longer steps. Both values are saved in the witness's page. The first version failed if the clock returned while the replica
+was down for 8 s: the host timebase then showed no progress, and the peers took that for missed time. `TestEveryBriefHostClockStepCostsNoTrustWhileASiteIsDown` has the cases, with two mutants.

@@ -239,6 +239,18 @@ var clockStepMutants = []mutant{
 		expectedFailure: `behind true time`,
 	},
 	{
+		name:            "the return of a host clock is a step ahead",
+		edits:           []edit{{"protocol/continuity/host_step.go", "min(t.stepBack, ", "min(0, "}},
+		scenario:        "TestEveryBriefHostClockStepCostsNoTrustWhileASiteIsDown",
+		expectedFailure: `NO_QUORUM`,
+	},
+	{
+		name:            "a restart counts a pending step of the host clock",
+		edits:           []edit{{"protocol/continuity/saved.go", "t.hasInheritedHostStep = true", ""}},
+		scenario:        "TestEveryBriefHostClockStepCostsNoTrustWhileASiteIsDown",
+		expectedFailure: `NO_QUORUM`,
+	},
+	{
 		name:            "the drift bound ends the refusal of a step",
 		edits:           []edit{{stepFile, "case !r.isActive,", "case true,"}},
 		scenario:        "TestRefusalOfAStepLastsUntilItIsUndone",

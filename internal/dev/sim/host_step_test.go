@@ -96,3 +96,39 @@ func TestSmallHostClockStepStopsServiceOnlyBrieflyWhileASiteIsDown(t *testing.T)
 	s.runFor(failoverTimeout)
 	s.verifyService(s.getMachines("b1", "b2", "c1"))
 }
+
+func TestEveryBriefHostClockStepCostsNoTrustWhileASiteIsDown(t *testing.T) {
+	for _, test := range []struct {
+		step, duration, downtime time.Duration
+		isRestarted, mayFreeze   bool
+	}{
+		{step: -10 * time.Second, duration: 2 * time.Second},
+		{step: -time.Hour, duration: 35 * time.Second, mayFreeze: true},
+		{step: -10 * time.Second, duration: 2 * time.Second, isRestarted: true},
+		{step: 10 * time.Second, duration: 2 * time.Second, isRestarted: true},
+		{step: time.Hour, duration: 2 * time.Second, isRestarted: true, mayFreeze: true},
+		{step: 10 * time.Second, duration: 2 * time.Second, downtime: 8 * time.Second},
+	} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			s := newScenario(t, Options{Seed: 1, MayFreeze: test.mayFreeze, MayRestoreSnapshots: true})
+			c1 := s.getMachine("c1")
+			s.stopVoters("a1", "a2")
+			c1.hostClock.BaseValue += test.step
+			s.runFor(test.duration)
+			if test.isRestarted {
+				restartReplicas([]*machine{c1})
+				s.runFor(test.duration)
+			}
+			if test.downtime > 0 {
+				c1.killProcess()
+				s.runFor(test.downtime)
+			}
+			c1.hostClock.BaseValue -= test.step
+			if test.downtime > 0 {
+				c1.startProcess()
+			}
+			s.runFor(failoverTimeout)
+			s.verifyService(s.getMachines("b1", "b2", "c1"))
+		})
+	}
+}

@@ -8,7 +8,7 @@ import (
 
 // A step of the host clock looks like a suspension that the counter has missed. The node ignores its peers while it
 // compares their timebases. If those refute the step, or the clock steps back, it is discarded.
-// Otherwise it counts as a silence of every peer.
+// Otherwise it counts as a silence of every peer. A step that undoes an earlier step back is discarded at once.
 
 const (
 	// maxHostStep is the part of a step that counts at once. A voter refutes the rest by having measured less.
@@ -17,6 +17,8 @@ const (
 	hostStepTimeout = 1000 / clock.MillisecondsPerTick
 	// hostReturnTimeout replaces it while too few voters run to refute the step, or to restore the trust that counting it would end.
 	hostReturnTimeout = 30_000 / clock.MillisecondsPerTick
+	// stepBackTimeout exceeds minPause, so that a site that fails together with a step back is noticed first.
+	stepBackTimeout = 2000 / clock.MillisecondsPerTick
 )
 
 // peerReading is the timebases in a heartbeat, and its counter.
@@ -27,13 +29,22 @@ type peerReading struct {
 	hasUnexplainedStep bool
 }
 
+// getHostReturn returns the part of the host clock's lead over the counter since lastTick that undoes a step back.
+func (t *timer) getHostReturn(now Sample) time.Duration {
+	return min(t.stepBack, max(0, getStep(t.lastTick.Host, now.Host)-getStep(t.lastTick.Counter, now.Counter)))
+}
+
+func (t *timer) getHostProgress(now Sample) time.Duration {
+	return getStep(t.lastTick.Host, now.Host) - t.getHostReturn(now)
+}
+
 // getHostStep returns the progress of the host clock since lastTick that the totals omit.
 // A host clock that steps before every tick is fast, and counts in full.
 func (t *timer) getHostStep(now Sample) time.Duration {
 	if getStep(t.lastTick.Counter, now.Counter) > minPause || t.lastTick.MaxElapsedSince(t.previousTick) > minPause {
 		return 0
 	}
-	return max(0, getStep(t.lastTick.Host, now.Host)-maxHostStep)
+	return max(0, t.getHostProgress(now)-maxHostStep)
 }
 
 func (t *timer) getPendingStep(now Sample) time.Duration { return t.pendingStep + t.getHostStep(now) }
@@ -79,6 +90,10 @@ func (t *Table) isHostStepRefuted() bool {
 // lacksRefutingVoter reports whether just two voters have been heard since the step, and neither shows a gap.
 func (t *Table) lacksRefutingVoter() bool {
 	heardCount := t.countVoters(func(l *link) bool { return l.latestReading != l.readingBeforeStep })
+	if t.hasInheritedHostStep {
+		// This process has no reading from before the step, so only the clock's return can discard it.
+		return heardCount < confirmingVoterCount
+	}
 	return heardCount == confirmingVoterCount-1 && heardCount == t.countVoters(func(l *link) bool {
 		progress, found := l.getProgressAcrossStep()
 		return found && max(progress.Host, progress.Counter) <= maxHostStep+time.Duration(t.tick-t.hostStepAt)*clock.TickInterval
@@ -89,12 +104,22 @@ func (t *Table) lacksRefutingVoter() bool {
 func (t *Table) evaluateHostStep() {
 	switch {
 	case t.timer.pendingStep == 0:
-		t.hostStepAt = t.tick
+		t.hostStepAt, t.hasInheritedHostStep = t.tick, false
 	case t.isHostStepRefuted():
 		t.timer.pendingStep = 0
 	case t.tick-t.hostStepAt <= hostReturnTimeout && maxHostStep+t.timer.pendingStep > MaxGap && t.lacksRefutingVoter():
 	case t.tick-t.hostStepAt > hostStepTimeout:
 		t.timer.countPendingStep()
+	}
+}
+
+// expireStepBack forgets a step back, which could hide a suspension, once enough voters run to refute the clock's return.
+func (t *Table) expireStepBack() {
+	isRunning := func(l *link) bool { return t.timer.total.Timebases.MaxElapsedSince(l.IncrementedAt[0]) < minPause }
+	if t.timer.stepBack == 0 || t.countVoters(isRunning) < confirmingVoterCount {
+		t.stepBackKeptAt = t.tick
+	} else if t.tick-t.stepBackKeptAt > stepBackTimeout {
+		t.timer.stepBack = 0
 	}
 }
 

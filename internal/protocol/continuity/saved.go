@@ -10,6 +10,8 @@ const (
 	MaxStateSize = 1792
 	// stateFormat identifies the layouts of stateHeader and record. Change it with either.
 	stateFormat = 1
+	// hostStepsHash is the NodeHash of the record from encodeHostSteps.
+	hostStepsHash = 0
 	// diskProofSize is the size of an optional suffix, which LoadState ignores in every release.
 	diskProofSize = 1
 	// SyncLeasesSize is the size of another, which precedes it.
@@ -33,12 +35,34 @@ type stateHeader struct {
 func (t *Table) EncodeState() []byte {
 	// Append fails only for a type of variable size.
 	data, _ := binary.Append(nil, binary.BigEndian, stateHeader{Format: stateFormat, Total: t.timer.total.addHostStep(t.timer.pendingStep)})
-	records := make([]record, min(len(t.peerNames), (MaxStateSize-len(data)-SyncLeasesSize-diskProofSize)/binary.Size(record{})))
-	for index := range records {
-		records[index] = t.links[t.peerNames[index]].record
+	records := make([]record, 0, 1+len(t.peerNames))
+	if t.timer.pendingStep > 0 || t.timer.stepBack > 0 {
+		records = append(records, t.timer.encodeHostSteps())
 	}
-	data, _ = binary.Append(data, binary.BigEndian, records)
+	for _, node := range t.peerNames {
+		records = append(records, t.links[node].record)
+	}
+	maxRecordCount := (MaxStateSize - len(data) - SyncLeasesSize - diskProofSize) / binary.Size(record{})
+	data, _ = binary.Append(data, binary.BigEndian, records[:min(len(records), maxRecordCount)])
 	return data
+}
+
+// encodeHostSteps stores the undecided steps of the host clock in a record that belongs to no link, which version 0.4.0 skips.
+func (t *timer) encodeHostSteps() record {
+	steps := record{NodeHash: hostStepsHash}
+	steps.IncrementedAt[0].Host, steps.IncrementedAt[1].Host = t.pendingStep, t.stepBack
+	return steps
+}
+
+// loadHostSteps takes the pending step out of the total again. The host clock may have returned between the two processes.
+func (t *timer) loadHostSteps(steps record, age Sample) {
+	t.pendingStep, t.stepBack = steps.IncrementedAt[0].Host, steps.IncrementedAt[1].Host
+	t.total = t.total.addHostStep(-t.pendingStep)
+	if t.pendingStep > 0 {
+		undoneStep := min(getStep(age.Host, age.Counter), t.pendingStep+maxHostStep)
+		t.pendingStep = max(0, t.pendingStep-undoneStep)
+		t.lastTick.Host -= undoneStep
+	}
 }
 
 // AppendDiskProof returns a result of EncodeState for which SavedState.HasDiskProof is isDiskProved.
@@ -83,6 +107,10 @@ func (t *Table) LoadState(saved SavedState) {
 	}
 	// The time between the two processes counts as one pause.
 	t.timer.total = header.Total
+	if len(records) > 0 && records[0].NodeHash == hostStepsHash {
+		t.timer.loadHostSteps(records[0], saved.Age)
+		t.hasInheritedHostStep = true
+	}
 	t.timer.lastTick.Host -= saved.Age.Host
 	t.timer.lastTick.Counter -= saved.Age.Counter
 	t.timer.lastTick.WitnessRunTime -= saved.Age.WitnessRunTime

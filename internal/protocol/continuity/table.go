@@ -60,6 +60,10 @@ type Table struct {
 	step           witnessStep
 	// hostStepAt is the tick that found timer.pendingStep.
 	hostStepAt clock.Ticks
+	// hasInheritedHostStep is true if the previous process found timer.pendingStep.
+	hasInheritedHostStep bool
+	// stepBackKeptAt is the last tick at which timer.stepBack was 0, or too few voters ran.
+	stepBackKeptAt clock.Ticks
 }
 
 // NewTable returns a Table without peers.
@@ -112,6 +116,7 @@ func (t *Table) ListVoters() []string { return t.peerNames[:len(t.voterLinks)] }
 func (t *Table) Tick(now Sample, hasQuorum bool) (wasStopped bool) {
 	t.tick++
 	t.evaluateHostStep()
+	t.expireStepBack()
 	stall := t.timer.recordTick(now)
 	t.evaluateMissedTime(hasQuorum)
 	return stall > t.config.Timeout

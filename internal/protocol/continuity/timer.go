@@ -44,6 +44,8 @@ type timer struct {
 	witnessSilence time.Duration
 	// pendingStep is the step of the host clock that total omits (host_step.go).
 	pendingStep time.Duration
+	// stepBack is how far the host clock has stepped back. A step ahead by up to that much is its return, which total omits.
+	stepBack time.Duration
 }
 
 func getStep(start, end time.Duration) time.Duration {
@@ -51,7 +53,7 @@ func getStep(start, end time.Duration) time.Duration {
 }
 
 func (t *timer) getInstant(now Sample) instant {
-	host, counter := getStep(t.lastTick.Host, now.Host), getStep(t.lastTick.Counter, now.Counter)
+	host, counter := t.getHostProgress(now), getStep(t.lastTick.Counter, now.Counter)
 	slower, faster := min(host, counter), max(host, counter)
 	witnessRunTime := getStep(t.lastTick.WitnessRunTime, now.WitnessRunTime)
 	result := t.total
@@ -72,7 +74,7 @@ func (t *timer) getInstant(now Sample) instant {
 	case witnessRunTime > maxWitnessSilence && slower <= MaxGap:
 		result.Measured += min(faster, witnessRunTime)
 	case t.witnessSilence > maxWitnessSilence:
-		// Without a witness, the counter follows the monotonic clock.
+		// Without a witness, the counter follows CLOCK_MONOTONIC_RAW.
 		result.Measured += counter
 	case t.lastTick.MinElapsedSince(t.previousTick) <= minPause || slower > MaxGap || witnessRunTime == 0:
 		result.Measured += slower
@@ -90,7 +92,10 @@ func (t *timer) recordTick(now Sample) (stall time.Duration) {
 	isSecondStep := t.pendingStep > 0 && t.getHostStep(now) > 0
 	t.pendingStep = t.getPendingStep(now)
 	// No suspension is ever undone.
-	t.pendingStep = max(0, t.pendingStep-getStep(now.Host, t.lastTick.Host))
+	stepBack, hostReturn := getStep(now.Host, t.lastTick.Host), t.getHostReturn(now)
+	t.stepBack = min(t.stepBack-hostReturn+max(0, stepBack-t.pendingStep), maxStep)
+	t.pendingStep = max(0, t.pendingStep-stepBack)
+	t.lastTick.Host += hostReturn
 	if isSecondStep {
 		t.countPendingStep()
 	}
