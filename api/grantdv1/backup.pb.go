@@ -22,58 +22,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type ReadLogSegmentsResponse_Continuity int32
+type ReadLogSegmentResponse_Continuity int32
 
 const (
-	ReadLogSegmentsResponse_CONTINUITY_UNSPECIFIED ReadLogSegmentsResponse_Continuity = 0
+	ReadLogSegmentResponse_CONTINUITY_UNSPECIFIED ReadLogSegmentResponse_Continuity = 0
 	// The cluster's log contains the requested entry.
-	ReadLogSegmentsResponse_CONTINUED ReadLogSegmentsResponse_Continuity = 1
-	// The voter no longer has the requested entry.
-	ReadLogSegmentsResponse_COMPACTED ReadLogSegmentsResponse_Continuity = 2
-	// The cluster's log ends before after_index, or has another entry there.
-	ReadLogSegmentsResponse_DIVERGED ReadLogSegmentsResponse_Continuity = 3
+	ReadLogSegmentResponse_CONTINUED ReadLogSegmentResponse_Continuity = 1
+	// The replica does not have the requested entry, either yet or any more.
+	ReadLogSegmentResponse_ABSENT ReadLogSegmentResponse_Continuity = 2
+	// The cluster's log has another entry at after_index.
+	ReadLogSegmentResponse_DIVERGED ReadLogSegmentResponse_Continuity = 3
 )
 
-// Enum value maps for ReadLogSegmentsResponse_Continuity.
+// Enum value maps for ReadLogSegmentResponse_Continuity.
 var (
-	ReadLogSegmentsResponse_Continuity_name = map[int32]string{
+	ReadLogSegmentResponse_Continuity_name = map[int32]string{
 		0: "CONTINUITY_UNSPECIFIED",
 		1: "CONTINUED",
-		2: "COMPACTED",
+		2: "ABSENT",
 		3: "DIVERGED",
 	}
-	ReadLogSegmentsResponse_Continuity_value = map[string]int32{
+	ReadLogSegmentResponse_Continuity_value = map[string]int32{
 		"CONTINUITY_UNSPECIFIED": 0,
 		"CONTINUED":              1,
-		"COMPACTED":              2,
+		"ABSENT":                 2,
 		"DIVERGED":               3,
 	}
 )
 
-func (x ReadLogSegmentsResponse_Continuity) Enum() *ReadLogSegmentsResponse_Continuity {
-	p := new(ReadLogSegmentsResponse_Continuity)
+func (x ReadLogSegmentResponse_Continuity) Enum() *ReadLogSegmentResponse_Continuity {
+	p := new(ReadLogSegmentResponse_Continuity)
 	*p = x
 	return p
 }
 
-func (x ReadLogSegmentsResponse_Continuity) String() string {
+func (x ReadLogSegmentResponse_Continuity) String() string {
 	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
 }
 
-func (ReadLogSegmentsResponse_Continuity) Descriptor() protoreflect.EnumDescriptor {
+func (ReadLogSegmentResponse_Continuity) Descriptor() protoreflect.EnumDescriptor {
 	return file_grantd_v1_backup_proto_enumTypes[0].Descriptor()
 }
 
-func (ReadLogSegmentsResponse_Continuity) Type() protoreflect.EnumType {
+func (ReadLogSegmentResponse_Continuity) Type() protoreflect.EnumType {
 	return &file_grantd_v1_backup_proto_enumTypes[0]
 }
 
-func (x ReadLogSegmentsResponse_Continuity) Number() protoreflect.EnumNumber {
+func (x ReadLogSegmentResponse_Continuity) Number() protoreflect.EnumNumber {
 	return protoreflect.EnumNumber(x)
 }
 
-// Deprecated: Use ReadLogSegmentsResponse_Continuity.Descriptor instead.
-func (ReadLogSegmentsResponse_Continuity) EnumDescriptor() ([]byte, []int) {
+// Deprecated: Use ReadLogSegmentResponse_Continuity.Descriptor instead.
+func (ReadLogSegmentResponse_Continuity) EnumDescriptor() ([]byte, []int) {
 	return file_grantd_v1_backup_proto_rawDescGZIP(), []int{3, 0}
 }
 
@@ -158,7 +158,7 @@ func (x *CreateBackupResponse) GetData() []byte {
 	return nil
 }
 
-type ReadLogSegmentsRequest struct {
+type ReadLogSegmentRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The index and the hash of the last entry that the caller has.
 	AfterIndex    uint64 `protobuf:"varint,1,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
@@ -167,20 +167,20 @@ type ReadLogSegmentsRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ReadLogSegmentsRequest) Reset() {
-	*x = ReadLogSegmentsRequest{}
+func (x *ReadLogSegmentRequest) Reset() {
+	*x = ReadLogSegmentRequest{}
 	mi := &file_grantd_v1_backup_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ReadLogSegmentsRequest) String() string {
+func (x *ReadLogSegmentRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ReadLogSegmentsRequest) ProtoMessage() {}
+func (*ReadLogSegmentRequest) ProtoMessage() {}
 
-func (x *ReadLogSegmentsRequest) ProtoReflect() protoreflect.Message {
+func (x *ReadLogSegmentRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_grantd_v1_backup_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -192,33 +192,33 @@ func (x *ReadLogSegmentsRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ReadLogSegmentsRequest.ProtoReflect.Descriptor instead.
-func (*ReadLogSegmentsRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use ReadLogSegmentRequest.ProtoReflect.Descriptor instead.
+func (*ReadLogSegmentRequest) Descriptor() ([]byte, []int) {
 	return file_grantd_v1_backup_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *ReadLogSegmentsRequest) GetAfterIndex() uint64 {
+func (x *ReadLogSegmentRequest) GetAfterIndex() uint64 {
 	if x != nil {
 		return x.AfterIndex
 	}
 	return 0
 }
 
-func (x *ReadLogSegmentsRequest) GetAfterHash() []byte {
+func (x *ReadLogSegmentRequest) GetAfterHash() []byte {
 	if x != nil {
 		return x.AfterHash
 	}
 	return nil
 }
 
-type ReadLogSegmentsResponse struct {
-	state      protoimpl.MessageState             `protogen:"open.v1"`
-	Continuity ReadLogSegmentsResponse_Continuity `protobuf:"varint,1,opt,name=continuity,proto3,enum=grantd.v1.ReadLogSegmentsResponse_Continuity" json:"continuity,omitempty"`
-	// Consecutive encoded segments, starting with the entry after after_index. Empty if there is no such entry yet.
-	Segments  [][]byte `protobuf:"bytes,2,rep,name=segments,proto3" json:"segments,omitempty"`
-	ClusterId string   `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// The last index that the replica has applied.
-	AppliedIndex uint64 `protobuf:"varint,4,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+type ReadLogSegmentResponse struct {
+	state      protoimpl.MessageState            `protogen:"open.v1"`
+	Continuity ReadLogSegmentResponse_Continuity `protobuf:"varint,1,opt,name=continuity,proto3,enum=grantd.v1.ReadLogSegmentResponse_Continuity" json:"continuity,omitempty"`
+	// An encoded segment that starts with the entry after after_index. Empty if no such entry is released yet.
+	Segment   []byte `protobuf:"bytes,2,opt,name=segment,proto3" json:"segment,omitempty"`
+	ClusterId string `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The last index that the replica can return at present.
+	ReleasedIndex uint64 `protobuf:"varint,4,opt,name=released_index,json=releasedIndex,proto3" json:"released_index,omitempty"`
 	// The peer keys of the cluster's present nodes. A restore trusts only their signatures.
 	PeerKeys [][]byte `protobuf:"bytes,5,rep,name=peer_keys,json=peerKeys,proto3" json:"peer_keys,omitempty"`
 	// Changes with each restore and each accepted data loss.
@@ -227,20 +227,20 @@ type ReadLogSegmentsResponse struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ReadLogSegmentsResponse) Reset() {
-	*x = ReadLogSegmentsResponse{}
+func (x *ReadLogSegmentResponse) Reset() {
+	*x = ReadLogSegmentResponse{}
 	mi := &file_grantd_v1_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ReadLogSegmentsResponse) String() string {
+func (x *ReadLogSegmentResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ReadLogSegmentsResponse) ProtoMessage() {}
+func (*ReadLogSegmentResponse) ProtoMessage() {}
 
-func (x *ReadLogSegmentsResponse) ProtoReflect() protoreflect.Message {
+func (x *ReadLogSegmentResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_grantd_v1_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -252,47 +252,47 @@ func (x *ReadLogSegmentsResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ReadLogSegmentsResponse.ProtoReflect.Descriptor instead.
-func (*ReadLogSegmentsResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use ReadLogSegmentResponse.ProtoReflect.Descriptor instead.
+func (*ReadLogSegmentResponse) Descriptor() ([]byte, []int) {
 	return file_grantd_v1_backup_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *ReadLogSegmentsResponse) GetContinuity() ReadLogSegmentsResponse_Continuity {
+func (x *ReadLogSegmentResponse) GetContinuity() ReadLogSegmentResponse_Continuity {
 	if x != nil {
 		return x.Continuity
 	}
-	return ReadLogSegmentsResponse_CONTINUITY_UNSPECIFIED
+	return ReadLogSegmentResponse_CONTINUITY_UNSPECIFIED
 }
 
-func (x *ReadLogSegmentsResponse) GetSegments() [][]byte {
+func (x *ReadLogSegmentResponse) GetSegment() []byte {
 	if x != nil {
-		return x.Segments
+		return x.Segment
 	}
 	return nil
 }
 
-func (x *ReadLogSegmentsResponse) GetClusterId() string {
+func (x *ReadLogSegmentResponse) GetClusterId() string {
 	if x != nil {
 		return x.ClusterId
 	}
 	return ""
 }
 
-func (x *ReadLogSegmentsResponse) GetAppliedIndex() uint64 {
+func (x *ReadLogSegmentResponse) GetReleasedIndex() uint64 {
 	if x != nil {
-		return x.AppliedIndex
+		return x.ReleasedIndex
 	}
 	return 0
 }
 
-func (x *ReadLogSegmentsResponse) GetPeerKeys() [][]byte {
+func (x *ReadLogSegmentResponse) GetPeerKeys() [][]byte {
 	if x != nil {
 		return x.PeerKeys
 	}
 	return nil
 }
 
-func (x *ReadLogSegmentsResponse) GetHistoryId() uint64 {
+func (x *ReadLogSegmentResponse) GetHistoryId() uint64 {
 	if x != nil {
 		return x.HistoryId
 	}
@@ -405,37 +405,38 @@ const file_grantd_v1_backup_proto_rawDesc = "" +
 	"\x16grantd/v1/backup.proto\x12\tgrantd.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x15\n" +
 	"\x13CreateBackupRequest\"*\n" +
 	"\x14CreateBackupResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"X\n" +
-	"\x16ReadLogSegmentsRequest\x12\x1f\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"W\n" +
+	"\x15ReadLogSegmentRequest\x12\x1f\n" +
 	"\vafter_index\x18\x01 \x01(\x04R\n" +
 	"afterIndex\x12\x1d\n" +
 	"\n" +
-	"after_hash\x18\x02 \x01(\fR\tafterHash\"\xda\x02\n" +
-	"\x17ReadLogSegmentsResponse\x12M\n" +
+	"after_hash\x18\x02 \x01(\fR\tafterHash\"\xd5\x02\n" +
+	"\x16ReadLogSegmentResponse\x12L\n" +
 	"\n" +
-	"continuity\x18\x01 \x01(\x0e2-.grantd.v1.ReadLogSegmentsResponse.ContinuityR\n" +
-	"continuity\x12\x1a\n" +
-	"\bsegments\x18\x02 \x03(\fR\bsegments\x12\x1d\n" +
+	"continuity\x18\x01 \x01(\x0e2,.grantd.v1.ReadLogSegmentResponse.ContinuityR\n" +
+	"continuity\x12\x18\n" +
+	"\asegment\x18\x02 \x01(\fR\asegment\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\tR\tclusterId\x12#\n" +
-	"\rapplied_index\x18\x04 \x01(\x04R\fappliedIndex\x12\x1b\n" +
+	"cluster_id\x18\x03 \x01(\tR\tclusterId\x12%\n" +
+	"\x0ereleased_index\x18\x04 \x01(\x04R\rreleasedIndex\x12\x1b\n" +
 	"\tpeer_keys\x18\x05 \x03(\fR\bpeerKeys\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x06 \x01(\x06R\thistoryId\"T\n" +
+	"history_id\x18\x06 \x01(\x06R\thistoryId\"Q\n" +
 	"\n" +
 	"Continuity\x12\x1a\n" +
 	"\x16CONTINUITY_UNSPECIFIED\x10\x00\x12\r\n" +
-	"\tCONTINUED\x10\x01\x12\r\n" +
-	"\tCOMPACTED\x10\x02\x12\f\n" +
+	"\tCONTINUED\x10\x01\x12\n" +
+	"\n" +
+	"\x06ABSENT\x10\x02\x12\f\n" +
 	"\bDIVERGED\x10\x03\"@\n" +
 	"\x17ReadAuditSegmentRequest\x12%\n" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\"w\n" +
 	"\x18ReadAuditSegmentResponse\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\fR\asegment\x12A\n" +
-	"\x0eexpired_before\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\rexpiredBefore2\x99\x02\n" +
+	"\x0eexpired_before\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\rexpiredBefore2\x96\x02\n" +
 	"\rBackupService\x12Q\n" +
-	"\fCreateBackup\x12\x1e.grantd.v1.CreateBackupRequest\x1a\x1f.grantd.v1.CreateBackupResponse0\x01\x12X\n" +
-	"\x0fReadLogSegments\x12!.grantd.v1.ReadLogSegmentsRequest\x1a\".grantd.v1.ReadLogSegmentsResponse\x12[\n" +
+	"\fCreateBackup\x12\x1e.grantd.v1.CreateBackupRequest\x1a\x1f.grantd.v1.CreateBackupResponse0\x01\x12U\n" +
+	"\x0eReadLogSegment\x12 .grantd.v1.ReadLogSegmentRequest\x1a!.grantd.v1.ReadLogSegmentResponse\x12[\n" +
 	"\x10ReadAuditSegment\x12\".grantd.v1.ReadAuditSegmentRequest\x1a#.grantd.v1.ReadAuditSegmentResponseB%Z#polaris.example/grantd/api/grantdv1b\x06proto3"
 
 var (
@@ -453,23 +454,23 @@ func file_grantd_v1_backup_proto_rawDescGZIP() []byte {
 var file_grantd_v1_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_grantd_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_grantd_v1_backup_proto_goTypes = []any{
-	(ReadLogSegmentsResponse_Continuity)(0), // 0: grantd.v1.ReadLogSegmentsResponse.Continuity
-	(*CreateBackupRequest)(nil),             // 1: grantd.v1.CreateBackupRequest
-	(*CreateBackupResponse)(nil),            // 2: grantd.v1.CreateBackupResponse
-	(*ReadLogSegmentsRequest)(nil),          // 3: grantd.v1.ReadLogSegmentsRequest
-	(*ReadLogSegmentsResponse)(nil),         // 4: grantd.v1.ReadLogSegmentsResponse
-	(*ReadAuditSegmentRequest)(nil),         // 5: grantd.v1.ReadAuditSegmentRequest
-	(*ReadAuditSegmentResponse)(nil),        // 6: grantd.v1.ReadAuditSegmentResponse
-	(*timestamppb.Timestamp)(nil),           // 7: google.protobuf.Timestamp
+	(ReadLogSegmentResponse_Continuity)(0), // 0: grantd.v1.ReadLogSegmentResponse.Continuity
+	(*CreateBackupRequest)(nil),            // 1: grantd.v1.CreateBackupRequest
+	(*CreateBackupResponse)(nil),           // 2: grantd.v1.CreateBackupResponse
+	(*ReadLogSegmentRequest)(nil),          // 3: grantd.v1.ReadLogSegmentRequest
+	(*ReadLogSegmentResponse)(nil),         // 4: grantd.v1.ReadLogSegmentResponse
+	(*ReadAuditSegmentRequest)(nil),        // 5: grantd.v1.ReadAuditSegmentRequest
+	(*ReadAuditSegmentResponse)(nil),       // 6: grantd.v1.ReadAuditSegmentResponse
+	(*timestamppb.Timestamp)(nil),          // 7: google.protobuf.Timestamp
 }
 var file_grantd_v1_backup_proto_depIdxs = []int32{
-	0, // 0: grantd.v1.ReadLogSegmentsResponse.continuity:type_name -> grantd.v1.ReadLogSegmentsResponse.Continuity
+	0, // 0: grantd.v1.ReadLogSegmentResponse.continuity:type_name -> grantd.v1.ReadLogSegmentResponse.Continuity
 	7, // 1: grantd.v1.ReadAuditSegmentResponse.expired_before:type_name -> google.protobuf.Timestamp
 	1, // 2: grantd.v1.BackupService.CreateBackup:input_type -> grantd.v1.CreateBackupRequest
-	3, // 3: grantd.v1.BackupService.ReadLogSegments:input_type -> grantd.v1.ReadLogSegmentsRequest
+	3, // 3: grantd.v1.BackupService.ReadLogSegment:input_type -> grantd.v1.ReadLogSegmentRequest
 	5, // 4: grantd.v1.BackupService.ReadAuditSegment:input_type -> grantd.v1.ReadAuditSegmentRequest
 	2, // 5: grantd.v1.BackupService.CreateBackup:output_type -> grantd.v1.CreateBackupResponse
-	4, // 6: grantd.v1.BackupService.ReadLogSegments:output_type -> grantd.v1.ReadLogSegmentsResponse
+	4, // 6: grantd.v1.BackupService.ReadLogSegment:output_type -> grantd.v1.ReadLogSegmentResponse
 	6, // 7: grantd.v1.BackupService.ReadAuditSegment:output_type -> grantd.v1.ReadAuditSegmentResponse
 	5, // [5:8] is the sub-list for method output_type
 	2, // [2:5] is the sub-list for method input_type

@@ -20,7 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	BackupService_CreateBackup_FullMethodName     = "/grantd.v1.BackupService/CreateBackup"
-	BackupService_ReadLogSegments_FullMethodName  = "/grantd.v1.BackupService/ReadLogSegments"
+	BackupService_ReadLogSegment_FullMethodName   = "/grantd.v1.BackupService/ReadLogSegment"
 	BackupService_ReadAuditSegment_FullMethodName = "/grantd.v1.BackupService/ReadAuditSegment"
 )
 
@@ -33,8 +33,8 @@ const (
 type BackupServiceClient interface {
 	// Streams a backup file with every write that was acknowledged before the call.
 	CreateBackup(ctx context.Context, in *CreateBackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CreateBackupResponse], error)
-	// Returns committed log entries as signed segments.
-	ReadLogSegments(ctx context.Context, in *ReadLogSegmentsRequest, opts ...grpc.CallOption) (*ReadLogSegmentsResponse, error)
+	// Returns committed log entries as one signed segment.
+	ReadLogSegment(ctx context.Context, in *ReadLogSegmentRequest, opts ...grpc.CallOption) (*ReadLogSegmentResponse, error)
 	// Returns one file of a voter's audit archive.
 	ReadAuditSegment(ctx context.Context, in *ReadAuditSegmentRequest, opts ...grpc.CallOption) (*ReadAuditSegmentResponse, error)
 }
@@ -66,10 +66,10 @@ func (c *backupServiceClient) CreateBackup(ctx context.Context, in *CreateBackup
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type BackupService_CreateBackupClient = grpc.ServerStreamingClient[CreateBackupResponse]
 
-func (c *backupServiceClient) ReadLogSegments(ctx context.Context, in *ReadLogSegmentsRequest, opts ...grpc.CallOption) (*ReadLogSegmentsResponse, error) {
+func (c *backupServiceClient) ReadLogSegment(ctx context.Context, in *ReadLogSegmentRequest, opts ...grpc.CallOption) (*ReadLogSegmentResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(ReadLogSegmentsResponse)
-	err := c.cc.Invoke(ctx, BackupService_ReadLogSegments_FullMethodName, in, out, cOpts...)
+	out := new(ReadLogSegmentResponse)
+	err := c.cc.Invoke(ctx, BackupService_ReadLogSegment_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -95,8 +95,8 @@ func (c *backupServiceClient) ReadAuditSegment(ctx context.Context, in *ReadAudi
 type BackupServiceServer interface {
 	// Streams a backup file with every write that was acknowledged before the call.
 	CreateBackup(*CreateBackupRequest, grpc.ServerStreamingServer[CreateBackupResponse]) error
-	// Returns committed log entries as signed segments.
-	ReadLogSegments(context.Context, *ReadLogSegmentsRequest) (*ReadLogSegmentsResponse, error)
+	// Returns committed log entries as one signed segment.
+	ReadLogSegment(context.Context, *ReadLogSegmentRequest) (*ReadLogSegmentResponse, error)
 	// Returns one file of a voter's audit archive.
 	ReadAuditSegment(context.Context, *ReadAuditSegmentRequest) (*ReadAuditSegmentResponse, error)
 	mustEmbedUnimplementedBackupServiceServer()
@@ -112,8 +112,8 @@ type UnimplementedBackupServiceServer struct{}
 func (UnimplementedBackupServiceServer) CreateBackup(*CreateBackupRequest, grpc.ServerStreamingServer[CreateBackupResponse]) error {
 	return status.Error(codes.Unimplemented, "method CreateBackup not implemented")
 }
-func (UnimplementedBackupServiceServer) ReadLogSegments(context.Context, *ReadLogSegmentsRequest) (*ReadLogSegmentsResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method ReadLogSegments not implemented")
+func (UnimplementedBackupServiceServer) ReadLogSegment(context.Context, *ReadLogSegmentRequest) (*ReadLogSegmentResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadLogSegment not implemented")
 }
 func (UnimplementedBackupServiceServer) ReadAuditSegment(context.Context, *ReadAuditSegmentRequest) (*ReadAuditSegmentResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadAuditSegment not implemented")
@@ -150,20 +150,20 @@ func _BackupService_CreateBackup_Handler(srv interface{}, stream grpc.ServerStre
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type BackupService_CreateBackupServer = grpc.ServerStreamingServer[CreateBackupResponse]
 
-func _BackupService_ReadLogSegments_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(ReadLogSegmentsRequest)
+func _BackupService_ReadLogSegment_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadLogSegmentRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(BackupServiceServer).ReadLogSegments(ctx, in)
+		return srv.(BackupServiceServer).ReadLogSegment(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: BackupService_ReadLogSegments_FullMethodName,
+		FullMethod: BackupService_ReadLogSegment_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(BackupServiceServer).ReadLogSegments(ctx, req.(*ReadLogSegmentsRequest))
+		return srv.(BackupServiceServer).ReadLogSegment(ctx, req.(*ReadLogSegmentRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -194,8 +194,8 @@ var BackupService_ServiceDesc = grpc.ServiceDesc{
 	HandlerType: (*BackupServiceServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
-			MethodName: "ReadLogSegments",
-			Handler:    _BackupService_ReadLogSegments_Handler,
+			MethodName: "ReadLogSegment",
+			Handler:    _BackupService_ReadLogSegment_Handler,
 		},
 		{
 			MethodName: "ReadAuditSegment",

@@ -94,7 +94,7 @@ func (m *CreateBackupResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	return len(dAtA) - i, nil
 }
 
-func (m *ReadLogSegmentsRequest) MarshalVT() (dAtA []byte, err error) {
+func (m *ReadLogSegmentRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -107,12 +107,12 @@ func (m *ReadLogSegmentsRequest) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *ReadLogSegmentsRequest) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ReadLogSegmentRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ReadLogSegmentsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ReadLogSegmentRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -139,7 +139,7 @@ func (m *ReadLogSegmentsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	return len(dAtA) - i, nil
 }
 
-func (m *ReadLogSegmentsResponse) MarshalVT() (dAtA []byte, err error) {
+func (m *ReadLogSegmentResponse) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -152,12 +152,12 @@ func (m *ReadLogSegmentsResponse) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *ReadLogSegmentsResponse) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ReadLogSegmentResponse) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ReadLogSegmentsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ReadLogSegmentResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -184,8 +184,8 @@ func (m *ReadLogSegmentsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 			dAtA[i] = 0x2a
 		}
 	}
-	if m.AppliedIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedIndex))
+	if m.ReleasedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedIndex))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -196,14 +196,12 @@ func (m *ReadLogSegmentsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i--
 		dAtA[i] = 0x1a
 	}
-	if len(m.Segments) > 0 {
-		for iNdEx := len(m.Segments) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Segments[iNdEx])
-			copy(dAtA[i:], m.Segments[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Segments[iNdEx])))
-			i--
-			dAtA[i] = 0x12
-		}
+	if len(m.Segment) > 0 {
+		i -= len(m.Segment)
+		copy(dAtA[i:], m.Segment)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Segment)))
+		i--
+		dAtA[i] = 0x12
 	}
 	if m.Continuity != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Continuity))
@@ -325,7 +323,7 @@ func (m *CreateBackupResponse) SizeVT() (n int) {
 	return n
 }
 
-func (m *ReadLogSegmentsRequest) SizeVT() (n int) {
+func (m *ReadLogSegmentRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -342,7 +340,7 @@ func (m *ReadLogSegmentsRequest) SizeVT() (n int) {
 	return n
 }
 
-func (m *ReadLogSegmentsResponse) SizeVT() (n int) {
+func (m *ReadLogSegmentResponse) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -351,18 +349,16 @@ func (m *ReadLogSegmentsResponse) SizeVT() (n int) {
 	if m.Continuity != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Continuity))
 	}
-	if len(m.Segments) > 0 {
-		for _, b := range m.Segments {
-			l = len(b)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
+	l = len(m.Segment)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.ClusterId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.AppliedIndex != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppliedIndex))
+	if m.ReleasedIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReleasedIndex))
 	}
 	if len(m.PeerKeys) > 0 {
 		for _, b := range m.PeerKeys {
@@ -544,7 +540,7 @@ func (m *CreateBackupResponse) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ReadLogSegmentsRequest) UnmarshalVT(dAtA []byte) error {
+func (m *ReadLogSegmentRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -567,10 +563,10 @@ func (m *ReadLogSegmentsRequest) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ReadLogSegmentsRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: ReadLogSegmentRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ReadLogSegmentsRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ReadLogSegmentRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -648,7 +644,7 @@ func (m *ReadLogSegmentsRequest) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ReadLogSegmentsResponse) UnmarshalVT(dAtA []byte) error {
+func (m *ReadLogSegmentResponse) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -671,10 +667,10 @@ func (m *ReadLogSegmentsResponse) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ReadLogSegmentsResponse: wiretype end group for non-group")
+			return fmt.Errorf("proto: ReadLogSegmentResponse: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ReadLogSegmentsResponse: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ReadLogSegmentResponse: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -691,14 +687,14 @@ func (m *ReadLogSegmentsResponse) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Continuity |= ReadLogSegmentsResponse_Continuity(b&0x7F) << shift
+				m.Continuity |= ReadLogSegmentResponse_Continuity(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Segments", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Segment", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -725,8 +721,10 @@ func (m *ReadLogSegmentsResponse) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Segments = append(m.Segments, make([]byte, postIndex-iNdEx))
-			copy(m.Segments[len(m.Segments)-1], dAtA[iNdEx:postIndex])
+			m.Segment = append(m.Segment[:0], dAtA[iNdEx:postIndex]...)
+			if m.Segment == nil {
+				m.Segment = []byte{}
+			}
 			iNdEx = postIndex
 		case 3:
 			if wireType != 2 {
@@ -762,9 +760,9 @@ func (m *ReadLogSegmentsResponse) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AppliedIndex", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedIndex", wireType)
 			}
-			m.AppliedIndex = 0
+			m.ReleasedIndex = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -774,7 +772,7 @@ func (m *ReadLogSegmentsResponse) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.AppliedIndex |= uint64(b&0x7F) << shift
+				m.ReleasedIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
