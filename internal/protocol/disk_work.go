@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"polaris.example/grantd/internal/protocol/clock"
+	"polaris.example/grantd/internal/protocol/recovery"
 )
 
 // leaderSilenceTimeout is how long a silent leader still counts as one in recovery.
@@ -80,6 +81,9 @@ func (n *Node) completeDiskAction(err error) {
 	case n.member != nil:
 		n.member.observeApplied()
 		n.member.startConsensus()
+	case n.disk.GetMetadata().RaftID != 0 && n.needsMigration():
+		n.logger.Info("the disk has an earlier cluster format; waiting for a cold start to migrate it", "format", n.summary.GetClusterFormat())
+		n.driver.Retire(recovery.CauseColdStart)
 	case n.disk.GetMetadata().RaftID != 0:
 		n.startMember()
 	}

@@ -6,20 +6,13 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"polaris.example/grantd/internal/protocol/earlycommit"
-	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
 // localHeartbeatContext marks a heartbeat by which a follower passes a commit index to its own Raft, and the response to it.
 var localHeartbeatContext = []byte("local")
 
-// canCommitEarly reports whether every node understands a conditional commit.
-func (n *Node) canCommitEarly() bool { return n.summary.GetClusterFormat() >= tables.Format3 }
-
 func (l *leadership) sendConditionalCommits() {
-	if !l.node.canCommitEarly() {
-		return
-	}
 	clear(l.syncedIndexes)
 	acknowledgements := l.member.consensus.acknowledgements
 	l.raft.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {

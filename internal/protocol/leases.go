@@ -47,7 +47,7 @@ func (m *raftMember) tickLeases() {
 	} else {
 		_, leader := m.getLeader()
 		m.leases.UpdateTiming(n.tick, exchange.Topology{
-			Nodes: n.nodes, Leader: leader, CanCommitEarly: n.canCommitEarly(), HasSyncLeases: m.sync.table.HasResumableVoter(),
+			Nodes: n.nodes, Leader: leader, HasSyncLeases: m.sync.table.HasResumableVoter(),
 			IsCheckReplica: m.isCheckReplica(), HasSubleases: !n.parent.ledger.IsEmpty(),
 			IsSequencingBulkLoad: m.isLeader() && m.leadership.sequencer.IsBulkLoad(n.tick),
 		})

@@ -7,7 +7,6 @@ import (
 	"polaris.example/grantd/internal/protocol/continuity"
 	"polaris.example/grantd/internal/protocol/lease"
 	"polaris.example/grantd/internal/protocol/recovery"
-	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -22,12 +21,8 @@ func (n *Node) readSample() continuity.Sample {
 
 // loadLinks returns the previous process's isDiskProved, unless the machine has been stopped since.
 func (n *Node) loadLinks(options NodeOptions) (wasDiskProved bool) {
-	switch metadata := n.disk.GetMetadata(); {
-	case recovery.IsMarkOutdated(options.Mark, metadata.Token, metadata.PreviousToken):
-		// A later process ran without this page, so its counters would make the machine appear to be a memory image.
-	case options.Links.Data == nil && options.Mark != nil:
-		n.links.InheritTrust()
-	default:
+	// If the mark is outdated, a later process ran without this page, whose counters would make the machine appear to be a memory image.
+	if metadata := n.disk.GetMetadata(); !recovery.IsMarkOutdated(options.Mark, metadata.Token, metadata.PreviousToken) {
 		n.links.LoadState(options.Links)
 		n.savedSyncLeases = options.Links.GetSyncLeases()
 	}
@@ -35,7 +30,7 @@ func (n *Node) loadLinks(options NodeOptions) (wasDiskProved bool) {
 	return options.Links.HasDiskProof() && !wasStopped
 }
 
-// saveLinks must precede this process's first disk mark, so that only an earlier release leaves a mark without links.
+// saveLinks stores the links and the sync leases in the witness page, for the next process.
 func (n *Node) saveLinks() {
 	n.savedLinks = append(n.links.EncodeState(), n.encodeSyncLeases()...)
 	n.saveDiskProof()
@@ -54,12 +49,6 @@ func (n *Node) attachLinkHeader(node string, envelope *wire.Envelope) {
 	envelope.LinkCounter = header.Counter
 	envelope.RunTimeNanos = int64(header.RunTime)
 	envelope.NeverResumes = header.NeverResumes
-
-	// A node of the second release that has missed time waits for these bounds.
-	if n.peers.GetPeer(node).SupportedFormat == tables.Format2 {
-		baseline := n.tracker.GetBaseline(now.Reading)
-		envelope.EarliestUnixNanos, envelope.LatestUnixNanos = baseline.GetEarliestUnixNanos(), baseline.GetLatestUnixNanos()
-	}
 }
 
 func getMessageKind(envelope *wire.Envelope) continuity.Kind {
@@ -99,16 +88,7 @@ func (n *Node) observeLinkHeader(from string, envelope *wire.Envelope) bool {
 	if n.member != nil && envelope.GetLeaseReply() != nil {
 		n.member.discardRepliesOfImages()
 	}
-	return isTrusted && !n.isEarlierReleaseBehind(envelope, now.Reading)
-}
-
-// isEarlierReleaseBehind applies the rule of the second release to its messages, which have time bounds in place of a run time.
-func (n *Node) isEarlierReleaseBehind(envelope *wire.Envelope, now clock.Reading) bool {
-	// A baseline that contradicts the witness may be wrong, and must not keep this node from learning of an accepted time.
-	if envelope.LinkCounter != 0 || envelope.LatestUnixNanos == 0 || n.tracker.IsRefusingStep() {
-		return false
-	}
-	return envelope.LatestUnixNanos < n.tracker.GetBaseline(now).GetEarliestUnixNanos()-int64(continuity.MaxGap)
+	return isTrusted
 }
 
 // discardRepliesOfImages keeps a reply that reveals an image from completing a majority with that image.

@@ -52,6 +52,9 @@ type Config struct {
 	// the longest silence after which a peer is still trusted. 0 selects the default.
 	MaxFloorAge time.Duration
 	Logger      *slog.Logger
+	// OmitsSyncLeases is nil outside the simulator. There it turns sync leases off while it is true for the applied
+	// index, to test the rules whose absence they would mask. Without sync leases, one memory image can undo a revoke.
+	OmitsSyncLeases func(appliedIndex uint64) bool
 }
 
 // NodeOptions is what a Node starts from.
@@ -309,14 +312,14 @@ func (n *Node) Receive(from string, envelope *wire.Envelope) {
 		if body.RecoveryProbe.Challenge != 0 {
 			peer.ProbedAt = n.tick
 		}
-		if n.started && (body.RecoveryProbe.Attempt == 0 || n.verifiesDisks(from)) {
+		if n.started {
 			status := n.recovery.HandleProbe(n.driver.getRecoveryInput(), from, envelope.FromIncarnation, body.RecoveryProbe)
 			n.attachNodeList(status)
 			n.queueEnvelope(from, &wire.Envelope{Body: &wire.Envelope_RecoveryStatus{RecoveryStatus: status}})
 		}
 	case *wire.Envelope_RecoveryStatus:
 		n.observeNodeList(from, body.RecoveryStatus)
-		n.recovery.HandleStatus(from, n.completeStatus(from, body.RecoveryStatus))
+		n.recovery.HandleStatus(from, body.RecoveryStatus)
 	default:
 		// Raft ignores the addressee of a message, so identities are fenced here.
 		if n.member == nil || envelope.ToRaftId != n.member.raftID || n.fork.isPending {

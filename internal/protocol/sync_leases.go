@@ -8,7 +8,6 @@ import (
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/protocol/synclease"
-	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -22,7 +21,7 @@ var errRestoring = apierror.New(apierror.Recovering, "this replica has just retu
 
 // syncLeases is the part of a raftMember that serves its sync leases.
 type syncLeases struct {
-	// table is nil at a check replica, and below format 4.
+	// table is nil at a check replica.
 	table      *synclease.Table
 	voterNames []string
 	// state is that of the latest round; nil unless the table is needed.
@@ -45,13 +44,13 @@ func (c Config) mayResume() bool {
 	return c.MayFreeze && !c.HasGenerationCounter && !c.SavedMarkBeyondRestore
 }
 
-// startSyncLeases creates the table once the cluster has format 4, in which every node evaluates endorsements.
+// startSyncLeases creates the table at a voter, unless it exists.
 func (m *raftMember) startSyncLeases() {
 	n := m.node
 	if len(m.sync.voterNames) == 0 {
 		m.sync.voterNames = membership.ListVoterNames(n.nodes)
 	}
-	if m.sync.table != nil || n.summary.GetClusterFormat() < tables.Format4 {
+	if m.sync.table != nil || n.config.OmitsSyncLeases != nil && n.config.OmitsSyncLeases(n.summary.Index) {
 		return
 	}
 	voterIndex := slices.Index(m.sync.voterNames, n.config.Node)

@@ -127,18 +127,6 @@ var consensusMutants = []mutant{
 		expectedFailure: `is not ready`,
 	},
 	{
-		name:            "second release is expected to end a fence",
-		edits:           []edit{{"protocol/recovery/fence.go", "local.CoordinatorIgnoresFences", "false"}},
-		scenario:        "TestFenceEndsBesideTheSecondRelease",
-		expectedFailure: `is not ready`,
-	},
-	{
-		name:            "second release never counts as serving",
-		edits:           []edit{{"protocol/format.go", "status.HasQuorum = status.Current", ""}},
-		scenario:        "TestFenceEndsBesideTheSecondRelease",
-		expectedFailure: `is not ready`,
-	},
-	{
 		name:            "probes carry entries",
 		edits:           []edit{{"protocol/consensus.go", "message.Entries = nil", ""}},
 		scenario:        "TestCatchUpOverASlowLinkRepeatsFewEntries",

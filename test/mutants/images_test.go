@@ -59,7 +59,7 @@ var imageMutants = []mutant{
 	},
 	{
 		name:            "other epochs accepted",
-		edits:           []edit{{"protocol/continuity/table.go", "return l.IsUpgrading", "return true"}},
+		edits:           []edit{{"protocol/continuity/table.go", "unrelated {\n\t\treturn false", "unrelated {\n\t\treturn true"}},
 		scenario:        "TestImageWithOldEpochsIsIgnored",
 		expectedFailure: imageIsAnswered,
 	},
@@ -302,12 +302,6 @@ var imageMutants = []mutant{
 		name:            "consecutive pauses not measured without a witness",
 		edits:           []edit{{"protocol/continuity/timer.go", "t.witnessSilence > maxWitnessSilence", "false"}},
 		scenario:        "TestWithoutSyncLeases/ConsecutivePausesHideNoMemoryImage/both_faults",
-		expectedFailure: imageFormsMajority,
-	},
-	{
-		name:            "time bounds of the second release ignored",
-		edits:           []edit{{"protocol/links.go", " && !n.isEarlierReleaseBehind(envelope, now.Reading)", ""}},
-		scenario:        "TestImageOfTheSecondReleaseFormsNoMajority",
 		expectedFailure: imageFormsMajority,
 	},
 	{

@@ -59,6 +59,7 @@ var mutants = slices.Concat(
 	leaseBackoffMutants,
 	recoveryMutants,
 	restoreMutants,
+	upgradeMutants,
 	nodeChangeMutants,
 	consensusMutants,
 	regressionMutants,

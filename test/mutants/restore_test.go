@@ -69,18 +69,6 @@ var restoreMutants = []mutant{
 		expectedFailure: `answered ALLOWED, expected that it cannot decide`,
 	},
 	{
-		name:            "messages of the first release are used",
-		edits:           []edit{{"protocol/format.go", "return format >= minPeerFormat", "return true"}},
-		scenario:        "TestPeersOfTheFirstReleaseAreRefused",
-		expectedFailure: `expected the upgrade step`,
-	},
-	{
-		name:            "any coordinator is followed",
-		edits:           []edit{{"protocol/node.go", "n.verifiesDisks(from)", "true"}},
-		scenario:        "TestNoColdStartUnderTheSecondReleaseBesideTheFirst",
-		expectedFailure: `the cluster started cold`,
-	},
-	{
 		name:            "the outage check judges only the newest floor",
 		edits:           []edit{{"protocol/recovery/unverified_disks.go", "if floor == 0 {", "if floor >= 0 {"}},
 		scenario:        "TestRestoredMachinesBlockTheColdStart",

@@ -104,12 +104,6 @@ var syncLeaseMutants = []mutant{
 		expectedFailure: `P2`,
 	},
 	{
-		name:            "three voters start sync leases",
-		edits:           []edit{{"protocol/format.go", "otherCount >= 3", "otherCount >= 2"}},
-		scenario:        "TestFormatWithSyncLeasesWaitsForFourVoters",
-		expectedFailure: `NO_QUORUM`,
-	},
-	{
 		name:            "every tail counts as cleared",
 		edits:           []edit{{"protocol/log_summary.go", "n.inheritedIndex <= n.summary.Index", "false"}},
 		scenario:        "TestUnclearedEntriesOfAnImageYieldInAColdStart",
@@ -200,12 +194,6 @@ var syncLeaseMutants = []mutant{
 		testPackage:     "protocol/synclease",
 		scenario:        "TestSlowLeaderAwaitsNoVoterWithTheSameLinks",
 		expectedFailure: `possible = `,
-	},
-	{
-		name:            "hung disk counts toward format 4",
-		edits:           []edit{{"protocol/format.go", " && peer.AppliedIndex >= n.member.leases.GetDueIndex()", ""}},
-		scenario:        "TestFormatWithSyncLeasesCountsNoHungDisk",
-		expectedFailure: `a write through the healthy \w+ failed`,
 	},
 	{
 		name:            "resumable machine uses its read lease",

@@ -7,7 +7,6 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/replica/witness"
-	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/storage/memorykv"
 	"polaris.example/grantd/internal/wire"
 )
@@ -45,7 +44,7 @@ func (s scenario) acceptDataLoss() {
 	s.runFor(2 * time.Second)
 	operationID := s.newOperationIDAt(s.getTrueTime().Add(5*time.Minute - time.Second))
 	accept := &pb.Write{Operation: &pb.Write_AcceptGrants{AcceptGrants: &pb.AcceptGrantsRequest{OperationId: operationID}}}
-	accept.GetAcceptGrants().RevocationsRepeated = operator.getStatus().ClusterFormat >= uint32(tables.Format4)
+	accept.GetAcceptGrants().RevocationsRepeated = true
 	p := operator.process
 	p.postEvent(func() { p.node.Submit(caller, []*pb.Write{accept}, func([]*pb.WriteResult, *apierror.Error) {}) })
 	s.requireCondition("the end of the quarantine", func() bool { return !operator.getStatus().Quarantined })

@@ -62,6 +62,8 @@ type Options struct {
 	VMClockNodes []string
 	// MaxFormat, if set, is the newest cluster format that each node announces, as during an upgrade.
 	MaxFormat tables.Format
+	// FirstSyncLeaseIndex turns sync leases off at each voter that has not applied that index, for a rule whose absence they would mask.
+	FirstSyncLeaseIndex uint64
 	// Trace receives the replicas' logs and the faults; nil discards them.
 	Trace io.Writer
 }

@@ -7,9 +7,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/protocol/recovery"
-	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/storage/memorykv"
-	"polaris.example/grantd/internal/wire"
 )
 
 func TestRecentSnapshotsBlockTheColdStart(t *testing.T) {
@@ -260,22 +258,4 @@ func TestCurrentDisksEndTheDataLossAfterARebootWithoutThem(t *testing.T) {
 	}
 	s.requireReady(s.machines...)
 	s.expectReasonAt(s.machines, pb.Reason_REVOKED)
-}
-
-func TestCoordinatorOfAnEarlierReleaseWaitsForRecentSnapshots(t *testing.T) {
-	s := newScenario(t, Options{Seed: 1, MayRestoreSnapshots: true})
-	snapshots := s.revokeAfterSnapshots(s.machines[2:], 0)
-	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
-		if path.from == "a1" {
-			envelope.SupportedFormat = uint32(tables.Format3)
-		} else if status := envelope.GetRecoveryStatus(); status != nil && path.to == "a1" {
-			status.Evidence.MayBeSnapshot = false
-		}
-		return false
-	}
-	s.network.healPartitions()
-	for index, m := range s.machines[2:] {
-		m.restoreSnapshot(snapshots[index], true)
-	}
-	s.requireBlockedColdStart("nothing shows that these disks are current")
 }

@@ -6,8 +6,6 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model/apierror"
-	"polaris.example/grantd/internal/state/tables"
-	"polaris.example/grantd/internal/wire"
 )
 
 func TestMachinesFromBeforeTheFirstBootFoundNoCluster(t *testing.T) {
@@ -39,27 +37,4 @@ func TestMachinesFromBeforeTheFirstBootFoundNoCluster(t *testing.T) {
 			s.expectReasonAt(s.machines, pb.Reason_ALLOWED)
 		})
 	}
-}
-
-func TestCoordinatorOfAnEarlierReleaseFoundsNoClusterUnconfirmed(t *testing.T) {
-	s := newScenario(t, Options{Seed: 1})
-	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
-		if path.from == "a1" {
-			envelope.SupportedFormat = uint32(tables.Format3)
-		} else if status := envelope.GetRecoveryStatus(); status != nil && path.to == "a1" {
-			// That release takes disks without a history for verified.
-			status.Condition, status.Evidence = wire.DiskCondition_DISK_INTACT, &wire.DiskEvidence{Proved: true}
-		}
-		return false
-	}
-	for _, m := range s.machines {
-		m.restoreSnapshot(snapshot{volume: m.backups[0]}, true)
-	}
-	s.runFor(failoverTimeout)
-	if s.machines[0].isReady() {
-		t.Fatal("the cluster serves without a confirmation")
-	}
-	clear(s.appliedHashes)
-	s.requireCondition("the confirmation", func() bool { return s.confirmDisks(s.getMachine("b1")) == nil })
-	s.requireReady(s.machines...)
 }

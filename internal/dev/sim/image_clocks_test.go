@@ -51,7 +51,7 @@ func TestClockFaultHidesNoMemoryImage(t *testing.T) {
 				options := Options{Seed: 1, MayFreeze: !advancesClocks}
 				if options.MayFreeze && strings.Contains(name, "fast host clock") {
 					// See TestRestartWithAFastHostClockInterruptsSyncLeases.
-					options.MaxFormat = formatWithoutSyncLeases
+					options.FirstSyncLeaseIndex = withoutSyncLeases
 				}
 				s := newScenario(t, options)
 				image := s.getMachine("c1")

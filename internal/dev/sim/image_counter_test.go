@@ -2,13 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/replica/witness"
-	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -17,8 +17,8 @@ import (
 const (
 	testLinkTimeout = 8 * time.Second
 	longSilence     = testLinkTimeout + 2*time.Second
-	// formatWithoutSyncLeases is for a rule whose absence sync leases would mask.
-	formatWithoutSyncLeases = tables.Format3
+	// withoutSyncLeases is the FirstSyncLeaseIndex for a rule whose absence sync leases would mask.
+	withoutSyncLeases = math.MaxUint64
 	// pinTimeout is the time from the loss of two voters until the other three have pinned their triple.
 	pinTimeout = 1500 * time.Millisecond
 )

@@ -11,7 +11,6 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/protocol/lease"
-	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -134,32 +133,6 @@ func resumeImageAfterConsecutivePauses(t *testing.T, advancesClocks bool, inject
 		resumeA2()
 		s.runFor(time.Millisecond)
 	}
-	s.isolateNodes("b1", "b2")
-	resume()
-	s.expectNoMajority(s.getMachines("a1", "a2", "c1"), target)
-	s.requireRevokeSurvives()
-}
-
-// The links of c1 carry what those of the second release do: time bounds, and no counter or run time.
-func TestImageOfTheSecondReleaseFormsNoMajority(t *testing.T) {
-	s := newScenario(t, Options{Seed: 1, MayFreeze: true, MaxFormat: tables.Format2})
-	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
-		if path.from != "c1" && path.to != "c1" {
-			return false
-		}
-		envelope.FromEpoch, envelope.ToEpoch = 0, 0
-		envelope.LinkCounter, envelope.RunTimeNanos = 0, 0
-		envelope.SupportedFormat = uint32(tables.Format2)
-		return envelope.GetLinkHeartbeat() != nil
-	}
-	s.runFor(10 * time.Second)
-	s.requireReady(s.machines...)
-	b1 := s.getMachine("b1")
-	target := s.requireGrant(b1, time.Hour)
-	s.isolateNodes("a1", "a2")
-	resume := takeMemoryImage(s.getMachine("c1"), false)
-	s.requireRevoke(b1, target)
-	s.runFor(minImageAge)
 	s.isolateNodes("b1", "b2")
 	resume()
 	s.expectNoMajority(s.getMachines("a1", "a2", "c1"), target)

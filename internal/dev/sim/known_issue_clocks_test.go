@@ -10,7 +10,6 @@ import (
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/dev/history"
 	"polaris.example/grantd/internal/replica/witness"
-	"polaris.example/grantd/internal/wire"
 )
 
 // takeFailures returns the failures of the run so far, and ends it, so that they do not fail the test.
@@ -180,23 +179,6 @@ func TestKnownIssueFreezeOfTheLastVoterWithABaselineWidensIntervals(t *testing.T
 	s.streamChecks(running, time.Second, ignoreCheck)
 	s.runFor(time.Second)
 	testutil.ExpectFailure(t, "wider than max_clock_uncertainty", s.takeFailures)
-}
-
-// For a minute after an accepted time, the third release moves its baseline to its witness. The replies of a1 imitate that.
-func TestKnownIssueVoterOfAnEarlierReleaseSpreadsAStep(t *testing.T) {
-	const step = 20 * time.Second
-	s := newScenario(t, Options{Seed: 1})
-	s.setAllWitnessFaults(witness.Fault{Offset: step})
-	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
-		if baseline := envelope.GetLeaseReply().GetBaseline(); baseline != nil && path.from == "a1" {
-			witnessTime := s.getTrueTime().Add(step)
-			baseline.EarliestUnixNanos = int64(witnessTime.Add(-witnessUncertainty))
-			baseline.LatestUnixNanos = int64(witnessTime.Add(witnessUncertainty))
-		}
-		return false
-	}
-	s.runFor(failoverTimeout)
-	testutil.ExpectFailure(t, "ahead of true time", s.takeFailures)
 }
 
 func TestKnownIssueRestartForgetsTheCorrectionOfAFrozenBaseline(t *testing.T) {

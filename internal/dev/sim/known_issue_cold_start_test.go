@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"polaris.example/grantd/internal/base/testutil"
-	"polaris.example/grantd/internal/wire"
 )
 
 func TestKnownIssueDiskThatHangsWithinAColdStartStopsFourVoters(t *testing.T) {
@@ -20,27 +19,6 @@ func TestKnownIssueDiskThatHangsWithinAColdStartStopsFourVoters(t *testing.T) {
 	s.runFor(slowRecoveryTimeout)
 	testutil.ExpectFailure(t, "syncs hang at c1", func() error {
 		if status := a1.getStatus(); !status.Ready && !status.DisksUnverified {
-			return fmt.Errorf("a1 waits for %s", status.WaitingFor)
-		}
-		return nil
-	})
-}
-
-func TestKnownIssueHungDiskOfAnEarlierReleaseStopsFourVoters(t *testing.T) {
-	s := newShortTimeoutScenario(t)
-	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
-		if status := envelope.GetRecoveryStatus(); status != nil && path.from == "c1" {
-			status.SyncPending, status.DiskStalled = false, false
-		}
-		return false
-	}
-	s.network.partitionMachines(s.machines, s.machines)
-	s.getMachine("c1").process.minTaskDelay = time.Hour
-	s.runFor(longSilence)
-	s.network.healPartitions()
-	s.runFor(slowRecoveryTimeout)
-	testutil.ExpectFailure(t, "all five voters to agree", func() error {
-		if status := s.machines[0].getStatus(); !status.Ready && !status.DisksUnverified {
 			return fmt.Errorf("a1 waits for %s", status.WaitingFor)
 		}
 		return nil

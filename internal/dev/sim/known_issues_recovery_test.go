@@ -11,8 +11,6 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/replica/witness"
-	"polaris.example/grantd/internal/state/tables"
-	"polaris.example/grantd/internal/wire"
 )
 
 const revokedGrantIsAllowed = "allows the revoked grant"
@@ -52,16 +50,6 @@ func (s scenario) expectFencedMajority(survivors []*machine) {
 		}
 	}
 	testutil.ExpectFailure(s.t, "may have resumed from a memory image", func() error { return outage })
-}
-
-// removeLinkHeaders makes the messages from and to node look like those of the second release.
-func (s scenario) removeLinkHeaders(node string) {
-	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
-		if path.from == node || path.to == node {
-			envelope.FromEpoch, envelope.ToEpoch, envelope.LinkCounter, envelope.RunTimeNanos = 0, 0, 0, 0
-		}
-		return false
-	}
 }
 
 func (s scenario) killReplicas(names ...string) {
@@ -147,21 +135,6 @@ func TestKnownIssueThreeImagesServeTheirOldState(t *testing.T) {
 	s.expectRevivedGrant(s.getMachine("b1"))
 }
 
-// Site a has heard the machine after the image, which exposes an image of the present release.
-func TestKnownIssueImageOfTheSecondRelease(t *testing.T) {
-	s, target := newUnverifiedScenario(t, Options{Seed: 1, MayFreeze: true, RetainLog: true, MaxFormat: tables.Format2})
-	s.removeLinkHeaders("c1")
-	s.runFor(placementTimeout)
-	s.requireReady(s.machines...)
-	resume := takeConcealedImage(s.getMachine("c1"))
-	s.runFor(time.Second)
-	s.isolateNodes("a1", "a2")
-	s.requireRevoke(s.getMachine("b1"), target)
-	s.isolateNodes("b1", "b2")
-	resume()
-	s.expectRevivedGrant(s.machines[0])
-}
-
 func TestKnownIssueFalseConfirmationRevivesAGrant(t *testing.T) {
 	s, target := newUnverifiedScenario(t, Options{Seed: 1, MayRestoreSnapshots: true})
 	s.requireRevoke(s.machines[0], target)
@@ -195,11 +168,4 @@ func TestKnownIssueLongBrokenLinkIsDistrustedAfterASiteFails(t *testing.T) {
 	s.killReplicas("b1", "b2")
 	s.network.healPartitions()
 	s.expectFencedMajority(survivors)
-}
-
-func TestKnownIssueRollbackToTheSecondReleaseNeedsThreeOtherVoters(t *testing.T) {
-	s := newScenario(t, Options{Seed: 1})
-	s.killReplicas("b1", "b2")
-	s.removeLinkHeaders("a2")
-	s.expectFencedMajority(s.getMachines("a1", "a2", "c1"))
 }

@@ -155,7 +155,7 @@ func TestLongPauseOrPartitionCostsNoRaftID(t *testing.T) {
 	for name, inject := range interruptions {
 		for _, faultyCount := range []int{1, 3} {
 			t.Run(fmt.Sprint(name, "/", faultyCount), func(t *testing.T) {
-				s := newScenario(t, Options{Seed: 1, MayFreeze: true, MaxFormat: formatWithoutSyncLeases})
+				s := newScenario(t, Options{Seed: 1, MayFreeze: true, FirstSyncLeaseIndex: withoutSyncLeases})
 				running := s.getMachines("c1", "b1", "b2")
 				previousIDs := listRaftIDs(running)
 				s.getMachine("a1").killProcess()

@@ -3,15 +3,12 @@ package sim
 import (
 	"slices"
 	"testing"
-	"testing/cryptotest"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/replica/witness"
-	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -139,36 +136,5 @@ func TestSyncedNodesOverrideTheOlderDisksOfOtherVoters(t *testing.T) {
 		if actual := findStatusOfC1(m).Node; !proto.Equal(actual, s.newEntryOfC1(1)) {
 			t.Errorf("%s has the entry %v, expected the synced one", m.name, actual)
 		}
-	}
-}
-
-func TestDataLossKeepsTheSyncedNodesOverDisksOfFormat3(t *testing.T) {
-	cryptotest.SetGlobalRandom(t, 1)
-	s := scenario{cluster: newCluster(Options{Seed: 1, CheckReplicaCount: 1}), t: t}
-	a1, voters, checkReplica := s.machines[0], s.machines[:voterCount], s.machines[voterCount]
-	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
-		if path.from == checkReplica.name {
-			envelope.SupportedFormat = uint32(tables.Format3)
-		}
-		return false
-	}
-	s.requireReady(s.machines...)
-	snapshots := s.revokeAfterSnapshots(s.machines, 0)
-	testutil.RequireEqual(t, "format of the snapshots", a1.getStatus().ClusterFormat, uint32(tables.Format3))
-	s.network.intercept = nil
-	s.runFor(time.Second)
-	s.requireWrite(a1, s.newPutOfC1(1))
-	summary := a1.process.node.GetView().GetSummary()
-	a1.syncedNodes, a1.syncedAt = summary.Nodes, summary.Floor.ToTime()
-	checkReplica.killProcess()
-	s.runFor(time.Second)
-	s.machines = voters
-	for index, m := range voters {
-		m.restoreSnapshot(snapshots[index], false)
-	}
-	s.acceptDataLoss()
-	s.runFor(time.Second)
-	if actual := findStatusOfC1(a1).Node; !proto.Equal(actual, s.newEntryOfC1(1)) {
-		t.Errorf("the entry of c1 is %v, expected the synced one", actual)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
-	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/storage/memorykv"
 	"polaris.example/grantd/internal/wire"
 )
@@ -98,39 +97,6 @@ func TestVoterRejoinsWithoutALinkToTheLeader(t *testing.T) {
 	s.network.partitionMachines([]*machine{c1}, []*machine{s.getLeader()})
 	c1.bootMachine()
 	s.requireReady(s.machines...)
-}
-
-// The messages of the selected nodes, and those to them, lose what the second release does not know of a fence.
-func (s scenario) imitateSecondRelease(isSelected func(name string) bool) {
-	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
-		if isSelected(path.from) {
-			envelope.SupportedFormat = uint32(tables.Format2)
-		}
-		if status := envelope.GetRecoveryStatus(); status != nil && (isSelected(path.from) || isSelected(path.to)) {
-			status.Fenced, status.HasQuorum = false, false
-		}
-		return false
-	}
-}
-
-func TestFenceEndsBesideTheSecondRelease(t *testing.T) {
-	t.Run("it coordinates", func(t *testing.T) {
-		s := newShortTimeoutScenario(t)
-		s.imitateSecondRelease(func(name string) bool { return name == "a1" })
-		s.network.partitionMachines(s.machines, s.machines)
-		s.runFor(longSilence)
-		s.network.healPartitions()
-		s.requireReady(s.machines...)
-	})
-	t.Run("it serves", func(t *testing.T) {
-		s := newShortTimeoutScenario(t)
-		s.imitateSecondRelease(func(name string) bool { return name != "a2" })
-		s.getMachine("c1").killProcess()
-		s.isolateNodes("a2")
-		s.runFor(longSilence)
-		s.network.healPartitions()
-		s.requireReady(s.machines[:4]...)
-	})
 }
 
 func TestCheckReplicaTakesNoConsent(t *testing.T) {

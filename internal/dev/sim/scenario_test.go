@@ -14,13 +14,12 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/replica/witness"
-	"polaris.example/grantd/internal/state/tables"
 )
 
 var productionQuery = model.Query{Subject: "user:alice", Action: action, Resource: "db/production"}
 
-// defaultMaxFormat is 0 outside TestWithoutSyncLeases.
-var defaultMaxFormat tables.Format
+// defaultFirstSyncLeaseIndex is 0 outside TestWithoutSyncLeases.
+var defaultFirstSyncLeaseIndex uint64
 
 // scenario is a ready cluster under a script. Its history is verified when the test ends.
 type scenario struct {
@@ -35,7 +34,7 @@ type scenario struct {
 func newScenario(t *testing.T, options Options) scenario {
 	t.Helper()
 	cryptotest.SetGlobalRandom(t, options.Seed)
-	options.MaxFormat = cmp.Or(options.MaxFormat, defaultMaxFormat)
+	options.FirstSyncLeaseIndex = cmp.Or(options.FirstSyncLeaseIndex, defaultFirstSyncLeaseIndex)
 	if *traceRuns {
 		options.Trace = os.Stdout
 	}

@@ -192,22 +192,6 @@ func TestTripleReleasesNoWriteBeforeItsPin(t *testing.T) {
 	s.expectReasonAt(s.getMachines(survivorNames...), pb.Reason_REVOKED)
 }
 
-func TestStartOfSyncLeasesFailsNoCheck(t *testing.T) {
-	runWithSeveralSeeds(t, func(t *testing.T, seed uint64) {
-		s := newScenario(t, Options{Seed: seed, MayFreeze: true, CheckReplicaCount: 1, MaxFormat: formatWithoutSyncLeases})
-		s.requireGrant(s.machines[0], time.Hour)
-		s.streamChecks(s.machines, 2*time.Second, s.expectAllowed)
-		s.options.MaxFormat = 0
-		for end := s.now + 2*time.Second; s.now < end; {
-			startedAt := s.now
-			if s.requireGrant(s.machines[0], time.Hour); s.now-startedAt > time.Second {
-				t.Errorf("a write took %v, expected at most 1s", s.now-startedAt)
-			}
-		}
-		s.requireWaitForFourthVoter(s.interruptSurvivors(0, pauseProcess, 1))
-	})
-}
-
 // By its host clock, c1 was down for seconds when site a was cut off.
 func TestRestartWithAFastHostClockInterruptsSyncLeases(t *testing.T) {
 	for _, name := range []string{"fast host clock", "dead witness and fast host clock"} {
@@ -226,29 +210,6 @@ func TestRestartWithAFastHostClockInterruptsSyncLeases(t *testing.T) {
 			s.requireRevoke(s.getMachine("b1"), target)
 			s.requireRevokeSurvives()
 		})
-	}
-}
-
-// Three voters could not restore the sync leases that format 4 starts.
-func TestFormatWithSyncLeasesWaitsForFourVoters(t *testing.T) {
-	s := newScenario(t, Options{Seed: 1, MayFreeze: true, CheckReplicaCount: 1, MaxFormat: formatWithoutSyncLeases})
-	s.options.MaxFormat = 0
-	s.network.intercept = func(path link, envelope *wire.Envelope) bool {
-		if path.from == "a3" {
-			envelope.SupportedFormat = uint32(formatWithoutSyncLeases)
-		}
-		return false
-	}
-	s.runFor(time.Second)
-	s.killReplicas("a1", "a2")
-	s.runFor(500 * time.Millisecond)
-	s.network.intercept = nil
-	s.runFor(failoverTimeout)
-	s.verifyService(s.getMachines(survivorNames...))
-	s.getMachine("a1").startProcess()
-	s.runFor(failoverTimeout)
-	if format := s.getMachine("c1").getStatus().ClusterFormat; format <= uint32(formatWithoutSyncLeases) {
-		t.Errorf("the cluster format is %d with four voters, expected a later one", format)
 	}
 }
 
@@ -382,16 +343,4 @@ func TestFollowerWithoutAQuorumSaysWhatItWaitsFor(t *testing.T) {
 	if status := s.getMachine("a1").getStatus(); status.Ready || !strings.Contains(status.WaitingFor, "a majority of voters") {
 		t.Errorf("ready = %v and waiting_for = %q, expected a wait for a majority", status.Ready, status.WaitingFor)
 	}
-}
-
-// A voter with a hung disk answers lease rounds, but never starts its sync leases.
-func TestFormatWithSyncLeasesCountsNoHungDisk(t *testing.T) {
-	s := newScenario(t, Options{Seed: 1, MayFreeze: true, MaxFormat: formatWithoutSyncLeases})
-	for _, m := range s.getMachines("a1", "a2") {
-		m.process.minTaskDelay = time.Hour
-	}
-	s.runFor(2 * time.Second)
-	s.options.MaxFormat = 0
-	s.runFor(failoverTimeout)
-	s.verifyService(s.getMachines(survivorNames...))
 }

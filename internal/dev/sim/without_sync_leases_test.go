@@ -6,8 +6,8 @@ import "testing"
 
 // Sync leases would mask the absence of the rules that these scenarios test. Other clusters, and two images, still depend on them.
 func TestWithoutSyncLeases(t *testing.T) {
-	defaultMaxFormat = formatWithoutSyncLeases
-	defer func() { defaultMaxFormat = 0 }()
+	defaultFirstSyncLeaseIndex = withoutSyncLeases
+	defer func() { defaultFirstSyncLeaseIndex = 0 }()
 	t.Run("ConflictingAppendForksNoLog", TestConflictingAppendForksNoLog)
 	t.Run("ConsecutivePausesHideNoMemoryImage", TestConsecutivePausesHideNoMemoryImage)
 	t.Run("EarlierRepliesOfAnImageConfirmNoRound", TestEarlierRepliesOfAnImageConfirmNoRound)

@@ -321,13 +321,13 @@ func TestImageAroundAConfirmationRevivesNoGrant(t *testing.T) {
 func TestImageFromBeforeSyncLeasesRevivesNoGrant(t *testing.T) {
 	var target *pb.Grant
 	split := imageSplits[0]
-	options := Options{Seed: 1, MayFreeze: true, RetainLog: true, VMClockNodes: split.staleNames, MaxFormat: formatWithoutSyncLeases}
+	options := Options{Seed: 1, MayFreeze: true, RetainLog: true, VMClockNodes: split.staleNames, FirstSyncLeaseIndex: withoutSyncLeases}
 	s, resume := takeExactImage(t, options, func(s scenario) *machine {
 		target = s.requireGrant(s.machines[0], time.Hour)
 		s.connectOnly(split.getWriters(), slices.Concat(split.holderNames, split.staleNames))
 		return s.getMachine(split.imageName)
 	})
-	s.options.MaxFormat = 0
+	s.options.FirstSyncLeaseIndex = s.getMachine("b1").getStatus().AppliedIndex + 1
 	s.runFor(time.Second)
 	s.connectOnly(split.getWriters(), split.staleNames)
 	s.requireRevoke(s.getMachine("b1"), target)
@@ -346,14 +346,14 @@ func TestImageFromBeforeSyncLeasesMisleadsNoOtherProcess(t *testing.T) {
 			var target *pb.Grant
 			split := imageSplit{"c1", []string{"b1", "b2"}, []string{"a1", "a2", "a3"}}
 			options := Options{
-				Seed: 1, MayFreeze: true, RetainLog: true, CheckReplicaCount: 1, VMClockNodes: split.staleNames, MaxFormat: formatWithoutSyncLeases,
+				Seed: 1, MayFreeze: true, RetainLog: true, CheckReplicaCount: 1, VMClockNodes: split.staleNames, FirstSyncLeaseIndex: withoutSyncLeases,
 			}
 			s, resume := takeExactImage(t, options, func(s scenario) *machine {
 				target = s.requireGrant(s.machines[0], time.Hour)
 				s.connectOnly(split.getWriters(), slices.Concat(split.holderNames, split.staleNames))
 				return s.getMachine(split.imageName)
 			})
-			s.options.MaxFormat = 0
+			s.options.FirstSyncLeaseIndex = s.getMachine("b1").getStatus().AppliedIndex + 1
 			s.runFor(time.Second)
 			s.connectOnly(split.getWriters(), split.staleNames)
 			s.requireRevoke(s.getMachine("b1"), target)

@@ -42,7 +42,7 @@ type comparison struct {
 	isGapAccepted bool
 }
 
-func (l *link) hasAnchor() bool { return l.State != Interrupted && !l.IsUpgrading }
+func (l *link) hasAnchor() bool { return l.State != Interrupted }
 
 func (l *link) setAnchor(header Header, now event) {
 	l.Anchor = anchor{Local: now.instant, PeerRunTime: header.RunTime}

@@ -10,7 +10,7 @@ import (
 // roundTripIncrement is the most by which a peer's counter exceeds the last one received.
 const roundTripIncrement = 2
 
-// Header is what each message carries for its link. An earlier release sends the zero value.
+// Header is what each message carries for its link.
 type Header struct {
 	FromEpoch, ToEpoch, Counter uint64
 	// RunTime is how long the sender's machine is known to have run. Only differences within an epoch are meaningful.

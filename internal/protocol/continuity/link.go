@@ -31,9 +31,9 @@ const (
 type record struct {
 	NodeHash uint64
 	State    State
-	// IsUpgrading is true from the time when either node ran an earlier release until the counter has made two round trips.
-	IsUpgrading bool
-	Counter     counter
+	// This unused byte keeps the encoding that version 0.4.0 leaves in the witness page.
+	_       uint8
+	Counter counter
 	// IncrementedAt holds the latest increments of Counter, newest first. Counter reveals every image taken before the oldest.
 	IncrementedAt [incrementsPerWindow]clock.Reading
 	Anchor        anchor
@@ -93,7 +93,7 @@ func (t *Table) matchEpochs(l *link, header Header, now clock.Reading) {
 	if header.FromEpoch > l.Counter.PeerEpoch {
 		l.Counter.adoptPeerEpoch(header.FromEpoch)
 	}
-	if l.Counter != previous && !l.IsUpgrading {
+	if l.Counter != previous {
 		l.markInterrupted()
 	}
 }
@@ -110,26 +110,10 @@ func (t *Table) recordIncrement(l *link, header Header, now event) {
 	case l.hasAnchor():
 		t.advanceAnchor(l, header, now)
 	case l.Counter.hasTwoRoundTrips() && !t.isExpired(l, now.Timebases):
-		l.IsUpgrading = false
 		l.setAnchor(header, now)
 		if l.State == Interrupted {
 			l.markConnected(now)
 		}
 	}
 	l.measuredAtIncrement = now.Measured
-}
-
-// observeEarlierRelease handles a message without a header. The timeout then applies to the peer's silence.
-func (t *Table) observeEarlierRelease(l *link, now event) {
-	if !l.IsUpgrading {
-		// The sender may be an image from before its upgrade.
-		l.markInterrupted()
-		l.Counter.raiseEpoch(l.Counter.Epoch, t.config.Random)
-		l.IsUpgrading = true
-	}
-	l.neverResumes = false
-	l.restartTimeout(now.Timebases)
-	if l.State == Interrupted {
-		l.markConnected(now)
-	}
 }

@@ -121,11 +121,3 @@ func (t *Table) LoadState(saved SavedState) {
 		}
 	}
 }
-
-// InheritTrust replaces LoadState if the previous process ran an earlier release, which trusted every peer.
-// Otherwise the last nodes of a rolling upgrade would trust no majority.
-func (t *Table) InheritTrust() {
-	for _, l := range t.voterLinks {
-		l.State, l.IsUpgrading = Trusted, true
-	}
-}

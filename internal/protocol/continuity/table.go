@@ -145,12 +145,7 @@ func (t *Table) ObserveMessage(node string, header Header, kind Kind, sample Sam
 	if t.isExpired(l, now.Timebases) {
 		l.markInterrupted()
 	}
-	isValid := true
-	if header == (Header{}) {
-		t.observeEarlierRelease(l, now)
-	} else {
-		isValid = t.observeHeader(l, header, kind, now)
-	}
+	isValid := t.observeHeader(l, header, kind, now)
 	// A check replica is part of no majority, so its image can undo nothing.
 	isExempt := l.neverResumes || !slices.Contains(t.voterLinks, l)
 	isTrusted := l.State == Trusted && t.tick > l.ignoredUntil && !now.hasPendingStep
@@ -167,7 +162,7 @@ func (t *Table) observeHeader(l *link, header Header, kind Kind, now event) bool
 	t.matchEpochs(l, header, now.Timebases)
 	order := l.Counter.compareHeader(header)
 	if order == unrelated {
-		return l.IsUpgrading
+		return false
 	}
 	if order == skipped {
 		t.ObserveRollback()

@@ -205,28 +205,6 @@ func TestMissedTimeNeedsThreeVoters(t *testing.T) {
 	}
 }
 
-func TestUpgradeKeepsTrustAndAnImageFromBeforeItLosesIt(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 0))
-	voter, peer := newTestMachine("a", random), newTestMachine("b", random)
-	voter.InheritTrust()
-	for range 3 {
-		runMachines(testTimeout/2, voter)
-		if !voter.receiveHeader(peer, Header{}, Append) {
-			t.Fatal("a peer of the earlier release is not trusted")
-		}
-	}
-	peer.InheritTrust()
-	for range 2 {
-		if !voter.acceptsMessage(peer, Append) || !peer.acceptsMessage(voter, Append) {
-			t.Fatal("the upgrade of the peer ended the trust")
-		}
-		exchangeHeartbeats(voter, peer)
-	}
-	if voter.receiveHeader(peer, Header{}, Unordered) {
-		t.Fatal("the earlier release is trusted after the peer's upgrade")
-	}
-}
-
 func TestStateOfALargeClusterKeepsTheVoters(t *testing.T) {
 	voter, peer := newTrustingPair()
 	var nodes []*pb.Node

@@ -47,8 +47,7 @@ func getOneWayDelay(roundTrip time.Duration) time.Duration {
 type Topology struct {
 	Nodes []*pb.Node
 	// Leader is empty if none is known.
-	Leader         string
-	CanCommitEarly bool
+	Leader string
 	// HasSyncLeases is true if an early commit takes four voters.
 	HasSyncLeases bool
 	// These describe this replica.
@@ -97,13 +96,13 @@ func (e *Exchange) UpdateTiming(tick clock.Ticks, topology Topology) {
 	e.timing.isEnabled, e.timing.reportDelay = true, max(0, lead+slack/2+max(subleaseDelay, e.timing.subleaseDelay))
 }
 
-// predictCommitTiming returns the timing of a write under this replica as the leader, or nil without early commits.
+// predictCommitTiming returns the timing of a write under this replica as the leader, or nil with too few roundTrips.
 func (e *Exchange) predictCommitTiming(topology Topology, roundTrips []time.Duration, slack time.Duration) *wire.CommitTiming {
 	slices.Sort(roundTrips)
 	if topology.HasSyncLeases && len(roundTrips) > 0 {
 		roundTrips = roundTrips[1:]
 	}
-	if len(roundTrips) < 2 || !topology.CanCommitEarly {
+	if len(roundTrips) < 2 {
 		return nil
 	}
 	// The leader and its nearest voter lack one for a majority of five.

@@ -40,6 +40,8 @@ type Peer struct {
 	RelayRaftID uint64
 	// SupportedFormat is 0 until the first message.
 	SupportedFormat tables.Format
+	// IsRefused is true if the latest message was dropped because of its SupportedFormat.
+	IsRefused bool
 	// ResourcesLow is true while the node is short of disk space or memory.
 	ResourcesLow bool
 }

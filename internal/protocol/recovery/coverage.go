@@ -60,7 +60,6 @@ func (c *Coverage) findRound(current *wire.Membership, appliedIndex uint64) Cove
 	result := CoveredRound{Round: membership.NewQuorum(current).GetMajorityValue(rounds)}
 	var term uint64
 	var voterCount int
-	var hasEarlierRelease bool
 	for raftID, reply := range c.covered {
 		if reply.Round < result.Round {
 			continue
@@ -69,7 +68,6 @@ func (c *Coverage) findRound(current *wire.Membership, appliedIndex uint64) Cove
 		if membership.FindMember(current, raftID).GetRole() == wire.Member_VOTER {
 			voterCount++
 		}
-		hasEarlierRelease = hasEarlierRelease || reply.Term == 0
 		if reply.Term > term || reply.Term == term && reply.LeaderRaftId > result.LeaderID {
 			term, result.LeaderID = reply.Term, reply.LeaderRaftId
 		}
@@ -77,8 +75,8 @@ func (c *Coverage) findRound(current *wire.Membership, appliedIndex uint64) Cove
 	// An entry that the leader appended after its reply follows all that it can commit, and defeats every earlier candidate.
 	leader := c.covered[result.LeaderID]
 	hasLaterEntry := leader != nil && leader.Round >= result.Round && leader.Term == term && appliedIndex > leader.LastIndex
-	// Without a clock, an idle leader appends nothing. The second release does not report its log.
-	result.CoversAll = hasLaterEntry || result.LeaderID != 0 && voterCount >= otherVoterCount || hasEarlierRelease
+	// Without a clock, an idle leader appends nothing.
+	result.CoversAll = hasLaterEntry || result.LeaderID != 0 && voterCount >= otherVoterCount
 	return result
 }
 

@@ -26,12 +26,10 @@ type confirmation struct {
 
 // canLeaveFence reports whether a fenced replica would get a new Raft ID: by a rejoin or, failing that, by a cold start.
 func (m *Machine) canLeaveFence(local Local, leader *wire.RecoveryStatus) bool {
-	voters := membership.ListVoterNames(local.Nodes)
 	if leader == nil {
-		// Such a coordinator starts cold only once too few voters have a Raft ID.
-		statuses := m.getAllStatuses(voters)
-		return local.CoordinatorIgnoresFences && statuses != nil && needsColdStart(statuses) && m.haveAllSynced(statuses)
+		return false
 	}
+	voters := membership.ListVoterNames(local.Nodes)
 	serving := membership.Values{}
 	for _, voter := range voters {
 		if status := m.getFreshStatus(voter); status.GetHasQuorum() && voter != m.node && !status.DiskStalled && m.hasSynced(status) {

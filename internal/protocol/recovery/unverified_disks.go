@@ -67,14 +67,6 @@ func isFirstBoot(statuses []*wire.RecoveryStatus) bool {
 	return !slices.ContainsFunc(statuses, (*wire.RecoveryStatus).GetHasHistory)
 }
 
-// isUnconfirmedFirstBoot makes the check that a coordinator of an earlier release omits.
-func (m *Machine) isUnconfirmedFirstBoot(local Local, offers []*wire.Offer) bool {
-	if _, hasLoss := findLoss(offers); !local.CoordinatorIgnoresFirstBoot || hasHistory(offers) || hasLoss {
-		return false
-	}
-	return !isConfirmed(m.getAllStatuses(membership.ListVoterNames(local.Nodes)))
-}
-
 func hasUnverifiedDisks(statuses []*wire.RecoveryStatus) bool {
 	return !hasKnownLoss(statuses) && len(listUnverifiedDisks(statuses)) > maxLostDiskCount
 }

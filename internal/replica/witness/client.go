@@ -187,7 +187,6 @@ func (c *Client) attachPage(witness *connection) (uint64, error) {
 		if c.page != nil {
 			next.writePreviousBoot(c.page.bootID, previousView.offset-c.pageView.offset)
 		}
-		// The links precede the mark, because a mark without links denotes an earlier release.
 		if c.links != nil {
 			c.storeLinks(next)
 		}

@@ -37,11 +37,10 @@ func (c *Client) storeLinks(target *page) {
 	slot.witnessRunTime = c.linksWrittenAt.WitnessRunTime - c.pageView.runTimeOffset
 	slot.length = uint64(copy(slot.data[:], c.links))
 	target.layout.linkGeneration.Store(generation)
-	target.layout.timeBounds[0].Store(0)
 	runtime.KeepAlive(target)
 }
 
-// ReadLinks returns what the previous process stored. It returns the zero value if that process ran an earlier release.
+// ReadLinks returns what the previous process stored, or the zero value.
 func (c *Client) ReadLinks() continuity.SavedState {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -50,7 +49,7 @@ func (c *Client) ReadLinks() continuity.SavedState {
 	}
 	defer runtime.KeepAlive(c.page)
 	slot := &c.page.layout.links[c.page.layout.linkGeneration.Load()%2]
-	if slot.length == 0 || c.page.layout.timeBounds[0].Load() != 0 {
+	if slot.length == 0 {
 		return continuity.SavedState{}
 	}
 	bootTime, rawTime := c.host.ReadClocks()

@@ -39,10 +39,6 @@ func TestLinksOutliveAClientAndAWitness(t *testing.T) {
 		age.WitnessRunTime < 0 || age.WitnessRunTime > maxAge+heartbeatInterval {
 		t.Errorf("ReadLinks = %q of age %+v, expected \"links\" of an age from %v to %v", saved.Data, age, pause, maxAge)
 	}
-	second.page.layout.timeBounds[0].Store(1)
-	if saved := second.ReadLinks(); saved.Data != nil {
-		t.Errorf("ReadLinks = %q after a replica of the second release, expected none", saved.Data)
-	}
 }
 
 func TestRunTimeOmitsAStalledOrDeadWitness(t *testing.T) {

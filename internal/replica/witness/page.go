@@ -45,8 +45,8 @@ type pageLayout struct {
 		length uint8
 		data   [MaxMarkLength]byte
 	}
-	// Only a replica of the second release writes nonzero values here, so they show that links is out of date.
-	timeBounds [2]atomic.Int64
+	// This unused space keeps the offsets of the following fields.
+	_ [2]int64
 
 	// Written by the witness, in nanoseconds of CLOCK_MONOTONIC_RAW.
 	heartbeatAt, totalStall atomic.Int64

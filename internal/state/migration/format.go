@@ -19,6 +19,9 @@ const (
 	Format4
 	Format5
 
+	// MinServingFormat is the oldest format in which this program serves, which a rolling upgrade needs.
+	// It applies the rules of older formats only to replay a log that an earlier version wrote.
+	MinServingFormat = Format4
 	// LatestFormat is the newest format that this program can apply.
 	LatestFormat Format = model.LatestClusterFormat
 )
