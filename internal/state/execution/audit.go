@@ -12,6 +12,7 @@ import (
 	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -37,7 +38,7 @@ func (e *Context) AuditMembers(coldStart *wire.ColdStart, isFirstStart bool) {
 	record := &pb.AuditRecord{Security: true}
 	if coldStart != nil {
 		record.ColdStart = &pb.AuditColdStart{DataLoss: coldStart.GetDataLoss(), Restored: len(coldStart.GetMembers()) == 0}
-		if e.HasFormat4() {
+		if e.HasRule(migration.DataLossAuditsCommitIndex) {
 			record.ColdStart.CommitIndex = coldStart.GetCommitIndex()
 		}
 		if isFirstStart {
@@ -93,15 +94,17 @@ func (e *Context) admitAuditEvent(event *pb.AuditEvent) bool {
 	hasNoEffect := event.ErrorReason != "" || e.HasNoEffect || event.Write.GetCancelRequest() != nil && !e.IsSecurityEvent
 	e.HasNoEffect = false
 	isRepeatable := hasNoEffect || event.Write.GetRevokeSubject() != nil
-	if !isRepeatable || !e.HasFormat2() || event.ErrorReason == "" && e.Summary.Access.HasRole(e.Caller, access.RoleAdmin) {
+	if !isRepeatable || !e.HasRule(migration.RefusalsHaveAuditQuota) ||
+		event.ErrorReason == "" && e.Summary.Access.HasRole(e.Caller, access.RoleAdmin) {
 		return true
 	}
 	// A replay skips a removal only if the audit log shows that an earlier replay has executed it, even without effect.
-	if e.HasFormat4() && e.Summary.Access.IsRecoveryCaller(e.Caller) {
+	if e.HasRule(migration.RecoveryHasNoAuditQuota) && e.Summary.Access.IsRecoveryCaller(e.Caller) {
 		return true
 	}
 	isCharged := e.GetAuditChain().ChargeQuota(event, e.Caller, e.Summary.Floor)
-	if event.RefusalsOmittedUntil != nil && event.ErrorReason != "" && event.SizeVT() > maxQuotaExcessBytes && e.HasFormat4() {
+	if event.RefusalsOmittedUntil != nil && event.ErrorReason != "" && event.SizeVT() > maxQuotaExcessBytes &&
+		e.HasRule(migration.LargeRefusalsAreTruncated) {
 		event.Write, event.AdditionalChanges = writekind.OmitFields(event.Write), nil
 	}
 	return isCharged || !hasNoEffect

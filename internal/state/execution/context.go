@@ -7,6 +7,7 @@ import (
 	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
@@ -102,11 +103,11 @@ func (e *Context) NewGrantID() model.ID {
 
 // NewRevocation describes the current write, or returns nil before Format2.
 func (e *Context) NewRevocation() *wire.StoredRevocation {
-	if !e.HasFormat2() {
+	if !e.HasRule(migration.RevocationsAreDescribed) {
 		return nil
 	}
 	revocation := &wire.StoredRevocation{Revoker: e.Caller.GetSubject(), FloorUnixNanos: int64(e.Summary.Floor)}
-	if e.HasFormat4() {
+	if e.HasRule(migration.RevocationsIdentifyWrite) {
 		revocation.Position = uint32(e.position)
 	}
 	request, _ := writekind.GetRequest(e.Write)
@@ -116,10 +117,10 @@ func (e *Context) NewRevocation() *wire.StoredRevocation {
 	return revocation
 }
 
-// ParsePattern returns the meaning of a resource in the current write. The first release accepted a "*" as literal,
+// ParsePattern returns the meaning of a resource in the current write. Version 0.1.0 accepted a "*" as literal,
 // and a proposal of it can be sequenced after the format has risen.
 func (e *Context) ParsePattern(resource string) model.Pattern {
-	if e.ProposalFormat < tables.Format2 {
+	if !e.ProposalFormat.HasRule(migration.AsteriskIsWildcard) {
 		return model.Pattern{Text: resource}
 	}
 	return model.NewPattern(resource)
@@ -127,7 +128,7 @@ func (e *Context) ParsePattern(resource string) model.Pattern {
 
 // RecordRemoval stores in the outcome the part of a report that cannot be read from a later state.
 func (e *Context) RecordRemoval(removal *pb.Removal) {
-	if !e.HasFormat2() {
+	if !e.HasRule(migration.RemovalsAreRecorded) {
 		return
 	}
 	if e.Outcome.Result == nil {

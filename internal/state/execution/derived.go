@@ -5,6 +5,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/model/writekind"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -18,11 +19,11 @@ const MaxExpansionStepCount = 1000
 // CheckExpansionBudget refuses a write whose number of derived writes depends on the state, if the log entry has no budget left.
 // No revocation is such a write.
 func (e *Context) CheckExpansionBudget() *apierror.Error {
-	if e.expansionStepCount < MaxExpansionStepCount && e.position < model.MaxPosition/2 || !e.HasFormat3() {
+	if e.expansionStepCount < MaxExpansionStepCount && e.position < model.MaxPosition/2 || !e.HasRule(migration.DerivedWritesHaveBudget) {
 		return nil
 	}
 	if e.Write.GetPutDirectoryEntry() == nil && e.Write.GetAddDirectoryMember() == nil && e.Write.GetReinstateSubject() == nil &&
-		(e.Write.GetUpdateEntitlement() == nil || !e.HasFormat4()) {
+		(e.Write.GetUpdateEntitlement() == nil || !e.HasRule(migration.EntitlementUpdatesUseBudget)) {
 		return nil
 	}
 	return apierror.New(apierror.Overloaded, "the log entry has reached its limit of derived writes; retry with the same operation_id")

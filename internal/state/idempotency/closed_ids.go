@@ -9,6 +9,7 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
@@ -42,7 +43,7 @@ func getOpenIDTime(s *tables.Summary, closed *wire.StoredClosedIDs) model.Time {
 
 // checkClosedIDs exempts revocations: repeating one is safe, and refusing one is not.
 func checkClosedIDs(e *execution.Context, class pb.WriteDeclaration_Class) *apierror.Error {
-	if class == pb.WriteDeclaration_REVOCATION || !e.HasFormat2() {
+	if class == pb.WriteDeclaration_REVOCATION || !e.HasRule(migration.LoweredFloorClosesIDs) {
 		return nil
 	}
 	idTime := e.OperationID.GetTime()
@@ -62,8 +63,9 @@ func checkClosedIDs(e *execution.Context, class pb.WriteDeclaration_Class) *apie
 // also true for the replacement before a data loss, so that checkClosedIDs tells its caller the new one.
 func isOpenID(e *execution.Context) bool {
 	idTime, floor := e.OperationID.GetTime(), e.Summary.Floor
-	return e.HasFormat2() && slices.ContainsFunc(e.Summary.ListClosedIDs(), func(closed *wire.StoredClosedIDs) bool {
-		return model.Time(closed.EndUnixNanos) < idTime && idTime <= getOpenIDTime(e.Summary, closed) &&
-			model.Time(closed.StartUnixNanos) <= floor.Add(MaxSkew)
-	})
+	return e.HasRule(migration.LoweredFloorClosesIDs) &&
+		slices.ContainsFunc(e.Summary.ListClosedIDs(), func(closed *wire.StoredClosedIDs) bool {
+			return model.Time(closed.EndUnixNanos) < idTime && idTime <= getOpenIDTime(e.Summary, closed) &&
+				model.Time(closed.StartUnixNanos) <= floor.Add(MaxSkew)
+		})
 }

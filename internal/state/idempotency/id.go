@@ -10,6 +10,7 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/migration"
 )
 
 const (
@@ -93,7 +94,7 @@ func getMinOperationTime(e *execution.Context, class pb.WriteDeclaration_Class) 
 	if lastClosed == 0 {
 		return 0
 	}
-	if class != pb.WriteDeclaration_REVOCATION || e.HasFormat4() && e.Write.GetRevoke() == nil {
+	if class != pb.WriteDeclaration_REVOCATION || e.HasRule(migration.DataLossClosesRevocationIDs) && e.Write.GetRevoke() == nil {
 		lastClosed = lastClosed.Add(MaxSkew)
 	}
 	return keyspace.GetFirstOperationID(lastClosed.Add(time.Millisecond)).GetTime()

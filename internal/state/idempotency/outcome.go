@@ -8,6 +8,7 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -36,12 +37,14 @@ func FindOutcome(e *execution.Context, requestHash []byte) *wire.StoredOutcome {
 
 // AdmitOperation decides whether an operation without a recorded outcome may run in this entry.
 func AdmitOperation(e *execution.Context, class pb.WriteDeclaration_Class) *apierror.Error {
-	if e.GetPosition() > model.MaxPosition || e.HasFormat2() && e.GetPosition()+entity.MaxBundleSize > model.MaxPosition ||
-		e.HasFormat4() && e.GetPosition()+maxOffboardingIDCount > model.MaxPosition {
+	if e.GetPosition() > model.MaxPosition ||
+		e.HasRule(migration.WritesReserveBundlePositions) && e.GetPosition()+entity.MaxBundleSize > model.MaxPosition ||
+		e.HasRule(migration.WritesReserveOffboardingPositions) && e.GetPosition()+maxOffboardingIDCount > model.MaxPosition {
 		return apierror.New(apierror.Overloaded, "the log entry has more than %d writes; retry with the same operation_id", model.MaxPosition)
 	}
 	// The other classes need no clock, so only a start that is certainly in the future refuses them.
-	isBeforeStart := e.HasFormat4() && e.ClockFailure == nil && e.Interval.Latest < model.Time(e.Caller.GetNotBeforeUnixNanos())
+	isBeforeStart := e.HasRule(migration.FutureCredentialsAreRefused) && e.ClockFailure == nil &&
+		e.Interval.Latest < model.Time(e.Caller.GetNotBeforeUnixNanos())
 	if class == pb.WriteDeclaration_TIMED || isBeforeStart {
 		if e.ClockFailure != nil {
 			return e.ClockFailure
@@ -51,7 +54,7 @@ func AdmitOperation(e *execution.Context, class pb.WriteDeclaration_Class) *apie
 		}
 	}
 	// Without a clock the floor is behind true time, so it shows only that an ID is too old.
-	isComparable := e.ClockFailure == nil || e.HasFormat4() && e.OperationID.GetTime() < e.Summary.Floor
+	isComparable := e.ClockFailure == nil || e.HasRule(migration.OldIDsAreRefusedWithoutClock) && e.OperationID.GetTime() < e.Summary.Floor
 	if isComparable && !isOpenID(e) {
 		if failure := checkSkew(e, class); failure != nil {
 			return failure
@@ -64,7 +67,10 @@ func AdmitOperation(e *execution.Context, class pb.WriteDeclaration_Class) *apie
 // That happens in the second copy of a batch in which the operation has failed temporarily.
 func CheckBatchOrder(e *execution.Context, laterIDs []string) *apierror.Error {
 	for _, text := range laterIDs {
-		if id, failure := ParseOperationID(text); failure == nil && e.HasFormat4() && e.GetOutcome(id, e.Caller.GetSubject()) != nil {
+		if id, failure := ParseOperationID(
+			text,
+		); failure == nil && e.HasRule(migration.BatchOrderIsEnforced) &&
+			e.GetOutcome(id, e.Caller.GetSubject()) != nil {
 			return apierror.New(apierror.FailedPrecondition,
 				"operation %s follows this write in the batch, has the same target and has already run; "+
 					"to run this write after it, send it with a new operation_id", text)

@@ -32,8 +32,7 @@ func (r *Reader) addMembershipEnd(q entity.Request) {
 }
 
 func (r *Reader) hideVoidApprovals(q entity.Request) {
-	// In earlier formats, such an approval can count again.
-	if q.GetState() == pb.AccessRequest_PENDING && r.view.HasFormat4() {
+	if q.GetState() == pb.AccessRequest_PENDING {
 		r.view.Requests.DropVoidApprovals(q)
 	}
 }

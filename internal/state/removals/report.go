@@ -107,8 +107,8 @@ func (r *Reporter) CountRevokedGrants(subject, operationID string, result *pb.Wr
 func (r *Reporter) isEndedBy(snapshot *index.Snapshot, g entity.Grant, operationID keyspace.OperationID) bool {
 	sequence, revokedIndex := snapshot.FindSubjectRevocation(g.ID)
 	stored := r.Grants.GetSubjectRevocation(sequence)
-	// Before Format4, an earlier release may report the same write, and counts all that ended in its entry.
-	if !r.HasFormat4() || revokedIndex != 0 && len(stored.OperationId) == 0 {
+	// A revocation from before format 4 has no operation ID, so its report counts all that ended in its entry.
+	if revokedIndex != 0 && len(stored.OperationId) == 0 {
 		return true
 	}
 	if g.RevokedIndex != 0 || revokedIndex == 0 {

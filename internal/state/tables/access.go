@@ -4,6 +4,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -87,7 +88,7 @@ func (t *Transaction) RevokeCertificate(serialNumber string) {
 func (t *Transaction) PutSuspension(subject string, isByProvisioner bool, provisioner string) {
 	wasSuspended := t.Summary.Access.IsSuspended(subject)
 	t.getMutableAccess().SuspendSubject(subject)
-	if t.HasFormat4() {
+	if t.HasRule(migration.SuspensionsNameProvisioner) {
 		// A suspension that is repeated after a data loss can be all that remains of a user.
 		suspension := &wire.StoredSuspension{ByProvisioner: true, BeganInFormat4: !t.Summary.Access.IsQuarantined()}
 		if wasSuspended {

@@ -3,6 +3,7 @@ package tables
 import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -24,7 +25,7 @@ var recoveryKey = []byte{keyspace.PrefixMetadata, 'r'}
 func (l loader) loadRecoveryCertificate(format Format) (serial, subject string) {
 	var caller wire.Caller
 	l.getValue(recoveryKey, &caller)
-	if format == Format1 {
+	if !format.HasRule(migration.RecoveryMatchesSubject) {
 		return caller.CertificateSerial, ""
 	}
 	return caller.CertificateSerial, caller.Subject
@@ -33,8 +34,9 @@ func (l loader) loadRecoveryCertificate(format Format) (serial, subject string) 
 // bindRecoverySubject stops another authority from issuing the recovery certificate's
 // serial number to a subject of its own. Format 1 compares only the serial number.
 func (t *Transaction) bindRecoverySubject() {
-	if policy := t.Summary.Access; policy.IsQuarantined() && policy.GetRecoverySubject() == "" && t.HasFormat2() {
-		t.getMutableAccess().SetRecoveryCertificate(loader{t.View}.loadRecoveryCertificate(Format2))
+	policy := t.Summary.Access
+	if policy.IsQuarantined() && policy.GetRecoverySubject() == "" && t.HasRule(migration.RecoveryMatchesSubject) {
+		t.getMutableAccess().SetRecoveryCertificate(loader{t.View}.loadRecoveryCertificate(t.Summary.GetClusterFormat()))
 	}
 }
 

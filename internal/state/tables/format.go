@@ -27,21 +27,12 @@ func (v *View) HasRule(rule *migration.Rule) bool { return v.Summary.HasRule(rul
 // GetClusterFormat returns the format of the state. It never decreases within one history.
 func (s *Summary) GetClusterFormat() Format { return DecodeFormat(s.clusterFormat) }
 
-// HasFormat2 reports whether the rules of Format2 apply.
-func (v *View) HasFormat2() bool { return v.Summary.GetClusterFormat() >= Format2 }
-
-// HasFormat3 reports whether the rules of Format3 apply.
-func (v *View) HasFormat3() bool { return v.Summary.GetClusterFormat() >= Format3 }
-
-// HasFormat4 reports whether the rules of Format4 apply.
-func (v *View) HasFormat4() bool { return v.Summary.GetClusterFormat() >= Format4 }
-
 // RaiseClusterFormat applies an entry's cluster_format, which is 0 in most entries.
 func (t *Transaction) RaiseClusterFormat(format uint32) {
 	if t.Summary.GetClusterFormat() == Format2 && Format(format) > Format2 {
 		t.scheduleGroupSweep()
 	}
-	if !t.HasFormat4() && Format(format) >= Format4 && t.Summary.Membership.GetIndex() != 0 {
+	if t.Summary.GetClusterFormat() < Format4 && Format(format) >= Format4 && t.Summary.Membership.GetIndex() != 0 {
 		t.Summary.format4Index = t.Summary.Index
 	}
 	t.Summary.clusterFormat = max(t.Summary.clusterFormat, format)

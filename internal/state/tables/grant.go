@@ -9,6 +9,7 @@ import (
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/validation"
 	"polaris.example/grantd/internal/wire"
 )
@@ -81,7 +82,8 @@ func (t GrantTable) IsHeldBy(g entity.Grant, subject string) bool {
 func (t GrantTable) CanSeeGrant(caller *wire.Caller, g entity.Grant) bool {
 	policy := t.view.Summary.Access
 	return policy.HasRole(caller, access.RoleAuditor) || policy.CoversScope(caller, access.RoleIssuer, g.GetPattern()) ||
-		t.IsHeldBy(g, caller.GetSubject()) && (!t.view.HasFormat4() || !policy.IsBeforeReuse(g.ID, caller.GetSubject()))
+		t.IsHeldBy(g, caller.GetSubject()) &&
+			(!t.view.HasRule(migration.ReuseHidesFormerGrants) || !policy.IsBeforeReuse(g.ID, caller.GetSubject()))
 }
 
 // FindPermittedGrant returns the grant that the request field names, if

@@ -10,6 +10,7 @@ import (
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/keyspace"
 	"polaris.example/grantd/internal/state/metering"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -65,7 +66,7 @@ func (t GrantTable) CheckShape(grantee string, pattern model.Pattern, maxCount i
 // countExemptShapes counts, up to MaxDelegatedShapeCount, the shapes of suspended issuers. Checks probe them until the purge.
 func (t GrantTable) countExemptShapes(stored *wire.StoredShapes) (count int) {
 	for _, shape := range stored.Shapes {
-		if t.view.HasFormat4() && t.view.Summary.Access.IsSuspendedInAnyCase(shape.Issuer) {
+		if t.view.HasRule(migration.SuspendedShapesAreExempt) && t.view.Summary.Access.IsSuspendedInAnyCase(shape.Issuer) {
 			count++
 		}
 	}
@@ -101,7 +102,8 @@ func (t *Transaction) recordShape(g entity.Grant, isNew bool) {
 	l := keyspace.NewListing(keyspace.ListingOfShapes, g.Subject)
 	stored := t.Grants.getShapes(l)
 	shape := findOrAddShape(stored, g.GetPattern())
-	isCounted, isLater := isNew && t.HasFormat4() && (shape.Bucket == 0 || shape.GrantCount > 0), shape.Bucket < g.Bucket
+	isCounted, isLater := isNew && t.HasRule(migration.ShapesAreCounted) &&
+		(shape.Bucket == 0 || shape.GrantCount > 0), shape.Bucket < g.Bucket
 	if isCounted {
 		shape.GrantCount++
 	}
@@ -116,7 +118,7 @@ func (t *Transaction) recordShape(g entity.Grant, isNew bool) {
 
 // releaseShape accompanies the purge of g, and frees its shape if no other grant has it.
 func (t *Transaction) releaseShape(g entity.Grant) {
-	if !g.HasWildcards || !t.HasFormat4() {
+	if !g.HasWildcards || !t.HasRule(migration.ShapesAreCounted) {
 		return
 	}
 	l := keyspace.NewListing(keyspace.ListingOfShapes, g.Subject)

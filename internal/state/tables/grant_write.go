@@ -4,6 +4,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -18,7 +19,7 @@ func (t *Transaction) AddRecord(created entity.Grant) {
 func (t *Transaction) putRecord(g entity.Grant) {
 	expiresAt := g.GetValidity().ExpiresAt
 	b := keyspace.ChooseBucket(t.Summary.Floor, expiresAt)
-	if t.HasFormat2() {
+	if t.HasRule(migration.RecordsStoreBucket) {
 		g.Bucket = uint64(b)
 	}
 	t.putValue(newGrantKey(g.ID), g.StoredGrant)

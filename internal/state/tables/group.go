@@ -6,6 +6,7 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/validation"
 	"polaris.example/grantd/internal/wire"
 )
@@ -61,7 +62,7 @@ func (t GroupTable) AuthorizeMembership(caller *wire.Caller, group, memberGroup 
 // FindPath returns memberships that lead from member, a result of JoinGrantee, to group throughout interval.
 func (t GroupTable) FindPath(member, group string, interval model.Interval) (model.Path, bool) {
 	graph := t.view.Graph
-	graph.LimitsPathSearches = !t.view.HasFormat4()
+	graph.LimitsPathSearches = !t.view.HasRule(migration.PathSearchIsComplete)
 	return graph.FindPath(member, group, t.view.Summary.GetHorizon(), interval)
 }
 

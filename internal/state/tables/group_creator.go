@@ -3,20 +3,22 @@ package tables
 import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
 // RecordCreatorAppointment stores whether an admin made the creator of group one of its administrators.
 // Otherwise a provisioner has appointed itself.
 func (t *Transaction) RecordCreatorAppointment(group string, isByAdmin bool) {
-	if t.HasFormat3() {
+	if t.HasRule(migration.CreatorsNeedProvisionerRole) {
 		t.putValue(newProvisioningKey(infixCreatorAppointment, group), &wire.StoredCreatorAppointment{ByAdmin: isByAdmin})
 	}
 }
 
 // isFormerProvisioner reports whether caller made itself an administrator of group through a role that it no longer has.
 func (t GroupTable) isFormerProvisioner(caller *wire.Caller, group *pb.Group) bool {
-	if caller.GetSubject() != group.Creator || !t.view.HasFormat3() || t.view.Summary.Access.HasRole(caller, access.RoleProvisioner) {
+	if caller.GetSubject() != group.Creator || !t.view.HasRule(migration.CreatorsNeedProvisionerRole) ||
+		t.view.Summary.Access.HasRole(caller, access.RoleProvisioner) {
 		return false
 	}
 	var appointment wire.StoredCreatorAppointment

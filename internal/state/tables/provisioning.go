@@ -7,6 +7,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -56,7 +57,7 @@ func newSharedExternalIDKey(externalID, userID string) []byte {
 
 // sharesExternalID reports whether entry is, or would be, filed under newSharedExternalIDKey.
 func (v *View) sharesExternalID(entry *pb.DirectoryEntry) bool {
-	if !v.HasFormat4() || entry.Kind != pb.DirectoryEntry_USER {
+	if !v.HasRule(migration.UsersShareExternalIDs) || entry.Kind != pb.DirectoryEntry_USER {
 		return false
 	}
 	if first := v.GetUserTable().GetEntry(pb.DirectoryEntry_EXTERNAL_ID, entry.ExternalId); first.Revision != 0 {
@@ -105,7 +106,7 @@ func (t EntryTable) GetEntry(attribute pb.DirectoryEntry_Attribute, value string
 func (t EntryTable) GetSize() *wire.StoredDirectorySize {
 	size := &wire.StoredDirectorySize{}
 	if !t.view.getValue(newEntryCountKey(t.kind), size) {
-		size.BeganInFormat4 = t.view.HasFormat4()
+		size.BeganInFormat4 = t.view.HasRule(migration.NewDirectoriesHaveFullHistory)
 	}
 	return size
 }
@@ -145,7 +146,7 @@ func (t *Transaction) DeleteProvisionedEntry(entry *pb.DirectoryEntry) {
 	size := t.GetEntryTable(entry.Kind).GetSize()
 	size.EntryCount--
 	t.putValue(newEntryCountKey(entry.Kind), size)
-	if t.HasFormat4() {
+	if t.HasRule(migration.EntriesHaveHistory) {
 		t.deleteValue(newEntryHistoryKey(entry))
 	}
 	if entry.Kind == pb.DirectoryEntry_USER {

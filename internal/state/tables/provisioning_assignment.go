@@ -5,6 +5,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -29,7 +30,7 @@ func (t *Transaction) PutAssignments(userID string, assignments *wire.StoredAssi
 
 // CountInactiveAssignments sets how many of assignments no membership charges to a quota. If that is a change, PutAssignments must follow.
 func (t *Transaction) CountInactiveAssignments(assignments *wire.StoredAssignments, inactiveCount int) (isChanged bool) {
-	if !t.HasFormat4() || inactiveCount == int(assignments.InactiveCount) {
+	if !t.HasRule(migration.InactiveAssignmentsAreCharged) || inactiveCount == int(assignments.InactiveCount) {
 		return false
 	}
 	size := t.GetUserTable().GetSize()
@@ -65,7 +66,7 @@ func (t *Transaction) removeUserAssignment(userID, group string) (isRemoved bool
 
 // DeleteAssignments removes every assignment of a user.
 func (t *Transaction) DeleteAssignments(userID string) {
-	if !t.HasFormat3() {
+	if !t.HasRule(migration.AssignmentsAreStored) {
 		return
 	}
 	assignments := t.GetAssignments(userID)

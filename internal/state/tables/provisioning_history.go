@@ -8,6 +8,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -21,7 +22,7 @@ func newEntryHistoryKey(entry *pb.DirectoryEntry) []byte {
 // GetEntryHistory returns an empty value for an entry without one.
 func (v *View) GetEntryHistory(entry *pb.DirectoryEntry) *wire.StoredEntryHistory {
 	history := &wire.StoredEntryHistory{}
-	if v.HasFormat4() {
+	if v.HasRule(migration.EntriesHaveHistory) {
 		v.getValue(newEntryHistoryKey(entry), history)
 	}
 	return history
@@ -29,14 +30,14 @@ func (v *View) GetEntryHistory(entry *pb.DirectoryEntry) *wire.StoredEntryHistor
 
 // PutEntryHistory does nothing before Format4.
 func (t *Transaction) PutEntryHistory(entry *pb.DirectoryEntry, history *wire.StoredEntryHistory) {
-	if t.HasFormat4() {
+	if t.HasRule(migration.EntriesHaveHistory) {
 		t.putValue(newEntryHistoryKey(entry), history)
 	}
 }
 
 // RecordMemberRemoval accompanies every removal of a member, whether or not it had a membership.
 func (t *Transaction) RecordMemberRemoval(request entity.MemberRequest) {
-	if !t.HasFormat4() {
+	if !t.HasRule(migration.EntriesHaveHistory) {
 		return
 	}
 	kind, target := pb.DirectoryEntry_USER, request.GetSubject()

@@ -7,6 +7,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -48,7 +49,7 @@ func (t *Transaction) ReleaseSubject(user *pb.DirectoryEntry) {
 	if user.Revision != 0 {
 		history := t.GetSubjectHistory(user.Target)
 		history.FormerEntryId, history.FormerUserGeneration = user.EntryId, t.GetEntryHistory(user).UserGeneration
-		if t.HasFormat4() {
+		if t.HasRule(migration.ReadIndexIsEnforced) {
 			history.ReleasedIndex = t.Summary.Index
 		}
 		t.putValue(newProvisioningKey(infixSubjectHistory, user.Target), history)
@@ -57,11 +58,11 @@ func (t *Transaction) ReleaseSubject(user *pb.DirectoryEntry) {
 
 // recordDeletion keeps what a later user with the same subject or external ID is judged by.
 func (t *Transaction) recordDeletion(user *pb.DirectoryEntry) {
-	if !t.HasFormat3() {
+	if !t.HasRule(migration.SubjectsHaveHistory) {
 		return
 	}
 	t.ReleaseSubject(user)
-	if t.HasFormat4() {
+	if t.HasRule(migration.UsersShareExternalIDs) {
 		history := t.GetSubjectHistory(user.Target)
 		history.FormerExternalId = user.ExternalId
 		t.putValue(newProvisioningKey(infixSubjectHistory, user.Target), history)
@@ -88,7 +89,7 @@ func (t *Transaction) RecordSuspendedUser(externalID, subject string) {
 }
 
 func (t *Transaction) deleteSuspendedUser(subject string) {
-	if !t.HasFormat4() {
+	if !t.HasRule(migration.SuspensionsFollowPerson) {
 		return
 	}
 	if externalID := t.findExternalID(subject); t.GetSuspendedUserSubject(externalID) == subject {
@@ -131,7 +132,7 @@ func (t GroupTable) DropFormerAdministrators(group *pb.Group) {
 
 // RecordAdminsChange accompanies the storing of a group that has passed DropFormerAdministrators.
 func (t *Transaction) RecordAdminsChange(group string) {
-	if t.HasFormat3() {
+	if t.HasRule(migration.SubjectsHaveHistory) {
 		t.putValue(newProvisioningKey(infixAdminsChange, group), &wire.StoredAdminsChange{Index: t.Summary.Index})
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -73,12 +74,12 @@ func (p *purgeProgress) observeFloor(previous, floor model.Time) {
 
 // schedulePurge queues the revocation that root describes.
 func (t *Transaction) schedulePurge(root *wire.StoredPurgeFrame) {
-	if !t.HasFormat2() {
+	if !t.HasRule(migration.RevokedGrantsArePurged) {
 		return
 	}
 	key := append(newBucketPrefix(keyspace.PrefixPurge, keyspace.GetLastEndedBucket(t.Summary.Floor.Add(PurgeDelay))), root.IdKey...)
 	t.addChange(key, t.encodeValue(root))
-	if t.lacksClock && t.HasFormat4() {
+	if t.lacksClock && t.HasRule(migration.PurgeWaitsForClock) {
 		t.Summary.purge.deferBucket(parseBucket(key))
 	}
 	if progress := &t.Summary.purge; progress.nextKey == nil || bytes.Compare(key, progress.nextKey) < 0 {
@@ -189,7 +190,7 @@ func (p purger) popFrame() {
 	if len(p.stack) == 0 {
 		p.stack, p.buckets = nil, nil
 	}
-	if group, isGroup := model.ParseGroupKey(frame.Grantee); isGroup && p.HasFormat3() {
+	if group, isGroup := model.ParseGroupKey(frame.Grantee); isGroup && p.HasRule(migration.DeletedGroupsArePurged) {
 		p.pushGroupMembers(group)
 	}
 	// An entitlement's root stays until its end, because its grants from format 1 are not listed under it.

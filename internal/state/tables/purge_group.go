@@ -6,6 +6,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -14,7 +15,7 @@ import (
 
 // pushGroupMembers starts to traverse the memberships in a deleted group.
 func (p purger) pushGroupMembers(group string) {
-	if assignments := newAssignmentKey(group, ""); p.HasFormat4() {
+	if assignments := newAssignmentKey(group, ""); p.HasRule(migration.AssignmentsArePurgedInSteps) {
 		p.pushFrame(&wire.StoredPurgeFrame{AssignedGroup: group, AfterKey: assignments})
 	} else {
 		sweeper{p.Transaction}.deleteOccupiedRange(assignments, getPrefixEnd(assignments))

@@ -11,6 +11,7 @@ import (
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -44,7 +45,7 @@ func (s *Summary) GetDefaultQuota() *pb.QuotaAmount {
 
 func (s *Summary) getDefaultQuotaOf(subject string) *pb.QuotaAmount {
 	limit := s.GetDefaultQuota()
-	if s.GetClusterFormat() >= Format3 && s.Access.HasRole(&wire.Caller{Subject: subject}, access.RoleProvisioner) {
+	if s.HasRule(migration.ProvisionersHaveLargerQuota) && s.Access.HasRole(&wire.Caller{Subject: subject}, access.RoleProvisioner) {
 		limit.GrantCount *= provisionerQuotaFactor
 		limit.SizeBytes *= provisionerQuotaFactor
 	}

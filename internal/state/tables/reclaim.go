@@ -163,9 +163,7 @@ func (s sweeper) reviewSubjectRevocation(reclaimable keyspace.Bucket) bool {
 			return true
 		}
 	}
-	if s.HasFormat2() {
-		s.deleteKey(newRevokerKey(through.GetSequence()))
-	}
+	s.deleteKey(newRevokerKey(through.GetSequence()))
 	return true
 }
 

@@ -10,6 +10,7 @@ import (
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/validation"
 	"polaris.example/grantd/internal/wire"
 )
@@ -45,7 +46,7 @@ func (t RequestTable) resolveState(q entity.Request) pb.AccessRequest_State {
 		return pb.AccessRequest_REVOKED
 	case isPending && model.TimeFromProto(q.ApprovalDeadline) <= t.view.Summary.Floor:
 		return pb.AccessRequest_TIMED_OUT
-	case isPending && t.view.HasFormat3() && t.isSuperseded(q):
+	case isPending && t.view.HasRule(migration.RequestsAreSuperseded) && t.isSuperseded(q):
 		return pb.AccessRequest_SUPERSEDED
 	case isPending && min(t.GetMembershipEnd(q), t.GetExtensionDeadline(q)) <= t.view.Summary.Floor:
 		return pb.AccessRequest_REVOKED

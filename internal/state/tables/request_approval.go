@@ -8,6 +8,7 @@ import (
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -28,7 +29,7 @@ func (v *View) getStoredReinstatements(subject string) uint64 {
 }
 
 func (t *Transaction) countReinstatement(subject string) {
-	if t.HasFormat4() {
+	if t.HasRule(migration.VoidApprovalsStayVoid) {
 		t.putValue(newReinstatementsKey(subject), &wire.StoredReinstatements{Count: t.getStoredReinstatements(subject) + 1})
 	}
 }
@@ -90,7 +91,8 @@ func (t RequestTable) hasApproverLeftGroup(approval *pb.Review, stored *wire.Sto
 // MayBeSamePerson reports whether two subjects are equal or, from Format4, differ only in
 // ASCII letter case, which a provider's tokens can vary. Two provisioned users are always distinct.
 func (t RequestTable) MayBeSamePerson(subject, other string) bool {
-	if subject == other || !t.view.HasFormat4() || model.LowercaseASCII(subject) != model.LowercaseASCII(other) {
+	if subject == other || !t.view.HasRule(migration.ApproversAreComparedInAnyCase) ||
+		model.LowercaseASCII(subject) != model.LowercaseASCII(other) {
 		return subject == other
 	}
 	users := t.view.GetUserTable()

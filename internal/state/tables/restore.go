@@ -9,6 +9,7 @@ import (
 	"polaris.example/grantd/internal/state/auditlog"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -20,7 +21,7 @@ func (s *Summary) IsRestoredBy(caller *wire.Caller) bool {
 
 // CheckNotLastAdmin requires an admin beside subjects. From Format4 the recovery subject does not count, because its key is temporary.
 func (s *Summary) CheckNotLastAdmin(subjects ...string) *apierror.Error {
-	if s.GetClusterFormat() < Format4 {
+	if !s.HasRule(migration.RecoverySubjectIsNoAdmin) {
 		return s.Access.CheckNotLastAdmin(subjects, "")
 	}
 	return s.Access.CheckNotLastAdmin(subjects, s.Access.GetRecoverySubject())
@@ -45,7 +46,7 @@ func (t *Transaction) LowerReuseTimes(lastCorrectTime, presentTime model.Time) {
 	firstWrongTime := int64(t.Summary.Floor.Add(-presentTime.Sub(lastCorrectTime)))
 	for _, subject := range t.Summary.Access.ListSubjectsReusedAfter(presentTime) {
 		history := t.GetSubjectHistory(subject)
-		if t.HasFormat4() && firstWrongTime < history.ReusedUnixNanos {
+		if t.HasRule(migration.ReuseRefusesEarlierCredentials) && firstWrongTime < history.ReusedUnixNanos {
 			history.RefusedStartUnixNanos = min(cmp.Or(history.RefusedStartUnixNanos, firstWrongTime), firstWrongTime)
 			history.RefusedEndUnixNanos = max(history.RefusedEndUnixNanos, history.ReusedUnixNanos)
 		}

@@ -7,6 +7,7 @@ import (
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -34,7 +35,7 @@ func (v *View) getSpellings(l keyspace.Listing) *wire.StoredSpellings {
 // recordSpelling lets ListCaseVariants find subject for as long as the bucket b is retained.
 func (t *Transaction) recordSpelling(subject string, b keyspace.Bucket, maxCount int) {
 	lowercase := model.LowercaseASCII(subject)
-	if _, isGroup := model.ParseGroupKey(subject); isGroup || lowercase == subject || !t.HasFormat4() {
+	if _, isGroup := model.ParseGroupKey(subject); isGroup || lowercase == subject || !t.HasRule(migration.OffboardingIgnoresCase) {
 		return
 	}
 	l := keyspace.NewListing(keyspace.ListingOfSpellings, lowercase)

@@ -12,6 +12,7 @@ import (
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/removals"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/state/validation"
@@ -45,7 +46,7 @@ func (o actionSetOperation) ValidateRequest() *apierror.Error {
 func storeActionSet(e *execution.Context, name string, next *wire.StoredActionSet) {
 	previous := e.ActionSets.GetSet(name)
 	removed := omitActions(previous.Actions, next.Actions)
-	if e.HasFormat4() {
+	if e.HasRule(migration.RemovedActionsStayRemoved) {
 		next.AddedSequences = listAddedSequences(previous, next.Actions, e.NewGrantID().GetSequence())
 	}
 	e.PutActionSet(name, next)
@@ -125,7 +126,7 @@ func (o putActionSetOperation) ExecuteWrite(e *execution.Context) *apierror.Erro
 		return apierror.NewForField(apierror.FailedPrecondition, "name",
 			"action set %s was deleted, and a name is never used again", model.Quote(o.Name))
 	}
-	if refusal := o.checkPrecondition(current); refusal != nil && e.HasFormat3() {
+	if refusal := o.checkPrecondition(current); refusal != nil && e.HasRule(migration.ActionSetsHavePreconditions) {
 		return refusal
 	}
 	storeActionSet(e, o.Name, &wire.StoredActionSet{Actions: entity.SortDistinct(o.Actions)})

@@ -6,6 +6,7 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/state/writes/elevation"
 	"polaris.example/grantd/internal/wire"
@@ -22,7 +23,8 @@ func ApplyColdStart(t *tables.Transaction, coldStart *wire.ColdStart) {
 			t.AddRole(access.Principal{Name: subject}, access.RoleAdmin)
 		}
 	}
-	if t.HasFormat4() && coldStart.GetDataLoss() && model.Time(coldStart.GetNodesAsOfUnixNanos()) > t.Summary.Floor {
+	if t.HasRule(migration.DataLossAdoptsSyncedNodes) && coldStart.GetDataLoss() &&
+		model.Time(coldStart.GetNodesAsOfUnixNanos()) > t.Summary.Floor {
 		t.SetNodes(coldStart.GetNodes())
 	}
 	t.SetMembers(coldStart.GetMembers())
@@ -64,7 +66,7 @@ func (op acceptGrantsOperation) ExecuteWrite(e *execution.Context) *apierror.Err
 		return refusal
 	}
 	if e.Summary.GrantsSuspended {
-		if e.HasFormat4() && !op.RevocationsRepeated {
+		if e.HasRule(migration.AcceptGrantsNeedsStatement) && !op.RevocationsRepeated {
 			return apierror.NewForField(apierror.FailedPrecondition, "revocations_repeated",
 				`it is false, so revoked grants could work again; run "grantd recover replay-audit", `+
 					`then "grantd recover accept-grants" of this release, or set the field and use a new operation_id`)

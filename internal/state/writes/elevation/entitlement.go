@@ -15,6 +15,7 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/removals"
 	"polaris.example/grantd/internal/state/validation"
 	"polaris.example/grantd/internal/state/writes/grants"
@@ -264,7 +265,7 @@ func validateBundle(definition *pb.Entitlement) (failure *apierror.Error) {
 // previous has may stay, so that its deletion blocks no other update of an entitlement.
 func checkStoredGroups(e *execution.Context, field string, principals, previous *pb.Principals) *apierror.Error {
 	for _, group := range principals.GetStoredGroups() {
-		if e.HasFormat3() && slices.Contains(previous.GetStoredGroups(), group) {
+		if e.HasRule(migration.UpdatesKeepDeletedGroups) && slices.Contains(previous.GetStoredGroups(), group) {
 			continue
 		}
 		if _, refusal := e.Groups.FindLiveGroup(field+".stored_groups", group); refusal != nil {

@@ -12,13 +12,14 @@ import (
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/writes/grants"
 	"polaris.example/grantd/internal/wire"
 )
 
 // newAuthor describes the caller, who has the issuer role through principals.
 func newAuthor(e *execution.Context, principals *pb.Principals) *pb.EntitlementAuthor {
-	if principals == nil || !e.HasFormat3() {
+	if principals == nil || !e.HasRule(migration.EntitlementsHaveAuthors) {
 		return nil
 	}
 	author := &pb.EntitlementAuthor{Subject: e.Caller.GetSubject()}
@@ -56,7 +57,7 @@ func checkAuthorRole(e *execution.Context, source entity.Entitlement) *apierror.
 		return nil
 	}
 	author, issuer := source.ResolveAuthor().Subject, newAuthorCaller(source)
-	if !e.HasFormat3() {
+	if !e.HasRule(migration.EntitlementsHaveAuthors) {
 		issuer.Subject = cmp.Or(source.Issuer.Subjects...)
 	}
 	if isIssuableBy(source, e.Summary.Access, issuer) && !e.Summary.Access.IsSuspendedInAnyCase(author) {
@@ -69,7 +70,7 @@ func checkAuthorRole(e *execution.Context, source entity.Entitlement) *apierror.
 // hasAuthorCredentialEnded is true from Format4 on if none was recorded, because nothing then shows that the author still has its group.
 func hasAuthorCredentialEnded(e *execution.Context, author *pb.EntitlementAuthor) bool {
 	if author.CredentialExpiresAt == nil {
-		return e.HasFormat4()
+		return e.HasRule(migration.UnrecordedCredentialsHaveEnded)
 	}
 	policy := e.Summary.Access
 	return model.TimeFromProto(author.CredentialExpiresAt) <= e.Interval.Latest ||
@@ -80,7 +81,8 @@ func hasAuthorCredentialEnded(e *execution.Context, author *pb.EntitlementAuthor
 // checkAuthorCredential refuses to grant under source unless a valid credential shows the group that holds the issuer role.
 // If the author calls, its present credential counts instead of the recorded one.
 func checkAuthorCredential(e *execution.Context, source entity.Entitlement) *apierror.Error {
-	if !e.HasFormat3() || !dependsOnCredential(source, e.Summary.Access) || isIssuableBy(source, e.Summary.Access, e.Caller) {
+	if !e.HasRule(migration.AuthorsNeedValidCredential) || !dependsOnCredential(source, e.Summary.Access) ||
+		isIssuableBy(source, e.Summary.Access, e.Caller) {
 		return nil
 	}
 	author := source.ResolveAuthor()
@@ -109,7 +111,7 @@ func checkEntitlementActive(e *execution.Context, source entity.Entitlement, cre
 
 // checkOutlastsToken refuses a definition that would stop granting when the caller's token expires, usually within an hour.
 func checkOutlastsToken(e *execution.Context, defined entity.Entitlement) *apierror.Error {
-	if !e.HasFormat3() || e.Caller.GetCertificateSerial() != "" ||
+	if !e.HasRule(migration.AuthorsNeedValidCredential) || e.Caller.GetCertificateSerial() != "" ||
 		!dependsOnCredential(defined, e.Summary.Access) || isApprovedByIssuers(defined) {
 		return nil
 	}
@@ -125,7 +127,7 @@ func assignAuthor(e *execution.Context, previous, updated entity.Entitlement) *a
 	isAdmin := updated.Issuer == nil
 	tokenRefusal := checkOutlastsToken(e, updated)
 	switch {
-	case !e.HasFormat3(), isAuthor && tokenRefusal == nil:
+	case !e.HasRule(migration.EntitlementsHaveAuthors), isAuthor && tokenRefusal == nil:
 		return nil
 	case !isWidened(previous, updated), isAdmin && isIssuableBy(updated, e.Summary.Access, newAuthorCaller(previous)):
 		updated.Issuer, updated.Author = previous.Issuer, previous.ResolveAuthor()

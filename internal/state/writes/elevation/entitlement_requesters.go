@@ -10,6 +10,7 @@ import (
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/state/writes/grants"
 	"polaris.example/grantd/internal/wire"
@@ -26,7 +27,7 @@ const (
 
 // recordRequesterGroups keeps the credential groups that make the caller a requester, which a later update cannot look up.
 func recordRequesterGroups(e *execution.Context, q entity.Request, source entity.Entitlement) {
-	if e.HasFormat4() {
+	if e.HasRule(migration.RemovedRequestersLoseAccess) {
 		isUnlisted := func(group string) bool { return !entity.ContainsSorted(source.Requesters.GetGroups(), group) }
 		q.Stored.RequesterGroups = &pb.Principals{Groups: slices.DeleteFunc(slices.Clone(e.Caller.GetGroups()), isUnlisted)}
 	}
@@ -37,7 +38,7 @@ func recordRequesterGroups(e *execution.Context, q entity.Request, source entity
 func listRequestsOfRemovedRequesters(
 	e *execution.Context, source entity.Entitlement, remaining *pb.Principals,
 ) (ended []entity.Request, dependencies tables.DependencyShards, refusal *apierror.Error) {
-	if !e.HasFormat4() || entity.CoversPrincipals(remaining, source.Requesters) {
+	if !e.HasRule(migration.RemovedRequestersLoseAccess) || entity.CoversPrincipals(remaining, source.Requesters) {
 		return nil, nil, nil
 	}
 	dependencies = tables.DependencyShards{}

@@ -8,6 +8,7 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/validation"
 )
 
@@ -64,7 +65,7 @@ func (o updateEntitlementOperation) ExecuteWrite(e *execution.Context) *apierror
 	updated.Revision = previous.Revision + 1
 	updated.NarrowedRevision = previous.NarrowedRevision
 	kind := pb.Change_ENTITLEMENT_UPDATED
-	if isNarrowed(previous, updated) || e.HasFormat4() && lowersApprovalTimeout(previous, updated) {
+	if isNarrowed(previous, updated) || e.HasRule(migration.LowerTimeoutNarrows) && lowersApprovalTimeout(previous, updated) {
 		kind, updated.NarrowedRevision = pb.Change_ENTITLEMENT_NARROWED, updated.Revision
 	}
 	e.PutEntitlement(updated.Entitlement)

@@ -11,6 +11,7 @@ import (
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/state/validation"
 	"polaris.example/grantd/internal/state/writes/accesscontrol"
@@ -93,7 +94,7 @@ func (o requestAccessOperation) ExecuteWrite(e *execution.Context) *apierror.Err
 	e.DescribeBundle(q.ToChange(), q)
 	if o.Extend {
 		refusal = linkExtension(e, q, earlier, source)
-	} else if running, isRunning := findUnextendedAccess(e, earlier); isRunning && e.HasFormat3() {
+	} else if running, isRunning := findUnextendedAccess(e, earlier); isRunning && e.HasRule(migration.RepeatedExtensionsExtend) {
 		refusal = linkExtension(e, q, running, source)
 	}
 	quota, quotaRefusal := takeRequestTokens(e, q)
@@ -152,7 +153,7 @@ func (o requestAccessOperation) selectParts(
 	} else if o.Resource != "" {
 		pattern := e.ParsePattern(o.Resource)
 		position := slices.IndexFunc(allowed, func(part *pb.ResourceAccess) bool { return entity.GetPartPattern(part).Covers(pattern) })
-		if e.HasFormat4() {
+		if e.HasRule(migration.RequestsUseNarrowestResource) {
 			position = model.FindNarrowestCover(allowed, pattern, entity.GetPartPattern)
 		}
 		selected = []*pb.ResourceAccess{entity.NewPart(pattern, allowed[max(position, 0)].Actions)}
@@ -239,7 +240,8 @@ func checkWithinParts(part *pb.ResourceAccess, allowed []*pb.ResourceAccess) (re
 // recordIssuers makes q depend on the authorities of the caller, who has made or approved it.
 func recordIssuers(e *execution.Context, q entity.Request) {
 	for _, fingerprint := range e.Caller.GetIssuerKeyFingerprints() {
-		if e.HasFormat2() && !accesscontrol.ContainsFingerprint(q.Stored.IssuerKeyFingerprints, fingerprint) {
+		if e.HasRule(migration.RequestsRecordAuthorities) &&
+			!accesscontrol.ContainsFingerprint(q.Stored.IssuerKeyFingerprints, fingerprint) {
 			q.Stored.IssuerKeyFingerprints = append(q.Stored.IssuerKeyFingerprints, fingerprint)
 		}
 	}
@@ -249,7 +251,7 @@ func recordIssuers(e *execution.Context, q entity.Request) {
 func checkApproversExist(e *execution.Context, source *pb.Entitlement) *apierror.Error {
 	approvers := source.GetApprovers()
 	isLive := func(group string) bool { return e.Groups.GetGroup(group).DeletedIndex == 0 }
-	if !e.HasFormat3() || len(approvers.GetSubjects()) >= int(source.RequiredApprovals) ||
+	if !e.HasRule(migration.RequestsNeedApprovers) || len(approvers.GetSubjects()) >= int(source.RequiredApprovals) ||
 		len(approvers.GetGroups()) > 0 || slices.ContainsFunc(approvers.GetStoredGroups(), isLive) {
 		return nil
 	}

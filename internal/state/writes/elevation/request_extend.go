@@ -8,6 +8,7 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/migration"
 )
 
 // linkExtension makes the new request q an extension, in memory. Its grants keep the memberships that they end with.
@@ -33,7 +34,7 @@ func linkExtension(e *execution.Context, q, extended entity.Request, source enti
 		return apierror.NewForField(apierror.FailedPrecondition, "ttl",
 			"%s from now is not after the present end %s, so it would extend nothing", q.Ttl.AsDuration(), end)
 	}
-	if e.HasFormat4() {
+	if e.HasRule(migration.LostActionsAreNotExtended) {
 		if lost := e.Graph.FindLostAction(extended.ParseGrantID(), q.Actions, e.Summary.GetHorizon()); lost >= 0 {
 			return newRefusal("request %s lost %s when it was removed from an action set", extended.RequestId, model.Quote(q.Actions[lost]))
 		}
@@ -50,7 +51,7 @@ func extendGrants(e *execution.Context, q, extended entity.Request, expiresAt mo
 		grants = append(grants, g)
 	}
 	extended.State, extended.ExtensionRequestId = pb.AccessRequest_EXTENDED, q.RequestId
-	extended.Stored.IsRetainedWithGrant = e.HasFormat4()
+	extended.Stored.IsRetainedWithGrant = e.HasRule(migration.ExtendedRequestsAreRetained)
 	e.PutRequest(extended)
 	grants[0].FillChange(e.Change, pb.Change_GRANT_RENEWED)
 	return grants

@@ -7,6 +7,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/writes/grants"
 	"polaris.example/grantd/internal/wire"
 )
@@ -20,7 +21,7 @@ func encodeIDs(ids []model.ID) (keys [][]byte) {
 
 // listRemainingActions returns the actions of the pending request q that neither it nor the grant that it extends has lost through a set.
 func listRemainingActions(e *execution.Context, q entity.Request, source entity.Entitlement) []string {
-	if !e.HasFormat4() || len(source.ActionSets) == 0 {
+	if !e.HasRule(migration.ApprovalsDropLostActions) || len(source.ActionSets) == 0 {
 		return q.Actions
 	}
 	originID := q.ID

@@ -8,11 +8,12 @@ import (
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/validation"
 )
 
 func enqueueNotification(e *execution.Context, q entity.Request) {
-	if e.HasFormat2() && q.NeedsNotification() {
+	if e.HasRule(migration.NotificationsAreQueued) && q.NeedsNotification() {
 		e.AddToListing(q, keyspace.UnnotifiedListing)
 	}
 }
@@ -53,7 +54,7 @@ func (o recordNotificationOperation) ExecuteWrite(e *execution.Context) *apierro
 // requeueExtendedRequest keeps the undelivered break-glass request that q extends in the queue for as long as their access
 // is retained. Each delivery does this for one predecessor, so the work does not grow with the number of extensions.
 func requeueExtendedRequest(e *execution.Context, q entity.Request) {
-	if !e.HasFormat4() {
+	if !e.HasRule(migration.ExtendedRequestsAreRetained) {
 		return
 	}
 	if extended, exists := e.Requests.FindExtendedRequest(q); exists && extended.BreakGlass && extended.NotifiedAt == nil {

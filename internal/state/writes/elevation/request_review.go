@@ -12,6 +12,7 @@ import (
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/removals"
 	"polaris.example/grantd/internal/state/validation"
 	"polaris.example/grantd/internal/wire"
@@ -122,7 +123,7 @@ func (o approveRequestOperation) ExecuteWrite(e *execution.Context) *apierror.Er
 	approval.StoredGroup = approver.Group
 	q.Approvals = append(q.Approvals, approval)
 	q.Stored.ApproverSerials = append(q.Stored.ApproverSerials, e.Caller.GetCertificateSerial())
-	if e.HasFormat4() {
+	if e.HasRule(migration.VoidApprovalsStayVoid) {
 		q.Stored.Approvals = append(q.Stored.Approvals, &wire.StoredApproval{
 			Subject: approval.Subject, ReinstatementCount: e.GetReinstatementCount(approval.Subject),
 			PathKeys: encodeIDs(approver.Path.Memberships), Sequence: e.NewGrantID().GetSequence(),
@@ -147,7 +148,8 @@ func checkApprovable(e *execution.Context, q entity.Request) *apierror.Error {
 		return newRefusal("the approval_deadline %s of request %s may have passed", deadline, q.RequestId)
 	case e.Requests.GetMembershipEnd(q) <= e.Interval.Latest:
 		return newRefusal("the membership of %s in group %s may have ended", model.Quote(q.Requester), model.Quote(q.StoredGroup))
-	case e.HasFormat4() && (e.Summary.Access.IsSuspendedInAnyCase(q.Requester) || !e.Requests.IsRequestedBy(q, q.Requester)):
+	case e.HasRule(migration.OffboardedRequestsAreNotApproved) &&
+		(e.Summary.Access.IsSuspendedInAnyCase(q.Requester) || !e.Requests.IsRequestedBy(q, q.Requester)):
 		// An offboarding does not find the request of a spelling beyond the limit of recorded spellings.
 		return newRefusal("the user %s that made request %s was offboarded", model.Quote(q.Requester), q.RequestId)
 	case e.Requests.IsApprovedInAnyCase(q, e.Caller.GetSubject()):

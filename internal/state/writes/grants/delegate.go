@@ -9,6 +9,7 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/state/validation"
 	"polaris.example/grantd/internal/state/writes/quota"
@@ -73,7 +74,7 @@ func (o delegateOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 		}
 		e.Outcome.Result = &pb.WriteResult{Grant: created.ToProto(0)}
 	}
-	if len(o.ActionSets) > 0 && e.HasFormat4() && !slices.Contains(o.Actions, model.AllActions) {
+	if len(o.ActionSets) > 0 && e.HasRule(migration.DelegationsFollowActionSets) && !slices.Contains(o.Actions, model.AllActions) {
 		created.RequestedActions, created.RequestedActionSets = entity.SortDistinct(o.Actions), entity.SortDistinct(o.ActionSets)
 	}
 	quotas, refusal := quota.ChargeRecord(e, created, parent.StoredGrant)
@@ -126,7 +127,7 @@ func (o delegateOperation) checkScope(e *execution.Context, parent entity.Grant,
 		return newWideningError("actions", "%s is not among the parent's %s", model.Quote(actions[missing]),
 			e.ActionSets.QuoteActions(parent.Actions, parent.ActionSets))
 	}
-	if e.HasFormat4() && len(parent.ParentKey) > 0 {
+	if e.HasRule(migration.LostActionsAreNotDelegated) && len(parent.ParentKey) > 0 {
 		if lost := e.Graph.FindLostAction(parent.ID, actions, e.Summary.GetHorizon()); lost >= 0 {
 			return newWideningError("actions", "the parent lost %s when it was removed from an action set", model.Quote(actions[lost]))
 		}

@@ -7,6 +7,7 @@ import (
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/state/validation"
 )
@@ -67,7 +68,8 @@ func AdmitImport(e *execution.Context, request tables.ImportedRequest) *apierror
 		return apierror.NewForField(apierror.SubjectRevoked, "subject",
 			"%s was removed from group %s after an import began", entity.QuoteGrantee(grantee), model.Quote(membership.GetGroup()))
 	}
-	if model.TimeFromProto(request.GetExpiresAt()) <= e.GetReclaimedImportHorizon() && !options.IncludeRevokedSubjects && e.HasFormat2() {
+	if model.TimeFromProto(request.GetExpiresAt()) <= e.GetReclaimedImportHorizon() && !options.IncludeRevokedSubjects &&
+		e.HasRule(migration.LoweredFloorBlocksImports) {
 		return apierror.NewForField(apierror.SubjectRevoked, "subject",
 			"the time floor was lowered, so an earlier import of this grant for %s may have been revoked", entity.QuoteGrantee(grantee))
 	}
@@ -77,7 +79,8 @@ func AdmitImport(e *execution.Context, request tables.ImportedRequest) *apierror
 
 // PreferAlreadyImported replaces the refusal of an unexpired row that was imported before the cause of that refusal arose.
 func PreferAlreadyImported(e *execution.Context, request tables.ImportedRequest, refusal *apierror.Error) *apierror.Error {
-	if request.GetImportOptions() == nil || !e.HasFormat4() || !e.Summary.Access.HasRole(e.Caller, access.RoleAdmin) ||
+	if request.GetImportOptions() == nil || !e.HasRule(migration.RepeatedImportsAreReported) ||
+		!e.Summary.Access.HasRole(e.Caller, access.RoleAdmin) ||
 		model.TimeFromProto(request.GetExpiresAt()) <= e.Summary.Floor {
 		return refusal
 	}

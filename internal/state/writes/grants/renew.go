@@ -11,6 +11,7 @@ import (
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/validation"
 	"polaris.example/grantd/internal/state/writes/quota"
 )
@@ -53,7 +54,7 @@ func (o renewOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 		return refusal
 	}
 	e.HasNoEffect = period.ExpiresAt == previous.ExpiresAt
-	if !e.HasNoEffect || e.HasFormat4() {
+	if !e.HasNoEffect || e.HasRule(migration.IdleRenewalsAreCharged) {
 		quotas, refusal := quota.ChargeRenewal(e, target, period.ExpiresAt, o.GetReason())
 		if refusal != nil {
 			return refusal

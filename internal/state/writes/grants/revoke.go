@@ -10,6 +10,7 @@ import (
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/removals"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/state/validation"
@@ -32,13 +33,16 @@ func (o revokeOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	subject := e.Caller.GetSubject()
 	target, refusal := e.Grants.FindPermittedGrant(e.Caller, validation.GrantIDField, o.GrantId, func(g entity.Grant) bool {
 		return e.Summary.Access.CoversScope(e.Caller, access.RoleIssuer, g.GetPattern()) ||
-			e.Grants.IsIssuedBy(g, subject) || e.Grants.IsHeldBy(g, subject) || e.HasFormat4() && e.Requests.IsLastApprover(g, subject)
+			e.Grants.IsIssuedBy(
+				g,
+				subject,
+			) || e.Grants.IsHeldBy(g, subject) || e.HasRule(migration.LastApproverMayRevoke) && e.Requests.IsLastApprover(g, subject)
 	})
 	if refusal != nil {
 		return refusal
 	}
 	RevokeGrant(e, target)
-	if e.HasFormat4() {
+	if e.HasRule(migration.RevokeRecordsRemoval) {
 		// A later state may lack the grant, and does not order the revocations of one log entry.
 		e.RecordRemoval(describeRevocation(e.View, target, target.GetValidity().ExpiresAt > e.Summary.Floor, e.HasNoEffect))
 	}
@@ -62,7 +66,7 @@ func RevokeGrant(e *execution.Context, target entity.Grant) {
 // RevokeDependents accompanies the removal of target, and ends the access that an entitlement's update kept because of it.
 // It can use up the positions of the log entry, so the write must not take an ID after it.
 func RevokeDependents(e *execution.Context, target tables.DependencyTarget) {
-	if !e.HasFormat4() {
+	if !e.HasRule(migration.KeptAccessEndsWithMembership) {
 		return
 	}
 	for _, id := range e.RemoveDependencies(target) {
@@ -102,7 +106,7 @@ func RevokeSubject(e *execution.Context, subject string) {
 	e.BlockImports(subject)
 	e.Change.Kind, e.Change.Cascades = pb.Change_SUBJECT_REVOKED, true
 	revocation := e.NewRevocation()
-	if e.HasFormat4() {
+	if e.HasRule(migration.RevocationsIdentifyWrite) {
 		revocation.OperationId = e.OperationID[:]
 	}
 	e.RevokeGrantee(subject, e.NewGrantID(), revocation)

@@ -14,6 +14,7 @@ import (
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/removals"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/state/validation"
@@ -82,7 +83,7 @@ func NewMembership(e *execution.Context, request *pb.AddMemberRequest, issuer st
 
 // AddMembership stores created, and makes it the result and the audited change of the current write.
 func AddMembership(e *execution.Context, created entity.Grant) {
-	if e.HasFormat4() && created.GetValidity().NotBefore < e.Summary.Floor {
+	if e.HasRule(migration.VoidApprovalsStayVoid) && created.GetValidity().NotBefore < e.Summary.Floor {
 		created.CreatedUnixNanos = int64(e.Summary.Floor)
 	}
 	e.AddRecord(created)
@@ -151,7 +152,7 @@ func (o removeMemberOperation) ExecuteWrite(e *execution.Context) *apierror.Erro
 	if len(ids) > 0 || e.Summary.Access.HasRole(e.Caller, access.RoleAdmin) {
 		e.BlockImports(grants.GetMemberBlock(o))
 	}
-	if e.HasFormat4() && e.Groups.GetGroup(o.Group).DeletedIndex != 0 {
+	if e.HasRule(migration.DeletedGroupReportsNoRemoval) && e.Groups.GetGroup(o.Group).DeletedIndex != 0 {
 		e.RecordRemoval(&pb.Removal{}) // The deletion has ended the access.
 		return nil
 	}

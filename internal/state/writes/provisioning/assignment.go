@@ -10,6 +10,7 @@ import (
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/validation"
 	"polaris.example/grantd/internal/state/writes/groups"
 	"polaris.example/grantd/internal/state/writes/quota"
@@ -35,7 +36,7 @@ func addAssignment(e *execution.Context, user *pb.DirectoryEntry, addition *pb.A
 		}
 	}
 	isActive := user.Active && !e.Summary.Access.IsSuspended(user.Target)
-	if !isAssigned && e.HasFormat4() {
+	if !isAssigned && e.HasRule(migration.InactiveAssignmentsAreCharged) {
 		if refusal := checkAssignmentQuota(e); refusal != nil {
 			return refusal
 		}
@@ -88,7 +89,7 @@ func dropDeletedGroups(e *execution.Context, assignments *wire.StoredAssignments
 func migrateAssignments(e *execution.Context, subject string) {
 	user := e.GetUserTable().GetEntry(pb.DirectoryEntry_TARGET, subject)
 	assignments := e.GetAssignments(user.EntryId)
-	if !e.HasFormat3() || user.Revision == 0 || assignments.Migrated {
+	if !e.HasRule(migration.AssignmentsAreStored) || user.Revision == 0 || assignments.Migrated {
 		return
 	}
 	horizon := e.Summary.GetHorizon()

@@ -10,6 +10,7 @@ import (
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/migration"
 )
 
 // caseVariants are the subjects that differ from a user's only in ASCII letter case. SCIM's userName ignores the case, so
@@ -23,7 +24,7 @@ type caseVariants struct {
 
 // ignoresLetterCase is false for a subject that is formed from the external ID.
 func ignoresLetterCase(e *execution.Context, user *pb.DirectoryEntry) bool {
-	return e.HasFormat4() && user.Name != "" && strings.HasSuffix(user.Target, user.Name)
+	return e.HasRule(migration.OffboardingIgnoresCase) && user.Name != "" && strings.HasSuffix(user.Target, user.Name)
 }
 
 func findCaseVariants(e *execution.Context, user *pb.DirectoryEntry) caseVariants {

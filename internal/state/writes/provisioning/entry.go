@@ -13,6 +13,7 @@ import (
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/removals"
 	"polaris.example/grantd/internal/state/validation"
 	"polaris.example/grantd/internal/state/writes/groups"
@@ -85,7 +86,7 @@ func findReadIndexFeature(readIndex uint64) string {
 func (o putEntryOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	entry, entries := proto.CloneOf(o.Entry), e.GetEntryTable(o.Entry.Kind)
 	previous := entries.GetEntry(pb.DirectoryEntry_ENTRY_ID, entry.EntryId)
-	createsGroup := e.HasFormat3() && entry.Kind == pb.DirectoryEntry_GROUP && previous.Revision == 0
+	createsGroup := e.HasRule(migration.DirectoryWritesHaveEffects) && entry.Kind == pb.DirectoryEntry_GROUP && previous.Revision == 0
 	describeEntry(e.Change, entry)
 	if refusal := requireProvisioner(e); refusal != nil {
 		return refusal
@@ -106,7 +107,7 @@ func (o putEntryOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	case createsGroup:
 		refusal = provideStoredGroup(e, entry.Target)
 	case entry.Kind == pb.DirectoryEntry_GROUP:
-	case e.HasFormat3():
+	case e.HasRule(migration.DirectoryWritesHaveEffects):
 		return putUser(e, previous, entry)
 	case entry.Active && e.IsSuspendedByProvisioner(entry.Target, e.Caller.GetSubject()):
 		reinstateSubject(e, entry.Target)
@@ -260,7 +261,7 @@ func (o addAssignmentOperation) ExecuteWrite(e *execution.Context) *apierror.Err
 	if refusal := e.Groups.AuthorizeMembership(e.Caller, targets.Group, targets.MemberGroup); refusal != nil {
 		return refusal
 	}
-	if o.ReadIndex != 0 && e.HasFormat4() {
+	if o.ReadIndex != 0 && e.HasRule(migration.ReadIndexIsEnforced) {
 		member := e.GetEntryTable(o.MemberKind).GetEntry(pb.DirectoryEntry_ENTRY_ID, o.MemberId)
 		if refusal := cmp.Or(
 			e.CheckNoLaterRemoval(member, targets.Group, o.ReadIndex), e.CheckNoLaterReplacement(o.DirectoryMemberRequest),

@@ -13,6 +13,7 @@ import (
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/state/writes/elevation"
 	"polaris.example/grantd/internal/wire"
@@ -33,7 +34,7 @@ const (
 // inactive entry to the next person of that name, and only the external ID shows that.
 func getNextHistory(e *execution.Context, previous, user *pb.DirectoryEntry) (_ *wire.StoredEntryHistory, changesPerson bool) {
 	history := e.GetEntryHistory(user)
-	if !e.HasFormat4() || previous.Revision == 0 {
+	if !e.HasRule(migration.EntriesChangePerson) || previous.Revision == 0 {
 		return history, false
 	}
 	knownID := cmp.Or(previous.ExternalId, history.ClearedExternalId)
@@ -61,7 +62,8 @@ func hasFormerUser(e *execution.Context, user *pb.DirectoryEntry, userGeneration
 	if e.GetUserTable().GetSize().BeganInFormat4 && e.Summary.GetDataLossTime() == 0 {
 		return false // Every user that this directory had has left a history.
 	}
-	return e.Summary.Access.IsSuspended(user.Target) && (!e.HasFormat4() || !e.GetSuspension(user.Target).BeganInFormat4)
+	return e.Summary.Access.IsSuspended(user.Target) &&
+		(!e.HasRule(migration.SuspensionsNameProvisioner) || !e.GetSuspension(user.Target).BeganInFormat4)
 }
 
 func isOtherUser(history *wire.StoredSubjectHistory, user *pb.DirectoryEntry, userGeneration uint64) bool {
@@ -95,7 +97,12 @@ func resetSubject(e *execution.Context, subject string, userIDDigest []byte) {
 
 func recordReuse(e *execution.Context, subject string, userIDDigest []byte) {
 	e.PutReuse(subject, &wire.StoredSubjectHistory{
-		RefusesByIssueTime: e.HasFormat4(), ReusedIndex: e.Summary.Index, ReusedUnixNanos: int64(e.Summary.Floor), UserIdDigest: userIDDigest,
+		RefusesByIssueTime: e.HasRule(
+			migration.ReuseRefusesEarlierCredentials,
+		),
+		ReusedIndex:     e.Summary.Index,
+		ReusedUnixNanos: int64(e.Summary.Floor),
+		UserIdDigest:    userIDDigest,
 	})
 }
 
@@ -106,7 +113,8 @@ func hashNewUserID(e *execution.Context, user *pb.DirectoryEntry, changesPerson 
 		history = e.GetSubjectHistory(user.Target)
 	}
 	formerID := cmp.Or(history.FormerExternalId, e.GetUserTable().GetEntry(pb.DirectoryEntry_ENTRY_ID, history.FormerEntryId).ExternalId)
-	if !e.HasFormat4() || user.ExternalId == "" || !changesPerson && (formerID == "" || formerID == user.ExternalId) {
+	if !e.HasRule(migration.ReuseRefusesEarlierCredentials) || user.ExternalId == "" ||
+		!changesPerson && (formerID == "" || formerID == user.ExternalId) {
 		return nil
 	}
 	return model.HashUserID(user.ExternalId)
@@ -116,8 +124,9 @@ func hashNewUserID(e *execution.Context, user *pb.DirectoryEntry, changesPerson 
 // from before Format4. That can be the suspension of user itself, or all that remains of a user that format 2 deleted.
 func checkAmbiguousReuse(e *execution.Context, user *pb.DirectoryEntry, userGeneration uint64) *apierror.Error {
 	subject := user.Target
-	if !e.HasFormat4() || e.Summary.GetDataLossTime() != 0 || e.Summary.Access.IsQuarantined() || !e.IsSuspendedByAdmin(subject, "") ||
-		e.GetSubjectHistory(subject).FormerEntryId != "" || hasFormerUserInAnyCase(e, user, userGeneration) {
+	if !e.HasRule(migration.AmbiguousReuseIsRefused) || e.Summary.GetDataLossTime() != 0 || e.Summary.Access.IsQuarantined() ||
+		!e.IsSuspendedByAdmin(subject, "") || e.GetSubjectHistory(subject).FormerEntryId != "" ||
+		hasFormerUserInAnyCase(e, user, userGeneration) {
 		return nil
 	}
 	if !isAnySubjectReferenced(e, append(findCaseVariants(e, user).listReusedSubjects(e), subject)) {

@@ -10,6 +10,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/writes/quota"
 	"polaris.example/grantd/internal/wire"
 )
@@ -44,7 +45,7 @@ func putUser(e *execution.Context, previous, user *pb.DirectoryEntry) *apierror.
 	}
 	refusedSubjects := slices.Concat(endedSubjects, formerVariants.subjects, presentVariants.subjects)
 	refusal := e.Summary.CheckNotLastAdmin(refusedSubjects...)
-	if e.HasFormat4() && isSuspensionInherited {
+	if e.HasRule(migration.SuspensionsFollowPerson) && isSuspensionInherited {
 		refusal = e.Summary.CheckNotLastAdmin(append([]string{user.Target}, refusedSubjects...)...)
 	}
 	refusal = cmp.Or(refusal, formerVariants.checkNotRecoverySubject(e))
@@ -73,7 +74,7 @@ func putUser(e *execution.Context, previous, user *pb.DirectoryEntry) *apierror.
 	}
 
 	keepUnattributedSuspension(e, previous)
-	if e.HasFormat4() && user.ExternalId != previous.ExternalId {
+	if e.HasRule(migration.SuspensionsFollowPerson) && user.ExternalId != previous.ExternalId {
 		// A suspension from before Format4 is tied to its person only by this entry.
 		findCaseVariants(e, previous).recordSuspensions(e, previous)
 		e.RecordSuspendedUser(previous.ExternalId, previous.Target)
@@ -136,7 +137,7 @@ func inheritsSuspension(e *execution.Context, previous, user *pb.DirectoryEntry,
 	subjects := append([]string{previous.Target}, formerVariants...)
 	if user.ExternalId != previous.ExternalId {
 		subjects = append(subjects, e.GetSuspendedUserSubject(user.ExternalId))
-		if e.HasFormat4() {
+		if e.HasRule(migration.SuspensionsFollowPerson) {
 			subjects = append(subjects, e.GetUserTable().GetEntry(pb.DirectoryEntry_EXTERNAL_ID, user.ExternalId).Target)
 		}
 	}
@@ -147,7 +148,7 @@ func inheritsSuspension(e *execution.Context, previous, user *pb.DirectoryEntry,
 // hasUnattributedSuspension reports whether an active user has a provisioner's suspension
 // from before Format4. That names no provisioner, but the user's own would have deactivated it.
 func hasUnattributedSuspension(e *execution.Context, user *pb.DirectoryEntry) bool {
-	return e.HasFormat4() && user.Active && e.IsSuspendedByProvisioner(user.Target, "")
+	return e.HasRule(migration.SuspensionsNameProvisioner) && user.Active && e.IsSuspendedByProvisioner(user.Target, "")
 }
 
 // keepUnattributedSuspension makes such a suspension an admin's. It must precede a change of user.

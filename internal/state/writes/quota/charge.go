@@ -9,6 +9,7 @@ import (
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/keyspace"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
@@ -18,7 +19,7 @@ const actionOverheadBytes = 32
 
 // ChargeRecord charges a new delegation or membership, and notes in it whom and how much. parent is nil for a membership.
 func ChargeRecord(e *execution.Context, created entity.Grant, parent *wire.StoredGrant) ([]tables.Quota, *apierror.Error) {
-	if !e.HasFormat2() || e.Summary.Access.HasRole(e.Caller, access.RoleAdmin) {
+	if !e.HasRule(migration.RecordsAreCharged) || e.Summary.Access.HasRole(e.Caller, access.RoleAdmin) {
 		return nil, nil
 	}
 	if parent.GetQuotaBytes() > 0 {
