@@ -87,7 +87,7 @@ type callConnection struct {
 // replaceConnection closes the previous connection, if any, once the calls on it have timed out.
 func (r *replica) replaceConnection() (err error) {
 	next := &callConnection{certificateLifetime: *r.client.certificateLifetime.Load()}
-	if next.ClientConn, err = grpc.NewClient("passthrough:///"+r.address, r.client.dialOptions...); err != nil {
+	if next.ClientConn, err = r.newGRPCConnection(r.client.dialOptions); err != nil {
 		return err
 	}
 	next.superseded, next.supersede = context.WithCancel(context.Background())

@@ -59,7 +59,7 @@ func (r *replica) invokeMethod(ctx context.Context, method string, request, resp
 	if err == nil || remote.Addr != nil || !strings.Contains(err.Error(), serverExpiryMessage) || slices.Contains(decisionMethods, method) {
 		return err
 	}
-	connection, err := grpc.NewClient("passthrough:///"+r.address, r.client.expiredServerDialOptions...)
+	connection, err := r.newGRPCConnection(r.client.expiredServerDialOptions)
 	if err != nil {
 		return err
 	}

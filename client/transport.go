@@ -6,12 +6,14 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/mem"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/dialer"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/wire/directstream"
 )
@@ -39,6 +41,18 @@ func (r *replica) openTransport(ctx context.Context) (streamTransport, error) {
 func isProxied(address string) bool {
 	proxy, err := http.ProxyFromEnvironment(&http.Request{URL: &url.URL{Scheme: "https", Host: address}})
 	return proxy != nil || err != nil
+}
+
+// tcpDialer is shared, so that a new Client does not repeat a slow DNS lookup.
+var tcpDialer dialer.Dialer
+
+// newGRPCConnection returns an idle connection to the replica.
+func (r *replica) newGRPCConnection(options []grpc.DialOption) (*grpc.ClientConn, error) {
+	// gRPC uses a proxy only with its own dialer.
+	if r.client.config.Dial == nil && !isProxied(r.address) {
+		options = append(slices.Clip(options), grpc.WithContextDialer(tcpDialer.DialContext))
+	}
+	return grpc.NewClient("passthrough:///"+r.address, options...)
 }
 
 type grpcTransport struct{ call grpc.ClientStream }
@@ -94,7 +108,7 @@ func (c *Client) dialSocket(ctx context.Context, address string) (net.Conn, erro
 	if c.config.Dial != nil {
 		return c.config.Dial(ctx, address)
 	}
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	socket, err := tcpDialer.DialContext(ctx, address)
 	return wrapSocket(socket), err
 }
 

@@ -87,6 +87,7 @@ clock of --independent-callers and the machine has a VMClock device.`,
 		`"kernel", or "simulated" for a trial on hosts without a synchronized clock`,
 	)
 	flags.StringVar(&spec.Admin, "admin", deployment.DefaultAdmin, "the `subject` of the first admin")
+	flags.StringSliceVar(&spec.ServerNames, serverNameFlag, nil, "further `names` of all nodes, such as that of a load balancer")
 	requireFlags(command, "directory", "host-clock", "node")
 	return command
 }

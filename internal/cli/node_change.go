@@ -21,6 +21,9 @@ func newNodeChangeCommand(command *cobra.Command, run func(context.Context, *ses
 	addOperationIDFlag(command, &request.OperationID)
 	bindOperands(command, "name")
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
+		if command.Flags().Changed(serverNameFlag) {
+			request.ServerNames, _ = command.Flags().GetStringSlice(serverNameFlag) // addServerNameFlag has defined this type.
+		}
 		err := run(ctx, s, request)
 		if writeError, found := errors.AsType[*admin.WriteError](err); found {
 			return addRetryHint(err, writeError.OperationID)
@@ -50,6 +53,13 @@ func addHostFlag(command *cobra.Command) *string {
 	)
 }
 
+const serverNameFlag = "server-name"
+
+func addServerNameFlag(command *cobra.Command) {
+	command.Flags().StringSlice(serverNameFlag, nil,
+		"the further `names` of the node's server certificates from now on, such as that of a load balancer; default its present ones")
+}
+
 func addOutputFlag(command *cobra.Command) *string {
 	outputDirectory := command.Flags().String("output", "", "the `directory` to create for the node's new files")
 	registerCompletion(command, "output", cobra.FixedCompletions(nil, cobra.ShellCompDirectiveFilterDirs))
@@ -70,6 +80,7 @@ itself once it runs. If the cluster could not be reached, repeat the command.`,
 	// This flag replaces the connection flag --site, which accepts only existing sites.
 	site := command.Flags().String("site", "", "the `name` of its site, which may be new")
 	address := addHostFlag(command)
+	addServerNameFlag(command)
 	requireFlags(command, "site", "host")
 	return newNodeChangeCommand(command, func(ctx context.Context, s *session, request admin.NodeRequest) error {
 		result, err := s.cluster.AddNode(ctx, request, *site, *address)
@@ -99,6 +110,7 @@ also run "grantd authority rotate".`,
 		Example: "  grantd node replace b2 --host 10.0.2.9 --output b2 --directory prod",
 	}
 	address, outputDirectory := addHostFlag(command), addOutputFlag(command)
+	addServerNameFlag(command)
 	return newNodeChangeCommand(command, func(ctx context.Context, s *session, request admin.NodeRequest) error {
 		result, err := s.cluster.ReplaceNode(ctx, request, *address, *outputDirectory)
 		if err != nil {
@@ -120,6 +132,7 @@ receives a server certificate for the new host.`,
 		Example: "  grantd node move b2 --host 10.0.2.9 --output b2 --directory prod",
 	}
 	address, outputDirectory := addHostFlag(command), addOutputFlag(command)
+	addServerNameFlag(command)
 	requireFlags(command, "host")
 	return newNodeChangeCommand(command, func(ctx context.Context, s *session, request admin.NodeRequest) error {
 		result, err := s.cluster.MoveNode(ctx, request, *address, *outputDirectory)

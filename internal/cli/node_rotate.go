@@ -23,10 +23,14 @@ that may be stolen, use "node replace", which refuses the old ones at once.`,
 	}
 	kinds := command.Flags().StringSlice("keys", []string{"peer", "witness", "tls"}, "the `kinds` of key to rotate")
 	outputDirectory := addOutputFlag(command)
+	addServerNameFlag(command)
 	return newNodeChangeCommand(command, func(ctx context.Context, s *session, request admin.NodeRequest) error {
 		rotation, err := parseRotation(*kinds)
 		if err != nil {
 			return err
+		}
+		if request.ServerNames != nil && !rotation.Certificate {
+			return fmt.Errorf("--%s needs a new certificate, but --keys %q lacks tls", serverNameFlag, *kinds)
 		}
 		result, err := s.cluster.RotateNode(ctx, request, rotation, *outputDirectory)
 		if err != nil {

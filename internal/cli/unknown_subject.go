@@ -15,8 +15,8 @@ import (
 
 const (
 	allowUnknownFlag = "allow-unknown"
-	// subjectSearchTimeout is short because a removal, unlike a read, succeeds without a clock.
-	subjectSearchTimeout = 3 * time.Second
+	// A search gets --timeout divided by subjectSearchDivisor, because a removal, unlike a read, succeeds without a clock.
+	subjectSearchDivisor = 3
 	// concurrentSearchCount subjects are searched at once, because each search can take a quorum round.
 	concurrentSearchCount = 16
 )
@@ -51,7 +51,15 @@ func reportUnknownSubject(ctx context.Context, command *cobra.Command, c *client
 	if command.Flag(allowUnknownFlag).Value.String() == "true" {
 		return nil
 	}
-	subject, isFound := findUnknownSubject(subjects, func(subject string) bool { return isKnownSubject(ctx, c, subject) })
+	var timeout durationValue
+	if err := timeout.Set(command.Flag("timeout").Value.String()); err != nil {
+		return err
+	}
+	subject, isFound := findUnknownSubject(subjects, func(subject string) bool {
+		ctx, cancel := context.WithTimeout(ctx, time.Duration(timeout)/subjectSearchDivisor)
+		defer cancel()
+		return isKnownSubject(ctx, c, subject)
+	})
 	if !isFound {
 		return nil
 	}
@@ -78,8 +86,6 @@ func findUnknownSubject(subjects []string, isKnown func(subject string) bool) (s
 
 // isKnownSubject treats a query that fails like one without a result.
 func isKnownSubject(ctx context.Context, c *client.Client, subject string) bool {
-	ctx, cancel := context.WithTimeout(ctx, subjectSearchTimeout)
-	defer cancel()
 	if page, _ := c.ListGrants(ctx, &pb.ListGrantsRequest{Subject: subject, IncludeInactive: true}); len(page.GetGrants()) > 0 {
 		return true
 	}

@@ -32,7 +32,7 @@ func (s *diagnosisState) examineFailedCalls() {
 				"The node refuses this credential: "+failure.Message+".",
 				nextStepForQuarantine+formatRunbookReference("Repeat the lost revocations"),
 			)
-		case failure.Reason != apierror.Unreachable:
+		case failure.Reason != apierror.Unreachable && failure.Reason != apierror.DecisionPending:
 			s.AddFinding(
 				s.faultSeverity,
 				"call_refused",

@@ -18,6 +18,7 @@ import (
 	"net"
 	"net/url"
 	"os"
+	"strings"
 	"time"
 
 	"polaris.example/grantd/internal/model"
@@ -94,7 +95,8 @@ func (a *Authority) IssueServer(hosts ...string) (KeyPair, error) {
 				template.DNSNames = append(template.DNSNames, "localhost")
 			}
 		} else {
-			template.DNSNames = append(template.DNSNames, host)
+			// A certificate has no absolute names: verifiers remove the last dot of the name that they expect.
+			template.DNSNames = append(template.DNSNames, strings.TrimSuffix(host, "."))
 		}
 	}
 	return createKeyPair(template, a)

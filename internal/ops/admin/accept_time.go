@@ -36,6 +36,8 @@ func (c *Cluster) AcceptTime(ctx context.Context, presentTime model.Interval, re
 		if witnessClock, err = selectWitnessClock(c.sampleWitnesses(ctx), reference); err != nil {
 			return nil, err
 		}
+		// A handshake would delay the time by several round trips. The write reports any failure.
+		_, _ = c.Client.GetStatus(ctx)
 		writeContext, cancel := context.WithTimeout(ctx, acceptTimeWriteTimeout)
 		acceptedTime := getCenter(witnessClock.getInterval(time.Now()))
 		result, err = c.Client.AcceptTime(writeContext, &pb.AcceptTimeRequest{Time: acceptedTime.ToProto(), Reason: reason})
@@ -52,17 +54,16 @@ func (c *Cluster) AcceptTime(ctx context.Context, presentTime model.Interval, re
 }
 
 func (c *Cluster) waitForAcceptedTime(ctx context.Context, witnessClock referenceClock) error {
-	ctx, cancel := context.WithTimeout(ctx, acceptedTimeTimeout)
-	defer cancel()
-	acceptedTime := getCenter(witnessClock.getInterval(time.Now()))
-	expected := evidence.GetAcceptedInterval(acceptedTime).Advance(-acceptedTimeTimeout, acceptedTimeTimeout)
+	startedAt := time.Now()
+	acceptedTime := getCenter(witnessClock.getInterval(startedAt))
 	hasAcceptedTime := func(report StatusReport) bool {
+		expected := evidence.GetAcceptedInterval(acceptedTime).Advance(-acceptedTimeTimeout, max(acceptedTimeTimeout, time.Since(startedAt)))
 		interval, maxWidth := decodeInterval(report.Status.GetInterval()), report.Status.GetMaxClockUncertainty()
 		// A wider interval still covers the step.
 		return interval.Overlaps(expected) && (maxWidth == nil || interval.GetWidth() <= maxWidth.AsDuration())
 	}
-	for !slices.ContainsFunc(c.CollectClusterStatuses(ctx), hasAcceptedTime) {
-		if wait.Sleep(ctx, acceptedTimePollInterval) != nil {
+	for polledAt := startedAt; !slices.ContainsFunc(c.CollectClusterStatuses(ctx), hasAcceptedTime); polledAt = time.Now() {
+		if polledAt.Sub(startedAt) >= acceptedTimeTimeout || wait.Sleep(ctx, acceptedTimePollInterval) != nil {
 			return fmt.Errorf("no node has adopted the time %s; see \"grantd doctor\"", acceptedTime.ToTime().Format(time.RFC3339))
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -23,7 +22,7 @@ func (c *Cluster) AddNode(ctx context.Context, request NodeRequest, site, addres
 	if err != nil {
 		return nil, err
 	}
-	spec, err := deployment.NewNodeSpec(request.Name, site, address)
+	spec, err := request.newNodeSpec(site, address)
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +90,7 @@ func (c *Cluster) ReplaceNode(ctx context.Context, request NodeRequest, address,
 	if err != nil {
 		return nil, err
 	}
-	spec, err := deployment.NewNodeSpec(request.Name, node.GetSite(), cmp.Or(address, node.GetGrpcAddress()))
+	spec, err := request.newNodeSpec(node.GetSite(), cmp.Or(address, node.GetGrpcAddress()))
 	if err != nil {
 		return nil, err
 	}
@@ -114,7 +113,7 @@ func (c *Cluster) MoveNode(ctx context.Context, request NodeRequest, address, ou
 	if err != nil {
 		return nil, err
 	}
-	spec, err := deployment.NewNodeSpec(request.Name, node.GetSite(), address)
+	spec, err := request.newNodeSpec(node.GetSite(), address)
 	if err != nil {
 		return nil, err
 	}
@@ -136,7 +135,7 @@ func (c *Cluster) RotateNode(
 	if err != nil {
 		return nil, err
 	}
-	host, _, err := net.SplitHostPort(node.GetGrpcAddress())
+	spec, err := request.newNodeSpec(node.GetSite(), node.GetGrpcAddress())
 	if err != nil {
 		return nil, err
 	}
@@ -145,7 +144,7 @@ func (c *Cluster) RotateNode(
 		if err := requireFinishedRotation(node, rotation); err != nil {
 			return nil, err
 		}
-		return node, c.Files.WriteRotation(node, host, rotation, outputDirectory)
+		return node, c.Files.WriteRotation(node, spec, rotation, outputDirectory)
 	})
 }
 

@@ -21,6 +21,14 @@ type NodeRequest struct {
 	Name string
 	// OperationID is that of an earlier attempt. If it is empty, the SDK chooses one.
 	OperationID string
+	// ServerNames is that of deployment.NodeSpec.
+	ServerNames []string
+}
+
+func (r NodeRequest) newNodeSpec(site, address string) (deployment.NodeSpec, error) {
+	spec, err := deployment.NewNodeSpec(r.Name, site, address)
+	spec.ServerNames = r.ServerNames
+	return spec, err
 }
 
 // NodeResult describes a change that the cluster has accepted.

@@ -6,14 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/model/apierror"
 )
 
-// statusTimeout keeps one silent node from delaying the reports of the others.
-const statusTimeout = time.Second
+// Once one node has given its status, the others get the call timeout divided by
+// laterStatusDivisor, so that a silent node does not delay the reports for the whole timeout.
+const laterStatusDivisor = 4
 
 // StatusReport is one node's status, or the error of its request.
 type StatusReport struct {
@@ -34,6 +37,8 @@ func (c *Cluster) CollectTargetStatuses(ctx context.Context) []StatusReport {
 // It omits a target that gives no status and has left the cluster, such as a check replica after a restore.
 func (c *Cluster) CollectClusterStatuses(ctx context.Context) []StatusReport {
 	reports := c.CollectTargetStatuses(ctx)
+	ctx, cancel := context.WithTimeout(ctx, c.getCallTimeout()/laterStatusDivisor)
+	defer cancel()
 	return omitFormerNodes(append(reports, c.collectStatuses(ctx, listUnaskedNodes(reports))...))
 }
 
@@ -64,12 +69,23 @@ func (c *Cluster) CollectEveryStatus(ctx context.Context) (statuses []*pb.GetSta
 	return statuses, err
 }
 
+func (c *Cluster) getCallTimeout() time.Duration {
+	return cmp.Or(c.Config.CallTimeout, client.DefaultCallTimeout)
+}
+
 func (c *Cluster) collectStatuses(ctx context.Context, targets []Target) []StatusReport {
-	ctx, cancel := context.WithTimeout(ctx, min(statusTimeout, c.Config.CallTimeout))
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timeout := c.getCallTimeout() / laterStatusDivisor
+	errSilent := apierror.New(apierror.Unreachable, "no answer within %s of another node's; --timeout raises that limit", timeout)
+	startTimeout := sync.OnceFunc(func() { time.AfterFunc(timeout, func() { cancel(errSilent) }) })
 	reports := make([]StatusReport, len(targets))
 	failures := callEachNode(c.Config, targets, func(index int, node *client.Client) (err error) {
-		reports[index].Status, err = node.GetStatus(ctx)
+		if reports[index].Status, err = node.GetStatus(ctx); err == nil {
+			startTimeout()
+		} else if errors.Is(context.Cause(ctx), errSilent) {
+			return errSilent
+		}
 		return err
 	})
 	for index, err := range failures {

@@ -1,13 +1,17 @@
 package admin
 
 import (
+	"context"
 	"errors"
+	"net"
 	"strings"
 	"testing"
+	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/base/wait"
 )
 
 func TestSilentTargetIsOmittedOnceNoServingNodeListsIt(t *testing.T) {
@@ -25,5 +29,24 @@ func TestSilentTargetIsOmittedOnceNoServingNodeListsIt(t *testing.T) {
 			names = append(names, report.GetName())
 		}
 		testutil.RequireEqual(t, "reported nodes", strings.Join(names, " "), expected)
+	}
+}
+
+func TestStatusOfADistantNodeIsAwaitedForAPartOfTheTimeout(t *testing.T) {
+	// Three round trips of 400 ms precede the first call.
+	const handshakeDuration = 1200 * time.Millisecond
+	for timeout, expectedError := range map[time.Duration]string{client.DefaultCallTimeout: "", 2 * time.Second: "--timeout raises"} {
+		cluster, replica := startFakeCluster(t, keepStatus)
+		distant := client.Endpoint{Address: replica.status.Nodes[4].Node.GrpcAddress}
+		cluster.Targets = append(cluster.Targets, Target{Endpoint: distant})
+		cluster.Config.CallTimeout = timeout
+		cluster.Config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			if address == distant.Address {
+				_ = wait.Sleep(ctx, handshakeDuration) // The dial reports the end of ctx.
+			}
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}
+		_, err := cluster.CollectEveryStatus(t.Context())
+		requireErrorText(t, err, expectedError)
 	}
 }

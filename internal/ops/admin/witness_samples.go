@@ -46,10 +46,15 @@ type witnessSample struct {
 // sampleWitnesses returns each node's status with the shortest round trip.
 func (c *Cluster) sampleWitnesses(ctx context.Context) []witnessSample {
 	var targets []Target
+	var failedSamples []witnessSample
 	for _, report := range c.CollectClusterStatuses(ctx) {
-		targets = append(targets, report.Target)
+		if report.Err == nil {
+			targets = append(targets, report.Target)
+		} else {
+			failedSamples = append(failedSamples, witnessSample{StatusReport: report})
+		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*statusTimeout)
+	ctx, cancel := context.WithTimeout(ctx, c.getCallTimeout())
 	defer cancel()
 	samples := make([]witnessSample, len(targets))
 	failures := callEachNode(c.Config, targets, func(index int, node *client.Client) error {
@@ -68,7 +73,7 @@ func (c *Cluster) sampleWitnesses(ctx context.Context) []witnessSample {
 	for index, err := range failures {
 		samples[index].Target, samples[index].Err = targets[index], err
 	}
-	return samples
+	return append(samples, failedSamples...)
 }
 
 func findOwnEntry(status *pb.GetStatusResponse) *pb.NodeStatus {

@@ -5,6 +5,7 @@
 //	ca-previous.key   during a rotation: the authority that is trusted but no longer issues
 //	cluster.json      the description that clients connect by
 //	template.json     the settings and public keys that a new node starts from
+//	server-names.json the further names of the server certificates, if there are any
 //	clients/          the first admin's certificate and key
 //	nodes/NAME/       everything that one machine needs
 //
@@ -51,6 +52,8 @@ type Spec struct {
 	IndependentCallers       bool
 	// Admin is the subject of the first admin.
 	Admin string
+	// ServerNames are further names in the server certificates of all nodes, such as that of a load balancer.
+	ServerNames []string
 }
 
 // Create writes a new cluster. The directory may exist, but none of the cluster's entries.
@@ -82,6 +85,12 @@ func (d Deployment) Create(spec Spec) error {
 		return err
 	}
 	defer os.RemoveAll(staging)
+	if len(spec.ServerNames) > 0 {
+		entries = append(entries, serverNamesFileName)
+		if err := config.WriteJSON(filepath.Join(staging, serverNamesFileName), serverNames{Default: spec.ServerNames}); err != nil {
+			return err
+		}
+	}
 	if err := Deployment(staging).writeCluster(nodes); err != nil {
 		return err
 	}

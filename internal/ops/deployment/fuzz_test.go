@@ -1,6 +1,9 @@
 package deployment
 
-import "testing"
+import (
+	"reflect"
+	"testing"
+)
 
 func FuzzNewNodeSpec(f *testing.F) {
 	for _, seed := range []string{"10.0.1.1", "a1.example:7000", "[::1]:65533", "::1", ":0"} {
@@ -11,7 +14,7 @@ func FuzzNewNodeSpec(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if reparsed, err := NewNodeSpec("a1", "a", spec.GetEndpoints().GRPCAddress); err != nil || reparsed != spec {
+		if reparsed, err := NewNodeSpec("a1", "a", spec.GetEndpoints().GRPCAddress); err != nil || !reflect.DeepEqual(reparsed, spec) {
 			t.Fatalf("%q parses as %+v, whose address parses as %+v, %v", address, spec, reparsed, err)
 		}
 	})

@@ -106,7 +106,7 @@ func (d Deployment) WriteMove(spec NodeSpec, outputDirectory string) error {
 	if err := base.Validate(); err != nil {
 		return err
 	}
-	return d.WriteRotation(&pb.Node{}, spec.Host, Rotation{Certificate: true}, outputDirectory)
+	return d.WriteRotation(&pb.Node{}, spec, Rotation{Certificate: true}, outputDirectory)
 }
 
 // Rotation selects the secrets of a node that WriteRotation renews.
@@ -116,8 +116,8 @@ type Rotation struct{ PeerKey, WitnessKey, Certificate bool }
 func (r Rotation) HasKeys() bool { return r.PeerKey || r.WitnessKey }
 
 // WriteRotation writes the selected files to outputDirectory, under the names that they have in
-// a node's directory. It appends the new public keys to those of node. host names the certificate.
-func (d Deployment) WriteRotation(node *pb.Node, host string, rotation Rotation, outputDirectory string) error {
+// a node's directory. It appends the new public keys to those of node. spec names the certificate.
+func (d Deployment) WriteRotation(node *pb.Node, spec NodeSpec, rotation Rotation, outputDirectory string) error {
 	return createDirectory(outputDirectory, func() error {
 		var problems []error
 		if rotation.PeerKey {
@@ -127,11 +127,7 @@ func (d Deployment) WriteRotation(node *pb.Node, host string, rotation Rotation,
 			problems = append(problems, appendNewKey(&node.WitnessKeys, filepath.Join(outputDirectory, witnessKeyFileName)))
 		}
 		if rotation.Certificate {
-			authority, err := d.loadAuthority()
-			if err != nil {
-				return err
-			}
-			problems = append(problems, writeServerCertificate(outputDirectory, authority, host))
+			problems = append(problems, d.writeServerCertificate(outputDirectory, spec))
 		}
 		return errors.Join(problems...)
 	})

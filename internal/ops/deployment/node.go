@@ -1,7 +1,6 @@
 package deployment
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -33,7 +32,16 @@ const (
 	DefaultPort = 7400
 )
 
-var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9_-]+(\.[A-Za-z0-9_-]+)*$`)
+// hostNamePattern accepts an absolute name, which ends with a dot. It refuses a numeric last label, which resolvers read as an IP address.
+var hostNamePattern = regexp.MustCompile(`^([\w-]+\.)*\d*[A-Za-z_-][\w-]*\.?$`)
+
+// isValidHost reports whether host can identify one machine to others.
+func isValidHost(host string) bool {
+	if address := net.ParseIP(host); address != nil {
+		return !address.IsUnspecified() && !address.IsMulticast()
+	}
+	return hostNamePattern.MatchString(host)
+}
 
 // NodeSpec locates one machine.
 type NodeSpec struct {
@@ -41,6 +49,8 @@ type NodeSpec struct {
 	// Host is the DNS name or IP address at which clients and peers reach the node.
 	Host                         string
 	GRPCPort, HTTPPort, PeerPort int
+	// ServerNames, unless nil, replaces the further names of the node's server certificates.
+	ServerNames []string
 }
 
 // NewNodeSpec parses address as HOST or HOST:PORT, where PORT is the first of three consecutive ports.
@@ -49,8 +59,9 @@ func NewNodeSpec(name, site, address string) (NodeSpec, error) {
 	if err != nil {
 		host, portText = strings.Trim(address, "[]"), strconv.Itoa(DefaultPort)
 	}
-	if net.ParseIP(host) == nil && !hostNamePattern.MatchString(host) {
-		return NodeSpec{}, fmt.Errorf("node %q: host is %q, expected a DNS name or an IP address, with an optional port", name, address)
+	if !isValidHost(host) {
+		return NodeSpec{}, fmt.Errorf(
+			"node %q: host is %q, expected a DNS name or an IP address that other machines can dial, with an optional port", name, address)
 	}
 	port, err := strconv.Atoi(portText)
 	if err != nil || port < 1 || port+2 > math.MaxUint16 {
@@ -95,7 +106,7 @@ func (s NodeSpec) getAddress(port int) string { return net.JoinHostPort(s.Host, 
 // getListenAddress selects all interfaces, because Host may be a NAT address,
 // unless Host is a loopback address.
 func (s NodeSpec) getListenAddress(port int) string {
-	if s.Host == "localhost" || net.ParseIP(s.Host).IsLoopback() {
+	if strings.EqualFold(strings.TrimSuffix(s.Host, "."), "localhost") || net.ParseIP(s.Host).IsLoopback() {
 		return s.getAddress(port)
 	}
 	return ":" + strconv.Itoa(port)
@@ -156,29 +167,20 @@ func createDirectory(directory string, writeFiles func() error) error {
 
 // writeNode creates the node's directory with an empty data directory, or nothing.
 func (d Deployment) writeNode(directory string, node generatedNode) error {
-	authority, authorityError := d.loadAuthority()
-	trusted, trustedError := pki.LoadAuthorities(d.GetNodeCAPath())
-	if err := cmp.Or(authorityError, trustedError); err != nil {
+	trusted, err := pki.LoadAuthorities(d.GetNodeCAPath())
+	if err != nil {
 		return err
 	}
 	return createDirectory(directory, func() error {
 		return errors.Join(
 			os.Mkdir(filepath.Join(directory, dataDirectoryName), 0o700),
-			writeServerCertificate(directory, authority, node.spec.Host),
+			d.writeServerCertificate(directory, node.spec),
 			config.ReplaceFile(filepath.Join(directory, caCertFileName), pki.EncodeAuthorities(trusted...), 0o644),
 			pki.WriteKey(filepath.Join(directory, peerKeyFileName), node.peerKey),
 			pki.WriteKey(filepath.Join(directory, witnessKeyFileName), node.witnessKey),
 			config.WriteJSON(filepath.Join(directory, configFileName), node.config),
 		)
 	})
-}
-
-func writeServerCertificate(directory string, authority *pki.Authority, host string) error {
-	server, err := authority.IssueServer(host)
-	if err != nil {
-		return err
-	}
-	return server.Write(filepath.Join(directory, serverCertFileName), filepath.Join(directory, serverKeyFileName))
 }
 
 // initializeDisk makes the data directory in directory that of a founding voter.

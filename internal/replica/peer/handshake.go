@@ -7,7 +7,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"net"
 	"time"
 
 	"polaris.example/grantd/internal/base/rawsocket"
@@ -76,7 +75,7 @@ func (t *Transport) dialRemoteWithCallback(ctx context.Context, r *remote, hello
 	t.mutex.RLock()
 	address := r.address
 	t.mutex.RUnlock()
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	socket, err := t.dialer.DialContext(ctx, address)
 	if err != nil {
 		return nil, err
 	}

@@ -30,6 +30,7 @@ import (
 	"golang.org/x/time/rate"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/dialer"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -74,6 +75,7 @@ type Transport struct {
 	options     Options
 	certificate tls.Certificate
 	listener    net.Listener
+	dialer      dialer.Dialer
 	ctx         context.Context // ends every connection
 	cancel      context.CancelFunc
 	closing     chan struct{}  // closed when Close starts
