@@ -303,6 +303,16 @@ func (m *SavedBaseline) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxStepOffsetNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.MaxStepOffsetNanos)<<1)^uint64((m.MaxStepOffsetNanos>>63))))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.MinStepOffsetNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.MinStepOffsetNanos)<<1)^uint64((m.MinStepOffsetNanos>>63))))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.LowerBoundUnixNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LowerBoundUnixNanos))
 		i--
@@ -499,6 +509,12 @@ func (m *SavedBaseline) SizeVT() (n int) {
 	}
 	if m.LowerBoundUnixNanos != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LowerBoundUnixNanos))
+	}
+	if m.MinStepOffsetNanos != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.MinStepOffsetNanos))
+	}
+	if m.MaxStepOffsetNanos != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.MaxStepOffsetNanos))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1268,6 +1284,48 @@ func (m *SavedBaseline) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinStepOffsetNanos", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.MinStepOffsetNanos = int64(v)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxStepOffsetNanos", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.MaxStepOffsetNanos = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -10,6 +10,7 @@ const (
 	acceptanceFile     = "protocol/clock/acceptance.go"
 	baselineFile       = "protocol/clock/baseline.go"
 	stepFile           = "protocol/clock/step.go"
+	freezeDetectorFile = "protocol/clock/freeze_detector.go"
 	reportedBoundsFile = "protocol/clock/reported_bounds.go"
 	voterBaselinesFile = "protocol/clock/voter_baselines.go"
 )
@@ -91,7 +92,7 @@ var clockStepMutants = []mutant{
 	},
 	{
 		name:            "a widened baseline ends a covered step",
-		edits:           []edit{{baselineFile, "t.coveredStep.isInForce(witnessed, now)", "false"}},
+		edits:           []edit{{"protocol/clock/covered_step.go", "return o.lower > 0 || o.upper < 0", "return false"}},
 		scenario:        "TestStepsOfHostClocksEndNoCoveredStepWhileASiteIsDown",
 		expectedFailure: wrongTimeAdmitted,
 	},
@@ -251,6 +252,24 @@ var clockStepMutants = []mutant{
 		expectedFailure: `NO_QUORUM`,
 	},
 	{
+		name:            "a widened baseline ends a common step",
+		edits:           []edit{{"protocol/clock/covered_step.go", "return o.isStep() &&", "return false &&"}},
+		scenario:        "TestFaultyCountersEndNoCoveredStepWhileASiteIsDown",
+		expectedFailure: wrongTimeAdmitted,
+	},
+	{
+		name:            "a restart forgets a common step",
+		edits:           []edit{{"protocol/clock/saved_baseline.go", "int64(t.commonStep.upper)", "0"}},
+		scenario:        "TestFaultyCountersEndNoCoveredStepWhileASiteIsDown",
+		expectedFailure: wrongTimeAdmitted,
+	},
+	{
+		name:            "no witness refutes a freeze",
+		edits:           []edit{{freezeDetectorFile, "t.isFreezeRefuted(now):", "false:"}},
+		scenario:        "TestWitnessesRefuteAFreezeThatTwoFastVotersFeign",
+		expectedFailure: `freeze_detected of c1 is true`,
+	},
+	{
 		name:            "the drift bound ends the refusal of a step",
 		edits:           []edit{{stepFile, "case !r.isActive,", "case true,"}},
 		scenario:        "TestRefusalOfAStepLastsUntilItIsUndone",
@@ -259,7 +278,7 @@ var clockStepMutants = []mutant{
 	},
 	{
 		name:            "a lead of run times is a freeze",
-		edits:           []edit{{voterBaselinesFile, "return t.wasBehind &&", "return true ||"}},
+		edits:           []edit{{freezeDetectorFile, "detector.state == behindVoter && hasMissedRunTime &&", "hasMissedRunTime || false &&"}},
 		scenario:        "TestLeadOfRunTimesAloneIsNoFreeze",
 		expectedFailure: `freeze_detected of c1 is true`,
 	},

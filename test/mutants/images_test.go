@@ -254,8 +254,11 @@ var imageMutants = []mutant{
 		expectedFailure: imageFormsMajority,
 	},
 	{
-		name:            "host clock step lost in a restart",
-		edits:           []edit{{"protocol/continuity/saved.go", ".addHostStep(t.timer.pendingStep)", ""}},
+		name: "host clock step lost in a restart",
+		edits: []edit{
+			{"protocol/continuity/saved.go", ".addHostStep(t.timer.pendingStep)", ""},
+			{"protocol/continuity/saved.go", "t.timer.pendingStep > 0 || ", ""},
+		},
 		scenario:        "TestSuspensionIsNotTakenForAHostClockStep",
 		expectedFailure: imageFormsMajority,
 	},

@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -48,4 +49,56 @@ func TestOneConfirmationCoversAStepWhileASiteIsDown(t *testing.T) {
 	s.runFor(failoverTimeout)
 	s.acceptTrueTime(running[0])
 	s.requireReady(running...)
+}
+
+func TestWitnessesRefuteAFreezeThatTwoFastVotersFeign(t *testing.T) {
+	s := newScenario(t, Options{Seed: 1})
+	c1, fast := s.getMachine("c1"), s.getMachines("a1", "a2")
+	for _, m := range fast {
+		m.setHostRate(2)
+		m.setWitnessFault(witness.Fault{Mode: witness.ModeSilent, DriftPPM: 1e6})
+	}
+	s.scheduleEvent(3*time.Second, pauseProcess(c1))
+	s.network.partitionMachines([]*machine{c1}, s.machines)
+	s.scheduleEvent(3*time.Second, s.network.healPartitions)
+	if !s.runUntil(failoverTimeout, func() bool { return c1.getStatus().GetFreezeDetected() }) {
+		t.Fatal("the fast voters feigned no freeze of c1")
+	}
+	s.runFor(failoverTimeout)
+	for range 20 {
+		if s.runFor(100 * time.Millisecond); c1.getStatus().GetFreezeDetected() {
+			t.Fatal("freeze_detected of c1 is true, expected false")
+		}
+	}
+}
+
+func TestFaultyCountersEndNoCoveredStepWhileASiteIsDown(t *testing.T) {
+	for _, step := range []time.Duration{2 * time.Second, -time.Second} {
+		for _, isRestarted := range []bool{false, true} {
+			t.Run(fmt.Sprint(step, " restarted=", isRestarted), func(t *testing.T) {
+				s := newScenario(t, Options{Seed: 1})
+				faulty, driftPPM := s.getMachines("b1", "b2"), 1e6
+				if step < 0 {
+					driftPPM = -5e5
+				}
+				// An interval covers both the step and the error that the counter gains within faultDuration.
+				const faultDuration = 2*time.Second + maxUncertainty
+				s.allowCoveredStep(step.Abs() + faultDuration)
+				s.stopVoters("a1", "a2")
+				s.setAllWitnessFaults(witness.Fault{Offset: step})
+				s.runFor(evidenceLifetime)
+				setWitnessFaults(faulty, witness.Fault{Mode: witness.ModeSilent, DriftPPM: driftPPM})
+				s.runFor(faultDuration)
+				if isRestarted {
+					restartReplicas(faulty)
+				}
+				s.setAllWitnessFaults(witness.Fault{Offset: step})
+				s.runFor(failoverTimeout)
+				running := s.getMachines("b1", "b2", "c1")
+				s.requireReady(running...)
+				s.streamChecks(running, time.Second, ignoreCheck)
+				s.runFor(time.Second)
+			})
+		}
+	}
 }

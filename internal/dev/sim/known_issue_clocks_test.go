@@ -133,39 +133,6 @@ func TestKnownIssueTwoFreezesAndTwoRebootsInAClockOutageProlongCredentials(t *te
 	testutil.ExpectFailure(t, "behind true time", func() error { return s.verifyLowerBounds(s.machines) })
 }
 
-func TestKnownIssueFastCountersEndACoveredStepWhileASiteIsDown(t *testing.T) {
-	const step = 2 * time.Second
-	s := newScenario(t, Options{Seed: 1})
-	s.allowCoveredStep(2 * step)
-	s.stopVoters("a1", "a2")
-	s.setAllWitnessFaults(witness.Fault{Offset: step})
-	s.runFor(evidenceLifetime)
-	setWitnessFaults(s.getMachines("b1", "b2"), witness.Fault{Mode: witness.ModeSilent, DriftPPM: 1e6})
-	s.runFor(step + maxUncertainty)
-	s.setAllWitnessFaults(witness.Fault{Offset: step})
-	s.runFor(failoverTimeout)
-	testutil.ExpectFailure(t, "ahead of true time", s.takeFailures)
-}
-
-func TestKnownIssueTwoFastVotersFeignAFreeze(t *testing.T) {
-	s := newScenario(t, Options{Seed: 1})
-	c1 := s.getMachine("c1")
-	for _, m := range s.getMachines("a1", "a2") {
-		m.setHostRate(2)
-		m.setWitnessFault(witness.Fault{Mode: witness.ModeSilent, DriftPPM: 1e6})
-	}
-	s.scheduleEvent(3*time.Second, pauseProcess(c1))
-	s.network.partitionMachines([]*machine{c1}, s.machines)
-	s.scheduleEvent(3*time.Second, s.network.healPartitions)
-	s.runFor(failoverTimeout)
-	testutil.ExpectFailure(t, "freeze_detected", func() error {
-		if c1.getStatus().GetFreezeDetected() {
-			return fmt.Errorf("%s reports freeze_detected", c1.name)
-		}
-		return nil
-	})
-}
-
 // The three voters see the same as after a step of all witnesses, so they cover the baseline of the frozen one.
 func TestKnownIssueFreezeOfTheLastVoterWithABaselineWidensIntervals(t *testing.T) {
 	s := newScenario(t, Options{Seed: 1, MayFreeze: true, MarkBeyondRestore: true})

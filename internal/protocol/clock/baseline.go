@@ -43,8 +43,7 @@ func (t *Tracker) coverBaseline(estimate *Estimate, local model.Interval, needsS
 	now, witnessed := estimate.reading, estimate.witnessed
 	// Otherwise a fast timebase would hide the step until a third voter has replied.
 	expected := t.lowerUpperBound(t.baseline.getInterval(now), narrowingVoterCount, now)
-	hasCommonStep := needsSteppedVoters || t.countSteppedVoters(witnessed, now) >= narrowingVoterCount ||
-		t.coveredStep.isInForce(witnessed, now)
+	hasCommonStep := needsSteppedVoters || t.hasCommonStep(witnessed, expected, now)
 	if !t.baseline.isSet || local.Overlaps(expected) && !hasCommonStep {
 		return
 	}
@@ -99,7 +98,7 @@ func (t *Tracker) narrowBaseline(estimate *Estimate) {
 		witnessed = intersectIntervals(witnessed.Advance(-t.timebaseError, t.timebaseError), expected)
 	}
 	t.baseline, t.maxWitnessLead = newBaseline(witnessed, now), 0
-	t.coveredStep, t.local.isProvisional = coveredStep{}, false
+	t.coveredStep, t.commonStep, t.local.isProvisional = coveredStep{}, stepOffset{}, false
 	t.correctedLowerBound = baseline{}
 }
 

@@ -12,12 +12,27 @@ import (
 // offsetMargin is how far the drift bound widens a baseline on each side before a coveredStep narrows it.
 const offsetMargin = 25 * time.Millisecond
 
+// stepOffset bounds true time less the time of stepped witnesses. The zero value is no step.
+type stepOffset struct{ lower, upper time.Duration }
+
+func (o stepOffset) isStep() bool { return o.lower > 0 || o.upper < 0 }
+
+// getTrueTime returns the part of expected that is true time if witnessed has this offset. Its width is negative if there is none.
+func (o stepOffset) getTrueTime(witnessed, expected model.Interval) model.Interval {
+	return intersectIntervals(expected, witnessed.Advance(o.lower, o.upper))
+}
+
+// mayPersist reports whether witnessed can still have this step. The baseline expected contains true time however far
+// a faulty timebase has widened it, so a step has been undone only if that leaves no possible true time.
+func (o stepOffset) mayPersist(witnessed, expected model.Interval) bool {
+	return o.isStep() && o.getTrueTime(witnessed, expected).GetWidth() >= 0
+}
+
 // coveredStep relates the baseline to the witnesses that contradict it.
 type coveredStep struct {
 	// witnessTime is a baseline of the stepped time.
 	witnessTime baseline
-	// minOffset and maxOffset bound true time less the stepped time.
-	minOffset, maxOffset time.Duration
+	offset      stepOffset
 	// isCommon is true once other voters have seen the step too. Any other is a freeze of this machine, which the drift bound may absorb.
 	isCommon bool
 }
@@ -25,8 +40,10 @@ type coveredStep struct {
 func newCoveredStep(expected, witnessed model.Interval, now Reading) coveredStep {
 	return coveredStep{
 		witnessTime: newBaseline(witnessed, now),
-		minOffset:   expected.Earliest.Sub(witnessed.Latest) - offsetMargin,
-		maxOffset:   expected.Latest.Sub(witnessed.Earliest) + offsetMargin,
+		offset: stepOffset{
+			lower: expected.Earliest.Sub(witnessed.Latest) - offsetMargin,
+			upper: expected.Latest.Sub(witnessed.Earliest) + offsetMargin,
+		},
 	}
 }
 
@@ -44,18 +61,23 @@ func (s *coveredStep) continueWitnessTime(witnessed model.Interval, now Reading)
 
 // isInForce reports whether witnessed still has a common step, even if a faulty host clock has widened the baseline up to it.
 func (s *coveredStep) isInForce(witnessed model.Interval, now Reading) bool {
-	if !s.isCommon || s.minOffset <= 0 && s.maxOffset >= 0 {
-		return false
-	}
 	_, isContinued := s.continueWitnessTime(witnessed, now)
-	return isContinued
+	return s.isCommon && s.offset.isStep() && isContinued
+}
+
+// hasCommonStep reports whether the witnesses of several voters have stepped to witnessed. Seeing a step takes two other
+// voters. Keeping it takes one, because faulty counters can make the rest lose track of the stepped time.
+func (t *Tracker) hasCommonStep(witnessed, expected model.Interval, now Reading) bool {
+	steppedCount := t.countSteppedVoters(witnessed, now)
+	return steppedCount >= narrowingVoterCount || t.coveredStep.isInForce(witnessed, now) ||
+		steppedCount > 0 && t.commonStep.mayPersist(witnessed, expected)
 }
 
 // narrowByCoveredStep measures the offset anew once the witnesses have moved again.
 func (t *Tracker) narrowByCoveredStep(witnessed model.Interval, now Reading) {
 	step, expected := &t.coveredStep, t.baseline.getInterval(now)
 	continued, isContinued := step.continueWitnessTime(witnessed, now)
-	narrowed := intersectIntervals(expected, continued.Advance(step.minOffset, step.maxOffset))
+	narrowed := step.offset.getTrueTime(continued, expected)
 	if !isContinued || narrowed.GetWidth() < 0 {
 		*step = newCoveredStep(expected, witnessed, now)
 		return
@@ -64,5 +86,8 @@ func (t *Tracker) narrowByCoveredStep(witnessed model.Interval, now Reading) {
 	step.isCommon = step.isCommon || t.countSteppedVoters(witnessed, now) >= narrowingVoterCount
 	if step.isCommon {
 		t.baseline = newBaseline(narrowed, now)
+		if step.offset.isStep() {
+			t.commonStep = step.offset
+		}
 	}
 }

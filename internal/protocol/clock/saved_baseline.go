@@ -29,6 +29,7 @@ func (t *Tracker) GetSavedBaseline(boot WitnessBoot, now Reading) *wire.SavedBas
 	saved := &wire.SavedBaseline{
 		BootId: boot.ID, CounterNanos: int64(now.Counter - boot.CounterOffset), HostNanos: int64(now.Host),
 		Baseline: t.GetBaseline(now), RefusingStep: t.refusal.isActive, CoveringStep: t.isCoveringStep,
+		MinStepOffsetNanos: int64(t.commonStep.lower), MaxStepOffsetNanos: int64(t.commonStep.upper),
 	}
 	// The quorum interval exposes a falseticker, so the next process need not wait for a baseline.
 	if t.hasIsolatedStep {

@@ -76,6 +76,8 @@ type Tracker struct {
 	baseline, acceptance baseline
 	refusal              stepRefusal
 	coveredStep          coveredStep
+	// commonStep is the offset of the last step that other voters have seen too, until it is undone or accepted.
+	commonStep stepOffset
 	// confirmedStep is the local witness's time at ConfirmStep, until that step ends.
 	confirmedStep baseline
 	// maxWitnessLead is the most by which the local witness's upper bound has exceeded that of baseline since the two last overlapped.
@@ -93,9 +95,7 @@ type Tracker struct {
 	answeredAt    Reading
 	// replacement is a voter's baseline that admitted the forward step that the local witness still shows.
 	replacement baseline
-	// behindAt is when a voter's baseline was last wholly ahead of baseline, if wasBehind is true.
-	wasBehind bool
-	behindAt  Reading
+	freeze      freezeDetector
 	// firstReplyAt is when the first lease reply of another node arrived, if hasReply is true.
 	hasReply     bool
 	firstReplyAt Reading
@@ -121,6 +121,9 @@ func NewTracker(config TrackerConfig) *Tracker {
 	return &Tracker{
 		config: config, local: source{node: config.Node}, localError: errLocalMissing, lastSaved: config.SavedBaseline,
 		refusal: stepRefusal{isActive: config.SavedBaseline.GetRefusingStep()}, isCoveringStep: config.SavedBaseline.GetCoveringStep(),
+		commonStep: stepOffset{
+			lower: time.Duration(config.SavedBaseline.GetMinStepOffsetNanos()), upper: time.Duration(config.SavedBaseline.GetMaxStepOffsetNanos()),
+		},
 	}
 }
 

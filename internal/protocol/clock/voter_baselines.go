@@ -16,8 +16,6 @@ const (
 	// baselineTimeout is how long a replica without a baseline waits for those of
 	// the other voters, from the first reply, before it trusts the witnesses alone.
 	baselineTimeout = 200 * time.Millisecond
-	// behindLifetime covers the time until a second voter is heard after a freeze.
-	behindLifetime = 10 * time.Second
 	// maxAdoptedWidth is how much of another baseline's width a move takes over, apart from the drift across the move.
 	maxAdoptedWidth = 500 * time.Millisecond
 	// narrowingVoterCount is the number of other voters that must imply a lower bound before it narrows the baseline.
@@ -130,7 +128,7 @@ func (t *Tracker) replaceBaseline(next baseline) {
 	if next.isSet {
 		t.baseline, t.refusal, t.maxWitnessLead, t.tickedTime = next, stepRefusal{}, 0, 0
 		t.correctedLowerBound = baseline{}
-		t.coveredStep = coveredStep{}
+		t.coveredStep, t.commonStep = coveredStep{}, stepOffset{}
 	}
 }
 
@@ -224,7 +222,7 @@ func (t *Tracker) hasQuorumRebooted() bool {
 func (t *Tracker) discardBaseline() {
 	t.baseline, t.refusal, t.maxWitnessLead, t.tickedTime = baseline{}, stepRefusal{}, 0, 0
 	t.coveredStep, t.isCoveringStep, t.local.isProvisional = coveredStep{}, false, false
-	t.hasDiscardedBaseline = true
+	t.commonStep, t.hasDiscardedBaseline = stepOffset{}, true
 	// The step was one from the discarded baseline, so no heartbeat may provide a replacement for that.
 	t.ExpireAnswer()
 }
@@ -245,16 +243,4 @@ func (t *Tracker) GetLowerBound(now Reading) model.Time {
 		return lowerBound
 	}
 	return max(lowerBound, t.getConfirmedLowerBound(now))
-}
-
-// compareBaseline records whether the baseline in a voter's message is ahead of this replica's. No delay can feign that.
-func (t *Tracker) compareBaseline(message *wire.Baseline, now Reading) {
-	if t.baseline.isSet && getOffset(decodeBaseline(message), t.baseline.getInterval(now)) > 0 {
-		t.wasBehind, t.behindAt = true, now
-	}
-}
-
-// WasBehindAVoter reports whether the baseline of another voter has recently been wholly ahead of this replica's.
-func (t *Tracker) WasBehindAVoter(now Reading) bool {
-	return t.wasBehind && now.MinElapsedSince(t.behindAt) < behindLifetime
 }
