@@ -10,6 +10,9 @@
  * for an accepted loss, which voids the earlier commits. The model assumes that the saved
  * marks or the outage check expose that majority. BACKUP can then return the abandoned history.
  *
+ * With STALL, the disk of node 0 can hang in any attempt. That node then stores neither its retirement nor the founding
+ * term, and founds nothing. A restart of its process resumes the old Raft ID.
+ *
  * diskmark.pml shows that a process restart is either invisible to Raft or a retirement.
  * Raft is reduced to atomic elections and appends among nodes of the same membership.
  * A log is a set of entries, one bit each, with the term of its last entry.
@@ -82,6 +85,8 @@ byte faulty;             /* the set of nodes that were restored and are not curr
 
 byte committedEntries, writeCount, electionCount, restoreCount;
 bool hasLostMajority;
+/* The membership that the stalled disk of node 0 still names, or 0 if that disk works. */
+byte stalledMembership;
 
 /* The set of nodes that take part in a Raft step. It is 0 between steps. */
 byte peers;
@@ -93,11 +98,13 @@ hidden byte isPossible;
 inline retireNode(n) {
 	membership[n] = 0;
 	isLeader[n] = false;
+	stalledMembership = (n == 0 -> 0 : stalledMembership);
 	candidate[n] = 0
 }
 
 inline admitNode(n, nextMembership) {
 	membership[n] = nextMembership;
+	stalledMembership = (n == 0 -> 0 : stalledMembership);
 	candidate[n] = 0;
 	faulty = faulty & ~(1 << n)
 }
@@ -196,6 +203,14 @@ inline restoreDisk(n) {
 #define OWN_ATTEMPT attempts[candidate[_pid]]
 #define HAS_COMMITTED (candidate[_pid] != 0 && HAS(OWN_ATTEMPT.committed, _pid))
 
+#define IS_STALLED (_pid == 0 && stalledMembership != 0)
+
+#ifdef MUTANT_IGNORE_STALLED_LOG
+#define STALLED_POSITION 1
+#else
+#define STALLED_POSITION POSITION(0)
+#endif
+
 #ifdef MUTANT_NO_COMMIT_PHASE
 #define IS_DECIDED true
 #else
@@ -237,17 +252,29 @@ end:
 		offeredPosition[_pid] = POSITION(_pid);
 		offeredTerm[_pid] = disks[_pid].term
 	}
+#ifdef STALL
+	:: d_step {
+		_pid == 0 && attempt <= ATTEMPTS && membership[0] != 0 ->
+		highest = membership[0];
+		retireNode(0);
+		stalledMembership = highest;
+		candidate[0] = attempt;
+		offeredPosition[0] = STALLED_POSITION;
+		offeredTerm[0] = disks[0].term
+	}
+	:: d_step { IS_STALLED -> membership[0] = stalledMembership; stalledMembership = 0; candidate[0] = 0 }
+#endif
 	:: d_step {
 		candidate[_pid] != 0 && OWN_ATTEMPT.term != 0 && !HAS_COMMITTED ->
 		OWN_ATTEMPT.committed = OWN_ATTEMPT.committed | (1 << _pid);
-		disks[_pid].term = OWN_ATTEMPT.term;
+		disks[_pid].term = (IS_STALLED -> disks[_pid].term : OWN_ATTEMPT.term);
 #ifdef MUTANT_DISCARD_BEFORE_TRANSFER
 		disks[_pid].entries = (OWN_ATTEMPT.winner == _pid -> disks[_pid].entries : 0);
 		disks[_pid].lastTerm = (OWN_ATTEMPT.winner == _pid -> disks[_pid].lastTerm : 0)
 #endif
 	}
 	:: d_step {
-		HAS_COMMITTED && IS_DECIDED && OWN_ATTEMPT.winner == _pid ->
+		HAS_COMMITTED && IS_DECIDED && OWN_ATTEMPT.winner == _pid && !IS_STALLED ->
 		installHistory(_pid, OWN_ATTEMPT.term, OWN_ATTEMPT.term, disks[_pid].entries | (1 << (candidate[_pid] - 1)));
 		/* The founding is not a commit: a restore of this disk alone may still undo it. */
 		assert((committedEntries & ~disks[_pid].entries) == 0);
@@ -289,7 +316,9 @@ end:
 		highest = 0;
 		for (other : 0 .. NODES - 1) {
 			attempts[attempt].term = MAX(attempts[attempt].term, offeredTerm[other] + 1);
-			attempts[attempt].winner = (offeredPosition[other] > highest -> other : attempts[attempt].winner);
+			/* The offer of a stalled disk wins no tie. */
+			isPossible = offeredPosition[other] == highest && attempts[attempt].winner == 0 && stalledMembership != 0;
+			attempts[attempt].winner = (offeredPosition[other] > highest || isPossible -> other : attempts[attempt].winner);
 			highest = MAX(highest, offeredPosition[other]);
 			offeredPosition[other] = 0;
 			offeredTerm[other] = 0

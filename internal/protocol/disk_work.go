@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"fmt"
 
 	"polaris.example/grantd/internal/protocol/clock"
@@ -20,7 +21,7 @@ type diskWork struct {
 	appendStartedAt                           clock.Ticks
 	// baselineIdleAt is the latest tick at which no save of the baseline waited for the disk.
 	baselineIdleAt clock.Ticks
-	// syncRequestedAt is the tick of a coordinator's request for a sync, or 0 once one has completed.
+	// syncRequestedAt is the tick at which recovery requested a sync, or 0 once one has completed.
 	syncRequestedAt clock.Ticks
 	// acting is true from runDiskAction until the action completes.
 	acting bool
@@ -41,6 +42,12 @@ func (n *Node) runDiskAction(action func() error) {
 		n.member.stopConsensus()
 	}
 	n.diskWork.acting, n.diskWork.nextAction = true, action
+}
+
+// runSyncAction is runDiskAction for an action that takes one sync, so that its duration shows a stalled disk.
+func (n *Node) runSyncAction(action func() error) {
+	n.diskWork.syncRequestedAt = cmp.Or(n.diskWork.syncRequestedAt, n.tick)
+	n.runDiskAction(action)
 }
 
 func (n *Node) startDiskAction() {

@@ -27,7 +27,7 @@ func (n *Node) getLogSummary() *wire.LogSummary {
 		HistoryId: n.summary.GetHistoryID(),
 		Applied:   &wire.EntryID{Index: n.summary.Index, Term: n.summary.Term, Hash: truncateHash(n.summary.Hash)},
 	}
-	if n.member != nil || n.diskWork.acting {
+	if n.member != nil || n.diskWork.acting && !n.isDiskStalled() {
 		return log
 	}
 	log.IsTailUncleared = n.config.MayFreeze && n.inheritedIndex <= n.summary.Index

@@ -7,4 +7,5 @@
 - **Cost:** none.
 - **Tests:** `TestAbandonedHistoryLosesUnderACAWithConstantDates`.
 
-It remains possible if no witness has the time at the second loss, or most are wrong, and the certificate's date does not exceed the time of the first.
+It remained possible if no witness has the time at the second loss, or most are wrong, and the certificate's date does not exceed the time of the first.
+The [comparison of histories](../decisions/history-comparison.md) closes that case.

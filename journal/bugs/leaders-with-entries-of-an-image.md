@@ -11,4 +11,4 @@
 **Remains.** If the holders of both versions restart, a cold start cannot decide, and waits for an operator. About one seed in 10,000 with young images does so.
 No fix was tried. A version that fewer than three voters may have cleared was never released, so a count of all five offers could decide most cases.
 
-**Tests.** `TestLeadersWithTheEntriesOfAnImageNeedNoOperator`. `TestKnownIssueRebootedHoldersOfTwoVersionsNeedAnOperator` is expected to fail.
+**Tests.** `TestLeadersWithTheEntriesOfAnImageNeedNoOperator`. [That count](../decisions/two-versions-of-an-entry.md) was added later.

@@ -2,12 +2,54 @@
 
 package mutants
 
-var omitWitnessTerm = edit{"protocol/recovery/conflict.go", "max(local.Term, m.lossTerm)", "local.Term"}
+var omitWitnessTerm = edit{"protocol/recovery/offer.go", "max(local.Term, m.lossTerm)", "local.Term"}
 
 // omitLogSummary removes the comparison of logs in recovery, which also finds the forks that progress messages miss.
 var omitLogSummary = edit{"protocol/recover.go", "d.getLogSummary(),", "nil,"}
 
+// omitHistoryComparison leaves only the terms to order the histories that data losses separate.
+var omitHistoryComparison = edit{"protocol/recovery/offer.go", "c.histories = compareHistories(c.listOffers())", ""}
+
 var consensusMutants = []mutant{
+	{
+		name:            "cold start ignores history IDs",
+		edits:           []edit{omitHistoryComparison},
+		scenario:        "TestAbandonedHistoryLosesAfterLossesWithoutAnyClock",
+		expectedFailure: unexpectedAllowed,
+	},
+	{
+		name:            "disk that awaits a history supports only its predecessor",
+		edits:           []edit{{"protocol/recovery/history.go", "|| awaitsHistory &&", "|| awaitsHistory && false &&"}},
+		testPackage:     "protocol/recovery",
+		scenario:        "TestColdStartSelectsTheHistoryThatEnoughDisksSupport",
+		expectedFailure: `most disks have the predecessor: founders = "a1"`,
+	},
+	{
+		name:            "cold start needs a write on every disk",
+		edits:           []edit{{"protocol/recovery/stalled_disk.go", "stalledCount == 1 &&", "false &&"}},
+		scenario:        "TestDiskThatHangsWithinAColdStartStopsNoOtherVoter",
+		expectedFailure: `through the healthy`,
+	},
+	{
+		name:            "cold start drops the entries of a stalled disk without a confirmation",
+		edits:           []edit{{"protocol/recovery/offer.go", " && isConfirmed(statuses)", ""}},
+		testPackage:     "protocol/recovery",
+		scenario:        "TestColdStartProceedsWithOneStalledDisk",
+		expectedFailure: `no other log is as long: founders = "a2"`,
+	},
+	{
+		name:            "cold start counts no holders of a version",
+		edits:           []edit{{"protocol/recovery/conflict.go", " || c.excludesOtherVersions(conflicting)", ""}},
+		scenario:        "TestRestartedHoldersOfTwoVersionsNeedNoOperator",
+		expectedFailure: `contradict each other`,
+	},
+	{
+		name:            "count of a version's holders omits the image",
+		edits:           []edit{{"protocol/recovery/conflict.go", "agreeingCount > ", "agreeingCount >= "}},
+		testPackage:     "protocol/recovery",
+		scenario:        "TestVersionThatNoQuorumCanHaveHeldYieldsInAColdStart",
+		expectedFailure: `two holders against three: founders = "b1"`,
+	},
 	{
 		name: "vote request leaves before its term is durable",
 		edits: []edit{
@@ -44,7 +86,7 @@ var consensusMutants = []mutant{
 	},
 	{
 		name:            "term after a data loss ignores the witnesses",
-		edits:           []edit{omitWitnessTerm},
+		edits:           []edit{omitWitnessTerm, omitHistoryComparison},
 		scenario:        "TestAbandonedHistoryLosesUnderACAWithConstantDates",
 		expectedFailure: unexpectedAllowed,
 	},

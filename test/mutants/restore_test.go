@@ -41,14 +41,17 @@ var restoreMutants = []mutant{
 		expectedFailure: `is not waiting for the confirmation`,
 	},
 	{
-		name:            "data loss raises the term by one",
-		edits:           []edit{{"protocol/recovery/coldstart.go", "return getTermAfterLoss(maxTerm, recoveryCaller)", ""}},
+		name: "data loss raises the term by one",
+		edits: []edit{
+			{"protocol/recovery/coldstart.go", "return getTermAfterLoss(maxTerm, recoveryCaller)", ""},
+			omitHistoryComparison,
+		},
 		scenario:        "TestAbandonedHistoryLosesAfterALossWithoutWitnesses",
 		expectedFailure: unexpectedAllowed,
 	},
 	{
 		name:            "term after a data loss ignores the time",
-		edits:           []edit{{"protocol/recovery/data_loss.go", "max(0, recoveryCaller.NotBeforeUnixNanos)", "0"}},
+		edits:           []edit{{"protocol/recovery/data_loss.go", "max(0, recoveryCaller.NotBeforeUnixNanos)", "0"}, omitHistoryComparison},
 		scenario:        "TestAbandonedHistoryLosesAfterALossWithoutWitnesses",
 		expectedFailure: unexpectedAllowed,
 	},

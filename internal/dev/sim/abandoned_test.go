@@ -78,6 +78,11 @@ func TestAbandonedHistoryLosesAfterALossWithoutWitnesses(t *testing.T) {
 	attachAbandonedHistory(t, false, witness.Fault{Mode: witness.ModeSilent})
 }
 
+// Nothing orders the terms of the two losses, so only the count of disks shows which history is current.
+func TestAbandonedHistoryLosesAfterLossesWithoutAnyClock(t *testing.T) {
+	attachAbandonedHistory(t, true, witness.Fault{Mode: witness.ModeSilent})
+}
+
 // attachAbandonedHistory gives all witnesses faultAtConsent from each loss until the operator has accepted it.
 func attachAbandonedHistory(t *testing.T, hasConstantIssueTime bool, faultAtConsent witness.Fault) {
 	for name, hasEarlierLoss := range map[string]bool{"first loss": false, "the abandoned history follows a loss": true} {

@@ -41,6 +41,9 @@ type process struct {
 	backlog []func()
 	// Every task takes minTaskDelay, and up to slowDisk more.
 	minTaskDelay, slowDisk time.Duration
+	// While isDiskHung is true, tasks wait in hungTasks.
+	isDiskHung bool
+	hungTasks  []protocol.Task
 	// grantApplyDuration is what a task takes in addition for each grant that it applies.
 	grantApplyDuration time.Duration
 	// extraCooldown holds the sequencer.
@@ -246,6 +249,10 @@ func (p *process) Run(task protocol.Task) {
 	drawLatency := func() time.Duration { return c.drawDuration(0, 500*time.Microsecond+p.slowDisk) }
 	c.scheduleEvent(p.minTaskDelay+drawLatency(), func() {
 		p.postEvent(func() {
+			if p.isDiskHung {
+				p.hungTasks = append(p.hungTasks, task)
+				return
+			}
 			previousCount := p.countAppliedGrants()
 			complete := task()
 			applyDuration := time.Duration(max(p.countAppliedGrants()-previousCount, 0)) * p.grantApplyDuration
@@ -253,6 +260,13 @@ func (p *process) Run(task protocol.Task) {
 			p.cluster.scheduleEvent(applyDuration+drawLatency(), func() { p.postEvent(complete) })
 		})
 	})
+}
+
+func (p *process) repairHungDisk() {
+	for _, task := range p.hungTasks {
+		p.Run(task)
+	}
+	p.isDiskHung, p.hungTasks = false, nil
 }
 
 func (p *process) countAppliedGrants() int {

@@ -89,6 +89,17 @@ func TestDiskThatHangsAsAPartitionHealsStartsNoColdStart(t *testing.T) {
 	}
 }
 
+func TestDiskThatHangsWithinAColdStartStopsNoOtherVoter(t *testing.T) {
+	s := newShortTimeoutScenario(t)
+	s.network.partitionMachines(s.machines, s.machines)
+	s.runFor(longSilence)
+	s.network.healPartitions()
+	s.requireCondition("the retirement of a1", func() bool { return s.getMachine("a1").markedRaftID == 0 })
+	s.getMachine("c1").process.minTaskDelay = time.Hour
+	s.runFor(slowRecoveryTimeout)
+	s.verifyService(s.machines[:4])
+}
+
 func TestVoterRejoinsWithoutALinkToTheLeader(t *testing.T) {
 	s := newScenario(t, Options{Seed: 1})
 	c1 := s.getMachine("c1")

@@ -114,6 +114,28 @@ func TestLeadersWithTheEntriesOfAnImageNeedNoOperator(t *testing.T) {
 	s.requireRevokeSurvives()
 }
 
+// Neither version was committed, but after a restart no holder knows that it has not cleared its own.
+func TestRestartedHoldersOfTwoVersionsNeedNoOperator(t *testing.T) {
+	s, resume := takeExactImage(t, Options{Seed: 1, MayFreeze: true, RetainLog: true}, scenario.getLeader)
+	leaderName := s.getLeader().name
+	appendOnlyAt := func(holderName string) {
+		s.network.intercept = func(path link, envelope *wire.Envelope) bool {
+			return envelope.GetLinkHeartbeat() != nil || isAppend(envelope) && path.to != holderName
+		}
+		s.sendRevocations(leaderName)
+	}
+	appendOnlyAt("c1")
+	s.killReplicas(leaderName)
+	s.runFor(50 * time.Millisecond)
+	resume(true)
+	appendOnlyAt("a1")
+	s.network.intercept = nil
+	s.bootAll()
+	s.requireReady(s.machines...)
+	s.runFor(failoverTimeout)
+	s.verifyService(s.machines)
+}
+
 func isAppend(envelope *wire.Envelope) bool {
 	message := &raftpb.Message{}
 	return proto.Unmarshal(envelope.GetRaft(), message) == nil && message.GetType() == raftpb.MsgApp

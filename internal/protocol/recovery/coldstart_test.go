@@ -251,3 +251,34 @@ func TestTermAfterALossFollowsTheCertificateWithoutWitnesses(t *testing.T) {
 		t.Errorf("the founding term is %d, expected the issue time %d", term, issueMicros)
 	}
 }
+
+func TestColdStartProceedsWithOneStalledDisk(t *testing.T) {
+	short, long, lost := newDisk(intact, 1, 10), newDisk(intact, 1, 11), newDisk(empty, 0, 0)
+	stall := func(disk Local) Local {
+		disk.IsDiskStalled, disk.Busy = true, true
+		return disk
+	}
+	outdated := stall(short)
+	outdated.IsDiskOutdated = true
+	for name, test := range map[string]struct {
+		disks                                     []Local
+		expectedFounder, founderAfterConfirmation string
+	}{
+		"another log is as long":       {[]Local{stall(long), short, long, short, short}, "b1", "b1"},
+		"no other log is as long":      {[]Local{stall(long), short, short, short, lost}, "", "a2"},
+		"two other disks are lost":     {[]Local{stall(long), short, short, lost, lost}, "", ""},
+		"two disks are stalled":        {[]Local{stall(short), stall(short), long, long, long}, "", ""},
+		"its rollback is not recorded": {[]Local{outdated, short, short, lost, lost}, "", ""},
+	} {
+		cluster := newTestCluster(test.disks...)
+		for _, expected := range []string{test.expectedFounder, test.founderAfterConfirmation} {
+			cluster.runTicks()
+			if founders := cluster.listFounders(); founders != expected || cluster["a1"].local.Term != 1 {
+				t.Errorf("%s: founders = %q and a1 has term %d, expected %q and term 1", name, founders, cluster["a1"].local.Term, expected)
+			}
+			if operator := cluster["c1"]; operator.machine.CanConfirmDisks(operator.local) {
+				operator.machine.ConfirmDisks(operator.local)
+			}
+		}
+	}
+}

@@ -4,15 +4,38 @@ import (
 	"cmp"
 	"slices"
 
-	"polaris.example/grantd/internal/protocol/membership"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/wire"
 )
 
 // The most up-to-date log has every committed entry only if an index and a term identify an entry, and no majority has
 // forgotten one. A memory image can break both, so a replica compares hashes before it lets another log replace its own.
 //
-// An applied entry prevails over an unapplied one, an intact disk over an old one, and an entry that its holder may have
-// cleared before a restart over one that it has not. If neither has, the later log prevails. Any other conflict is a data loss.
+// The tail of a log is its unapplied entries. If two logs have different entries with one index and term, the first of these
+// rules that applies selects the version that prevails:
+//
+//  1. An applied entry prevails over an unapplied one.
+//  2. An intact disk prevails over an old one.
+//  3. A tail that may have been released prevails over one that cannot have been (canDiscardTail).
+//  4. If neither can have been released, the later log prevails.
+//
+// Any other conflict is a data loss, which an operator must accept.
+
+// comparison is one replica's view of the logs in a cold start.
+type comparison struct {
+	local Local
+	// own describes the whole local log. others has the offers of the other voters that are known so far.
+	own    *wire.Offer
+	others []*wire.Offer
+	// histories is the zero value until every voter's offer is known.
+	histories historyComparison
+}
+
+func (c comparison) listOffers() []*wire.Offer { return append(slices.Clip(c.others), c.own) }
+
+func (c comparison) isComplete() bool {
+	return len(c.others) == model.NewFaultModel(c.local.Nodes).GetPeerCount()
+}
 
 // isSameHistory is false if an accepted data loss separates the two logs.
 func isSameHistory(local Local, other *wire.LogSummary) bool {
@@ -45,34 +68,54 @@ func hasTailConflict(local Local, other *wire.LogSummary) bool {
 	})
 }
 
-// isTailObsolete reports whether another of offers prevails over the unapplied entries of this replica.
-func isTailObsolete(local Local, offers []*wire.Offer) bool {
-	return slices.ContainsFunc(offers, func(offer *wire.Offer) bool {
+// isTailObsolete reports whether another offer prevails over the unapplied entries of this replica.
+func (c comparison) isTailObsolete() bool {
+	return slices.ContainsFunc(c.others, func(offer *wire.Offer) bool {
 		applied := offer.Log.GetApplied()
-		lacksAppliedEntry := hasAppliedMore(local, offer.Log) && local.GetEntryID(applied.Index).GetHash() != applied.Hash
-		return lacksAppliedEntry || compareTails(local, offer) < 0 && hasTailConflict(local, offer.Log)
+		lacksAppliedEntry := hasAppliedMore(c.local, offer.Log) && c.local.GetEntryID(applied.Index).GetHash() != applied.Hash
+		return lacksAppliedEntry || hasTailConflict(c.local, offer.Log) && c.compareTails(offer) < 0
 	})
 }
 
 // compareTails is positive if this replica's unapplied entries prevail over conflicting ones of offer, negative if those do, and else 0.
-// A released entry was cleared by a node that is no image, and that node's log never yields to one with an uncleared tail.
-func compareTails(local Local, offer *wire.Offer) int {
-	isUncleared, isOtherUncleared := local.Log.GetIsTailUncleared(), offer.Log.GetIsTailUncleared()
+func (c comparison) compareTails(offer *wire.Offer) int {
+	canDiscardOwn, canDiscardOther := c.canDiscardTail(c.own, offer), c.canDiscardTail(offer, c.own)
 	switch {
-	case isMoreReliable(local.Condition, offer.Condition):
+	case isMoreReliable(c.own.Condition, offer.Condition):
 		return 1
-	case isMoreReliable(offer.Condition, local.Condition):
+	case isMoreReliable(offer.Condition, c.own.Condition):
 		return -1
-	case isUncleared && isOtherUncleared:
-		own := &wire.Offer{LastTerm: local.LastTerm, LastIndex: local.LastIndex}
-		return cmp.Or(compareLogs(own, offer), slices.CompareFunc(local.Log.TermEnds, offer.Log.TermEnds, compareHashes))
-	case isOtherUncleared:
+	case canDiscardOwn && canDiscardOther:
+		return cmp.Or(compareLogs(c.own, offer), slices.CompareFunc(c.own.Log.TermEnds, offer.Log.TermEnds, compareHashes))
+	case canDiscardOther:
 		return 1
-	case isUncleared:
+	case canDiscardOwn:
 		return -1
 	default:
 		return 0
 	}
+}
+
+// canDiscardTail reports whether no released entry is lost if the log of conflicting replaces the tail of offer.
+// A released entry was cleared by a node that is no memory image, so a node that has cleared nothing is not its last holder.
+func (c comparison) canDiscardTail(offer, conflicting *wire.Offer) bool {
+	return offer.Log.GetIsTailUncleared() || c.excludesOtherVersions(conflicting)
+}
+
+// excludesOtherVersions reports whether too many disks agree with the log of offer for a quorum to have held a conflicting entry.
+// Only verified disks count. One of those can be the memory image that caused the conflict, and may have forgotten that entry.
+func (c comparison) excludesOtherVersions(offer *wire.Offer) bool {
+	if !c.isComplete() {
+		return false
+	}
+	offers, agreeingCount := c.listOffers(), 0
+	unverified := listUnverifiedDisks(offers)
+	for position, other := range offers {
+		if !slices.Contains(unverified, position) && slices.Contains(offer.ContainedHashes, other.LastEntry.GetHash()) {
+			agreeingCount++
+		}
+	}
+	return agreeingCount > getFaultModel(offers).GetMinVerifiedDiskCount()
 }
 
 func compareHashes(left, right *wire.EntryID) int {
@@ -84,52 +127,35 @@ func isMoreReliable(condition, other wire.DiskCondition) bool {
 }
 
 // findConflictingNode returns the node of an offer that conflicts with this replica's log although neither prevails, or "".
-func findConflictingNode(local Local, offers []*wire.Offer) string {
-	own := &wire.Offer{LastTerm: local.LastTerm, LastIndex: local.LastIndex}
-	for _, offer := range offers {
-		isDecided := isTailObsolete(local, offers) || compareTails(local, offer) > 0 && compareLogs(own, offer) > 0
-		if isForked(local, offer.Log) || hasTailConflict(local, offer.Log) && !isDecided {
+func (c comparison) findConflictingNode() string {
+	if c.histories.isAmbiguous {
+		return findOtherHistory(c.own, c.others).GetNode()
+	}
+	for _, offer := range c.others {
+		if isForked(c.local, offer.Log) || hasTailConflict(c.local, offer.Log) && !c.isTailConflictDecided(offer) {
 			return offer.Node
 		}
 	}
 	return ""
 }
 
-// canCommitTo reports whether the winner of offers may replace this replica's log, whose offer among them is own.
-func canCommitTo(local Local, own *wire.Offer, offers []*wire.Offer) bool {
+func (c comparison) isTailConflictDecided(offer *wire.Offer) bool {
+	return c.isTailObsolete() || c.compareTails(offer) > 0 && compareLogs(c.own, offer) > 0
+}
+
+// canCommitTo reports whether the winner of offers may replace this replica's log. offered is this replica's entry of offers.
+func (c comparison) canCommitTo(offered *wire.Offer, offers []*wire.Offer) bool {
 	if recoveryCaller, _ := findLoss(offers); recoveryCaller != nil {
 		return true
 	}
-	if findConflictingNode(local, offers) != "" {
+	if c.findConflictingNode() != "" || c.histories.dependsOnAbandonedHistory(offers) {
 		return false
 	}
-	if isTailObsolete(local, offers) {
-		return selectWinner(offers) != own
+	if c.isTailObsolete() || c.histories.isAbandoned(offered.Node) || offered.DiskStalled {
+		return selectWinner(offers) != offered
 	}
-	// The offer for which own omits entries may have been withdrawn since.
-	return own.LastIndex == local.LastIndex
-}
-
-// listKnownOffers returns the latest offers of the other voters, from any attempt.
-func (m *Machine) listKnownOffers(local Local) (offers []*wire.Offer) {
-	for _, voter := range membership.ListVoterNames(local.Nodes) {
-		if offer := m.knownOffers[voter]; offer != nil && voter != m.node {
-			offers = append(offers, offer)
-		}
-	}
-	return offers
-}
-
-func (m *Machine) newOffer(local Local) *wire.Offer {
-	offer := &wire.Offer{
-		Node: m.node, RaftId: m.candidate.raftID, Condition: local.Condition, RecoveryCaller: m.recoveryCaller, LossDeclared: m.lossDeclared,
-		Term: max(local.Term, m.lossTerm), LastTerm: local.LastTerm, LastIndex: local.LastIndex, Log: local.Log,
-	}
-	if isTailObsolete(local, m.listKnownOffers(local)) {
-		offer.Log = &wire.LogSummary{HistoryId: local.Log.HistoryId, Applied: local.Log.Applied}
-		offer.LastTerm, offer.LastIndex = local.Log.Applied.Term, local.Log.Applied.Index
-	}
-	return offer
+	// The offer for which offered omits entries may have been withdrawn since.
+	return offered.LastIndex == c.local.LastIndex
 }
 
 // findConflict returns the position of a status that reports a conflict, or -1.

@@ -84,3 +84,67 @@ func TestUnclearedTailYieldsInAColdStart(t *testing.T) {
 		}
 	}
 }
+
+// The entries "x" and "r" conflict, and every holder may have cleared its own.
+func TestVersionThatNoQuorumCanHaveHeldYieldsInAColdStart(t *testing.T) {
+	for name, test := range map[string]struct {
+		logs            [5]string
+		unverifiedNode  string
+		expectedFounder string
+	}{
+		"the longest log has one holder":     {logs: [5]string{"abxyz", "ab", "abr", "abr", "ab"}, expectedFounder: "b1"},
+		"each version has one holder":        {logs: [5]string{"ab", "abxyz", "abr", "ab", "ab"}, expectedFounder: "a2"},
+		"each version has two holders":       {logs: [5]string{"abxyz", "abx", "abr", "abr", "ab"}},
+		"two holders against three":          {logs: [5]string{"abxyz", "abx", "abr", "abr", "abr"}},
+		"a further disk may have been reset": {logs: [5]string{"abxyz", "ab", "abr", "abr", "ab"}, unverifiedNode: "c1"},
+	} {
+		var disks []Local
+		for _, entries := range test.logs {
+			disks = append(disks, newLog(intact, entries, 2))
+		}
+		cluster := newTestCluster(disks...)
+		if voter := cluster[test.unverifiedNode]; voter != nil {
+			voter.local.Evidence.Proved = false
+		}
+		cluster.runTicks()
+		if founders := cluster.listFounders(); founders != test.expectedFounder {
+			t.Errorf("%s: founders = %q, expected %q", name, founders, test.expectedFounder)
+		}
+	}
+}
+
+func TestColdStartSelectsTheHistoryThatEnoughDisksSupport(t *testing.T) {
+	const foundingTerm = 5 + minTermStep
+	newHistory := func(historyID, lastTerm, term uint64) Local {
+		return Local{Condition: intact, HistoryID: historyID, LastIndex: 10, LastTerm: lastTerm, Term: term}
+	}
+	original, awaiting := newHistory(1, 5, 5), newHistory(1, 5, foundingTerm)
+	current, sameTerm := newHistory(2, foundingTerm, foundingTerm), newHistory(3, foundingTerm+7, foundingTerm+7)
+	abandoned, wiped := newHistory(4, 9*minTermStep, 9*minTermStep), newDisk(empty, 0, 0)
+	for name, test := range map[string]struct {
+		disks []Local
+		// floorOfA1 is the only floor above 0.
+		floorOfA1       int64
+		expectedFounder string
+	}{
+		"one abandoned disk":               {disks: []Local{abandoned, current, current, current, current}, expectedFounder: "a2"},
+		"two abandoned histories":          {disks: []Local{abandoned, sameTerm, current, current, current}, expectedFounder: "b1"},
+		"a disk awaits its transfer":       {disks: []Local{abandoned, abandoned, awaiting, current, current}, expectedFounder: "b2"},
+		"most disks have the predecessor":  {disks: []Local{original, original, awaiting, awaiting, current}, expectedFounder: "c1"},
+		"no history has enough disks":      {disks: []Local{abandoned, wiped, wiped, current, current}},
+		"two histories have the same term": {disks: []Local{sameTerm, sameTerm, awaiting, current, current}},
+		"the minority was written last":    {disks: []Local{current, current, original, original, original}, floorOfA1: 1},
+	} {
+		cluster := newTestCluster(test.disks...)
+		cluster["a1"].local.Evidence.FloorUnixNanos = test.floorOfA1
+		cluster.runTicks()
+		c1 := cluster["c1"]
+		if founders := cluster.listFounders(); founders != test.expectedFounder {
+			t.Errorf("%s: founders = %q, expected %q", name, founders, test.expectedFounder)
+		} else if founders == "" && !c1.machine.CanAcceptLoss(c1.local, &wire.Caller{}) {
+			t.Errorf("%s: report = %+v, expected a wait for the acceptance of a data loss", name, c1.machine.GetReport(c1.local))
+		} else if founders != "" && c1.local.Term != foundingTerm+1 {
+			t.Errorf("%s: the founding term is %d, expected %d", name, c1.local.Term, foundingTerm+1)
+		}
+	}
+}

@@ -31,14 +31,14 @@ func findLoss(offers []*wire.Offer) (recoveryCaller *wire.Caller, hasLoss bool) 
 			lostCount++
 		}
 	}
-	if lostCount <= maxLostDiskCount && !isDeclared {
+	if lostCount <= getFaultModel(offers).GetMaxLostDiskCount() && !isDeclared {
 		return nil, false
 	}
 	return recoveryCaller, true
 }
 
 func hasKnownLoss(statuses []*wire.RecoveryStatus) bool {
-	return len(listLostDisks(statuses)) > maxLostDiskCount
+	return len(listLostDisks(statuses)) > getFaultModel(statuses).GetMaxLostDiskCount()
 }
 
 func isBlockedByLoss(statuses []*wire.RecoveryStatus) bool {

@@ -29,13 +29,7 @@ func (m *Machine) haveAllSynced(statuses []*wire.RecoveryStatus) bool {
 
 // verifySyncs reports whether the disks permit a cold start attempt.
 func (m *Machine) verifySyncs(statuses []*wire.RecoveryStatus) bool {
-	currentCount := 0
-	for _, status := range statuses {
-		if status.Current {
-			currentCount++
-		}
-	}
-	return currentCount <= len(statuses)/2 || m.haveAllSynced(statuses)
+	return !hasWorkingQuorum(statuses) || m.haveAllSynced(statuses)
 }
 
 // takeSyncRequest returns the request for the probes of this tick.

@@ -74,7 +74,8 @@ func (m *Machine) GetReport(local Local) Report {
 			OperatorAction: fmt.Sprintf("Start or reconnect %s. For a machine that is gone, run `grantd node replace`; "+
 				"for a lost disk, start its node with an empty data directory.", names),
 		}
-	case len(stalled) > 0:
+	case len(stalled) > 0 && (statuses == nil || m.getFreshStatus(stalled[0]).Offer == nil && !needsOperator(statuses) ||
+		hasStalledWinner(statuses) && !canSpareStalledDisk(statuses)):
 		return Report{
 			Phase:          PhaseRecovering,
 			WaitingFor:     "a leader, or a cold start, which needs all five disks; syncs hang at " + strings.Join(stalled, ", "),
@@ -116,6 +117,11 @@ func (m *Machine) GetReport(local Local) Report {
 			RecoverySubject: m.GetRecoverySubject(),
 			DisksUnverified: true,
 		}
+	case awaitsConfirmation(statuses) && hasStalledWinner(statuses):
+		report := m.getUnverifiedReport(voters, statuses)
+		report.WaitingFor = "an operator: syncs hang at " + strings.Join(stalled, ", ") + ", whose log has entries that no other disk has"
+		report.OperatorAction = "Repair that disk. Or, if no machine or data directory was restored, run `grantd recover confirm-disks`."
+		return report
 	case awaitsConfirmation(statuses):
 		return m.getUnverifiedReport(voters, statuses)
 	default:

@@ -1,28 +1,32 @@
 package recovery
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/wire"
 )
 
 // A restore of a whole machine also restores its saved mark, so nothing contradicts the disk.
-// It differs from a power loss only in what an operator knows. A cold start therefore waits for one unless all but
-// maxLostDiskCount disks are verified: proved current, or written recently on a machine that is declared never to be restored.
+// It differs from a power loss only in what an operator knows. A cold start therefore waits for one unless every
+// quorum has a disk that is verified: proved current, or written recently on a machine that is declared never to be restored.
 
-const (
-	// DefaultMaxFloorAge is how old a floor may be to count as recent. It allows for a reboot.
-	DefaultMaxFloorAge = 2 * time.Minute
-	// maxFalsetickerCount is the number of witnesses that may sign wrong time.
-	maxFalsetickerCount = 2
-)
+// DefaultMaxFloorAge is how old a floor may be to count as recent. It allows for a reboot.
+const DefaultMaxFloorAge = 2 * time.Minute
+
+// diskReport is a status or an offer.
+type diskReport interface {
+	GetCondition() wire.DiskCondition
+	GetEvidence() *wire.DiskEvidence
+}
 
 // listMinRecentFloors returns the oldest recent floor by each witness that has a time, in ascending order.
-func listMinRecentFloors(statuses []*wire.RecoveryStatus) (minFloors []int64) {
-	for _, status := range statuses {
-		if value := status.Evidence.GetMinRecentFloorUnixNanos(); value != 0 {
+func listMinRecentFloors[T diskReport](disks []T) (minFloors []int64) {
+	for _, disk := range disks {
+		if value := disk.GetEvidence().GetMinRecentFloorUnixNanos(); value != 0 {
 			minFloors = append(minFloors, value)
 		}
 	}
@@ -32,30 +36,32 @@ func listMinRecentFloors(statuses []*wire.RecoveryStatus) (minFloors []int64) {
 
 // getMinRecentFloor returns the oldest floor that three witnesses, and so an honest one,
 // call recent. It returns false if fewer than three have a time.
-func getMinRecentFloor(statuses []*wire.RecoveryStatus) (minFloor int64, isKnown bool) {
-	minFloors := listMinRecentFloors(statuses)
-	if len(minFloors) <= maxFalsetickerCount {
+func getMinRecentFloor[T diskReport](disks []T) (minFloor int64, isKnown bool) {
+	minFloors := listMinRecentFloors(disks)
+	if len(minFloors) <= model.MaxFaultyVoterCount {
 		return 0, false
 	}
-	return minFloors[maxFalsetickerCount], true
+	return minFloors[model.MaxFaultyVoterCount], true
 }
 
-// listUnverifiedDisks returns the positions in statuses of the disks that may lack an acknowledged write.
-func listUnverifiedDisks(statuses []*wire.RecoveryStatus) []int {
+// listUnverifiedDisks returns the positions of the disks that may lack an acknowledged write.
+func listUnverifiedDisks[T diskReport](disks []T) []int {
 	var newestFloor int64
-	for _, status := range statuses {
-		newestFloor = max(newestFloor, status.Evidence.FloorUnixNanos)
+	for _, disk := range disks {
+		newestFloor = max(newestFloor, disk.GetEvidence().GetFloorUnixNanos())
 	}
-	minFloor, hasTime := getMinRecentFloor(statuses)
+	minFloor, hasTime := getMinRecentFloor(disks)
 	var positions []int
-	for position, status := range statuses {
-		evidence, floor := status.Evidence, status.Evidence.FloorUnixNanos
+	for position, disk := range disks {
+		// An offer of version 0.4.0 has no evidence.
+		evidence := cmp.Or(disk.GetEvidence(), &wire.DiskEvidence{MayBeSnapshot: true})
+		floor := evidence.FloorUnixNanos
 		if floor == 0 {
 			// The disk stopped within the first boot.
 			floor = newestFloor
 		}
 		isRecent := hasTime && floor >= max(1, minFloor) && !evidence.MayBeSnapshot
-		if status.Condition != wire.DiskCondition_DISK_INTACT || evidence.AwaitsSwap || !evidence.Proved && !isRecent {
+		if disk.GetCondition() != wire.DiskCondition_DISK_INTACT || evidence.AwaitsSwap || !evidence.Proved && !isRecent {
 			positions = append(positions, position)
 		}
 	}
@@ -67,8 +73,11 @@ func isFirstBoot(statuses []*wire.RecoveryStatus) bool {
 	return !slices.ContainsFunc(statuses, (*wire.RecoveryStatus).GetHasHistory)
 }
 
+
+// hasUnverifiedDisks reports whether the cold start can proceed without a loss only if an operator confirms that no disk was restored.
 func hasUnverifiedDisks(statuses []*wire.RecoveryStatus) bool {
-	return !hasKnownLoss(statuses) && len(listUnverifiedDisks(statuses)) > maxLostDiskCount
+	lacksEvidence := len(listUnverifiedDisks(statuses)) > getFaultModel(statuses).GetMaxLostDiskCount()
+	return !hasKnownLoss(statuses) && (lacksEvidence || hasStalledWinner(statuses) && canSpareStalledDisk(statuses))
 }
 
 func combineIncarnations(statuses []*wire.RecoveryStatus) (combined uint64) {
