@@ -3,6 +3,7 @@ package client
 import (
 	"time"
 
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/operationid"
 	"polaris.example/grantd/internal/model/apierror"
 )
@@ -23,7 +24,7 @@ func (c *Client) mintOperationID() string {
 	if epoch := c.clusterEpoch.Load(); epoch != 0 {
 		now = epoch + int64(readClock())
 	}
-	return NewOperationIDAt(time.Unix(0, max(now, c.minOperationTime.Load())))
+	return operationid.NewReplaceable(time.Unix(0, max(now, c.minOperationTime.Load())))
 }
 
 // operation tracks what the client knows about one write across its attempts.
@@ -34,19 +35,21 @@ type operation struct {
 	correctionCount int
 	// isAmbiguous is true once an attempt has ended without a known outcome.
 	isAmbiguous bool
+	// isRepeatable is true for the revoke of one grant, whose second run would end nothing else.
+	isRepeatable bool
 }
 
-func (c *Client) newOperation(id *string) operation {
+func (c *Client) newOperation(write *pb.Write, id *string) operation {
 	if *id != "" {
 		return operation{id: id}
 	}
 	*id = c.mintOperationID()
-	return operation{id: id, correctionCount: maxCorrectionCount}
+	return operation{id: id, correctionCount: maxCorrectionCount, isRepeatable: write.GetRevoke() != nil}
 }
 
 // correctOperationID handles a refusal of the ID's timestamp and reports whether the
-// operation has a new ID. An ID that may have taken effect is never replaced,
-// because the write could then run twice.
+// operation has a new ID. An ID that may have taken effect is not replaced, because the write could then
+// run twice. The exception is a repeatable write whose ID a data loss has closed, which must not stay undone.
 func (c *Client) correctOperationID(o *operation, err *Error) bool {
 	failure := &apierror.Error{Reason: err.Reason, Metadata: err.Metadata}
 	clusterTime, hasClusterTime := apierror.FindClusterTime(failure)
@@ -58,7 +61,8 @@ func (c *Client) correctOperationID(o *operation, err *Error) bool {
 	if hasMinTime {
 		c.minOperationTime.Store(minTime.UnixNano())
 	}
-	if !hasClusterTime && !hasMinTime || o.correctionCount == 0 || o.isAmbiguous {
+	mustRepeat := o.isRepeatable && hasMinTime
+	if !hasClusterTime && !hasMinTime || o.correctionCount == 0 || o.isAmbiguous && !mustRepeat {
 		return false
 	}
 	*o.id = c.mintOperationID()

@@ -113,7 +113,7 @@ func (c *Client) runWrite(ctx context.Context, write *pb.Write) (*pb.WriteResult
 	}
 	ctx, cancel := c.applyCallTimeout(ctx)
 	defer cancel()
-	o := c.newOperation(operationID)
+	o := c.newOperation(write, operationID)
 	for {
 		outcome := invokeCall[pb.WriteResult](ctx, c, call{method: method, request: request, hedging: hedging, isRepeated: true})
 		if outcome.err == nil {
@@ -148,7 +148,7 @@ func (c *Client) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) 
 			return nil, err
 		}
 		isNewID[i] = *id == ""
-		remaining = append(remaining, batchItem{operation: c.newOperation(id), write: write, result: &response.Results[i]})
+		remaining = append(remaining, batchItem{operation: c.newOperation(write, id), write: write, result: &response.Results[i]})
 	}
 	defer markPrematureRevocations(request.GetWrites(), response.Results, isNewID)
 	retry := failover{router: &c.router}

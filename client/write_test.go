@@ -12,6 +12,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
+	"polaris.example/grantd/internal/base/operationid"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
 )
@@ -89,6 +90,7 @@ func TestWriteRetries(t *testing.T) {
 		},
 		{name: "corrects its own skewed ID", errors: []error{errNoQuorum, errSkewed, nil}, expectedIDCount: 2},
 		{name: "corrects its own ID after a data loss", errors: []error{errWindowClosed, nil}, expectedIDCount: 2},
+		{name: "repeats a revoke that a data loss may have undone", errors: []error{errOutcomeUnknown, errWindowClosed, nil}, expectedIDCount: 2},
 		{name: "stops correcting", errors: []error{errSkewed}, expectedReason: client.ReasonOperationIDSkewed, expectedIDCount: 3},
 		{
 			name: "keeps the caller's skewed ID", callerID: client.NewOperationID(), errors: []error{errSkewed, nil},
@@ -119,6 +121,9 @@ func TestWriteRetries(t *testing.T) {
 			}
 			if test.expectedReason == client.ReasonOutcomeUnknown && client.AsError(err).Metadata["operation_id"] != ids[0] {
 				t.Errorf("%+v does not carry operation ID %s", client.AsError(err), ids[0])
+			}
+			if test.callerID == "" && !operationid.IsReplaceable(uuid.MustParse(ids[0])) {
+				t.Errorf("the client minted the ID %s, expected a replaceable one", ids[0])
 			}
 			if len(ids) > 1 && getOperationTime(t, ids[1]).Sub(clusterTime).Abs() > time.Minute {
 				t.Errorf("the corrected ID has time %v, expected about %v", getOperationTime(t, ids[1]), clusterTime)

@@ -11,4 +11,4 @@
 - **Rejected:** refusing only IDs that are still ahead, which a later retry passes.
 - **Tests:** `TestLostRevocationFromAFastClockDoesNotRunAgain`. `TestDataLossClosesEveryRetryWindow` required the exemption; it still does for format 3, and
   requires the refusal and the recovery for format 4.
-  `TestKnownIssueLostRevokeFromAFastClockRunsAgain` is expected to fail.
+  [Replaceable IDs](../decisions/replaceable-operation-ids.md) later closed the remaining case for the SDK and the command line.

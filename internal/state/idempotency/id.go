@@ -6,6 +6,7 @@ import (
 	"github.com/google/uuid"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/operationid"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/execution"
@@ -88,14 +89,20 @@ func checkSkew(e *execution.Context, class pb.WriteDeclaration_Class) *apierror.
 
 // getMinOperationTime returns the lowest timestamp that an operation ID may have.
 // Lost IDs can be up to MaxSkew ahead of the loss. Before Format4, revocations are exempt from that margin.
-// That of one grant always is: repeating it ends nothing else, and refusing it is not safe.
 func getMinOperationTime(e *execution.Context, class pb.WriteDeclaration_Class) model.Time {
 	lastClosed := e.Summary.GetDataLossTime()
 	if lastClosed == 0 {
 		return 0
 	}
-	if class != pb.WriteDeclaration_REVOCATION || e.HasRule(migration.DataLossClosesRevocationIDs) && e.Write.GetRevoke() == nil {
+	if class != pb.WriteDeclaration_REVOCATION || e.HasRule(migration.DataLossClosesRevocationIDs) && !mayRepeatLostRevoke(e) {
 		lastClosed = lastClosed.Add(MaxSkew)
 	}
 	return keyspace.GetFirstOperationID(lastClosed.Add(time.Millisecond)).GetTime()
+}
+
+// mayRepeatLostRevoke reports whether the write revokes one grant, and its caller may be unable to replace a refused ID.
+// A refusal would then leave the grant usable, whereas a repetition ends nothing else.
+func mayRepeatLostRevoke(e *execution.Context) bool {
+	isReplaceable := operationid.IsReplaceable(e.OperationID) && e.HasRule(migration.DataLossClosesReplaceableIDs)
+	return e.Write.GetRevoke() != nil && !isReplaceable
 }

@@ -23,7 +23,8 @@ func TestKnownIssueRetryAfterAnHourHasNoOutcome(t *testing.T) {
 	})
 }
 
-func TestKnownIssueLostRevokeFromAFastClockRunsAgain(t *testing.T) {
+// Nothing distinguishes this retry from a new revoke by a program that cannot replace its operation ID.
+func TestKnownIssueLostRevokeWithoutAReplaceableIDRunsAgain(t *testing.T) {
 	lost, f := statetest.NewFixture(t), statetest.NewFixture(t)
 	f.IssueGrant("alice", time.Hour)
 	write := lost.NewRevoke(lost.IssueGrant("alice", time.Hour))
