@@ -69,7 +69,8 @@ func New(cluster *client.Client, config Config) (*Checker, error) {
 // Close stops the updates of the copy. Later checks are forwarded.
 func (c *Checker) Close() { c.decider.Close() }
 
-// WaitUntilReady returns once checks are answered locally. It returns at once if the cluster refuses the credential or the scope.
+// WaitUntilReady returns once checks are answered locally. It returns an error at once
+// if the cluster refuses the credential or the scope, or its replicas offer no local answers.
 func (c *Checker) WaitUntilReady(ctx context.Context) error { return c.decider.WaitUntilReady(ctx) }
 
 // Check is [client.Client.Check]. A local answer does not block.

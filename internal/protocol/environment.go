@@ -43,6 +43,8 @@ type Task func() (complete func())
 type Environment interface {
 	// ReadClocks may be called from any thread.
 	ReadClocks() clock.Reading
+	// DrawNonce returns a random number that the machine does not repeat after it has resumed from a memory image.
+	DrawNonce() uint64
 	// Send queues envelope for another node. It may lose it.
 	Send(node string, envelope *wire.Envelope)
 	// SetNodes replaces the list of peers.

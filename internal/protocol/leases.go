@@ -85,10 +85,12 @@ func (m *raftMember) sendRequestedRound() bool {
 
 func (m *raftMember) sendRound() {
 	n := m.node
+	// A call that can count this round has arrived before the nonce exists, so no memory image contains the nonce without the call.
 	n.views.CloseRound(n.sentRound + 1)
+	nonce := n.environment.DrawNonce()
 	isClockValid := n.getClockFailure() == nil && !n.stopping
 	cluster := n.getElectionInput()
-	n.sentRound = m.leases.SendRound(n.environment.ReadClocks(), &wire.LeaseRequest{
+	n.sentRound = m.leases.SendRound(n.environment.ReadClocks(), nonce, &wire.LeaseRequest{
 		LeaseRequested:           isClockValid && m.isServing() && !n.config.DisableLeases,
 		ClockValid:               isClockValid,
 		LeaderCostNanos:          int64(cluster.GetLeaderCost(m.hasQuorum())),
@@ -115,24 +117,24 @@ func (m *raftMember) handleLeaseRequest(from exchange.Identity, request *wire.Le
 
 func (m *raftMember) handleLeaseReply(from exchange.Identity, reply *wire.LeaseReply) {
 	n := m.node
-	sentAt, isRecent := m.leases.HandleReply(n.getLeaseClock(), from, reply)
-	if !isRecent {
+	round, sentAt := m.leases.HandleReply(n.getLeaseClock(), from, reply)
+	if round == 0 {
 		return
 	}
 	if n.links.HasUntrustedVoter() {
-		m.coverage.ObserveReply(from.RaftID, reply)
+		m.coverage.ObserveReply(from.RaftID, round, reply)
 	}
 	if leaderID, _ := m.getLeader(); from.RaftID == leaderID {
 		m.entryAge.observeLeaderReply(reply.LastIndex, sentAt, n.summary.Index)
 	}
 	if from.Node != n.config.Node {
 		now := n.environment.ReadClocks()
-		if peer := n.peers.GetPeer(from.Node); reply.Round >= peer.MinRound {
+		if peer := n.peers.GetPeer(from.Node); round >= peer.MinRound {
 			peer.ObserveRoundTrip(n.tick, now.MaxElapsedSince(sentAt))
 		}
 		n.tracker.ObserveBaseline(from.Node, reply.Baseline, sentAt, now)
 		n.tracker.ObserveLowerBound(from.Node, reply, sentAt, now)
-		n.tracker.ObserveRemote(from.Node, reply.Evidence, reply.Round, sentAt, now)
+		n.tracker.ObserveRemote(from.Node, reply.Evidence, round, sentAt, now)
 		n.estimate = nil
 	}
 }

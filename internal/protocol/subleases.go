@@ -2,12 +2,18 @@ package protocol
 
 import (
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol/sublease"
 	"polaris.example/grantd/internal/wire"
 )
 
 // timerMarginDivisor lengthens a timer by more than the drift that the lease clock subtracts.
 const timerMarginDivisor = 500
+
+// A memory image can have forgotten a report while its lease still runs, and would then promise an index below the released one.
+var errResumableParent = apierror.New(apierror.FailedPrecondition,
+	`local answers need a replica that cannot resume from a memory image unnoticed, and this one has host_clock "may-freeze" `+
+		"with neither a VMClock device nor saved_mark_beyond_restore")
 
 // Parent is the side of a Node that grants subleases. It outlives a change of the Raft ID, as its promises do.
 type Parent struct {
@@ -21,6 +27,9 @@ func (n *Node) GetParent() *Parent { return &n.parent }
 // OfferSublease returns the applied state and, if isRequested, promises a sublease on it.
 // Like a method of the Node, it must be followed by Flush.
 func (p *Parent) OfferSublease(isRequested bool) *sublease.Offer {
+	if p.node.config.mayResume() {
+		return &sublease.Offer{Refusal: errResumableParent}
+	}
 	view := p.node.GetView()
 	if view.Refusal != nil {
 		return &sublease.Offer{Refusal: view.Refusal}

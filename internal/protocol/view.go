@@ -47,7 +47,8 @@ func (n *Node) publishView() {
 	case n.tick < m.sync.restoringUntil:
 		view.Refusal = errRestoring
 	default:
-		view.ReleasedIndex, view.ConfirmedRound = m.leases.GetReleasedIndex(), m.leases.GetConfirmedRound()
+		view.ReleasedIndex = m.leases.GetReleasedIndex()
+		view.ConfirmedRound, view.RoundBarrierIndex = m.leases.GetProvenRound()
 		view.MaxFinalExpiry = m.releasedFloor.GetMaxFinalExpiry(view.ReleasedIndex)
 		view.LeaseRound, view.LeaseSentAt = m.leases.GetLease()
 		m.accessHistory = m.accessHistory.DropReleased(view.ReleasedIndex)

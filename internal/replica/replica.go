@@ -15,6 +15,7 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/entropy"
 	"polaris.example/grantd/internal/base/panics"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/evidence"
@@ -105,9 +106,8 @@ func Start(options Options) (*Replica, error) {
 		options.Logger.Warn("starting without the witness", "error", err)
 	}
 
-	var seed [32]byte
-	cryptorand.Read(seed[:])
-	random := rand.New(rand.NewChaCha8(seed))
+	// With a seeded generator, a memory image would repeat the Raft IDs, challenges and link epochs that it has forgotten.
+	random := rand.New(entropy.Source{})
 	incarnation := random.Uint64() | 1
 	stateOptions := state.Options{Incarnation: incarnation, AuditArchive: options.Archive}
 	if options.CheckProcess != nil {
@@ -215,6 +215,7 @@ func (r *Replica) Err() error {
 type processEnvironment struct{ *Replica }
 
 func (e processEnvironment) ReadClocks() clock.Reading { return e.witness.ReadClocks() }
+func (e processEnvironment) DrawNonce() uint64         { return entropy.Source{}.Uint64() }
 func (e processEnvironment) SetNodes(nodes []*pb.Node) { e.transport.SetNodes(nodes) }
 func (e processEnvironment) StartCooldown()            { e.cooldown.Reset(protocol.FlushInterval) }
 func (e processEnvironment) Halt(err error)            { e.cancel(err) }

@@ -21,12 +21,15 @@ import (
 type agentScenario struct {
 	*scenario
 	agentsByName map[string]*harness.Agent
+	// hasResumableNodes is true if the nodes must refuse to feed the agents, which then forward every check.
+	hasResumableNodes bool
 }
 
 // runAgentScenario is runScenario, after which every agent must answer locally.
 func runAgentScenario(t *testing.T, options devcluster.Options, test func(agentScenario)) {
 	runScenario(t, scenarioOptions{cluster: options}, func(base *scenario) {
 		s := agentScenario{scenario: base, agentsByName: map[string]*harness.Agent{}}
+		s.hasResumableNodes = options.MayFreeze && options.VMClockFile == ""
 		for _, site := range devcluster.Sites {
 			s.agentsByName["agent-"+site] = s.startAgent("agent-"+site, site, "--scope", "reports/**", "--host-clock", "continuous")
 		}
@@ -44,7 +47,11 @@ func (s agentScenario) requireLocalAnswers(target *pb.Grant, expected pb.Reason,
 			before, beforeError := agent.GetStatus(s.t.Context(), s.agentsByName[name].HTTPSocket)
 			s.requireReason(target, expected, name)
 			after, err := agent.GetStatus(s.t.Context(), s.agentsByName[name].HTTPSocket)
-			if err = errors.Join(beforeError, err); err == nil && after.LocalCheckCount == before.LocalCheckCount {
+			switch err = errors.Join(beforeError, err); {
+			case err != nil:
+			case s.hasResumableNodes && (after.LocalCheckCount > 0 || !strings.Contains(after.LocalError, "VMClock")):
+				err = fmt.Errorf("%s answered %d checks locally with the error %q, expected a refusal", name, after.LocalCheckCount, after.LocalError)
+			case !s.hasResumableNodes && after.LocalCheckCount == before.LocalCheckCount:
 				err = fmt.Errorf("%s answered no check locally: %s", name, after.LocalError)
 			}
 			return err

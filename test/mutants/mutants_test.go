@@ -47,6 +47,7 @@ var mutants = slices.Concat(
 	releaseMutants,
 	checkMutants,
 	checkProcessMutants,
+	imageProofMutants,
 	clockMutants,
 	clockStepMutants,
 	freezeMutants,

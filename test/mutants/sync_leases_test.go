@@ -16,7 +16,7 @@ var syncLeaseMutants = []mutant{
 	{
 		name: "any three replies confirm a round",
 		edits: []edit{
-			{"protocol/lease/holder.go", "GetEndorsedValue(h.confirmedRounds, h.endorsements)", "GetMajorityValue(h.confirmedRounds)"},
+			{"protocol/lease/tally.go", "GetEndorsedValue(t.rounds, t.endorsements)", "GetMajorityValue(t.rounds)"},
 		},
 		scenario:        "TestYoungImageRevivesNoGrant/c1_.b1_b2.*",
 		expectedFailure: `P2`,

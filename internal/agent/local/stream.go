@@ -60,7 +60,8 @@ func (s *parentStream) sendRequests(ctx context.Context, request *wire.FeedReque
 
 // isRefusal reports whether err will recur until an operator acts.
 func isRefusal(err error) bool {
-	return slices.Contains([]codes.Code{codes.InvalidArgument, codes.PermissionDenied, codes.Unauthenticated}, status.Code(err))
+	refusals := []codes.Code{codes.InvalidArgument, codes.FailedPrecondition, codes.PermissionDenied, codes.Unauthenticated}
+	return slices.Contains(refusals, status.Code(err))
 }
 
 func (d *Decider) runTicker(ctx context.Context) {

@@ -89,10 +89,12 @@ func (c *cluster) checkAtRandomAgent(query model.Query) {
 	})
 }
 
-// waitForSubleases fails the run unless every agent answers locally within subleaseTimeout, so that forwarding everything fails.
+// waitForSubleases fails the run unless every agent answers locally within subleaseTimeout, so that forwarding
+// everything fails. It exempts an agent whose site has only resumable machines, which must offer no sublease.
 func (c *cluster) waitForSubleases() {
 	for _, a := range c.agents {
-		if !c.options.DisableLeases && !c.runUntil(subleaseTimeout, a.hasSublease) {
+		hasParent := slices.ContainsFunc(a.listParents(), func(m *machine) bool { return !m.isResumable() })
+		if hasParent && !c.options.DisableLeases && !c.runUntil(subleaseTimeout, a.hasSublease) {
 			c.recordFailure("%s does not answer locally: %s", a.name, a.mirror.GetStatus().Cause)
 		}
 	}

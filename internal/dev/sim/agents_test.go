@@ -69,7 +69,7 @@ func (s scenario) streamGrants(m *machine, duration time.Duration) {
 
 func TestAgentsAnswerLocallyAndFollowEveryWrite(t *testing.T) {
 	for _, mayFreeze := range []bool{false, true} {
-		s := newScenario(t, Options{Seed: 1, MayFreeze: mayFreeze, CheckReplicaCount: 1})
+		s := newScenario(t, Options{Seed: 1, MayFreeze: mayFreeze, HasVMClock: mayFreeze, CheckReplicaCount: 1})
 		for _, parent := range []string{"a3", "b1", "c1"} {
 			s.streamLocalChecks(s.requireAgent(parent, "db/**"), 8*time.Second)
 		}
@@ -202,7 +202,8 @@ func TestPausedParentGrantsNoSubleaseBeyondItsLease(t *testing.T) {
 }
 
 func TestFrozenParentGrantsNoUsableSublease(t *testing.T) {
-	stopIsolatedParent(newScenario(t, Options{Seed: 1, MayFreeze: true}), (*machine).stopTimebases, (*machine).startTimebases)
+	s := newScenario(t, Options{Seed: 1, MayFreeze: true, HasVMClock: true})
+	stopIsolatedParent(s, (*machine).stopTimebases, (*machine).startTimebases)
 }
 
 func TestAgentResumesAtAnotherParentWithoutASnapshot(t *testing.T) {

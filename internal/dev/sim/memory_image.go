@@ -54,6 +54,11 @@ func (m *machine) hasVMClock() bool {
 	return m.cluster.options.HasVMClock || slices.Contains(m.cluster.options.VMClockNodes, m.name)
 }
 
+// isResumable reports whether m can resume from a memory image without noticing.
+func (m *machine) isResumable() bool {
+	return m.cluster.options.MayFreeze && !m.cluster.options.MarkBeyondRestore && !m.hasVMClock()
+}
+
 // imageClockFaults each begin before an image is taken, and last until after its resume.
 var imageClockFaults = []func(*machine){
 	func(*machine) {},

@@ -50,13 +50,7 @@ func (n *network) sendEnvelope(from, to string, envelope *wire.Envelope) {
 	if n.intercept != nil && n.intercept(path, envelope) || n.blocked[path] || n.drawFault() {
 		return
 	}
-	deliver := func() {
-		for _, m := range c.findMachines(to) {
-			if p := m.process; p != nil {
-				p.postEvent(func() { p.node.Receive(from, envelope) })
-			}
-		}
-	}
+	deliver := func() { n.deliverEnvelope(path, envelope) }
 	// The forwarder reports a refusal as final if it sent one copy, because the transport delivers at most once.
 	if n.drawFault() && envelope.GetProposal() == nil {
 		c.scheduleEvent(c.drawDuration(0, 3*time.Second), deliver)
@@ -65,9 +59,23 @@ func (n *network) sendEnvelope(from, to string, envelope *wire.Envelope) {
 		c.scheduleEvent(c.drawDuration(0, 1500*time.Millisecond), deliver)
 		return
 	}
-	arrival := max(n.lastArrival[path], c.now+getDelay(from, to)+c.drawDuration(0, time.Millisecond))
+	n.deliverInOrder(path, envelope, c.drawDuration(0, time.Millisecond))
+}
+
+// deliverInOrder delivers envelope after the delay of path and extraDelay, and after the earlier messages of path.
+func (n *network) deliverInOrder(path link, envelope *wire.Envelope, extraDelay time.Duration) {
+	c := n.cluster
+	arrival := max(n.lastArrival[path], c.now+getDelay(path.from, path.to)+extraDelay)
 	n.lastArrival[path] = arrival
-	c.scheduleEvent(arrival-c.now, deliver)
+	c.scheduleEvent(arrival-c.now, func() { n.deliverEnvelope(path, envelope) })
+}
+
+func (n *network) deliverEnvelope(path link, envelope *wire.Envelope) {
+	for _, m := range n.cluster.findMachines(path.to) {
+		if p := m.process; p != nil {
+			p.postEvent(func() { p.node.Receive(path.from, envelope) })
+		}
+	}
 }
 
 func (n *network) drawFault() bool { return n.faultRate > 0 && n.cluster.drawChance(n.faultRate) }

@@ -35,6 +35,7 @@ type process struct {
 	mark       []byte
 	links      savedLinks
 	exitNotice *wire.ExitNotice
+	nonceCount uint64
 
 	// While paused, events wait in backlog.
 	paused  bool
@@ -232,6 +233,15 @@ func (p *process) ReadClocks() clock.Reading {
 		return hook()
 	}
 	return p.readClocks()
+}
+
+// DrawNonce depends on true time, which no memory image restores. The simulator takes no image within an event, so it verifies
+// directly that no later call can count the nonce's round.
+func (p *process) DrawNonce() uint64 {
+	if p.nonceCount++; p.child.shared.SentRound < p.nonceCount {
+		p.cluster.recordFailure("%s drew a nonce for round %d, which later calls can still count", p.name, p.nonceCount)
+	}
+	return rand.NewPCG(p.cluster.options.Seed, uint64(p.cluster.now)).Uint64()
 }
 
 func (p *process) Send(node string, envelope *wire.Envelope) {

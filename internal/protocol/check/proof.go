@@ -121,6 +121,9 @@ func (v *View) getProof(batch *Batch, now clock.Reading) (Proof, *apierror.Error
 		interval = v.Estimate.NarrowInterval(interval, now, &batch.Stamp, v.GetAnchorRound(), v.MayFreeze)
 	}
 	horizon := model.Horizon{Index: v.ReadIndex, Floor: v.Floor}
+	if kind == QuorumRound {
+		horizon.Index = max(horizon.Index, v.RoundBarrierIndex)
+	}
 	return Proof{Kind: kind, Horizon: horizon, ReleasedIndex: v.ReleasedIndex, MaxFinalExpiry: v.MaxFinalExpiry, Interval: interval}, nil
 }
 

@@ -49,8 +49,10 @@ type ProofState struct {
 	// No round above SentRound was sent before this View was replaced. A quorum has answered
 	// ConfirmedRound, and granted a lease in LeaseRound, which is 0 without a lease.
 	SentRound, ConfirmedRound, LeaseRound uint64
-	LeaseSentAt                           clock.Reading
-	Durations                             lease.Durations
+	// RoundBarrierIndex is applied, and includes everything that was released before ConfirmedRound was sent.
+	RoundBarrierIndex uint64
+	LeaseSentAt       clock.Reading
+	Durations         lease.Durations
 	// MayFreeze is true if the local timebases alone cannot be trusted to end a lease.
 	MayFreeze bool
 	// HasIndependentCallers is true if a caller timebase can be trusted to end it.

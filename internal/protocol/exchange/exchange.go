@@ -146,6 +146,11 @@ func (e *Exchange) HasQuorum(tick clock.Ticks) bool {
 // GetConfirmedRound returns the latest round that a majority has answered, as of the last Flush.
 func (e *Exchange) GetConfirmedRound() uint64 { return e.confirmedRound }
 
+// GetProvenRound returns the latest round that proves the state current, and the lowest index as of which it does.
+func (e *Exchange) GetProvenRound() (round, barrierIndex uint64) {
+	return e.holder.GetProvenRound(e.applied.Quorum)
+}
+
 // GetLease returns the latest round in which a majority granted a lease, or 0.
 func (e *Exchange) GetLease() (round uint64, sentAt clock.Reading) {
 	return e.holder.GetLease(e.applied.Quorum)

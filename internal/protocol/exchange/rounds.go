@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"cmp"
 	"time"
 
 	"polaris.example/grantd/internal/protocol/clock"
@@ -10,9 +11,9 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
-// SendRound adds the round, the durations and the progress to request, sends it to every voter, and returns the round.
-func (e *Exchange) SendRound(now clock.Reading, request *wire.LeaseRequest) uint64 {
-	request.Round = e.holder.StartRound(now)
+// SendRound adds the round ID, the durations and the progress to request, sends it to every voter, and returns the round.
+func (e *Exchange) SendRound(now clock.Reading, nonce uint64, request *wire.LeaseRequest) (round uint64) {
+	round, request.Round = e.holder.StartRound(now, nonce)
 	request.ExitGraceNanos = int64(sublease.MaxDuration)
 	request.HonoredNanos = int64(e.durations.Honored)
 	request.Progress = e.getProgress()
@@ -23,7 +24,7 @@ func (e *Exchange) SendRound(now clock.Reading, request *wire.LeaseRequest) uint
 			e.effects.Send(member.Node, member.RaftId, &wire.Envelope{Body: body})
 		}
 	}
-	return request.Round
+	return round
 }
 
 // HandleRequest returns the reply for the caller to complete and send, or nil if this replica is no grantor.
@@ -44,27 +45,30 @@ func (e *Exchange) HandleRequest(now time.Duration, from Identity, request *wire
 		HolderIncarnation: from.Incarnation,
 		Round:             reply.Round,
 		BarrierIndex:      reply.BarrierIndex,
+		RoundBarrierIndex: e.grantor.GetBarrier(e.self.HolderID),
 		Granted:           reply.Granted,
 		Progress:          e.getProgress(),
 	}
 }
 
-// HandleReply returns when the round of reply was sent, or false unless that is a recent round of this holder.
-func (e *Exchange) HandleReply(now time.Duration, from Identity, reply *wire.LeaseReply) (sentAt clock.Reading, isRecent bool) {
+// HandleReply returns the round of reply and when that was sent, or round 0 unless it is a recent round of this holder.
+func (e *Exchange) HandleReply(now time.Duration, from Identity, reply *wire.LeaseReply) (round uint64, sentAt clock.Reading) {
 	e.HandleProgress(now, from, reply.Progress)
-	sentAt, isRecent = e.holder.GetSentAt(reply.Round)
-	if !isRecent || reply.HolderIncarnation != e.self.Incarnation {
-		return clock.Reading{}, false
+	round, sentAt = e.holder.FindRound(reply.Round)
+	if round == 0 || reply.HolderIncarnation != e.self.Incarnation {
+		return 0, clock.Reading{}
 	}
 	e.holder.ObserveReply(from.RaftID, lease.Reply{
-		Round: reply.Round, BarrierIndex: reply.BarrierIndex, Granted: reply.Granted, Endorsement: from.Read,
+		Round: round, BarrierIndex: reply.BarrierIndex, Granted: reply.Granted, Endorsement: from.Read,
+		// Version 0.4.0 sends no round barrier. No grantor has cleared more than it has applied.
+		RoundBarrierIndex: cmp.Or(reply.RoundBarrierIndex, reply.Progress.GetAppliedIndex()),
 	})
 	// A refused renewal means that writes wait for this replica. Returning the
 	// lease ends their wait now instead of at its expiry.
 	if !reply.Granted && e.holder.HasLease(from.RaftID) {
 		e.returnLease(from.Node, from.RaftID)
 	}
-	return sentAt, true
+	return round, sentAt
 }
 
 // DiscardReplies forgets the replies of the voter raftID.
@@ -88,10 +92,11 @@ func (e *Exchange) ReturnLeases() {
 }
 
 func (e *Exchange) returnLease(node string, raftID uint64) {
-	round, isHonored := e.holder.ReturnLease(raftID)
+	roundID, isHonored := e.holder.ReturnLease(raftID)
 	if isHonored {
 		// Checks here stop counting the lease at once, but agents rely on it until their subleases end.
-		e.effects.SendAfterSubleases(node, raftID, &wire.Envelope{Body: &wire.Envelope_LeaseReturn{LeaseReturn: &wire.LeaseReturn{Round: round}}})
+		body := &wire.Envelope_LeaseReturn{LeaseReturn: &wire.LeaseReturn{Round: roundID}}
+		e.effects.SendAfterSubleases(node, raftID, &wire.Envelope{Body: body})
 	}
 }
 

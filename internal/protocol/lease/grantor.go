@@ -17,6 +17,7 @@ type HolderID struct {
 
 // Request is a holder's request in one round.
 type Request struct {
+	// Round is the ID of the round. The grantor only compares it and returns it.
 	Round uint64
 	// ReportedIndex <= AppliedIndex. Lag is judged on the latter.
 	ReportedIndex, AppliedIndex uint64
@@ -87,12 +88,18 @@ func NewGrantor(timebases *clock.Timebases, now time.Duration, appliedIndex, las
 // HandleRequest answers one round of holder.
 func (g *Grantor) HandleRequest(now time.Duration, holder HolderID, request Request) Reply {
 	isValid := request.HonoredDuration > 0 && request.HonoredDuration <= MaxHonoredDuration && g.exited[holder.Node] != holder.Incarnation
-	granted, barrierIndex := isValid && g.grantLease(now, holder, request), g.appliedIndex
+	granted := isValid && g.grantLease(now, holder, request)
+	return Reply{Round: request.Round, BarrierIndex: g.GetBarrier(holder), Granted: granted}
+}
+
+// GetBarrier returns an index such that no promise so far can clear a higher one, unless holder has sent a report
+// that this grantor has not received. For the grantor's own replica there is no such report, so the bound is unconditional.
+func (g *Grantor) GetBarrier(holder HolderID) uint64 {
+	barrierIndex := g.appliedIndex
 	if lease := g.leases[holder]; lease != nil {
-		// A memory image of the holder can have forgotten its report.
 		barrierIndex = max(lease.barrierIndex, lease.reportedIndex)
 	}
-	return Reply{Round: request.Round, BarrierIndex: max(barrierIndex, g.restartBarrier), Granted: granted}
+	return max(barrierIndex, g.restartBarrier)
 }
 
 func (g *Grantor) grantLease(now time.Duration, holder HolderID, request Request) bool {

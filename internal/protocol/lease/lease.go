@@ -15,9 +15,11 @@
 // its holder's report. That majority shares a grantor with the majority that released
 // any earlier write. The shared grantor's promise either named this holder, so the
 // report covers the write, or came before this holder's lease began, so the barrier
-// does. No promise can omit a holder whose lease still runs. Nor can a promise after the
-// reply matter if the round was sent after the check arrived, so such a quorum round
-// needs no timing assumption.
+// does. No promise can omit a holder whose lease still runs.
+//
+// A quorum round relies neither on timing nor on the holder's memory of its reports, which a memory image
+// loses. It is sent after the check has arrived. Each reply has a round barrier, which covers
+// everything that its grantor can have cleared, and the check reads at or above those of a majority.
 //
 // A check whose answer a write changes waits from its holder's report of that write
 // until the holder learns of the release. Reporter keeps that window short.

@@ -15,13 +15,13 @@ type Coverage struct {
 }
 
 // ObserveReply records a reply. A pending one with a shorter log stays, so that a replica that constantly trails advances too.
-func (c *Coverage) ObserveReply(raftID uint64, reply *wire.LeaseReply) {
+func (c *Coverage) ObserveReply(raftID, round uint64, reply *wire.LeaseReply) {
 	if c.pending == nil {
 		c.covered, c.pending = map[uint64]*wire.LeaseReply{}, map[uint64]*wire.LeaseReply{}
 	}
 	previous := c.pending[raftID]
-	if reply.Round > max(previous.GetRound(), c.covered[raftID].GetRound()) && (previous == nil || reply.LastIndex <= previous.LastIndex) {
-		c.pending[raftID] = &wire.LeaseReply{Round: reply.Round, LastIndex: reply.LastIndex, Term: reply.Term, LeaderRaftId: reply.LeaderRaftId}
+	if round > max(previous.GetRound(), c.covered[raftID].GetRound()) && (previous == nil || reply.LastIndex <= previous.LastIndex) {
+		c.pending[raftID] = &wire.LeaseReply{Round: round, LastIndex: reply.LastIndex, Term: reply.Term, LeaderRaftId: reply.LeaderRaftId}
 	}
 }
 

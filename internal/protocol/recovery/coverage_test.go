@@ -23,7 +23,7 @@ func TestCoverageCountsANodeOnceDuringItsSwap(t *testing.T) {
 			var coverage Coverage
 			observeReplies := func(raftIDs ...uint64) CoveredRound {
 				for _, raftID := range raftIDs {
-					coverage.ObserveReply(raftID, &wire.LeaseReply{Round: 1, LastIndex: lastIndex, Term: 1, LeaderRaftId: leaderID})
+					coverage.ObserveReply(raftID, 1, &wire.LeaseReply{LastIndex: lastIndex, Term: 1, LeaderRaftId: leaderID})
 				}
 				coverage.AdvanceRound(current, lastIndex)
 				return coverage.AdvanceRound(current, lastIndex)
@@ -46,7 +46,7 @@ func TestCoverageWaitsForAnEntryThatDefeatsEarlierCandidates(t *testing.T) {
 	for raftID := uint64(1); raftID <= 5; raftID++ {
 		current.Members = append(current.Members, &wire.Member{RaftId: raftID, Role: wire.Member_VOTER})
 		if raftID <= 3 {
-			coverage.ObserveReply(raftID, &wire.LeaseReply{Round: 1, LastIndex: lastIndex, Term: 1, LeaderRaftId: leaderID})
+			coverage.ObserveReply(raftID, 1, &wire.LeaseReply{LastIndex: lastIndex, Term: 1, LeaderRaftId: leaderID})
 		}
 	}
 	coverage.AdvanceRound(current, lastIndex)
