@@ -3,6 +3,7 @@ package oidc
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -22,8 +23,14 @@ const (
 	// maxGroupCount bounds what each write of the caller adds to the log.
 	maxGroupCount = 256
 
+	// entraBackdating is how far Entra ID sets "iat" before the true time of issue.
+	entraBackdating = 5 * time.Minute
+
 	googleIssuer = "https://accounts.google.com"
 )
+
+// oktaUserIDPattern matches the claim "sub" of Okta. That of Entra ID is longer.
+var oktaUserIDPattern = regexp.MustCompile(`^00u[-0-9A-Za-z]{1,17}$`)
 
 // mapClaims returns the caller that a token with a verified signature and issuer identifies.
 func mapClaims(settings *config.OIDC, token *gooidc.IDToken) (*wire.Caller, error) {
@@ -41,7 +48,7 @@ func mapClaims(settings *config.OIDC, token *gooidc.IDToken) (*wire.Caller, erro
 	}
 	caller := &wire.Caller{Subject: subject, NotAfterUnixNanos: int64(model.NewTime(registered.Expiry.Time()))}
 	if registered.IssuedAt != nil {
-		caller.IssuedUnixNanos = int64(model.NewTime(registered.IssuedAt.Time()))
+		caller.IssuedUnixNanos = int64(model.NewTime(getIssueTime(registered, claims)))
 	}
 	for _, claim := range []string{"sub", "oid"} {
 		// An ID that equals the name passes to the next user with it.
@@ -59,6 +66,17 @@ func mapClaims(settings *config.OIDC, token *gooidc.IDToken) (*wire.Caller, erro
 		caller.Groups[index] = settings.GetGroupPrefix() + group
 	}
 	return caller, err
+}
+
+// getIssueTime returns the claim "iat", corrected for the backdating of Entra ID, whose tokens have the claim "tid".
+// Microsoft does not document the backdating, so the token must show it: "exp" then follows "iat" by whole hours plus entraBackdating.
+func getIssueTime(registered jwt.Claims, claims map[string]any) time.Time {
+	issuedAt := registered.IssuedAt.Time()
+	lifetime := registered.Expiry.Time().Sub(issuedAt)
+	if claims["tid"] != nil && lifetime > time.Hour && lifetime%time.Hour == entraBackdating {
+		return issuedAt.Add(entraBackdating)
+	}
+	return issuedAt
 }
 
 func mapSubject(settings *config.OIDC, claims map[string]any) (string, error) {
@@ -85,7 +103,10 @@ func checkEmailOwnership(issuer, address string, claims map[string]any) error {
 		flag = claims["xms_edov"] // Entra ID has only this claim: the domain's owner is verified.
 	}
 	hostedDomain, _ := claims["hd"].(string)
+	userID, _ := claims["sub"].(string)
 	switch {
+	case flag == nil && oktaUserIDPattern.MatchString(userID):
+		return checkOktaLogin(address, claims)
 	case flag == nil:
 		return errors.New(`the claim "email_verified" is missing; ` +
 			`with Entra ID, add the optional claim "xms_edov" or set oidc.subject_claim to "oid"`)
@@ -94,6 +115,16 @@ func checkEmailOwnership(issuer, address string, claims map[string]any) error {
 	case issuer == googleIssuer && hostedDomain == "" && !strings.HasSuffix(address, "@gmail.com"):
 		// A personal account keeps its verified address after its owner has lost the mailbox.
 		return errors.New(`the claim "hd" is missing, so the account belongs to neither Gmail nor a Google Workspace`)
+	}
+	return nil
+}
+
+// checkOktaLogin replaces the claim "email_verified", which Okta omits from the ID tokens of the code flow. A user may be able to edit
+// the e-mail address, but the login in "preferred_username" is unique in the organization, and is the userName that Okta sends to SCIM.
+func checkOktaLogin(address string, claims map[string]any) error {
+	if login, _ := claims["preferred_username"].(string); model.LowercaseASCII(login) != model.LowercaseASCII(address) {
+		return fmt.Errorf(`the claim "email_verified" is missing, and the Okta login in "preferred_username" is %s; `+
+			`request the scope "profile", and if logins differ from addresses, set oidc.subject_claim to "preferred_username"`, model.Quote(login))
 	}
 	return nil
 }

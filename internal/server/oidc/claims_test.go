@@ -1,10 +1,16 @@
 package oidc
 
 import (
+	"reflect"
+	"strings"
 	"testing"
+	"time"
 
+	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/config"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/access"
 )
 
 func TestTokensOfOtherClientsAreRefused(t *testing.T) {
@@ -82,4 +88,69 @@ func TestGroupOverageIsRefusedWithTheCause(t *testing.T) {
 	}
 	f.expectReason(f.signToken(key, map[string]any{"_claim_names": map[string]string{"address": "src1"}, "_claim_sources": sources}), "", "")
 	f.expectReason(f.signToken(key, map[string]any{"hasgroups": true, "groups": "sre"}), "", "")
+}
+
+func TestCallerHasTheImmutableIDsOfItsToken(t *testing.T) {
+	key := newKey()
+	f := newFixture(t, key, "")
+	for subjectClaim, expected := range map[string][][]byte{
+		"pairwise":          {model.HashUserID("pairwise"), model.HashUserID("object")},
+		"Alice@example.com": {model.HashUserID("object")},
+	} {
+		caller, failure := f.verifier.VerifyToken(t.Context(), f.signToken(key, map[string]any{"sub": subjectClaim, "oid": "object"}))
+		if failure != nil || !reflect.DeepEqual(caller.UserIdDigests, expected) {
+			t.Errorf("sub %q: got %v and %v, expected the digests %x", subjectClaim, caller, failure, expected)
+		}
+	}
+}
+
+func TestTokenGroupLacksTheRolesOfACertificateGroup(t *testing.T) {
+	key := newKey()
+	f := newFixture(t, key, "")
+	caller, failure := f.verifier.VerifyToken(t.Context(), f.signToken(key, map[string]any{"groups": "sre"}))
+	testutil.RequireEqual(t, "the refusal of the token", failure, nil)
+	policy := access.NewPolicy()
+	policy.AddRole(access.Principal{Name: "sre", IsGroup: true}, access.RoleAdmin, nil)
+	policy.AddRole(access.Principal{Name: "oidc:sre", IsGroup: true}, access.RoleAuditor, nil)
+	testutil.RequireEqual(t, "the role of the certificates' group", policy.HasRole(caller, access.RoleAdmin), false)
+	testutil.RequireEqual(t, "the role of the tokens' group", policy.HasRole(caller, access.RoleAuditor), true)
+}
+
+func TestOktaAddressMustBeTheLogin(t *testing.T) {
+	const oktaID = "00uid4BxXw6I6TV4m0g3"
+	key := newKey()
+	f := newFixture(t, key, "")
+	signToken := func(userID string, login, isVerified any) string {
+		return f.signToken(key, map[string]any{"sub": userID, "preferred_username": login, "email_verified": isVerified})
+	}
+	f.expectReason(signToken(oktaID, "alice@example.com", nil), "", "")
+	f.expectReason(signToken(oktaID, "Alice@example.com", nil), "", "")
+	f.expectReason(signToken(oktaID, "bob@example.com", nil), apierror.Unauthenticated, "Okta login")
+	f.expectReason(signToken(oktaID, nil, nil), apierror.Unauthenticated, `scope "profile"`)
+	f.expectReason(signToken(oktaID, "alice@example.com", false), apierror.Unauthenticated, "is not true")
+	// The users of other providers can choose their preferred_username.
+	for _, userID := range []string{"id1", "00u" + strings.Repeat("a", 40)} {
+		f.expectReason(signToken(userID, "alice@example.com", nil), apierror.Unauthenticated, "xms_edov")
+	}
+}
+
+func TestIssueTimeIsCorrectedOnlyForATokenThatEntraIDHasBackdated(t *testing.T) {
+	const claimedSeconds = 1_000_000_000
+	key := newKey()
+	f := newFixture(t, key, "")
+	for name, test := range map[string]struct {
+		tenantID             any
+		lifetime, correction time.Duration
+	}{
+		"default lifetime": {"tenant", 65 * time.Minute, 5 * time.Minute},
+		"longer lifetime":  {"tenant", 8*time.Hour + 5*time.Minute, 5 * time.Minute},
+		"not backdated":    {"tenant", time.Hour, 0},
+		"short lifetime":   {"tenant", 5 * time.Minute, 0},
+		"other provider":   {nil, 65 * time.Minute, 0},
+	} {
+		token := f.signToken(key, map[string]any{"tid": test.tenantID, "iat": claimedSeconds, "exp": claimedSeconds + test.lifetime.Seconds()})
+		caller, failure := f.verifier.VerifyToken(t.Context(), token)
+		testutil.RequireEqual(t, name+": refusal", failure, nil)
+		testutil.RequireEqual(t, name+": correction", time.Duration(caller.IssuedUnixNanos)-claimedSeconds*time.Second, test.correction)
+	}
 }

@@ -62,7 +62,7 @@ func (p *Policy) checkPresentUser(caller *wire.Caller) *apierror.Error {
 	}
 	return apierror.New(apierror.Unauthenticated,
 		"the credential of %s was issued before that subject passed to another user at %s; "+
-			"issue a new one, and if its issuer backdates, as Entra ID does by 5 minutes, first wait that long",
+			"issue a new one, and if its issuer backdates credentials, first wait that long",
 		model.Quote(caller.GetSubject()), reuse.Time)
 }
 
