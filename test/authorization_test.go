@@ -178,6 +178,10 @@ func (f *authorizationFixture) listCases() []authorizationCase {
 		{"SuspendSubject", &pb.SuspensionRequest{Subject: other}, admins},
 		{"ReinstateSubject", &pb.SuspensionRequest{Subject: other}, admins},
 		{"ListSuspendedSubjects", &pb.ListSuspendedSubjectsRequest{}, withAdmins(roleAuditor)},
+		{"LinkSubject", &pb.LinkSubjectRequest{Subject: "user:linked", OtherSubject: "oidc:linked"}, admins},
+		{"UnlinkSubject", &pb.UnlinkSubjectRequest{Subject: "user:linked"}, admins},
+		{"ConfirmPerson", &pb.ConfirmPersonRequest{Subject: other, Identity: pb.ConfirmPersonRequest_RETURNING}, admins},
+		{"ListPeople", &pb.ListPeopleRequest{}, withAdmins(roleAuditor)},
 		{"GetStatus", &pb.GetStatusRequest{}, authenticated},
 		// An admin is refused for the node's voter flag, so the shared cluster does not change.
 		{"PutNode", &pb.PutNodeRequest{Node: &pb.Node{

@@ -124,6 +124,31 @@ func (p *identityProvider) expectCheck(userName, resource string, expected pb.Re
 	}
 }
 
+// runReturnFromLeave follows one person with a second subject through a request, a leave and a return with a new nickname.
+func runReturnFromLeave(p *identityProvider) {
+	const subject, secondSubject = "user:ann@example.com", "laptop:ann"
+	path := "Users/" + p.createResource("Users", `{"userName": "ann@example.com", "externalId": "ann"}`)
+	ann, laptop := newCommandLine(p.t, p.cluster, subject), newCommandLine(p.t, p.cluster, secondSubject)
+	p.admin.requireOutput("role", "add", subject, "auditor")
+	p.admin.requireOutput("person", "link", subject, secondSubject)
+	p.admin.requireOutput("entitlement", "create", "leave", "read", "leave", "--requester", subject, "--approver", secondSubject)
+	laptop.expectExit(2, "its own request", "approve", ann.requireRequest("request", "leave", "test").GetRequestId())
+
+	p.expectPatch(http.StatusOK, path, `{"op": "Replace", "path": "active", "value": "False"}`)
+	p.expectPatch(http.StatusOK, path, `{"op": "Replace", "value": {"active": true, "externalId": "ann.lee"}}`)
+	laptop.expectExit(2, "suspended", "whoami")
+	p.admin.expectExit(0, "auditor (dormant)", "role", "list")
+	p.admin.expectExit(0, secondSubject, "person", "list", "--unconfirmed")
+	p.admin.expectExit(0, "Dormant roles", "person", "get", secondSubject)
+
+	p.admin.requireOutput("person", "confirm", subject, "--returning")
+	ann.expectExit(0, "confirm_person", "audit", "list", "--subject", subject)
+	laptop.requireOutput("whoami")
+	p.admin.expectExit(2, "no dormant rights", "person", "confirm", subject, "--new-hire")
+	p.admin.requireOutput("person", "unlink", secondSubject)
+	laptop.requireOutput("approve", ann.requireRequest("request", "leave", "test").GetRequestId())
+}
+
 func TestSCIM(t *testing.T) {
 	settings := &config.SCIM{TokenFile: writeSecretFile(t, scimToken+"\r\n"+strings.Repeat("n", 32)), SubjectPrefix: "user:"}
 	cluster := startConfiguredCluster(t, func(c *config.Config) { c.SCIM = settings })
@@ -132,6 +157,7 @@ func TestSCIM(t *testing.T) {
 	p.admin.requireOutput("role", "add", scim.Subject, "provisioner")
 	t.Run("Okta", func(t *testing.T) { runOktaRequests(newIdentityProvider(t, cluster)) })
 	t.Run("Entra ID", func(t *testing.T) { runEntraRequests(newIdentityProvider(t, cluster)) })
+	t.Run("people", func(t *testing.T) { runReturnFromLeave(newIdentityProvider(t, cluster)) })
 	t.Run("refusals", func(t *testing.T) { runRefusedSCIMRequests(newIdentityProvider(t, cluster)) })
 }
 

@@ -1140,7 +1140,13 @@ type RequestAccessRequest struct {
 	// One of the caller's requests, in place of entitlement, resource and actions. It also has the defaults of ttl and justification.
 	EarlierRequestId string `protobuf:"bytes,7,opt,name=earlier_request_id,json=earlierRequestId,proto3" json:"earlier_request_id,omitempty"`
 	// Moves the end of the grants of earlier_request_id, which must be ACTIVE, instead of creating new ones. It needs the same approvals.
-	Extend        bool `protobuf:"varint,8,opt,name=extend,proto3" json:"extend,omitempty"`
+	Extend bool `protobuf:"varint,8,opt,name=extend,proto3" json:"extend,omitempty"`
+	// Asks for all actions that the entitlement allows. gRPC needs this in place of actions, because it cannot tell an empty list
+	// from an omitted one. In JSON, omitting actions has the same meaning.
+	AllActions bool `protobuf:"varint,9,opt,name=all_actions,json=allActions,proto3" json:"all_actions,omitempty"`
+	// Optional: the most that the caller means to ask for. The request is refused if its defaults come to more,
+	// as they do if the entitlement or one of its action sets has grown since the caller read it.
+	MaxAccess     []*ResourceAccess `protobuf:"bytes,10,rep,name=max_access,json=maxAccess,proto3" json:"max_access,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1229,6 +1235,20 @@ func (x *RequestAccessRequest) GetExtend() bool {
 		return x.Extend
 	}
 	return false
+}
+
+func (x *RequestAccessRequest) GetAllActions() bool {
+	if x != nil {
+		return x.AllActions
+	}
+	return false
+}
+
+func (x *RequestAccessRequest) GetMaxAccess() []*ResourceAccess {
+	if x != nil {
+		return x.MaxAccess
+	}
+	return nil
 }
 
 type RecordNotificationRequest struct {
@@ -1932,7 +1952,7 @@ const file_grantd_v1_elevation_proto_rawDesc = "" +
 	"\x18RevokeEntitlementRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12 \n" +
 	"\ventitlement\x18\x02 \x01(\tR\ventitlement\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xaa\x02\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x85\x03\n" +
 	"\x14RequestAccessRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12 \n" +
 	"\ventitlement\x18\x02 \x01(\tR\ventitlement\x12\x1a\n" +
@@ -1941,7 +1961,12 @@ const file_grantd_v1_elevation_proto_rawDesc = "" +
 	"\x03ttl\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12$\n" +
 	"\rjustification\x18\x06 \x01(\tR\rjustification\x12,\n" +
 	"\x12earlier_request_id\x18\a \x01(\tR\x10earlierRequestId\x12\x16\n" +
-	"\x06extend\x18\b \x01(\bR\x06extend\"]\n" +
+	"\x06extend\x18\b \x01(\bR\x06extend\x12\x1f\n" +
+	"\vall_actions\x18\t \x01(\bR\n" +
+	"allActions\x128\n" +
+	"\n" +
+	"max_access\x18\n" +
+	" \x03(\v2\x19.grantd.v1.ResourceAccessR\tmaxAccess\"]\n" +
 	"\x19RecordNotificationRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x1d\n" +
 	"\n" +
@@ -2064,19 +2089,20 @@ var file_grantd_v1_elevation_proto_depIdxs = []int32{
 	5,  // 19: grantd.v1.CreateEntitlementRequest.entitlement:type_name -> grantd.v1.Entitlement
 	5,  // 20: grantd.v1.UpdateEntitlementRequest.entitlement:type_name -> grantd.v1.Entitlement
 	24, // 21: grantd.v1.RequestAccessRequest.ttl:type_name -> google.protobuf.Duration
-	1,  // 22: grantd.v1.ListEntitlementsRequest.scope:type_name -> grantd.v1.ListEntitlementsRequest.Scope
-	5,  // 23: grantd.v1.ListEntitlementsResponse.entitlements:type_name -> grantd.v1.Entitlement
-	23, // 24: grantd.v1.ListEntitlementsResponse.refusals:type_name -> grantd.v1.ListEntitlementsResponse.RefusalsEntry
-	7,  // 25: grantd.v1.GetRequestResponse.request:type_name -> grantd.v1.AccessRequest
-	2,  // 26: grantd.v1.ListRequestsRequest.scope:type_name -> grantd.v1.ListRequestsRequest.Scope
-	7,  // 27: grantd.v1.ListRequestsResponse.requests:type_name -> grantd.v1.AccessRequest
-	25, // 28: grantd.v1.WhoAmIResponse.credential_expires_at:type_name -> google.protobuf.Timestamp
-	25, // 29: grantd.v1.WhoAmIResponse.time_floor:type_name -> google.protobuf.Timestamp
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	4,  // 22: grantd.v1.RequestAccessRequest.max_access:type_name -> grantd.v1.ResourceAccess
+	1,  // 23: grantd.v1.ListEntitlementsRequest.scope:type_name -> grantd.v1.ListEntitlementsRequest.Scope
+	5,  // 24: grantd.v1.ListEntitlementsResponse.entitlements:type_name -> grantd.v1.Entitlement
+	23, // 25: grantd.v1.ListEntitlementsResponse.refusals:type_name -> grantd.v1.ListEntitlementsResponse.RefusalsEntry
+	7,  // 26: grantd.v1.GetRequestResponse.request:type_name -> grantd.v1.AccessRequest
+	2,  // 27: grantd.v1.ListRequestsRequest.scope:type_name -> grantd.v1.ListRequestsRequest.Scope
+	7,  // 28: grantd.v1.ListRequestsResponse.requests:type_name -> grantd.v1.AccessRequest
+	25, // 29: grantd.v1.WhoAmIResponse.credential_expires_at:type_name -> google.protobuf.Timestamp
+	25, // 30: grantd.v1.WhoAmIResponse.time_floor:type_name -> google.protobuf.Timestamp
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_elevation_proto_init() }

@@ -24,7 +24,7 @@ var File_grantd_v1_grantd_proto protoreflect.FileDescriptor
 
 const file_grantd_v1_grantd_proto_rawDesc = "" +
 	"\n" +
-	"\x16grantd/v1/grantd.proto\x12\tgrantd.v1\x1a\x15grantd/v1/check.proto\x1a\x17grantd/v1/cluster.proto\x1a\x19grantd/v1/directory.proto\x1a\x15grantd/v1/group.proto\x1a\x16grantd/v1/lookup.proto\x1a\x15grantd/v1/query.proto\x1a\x15grantd/v1/quota.proto\x1a\x15grantd/v1/write.proto2\xfc\b\n" +
+	"\x16grantd/v1/grantd.proto\x12\tgrantd.v1\x1a\x15grantd/v1/check.proto\x1a\x17grantd/v1/cluster.proto\x1a\x19grantd/v1/directory.proto\x1a\x15grantd/v1/group.proto\x1a\x16grantd/v1/lookup.proto\x1a\x16grantd/v1/person.proto\x1a\x15grantd/v1/query.proto\x1a\x15grantd/v1/quota.proto\x1a\x15grantd/v1/write.proto2\xfc\b\n" +
 	"\x11PermissionService\x128\n" +
 	"\x05Grant\x12\x17.grantd.v1.GrantRequest\x1a\x16.grantd.v1.WriteResult\x12>\n" +
 	"\bDelegate\x12\x1a.grantd.v1.DelegateRequest\x1a\x16.grantd.v1.WriteResult\x128\n" +
@@ -64,7 +64,7 @@ const file_grantd_v1_grantd_proto_rawDesc = "" +
 	"\vDeprovision\x12\x1d.grantd.v1.DeprovisionRequest\x1a\x16.grantd.v1.WriteResult\x12O\n" +
 	"\x12AddDirectoryMember\x12!.grantd.v1.DirectoryMemberRequest\x1a\x16.grantd.v1.WriteResult\x12R\n" +
 	"\x15RemoveDirectoryMember\x12!.grantd.v1.DirectoryMemberRequest\x1a\x16.grantd.v1.WriteResult\x12g\n" +
-	"\x14ListDirectoryEntries\x12&.grantd.v1.ListDirectoryEntriesRequest\x1a'.grantd.v1.ListDirectoryEntriesResponse2\xd0\f\n" +
+	"\x14ListDirectoryEntries\x12&.grantd.v1.ListDirectoryEntriesRequest\x1a'.grantd.v1.ListDirectoryEntriesResponse2\xf5\x0e\n" +
 	"\fAdminService\x129\n" +
 	"\aAddRole\x12\x16.grantd.v1.RoleRequest\x1a\x16.grantd.v1.WriteResult\x12<\n" +
 	"\n" +
@@ -80,7 +80,12 @@ const file_grantd_v1_grantd_proto_rawDesc = "" +
 	"\x15RecordAuthorityScopes\x12'.grantd.v1.RecordAuthorityScopesRequest\x1a\x16.grantd.v1.WriteResult\x12F\n" +
 	"\x0eSuspendSubject\x12\x1c.grantd.v1.SuspensionRequest\x1a\x16.grantd.v1.WriteResult\x12H\n" +
 	"\x10ReinstateSubject\x12\x1c.grantd.v1.SuspensionRequest\x1a\x16.grantd.v1.WriteResult\x12j\n" +
-	"\x15ListSuspendedSubjects\x12'.grantd.v1.ListSuspendedSubjectsRequest\x1a(.grantd.v1.ListSuspendedSubjectsResponse\x12F\n" +
+	"\x15ListSuspendedSubjects\x12'.grantd.v1.ListSuspendedSubjectsRequest\x1a(.grantd.v1.ListSuspendedSubjectsResponse\x12D\n" +
+	"\vLinkSubject\x12\x1d.grantd.v1.LinkSubjectRequest\x1a\x16.grantd.v1.WriteResult\x12H\n" +
+	"\rUnlinkSubject\x12\x1f.grantd.v1.UnlinkSubjectRequest\x1a\x16.grantd.v1.WriteResult\x12H\n" +
+	"\rConfirmPerson\x12\x1f.grantd.v1.ConfirmPersonRequest\x1a\x16.grantd.v1.WriteResult\x12I\n" +
+	"\n" +
+	"ListPeople\x12\x1c.grantd.v1.ListPeopleRequest\x1a\x1d.grantd.v1.ListPeopleResponse\x12F\n" +
 	"\tGetStatus\x12\x1b.grantd.v1.GetStatusRequest\x1a\x1c.grantd.v1.GetStatusResponse\x12<\n" +
 	"\aPutNode\x12\x19.grantd.v1.PutNodeRequest\x1a\x16.grantd.v1.WriteResult\x12B\n" +
 	"\n" +
@@ -134,37 +139,42 @@ var file_grantd_v1_grantd_proto_goTypes = []any{
 	(*RecordAuthorityScopesRequest)(nil),    // 38: grantd.v1.RecordAuthorityScopesRequest
 	(*SuspensionRequest)(nil),               // 39: grantd.v1.SuspensionRequest
 	(*ListSuspendedSubjectsRequest)(nil),    // 40: grantd.v1.ListSuspendedSubjectsRequest
-	(*GetStatusRequest)(nil),                // 41: grantd.v1.GetStatusRequest
-	(*PutNodeRequest)(nil),                  // 42: grantd.v1.PutNodeRequest
-	(*RemoveNodeRequest)(nil),               // 43: grantd.v1.RemoveNodeRequest
-	(*AcceptDataLossRequest)(nil),           // 44: grantd.v1.AcceptDataLossRequest
-	(*ConfirmDisksRequest)(nil),             // 45: grantd.v1.ConfirmDisksRequest
-	(*StageNodeRequest)(nil),                // 46: grantd.v1.StageNodeRequest
-	(*AcceptGrantsRequest)(nil),             // 47: grantd.v1.AcceptGrantsRequest
-	(*AcceptTimeRequest)(nil),               // 48: grantd.v1.AcceptTimeRequest
-	(*WriteResult)(nil),                     // 49: grantd.v1.WriteResult
-	(*BatchWriteResponse)(nil),              // 50: grantd.v1.BatchWriteResponse
-	(*CheckResponse)(nil),                   // 51: grantd.v1.CheckResponse
-	(*BatchCheckResponse)(nil),              // 52: grantd.v1.BatchCheckResponse
-	(*CheckStreamResponse)(nil),             // 53: grantd.v1.CheckStreamResponse
-	(*ExplainResponse)(nil),                 // 54: grantd.v1.ExplainResponse
-	(*GetGrantResponse)(nil),                // 55: grantd.v1.GetGrantResponse
-	(*ListGrantsResponse)(nil),              // 56: grantd.v1.ListGrantsResponse
-	(*ListSubjectsResponse)(nil),            // 57: grantd.v1.ListSubjectsResponse
-	(*ListResourcesResponse)(nil),           // 58: grantd.v1.ListResourcesResponse
-	(*ListActionsResponse)(nil),             // 59: grantd.v1.ListActionsResponse
-	(*ListGroupsResponse)(nil),              // 60: grantd.v1.ListGroupsResponse
-	(*ListMembershipsResponse)(nil),         // 61: grantd.v1.ListMembershipsResponse
-	(*ListActionSetsResponse)(nil),          // 62: grantd.v1.ListActionSetsResponse
-	(*ListDirectoryEntriesResponse)(nil),    // 63: grantd.v1.ListDirectoryEntriesResponse
-	(*ListRolesResponse)(nil),               // 64: grantd.v1.ListRolesResponse
-	(*ListQuotasResponse)(nil),              // 65: grantd.v1.ListQuotasResponse
-	(*ListRevokedCertificatesResponse)(nil), // 66: grantd.v1.ListRevokedCertificatesResponse
-	(*ListSuspendedSubjectsResponse)(nil),   // 67: grantd.v1.ListSuspendedSubjectsResponse
-	(*GetStatusResponse)(nil),               // 68: grantd.v1.GetStatusResponse
-	(*AcceptDataLossResponse)(nil),          // 69: grantd.v1.AcceptDataLossResponse
-	(*ConfirmDisksResponse)(nil),            // 70: grantd.v1.ConfirmDisksResponse
-	(*StageNodeResponse)(nil),               // 71: grantd.v1.StageNodeResponse
+	(*LinkSubjectRequest)(nil),              // 41: grantd.v1.LinkSubjectRequest
+	(*UnlinkSubjectRequest)(nil),            // 42: grantd.v1.UnlinkSubjectRequest
+	(*ConfirmPersonRequest)(nil),            // 43: grantd.v1.ConfirmPersonRequest
+	(*ListPeopleRequest)(nil),               // 44: grantd.v1.ListPeopleRequest
+	(*GetStatusRequest)(nil),                // 45: grantd.v1.GetStatusRequest
+	(*PutNodeRequest)(nil),                  // 46: grantd.v1.PutNodeRequest
+	(*RemoveNodeRequest)(nil),               // 47: grantd.v1.RemoveNodeRequest
+	(*AcceptDataLossRequest)(nil),           // 48: grantd.v1.AcceptDataLossRequest
+	(*ConfirmDisksRequest)(nil),             // 49: grantd.v1.ConfirmDisksRequest
+	(*StageNodeRequest)(nil),                // 50: grantd.v1.StageNodeRequest
+	(*AcceptGrantsRequest)(nil),             // 51: grantd.v1.AcceptGrantsRequest
+	(*AcceptTimeRequest)(nil),               // 52: grantd.v1.AcceptTimeRequest
+	(*WriteResult)(nil),                     // 53: grantd.v1.WriteResult
+	(*BatchWriteResponse)(nil),              // 54: grantd.v1.BatchWriteResponse
+	(*CheckResponse)(nil),                   // 55: grantd.v1.CheckResponse
+	(*BatchCheckResponse)(nil),              // 56: grantd.v1.BatchCheckResponse
+	(*CheckStreamResponse)(nil),             // 57: grantd.v1.CheckStreamResponse
+	(*ExplainResponse)(nil),                 // 58: grantd.v1.ExplainResponse
+	(*GetGrantResponse)(nil),                // 59: grantd.v1.GetGrantResponse
+	(*ListGrantsResponse)(nil),              // 60: grantd.v1.ListGrantsResponse
+	(*ListSubjectsResponse)(nil),            // 61: grantd.v1.ListSubjectsResponse
+	(*ListResourcesResponse)(nil),           // 62: grantd.v1.ListResourcesResponse
+	(*ListActionsResponse)(nil),             // 63: grantd.v1.ListActionsResponse
+	(*ListGroupsResponse)(nil),              // 64: grantd.v1.ListGroupsResponse
+	(*ListMembershipsResponse)(nil),         // 65: grantd.v1.ListMembershipsResponse
+	(*ListActionSetsResponse)(nil),          // 66: grantd.v1.ListActionSetsResponse
+	(*ListDirectoryEntriesResponse)(nil),    // 67: grantd.v1.ListDirectoryEntriesResponse
+	(*ListRolesResponse)(nil),               // 68: grantd.v1.ListRolesResponse
+	(*ListQuotasResponse)(nil),              // 69: grantd.v1.ListQuotasResponse
+	(*ListRevokedCertificatesResponse)(nil), // 70: grantd.v1.ListRevokedCertificatesResponse
+	(*ListSuspendedSubjectsResponse)(nil),   // 71: grantd.v1.ListSuspendedSubjectsResponse
+	(*ListPeopleResponse)(nil),              // 72: grantd.v1.ListPeopleResponse
+	(*GetStatusResponse)(nil),               // 73: grantd.v1.GetStatusResponse
+	(*AcceptDataLossResponse)(nil),          // 74: grantd.v1.AcceptDataLossResponse
+	(*ConfirmDisksResponse)(nil),            // 75: grantd.v1.ConfirmDisksResponse
+	(*StageNodeResponse)(nil),               // 76: grantd.v1.StageNodeResponse
 }
 var file_grantd_v1_grantd_proto_depIdxs = []int32{
 	0,  // 0: grantd.v1.PermissionService.Grant:input_type -> grantd.v1.GrantRequest
@@ -214,71 +224,79 @@ var file_grantd_v1_grantd_proto_depIdxs = []int32{
 	39, // 44: grantd.v1.AdminService.SuspendSubject:input_type -> grantd.v1.SuspensionRequest
 	39, // 45: grantd.v1.AdminService.ReinstateSubject:input_type -> grantd.v1.SuspensionRequest
 	40, // 46: grantd.v1.AdminService.ListSuspendedSubjects:input_type -> grantd.v1.ListSuspendedSubjectsRequest
-	41, // 47: grantd.v1.AdminService.GetStatus:input_type -> grantd.v1.GetStatusRequest
-	42, // 48: grantd.v1.AdminService.PutNode:input_type -> grantd.v1.PutNodeRequest
-	43, // 49: grantd.v1.AdminService.RemoveNode:input_type -> grantd.v1.RemoveNodeRequest
-	44, // 50: grantd.v1.AdminService.AcceptDataLoss:input_type -> grantd.v1.AcceptDataLossRequest
-	45, // 51: grantd.v1.AdminService.ConfirmDisks:input_type -> grantd.v1.ConfirmDisksRequest
-	46, // 52: grantd.v1.AdminService.StageNode:input_type -> grantd.v1.StageNodeRequest
-	47, // 53: grantd.v1.AdminService.AcceptGrants:input_type -> grantd.v1.AcceptGrantsRequest
-	48, // 54: grantd.v1.AdminService.AcceptTime:input_type -> grantd.v1.AcceptTimeRequest
-	49, // 55: grantd.v1.PermissionService.Grant:output_type -> grantd.v1.WriteResult
-	49, // 56: grantd.v1.PermissionService.Delegate:output_type -> grantd.v1.WriteResult
-	49, // 57: grantd.v1.PermissionService.Renew:output_type -> grantd.v1.WriteResult
-	49, // 58: grantd.v1.PermissionService.Revoke:output_type -> grantd.v1.WriteResult
-	49, // 59: grantd.v1.PermissionService.RevokeSubject:output_type -> grantd.v1.WriteResult
-	49, // 60: grantd.v1.PermissionService.RecordImport:output_type -> grantd.v1.WriteResult
-	50, // 61: grantd.v1.PermissionService.BatchWrite:output_type -> grantd.v1.BatchWriteResponse
-	51, // 62: grantd.v1.PermissionService.Check:output_type -> grantd.v1.CheckResponse
-	52, // 63: grantd.v1.PermissionService.BatchCheck:output_type -> grantd.v1.BatchCheckResponse
-	53, // 64: grantd.v1.PermissionService.CheckStream:output_type -> grantd.v1.CheckStreamResponse
-	54, // 65: grantd.v1.PermissionService.Explain:output_type -> grantd.v1.ExplainResponse
-	55, // 66: grantd.v1.PermissionService.GetGrant:output_type -> grantd.v1.GetGrantResponse
-	56, // 67: grantd.v1.PermissionService.ListGrants:output_type -> grantd.v1.ListGrantsResponse
-	57, // 68: grantd.v1.PermissionService.ListSubjects:output_type -> grantd.v1.ListSubjectsResponse
-	58, // 69: grantd.v1.PermissionService.ListResources:output_type -> grantd.v1.ListResourcesResponse
-	59, // 70: grantd.v1.PermissionService.ListActions:output_type -> grantd.v1.ListActionsResponse
-	49, // 71: grantd.v1.GroupService.CreateGroup:output_type -> grantd.v1.WriteResult
-	49, // 72: grantd.v1.GroupService.DeleteGroup:output_type -> grantd.v1.WriteResult
-	49, // 73: grantd.v1.GroupService.AddGroupAdmin:output_type -> grantd.v1.WriteResult
-	49, // 74: grantd.v1.GroupService.RemoveGroupAdmin:output_type -> grantd.v1.WriteResult
-	49, // 75: grantd.v1.GroupService.AddMember:output_type -> grantd.v1.WriteResult
-	49, // 76: grantd.v1.GroupService.RemoveMember:output_type -> grantd.v1.WriteResult
-	60, // 77: grantd.v1.GroupService.ListGroups:output_type -> grantd.v1.ListGroupsResponse
-	61, // 78: grantd.v1.GroupService.ListMemberships:output_type -> grantd.v1.ListMembershipsResponse
-	49, // 79: grantd.v1.GroupService.PutActionSet:output_type -> grantd.v1.WriteResult
-	49, // 80: grantd.v1.GroupService.RemoveActions:output_type -> grantd.v1.WriteResult
-	49, // 81: grantd.v1.GroupService.DeleteActionSet:output_type -> grantd.v1.WriteResult
-	62, // 82: grantd.v1.GroupService.ListActionSets:output_type -> grantd.v1.ListActionSetsResponse
-	49, // 83: grantd.v1.GroupService.PutDirectoryEntry:output_type -> grantd.v1.WriteResult
-	49, // 84: grantd.v1.GroupService.DeleteDirectoryEntry:output_type -> grantd.v1.WriteResult
-	49, // 85: grantd.v1.GroupService.Deprovision:output_type -> grantd.v1.WriteResult
-	49, // 86: grantd.v1.GroupService.AddDirectoryMember:output_type -> grantd.v1.WriteResult
-	49, // 87: grantd.v1.GroupService.RemoveDirectoryMember:output_type -> grantd.v1.WriteResult
-	63, // 88: grantd.v1.GroupService.ListDirectoryEntries:output_type -> grantd.v1.ListDirectoryEntriesResponse
-	49, // 89: grantd.v1.AdminService.AddRole:output_type -> grantd.v1.WriteResult
-	49, // 90: grantd.v1.AdminService.RemoveRole:output_type -> grantd.v1.WriteResult
-	64, // 91: grantd.v1.AdminService.ListRoles:output_type -> grantd.v1.ListRolesResponse
-	49, // 92: grantd.v1.AdminService.SetQuota:output_type -> grantd.v1.WriteResult
-	65, // 93: grantd.v1.AdminService.ListQuotas:output_type -> grantd.v1.ListQuotasResponse
-	49, // 94: grantd.v1.AdminService.RevokeCertificate:output_type -> grantd.v1.WriteResult
-	49, // 95: grantd.v1.AdminService.RevokeToken:output_type -> grantd.v1.WriteResult
-	66, // 96: grantd.v1.AdminService.ListRevokedCertificates:output_type -> grantd.v1.ListRevokedCertificatesResponse
-	49, // 97: grantd.v1.AdminService.RetireAuthority:output_type -> grantd.v1.WriteResult
-	49, // 98: grantd.v1.AdminService.RecordAuthorityScopes:output_type -> grantd.v1.WriteResult
-	49, // 99: grantd.v1.AdminService.SuspendSubject:output_type -> grantd.v1.WriteResult
-	49, // 100: grantd.v1.AdminService.ReinstateSubject:output_type -> grantd.v1.WriteResult
-	67, // 101: grantd.v1.AdminService.ListSuspendedSubjects:output_type -> grantd.v1.ListSuspendedSubjectsResponse
-	68, // 102: grantd.v1.AdminService.GetStatus:output_type -> grantd.v1.GetStatusResponse
-	49, // 103: grantd.v1.AdminService.PutNode:output_type -> grantd.v1.WriteResult
-	49, // 104: grantd.v1.AdminService.RemoveNode:output_type -> grantd.v1.WriteResult
-	69, // 105: grantd.v1.AdminService.AcceptDataLoss:output_type -> grantd.v1.AcceptDataLossResponse
-	70, // 106: grantd.v1.AdminService.ConfirmDisks:output_type -> grantd.v1.ConfirmDisksResponse
-	71, // 107: grantd.v1.AdminService.StageNode:output_type -> grantd.v1.StageNodeResponse
-	49, // 108: grantd.v1.AdminService.AcceptGrants:output_type -> grantd.v1.WriteResult
-	49, // 109: grantd.v1.AdminService.AcceptTime:output_type -> grantd.v1.WriteResult
-	55, // [55:110] is the sub-list for method output_type
-	0,  // [0:55] is the sub-list for method input_type
+	41, // 47: grantd.v1.AdminService.LinkSubject:input_type -> grantd.v1.LinkSubjectRequest
+	42, // 48: grantd.v1.AdminService.UnlinkSubject:input_type -> grantd.v1.UnlinkSubjectRequest
+	43, // 49: grantd.v1.AdminService.ConfirmPerson:input_type -> grantd.v1.ConfirmPersonRequest
+	44, // 50: grantd.v1.AdminService.ListPeople:input_type -> grantd.v1.ListPeopleRequest
+	45, // 51: grantd.v1.AdminService.GetStatus:input_type -> grantd.v1.GetStatusRequest
+	46, // 52: grantd.v1.AdminService.PutNode:input_type -> grantd.v1.PutNodeRequest
+	47, // 53: grantd.v1.AdminService.RemoveNode:input_type -> grantd.v1.RemoveNodeRequest
+	48, // 54: grantd.v1.AdminService.AcceptDataLoss:input_type -> grantd.v1.AcceptDataLossRequest
+	49, // 55: grantd.v1.AdminService.ConfirmDisks:input_type -> grantd.v1.ConfirmDisksRequest
+	50, // 56: grantd.v1.AdminService.StageNode:input_type -> grantd.v1.StageNodeRequest
+	51, // 57: grantd.v1.AdminService.AcceptGrants:input_type -> grantd.v1.AcceptGrantsRequest
+	52, // 58: grantd.v1.AdminService.AcceptTime:input_type -> grantd.v1.AcceptTimeRequest
+	53, // 59: grantd.v1.PermissionService.Grant:output_type -> grantd.v1.WriteResult
+	53, // 60: grantd.v1.PermissionService.Delegate:output_type -> grantd.v1.WriteResult
+	53, // 61: grantd.v1.PermissionService.Renew:output_type -> grantd.v1.WriteResult
+	53, // 62: grantd.v1.PermissionService.Revoke:output_type -> grantd.v1.WriteResult
+	53, // 63: grantd.v1.PermissionService.RevokeSubject:output_type -> grantd.v1.WriteResult
+	53, // 64: grantd.v1.PermissionService.RecordImport:output_type -> grantd.v1.WriteResult
+	54, // 65: grantd.v1.PermissionService.BatchWrite:output_type -> grantd.v1.BatchWriteResponse
+	55, // 66: grantd.v1.PermissionService.Check:output_type -> grantd.v1.CheckResponse
+	56, // 67: grantd.v1.PermissionService.BatchCheck:output_type -> grantd.v1.BatchCheckResponse
+	57, // 68: grantd.v1.PermissionService.CheckStream:output_type -> grantd.v1.CheckStreamResponse
+	58, // 69: grantd.v1.PermissionService.Explain:output_type -> grantd.v1.ExplainResponse
+	59, // 70: grantd.v1.PermissionService.GetGrant:output_type -> grantd.v1.GetGrantResponse
+	60, // 71: grantd.v1.PermissionService.ListGrants:output_type -> grantd.v1.ListGrantsResponse
+	61, // 72: grantd.v1.PermissionService.ListSubjects:output_type -> grantd.v1.ListSubjectsResponse
+	62, // 73: grantd.v1.PermissionService.ListResources:output_type -> grantd.v1.ListResourcesResponse
+	63, // 74: grantd.v1.PermissionService.ListActions:output_type -> grantd.v1.ListActionsResponse
+	53, // 75: grantd.v1.GroupService.CreateGroup:output_type -> grantd.v1.WriteResult
+	53, // 76: grantd.v1.GroupService.DeleteGroup:output_type -> grantd.v1.WriteResult
+	53, // 77: grantd.v1.GroupService.AddGroupAdmin:output_type -> grantd.v1.WriteResult
+	53, // 78: grantd.v1.GroupService.RemoveGroupAdmin:output_type -> grantd.v1.WriteResult
+	53, // 79: grantd.v1.GroupService.AddMember:output_type -> grantd.v1.WriteResult
+	53, // 80: grantd.v1.GroupService.RemoveMember:output_type -> grantd.v1.WriteResult
+	64, // 81: grantd.v1.GroupService.ListGroups:output_type -> grantd.v1.ListGroupsResponse
+	65, // 82: grantd.v1.GroupService.ListMemberships:output_type -> grantd.v1.ListMembershipsResponse
+	53, // 83: grantd.v1.GroupService.PutActionSet:output_type -> grantd.v1.WriteResult
+	53, // 84: grantd.v1.GroupService.RemoveActions:output_type -> grantd.v1.WriteResult
+	53, // 85: grantd.v1.GroupService.DeleteActionSet:output_type -> grantd.v1.WriteResult
+	66, // 86: grantd.v1.GroupService.ListActionSets:output_type -> grantd.v1.ListActionSetsResponse
+	53, // 87: grantd.v1.GroupService.PutDirectoryEntry:output_type -> grantd.v1.WriteResult
+	53, // 88: grantd.v1.GroupService.DeleteDirectoryEntry:output_type -> grantd.v1.WriteResult
+	53, // 89: grantd.v1.GroupService.Deprovision:output_type -> grantd.v1.WriteResult
+	53, // 90: grantd.v1.GroupService.AddDirectoryMember:output_type -> grantd.v1.WriteResult
+	53, // 91: grantd.v1.GroupService.RemoveDirectoryMember:output_type -> grantd.v1.WriteResult
+	67, // 92: grantd.v1.GroupService.ListDirectoryEntries:output_type -> grantd.v1.ListDirectoryEntriesResponse
+	53, // 93: grantd.v1.AdminService.AddRole:output_type -> grantd.v1.WriteResult
+	53, // 94: grantd.v1.AdminService.RemoveRole:output_type -> grantd.v1.WriteResult
+	68, // 95: grantd.v1.AdminService.ListRoles:output_type -> grantd.v1.ListRolesResponse
+	53, // 96: grantd.v1.AdminService.SetQuota:output_type -> grantd.v1.WriteResult
+	69, // 97: grantd.v1.AdminService.ListQuotas:output_type -> grantd.v1.ListQuotasResponse
+	53, // 98: grantd.v1.AdminService.RevokeCertificate:output_type -> grantd.v1.WriteResult
+	53, // 99: grantd.v1.AdminService.RevokeToken:output_type -> grantd.v1.WriteResult
+	70, // 100: grantd.v1.AdminService.ListRevokedCertificates:output_type -> grantd.v1.ListRevokedCertificatesResponse
+	53, // 101: grantd.v1.AdminService.RetireAuthority:output_type -> grantd.v1.WriteResult
+	53, // 102: grantd.v1.AdminService.RecordAuthorityScopes:output_type -> grantd.v1.WriteResult
+	53, // 103: grantd.v1.AdminService.SuspendSubject:output_type -> grantd.v1.WriteResult
+	53, // 104: grantd.v1.AdminService.ReinstateSubject:output_type -> grantd.v1.WriteResult
+	71, // 105: grantd.v1.AdminService.ListSuspendedSubjects:output_type -> grantd.v1.ListSuspendedSubjectsResponse
+	53, // 106: grantd.v1.AdminService.LinkSubject:output_type -> grantd.v1.WriteResult
+	53, // 107: grantd.v1.AdminService.UnlinkSubject:output_type -> grantd.v1.WriteResult
+	53, // 108: grantd.v1.AdminService.ConfirmPerson:output_type -> grantd.v1.WriteResult
+	72, // 109: grantd.v1.AdminService.ListPeople:output_type -> grantd.v1.ListPeopleResponse
+	73, // 110: grantd.v1.AdminService.GetStatus:output_type -> grantd.v1.GetStatusResponse
+	53, // 111: grantd.v1.AdminService.PutNode:output_type -> grantd.v1.WriteResult
+	53, // 112: grantd.v1.AdminService.RemoveNode:output_type -> grantd.v1.WriteResult
+	74, // 113: grantd.v1.AdminService.AcceptDataLoss:output_type -> grantd.v1.AcceptDataLossResponse
+	75, // 114: grantd.v1.AdminService.ConfirmDisks:output_type -> grantd.v1.ConfirmDisksResponse
+	76, // 115: grantd.v1.AdminService.StageNode:output_type -> grantd.v1.StageNodeResponse
+	53, // 116: grantd.v1.AdminService.AcceptGrants:output_type -> grantd.v1.WriteResult
+	53, // 117: grantd.v1.AdminService.AcceptTime:output_type -> grantd.v1.WriteResult
+	59, // [59:118] is the sub-list for method output_type
+	0,  // [0:59] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -294,6 +312,7 @@ func file_grantd_v1_grantd_proto_init() {
 	file_grantd_v1_directory_proto_init()
 	file_grantd_v1_group_proto_init()
 	file_grantd_v1_lookup_proto_init()
+	file_grantd_v1_person_proto_init()
 	file_grantd_v1_query_proto_init()
 	file_grantd_v1_quota_proto_init()
 	file_grantd_v1_write_proto_init()

@@ -1531,6 +1531,10 @@ const (
 	AdminService_SuspendSubject_FullMethodName          = "/grantd.v1.AdminService/SuspendSubject"
 	AdminService_ReinstateSubject_FullMethodName        = "/grantd.v1.AdminService/ReinstateSubject"
 	AdminService_ListSuspendedSubjects_FullMethodName   = "/grantd.v1.AdminService/ListSuspendedSubjects"
+	AdminService_LinkSubject_FullMethodName             = "/grantd.v1.AdminService/LinkSubject"
+	AdminService_UnlinkSubject_FullMethodName           = "/grantd.v1.AdminService/UnlinkSubject"
+	AdminService_ConfirmPerson_FullMethodName           = "/grantd.v1.AdminService/ConfirmPerson"
+	AdminService_ListPeople_FullMethodName              = "/grantd.v1.AdminService/ListPeople"
 	AdminService_GetStatus_FullMethodName               = "/grantd.v1.AdminService/GetStatus"
 	AdminService_PutNode_FullMethodName                 = "/grantd.v1.AdminService/PutNode"
 	AdminService_RemoveNode_FullMethodName              = "/grantd.v1.AdminService/RemoveNode"
@@ -1567,12 +1571,21 @@ type AdminServiceClient interface {
 	RetireAuthority(ctx context.Context, in *RetireAuthorityRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// Each voter calls this by itself when its CA file changes. Every node refuses a caller that the records of three voters exclude.
 	RecordAuthorityScopes(ctx context.Context, in *RecordAuthorityScopesRequest, opts ...grpc.CallOption) (*WriteResult, error)
-	// Ends a subject's grants and requests, and refuses its credentials and new grants to it.
+	// Ends a subject's grants and requests, and refuses its credentials and new grants to it. This covers every subject of its person.
 	SuspendSubject(ctx context.Context, in *SuspensionRequest, opts ...grpc.CallOption) (*WriteResult, error)
-	// Ends a suspension. It revives no grant or request. An active user of the SCIM directory joins its assigned groups again.
+	// Ends the suspension of a subject's person. It revives no grant or request.
+	// An active user of the SCIM directory joins its assigned groups again.
 	ReinstateSubject(ctx context.Context, in *SuspensionRequest, opts ...grpc.CallOption) (*WriteResult, error)
 	// Lists suspended subjects.
 	ListSuspendedSubjects(ctx context.Context, in *ListSuspendedSubjectsRequest, opts ...grpc.CallOption) (*ListSuspendedSubjectsResponse, error)
+	// Records that two subjects name one person, who then counts once in approvals and is suspended under both.
+	LinkSubject(ctx context.Context, in *LinkSubjectRequest, opts ...grpc.CallOption) (*WriteResult, error)
+	// Makes a subject a person of its own.
+	UnlinkSubject(ctx context.Context, in *UnlinkSubjectRequest, opts ...grpc.CallOption) (*WriteResult, error)
+	// Decides whether a user that SCIM has activated is the earlier holder of its subject, and restores or deletes the dormant rights.
+	ConfirmPerson(ctx context.Context, in *ConfirmPersonRequest, opts ...grpc.CallOption) (*WriteResult, error)
+	// Returns one page of people. Requires the auditor role, except for the caller's own person.
+	ListPeople(ctx context.Context, in *ListPeopleRequest, opts ...grpc.CallOption) (*ListPeopleResponse, error)
 	// Describes the replica that receives the call. Also served as GET /v1/status.
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*GetStatusResponse, error)
 	// Adds a check replica, or changes the addresses or keys of a node.
@@ -1734,6 +1747,46 @@ func (c *adminServiceClient) ListSuspendedSubjects(ctx context.Context, in *List
 	return out, nil
 }
 
+func (c *adminServiceClient) LinkSubject(ctx context.Context, in *LinkSubjectRequest, opts ...grpc.CallOption) (*WriteResult, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResult)
+	err := c.cc.Invoke(ctx, AdminService_LinkSubject_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminServiceClient) UnlinkSubject(ctx context.Context, in *UnlinkSubjectRequest, opts ...grpc.CallOption) (*WriteResult, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResult)
+	err := c.cc.Invoke(ctx, AdminService_UnlinkSubject_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminServiceClient) ConfirmPerson(ctx context.Context, in *ConfirmPersonRequest, opts ...grpc.CallOption) (*WriteResult, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResult)
+	err := c.cc.Invoke(ctx, AdminService_ConfirmPerson_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminServiceClient) ListPeople(ctx context.Context, in *ListPeopleRequest, opts ...grpc.CallOption) (*ListPeopleResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListPeopleResponse)
+	err := c.cc.Invoke(ctx, AdminService_ListPeople_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminServiceClient) GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*GetStatusResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GetStatusResponse)
@@ -1840,12 +1893,21 @@ type AdminServiceServer interface {
 	RetireAuthority(context.Context, *RetireAuthorityRequest) (*WriteResult, error)
 	// Each voter calls this by itself when its CA file changes. Every node refuses a caller that the records of three voters exclude.
 	RecordAuthorityScopes(context.Context, *RecordAuthorityScopesRequest) (*WriteResult, error)
-	// Ends a subject's grants and requests, and refuses its credentials and new grants to it.
+	// Ends a subject's grants and requests, and refuses its credentials and new grants to it. This covers every subject of its person.
 	SuspendSubject(context.Context, *SuspensionRequest) (*WriteResult, error)
-	// Ends a suspension. It revives no grant or request. An active user of the SCIM directory joins its assigned groups again.
+	// Ends the suspension of a subject's person. It revives no grant or request.
+	// An active user of the SCIM directory joins its assigned groups again.
 	ReinstateSubject(context.Context, *SuspensionRequest) (*WriteResult, error)
 	// Lists suspended subjects.
 	ListSuspendedSubjects(context.Context, *ListSuspendedSubjectsRequest) (*ListSuspendedSubjectsResponse, error)
+	// Records that two subjects name one person, who then counts once in approvals and is suspended under both.
+	LinkSubject(context.Context, *LinkSubjectRequest) (*WriteResult, error)
+	// Makes a subject a person of its own.
+	UnlinkSubject(context.Context, *UnlinkSubjectRequest) (*WriteResult, error)
+	// Decides whether a user that SCIM has activated is the earlier holder of its subject, and restores or deletes the dormant rights.
+	ConfirmPerson(context.Context, *ConfirmPersonRequest) (*WriteResult, error)
+	// Returns one page of people. Requires the auditor role, except for the caller's own person.
+	ListPeople(context.Context, *ListPeopleRequest) (*ListPeopleResponse, error)
 	// Describes the replica that receives the call. Also served as GET /v1/status.
 	GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error)
 	// Adds a check replica, or changes the addresses or keys of a node.
@@ -1915,6 +1977,18 @@ func (UnimplementedAdminServiceServer) ReinstateSubject(context.Context, *Suspen
 }
 func (UnimplementedAdminServiceServer) ListSuspendedSubjects(context.Context, *ListSuspendedSubjectsRequest) (*ListSuspendedSubjectsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListSuspendedSubjects not implemented")
+}
+func (UnimplementedAdminServiceServer) LinkSubject(context.Context, *LinkSubjectRequest) (*WriteResult, error) {
+	return nil, status.Error(codes.Unimplemented, "method LinkSubject not implemented")
+}
+func (UnimplementedAdminServiceServer) UnlinkSubject(context.Context, *UnlinkSubjectRequest) (*WriteResult, error) {
+	return nil, status.Error(codes.Unimplemented, "method UnlinkSubject not implemented")
+}
+func (UnimplementedAdminServiceServer) ConfirmPerson(context.Context, *ConfirmPersonRequest) (*WriteResult, error) {
+	return nil, status.Error(codes.Unimplemented, "method ConfirmPerson not implemented")
+}
+func (UnimplementedAdminServiceServer) ListPeople(context.Context, *ListPeopleRequest) (*ListPeopleResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListPeople not implemented")
 }
 func (UnimplementedAdminServiceServer) GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
@@ -2195,6 +2269,78 @@ func _AdminService_ListSuspendedSubjects_Handler(srv interface{}, ctx context.Co
 	return interceptor(ctx, in, info, handler)
 }
 
+func _AdminService_LinkSubject_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LinkSubjectRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).LinkSubject(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_LinkSubject_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).LinkSubject(ctx, req.(*LinkSubjectRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdminService_UnlinkSubject_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UnlinkSubjectRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).UnlinkSubject(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_UnlinkSubject_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).UnlinkSubject(ctx, req.(*UnlinkSubjectRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdminService_ConfirmPerson_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ConfirmPersonRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).ConfirmPerson(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_ConfirmPerson_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).ConfirmPerson(ctx, req.(*ConfirmPersonRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdminService_ListPeople_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListPeopleRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).ListPeople(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_ListPeople_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).ListPeople(ctx, req.(*ListPeopleRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _AdminService_GetStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetStatusRequest)
 	if err := dec(in); err != nil {
@@ -2397,6 +2543,22 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListSuspendedSubjects",
 			Handler:    _AdminService_ListSuspendedSubjects_Handler,
+		},
+		{
+			MethodName: "LinkSubject",
+			Handler:    _AdminService_LinkSubject_Handler,
+		},
+		{
+			MethodName: "UnlinkSubject",
+			Handler:    _AdminService_UnlinkSubject_Handler,
+		},
+		{
+			MethodName: "ConfirmPerson",
+			Handler:    _AdminService_ConfirmPerson_Handler,
+		},
+		{
+			MethodName: "ListPeople",
+			Handler:    _AdminService_ListPeople_Handler,
 		},
 		{
 			MethodName: "GetStatus",

@@ -436,10 +436,12 @@ func (x *RoleBinding) GetScopes() []*RoleScope {
 }
 
 type ListRolesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bindings      []*RoleBinding         `protobuf:"bytes,1,rep,name=bindings,proto3" json:"bindings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Bindings []*RoleBinding         `protobuf:"bytes,1,rep,name=bindings,proto3" json:"bindings,omitempty"`
+	// The bindings that do not apply until ConfirmPerson.
+	DormantBindings []*RoleBinding `protobuf:"bytes,2,rep,name=dormant_bindings,json=dormantBindings,proto3" json:"dormant_bindings,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListRolesResponse) Reset() {
@@ -475,6 +477,13 @@ func (*ListRolesResponse) Descriptor() ([]byte, []int) {
 func (x *ListRolesResponse) GetBindings() []*RoleBinding {
 	if x != nil {
 		return x.Bindings
+	}
+	return nil
+}
+
+func (x *ListRolesResponse) GetDormantBindings() []*RoleBinding {
+	if x != nil {
+		return x.DormantBindings
 	}
 	return nil
 }
@@ -675,9 +684,10 @@ const file_grantd_v1_query_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\tR\x05group\x12,\n" +
-	"\x06scopes\x18\x04 \x03(\v2\x14.grantd.v1.RoleScopeR\x06scopes\"G\n" +
+	"\x06scopes\x18\x04 \x03(\v2\x14.grantd.v1.RoleScopeR\x06scopes\"\x8a\x01\n" +
 	"\x11ListRolesResponse\x122\n" +
-	"\bbindings\x18\x01 \x03(\v2\x16.grantd.v1.RoleBindingR\bbindings\" \n" +
+	"\bbindings\x18\x01 \x03(\v2\x16.grantd.v1.RoleBindingR\bbindings\x12A\n" +
+	"\x10dormant_bindings\x18\x02 \x03(\v2\x16.grantd.v1.RoleBindingR\x0fdormantBindings\" \n" +
 	"\x1eListRevokedCertificatesRequest\"H\n" +
 	"\x1fListRevokedCertificatesResponse\x12%\n" +
 	"\x0eserial_numbers\x18\x01 \x03(\tR\rserialNumbers\"\x1e\n" +
@@ -718,11 +728,12 @@ var file_grantd_v1_query_proto_depIdxs = []int32{
 	11, // 1: grantd.v1.ListGrantsResponse.grants:type_name -> grantd.v1.Grant
 	12, // 2: grantd.v1.RoleBinding.scopes:type_name -> grantd.v1.RoleScope
 	5,  // 3: grantd.v1.ListRolesResponse.bindings:type_name -> grantd.v1.RoleBinding
-	4,  // [4:4] is the sub-list for method output_type
-	4,  // [4:4] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	5,  // 4: grantd.v1.ListRolesResponse.dormant_bindings:type_name -> grantd.v1.RoleBinding
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_query_proto_init() }

@@ -1357,6 +1357,9 @@ type Write struct {
 	//	*Write_Deprovision
 	//	*Write_AddDirectoryMember
 	//	*Write_RemoveDirectoryMember
+	//	*Write_LinkSubject
+	//	*Write_UnlinkSubject
+	//	*Write_ConfirmPerson
 	//	*Write_RevokeToken
 	//	*Write_RecordAuthorityScopes
 	//	*Write_RecordImport
@@ -1753,6 +1756,33 @@ func (x *Write) GetRemoveDirectoryMember() *DirectoryMemberRequest {
 	return nil
 }
 
+func (x *Write) GetLinkSubject() *LinkSubjectRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Write_LinkSubject); ok {
+			return x.LinkSubject
+		}
+	}
+	return nil
+}
+
+func (x *Write) GetUnlinkSubject() *UnlinkSubjectRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Write_UnlinkSubject); ok {
+			return x.UnlinkSubject
+		}
+	}
+	return nil
+}
+
+func (x *Write) GetConfirmPerson() *ConfirmPersonRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Write_ConfirmPerson); ok {
+			return x.ConfirmPerson
+		}
+	}
+	return nil
+}
+
 func (x *Write) GetRevokeToken() *RevokeTokenRequest {
 	if x != nil {
 		if x, ok := x.Operation.(*Write_RevokeToken); ok {
@@ -1940,6 +1970,18 @@ type Write_RemoveDirectoryMember struct {
 	RemoveDirectoryMember *DirectoryMemberRequest `protobuf:"bytes,56,opt,name=remove_directory_member,json=removeDirectoryMember,proto3,oneof"`
 }
 
+type Write_LinkSubject struct {
+	LinkSubject *LinkSubjectRequest `protobuf:"bytes,57,opt,name=link_subject,json=linkSubject,proto3,oneof"`
+}
+
+type Write_UnlinkSubject struct {
+	UnlinkSubject *UnlinkSubjectRequest `protobuf:"bytes,58,opt,name=unlink_subject,json=unlinkSubject,proto3,oneof"`
+}
+
+type Write_ConfirmPerson struct {
+	ConfirmPerson *ConfirmPersonRequest `protobuf:"bytes,59,opt,name=confirm_person,json=confirmPerson,proto3,oneof"`
+}
+
 type Write_RevokeToken struct {
 	RevokeToken *RevokeTokenRequest `protobuf:"bytes,65,opt,name=revoke_token,json=revokeToken,proto3,oneof"`
 }
@@ -2029,6 +2071,12 @@ func (*Write_Deprovision) isWrite_Operation() {}
 func (*Write_AddDirectoryMember) isWrite_Operation() {}
 
 func (*Write_RemoveDirectoryMember) isWrite_Operation() {}
+
+func (*Write_LinkSubject) isWrite_Operation() {}
+
+func (*Write_UnlinkSubject) isWrite_Operation() {}
+
+func (*Write_ConfirmPerson) isWrite_Operation() {}
 
 func (*Write_RevokeToken) isWrite_Operation() {}
 
@@ -2541,7 +2589,7 @@ var File_grantd_v1_write_proto protoreflect.FileDescriptor
 
 const file_grantd_v1_write_proto_rawDesc = "" +
 	"\n" +
-	"\x15grantd/v1/write.proto\x12\tgrantd.v1\x1a google/protobuf/descriptor.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17grantd/v1/cluster.proto\x1a\x19grantd/v1/directory.proto\x1a\x19grantd/v1/elevation.proto\x1a\x15grantd/v1/group.proto\x1a\x15grantd/v1/model.proto\x1a\x15grantd/v1/quota.proto\"\xdf\x03\n" +
+	"\x15grantd/v1/write.proto\x12\tgrantd.v1\x1a google/protobuf/descriptor.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17grantd/v1/cluster.proto\x1a\x19grantd/v1/directory.proto\x1a\x19grantd/v1/elevation.proto\x1a\x15grantd/v1/group.proto\x1a\x15grantd/v1/model.proto\x1a\x16grantd/v1/person.proto\x1a\x15grantd/v1/quota.proto\"\xdf\x03\n" +
 	"\fGrantRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1a\n" +
@@ -2652,7 +2700,7 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\x05Audit\x12\x15\n" +
 	"\x11AUDIT_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aROUTINE\x10\x01\x12\f\n" +
-	"\bSECURITY\x10\x02\"\xec\x1b\n" +
+	"\bSECURITY\x10\x02\"\xe8\x1d\n" +
 	"\x05Write\x12;\n" +
 	"\x05grant\x18\x01 \x01(\v2\x17.grantd.v1.GrantRequestB\n" +
 	"\xa2\x9f\x19\x06\b\x01\x10\x01\x18\x01H\x00R\x05grant\x12D\n" +
@@ -2737,6 +2785,12 @@ const file_grantd_v1_write_proto_rawDesc = "" +
 	"\xa2\x9f\x19\x06\b\x01\x10\x01\x18\x03H\x00R\x12addDirectoryMember\x12g\n" +
 	"\x17remove_directory_member\x188 \x01(\v2!.grantd.v1.DirectoryMemberRequestB\n" +
 	"\xa2\x9f\x19\x06\b\x02\x10\x01\x18\x03H\x00R\x15removeDirectoryMember\x12N\n" +
+	"\flink_subject\x189 \x01(\v2\x1d.grantd.v1.LinkSubjectRequestB\n" +
+	"\xa2\x9f\x19\x06\b\x01\x10\x02\x18\x05H\x00R\vlinkSubject\x12T\n" +
+	"\x0eunlink_subject\x18: \x01(\v2\x1f.grantd.v1.UnlinkSubjectRequestB\n" +
+	"\xa2\x9f\x19\x06\b\x01\x10\x02\x18\x05H\x00R\runlinkSubject\x12T\n" +
+	"\x0econfirm_person\x18; \x01(\v2\x1f.grantd.v1.ConfirmPersonRequestB\n" +
+	"\xa2\x9f\x19\x06\b\x01\x10\x02\x18\x05H\x00R\rconfirmPerson\x12N\n" +
 	"\frevoke_token\x18A \x01(\v2\x1d.grantd.v1.RevokeTokenRequestB\n" +
 	"\xa2\x9f\x19\x06\b\x02\x10\x01\x18\x04H\x00R\vrevokeToken\x12m\n" +
 	"\x17record_authority_scopes\x18B \x01(\v2'.grantd.v1.RecordAuthorityScopesRequestB\n" +
@@ -2846,12 +2900,15 @@ var file_grantd_v1_write_proto_goTypes = []any{
 	(*DeleteDirectoryEntryRequest)(nil),  // 45: grantd.v1.DeleteDirectoryEntryRequest
 	(*DeprovisionRequest)(nil),           // 46: grantd.v1.DeprovisionRequest
 	(*DirectoryMemberRequest)(nil),       // 47: grantd.v1.DirectoryMemberRequest
-	(*Grant)(nil),                        // 48: grantd.v1.Grant
-	(*Error)(nil),                        // 49: grantd.v1.Error
-	(*Entitlement)(nil),                  // 50: grantd.v1.Entitlement
-	(*AccessRequest)(nil),                // 51: grantd.v1.AccessRequest
-	(*Membership)(nil),                   // 52: grantd.v1.Membership
-	(*descriptorpb.FieldOptions)(nil),    // 53: google.protobuf.FieldOptions
+	(*LinkSubjectRequest)(nil),           // 48: grantd.v1.LinkSubjectRequest
+	(*UnlinkSubjectRequest)(nil),         // 49: grantd.v1.UnlinkSubjectRequest
+	(*ConfirmPersonRequest)(nil),         // 50: grantd.v1.ConfirmPersonRequest
+	(*Grant)(nil),                        // 51: grantd.v1.Grant
+	(*Error)(nil),                        // 52: grantd.v1.Error
+	(*Entitlement)(nil),                  // 53: grantd.v1.Entitlement
+	(*AccessRequest)(nil),                // 54: grantd.v1.AccessRequest
+	(*Membership)(nil),                   // 55: grantd.v1.Membership
+	(*descriptorpb.FieldOptions)(nil),    // 56: google.protobuf.FieldOptions
 }
 var file_grantd_v1_write_proto_depIdxs = []int32{
 	25, // 0: grantd.v1.GrantRequest.ttl:type_name -> google.protobuf.Duration
@@ -2913,26 +2970,29 @@ var file_grantd_v1_write_proto_depIdxs = []int32{
 	46, // 56: grantd.v1.Write.deprovision:type_name -> grantd.v1.DeprovisionRequest
 	47, // 57: grantd.v1.Write.add_directory_member:type_name -> grantd.v1.DirectoryMemberRequest
 	47, // 58: grantd.v1.Write.remove_directory_member:type_name -> grantd.v1.DirectoryMemberRequest
-	22, // 59: grantd.v1.Write.revoke_token:type_name -> grantd.v1.RevokeTokenRequest
-	23, // 60: grantd.v1.Write.record_authority_scopes:type_name -> grantd.v1.RecordAuthorityScopesRequest
-	5,  // 61: grantd.v1.Write.record_import:type_name -> grantd.v1.RecordImportRequest
-	48, // 62: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
-	26, // 63: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
-	49, // 64: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
-	50, // 65: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
-	51, // 66: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
-	19, // 67: grantd.v1.WriteResult.removal:type_name -> grantd.v1.Removal
-	52, // 68: grantd.v1.WriteResult.membership:type_name -> grantd.v1.Membership
-	17, // 69: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
-	18, // 70: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
-	24, // 71: grantd.v1.RecordAuthorityScopesRequest.scopes:type_name -> grantd.v1.AuthorityScope
-	53, // 72: grantd.v1.declaration:extendee -> google.protobuf.FieldOptions
-	16, // 73: grantd.v1.declaration:type_name -> grantd.v1.WriteDeclaration
-	74, // [74:74] is the sub-list for method output_type
-	74, // [74:74] is the sub-list for method input_type
-	73, // [73:74] is the sub-list for extension type_name
-	72, // [72:73] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	48, // 59: grantd.v1.Write.link_subject:type_name -> grantd.v1.LinkSubjectRequest
+	49, // 60: grantd.v1.Write.unlink_subject:type_name -> grantd.v1.UnlinkSubjectRequest
+	50, // 61: grantd.v1.Write.confirm_person:type_name -> grantd.v1.ConfirmPersonRequest
+	22, // 62: grantd.v1.Write.revoke_token:type_name -> grantd.v1.RevokeTokenRequest
+	23, // 63: grantd.v1.Write.record_authority_scopes:type_name -> grantd.v1.RecordAuthorityScopesRequest
+	5,  // 64: grantd.v1.Write.record_import:type_name -> grantd.v1.RecordImportRequest
+	51, // 65: grantd.v1.WriteResult.grant:type_name -> grantd.v1.Grant
+	26, // 66: grantd.v1.WriteResult.time_floor:type_name -> google.protobuf.Timestamp
+	52, // 67: grantd.v1.WriteResult.error:type_name -> grantd.v1.Error
+	53, // 68: grantd.v1.WriteResult.entitlement:type_name -> grantd.v1.Entitlement
+	54, // 69: grantd.v1.WriteResult.request:type_name -> grantd.v1.AccessRequest
+	19, // 70: grantd.v1.WriteResult.removal:type_name -> grantd.v1.Removal
+	55, // 71: grantd.v1.WriteResult.membership:type_name -> grantd.v1.Membership
+	17, // 72: grantd.v1.BatchWriteRequest.writes:type_name -> grantd.v1.Write
+	18, // 73: grantd.v1.BatchWriteResponse.results:type_name -> grantd.v1.WriteResult
+	24, // 74: grantd.v1.RecordAuthorityScopesRequest.scopes:type_name -> grantd.v1.AuthorityScope
+	56, // 75: grantd.v1.declaration:extendee -> google.protobuf.FieldOptions
+	16, // 76: grantd.v1.declaration:type_name -> grantd.v1.WriteDeclaration
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	76, // [76:77] is the sub-list for extension type_name
+	75, // [75:76] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_grantd_v1_write_proto_init() }
@@ -2945,6 +3005,7 @@ func file_grantd_v1_write_proto_init() {
 	file_grantd_v1_elevation_proto_init()
 	file_grantd_v1_group_proto_init()
 	file_grantd_v1_model_proto_init()
+	file_grantd_v1_person_proto_init()
 	file_grantd_v1_quota_proto_init()
 	file_grantd_v1_write_proto_msgTypes[15].OneofWrappers = []any{
 		(*Write_Grant)(nil),
@@ -2986,6 +3047,9 @@ func file_grantd_v1_write_proto_init() {
 		(*Write_Deprovision)(nil),
 		(*Write_AddDirectoryMember)(nil),
 		(*Write_RemoveDirectoryMember)(nil),
+		(*Write_LinkSubject)(nil),
+		(*Write_UnlinkSubject)(nil),
+		(*Write_ConfirmPerson)(nil),
 		(*Write_RevokeToken)(nil),
 		(*Write_RecordAuthorityScopes)(nil),
 		(*Write_RecordImport)(nil),

@@ -68,6 +68,9 @@ func newRoleListCommand() *cobra.Command {
 			for _, binding := range response.GetBindings() {
 				t.addRow(binding.GetSubject(), binding.GetRole(), binding.GetGroup(), formatScopes(binding.GetScopes()))
 			}
+			for _, binding := range response.GetDormantBindings() {
+				t.addRow(binding.GetSubject(), binding.GetRole()+" (dormant)", "", formatScopes(binding.GetScopes()))
+			}
 		})
 	})
 }

@@ -24,7 +24,7 @@ func newRootCommand() *cobra.Command {
 		newApproveCommand(), newDenyCommand(), newCancelCommand(), newAuditCommand(), newQuotaCommand(), newWatchCommand(),
 	)
 	addCommandGroup(root, "Administration:",
-		newSuspendSubjectCommand(), newReinstateSubjectCommand(), newListSuspendedCommand(),
+		newSuspendSubjectCommand(), newReinstateSubjectCommand(), newListSuspendedCommand(), newPersonCommand(),
 		newStatusCommand(), newRoleCommand(), newCertificateCommand(), newAuthorityCommand(), newNodeCommand(), newRecoverCommand(),
 		newDoctorCommand(), newBackupCommand(),
 	)

@@ -163,6 +163,16 @@ var operationTests = []struct {
 		true,
 		false,
 	},
+	{"link subject", newProvisioningWriter(`link_subject {subject: "dana" other_subject: "x"}`), []string{"admin"}, true, false},
+	{"unlink subject", func(f *statetest.Fixture, _ *pb.Grant) *pb.Write {
+		f.RunWrite("admin", `link_subject {subject: "bob" other_subject: "x"}`)
+		return f.ParseWrite(`unlink_subject {subject: "bob"}`)
+	}, []string{"admin"}, true, false},
+	{"confirm person", func(f *statetest.Fixture, _ *pb.Grant) *pb.Write {
+		f.ProvisionUser(1).RunWrite("scim", statetest.Deactivation)
+		f.RunWrite("scim", statetest.PutUserFormat, "u", "dana", 2)
+		return f.ParseWrite(`confirm_person {subject: "dana" identity: RETURNING}`)
+	}, []string{"admin"}, true, false},
 	{"deprovision", newProvisioningWriter(statetest.Deactivation), []string{"admin"}, false, true},
 	{"add directory member", newProvisioningWriter("add_directory_member " + memberIDs), []string{"admin"}, true, false},
 	{"remove directory member", newProvisioningWriter("remove_directory_member " + memberIDs), []string{"admin"}, false, true},

@@ -46,6 +46,7 @@ var boundedReads = []boundedRead{
 	{"ListGrants", "auditor", `issuer: "nobody"`, searchReadStepCount},
 	{"ListGroups", "auditor", ``, pageReadStepCount},
 	{"ListMemberships", "churned", ``, searchReadStepCount},
+	{"ListPeople", "auditor", ``, pageReadStepCount},
 	{"ListQuotas", "auditor", ``, pageReadStepCount},
 	{"ListRequests", "wide", `scope: APPROVABLE`, searchReadStepCount},
 	{"ListResources", "wide", `subject: "wide" action: "read"`, pageReadStepCount},

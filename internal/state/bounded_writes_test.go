@@ -39,6 +39,8 @@ const (
 	byDecodedSets
 	// byExpandedSets is a change of one action set, or a list of all actions of the sets that the request names.
 	byExpandedSets
+	// byPersonSubjects is the lookup of each subject of one person. No person in these rows has more than two.
+	byPersonSubjects
 
 	constantStepCount = 500
 )
@@ -47,6 +49,7 @@ func (s *expensiveState) computeMaxStepCount(bound workBound, writeCount int) in
 	stepCount := constantStepCount * writeCount
 	for part, partStepCount := range map[workBound]int{
 		byReachedGroups:  100 * s.reachedCount,
+		byPersonSubjects: 2 * 200,
 		byAssignedGroups: 300 * s.assignedCount,
 		byDecodedSets:    validation.MaxActionSetCount * validation.MaxSetActionCount * model.MaxActionBytes / metering.BytesPerStep,
 		byExpandedSets:   validation.MaxActionSetCount * validation.MaxSetActionCount * metering.StepsPerAction,
@@ -109,10 +112,14 @@ func (s *expensiveState) listBoundedWrites() []boundedWrite {
 		{"admin", `delete_action_set {name: "set2"}`, 1, byExpandedSets, statetest.Succeeded},
 		{"scim", fmt.Sprintf("remove_directory_member "+statetest.MemberIDsFormat, 0, "u"), 1, constantWork, statetest.Succeeded},
 		{"scim", fmt.Sprintf("add_directory_member "+statetest.MemberIDsFormat, 0, "u"), 1, constantWork, statetest.Succeeded},
-		{"admin", `suspend_subject {subject: "dana"}`, 1, constantWork, statetest.Succeeded},
+		{"admin", `suspend_subject {subject: "dana"}`, 1, byPersonSubjects, statetest.Succeeded},
 		{"admin", `reinstate_subject {subject: "dana"}`, 1, byAssignedGroups, statetest.Succeeded},
 		{"scim", fmt.Sprintf(statetest.PutUserFormat, "u", "erin", 1), 1, byAssignedGroups, statetest.Succeeded},
-		{"scim", `deprovision {kind: USER entry_id: "u" keep_entry: true}`, 1, constantWork, statetest.Succeeded},
+		{"scim", `deprovision {kind: USER entry_id: "u" keep_entry: true}`, 1, byPersonSubjects, statetest.Succeeded},
+		{"scim", fmt.Sprintf(statetest.PutUserFormat, "u", "erin", 3), 1, byAssignedGroups, statetest.Succeeded},
+		{"admin", `confirm_person {subject: "erin" identity: RETURNING}`, 1, byAssignedGroups, statetest.Succeeded},
+		{"admin", `link_subject {subject: "first" other_subject: "second"}`, 1, byPersonSubjects, statetest.Succeeded},
+		{"admin", `unlink_subject {subject: "second"}`, 1, byPersonSubjects, statetest.Succeeded},
 		{"scim", `delete_directory_entry {kind: USER entry_id: "u"}`, 1, byAssignedGroups, statetest.Succeeded},
 		{"admin", `add_role {subject: "job" role: "checker"}`, 1, constantWork, statetest.Succeeded},
 		{"admin", `remove_role {subject: "job" role: "checker"}`, 1, constantWork, statetest.Succeeded},
@@ -128,7 +135,7 @@ func (s *expensiveState) listBoundedWrites() []boundedWrite {
 		{"admin", `accept_grants {}`, 1, constantWork, statetest.Succeeded},
 		{"admin", `revoke {grant_id: "TREE_GRANT"}`, 1, constantWork, statetest.Succeeded},
 		{"job", `revoke_subject {subject: "job"}`, 1, constantWork, statetest.Succeeded},
-		{"admin", `suspend_subject {subject: "wide"}`, 1, constantWork, statetest.Succeeded},
+		{"admin", `suspend_subject {subject: "wide"}`, 1, byPersonSubjects, statetest.Succeeded},
 		{"admin", `delete_group {group: "top"}`, 1, constantWork, statetest.Succeeded},
 	}
 }

@@ -3,6 +3,7 @@ package state
 import (
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/migration"
+	"polaris.example/grantd/internal/state/writes/provisioning"
 )
 
 // dataMigration converts stored data once, in the log entry that raises the cluster format to format or beyond.
@@ -16,7 +17,9 @@ type dataMigration struct {
 }
 
 // dataMigrations run in this order.
-var dataMigrations = []dataMigration{}
+var dataMigrations = []dataMigration{
+	{migration.Format5, provisioning.MigrateSuspensions},
+}
 
 // migrateData runs the migrations of the formats after previous, up to the cluster format.
 func migrateData(e *execution.Context, previous migration.Format) {

@@ -58,6 +58,12 @@ func newOperation(write *pb.Write) execution.Operation {
 		return provisioning.NewSuspendSubject(request.SuspendSubject)
 	case *pb.Write_ReinstateSubject:
 		return provisioning.NewReinstateSubject(request.ReinstateSubject)
+	case *pb.Write_LinkSubject:
+		return provisioning.NewLinkSubject(request.LinkSubject)
+	case *pb.Write_UnlinkSubject:
+		return provisioning.NewUnlinkSubject(request.UnlinkSubject)
+	case *pb.Write_ConfirmPerson:
+		return provisioning.NewConfirmPerson(request.ConfirmPerson)
 	case *pb.Write_CreateEntitlement:
 		return elevation.NewCreateEntitlement(request.CreateEntitlement)
 	case *pb.Write_UpdateEntitlement:

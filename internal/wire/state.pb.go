@@ -993,7 +993,9 @@ type StoredSuspension struct {
 	// The suspension began in format 4 or later, so it is no trace of a user that format 2 renamed or deleted.
 	BeganInFormat4 bool `protobuf:"varint,3,opt,name=began_in_format4,json=beganInFormat4,proto3" json:"began_in_format4,omitempty"`
 	// The credentials of the subjects that differ only in ASCII letter case are refused too. At most one of those has this set.
-	IgnoresCase   bool `protobuf:"varint,4,opt,name=ignores_case,json=ignoresCase,proto3" json:"ignores_case,omitempty"`
+	IgnoresCase bool `protobuf:"varint,4,opt,name=ignores_case,json=ignoresCase,proto3" json:"ignores_case,omitempty"`
+	// From format 5, for an admin's suspension: tokens with one of these IDs are refused under any subject.
+	UserIdDigests [][]byte `protobuf:"bytes,5,rep,name=user_id_digests,json=userIdDigests,proto3" json:"user_id_digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1054,6 +1056,13 @@ func (x *StoredSuspension) GetIgnoresCase() bool {
 		return x.IgnoresCase
 	}
 	return false
+}
+
+func (x *StoredSuspension) GetUserIdDigests() [][]byte {
+	if x != nil {
+		return x.UserIdDigests
+	}
+	return nil
 }
 
 // StoredSpellings has the subjects with an uppercase letter and one lowercase form that hold grants or have made requests.
@@ -1422,8 +1431,10 @@ type StoredEntryHistory struct {
 	// The indexes of a group's last two writes with replaces_members.
 	ReplacementIndex         uint64 `protobuf:"varint,6,opt,name=replacement_index,json=replacementIndex,proto3" json:"replacement_index,omitempty"`
 	PreviousReplacementIndex uint64 `protobuf:"varint,7,opt,name=previous_replacement_index,json=previousReplacementIndex,proto3" json:"previous_replacement_index,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// From format 5: the user was created inactive, and has not been activated since.
+	NeverActive   bool `protobuf:"varint,8,opt,name=never_active,json=neverActive,proto3" json:"never_active,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredEntryHistory) Reset() {
@@ -1503,6 +1514,13 @@ func (x *StoredEntryHistory) GetPreviousReplacementIndex() uint64 {
 		return x.PreviousReplacementIndex
 	}
 	return 0
+}
+
+func (x *StoredEntryHistory) GetNeverActive() bool {
+	if x != nil {
+		return x.NeverActive
+	}
+	return false
 }
 
 // StoredSuspendedUser is a user with an admin's suspension. Format 3 stores only those that were deleted during it.
@@ -3251,12 +3269,13 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\rroot_of_group\x18\x1a \x01(\tR\vrootOfGroup\x12+\n" +
 	"\x11requested_actions\x18\x1b \x03(\tR\x10requestedActions\x122\n" +
 	"\x15requested_action_sets\x18\x1c \x03(\tR\x13requestedActionSets\x12,\n" +
-	"\x12created_unix_nanos\x18\x1d \x01(\x10R\x10createdUnixNanos\"\xa8\x01\n" +
+	"\x12created_unix_nanos\x18\x1d \x01(\x10R\x10createdUnixNanos\"\xd0\x01\n" +
 	"\x10StoredSuspension\x12%\n" +
 	"\x0eby_provisioner\x18\x01 \x01(\bR\rbyProvisioner\x12 \n" +
 	"\vprovisioner\x18\x02 \x01(\tR\vprovisioner\x12(\n" +
 	"\x10began_in_format4\x18\x03 \x01(\bR\x0ebeganInFormat4\x12!\n" +
-	"\fignores_case\x18\x04 \x01(\bR\vignoresCase\"\x97\x01\n" +
+	"\fignores_case\x18\x04 \x01(\bR\vignoresCase\x12&\n" +
+	"\x0fuser_id_digests\x18\x05 \x03(\fR\ruserIdDigests\"\x97\x01\n" +
 	"\x0fStoredSpellings\x12F\n" +
 	"\tspellings\x18\x01 \x03(\v2(.grantd.wire.v1.StoredSpellings.SpellingR\tspellings\x1a<\n" +
 	"\bSpelling\x12\x18\n" +
@@ -3291,7 +3310,7 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\x18refused_start_unix_nanos\x18\n" +
 	" \x01(\x10R\x15refusedStartUnixNanos\x123\n" +
 	"\x16refused_end_unix_nanos\x18\v \x01(\x10R\x13refusedEndUnixNanos\x12$\n" +
-	"\x0euser_id_digest\x18\f \x01(\fR\fuserIdDigest\"\xb2\x03\n" +
+	"\x0euser_id_digest\x18\f \x01(\fR\fuserIdDigest\"\xd5\x03\n" +
 	"\x12StoredEntryHistory\x12F\n" +
 	"\bremovals\x18\x01 \x03(\v2*.grantd.wire.v1.StoredEntryHistory.RemovalR\bremovals\x12#\n" +
 	"\rdropped_index\x18\x02 \x01(\x04R\fdroppedIndex\x124\n" +
@@ -3299,7 +3318,8 @@ const file_grantd_wire_v1_state_proto_rawDesc = "" +
 	"\x13cleared_external_id\x18\x04 \x01(\tR\x11clearedExternalId\x12'\n" +
 	"\x0fuser_generation\x18\x05 \x01(\x04R\x0euserGeneration\x12+\n" +
 	"\x11replacement_index\x18\x06 \x01(\x04R\x10replacementIndex\x12<\n" +
-	"\x1aprevious_replacement_index\x18\a \x01(\x04R\x18previousReplacementIndex\x1a5\n" +
+	"\x1aprevious_replacement_index\x18\a \x01(\x04R\x18previousReplacementIndex\x12!\n" +
+	"\fnever_active\x18\b \x01(\bR\vneverActive\x1a5\n" +
 	"\aRemoval\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"/\n" +

@@ -948,6 +948,15 @@ func (m *StoredSuspension) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UserIdDigests) > 0 {
+		for iNdEx := len(m.UserIdDigests) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UserIdDigests[iNdEx])
+			copy(dAtA[i:], m.UserIdDigests[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UserIdDigests[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
 	if m.IgnoresCase {
 		i--
 		if m.IgnoresCase {
@@ -1463,6 +1472,16 @@ func (m *StoredEntryHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NeverActive {
+		i--
+		if m.NeverActive {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.PreviousReplacementIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousReplacementIndex))
@@ -3327,6 +3346,12 @@ func (m *StoredSuspension) SizeVT() (n int) {
 	if m.IgnoresCase {
 		n += 2
 	}
+	if len(m.UserIdDigests) > 0 {
+		for _, b := range m.UserIdDigests {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3535,6 +3560,9 @@ func (m *StoredEntryHistory) SizeVT() (n int) {
 	}
 	if m.PreviousReplacementIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousReplacementIndex))
+	}
+	if m.NeverActive {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6463,6 +6491,38 @@ func (m *StoredSuspension) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IgnoresCase = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UserIdDigests", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UserIdDigests = append(m.UserIdDigests, make([]byte, postIndex-iNdEx))
+			copy(m.UserIdDigests[len(m.UserIdDigests)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7664,6 +7724,26 @@ func (m *StoredEntryHistory) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeverActive", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeverActive = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -14,6 +14,7 @@ type subjectView struct {
 	IsSuspended       bool
 	Assignments       string
 	Roles             []*pb.RoleBinding
+	DormantRoles      []*pb.RoleBinding
 	Quotas            []*pb.Quota
 	SuspendedSubjects list[string]
 
@@ -80,7 +81,7 @@ func (p *page) addSubjectSummary(view *subjectView) error {
 	roles, rolesError := p.admin.ListRoles(p.request.Context(), &pb.ListRolesRequest{Subject: view.Subject})
 	quotas, quotasError := p.admin.ListQuotas(p.request.Context(), &pb.ListQuotasRequest{Subject: view.Subject})
 	suspended, err := p.listSuspendedSubjects()
-	view.Roles, view.Quotas = roles.GetBindings(), quotas.GetQuotas()
+	view.Roles, view.DormantRoles, view.Quotas = roles.GetBindings(), roles.GetDormantBindings(), quotas.GetQuotas()
 	view.IsSuspended = slices.Contains(suspended, view.Subject)
 	view.SuspendedSubjects.Items = suspended
 	if len(suspended) > pageSize {

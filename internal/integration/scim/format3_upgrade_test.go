@@ -7,6 +7,7 @@ import (
 
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/wire"
 )
 
 func TestRenameOfAUserFromFormat3MovesItsMemberships(t *testing.T) {
@@ -67,7 +68,7 @@ func TestAmbiguousSuspensionFromFormat3NeedsAnAdminsDecision(t *testing.T) {
 		f := newFormat3Fixture(t)
 		f.runWrite("admin", `add_role {subject: "user:bob" role: "auditor"}`)
 		f.runWrite("admin", `suspend_subject {subject: "user:bob"}`)
-		f.raiseFormat()
+		f.applyEntry(&wire.LogEntry{ClusterFormat: uint32(tables.Format4)})
 		f.expectResponse(http.StatusConflict, http.MethodPost, "Users", `{"userName": "bob"}`, "reinstate it first")
 		f.expectAuditorRole("bob", true)
 		f.runWrite("admin", "%s", decision)
@@ -97,7 +98,7 @@ func TestAmbiguousSuspensionOfAGroupsAdministratorOrQuotaHolderNeedsADecision(t 
 			f := newFormat3Fixture(t)
 			f.runWrite("admin", "%s", addition)
 			f.runWrite("admin", `suspend_subject {subject: "user:bob"}`)
-			f.raiseFormat()
+			f.applyEntry(&wire.LogEntry{ClusterFormat: uint32(tables.Format4)})
 			f.expectResponse(http.StatusConflict, http.MethodPost, "Users", `{"userName": "bob"}`, "reinstate it first")
 			f.runWrite("admin", "%s", decision)
 			f.createResource("Users", `{"userName": "bob"}`)
@@ -114,7 +115,7 @@ func TestAmbiguousSuspensionNeedsADecisionIfAnotherSpellingHasARole(t *testing.T
 		f.runWrite("admin", "%s", addition)
 		f.runWrite("admin", `suspend_subject {subject: "user:bob"}`)
 		f.runWrite("admin", `suspend_subject {subject: "user:Bob"}`)
-		f.raiseFormat()
+		f.applyEntry(&wire.LogEntry{ClusterFormat: uint32(tables.Format4)})
 		f.expectResponse(http.StatusConflict, http.MethodPost, "Users", `{"userName": "Bob"}`, "reinstate it first")
 		f.runWrite("admin", `reinstate_subject {subject: "user:Bob"}`)
 		f.createResource("Users", `{"userName": "Bob"}`)

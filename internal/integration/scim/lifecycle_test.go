@@ -145,6 +145,7 @@ func TestUserKeepsItsAuthorityWhenItsNameReturns(t *testing.T) {
 	f.patchResource(f.alice, deactivation+","+renameFormat, "deleted-alice")
 	f.patchResource(f.alice, activation+","+renameFormat, "alice")
 	f.expectAccess("alice", true)
+	f.confirmAlice("RETURNING")
 	for _, write := range privilegedWrites {
 		f.runWrite("user:alice", "%s", write)
 	}

@@ -56,6 +56,7 @@ func TestReturningUserKeepsRolesAndGroups(t *testing.T) {
 	f.runWrite("admin", `add_role {subject: "user:alice" role: "auditor"}`)
 	f.patchResource(f.alice, deactivation)
 	f.patchResource(f.alice, activation)
+	f.confirmAlice("RETURNING")
 	f.elapsed = time.Hour
 	f.raiseFormat()
 	f.patchResource(f.alice, externalIDFormat, "x-married")

@@ -30,6 +30,12 @@ func listTargets(write *pb.Write) []target {
 			return []target{newGranteeTarget(r.Subject, ""), {"suspension", r.Subject}}
 		}
 		return []target{{"suspension", r.Subject}, {kind: "suspension"}}
+	case *pb.LinkSubjectRequest:
+		return []target{{"suspension", r.Subject}, {"suspension", r.OtherSubject}, {kind: "suspension"}, elevation}
+	case *pb.UnlinkSubjectRequest:
+		return []target{{"suspension", r.Subject}, {kind: "suspension"}, elevation}
+	case *pb.ConfirmPersonRequest:
+		return []target{{"suspension", r.Subject}, {kind: "suspension"}, directory}
 	case *pb.CreateGroupRequest:
 		return []target{newGranteeTarget("", r.Group)}
 	case *pb.DeleteGroupRequest:

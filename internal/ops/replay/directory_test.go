@@ -219,7 +219,7 @@ func TestReinstatementAfterAReplayAdmitsAUserWhoseNameChangedInLetterCase(t *tes
 	runAdminWrites(lost, formatNamedUserWrite("u", "dana", "dana", true, 1))
 	recoverHistory(lost, own)
 	runAdminWrites(own, formatNamedUserWrite("u", "dana", "dana", true, 2), `reinstate_subject {subject: "dana"}`)
-	for subject, expected := range map[string]bool{"dana": false, "Dana": true} {
+	for subject, expected := range map[string]bool{"dana": false, "Dana": false} {
 		testutil.RequireEqual(t, subject+" is refused", own.Machine.GetSummary().Access.IsSuspendedInAnyCase(subject), expected)
 	}
 }

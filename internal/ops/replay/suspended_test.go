@@ -27,7 +27,7 @@ func TestReplayLetsAnAdminsSuspensionFollowALostUser(t *testing.T) {
 		"reinstatement":               {[]string{suspension, `reinstate_subject {subject: "dana"}`, deletion}, false},
 		"reinstatement after rename":  {[]string{suspension, rename, `reinstate_subject {subject: "fay"}`}, false},
 		"suspension of a successor":   {[]string{deletion, successor, suspension}, false},
-		"suspension of a former name": {[]string{rename, suspension}, false},
+		"suspension of a former name": {[]string{rename, suspension}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			lost, own := newForkedHistories(t, tables.LatestFormat, grantToAlice)

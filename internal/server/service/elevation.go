@@ -37,3 +37,7 @@ func (s *service) QueryAudit(ctx context.Context, request *pb.QueryAuditRequest)
 func (s *service) ExportAudit(ctx context.Context, request *pb.ExportAuditRequest) (*pb.ExportAuditResponse, error) {
 	return runQuery(ctx, s, (*queries.Reader).ExportAudit, request)
 }
+
+func (s *service) ListPeople(ctx context.Context, request *pb.ListPeopleRequest) (*pb.ListPeopleResponse, error) {
+	return runQuery(ctx, s, (*queries.Reader).ListPeople, request)
+}

@@ -25,6 +25,8 @@ type Policy struct {
 	suspendedSpellings     shardedMap[string, string]
 	knownSpellings         shardedMap[string, []string]
 	suspendedSpellingCount int
+	// suspensionsByUserID has, for the digest of a token's immutable ID, the sorted subjects whose suspension refuses it.
+	suspensionsByUserID shardedMap[string, []string]
 	// reusesByLowercase has the reuses that apply to every spelling.
 	reusesByLowercase shardedMap[string, Reuse]
 	hasAnyCaseReuses  bool
@@ -96,7 +98,7 @@ func (p *Policy) AuthenticateForRecovery(caller *wire.Caller, floor model.Time) 
 	if caller.GetSubject() == "" {
 		return apierror.New(apierror.Unauthenticated, "the credential names no subject")
 	}
-	if suspended := p.findSuspension(caller.GetSubject()); suspended != "" {
+	if suspended := p.findCallerSuspension(caller); suspended != "" {
 		failure := apierror.New(apierror.Unauthenticated, "%s is suspended until an admin reinstates it", model.Quote(suspended))
 		failure.Metadata = map[string]string{apierror.MetadataSuspendedSubject: caller.GetSubject()}
 		return failure

@@ -21,6 +21,7 @@ func (p *Policy) Clone() *Policy {
 	clone.revokedSerials.markShared()
 	clone.suspendedSubjects.markShared()
 	clone.suspendedSpellings.markShared()
+	clone.suspensionsByUserID.markShared()
 	clone.knownSpellings.markShared()
 	clone.reusesBySubject.markShared()
 	clone.reusesByLowercase.markShared()

@@ -15,6 +15,7 @@ const (
 	grantIDKind       IDKind = "g_"
 	EntitlementIDKind IDKind = "e_"
 	MembershipIDKind  IDKind = "m_"
+	PersonIDKind      IDKind = "p_"
 	RequestIDKind     IDKind = "r_"
 )
 

@@ -9,11 +9,15 @@ import (
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/migration"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
 // maxOffboardingIDCount exceeds the positions that an offboarding needs as IDs, one for each spelling of its subject.
 const maxOffboardingIDCount = 64
+
+// maxPersonSuspensionIDCount is the same for all subjects of one person.
+const maxPersonSuspensionIDCount = maxOffboardingIDCount * tables.MaxPersonSubjectCount
 
 // DescribeFailedOutcome marks the error of a recorded outcome. Only those have a request hash.
 func DescribeFailedOutcome(outcome *wire.StoredOutcome) *pb.Error {
@@ -39,7 +43,8 @@ func FindOutcome(e *execution.Context, requestHash []byte) *wire.StoredOutcome {
 func AdmitOperation(e *execution.Context, class pb.WriteDeclaration_Class) *apierror.Error {
 	if e.GetPosition() > model.MaxPosition ||
 		e.HasRule(migration.WritesReserveBundlePositions) && e.GetPosition()+entity.MaxBundleSize > model.MaxPosition ||
-		e.HasRule(migration.WritesReserveOffboardingPositions) && e.GetPosition()+maxOffboardingIDCount > model.MaxPosition {
+		e.HasRule(migration.WritesReserveOffboardingPositions) && e.GetPosition()+maxOffboardingIDCount > model.MaxPosition ||
+		e.HasRule(migration.PeopleHaveIDs) && e.GetPosition()+maxPersonSuspensionIDCount > model.MaxPosition {
 		return apierror.New(apierror.Overloaded, "the log entry has more than %d writes; retry with the same operation_id", model.MaxPosition)
 	}
 	// The other classes need no clock, so only a start that is certainly in the future refuses them.

@@ -17,7 +17,10 @@ func (r *Reader) ListRoles(caller *wire.Caller, request *pb.ListRolesRequest) (*
 			return nil, r.finishQuery(0, refusal)
 		}
 	}
-	return &pb.ListRolesResponse{Bindings: r.summary.Access.ListBindings(request.GetSubject())}, r.finishQuery(0, nil)
+	return &pb.ListRolesResponse{
+		Bindings:        r.summary.Access.ListBindings(request.GetSubject()),
+		DormantBindings: r.view.GetPersonTable().ListDormantRoles(request.GetSubject()),
+	}, r.finishQuery(0, nil)
 }
 
 // WhoAmI describes caller.

@@ -55,7 +55,10 @@ func (r *Reader) ListEntitlements(caller *wire.Caller, request *pb.ListEntitleme
 }
 
 func (r *Reader) isInScope(caller *wire.Caller, candidate entity.Entitlement, scope pb.ListEntitlementsRequest_Scope) bool {
-	isIncluded := func(principals *pb.Principals) bool { return r.view.Groups.IsPrincipalAtFloor(principals, caller) }
+	isIncluded := func(principals *pb.Principals) bool {
+		principals = r.view.GetPersonTable().OmitDormantSubject(principals, candidate.EntitlementId, caller.GetSubject())
+		return r.view.Groups.IsPrincipalAtFloor(principals, caller)
+	}
 	switch scope {
 	case pb.ListEntitlementsRequest_REQUESTABLE:
 		return isIncluded(candidate.Requesters)

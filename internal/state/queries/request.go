@@ -92,8 +92,8 @@ func (r *Reader) selectRequests(
 				keyspace.PendingListing,
 				after,
 			), func(q entity.Request) bool {
-				return q.State == pb.AccessRequest_PENDING && !r.view.Requests.MayBeSamePerson(q.Requester, subject) &&
-					!r.view.Requests.IsApprovedInAnyCase(q, subject) && r.view.Requests.IsApprover(caller, q)
+				return q.State == pb.AccessRequest_PENDING && r.view.Requests.IsApprover(caller, q) &&
+					!r.view.Requests.MayBeSamePerson(q.Requester, caller) && !r.view.Requests.IsApprovedByPerson(q, caller)
 			}
 	case pb.ListRequestsRequest_ALL:
 		return r.view.Requests.WalkIDs(after), func(entity.Request) bool { return true }

@@ -30,6 +30,7 @@ func (l loader) loadAccess(format Format) *access.Policy {
 		isDecoded := l.decodeValue(key, value, &stored)
 		policy.SuspendSubject(string(key[1:]))
 		policy.SetSuspensionIgnoresCase(string(key[1:]), stored.IgnoresCase)
+		policy.SetUserIDsRefused(string(key[1:]), stored.UserIdDigests, true)
 		return isDecoded
 	})
 	l.loadNames(keyspace.PrefixRetiredAuthority, policy.RetireAuthority)
@@ -105,6 +106,7 @@ func (t *Transaction) PutSuspension(subject string, isByProvisioner bool, provis
 
 // DeleteSuspension reinstates subject.
 func (t *Transaction) DeleteSuspension(subject string) {
+	t.GetPersonWriter().SetRefusedUserIDs(subject, nil)
 	t.getMutableAccess().ReinstateSubject(subject)
 	t.deleteValue(newSuspensionKey(subject))
 	t.deleteSuspendedUser(subject)

@@ -15,6 +15,7 @@ import (
 // journal/decisions/scim.md has the alternatives.
 //
 //	D a group                  wire.StoredAdminsChange
+//	D a group 0x00 subject     wire.StoredAdminsChange: from format 5, the appointment of one subject
 //	D p group                  wire.StoredCreatorAppointment
 //	D e external_id 0x00 id    pb.DirectoryEntry: a user whose external ID another one had first
 //	D h kind entry_id          wire.StoredEntryHistory

@@ -104,35 +104,57 @@ func (v *View) GetSuspendedUserSubject(externalID string) string {
 	return deleted.Subject
 }
 
-// isFormerAdministrator reports whether subject was reused after it became an administrator of group.
-func (t GroupTable) isFormerAdministrator(subject string, group *pb.Group) bool {
-	reusedIndex := t.view.Summary.Access.GetReuse(subject).Index
-	if reusedIndex < group.CreatedIndex {
+func newAppointmentKey(group, subject string) []byte {
+	return newProvisioningKey(infixAdminsChange, group+"\x00"+subject)
+}
+
+// isAppointedBy reports whether subject became an administrator of group at or before logIndex.
+func (t GroupTable) isAppointedBy(subject string, group *pb.Group, logIndex uint64) bool {
+	if logIndex < group.CreatedIndex {
 		return false
 	}
 	var change wire.StoredAdminsChange
-	t.view.getValue(newProvisioningKey(infixAdminsChange, group.Name), &change)
-	return reusedIndex >= change.Index
+	if !t.view.getValue(newAppointmentKey(group.Name, subject), &change) {
+		t.view.getValue(newProvisioningKey(infixAdminsChange, group.Name), &change)
+	}
+	return logIndex >= change.Index
+}
+
+// isFormerAdministrator reports whether subject was reused after it became an administrator of group.
+func (t GroupTable) isFormerAdministrator(subject string, group *pb.Group) bool {
+	return t.isAppointedBy(subject, group, t.view.Summary.Access.GetReuse(subject).Index)
+}
+
+// isDormantAdministrator reports whether the rights of subject became dormant after it became an administrator of group.
+func (t GroupTable) isDormantAdministrator(subject string, group *pb.Group) bool {
+	dormancy, exists := t.view.GetPersonTable().FindDormancy(subject)
+	return exists && t.isAppointedBy(subject, group, dormancy.Rights.Index)
 }
 
 // IsListedAdministrator reports whether the administrators of group include caller.
 func (t GroupTable) IsListedAdministrator(caller *wire.Caller, group *pb.Group) bool {
 	subject := caller.GetSubject()
 	isListed := slices.Contains(group.GetAdmins().GetSubjects(), subject)
-	return isListed && !t.isFormerAdministrator(subject, group) && !t.isFormerProvisioner(caller, group) ||
+	isListed = isListed && !t.isFormerAdministrator(subject, group) && !t.isDormantAdministrator(subject, group)
+	return isListed && !t.isFormerProvisioner(caller, group) ||
 		entity.IncludesCaller(&pb.Principals{Groups: group.GetAdmins().GetGroups()}, caller)
 }
 
 // DropFormerAdministrators removes from group, in memory, the subjects that were reused after they became administrators.
 func (t GroupTable) DropFormerAdministrators(group *pb.Group) {
 	if admins := group.Admins; admins != nil {
-		admins.Subjects = slices.DeleteFunc(admins.Subjects, func(subject string) bool { return t.isFormerAdministrator(subject, group) })
+		admins.Subjects = slices.DeleteFunc(admins.Subjects, func(subject string) bool {
+			return t.isFormerAdministrator(subject, group) && !t.isDormantAdministrator(subject, group)
+		})
 	}
 }
 
-// RecordAdminsChange accompanies the storing of a group that has passed DropFormerAdministrators.
-func (t *Transaction) RecordAdminsChange(group string) {
-	if t.HasRule(migration.SubjectsHaveHistory) {
+// RecordAdminsChange accompanies the appointment of subject, which is empty
+// for a credential group, in a group that has passed DropFormerAdministrators.
+func (t *Transaction) RecordAdminsChange(group, subject string) {
+	if t.HasRule(migration.UncertainHolderHasDormantRights) {
+		t.putValue(newAppointmentKey(group, subject), &wire.StoredAdminsChange{Index: t.Summary.Index})
+	} else if t.HasRule(migration.SubjectsHaveHistory) {
 		t.putValue(newProvisioningKey(infixAdminsChange, group), &wire.StoredAdminsChange{Index: t.Summary.Index})
 	}
 }

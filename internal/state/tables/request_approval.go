@@ -36,8 +36,9 @@ func (t *Transaction) countReinstatement(subject string) {
 
 // DropVoidApprovals removes from the pending request q, in memory, the approvals of revoked certificates,
 // and those of subjects that have since been suspended or reused, or have left the approvers' stored group.
+// An approval is also void if its subject has since been linked to the requester or to an earlier approver.
 func (t RequestTable) DropVoidApprovals(q entity.Request) {
-	policy := t.view.Summary.Access
+	policy, isDuplicate := t.view.Summary.Access, t.findDuplicateApprovals(q)
 	for position := len(q.Approvals) - 1; position >= 0; position-- {
 		approval := q.Approvals[position]
 		hasSubject := func(stored *wire.StoredApproval) bool { return stored.Subject == approval.Subject }
@@ -45,7 +46,7 @@ func (t RequestTable) DropVoidApprovals(q entity.Request) {
 		if index := slices.IndexFunc(q.Stored.Approvals, hasSubject); index >= 0 {
 			stored = q.Stored.Approvals[index]
 		}
-		if t.hasApproverLeftGroup(approval, stored) || !t.IsApprovedBy(q, approval.Subject) ||
+		if isDuplicate[position] || t.hasApproverLeftGroup(approval, stored) || !t.IsApprovedBy(q, approval.Subject) ||
 			policy.IsSuspendedInAnyCase(
 				approval.Subject,
 			) || policy.IsCertificateRevoked(q.Stored.ApproverSerials[position], q.Stored.IssuerKeyFingerprints...) ||
@@ -88,9 +89,9 @@ func (t RequestTable) hasApproverLeftGroup(approval *pb.Review, stored *wire.Sto
 	})
 }
 
-// MayBeSamePerson reports whether two subjects are equal or, from Format4, differ only in
+// isSameName reports whether two subjects are equal or, from Format4, differ only in
 // ASCII letter case, which a provider's tokens can vary. Two provisioned users are always distinct.
-func (t RequestTable) MayBeSamePerson(subject, other string) bool {
+func (t RequestTable) isSameName(subject, other string) bool {
 	if subject == other || !t.view.HasRule(migration.ApproversAreComparedInAnyCase) ||
 		model.LowercaseASCII(subject) != model.LowercaseASCII(other) {
 		return subject == other
@@ -99,9 +100,30 @@ func (t RequestTable) MayBeSamePerson(subject, other string) bool {
 	return users.GetEntry(pb.DirectoryEntry_TARGET, subject).Revision == 0 || users.GetEntry(pb.DirectoryEntry_TARGET, other).Revision == 0
 }
 
-// IsApprovedInAnyCase is IsApprovedBy for every subject that MayBeSamePerson as subject.
-func (t RequestTable) IsApprovedInAnyCase(q entity.Request, subject string) bool {
+// MayBeSamePerson reports whether subject and caller count as one requester or approver.
+func (t RequestTable) MayBeSamePerson(subject string, caller *wire.Caller) bool {
+	people := t.view.GetPersonTable()
+	return t.isSameName(subject, caller.GetSubject()) ||
+		people.GetIdentity(subject).IsSamePerson(people.GetIdentity(caller.GetSubject(), caller.GetUserIdDigests()...))
+}
+
+// IsApprovedByPerson is IsApprovedBy for every subject that MayBeSamePerson as caller.
+func (t RequestTable) IsApprovedByPerson(q entity.Request, caller *wire.Caller) bool {
 	return slices.ContainsFunc(q.Approvals, func(approval *pb.Review) bool {
-		return t.MayBeSamePerson(approval.Subject, subject) && t.IsApprovedBy(q, approval.Subject)
+		return t.MayBeSamePerson(approval.Subject, caller) && t.IsApprovedBy(q, approval.Subject)
 	})
+}
+
+// findDuplicateApprovals reports for each approval of q whether its person is the requester or an earlier approver.
+func (t RequestTable) findDuplicateApprovals(q entity.Request) (isDuplicate []bool) {
+	if len(q.Approvals) == 0 {
+		return nil
+	}
+	people := t.view.GetPersonTable()
+	earlier := []Identity{people.GetIdentity(q.Requester)}
+	for _, approval := range q.Approvals {
+		identity := people.GetIdentity(approval.Subject)
+		isDuplicate, earlier = append(isDuplicate, slices.ContainsFunc(earlier, identity.IsSamePerson)), append(earlier, identity)
+	}
+	return isDuplicate
 }

@@ -56,6 +56,7 @@ func (o addRoleOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
 	scopes, refusal := addScopes(e.Summary.Access.GetScopes(principal, role), o.RoleRequest)
 	if refusal == nil {
 		e.AddRole(principal, role, scopes...)
+		e.GetPersonWriter().RemoveDormantRole(o.Subject, o.Role, o.Scopes)
 	}
 	return refusal
 }
@@ -82,14 +83,15 @@ func (o removeRoleOperation) ExecuteWrite(e *execution.Context) *apierror.Error 
 		return refusal
 	}
 	principal := getRolePrincipal(o.RoleRequest)
+	wasDormant := e.GetPersonWriter().RemoveDormantRole(o.Subject, o.Role, o.Scopes)
 	if scopes := e.Summary.Access.GetScopes(principal, role); len(o.Scopes) > 0 {
 		if remaining := omitScopes(scopes, o.Scopes); len(remaining) > 0 {
-			e.RecordRemoval(&pb.Removal{Matched: len(remaining) < len(scopes)})
+			e.RecordRemoval(&pb.Removal{Matched: len(remaining) < len(scopes) || wasDormant})
 			e.AddRole(principal, role, remaining...)
 			return nil
 		}
 	}
-	e.RecordRemoval(&pb.Removal{Matched: e.RemoveRole(principal, role)})
+	e.RecordRemoval(&pb.Removal{Matched: e.RemoveRole(principal, role) || wasDormant})
 	return nil
 }
 

@@ -78,7 +78,8 @@ func (o requestAccessOperation) ExecuteWrite(e *execution.Context) *apierror.Err
 	// By its name, a repetition also finds an entitlement that has replaced the earlier one.
 	reference := cmp.Or(o.Entitlement, earlier.GetEntitlementName())
 	source, _ := e.Summary.FindEntitlement(reference)
-	requester, isRequester := e.Groups.MatchPrincipal(source.GetRequesters(), e.Caller, e.Interval)
+	requesters := e.GetPersonTable().OmitDormantSubject(source.GetRequesters(), source.GetEntitlementId(), e.Caller.GetSubject())
+	requester, isRequester := e.Groups.MatchPrincipal(requesters, e.Caller, e.Interval)
 	if !isRequester {
 		return apierror.NewForField(apierror.PermissionDenied, validation.EntitlementField,
 			"%q does not exist, or %s is not one of its requesters", reference, model.Quote(e.Caller.GetSubject()))
@@ -110,6 +111,7 @@ func (o requestAccessOperation) ExecuteWrite(e *execution.Context) *apierror.Err
 	} else if refusal := enqueueRequest(e, q, source); refusal != nil {
 		return refusal
 	}
+	e.GetPersonWriter().RecordTokenIDs(e.Caller)
 	e.PutRequestQuota(q.Requester, quota)
 	e.AddToListing(q, keyspace.NewListing(keyspace.ListingByRequester, q.Requester))
 	enqueueNotification(e, q)

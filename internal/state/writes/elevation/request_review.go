@@ -97,7 +97,7 @@ func (o approveRequestOperation) ExecuteWrite(e *execution.Context) *apierror.Er
 	if refusal != nil {
 		return refusal
 	}
-	if e.Requests.MayBeSamePerson(q.Requester, e.Caller.GetSubject()) {
+	if e.Requests.MayBeSamePerson(q.Requester, e.Caller) {
 		return apierror.New(apierror.PermissionDenied, "%s cannot approve its own request", model.Quote(q.Requester))
 	}
 	if refusal := cmp.Or(checkPending(q), requireApprover(e, q)); refusal != nil {
@@ -114,7 +114,8 @@ func (o approveRequestOperation) ExecuteWrite(e *execution.Context) *apierror.Er
 			"request %s lost all its actions when they were removed from an action set; request again", q.RequestId)
 	}
 
-	approver, isApprover := e.Groups.MatchPrincipal(source.Approvers, e.Caller, e.Interval)
+	approvers := e.GetPersonTable().OmitDormantSubject(source.Approvers, source.EntitlementId, e.Caller.GetSubject())
+	approver, isApprover := e.Groups.MatchPrincipal(approvers, e.Caller, e.Interval)
 	if !isApprover {
 		return apierror.New(apierror.PermissionDenied,
 			"the membership that makes %s an approver may have ended", model.Quote(e.Caller.GetSubject()))
@@ -130,6 +131,7 @@ func (o approveRequestOperation) ExecuteWrite(e *execution.Context) *apierror.Er
 		})
 	}
 	recordIssuers(e, q)
+	e.GetPersonWriter().RecordTokenIDs(e.Caller)
 	e.Change.Kind = pb.Change_REQUEST_APPROVED
 	if isLastApproval {
 		e.RemoveFromListing(q, keyspace.PendingListing)
@@ -152,7 +154,7 @@ func checkApprovable(e *execution.Context, q entity.Request) *apierror.Error {
 		(e.Summary.Access.IsSuspendedInAnyCase(q.Requester) || !e.Requests.IsRequestedBy(q, q.Requester)):
 		// An offboarding does not find the request of a spelling beyond the limit of recorded spellings.
 		return newRefusal("the user %s that made request %s was offboarded", model.Quote(q.Requester), q.RequestId)
-	case e.Requests.IsApprovedInAnyCase(q, e.Caller.GetSubject()):
+	case e.Requests.IsApprovedByPerson(q, e.Caller):
 		return newRefusal("%s has already approved request %s", model.Quote(e.Caller.GetSubject()), q.RequestId)
 	case e.Summary.Access.IsCertificateRevoked(q.Stored.RequesterSerial, q.Stored.IssuerKeyFingerprints...):
 		return newRefusal("request %s was made with the certificate %s, which is revoked", q.RequestId, q.Stored.RequesterSerial)

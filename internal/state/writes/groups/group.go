@@ -162,7 +162,7 @@ func (o addGroupAdminOperation) ExecuteWrite(e *execution.Context) *apierror.Err
 		return refusal
 	}
 	e.PutGroup(group)
-	e.RecordAdminsChange(o.Group)
+	e.RecordAdminsChange(o.Group, o.Subject)
 	if o.Subject == group.Creator {
 		e.RecordCreatorAppointment(o.Group, true)
 	}

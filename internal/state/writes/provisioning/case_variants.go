@@ -11,6 +11,8 @@ import (
 	"polaris.example/grantd/internal/state/entity"
 	"polaris.example/grantd/internal/state/execution"
 	"polaris.example/grantd/internal/state/migration"
+	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/wire"
 )
 
 // caseVariants are the subjects that differ from a user's only in ASCII letter case. SCIM's userName ignores the case, so
@@ -24,7 +26,7 @@ type caseVariants struct {
 
 // ignoresLetterCase is false for a subject that is formed from the external ID.
 func ignoresLetterCase(e *execution.Context, user *pb.DirectoryEntry) bool {
-	return e.HasRule(migration.OffboardingIgnoresCase) && user.Name != "" && strings.HasSuffix(user.Target, user.Name)
+	return e.HasRule(migration.OffboardingIgnoresCase) && tables.IsNamedByUserName(user)
 }
 
 func findCaseVariants(e *execution.Context, user *pb.DirectoryEntry) caseVariants {
@@ -60,7 +62,7 @@ func (v caseVariants) endAccessWithReason(e *execution.Context, reason string) {
 		return
 	}
 	for _, subject := range v.subjects {
-		recordRevocationWithReason(e, subject, reason)
+		recordRevocation(e, subject, reason)
 	}
 	// This ends the requests from before Format4 without a closure, so it must follow the loop.
 	e.RefuseCaseVariants(v.target)
@@ -79,13 +81,22 @@ func hasFormerUserInAnyCase(e *execution.Context, user *pb.DirectoryEntry, userG
 	if !ignoresLetterCase(e, user) {
 		return false
 	}
-	// Before Format4, only the exact subject got a history.
+	history := findFormerUserInAnyCase(e, user)
+	return history.FormerEntryId != "" && isOtherUser(history, user, userGeneration)
+}
+
+// findFormerUserInAnyCase returns the history that names the last user to give up the subject of user. It is empty if there is none.
+func findFormerUserInAnyCase(e *execution.Context, user *pb.DirectoryEntry) *wire.StoredSubjectHistory {
+	if !ignoresLetterCase(e, user) {
+		return e.GetSubjectHistory(user.Target)
+	}
+	// Before format 4, only the exact subject got a history.
 	for _, subject := range append([]string{model.LowercaseASCII(user.Target), user.Target}, e.ListCaseVariants(user.Target)...) {
 		if history := e.GetSubjectHistory(subject); history.FormerEntryId != "" {
-			return isOtherUser(history, user, userGeneration)
+			return history
 		}
 	}
-	return false
+	return &wire.StoredSubjectHistory{}
 }
 
 // reinstateOwnSpellings follows a rename, which can return user to a name that it had in another letter case.
@@ -134,7 +145,7 @@ func (v caseVariants) listReusedSubjects(e *execution.Context) []string {
 // completeReuse refuses the earlier credentials of every spelling, and then admits the new user's.
 func (v caseVariants) completeReuse(e *execution.Context, userIDDigest []byte) {
 	if v.target != "" {
-		recordReuse(e, access.GetAnyCaseKey(v.target), userIDDigest)
+		e.PutReuse(access.GetAnyCaseKey(v.target), newReuse(e, userIDDigest))
 	}
 	for _, subject := range v.subjects {
 		reinstateAsProvisioner(e, subject)

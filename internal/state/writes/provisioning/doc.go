@@ -1,2 +1,3 @@
-// Package provisioning implements the life cycle of users: the writes of an identity provider, and the suspension of subjects.
+// Package provisioning implements the life cycle of users: the writes of an
+// identity provider, the people behind subjects, and their suspension.
 package provisioning

@@ -3,7 +3,6 @@ package provisioning
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -26,49 +25,7 @@ const (
 	maxReusedEntitlementCount = 1000
 	// entitlementsPerStep converts a search of the entitlements, which are in memory, to expansion steps.
 	entitlementsPerStep = 32
-	// reactivationWindow is how long after an activation the provider may send the profile of the person that it was for.
-	reactivationWindow = 10 * time.Minute
 )
-
-// getNextHistory returns the history of user once it has replaced previous. A provider that never deletes gives a leaver's
-// inactive entry to the next person of that name, and only the external ID shows that.
-func getNextHistory(e *execution.Context, previous, user *pb.DirectoryEntry) (_ *wire.StoredEntryHistory, changesPerson bool) {
-	history := e.GetEntryHistory(user)
-	if !e.HasRule(migration.EntriesChangePerson) || previous.Revision == 0 {
-		return history, false
-	}
-	knownID := cmp.Or(previous.ExternalId, history.ClearedExternalId)
-	wasInactive := !previous.Active || e.Summary.Floor < model.Time(history.ReactivatedUnixNanos).Add(reactivationWindow)
-	// The provider may have offboarded the user of an incomplete entry, which replay-audit has created, after the export's end.
-	mayBeOffboarded := wasInactive || previous.Incomplete
-	if changesPerson = mayBeOffboarded && knownID != "" && user.ExternalId != "" && user.ExternalId != knownID; changesPerson {
-		history.UserGeneration++
-	}
-	if history.ClearedExternalId = ""; user.ExternalId == "" {
-		history.ClearedExternalId = knownID
-	}
-	if user.Active && !previous.Active {
-		history.ReactivatedUnixNanos = int64(e.Summary.Floor)
-	}
-	return history, changesPerson
-}
-
-// hasFormerUser reports whether the subject that user is about to get belonged to someone else.
-// Of a user that was renamed or deleted in format 2, only the suspension remains.
-func hasFormerUser(e *execution.Context, user *pb.DirectoryEntry, userGeneration uint64) bool {
-	if history := e.GetSubjectHistory(user.Target); history.FormerEntryId != "" {
-		return isOtherUser(history, user, userGeneration)
-	}
-	if e.GetUserTable().GetSize().BeganInFormat4 && e.Summary.GetDataLossTime() == 0 {
-		return false // Every user that this directory had has left a history.
-	}
-	return e.Summary.Access.IsSuspended(user.Target) &&
-		(!e.HasRule(migration.SuspensionsNameProvisioner) || !e.GetSuspension(user.Target).BeganInFormat4)
-}
-
-func isOtherUser(history *wire.StoredSubjectHistory, user *pb.DirectoryEntry, userGeneration uint64) bool {
-	return history.FormerEntryId != user.EntryId || history.FormerUserGeneration != userGeneration
-}
 
 func checkReuse(e *execution.Context, subject string) *apierror.Error {
 	if count := len(listEntitlementsOfSubject(e, subject)); count > maxReusedEntitlementCount {
@@ -81,11 +38,17 @@ func checkReuse(e *execution.Context, subject string) *apierror.Error {
 // resetSubject takes from a suspended subject what its former user left. The groups that it
 // administers are too many to search, so GroupTable compares them with the index of the reuse.
 func resetSubject(e *execution.Context, subject string, userIDDigest []byte) {
-	recordReuse(e, subject, userIDDigest)
+	e.PutReuse(subject, newReuse(e, userIDDigest))
+	e.GetPersonWriter().DeleteDormancy(subject)
+	e.GetPersonWriter().DeleteTokenIDs(subject)
 	removeRoles(e, subject)
 	for _, source := range listEntitlementsOfSubject(e, subject) {
 		removeFromEntitlement(e, subject, source)
 	}
+	clearQuotaLimit(e, subject)
+}
+
+func clearQuotaLimit(e *execution.Context, subject string) {
 	if quota := e.Quotas.GetQuota(subject); quota.Limit != nil {
 		request := &pb.SetQuotaRequest{Subject: subject, ClearLimit: true, Reason: reuseReason}
 		e.RecordDerivedWrite(&pb.Write{Operation: &pb.Write_SetQuota{SetQuota: request}}, func() {
@@ -95,15 +58,15 @@ func resetSubject(e *execution.Context, subject string, userIDDigest []byte) {
 	}
 }
 
-func recordReuse(e *execution.Context, subject string, userIDDigest []byte) {
-	e.PutReuse(subject, &wire.StoredSubjectHistory{
+func newReuse(e *execution.Context, userIDDigest []byte) *wire.StoredSubjectHistory {
+	return &wire.StoredSubjectHistory{
 		RefusesByIssueTime: e.HasRule(
 			migration.ReuseRefusesEarlierCredentials,
 		),
 		ReusedIndex:     e.Summary.Index,
 		ReusedUnixNanos: int64(e.Summary.Floor),
 		UserIdDigest:    userIDDigest,
-	})
+	}
 }
 
 // hashNewUserID returns the digest of the external ID of user, or nil unless the former user of its subject is known to have another.

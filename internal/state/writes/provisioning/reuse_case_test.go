@@ -18,6 +18,9 @@ func TestNewHireInAnotherLetterCaseInheritsNoRole(t *testing.T) {
 			}
 			f.RunWrite("admin", userFormat, names[0], "1", false, 1)
 			f.RunWrite("admin", userFormat, names[1], externalID, true, 2)
+			if !isReuse {
+				f.RunWrite("admin", `confirm_person {subject: %q identity: RETURNING}`, names[1])
+			}
 			policy := f.Machine.GetSummary().Access
 			testutil.RequireEqual(t, names[1]+" is refused", policy.IsSuspendedInAnyCase(names[1]), false)
 			for _, subject := range names {

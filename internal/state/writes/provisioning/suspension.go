@@ -1,6 +1,9 @@
 package provisioning
 
 import (
+	"cmp"
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -8,10 +11,14 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/removals"
+	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/state/writes/elevation"
 	"polaris.example/grantd/internal/state/writes/grants"
 )
+
+const otherSpellingReason = "the user was suspended under another spelling"
 
 // suspensionOperation is what suspending and reinstating have in common.
 type suspensionOperation struct{ *pb.SuspensionRequest }
@@ -32,19 +39,60 @@ func (o suspendSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.Er
 	if refusal := e.RequireAdminOrProvisioner("suspend a subject"); refusal != nil {
 		return refusal
 	}
-	variants := findCaseVariants(e, e.GetUserTable().GetEntry(pb.DirectoryEntry_TARGET, o.Subject))
-	if refusal := e.Summary.CheckNotLastAdmin(append([]string{o.Subject}, variants.subjects...)...); refusal != nil {
+	names := listSuspendedNames(e, o.Subject)
+	isByAdmin := e.Summary.Access.HasRole(e.Caller, access.RoleAdmin)
+	refusedSubjects := append([]string{o.Subject}, names.listSubjects()...)
+	userIDDigests := make([][][]byte, len(names))
+	for index, name := range names {
+		if isByAdmin && followsPerson(e) {
+			userIDDigests[index] = e.GetPersonTable().GetIdentity(name.subject).ListUserIDDigests()
+		}
+		if tables.SharesDigest(userIDDigests[index], e.Caller.GetUserIdDigests()) {
+			refusedSubjects = append(refusedSubjects, e.Caller.GetSubject())
+		}
+	}
+	if refusal := cmp.Or(e.Summary.CheckNotLastAdmin(refusedSubjects...), names.checkNotRecoverySubject(e)); refusal != nil {
 		return refusal
 	}
-	if refusal := variants.checkNotRecoverySubject(e); refusal != nil {
-		return refusal
+	suspendSubject(e, o.SuspensionRequest, !isByAdmin, e.Caller.GetSubject())
+	for index, name := range names {
+		if name.subject != o.Subject && !e.IsSuspendedByAdmin(name.subject, e.GetSuspension(name.subject).Provisioner) {
+			recordSuspension(e, name.subject, "the same person was suspended as "+o.Subject, !isByAdmin, e.Caller.GetSubject())
+		}
+		name.variants.endAccessWithReason(e, otherSpellingReason)
+		if len(userIDDigests[index]) > 0 {
+			e.GetPersonWriter().SetRefusedUserIDs(name.subject, userIDDigests[index])
+		}
 	}
-	suspendSubject(e, o.SuspensionRequest, !e.Summary.Access.HasRole(e.Caller, access.RoleAdmin), e.Caller.GetSubject())
-	variants.endAccessWithReason(e, "the user was suspended under another spelling")
-	if removal := e.Outcome.Result.GetRemoval(); removal != nil && variants.target != "" {
+	o.recordCoverage(e, names)
+	return nil
+}
+
+// followsPerson is false during a quarantine. A replay then repeats the suspension of each subject by
+// itself, including that of a renamed user's former subject, which must not reach the present one.
+func followsPerson(e *execution.Context) bool {
+	return e.HasRule(migration.PeopleHaveIDs) && !e.Summary.Access.IsQuarantined()
+}
+
+// listSuspendedNames returns the names that a suspension or a reinstatement of subject covers.
+func listSuspendedNames(e *execution.Context, subject string) personNames {
+	if !followsPerson(e) {
+		return personNames{{subject, findCaseVariants(e, getUser(e, subject))}}
+	}
+	return listNames(e, tables.ListPersonSubjects(e.GetPersonTable().FindPerson(subject)))
+}
+
+// recordCoverage marks the stored outcome for DescribeRemoval. A subject that the cluster does not know gets no mark, and so no match.
+func (o suspendSubjectOperation) recordCoverage(e *execution.Context, names personNames) {
+	// The variants include the lowercase subject whether or not that is known.
+	isKnownVariant := func(subject string) bool { return subject != o.Subject && subject != model.LowercaseASCII(subject) }
+	switch removal, first := e.Outcome.Result.GetRemoval(), names[0]; {
+	case removal == nil:
+	case len(names) > 1:
+		removals.DescribeMatch(removal, wholePersonDescription)
+	case first.variants.target != "" && getUser(e, first.subject).Revision != 0, slices.ContainsFunc(first.variants.subjects, isKnownVariant):
 		removals.DescribeMatch(removal, anyCaseDescription)
 	}
-	return nil
 }
 
 func suspendSubject(e *execution.Context, request *pb.SuspensionRequest, isByProvisioner bool, provisioner string) {
@@ -79,9 +127,36 @@ func (o reinstateSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.
 	if !e.Summary.Access.IsSuspended(o.Subject) {
 		return apierror.NewForField(apierror.FailedPrecondition, "subject", "%s is not suspended", model.Quote(o.Subject))
 	}
+	var names personNames
+	if followsPerson(e) && e.IsSuspendedByAdmin(o.Subject, "") {
+		names = listSuspendedNames(e, o.Subject)
+	}
 	reinstateSubject(e, o.Subject)
+	for _, name := range names {
+		o.reinstateName(e, name)
+	}
 	restoreAfterReinstatement(e, o.Subject)
 	return nil
+}
+
+// reinstateName ends the admin's suspension of another name of the person. One that SCIM has offboarded stays so.
+func (o reinstateSubjectOperation) reinstateName(e *execution.Context, name personName) {
+	user := getUser(e, name.subject)
+	isOffboarded := !user.Active && (user.Revision != 0 || e.GetSubjectHistory(name.subject).FormerEntryId != "")
+	if person := e.GetPersonTable().FindPerson(name.subject); slices.Contains(person.LinkedSubjects, name.subject) {
+		isOffboarded = len(person.DirectorySubjects) > 0 && !slices.ContainsFunc(listUsers(e, person), (*pb.DirectoryEntry).GetActive)
+	}
+	for _, subject := range append(name.variants.subjects, name.subject) {
+		if !e.IsSuspendedByAdmin(subject, "") {
+			continue
+		}
+		recordReinstatement(e, subject, "the same person was reinstated as "+o.Subject)
+		if isOffboarded && subject == name.subject {
+			personNames{name}.suspendAsProvisioner(e)
+		} else {
+			restoreAfterReinstatement(e, subject)
+		}
+	}
 }
 
 func reinstateSubject(e *execution.Context, subject string) {
@@ -92,6 +167,12 @@ func reinstateSubject(e *execution.Context, subject string) {
 // anyCaseDescription marks the stored outcome of a suspension that covers the case variants. It is part of Format4.
 const anyCaseDescription = "suspended every letter case"
 
+// wholePersonDescription marks that of a suspension that covers other names of the person.
+const wholePersonDescription = "suspended every subject of the person"
+
+// coverageTexts completes the description of a suspension with one of these marks.
+var coverageTexts = map[string]string{anyCaseDescription: "its other letter cases", wholePersonDescription: "the person's other subjects"}
+
 // suspensionRemainder ends the description of a suspension.
 const suspensionRemainder = "; the root grants that it issued, the members that it added, its roles and its group administration remain"
 
@@ -101,10 +182,13 @@ func (o suspendSubjectOperation) DescribeRemoval(r *removals.Reporter, result *p
 		return nil
 	}
 	r.CountRevokedGrants(o.Subject, o.OperationId, result, removal)
-	if removal.Description == anyCaseDescription {
+	if coverage := coverageTexts[removal.Description]; coverage != "" {
 		return removals.DescribeMatch(removal,
-			"suspended %q, and ended %s and %s, and any grant that it delegated, as well as those of its other letter cases"+suspensionRemainder,
-			o.Subject, removals.FormatGrantCount(removal), removals.FormatCount(removal.RequestCount, "pending request"))
+			"suspended %q, and ended %s and %s, and any grant that it delegated, as well as those of %s"+suspensionRemainder,
+			o.Subject, removals.FormatGrantCount(removal), removals.FormatCount(removal.RequestCount, "pending request"), coverage)
+	}
+	if lowercase := model.LowercaseASCII(o.Subject); lowercase != o.Subject && r.HasRule(migration.PeopleHaveIDs) {
+		r.CountRevokedGrants(lowercase, o.OperationId, result, removal)
 	}
 	if !removals.HasEndedAccess(removal) && removal.RequestCount == 0 {
 		return removals.DescribeNoMatch("%q is suspended, but had no active grant or pending request; subjects are matched exactly"+

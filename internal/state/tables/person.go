@@ -1,0 +1,188 @@
+package tables
+
+import (
+	"slices"
+	"strings"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/wire"
+)
+
+// A person has an immutable ID and a few subjects. A subject's name key is access.GetAnyCaseKey if all its
+// letter cases name the same person, and otherwise the subject itself. journal/decisions/people.md has the alternatives.
+//
+//	D o person_id    pb.Person, without dormant_rights
+//	D n name_key     wire.StoredPersonReference
+//	D i external_id  wire.StoredPersonReference
+//	D t name_key     wire.StoredTokenIDs
+//	D d name_key     wire.StoredDormancy
+//	D u person_id    empty: the person has dormant rights
+const (
+	infixPerson             = 'o'
+	infixPersonOfSubject    = 'n'
+	infixPersonOfExternalID = 'i'
+	infixTokenIDs           = 't'
+	infixDormancy           = 'd'
+	infixUnconfirmedPerson  = 'u'
+)
+
+// MaxPersonSubjectCount bounds the subjects of one person, and so the writes that derive from its suspension.
+const MaxPersonSubjectCount = 8
+
+// maxPrefixColonCount bounds the colons of a subject prefix that FindUser can skip.
+const maxPrefixColonCount = 8
+
+// PersonTable reads people and their dormant rights.
+type PersonTable struct{ view *View }
+
+// GetPersonTable returns the people.
+func (v *View) GetPersonTable() PersonTable { return PersonTable{v} }
+
+// ListPersonSubjects returns all subjects of person in a new slice.
+func ListPersonSubjects(person *pb.Person) []string {
+	return slices.Concat(person.DirectorySubjects, person.LinkedSubjects)
+}
+
+// IsNamedByUserName reports whether the subject of user is formed from its userName, which ignores letter case, or from its external ID.
+func IsNamedByUserName(user *pb.DirectoryEntry) bool {
+	return user.Name != "" && strings.HasSuffix(user.Target, user.Name)
+}
+
+// FindUser returns the SCIM user that has subject, also in another letter case of its userName. Its revision is 0 if there is none.
+func (t PersonTable) FindUser(subject string) *pb.DirectoryEntry {
+	users := t.view.GetUserTable()
+	if user := users.GetEntry(pb.DirectoryEntry_TARGET, subject); user.Revision != 0 {
+		return user
+	}
+	// The state does not have the configured subject prefix, which ends in a colon.
+	for name, hasName, colonCount := subject, true, 0; hasName && colonCount <= maxPrefixColonCount; colonCount++ {
+		user := users.GetEntry(pb.DirectoryEntry_NAME, name)
+		if IsNamedByUserName(user) && model.LowercaseASCII(user.Target) == model.LowercaseASCII(subject) {
+			return user
+		}
+		_, name, hasName = strings.Cut(name, ":")
+	}
+	return &pb.DirectoryEntry{}
+}
+
+// findByNameKey reads the value of subject under infix, and returns its name key, or "" if there is none.
+func (t PersonTable) findByNameKey(infix byte, subject string, target Message) string {
+	for _, nameKey := range []string{subject, access.GetAnyCaseKey(subject)} {
+		if t.view.getValue(newProvisioningKey(infix, nameKey), target) {
+			return nameKey
+		}
+	}
+	return ""
+}
+
+// GetNameKey returns the name key of subject. Letter case is ignored in a SCIM userName, and in an e-mail address that SCIM does not know.
+func (t PersonTable) GetNameKey(subject string) string {
+	ignoresCase := strings.Contains(subject, "@") || t.view.Summary.Access.FindSuspendedSpelling(subject) != ""
+	if user := t.FindUser(subject); user.Revision != 0 {
+		ignoresCase = IsNamedByUserName(user)
+	} else if nameKey := t.findByNameKey(infixPersonOfSubject, subject, &wire.StoredPersonReference{}); nameKey != "" {
+		return nameKey
+	}
+	if ignoresCase {
+		return access.GetAnyCaseKey(subject)
+	}
+	return subject
+}
+
+func (t PersonTable) getPerson(personID string) *pb.Person {
+	person := &pb.Person{}
+	t.view.getValue(newProvisioningKey(infixPerson, personID), person)
+	return person
+}
+
+// FindPerson returns the person of subject. If none is stored, the result has no ID, and the subjects that the SCIM directory shows.
+func (t PersonTable) FindPerson(subject string) *pb.Person {
+	if reference := (&wire.StoredPersonReference{}); t.findByNameKey(infixPersonOfSubject, subject, reference) != "" {
+		return t.getPerson(reference.PersonId)
+	}
+	if user := t.FindUser(subject); user.Revision != 0 {
+		return &pb.Person{DirectorySubjects: []string{user.Target}}
+	}
+	history := t.view.GetSubjectHistory(subject)
+	if offboarded := t.view.Summary.Access.FindSuspendedSpelling(subject); offboarded != "" && offboarded != subject {
+		subject, history = offboarded, t.view.GetSubjectHistory(offboarded)
+	}
+	if history.FormerEntryId == "" {
+		return &pb.Person{LinkedSubjects: []string{subject}}
+	}
+	person := &pb.Person{}
+	renamed := t.view.GetUserTable().GetEntry(pb.DirectoryEntry_ENTRY_ID, history.FormerEntryId)
+	if renamed.Revision != 0 && t.view.GetEntryHistory(renamed).UserGeneration == history.FormerUserGeneration {
+		person = t.FindPerson(renamed.Target)
+	}
+	person.DirectorySubjects = slices.Insert(person.DirectorySubjects, 0, subject)
+	return person
+}
+
+// FindPersonByExternalID returns the person that the external ID of user identifies. The result has no ID if there is none.
+func (t PersonTable) FindPersonByExternalID(user *pb.DirectoryEntry) *pb.Person {
+	var reference wire.StoredPersonReference
+	if !t.view.getValue(newProvisioningKey(infixPersonOfExternalID, user.ExternalId), &reference) ||
+		!entity.IdentifiesOnePerson(user.ExternalId, user.Target, reference.Subject) {
+		return &pb.Person{}
+	}
+	return t.getPerson(reference.PersonId)
+}
+
+// ScanPeople visits, in order, the stored people whose ID is above afterID: all, or only those with dormant rights.
+func (t PersonTable) ScanPeople(afterID string, isUnconfirmedOnly bool, visit func(*pb.Person) bool) {
+	prefix := newProvisioningKey(infixPerson, "")
+	if isUnconfirmedOnly {
+		prefix = newProvisioningKey(infixUnconfirmedPerson, "")
+	}
+	t.view.scanRange(getKeyAfter(append(slices.Clip(prefix), afterID...)), getPrefixEnd(prefix), func(key, _ []byte) bool {
+		return visit(t.getPerson(string(key[len(prefix):])))
+	})
+}
+
+// PersonWriter changes people and their dormant rights.
+type PersonWriter struct {
+	PersonTable
+	transaction *Transaction
+}
+
+// GetPersonWriter returns the people of the transaction.
+func (t *Transaction) GetPersonWriter() PersonWriter { return PersonWriter{t.GetPersonTable(), t} }
+
+// PutPerson stores person, which has an ID, or deletes it if it has no subject. None of its subjects may belong to another stored person.
+func (w PersonWriter) PutPerson(person *pb.Person) {
+	subjects := ListPersonSubjects(person)
+	nameKeys := make([]string, len(subjects))
+	for index, subject := range subjects {
+		nameKeys[index] = w.GetNameKey(subject)
+	}
+	for _, subject := range ListPersonSubjects(w.getPerson(person.PersonId)) {
+		var reference wire.StoredPersonReference
+		if nameKey := w.findByNameKey(infixPersonOfSubject, subject, &reference); reference.PersonId == person.PersonId {
+			w.transaction.deleteValue(newProvisioningKey(infixPersonOfSubject, nameKey))
+		}
+	}
+	for _, nameKey := range nameKeys {
+		w.transaction.putValue(newProvisioningKey(infixPersonOfSubject, nameKey), &wire.StoredPersonReference{PersonId: person.PersonId})
+	}
+	if key := newProvisioningKey(infixPerson, person.PersonId); len(subjects) == 0 {
+		w.transaction.deleteValue(key)
+	} else {
+		w.transaction.putValue(key, person)
+	}
+	w.indexUnconfirmedPerson(person)
+}
+
+// PutExternalID lets FindPersonByExternalID find the person with personID by the external ID of user. An empty personID undoes that.
+func (w PersonWriter) PutExternalID(user *pb.DirectoryEntry, personID string) {
+	switch key := newProvisioningKey(infixPersonOfExternalID, user.ExternalId); {
+	case user.ExternalId == "":
+	case personID == "":
+		w.transaction.deleteValue(key)
+	default:
+		w.transaction.putValue(key, &wire.StoredPersonReference{PersonId: personID, Subject: user.Target})
+	}
+}

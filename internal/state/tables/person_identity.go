@@ -1,0 +1,101 @@
+package tables
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/migration"
+	"polaris.example/grantd/internal/wire"
+)
+
+// minNumericUserIDLength keeps an external ID that is an employee number from matching another person's numeric "sub" claim.
+const minNumericUserIDLength = 16
+
+// Identity is what the state knows about the person behind one subject. It is empty without the rule PeopleHaveIDs.
+type Identity struct {
+	personID string
+	subjects []string
+	// tokenDigests are those of the immutable claims of its tokens. externalIDDigests has that of its external ID, if that is immutable.
+	tokenDigests, externalIDDigests [][]byte
+}
+
+// GetIdentity returns the identity of subject. tokenDigests are those of the token that it presents, if any.
+func (t PersonTable) GetIdentity(subject string, tokenDigests ...[]byte) Identity {
+	if !t.view.HasRule(migration.PeopleHaveIDs) {
+		return Identity{}
+	}
+	var stored wire.StoredTokenIDs
+	t.findByNameKey(infixTokenIDs, subject, &stored)
+	person := t.FindPerson(subject)
+	identity := Identity{
+		personID: person.PersonId, subjects: ListPersonSubjects(person), tokenDigests: append(stored.UserIdDigests, tokenDigests...),
+	}
+	if id := t.findExternalID(person, subject); entity.IsGeneratedID(id, subject) &&
+		(len(id) >= minNumericUserIDLength || strings.Trim(id, "0123456789") != "") {
+		identity.externalIDDigests = [][]byte{model.HashUserID(id)}
+	}
+	return identity
+}
+
+func (t PersonTable) findExternalID(person *pb.Person, subject string) string {
+	for _, candidate := range person.DirectorySubjects {
+		if model.LowercaseASCII(candidate) == model.LowercaseASCII(subject) {
+			return t.view.findExternalID(candidate)
+		}
+	}
+	return ""
+}
+
+// ListUserIDDigests returns the digests that a token of this person can have in wire.Caller.UserIdDigests.
+func (i Identity) ListUserIDDigests() [][]byte {
+	return slices.Concat(i.tokenDigests, i.externalIDDigests)
+}
+
+// IsSamePerson reports whether i and other share a subject or an immutable ID.
+func (i Identity) IsSamePerson(other Identity) bool {
+	// Two stored people can share an external ID only because an admin has unlinked them.
+	comparesExternalIDs := i.personID == "" || other.personID == ""
+	return slices.ContainsFunc(i.subjects, func(subject string) bool { return slices.Contains(other.subjects, subject) }) ||
+		SharesDigest(i.tokenDigests, other.ListUserIDDigests()) || SharesDigest(i.externalIDDigests, other.tokenDigests) ||
+		comparesExternalIDs && SharesDigest(i.externalIDDigests, other.externalIDDigests)
+}
+
+// SharesDigest reports whether digests and others have a common element.
+func SharesDigest(digests, others [][]byte) bool {
+	return slices.ContainsFunc(digests, func(digest []byte) bool {
+		return slices.ContainsFunc(others, func(other []byte) bool { return bytes.Equal(digest, other) })
+	})
+}
+
+// RecordTokenIDs stores the immutable IDs of the token of caller, by which its person is recognized under another subject.
+func (w PersonWriter) RecordTokenIDs(caller *wire.Caller) {
+	if len(caller.GetUserIdDigests()) > 0 && w.view.HasRule(migration.PeopleHaveIDs) {
+		key := newProvisioningKey(infixTokenIDs, w.GetNameKey(caller.Subject))
+		w.transaction.putValue(key, &wire.StoredTokenIDs{UserIdDigests: caller.UserIdDigests})
+	}
+}
+
+// DeleteTokenIDs undoes RecordTokenIDs for a subject that passes to another person.
+func (w PersonWriter) DeleteTokenIDs(subject string) {
+	if nameKey := w.findByNameKey(infixTokenIDs, subject, &wire.StoredTokenIDs{}); nameKey != "" {
+		w.transaction.deleteValue(newProvisioningKey(infixTokenIDs, nameKey))
+	}
+}
+
+// SetRefusedUserIDs makes the suspension of subject, if there is one, refuse the tokens that have one of digests under any subject.
+func (w PersonWriter) SetRefusedUserIDs(subject string, digests [][]byte) {
+	if !w.view.Summary.Access.IsSuspended(subject) || !w.view.HasRule(migration.PeopleHaveIDs) {
+		return
+	}
+	if suspension := w.view.GetSuspension(subject); len(suspension.UserIdDigests)+len(digests) > 0 {
+		policy := w.transaction.getMutableAccess()
+		policy.SetUserIDsRefused(subject, suspension.UserIdDigests, false)
+		policy.SetUserIDsRefused(subject, digests, true)
+		suspension.UserIdDigests = digests
+		w.transaction.putValue(newSuspensionKey(subject), suspension)
+	}
+}

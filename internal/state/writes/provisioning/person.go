@@ -1,0 +1,136 @@
+package provisioning
+
+import (
+	"cmp"
+	"slices"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/migration"
+	"polaris.example/grantd/internal/state/tables"
+)
+
+func newPersonID(e *execution.Context) string { return entity.PersonIDKind.FormatID(e.NewGrantID()) }
+
+func getUser(e *execution.Context, subject string) *pb.DirectoryEntry {
+	return e.GetUserTable().GetEntry(pb.DirectoryEntry_TARGET, subject)
+}
+
+// listUsers returns the SCIM users that have a subject of person.
+func listUsers(e *execution.Context, person *pb.Person) (users []*pb.DirectoryEntry) {
+	for _, subject := range person.DirectorySubjects {
+		if user := getUser(e, subject); user.Revision != 0 {
+			users = append(users, user)
+		}
+	}
+	return users
+}
+
+// countPresentSubjects omits the former subjects of SCIM users, which putPerson can drop.
+func countPresentSubjects(e *execution.Context, person *pb.Person) int {
+	return len(listUsers(e, person)) + len(person.LinkedSubjects)
+}
+
+// putPerson stores person, under newID if it has no ID. Beyond tables.MaxPersonSubjectCount it drops the oldest former subjects,
+// those without dormant rights first. The history of a dropped subject still leads to its renamed user.
+func putPerson(e *execution.Context, person *pb.Person, newID string) {
+	people := e.GetPersonWriter()
+	for _, dropsDormant := range []bool{false, true} {
+		excessCount := len(tables.ListPersonSubjects(person)) - tables.MaxPersonSubjectCount
+		person.DirectorySubjects = slices.DeleteFunc(person.DirectorySubjects, func(subject string) bool {
+			if excessCount <= 0 || getUser(e, subject).Revision != 0 {
+				return false
+			}
+			if _, isDormant := people.FindDormancy(subject); isDormant && !dropsDormant {
+				return false
+			}
+			people.DeleteDormancy(subject)
+			excessCount--
+			return true
+		})
+	}
+	person.PersonId = cmp.Or(person.PersonId, newID)
+	people.PutPerson(person)
+	for _, user := range listUsers(e, person) {
+		people.PutExternalID(user, person.PersonId)
+	}
+}
+
+// removeSubject removes subject from person in memory, also in another letter case if that names the same person.
+func removeSubject(e *execution.Context, person *pb.Person, subject string) {
+	ignoresCase := e.GetPersonTable().GetNameKey(subject) != subject
+	isMatch := func(other string) bool {
+		return other == subject || ignoresCase && model.LowercaseASCII(other) == model.LowercaseASCII(subject)
+	}
+	person.DirectorySubjects = slices.DeleteFunc(person.DirectorySubjects, isMatch)
+	person.LinkedSubjects = slices.DeleteFunc(person.LinkedSubjects, isMatch)
+}
+
+// mergePeople deletes other and adds its subjects to person, which takes its ID if it has none. putPerson must follow.
+func mergePeople(e *execution.Context, person, other *pb.Person) {
+	person.PersonId = cmp.Or(person.PersonId, other.PersonId)
+	person.DirectorySubjects = append(person.DirectorySubjects, other.DirectorySubjects...)
+	person.LinkedSubjects = append(person.LinkedSubjects, other.LinkedSubjects...)
+	if other.PersonId != "" && other.PersonId != person.PersonId {
+		e.GetPersonWriter().PutPerson(&pb.Person{PersonId: other.PersonId})
+	}
+}
+
+// personName is one subject of a person, and its other letter cases.
+type personName struct {
+	subject  string
+	variants caseVariants
+}
+
+type personNames []personName
+
+func listNames(e *execution.Context, subjects []string) (names personNames) {
+	for _, subject := range subjects {
+		name := personName{subject: subject}
+		if user := getUser(e, subject); user.Revision != 0 {
+			name.variants = findCaseVariants(e, user)
+		} else if e.GetPersonTable().GetNameKey(subject) != subject {
+			name.variants = findCaseVariants(e, &pb.DirectoryEntry{Name: subject, Target: subject})
+		}
+		names = append(names, name)
+	}
+	return names
+}
+
+// listOffboardedLinks returns the linked subjects that are suspended together with user: none if its person has another active user.
+func listOffboardedLinks(e *execution.Context, user *pb.DirectoryEntry) personNames {
+	if !e.HasRule(migration.PeopleHaveIDs) {
+		return nil
+	}
+	person := e.GetPersonTable().FindPerson(user.Target)
+	isOtherActiveUser := func(other *pb.DirectoryEntry) bool { return other.Active && other.EntryId != user.EntryId }
+	if len(person.LinkedSubjects) == 0 || slices.ContainsFunc(listUsers(e, person), isOtherActiveUser) {
+		return nil
+	}
+	return listNames(e, person.LinkedSubjects)
+}
+
+// listSubjects includes the case variants.
+func (names personNames) listSubjects() (subjects []string) {
+	for _, name := range names {
+		subjects = append(append(subjects, name.subject), name.variants.subjects...)
+	}
+	return subjects
+}
+
+func (names personNames) checkNotRecoverySubject(e *execution.Context) (refusal *apierror.Error) {
+	for _, name := range names {
+		refusal = cmp.Or(refusal, name.variants.checkNotRecoverySubject(e))
+	}
+	return refusal
+}
+
+func (names personNames) suspendAsProvisioner(e *execution.Context) {
+	for _, name := range names {
+		suspendAsProvisioner(e, name.subject)
+		name.variants.endAccess(e)
+	}
+}

@@ -1,0 +1,109 @@
+package provisioning
+
+import (
+	"cmp"
+	"slices"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/access"
+	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/state/validation"
+)
+
+const otherSubjectField = "other_subject"
+
+type linkSubjectOperation struct{ *pb.LinkSubjectRequest }
+
+// NewLinkSubject returns the operation of Write.LinkSubject.
+func NewLinkSubject(request *pb.LinkSubjectRequest) execution.Operation {
+	return linkSubjectOperation{request}
+}
+
+func validateLinkedSubject(field, subject string) *apierror.Error {
+	return cmp.Or(
+		model.ValidateSubject(field, subject), model.ValidateSubjectWildcards(field, subject), validation.ValidateUnpadded(field, subject))
+}
+
+func (o linkSubjectOperation) ValidateRequest() *apierror.Error {
+	failure := cmp.Or(validateLinkedSubject("subject", o.GetSubject()), validateLinkedSubject(otherSubjectField, o.GetOtherSubject()))
+	if failure == nil && o.Subject == o.OtherSubject {
+		return apierror.NewInvalid(otherSubjectField, "is %s, expected a subject that differs from subject", model.Quote(o.Subject))
+	}
+	return failure
+}
+
+func (o linkSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
+	if refusal := e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "link subjects"); refusal != nil {
+		return refusal
+	}
+	people := e.GetPersonTable()
+	person, other := people.FindPerson(o.Subject), people.FindPerson(o.OtherSubject)
+	subjects := tables.ListPersonSubjects(person)
+	if people.GetNameKey(o.Subject) == people.GetNameKey(o.OtherSubject) ||
+		slices.ContainsFunc(tables.ListPersonSubjects(other), func(subject string) bool { return slices.Contains(subjects, subject) }) {
+		e.HasNoEffect = true
+		return nil
+	}
+	if count := countPresentSubjects(e, person) + countPresentSubjects(e, other); count > tables.MaxPersonSubjectCount {
+		return apierror.NewForField(apierror.LimitExceeded, otherSubjectField,
+			"the person would have %d subjects, and the limit is %d", count, tables.MaxPersonSubjectCount)
+	}
+	if isPersonSuspended(e, person) != isPersonSuspended(e, other) {
+		return apierror.NewForField(apierror.FailedPrecondition, otherSubjectField,
+			"only one of %s and %s is suspended; suspend both or reinstate both before you link them",
+			model.Quote(o.Subject), model.Quote(o.OtherSubject))
+	}
+	mergePeople(e, person, other)
+	putPerson(e, person, newPersonID(e))
+	return nil
+}
+
+// isPersonSuspended reports whether every subject of person is suspended.
+func isPersonSuspended(e *execution.Context, person *pb.Person) bool {
+	isAdmitted := func(subject string) bool { return !e.Summary.Access.IsSuspendedInAnyCase(subject) }
+	return !slices.ContainsFunc(tables.ListPersonSubjects(person), isAdmitted)
+}
+
+type unlinkSubjectOperation struct{ *pb.UnlinkSubjectRequest }
+
+// NewUnlinkSubject returns the operation of Write.UnlinkSubject.
+func NewUnlinkSubject(request *pb.UnlinkSubjectRequest) execution.Operation {
+	return unlinkSubjectOperation{request}
+}
+
+func (o unlinkSubjectOperation) ValidateRequest() *apierror.Error {
+	return model.ValidateSubject("subject", o.GetSubject())
+}
+
+// ExecuteWrite ends no suspension, but that of the subject no longer refuses tokens under other subjects.
+func (o unlinkSubjectOperation) ExecuteWrite(e *execution.Context) *apierror.Error {
+	if refusal := e.Summary.Access.RequireRole(e.Caller, access.RoleAdmin, "unlink a subject"); refusal != nil {
+		return refusal
+	}
+	people := e.GetPersonWriter()
+	if len(tables.ListPersonSubjects(people.FindPerson(o.Subject))) == 1 && len(people.GetIdentity(o.Subject).ListUserIDDigests()) == 0 {
+		return apierror.NewForField(apierror.FailedPrecondition, "subject", "%s is linked to no other subject", model.Quote(o.Subject))
+	}
+	separateSubject(e, o.Subject)
+	people.SetRefusedUserIDs(cmp.Or(e.Summary.Access.FindSuspendedSpelling(o.Subject), o.Subject), nil)
+	return nil
+}
+
+// separateSubject moves subject from its person to a new one.
+func separateSubject(e *execution.Context, subject string) {
+	people := e.GetPersonWriter()
+	remainder, separated := people.FindPerson(subject), people.FindPerson(subject)
+	removeSubject(e, remainder, subject)
+	for _, other := range tables.ListPersonSubjects(remainder) {
+		removeSubject(e, separated, other)
+	}
+	separated.PersonId = ""
+	putPerson(e, separated, newPersonID(e))
+	e.AdvancePosition()
+	putPerson(e, remainder, newPersonID(e))
+	e.AdvancePosition()
+	people.DeleteTokenIDs(subject)
+}

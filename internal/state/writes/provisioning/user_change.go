@@ -1,0 +1,136 @@
+package provisioning
+
+import (
+	"cmp"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/state/entity"
+	"polaris.example/grantd/internal/state/execution"
+	"polaris.example/grantd/internal/state/migration"
+	"polaris.example/grantd/internal/wire"
+)
+
+// reactivationWindow is how long after an activation the provider may send the profile of the person that it was for.
+const reactivationWindow = 10 * time.Minute
+
+// uncertainty is the reason why a user may be either the earlier holder of its subject or a new hire.
+type uncertainty int
+
+const (
+	noUncertainty uncertainty = iota
+	// reactivatedEntry: a provider sends the same activation for a returning person and for the next holder of the name.
+	reactivatedEntry
+	// changedNickname: an offboarded entry got another external ID, but not both are generated IDs.
+	changedNickname
+	// earlierSuspension: an admin suspended the subject at a time when a deleted user left no other record.
+	earlierSuspension
+	// earlierOffboarding: the subject was probably offboarded, but no record shows which user had it.
+	earlierOffboarding
+)
+
+// refusesEarlierCredentials is true if the state has evidence of another holder, and not only the possibility.
+func (u uncertainty) refusesEarlierCredentials() bool {
+	return u == changedNickname || u == earlierOffboarding
+}
+
+// userChange classifies the replacement of the entry previous, whose revision is 0 for a new user, by user.
+type userChange struct {
+	previous, user *pb.DirectoryEntry
+	// history is that of the entry after the change.
+	history *wire.StoredEntryHistory
+	// changesName is changesSubject without regard to letter case.
+	changesSubject, changesName bool
+	// changesPerson means that the entry passes to another person.
+	changesPerson bool
+	// isReuse means that the subject of user belonged to another person.
+	isReuse     bool
+	uncertainty uncertainty
+}
+
+func classifyChange(e *execution.Context, previous, user *pb.DirectoryEntry) userChange {
+	c := userChange{
+		previous: previous, user: user, history: e.GetEntryHistory(user),
+		changesSubject: user.Target != previous.Target,
+		changesName:    model.LowercaseASCII(user.Target) != model.LowercaseASCII(previous.Target),
+	}
+	if e.HasRule(migration.EntriesChangePerson) && previous.Revision != 0 {
+		c.classifyExternalID(e)
+	}
+	c.classifySubject(e)
+	if e.HasRule(migration.UncertainHolderHasDormantRights) {
+		c.classifyActivation()
+	}
+	return c
+}
+
+// classifyExternalID detects a provider that never deletes, and gives a leaver's inactive entry to the next person of that name.
+func (c *userChange) classifyExternalID(e *execution.Context) {
+	previous, user, history := c.previous, c.user, c.history
+	knownID := cmp.Or(previous.ExternalId, history.ClearedExternalId)
+	wasInactive := !previous.Active || e.Summary.Floor < model.Time(history.ReactivatedUnixNanos).Add(reactivationWindow)
+	// The provider may have offboarded the user of an incomplete entry, which replay-audit has created, after the export's end.
+	mayBeOffboarded := wasInactive || previous.Incomplete
+	if mayBeOffboarded && knownID != "" && user.ExternalId != "" && user.ExternalId != knownID {
+		areImmutable := !ignoresLetterCase(e, user) ||
+			entity.IsGeneratedID(knownID, previous.Target) && entity.IsGeneratedID(user.ExternalId, user.Target)
+		if areImmutable || !e.HasRule(migration.UncertainHolderHasDormantRights) {
+			c.changesPerson = true
+			history.UserGeneration++
+		} else if !history.NeverActive {
+			c.uncertainty = changedNickname
+		}
+	}
+	if history.ClearedExternalId = ""; user.ExternalId == "" {
+		history.ClearedExternalId = knownID
+	}
+	if user.Active && !previous.Active {
+		history.ReactivatedUnixNanos = int64(e.Summary.Floor)
+	}
+}
+
+// classifySubject decides whether the subject of c.user belonged to another person.
+func (c *userChange) classifySubject(e *execution.Context) {
+	user, generation := c.user, c.history.UserGeneration
+	released := e.GetSubjectHistory(user.Target)
+	hasFormerUser := c.changesSubject && released.FormerEntryId != "" && isOtherUser(released, user, generation)
+	mayHaveFormerUser := c.changesSubject && released.FormerEntryId == "" && mayBeTraceOfFormerUser(e, user.Target)
+	awaitsAdmin := e.HasRule(migration.UncertainHolderHasDormantRights)
+	c.isReuse = hasFormerUser || mayHaveFormerUser && !awaitsAdmin ||
+		c.changesName && hasFormerUserInAnyCase(e, user, generation) ||
+		c.changesPerson && (!c.changesSubject || !c.changesName && ignoresLetterCase(e, user))
+	if c.isReuse || !awaitsAdmin || !c.changesName || released.FormerEntryId != "" {
+		return
+	}
+	suspended := cmp.Or(e.Summary.Access.FindSuspendedSpelling(user.Target), user.Target)
+	switch isOffboarded := e.IsSuspendedByProvisioner(suspended, "") && e.GetSubjectHistory(suspended).FormerEntryId == ""; {
+	case isOffboarded || mayHaveFormerUser && (e.Summary.GetDataLossTime() != 0 || e.Summary.Access.IsQuarantined()):
+		c.uncertainty = cmp.Or(c.uncertainty, earlierOffboarding)
+	case mayHaveFormerUser:
+		c.uncertainty = cmp.Or(c.uncertainty, earlierSuspension)
+	}
+}
+
+// classifyActivation exempts the first activation of a person whose entry was created inactive, ahead of its start date.
+func (c *userChange) classifyActivation() {
+	isFirst := c.previous.Revision == 0 || c.changesPerson || c.history.NeverActive
+	if c.user.Active && !c.previous.Active && !isFirst {
+		c.uncertainty = cmp.Or(c.uncertainty, reactivatedEntry)
+	}
+	c.history.NeverActive = isFirst && !c.user.Active
+}
+
+// mayBeTraceOfFormerUser reports whether subject has a suspension that can be all that
+// remains of a user: one that format 2 renamed or deleted, or that a data loss removed.
+func mayBeTraceOfFormerUser(e *execution.Context, subject string) bool {
+	if e.GetUserTable().GetSize().BeganInFormat4 && e.Summary.GetDataLossTime() == 0 {
+		return false // Every user that this directory had has left a history.
+	}
+	return e.Summary.Access.IsSuspended(subject) &&
+		(!e.HasRule(migration.SuspensionsNameProvisioner) || !e.GetSuspension(subject).BeganInFormat4)
+}
+
+func isOtherUser(history *wire.StoredSubjectHistory, user *pb.DirectoryEntry, userGeneration uint64) bool {
+	return history.FormerEntryId != user.EntryId || history.FormerUserGeneration != userGeneration
+}
