@@ -137,7 +137,6 @@ func (c *Client) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) 
 	defer cancel()
 	response := &pb.BatchWriteResponse{Results: make([]*pb.WriteResult, len(request.GetWrites()))}
 	var remaining []batchItem
-	isNewID := make([]bool, len(request.GetWrites()))
 	for i, write := range request.GetWrites() {
 		_, id := writekind.GetRequest(write)
 		if id == nil {
@@ -147,10 +146,8 @@ func (c *Client) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) 
 		if err := validateRequestedActions(fmt.Sprintf("writes[%d].request_access.actions", i), write.GetRequestAccess()); err != nil {
 			return nil, err
 		}
-		isNewID[i] = *id == ""
 		remaining = append(remaining, batchItem{operation: c.newOperation(write, id), write: write, result: &response.Results[i]})
 	}
-	defer markPrematureRevocations(request.GetWrites(), response.Results, isNewID)
 	retry := failover{router: &c.router}
 	for {
 		outcome := c.sendBatch(ctx, remaining)
@@ -165,19 +162,6 @@ func (c *Client) BatchWrite(ctx context.Context, request *pb.BatchWriteRequest) 
 		remaining = dropOvertakenItems(request.GetWrites(), response.Results, remaining)
 		if len(remaining) == 0 || waitForBatchRetry(ctx, &retry, remaining) != nil {
 			return response, nil
-		}
-	}
-}
-
-// markPrematureRevocations adds an error to the outcome of each revocation that has missed an earlier write of its batch,
-// because the client sent the batch twice. An ID of the caller's may be a retry, which must return the original outcome.
-func markPrematureRevocations(writes []*pb.Write, results []*pb.WriteResult, isNewID []bool) {
-	for position, missed := range writekind.FindPrematureRevocations(writes, results) {
-		if isNewID[position] {
-			results[position].Error = newError(ReasonFailedPrecondition,
-				"this write ran at index %d, so it did not end operation %s, which precedes it in the batch but ran at index %d; "+
-					"send this write again with a new operation_id",
-				results[position].Index, GetOperationID(writes[missed]), results[missed].Index).ToProto()
 		}
 	}
 }

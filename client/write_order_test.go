@@ -52,22 +52,6 @@ func TestBatchResendsNoWritePastOneThatDependsOnTheOrder(t *testing.T) {
 	}
 }
 
-func TestRevocationThatASecondCopyOvertookFailsUnlessItIsARetry(t *testing.T) {
-	for operationID, expectedReason := range map[string]string{"": client.ReasonFailedPrecondition, client.NewOperationID(): ""} {
-		cluster := newFakeCluster(t)
-		cluster.addReplica("a1").onBatch = func(*pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
-			return &pb.BatchWriteResponse{Results: []*pb.WriteResult{{Index: 9}, {Index: 7}}}, nil
-		}
-		response, err := cluster.newClient().BatchWrite(t.Context(), &pb.BatchWriteRequest{Writes: []*pb.Write{
-			{Operation: &pb.Write_Grant{Grant: &pb.GrantRequest{Subject: "a"}}},
-			{Operation: &pb.Write_RevokeSubject{RevokeSubject: &pb.RevokeSubjectRequest{OperationId: operationID, Subject: "a"}}},
-		}})
-		testutil.RequireNoError(t, err)
-		testutil.RequireEqual(t, "reason", response.Results[1].GetError().GetReason(), expectedReason)
-		testutil.RequireEqual(t, "index", response.Results[1].GetIndex(), 7)
-	}
-}
-
 func TestBatchResendsNoWritePastARefusedRemoval(t *testing.T) {
 	cluster := newFakeCluster(t)
 	cluster.addReplica("a1").onBatch = func(request *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {

@@ -127,13 +127,13 @@ func (a *fakeAPI) Revoke(_ context.Context, request *pb.RevokeRequest) (*pb.Writ
 	return nil, apierror.New(apierror.OutcomeUnknown, "timed out")
 }
 
-// BatchWrite accepts grants and refuses any other write.
+// BatchWrite accepts grants and the announcement of an import, and refuses any other write.
 func (a *fakeAPI) BatchWrite(_ context.Context, request *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error) {
 	a.swapLastWrite(request)
 	response := &pb.BatchWriteResponse{}
 	for _, write := range request.GetWrites() {
 		result := &pb.WriteResult{Index: 7}
-		if write.GetGrant() == nil {
+		if write.GetGrant() == nil && write.GetRecordImport() == nil {
 			result = &pb.WriteResult{Error: apierror.New(apierror.GrantNotFound, "no such grant").ToProto()}
 		}
 		response.Results = append(response.Results, result)

@@ -20,7 +20,6 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/ops/importer"
-	"polaris.example/grantd/internal/state/tables"
 )
 
 // importCallTimeout is the default --timeout. It outlasts a failover or a write stall.
@@ -176,12 +175,10 @@ func (r *importRun) importFile(ctx context.Context, file *os.File) error {
 	}
 	validated := r.importer.GetSummary()
 	isSending := !r.isDryRun && (validated.InvalidCount == 0 || r.skipsInvalid)
-	if isSending && status.GetClusterFormat() >= uint32(tables.Format4) {
+	if isSending {
 		if err := r.importer.AnnounceImport(ctx, s.client); err != nil {
 			return errors.Join(err, errImportNotStarted, r.printSummary(isSending))
 		}
-	}
-	if isSending {
 		r.startBar(
 			"importing",
 			int64(validated.UnsentCount),

@@ -6,13 +6,10 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 )
 
-// minArchiveFormat is that of the first release with an audit archive.
-const minArchiveFormat = 2
-
 // IsArchiveLoading reports whether status is that of a voter that serves, but does not know yet which audit records it lacks.
 func IsArchiveLoading(status *pb.GetStatusResponse) bool {
 	return status.GetReady() && status.GetAuditArchive() == nil &&
-		findPeer(status, status.GetNode()).GetNode().GetVoter() && getSupportedFormat(status) >= minArchiveFormat
+		findPeer(status, status.GetNode()).GetNode().GetVoter()
 }
 
 // examineAuditArchives names the voters that may lack records of which another disk has the last copy.

@@ -76,15 +76,12 @@ func TestDiagnoseWhatADevClusterCannotInject(t *testing.T) {
 		"warning mixed_versions a1; warning mixed_versions a2,b1,b2,c1": func(_ *Input, a1 *pb.GetStatusResponse) { a1.Version = "new" },
 		"warning old_cluster_format a1": func(input *Input, a1 *pb.GetStatusResponse) {
 			for index, observation := range input.Observations {
-				observation.Status.ClusterFormat, observation.Status.Nodes[index].SupportedFormat = 2, 4
+				observation.Status.ClusterFormat, observation.Status.Nodes[index].SupportedFormat = 4, 5
 			}
-			a1.Nodes[0].SupportedFormat = 2
+			a1.Nodes[0].SupportedFormat = 4
 		},
 		"critical skipped_release a2,b1,b2,c1": func(_ *Input, a1 *pb.GetStatusResponse) {
-			a1.ClusterFormat, a1.Nodes[0].SupportedFormat = 1, 3
-		},
-		"warning old_cluster_format a2,b1,b2,c1": func(_ *Input, a1 *pb.GetStatusResponse) {
-			a1.ClusterFormat, a1.Nodes[0].SupportedFormat = 1, 2
+			a1.ClusterFormat, a1.Nodes[0].SupportedFormat = 1, 5
 		},
 		"critical quarantined a1; warning host_clock_stopped a1": func(_ *Input, a1 *pb.GetStatusResponse) {
 			a1.HostClockStopped, a1.Quarantined, a1.GrantsSuspended = true, true, true

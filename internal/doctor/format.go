@@ -4,9 +4,10 @@ import (
 	"fmt"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/state/migration"
 )
 
-// GetClusterFormat returns the cluster format in status. The first release reports none, and has format 1.
+// GetClusterFormat returns the cluster format in status. Version 0.1.0 reports none, and has format 1.
 func GetClusterFormat(status *pb.GetStatusResponse) uint32 { return max(1, status.GetClusterFormat()) }
 
 // getSupportedFormat returns the newest cluster format that the author of status can apply.
@@ -42,11 +43,10 @@ func (s *diagnosisState) examineFormat() {
 	for _, status := range s.statuses {
 		switch format := getSupportedFormat(status); {
 		case format < s.ClusterFormat:
-		// Only the first release is refused, by every release after the second.
-		case format == 1 && newestFormat > 2:
+		case s.ClusterFormat < uint32(migration.MinServingFormat) && format < newestFormat && newestFormat > uint32(migration.MinServingFormat):
 			s.AddFinding(Critical, "skipped_release", status.GetNode(),
 				fmt.Sprintf("These nodes support only format %d, so the nodes of format %d refuse their messages.", format, newestFormat),
-				fmt.Sprintf("Upgrade them to the release with format %d first.", format+1)+formatRunbookReference("Rolling upgrade"))
+				fmt.Sprintf("Stop every node, and start each with the newest version. A cluster in format %d has no rolling upgrade.", s.ClusterFormat))
 		case s.ClusterFormat < newestFormat && format < newestFormat:
 			s.AddFinding(Warning, "old_cluster_format", status.GetNode(),
 				fmt.Sprintf("The cluster stays at format %d, because these nodes do not support format %d.", s.ClusterFormat, newestFormat),

@@ -36,6 +36,7 @@ func TestDiagnoseLocally(t *testing.T) {
 		"hhsuu": "margin -1 witness_silent[n2] node_down[n3 n4]",
 	} {
 		status := &pb.GetStatusResponse{Node: "n0", Phase: recovery.PhaseServing, Ready: states[3:] != "uu", Interval: newInterval(0)}
+		status.AuditArchive = &pb.AuditArchiveStatus{}
 		status.MaxClockUncertainty = durationpb.New(500 * time.Millisecond)
 		for index, state := range states {
 			status.Nodes = append(status.Nodes, &pb.NodeStatus{

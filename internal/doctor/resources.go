@@ -87,8 +87,7 @@ func (s *diagnosisState) examineAuthorities(status *pb.GetStatusResponse) {
 		case authority.GetRetired():
 			s.AddFinding(Warning, "retired_authority", status.GetNode(), name+" is retired, and the cluster refuses its certificates.",
 				"Copy the current ca.crt over the node's own.")
-		// The first release reports no key fingerprint and no subjects.
-		case authority.GetKeyFingerprint() != "" && len(authority.GetSubjects()) == 0:
+		case len(authority.GetSubjects()) == 0:
 			s.AddFinding(Warning, "authority_without_subjects", status.GetNode(),
 				name+" may name no subject, so its certificates are refused.",
 				"Put a line such as `grantd-subject: partner:*` before its certificate, or remove it.")

@@ -62,10 +62,10 @@ type recorder struct {
 	sdksByNode, proxiedSDKsByNode map[string]*client.Client
 }
 
-func newRecorder(t *testing.T, cluster *devcluster.Cluster, spansUpgrade bool) *recorder {
+func newRecorder(t *testing.T, cluster *devcluster.Cluster) *recorder {
 	r := &recorder{
 		t:                 t,
-		history:           history.New(history.Options{ClockError: clockError, SpansUpgrade: spansUpgrade}),
+		history:           history.New(history.Options{ClockError: clockError}),
 		sdksByNode:        map[string]*client.Client{},
 		proxiedSDKsByNode: map[string]*client.Client{},
 	}

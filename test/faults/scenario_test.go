@@ -46,8 +46,7 @@ func runScenario(t *testing.T, options scenarioOptions, test func(*scenario)) {
 	harness.RunInParallel(t)
 	options.cluster.RoundTrips = cmp.Or(options.cluster.RoundTrips, harness.ShortRoundTrips)
 	cluster := harness.StartCluster(t, options.cluster)
-	spansUpgrade := options.cluster.Executable != ""
-	s := &scenario{recorder: newRecorder(t, cluster, spansUpgrade), t: t, cluster: cluster}
+	s := &scenario{recorder: newRecorder(t, cluster), t: t, cluster: cluster}
 	s.load = startLoad(t, cluster, s.recorder, options)
 	s.live, s.revoked = s.requireGrant(voters[0]), s.requireGrant(voters[0])
 	s.requireWrite(voters[0], newRevoke(s.revoked))
@@ -124,7 +123,6 @@ func (s *scenario) waitForStatus(node, description string, isExpected func(*pb.G
 		}
 		return err
 	})
-	s.history.RecordClusterFormat(status.GetClusterFormat(), status.GetAppliedIndex())
 	return status
 }
 

@@ -102,7 +102,7 @@ func (p scimProvider) requireAccess(expected bool, userNames ...string) {
 }
 
 func TestMixedVersionsOffboardThroughSCIM(t *testing.T) {
-	previousFormat := getPreviousFormat(t)
+	skipWithoutPreviousVersion(t)
 	runScenario(t, scenarioOptions{cluster: devcluster.Options{Executable: *previousExecutable}}, func(s *scenario) {
 		p := newSCIMProvider(s)
 		s.restartWithExecutable(*previousExecutable, voters[0])
@@ -123,9 +123,6 @@ func TestMixedVersionsOffboardThroughSCIM(t *testing.T) {
 		p.requireAccess(true, "deactivated", "deleted", "removed", "renamed2")
 
 		s.restartWithExecutable(harness.GetExecutable(t), voters[0])
-		if previousFormat == tables.Format2 {
-			p.requirePatch(http.StatusServiceUnavailable, users["renamed"], "replace", "userName", `"renamed3"`)
-		}
 		p.requirePatch(http.StatusOK, users["deactivated"], "replace", "active", "false")
 		p.requireResponse(http.StatusNoContent, http.MethodDelete, users["deleted"], "")
 		p.requirePatch(http.StatusNoContent, group, "remove", "members", members["removed"])

@@ -11,35 +11,28 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
-
-	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/dev/devcluster"
+	"polaris.example/grantd/internal/state/migration"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/test/harness"
 )
 
-var previousExecutable = flag.String(
-	"previous-executable",
-	"",
-	"the absolute path of the previous release's grantd, for the rolling upgrade",
+var (
+	previousExecutable = flag.String("previous-executable", "", "the absolute path of grantd 0.4.0, for the rolling upgrade")
+	olderExecutables   = flag.String("older-executables", "", "the comma-separated absolute paths of the versions of grantd before 0.4.0")
 )
 
-// getPreviousFormat returns the latest cluster format of the earlier release, or skips the test without one.
-func getPreviousFormat(t *testing.T) (format tables.Format) {
+// previousFormat is the cluster format of previousExecutable.
+const previousFormat = migration.MinServingFormat
+
+func skipWithoutPreviousVersion(t *testing.T) {
 	t.Helper()
 	if *previousExecutable == "" {
 		t.Skip("-previous-executable is not set")
 	}
-	output, err := exec.CommandContext(t.Context(), *previousExecutable, "version").Output()
-	harness.RequireNoError(t, err)
-	_, value, _ := strings.Cut(string(output), "Disk format")
-	_, err = fmt.Sscan(value, &format)
-	harness.RequireNoError(t, err)
-	return format
 }
 
 // selectExecutable sets the binary of every process that starts from now on.
@@ -109,7 +102,7 @@ func (s *scenario) requireRollbackRefused(node string) {
 }
 
 func TestRollingUpgradeAndRollbackFailNoCheck(t *testing.T) {
-	previousFormat := getPreviousFormat(t)
+	skipWithoutPreviousVersion(t)
 	runScenario(t, scenarioOptions{cluster: devcluster.Options{Executable: *previousExecutable, CheckReplicas: 1}}, func(s *scenario) {
 		parent := s.requireParent()
 		s.requireGrants(20_000, func() *pb.Write { return newDelegation(parent) })
@@ -132,7 +125,7 @@ func TestRollingUpgradeAndRollbackFailNoCheck(t *testing.T) {
 }
 
 func TestMixedVersionsRecoverLostDisks(t *testing.T) {
-	previousFormat := getPreviousFormat(t)
+	skipWithoutPreviousVersion(t)
 	runScenario(t, scenarioOptions{cluster: devcluster.Options{Executable: *previousExecutable}}, func(s *scenario) {
 		parent := s.requireParent()
 		sample := s.requireGrants(100_000, func() *pb.Write { return newDelegation(parent) })
@@ -157,44 +150,57 @@ func TestMixedVersionsRecoverLostDisks(t *testing.T) {
 	})
 }
 
-// In format 2 an admin's update revives the entitlement of a former issuer, and in format 3 it does not.
-func TestMixedVersionsKeepTheRulesOfThePreviousFormat(t *testing.T) {
-	previousFormat := getPreviousFormat(t)
+func TestReplicasUpgradeBesideTheirOldWitnesses(t *testing.T) {
+	skipWithoutPreviousVersion(t)
 	runScenario(t, scenarioOptions{cluster: devcluster.Options{Executable: *previousExecutable}}, func(s *scenario) {
-		const subject = "user:issuer"
-		credentials, err := s.cluster.IssueCredentials(subject)
-		harness.RequireNoError(t, err)
-		issuer, err := s.cluster.NewNodeClient("a1", credentials)
-		harness.RequireNoError(t, err)
-		defer issuer.Close()
-		ctx, admin := t.Context(), s.sdksByNode["a1"]
-		requireResult := func(result *pb.WriteResult, err error) *pb.WriteResult {
-			harness.RequireNoError(t, err)
-			return result
+		previousIDs := s.getRaftIDs(voters...)
+		s.selectExecutable(harness.GetExecutable(t))
+		for _, node := range voters {
+			s.inject("stop %s", node)
+			s.inject("start %s", node)
+			s.requireService(voters...)
 		}
-		requestAfterUpdate := func(name string) error {
-			requireResult(
-				admin.AddRole(ctx, &pb.RoleRequest{Subject: subject, Role: "issuer", Scopes: []string{name}, MaxTtl: durationpb.New(time.Hour)}),
-			)
-			created := requireResult(issuer.CreateEntitlement(ctx, &pb.CreateEntitlementRequest{Entitlement: &pb.Entitlement{
-				Name: name, Resource: name, Actions: []string{"read"}, Requesters: &pb.Principals{Subjects: []string{subject}},
-			}}))
-			requireResult(admin.RemoveRole(ctx, &pb.RoleRequest{Subject: subject, Role: "issuer"}))
-			requireResult(admin.UpdateEntitlement(ctx, &pb.UpdateEntitlementRequest{Entitlement: created.Entitlement}))
-			_, err := issuer.RequestAccess(ctx, &pb.RequestAccessRequest{Entitlement: name, Justification: "test"})
-			s.requireSameAuditChain()
-			return err
-		}
-		s.restartWithExecutable(harness.GetExecutable(t), voters[:3]...)
-		if err := requestAfterUpdate("before"); previousFormat == tables.Format2 {
-			harness.RequireNoError(t, err)
-		} else if !strings.Contains(fmt.Sprint(err), "may no longer issue it") {
-			t.Errorf("the request during the upgrade returned %v, expected a refusal", err)
-		}
-		s.restartWithExecutable(harness.GetExecutable(t), voters[3:]...)
-		s.requireClusterFormat(tables.LatestFormat, voters...)
-		if err := requestAfterUpdate("after"); !strings.Contains(fmt.Sprint(err), "may no longer issue it") {
-			t.Errorf("the request after the upgrade returned %v, expected a refusal", err)
-		}
+		// Three restarted voters trust each other only by the links in the old witnesses' pages.
+		s.injectEach("kill", voters...)
+		s.injectEach("start", "b1", "b2", "c1")
+		s.requireService("b1", "b2", "c1")
+		s.injectEach("start", "a1", "a2")
+		s.requireResumed(previousIDs, voters...)
 	})
+}
+
+// An operator first tries a rolling upgrade, which is refused, and then follows docs/upgrading.md.
+func TestOlderVersionsUpgradeByStopAndStart(t *testing.T) {
+	if *olderExecutables == "" {
+		t.Skip("-older-executables is not set")
+	}
+	for executable := range strings.SplitSeq(*olderExecutables, ",") {
+		t.Run(filepath.Base(executable), func(t *testing.T) {
+			runScenario(t, scenarioOptions{cluster: devcluster.Options{Executable: executable, CheckReplicas: 1}}, func(s *scenario) {
+				nodes, parent := s.cluster.ListNodeNames(), s.requireParent()
+				sample := s.requireGrants(20_000, func() *pb.Write { return newDelegation(parent) })
+				s.updateConfigs(func(c *config.Config) { c.MaxUnconfirmedOutage = nil })
+				s.selectExecutable(harness.GetExecutable(t))
+				s.inject("stop c1")
+				s.inject("start c1")
+				s.waitForStatus("c1", "the refusal of its peers", func(status *pb.GetStatusResponse) bool {
+					return !status.GetReady() && strings.Contains(status.GetOperatorAction(), "Stop every node")
+				})
+				s.requireService(listOtherVoters("c1")...)
+				s.selectExecutable(executable)
+				s.inject("stop c1")
+				s.inject("start c1")
+				s.requireService(nodes...)
+
+				s.selectExecutable(harness.GetExecutable(t))
+				s.injectEach("stop", nodes...)
+				s.injectEach("kill-witness", nodes...)
+				s.injectEach("start", nodes...)
+				s.requireService(nodes...)
+				s.requireClusterFormat(migration.LatestFormat, nodes...)
+				s.requireReason(sample[0], pb.Reason_ALLOWED, nodes...)
+				s.requireSameAuditChain()
+			})
+		})
+	}
 }

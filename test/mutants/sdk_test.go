@@ -41,15 +41,6 @@ var sdkMutants = []mutant{
 		expectedFailure: "the first write is resent",
 	},
 	{
-		name: "a batch hides that its revocation ran too early",
-		edits: []edit{
-			{"../client/write.go", "if isNewID[position] {", "if false {"},
-		},
-		testPackage:     "../client",
-		scenario:        "TestRevocationThatASecondCopyOvertookFailsUnlessItIsARetry",
-		expectedFailure: "FAILED_PRECONDITION",
-	},
-	{
 		name: "a repeated batch runs a grant after its revocation",
 		edits: []edit{
 			{"state/apply.go", "idempotency.CheckBatchOrder(e, laterIDs)", "idempotency.CheckBatchOrder(e, nil)"},

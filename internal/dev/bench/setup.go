@@ -119,7 +119,7 @@ func runOnNewCluster(ctx context.Context, setup Setup, options Options) (result 
 	cluster, err := devcluster.Up(ctx, devcluster.Options{
 		Directory: setup.Directory, RoundTrips: setup.RoundTrips, DisableLeases: setup.DisableLeases, MayFreeze: setup.MayFreeze,
 		OmitOutageDeclaration: setup.MayFreeze,
-		CoresPerReplica:    setup.CoresPerReplica, FirstCore: setup.FirstCore, Executable: setup.Executable,
+		CoresPerReplica:       setup.CoresPerReplica, FirstCore: setup.FirstCore, Executable: setup.Executable,
 	})
 	if err != nil {
 		return nil, err

@@ -79,15 +79,13 @@ type graph struct {
 	// writes are those that succeeded or may have.
 	writes     []*operation
 	elevations graphElevations
-	format     formatRange
 }
 
 // buildGraph creates the links. It must follow indexOperations.
-func (c *checker) buildGraph(format formatRange) {
+func (c *checker) buildGraph() {
 	g := &c.graph
 	*g = graph{
 		linksByID: map[string]*link{}, grants: map[grantee][]*link{}, memberships: map[grantee][]*link{}, actionsBySet: map[string][]*link{},
-		format: format,
 	}
 	for _, op := range c.operations {
 		if op.graphWrite != nil && op.effect.first != never {

@@ -56,7 +56,7 @@ func (b graphBound) coversAction(l *link, action string) bool {
 	return b.coversActionFor(l, nil, action)
 }
 
-// coversActionFor judges l as the parent of delegation, which may be nil. From format 4, a delegation permanently loses an action
+// coversActionFor judges l as the parent of delegation, which may be nil. A delegation permanently loses an action
 // that leaves a set of its own or of an ancestor.
 func (b graphBound) coversActionFor(l, delegation *link, action string) bool {
 	var request *pb.DelegateRequest
@@ -72,7 +72,7 @@ func (b graphBound) coversActionFor(l, delegation *link, action string) bool {
 		})
 	}
 	isNamed := slices.Contains(request.GetActions(), action) || slices.Contains(request.GetActions(), "*")
-	if len(request.GetActionSets()) > 0 && b.isInFormat4(l.creation) && !isNamed && !slices.ContainsFunc(request.ActionSets, isInSet) {
+	if len(request.GetActionSets()) > 0 && !isNamed && !slices.ContainsFunc(request.ActionSets, isInSet) {
 		return false
 	}
 	return (slices.Contains(l.actions, action) || slices.Contains(l.actions, "*") || slices.ContainsFunc(l.actionSets, isInSet)) &&
@@ -81,9 +81,6 @@ func (b graphBound) coversActionFor(l, delegation *link, action string) bool {
 
 // isAddedAfter reports whether entry of an action set is too late for delegation: possibly in the lower bound, certainly in the upper.
 func (b graphBound) isAddedAfter(entry, delegation *link) bool {
-	if !b.isInFormat4(entry.creation) {
-		return false
-	}
 	if b.isLower {
 		return entry.creation.effect.last >= delegation.creation.effect.first
 	}

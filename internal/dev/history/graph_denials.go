@@ -108,7 +108,7 @@ func (b graphBound) mayGiveReason(l *link, reason pb.Reason) bool {
 	case reason == pb.Reason_REVOKED:
 		return l.getInheritedRevocation().first <= max(b.index, b.lastIndex)
 	case reason == pb.Reason_EXPIRED:
-		return b.getEarliestExpiry(l) <= b.earliest && (!b.isInFormat4(l.creation) || !l.isRenewedBeyond(b.earliest))
+		return b.getEarliestExpiry(l) <= b.earliest && !l.isRenewedBeyond(b.earliest)
 	case reason == pb.Reason_NOT_YET_VALID:
 		return b.latest < l.notBefore
 	default:

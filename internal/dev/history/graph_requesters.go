@@ -6,7 +6,7 @@ import (
 )
 
 // resolveRequesterRemovals applies each update of an entitlement to the elevations through a stored group that it omits.
-// From format 4, they end unless their requester is in a remaining group. It must follow the resolution of the memberships.
+// They end unless their requester is in a remaining group. It must follow the resolution of the memberships.
 func (g *graph) resolveRequesterRemovals() {
 	deletionIndexes := map[string]uint64{}
 	for _, op := range g.writes {
@@ -18,7 +18,7 @@ func (g *graph) resolveRequesterRemovals() {
 	}
 	for _, op := range g.writes {
 		definition := op.graphWrite.request.GetUpdateEntitlement().GetEntitlement()
-		if definition == nil || !(graphBound{graph: g, isLower: true}).isInFormat4(op) {
+		if definition == nil {
 			continue
 		}
 		remaining := definition.GetRequesters().GetStoredGroups()
@@ -33,7 +33,7 @@ func (g *graph) resolveRequesterRemovals() {
 				continue
 			}
 			certainIndex := l.revoked.last
-			if l.addRemoval(op); mayRemain || !(graphBound{graph: g}).isInFormat4(op) {
+			if l.addRemoval(op); mayRemain {
 				l.revoked.last = certainIndex
 			}
 		}
@@ -60,7 +60,7 @@ func (g *graph) resolveLaterRemovals(update *operation, elevation *link, groups 
 		hasOtherPath := reachesGroups(elevation.grantee, func(l *link) bool {
 			return upper.isValid(l) && (l.group != group.group || removal != nil && l.grantee != member)
 		})
-		isCertain := !hasOtherPath && op.effect.first > index && elevation.creation.effect.last < update.effect.first && upper.isInFormat4(update)
+		isCertain := !hasOtherPath && op.effect.first > index && elevation.creation.effect.last < update.effect.first
 		certainIndex := elevation.revoked.last
 		if elevation.addRemoval(op); !isCertain {
 			elevation.revoked.last = certainIndex

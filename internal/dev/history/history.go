@@ -83,8 +83,6 @@ type Options struct {
 	ClockError time.Duration
 	// MaxUncertainty is the cluster's max_clock_uncertainty. The default is 500 ms.
 	MaxUncertainty time.Duration
-	// SpansUpgrade is true if a part of the history may have a cluster format below 4. RecordClusterFormat says which part.
-	SpansUpgrade bool
 }
 
 // History is an append-only record. The Record methods are safe for concurrent
@@ -94,7 +92,6 @@ type History struct {
 	// orderError bounds the error in comparing two recorded times. It is zero until a merge.
 	orderError                    time.Duration
 	checks, writes, reads, floors recordLog
-	format                        formatRecord
 }
 
 // New returns an empty history.

@@ -51,7 +51,7 @@ func (h *History) Verify() *Report {
 	c.buildFrontier()
 	c.indexElevation()
 	c.indexOperations()
-	c.buildGraph(h.getFormatRange())
+	c.buildGraph()
 	c.inferGrants()
 	c.resolveRevocations()
 	c.inferRevocations()

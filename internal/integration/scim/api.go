@@ -29,15 +29,13 @@ type apiClient struct {
 	groups          pb.GroupServiceClient
 	elevation       pb.ElevationServiceClient
 	permissions     pb.PermissionServiceClient
-	hasFormat3      func() bool
-	hasFormat4      func() bool
 	getArrivalIndex func() uint64
 }
 
 func newAPIClient(connection grpc.ClientConnInterface, options Options) apiClient {
 	return apiClient{
 		pb.NewGroupServiceClient(connection), pb.NewElevationServiceClient(connection), pb.NewPermissionServiceClient(connection),
-		options.HasFormat3, options.HasFormat4, options.GetArrivalIndex,
+		options.GetArrivalIndex,
 	}
 }
 
@@ -89,9 +87,6 @@ func newEntryWrite(entry *pb.DirectoryEntry) *pb.Write {
 }
 
 func (c apiClient) putEntry(ctx context.Context, entry *pb.DirectoryEntry, readIndex uint64) error {
-	if !c.hasFormat3() {
-		return errUpgradeInProgress
-	}
 	write := newEntryWrite(entry)
 	write.GetPutDirectoryEntry().ReadIndex = readIndex
 	return c.runWrites(ctx, nil, write)
@@ -116,10 +111,10 @@ func (c apiClient) updateEntry(
 }
 
 // deprovisionEntry ends the access of entry, and deletes it unless keepsEntry.
+// An entry that was deleted concurrently has no access left.
 func (c apiClient) deprovisionEntry(ctx context.Context, entry *pb.DirectoryEntry, keepsEntry bool) error {
 	request := &pb.DeprovisionRequest{Kind: entry.Kind, EntryId: entry.EntryId, KeepEntry: keepsEntry}
-	return c.runRevocations(ctx, []*pb.Write{{Operation: &pb.Write_Deprovision{Deprovision: request}}},
-		func() error { return c.deprovisionInFormat2(ctx, entry, keepsEntry) })
+	return c.runWrites(ctx, isNotFound, &pb.Write{Operation: &pb.Write_Deprovision{Deprovision: request}})
 }
 
 func isNotFound(err error) bool { return apierror.From(err).Reason == apierror.NotFound }

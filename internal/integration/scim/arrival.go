@@ -24,15 +24,12 @@ const (
 var errUnknownOrder = newError(http.StatusConflict, "",
 	"the request would undo a deactivation, a removal or a replacement that may have followed it; repeat it if it is still current")
 
-// indexRange contains the cluster's log index at the arrival of a request. It is zero while the cluster format has no read_index.
+// indexRange contains the cluster's log index at the arrival of a request.
 type indexRange struct{ minIndex, maxIndex uint64 }
 
 // getArrivalRange must be the first API call of a request.
 func (c apiClient) getArrivalRange(ctx context.Context) (indexRange, error) {
 	minIndex := c.getArrivalIndex()
-	if !c.hasFormat4() {
-		return indexRange{}, nil
-	}
 	page, err := c.groups.ListDirectoryEntries(ctx, &pb.ListDirectoryEntriesRequest{Kind: pb.DirectoryEntry_USER, PageSize: 1})
 	return indexRange{max(minIndex, 1), page.GetIndex()}, err
 }

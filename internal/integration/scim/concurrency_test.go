@@ -50,7 +50,7 @@ func TestNoConcurrentUpdateRefusesOrUndoesAnOffboarding(t *testing.T) {
 	for offboardingName, offboarding := range offboardings {
 		for updateName, update := range updates {
 			t.Run(offboardingName+" and "+updateName, func(t *testing.T) {
-				for _, createFixture := range []func(*testing.T) *fixture{newFixture, newFormat3Fixture, newUpgradedFixture} {
+				for _, createFixture := range []func(*testing.T) *fixture{newFixture, newUpgradedFixture} {
 					runInterleavings(t, createFixture, offboarding, update, verifyState)
 					runInterleavings(t, createFixture, update, offboarding, verifyState)
 				}
@@ -85,21 +85,6 @@ func TestConcurrentUpdatesAreBothApplied(t *testing.T) {
 	}
 	runInterleavings(t, newFixture, renameUser, changeOthers, verifyState)
 	runInterleavings(t, newFixture, changeOthers, renameUser, verifyState)
-}
-
-func TestOffboardingWorksDuringAnUpgrade(t *testing.T) {
-	verifyState := func(f *fixture) { f.expectAccess("alice", false) }
-	for name, offboarding := range offboardings {
-		t.Run(name, func(t *testing.T) {
-			runInterleavings(t, newFormat2Fixture, offboarding, (*fixture).raiseFormat, verifyState)
-			f := newFormat2Fixture(t)
-			f.expectPatch(http.StatusServiceUnavailable, f.alice, renameFormat, "alice2")
-			f.patchResource(f.alice, activation)
-			f.expectAccess("alice", true)
-			offboarding(f)
-			verifyState(f)
-		})
-	}
 }
 
 func TestRetryCompletesTheCreationOfAGroup(t *testing.T) {

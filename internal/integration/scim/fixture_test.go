@@ -69,8 +69,7 @@ func newEmptyFixture(t *testing.T, format tables.Format, optionSetters ...func(*
 	}})
 	f.runWrite("admin", `add_role {subject: %q role: "provisioner"}`, Subject)
 	options := Options{
-		Tokens: []string{testToken}, SubjectPrefix: "user:", HasFormat3: func() bool { return f.machine.GetClusterFormat() >= tables.Format3 },
-		HasFormat4:      func() bool { return f.machine.GetClusterFormat() >= tables.Format4 },
+		Tokens: []string{testToken}, SubjectPrefix: "user:",
 		GetArrivalIndex: func() uint64 { return f.machine.GetSummary().Index },
 	}
 	for _, setOptions := range optionSetters {
@@ -92,7 +91,7 @@ func newProvisionedFixture(t *testing.T, format tables.Format) *fixture {
 	return f.finishSetup()
 }
 
-// newFormat2Fixture has the writes with which the second release provisioned the same SCIM directory.
+// newFormat2Fixture has the writes with which version 0.2.0 provisioned the same SCIM directory.
 func newFormat2Fixture(t *testing.T) *fixture {
 	f := newEmptyFixture(t, tables.Format2)
 	f.aliceID, f.sreID = "u1", "g1"
@@ -110,14 +109,8 @@ func newUpgradedFixture(t *testing.T) *fixture {
 	return f
 }
 
-// runOnBothOrigins runs test on a SCIM directory in format 3, and as runInLatestFormat does.
+// runOnBothOrigins runs test on a new SCIM directory, and on one from format 2.
 func runOnBothOrigins(t *testing.T, test func(*fixture)) {
-	t.Run("format 3", func(t *testing.T) { test(newFormat3Fixture(t)) })
-	runInLatestFormat(t, test)
-}
-
-// runInLatestFormat runs test on a new SCIM directory, and on one from format 2.
-func runInLatestFormat(t *testing.T, test func(*fixture)) {
 	t.Run("new", func(t *testing.T) { test(newFixture(t)) })
 	t.Run("upgraded", func(t *testing.T) { test(newUpgradedFixture(t)) })
 }
@@ -143,9 +136,22 @@ func (f *fixture) applyEntry(data *wire.LogEntry) state.Applied {
 	return applied
 }
 
+// omitFormat4Fields turns a write of the handler into that of version 0.3.0, so that a test can set up the data of that version.
+func omitFormat4Fields(write *pb.Write) {
+	if request := write.GetPutDirectoryEntry(); request != nil {
+		request.ReadIndex, request.ReplacesMembers = 0, false
+	}
+	if request := write.GetAddDirectoryMember(); request != nil {
+		request.ReadIndex, request.InReplacement = 0, false
+	}
+}
+
 // applyWrites validates writes as a replica does, and applies them in one entry.
 func (f *fixture) applyWrites(subject string, writes ...*pb.Write) ([]*pb.WriteResult, error) {
 	for _, write := range writes {
+		if f.machine.GetClusterFormat() == tables.Format3 {
+			omitFormat4Fields(write)
+		}
 		if failure := state.ValidateWrite(write); failure != nil {
 			return nil, failure
 		}

@@ -45,7 +45,7 @@ func (s groupStore) createEntry(ctx context.Context, u *update) (*pb.DirectoryEn
 
 // updateEntry announces a replacement before it lists the members, so that no running request adds one after that.
 func (s groupStore) updateEntry(ctx context.Context, group *pb.DirectoryEntry, u *update) (*pb.DirectoryEntry, error) {
-	isAnnounced := u.replacesMembers && !u.mayOmitMembers && u.arrival.minIndex != 0
+	isAnnounced := u.replacesMembers && !u.mayOmitMembers
 	if isAnnounced {
 		_, err := s.api.updateEntry(ctx, group, func(group *pb.DirectoryEntry) error {
 			write := newEntryWrite(group)
@@ -134,23 +134,17 @@ func newMemberRequest(group, entry *pb.DirectoryEntry) *pb.DirectoryMemberReques
 }
 
 func (s groupStore) removeMembers(ctx context.Context, group *pb.DirectoryEntry, entries []*pb.DirectoryEntry) error {
-	var writesByID, writesByName []*pb.Write
+	var writes []*pb.Write
 	for _, entry := range entries {
-		request := &pb.RemoveMemberRequest{Group: group.Target, Reason: writeReason}
-		request.Subject, request.MemberGroup = splitTarget(entry)
-		writesByName = append(writesByName, &pb.Write{Operation: &pb.Write_RemoveMember{RemoveMember: request}})
 		write := &pb.Write{Operation: &pb.Write_RemoveDirectoryMember{RemoveDirectoryMember: newMemberRequest(group, entry)}}
-		writesByID = append(writesByID, write)
+		writes = append(writes, write)
 	}
-	return s.api.runRevocations(ctx, writesByID, func() error { return s.api.runWrites(ctx, nil, writesByName...) })
+	return s.api.runWrites(ctx, isNotFound, writes...)
 }
 
 func (s groupStore) addMembers(
 	ctx context.Context, group *pb.DirectoryEntry, entries []*pb.DirectoryEntry, arrival indexRange, isAnnounced bool,
 ) error {
-	if len(entries) > 0 && !s.api.hasFormat3() {
-		return errUpgradeInProgress
-	}
 	var writes []*pb.Write
 	for _, entry := range entries {
 		request := newMemberRequest(group, entry)

@@ -115,7 +115,8 @@ func TestReusedNameInheritsNothing(t *testing.T) {
 			f.deleteResource(f.alice)
 		},
 		"deletion in format 2": func(f *fixture) {
-			f.deleteResource(f.alice)
+			f.runWrite(Subject, `suspend_subject {subject: "user:alice"}`)
+			f.runWrite(Subject, `delete_directory_entry {kind: USER entry_id: %q}`, f.aliceID)
 			f.raiseFormat()
 		},
 	}

@@ -47,7 +47,7 @@ func (c apiClient) listMembers(ctx context.Context, group *pb.DirectoryEntry) ([
 			return nil, err
 		}
 		for _, entry := range entries {
-			membersByID[entry.EntryId] = member{entry, !c.hasFormat3()}
+			membersByID[entry.EntryId] = member{DirectoryEntry: entry}
 		}
 	}
 	users, err := c.listAssignedUsers(ctx, group)

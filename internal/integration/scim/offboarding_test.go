@@ -35,7 +35,7 @@ func TestAnotherPersonInheritsNothingFromAnInactiveEntry(t *testing.T) {
 		"former name":      {fmt.Sprintf(renameFormat, "former"), deactivation, newID + "," + activation, fmt.Sprintf(renameFormat, "alice")},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runInLatestFormat(t, func(f *fixture) {
+			runOnBothOrigins(t, func(f *fixture) {
 				f.runWrite("admin", `add_role {subject: "user:alice" role: "auditor"}`)
 				for _, patch := range patches {
 					f.patchResource(f.alice, "%s", patch)

@@ -44,10 +44,6 @@ type Options struct {
 	// A user's subject is SubjectPrefix followed by its userName or, with UsesExternalID, its externalId.
 	SubjectPrefix  string
 	UsesExternalID bool
-	// HasFormat3 reports whether the replica has applied the rise to cluster format 3.
-	HasFormat3 func() bool
-	// HasFormat4 does the same for format 4.
-	HasFormat4 func() bool
 	// GetArrivalIndex returns, without waiting, a lower bound of the log index at the arrival of a request that is read now.
 	GetArrivalIndex func() uint64
 }

@@ -85,8 +85,7 @@ func (s userStore) updateEntry(ctx context.Context, user *pb.DirectoryEntry, u *
 		if err := cmp.Or(u.failure, s.setFields(user, u)); err != nil {
 			return err
 		}
-		// In format 2, a refused rename could leave an active user suspended. Storing the entry lifts that.
-		if proto.Equal(previous, user) && (!activates || !s.api.hasFormat3()) {
+		if proto.Equal(previous, user) && !activates {
 			return nil
 		}
 		refusal := s.api.putEntry(ctx, user, u.arrival.minIndex)

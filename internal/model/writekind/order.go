@@ -167,29 +167,3 @@ func ListOrderConstraints(writes []*pb.Write) (constraints []OrderConstraint) {
 	slices.Reverse(constraints)
 	return constraints
 }
-
-// FindPrematureRevocations maps the position of each revocation that took effect before a write that precedes it in
-// the batch, and that it would have ended, to the position of that write. Below format 4, a batch that is sent twice can have them:
-// a write that failed temporarily runs in the second copy, where the revocation only returns its recorded outcome.
-func FindPrematureRevocations(writes []*pb.Write, results []*pb.WriteResult) map[int]int {
-	if !slices.ContainsFunc(writes, IsRevocation) || AreRevocations(writes) {
-		return nil
-	}
-	premature, latestByTarget := map[int]int{}, map[target]int{}
-	for position, write := range writes {
-		if results[position].GetError() != nil {
-			continue
-		}
-		for _, t := range listTargets(write) {
-			latest, exists := latestByTarget[t]
-			isEarlier := exists && results[position].GetIndex() < results[latest].GetIndex()
-			switch isRevocation := IsRevocation(write); {
-			case isRevocation && isEarlier:
-				premature[position] = latest
-			case !isRevocation && !isEarlier:
-				latestByTarget[t] = position
-			}
-		}
-	}
-	return premature
-}

@@ -10,7 +10,6 @@ import (
 	"polaris.example/grantd/internal/integration/scim"
 	"polaris.example/grantd/internal/server"
 	"polaris.example/grantd/internal/server/service"
-	"polaris.example/grantd/internal/state/tables"
 )
 
 // startSCIM does nothing if settings is nil. What it starts stops when ctx ends.
@@ -25,8 +24,6 @@ func startSCIM(ctx context.Context, api *server.Server, replica service.Replica,
 	handler, err := scim.NewHandler(api.API.NewLocalConnection, scim.Options{
 		Tokens: strings.Fields(tokens), SubjectPrefix: settings.SubjectPrefix,
 		UsesExternalID:  settings.SubjectAttribute == config.SubjectFromExternalID,
-		HasFormat3:      func() bool { return replica.GetSummary().GetClusterFormat() >= tables.Format3 },
-		HasFormat4:      func() bool { return replica.GetSummary().GetClusterFormat() >= tables.Format4 },
 		GetArrivalIndex: scim.StartArrivalTracker(ctx, func() uint64 { return replica.GetSummary().Index }).GetArrivalIndex,
 	})
 	if err != nil {

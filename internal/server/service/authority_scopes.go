@@ -17,7 +17,6 @@ import (
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/protocol/recovery"
 	"polaris.example/grantd/internal/state"
-	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -47,7 +46,7 @@ func (b *Backend) RecordAuthorityScopes(ctx context.Context) {
 
 func (s *service) updateAuthorityScopes(ctx context.Context) *apierror.Error {
 	summary, scopes := s.Replica.GetSummary(), s.Trust.ListLimitedAuthorities()
-	if len(scopes)+len(summary.Access.ListScopedVoters()) == 0 || summary.GetClusterFormat() < tables.Format4 ||
+	if len(scopes)+len(summary.Access.ListScopedVoters()) == 0 ||
 		summary.Access.IsQuarantined() {
 		return nil
 	}
