@@ -31,8 +31,7 @@ type batchEntry struct {
 // batchClock relates the cluster's time to readClock by all calls of a batch. A slow call alone overstates the time by up to its duration.
 type batchClock struct {
 	mutex sync.Mutex
-	// reference is the allow that gives the lowest upper bound on the cluster's time.
-	reference allow
+	clock clusterClock
 	// minDuration is that of the fastest call that has allowed.
 	minDuration time.Duration
 }
@@ -44,14 +43,11 @@ func (b *batchClock) recordDecision(decision Decision, sentAt, receivedAt time.D
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if !b.reference.Allowed || receivedAt-sentAt < b.minDuration {
+	if b.clock.latest.IsZero() || receivedAt-sentAt < b.minDuration {
 		b.minDuration = receivedAt - sentAt
 	}
-	next := allow{Decision: decision, sentAt: sentAt}
-	if next.inheritClock(&b.reference, receivedAt); next.minDelay == 0 {
-		b.reference = next
-	}
-	return min(sentAt+next.minDelay, receivedAt)
+	b.clock.observeInterval(decision.Earliest, decision.Latest, sentAt, receivedAt)
+	return min(b.clock.convertTime(decision.Latest), receivedAt)
 }
 
 // isRepeatable reports whether the result of an Explain call that took duration is requested again once it may have expired.

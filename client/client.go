@@ -22,7 +22,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	"polaris.example/grantd/internal/base/wait"
@@ -33,7 +32,7 @@ type Client struct {
 	config      Config
 	dialOptions []grpc.DialOption
 	router      router
-	sessions    sessionMonitor
+	sessions    *sessionMonitor
 	// expiredServerDialOptions ignore the expiry of a server's certificate.
 	expiredServerDialOptions []grpc.DialOption
 	// replicaLosses has an element after a replica has become unreachable.
@@ -69,7 +68,7 @@ func New(config Config) (*Client, error) {
 	c.config, c.dialOptions = config, newDialOptions(config)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.router.client = c
-	c.sessions.client, c.sessions.explainLimit = c, semaphore.NewWeighted(maxSessionExplainCount)
+	c.sessions = newSessionMonitor(c)
 	c.startCertificatePolling(servers)
 	c.router.needsStandbys.Store(!config.DisableRemoteStandby)
 	c.router.setEndpoints(config.Endpoints)

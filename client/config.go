@@ -20,7 +20,7 @@ const (
 	DefaultSessionExpiryMargin = 250 * time.Millisecond
 )
 
-// MinSessionGracePeriod leaves a session time to check by itself once its watch is silent.
+// MinSessionGracePeriod leaves a session time to move to another replica.
 const MinSessionGracePeriod = time.Second
 
 // Endpoint is the gRPC address of one replica.
@@ -56,7 +56,7 @@ type Config struct {
 	// that the replicas advertise are not the ones that this caller must dial.
 	DisableDiscovery bool
 	// DisableRemoteStandby postpones connections to other sites until a request
-	// needs one or a session is 200 ms old. It saves one idle connection per site, and is off by default
+	// needs one or a session is registered. It saves one idle connection per site, and is off by default
 	// because the first failover then waits for a handshake. Set it in short-lived
 	// processes and load generators. See journal/decisions/sdk-failover.md.
 	DisableRemoteStandby bool

@@ -41,6 +41,8 @@ type fakeCluster struct {
 	config    client.Config
 	// isGRPCOnly makes the replicas decline direct streams, as a proxy that terminates TLS does.
 	isGRPCOnly bool
+	// network is nil unless the test has fake time.
+	network *fakeNetwork
 }
 
 func newFakeCluster(t testing.TB) *fakeCluster {
@@ -77,6 +79,7 @@ func newFakeCluster(t testing.TB) *fakeCluster {
 // addReplica starts a replica and adds it to the configuration. Its site is the first letter of name.
 func (c *fakeCluster) addReplica(name string) *fakeReplica {
 	r := &fakeReplica{cluster: c, name: name, address: "127.0.0.1:0"}
+	r.sessions.replica = r
 	r.startServer()
 	c.t.Cleanup(func() { r.stopServer() })
 	c.config.Endpoints = append(c.config.Endpoints, client.Endpoint{Address: r.address, Site: name[:1]})
@@ -120,7 +123,7 @@ type fakeReplica struct {
 	onWatch    func(*pb.WatchRequest, pb.AuditService_WatchServer) error
 	onExplain  func() error
 	nodes      atomic.Pointer[[]*pb.NodeStatus]
-	watchCount atomic.Int64
+	sessions   fakeSessionService
 	// isWatchIdle makes a watch send only its first response.
 	isWatchIdle bool
 
@@ -132,10 +135,19 @@ type fakeReplica struct {
 	streamCount, messageCount, heartbeatCount, checkCount atomic.Int64
 }
 
-func (r *fakeReplica) startServer() {
+func (r *fakeReplica) openListener() net.Listener {
+	if r.cluster.network != nil {
+		r.address = r.name + ".test:1"
+		return r.cluster.network.addListener(r.address)
+	}
 	listener, err := net.Listen("tcp", r.address)
 	testutil.RequireNoError(r.cluster.t, err)
 	r.address = listener.Addr().String()
+	return listener
+}
+
+func (r *fakeReplica) startServer() {
+	listener := r.openListener()
 	tlsConfig := r.cluster.serverTLS.Clone()
 	if !r.cluster.isGRPCOnly {
 		tlsConfig.NextProtos = []string{directstream.Protocol}
@@ -146,6 +158,7 @@ func (r *fakeReplica) startServer() {
 	pb.RegisterPermissionServiceServer(server, r)
 	pb.RegisterAdminServiceServer(server, r)
 	pb.RegisterAuditServiceServer(server, r)
+	pb.RegisterSessionServiceServer(server, &r.sessions)
 	r.server = server
 	go func() { _ = server.Serve(listener) }()
 }

@@ -36,14 +36,11 @@ func TestFindLatestAllow(t *testing.T) {
 	}
 }
 
-func TestAllowContinuesUntilTheTimeThatExplainReports(t *testing.T) {
+func TestAllowThatContinuesIsNotFinal(t *testing.T) {
 	response := &pb.ExplainResponse{
 		Decision:       &pb.CheckResponse{Reason: Allowed, GrantId: "first", ExpiresAt: &timestamppb.Timestamp{Seconds: 10}},
 		ContinuesUntil: &timestamppb.Timestamp{Seconds: 20},
 	}
-	continuous := findContinuousAllow(response)
-	testutil.RequireEqual(t, "expiry for a session", continuous.ExpiresAt.Unix(), 20)
-	testutil.RequireEqual(t, "grant ID for a session", continuous.GrantID, "")
 	latest, isFinal := findLatestAllow(response)
 	testutil.RequireEqual(t, "expiry for a batch", latest.ExpiresAt.Unix(), 10)
 	testutil.RequireEqual(t, "isFinal", isFinal, false)

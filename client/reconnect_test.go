@@ -60,18 +60,3 @@ func TestLostConnectionStartsADiscovery(t *testing.T) {
 	// The periodic discovery takes at least 30 s.
 	testutil.WaitUntil(t, 20*time.Second, "the moved node answers", func() bool { return getAnsweringReplica(t, sdk) == "a2" })
 }
-
-func TestSessionBacksOffFromWatchesThatFallSilent(t *testing.T) {
-	t.Parallel()
-	cluster := newFakeCluster(t)
-	cluster.config.SessionGracePeriod = testTimeout
-	a1 := cluster.addReplica("a1")
-	a1.isWatchIdle = true
-	_, cancel, err := cluster.newReadyClient().StartSession(t.Context(), aliceQuery)
-	testutil.RequireNoError(t, err)
-	defer cancel()
-	time.Sleep(6 * time.Second)
-	if count := a1.watchCount.Load(); count > 8 {
-		t.Fatalf("the session opened %d watches, expected at most 8", count)
-	}
-}

@@ -37,7 +37,6 @@ func getPeerSerial(ctx context.Context) string {
 
 // Watch sends the serial number of the caller's certificate as the cursor.
 func (r *fakeReplica) Watch(request *pb.WatchRequest, stream pb.AuditService_WatchServer) error {
-	r.watchCount.Add(1)
 	if r.onWatch != nil {
 		return r.onWatch(request, stream)
 	}

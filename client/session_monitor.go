@@ -4,201 +4,102 @@ import (
 	"context"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/semaphore"
-	"golang.org/x/sync/singleflight"
-
-	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/internal/base/wait"
-	"polaris.example/grantd/internal/model"
 )
 
-const (
-	// monitorInterval is the resolution of a session's times, other than its deadline.
-	monitorInterval = 50 * time.Millisecond
-	// sessionSilenceTimeout is two heartbeats of a watch. The monitor then opens another.
-	sessionSilenceTimeout = 400 * time.Millisecond
-	// maxFloorAge is how far the time floor of a watch response may trail the cluster's time.
-	// An older one shows a backlog or a cluster without a clock, and confirms no session.
-	maxFloorAge = 500 * time.Millisecond
-	// refusedWatchDelay is the wait before a refused watch is tried again.
-	refusedWatchDelay = 5 * time.Second
-	// maxWatchBackoff bounds the wait between watches that fail in a row. One that outlasts stableWatchDuration ends the row.
-	maxWatchBackoff     = 4 * time.Second
-	stableWatchDuration = 10 * time.Second
-)
+// maxTimerDelay bounds how late a session ends after a suspension of the machine, which a timer does not count.
+const maxTimerDelay = 50 * time.Millisecond
 
-// sessionMonitor runs one watch for the sessions of a client, while there are any.
+// sessionMonitor runs a client's sessionTable on the real clock, and keeps a session stream open while there are sessions.
 type sessionMonitor struct {
-	client       *Client
-	explainLimit *semaphore.Weighted
-	// initialExplains has the calls of requestLatestAllow, and queuedExplains those of waitForExplain, by query.
-	initialExplains, queuedExplains singleflight.Group
-
-	// prefetchMutex guards prefetchCount, the calls that admitPrefetch has admitted since prefetchWindowStart.
-	prefetchMutex       sync.Mutex
-	prefetchCount       int
-	prefetchWindowStart time.Duration
-
-	// updateMutex guards updates, which wait for mutex.
-	updateMutex sync.Mutex
-	updates     []func()
+	client *Client
+	// changes has an element after the table has got a change to send.
+	changes chan struct{}
 
 	mutex sync.Mutex
-	index sessionIndex
-	// filter is the query of all sessions since the monitor started, or nil if they differ.
-	filter *Query
-	// stopMonitor ends the monitor's goroutines. They change nothing afterwards.
-	stopMonitor context.CancelFunc
-	// cursor follows the last change that the sessions have seen, which was current at watchedAt.
-	cursor    string
-	watchedAt time.Duration
-	// latestAllow is the latest reading of the cluster's time.
-	latestAllow allow
+	table sessionTable
+	// timer is nil before the first session.
+	timer *time.Timer
+	// isStreaming is true while runStreams runs. usedAt is when the table last had a session.
+	isStreaming bool
+	usedAt      time.Duration
 }
 
-// enqueueUpdate runs update under m.mutex, together with the others that arrive until that is free. When all sessions are
-// checked at once, the watch would otherwise wait behind each of them, and its delay would cause further checks.
-func (m *sessionMonitor) enqueueUpdate(update func()) {
-	m.updateMutex.Lock()
-	defer m.updateMutex.Unlock()
-	m.updates = append(m.updates, update)
-	if len(m.updates) == 1 {
-		go m.runUpdates()
+func newSessionMonitor(c *Client) *sessionMonitor {
+	m := &sessionMonitor{
+		client: c, changes: make(chan struct{}, 1), table: newSessionTable(c.config.SessionGracePeriod, c.config.SessionExpiryMargin),
 	}
+	context.AfterFunc(c.lifetime, m.advanceTime)
+	return m
 }
 
-func (m *sessionMonitor) runUpdates() {
+// addSession has s monitored until its context ends.
+func (m *sessionMonitor) addSession(s *session, allow Decision, sentAt time.Duration) {
+	m.updateTable(func(now time.Duration) {
+		m.table.addSession(s, allow, sentAt, now)
+		s.unregister = context.AfterFunc(s.ctx, func() { m.updateTable(func(time.Duration) { m.table.removeSession(s) }) })
+	})
+}
+
+func (m *sessionMonitor) advanceTime() { m.updateTable(func(time.Duration) {}) }
+
+// updateTable calls update with the mutex, advances the table to the present, and performs its effects.
+func (m *sessionMonitor) updateTable(update func(now time.Duration)) {
 	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.updateMutex.Lock()
-	updates := m.updates
-	m.updates = nil
-	m.updateMutex.Unlock()
-	for _, update := range updates {
-		update()
-	}
-}
-
-func (m *sessionMonitor) addSession(s *session) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	switch {
-	case len(m.index.all) == 0:
-		m.index = newSessionIndex()
-		m.cursor, m.latestAllow = "", s.allow
-		m.startMonitor(&s.query)
-	case m.filter != nil && *m.filter != s.query:
-		m.stopMonitor()
-		m.startMonitor(nil)
-	}
-	m.index.addSession(s)
-	// The watch can have passed a change that followed the first check.
-	s.impact, s.confirmedAt, s.checkedAt = model.EndsAnyAllow, s.allow.sentAt, -minRecheckInterval
-	s.scheduleExpiryCheck(readClock())
-	s.advanceState(readClock(), m.watchedAt)
-}
-
-// removeSession requires m.mutex.
-func (m *sessionMonitor) removeSession(s *session) {
-	m.index.removeSession(s)
-	if len(m.index.all) == 0 {
-		m.stopMonitor()
-	}
-}
-
-func (m *sessionMonitor) startMonitor(filter *Query) {
-	ctx, cancel := context.WithCancel(m.client.lifetime)
-	m.filter, m.stopMonitor = filter, cancel
-	go m.runWatch(ctx, m.cursor, filter)
-	go func() {
-		for wait.Sleep(ctx, monitorInterval) == nil {
-			m.mutex.Lock()
-			m.advanceSessions()
-			m.mutex.Unlock()
-		}
-	}()
-}
-
-func (m *sessionMonitor) advanceSessions() {
 	now := readClock()
-	for s := range m.index.all {
-		s.advanceState(now, m.watchedAt)
+	update(now)
+	m.table.advanceTime(now)
+	if m.client.lifetime.Err() != nil {
+		for _, s := range m.table.sessions {
+			m.table.failSession(s, "the session has no client", errClosed, now)
+		}
+	}
+	m.scheduleWork(now)
+	effects := m.table.effects
+	m.table.effects = sessionEffects{}
+	// The mutex ensures that a session that has left the table is canceled before its start returns.
+	for _, s := range effects.ended {
+		s.unregister()
+		s.cancel(s.cause)
+	}
+	m.mutex.Unlock()
+	for _, s := range effects.evaluated {
+		sendSignal(s.evaluations)
+	}
+	for _, s := range effects.polled {
+		m.client.CheckAsync(s.query, func(decision Decision, err error) {
+			go m.updateTable(func(answeredAt time.Duration) { m.table.applyPoll(s, decision, AsError(err), now, answeredAt) })
+		})
 	}
 }
 
-// runWatch follows the changes after cursor, on one replica after another, until ctx ends.
-//
-// A new watch costs a replica reads of its own, so the watches of many clients could prolong the overload that silenced them.
-// Each failure in a row therefore adds to the wait and to the tolerated silence. Meanwhile the sessions poll.
-func (m *sessionMonitor) runWatch(ctx context.Context, cursor string, filter *Query) {
-	for delay := time.Duration(0); ctx.Err() == nil; delay = min(2*delay+monitorInterval, maxWatchBackoff) {
-		request, retryAt := &pb.WatchRequest{Cursor: cursor}, readClock()+monitorInterval
-		if filter != nil {
-			request.Check = filter.toProto()
-		}
-		lastCursor, duration, err := m.followReplica(ctx, request, sessionSilenceTimeout+delay)
-		if cursor = lastCursor; duration > stableWatchDuration {
-			delay = 0
-		}
-		switch {
-		case isFailoverError(err):
-			if filter != nil {
-				cursor = "" // One check costs less than the missed changes.
-			}
-		case cursor != "":
-			cursor = ""
-		default:
-			retryAt += refusedWatchDelay
-		}
-		_ = wait.Sleep(ctx, max(retryAt-readClock(), addJitter(delay)))
-	}
-}
-
-// followReplica returns the last cursor, the time from the first response to the last, and the error that ended the watch.
-func (m *sessionMonitor) followReplica(ctx context.Context, request *pb.WatchRequest, silenceTimeout time.Duration,
-) (cursor string, duration time.Duration, _ *Error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	cursor = request.GetCursor()
-	w, err := m.client.openWatch(ctx, request)
-	for openedAt := readClock(); err == nil; err = w.receiveResponse(silenceTimeout) {
-		m.applyResponse(ctx, w.response, cursor == "")
-		cursor, duration = w.response.GetCursor(), readClock()-openedAt
-	}
-	return cursor, duration, err
-}
-
-// applyResponse records the impact of a response on each session. With followsGap, changes before it were missed.
-func (m *sessionMonitor) applyResponse(ctx context.Context, response *pb.WatchResponse, followsGap bool) {
-	var changes []*pb.Change
-	for _, event := range response.GetEvents() {
-		if model.CanEndAccess(event.GetChange().GetKind()) {
-			changes = append(changes, event.GetChange())
-		}
-	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if ctx.Err() != nil {
+// scheduleWork needs the mutex.
+func (m *sessionMonitor) scheduleWork(now time.Duration) {
+	if len(m.table.sessions) == 0 {
 		return
 	}
-	m.cursor = response.GetCursor()
-	now := readClock()
-	floor, elapsed := response.GetExpiredBefore().AsTime(), now-m.latestAllow.sentAt
-	if floor.After(m.latestAllow.Earliest.Add(elapsed - maxFloorAge)) {
-		m.watchedAt = now
+	if delay := min(m.table.byWake[0].wakeAt-now, maxTimerDelay); m.timer == nil {
+		m.timer = time.AfterFunc(delay, m.advanceTime)
+	} else {
+		m.timer.Reset(delay)
 	}
-	// The deadlines are late if readClock has stood still, as it does while the machine is suspended.
-	hasLostTime := floor.After(m.latestAllow.Latest.Add(elapsed + monitorInterval))
-	affected, sharedImpact := m.index.recordChanges(changes)
-	if followsGap || hasLostTime {
-		sharedImpact = model.EndsAnyAllow
+	if m.usedAt = now; !m.isStreaming {
+		m.isStreaming = true
+		go m.runStreams()
 	}
-	if sharedImpact != model.EndsNoAllow {
-		affected = m.index.all
+	if m.table.hasUnsentChanges() {
+		sendSignal(m.changes)
 	}
-	for s := range affected {
-		s.impact = max(s.impact, sharedImpact)
-		s.advanceState(now, m.watchedAt)
+}
+
+// isIdle reports whether the stream is no longer needed. It needs the mutex.
+func (m *sessionMonitor) isIdle(now time.Duration) bool {
+	return len(m.table.sessions) == 0 && now-m.usedAt >= idleStreamTimeout
+}
+
+// sendSignal leaves an element in a channel of capacity 1.
+func sendSignal(signals chan<- struct{}) {
+	select {
+	case signals <- struct{}{}:
+	default:
 	}
 }

@@ -1,270 +1,371 @@
 package client_test
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"strconv"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model/apierror"
 )
 
-// continueExpiringSession starts a session whose first check has named a grant with the given remaining time.
-func continueExpiringSession(t *testing.T, subject string, remaining time.Duration) context.Context {
-	var expiresAt time.Time
-	cluster := newFakeCluster(t)
-	cluster.config.SessionGracePeriod = testTimeout
-	a1, _ := cluster.addDelayedReplica("a1", 20*time.Millisecond)
-	isExpirySet := make(chan struct{})
-	a1.editResult = func(result *pb.CheckStreamResult) {
-		<-isExpirySet
-		if time.Now().Before(expiresAt) {
-			result.ExpiresAtUnixNanos = expiresAt.UnixNano()
-		} else if subject != "user:renewed" {
-			result.Reason = pb.Reason_EXPIRED
-		}
+const (
+	gracePeriod  = client.DefaultSessionGracePeriod
+	expiryMargin = client.DefaultSessionExpiryMargin
+	// These are the round trips to the replicas a1 and b1 of a sessionFixture.
+	localRoundTrip, remoteRoundTrip = 20 * time.Millisecond, 75 * time.Millisecond
+)
+
+// sessionFixture is a client with the default timeouts, and two replicas at which one grant allows for an hour.
+type sessionFixture struct {
+	*testing.T
+	fakeAccess
+	a1, b1 *fakeReplica
+	sdk    *client.Client
+	// startedAt is the origin of the durations that the methods take.
+	startedAt time.Time
+}
+
+func runSessionTest(t *testing.T, test func(*sessionFixture)) {
+	runWithFakeTime(t, func(t *testing.T, cluster *fakeCluster) {
+		f := &sessionFixture{T: t}
+		cluster.config.CheckTimeout, cluster.config.CallTimeout, cluster.config.DisableRemoteStandby = 0, 0, true
+		f.a1 = cluster.addSessionReplica("a1", &f.fakeAccess, localRoundTrip)
+		f.b1 = cluster.addSessionReplica("b1", &f.fakeAccess, remoteRoundTrip)
+		f.sdk = cluster.newReadyClient()
+		f.startedAt = time.Now()
+		f.setGrants(time.Hour)
+		test(f)
+	})
+}
+
+// runForDurations runs test once for each of durations.
+func runForDurations(t *testing.T, durations []time.Duration, test func(*sessionFixture, time.Duration)) {
+	for _, duration := range durations {
+		t.Run(duration.String(), func(t *testing.T) { runSessionTest(t, func(f *sessionFixture) { test(f, duration) }) })
 	}
-	sdk := cluster.newReadyClient()
-	now := time.Now()
-	expiresAt = now.Add(remaining)
-	close(isExpirySet)
-	decision := client.Decision{Allowed: true, Reason: client.Allowed, ExpiresAt: expiresAt, Earliest: now, Latest: now}
-	session, cancel := sdk.ContinueSession(t.Context(), client.Query{Subject: subject, Action: "read", Resource: "logs"}, decision, now)
-	t.Cleanup(cancel)
+}
+
+// setGrants takes the expiry of each valid grant, from the oldest.
+func (f *sessionFixture) setGrants(offsets ...time.Duration) {
+	var expiries []time.Time
+	for _, offset := range offsets {
+		expiries = append(expiries, f.startedAt.Add(offset))
+	}
+	f.setExpiries(expiries...)
+}
+
+func (f *sessionFixture) sleepUntil(offset time.Duration) {
+	time.Sleep(time.Until(f.startedAt.Add(offset)))
+}
+
+func (f *sessionFixture) setPaused(isPaused bool) {
+	f.a1.isPaused.Store(isPaused)
+	f.b1.isPaused.Store(isPaused)
+}
+
+func (f *sessionFixture) startSession() context.Context {
+	f.Helper()
+	session, cancel, err := f.sdk.StartSession(f.Context(), aliceQuery)
+	testutil.RequireNoError(f, err)
+	f.Cleanup(cancel)
 	return session
 }
 
-func TestSessionThatStartsJustBeforeATakeoverContinues(t *testing.T) {
-	for _, remaining := range []time.Duration{0, time.Millisecond, 30 * time.Millisecond, 90 * time.Millisecond, 200 * time.Millisecond} {
-		t.Run(remaining.String(), func(t *testing.T) {
-			t.Parallel()
-			session := continueExpiringSession(t, "user:renewed", remaining)
-			time.Sleep(remaining + 100*time.Millisecond)
-			testutil.RequireNoError(t, context.Cause(session))
+// continueSession continues from a check that has just named a grant that expires at offset.
+func (f *sessionFixture) continueSession(query client.Query, offset time.Duration) (context.Context, context.CancelFunc) {
+	now := time.Now()
+	decision := client.Decision{Allowed: true, Reason: client.Allowed, ExpiresAt: f.startedAt.Add(offset), Earliest: now, Latest: now}
+	return f.sdk.ContinueSession(f.Context(), query, decision, now)
+}
+
+func (f *sessionFixture) requireOpenUntil(session context.Context, offset time.Duration) {
+	f.Helper()
+	f.sleepUntil(offset)
+	testutil.RequireNoError(f, context.Cause(session))
+}
+
+// requireEnd waits for session to end between two offsets. Its cause must match ErrDenied exactly if expectedReason is a denial's.
+func (f *sessionFixture) requireEnd(session context.Context, expectedReason string, minOffset, maxOffset time.Duration) {
+	f.Helper()
+	select {
+	case <-session.Done():
+	case <-time.After(maxOffset + time.Minute):
+	}
+	cause, offset := context.Cause(session), time.Since(f.startedAt)
+	if offset < minOffset || offset > maxOffset {
+		f.Fatalf("the session lasted until %s with the cause %v, expected an end from %s to %s", offset, cause, minOffset, maxOffset)
+	}
+	requireReason(f, cause, expectedReason)
+	isDenial := expectedReason == "EXPIRED" || expectedReason == "REVOKED"
+	testutil.RequireEqual(f, "the cause matches ErrDenied", errors.Is(cause, client.ErrDenied), isDenial)
+}
+
+func (f *sessionFixture) requireExpiry(session context.Context, expectedReason string, expiry time.Duration) {
+	f.Helper()
+	f.requireEnd(session, expectedReason, expiry-expiryMargin-100*time.Millisecond, expiry-expiryMargin)
+}
+
+func TestSessionEndsAtTheMarginBeforeItsLastExpiry(t *testing.T) {
+	runSessionTest(t, func(f *sessionFixture) {
+		f.setGrants(10*time.Second, 20*time.Second)
+		session := f.startSession()
+		f.requireExpiry(session, "EXPIRED", 20*time.Second)
+		remaining, err := time.ParseDuration(client.AsError(context.Cause(session)).Metadata[client.MetadataExpiresIn])
+		testutil.RequireNoError(f, err)
+		testutil.RequireEqual(f, "remaining time", remaining.Round(10*time.Millisecond), expiryMargin)
+	})
+}
+
+func TestSessionFallsBackToTheLongestRemainingGrant(t *testing.T) {
+	runSessionTest(t, func(f *sessionFixture) {
+		f.setGrants(10*time.Second, 11*time.Second, time.Hour)
+		session := f.startSession()
+		f.sleepUntil(9 * time.Second)
+		f.setGrants(10*time.Second, 11*time.Second)
+		f.requireExpiry(session, "EXPIRED", 11*time.Second)
+	})
+}
+
+func TestSessionExpiresAndContinuesByItsKnownGrantsWhileCutOff(t *testing.T) {
+	runSessionTest(t, func(f *sessionFixture) {
+		f.setGrants(2*time.Second, 4*time.Second)
+		session := f.startSession()
+		f.setPaused(true)
+		f.requireExpiry(session, "EXPIRED", 4*time.Second)
+	})
+}
+
+// Writes do not wait for sessions, so the grace period bounds how long a client without a connection misses a revoke.
+func TestSessionThatIsCutOffMissesARevokeForAtMostTheGracePeriod(t *testing.T) {
+	runSessionTest(t, func(f *sessionFixture) {
+		const cutOffAt = 20 * time.Second
+		session := f.startSession()
+		f.requireOpenUntil(session, cutOffAt)
+		f.setPaused(true)
+		f.setGrants()
+		f.requireEnd(session, client.ReasonUnreachable, cutOffAt+gracePeriod-300*time.Millisecond, cutOffAt+gracePeriod)
+	})
+}
+
+func TestSessionOutlastsAnOutageWithinTheGracePeriod(t *testing.T) {
+	for name, setFault := range map[string]func(*sessionFixture, bool){
+		"silence": (*sessionFixture).setPaused,
+		"refusal": func(f *sessionFixture, isFaulty bool) {
+			refusal := map[bool]*apierror.Error{true: apierror.New(apierror.NoQuorum, "no quorum")}[isFaulty]
+			f.a1.isPaused.Store(true)
+			f.b1.refusal.Store(refusal)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runForDurations(t, []time.Duration{time.Second, 2 * time.Second, 3 * time.Second, 4 * time.Second},
+				func(f *sessionFixture, outage time.Duration) {
+					session := f.startSession()
+					f.sleepUntil(time.Second)
+					setFault(f, true)
+					time.Sleep(outage)
+					setFault(f, false)
+					f.requireOpenUntil(session, 3*gracePeriod)
+				})
 		})
 	}
 }
 
+func TestDelayedConfirmationDoesNotProlongTheLease(t *testing.T) {
+	runSessionTest(t, func(f *sessionFixture) {
+		session := f.startSession()
+		f.sleepUntil(time.Second)
+		f.a1.sessions.responseDelay.Store(int64(3 * time.Second))
+		f.b1.isPaused.Store(true)
+		f.sleepUntil(1500 * time.Millisecond)
+		f.a1.isPaused.Store(true)
+		f.setGrants()
+		f.requireEnd(session, client.ReasonUnreachable, gracePeriod, 1500*time.Millisecond+gracePeriod)
+	})
+}
+
+func TestRevokeEndsASessionWithinASecondWhileItsReplicaIsSilent(t *testing.T) {
+	phases := []time.Duration{0, 50 * time.Millisecond, 100 * time.Millisecond, 150 * time.Millisecond}
+	runForDurations(t, phases, func(f *sessionFixture, phase time.Duration) {
+		session, revokedAt := f.startSession(), 2*time.Second+phase
+		f.sleepUntil(revokedAt)
+		f.a1.isPaused.Store(true)
+		f.setGrants()
+		f.requireEnd(session, "REVOKED", revokedAt, revokedAt+time.Second)
+	})
+}
+
+func TestSessionEndsEarlierAfterTheClientsClockHasStoodStill(t *testing.T) {
+	runSessionTest(t, func(f *sessionFixture) {
+		session := f.startSession()
+		f.sleepUntil(time.Second)
+		f.clockOffset.Store(int64(time.Hour - 3*time.Second))
+		f.requireExpiry(session, "EXPIRED", 3*time.Second)
+	})
+}
+
+var lastMoments = []time.Duration{0, time.Millisecond, 30 * time.Millisecond, 90 * time.Millisecond, 200 * time.Millisecond}
+
+func TestSessionThatStartsJustBeforeATakeoverContinues(t *testing.T) {
+	runForDurations(t, lastMoments, func(f *sessionFixture, remaining time.Duration) {
+		f.setGrants(remaining, time.Hour)
+		session, _ := f.continueSession(aliceQuery, remaining)
+		f.requireOpenUntil(session, 2*gracePeriod)
+	})
+}
+
 func TestSessionThatStartsJustBeforeTheLastExpiryEnds(t *testing.T) {
-	for _, remaining := range []time.Duration{0, time.Millisecond, 200 * time.Millisecond} {
-		session := continueExpiringSession(t, "user:alice", remaining)
-		// The two shorter grants expire during the Explain call, so their sessions must have ended already.
-		if remaining > time.Millisecond {
-			<-session.Done()
+	runForDurations(t, lastMoments, func(f *sessionFixture, remaining time.Duration) {
+		f.setGrants(remaining)
+		session, _ := f.continueSession(aliceQuery, remaining)
+		returnedAt := time.Since(f.startedAt)
+		testutil.RequireEqual(f, "the session has started", session.Err() == nil, returnedAt < remaining)
+		f.requireEnd(session, "EXPIRED", 0, max(returnedAt, remaining))
+	})
+}
+
+// A check names one grant. If no replica answers after it, the client cannot know of a longer one.
+func TestExpiryBeforeAnyEvaluationIsNoDenial(t *testing.T) {
+	runForDurations(t, []time.Duration{0, 2 * time.Second}, func(f *sessionFixture, remaining time.Duration) {
+		f.setPaused(true)
+		session, _ := f.continueSession(aliceQuery, remaining)
+		f.requireEnd(session, client.ReasonDecisionPending, 0, max(time.Since(f.startedAt), remaining-expiryMargin))
+	})
+}
+
+func TestSilentReplicaDoesNotHideATakeover(t *testing.T) {
+	runSessionTest(t, func(f *sessionFixture) {
+		f.setGrants(2*time.Second, time.Hour)
+		f.a1.isPaused.Store(true)
+		session, _ := f.continueSession(aliceQuery, 2*time.Second)
+		f.requireOpenUntil(session, 2*gracePeriod)
+	})
+}
+
+func TestTakeoverOfManyQueriesEndsNoSessionAtSlowReplicas(t *testing.T) {
+	runSessionTest(t, func(f *sessionFixture) {
+		const remaining = 6 * time.Second
+		f.setGrants(remaining, time.Hour)
+		f.a1.sessions.responseDelay.Store(int64(time.Second))
+		f.b1.sessions.responseDelay.Store(int64(time.Second))
+		sessions := make([]context.Context, 1000)
+		for index := range sessions {
+			sessions[index], _ = f.continueSession(client.Query{Subject: "user:alice", Action: "read", Resource: strconv.Itoa(index)}, remaining)
 		}
-		if cause := context.Cause(session); !errors.Is(cause, client.ErrDenied) || client.AsError(cause).Reason != "EXPIRED" {
-			t.Errorf("with %v remaining the session has the cause %v, expected EXPIRED", remaining, cause)
+		for _, session := range sessions {
+			f.requireOpenUntil(session, 3*remaining)
 		}
-	}
+	})
 }
 
-// continueExpiredSession starts a session whose first check has named a grant that expires now.
-func continueExpiredSession(t *testing.T, sdk *client.Client, subject string) (cause error) {
-	now := time.Now()
-	decision := client.Decision{Allowed: true, Reason: client.Allowed, ExpiresAt: now, Earliest: now, Latest: now}
-	session, cancel := sdk.ContinueSession(t.Context(), client.Query{Subject: subject, Action: "read", Resource: "logs"}, decision, now)
-	defer cancel()
-	return context.Cause(session)
+func TestSuspensionOfTheCallerEndsOnlyItsOwnSessionAtOnce(t *testing.T) {
+	runSessionTest(t, func(f *sessionFixture) {
+		own := f.startSession()
+		other, _ := f.continueSession(client.Query{Subject: "user:bob", Action: "read", Resource: "logs"}, time.Hour)
+		f.sleepUntil(time.Second)
+		refusal := apierror.New(apierror.Unauthenticated, "the caller is suspended")
+		refusal.Metadata = map[string]string{apierror.MetadataSuspendedSubject: aliceQuery.Subject}
+		f.a1.refusal.Store(refusal)
+		f.b1.refusal.Store(refusal)
+		f.requireEnd(own, "REVOKED", time.Second, 1250*time.Millisecond)
+		f.requireEnd(other, client.ReasonUnauthenticated, gracePeriod, time.Second+gracePeriod)
+	})
 }
 
-func TestTimeoutOfTheFirstExplainIsNoDenial(t *testing.T) {
-	cluster := newFakeCluster(t)
-	cluster.config.CheckTimeout = time.Nanosecond
-	cluster.addReplica("a1").isPaused.Store(true)
-	if cause := continueExpiredSession(t, cluster.newClient(), "user:renewed"); cause == nil || !client.AsError(cause).IsRetryable() {
-		t.Errorf("the session has the cause %v, expected a retryable error", cause)
-	}
-}
-
-func TestCheckDecidesAnExpiredSessionWhoseFirstExplainFails(t *testing.T) {
-	cluster := newFakeCluster(t)
-	cluster.config.CheckTimeout, cluster.config.CallTimeout = testTimeout, 50*time.Millisecond
-	cluster.addReplica("a1").onExplain = func() error { return apierror.New(apierror.Overloaded, "Explain is shed") }
-	sdk := cluster.newReadyClient()
-	testutil.RequireNoError(t, continueExpiredSession(t, sdk, "user:renewed"))
-	testutil.RequireEqual(t, "denial of user:mallory", errors.Is(continueExpiredSession(t, sdk, "user:mallory"), client.ErrDenied), true)
-}
-
-func TestMonitoredSessionConnectsAStandby(t *testing.T) {
-	cluster := newFakeCluster(t)
-	cluster.config.DisableRemoteStandby, cluster.config.HedgeDelay, cluster.config.SessionGracePeriod = true, testTimeout, testTimeout
-	cluster.addReplica("a1")
-	b1 := cluster.addReplica("b1")
-	_, cancel, err := cluster.newReadyClient().StartSession(t.Context(), aliceQuery)
-	testutil.RequireNoError(t, err)
-	defer cancel()
-	testutil.WaitUntil(t, testTimeout, "b1 has a stream", func() bool { return b1.streamCount.Load() > 0 })
-}
-
-func TestStartSessionExplainsAGrantThatExpiresWithinTheGracePeriod(t *testing.T) {
-	cluster := newFakeCluster(t)
-	cluster.config.SessionGracePeriod = testTimeout
-	a1 := cluster.addReplica("a1")
-	var isExplained atomic.Bool
-	a1.editResult = func(result *pb.CheckStreamResult) {
-		result.ExpiresAtUnixNanos = time.Now().Add(8 * time.Second).UnixNano()
-	}
-	a1.onExplain = func() error {
-		isExplained.Store(true)
-		return nil
-	}
-	_, cancel, err := cluster.newReadyClient().StartSession(t.Context(), aliceQuery)
-	testutil.RequireNoError(t, err)
-	// A session that is canceled before it is monitored makes no request of its own.
-	cancel()
-	testutil.WaitUntil(t, testTimeout, "Explain is called", isExplained.Load)
-}
-
-// continueRenewedSession starts a session whose first check has named a grant that expires after remaining, although a longer one allows.
-func continueRenewedSession(t *testing.T, sdk *client.Client, resource string, remaining time.Duration,
-) (context.Context, context.CancelFunc) {
-	now := time.Now()
-	decision := client.Decision{Allowed: true, Reason: client.Allowed, ExpiresAt: now.Add(remaining), Earliest: now, Latest: now}
-	return sdk.ContinueSession(t.Context(), client.Query{Subject: "user:renewed", Action: "read", Resource: resource}, decision, now)
-}
-
-func TestShortSessionsBeforeAnExpiryHaveALimitedRateOfExplains(t *testing.T) {
-	const sessionCount, maxExplainsPerSecond = 500, 32
-	cluster := newFakeCluster(t)
-	var explainCount atomic.Int64
-	cluster.addReplica("a1").onExplain = func() error {
-		explainCount.Add(1)
-		return nil
-	}
-	sdk, start := cluster.newReadyClient(), time.Now()
-	var slowSessionCount int64
-	for index := range sessionCount {
-		startedAt := time.Now()
-		_, cancel := continueRenewedSession(t, sdk, strconv.Itoa(index), 5*time.Second)
-		cancel()
-		if time.Since(startedAt) > 100*time.Millisecond {
-			slowSessionCount++ // A session that joins the monitor is exempt from the limit.
+func TestSessionPollsWhileNoReplicaAcceptsIt(t *testing.T) {
+	for name, setRefused := range map[string]func(*sessionFixture, *fakeReplica, bool){
+		"version 0.4.0": func(f *sessionFixture, r *fakeReplica, isRefused bool) {
+			r.sessions.access.Store(map[bool]*fakeAccess{false: &f.fakeAccess}[isRefused])
+		},
+		"memory limit": func(_ *sessionFixture, r *fakeReplica, isRefused bool) {
+			r.sessions.registrationRefusal.Store(map[bool]*apierror.Error{true: apierror.New(apierror.Overloaded, "full")}[isRefused])
+		},
+	} {
+		runTest := func(behavior string, test func(*sessionFixture, context.Context)) {
+			t.Run(fmt.Sprint(name, ", ", behavior), func(t *testing.T) {
+				runSessionTest(t, func(f *sessionFixture) {
+					setRefused(f, f.a1, true)
+					setRefused(f, f.b1, true)
+					f.setGrants(20 * time.Second)
+					session := f.startSession()
+					f.requireOpenUntil(session, 19*time.Second)
+					f.setGrants(40 * time.Second)
+					f.requireOpenUntil(session, 30*time.Second)
+					test(f, session)
+				})
+			})
 		}
-		time.Sleep(time.Millisecond)
-	}
-	testutil.WaitUntil(t, testTimeout, "Explain is called", func() bool { return explainCount.Load() > 0 })
-	count := explainCount.Load() - slowSessionCount
-	// The run can overlap a partial window at each end.
-	if limit := int64(maxExplainsPerSecond * (2 + time.Since(start).Seconds())); count > limit {
-		t.Errorf("%d sessions made %d Explain calls, expected at most %d", sessionCount, count, limit)
+		runTest("revoke", func(f *sessionFixture, session context.Context) {
+			f.setGrants()
+			f.requireEnd(session, "REVOKED", 30*time.Second, 31*time.Second)
+		})
+		runTest("expiry", func(f *sessionFixture, session context.Context) {
+			f.requireExpiry(session, client.ReasonDecisionPending, 40*time.Second)
+		})
+		runTest("end of the refusal", func(f *sessionFixture, session context.Context) {
+			setRefused(f, f.a1, false)
+			f.setGrants(40*time.Second, time.Hour)
+			f.sleepUntil(38 * time.Second)
+			checkCount := f.a1.checkCount.Load()
+			f.requireOpenUntil(session, time.Minute)
+			testutil.RequireEqual(f, "check count", f.a1.checkCount.Load(), checkCount)
+		})
 	}
 }
 
-func TestStalledRecheckDoesNotHideALongerGrantFromANewSession(t *testing.T) {
-	const remaining = 3 * time.Second
-	cluster := newFakeCluster(t)
-	cluster.config.SessionGracePeriod = testTimeout
-	cluster.addReplica("a1").dropsChecks.Store(true)
-	session, cancel := continueRenewedSession(t, cluster.newReadyClient(), "logs", remaining)
-	defer cancel()
-	time.Sleep(remaining)
-	testutil.RequireNoError(t, context.Cause(session))
+func TestSessionUsesTheUpgradedReplicaAndPollsWhileThatIsSilent(t *testing.T) {
+	runSessionTest(t, func(f *sessionFixture) {
+		f.a1.sessions.access.Store(nil)
+		f.setGrants(10*time.Second, time.Hour)
+		session := f.startSession()
+		f.requireOpenUntil(session, 20*time.Second)
+		testutil.RequireEqual(f, "check count", f.a1.checkCount.Load(), 1)
+		f.b1.isPaused.Store(true)
+		f.setGrants()
+		f.requireEnd(session, "REVOKED", 20*time.Second, 21*time.Second)
+	})
 }
 
-// Each Explain call is answered only after a change has caused another check.
-func TestSessionFindsALongerGrantWhileChangesOvertakeEachExplain(t *testing.T) {
-	const remaining = 5 * time.Second
-	cluster := newFakeCluster(t)
-	cluster.config.SessionGracePeriod = testTimeout
-	a1 := cluster.addReplica("a1")
-	var expiresAt, explainCount atomic.Int64
-	a1.editResult = func(result *pb.CheckStreamResult) {
-		if time.Now().UnixNano() < expiresAt.Load() {
-			result.ExpiresAtUnixNanos = expiresAt.Load()
+func TestOnlyRunningSessionsAreRegistered(t *testing.T) {
+	runSessionTest(t, func(f *sessionFixture) {
+		runSession := func(duration time.Duration) {
+			_, cancel := f.continueSession(aliceQuery, time.Hour)
+			time.Sleep(duration)
+			cancel()
+			time.Sleep(time.Second)
 		}
-	}
-	a1.onExplain = func() error {
-		if explainCount.Add(1) == 1 {
-			return apierror.New(apierror.PermissionDenied, "the call at the session's start is refused")
+		runSession(150 * time.Millisecond)
+		testutil.RequireEqual(f, "stream count after a short session", f.a1.sessions.streamCount.Load(), 0)
+		runSession(time.Second)
+		runSession(time.Second)
+		testutil.RequireEqual(f, "registered session count", f.a1.sessions.sessionCount.Load(), 0)
+		testutil.RequireEqual(f, "stream count after two long sessions", f.a1.sessions.streamCount.Load(), 1)
+		time.Sleep(time.Minute)
+		runSession(time.Second)
+		testutil.RequireEqual(f, "stream count after an idle minute", f.a1.sessions.streamCount.Load(), 2)
+		testutil.RequireEqual(f, "registration count", f.a1.sessions.registrationCount.Load(), 3)
+	})
+}
+
+func TestSessionsBackOffFromReplicasThatFallSilent(t *testing.T) {
+	runSessionTest(t, func(f *sessionFixture) {
+		f.a1.sessions.ignoresRegistrations, f.b1.sessions.ignoresRegistrations = true, true
+		f.requireEnd(f.startSession(), client.ReasonUnreachable, gracePeriod, gracePeriod)
+		if count := f.a1.sessions.registrationCount.Load() + f.b1.sessions.registrationCount.Load(); count > 7 {
+			f.Fatalf("the session was registered %d times, expected at most 7", count)
 		}
-		time.Sleep(600 * time.Millisecond)
-		return nil
-	}
-	a1.onWatch = func(_ *pb.WatchRequest, stream pb.AuditService_WatchServer) error {
-		change := &pb.Change{Kind: pb.Change_SUBJECT_REVOKED, Subject: "user:other"}
-		for stream.Send(&pb.WatchResponse{Cursor: "c", Events: []*pb.WatchEvent{{Change: change}}}) == nil {
-			time.Sleep(20 * time.Millisecond)
-		}
-		return nil
-	}
-	sdk := cluster.newReadyClient()
-	expiresAt.Store(time.Now().Add(remaining).UnixNano())
-	session, cancel := continueRenewedSession(t, sdk, "logs", remaining)
-	defer cancel()
-	time.Sleep(remaining)
-	testutil.RequireNoError(t, context.Cause(session))
+	})
 }
 
-func TestSlowFirstExplainDoesNotAdvanceTheExpiry(t *testing.T) {
-	const stallDuration = 3 * time.Second
-	cluster := newFakeCluster(t)
-	cluster.config.SessionGracePeriod = testTimeout
-	a1 := cluster.addReplica("a1")
-	a1.onExplain = func() error {
-		time.Sleep(stallDuration)
-		return nil
-	}
-	a1.editResult = func(result *pb.CheckStreamResult) {
-		result.ExpiresAtUnixNanos = time.Now().Add(stallDuration).UnixNano()
-	}
-	testutil.RequireNoError(t, continueExpiredSession(t, cluster.newReadyClient(), "user:alice"))
-}
-
-// runTakeover returns the cause of one of 1,000 sessions that has ended at a takeover, or nil. Each Explain call takes a second.
-func runTakeover(t *testing.T, queryCount int) (cause error) {
-	const sessionCount, remaining = 1000, 6 * time.Second
-	cluster := newFakeCluster(t)
-	cluster.config.SessionGracePeriod = testTimeout
-	a1 := cluster.addReplica("a1")
-	var expiresAt atomic.Int64
-	a1.editResult = func(result *pb.CheckStreamResult) {
-		if time.Now().UnixNano() < expiresAt.Load() {
-			result.ExpiresAtUnixNanos = expiresAt.Load()
-		}
-	}
-	a1.onExplain = func() error {
-		time.Sleep(time.Second)
-		return nil
-	}
-	sdk := cluster.newReadyClient()
-	expiresAt.Store(time.Now().Add(remaining).UnixNano())
-	sessions := make([]context.Context, sessionCount)
-	for index := range sessions {
-		session, cancel := continueRenewedSession(t, sdk, strconv.Itoa(index%queryCount), time.Until(time.Unix(0, expiresAt.Load())))
-		t.Cleanup(cancel)
-		sessions[index] = session
-	}
-	time.Sleep(remaining)
-	for _, session := range sessions {
-		cause = cmp.Or(cause, context.Cause(session))
-	}
-	return cause
-}
-
-func TestSessionsOfOneQueryShareTheExplainsOfATakeover(t *testing.T) {
-	testutil.RequireNoError(t, runTakeover(t, 1))
-}
-
-func TestStartSessionUsesAnExplainThatOutlastsItsWait(t *testing.T) {
-	const remaining = 5 * time.Second
-	cluster := newFakeCluster(t)
-	cluster.config.SessionGracePeriod = testTimeout
-	a1 := cluster.addReplica("a1")
-	a1.editResult = func(result *pb.CheckStreamResult) { result.ExpiresAtUnixNanos = time.Now().Add(remaining).UnixNano() }
-	a1.onExplain = func() error {
-		a1.dropsChecks.Store(true)
-		time.Sleep(remaining / 4)
-		return nil
-	}
-	session, cancel, err := cluster.newReadyClient().StartSession(t.Context(), client.Query{Subject: "user:renewed", Resource: "logs"})
-	testutil.RequireNoError(t, err)
-	defer cancel()
-	time.Sleep(remaining)
-	testutil.RequireNoError(t, context.Cause(session))
+func TestInvalidQueryEndsOnlyItsOwnSession(t *testing.T) {
+	runSessionTest(t, func(f *sessionFixture) {
+		valid := f.startSession()
+		invalid, _ := f.continueSession(client.Query{Subject: "\xff"}, time.Hour)
+		f.requireEnd(invalid, client.ReasonInvalidArgument, 0, time.Second)
+		f.requireOpenUntil(valid, 2*gracePeriod)
+	})
 }

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -155,6 +156,10 @@ func (f *authorizationFixture) listCases() []authorizationCase {
 		},
 		{"Check", check, withAdmins(roleChecker, roleOwner)},
 		{"BatchCheck", &pb.BatchCheckRequest{Checks: []*pb.CheckRequest{check}}, withAdmins(roleChecker, roleOwner)},
+		{
+			"SessionStream", &pb.SessionStreamRequest{Registrations: []*pb.SessionRegistration{{Id: 1, Check: check}}},
+			withAdmins(roleChecker, roleOwner),
+		},
 		{"CheckStream", &pb.CheckStreamRequest{FirstId: 1, Checks: []*pb.CheckRequest{check}}, withAdmins(roleChecker, roleOwner)},
 		{"Explain", check, withAdmins(roleAuditor, roleChecker, roleOwner)},
 		{"ListSubjects", &pb.ListSubjectsRequest{Action: check.Action, Resource: check.Resource}, withAdmins(roleAuditor)},
@@ -301,7 +306,8 @@ func callGRPC(
 }
 
 func findItemError(response protoreflect.Message) *apierror.Error {
-	field := response.Descriptor().Fields().ByName("results")
+	fields := response.Descriptor().Fields()
+	field := cmp.Or(fields.ByName("results"), fields.ByName("updates"))
 	if field == nil || field.Message().Fields().ByName("error") == nil {
 		return nil
 	}

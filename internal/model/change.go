@@ -6,17 +6,6 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 )
 
-// Impact says which allows of a query a change can end. Each value includes those before it.
-type Impact int
-
-// The values of Impact.
-const (
-	EndsNoAllow Impact = iota
-	// EndsDelegatedAllow is a loss of another subject, who can have delegated to the query's.
-	EndsDelegatedAllow
-	EndsAnyAllow
-)
-
 // CanEndAccess reports whether a change of this kind can end an allow before its expiry. It is true for an unknown kind.
 func CanEndAccess(kind pb.Change_Kind) bool {
 	switch kind {
@@ -30,29 +19,17 @@ func CanEndAccess(kind pb.Change_Kind) bool {
 	}
 }
 
-// GetImpact returns an upper bound on the effect of change on query.
-func GetImpact(change *pb.Change, query Query) Impact {
-	canEndAllow := false
+// CanEndAllow returns false only if change cannot end an allow of query before its expiry.
+// The revocation of another subject can, because that subject may have delegated to the query's.
+func CanEndAllow(change *pb.Change, query Query) bool {
 	switch change.GetKind() {
 	case pb.Change_GRANT_REVOKED:
 		// A delegation never widens its parent's resource.
-		canEndAllow = (change.Cascades || change.Subject == query.Subject) &&
+		return (change.Cascades || change.Subject == query.Subject) &&
 			Pattern{Text: change.Resource, HasWildcards: change.HasWildcards}.Covers(Pattern{Text: query.Resource})
-		if canEndAllow && change.Subject != "" && change.Subject != query.Subject {
-			return EndsDelegatedAllow
-		}
-	case pb.Change_SUBJECT_REVOKED, pb.Change_SUBJECT_SUSPENDED, pb.Change_MEMBER_REMOVED:
-		if change.Subject != "" && change.Subject != query.Subject {
-			return EndsDelegatedAllow
-		}
-		return EndsAnyAllow
 	case pb.Change_ACTION_SET_CHANGED:
-		canEndAllow = slices.Contains(change.RemovedActions, query.Action)
+		return slices.Contains(change.RemovedActions, query.Action)
 	default:
-		canEndAllow = CanEndAccess(change.GetKind())
+		return CanEndAccess(change.GetKind())
 	}
-	if canEndAllow {
-		return EndsAnyAllow
-	}
-	return EndsNoAllow
 }

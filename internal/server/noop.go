@@ -8,6 +8,7 @@ import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/protocol/clock"
+	"polaris.example/grantd/internal/replica"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/queries"
 	"polaris.example/grantd/internal/state/tables"
@@ -47,6 +48,11 @@ func (NoopBackend) Write(context.Context, *wire.Caller, []*pb.Write) ([]*pb.Writ
 // Read refuses.
 func (NoopBackend) Read(context.Context, *wire.Caller, func(*queries.Reader, model.Interval) error) error {
 	return errNoState
+}
+
+// GetAppliedState refuses.
+func (NoopBackend) GetAppliedState() (replica.AppliedState, *apierror.Error) {
+	return replica.AppliedState{}, errNoState
 }
 
 // GetStatus describes a ready node.

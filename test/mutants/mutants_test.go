@@ -69,6 +69,7 @@ var mutants = slices.Concat(
 	checkpointMutants,
 	localAnswerMutants,
 	sdkMutants,
+	sessionMutants,
 )
 
 // This test finds a stale pattern in a second, without building a simulator for each mutant.

@@ -2,7 +2,7 @@
 
 package mutants
 
-// sdkMutants break the checks and sessions of the SDK, and the explanations that they rely on.
+// sdkMutants break the checks of the SDK, and the explanations that they rely on.
 var sdkMutants = []mutant{
 	{
 		name: "the SDK allows every result of a stream",
@@ -48,51 +48,6 @@ var sdkMutants = []mutant{
 		testPackage:     "protocol/sequencer",
 		scenario:        "TestRepeatedBatchRunsNoGrantAfterItsRevocation",
 		expectedFailure: "check of alice",
-	},
-	{
-		name: "a session starts without looking for a takeover",
-		edits: []edit{
-			{"../client/session.go", "s.waitForLatestAllow(timeout)", "s.isExplained, _ = true, timeout"},
-		},
-		testPackage:     "../client",
-		scenario:        "TestSessionThatStartsJustBeforeATakeoverContinues",
-		expectedFailure: "EXPIRED",
-	},
-	{
-		name: "a session starts after its expiry",
-		edits: []edit{
-			{"../client/session.go", "if remaining <= 0 {", "if remaining = max(remaining, time.Second); false {"},
-		},
-		testPackage:     "../client",
-		scenario:        "TestSessionThatStartsJustBeforeTheLastExpiryEnds",
-		expectedFailure: "expected EXPIRED",
-	},
-	{
-		name: "a session misses the revocation of a delegator",
-		edits: []edit{
-			{"../client/session_index.go", "range s.origin.delegators", "range []string{}"},
-		},
-		testPackage:     "../client",
-		scenario:        "TestSessionIndexAgreesWithAScan",
-		expectedFailure: "the impact",
-	},
-	{
-		name: "a session misses the revoke of a grant with wildcards",
-		edits: []edit{
-			{"../client/session_index.go", "segment != model.AnySegment && ", ""},
-		},
-		testPackage:     "../client",
-		scenario:        "TestSessionIndexAgreesWithAScan",
-		expectedFailure: "the impact",
-	},
-	{
-		name: "a session ignores a gap in its watch",
-		edits: []edit{
-			{"../client/session_monitor.go", "followsGap || hasLostTime", "hasLostTime"},
-		},
-		testPackage:     "../client",
-		scenario:        "TestSessionIsCheckedOnlyWhenItCanHaveEnded",
-		expectedFailure: "gap: a check has started is false",
 	},
 	{
 		name: "an explanation has the first valid path",

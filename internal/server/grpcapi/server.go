@@ -94,7 +94,9 @@ func newGRPCServer() *grpc.Server {
 
 // registerAPI adds the services of the API, whose handlers decode requests by themselves.
 func (s *Server) registerAPI() {
-	streamHandlers := map[string]grpc.StreamHandler{"CheckStream": s.serveCheckStream, "Watch": s.serveWatch}
+	streamHandlers := map[string]grpc.StreamHandler{
+		"CheckStream": s.serveCheckStream, "Watch": s.serveWatch, "SessionStream": s.serveSessionStream,
+	}
 	for _, generated := range rpc.Services {
 		description := grpc.ServiceDesc{ServiceName: generated.ServiceName, Metadata: generated.Metadata}
 		for _, unary := range generated.Methods {

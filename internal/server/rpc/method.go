@@ -24,6 +24,7 @@ import (
 	"polaris.example/grantd/internal/server/check"
 	"polaris.example/grantd/internal/server/codec"
 	"polaris.example/grantd/internal/server/metrics"
+	"polaris.example/grantd/internal/server/session"
 	"polaris.example/grantd/internal/server/watch"
 	"polaris.example/grantd/internal/wire"
 )
@@ -50,6 +51,7 @@ var (
 		&pb.GroupService_ServiceDesc,
 		&pb.ElevationService_ServiceDesc,
 		&pb.AuditService_ServiceDesc,
+		&pb.SessionService_ServiceDesc,
 	}
 	callPool = sync.Pool{New: func() any { return &Call{} }}
 )
@@ -60,6 +62,8 @@ type Backend interface {
 	CallMethod(ctx context.Context, fullMethodName string, request proto.Message) (response proto.Message, err error)
 	// Watch sends pages until it fails. It never returns nil.
 	Watch(ctx context.Context, credentials authn.Credentials, request *pb.WatchRequest, send func(*watch.Page) error) error
+	// ServeSessions serves one call of SessionStream.
+	ServeSessions(ctx context.Context, credentials session.Credentials, transport session.Transport) error
 }
 
 // API is what a transport serves.

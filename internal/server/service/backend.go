@@ -20,6 +20,7 @@ import (
 	"polaris.example/grantd/internal/server/check"
 	"polaris.example/grantd/internal/server/metrics"
 	"polaris.example/grantd/internal/server/rpc"
+	"polaris.example/grantd/internal/server/session"
 	"polaris.example/grantd/internal/server/watch"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/queries"
@@ -30,8 +31,8 @@ import (
 // Replica is the part of *replica.Replica, which documents the methods, that the API needs.
 type Replica interface {
 	check.Backend
+	session.Replica
 	Write(ctx context.Context, caller *wire.Caller, writes []*pb.Write) ([]*pb.WriteResult, error)
-	Read(ctx context.Context, caller *wire.Caller, query func(*queries.Reader, model.Interval) error) error
 	GetStatus() *pb.GetStatusResponse
 	GetSummary() *tables.Summary
 	GetTimeLowerBound() model.Time
@@ -72,7 +73,8 @@ type Backend struct {
 	check.Backend
 	*watch.Hub
 	authn.Validator
-	service *service
+	service  *service
+	sessions *session.Hub
 	// handlers holds the generated handler of each unary method by its full name.
 	handlers map[string]grpc.UnaryHandler
 }
@@ -84,6 +86,8 @@ func NewBackend(options Options) *Backend {
 	s.Metrics.AddStatus(s.getStatus)
 	s.Metrics.AddGauge("grantd_watchers", "Open watches.", func() float64 { return float64(hub.GetWatcherCount()) })
 	b := &Backend{Backend: s.Replica, Hub: hub, Validator: s, service: s, handlers: map[string]grpc.UnaryHandler{}}
+	b.sessions = &session.Hub{Replica: s.Replica, Admission: s.Admission, GetShutdownError: s.GetShutdownError, Logger: s.Logger}
+	s.Metrics.AddGauge("grantd_sessions", "Registered sessions.", func() float64 { return float64(b.sessions.GetSessionCount()) })
 	// A generated handler gives its interceptor the function that calls the typed method.
 	addHandler := func(_ context.Context, _ any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 		b.handlers[info.FullMethod] = handler
@@ -107,6 +111,11 @@ func (b *Backend) CallMethod(ctx context.Context, fullMethodName string, request
 		return nil, err
 	}
 	return response.(proto.Message), nil
+}
+
+// ServeSessions implements rpc.Backend.
+func (b *Backend) ServeSessions(ctx context.Context, credentials session.Credentials, transport session.Transport) error {
+	return b.sessions.ServeSessions(ctx, credentials, transport)
 }
 
 // AuthenticateCaller implements authn.Validator. The applied state can be ahead of the released

@@ -25,7 +25,7 @@ const (
 	// behind. It bounds how often a watcher wakes, whatever the rate of writes.
 	feedInterval = 50 * time.Millisecond
 	// watchHeartbeatInterval makes every fourth read a heartbeat, which each watcher gets even without events.
-	// A session leaves a replica after two missed heartbeats, and must still learn of a revoke within a second.
+	// A watcher can leave a replica after two missed heartbeats, and still learn of a revoke within a second.
 	watchHeartbeatInterval = 4*feedInterval - feedInterval/2
 	// A feed keeps minFeedPageCount pages, and up to maxFeedPageCount while they have
 	// at most maxFeedEventCount events. A watcher that falls further behind reads the store.
@@ -77,7 +77,7 @@ func newEventPage(start, end queries.Cursor, events []*pb.WatchEvent) *Page {
 func (p *Page) filterEvents(query model.Query, isRequired bool) *Page {
 	var events []*pb.WatchEvent
 	for _, event := range p.revocations {
-		if model.GetImpact(event.GetChange(), query) != model.EndsNoAllow {
+		if model.CanEndAllow(event.GetChange(), query) {
 			events = append(events, event)
 		}
 	}

@@ -1,0 +1,146 @@
+package session
+
+import (
+	"hash/maphash"
+	"slices"
+	"strings"
+
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/replica"
+	"polaris.example/grantd/internal/state/feed"
+	"polaris.example/grantd/internal/state/index"
+	"polaris.example/grantd/internal/wire"
+)
+
+const (
+	// maxPrefixSegmentCount is the number of leading segments by which a change selects resources.
+	maxPrefixSegmentCount = 3
+	// maxSourceKeyCount bounds a session's keys of records and holders. A session with more has anyRevocationKey instead.
+	maxSourceKeyCount = 24
+)
+
+var errStateReplaced = apierror.New(
+	apierror.Recovering,
+	"the replica's state was replaced or changed too fast; register the sessions again",
+)
+
+// impact says what a change can do to a session. Each value includes those before it.
+type impact uint8
+
+const (
+	noImpact impact = iota
+	mayExtend
+	mayShorten
+	impactCount
+)
+
+// key is the hash of something that sessions depend on and that changes name. A collision costs only an evaluation.
+type key uint64
+
+var (
+	keySeed          = maphash.MakeSeed()
+	anyRevocationKey = newRecordKey(model.ID{})
+)
+
+func newRecordKey(id model.ID) key { return key(maphash.Comparable(keySeed, id)) }
+
+func newHolderKey(holder string) key { return key(maphash.String(keySeed, holder)) }
+
+// newScopeKey stands for the sessions of subject, or of every subject if it is empty, whose resource has prefix.
+func newScopeKey(subject, prefix string) key {
+	return key(maphash.Comparable(keySeed, [2]string{subject, prefix}))
+}
+
+// listPrefixes returns the empty prefix, and then each longer one of a path or pattern that has no wildcard segment.
+func listPrefixes(resource string) []string {
+	prefixes, end := append(make([]string, 0, maxPrefixSegmentCount+1), ""), -1
+	for segment := range strings.SplitSeq(resource, "/") {
+		if len(prefixes) > maxPrefixSegmentCount || strings.Trim(segment, "*") == "" {
+			break
+		}
+		end += 1 + len(segment)
+		prefixes = append(prefixes, resource[:end])
+	}
+	return prefixes
+}
+
+// listKeys returns the keys of every change that can alter the access to query, which records allow.
+func listKeys(snapshot *index.Snapshot, query model.Query, records []model.ID) (keys []key) {
+	for _, id := range records {
+		snapshot.WalkRevocationSources(id, func(source model.ID, holder string) {
+			keys = append(keys, newRecordKey(source), newHolderKey(holder))
+		})
+	}
+	slices.Sort(keys)
+	if keys = slices.Compact(keys); len(keys) > maxSourceKeyCount {
+		keys = []key{anyRevocationKey}
+	}
+	for _, prefix := range listPrefixes(query.Resource) {
+		keys = append(keys, newScopeKey("", prefix), newScopeKey(query.Subject, prefix))
+	}
+	return keys
+}
+
+// changeSet has the impact of some changes on the sessions of each key.
+type changeSet map[key]impact
+
+// readChanges returns the changes of the check index from previous to next.
+func readChanges(previous, next replica.AppliedState) (changeSet, *apierror.Error) {
+	entries, err := next.Machine.GetFeedLog().ReadEntries(previous.Summary.GetCursor(), next.Summary.Index)
+	if err != nil || next.Machine != previous.Machine {
+		return nil, errStateReplaced
+	}
+	snapshot := next.Machine.GetIndex().OpenSnapshot(next.Summary.GetHorizon(), model.Interval{})
+	defer snapshot.Close()
+	changes := changeSet{}
+	for _, entry := range entries {
+		for _, change := range entry.Changes {
+			changes.addChange(snapshot, change)
+		}
+	}
+	return changes, nil
+}
+
+// addChange needs a case only for a kind of change that is frequent. Any other kind
+// can shorten every session within the change's resource, or every session if it has none.
+func (c changeSet) addChange(snapshot *index.Snapshot, change feed.Change) {
+	var decoded wire.IndexChange
+	if decoded.UnmarshalVT(change.Encoded) != nil {
+		decoded.Kind = nil
+	}
+	switch kind := decoded.Kind.(type) {
+	case *wire.IndexChange_Add:
+		c.addExtension(kind.Add.GetSubject(), kind.Add.GetResource())
+	case *wire.IndexChange_Renew:
+		if holder, root, isFound := snapshot.FindHolder(model.IDFromKey(kind.Renew.GetId())); isFound {
+			c.addExtension(holder, root)
+		}
+	case *wire.IndexChange_Revoke:
+		c.addRevocation(newRecordKey(model.IDFromKey(kind.Revoke.GetId())))
+	case *wire.IndexChange_Remove:
+		c.addRevocation(newRecordKey(model.IDFromKey(kind.Remove)))
+	case *wire.IndexChange_RevokeSubject:
+		c.addRevocation(newHolderKey(kind.RevokeSubject.GetSubject()))
+	default:
+		c.addScope("", change.Resource.Text, mayShorten)
+	}
+}
+
+func (c changeSet) addRevocation(revoked key) {
+	c[revoked], c[anyRevocationKey] = mayShorten, mayShorten
+}
+
+// addExtension takes a new or renewed grant, or a membership, whose pattern is empty.
+func (c changeSet) addExtension(holder, pattern string) {
+	if _, isGroup := model.ParseGroupKey(holder); isGroup {
+		holder = ""
+	}
+	c.addScope(holder, pattern, mayExtend)
+}
+
+func (c changeSet) addScope(subject, pattern string, changeImpact impact) {
+	prefixes := listPrefixes(pattern)
+	scope := newScopeKey(subject, prefixes[len(prefixes)-1])
+	c[scope] = max(c[scope], changeImpact)
+}
