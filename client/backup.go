@@ -49,3 +49,21 @@ func (c *Client) receiveBackup(ctx context.Context, address string, writer io.Wr
 	}
 	return hasWritten, err
 }
+
+// ReadLogSegment returns the committed log entries after the requested one, as a signed segment.
+// If a replica does not have that entry, it asks the others.
+func (c *Client) ReadLogSegment(ctx context.Context, request *pb.ReadLogSegmentRequest) (*pb.ReadLogSegmentResponse, error) {
+	return invokeRead[pb.ReadLogSegmentResponse](ctx, c, call{
+		method: pb.BackupService_ReadLogSegment_FullMethodName, request: request, hedging: callHedging,
+		isPartial: func(response any) bool {
+			return response.(*pb.ReadLogSegmentResponse).GetContinuity() != pb.ReadLogSegmentResponse_CONTINUED
+		},
+	})
+}
+
+// ReadAuditSegment returns the next file of a voter's audit archive.
+func (c *Client) ReadAuditSegment(ctx context.Context, request *pb.ReadAuditSegmentRequest) (*pb.ReadAuditSegmentResponse, error) {
+	return invokeRead[pb.ReadAuditSegmentResponse](ctx, c, call{
+		method: pb.BackupService_ReadAuditSegment_FullMethodName, request: request, hedging: callHedging,
+	})
+}

@@ -206,6 +206,8 @@ func (f *authorizationFixture) listCases() []authorizationCase {
 		{"AcceptGrants", &pb.AcceptGrantsRequest{}, admins},
 		{"AcceptTime", &pb.AcceptTimeRequest{Time: timestamppb.Now()}, admins},
 		{"CreateBackup", &pb.CreateBackupRequest{}, admins},
+		{"ReadLogSegment", &pb.ReadLogSegmentRequest{}, admins},
+		{"ReadAuditSegment", &pb.ReadAuditSegmentRequest{}, admins},
 
 		{"WhoAmI", &pb.WhoAmIRequest{}, authenticated},
 		{"CreateEntitlement", newOwnerEntitlement(), admins},

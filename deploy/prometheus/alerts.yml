@@ -128,6 +128,19 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} still lacks audit records that it must fetch from other voters."
+      - alert: GrantdLogArchiveFailing
+        expr: grantd_log_archive_failing == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot archive the log."
+      # The log grows even without writes, so a running copy always advances.
+      - alert: GrantdLogNotCopied
+        expr: sum by (job) (changes(grantd_log_copied_index[5m])) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "No backup follow copies the log, so a restore would lose the recent writes."
       - alert: GrantdCertificateExpiring
         expr: grantd_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         for: 5m

@@ -245,6 +245,29 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, job: grantd, instance: a1}
             exp_annotations: {summary: "a1 cannot seal audit records."}
+  - name: GrantdLogArchiveFailing
+    interval: 1m
+    input_series:
+      - {series: 'grantd_log_archive_failing{job="grantd",instance="a1"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {eval_time: 14m, alertname: GrantdLogArchiveFailing}
+      - eval_time: 16m
+        alertname: GrantdLogArchiveFailing
+        exp_alerts:
+          - exp_labels: {severity: warning, job: grantd, instance: a1}
+            exp_annotations: {summary: "a1 cannot archive the log."}
+  - name: GrantdLogNotCopied
+    interval: 1m
+    input_series:
+      - {series: 'grantd_log_copied_index{job="grantd",instance="a1"}', values: 0x60}
+      - {series: 'grantd_log_copied_index{job="grantd",instance="a2"}', values: 0+60x20 1200x40}
+    alert_rule_test:
+      - {eval_time: 25m, alertname: GrantdLogNotCopied}
+      - eval_time: 32m
+        alertname: GrantdLogNotCopied
+        exp_alerts:
+          - exp_labels: {severity: warning, job: grantd}
+            exp_annotations: {summary: "No backup follow copies the log, so a restore would lose the recent writes."}
   - name: GrantdMemoryLow
     interval: 1m
     input_series:

@@ -113,6 +113,14 @@ func (b *backend) CreateBackup(_ *pb.CreateBackupRequest, stream grpc.ServerStre
 	return b.client.CreateBackup(stream.Context(), backupWriter{stream})
 }
 
+func (b *backend) ReadLogSegment(ctx context.Context, request *pb.ReadLogSegmentRequest) (*pb.ReadLogSegmentResponse, error) {
+	return b.client.ReadLogSegment(ctx, request)
+}
+
+func (b *backend) ReadAuditSegment(ctx context.Context, request *pb.ReadAuditSegmentRequest) (*pb.ReadAuditSegmentResponse, error) {
+	return b.client.ReadAuditSegment(ctx, request)
+}
+
 // backupWriter sends each write as one message, as the SDK received it.
 type backupWriter struct {
 	stream grpc.ServerStreamingServer[pb.CreateBackupResponse]

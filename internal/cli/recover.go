@@ -14,17 +14,44 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/ops/admin"
+	"polaris.example/grantd/internal/ops/backup"
 	"polaris.example/grantd/internal/ops/replay"
 )
 
 func newRecoverCommand() *cobra.Command {
 	return newGroupCommand("recover", "Recover a cluster after a long outage, the loss of three or more disks, or a restore",
 		newConfirmDisksCommand(),
+		newApplyLogCommand(),
 		newAcceptDataLossCommand(),
 		newReplayAuditCommand(),
 		newAcceptGrantsCommand(),
 		newAcceptTimeCommand(),
 	)
+}
+
+func newApplyLogCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "apply-log DIRECTORY... --config FILE",
+		Short: "Bring an old disk up to date from the archived log, before accepting a data loss",
+		Long: `Apply to the disk of a stopped voter the archived log entries that it lacks.
+
+Each DIRECTORY is that of "grantd backup follow", or a voter's log archive. Run the
+command on every surviving disk before "grantd recover accept-data-loss", which
+then loses only the writes after the archive's end. It is safe to run again.`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	var configPath string
+	var archives backup.Archives
+	addConfigFlag(command, &configPath)
+	addLogFlags(command, &archives)
+	return newLocalCommand(command, func(output printer, arguments []string) error {
+		archives.Directories = arguments
+		report, err := backup.ApplyLog(configPath, archives)
+		if err != nil {
+			return err
+		}
+		return output.printValue(report, func(t *table) { t.addLogFields(report) })
+	})
 }
 
 func newAcceptDataLossCommand() *cobra.Command {
@@ -65,7 +92,7 @@ func newAcceptGrantsCommand() *cobra.Command {
 		Short: "Reinstate the grants and credentials that a recovery with data loss suspended",
 		Long: `Reinstate the grants and credentials that a recovery with data loss suspended.
 
-Repeat any revokes that may have been lost first ("grantd recover replay-audit"):
+First repeat any revocation that followed the end of the recovered state:
 this command makes every surviving grant that is not revoked or expired allow
 again, and readmits every other credential with its roles. It first retires
 the authorities in the directory's ca-retired.crt again.

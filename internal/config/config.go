@@ -78,6 +78,10 @@ type Config struct {
 	ReservedMemoryMiB uint32 `json:"reserved_memory_mib,omitempty"`
 	// AuditArchiveMaxMiB is the disk budget of a voter's audit archive. The default is half of the data directory's file system.
 	AuditArchiveMaxMiB uint32 `json:"audit_archive_max_mib,omitempty"`
+	// LogArchiveDirectory, if set, receives a voter's log archive instead of the data directory. Voters can share it.
+	LogArchiveDirectory string `json:"log_archive_directory,omitempty"`
+	// LogArchiveMaxMiB is the disk budget of a voter's log archive. The default is a twentieth of its file system.
+	LogArchiveMaxMiB uint32 `json:"log_archive_max_mib,omitempty"`
 
 	// VMClockFile, if set, is a VMClock device without which neither process starts. By default
 	// they use /dev/vmclock0 if it is usable. journal/decisions/memory-images.md has the reasoning.
@@ -147,6 +151,7 @@ func Load(path string) (*Config, error) {
 		resolvePath(filepath.Dir(path), field.value)
 	}
 	resolvePath(filepath.Dir(path), &config.DecisionLogFile)
+	resolvePath(filepath.Dir(path), &config.LogArchiveDirectory)
 	resolvePath(filepath.Dir(path), &config.VMClockFile)
 	if err := config.resolveSavedMarkFile(filepath.Dir(path)); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
@@ -173,6 +178,14 @@ func UpdateFile(path string, update func(*Config) error) error {
 		return err
 	}
 	return WriteJSON(path, config)
+}
+
+// GetLogArchiveDirectory returns the directory with the files of this node's log archive.
+func (c *Config) GetLogArchiveDirectory() string {
+	if c.LogArchiveDirectory == "" {
+		return filepath.Join(c.DataDirectory, "log.archive")
+	}
+	return filepath.Join(c.LogArchiveDirectory, c.Node)
 }
 
 // FindNode returns the element of Nodes that has the given name.

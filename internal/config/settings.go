@@ -21,7 +21,8 @@ var nodeFieldNames = []string{
 
 // machineSettingPrefixes start the settings that rightly differ between machines.
 var machineSettingPrefixes = []string{
-	"host_clock", "witness_", "vmclock_", "saved_mark_", "reserved_", "oidc.console_url", "scim.listen", "scim.cert_file", "scim.key_file",
+	"host_clock", "witness_", "vmclock_", "saved_mark_", "reserved_", "log_archive_",
+	"oidc.console_url", "scim.listen", "scim.cert_file", "scim.key_file",
 }
 
 // IsMachineSetting reports whether the setting name describes one machine instead of the cluster.

@@ -4,8 +4,10 @@ import (
 	"context"
 	"io"
 
+	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/replica/logarchive"
 	"polaris.example/grantd/internal/state/access"
 	"polaris.example/grantd/internal/state/queries"
 	"polaris.example/grantd/internal/wire"
@@ -24,3 +26,16 @@ func (r *Replica) ReadAsAdmin(ctx context.Context, caller *wire.Caller) error {
 
 // WriteImage writes the applied state as a transfer. It stalls nothing.
 func (r *Replica) WriteImage(writer io.Writer) error { return r.disk.WriteImage(writer) }
+
+// GetSigner returns the node's identity and the key that signs its backups.
+func (r *Replica) GetSigner() logarchive.Signer { return r.logArchiver.GetSigner() }
+
+// ReadLogSegment returns the released entries after the requested one.
+func (r *Replica) ReadLogSegment(request *pb.ReadLogSegmentRequest) *pb.ReadLogSegmentResponse {
+	return r.logArchiver.ReadLogSegment(request)
+}
+
+// ReadAuditSegment returns the first segment of the audit archive that has a record after afterSequence.
+func (r *Replica) ReadAuditSegment(afterSequence uint64) (*pb.ReadAuditSegmentResponse, error) {
+	return r.archive.ReadNextSegment(r.GetSummary(), afterSequence)
+}

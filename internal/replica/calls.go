@@ -95,6 +95,7 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 	defer r.mutex.Unlock()
 	status := r.node.GetStatus()
 	status.AuditArchive, status.Resources = r.archive.GetStatus(), r.resourceStatus.Load()
+	status.LogArchive = r.logArchiver.GetStatus()
 	if r.checkProcess != nil {
 		status.LeaseCheckCount += r.checkProcess.GetCheckCount(check.Lease)
 		status.QuorumCheckCount += r.checkProcess.GetCheckCount(check.QuorumRound)

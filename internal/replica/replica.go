@@ -24,6 +24,7 @@ import (
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/replica/auditarchive"
+	"polaris.example/grantd/internal/replica/logarchive"
 	"polaris.example/grantd/internal/replica/peer"
 	"polaris.example/grantd/internal/replica/resources"
 	"polaris.example/grantd/internal/replica/waiters"
@@ -52,8 +53,9 @@ type Options struct {
 	// Peer needs only Key, ListenAddress and AddressOverrides.
 	Peer peer.Options
 	// Archive is run by the Replica.
-	Archive   *auditarchive.Archive
-	Resources resources.Monitor
+	Archive    *auditarchive.Archive
+	LogArchive logarchive.Options
+	Resources  resources.Monitor
 	// CheckProcess may be nil.
 	CheckProcess CheckProcess
 }
@@ -74,6 +76,7 @@ type Replica struct {
 	transport    *peer.Transport
 	logger       *slog.Logger
 	archive      *auditarchive.Archive
+	logArchiver  *logarchive.Archiver
 	checkProcess CheckProcess
 	// resourceStatus is nil until the first measurement.
 	resourceStatus atomic.Pointer[pb.ResourceStatus]
@@ -150,6 +153,8 @@ func Start(options Options) (*Replica, error) {
 		r.node.ShareViews(func(view *protocol.View) { r.checkProcess.ShareView(view, r.witness.GetClockMapping()) })
 	}
 	r.node.Flush()
+	r.logArchiver = logarchive.NewArchiver(options.LogArchive, disk, func() uint64 { return r.node.GetView().GetReleasedIndex() })
+	r.goroutines.Go(func() { r.logArchiver.Run(r.ctx) })
 	r.goroutines.Go(r.runTicker)
 	r.goroutines.Go(func() { removeIndexCheckpoints(options.Resources.Directory, options.Logger) })
 	r.goroutines.Go(func() { r.monitorResources(options.Resources, options.Logger) })

@@ -5,8 +5,11 @@ import (
 	"io"
 	"math"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/tables"
+	"polaris.example/grantd/internal/storage/digestkv"
 	"polaris.example/grantd/internal/wire"
 	"polaris.example/grantd/internal/wire/frame"
 )
@@ -38,39 +41,60 @@ func (d *Disk) WriteLogTail(writer io.Writer) error {
 	return frame.Write(writer, encodeMessage(&wire.TransferTrailer{SourceTerm: d.GetMetadata().Term}))
 }
 
-// LoadTransfer reads, installs and applies a transfer on a disk that no replica
-// runs on. The disk is then DISK_OLD and has no Raft ID.
+// LoadTransfer reads and installs a transfer on a disk that no replica runs on.
+// The disk is then DISK_OLD and has no Raft ID. The caller applies the transfer's entries with ApplyCommitted.
 func (d *Disk) LoadTransfer(reader io.Reader) error {
 	// WriteLogTail writes any amount of log.
 	transfer, err := d.readLimitedTransfer(reader, math.MaxInt)
-	if err != nil {
-		return err
+	if err == nil {
+		_, err = d.Install(transfer, Metadata{Condition: wire.DiskCondition_DISK_OLD})
 	}
-	if _, err := d.Install(transfer, Metadata{Condition: wire.DiskCondition_DISK_OLD}); err != nil {
-		return err
-	}
-	_, err = d.ApplyCommitted()
 	return err
 }
 
-// CountKeys reads the whole state, which verifies the checksum of every block.
-func (d *Disk) CountKeys() (keyCount int, err error) {
-	err = d.state.Load().store.Scan(nil, nil, func(_, _ []byte) bool {
-		keyCount++
+// ScanState visits every key of the state in ascending order, which verifies the checksum of every block.
+func (d *Disk) ScanState(visit func(key, value []byte)) error {
+	return d.state.Load().store.Scan(nil, nil, func(key, value []byte) bool {
+		visit(key, value)
 		return true
 	})
-	return keyCount, err
 }
 
-// Restore applies restore after LoadTransfer, and makes the result the start of
-// the log. Its hash is random, so no other disk shares this history: each replica
-// of the new cluster copies one image. The disk must then be closed.
-func (d *Disk) Restore(restore state.Restore) (endedGrantCount int, err error) {
-	current := d.state.Load()
+// LoadStateDigest returns the digest of the applied state, or 0 if its format has none.
+func (d *Disk) LoadStateDigest() (uint64, error) { return digestkv.LoadDigest(d.state.Load().store) }
+
+// Restore applies restore to the loaded state, and makes the result the start of the log. The disk must then be closed.
+//
+// It returns the entry with which ReplayEntries repeats this step. Disks that restore one state in the same way get the
+// same entry, and so share their history. Lowering the floor is the exception: its result depends on what this disk has
+// reclaimed. Restore then returns no entry and draws a random hash, so that every replica copies the image of one disk.
+func (d *Disk) Restore(restore state.Restore) (entry *raftpb.Entry, endedGrantCount int, err error) {
 	var hash [32]byte
-	if _, err := io.ReadFull(d.options.Random, hash[:]); err != nil {
-		return 0, fmt.Errorf("draw the history's hash: %w", err)
+	if restore.LastCorrectTime == 0 {
+		applied, record := d.state.Load().getPosition(), encodeRestore(restore, d.options.Identity.ClusterID)
+		entry = &raftpb.Entry{
+			Index: new(applied.index + 1),
+			Term:  new(applied.term),
+			Data:  append([]byte(restorePrefix), encodeMessage(record)...),
+		}
+		hash = applied.chainEntry(entry).hash
+	} else if _, err := io.ReadFull(d.options.Random, hash[:]); err != nil {
+		return nil, 0, fmt.Errorf("draw the history's hash: %w", err)
 	}
+	endedGrantCount, err = d.applyRestore(restore, hash)
+	return entry, endedGrantCount, err
+}
+
+func encodeRestore(restore state.Restore, clusterID string) *wire.RestoreRecord {
+	return &wire.RestoreRecord{ClusterId: clusterID, Nodes: restore.Nodes, Admin: restore.Admin, CommitIndex: restore.CommitIndex}
+}
+
+func decodeRestore(record *wire.RestoreRecord) state.Restore {
+	return state.Restore{Nodes: record.Nodes, Admin: record.Admin, CommitIndex: record.CommitIndex}
+}
+
+func (d *Disk) applyRestore(restore state.Restore, hash [32]byte) (endedGrantCount int, err error) {
+	current := d.state.Load()
 	if endedGrantCount, err = current.machine.Restore(restore, hash); err != nil {
 		return 0, err
 	}

@@ -29,5 +29,7 @@ func TestBackupLoadsMoreLogThanATransferMayHave(t *testing.T) {
 	target := openDisk(t, memorykv.NewVolume(), storage.Options{})
 	testutil.RequireNoError(t, target.LoadTransfer(reader))
 	testutil.RequireNoError(t, target.LoadTransfer(reader))
+	_, applyError := target.ApplyCommitted()
+	testutil.RequireNoError(t, applyError)
 	testutil.RequireEqual(t, "applied index", target.GetMachine().GetSummary().Index, lastIndex)
 }

@@ -57,7 +57,9 @@ func TestAlertRules(t *testing.T) {
 
 func TestSystemdUnits(t *testing.T) {
 	directory := t.TempDir()
-	for _, name := range []string{"grantd.service", "grantd-witness.service", "grantd-agent.service", "grantd-agent-witness.service"} {
+	for _, name := range []string{
+		"grantd.service", "grantd-witness.service", "grantd-agent.service", "grantd-agent-witness.service", "grantd-backup.service",
+	} {
 		unit := testutil.ReadFile(t, filepath.Join(repositoryRoot, "deploy/systemd", name))
 		// These are the settings through which a stop or a restart of one unit reaches another.
 		if setting := regexp.MustCompile(

@@ -206,6 +206,8 @@ func TestRunbook(t *testing.T) {
 	r.replaceMachineWithQuorum("b2")
 	r.runOnAdmin("grantd backup create grantd.backup; grantd revoke-subject user:second; grantd audit export > audit.jsonl")
 	r.runOnNodes("systemctl stop grantd; rm -r data", "a1", "b1", "c1")
+	// Only the audit export has the revocation.
+	r.runOnNodes("systemctl stop grantd; rm -rf data/log.archive", "a2", "b2")
 	r.runSection("Prepare")
 	r.runOnNodes("cp ../../../{cluster-id,recovery.crt,grantd.backup,prod/template.json} .", devcluster.Voters...)
 	for _, heading := range []string{
@@ -215,6 +217,7 @@ func TestRunbook(t *testing.T) {
 	}
 	r.expectChecks(map[string]string{"user:kept": "ALLOWED", "user:first": "REVOKED", "user:second": "REVOKED", "user:third": "ALLOWED"})
 
+	r.recoverWithTheArchivedLog()
 	r.recoverFromFloorInFuture()
 	if len(r.unusedHeadings) > 0 {
 		t.Errorf("the blocks under %v did not run", r.unusedHeadings)
@@ -245,11 +248,10 @@ func (r *runbook) recoverFromFloorInFuture() {
 
 	r.runSection("Prepare")
 	r.runOnNodes("cp ../../../{cluster-id,recovery.crt,last-correct-time,prod/template.json} .", devcluster.Voters...)
-	resumeBlocks := r.blocksByHeading["Resume service"]
-	resumeBlocks[0] = strings.Replace(resumeBlocks[0], "accept-grants", "accept-grants --without-replay", 1)
-	for _, heading := range []string{"Lower the floor", "Start the restored cluster", "Resume service", "Complete the restore"} {
-		r.runSection(heading)
-	}
+	r.runSection("Lower the floor")
+	r.runSection("Start the restored cluster")
+	r.resumeWithoutReplay()
+	r.runSection("Complete the restore")
 	issueGrant(r.T, "user:new", "--ttl", "15m")
 	r.expectChecks(map[string]string{
 		"user:kept": "ALLOWED", "user:new": "ALLOWED", "user:second": "REVOKED", "user:third": "REVOKED",

@@ -90,7 +90,8 @@ func (c *Cluster) VerifyReplay(ctx context.Context, certFile string) error {
 	}
 	if !saved.isSameLoss(current) {
 		return fmt.Errorf("%s records no complete replay since the data loss, so revoked grants could work again; "+
-			`run "grantd recover replay-audit", or repeat the lost revocations yourself and pass --without-replay`, certFile+receiptSuffix)
+			`repeat the revocations that followed the end of the recovered state and pass --without-replay, `+
+			`or run "grantd recover replay-audit" with an audit export that has them`, certFile+receiptSuffix)
 	}
 	return nil
 }

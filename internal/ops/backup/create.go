@@ -14,6 +14,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/replica/logarchive"
 	"polaris.example/grantd/internal/server/authn"
 	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/storage/pebblekv"
@@ -24,13 +25,15 @@ import (
 type Source interface {
 	ReadAsAdmin(ctx context.Context, caller *wire.Caller) error
 	WriteImage(writer io.Writer) error
+	ReadLogSegment(request *pb.ReadLogSegmentRequest) *pb.ReadLogSegmentResponse
+	ReadAuditSegment(afterSequence uint64) (*pb.ReadAuditSegmentResponse, error)
+	GetSigner() logarchive.Signer
 }
 
 // Service implements BackupService for grpcapi.Server.RegisterService.
 type Service struct {
 	pb.UnimplementedBackupServiceServer
-	Source   Source
-	Identity storage.Identity
+	Source Source
 
 	// running admits one backup at a time: each pins the files of its image on the disk.
 	running sync.Mutex
@@ -47,12 +50,28 @@ func (s *Service) CreateBackup(_ *pb.CreateBackupRequest, stream grpc.ServerStre
 		return apierror.New(apierror.Overloaded, "this replica is already sending a backup")
 	}
 	defer s.running.Unlock()
-	return writeBackup(streamWriter{stream}, s.Identity, false, func(writer io.Writer) error {
+	return writeBackup(streamWriter{stream}, s.Source.GetSigner(), false, func(writer io.Writer) error {
 		if err := s.Source.WriteImage(writer); err != nil {
 			return err
 		}
 		return s.Source.ReadAsAdmin(ctx, caller)
 	})
+}
+
+// ReadLogSegment implements BackupService.
+func (s *Service) ReadLogSegment(ctx context.Context, request *pb.ReadLogSegmentRequest) (*pb.ReadLogSegmentResponse, error) {
+	if err := s.Source.ReadAsAdmin(ctx, authn.GetCaller(ctx)); err != nil {
+		return nil, err
+	}
+	return s.Source.ReadLogSegment(request), nil
+}
+
+// ReadAuditSegment implements BackupService.
+func (s *Service) ReadAuditSegment(ctx context.Context, request *pb.ReadAuditSegmentRequest) (*pb.ReadAuditSegmentResponse, error) {
+	if err := s.Source.ReadAsAdmin(ctx, authn.GetCaller(ctx)); err != nil {
+		return nil, err
+	}
+	return s.Source.ReadAuditSegment(request.GetAfterSequence())
 }
 
 type streamWriter struct {
@@ -77,11 +96,15 @@ func WriteOffline(writer io.Writer, configPath string) error {
 	if err != nil {
 		return err
 	}
-	return writeDirectory(writer, settings.DataDirectory, storage.Identity{ClusterID: settings.ClusterID, Node: settings.Node})
+	signer, err := loadSigner(settings)
+	if err != nil {
+		return err
+	}
+	return writeDirectory(writer, settings.DataDirectory, signer)
 }
 
 // writeDirectory reads a copy, because opening a disk changes it, and supersedes its stores if one has a file missing.
-func writeDirectory(writer io.Writer, directory string, identity storage.Identity) error {
+func writeDirectory(writer io.Writer, directory string, signer logarchive.Signer) error {
 	copyDirectory, err := os.MkdirTemp("", "grantd-offline-")
 	if err != nil {
 		return err
@@ -90,7 +113,7 @@ func writeDirectory(writer io.Writer, directory string, identity storage.Identit
 	if err := pebblekv.CopyStores(directory, copyDirectory); err != nil {
 		return err
 	}
-	return useDisk(copyDirectory, identity, true, func(disk *storage.Disk) error {
+	return useDisk(copyDirectory, storage.Options{Identity: signer.Identity}, true, func(disk *storage.Disk) error {
 		if lastIndex, _ := disk.LastIndex(); lastIndex == 0 {
 			return fmt.Errorf("data directory %s is empty, has no history, or is corrupt", directory)
 		}
@@ -98,7 +121,7 @@ func writeDirectory(writer io.Writer, directory string, identity storage.Identit
 		if _, err := disk.ApplyCommitted(); err != nil {
 			return err
 		}
-		return writeBackup(writer, identity, true, func(writer io.Writer) error {
+		return writeBackup(writer, signer, true, func(writer io.Writer) error {
 			return errors.Join(disk.WriteImage(writer), disk.WriteLogTail(writer))
 		})
 	})

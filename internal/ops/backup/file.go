@@ -1,58 +1,46 @@
-// Package backup creates, verifies and restores backups, and replays an audit log
-// onto a restored cluster.
+// Package backup creates, verifies and restores backups, and keeps a copy of the cluster's log on another machine.
 //
-// A backup lacks every revocation that followed it, so a restore never continues
-// the old cluster. It founds a new one, under a new cluster ID, in which all grants
-// are suspended and one certificate is accepted, until that certificate's owner
-// has repeated the lost revocations. docs/backup.md has the procedure, docs/contributing/formats.md the file
-// format, and journal/decisions/disaster-recovery.md the reasoning.
+// A restore applies the archived log to a backup before any node starts. Apply is deterministic, so the result is the
+// lost cluster's state at the archive's last entry. Revocations after that entry are lost. A restore therefore founds a new
+// cluster, in which all grants are suspended and only one certificate is accepted until an operator resumes service.
+//
+// docs/backup.md has the procedure, docs/contributing/formats.md the file formats, and
+// journal/decisions/disaster-recovery.md and log-archive.md the reasoning.
 package backup
 
 import (
 	"bufio"
 	"bytes"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
-	"time"
 
+	"polaris.example/grantd/internal/base/durable"
 	"polaris.example/grantd/internal/base/version"
-	"polaris.example/grantd/internal/storage"
-	"polaris.example/grantd/internal/storage/pebblekv"
+	"polaris.example/grantd/internal/replica/logarchive"
 	"polaris.example/grantd/internal/wire"
 	"polaris.example/grantd/internal/wire/frame"
 )
 
 const (
-	// signature starts every backup file.
-	signature     = "grantd backup 1\n"
-	maxHeaderSize = 4 << 10
-	bufferSize    = 256 << 10
+	// A backup file starts with signedMagic, or with unsignedMagic if version 0.4.0 or earlier wrote it.
+	unsignedMagic = "grantd backup 1\n"
+	signedMagic   = "grantd backup 2\n"
+	// signatureContext precedes the signed digest, so that no other signature by a peer key is valid here.
+	signatureContext = "grantd backup\x00"
+	maxHeaderSize    = 4 << 10
+	bufferSize       = 256 << 10
 )
 
-// Description is what a backup contains.
-type Description struct {
-	ClusterID      string    `json:"cluster_id"`
-	Node           string    `json:"node"`
-	ProgramVersion string    `json:"program_version"`
-	Index          uint64    `json:"index"`
-	TimeFloor      time.Time `json:"time_floor"`
-	// GrantCount includes ended grants that are still retained.
-	GrantCount int `json:"grant_count"`
-	KeyCount   int `json:"key_count"`
-
-	// commitIndex is the index before the log tail, or 0 without one.
-	commitIndex uint64
-}
-
-// writeBackup writes the signature, a header, what writeBody writes, and the SHA-256
-// of all that. A file for which writeBody fails has no digest and is never accepted.
-func writeBackup(writer io.Writer, identity storage.Identity, hasLogTail bool, writeBody func(io.Writer) error) error {
+// writeBackup writes the magic line, a header, what writeBody writes, the SHA-256 of all that,
+// and a signature of that digest. A file for which writeBody fails has no digest and is never accepted.
+func writeBackup(writer io.Writer, signer logarchive.Signer, hasLogTail bool, writeBody func(io.Writer) error) error {
 	header, err := (&wire.BackupHeader{
-		ClusterId: identity.ClusterID, Node: identity.Node, ProgramVersion: version.Get(), HasLogTail: hasLogTail,
+		ClusterId: signer.ClusterID, Node: signer.Node, ProgramVersion: version.Get(), HasLogTail: hasLogTail, SignerKey: signer.GetPublicKey(),
 	}).MarshalVT()
 	if err != nil {
 		return err
@@ -60,115 +48,77 @@ func writeBackup(writer io.Writer, identity storage.Identity, hasLogTail bool, w
 	buffered, digest := bufio.NewWriterSize(writer, bufferSize), sha256.New()
 	hashed := io.MultiWriter(buffered, digest)
 	// Flush returns any error of buffered.
-	_, _ = io.WriteString(hashed, signature)
+	_, _ = io.WriteString(hashed, signedMagic)
 	_ = frame.Write(hashed, header)
 	if err := writeBody(hashed); err != nil {
 		return err
 	}
 	_, _ = buffered.Write(digest.Sum(nil))
+	_, _ = buffered.Write(ed25519.Sign(signer.Key, digest.Sum([]byte(signatureContext))))
 	return buffered.Flush()
 }
 
-// readHeader verifies the digest of file first, so that nothing damaged is parsed.
-// It returns a reader of the body.
-func readHeader(file *os.File) (*wire.BackupHeader, io.Reader, error) {
-	info, err := file.Stat()
+// backupFile is an open backup whose digest and signature are verified. Whether its signer is trusted is not.
+type backupFile struct {
+	// header.SignerKey is empty exactly if the file is unsigned.
+	header *wire.BackupHeader
+	// body is the content after the header.
+	body io.Reader
+	// verifyBody reads the rest of body, and fails if the file has changed since its digest was verified.
+	verifyBody func() error
+}
+
+// readBackupFile verifies the digest of file first, so that nothing damaged is parsed.
+func readBackupFile(file *os.File) (*backupFile, error) {
+	information, err := file.Stat()
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	start := make([]byte, len(signature))
-	if _, err := file.ReadAt(start, 0); err != nil || string(start) != signature {
-		return nil, nil, fmt.Errorf("it does not start with %q, so it is not a backup that this version reads", signature)
+	magic, trailer := make([]byte, len(signedMagic)), make([]byte, sha256.Size+ed25519.SignatureSize)
+	if _, err := file.ReadAt(magic, 0); err != nil || string(magic) != signedMagic && string(magic) != unsignedMagic {
+		return nil, fmt.Errorf("it does not start with %q, so it is not a backup that this version reads", signedMagic)
 	}
-	hashedSize := max(info.Size()-sha256.Size, int64(len(signature)))
-	digest := sha256.New()
-	if _, err := io.Copy(digest, io.NewSectionReader(file, 0, hashedSize)); err != nil {
-		return nil, nil, err
+	if string(magic) == unsignedMagic {
+		trailer = trailer[:sha256.Size]
 	}
-	stated := make([]byte, sha256.Size)
-	if _, err := file.ReadAt(stated, hashedSize); err != nil || !bytes.Equal(stated, digest.Sum(nil)) {
-		return nil, nil, errors.New("it is truncated or damaged: its SHA-256 digest does not match")
+	hashedSize := max(information.Size()-int64(len(trailer)), int64(len(magic)))
+	_, trailerError := file.ReadAt(trailer, hashedSize)
+	statedDigest, signature := trailer[:sha256.Size], trailer[sha256.Size:]
+	openContent := func() (*bufio.Reader, func() error) {
+		digest := sha256.New()
+		content := bufio.NewReaderSize(io.TeeReader(io.NewSectionReader(file, 0, hashedSize), digest), bufferSize)
+		return content, func() error {
+			_, err := io.Copy(io.Discard, content)
+			if err == nil && (trailerError != nil || !bytes.Equal(statedDigest, digest.Sum(nil))) {
+				err = errors.New("it is truncated or damaged: its SHA-256 digest does not match")
+			}
+			return err
+		}
 	}
-	body := bufio.NewReaderSize(io.NewSectionReader(file, int64(len(signature)), hashedSize-int64(len(signature))), bufferSize)
+	_, verifyDigest := openContent()
+	if err := verifyDigest(); err != nil {
+		return nil, err
+	}
+	content, verifyDigest := openContent()
 	header := &wire.BackupHeader{}
-	encoded, err := frame.Read(body, nil, maxHeaderSize)
+	_, _ = content.Discard(len(magic)) // The next read returns any error.
+	encoded, err := frame.Read(content, nil, maxHeaderSize)
 	if err == nil {
 		err = header.UnmarshalVT(encoded)
 	}
-	return header, body, err
-}
-
-// loadBackup installs the backup at path on an empty disk.
-func loadBackup(disk *storage.Disk, path string) (description Description, err error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return description, err
-	}
-	defer file.Close()
-	header, body, err := readHeader(file)
 	if err == nil {
-		err = disk.LoadTransfer(body)
+		err = verifySignature(header.SignerKey, statedDigest, signature)
 	}
-	if err == nil && header.HasLogTail {
-		description.commitIndex = disk.GetMachine().GetSummary().Index
-		err = disk.LoadTransfer(body)
-	}
-	if err == nil {
-		description.KeyCount, err = disk.CountKeys()
-	}
-	if err != nil {
-		return description, fmt.Errorf("backup %s: %w", path, err)
-	}
-	summary := disk.GetMachine().GetSummary()
-	description.ClusterID = header.ClusterId
-	description.Node = header.Node
-	description.ProgramVersion = header.ProgramVersion
-	description.Index, description.TimeFloor = summary.Index, summary.Floor.ToTime().UTC()
-	description.GrantCount = disk.GetMachine().GetGrantCount()
-	return description, nil
+	return &backupFile{header, content, verifyDigest}, err
 }
 
-// useDisk calls use with the disk in directory, which may hold stores only if hasData.
-func useDisk(directory string, identity storage.Identity, hasData bool, use func(*storage.Disk) error) (err error) {
-	volume, err := pebblekv.OpenVolume(directory, pebblekv.Options{})
-	if err != nil {
-		return err
+// verifySignature also accepts an empty publicKey with an empty signature.
+func verifySignature(publicKey, digest, signature []byte) error {
+	if len(publicKey)+len(signature) == 0 ||
+		len(publicKey) == ed25519.PublicKeySize && ed25519.Verify(publicKey, append([]byte(signatureContext), digest...), signature) {
+		return nil
 	}
-	defer func() { err = errors.Join(err, volume.Close()) }()
-	names, err := volume.List()
-	switch {
-	case err != nil:
-		return err
-	case !hasData && len(names) > 0:
-		return fmt.Errorf("data directory %s is not empty; move it away, and keep it until the restore is complete", directory)
-	}
-	disk, err := storage.Open(volume, storage.Options{Identity: identity})
-	if err != nil {
-		return err
-	}
-	if err = errors.Join(use(disk), disk.Close()); err != nil && !hasData {
-		// The directory is left as it was found, so that the command can be repeated.
-		names, _ = volume.List()
-		for _, name := range names {
-			err = errors.Join(err, volume.Remove(name))
-		}
-	}
-	return err
-}
-
-// Verify restores the backup at path into a temporary directory, reads all of its
-// state, and builds its check index. It needs no cluster and no keys.
-func Verify(path string) (description Description, err error) {
-	directory, err := os.MkdirTemp("", "grantd-verify-")
-	if err != nil {
-		return description, err
-	}
-	defer os.RemoveAll(directory)
-	err = useDisk(directory, storage.Identity{}, false, func(disk *storage.Disk) (err error) {
-		description, err = loadBackup(disk, path)
-		return err
-	})
-	return description, err
+	return errors.New("its signature is invalid, so it was modified after a node wrote it")
 }
 
 // CreateFile durably creates path, with mode 0600, from what write writes. The
@@ -185,20 +135,13 @@ func CreateFile(path string, write func(io.Writer) error) (description Descripti
 	if err := errors.Join(write(file), file.Sync(), file.Close()); err != nil {
 		return description, err
 	}
-	if description, err = Verify(file.Name()); err != nil {
+	report, err := Verify(Input{BackupPath: file.Name()}, "")
+	if err != nil {
 		return description, err
 	}
 	// Unlike a rename, a link fails if a concurrent backup has taken the path.
 	if err := os.Link(file.Name(), path); err != nil {
 		return description, err
 	}
-	return description, syncPath(filepath.Dir(path))
-}
-
-func syncPath(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return report.Description, durable.SyncDirectory(filepath.Dir(path))
 }

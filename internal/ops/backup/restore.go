@@ -1,22 +1,28 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/durable"
 	"polaris.example/grantd/internal/config"
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/replica/logarchive"
 	"polaris.example/grantd/internal/server/authn"
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/storage"
 )
 
-// RestoreOptions configures Restore. Only ConfigPath may differ between the voters,
-// and BackupPath if each restores its own offline backup.
+// RestoreOptions configures Restore. Only ConfigPath and Input may differ between the voters.
+// If the inputs end at different entries, the cluster starts from the most recent.
 type RestoreOptions struct {
-	BackupPath, ConfigPath string
+	Input
+	ConfigPath string
 	// ClusterID is the ID of the new cluster. Disks and peers refuse any other, so
 	// nothing that survives of the old cluster can join it.
 	ClusterID string
@@ -24,6 +30,7 @@ type RestoreOptions struct {
 	AdminCertFile string
 	// NodesFrom is NodesFromBackup, or the path of a file with the nodes of the new cluster.
 	// If it is empty, the configuration and the backup must have the same voters.
+	// Signatures are checked against the peer keys in that file, or else in the configuration.
 	NodesFrom string
 	// LastCorrectTime, if set, lowers a floor that wrong clocks have raised.
 	LastCorrectTime time.Time
@@ -32,13 +39,14 @@ type RestoreOptions struct {
 // RestoreReport describes a completed restore.
 type RestoreReport struct {
 	Backup Description `json:"backup"`
-	// FloorLowered is true if the last correct time preceded the backup's floor.
+	Log    LogReport   `json:"log"`
+	// FloorLowered is true if the last correct time preceded the restored state's floor.
 	FloorLowered bool `json:"floor_lowered"`
 	// EndedGrantCount counts the grants that lowering the floor revoked or deleted.
 	EndedGrantCount int `json:"ended_grant_count"`
 }
 
-// Restore fills a voter's empty data directory from a backup, and then writes the
+// Restore fills a voter's empty data directory from a backup and the archived log, and then writes the
 // new cluster ID and nodes into its configuration. Until that last step the replica refuses
 // the disk as another cluster's, so an interrupted restore never serves.
 func Restore(options RestoreOptions) (report RestoreReport, err error) {
@@ -50,29 +58,66 @@ func Restore(options RestoreOptions) (report RestoreReport, err error) {
 	if err != nil {
 		return report, err
 	}
-	identity := storage.Identity{ClusterID: options.ClusterID, Node: settings.Node}
-	err = useDisk(settings.DataDirectory, identity, false, func(disk *storage.Disk) (err error) {
-		if report.Backup, err = loadBackup(disk, options.BackupPath); err != nil {
-			return err
+	l, err := options.newLoader(settings)
+	if err != nil {
+		return report, err
+	}
+	defer l.output.closeLog()
+	err = useDisk(settings.DataDirectory, l.output.getDiskOptions(options.ClusterID), false, func(disk *storage.Disk) (err error) {
+		l.disk = disk
+		if report, err = options.restoreDisk(l, settings, &restore); err != nil {
+			err = errors.Join(err, l.output.removeNewDirectories())
 		}
-		if err := options.checkBackup(report.Backup); err != nil {
-			return err
-		}
-		if restore.Nodes, err = options.selectNodes(settings, disk.GetMachine().GetSummary().Nodes); err != nil {
-			return err
-		}
-		// A voter that was down while the clocks ran ahead has no floor to lower.
-		if report.FloorLowered = restore.LastCorrectTime != 0 && options.LastCorrectTime.Before(report.Backup.TimeFloor); !report.FloorLowered {
-			restore.LastCorrectTime = 0
-		}
-		restore.CommitIndex = report.Backup.commitIndex
-		report.EndedGrantCount, err = disk.Restore(restore)
 		return err
 	})
 	if err != nil {
 		return report, err
 	}
 	return report, updateConfig(options.ConfigPath, options.ClusterID, restore.Nodes)
+}
+
+func (o RestoreOptions) newLoader(settings *config.Config) (l *loader, err error) {
+	nodesPath := o.NodesFrom
+	if nodesPath == "" || nodesPath == NodesFromBackup {
+		nodesPath = o.ConfigPath
+	} else if _, err := o.selectNodes(settings, nil); err != nil {
+		// An outdated file would otherwise make an authentic backup look forged.
+		return nil, err
+	}
+	l = &loader{policy: trustPolicy{allowsUnsigned: o.AllowUnsigned}}
+	if l.policy.isTrusted, err = loadTrustedKeys(nodesPath, o.TrustedKeys); err != nil {
+		return nil, err
+	}
+	l.output, err = newNodeArchives(settings)
+	return l, err
+}
+
+// restoreDisk loads the input, completes restore from it, and applies restore.
+func (o RestoreOptions) restoreDisk(l *loader, settings *config.Config, restore *state.Restore) (report RestoreReport, err error) {
+	loaded, err := l.loadInput(o.Input)
+	if report.Backup, report.Log = loaded.Description, loaded.Log; err != nil {
+		return report, err
+	}
+	if err := o.checkLoadedState(loaded); err != nil {
+		return report, err
+	}
+	if restore.Nodes, err = o.selectNodes(settings, l.disk.GetMachine().GetSummary().Nodes); err != nil {
+		return report, err
+	}
+	// A voter that was down while the clocks ran ahead has no floor to lower.
+	if report.FloorLowered = restore.LastCorrectTime != 0 && o.LastCorrectTime.Before(report.Log.TimeFloor); !report.FloorLowered {
+		restore.LastCorrectTime = 0
+	}
+	restore.CommitIndex = report.Log.commitIndex
+	previous := l.disk.GetAppliedPosition()
+	entry, endedGrantCount, err := l.disk.Restore(*restore)
+	if report.EndedGrantCount = endedGrantCount; err != nil || entry == nil {
+		return report, err
+	}
+	// The entry gets a file of its own, which readers of the archive ignore unless a cluster has started from it.
+	l.output.closeLog()
+	span := logarchive.Span{Previous: previous, Last: previous.ChainEntry(entry), Entries: []*raftpb.Entry{entry}}
+	return report, l.output.appendToLog(span, o.ClusterID, l.disk)
 }
 
 func (o RestoreOptions) newRestore(settings *config.Config) (restore state.Restore, err error) {
@@ -97,14 +142,14 @@ func (o RestoreOptions) newRestore(settings *config.Config) (restore state.Resto
 	return restore, err
 }
 
-func (o RestoreOptions) checkBackup(backup Description) error {
-	if o.ClusterID == backup.ClusterID {
-		return fmt.Errorf("cluster ID %q is that of the backup, expected one that no cluster has had", o.ClusterID)
+func (o RestoreOptions) checkLoadedState(loaded VerifyReport) error {
+	if o.ClusterID == loaded.ClusterID || loaded.Log.chain.HasClusterID(o.ClusterID) {
+		return fmt.Errorf("cluster ID %q is in the backup or its log, expected one that no cluster has had", o.ClusterID)
 	}
 	// No answer depends on the wall clock here: it only refuses a restore whose cluster could not serve.
-	if o.LastCorrectTime.IsZero() && time.Until(backup.TimeFloor) > time.Minute {
+	if o.LastCorrectTime.IsZero() && time.Until(loaded.Log.TimeFloor) > time.Minute {
 		return fmt.Errorf("the backup's time floor, %s, is ahead of this machine's clock; correct the clock, or give the last correct time",
-			backup.TimeFloor.Format(time.RFC3339))
+			loaded.Log.TimeFloor.Format(time.RFC3339))
 	}
 	return nil
 }
@@ -121,5 +166,5 @@ func updateConfig(configPath, clusterID string, nodes []*pb.Node) error {
 	if err != nil {
 		return err
 	}
-	return syncPath(filepath.Dir(configPath))
+	return durable.SyncDirectory(filepath.Dir(configPath))
 }

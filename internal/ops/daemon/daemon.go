@@ -26,6 +26,7 @@ import (
 	"polaris.example/grantd/internal/replica"
 	"polaris.example/grantd/internal/replica/auditarchive"
 	"polaris.example/grantd/internal/replica/hostclock"
+	"polaris.example/grantd/internal/replica/logarchive"
 	"polaris.example/grantd/internal/replica/peer"
 	"polaris.example/grantd/internal/replica/resources"
 	"polaris.example/grantd/internal/replica/witness"
@@ -164,6 +165,11 @@ func RunReplica(ctx context.Context, options ReplicaOptions) (err error) {
 			Directory: filepath.Join(settings.DataDirectory, auditarchive.DirectoryName), Node: settings.Node,
 			MaxBytes: uint64(settings.AuditArchiveMaxMiB) << 20, DiskReserveBytes: uint64(settings.ReservedDiskMiB) << 20, Logger: logger,
 		}),
+		LogArchive: logarchive.Options{
+			Directory: settings.GetLogArchiveDirectory(), Logger: logger,
+			Signer:   logarchive.Signer{Identity: storage.Identity{ClusterID: settings.ClusterID, Node: settings.Node}, Key: peerKey},
+			MaxBytes: uint64(settings.LogArchiveMaxMiB) << 20, DiskReserveBytes: uint64(settings.ReservedDiskMiB) << 20,
+		},
 		Peer: peer.Options{Key: peerKey, ListenAddress: settings.PeerListen, AddressOverrides: settings.PeerAddressOverrides},
 	}
 	checkProcess := newCheckProcessRunner(options, settings, generation, logger)
@@ -246,10 +252,7 @@ func serveAPI(
 	}
 	defer stopWebhook()
 	if source, hasState := backend.(backup.Source); hasState {
-		api.GRPC.RegisterService(
-			&pb.BackupService_ServiceDesc,
-			&backup.Service{Source: source, Identity: storage.Identity{ClusterID: settings.ClusterID, Node: settings.Node}},
-		)
+		api.GRPC.RegisterService(&pb.BackupService_ServiceDesc, &backup.Service{Source: source})
 	}
 	grpcListener, err := net.Listen("tcp", settings.GRPCListen)
 	if err != nil {

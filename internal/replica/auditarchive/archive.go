@@ -95,6 +95,7 @@ type Archive struct {
 
 // New returns an Archive that has no segments until Run has listed them.
 func New(options Options) *Archive {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
 	a := &Archive{options: options}
 	a.catalog.Store(&catalog{isVoter: true})
 	a.maintainer = maintainer{Archive: a, segmentBytes: segmentBytes, readClock: time.Now, attemptsByLast: map[uint64]fetchAttempt{}}

@@ -11,15 +11,16 @@ import (
 	"strings"
 	"weak"
 
+	"polaris.example/grantd/internal/base/durable"
 	"polaris.example/grantd/internal/state/audit"
 	"polaris.example/grantd/internal/wire"
 )
 
 const (
 	segmentSuffix = ".segment"
-	temporaryName = "temporary"
 	// rejectedDirectory receives damaged segments, and those of a history that the cluster has abandoned.
 	rejectedDirectory = "rejected"
+	causeAbandoned    = "it has records that the cluster lost in a recovery or a restore"
 	// filterCostBytes is what a lookup in a filter counts toward the size of a page.
 	filterCostBytes = 4 << 10
 )
@@ -28,13 +29,18 @@ func (a *Archive) getPath(header *wire.SegmentHeader) string {
 	return filepath.Join(a.options.Directory, fmt.Sprintf("%020d%s", header.FirstSequence, segmentSuffix))
 }
 
-// listSegments reads the header of every file.
-func (a *Archive) listSegments() (segments []*segment, err error) {
-	if err := os.MkdirAll(a.options.Directory, 0o700); err != nil {
+// listSegments creates the directory if it is absent, reads the header of every file, and rejects the invalid files.
+func (a *Archive) listSegments() ([]*segment, error) {
+	if err := durable.CreateDirectory(a.options.Directory); err != nil {
 		return nil, err
 	}
+	return a.readHeaders(a.rejectFile)
+}
+
+// readHeaders returns the valid segments in ascending order, and calls reject for each other file.
+func (a *Archive) readHeaders(reject func(path, cause string) error) (segments []*segment, err error) {
 	entries, err := os.ReadDir(a.options.Directory)
-	if err = cmp.Or(err, syncDirectory(filepath.Dir(a.options.Directory))); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	for _, entry := range entries {
@@ -56,7 +62,7 @@ func (a *Archive) listSegments() (segments []*segment, err error) {
 		}
 		if headerError == nil {
 			segments = append(segments, &segment{SegmentHeader: header, sizeBytes: uint64(information.Size())})
-		} else if err := a.rejectFile(path, headerError.Error()); err != nil {
+		} else if err := reject(path, headerError.Error()); err != nil {
 			return nil, err
 		}
 	}
@@ -69,24 +75,8 @@ func (a *Archive) writeSegment(encoded []byte) (*segment, error) {
 	if err != nil {
 		return nil, err
 	}
-	file, err := os.OpenFile(filepath.Join(a.options.Directory, temporaryName), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	_, err = file.Write(encoded)
-	if err = cmp.Or(err, file.Sync(), file.Close()); err != nil {
-		return nil, errors.Join(err, os.Remove(file.Name()))
-	}
-	err = cmp.Or(os.Rename(file.Name(), a.getPath(header)), syncDirectory(a.options.Directory))
+	err = durable.WriteFile(a.getPath(header), bytes.NewReader(encoded))
 	return &segment{SegmentHeader: header, sizeBytes: uint64(len(encoded))}, err
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return cmp.Or(directory.Sync(), directory.Close())
 }
 
 // rejectFile moves a file out of the archive. It may be the only evidence of some writes, so only an operator deletes it.

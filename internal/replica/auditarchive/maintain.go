@@ -41,6 +41,7 @@ const (
 // maintainer is the state of the goroutine that changes the archive.
 type maintainer struct {
 	*Archive
+	// cluster is nil during SealDueRecords.
 	cluster      Cluster
 	segmentBytes int
 	readClock    func() time.Time
@@ -149,7 +150,7 @@ func (m *maintainer) findInvalidSegment() (position int, cause string) {
 		// Within one history the state is behind only while it applies its log again after a restart.
 		case s.LastSequence > head.LastSequence && s.HistoryId != head.HistoryID,
 			s.LastSequence+1 == nextSequence && !bytes.Equal(s.LastHash, expectedHash):
-			return position, "it has records that the cluster lost in a recovery or a restore"
+			return position, causeAbandoned
 		}
 		nextSequence, expectedHash = s.FirstSequence, s.PreviousHash
 	}
@@ -159,7 +160,7 @@ func (m *maintainer) findInvalidSegment() (position int, cause string) {
 func (m *maintainer) sealRecords() error {
 	m.builder.PreferSpeed = m.backlog.SizeBytes >= bulkLoadBytes
 	encoded, err := m.builder.Encode()
-	if err == nil && hasUnknownCascade(m.builder.GetCascades()) {
+	if err == nil && m.cluster != nil && hasUnknownCascade(m.builder.GetCascades()) {
 		encoded, err = m.completeCascades(encoded)
 	}
 	if err == nil {
@@ -182,9 +183,11 @@ func (m *maintainer) addSegment(encoded []byte) error {
 
 // getExpiryTime returns the floor below which records have expired. A deletion cannot be
 // undone, so both the cluster's time and the host's clock must have passed the age.
-func (m *maintainer) getExpiryTime() int64 {
-	return int64(min(m.summary.Floor, model.Time(m.readClock().UnixNano())).Add(-m.summary.GetAuditHead().MaxAge))
+func getExpiryTime(summary *tables.Summary, now time.Time) model.Time {
+	return min(summary.Floor, model.NewTime(now)).Add(-summary.GetAuditHead().MaxAge)
 }
+
+func (m *maintainer) getExpiryTime() int64 { return int64(getExpiryTime(m.summary, m.readClock())) }
 
 // getSizeLimits returns two limits of the charged size, now sizeBytes. The archive fetches up to budgetBytes, and drops above maxBytes.
 // Without Options.MaxBytes, it drops only once grants are refused and the revocations are left with half of the disk reserve.

@@ -75,6 +75,18 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 				prometheus.GaugeValue, float64(count), prometheus.Labels{"cause": cause})
 		}
 	}
+	if archive := status.GetLogArchive(); archive != nil {
+		sendGauge("log_archive_bytes", "The size of the voter's log archive.", float64(archive.GetSizeBytes()))
+		sendGauge("log_archive_index", "The last entry in the voter's log archive.", float64(archive.GetLastIndex()))
+		sendGauge("log_archive_failing", "1 while the voter cannot archive the log.", convertBool(archive.GetError() != ""))
+		sendGauge(
+			"log_copied_index",
+			"The last entry that backup follow has reported to this voter as stored.",
+			float64(archive.GetCopiedIndex()),
+		)
+		send("log_archive_skipped_entries_total", "Entries that left the voter's Raft log before it had archived them.",
+			prometheus.CounterValue, float64(archive.GetSkippedEntryCount()), nil)
+	}
 	send("phase", "1 for the replica's current phase.", prometheus.GaugeValue, 1, prometheus.Labels{"phase": status.GetPhase()})
 	for path, count := range map[string]uint64{"lease": status.GetLeaseCheckCount(), "quorum": status.GetQuorumCheckCount()} {
 		send("check_reads_total", "Decided checks by read path.", prometheus.CounterValue, float64(count), prometheus.Labels{"path": path})

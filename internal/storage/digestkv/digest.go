@@ -149,3 +149,12 @@ func OpenStore(base kv.Store) (kv.Store, error) {
 	}
 	return s, nil
 }
+
+// LoadDigest returns the digest that is stored in reader, or 0 if there is none.
+func LoadDigest(reader kv.Reader) (uint64, error) {
+	stored, _, err := reader.Get(digestKey)
+	if len(stored) != len(encodeDigest(0)) {
+		return 0, err
+	}
+	return binary.BigEndian.Uint64(stored), err
+}

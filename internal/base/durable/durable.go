@@ -1,0 +1,44 @@
+// Package durable has the file operations that survive a power loss.
+package durable
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+)
+
+// temporaryName is fixed, so that the next WriteFile replaces the file that a crash has left.
+const temporaryName = "temporary"
+
+// SyncDirectory makes the creations, renames and deletions in the directory at path durable.
+func SyncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(directory.Sync(), directory.Close())
+}
+
+// CreateDirectory creates path with mode 0700 unless it exists, and syncs its parent.
+func CreateDirectory(path string) error {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return SyncDirectory(filepath.Dir(filepath.Clean(path)))
+}
+
+// WriteFile atomically creates or replaces path, with mode 0600. Calls for one directory must not overlap.
+func WriteFile(path string, content io.Reader) error {
+	directory := filepath.Dir(path)
+	file, err := os.OpenFile(filepath.Join(directory, temporaryName), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(file, content)
+	if err = cmp.Or(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return cmp.Or(os.Rename(file.Name(), path), SyncDirectory(directory))
+}

@@ -1,0 +1,277 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/durable"
+	"polaris.example/grantd/internal/base/wait"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/replica/auditarchive"
+)
+
+const (
+	// logPollInterval, plus a round trip and a sync, bounds the age of the writes that the copy lacks.
+	logPollInterval   = 250 * time.Millisecond
+	auditPollInterval = 10 * time.Second
+	// maxBackupRetryDelay bounds the delay after a failed backup, which doubles with each failure.
+	maxBackupRetryDelay = time.Minute
+)
+
+// errOtherHistory ends Follow, because a backup of another history would supersede the only copy of this one.
+var errOtherHistory = errors.New("the cluster does not continue this directory's log: it is another cluster, " +
+	"or it has recovered without some of these entries; keep this directory, and follow the cluster into a new one")
+
+// Cluster is the part of the SDK that Follow uses.
+type Cluster interface {
+	CreateBackup(context.Context, io.Writer) error
+	ReadLogSegment(context.Context, *pb.ReadLogSegmentRequest) (*pb.ReadLogSegmentResponse, error)
+	ReadAuditSegment(context.Context, *pb.ReadAuditSegmentRequest) (*pb.ReadAuditSegmentResponse, error)
+}
+
+// FollowOptions configures Follow.
+type FollowOptions struct {
+	Directory string
+	// BackupInterval is the age at which a generation gets a successor. It bounds the log that a restore applies.
+	BackupInterval time.Duration
+	// KeptBackupCount is the number of generations that Follow keeps.
+	KeptBackupCount int
+	// Once ends Follow as soon as the directory is current, or at the first error.
+	Once   bool
+	Logger *slog.Logger
+}
+
+// follower is one run of Follow.
+type follower struct {
+	FollowOptions
+	cluster Cluster
+	audit   *auditarchive.Mirror
+
+	// mutex guards the remaining fields. It is not held while a backup is taken, so the log is copied meanwhile.
+	mutex sync.Mutex
+	// current is nil before the first backup.
+	current *generation
+	// historyID is that of the last response that continued current.
+	historyID uint64
+	// backupCause says why a new generation is due, or is empty.
+	backupCause string
+}
+
+// Follow keeps in a directory everything that a restore needs: periodic backups, the log after
+// each of them, and the audit archive. It runs until ctx ends, also through outages of the cluster.
+func Follow(ctx context.Context, cluster Cluster, options FollowOptions) (err error) {
+	if options.BackupInterval <= 0 || options.KeptBackupCount < 1 {
+		return fmt.Errorf("--backup-interval is %s and --keep-backups is %d, expected positive values",
+			options.BackupInterval, options.KeptBackupCount)
+	}
+	lock, err := lockDirectory(options.Directory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	f := &follower{FollowOptions: options, cluster: cluster}
+	if err := f.openNewestGeneration(); err != nil {
+		return err
+	}
+	defer func() { f.current.closeLog() }()
+	if f.audit, err = auditarchive.OpenMirror(filepath.Join(f.Directory, auditarchive.DirectoryName), f.Logger); err != nil {
+		return err
+	}
+	if f.Once {
+		for _, step := range []func(context.Context) error{f.copyLog, f.renewBackup, f.copyAuditSegments} {
+			if err := step(ctx); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return f.repeatStep(ctx, "copy the log", f.copyLog, logPollInterval, logPollInterval) })
+	group.Go(func() error {
+		return f.repeatStep(ctx, "take a backup", f.renewBackup, logPollInterval, maxBackupRetryDelay)
+	})
+	group.Go(func() error {
+		return f.repeatStep(ctx, "copy the audit archive", f.copyAuditSegments, auditPollInterval, auditPollInterval)
+	})
+	return group.Wait()
+}
+
+func lockDirectory(path string) (io.Closer, error) {
+	if err := durable.CreateDirectory(path); err != nil {
+		return nil, err
+	}
+	lock, err := os.OpenFile(filepath.Join(path, "follow.lock"), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf(`lock %s, which another "grantd backup follow" may be using: %w`, path, err), lock.Close())
+	}
+	return lock, nil
+}
+
+// repeatStep runs step at each interval until ctx ends. After a failure that may be temporary, the delay grows to maxDelay.
+func (f *follower) repeatStep(ctx context.Context, name string, step func(context.Context) error, interval, maxDelay time.Duration) error {
+	for delay, isFailing := interval, false; ; {
+		err := step(ctx)
+		switch {
+		case ctx.Err() != nil:
+			return nil //nolint:nilerr // The end of ctx has caused err.
+		case isPermanentError(err):
+			return err
+		case err != nil && !isFailing:
+			f.Logger.Error("cannot "+name+"; retrying", "error", err)
+		case err != nil:
+			delay = min(2*delay, maxDelay)
+		case isFailing:
+			f.Logger.Info("can " + name + " again")
+			delay = interval
+		}
+		isFailing = err != nil
+		_ = wait.Sleep(ctx, delay) // The next iteration notices the end of ctx.
+	}
+}
+
+func isPermanentError(err error) bool {
+	refusal, isRefusal := errors.AsType[*apierror.Error](err)
+	return errors.Is(err, errOtherHistory) || isRefusal && refusal.Reason == apierror.PermissionDenied
+}
+
+func (f *follower) openNewestGeneration() error {
+	numbers, err := listGenerations(f.Directory)
+	if err != nil || len(numbers) == 0 {
+		f.backupCause = "the directory has no backup"
+		return err
+	}
+	newest, err := openGeneration(getGenerationPath(f.Directory, numbers[len(numbers)-1]))
+	if err == nil {
+		f.current.closeLog()
+		f.current, f.historyID, f.backupCause = newest, newest.Backup.HistoryID, ""
+	}
+	return err
+}
+
+// copyLog extends the current generation, and decides whether a new one is due.
+func (f *follower) copyLog(ctx context.Context) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.current == nil {
+		return nil
+	}
+	response, err := f.current.copyLog(ctx, f.cluster)
+	if err != nil {
+		return err
+	}
+	last, isContinued := f.current.getLastPosition(), response.Continuity == pb.ReadLogSegmentResponse_CONTINUED
+	if isContinued {
+		f.historyID = response.HistoryId
+	}
+	isSignerKey := func(key []byte) bool { return bytes.Equal(key, f.current.Backup.SignerKey) }
+	switch {
+	case response.HistoryId != f.historyID || response.Continuity == pb.ReadLogSegmentResponse_DIVERGED:
+		return fmt.Errorf("cluster %q lacks entry %s: %w", response.ClusterId, last, errOtherHistory)
+	case !isContinued && response.ReleasedIndex > last.Index:
+		f.backupCause = fmt.Sprintf("no reachable voter still has the entries after %s, so the copied log has a gap", last)
+	case f.historyID != f.current.Backup.HistoryID:
+		f.backupCause = "the cluster has recovered from a data loss"
+	case !slices.ContainsFunc(response.PeerKeys, isSignerKey) && len(f.current.Backup.SignerKey) > 0:
+		f.backupCause = "the key that signed the last backup is retired"
+	case time.Since(f.current.CreatedAt).Abs() >= f.BackupInterval:
+		f.backupCause = "the last backup is older than the backup interval"
+	}
+	return nil
+}
+
+// renewBackup starts a new generation if one is due.
+func (f *follower) renewBackup(ctx context.Context) error {
+	f.mutex.Lock()
+	cause := f.backupCause
+	f.mutex.Unlock()
+	if cause == "" {
+		return nil
+	}
+	path := filepath.Join(f.Directory, unfinishedName)
+	defer os.RemoveAll(path)
+	next, err := createGeneration(ctx, f.cluster, path)
+	if err != nil {
+		return err
+	}
+	defer next.closeLog()
+	if len(next.Backup.SignerKey) == 0 {
+		return fmt.Errorf("node %q runs version %s, which does not sign backups; upgrade it first", next.Backup.Node, next.Backup.ProgramVersion)
+	}
+	if _, err := next.copyLog(ctx, f.cluster); err != nil {
+		return err
+	}
+	if err := f.publishGeneration(ctx, next, path); err != nil {
+		return err
+	}
+	f.Logger.Info("took a backup", "cause", cause, "cluster_id", next.Backup.ClusterID, "index", next.Backup.Index)
+	return f.deleteOldGenerations()
+}
+
+// publishGeneration makes next, which is at path, the current generation. A restore reads only the newest
+// generation, so next must first have every entry that the current one has.
+func (f *follower) publishGeneration(ctx context.Context, next *generation, path string) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if _, err := next.copyLog(ctx, f.cluster); err != nil {
+		return err
+	}
+	if f.current != nil && (next.Backup.HistoryID != f.historyID || next.getLastPosition().Index < f.current.getLastPosition().Index) {
+		return fmt.Errorf(
+			"the new backup and its log end at %s, and do not include entry %s",
+			next.getLastPosition(),
+			f.current.getLastPosition(),
+		)
+	}
+	numbers, err := listGenerations(f.Directory)
+	if err != nil {
+		return err
+	}
+	if err := os.Rename(path, getGenerationPath(f.Directory, slices.Max(append(numbers, 0))+1)); err != nil {
+		return err
+	}
+	return errors.Join(durable.SyncDirectory(f.Directory), f.openNewestGeneration())
+}
+
+func (f *follower) deleteOldGenerations() error {
+	numbers, err := listGenerations(f.Directory)
+	for _, number := range numbers[:max(0, len(numbers)-f.KeptBackupCount)] {
+		err = errors.Join(err, os.RemoveAll(getGenerationPath(f.Directory, number)))
+	}
+	return err
+}
+
+func (f *follower) copyAuditSegments(ctx context.Context) error {
+	for {
+		// The segments of a cluster that does not continue the directory would displace the copied ones.
+		if err := f.copyLog(ctx); err != nil {
+			return err
+		}
+		response, err := f.cluster.ReadAuditSegment(ctx, &pb.ReadAuditSegmentRequest{AfterSequence: f.audit.GetLastSequence()})
+		if err != nil {
+			return err
+		}
+		if len(response.Segment) == 0 {
+			return f.audit.DeleteExpiredSegments(model.TimeFromProto(response.ExpiredBefore))
+		}
+		if err := f.audit.AppendSegment(response.Segment); err != nil {
+			return err
+		}
+	}
+}
