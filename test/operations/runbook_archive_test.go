@@ -81,9 +81,9 @@ func (r *runbook) requireEqualStateAfterTheLog() {
 	}
 	r.runOnAdmin("rm -f lost.backup; grantd backup create-offline lost.backup --config prod/nodes/a1/config.json")
 	lost := runVerify("lost.backup").StateDescription
-	// a1 stopped first. The archive of c1, which stopped last, has any tick that the copy lacks.
+	// The archives of the voters have any last tick that the copy lacks.
 	restored := runVerify(fmt.Sprint(
-		"followed/generation-00000001/grantd.backup --archive followed --archive prod/nodes/c1/data --log-end ", lost.Index)).Log
+		"followed/generation-00000001/grantd.backup --archive followed --archive prod/nodes --log-end ", lost.Index)).Log
 	if lost.StateDigest == 0 || restored.AppliedEntryCount == 0 {
 		r.Fatalf("state digest %d and %d applied entries, expected both to be positive", lost.StateDigest, restored.AppliedEntryCount)
 	}
