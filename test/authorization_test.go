@@ -404,8 +404,8 @@ func TestEveryCallAgainstEveryRole(t *testing.T) {
 						expectAuthorization(t, test, role, "gRPC", func(request proto.Message) *apierror.Error {
 							return callGRPC(ctx, grpcConnections[role], method, request)
 						})
-						// The JSON form of Watch is tested with the watch, and the other streams have none.
-						if !method.IsStreamingServer() {
+						// The JSON form of Watch is tested with the watch. The other streams and BackupService have none.
+						if !method.IsStreamingServer() && method.Parent().Name() != "BackupService" {
 							expectAuthorization(t, test, role, "JSON", func(request proto.Message) *apierror.Error {
 								return callJSON(ctx, jsonConnections[role], method, request)
 							})
