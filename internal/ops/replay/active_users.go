@@ -10,7 +10,6 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/access"
-	"polaris.example/grantd/internal/state/tables"
 )
 
 // suspensionSet has the subjects that a history has suspended. A suspension by SCIM stands for all spellings.
@@ -72,7 +71,7 @@ func (r *replay) repeatSubjectChanges(ctx context.Context) error {
 
 // isLastActiveVersion reports whether the lost history ends with user, as an active one whose subject it never suspended.
 func (r *replay) isLastActiveVersion(user *pb.DirectoryEntry) bool {
-	return r.getClusterFormat() >= tables.Format4 && r.lost.getLastUser(user.EntryId) == user &&
+	return r.lost.getLastUser(user.EntryId) == user &&
 		!r.lost.deletedUserIDs[user.EntryId] && !r.lost.inactiveUserIDs[user.EntryId] && !r.lost.hadSuspension.hasSubject(user.Target)
 }
 

@@ -13,8 +13,6 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
-	"polaris.example/grantd/internal/model/writekind"
-	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/state/validation"
 )
 
@@ -37,9 +35,6 @@ func (r *replay) findEntries(ctx context.Context, kind pb.DirectoryEntry_Kind, e
 func (r *replay) findByAttribute(
 	ctx context.Context, kind pb.DirectoryEntry_Kind, attribute pb.DirectoryEntry_Attribute, allValues ...string,
 ) (entries []*pb.DirectoryEntry, err error) {
-	if r.getClusterFormat() < tables.Format2 {
-		return nil, nil
-	}
 	for values := range slices.Chunk(allValues, entryPageSize) {
 		response, err := r.cluster.ListDirectoryEntries(ctx, &pb.ListDirectoryEntriesRequest{
 			Kind: kind, Attribute: attribute, Values: values, PageSize: entryPageSize,
@@ -120,9 +115,6 @@ func hasSameSubject(first, second *pb.DirectoryEntry) bool {
 // old name with the restored entry, and give it that one's groups. A user whose last name is still in use gets a temporary name.
 // The writes must precede every other change of these entries.
 func (r *replay) listUserRenames(ctx context.Context) (writes []*pb.Write, err error) {
-	if r.getClusterFormat() < tables.Format3 {
-		return nil, nil // The deactivation is a write with a revision too.
-	}
 	lastVersionsByID := map[string]*pb.DirectoryEntry{}
 	for _, version := range r.lost.userVersions {
 		if !r.lost.deletedUserIDs[version.EntryId] && !r.own.changedEntryIDs[version.EntryId] {
@@ -219,7 +211,6 @@ func (r *replay) listFormerUsers(ctx context.Context) (writes []*pb.Write, err e
 		// An earlier run whose creation failed has executed the deletion without effect.
 		deletion := newUserDeprovision(entryID, false)
 		delete(r.own.executedWrites, newWriteKey(deletion))
-		delete(r.own.executedWrites, newWriteKey(newFormat2Deletion(deletion.GetDeprovision())))
 		deletions = append(deletions, deletion)
 	}
 	return append(writes, deletions...), err
@@ -231,7 +222,7 @@ func (r *replay) addSuspendedUsers(subjects map[string]bool, offboardedUsers map
 	isCreated := r.findCreatedUserIDs()
 	for subject, user := range r.lost.suspendedUsers {
 		isLastSubject := r.lost.lastVersions[hashEntry(user)].Target == subject && !r.lost.deletedUserIDs[user.EntryId]
-		if r.getClusterFormat() < tables.Format4 || !isLastSubject ||
+		if !isLastSubject ||
 			r.lost.inactiveUserIDs[user.EntryId] || !strings.HasSuffix(subject, user.Name) {
 			continue
 		}
@@ -293,7 +284,7 @@ func (r *replay) listOffboardedUsers() map[string]*pb.DirectoryEntry {
 	for index, version := range slices.Backward(r.lost.userVersions) {
 		lowercase := model.LowercaseASCII(version.Target)
 		isOffboarded := activeNamesByID[version.EntryId] != lowercase || index < reuseIndexesByID[version.EntryId]
-		if r.getClusterFormat() >= tables.Format4 && isOffboarded && !isListed[lowercase] && strings.HasSuffix(version.Target, version.Name) {
+		if isOffboarded && !isListed[lowercase] && strings.HasSuffix(version.Target, version.Name) {
 			usersBySubject[version.Target], isListed[lowercase] = version.DirectoryEntry, true
 		}
 	}
@@ -393,11 +384,6 @@ func (r *replay) listReleasedSubjects() map[string]bool {
 	return releasedSubjects
 }
 
-func newFormat2Deletion(request *pb.DeprovisionRequest) *pb.Write {
-	deletion := &pb.DeleteDirectoryEntryRequest{Kind: request.Kind, EntryId: request.EntryId}
-	return &pb.Write{Operation: &pb.Write_DeleteDirectoryEntry{DeleteDirectoryEntry: deletion}}
-}
-
 // findRecoveryEntryID returns the ID of the user that has the recovery subject, or "".
 func (r *replay) findRecoveryEntryID(ctx context.Context) (string, error) {
 	if r.own.recoverySubject == "" {
@@ -443,44 +429,6 @@ func (r *replay) listGroupRenames(ctx context.Context) ([]*pb.Write, error) {
 
 func getTemporaryName(entry *pb.DirectoryEntry) string {
 	return fmt.Sprintf("renaming-%x", sha256.Sum256([]byte(entry.EntryId)))
-}
-
-func (r *replay) getClusterFormat() tables.Format {
-	return tables.DecodeFormat(r.status.GetClusterFormat())
-}
-
-// convertToClusterFormat serves a restore that undoes an upgrade. It returns nil if the cluster's format has no equivalent
-// of write. The suspensions and the removals of members that such a write caused have events of their own.
-func (r *replay) convertToClusterFormat(ctx context.Context, write *pb.Write) (*pb.Write, error) {
-	request := write.GetDeprovision()
-	switch format := r.getClusterFormat(); {
-	case format >= tables.Format(writekind.GetKind(write).MinFormat):
-		clearLaterFields(write, format)
-		return write, nil
-	case request == nil || format < tables.Format2:
-		return nil, nil
-	case !request.KeepEntry:
-		return newFormat2Deletion(request), nil
-	case r.own.changedEntryIDs[request.EntryId]:
-		return nil, nil
-	}
-	users, err := r.findEntries(ctx, pb.DirectoryEntry_USER, request.EntryId)
-	if len(users) == 0 || !users[0].Active {
-		return nil, err
-	}
-	// A second write would have an outdated revision.
-	users[0].Active, r.own.changedEntryIDs[request.EntryId] = false, true
-	return newEntryReplacement(users[0]), nil
-}
-
-// clearLaterFields removes from a revocation the fields that format lacks. Each only narrows it.
-func clearLaterFields(write *pb.Write, format tables.Format) {
-	if request := write.GetRevokeCertificate(); request != nil && format < tables.Format4 {
-		request.IssuerKeyFingerprint = ""
-	}
-	if request := write.GetRemoveDirectoryMember(); request != nil && format < tables.Format4 {
-		request.ReadIndex = 0
-	}
 }
 
 func newEntryReplacement(entry *pb.DirectoryEntry) *pb.Write {

@@ -199,10 +199,7 @@ func TestReplayFreesTheFormerNameOfAUserThatKeptItsSubject(t *testing.T) {
 			}
 			return description
 		}
-		expected := "1=d,true 2=a,false 3=c,true "
-		if format >= tables.Format4 {
-			expected += "4=b,true "
-		}
+		const expected = "1=d,true 2=a,false 3=c,true 4=b,true "
 		testutil.RequireEqual(t, "users", describeNames(), expected)
 		testutil.RequireNoError(t, replayHistory(lost, own))
 		testutil.RequireEqual(t, "users after a second replay", describeNames(), expected)

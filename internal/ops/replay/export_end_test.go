@@ -25,12 +25,13 @@ func newHistoryBeyondExport(t *testing.T, isGrantCommitted bool) (exported, own 
 	return exported, own
 }
 
-func TestReplayAcceptsAnExportThatEndsBeforeUncommittedEntries(t *testing.T) {
+// A commit index is saved without a sync, so the grant to bob may have been acknowledged.
+func TestReplayKeepsWritesBeyondBothTheExportAndTheSavedCommitIndex(t *testing.T) {
 	exported, own := newHistoryBeyondExport(t, false)
 	testutil.RequireNoError(t, replayHistory(exported, own))
 	own.AcceptGrantsAsRecovery()
 	own.ExpectCheck("alice", "docs/a", pb.Reason_ALLOWED)
-	own.ExpectCheck("bob", "docs/a", pb.Reason_REVOKED)
+	own.ExpectCheck("bob", "docs/a", pb.Reason_ALLOWED)
 }
 
 func TestReplayRefusesAnExportThatEndsBeforeCommittedEntries(t *testing.T) {

@@ -79,8 +79,8 @@ type ownHistory struct {
 	renamePositions map[uint64]uint64
 	// addedNodeKeys were given to a node since the loss.
 	addedNodeKeys [][]byte
-	// reimportRemovals end the rows that reimportRevokedRows has created.
-	reimportRemovals []*pb.Write
+	// updatedEntitlementIDs were updated since the loss.
+	updatedEntitlementIDs map[string]bool
 	// recoverySubject is that of the recovery certificate, or empty after the quarantine.
 	recoverySubject string
 	// hasSharedDataLoss is true if both histories have the same record of a data loss just before the fork.
@@ -96,7 +96,7 @@ func newOwnHistory() ownHistory {
 	return ownHistory{
 		executedWrites: map[writeKey]bool{}, changedEntryIDs: map[string]bool{}, changedNodeNames: map[string]bool{},
 		provisionedSubjects: map[string]bool{}, renamePositions: map[uint64]uint64{}, entriesBeforeLoss: map[uint64]*pb.DirectoryEntry{},
-		reinstatedSubjects: map[string]bool{}, hadSuspension: map[string]bool{},
+		reinstatedSubjects: map[string]bool{}, hadSuspension: map[string]bool{}, updatedEntitlementIDs: map[string]bool{},
 	}
 }
 
@@ -147,7 +147,6 @@ func (h *ownHistory) addEventAfterLoss(event *pb.AuditEvent) {
 	if event.ErrorReason == "" || isAbsence(event.ErrorReason) {
 		h.executedWrites[newWriteKey(write)] = true
 	}
-	h.addReimport(event)
 	h.hadSuspension.addWrite(write)
 	kind := cmp.Or(write.GetPutDirectoryEntry().GetEntry().GetKind(),
 		write.GetDeprovision().GetKind(), write.GetDeleteDirectoryEntry().GetKind())
@@ -161,6 +160,8 @@ func (h *ownHistory) addEventAfterLoss(event *pb.AuditEvent) {
 		h.changedEntryIDs[write.GetPutDirectoryEntry().GetEntry().GetEntryId()] = true
 	case write.GetReinstateSubject() != nil:
 		h.reinstatedSubjects[write.GetReinstateSubject().GetSubject()] = true
+	case write.GetUpdateEntitlement() != nil:
+		h.updatedEntitlementIDs[event.GetChange().GetEntitlementId()] = true
 	case write.GetPutNode() != nil:
 		h.addNodeChange(write.GetPutNode())
 	case write.GetSetAuditRetention() != nil:

@@ -9,7 +9,6 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/state/entity"
-	"polaris.example/grantd/internal/state/tables"
 )
 
 // trackStoredGroups takes an entry's stored group from the change, because a reused name gets a suffix that the request lacks.
@@ -30,7 +29,7 @@ func (h *lostHistory) trackStoredGroups(event *pb.AuditEvent) {
 func (r *replay) listHandovers(ctx context.Context) (writes []*pb.Write, err error) {
 	for _, group := range slices.Sorted(maps.Keys(r.lost.createdEntriesByGroup)) {
 		entry := r.lost.createdEntriesByGroup[group]
-		if r.lost.deletedGroups[group] || r.lost.deletedGroupIDs[entry.EntryId] || r.getClusterFormat() < tables.Format2 {
+		if r.lost.deletedGroups[group] || r.lost.deletedGroupIDs[entry.EntryId] {
 			continue
 		}
 		stored, err := r.cluster.ListGroups(ctx, &pb.ListGroupsRequest{Group: group})
@@ -47,7 +46,7 @@ func (r *replay) listHandovers(ctx context.Context) (writes []*pb.Write, err err
 		}
 		if len(present) == 0 && r.beginRename(entry) {
 			entry = proto.CloneOf(r.lost.lastVersions[hashEntry(entry)].DirectoryEntry)
-			entry.Target, entry.Revision, entry.Incomplete = group, 0, r.getClusterFormat() >= tables.Format3
+			entry.Target, entry.Revision, entry.Incomplete = group, 0, true
 			writes = append(writes, newEntryReplacement(entry))
 		}
 	}

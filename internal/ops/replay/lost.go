@@ -62,6 +62,7 @@ type lostHistory struct {
 	// earlierNodeKeys has the keys of the entries that a lost change replaced.
 	earlierNodeKeys [][]byte
 	imports         lostImports
+	authors         lostAuthors
 }
 
 type userVersion struct {
@@ -83,6 +84,7 @@ func newLostHistory() *lostHistory {
 		keepsNodeKeys:   map[string]bool{},
 		hadSuspension:   map[string]bool{},
 		imports:         newLostImports(),
+		authors:         lostAuthors{map[string][]*pb.AuditCaller{}, map[string]string{}},
 
 		wasReinstated:              map[string]bool{},
 		suspendedSpellings:         map[string][]string{},
@@ -101,6 +103,7 @@ func (h *lostHistory) addRecord(record *pb.AuditRecord) {
 	if coldStart := record.GetColdStart(); coldStart.GetDataLoss() {
 		h.hasDataLoss, h.isQuarantined = true, len(coldStart.Admins) > 0
 	}
+	h.authors.addRecord(record)
 	for event := range audit.WalkEvents(record) {
 		if event.GetErrorReason() == "" {
 			h.addEvent(event)

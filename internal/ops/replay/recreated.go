@@ -10,13 +10,12 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
-	"polaris.example/grantd/internal/state/tables"
 )
 
 // addEntriesOfGap assumes that the evicted records wrote every entry. One that both histories have
 // matches no other lost entry, because names, subjects and external IDs are unique.
 func (r *replay) addEntriesOfGap(ctx context.Context) error {
-	if !r.own.hasGap || r.getClusterFormat() < tables.Format2 {
+	if !r.own.hasGap {
 		return nil
 	}
 	for _, kind := range []pb.DirectoryEntry_Kind{pb.DirectoryEntry_USER, pb.DirectoryEntry_GROUP} {

@@ -3,6 +3,8 @@
 // It exists for the exports of versions 0.1.0 to 0.4.0, which had no log archive, and is frozen:
 // it infers compensating writes from audit records, and learns no new inference. Package backup
 // applies the archived log instead, which needs none.
+//
+// The cluster has format 4 or later, because a cold start raises any earlier one.
 package replay
 
 import (
@@ -27,6 +29,7 @@ type Cluster interface {
 	GetStatus(context.Context) (*pb.GetStatusResponse, error)
 	ExportAudit(context.Context, *pb.ExportAuditRequest) (*pb.ExportAuditResponse, error)
 	ListDirectoryEntries(context.Context, *pb.ListDirectoryEntriesRequest) (*pb.ListDirectoryEntriesResponse, error)
+	ListEntitlements(context.Context, *pb.ListEntitlementsRequest) (*pb.ListEntitlementsResponse, error)
 	ListGroups(context.Context, *pb.ListGroupsRequest) (*pb.ListGroupsResponse, error)
 	ListSuspendedSubjects(context.Context, *pb.ListSuspendedSubjectsRequest) (*pb.ListSuspendedSubjectsResponse, error)
 	BatchWrite(context.Context, *pb.BatchWriteRequest) (*pb.BatchWriteResponse, error)
@@ -76,9 +79,6 @@ func RepeatRevocations(ctx context.Context, cluster Cluster, export io.Reader) (
 	if err := r.trackRestoredSuspensions(ctx); err != nil {
 		return r.report, err
 	}
-	if err := r.reimportRevokedRows(ctx); err != nil {
-		return r.report, fmt.Errorf("the replay is incomplete, so run it again: %w", err)
-	}
 	writes, err := r.planWrites(ctx)
 	if err != nil {
 		return r.report, err
@@ -88,20 +88,12 @@ func RepeatRevocations(ctx context.Context, cluster Cluster, export io.Reader) (
 			return r.report, fmt.Errorf("the replay is incomplete, so run it again: %w", err)
 		}
 	}
-	if err := r.repeatSubjectChanges(ctx); err != nil {
-		return r.report, fmt.Errorf("the replay is incomplete, so run it again: %w", err)
-	}
-	if err := r.recreateActiveUsers(ctx); err != nil {
-		return r.report, fmt.Errorf("the replay is incomplete, so run it again: %w", err)
-	}
-	if err := r.finishRenames(ctx); err != nil {
-		return r.report, fmt.Errorf("the replay is incomplete, so run it again: %w", err)
-	}
-	if err := r.linkSuspensionsToUsers(ctx); err != nil {
-		return r.report, fmt.Errorf("the replay is incomplete, so run it again: %w", err)
-	}
-	if err := r.retireVoterKeys(ctx); err != nil {
-		return r.report, fmt.Errorf("the replay is incomplete, so run it again: %w", err)
+	for _, runStep := range []func(context.Context) error{
+		r.repeatSubjectChanges, r.recreateActiveUsers, r.finishRenames, r.linkSuspensionsToUsers, r.checkEntitlementAuthors, r.retireVoterKeys,
+	} {
+		if err := runStep(ctx); err != nil {
+			return r.report, fmt.Errorf("the replay is incomplete, so run it again: %w", err)
+		}
 	}
 	if len(r.failures) > 0 {
 		err = fmt.Errorf("all removals were repeated except the following; correct their causes and run the command again: %w",
@@ -172,7 +164,7 @@ func (r *replay) readExport(ctx context.Context, export io.Reader) error {
 	return err
 }
 
-// planWrites returns the writes that remain to be sent, in a form that the cluster's format accepts.
+// planWrites returns the writes that remain to be sent.
 func (r *replay) planWrites(ctx context.Context) ([]*pb.Write, error) {
 	if err := r.addEntriesOfGap(ctx); err != nil {
 		return nil, err
@@ -218,14 +210,10 @@ func (r *replay) planWrites(ctx context.Context) ([]*pb.Write, error) {
 	var byID []*pb.Write
 	byName := r.listRetentionWrites()
 	for _, write := range slices.Concat(
-		r.own.reimportRemovals, userRenames, inactiveUsers, r.lost.revocations, deactivations, formerUsers, inactiveReuses,
+		userRenames, inactiveUsers, r.lost.revocations, deactivations, formerUsers, inactiveReuses,
 		memberRemovals, groupDeletions, renames, handovers, r.listNodeRemovals(), reversals,
 	) {
-		if write, err = r.convertToClusterFormat(ctx, write); err != nil {
-			return nil, err
-		}
 		switch {
-		case write == nil:
 		case r.own.executedWrites[newWriteKey(write)]:
 			r.report.SkippedCount++
 		case r.own.recoverySubject != "" && write.GetSuspendSubject().GetSubject() == r.own.recoverySubject,

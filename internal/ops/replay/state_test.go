@@ -24,7 +24,7 @@ import (
 type stateCluster struct{ *statetest.Fixture }
 
 func (c stateCluster) GetStatus(context.Context) (*pb.GetStatusResponse, error) {
-	status := &pb.GetStatusResponse{ClusterFormat: uint32(c.Machine.GetClusterFormat())}
+	status := &pb.GetStatusResponse{}
 	for _, node := range c.Machine.GetSummary().Nodes {
 		status.Nodes = append(status.Nodes, &pb.NodeStatus{Node: node})
 	}
@@ -37,6 +37,10 @@ func (c stateCluster) ExportAudit(_ context.Context, request *pb.ExportAuditRequ
 
 func (c stateCluster) ListDirectoryEntries(_ context.Context, r *pb.ListDirectoryEntriesRequest) (*pb.ListDirectoryEntriesResponse, error) {
 	return c.NewReader().ListDirectoryEntries(statetest.RecoveryCaller, r)
+}
+
+func (c stateCluster) ListEntitlements(_ context.Context, request *pb.ListEntitlementsRequest) (*pb.ListEntitlementsResponse, error) {
+	return c.NewReader().ListEntitlements(statetest.RecoveryCaller, request)
 }
 
 func (c stateCluster) ListGroups(_ context.Context, request *pb.ListGroupsRequest) (*pb.ListGroupsResponse, error) {
@@ -70,7 +74,9 @@ func newForkedHistories(t *testing.T, format tables.Format, writeShared func(*st
 }
 
 func acceptDataLoss(f *statetest.Fixture) {
-	f.ApplyEntry(statetest.NewDataLossEntry())
+	coldStart := statetest.NewDataLossEntry()
+	coldStart.ClusterFormat = uint32(tables.LatestFormat)
+	f.ApplyEntry(coldStart)
 	f.AdvanceTime(0)
 	f.AdvanceTime(idempotency.MaxSkew + time.Second)
 }
@@ -228,7 +234,7 @@ func TestReplayRepeatsChangesOfUsers(t *testing.T) {
 		"deactivation in format 2":      {2, 2, []string{fmt.Sprintf(inactiveUserFormat, "dana", 1)}, "dana active=false"},
 		"deletion after an upgrade":     {2, 3, []string{`deprovision {kind: USER entry_id: "u"}`}, ""},
 		"deactivation after an upgrade": {2, 3, []string{statetest.Deactivation, statetest.Deactivation}, "dana active=false"},
-		"rename":                        {3, 3, []string{fmt.Sprintf(statetest.PutUserFormat, "u", "erin", 1)}, "dana active=false"},
+		"rename":                        {3, 3, []string{fmt.Sprintf(statetest.PutUserFormat, "u", "erin", 1)}, "erin active=false"},
 		"reuse": {3, 3, []string{
 			statetest.Deactivation, fmt.Sprintf(inactiveUserFormat, "dana-left", 2), fmt.Sprintf(statetest.PutUserFormat, "v", "dana", 0),
 		}, ""},

@@ -13,7 +13,6 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/state/access"
-	"polaris.example/grantd/internal/state/tables"
 )
 
 // scimReason is the reason of the suspensions that SCIM makes, and can lift.
@@ -73,7 +72,7 @@ func (r *replay) trackRestoredSuspensions(ctx context.Context) error {
 			usersBySubject[lowercase] = append(usersBySubject[lowercase], user)
 		}
 	}
-	if len(usersBySubject) == 0 || r.getClusterFormat() < tables.Format3 {
+	if len(usersBySubject) == 0 {
 		return nil
 	}
 	response, err := r.cluster.ListSuspendedSubjects(ctx, &pb.ListSuspendedSubjectsRequest{})
@@ -94,7 +93,7 @@ func (r *replay) linkSuspensionsToUsers(ctx context.Context) error {
 	isCreated := r.findCreatedUserIDs()
 	for _, externalID := range slices.Sorted(maps.Keys(r.lost.suspendedUsersByExternalID)) {
 		user := r.lost.suspendedUsersByExternalID[externalID]
-		if !isCreated[user.EntryId] || user.Target == r.own.recoverySubject || r.getClusterFormat() < tables.Format3 {
+		if !isCreated[user.EntryId] || user.Target == r.own.recoverySubject {
 			continue
 		}
 		writes, err := r.listLinkWrites(ctx, user)

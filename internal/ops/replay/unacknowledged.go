@@ -13,6 +13,11 @@ const reversalReason = "created by a write that was never acknowledged before a 
 
 // listReversals returns the writes that end what the cluster created between the fork and its data loss.
 func (r *replay) listReversals() (reversals []*pb.Write) {
+	if r.report.LostRecordCount == 0 {
+		// Only a conflicting record in the export proves that an entry was never committed.
+		// The disk's commit index does not, because it is saved without a sync.
+		return nil
+	}
 	for _, event := range r.own.creationsBeforeLoss {
 		if row := getImportedRow(event.Write); row != "" {
 			// A repeated import would not replace a row that is revoked here.

@@ -26,9 +26,9 @@ const (
 	maxSerialNumberBytes = maxFormat2SerialNumberBytes + len(hexadecimalPrefix)
 )
 
-// parseSerialNumber returns the form of wire.Caller.CertificateSerial. It accepts
+// ParseSerialNumber returns the form of wire.Caller.CertificateSerial. It accepts
 // the forms that certificate tools print: either case, leading zeros, colons, "0x".
-func parseSerialNumber(text string) (string, *apierror.Error) {
+func ParseSerialNumber(text string) (string, *apierror.Error) {
 	if failure := model.ValidateText("serial_number", text, maxSerialNumberBytes); failure != nil {
 		return "", failure
 	}
@@ -49,7 +49,7 @@ func NewRevokeCertificate(request *pb.RevokeCertificateRequest) execution.Operat
 
 // parseRevokedName returns the name that the policy stores.
 func (o revokeCertificateOperation) parseRevokedName() (string, *apierror.Error) {
-	serialNumber, failure := parseSerialNumber(o.GetSerialNumber())
+	serialNumber, failure := ParseSerialNumber(o.GetSerialNumber())
 	if failure != nil || o.GetIssuerKeyFingerprint() == "" {
 		return serialNumber, failure
 	}
@@ -65,7 +65,7 @@ func (o revokeCertificateOperation) ValidateRequest() *apierror.Error {
 // ValidateProposal refuses what is most likely a decimal number or a fingerprint, which would revoke nothing.
 // An authority can ignore RFC 5280, so hexadecimalPrefix lifts the limit.
 func (o revokeCertificateOperation) ValidateProposal() *apierror.Error {
-	digits, _ := parseSerialNumber(o.SerialNumber)
+	digits, _ := ParseSerialNumber(o.SerialNumber)
 	if len(digits) <= maxSerialNumberDigits || strings.HasPrefix(strings.ToLower(o.SerialNumber), hexadecimalPrefix) {
 		return nil
 	}
@@ -106,7 +106,7 @@ func (o revokeCertificateOperation) DescribeRemoval(_ *removals.Reporter, result
 	if removal == nil {
 		return nil
 	}
-	serialNumber, _ := parseSerialNumber(o.GetSerialNumber())
+	serialNumber, _ := ParseSerialNumber(o.GetSerialNumber())
 	if !removal.Matched {
 		return removals.DescribeNoMatch("serial number %s was already revoked", serialNumber)
 	}

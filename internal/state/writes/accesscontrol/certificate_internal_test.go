@@ -10,11 +10,11 @@ func FuzzParseSerialNumber(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		serialNumber, failure := parseSerialNumber(text)
+		serialNumber, failure := ParseSerialNumber(text)
 		if failure != nil {
 			return
 		}
-		reparsed, failure := parseSerialNumber(serialNumber)
+		reparsed, failure := ParseSerialNumber(serialNumber)
 		if failure != nil || reparsed != serialNumber || strings.Trim(serialNumber, "0123456789abcdef") != "" {
 			t.Fatalf("%q parses as %q, which parses as %q, %v", text, serialNumber, reparsed, failure)
 		}
