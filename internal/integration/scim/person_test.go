@@ -41,7 +41,7 @@ func TestRightsOfAnActivatedUserWaitForAnAdmin(t *testing.T) {
 	for name, patches := range uncertainReturns {
 		for identity, refusal := range map[string]string{"RETURNING": "", "NEW_HIRE": apierror.PermissionDenied} {
 			t.Run(name+"/"+identity, func(t *testing.T) {
-				runInLatestFormat(t, func(f *fixture) {
+				runOnBothOrigins(t, func(f *fixture) {
 					f.grantAuthority()
 					for _, patch := range patches {
 						f.patchResource(f.alice, "%s", patch)
