@@ -8,14 +8,12 @@ import (
 	"net/url"
 	"regexp"
 	"strconv"
+
+	"polaris.example/grantd/internal/model"
 )
 
-const (
-	// VoterCount is the number of voting replicas of every cluster.
-	VoterCount = 5
-	// maxVotersPerSite leaves a majority after the loss of any one site.
-	maxVotersPerSite = VoterCount / 2
-)
+// VoterCount is the number of voting replicas of every cluster.
+const VoterCount = model.DefaultVoterCount
 
 // namePattern keeps a node or site name usable as a file name and in a comma-separated list.
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
@@ -84,6 +82,7 @@ func validateNodes(nodes []Node) error {
 	if voterCount != VoterCount {
 		return fmt.Errorf("the cluster has %d voters, expected exactly %d", voterCount, VoterCount)
 	}
+	maxVotersPerSite := model.FaultModel{VoterCount: voterCount}.GetMaxMissingCount()
 	for site, count := range voterCountBySite {
 		if count > maxVotersPerSite {
 			return fmt.Errorf("site %q has %d voters, expected at most %d so that a majority survives its loss", site, count, maxVotersPerSite)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol/recovery"
 )
 
@@ -46,7 +47,7 @@ func DiagnoseLocally(status *pb.GetStatusResponse, now time.Time) (result LocalD
 			result.HealthyVoterCount++
 		}
 	}
-	result.QuorumSize = result.VoterCount/2 + 1
+	result.QuorumSize = model.FaultModel{VoterCount: result.VoterCount}.GetQuorumSize()
 	result.IsInMinority = len(lostVoters)+len(oneWayVoters) > max(0, result.VoterCount-result.QuorumSize)
 	if result.IsInMinority {
 		s.AddFinding(Critical, "in_minority", status.GetNode(), describeMinority(lostVoters, oneWayVoters),

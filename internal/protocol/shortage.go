@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/model/writekind"
 	"polaris.example/grantd/internal/wire"
@@ -20,12 +21,11 @@ func addsGrant(write *pb.Write) bool {
 
 // surveyResources returns the other voters that are short of resources, and whether a reachable majority is not.
 func surveyResources(n *Node) (lowPeers []string, hasHealthyMajority bool) {
-	voterCount, healthyCount := 0, 0
+	healthyCount := 0
 	for _, node := range n.nodes {
 		if !node.Voter {
 			continue
 		}
-		voterCount++
 		switch peer := n.peers.GetPeer(node.Name); {
 		case node.Name == n.config.Node && n.resourcesLow:
 		case peer.IsReachable(n.tick) && peer.ResourcesLow:
@@ -34,7 +34,7 @@ func surveyResources(n *Node) (lowPeers []string, hasHealthyMajority bool) {
 			healthyCount++
 		}
 	}
-	return lowPeers, 2*healthyCount > voterCount
+	return lowPeers, model.NewFaultModel(n.nodes).IsQuorum(healthyCount)
 }
 
 // checkResources refuses new grants if n is short of resources, or if every reachable majority has a voter that is.

@@ -20,7 +20,7 @@ import (
 
 const (
 	// maxStagedVoterCount leaves three voters whose witnesses have committed keys.
-	maxStagedVoterCount = 2
+	maxStagedVoterCount = model.MaxFaultyVoterCount
 	// stagingInterval is how often a leader looks for a replacement to commit.
 	stagingInterval = 500 / clock.MillisecondsPerTick
 )

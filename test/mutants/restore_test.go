@@ -80,7 +80,7 @@ var restoreMutants = []mutant{
 	{
 		name: "the outage check trusts two witnesses",
 		edits: []edit{
-			{"protocol/recovery/unverified_disks.go", "return minFloors[maxFalsetickerCount], true", "return minFloors[1], true"},
+			{"protocol/recovery/unverified_disks.go", "return minFloors[model.MaxFaultyVoterCount], true", "return minFloors[1], true"},
 		},
 		scenario:        "TestRestoredMachinesBlockTheColdStart",
 		expectedFailure: revokedGrantAllowed,

@@ -21,6 +21,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -34,7 +35,6 @@ import (
 const (
 	clusterID    = "simulated"
 	adminSubject = "user:admin"
-	voterCount   = 5
 	// startTime is true time at the start of every run: 2030-01-01 UTC.
 	startTime = model.Time(1_893_456_000 * time.Second)
 )
@@ -47,6 +47,8 @@ type Options struct {
 	MayFreeze         bool
 	DisableLeases     bool
 	CheckReplicaCount int
+	// VoterCount is at most 6. 0 selects model.DefaultVoterCount.
+	VoterCount int
 	// CallersMayFreeze omits the declaration independent_callers.
 	CallersMayFreeze bool
 	// RetainLog keeps the production log size. Otherwise the log is tiny, so that transfers are frequent.
@@ -66,6 +68,16 @@ type Options struct {
 	FirstSyncLeaseIndex uint64
 	// Trace receives the replicas' logs and the faults; nil discards them.
 	Trace io.Writer
+}
+
+// listNodeNames returns the names of the voters, followed by those of the check replicas.
+func (o Options) listNodeNames() []string {
+	names := slices.Clone(nodeNames)
+	if sixth := model.DefaultVoterCount; o.VoterCount > sixth {
+		// The sixth voter is c2, so that each site has two.
+		names[sixth], names[sixth+1] = names[sixth+1], names[sixth]
+	}
+	return names[:o.VoterCount+o.CheckReplicaCount]
 }
 
 // Counts says how often each fault, recovery path and answer occurred.
@@ -101,6 +113,7 @@ type cluster struct {
 
 // newCluster returns a cluster of freshly initialized machines that are booting.
 func newCluster(options Options) *cluster {
+	options.VoterCount = cmp.Or(options.VoterCount, model.DefaultVoterCount)
 	c := &cluster{
 		options:          options,
 		random:           rand.New(rand.NewPCG(options.Seed, 0)),
@@ -111,9 +124,9 @@ func newCluster(options Options) *cluster {
 		counts:           Counts{},
 	}
 	c.network, c.clients = newNetwork(c), newClients(c)
-	for index, name := range nodeNames[:voterCount+options.CheckReplicaCount] {
+	for index, name := range options.listNodeNames() {
 		c.nodes = append(c.nodes, &pb.Node{
-			Name: name, Site: name[:1], Voter: index < voterCount,
+			Name: name, Site: name[:1], Voter: index < options.VoterCount,
 			WitnessKeys: [][]byte{binary.BigEndian.AppendUint64(make([]byte, 24), uint64(index))},
 		})
 	}

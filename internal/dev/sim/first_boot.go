@@ -10,7 +10,7 @@ const firstBootIndex = 10
 
 // confirmFirstBoot is the operator of a new cluster. It repeats the confirmation if a fault interrupts the first boot.
 func (c *cluster) confirmFirstBoot() {
-	voters := c.machines[:voterCount]
+	voters := c.machines[:c.options.VoterCount]
 	hasFloor := func(m *machine) bool { return m.process != nil && m.process.node.GetView().GetSummary().Floor != 0 }
 	isBooting := func(m *machine) bool { return !hasFloor(m) || m.process.disk.GetMetadata().Commit < firstBootIndex }
 	if !slices.ContainsFunc(voters, isBooting) {

@@ -7,7 +7,7 @@ const partialPartitionShare = 0.2
 
 // breakRandomLinks blocks a random subset of the directions of the links between faulty and all voters. It returns the repair.
 func (c *cluster) breakRandomLinks(faulty []*machine) func() {
-	voters := c.machines[:voterCount]
+	voters := c.machines[:c.options.VoterCount]
 	for _, source := range voters {
 		for _, target := range voters {
 			isCandidate := source != target && (slices.Contains(faulty, source) || slices.Contains(faulty, target))

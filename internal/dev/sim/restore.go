@@ -56,10 +56,10 @@ func (c *cluster) distrustsReboots() bool {
 func (c *cluster) runOperator() {
 	c.scheduleEvent(operatorInterval, c.runOperator)
 	isReplacement := func(m *machine) bool { return m.process != nil && m.process.disk.GetMetadata().AwaitsSwap }
-	if c.hasRestoredMajority || !c.distrustsReboots() && !slices.ContainsFunc(c.machines[:voterCount], isReplacement) {
+	if c.hasRestoredMajority || !c.distrustsReboots() && !slices.ContainsFunc(c.machines[:c.options.VoterCount], isReplacement) {
 		return
 	}
-	for _, m := range c.machines[:voterCount] {
+	for _, m := range c.machines[:c.options.VoterCount] {
 		// A fenced voter must return without an operator once the faults end.
 		if p, status := m.process, m.getStatus(); status.GetDisksUnverified() && status.Phase == recovery.PhaseColdStart && !p.paused {
 			p.postEvent(func() { _ = p.node.ConfirmDisks(newCaller(status.RecoverySubject)) }) // The next round repeats it.
@@ -77,7 +77,7 @@ func restoreMajority(m *machine, isWhole bool) func() {
 	var targets []*machine
 	var snapshots []snapshot
 	var syncCounts []uint64
-	for _, index := range c.random.Perm(voterCount)[:maxFaultyCount+1] {
+	for _, index := range c.random.Perm(c.options.VoterCount)[:maxFaultyCount+1] {
 		target := c.machines[index]
 		// A disk from within the first boot has no floor to be old by.
 		if !target.isReady() || target.getStatus().CommitIndex < firstBootIndex {

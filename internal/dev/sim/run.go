@@ -141,7 +141,7 @@ func (c *cluster) runConfinedPhase() []int {
 
 // drawFaultyVoters returns the indexes of two voters. It prefers the leader.
 func (c *cluster) drawFaultyVoters() []int {
-	indexes := c.random.Perm(voterCount)
+	indexes := c.random.Perm(c.options.VoterCount)
 	if leader := slices.IndexFunc(c.machines, (*machine).isLeader); leader >= 0 && c.drawChance(0.5) {
 		position := slices.Index(indexes, leader)
 		indexes[0], indexes[position] = leader, indexes[0]
@@ -225,7 +225,7 @@ func (c *cluster) breakVoters(faultyIndexes []int) (healthy []*machine) {
 	}
 	kinds := append(slices.Clip(nodeFaults), fault{"broken link", func(m *machine) func() {
 		timeout = placementTimeout
-		return breakLink(m, c.machines[:voterCount])
+		return breakLink(m, c.machines[:c.options.VoterCount])
 	}})
 	for _, index := range faultyIndexes {
 		if kind := drawElement(c, kinds); kind.inject(c.machines[index]) != nil {

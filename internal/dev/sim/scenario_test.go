@@ -16,6 +16,9 @@ import (
 	"polaris.example/grantd/internal/replica/witness"
 )
 
+// voterCount is the number of voters of every scripted scenario that sets no Options.VoterCount.
+const voterCount = model.DefaultVoterCount
+
 var productionQuery = model.Query{Subject: "user:alice", Action: action, Resource: "db/production"}
 
 // defaultFirstSyncLeaseIndex is 0 outside TestWithoutSyncLeases.

@@ -15,9 +15,9 @@ import (
 
 const (
 	// maxFalsetickerCount is the number of witnesses that may sign wrong time.
-	maxFalsetickerCount = 2
+	maxFalsetickerCount = model.MaxFaultyVoterCount
 	// quorumSize is the smallest number of witnesses that includes an honest one.
-	quorumSize = maxFalsetickerCount + 1
+	quorumSize = model.MinAgreeingVoterCount
 
 	// DefaultMaxUncertainty is the default of TrackerConfig.MaxUncertainty.
 	DefaultMaxUncertainty = 500 * time.Millisecond

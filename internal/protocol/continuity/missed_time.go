@@ -1,14 +1,17 @@
 package continuity
 
-import "polaris.example/grantd/internal/protocol/clock"
+import (
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/protocol/clock"
+)
 
 // A node also checks itself for missed time. The peers' rules do not depend on this, but voters that were frozen for as
 // long as the image is old measure no silence. Only the witnesses show that gap.
 
 const (
-	// confirmingVoterCount is how many of the four other voters must agree that this node has missed time, or that it has not.
+	// confirmingVoterCount is how many of the other voters must agree that this node has missed time, or that it has not.
 	// Two can have wrong clocks. A write that this node acknowledged and forgot is on two, so one of those is included.
-	confirmingVoterCount = 3
+	confirmingVoterCount = model.MinAgreeingVoterCount
 	// aheadLifetime is how long a node that has a quorum counts a voter as ahead.
 	aheadLifetime = 1000 / clock.MillisecondsPerTick
 )

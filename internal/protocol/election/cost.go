@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/peers"
 )
@@ -31,7 +32,8 @@ const (
 // the trip from the farthest origin and the one to the farthest holder.
 func (c Cluster) GetLeaderCost(isEligible bool) time.Duration {
 	linked, unlinked := c.splitOtherVoters(linkTimeout)
-	if len(linked) < len(unlinked) || !isEligible {
+	requiredPeerCount := getRequiredPeerCount(linked, unlinked)
+	if len(linked) < requiredPeerCount || !isEligible {
 		return ineligibleLeaderCost
 	}
 	cost := time.Duration(len(unlinked)) * unreachableCost
@@ -53,8 +55,7 @@ func (c Cluster) GetLeaderCost(isEligible bool) time.Duration {
 		}
 	}
 	slices.Sort(roundTrips)
-	voterCount := 1 + len(linked) + len(unlinked)
-	return cost + roundTrips[voterCount/2] + roundTrips[len(roundTrips)-1]
+	return cost + roundTrips[requiredPeerCount] + roundTrips[len(roundTrips)-1]
 }
 
 // compareConnectivity orders two leader costs without their round trips.
@@ -64,7 +65,7 @@ func compareConnectivity(a, b time.Duration) int {
 
 // splitOtherVoters returns the names of the other voters that have answered a round within timeout, and of the rest.
 func (c Cluster) splitOtherVoters(timeout clock.Ticks) (linked, unlinked []string) {
-	linked = make([]string, 0, 4)
+	linked = make([]string, 0, model.DefaultVoterCount)
 	for _, node := range c.Nodes {
 		switch {
 		case !node.Voter || node.Name == c.Self:
@@ -77,6 +78,11 @@ func (c Cluster) splitOtherVoters(timeout clock.Ticks) (linked, unlinked []strin
 	return linked, unlinked
 }
 
+// getRequiredPeerCount returns how many of the voters in a result of splitOtherVoters form a quorum together with this replica.
+func getRequiredPeerCount(linked, unlinked []string) int {
+	return model.FaultModel{VoterCount: 1 + len(linked) + len(unlinked)}.GetQuorumSize() - 1
+}
+
 // ListUnlinkedVoters returns the names of the voters that have not recently answered a round.
 func (c Cluster) ListUnlinkedVoters() []string {
 	_, unlinked := c.splitOtherVoters(linkTimeout)
@@ -86,8 +92,7 @@ func (c Cluster) ListUnlinkedVoters() []string {
 // IsInConnectedMajority reports whether this replica belongs to a connected majority.
 func (c Cluster) IsInConnectedMajority() bool {
 	linked, unlinked := c.splitOtherVoters(linkTimeout)
-	voterCount := 1 + len(linked) + len(unlinked)
-	return c.hasClique(linked, voterCount/2)
+	return c.hasClique(linked, getRequiredPeerCount(linked, unlinked))
 }
 
 // hasClique reports whether size of the voters in names all have links with each other.

@@ -107,7 +107,7 @@ func (t *Timer) ObserveLeaderExit(cluster Cluster, leader Leader, leaderNode str
 // GetLeaderTickCount returns by how many ticks a leader advances Raft's timer at Now. Without a majority it should
 // fail Raft's quorum check soon, because a follower that still hears it votes for nobody else.
 func (c Cluster) GetLeaderTickCount() int {
-	if linked, unlinked := c.splitOtherVoters(isolationTimeout); len(linked) < len(unlinked) {
+	if linked, unlinked := c.splitOtherVoters(isolationTimeout); len(linked) < getRequiredPeerCount(linked, unlinked) {
 		return isolatedTickCount
 	}
 	return 1

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/lease"
 	"polaris.example/grantd/internal/protocol/peers"
@@ -102,11 +103,12 @@ func (e *Exchange) predictCommitTiming(topology Topology, roundTrips []time.Dura
 	if topology.HasSyncLeases && len(roundTrips) > 0 {
 		roundTrips = roundTrips[1:]
 	}
-	if len(roundTrips) < 2 {
+	requiredPeerCount := model.NewFaultModel(topology.Nodes).GetQuorumSize() - 1
+	if len(roundTrips) < requiredPeerCount {
 		return nil
 	}
-	// The leader and its nearest voter lack one for a majority of five.
-	conditionalCommitAt, commitAt := roundTrips[0], roundTrips[1]
+	// A conditional commit leaves once the quorum lacks only one voter.
+	conditionalCommitAt, commitAt := roundTrips[requiredPeerCount-2], roundTrips[requiredPeerCount-1]
 	// The leader's site applies last, but its report may use the slack.
 	reportAt := max(conditionalCommitAt+e.timing.maxRoundTrip/2, commitAt-slack/2)
 	if slices.ContainsFunc(topology.Nodes, func(node *pb.Node) bool { return !node.Voter }) {

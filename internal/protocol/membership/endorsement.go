@@ -5,7 +5,13 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/quorum"
+
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/wire"
 )
+
+// EndorsingVoterCount is the only number of voters that endorsements support. Their ten triples are part of the peer protocol.
+const EndorsingVoterCount = 5
 
 // Endorsement says in which quorums of three voters a message counts. Package synclease has the rules.
 // Messages with the zero value count in every majority of their own kind.
@@ -33,11 +39,29 @@ func (e Endorsements) RaiseValue(values Values, raftID, value uint64, endorsemen
 func (q Quorum) GetEndorsedValue(values Values, endorsements Endorsements) uint64 {
 	result := q.GetMajorityValue(values)
 	for _, half := range q.halves {
-		if result != 0 && requiresEndorsement(half, endorsements) {
+		if result != 0 && hasSingleOverlap(half) && requiresEndorsement(half, endorsements) {
 			result = min(result, getEndorsedValue(half, values, endorsements))
 		}
 	}
 	return result
+}
+
+// hasSingleOverlap reports whether two quorums of half can share only one voter.
+func hasSingleOverlap(half quorum.MajorityConfig) bool {
+	return model.FaultModel{VoterCount: len(half)}.GetQuorumOverlap() == 1
+}
+
+// ListEndorsingNodes returns the sorted names of the voters whose quorums need endorsements if one of them may resume from a memory image.
+func ListEndorsingNodes(current *wire.Membership) (names []string) {
+	for _, half := range NewQuorum(current).halves {
+		for _, member := range current.GetMembers() {
+			if _, isVoter := half[member.RaftId]; isVoter && hasSingleOverlap(half) {
+				names = append(names, member.Node)
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 func requiresEndorsement(half quorum.MajorityConfig, endorsements Endorsements) bool {
@@ -55,7 +79,7 @@ type endorsedValue struct {
 }
 
 func getEndorsedValue(half quorum.MajorityConfig, values Values, endorsements Endorsements) uint64 {
-	var buffer [5]endorsedValue
+	var buffer [EndorsingVoterCount]endorsedValue
 	sorted := buffer[:0]
 	for raftID := range half {
 		sorted = append(sorted, endorsedValue{endorsements[raftID], values[raftID]})

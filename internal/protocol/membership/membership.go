@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/raft/v3/quorum"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -100,6 +101,11 @@ func NewQuorum(current *wire.Membership) Quorum {
 		}
 	}
 	return result
+}
+
+// GetFaultModel returns the thresholds of the voters that remain once a joint membership ends.
+func (q Quorum) GetFaultModel() model.FaultModel {
+	return model.FaultModel{VoterCount: len(q.halves[0])}
 }
 
 // Values maps Raft IDs to indexes or rounds. A missing ID counts as 0.

@@ -57,7 +57,8 @@ func (c *Coverage) findRound(current *wire.Membership, appliedIndex uint64) Cove
 	for raftID, reply := range c.covered {
 		rounds[raftID] = reply.Round
 	}
-	result := CoveredRound{Round: membership.NewQuorum(current).GetMajorityValue(rounds)}
+	quorum := membership.NewQuorum(current)
+	result := CoveredRound{Round: quorum.GetMajorityValue(rounds)}
 	var term uint64
 	var voterCount int
 	for raftID, reply := range c.covered {
@@ -76,9 +77,6 @@ func (c *Coverage) findRound(current *wire.Membership, appliedIndex uint64) Cove
 	leader := c.covered[result.LeaderID]
 	hasLaterEntry := leader != nil && leader.Round >= result.Round && leader.Term == term && appliedIndex > leader.LastIndex
 	// Without a clock, an idle leader appends nothing.
-	result.CoversAll = hasLaterEntry || result.LeaderID != 0 && voterCount >= otherVoterCount
+	result.CoversAll = hasLaterEntry || result.LeaderID != 0 && voterCount >= quorum.GetFaultModel().GetPeerCount()
 	return result
 }
-
-// otherVoterCount is the number of voters besides an ignored one.
-const otherVoterCount = 4

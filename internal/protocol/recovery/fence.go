@@ -50,15 +50,10 @@ func (m *Machine) HasFencedVoter(local Local) bool {
 	return slices.ContainsFunc(membership.ListVoterNames(local.Nodes), func(voter string) bool { return m.getFreshStatus(voter).GetFenced() })
 }
 
-// HasCurrentMajority reports whether a majority of the voters answer with a Raft ID.
+// HasCurrentMajority reports whether a quorum of the voters answers with a Raft ID.
 func (m *Machine) HasCurrentMajority(local Local) bool {
-	voters, currentCount := membership.ListVoterNames(local.Nodes), 0
-	for _, voter := range voters {
-		if m.getFreshStatus(voter).GetCurrent() {
-			currentCount++
-		}
-	}
-	return currentCount > len(voters)/2
+	voters := membership.ListVoterNames(local.Nodes)
+	return getFaultModel(voters).IsQuorum(countMatches(voters, func(voter string) bool { return m.getFreshStatus(voter).GetCurrent() }))
 }
 
 // ConfirmPeers ends the fence of this replica, and of every voter that it can reach.

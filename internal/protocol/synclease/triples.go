@@ -4,10 +4,12 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+
+	"polaris.example/grantd/internal/protocol/membership"
 )
 
 // VoterCount bounds a voter index, which is the position of a voter among the sorted names.
-const VoterCount = 5
+const VoterCount = membership.EndorsingVoterCount
 
 // Voters has one bit for each voter index.
 type Voters uint8

@@ -11,8 +11,8 @@ import (
 	"polaris.example/grantd/internal/wire"
 )
 
-// minExcludingVoterCount is a majority, so two restored CA files neither widen nor narrow a scope at other nodes.
-const minExcludingVoterCount = 3
+// minExcludingVoterCount includes a correct voter, so two restored CA files neither widen nor narrow a scope at other nodes.
+const minExcludingVoterCount = model.MinAgreeingVoterCount
 
 // ErrScopeExceeded is retryable, because a node with the current file may accept the caller without one of its groups.
 var ErrScopeExceeded = apierror.New(apierror.Recovering,
