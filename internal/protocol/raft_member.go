@@ -87,6 +87,18 @@ func (m *raftMember) isServing() bool {
 
 func (m *raftMember) isLeader() bool { return m.leadership != nil }
 
+func (m *raftMember) getRole() recovery.Role {
+	switch leaderID, _ := m.getLeader(); {
+	case m.isLeader():
+		return recovery.RoleLeader
+	// A learner never campaigns, so Raft remembers its leader forever.
+	case leaderID != raft.None && m.node.tick-m.consensus.leader.HeardAt <= leaderSilenceTimeout:
+		return recovery.RoleFollower
+	default:
+		return recovery.RoleLeaderless
+	}
+}
+
 // getLeader returns the leader's Raft ID and node name, or zero values.
 func (m *raftMember) getLeader() (raftID uint64, node string) {
 	if m.consensus == nil || m.consensus.leader.RaftID == raft.None {

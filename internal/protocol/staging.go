@@ -67,7 +67,7 @@ func (n *Node) StageNode(staged *wire.StagedNode) *apierror.Error {
 		return apierror.NewForField(apierror.FailedPrecondition, "node", "%q is not a voter", name)
 	case name == n.config.Node || n.peers.GetPeer(name).IsReachable(n.tick):
 		return apierror.NewForField(apierror.FailedPrecondition, "node", "%q is running; only a machine that is gone can be replaced", name)
-	case n.driver.getRecoveryInput().HasLeader:
+	case n.driver.getRecoveryInput().HasLeader():
 		return apierror.New(apierror.FailedPrecondition, "the cluster has a leader, so it can commit the replacement with PutNode")
 	case !bytes.Equal(membership.GetNewestPeerKey(current), staged.GetReplacedPeerKey()):
 		return apierror.NewForField(apierror.FailedPrecondition, "replaced_peer_key", "is not the key that this replica has for %q", name)

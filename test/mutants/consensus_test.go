@@ -146,13 +146,13 @@ var consensusMutants = []mutant{
 	},
 	{
 		name:            "cold start times out during a sync",
-		edits:           []edit{{"protocol/recovery/coldstart.go", "&& status.Offer == nil", "&& false"}},
+		edits:           []edit{{"protocol/recovery/coordinator.go", "&& status.Offer == nil", "&& false"}},
 		scenario:        "TestColdStartOutlastsOneFault",
 		expectedFailure: `is not ready`,
 	},
 	{
 		name:            "only the first voter coordinates",
-		edits:           []edit{{"protocol/recovery/coldstart.go", "m.takeoverTicks++", ""}},
+		edits:           []edit{{"protocol/recovery/coordinator.go", "m.takeoverTicks++", ""}},
 		scenario:        "TestColdStartOutlastsOneFault",
 		expectedFailure: `is not ready`,
 	},

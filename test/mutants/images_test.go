@@ -123,7 +123,7 @@ var imageMutants = []mutant{
 	},
 	{
 		name:            "new Raft ID restores no trust",
-		edits:           []edit{{"protocol/recovery/recovery.go", "m.effects.TrustPeers()", ""}},
+		edits:           []edit{{"protocol/recovery/candidate.go", "m.effects.TrustPeers()", "if request != nil { m.effects.TrustPeers() }"}},
 		scenario:        "TestServiceReturnsAfterALongSilence/kill",
 		expectedFailure: serviceDoesNotReturn,
 	},
@@ -147,7 +147,7 @@ var imageMutants = []mutant{
 	},
 	{
 		name:            "fenced voters start no cold start",
-		edits:           []edit{{"protocol/recovery/coldstart.go", "!status.Fenced", "true"}},
+		edits:           []edit{{"protocol/recovery/coordinator.go", "!status.Fenced", "true"}},
 		scenario:        "TestServiceReturnsAfterALongSilence/kill",
 		expectedFailure: serviceDoesNotReturn,
 	},
@@ -217,7 +217,7 @@ var imageMutants = []mutant{
 	},
 	{
 		name:            "two voters confirm a gap",
-		edits:           []edit{{"protocol/continuity/missed_time.go", "confirmingVoterCount = 3", "confirmingVoterCount = 2"}},
+		edits:           []edit{{"protocol/continuity/missed_time.go", "confirmingVoterCount = model.MinAgreeingVoterCount", "confirmingVoterCount = 2"}},
 		scenario:        "TestTwoImagesFormNoMajorityWithAFrozenSite",
 		expectedFailure: minorityDecidesWrite,
 	},

@@ -36,7 +36,7 @@ var restoreMutants = []mutant{
 	},
 	{
 		name:            "majority retires before every disk has synced",
-		edits:           []edit{{"protocol/recovery/coldstart.go", "m.verifySyncs(statuses) && ", ""}},
+		edits:           []edit{{"protocol/recovery/coordinator.go", "m.verifySyncs(statuses) && ", ""}},
 		scenario:        "TestDiskThatHangsAsAPartitionHealsStartsNoColdStart",
 		expectedFailure: `is not waiting for the confirmation`,
 	},

@@ -314,7 +314,7 @@ var recoveryMutants = []mutant{
 	},
 	{
 		name: "cold start only with fewer than three current voters",
-		edits: []edit{{"protocol/recovery/coldstart.go", "anyCurrent := false", `anyCurrent := false
+		edits: []edit{{"protocol/recovery/coordinator.go", "anyCurrent := false", `anyCurrent := false
 			if len(slices.DeleteFunc(slices.Clone(statuses), func(status *wire.RecoveryStatus) bool { return !status.Current })) >= 3 {
 				return false
 			}`}},

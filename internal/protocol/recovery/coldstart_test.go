@@ -197,7 +197,7 @@ func TestConsentAndRecoverySubjectEndWhenALeaderIsFound(t *testing.T) {
 	}
 	operator.machine.AcceptLoss(operator.local, &wire.Caller{CertificateSerial: "1"})
 	withLeader := operator.local
-	withLeader.HasLeader = true
+	withLeader.Role = RoleFollower
 	operator.machine.Tick(withLeader)
 	if next := getSubject(); next == "" || next == subject || cluster.listFounders() != "" {
 		t.Fatalf(

@@ -34,9 +34,12 @@ type Report struct {
 // NoAction is the OperatorAction of a wait that ends by itself.
 const NoAction = "None: this completes automatically."
 
+// FreeSpaceAction is the OperatorAction of a replica whose disk has no space for an image.
+const FreeSpaceAction = "Free space or grow the file system: the replica keeps its old data until the transfer is installed."
+
 // GetCandidatePurpose names the protocol that the candidate ID was drawn for.
 func (m *Machine) GetCandidatePurpose() string {
-	if m.candidate.attempt != 0 {
+	if m.candidate.isInColdStart() {
 		return "cold-start"
 	}
 	return "rejoin"
