@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"fmt"
 	"math"
 	"time"
 
@@ -40,7 +39,7 @@ func (a *entryAge) observeLeaderReply(lastIndex uint64, sentAt clock.Reading, ap
 // observeAcceptedTime must precede the setSummary of next.
 func (m *raftMember) observeAcceptedTime(next *tables.Summary) {
 	if probe := m.entryAge.applied; probe.isSet && next.AcceptedTime != m.node.summary.AcceptedTime {
-		m.node.tracker.AcceptTime(next.AcceptedTime, probe.sentAt, m.node.environment.ReadClocks())
+		m.node.clocks.tracker.AcceptTime(next.AcceptedTime, probe.sentAt, m.node.environment.ReadClocks())
 	}
 }
 
@@ -55,21 +54,12 @@ func (c Config) getMinImageAge() time.Duration {
 	}
 }
 
-// updateStepRecoverySubject gives each step a subject that no certificate had before it.
-func (n *Node) updateStepRecoverySubject() {
-	if now := n.environment.ReadClocks(); !n.tracker.HasUnconfirmedStep(now) {
-		n.stepRecoverySubject = ""
-	} else if interval, _ := n.tracker.GetWitnessInterval(now); n.stepRecoverySubject == "" {
-		n.stepRecoverySubject = fmt.Sprintf("recovery:%016x-%d", n.incarnation, int64(interval.Latest))
-	}
-}
-
 // getStepRecoverySubject is empty without a quorum, because ConfirmDisks then has another purpose.
 func (n *Node) getStepRecoverySubject() string {
 	if n.GetView().Refusal != nil || !membership.FindNode(n.nodes, n.config.Node).GetVoter() {
 		return ""
 	}
-	return n.stepRecoverySubject
+	return n.clocks.stepRecoverySubject
 }
 
 // confirmStep reports whether caller has the certificate that confirms the disks after a step.
@@ -77,8 +67,8 @@ func (n *Node) confirmStep(caller *wire.Caller) bool {
 	if subject := n.getStepRecoverySubject(); subject == "" || caller.Subject != subject || caller.CertificateSerial == "" {
 		return false
 	}
-	n.tracker.ConfirmStep(n.environment.ReadClocks())
-	n.updateStepRecoverySubject()
+	n.clocks.tracker.ConfirmStep(n.environment.ReadClocks())
+	n.clocks.updateStepRecoverySubject()
 	n.logger.Warn("disks confirmed after a step of the witness", "caller", caller.Subject, "certificate_serial", caller.CertificateSerial)
 	return true
 }

@@ -3,66 +3,62 @@ package protocol
 import (
 	"fmt"
 
-	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/evidence"
 	"polaris.example/grantd/internal/protocol/clock"
 )
 
 // tickBaseline saves the baseline periodically, and at once after a restart of the witness has invalidated the saved one.
-func (n *Node) tickBaseline() {
-	boot := n.environment.GetWitnessBoot()
-	n.tracker.LoadBaseline(boot)
-	n.tracker.LoadLowerBound(n.environment.ReadClocks())
-	n.tracker.Tick(n.environment.ReadClocks())
-	if n.tick%compactionInterval == 0 || n.baselineBootID != 0 && boot.ID != n.baselineBootID {
-		n.startBaselineSave(boot)
+func (k *timekeeper) tickBaseline(tick clock.Ticks) {
+	boot := k.environment.GetWitnessBoot()
+	k.tracker.LoadBaseline(boot)
+	k.tracker.LoadLowerBound(k.environment.ReadClocks())
+	k.tracker.Tick(k.environment.ReadClocks())
+	if tick%compactionInterval == 0 || k.baselineBootID != 0 && boot.ID != k.baselineBootID {
+		k.startBaselineSave(boot, tick)
 	}
 }
 
 // startBaselineSave stores the clock's baseline, so that a restart of all replicas forgets no step of the witnesses.
-func (n *Node) startBaselineSave(boot clock.WitnessBoot) {
-	saved := n.tracker.GetSavedBaseline(boot, n.environment.ReadClocks())
-	if saved == nil && n.tick%compactionInterval == 0 {
+func (k *timekeeper) startBaselineSave(boot clock.WitnessBoot, tick clock.Ticks) {
+	saved := k.tracker.GetSavedBaseline(boot, k.environment.ReadClocks())
+	if saved == nil && tick%compactionInterval == 0 {
 		// The floor is a stored lower bound too, unless a clock outage has stopped it.
-		saved = n.tracker.RenewSavedLowerBound(n.summary.Floor.Add(evidence.Lifetime), n.environment.ReadClocks())
+		saved = k.tracker.RenewSavedLowerBound(k.floor.Add(evidence.Lifetime), k.environment.ReadClocks())
 	}
-	if saved == nil || n.isSavingBaseline {
+	if saved == nil || k.isSavingBaseline {
 		return
 	}
-	saved.FreezeDetected = n.hasFrozen
-	n.tracker.RecordSave(saved)
-	n.isSavingBaseline = true
+	saved.FreezeDetected = k.hasFrozen
+	k.tracker.RecordSave(saved)
+	k.isSavingBaseline = true
 	if saved.BootId == boot.ID {
-		n.baselineBootID = boot.ID
+		k.baselineBootID = boot.ID
 	}
-	n.environment.Run(func() func() {
-		err := n.disk.SaveBaseline(saved)
+	k.environment.Run(func() func() {
+		err := k.disk.SaveBaseline(saved)
 		return func() {
-			n.isSavingBaseline = false
+			k.isSavingBaseline = false
 			if err != nil {
-				n.environment.Halt(fmt.Errorf("save the clock's baseline: %w", err))
+				k.environment.Halt(fmt.Errorf("save the clock's baseline: %w", err))
 			}
 		}
 	})
 }
 
-// GetTimeLowerBound returns a time that has passed. Unlike the floor, it advances during a clock outage. Any thread may call it.
-func (n *Node) GetTimeLowerBound() model.Time { return model.Time(n.timeLowerBound.Load()) }
-
-func (n *Node) publishTimeLowerBound() {
-	n.timeLowerBound.Store(int64(max(n.summary.Floor, n.tracker.AdvanceLowerBound(n.environment.ReadClocks()))))
+func (k *timekeeper) publishTimeLowerBound() {
+	k.timeLowerBound.Store(int64(max(k.floor, k.tracker.AdvanceLowerBound(k.environment.ReadClocks()))))
 }
 
 // expireWitnessAnswer counts ticks, so that a pause of the replica ends no step that the witness still shows.
-func (n *Node) expireWitnessAnswer() {
-	if n.tick-n.polledAt >= clock.Ticks(evidence.Lifetime/TickInterval) {
-		n.tracker.ExpireAnswer()
-		n.updateWitnessAhead()
+func (k *timekeeper) expireWitnessAnswer(tick clock.Ticks, sentRound uint64) {
+	if tick-k.polledAt >= clock.Ticks(evidence.Lifetime/TickInterval) {
+		k.tracker.ExpireAnswer()
+		k.updateWitnessAhead(sentRound)
 	}
 }
 
-func (n *Node) updateWitnessAhead() {
-	_, isAhead := n.tracker.GetTimeAfterForwardStep()
-	n.links.SetWitnessAhead(isAhead, n.sentRound)
-	n.updateStepRecoverySubject()
+func (k *timekeeper) updateWitnessAhead(sentRound uint64) {
+	_, isAhead := k.tracker.GetTimeAfterForwardStep()
+	k.links.SetWitnessAhead(isAhead, sentRound)
+	k.updateStepRecoverySubject()
 }

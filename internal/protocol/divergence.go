@@ -5,13 +5,14 @@ import (
 	"fmt"
 
 	"polaris.example/grantd/internal/protocol/divergence"
+	"polaris.example/grantd/internal/protocol/localdisk"
 	"polaris.example/grantd/internal/wire"
 )
 
 // getLocalDigest describes this replica's applied state.
 func (m *raftMember) getLocalDigest() divergence.Digest {
 	summary := m.node.summary
-	return divergence.Digest{Index: summary.Index, LogHash: truncateHash(summary.Hash), OutcomeHash: summary.GetOutcomeHash()}
+	return divergence.Digest{Index: summary.Index, LogHash: localdisk.TruncateHash(summary.Hash), OutcomeHash: summary.GetOutcomeHash()}
 }
 
 // observePeerDigest passes the applied state of envelope's sender to compareDigest.
@@ -24,7 +25,7 @@ func (m *raftMember) observePeerDigest(envelope *wire.Envelope) {
 
 // compareDigest stops this replica if its state is damaged. Its disk then opens as empty, and it rejoins.
 func (m *raftMember) compareDigest(raftID uint64, digest divergence.Digest) {
-	if !m.divergence.ObserveDigest(raftID, digest, m.quorum) {
+	if !m.divergence.ObserveDigest(raftID, digest, m.Quorum) {
 		return
 	}
 	n := m.node

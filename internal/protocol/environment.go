@@ -5,17 +5,25 @@
 // Environment, so the simulator runs it unchanged. Package replica is the production
 // Environment: it serializes calls into a Node with a mutex.
 //
+// A Node decides nothing itself. It routes messages and ticks to these parts:
+//
+//   - timekeeper has the clocks, and linkTable the defense against memory images. Both last as long as the process.
+//   - recoveryDriver gets the replica a Raft ID, through package recovery.
+//   - raftMember lasts as long as that ID. It connects the packages consensus, exchange and synclease.
+//
+// lifecycle.go has the phases that start and stop a raftMember.
+//
 // Checks never take that mutex. After each step a Node publishes an immutable
 // View, and a check reads one View, the check index and the clocks.
 package protocol
 
 import (
-	"io"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol/clock"
+	"polaris.example/grantd/internal/protocol/consensus"
+	"polaris.example/grantd/internal/protocol/localdisk"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -30,17 +38,17 @@ const (
 
 const (
 	roundInterval      = 50 / clock.MillisecondsPerTick
-	heartbeatInterval  = 50 / clock.MillisecondsPerTick
+	heartbeatInterval  = consensus.HeartbeatInterval
 	recoveryInterval   = 100 / clock.MillisecondsPerTick
 	compactionInterval = 1000 / clock.MillisecondsPerTick
 )
 
-// Task is background work. It runs outside the Node's thread, must not touch
-// the Node, and returns a completion to run on the Node's thread.
-type Task func() (complete func())
+// Task is background work, which must not touch the Node.
+type Task = localdisk.Task
 
 // Environment is the world outside a Node.
 type Environment interface {
+	localdisk.Environment
 	// ReadClocks may be called from any thread.
 	ReadClocks() clock.Reading
 	// DrawNonce returns a random number that the machine does not repeat after it has resumed from a memory image.
@@ -49,8 +57,6 @@ type Environment interface {
 	Send(node string, envelope *wire.Envelope)
 	// SetNodes replaces the list of peers.
 	SetNodes(nodes []*pb.Node)
-	// Run starts task.
-	Run(task Task)
 	// StartCooldown schedules one call of Node.EndCooldown.
 	StartCooldown()
 	// ScheduleFlush schedules one call of Node.Flush after delay.
@@ -63,11 +69,4 @@ type Environment interface {
 	GetWitnessBoot() clock.WitnessBoot
 	// WriteLinks stores the state of the links in the witness page, for the next process.
 	WriteLinks(data []byte)
-	// Halt stops the replica: the Node must not be called again.
-	Halt(err error)
-
-	// WriteMark stores the disk mark in the witness page, and saves it with commit. Only tasks call it.
-	WriteMark(mark []byte, commit model.LogPosition) error
-	// OpenTransfer streams storage.Disk.WriteTransfer from source. Only tasks call it.
-	OpenTransfer(source string, request *wire.TransferRequest) (io.ReadCloser, error)
 }

@@ -15,8 +15,8 @@ func (n *Node) ObserveExit(notice *wire.ExitNotice) {
 	if m == nil || !m.handleExitNotice(notice) {
 		return
 	}
-	for _, other := range m.membership.Members {
-		if membership.IsGrantor(other) && other != m.self && other.Node != notice.Node {
+	for _, other := range m.Membership.Members {
+		if membership.IsGrantor(other) && other != m.Self && other.Node != notice.Node {
 			m.sendTo(other.Node, other.RaftId, &wire.Envelope{Body: &wire.Envelope_ExitNotice{ExitNotice: notice}})
 		}
 	}
@@ -24,13 +24,13 @@ func (n *Node) ObserveExit(notice *wire.ExitNotice) {
 
 // handleExitNotice spares the cluster the timeouts of a lease and of a leader.
 func (m *raftMember) handleExitNotice(notice *wire.ExitNotice) (isNew bool) {
-	if !m.leases.HandleExit(m.node.getLeaseClock(), lease.HolderID{Node: notice.Node, Incarnation: notice.Incarnation}) ||
-		!membership.IsGrantor(m.self) {
+	if !m.leases.HandleExit(m.node.clocks.getLeaseClock(), lease.HolderID{Node: notice.Node, Incarnation: notice.Incarnation}) ||
+		!membership.IsGrantor(m.Self) {
 		return false
 	}
 	m.node.logger.Info("a peer's process has ended", "peer", notice.Node)
 	if _, leader := m.getLeader(); leader == notice.Node && m.node.peers.GetPeer(leader).Incarnation == notice.Incarnation {
-		m.runElectionAction(m.consensus.electionTimer.ObserveLeaderExit(m.node.getElectionInput(), m.consensus.leader, leader))
+		m.consensus.ObserveLeaderExit()
 	}
 	return true
 }

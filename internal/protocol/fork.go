@@ -2,8 +2,8 @@ package protocol
 
 import (
 	"cmp"
-	"encoding/binary"
 
+	"polaris.example/grantd/internal/protocol/localdisk"
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/wire"
 )
@@ -22,16 +22,14 @@ type forkState struct {
 	isPending bool
 }
 
-func truncateHash(hash [32]byte) uint64 { return binary.BigEndian.Uint64(hash[:]) }
-
 // getAppliedHash returns 0 if index is not applied, or no longer in the log.
-func (n *Node) getAppliedHash(index uint64) uint64 {
-	if index == n.summary.Index {
-		return truncateHash(n.summary.Hash)
+func (d *recoveryDriver) getAppliedHash(index uint64) uint64 {
+	if index == d.node.summary.Index {
+		return localdisk.TruncateHash(d.node.summary.Hash)
 	}
-	if index < n.summary.Index && !n.diskWork.acting {
-		if hash, isRetained := n.disk.GetHash(index); isRetained {
-			return truncateHash(hash)
+	if index < d.node.summary.Index && !d.diskWork.IsActing() {
+		if hash, isRetained := d.disk.GetHash(index); isRetained {
+			return localdisk.TruncateHash(hash)
 		}
 	}
 	return 0
@@ -43,12 +41,12 @@ func (m *raftMember) detectFork(from string, envelope *wire.Envelope) bool {
 	if progress.GetAppliedHash() == 0 {
 		return false
 	}
-	localHash := m.node.getAppliedHash(progress.AppliedIndex)
+	localHash := m.node.driver.getAppliedHash(progress.AppliedIndex)
 	if localHash == 0 || localHash == progress.AppliedHash {
 		return false
 	}
 	// A sender outside the membership has a history that a cold start abandoned.
-	other := membership.FindMember(m.membership, envelope.FromRaftId)
+	other := membership.FindMember(m.Membership, envelope.FromRaftId)
 	if other == nil {
 		return true
 	}
@@ -65,20 +63,20 @@ func (m *raftMember) detectFork(from string, envelope *wire.Envelope) bool {
 // recordFork stops this member, because the voter peer has applied another entry at index.
 func (m *raftMember) recordFork(peer string, index uint64) {
 	m.node.logger.Error("a voter has applied another history", "peer", peer, "index", index)
-	point := &wire.Progress{AppliedIndex: index, AppliedHash: m.node.getAppliedHash(index)}
-	m.node.fork = forkState{point: point, raftID: m.raftID, isPending: true}
+	point := &wire.Progress{AppliedIndex: index, AppliedHash: m.node.driver.getAppliedHash(index)}
+	m.node.driver.fork = forkState{point: point, raftID: m.RaftID, isPending: true}
 	m.leases.ReturnLeases()
 }
 
 // announceFork repeats this node's hash, so that every voter of the other history stops too.
-func (n *Node) announceFork() {
-	if n.fork.point == nil {
+func (d *recoveryDriver) announceFork() {
+	if d.fork.point == nil {
 		return
 	}
-	for _, member := range n.summary.Membership.GetMembers() {
-		if member.Node != n.config.Node {
-			body := &wire.Envelope_Progress{Progress: n.fork.point}
-			n.queueEnvelope(member.Node, &wire.Envelope{FromRaftId: n.fork.raftID, ToRaftId: member.RaftId, Body: body})
+	for _, member := range d.node.summary.Membership.GetMembers() {
+		if member.Node != d.node.config.Node {
+			body := &wire.Envelope_Progress{Progress: d.fork.point}
+			d.node.queueEnvelope(member.Node, &wire.Envelope{FromRaftId: d.fork.raftID, ToRaftId: member.RaftId, Body: body})
 		}
 	}
 }

@@ -16,7 +16,7 @@ const upgradeAction = "Stop every node, and start each with this version. " +
 // needsMigration reports whether the applied state has a format in which this version does not serve. Such a node
 // holds no Raft ID, so it waits for a cold start, whose entry raises the format, or for a peer's newer state.
 func (n *Node) needsMigration() bool {
-	return n.started && n.summary.Index != 0 && n.summary.GetClusterFormat() < migration.MinServingFormat
+	return n.phase != phaseStarting && n.summary.Index != 0 && n.summary.GetClusterFormat() < migration.MinServingFormat
 }
 
 // getMinPeerFormat returns the format that a peer must support for this node to accept its messages.

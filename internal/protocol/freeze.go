@@ -1,19 +1,21 @@
 package protocol
 
+import "polaris.example/grantd/internal/protocol/clock"
+
 // detectFreeze ends the trust in a declaration that the machine never freezes, until the witnesses refute the
 // finding or the replica runs under MayFreeze. Nothing refutes the finding of an earlier process.
-func (n *Node) detectFreeze() {
-	if n.config.MayFreeze || n.tracker.HasSavedFreeze() {
+func (k *timekeeper) detectFreeze(tick clock.Ticks) {
+	if k.config.MayFreeze || k.tracker.HasSavedFreeze() {
 		return
 	}
-	hasFrozen := n.tracker.DetectFreeze(n.links.HasFrozen(), n.environment.ReadClocks())
-	if hasFrozen == n.hasFrozen {
+	hasFrozen := k.tracker.DetectFreeze(k.links.HasFrozen(), k.environment.ReadClocks())
+	if hasFrozen == k.hasFrozen {
 		return
 	}
-	if n.hasFrozen = hasFrozen; hasFrozen {
-		n.logger.Error(`the machine was frozen although host_clock is "continuous"; acting as under "may-freeze"`)
+	if k.hasFrozen = hasFrozen; hasFrozen {
+		k.config.Logger.Error(`the machine was frozen although host_clock is "continuous"; acting as under "may-freeze"`)
 	} else {
-		n.logger.Warn("the witnesses show that the machine was not frozen; the timebases of other voters are fast")
+		k.config.Logger.Warn("the witnesses show that the machine was not frozen; the timebases of other voters are fast")
 	}
-	n.startBaselineSave(n.environment.GetWitnessBoot())
+	k.startBaselineSave(k.environment.GetWitnessBoot(), tick)
 }

@@ -4,16 +4,11 @@ import (
 	"math"
 	"time"
 
-	"go.etcd.io/raft/v3"
-
 	"polaris.example/grantd/internal/protocol/clock"
-	"polaris.example/grantd/internal/protocol/earlycommit"
+	"polaris.example/grantd/internal/protocol/consensus"
 	"polaris.example/grantd/internal/protocol/election"
-	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/protocol/peers"
 	"polaris.example/grantd/internal/protocol/sequencer"
-	"polaris.example/grantd/internal/protocol/synclease"
-	"polaris.example/grantd/internal/storage"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -29,73 +24,61 @@ const maxPacedSilence = 500 / clock.MillisecondsPerTick
 
 // leadership connects Raft to the components that exist for one term as leader.
 type leadership struct {
-	node   *Node
-	member *raftMember
-	raft   *raft.RawNode
+	node      *Node
+	member    *raftMember
+	consensus *consensus.Leader
 
-	sequencer    *sequencer.Sequencer
-	handover     *election.Handover
-	earlyCommits earlycommit.Leader
-	monitor      synclease.Monitor
+	sequencer *sequencer.Sequencer
+	handover  *election.Handover
 	// scheduledReceipts is in the order of dueAt. dueReceipts waits for the next message to each Raft ID.
 	scheduledReceipts []scheduledReceipt
 	dueReceipts       map[uint64][]*wire.ProposalReceipt
-	// syncedIndexes is the buffer of sendConditionalCommits.
-	syncedIndexes membership.Values
 	// replicas is the buffer of observeProgress.
 	replicas []sequencer.Replica
 	// appendedAt is the lease clock at the last entry.
 	appendedAt time.Duration
-	// changedMembership is the base of the membership change proposed at changedAt.
-	changedMembership *wire.Membership
-	changedAt         clock.Ticks
-	// swapIndex is the released index as of swapIndexSetAt. A learner must have synced it to replace a voter.
-	swapIndex      uint64
-	swapIndexSetAt clock.Ticks
 }
 
-func newLeadership(member *raftMember) *leadership {
+func newLeadership(member *raftMember, leader *consensus.Leader) *leadership {
 	writeSequencer := sequencer.New(member.node.machine.EstimateSteps)
 	writeSequencer.SetMemberSearchPredicate(member.node.machine.MaySearchMember)
 	return &leadership{
-		node: member.node, member: member, raft: member.consensus.raft,
-		sequencer: writeSequencer,
-		handover:  election.NewHandover(member.node.tick), syncedIndexes: membership.Values{},
+		node: member.node, member: member, consensus: leader,
+		sequencer:   writeSequencer,
+		handover:    election.NewHandover(member.node.tick),
 		dueReceipts: map[uint64][]*wire.ProposalReceipt{},
 	}
 }
 
-func (l *leadership) isHandingOver() bool { return l.raft.BasicStatus().LeadTransferee != raft.None }
-
 func (l *leadership) evaluateHandover() {
-	if l.isHandingOver() {
+	if l.consensus.IsHandingOver() {
 		return
 	}
 	leader := election.LeaderState{
-		IsStopping: l.node.stopping, HasClock: l.node.getClockFailure() == nil, HasQuorum: l.member.hasQuorum(),
-		IsSlow: l.member.leases.IsSlow(), ReleasedIndex: l.member.leases.GetReleasedIndex(), NeedsPin: l.monitor.HasSuccessor(),
+		IsStopping: l.node.stopping, HasClock: l.node.clocks.getClockFailure() == nil, HasQuorum: l.member.hasQuorum(),
+		IsSlow: l.member.leases.IsSlow(), ReleasedIndex: l.member.leases.GetReleasedIndex(),
 	}
 	// The acknowledgement of a distant voter can arrive after the release.
 	requiredIndex := min(leader.ReleasedIndex, l.member.leases.GetDueIndex())
-	for _, other := range l.member.membership.Members {
-		if other.Role == wire.Member_VOTER && other.RaftId != l.member.raftID && l.isCaughtUp(other.RaftId, requiredIndex) {
+	for _, other := range l.member.Membership.Members {
+		if other.Role == wire.Member_VOTER && other.RaftId != l.member.RaftID && l.consensus.IsCaughtUp(other.RaftId, requiredIndex) {
 			leader.Candidates = append(leader.Candidates, other)
 		}
 	}
-	leader.Candidates = l.member.selectSuccessors(leader)
-	if successor, cause := l.handover.SelectSuccessor(l.node.getElectionInput(), leader); successor != nil {
+	l.member.syncLeases.FilterSuccessors(&leader)
+	if successor, cause := l.handover.SelectSuccessor(l.node.getCluster(), leader); successor != nil {
 		l.node.logger.Info("handing over the leadership", "successor", successor.Node, "cause", cause)
-		l.raft.TransferLeader(successor.RaftId)
+		l.consensus.HandOver(successor.RaftId)
 	}
 }
 
 // observeProgress passes the released index and the applied indexes of the live members to the sequencer.
 func (l *leadership) observeProgress() {
 	n := l.node
-	l.replicas = append(l.replicas[:0], sequencer.Replica{RaftID: l.member.raftID, AppliedIndex: n.summary.Index})
-	for _, other := range l.member.membership.Members {
+	l.replicas = append(l.replicas[:0], sequencer.Replica{RaftID: l.member.RaftID, AppliedIndex: n.summary.Index})
+	for _, other := range l.member.Membership.Members {
 		peer := n.peers.GetPeer(other.Node)
-		if other != l.member.self && peer.RaftID == other.RaftId && peers.IsRecent(peer.HeardAt, n.tick, maxPacedSilence) {
+		if other != l.member.Self && peer.RaftID == other.RaftId && peers.IsRecent(peer.HeardAt, n.tick, maxPacedSilence) {
 			l.replicas = append(l.replicas, sequencer.Replica{RaftID: other.RaftId, AppliedIndex: peer.AppliedIndex})
 		}
 	}
@@ -104,11 +87,11 @@ func (l *leadership) observeProgress() {
 
 // updateEvidenceRound tells the sequencer which writes the clock evidence postdates, and returns that evidence's oldest round.
 func (l *leadership) updateEvidenceRound() (minRound uint64) {
-	if !l.node.mayFreeze() {
+	if !l.node.clocks.mayFreeze() {
 		l.sequencer.SetEvidenceRound(math.MaxUint64)
 		return 0
 	}
-	minRound = l.node.getEstimate().GetRound()
+	minRound = l.node.clocks.getEstimate().GetRound()
 	l.sequencer.SetEvidenceRound(minRound)
 	return minRound
 }
@@ -119,17 +102,17 @@ func (l *leadership) appendEntry() bool {
 	n := l.node
 	l.observeProgress()
 	minRound := l.updateEvidenceRound()
-	if !l.sequencer.IsEntryDue(n.tick) || l.isHandingOver() {
+	if !l.sequencer.IsEntryDue(n.tick) || l.consensus.IsHandingOver() {
 		return false
 	}
-	now := n.getLeaseClock()
+	now := n.clocks.getLeaseClock()
 	if !l.sequencer.HasBacklog() && !l.member.leases.HasIntervalPassed(now, l.appendedAt, entryInterval) {
 		return false
 	}
 	entry := &wire.LogEntry{ClusterFormat: n.getFormatChange()}
 	failure := errTimebasesDead
-	if !n.timebases.IsDead() {
-		entry.Clock, failure = n.tracker.NewRecord(n.environment.ReadClocks(), n.summary.Floor, minRound)
+	if !n.clocks.timebases.IsDead() {
+		entry.Clock, failure = n.clocks.tracker.NewRecord(n.environment.ReadClocks(), n.summary.Floor, minRound)
 	}
 	if failure != nil {
 		// Apply still returns the outcomes of retries, and refuses the rest for this reason.
@@ -138,9 +121,9 @@ func (l *leadership) appendEntry() bool {
 	if !l.sequencer.FillEntry(n.tick, entry, n.tick-l.handover.GetClockValidAt() < clockWaitTimeout) {
 		return false
 	}
-	if err := l.raft.Propose(storage.EncodeEntryData(entry)); err != nil {
+	if err := l.consensus.Propose(entry); err != nil {
 		// Raft drops proposals only as this replica stops leading. The origins send them again.
-		*l = *newLeadership(l.member)
+		*l = *newLeadership(l.member, l.consensus)
 		return false
 	}
 	l.appendedAt = now

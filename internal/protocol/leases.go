@@ -26,12 +26,12 @@ func (e leaseEffects) RequestWakeup(now, at time.Duration) { e.node.requestWakeu
 
 func (m *raftMember) newExchange() *exchange.Exchange {
 	n := m.node
-	lastIndex, _ := n.disk.getLogPosition()
+	lastIndex, _ := n.disk.GetLogPosition()
 	return exchange.New(exchange.Config{
-		Self:      exchange.Identity{HolderID: lease.HolderID{Node: n.config.Node, Incarnation: m.holderIncarnation}, RaftID: m.raftID},
+		Self:      exchange.Identity{HolderID: lease.HolderID{Node: n.config.Node, Incarnation: m.holderIncarnation}, RaftID: m.RaftID},
 		Durations: lease.GetDurations(n.config.MayFreeze),
 		Holder:    lease.NewHolder(n.sentRound, n.summary.Index),
-		Grantor:   lease.NewGrantor(&n.timebases, n.getLeaseClock(), n.summary.Index, lastIndex),
+		Grantor:   lease.NewGrantor(&n.clocks.timebases, n.clocks.getLeaseClock(), n.summary.Index, lastIndex),
 		Peers:     n.peers,
 		Effects:   leaseEffects{m},
 	})
@@ -41,13 +41,13 @@ func (m *raftMember) hasQuorum() bool { return m.leases.HasQuorum(m.node.tick) }
 
 func (m *raftMember) tickLeases() {
 	n := m.node
-	hasClock := n.getClockFailure() == nil
-	if n.config.DisableLeases || n.stopping || n.timebases.HasDisagreement() || !hasClock {
+	hasClock := n.clocks.getClockFailure() == nil
+	if n.config.DisableLeases || n.stopping || n.clocks.timebases.HasDisagreement() || !hasClock {
 		m.leases.DisableTiming()
 	} else {
 		_, leader := m.getLeader()
 		m.leases.UpdateTiming(n.tick, exchange.Topology{
-			Nodes: n.nodes, Leader: leader, HasSyncLeases: m.sync.table.HasResumableVoter(),
+			Nodes: n.nodes, Leader: leader, HasSyncLeases: m.syncLeases.HasResumableVoter(),
 			IsCheckReplica: m.isCheckReplica(), HasSubleases: !n.parent.ledger.IsEmpty(),
 			IsSequencingBulkLoad: m.isLeader() && m.leadership.sequencer.IsBulkLoad(n.tick),
 		})
@@ -58,18 +58,27 @@ func (m *raftMember) tickLeases() {
 	}
 	if n.tick%roundInterval == 0 {
 		m.sendRound()
-		m.sendDeferredAcknowledgement()
+		if m.consensus != nil {
+			m.consensus.SendDeferredAcknowledgement()
+		}
 	}
 }
 
 func (m *raftMember) flushLeases() {
 	n := m.node
-	hasConfirmedRound := m.leases.Flush(n.getLeaseClock(), exchange.Local{
-		Tick: n.tick, NodeCount: len(n.nodes), IsCheckReplica: m.isCheckReplica(), RelayRaftID: m.selectRelay(),
-		ReportLimit: n.parent.limitReport(n.summary.Index), HasPendingWrites: !n.forwarder.IsIdle(), Endorsement: m.getEndorsements().Release,
+	hasConfirmedRound := m.leases.Flush(n.clocks.getLeaseClock(), exchange.Local{
+		Tick:           n.tick,
+		NodeCount:      len(n.nodes),
+		IsCheckReplica: m.isCheckReplica(),
+		RelayRaftID:    m.selectRelay(),
+		ReportLimit: n.parent.limitReport(
+			n.summary.Index,
+		),
+		HasPendingWrites: !n.forwarder.IsIdle(),
+		Endorsement:      m.syncLeases.GetEndorsements().Release,
 	})
 	if hasConfirmedRound {
-		n.isDiskProved = true
+		n.links.isDiskProved = true
 		n.links.ObserveConfirmedRound(m.leases.GetConfirmedRound())
 	}
 	m.restoreTrust()
@@ -88,8 +97,8 @@ func (m *raftMember) sendRound() {
 	// A call that can count this round has arrived before the nonce exists, so no memory image contains the nonce without the call.
 	n.views.CloseRound(n.sentRound + 1)
 	nonce := n.environment.DrawNonce()
-	isClockValid := n.getClockFailure() == nil && !n.stopping
-	cluster := n.getElectionInput()
+	isClockValid := n.clocks.getClockFailure() == nil && !n.stopping
+	cluster := n.getCluster()
 	n.sentRound = m.leases.SendRound(n.environment.ReadClocks(), nonce, &wire.LeaseRequest{
 		LeaseRequested:           isClockValid && m.isServing() && !n.config.DisableLeases,
 		ClockValid:               isClockValid,
@@ -103,21 +112,21 @@ func (m *raftMember) sendRound() {
 func (m *raftMember) handleLeaseRequest(from exchange.Identity, request *wire.LeaseRequest) {
 	n := m.node
 	n.peers.GetPeer(from.Node).ObserveRequest(n.tick, request)
-	reply := m.leases.HandleRequest(n.getLeaseClock(), from, request)
+	reply := m.leases.HandleRequest(n.clocks.getLeaseClock(), from, request)
 	if reply == nil {
 		return
 	}
 	now := n.environment.ReadClocks()
-	reply.Evidence = n.tracker.GetLocalEvidence(now)
-	reply.Baseline = n.tracker.GetBaseline(now)
-	reply.LowerBoundUnixNanos = int64(n.tracker.GetSavedLowerBound(now))
+	reply.Evidence = n.clocks.tracker.GetLocalEvidence(now)
+	reply.Baseline = n.clocks.tracker.GetBaseline(now)
+	reply.LowerBoundUnixNanos = int64(n.clocks.tracker.GetSavedLowerBound(now))
 	m.attachLogPosition(reply)
 	m.sendTo(from.Node, from.RaftID, &wire.Envelope{Body: &wire.Envelope_LeaseReply{LeaseReply: reply}})
 }
 
 func (m *raftMember) handleLeaseReply(from exchange.Identity, reply *wire.LeaseReply) {
 	n := m.node
-	round, sentAt := m.leases.HandleReply(n.getLeaseClock(), from, reply)
+	round, sentAt := m.leases.HandleReply(n.clocks.getLeaseClock(), from, reply)
 	if round == 0 {
 		return
 	}
@@ -132,9 +141,9 @@ func (m *raftMember) handleLeaseReply(from exchange.Identity, reply *wire.LeaseR
 		if peer := n.peers.GetPeer(from.Node); round >= peer.MinRound {
 			peer.ObserveRoundTrip(n.tick, now.MaxElapsedSince(sentAt))
 		}
-		n.tracker.ObserveBaseline(from.Node, reply.Baseline, sentAt, now)
-		n.tracker.ObserveLowerBound(from.Node, reply, sentAt, now)
-		n.tracker.ObserveRemote(from.Node, reply.Evidence, round, sentAt, now)
-		n.estimate = nil
+		n.clocks.tracker.ObserveBaseline(from.Node, reply.Baseline, sentAt, now)
+		n.clocks.tracker.ObserveLowerBound(from.Node, reply, sentAt, now)
+		n.clocks.tracker.ObserveRemote(from.Node, reply.Evidence, round, sentAt, now)
+		n.clocks.invalidateEstimate()
 	}
 }

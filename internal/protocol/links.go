@@ -6,7 +6,6 @@ import (
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/continuity"
 	"polaris.example/grantd/internal/protocol/lease"
-	"polaris.example/grantd/internal/protocol/recovery"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -14,42 +13,6 @@ import (
 
 // forgottenLeaseLifetime outlasts the leases that an image has granted and forgotten.
 const forgottenLeaseLifetime = clock.Ticks(lease.MaxHonoredDuration / TickInterval)
-
-func (n *Node) readSample() continuity.Sample {
-	return continuity.Sample{Reading: n.environment.ReadClocks(), WitnessRunTime: n.environment.GetWitnessRunTime()}
-}
-
-// loadLinks returns the previous process's isDiskProved, unless the machine has been stopped since.
-func (n *Node) loadLinks(options NodeOptions) (wasDiskProved bool) {
-	// If the mark is outdated, a later process ran without this page, whose counters would make the machine appear to be a memory image.
-	if metadata := n.disk.GetMetadata(); !recovery.IsMarkOutdated(options.Mark, metadata.Token, metadata.PreviousToken) {
-		n.links.LoadState(options.Links)
-		n.savedSyncLeases = options.Links.GetSyncLeases()
-	}
-	wasStopped := n.links.Tick(n.readSample(), false)
-	return options.Links.HasDiskProof() && !wasStopped
-}
-
-// saveLinks stores the links and the sync leases in the witness page, for the next process.
-func (n *Node) saveLinks() {
-	n.savedLinks = append(n.links.EncodeState(), n.encodeSyncLeases()...)
-	n.saveDiskProof()
-}
-
-// saveDiskProof keeps isDiskProved across a crash in a cold start, when the disk has no Raft ID for the mark to prove.
-func (n *Node) saveDiskProof() {
-	n.environment.WriteLinks(continuity.AppendDiskProof(n.savedLinks, n.isDiskProved))
-}
-
-func (n *Node) attachLinkHeader(node string, envelope *wire.Envelope) {
-	now := n.readSample()
-	header := n.links.GetHeader(node, now)
-	envelope.FromEpoch = header.FromEpoch
-	envelope.ToEpoch = header.ToEpoch
-	envelope.LinkCounter = header.Counter
-	envelope.RunTimeNanos = int64(header.RunTime)
-	envelope.NeverResumes = header.NeverResumes
-}
 
 func getMessageKind(envelope *wire.Envelope) continuity.Kind {
 	switch envelope.Body.(type) {
@@ -68,7 +31,7 @@ func (n *Node) observeLinkHeader(from string, envelope *wire.Envelope) bool {
 	if from == n.config.Node {
 		return true
 	}
-	now := n.readSample()
+	now := n.links.readSample()
 	header := continuity.Header{
 		FromEpoch: envelope.FromEpoch, ToEpoch: envelope.ToEpoch, Counter: envelope.LinkCounter,
 		RunTime: time.Duration(envelope.RunTimeNanos), NeverResumes: envelope.NeverResumes,
@@ -76,14 +39,14 @@ func (n *Node) observeLinkHeader(from string, envelope *wire.Envelope) bool {
 	if heartbeat := envelope.GetLinkHeartbeat(); heartbeat != nil {
 		header.Timebases = clock.Reading{Host: time.Duration(heartbeat.HostNanos), Counter: time.Duration(heartbeat.CounterNanos)}
 		header.HasUnexplainedStep = heartbeat.HasUnexplainedStep
-		n.tracker.ObserveReplacement(from, heartbeat.Baseline, now.Reading)
+		n.clocks.tracker.ObserveReplacement(from, heartbeat.Baseline, now.Reading)
 		if heartbeat.HasUnexplainedStep {
-			n.tracker.ObservePeerStep()
+			n.clocks.tracker.ObservePeerStep()
 		}
 	}
 	isTrusted := n.links.ObserveMessage(from, header, getMessageKind(envelope), now, n.sentRound)
-	if states := envelope.GetLinkHeartbeat().GetSyncStates(); isTrusted && len(states) > 0 {
-		n.observeSyncStates(from, states)
+	if states := envelope.GetLinkHeartbeat().GetSyncStates(); isTrusted && n.member != nil && len(states) > 0 {
+		n.member.syncLeases.ObserveStates(from, states)
 	}
 	if n.member != nil && envelope.GetLeaseReply() != nil {
 		n.member.discardRepliesOfImages()
@@ -93,7 +56,7 @@ func (n *Node) observeLinkHeader(from string, envelope *wire.Envelope) bool {
 
 // discardRepliesOfImages keeps a reply that reveals an image from completing a majority with that image.
 func (m *raftMember) discardRepliesOfImages() {
-	for _, member := range m.membership.Members {
+	for _, member := range m.Membership.Members {
 		if member.Role != wire.Member_LEARNER && m.node.links.IsBehind(member.Node) {
 			m.leases.DiscardReplies(member.RaftId)
 			m.coverage.DiscardReplies(member.RaftId)
@@ -102,11 +65,11 @@ func (m *raftMember) discardRepliesOfImages() {
 }
 
 func (m *raftMember) attachLogPosition(reply *wire.LeaseReply) {
-	if c := m.consensus; c != nil {
-		reply.LastIndex = c.lastIndex
-		reply.Term, reply.LeaderRaftId = c.leader.Term, c.leader.RaftID
+	if m.consensus != nil {
+		leader, _ := m.consensus.GetLeader()
+		reply.LastIndex, reply.Term, reply.LeaderRaftId = m.consensus.GetLastIndex(), leader.Term, leader.RaftID
 	} else {
-		reply.LastIndex, _ = m.node.disk.getLogPosition()
+		reply.LastIndex, _ = m.node.disk.GetLogPosition()
 		reply.Term = m.node.disk.GetMetadata().Term
 	}
 }
@@ -116,7 +79,7 @@ func (m *raftMember) restoreTrust() {
 	if !m.node.links.HasUntrustedVoter() {
 		return
 	}
-	covered := m.coverage.AdvanceRound(m.membership, m.node.summary.Index)
+	covered := m.coverage.AdvanceRound(m.Membership, m.node.summary.Index)
 	for _, voter := range m.node.links.ListVoters() {
 		if covered.CoversAll || covered.LeaderID != 0 && voter == m.findNodeName(covered.LeaderID) {
 			m.node.links.RestoreTrust(voter, covered.Round, forgottenLeaseLifetime)
@@ -127,55 +90,40 @@ func (m *raftMember) restoreTrust() {
 func (n *Node) tickLinks() {
 	hasQuorum := n.member != nil && n.member.hasQuorum()
 	if hasQuorum || n.member == nil {
-		n.quorumLostAt = n.tick
+		n.driver.quorumLostAt = n.tick
 	}
-	wasStopped := n.links.Tick(n.readSample(), hasQuorum)
+	wasStopped := n.links.Tick(n.links.readSample(), hasQuorum)
 	if wasStopped {
-		n.isDiskProved = false
-		n.saveDiskProof()
+		n.links.isDiskProved = false
+		n.links.saveDiskProof()
 	}
-	if n.tick%heartbeatInterval == 0 && n.started && !n.links.IsRolledBack() {
+	if n.tick%heartbeatInterval == 0 && n.phase != phaseStarting && !n.links.IsRolledBack() {
 		n.sendLinkHeartbeats()
 	}
-	if !n.diskWork.acting && !n.diskWork.fetching {
-		n.retireIfDiscontinuous()
+	if !n.diskWork.IsBusy() {
+		n.driver.retireIfDiscontinuous()
 	}
 }
 
 // sendLinkHeartbeats saves the counters before Flush sends them.
 func (n *Node) sendLinkHeartbeats() {
-	n.startSyncRound()
-	n.saveLinks()
-	now := n.readSample()
+	var syncLeases []byte
+	if n.member != nil {
+		syncLeases = n.member.startSyncRound()
+	}
+	n.links.savePage(syncLeases)
+	now := n.links.readSample()
 	timebases := n.links.GetTimebases(now)
-	baseline := n.tracker.GetBaseline(now.Reading)
+	baseline := n.clocks.tracker.GetBaseline(now.Reading)
 	for _, node := range n.links.ListPeers() {
 		body := &wire.Envelope_LinkHeartbeat{LinkHeartbeat: &wire.LinkHeartbeat{
 			HostNanos: int64(timebases.Host), CounterNanos: int64(timebases.Counter),
-			HasUnexplainedStep: n.links.HasUnexplainedStep(), Baseline: baseline, SyncStates: n.listSyncStates(node),
+			HasUnexplainedStep: n.links.HasUnexplainedStep(), Baseline: baseline,
 		}}
+		if n.member != nil {
+			body.LinkHeartbeat.SyncStates = n.member.syncLeases.ListStates(node)
+		}
 		n.queueEnvelope(node, &wire.Envelope{Body: body})
 	}
-	n.announceFork()
-}
-
-// retireIfDiscontinuous gives up the Raft ID if this node may have forgotten what it promised under it.
-// The links keep the evidence until that is durable, so that the next process finds it again after a failed sync.
-func (n *Node) retireIfDiscontinuous() {
-	switch {
-	case n.links.IsRolledBack():
-		n.logger.Warn("a peer has received messages that this node has forgotten, so the machine has resumed from a memory image")
-		n.driver.markDiskOld(recovery.CauseRollback)
-		n.diskWork.afterAction = n.links.ResetLinks
-	case n.fork.isPending:
-		n.driver.markDiskOld(recovery.CauseFork)
-		n.fork.isPending = false
-	case n.member != nil && n.member.conflictCause != "":
-		n.driver.Retire(n.member.conflictCause)
-	// Without a Raft ID the gap stays pending, because the candidate ID may have been used after the image was taken.
-	case n.member != nil && n.links.HasMissedTime():
-		n.logger.Warn("the machine did not run for several seconds, and may have resumed from a memory image", "max_gap", continuity.MaxGap)
-		n.driver.Retire(recovery.CauseUnobservedTime)
-		n.diskWork.afterAction = n.links.AcceptMissedTime
-	}
+	n.driver.announceFork()
 }

@@ -1,40 +1,34 @@
 package protocol
 
-import "polaris.example/grantd/internal/wire"
-
-// getEntryID returns nil unless the log has an entry at index.
-func (d markedDisk) getEntryID(index uint64) *wire.EntryID {
-	// getEntryHash returns 0 after the same error.
-	term, _ := d.Term(index)
-	if hash := d.getEntryHash(index, term); hash != 0 {
-		return &wire.EntryID{Index: index, Term: term, Hash: hash}
-	}
-	return nil
-}
+import (
+	"polaris.example/grantd/internal/protocol/localdisk"
+	"polaris.example/grantd/internal/wire"
+)
 
 // mayEndWithColdStart reports whether the last applied entry can be a cold start's, the only change of membership that
 // begins a term. Its founder applies it before any other disk has it, so a later cold start may replace it.
-func (n *Node) mayEndWithColdStart() bool {
-	return n.summary.Index == n.summary.Membership.GetIndex() && n.disk.getEntryID(n.summary.Index-1).GetTerm() != n.summary.Term
+func (d *recoveryDriver) mayEndWithColdStart() bool {
+	return d.node.summary.Index == d.node.summary.Membership.GetIndex() &&
+		d.disk.GetEntryID(d.node.summary.Index-1).GetTerm() != d.node.summary.Term
 }
 
 // getLogSummary returns nil unless the applied entries are known to be committed.
-func (n *Node) getLogSummary() *wire.LogSummary {
-	if n.summary.Index == 0 || n.mayEndWithColdStart() {
+func (d *recoveryDriver) getLogSummary() *wire.LogSummary {
+	if d.node.summary.Index == 0 || d.mayEndWithColdStart() {
 		return nil
 	}
 	log := &wire.LogSummary{
-		HistoryId: n.summary.GetHistoryID(),
-		Applied:   &wire.EntryID{Index: n.summary.Index, Term: n.summary.Term, Hash: truncateHash(n.summary.Hash)},
+		HistoryId: d.node.summary.GetHistoryID(),
+		Applied:   &wire.EntryID{Index: d.node.summary.Index, Term: d.node.summary.Term, Hash: localdisk.TruncateHash(d.node.summary.Hash)},
 	}
-	if n.member != nil || n.diskWork.acting && !n.isDiskStalled() {
+	if d.node.member != nil || d.diskWork.IsActing() && !d.diskWork.IsStalled() {
 		return log
 	}
-	log.IsTailUncleared = n.config.MayFreeze && n.inheritedIndex <= n.summary.Index
+	log.IsTailUncleared = d.node.config.MayFreeze && d.inheritedIndex <= d.node.summary.Index
 	var laterTerm uint64
-	for index, _ := n.disk.getLogPosition(); index > n.summary.Index; index-- {
-		if term, _ := n.disk.Term(index); term != laterTerm {
-			log.TermEnds, laterTerm = append(log.TermEnds, n.disk.getEntryID(index)), term
+	for index, _ := d.disk.GetLogPosition(); index > d.node.summary.Index; index-- {
+		if term, _ := d.disk.Term(index); term != laterTerm {
+			log.TermEnds, laterTerm = append(log.TermEnds, d.disk.GetEntryID(index)), term
 		}
 	}
 	return log

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"log/slog"
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
@@ -14,9 +13,12 @@ import (
 	"polaris.example/grantd/internal/protocol/check"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/continuity"
+	"polaris.example/grantd/internal/protocol/election"
 	"polaris.example/grantd/internal/protocol/forwarder"
+	"polaris.example/grantd/internal/protocol/localdisk"
 	"polaris.example/grantd/internal/protocol/peers"
 	"polaris.example/grantd/internal/protocol/recovery"
+	"polaris.example/grantd/internal/protocol/synclease"
 	"polaris.example/grantd/internal/state"
 	"polaris.example/grantd/internal/state/tables"
 	"polaris.example/grantd/internal/storage"
@@ -52,9 +54,6 @@ type Config struct {
 	// the longest silence after which a peer is still trusted. 0 selects the default.
 	MaxFloorAge time.Duration
 	Logger      *slog.Logger
-	// OmitsSyncLeases is nil outside the simulator. There it turns sync leases off while it is true for the applied
-	// index, to test the rules whose absence they would mask. Without sync leases, one memory image can undo a revoke.
-	OmitsSyncLeases func(appliedIndex uint64) bool
 }
 
 // NodeOptions is what a Node starts from.
@@ -72,46 +71,27 @@ type NodeOptions struct {
 	SavedMark recovery.SavedMark
 	Random    *rand.Rand
 	Verify    evidence.Verifier
+	// NewSyncGuard is nil outside the simulator, which selects synclease.NewGuard.
+	NewSyncGuard func(synclease.GuardConfig, *wire.Membership) synclease.Guard
 }
 
 // Node is the protocol state of one replica process. Every call but those of its Checker
 // belongs to one thread, and must be followed by Flush.
 type Node struct {
 	*check.Checker
-	views       *check.Publisher
-	environment Environment
-	config      Config
-	disk        markedDisk
-	incarnation uint64
-	random      *rand.Rand
-	logger      *slog.Logger
+	views        *check.Publisher
+	config       Config
+	environment  Environment
+	incarnation  uint64
+	random       *rand.Rand
+	logger       *slog.Logger
+	newSyncGuard func(synclease.GuardConfig, *wire.Membership) synclease.Guard
 
-	tick      clock.Ticks
-	timebases clock.Timebases
-	tracker   *clock.Tracker
-	// estimate is nil when it must be recomputed.
-	estimate      *clock.Estimate
-	witnessBootID uint64
-	// hasFrozen is true once the voters have shown a freeze that MayFreeze denies.
-	hasFrozen bool
-	// stepRecoverySubject is that of the status while the tracker has an unconfirmed step.
-	stepRecoverySubject string
-	// polledAt is the tick of the local witness's last answer.
-	polledAt clock.Ticks
-	// isSavingBaseline is true while that task runs.
-	isSavingBaseline bool
-	// baselineBootID is the witness boot in the baseline that this process last saved.
-	baselineBootID uint64
-	timeLowerBound atomic.Int64
-
-	links *continuity.Table
-	// savedLinks is the result of links.EncodeState that the witness page has.
-	savedLinks []byte
-	// savedSyncLeases is the previous process's, until a member has loaded it.
-	savedSyncLeases []byte
-	// quorumLostAt is the latest tick at which the node had a quorum, or no Raft ID.
-	quorumLostAt clock.Ticks
-	fork         forkState
+	tick     clock.Ticks
+	clocks   *timekeeper
+	links    *linkTable
+	disk     localdisk.Disk
+	diskWork *localdisk.Scheduler
 
 	// machine and summary are the applied state that this thread knows of. The
 	// machine itself may be ahead. It is nil while an image is installed.
@@ -119,31 +99,25 @@ type Node struct {
 	summary *tables.Summary
 	// loadedIndex is the lowest index as of which the check index can answer.
 	loadedIndex uint64
-	// inheritedIndex is the end of the log at the start of the process. Earlier processes have applied no later entry.
-	inheritedIndex uint64
-	nodes          []*pb.Node
-	peers          peers.Table
+	nodes       []*pb.Node
+	peers       peers.Table
 	// peerNodeList is the newest node list in a recovery status. nodes is the newer of it and the stored one.
 	peerNodeList nodeList
 	staging      staging
 	// syncedNodes is the newest in a recovery status, which includes this node's own.
 	syncedNodes *wire.SyncedNodes
 
-	recovery *recovery.Machine
-	driver   recoveryDriver
-	// member is nil unless the replica is current.
+	phase phase
+	// stopping is true during a graceful stop, which can begin in any phase.
+	stopping bool
+	driver   *recoveryDriver
+	// member is nil unless the replica has a Raft ID.
 	member *raftMember
-	// isDiskProved is true if this boot has run Raft on the disk, and nothing suggests a rollback since.
-	isDiskProved bool
-	// retirementCause says why the node gave up its latest Raft ID.
-	retirementCause string
 	// sentRound is the highest lease round of this process.
 	sentRound uint64
 	parent    Parent
 	forwarder *forwarder.Forwarder
-	diskWork  diskWork
 
-	started, stopping  bool
 	resourcesLow       bool
 	isFlushRateLimited bool
 	// wakeupAt is the lease clock at the latest wakeup that was scheduled.
@@ -159,81 +133,53 @@ type outgoingMessage struct {
 
 // NewNode returns a Node that has begun to verify its disk.
 func NewNode(options NodeOptions) *Node {
-	savedBaseline, err := options.Disk.LoadBaseline()
-	if err != nil {
-		options.Logger.Warn("cannot load the clock's baseline; taking another voter's", "error", err)
-	}
-	markedCommit := options.SavedMark.Commit
-	if options.SavedMark.HasOtherKey {
-		// The machine that saved it may have committed more since.
-		markedCommit = model.LogPosition{}
-	}
 	options.MaxFloorAge = cmp.Or(options.MaxFloorAge, recovery.DefaultMaxFloorAge)
+	if options.NewSyncGuard == nil {
+		options.NewSyncGuard = synclease.NewGuard
+	}
 	n := &Node{
-		config:      options.Config,
-		environment: options.Environment,
-		disk: markedDisk{
-			Disk: options.Disk, environment: options.Environment, logger: options.Logger, markedCommit: &markedCommit,
-		},
-		incarnation: options.Incarnation,
-		random:      options.Random,
-		logger:      options.Logger,
-		tick:        1,
-		hasFrozen:   savedBaseline.GetFreezeDetected() && !options.MayFreeze,
-		peers:       peers.Table{},
-		forwarder:   forwarder.New(options.Incarnation),
-		tracker: clock.NewTracker(clock.TrackerConfig{
-			ClusterID: options.ClusterID, Node: options.Node, MaxUncertainty: options.MaxUncertainty, Verify: options.Verify,
-			SavedBaseline: savedBaseline, MinImageAge: options.getMinImageAge(),
-		}),
+		config:       options.Config,
+		environment:  options.Environment,
+		incarnation:  options.Incarnation,
+		random:       options.Random,
+		logger:       options.Logger,
+		newSyncGuard: options.NewSyncGuard,
+		tick:         1,
+		disk:         localdisk.NewDisk(options.Disk, options.SavedMark, options.Environment, options.Logger),
+		peers:        peers.Table{},
+		forwarder:    forwarder.New(options.Incarnation),
 	}
 	n.Checker, n.views = check.NewChecker(options.Environment.ReadClocks)
 	n.parent.node = n
-	n.driver = recoveryDriver{n}
-	n.recovery = recovery.NewMachine(options.Node, options.Incarnation, options.Random, n.driver)
-	n.links = continuity.NewTable(continuity.Config{
-		Node: options.Node, Timeout: options.MaxFloorAge, Random: options.Random,
-		HasGenerationCounter: options.HasGenerationCounter, IsNeverRestored: options.SavedMarkBeyondRestore,
-	}, n.readSample())
+	n.diskWork = localdisk.NewScheduler(n.disk, n.tick)
+	n.driver = newRecoveryDriver(n)
+	n.links = newLinkTable(options)
+	n.clocks = newTimekeeper(options, n.links.Table)
 	n.adoptDiskState()
-	n.inheritedIndex, _ = n.disk.getLogPosition()
-	wasDiskProved := n.loadLinks(options)
-	n.driver.verifyDisk(options.Mark, options.SavedMark, wasDiskProved)
-	n.saveLinks()
+	n.driver.verifyDisk(options.Mark, options.SavedMark, n.links.loadPage(options))
+	n.links.savePage(nil)
 	n.publishView()
 	return n
 }
 
-// adoptDiskState reads the applied state after a change of the disk that did not go through Raft.
-func (n *Node) adoptDiskState() {
-	n.machine = n.disk.GetMachine()
-	n.setSummary(n.machine.GetSummary())
-	n.loadedIndex = n.summary.Index
-}
-
 func (n *Node) setSummary(summary *tables.Summary) {
-	n.summary = summary
+	n.summary, n.clocks.floor = summary, summary.Floor
 	n.updateNodes()
 }
 
 // Tick advances every timer by TickInterval.
 func (n *Node) Tick() {
 	n.tick++
-	n.timebases.Tick(n.environment.ReadClocks(), TickInterval)
-	n.estimate = nil
-	n.tickBaseline()
-	n.expireWitnessAnswer()
-	// While an image is installed, the save waits for a lock.
-	if !n.isSavingBaseline || n.machine == nil {
-		n.diskWork.baselineIdleAt = n.tick
-	}
+	n.clocks.advanceTimers(n.tick, n.sentRound)
+	// While an image is installed, the save of the baseline waits for a lock, and not for the disk.
+	n.diskWork.Tick(n.tick, n.clocks.isSavingBaseline && n.machine != nil)
 	n.tickLinks()
-	n.detectFreeze()
+	n.clocks.detectFreeze(n.tick)
 	if n.member != nil {
 		n.member.advanceTimers()
 	}
-	if n.started && n.tick%recoveryInterval == 0 {
-		n.recovery.Tick(n.driver.getRecoveryInput())
+	if n.phase != phaseStarting && n.tick%recoveryInterval == 0 {
+		n.driver.recovery.Tick(n.driver.getRecoveryInput())
 	}
 	if n.tick%compactionInterval == 0 {
 		n.startCompaction()
@@ -275,29 +221,11 @@ func (n *Node) requestWakeup(now, at time.Duration) {
 // ObservePoll records the result of polling the local witness.
 func (n *Node) ObservePoll(poll clock.Poll) {
 	// A new boot can mean that the machine was resumed from a memory image.
-	if poll.BootID != n.witnessBootID && n.member != nil {
+	if poll.BootID != n.clocks.witnessBootID && n.member != nil {
 		n.member.leases.ReturnLeases()
 	}
-	n.witnessBootID, n.polledAt = poll.BootID, n.tick
-	n.tracker.LoadBaseline(n.environment.GetWitnessBoot())
-	// Until the voters have explained a step, the old baseline is what shows it.
-	if !n.links.HasUnexplainedStep() {
-		n.tracker.AdoptReplacement()
-	}
-	n.tracker.ObserveLocal(poll, n.summary.Floor)
-	n.updateWitnessAhead()
-	n.estimate = nil
+	n.clocks.observePoll(poll, n.tick, n.sentRound)
 }
-
-func (n *Node) getEstimate() *clock.Estimate {
-	if n.estimate == nil {
-		n.estimate = n.tracker.GetEstimate(n.environment.ReadClocks(), n.summary.Floor)
-	}
-	return n.estimate
-}
-
-// getLeaseClock returns the clock that granted leases run on.
-func (n *Node) getLeaseClock() time.Duration { return n.timebases.Advance(n.environment.ReadClocks()) }
 
 // Receive handles a message from the authenticated node from.
 func (n *Node) Receive(from string, envelope *wire.Envelope) {
@@ -312,17 +240,17 @@ func (n *Node) Receive(from string, envelope *wire.Envelope) {
 		if body.RecoveryProbe.Challenge != 0 {
 			peer.ProbedAt = n.tick
 		}
-		if n.started {
-			status := n.recovery.HandleProbe(n.driver.getRecoveryInput(), from, envelope.FromIncarnation, body.RecoveryProbe)
+		if n.phase != phaseStarting {
+			status := n.driver.recovery.HandleProbe(n.driver.getRecoveryInput(), from, envelope.FromIncarnation, body.RecoveryProbe)
 			n.attachNodeList(status)
 			n.queueEnvelope(from, &wire.Envelope{Body: &wire.Envelope_RecoveryStatus{RecoveryStatus: status}})
 		}
 	case *wire.Envelope_RecoveryStatus:
 		n.observeNodeList(from, body.RecoveryStatus)
-		n.recovery.HandleStatus(from, body.RecoveryStatus)
+		n.driver.recovery.HandleStatus(from, body.RecoveryStatus)
 	default:
 		// Raft ignores the addressee of a message, so identities are fenced here.
-		if n.member == nil || envelope.ToRaftId != n.member.raftID || n.fork.isPending {
+		if n.member == nil || envelope.ToRaftId != n.member.RaftID || n.driver.fork.isPending {
 			return
 		}
 		isForked := n.member.detectFork(from, envelope)
@@ -336,7 +264,7 @@ func (n *Node) Receive(from string, envelope *wire.Envelope) {
 func (n *Node) queueEnvelope(node string, envelope *wire.Envelope) {
 	envelope.SupportedFormat, envelope.ResourcesLow = uint32(tables.LatestFormat), n.resourcesLow
 	if node != n.config.Node {
-		n.attachLinkHeader(node, envelope)
+		n.links.attachHeader(node, envelope)
 	}
 	n.outbox = append(n.outbox, outgoingMessage{node: node, envelope: envelope})
 }
@@ -350,7 +278,7 @@ func (n *Node) Flush() {
 		if n.member != nil {
 			n.member.flushPendingWork()
 		}
-		n.startDiskAction()
+		n.diskWork.StartQueuedAction()
 		n.publishView()
 		if n.member != nil {
 			n.forwarder.AcknowledgeWrites(n.member.leases.GetAcknowledgedIndex())
@@ -369,30 +297,21 @@ func (n *Node) Flush() {
 	}
 }
 
-// BeginStop starts a graceful stop: the replica refuses checks, returns its
-// leases and hands over leadership. It keeps voting and granting until it exits.
-func (n *Node) BeginStop() {
-	n.stopping = true
-	if n.member != nil {
-		n.member.leases.ReturnLeases()
-		if n.member.isLeader() {
-			n.member.leadership.evaluateHandover()
-		}
-	}
+// GetTimeLowerBound returns a time that has passed. Unlike the floor, it advances during a clock outage. Any thread may call it.
+func (n *Node) GetTimeLowerBound() model.Time { return model.Time(n.clocks.timeLowerBound.Load()) }
+
+// getCluster returns the present tick, and what the replica knows of the other nodes.
+func (n *Node) getCluster() election.Cluster {
+	return election.Cluster{Now: n.tick, Self: n.config.Node, Nodes: n.nodes, Peers: n.peers}
 }
 
-// CanStop reports whether a graceful stop has nothing left to wait for.
-func (n *Node) CanStop() bool {
-	return n.forwarder.IsIdle() && n.parent.ledger.IsEmpty() && (n.member == nil || !n.member.isLeader())
-}
-
-var errTimebasesDead = apierror.New(apierror.ClockEvidenceStale, "the host clock and the witness counter have both stopped")
-
-// getClockFailure returns nil if the replica has a decision interval now.
-func (n *Node) getClockFailure() *apierror.Error {
-	if n.timebases.IsDead() {
-		return errTimebasesDead
+func (n *Node) startCompaction() {
+	switch n.phase {
+	case phaseStarting:
+	case phaseRunning:
+		// The state machine can be ahead of Raft, which reads the entries that it takes for unapplied before it campaigns.
+		n.diskWork.StartCompaction(n.member.consensus.GetAppliedIndex())
+	default:
+		n.diskWork.StartCompaction(n.summary.Index)
 	}
-	_, failure := n.getEstimate().GetInterval(n.environment.ReadClocks(), 0, n.summary.Floor)
-	return failure
 }

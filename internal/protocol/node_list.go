@@ -101,10 +101,10 @@ func (n *Node) updateNodes() {
 		n.discardRepliesOfChangedNodes(nodes)
 		n.nodes = nodes
 		// The audit log must record a witness's key before any of its evidence.
-		n.tracker.SetNodes(newest.nodes)
+		n.clocks.tracker.SetNodes(newest.nodes)
 		n.links.SetNodes(n.nodes)
 		n.environment.SetNodes(n.nodes)
-		n.estimate = nil
+		n.clocks.invalidateEstimate()
 	}
 }
 

@@ -31,7 +31,7 @@ func (l *leadership) handleProposal(from exchange.Identity, proposal *wire.Propo
 		l.member.sendTo(from.Node, from.RaftID, &wire.Envelope{Body: &wire.Envelope_ProposalRefusal{ProposalRefusal: refusal}})
 		return
 	}
-	if l.node.mayFreeze() && !writekind.AreRevocations(proposal.Writes) {
+	if l.node.clocks.mayFreeze() && !writekind.AreRevocations(proposal.Writes) {
 		l.node.views.RequestNextRound()
 	}
 	l.scheduleReceipt(scheduledReceipt{raftID: from.RaftID, originIncarnation: proposal.OriginIncarnation, requestID: proposal.RequestId})

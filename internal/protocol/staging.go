@@ -93,7 +93,7 @@ func (n *Node) StageNode(staged *wire.StagedNode) *apierror.Error {
 
 // listPendingNodes returns the node of each PutNode in the unapplied log.
 func (n *Node) listPendingNodes() (nodes []*pb.Node, err error) {
-	err = n.scanUnappliedLog(func(record *wire.LogEntry) {
+	err = n.disk.ScanLog(n.summary.Index, func(record *wire.LogEntry) {
 		for _, proposal := range record.GetProposals() {
 			for _, write := range proposal.GetWrites() {
 				if node := write.GetPutNode().GetNode(); node != nil {

@@ -40,13 +40,13 @@ func (p *Parent) OfferSublease(isRequested bool) *sublease.Offer {
 	interval, failure := view.Estimate.GetInterval(now, duration, view.Summary.Floor)
 	offer := &sublease.Offer{Machine: view.Machine, Summary: view.Summary}
 	// With a faulty timebase, a promise could block writes for much longer than its duration.
-	offer.HasLease = duration > 0 && failure == nil && view.ClockFailure == nil && !p.node.timebases.HasDisagreement()
+	offer.HasLease = duration > 0 && failure == nil && view.ClockFailure == nil && !p.node.clocks.timebases.HasDisagreement()
 	if offer.HasLease && isRequested {
 		offer.Terms = &sublease.Terms{
 			StartedAt: now, Duration: duration, Round: view.GetAnchorRound(), ReleasedIndex: view.ReleasedIndex, Interval: interval,
 			MaxFinalExpiry: view.MaxFinalExpiry,
 		}
-		p.ledger.AddPromise(p.node.timebases.GetDeadline(p.node.getLeaseClock(), duration), view.Summary.Index, offer.Terms)
+		p.ledger.AddPromise(p.node.clocks.timebases.GetDeadline(p.node.clocks.getLeaseClock(), duration), view.Summary.Index, offer.Terms)
 		p.node.environment.ScheduleFlush(duration + duration/timerMarginDivisor)
 	}
 	return offer
@@ -63,12 +63,16 @@ func (p *Parent) expirePromises() {
 		return
 	}
 	earliest := model.MinTime
-	if p.node.timebases.HasDisagreement() {
-		if interval, failure := p.node.getEstimate().GetInterval(p.node.environment.ReadClocks(), 0, p.node.summary.Floor); failure == nil {
+	if p.node.clocks.timebases.HasDisagreement() {
+		if interval, failure := p.node.clocks.getEstimate().GetInterval(
+			p.node.environment.ReadClocks(),
+			0,
+			p.node.summary.Floor,
+		); failure == nil {
 			earliest = interval.Earliest
 		}
 	}
-	p.ledger.ExpirePromises(p.node.getLeaseClock(), earliest)
+	p.ledger.ExpirePromises(p.node.clocks.getLeaseClock(), earliest)
 }
 
 // limitReport returns the highest index up to appliedIndex that the running subleases let this replica report.

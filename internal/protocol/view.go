@@ -32,8 +32,8 @@ var (
 )
 
 func (n *Node) publishView() {
-	n.publishTimeLowerBound()
-	view := View{Machine: n.machine, Summary: n.summary, Estimate: n.getEstimate(), ClockFailure: n.getClockFailure()}
+	n.clocks.publishTimeLowerBound()
+	view := View{Machine: n.machine, Summary: n.summary, Estimate: n.clocks.getEstimate(), ClockFailure: n.clocks.getClockFailure()}
 	view.SentRound, view.Floor = n.sentRound, n.summary.Floor
 	switch m := n.member; {
 	case n.stopping:
@@ -44,7 +44,7 @@ func (n *Node) publishView() {
 		view.Refusal = errInstalling
 	case !m.hasQuorum():
 		view.Refusal = check.ErrNoQuorum
-	case n.tick < m.sync.restoringUntil:
+	case m.syncLeases.IsRestoring(n.tick):
 		view.Refusal = errRestoring
 	default:
 		view.ReleasedIndex = m.leases.GetReleasedIndex()
@@ -55,7 +55,7 @@ func (n *Node) publishView() {
 		view.AccessHistory, view.CheckIndex = m.accessHistory, n.machine.GetIndex().GetReader()
 		view.LoadedIndex, view.ReadIndex = n.loadedIndex, max(m.leases.GetReadIndex(), n.loadedIndex)
 		view.Durations = lease.GetDurations(n.config.MayFreeze)
-		view.MayFreeze, view.HasIndependentCallers = n.mayFreeze(), n.config.canUseCallerClocks()
+		view.MayFreeze, view.HasIndependentCallers = n.clocks.mayFreeze(), n.config.canUseCallerClocks()
 		view.Delay = m.predictDelay(&view)
 	}
 	n.views.PublishView(&view)
@@ -73,11 +73,6 @@ func (m *raftMember) predictDelay(view *View) *apierror.Error {
 	default:
 		return nil
 	}
-}
-
-// mayFreeze reports whether time can pass without either local timebase showing it.
-func (n *Node) mayFreeze() bool {
-	return n.config.MayFreeze || n.hasFrozen || n.timebases.HasDisagreement()
 }
 
 // canUseCallerClocks reports whether a caller timebase lets a check use the lease. It does not at a resumable machine,

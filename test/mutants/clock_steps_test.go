@@ -53,7 +53,7 @@ var clockStepMutants = []mutant{
 	},
 	{
 		name:            "no saved baseline",
-		edits:           []edit{{"protocol/baseline.go", "n.startBaselineSave(boot)", ""}},
+		edits:           []edit{{"protocol/baseline.go", "k.startBaselineSave(boot, tick)", ""}},
 		scenario:        "TestNoRestartAdmitsALargeStepOfAllWitnesses",
 		expectedFailure: wrongTimeAdmitted,
 	},
@@ -169,13 +169,13 @@ var clockStepMutants = []mutant{
 	},
 	{
 		name:            "the step of a dead witness never ends",
-		edits:           []edit{{"protocol/baseline.go", "n.tracker.ExpireAnswer()", ""}},
+		edits:           []edit{{"protocol/baseline.go", "k.tracker.ExpireAnswer()", ""}},
 		scenario:        "TestStepOfADeadWitnessStopsNoRevoke",
 		expectedFailure: `write through b1`,
 	},
 	{
 		name:            "ticks advance no baseline",
-		edits:           []edit{{"protocol/baseline.go", "n.tracker.Tick(n.environment.ReadClocks())", ""}},
+		edits:           []edit{{"protocol/baseline.go", "k.tracker.Tick(k.environment.ReadClocks())", ""}},
 		scenario:        "TestFrozenVotersAndASlowCounterHideNoTime",
 		expectedFailure: `is not ready|does not contain true time`,
 	},
@@ -217,7 +217,7 @@ var clockStepMutants = []mutant{
 	},
 	{
 		name:            "only a lease reply loads the saved lower bound",
-		edits:           []edit{{"protocol/baseline.go", "n.tracker.LoadLowerBound(n.environment.ReadClocks())", ""}},
+		edits:           []edit{{"protocol/baseline.go", "k.tracker.LoadLowerBound(k.environment.ReadClocks())", ""}},
 		scenario:        "TestTimePassesAcrossRebootsOfPartitionedMachinesInAClockOutage",
 		expectedFailure: `behind true time`,
 	},
@@ -229,7 +229,7 @@ var clockStepMutants = []mutant{
 	},
 	{
 		name:            "the lower bound is the floor",
-		edits:           []edit{{"protocol/baseline.go", "n.tracker.AdvanceLowerBound(n.environment.ReadClocks())", "0"}},
+		edits:           []edit{{"protocol/baseline.go", "k.tracker.AdvanceLowerBound(k.environment.ReadClocks())", "0"}},
 		scenario:        "TestTimePassesAcrossARestartInAClockOutage",
 		expectedFailure: `behind true time`,
 	},
@@ -284,7 +284,7 @@ var clockStepMutants = []mutant{
 	},
 	{
 		name:            "a detected freeze is not saved",
-		edits:           []edit{{"protocol/baseline.go", "saved.FreezeDetected = n.hasFrozen", ""}},
+		edits:           []edit{{"protocol/baseline.go", "saved.FreezeDetected = k.hasFrozen", ""}},
 		scenario:        "TestDetectedFreezeOutlastsARestartAndAReboot",
 		expectedFailure: `freeze_detected|wrong allow`,
 	},
@@ -362,7 +362,7 @@ var clockStepMutants = []mutant{
 	},
 	{
 		name:            "correction of a lower bound expires with its replies",
-		edits:           []edit{{"protocol/baseline.go", "n.tracker.AdvanceLowerBound(", "n.tracker.GetLowerBound("}},
+		edits:           []edit{{"protocol/baseline.go", "k.tracker.AdvanceLowerBound(", "k.tracker.GetLowerBound("}},
 		scenario:        "TestCorrectionOfAFrozenBaselineOutlastsItsVoters",
 		expectedFailure: `behind true time`,
 	},
@@ -416,7 +416,7 @@ var clockStepMutants = []mutant{
 	},
 	{
 		name:            "a step in a heartbeat ends no isolated step",
-		edits:           []edit{{"protocol/links.go", "n.tracker.ObservePeerStep()", ""}},
+		edits:           []edit{{"protocol/links.go", "n.clocks.tracker.ObservePeerStep()", ""}},
 		scenario:        "TestStepOfOneWitnessHidesNoLaterStepOfAll",
 		expectedFailure: wrongTimeAdmitted,
 	},

@@ -53,7 +53,7 @@ var consensusMutants = []mutant{
 	{
 		name: "vote request leaves before its term is durable",
 		edits: []edit{
-			{"protocol/consensus.go", "case message.GetType() == raftpb.MsgVote:", "case false:"},
+			{"protocol/consensus/raft.go", "case message.GetType() == raftpb.MsgVote:", "case false:"},
 			// This invariant would fail at the first election, and hide the consequence.
 			{"dev/sim/durability.go", "assertsTerm && term > syncedTerm", "assertsTerm && false"},
 		},
@@ -62,7 +62,7 @@ var consensusMutants = []mutant{
 	},
 	{
 		name:            "swap waits for the latest released index",
-		edits:           []edit{{"protocol/reconfigure.go", "if l.swapIndex == 0 ||", "if true ||"}},
+		edits:           []edit{{"protocol/consensus/reconfigure.go", "if l.swapIndex == 0 ||", "if true ||"}},
 		scenario:        "TestDistantVoterRejoinsWhileEntriesAreReleased",
 		expectedFailure: `c1 is not ready`,
 	},
@@ -80,7 +80,7 @@ var consensusMutants = []mutant{
 	},
 	{
 		name:            "links are reset before the disk is marked as old",
-		edits:           []edit{{"protocol/links.go", "n.diskWork.afterAction = n.links.ResetLinks", "n.links.ResetLinks()"}},
+		edits:           []edit{{"protocol/retirement.go", "d.node.links.ResetLinks)", "nil); d.node.links.ResetLinks()"}},
 		scenario:        "TestImageIsDetectedAgainAfterAHungSync",
 		expectedFailure: `waiting for the detection of the image`,
 	},
@@ -110,19 +110,19 @@ var consensusMutants = []mutant{
 	},
 	{
 		name:            "proof of a disk ends with the process",
-		edits:           []edit{{"protocol/links.go", "options.Links.HasDiskProof()", "false"}},
+		edits:           []edit{{"protocol/link_table.go", "options.Links.HasDiskProof()", "false"}},
 		scenario:        "TestCrashesInAColdStartNeedNoOperator",
 		expectedFailure: `nothing shows that these disks are current`,
 	},
 	{
 		name:            "start syncs after a failed mark write",
-		edits:           []edit{{"protocol/recover.go", "writeMark(metadata); err != nil", "writeMark(metadata); false"}},
+		edits:           []edit{{"protocol/recover.go", "WriteMark(metadata); err != nil", "WriteMark(metadata); false"}},
 		scenario:        "TestFailedMarkWritesCostNoRaftID",
 		expectedFailure: `is not ready`,
 	},
 	{
 		name:            "declaration is announced only from the second start",
-		edits:           []edit{{"protocol/node.go", "options.SavedMarkBeyondRestore", "options.SavedMark.IsLatest"}},
+		edits:           []edit{{"protocol/link_table.go", "options.SavedMarkBeyondRestore", "options.SavedMark.IsLatest"}},
 		scenario:        "TestMarkBeyondRestoreAppliesFromTheFirstStart",
 		expectedFailure: `is not ready|through the healthy`,
 	},
@@ -134,13 +134,13 @@ var consensusMutants = []mutant{
 	},
 	{
 		name:            "election timeout never grows",
-		edits:           []edit{{"protocol/consensus.go", "c.leaderlessTermCount++", ""}},
+		edits:           []edit{{"protocol/consensus/election.go", "r.leaderlessTermCount++", ""}},
 		scenario:        "TestMajorityWithASlowDiskElectsALeader",
 		expectedFailure: `waiting for a commit`,
 	},
 	{
 		name:            "repeated campaign meets that of a longer log",
-		edits:           []edit{{"protocol/endorsed_raft.go", "= 3 * voteRoundCount", "= 0"}},
+		edits:           []edit{{"protocol/consensus/endorsed.go", "= 3 * voteRoundCount", "= 0"}},
 		scenario:        "TestRepeatedCampaignYieldsToALongerLog",
 		expectedFailure: `expected a1 in term`,
 	},
@@ -170,7 +170,7 @@ var consensusMutants = []mutant{
 	},
 	{
 		name:            "probes carry entries",
-		edits:           []edit{{"protocol/consensus.go", "message.Entries = nil", ""}},
+		edits:           []edit{{"protocol/consensus/messages.go", "message.Entries = nil", ""}},
 		scenario:        "TestCatchUpOverASlowLinkRepeatsFewEntries",
 		expectedFailure: `expected at most twice|is not ready`,
 	},

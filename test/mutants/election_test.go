@@ -5,7 +5,7 @@ package mutants
 var electionMutants = []mutant{
 	{
 		name:            "a pre-vote counts as a message from the leader",
-		edits:           []edit{{"protocol/consensus.go", " && message.GetType() != raftpb.MsgPreVote", ""}},
+		edits:           []edit{{"protocol/consensus/messages.go", " && message.GetType() != raftpb.MsgPreVote", ""}},
 		scenario:        "TestPreVotesOfAFormerLeaderPostponeNoColdStart",
 		expectedFailure: "no cold start began",
 	},

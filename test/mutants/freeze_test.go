@@ -29,7 +29,7 @@ var freezeMutants = []mutant{
 	},
 	{
 		name:            "disagreeing timebases trusted",
-		edits:           []edit{{"protocol/view.go", " || n.timebases.HasDisagreement()", ""}},
+		edits:           []edit{{"protocol/timekeeper.go", " || k.timebases.HasDisagreement()", ""}},
 		scenario:        "TestSecondTimebaseFailsDuringAPause",
 		expectedFailure: revokedGrantAllowed,
 	},
@@ -47,7 +47,7 @@ var freezeMutants = []mutant{
 	},
 	{
 		name:            "write uses evidence from before its arrival",
-		edits:           []edit{{"protocol/leadership.go", "!l.node.mayFreeze()", "true"}},
+		edits:           []edit{{"protocol/leadership.go", "!l.node.clocks.mayFreeze()", "true"}},
 		scenario:        "TestWriteAfterAFreezeOfTheLeaderGetsANewInterval",
 		expectedFailure: `not_before is .* before the request`,
 	},
@@ -59,7 +59,7 @@ var freezeMutants = []mutant{
 	},
 	{
 		name:            "a detected freeze changes nothing",
-		edits:           []edit{{"protocol/view.go", " || n.hasFrozen", ""}},
+		edits:           []edit{{"protocol/timekeeper.go", " || k.hasFrozen", ""}},
 		scenario:        "TestReplicaThatHasSeenAFreezeTrustsNoContinuousClock",
 		expectedFailure: revokedGrantAllowed,
 	},

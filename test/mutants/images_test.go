@@ -14,7 +14,7 @@ const (
 var imageMutants = []mutant{
 	{
 		name:            "links lost in a restart",
-		edits:           []edit{{"protocol/links.go", "n.links.LoadState(options.Links)", ""}},
+		edits:           []edit{{"protocol/link_table.go", "t.LoadState(options.Links)", ""}},
 		scenario:        "TestProcessRestartResumesWhileASiteIsDown",
 		expectedFailure: serviceDoesNotReturn,
 	},
@@ -22,8 +22,8 @@ var imageMutants = []mutant{
 		name: "heartbeat sent without saving its counter",
 		edits: []edit{{
 			"protocol/links.go",
-			"n.startSyncRound()\n\tn.saveLinks()",
-			"n.startSyncRound()\n\tif n.tick%80 == 0 { n.saveLinks() }",
+			"n.links.savePage(syncLeases)",
+			"if n.tick%80 == 0 { n.links.savePage(syncLeases) }",
 		}},
 		scenario:        "TestProcessRestartResumesWhileASiteIsDown",
 		expectedFailure: serviceDoesNotReturn,
@@ -53,7 +53,7 @@ var imageMutants = []mutant{
 	},
 	{
 		name:            "disk of an image not marked old",
-		edits:           []edit{{"protocol/recover.go", "0, wire.DiskCondition_DISK_OLD", "0, metadata.Condition"}},
+		edits:           []edit{{"protocol/retirement.go", "wire.DiskCondition_DISK_OLD", "d.disk.GetMetadata().Condition"}},
 		scenario:        "TestYoungImageThatWasHeardFormsNoMajority",
 		expectedFailure: `expected DISK_OLD`,
 	},
@@ -71,15 +71,15 @@ var imageMutants = []mutant{
 	},
 	{
 		name: "entries of one index and term not compared",
-		edits: []edit{{"protocol/conflict.go", "!bytes.Equal(entry.Data, received.Data)", "!bytes.Equal(nil, nil)"}, {
-			"protocol/conflict.go", "localHash != precedingHash", "false",
+		edits: []edit{{"protocol/consensus/conflict.go", "!bytes.Equal(entry.Data, received.Data)", "!bytes.Equal(nil, nil)"}, {
+			"protocol/consensus/conflict.go", "localHash != precedingHash", "false",
 		}},
 		scenario:        "TestConflictingAppendForksNoLog/the_followers_have_the_first_entry",
 		expectedFailure: `applied another history`,
 	},
 	{
 		name:            "hash of the preceding entry not compared",
-		edits:           []edit{{"protocol/conflict.go", "localHash != precedingHash", "false"}},
+		edits:           []edit{{"protocol/consensus/conflict.go", "localHash != precedingHash", "false"}},
 		scenario:        "TestWithoutSyncLeases/ConflictingAppendForksNoLog/one_follower_has_only_the_second_entry",
 		expectedFailure: `applied another history`,
 	},
@@ -153,7 +153,7 @@ var imageMutants = []mutant{
 	},
 	{
 		name:            "memory images confirm each other",
-		edits:           []edit{{"protocol/links.go", "n.isDiskProved = false", ""}},
+		edits:           []edit{{"protocol/links.go", "n.links.isDiskProved = false", ""}},
 		scenario:        "TestMajorityOfMemoryImagesWaitsForAnOperator",
 		expectedFailure: revokedGrantAllowed,
 	},
@@ -165,7 +165,7 @@ var imageMutants = []mutant{
 	},
 	{
 		name:            "fork not announced",
-		edits:           []edit{{"protocol/links.go", "n.announceFork()", ""}},
+		edits:           []edit{{"protocol/links.go", "n.driver.announceFork()", ""}},
 		scenario:        "TestForkStopsTheClusterWithoutLogSummaries",
 		expectedFailure: `expected a wait for accept-data-loss`,
 	},
@@ -216,14 +216,16 @@ var imageMutants = []mutant{
 		expectedFailure: imageAnswersRead,
 	},
 	{
-		name:            "two voters confirm a gap",
-		edits:           []edit{{"protocol/continuity/missed_time.go", "confirmingVoterCount = model.MinAgreeingVoterCount", "confirmingVoterCount = 2"}},
+		name: "two voters confirm a gap",
+		edits: []edit{
+			{"protocol/continuity/missed_time.go", "confirmingVoterCount = model.MinAgreeingVoterCount", "confirmingVoterCount = 2"},
+		},
 		scenario:        "TestTwoImagesFormNoMajorityWithAFrozenSite",
 		expectedFailure: minorityDecidesWrite,
 	},
 	{
 		name:            "cold start after a gap has no time",
-		edits:           []edit{{"protocol/recover.go", "d.tracker.GetTimeAfterForwardStep()", "0, false"}},
+		edits:           []edit{{"protocol/recover.go", "d.node.clocks.tracker.GetTimeAfterForwardStep()", "0, false"}},
 		scenario:        "TestFrozenMajorityNeedsNoBaselineInAHeartbeat",
 		expectedFailure: `waiting for the time of three witnesses`,
 	},
@@ -309,7 +311,7 @@ var imageMutants = []mutant{
 	},
 	{
 		name:            "baseline in a heartbeat ignored",
-		edits:           []edit{{"protocol/node.go", "n.tracker.AdoptReplacement()", ""}},
+		edits:           []edit{{"protocol/timekeeper.go", "k.tracker.AdoptReplacement()", ""}},
 		scenario:        "TestServiceReturnsAfterFreezesInTurnAndTwoReboots",
 		expectedFailure: serviceDoesNotReturn,
 	},

@@ -8,7 +8,7 @@ const (
 	syncGrantorFile      = "protocol/synclease/grantor.go"
 	syncTableFile        = "protocol/synclease/table.go"
 	syncResponsesFile    = "protocol/synclease/responses.go"
-	endorsedRaftFile     = "protocol/endorsed_raft.go"
+	endorsedRaftFile     = "protocol/consensus/endorsed.go"
 	syncLeasePackage     = "protocol/synclease"
 )
 
@@ -75,7 +75,7 @@ var syncLeaseMutants = []mutant{
 	},
 	{
 		name:            "restart loses the pin",
-		edits:           []edit{{"protocol/links.go", "options.Links.GetSyncLeases()", "nil"}},
+		edits:           []edit{{"protocol/link_table.go", "options.Links.GetSyncLeases()", "nil"}},
 		scenario:        "TestPinnedTripleOutlastsAnInterruption/kill",
 		expectedFailure: `NO_QUORUM`,
 	},
@@ -87,7 +87,7 @@ var syncLeaseMutants = []mutant{
 	},
 	{
 		name:            "confirmation restores no sync lease",
-		edits:           []edit{{"protocol/recover.go", "d.confirmSyncLeases(sentRound)", ""}},
+		edits:           []edit{{"protocol/recover.go", "m.syncLeases.ConfirmContinuity(d.node.getCluster(), sentRound)", ""}},
 		scenario:        "TestRivalOfAPinnedTripleWaitsForAConfirmation",
 		expectedFailure: `NO_QUORUM`,
 	},
@@ -105,13 +105,13 @@ var syncLeaseMutants = []mutant{
 	},
 	{
 		name:            "every tail counts as cleared",
-		edits:           []edit{{"protocol/log_summary.go", "n.inheritedIndex <= n.summary.Index", "false"}},
+		edits:           []edit{{"protocol/log_summary.go", "d.inheritedIndex <= d.node.summary.Index", "false"}},
 		scenario:        "TestUnclearedEntriesOfAnImageYieldInAColdStart",
 		expectedFailure: `contradict each other`,
 	},
 	{
 		name:            "tail counts as uncleared after a restart",
-		edits:           []edit{{"protocol/log_summary.go", "n.inheritedIndex <= n.summary.Index", "true"}},
+		edits:           []edit{{"protocol/log_summary.go", "d.inheritedIndex <= d.node.summary.Index", "true"}},
 		scenario:        "TestUnclearedEntriesOfAnImageYieldInAColdStart",
 		expectedFailure: `expected REVOKED`,
 	},
@@ -172,7 +172,7 @@ var syncLeaseMutants = []mutant{
 	},
 	{
 		name:            "unsaved entries are not compared",
-		edits:           []edit{{"protocol/consensus.go", "c.log.addEntries(ready.Entries)", ""}},
+		edits:           []edit{{"protocol/consensus/raft.go", "r.log.addEntries(ready.Entries)", ""}},
 		scenario:        "TestSecondVersionOfAnEntryIsNeverApplied/unsaved_entries",
 		expectedFailure: `applied another history`,
 	},
@@ -184,7 +184,7 @@ var syncLeaseMutants = []mutant{
 	},
 	{
 		name:            "first campaign pins beside a voter with four links",
-		edits:           []edit{{"protocol/endorsed_raft.go", "c.leaderlessTermCount <= 1", "false"}},
+		edits:           []edit{{"protocol/consensus/endorsed.go", "r.leaderlessTermCount <= 1", "false"}},
 		scenario:        "TestFirstCampaignPinsNoTripleBesideAVoterWithFourLinks",
 		expectedFailure: `has pinned its triple`,
 	},
@@ -217,7 +217,7 @@ var syncLeaseMutants = []mutant{
 	},
 	{
 		name:            "hash of an acknowledgement is not compared",
-		edits:           []edit{{"protocol/conflict.go", "hash != ownHash", "false"}},
+		edits:           []edit{{"protocol/consensus/conflict.go", "hash != ownHash", "false"}},
 		scenario:        "TestLateAcknowledgementCommitsNoEntryOfAnImage",
 		expectedFailure: `applied another history`,
 	},

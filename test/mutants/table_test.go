@@ -178,11 +178,11 @@ var clockMutants = []mutant{
 			{"protocol/leadership.go", "type leadership struct {", "type leadership struct {\nrecord *wire.ClockRecord"},
 			{"protocol/proposals.go", "proposal *wire.Proposal) {", `proposal *wire.Proposal) {
 				if l.record == nil {
-					l.record, _ = l.node.tracker.NewRecord(l.node.environment.ReadClocks(), l.node.summary.Floor, 0)
+					l.record, _ = l.node.clocks.tracker.NewRecord(l.node.environment.ReadClocks(), l.node.summary.Floor, 0)
 				}`},
-			{"protocol/leadership.go", "if !n.timebases.IsDead() {", `if l.record != nil {
+			{"protocol/leadership.go", "if !n.clocks.timebases.IsDead() {", `if l.record != nil {
 					entry.Clock, failure, l.record = l.record, nil, nil
-				} else if !n.timebases.IsDead() {`},
+				} else if !n.clocks.timebases.IsDead() {`},
 		},
 		scenario:        "TestWriteHeldBeforeTheSequencerIsRefusedWithoutNewEvidence",
 		expectedFailure: `returned error <nil>, expected one of \[CLOCK_EVIDENCE_STALE`,
@@ -220,11 +220,11 @@ var recoveryMutants = []mutant{
 	{
 		name: "founding Raft IDs written by init",
 		edits: []edit{{"protocol/recover.go", "diskStatus := recovery.ClassifyDiskByBothMarks(", `var founders []*wire.Member
-			for position, node := range d.config.Nodes[:5] {
+			for position, node := range d.node.config.Nodes[:5] {
 				founders = append(founders, &wire.Member{RaftId: uint64(position + 1), Node: node.Name, Role: wire.Member_VOTER})
 			}
 			for _, founder := range founders {
-				if founder.Node == d.config.Node && metadata.Condition == wire.DiskCondition_DISK_INITIALIZED {
+				if founder.Node == d.node.config.Node && metadata.Condition == wire.DiskCondition_DISK_INITIALIZED {
 					d.BootstrapCluster(founder.RaftId, 1, founders, nil)
 					return
 				}
@@ -292,11 +292,11 @@ var recoveryMutants = []mutant{
 			{"protocol/recovery/coldstart.go", "getFoundingTerm(offers), members,", `getFoundingTerm(offers),
 				slices.DeleteFunc(members, func(member *wire.Member) bool { return member.Node != m.node }),`},
 			{
-				"protocol/reconfigure.go",
+				"protocol/consensus/reconfigure.go",
 				"case voter != nil &&",
-				`case voter == nil && membership.FindNode(l.node.nodes, member.Node).Voter &&
-					l.isCaughtUp(member.RaftId, l.member.leases.GetReleasedIndex()):
-					l.proposeChange(membership.AddVoter(l.member.membership, member))
+				`case voter == nil && membership.FindNode(l.replica.GetCluster().Nodes, member.Node).Voter &&
+					l.IsCaughtUp(member.RaftId, l.replica.GetReleasedIndex()):
+					l.proposeChange(membership.AddVoter(l.member.Membership, member))
 				case voter != nil &&`,
 			},
 			{"protocol/membership/change.go", "// RemoveLearner drops", `func AddVoter(current *wire.Membership, learner *wire.Member) Change {
@@ -362,8 +362,8 @@ var regressionMutants = []mutant{
 	{
 		name: "Raft restarts from the stored commit index",
 		edits: []edit{
-			{"protocol/consensus.go", "max(metadata.Commit, s.appliedIndex)", "metadata.Commit"},
-			{"protocol/marked_disk.go", "metadata.Commit = max(metadata.Commit, transfer.Index)", ""},
+			{"protocol/consensus/raft.go", "max(metadata.Commit, s.appliedIndex)", "metadata.Commit"},
+			{"protocol/localdisk/disk.go", "metadata.Commit = max(metadata.Commit, transfer.Index)", ""},
 		},
 		scenario:        "TestTransferThatRaftOvertakesIsDiscarded",
 		expectedFailure: `panic: applied\(\d+\) is out of range`,

@@ -16,7 +16,7 @@ var earlyCommitMutants = []mutant{
 	},
 	{
 		name:            "conditional commit without the hash",
-		edits:           []edit{{"protocol/early_commit.go", " || commit.Hash != ", " || 0 == "}},
+		edits:           []edit{{"protocol/consensus/early_commit.go", " || commit.Hash != ", " || 0 == "}},
 		scenario:        "TestConditionalCommitCoversNoEntryOfAnotherHistory",
 		expectedFailure: `applied another history`,
 	},

@@ -115,10 +115,10 @@ func (m *machine) startProcess() {
 			MayFreeze:             c.options.MayFreeze, DisableLeases: c.options.DisableLeases, MaxUncertainty: maxUncertainty, Logger: logger,
 			MaxFloorAge: c.options.MaxFloorAge, HasGenerationCounter: m.hasVMClock(),
 			SnapshotsNeverRestored: !c.options.MayRestoreSnapshots, SavedMarkBeyondRestore: c.options.MarkBeyondRestore,
-			OmitsSyncLeases: func(appliedIndex uint64) bool { return appliedIndex < c.options.FirstSyncLeaseIndex },
 		},
 		Environment: p, Disk: disk, Incarnation: incarnation, Mark: m.witness.mark, SavedMark: m.savedMark.SavedMark,
 		Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), Verify: verifySignature, Links: m.readLinks(),
+		NewSyncGuard: c.newSyncGuard,
 	})
 	p.startCheckProcess()
 	p.runPeriodically(protocol.TickInterval, p.node.Tick)

@@ -55,7 +55,7 @@ func (t *Table) selectBlockedTriples() Triples {
 	blocked := t.abandoned
 	for index := range listIndexes(t.abandoned) {
 		if t.delayedUntil != 0 {
-			blocked |= getRival(index, t.config.VoterIndex)
+			blocked |= getConflictingQuorum(index, t.config.VoterIndex)
 		}
 	}
 	return blocked

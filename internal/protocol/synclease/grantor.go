@@ -31,7 +31,7 @@ type grantor struct {
 	// holders omits the voters that do not hear this one, whose leases would only delay a pin.
 	holders Voters
 	// honoredUntil is by triple and holder.
-	honoredUntil [tripleCount][VoterCount]time.Duration
+	honoredUntil [tripleCount][voterCount]time.Duration
 	releasableAt [tripleCount]time.Duration
 	// By triple: the last round that granted leases, and the first after their expiry.
 	grantedRounds, expiredRounds [tripleCount]uint64
@@ -55,7 +55,7 @@ func (t *Table) updateGrants(local Local, demand Demand) {
 	t.withheld &= requested | t.pinned
 	for index := range listIndexes(requested & t.getCommonTriples()) {
 		// If the leases against both expired, neither triple could be pinned.
-		if t.withheld&requested&getRival(index, t.config.VoterIndex) == 0 {
+		if t.withheld&requested&getConflictingQuorum(index, t.config.VoterIndex) == 0 {
 			t.withheld |= 1 << index
 		}
 	}

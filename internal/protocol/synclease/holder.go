@@ -108,7 +108,7 @@ func (t *Table) selectLeasedTriples() Triples {
 	leased := t.ownTriples &^ t.selectBlockedTriples()
 	for index := range listIndexes(t.ownTriples) {
 		for voterIndex := range listIndexes(tripleMembers[index] & t.others) {
-			if p := &t.peers[voterIndex]; !p.neverResumes() && p.uninterrupted&getRival(index, voterIndex) == 0 {
+			if p := &t.peers[voterIndex]; !p.neverResumes() && p.uninterrupted&getConflictingQuorum(index, voterIndex) == 0 {
 				leased &^= 1 << index
 			}
 		}

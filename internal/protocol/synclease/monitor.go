@@ -23,7 +23,7 @@ type Monitor struct {
 	roundCount int
 	// majorities holds the progress of the majority in the latest rounds.
 	majorities        [maxClearingRoundCount]Progress
-	stableRoundCounts [VoterCount]int
+	stableRoundCounts [voterCount]int
 	// slow has the voters that fell behind although they were linked.
 	responsive, slow Voters
 	// These count the consecutive rounds in which each argument of DeferRequest had a voter.
@@ -35,7 +35,7 @@ type Monitor struct {
 func (m *Monitor) IsSlow(voterIndex int) bool { return m.slow&(1<<voterIndex) != 0 }
 
 // ObserveRound returns the responsive voters among linked. It returns none in the first rounds of a term.
-func (m *Monitor) ObserveRound(linked Voters, voters [VoterCount]Progress, majority Progress) Voters {
+func (m *Monitor) ObserveRound(linked Voters, voters [voterCount]Progress, majority Progress) Voters {
 	oldest := &m.majorities[m.roundCount%maxClearingRoundCount]
 	due := m.majorities[(m.roundCount+maxClearingRoundCount-maxLagRoundCount)%maxClearingRoundCount]
 	due.ClearedIndex = oldest.ClearedIndex

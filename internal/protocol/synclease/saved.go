@@ -17,7 +17,7 @@ type savedState struct {
 	IsDelayed         bool
 	Resumable         Voters
 	// Leases has the other voters, in the order of their indexes.
-	Leases [VoterCount - 1]struct {
+	Leases [voterCount - 1]struct {
 		Uninterrupted Triples
 		// AgeMilliseconds is that of the oldest of those leases, rounded up.
 		AgeMilliseconds uint16

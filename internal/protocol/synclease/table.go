@@ -76,7 +76,7 @@ type Table struct {
 	config       Config
 	self, others Voters
 	ownTriples   Triples
-	peers        [VoterCount]peer
+	peers        [voterCount]peer
 	isNeeded     bool
 	// resumable has the other voters whose latest state, to this process or an earlier one, said that they may resume.
 	resumable Voters
@@ -109,11 +109,11 @@ func NewTable(config Config, local Local) *Table {
 }
 
 // IsNeeded reports whether this voter may resume or has received a state. Until then it sends no state and no endorsement.
-func (t *Table) IsNeeded() bool { return t != nil && t.isNeeded }
+func (t *Table) IsNeeded() bool { return t.isNeeded }
 
 // MayResume reports whether the latest state of the voter voterIndex says so. voterIndex may be -1.
 func (t *Table) MayResume(voterIndex int) bool {
-	return t != nil && voterIndex >= 0 && t.resumable&(1<<voterIndex) != 0
+	return voterIndex >= 0 && t.resumable&(1<<voterIndex) != 0
 }
 
 // HasResumableVoter reports whether some voter is known to require endorsements.
@@ -163,7 +163,7 @@ func (t *Table) StartRound(local Local, demand Demand) *wire.SyncState {
 	t.updateGrants(local, demand)
 	state := &wire.SyncState{
 		VoterIndex: uint32(t.config.VoterIndex), RaftId: t.config.RaftID, Incarnation: t.config.Incarnation, Round: t.round,
-		AnsweredIncarnations: make([]uint64, VoterCount), AnsweredRounds: make([]uint64, VoterCount),
+		AnsweredIncarnations: make([]uint64, voterCount), AnsweredRounds: make([]uint64, voterCount),
 		HeardVoters: uint32(t.getHeardVoters()), LinkedVoters: uint32(t.GetLinkedVoters()),
 		MayResume: t.config.MayResume, CanVote: local.canVote(t.config.RaftID),
 		GrantedTriples: uint32(t.ownTriples &^ t.withheld), ExpiredTriples: uint32(t.expired), ExpiryId: t.expiryID,
@@ -194,7 +194,7 @@ func (t *Table) ListRelayedStates(voterIndex int) (states []*wire.SyncState) {
 // ObserveState records a state that the voter senderIndex has sent or relayed.
 func (t *Table) ObserveState(local Local, senderIndex int, state *wire.SyncState) {
 	voterIndex, selfIndex := int(state.VoterIndex), t.config.VoterIndex
-	if voterIndex >= VoterCount || voterIndex == selfIndex || min(len(state.AnsweredIncarnations), len(state.AnsweredRounds)) < VoterCount {
+	if voterIndex >= voterCount || voterIndex == selfIndex || min(len(state.AnsweredIncarnations), len(state.AnsweredRounds)) < voterCount {
 		return
 	}
 	p, round := &t.peers[voterIndex], state.AnsweredRounds[selfIndex]

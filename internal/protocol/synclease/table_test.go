@@ -21,9 +21,9 @@ const (
 type testCluster struct {
 	t       *testing.T
 	now     time.Duration
-	tables  [VoterCount]*Table
-	locals  [VoterCount]Local
-	demands [VoterCount]Demand
+	tables  [voterCount]*Table
+	locals  [voterCount]Local
+	demands [voterCount]Demand
 	// startCount provides the incarnations.
 	startCount uint64
 }
@@ -160,7 +160,7 @@ func TestRestorationCountsNoVoterBeforeItsSwap(t *testing.T) {
 func TestRestartKeepsLeasesAndPins(t *testing.T) {
 	c := newTestCluster(t)
 	restartAll := func(downtime time.Duration) {
-		var saved [VoterCount][]byte
+		var saved [voterCount][]byte
 		for index, table := range c.tables {
 			saved[index] = table.Encode(c.now)
 		}

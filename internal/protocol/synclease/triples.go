@@ -8,13 +8,13 @@ import (
 	"polaris.example/grantd/internal/protocol/membership"
 )
 
-// VoterCount bounds a voter index, which is the position of a voter among the sorted names.
-const VoterCount = membership.EndorsingVoterCount
+// voterCount bounds a voter index, which is the position of a voter among the sorted names.
+const voterCount = membership.EndorsingVoterCount
 
 // Voters has one bit for each voter index.
 type Voters uint8
 
-const allVoters Voters = 1<<VoterCount - 1
+const allVoters Voters = 1<<voterCount - 1
 
 // Triples has one bit for each index of tripleMembers.
 type Triples uint16
@@ -59,7 +59,7 @@ func selectTriples(voterIndex int) (triples Triples) {
 	return triples
 }
 
-// getRival returns the triple that shares only the voter voterIndex with the triple tripleIndex.
-func getRival(tripleIndex, voterIndex int) Triples {
+// getConflictingQuorum returns the triple that shares only the voter voterIndex with the triple tripleIndex.
+func getConflictingQuorum(tripleIndex, voterIndex int) Triples {
 	return (allVoters&^tripleMembers[tripleIndex] | 1<<voterIndex).getTriple()
 }

@@ -1,8 +1,6 @@
-package protocol
+package consensus
 
 import (
-	"fmt"
-
 	"go.etcd.io/raft/v3/raftpb"
 
 	"polaris.example/grantd/internal/storage"
@@ -39,40 +37,39 @@ func (q *appendQueue) addMessage(message *raftpb.Message) {
 }
 
 // startAppend saves the queued writes, unless a save is running.
-func (m *raftMember) startAppend() {
-	if m.node.diskWork.appending {
+func (r *Raft) startAppend() {
+	if r.diskWork.IsAppending() {
 		return
 	}
-	c := m.consensus
-	if m.self.GetRole() == wire.Member_VOTER {
-		c.appends.metadata.AwaitsSwap = false
+	if r.member.Self.GetRole() == wire.Member_VOTER {
+		r.appends.metadata.AwaitsSwap = false
 	}
-	batch := c.appends
-	c.appends = appendQueue{metadata: batch.metadata}
+	batch := r.appends
+	r.appends = appendQueue{metadata: batch.metadata}
 	deliverResponses := func() {
 		for _, response := range batch.responses {
-			m.sendRaftMessage(response)
+			r.sendRaftMessage(response)
 		}
 	}
 	if !batch.mustSync {
 		deliverResponses()
 		return
 	}
-	m.node.diskWork.appending, m.node.diskWork.appendStartedAt = true, m.node.tick
-	m.node.environment.Run(func() func() {
-		err := m.node.disk.saveAndMark(batch.metadata, batch.entries)
-		return func() {
-			m.node.diskWork.appending, m.node.diskWork.syncRequestedAt = false, 0
-			if err != nil {
-				m.node.environment.Halt(fmt.Errorf("append to the log: %w", err))
-			} else if m.consensus == c {
-				if len(batch.entries) > 0 {
-					m.leases.ObserveTruncation(batch.entries[0].GetIndex() - 1)
-				}
-				c.log.dropSaved(batch.entries)
-				deliverResponses()
-				m.startAppend()
-			}
+	r.diskWork.StartAppend(batch.metadata, batch.entries, func() {
+		if r.isStopped {
+			return
 		}
+		if len(batch.entries) > 0 {
+			r.replica.ObserveTruncation(batch.entries[0].GetIndex() - 1)
+		}
+		r.log.dropSaved(batch.entries)
+		deliverResponses()
+		r.startAppend()
 	})
+}
+
+// SyncDisk makes the next append sync and mark the disk, even if nothing has changed.
+func (r *Raft) SyncDisk() {
+	r.appends.mustSync = true
+	r.startAppend()
 }

@@ -1,4 +1,4 @@
-package protocol
+package consensus
 
 import (
 	"math"
@@ -6,12 +6,13 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"polaris.example/grantd/internal/protocol/localdisk"
 	"polaris.example/grantd/internal/storage"
 )
 
 // unsavedLog is the end of Raft's log that the disk may lack. It overrides the disk's entries from its first index on.
 type unsavedLog struct {
-	disk    markedDisk
+	disk    localdisk.Disk
 	entries []*raftpb.Entry
 	// hashes has the log's hash at the first elements of entries. It grows on demand.
 	hashes [][32]byte
@@ -54,7 +55,7 @@ func (l *unsavedLog) getTerm(index uint64) (term uint64) {
 func (l *unsavedLog) getEntryHash(index, term uint64) uint64 {
 	offset := l.getOffset(index)
 	if offset < 0 {
-		return l.disk.getEntryHash(index, term)
+		return l.disk.GetEntryHash(index, term)
 	}
 	hash, isRetained := l.disk.GetHash(l.entries[0].GetIndex() - 1)
 	if !isRetained || offset == len(l.entries) || l.entries[offset].GetTerm() != term {
@@ -66,13 +67,13 @@ func (l *unsavedLog) getEntryHash(index, term uint64) uint64 {
 		}
 		l.hashes = append(l.hashes, storage.ExtendHash(hash, l.entries[position]))
 	}
-	return truncateHash(l.hashes[offset])
+	return localdisk.TruncateHash(l.hashes[offset])
 }
 
 // listEntries returns the entries that the log has in [low, high). It returns none if the disk cannot read the first:
 // they are then compacted, or Raft gets the error too.
 func (l *unsavedLog) listEntries(low, high uint64) (entries []*raftpb.Entry) {
-	savedIndex, _ := l.disk.getLogPosition()
+	savedIndex, _ := l.disk.GetLogPosition()
 	if len(l.entries) > 0 {
 		savedIndex = l.entries[0].GetIndex() - 1
 	}

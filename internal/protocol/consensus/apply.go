@@ -1,8 +1,6 @@
-package protocol
+package consensus
 
 import (
-	"fmt"
-
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -46,51 +44,30 @@ func (q *applyQueue) takeBatch() []*raftpb.Entry {
 func getLastEntry(entries []*raftpb.Entry) *raftpb.Entry { return entries[len(entries)-1] }
 
 // startApply applies the next batch, unless one is being applied.
-func (m *raftMember) startApply() {
-	c := m.consensus
-	if m.node.diskWork.applying || len(c.applies.entries) == 0 {
+func (r *Raft) startApply() {
+	if r.diskWork.IsApplying() || len(r.applies.entries) == 0 {
 		return
 	}
-	batch := c.applies.takeBatch()
-	m.node.diskWork.applying = true
-	m.node.environment.Run(func() func() {
-		applied, err := m.node.disk.Apply(batch)
-		return func() {
-			m.node.diskWork.applying = false
-			if err == nil && m.consensus == c {
-				err = m.completeApply(getLastEntry(batch), applied)
-			}
-			if err != nil {
-				m.node.environment.Halt(fmt.Errorf("apply the log through index %d: %w", getLastEntry(batch).GetIndex(), err))
-			}
-		}
-	})
+	batch := r.applies.takeBatch()
+	r.diskWork.StartApply(batch, func(applied state.Applied) error { return r.completeApply(getLastEntry(batch), applied) })
 }
 
-func (m *raftMember) completeApply(last *raftpb.Entry, applied state.Applied) error {
-	m.observeAcceptedTime(applied.Summary)
-	m.node.setSummary(applied.Summary)
-	if m.leadership != nil {
-		m.leadership.sequencer.ObserveCosts(m.node.tick, applied.Costs)
+func (r *Raft) completeApply(last *raftpb.Entry, applied state.Applied) error {
+	if r.isStopped {
+		return nil
 	}
-	m.observeApplied()
-	m.node.forwarder.RecordResults(m.node.tick, applied.Results)
-	if len(applied.Costs) > 0 {
-		m.node.forwarder.ObserveAppliedProposal(m.node.tick)
-	}
-
-	c := m.consensus
-	if last.GetType() == raftpb.EntryConfChangeV2 && m.membership.Index == last.GetIndex() {
+	r.replica.ObserveApplied(applied)
+	if last.GetType() == raftpb.EntryConfChangeV2 && r.member.Membership.Index == last.GetIndex() {
 		change := &raftpb.ConfChangeV2{}
 		if err := proto.Unmarshal(last.Data, change); err != nil {
 			return err
 		}
-		c.raft.ApplyConfChange(change)
+		r.raft.ApplyConfChange(change)
 	}
-	for len(c.applies.responses) > 0 && getLastEntry(c.applies.responses[0].Entries).GetIndex() <= last.GetIndex() {
-		m.stepRaft(c.applies.responses[0])
-		c.applies.responses[0] = nil
-		c.applies.responses = c.applies.responses[1:]
+	for len(r.applies.responses) > 0 && getLastEntry(r.applies.responses[0].Entries).GetIndex() <= last.GetIndex() {
+		r.stepRaft(r.applies.responses[0])
+		r.applies.responses[0] = nil
+		r.applies.responses = r.applies.responses[1:]
 	}
 	return nil
 }

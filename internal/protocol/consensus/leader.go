@@ -1,0 +1,49 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3"
+
+	"polaris.example/grantd/internal/protocol/clock"
+	"polaris.example/grantd/internal/protocol/earlycommit"
+	"polaris.example/grantd/internal/protocol/membership"
+	"polaris.example/grantd/internal/protocol/synclease"
+	"polaris.example/grantd/internal/storage"
+	"polaris.example/grantd/internal/wire"
+)
+
+// Leader is the state of a replica for one term in which it leads.
+type Leader struct {
+	member  *Member
+	replica Replica
+	raft    *raft.RawNode
+
+	acknowledgements *synclease.Acknowledgements
+	earlyCommits     earlycommit.Leader
+	// syncedIndexes is the buffer of sendConditionalCommits.
+	syncedIndexes membership.Values
+	// changedMembership is the base of the membership change proposed at changedAt.
+	changedMembership *wire.Membership
+	changedAt         clock.Ticks
+	// swapIndex is the released index as of swapIndexSetAt. A learner must have synced it to replace a voter.
+	swapIndex      uint64
+	swapIndexSetAt clock.Ticks
+}
+
+func newLeader(r *Raft, acknowledgements *synclease.Acknowledgements) *Leader {
+	r.syncLeases.StartTerm()
+	return &Leader{member: r.member, replica: r.replica, raft: r.raft, acknowledgements: acknowledgements, syncedIndexes: membership.Values{}}
+}
+
+// Propose appends an entry. It fails only during a handover, or as this replica stops leading.
+func (l *Leader) Propose(entry *wire.LogEntry) error {
+	return l.raft.Propose(storage.EncodeEntryData(entry))
+}
+
+// GetAcknowledgedIndexes returns what each member has acknowledged in this term, even if Raft has yet to see it.
+func (l *Leader) GetAcknowledgedIndexes() membership.Values { return l.acknowledgements.Indexes }
+
+// HandOver makes the member with raftID campaign once it has the whole log.
+func (l *Leader) HandOver(raftID uint64) { l.raft.TransferLeader(raftID) }
+
+// IsHandingOver reports whether a call of HandOver has neither succeeded nor timed out.
+func (l *Leader) IsHandingOver() bool { return l.raft.BasicStatus().LeadTransferee != raft.None }
