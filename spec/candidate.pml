@@ -1,5 +1,5 @@
 /*
- * A candidate with asynchronous syncs: processReady in internal/protocol/consensus.go.
+ * A candidate with asynchronous syncs: ProcessReady in internal/protocol/consensus.
  *
  * Raft defers the candidate's own vote until its term is synced, but three other voters elect it without that vote. A crash
  * returns it to the synced term. The four other voters grant every request whose term is not below theirs, because only this

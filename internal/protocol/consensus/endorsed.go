@@ -75,7 +75,8 @@ func (r *Raft) observeOutgoing(message *raftpb.Message) {
 		r.campaign.requests = append(slices.DeleteFunc(r.campaign.requests, isOutdated), message)
 	case message.GetType() == raftpb.MsgVoteResp && message.GetReject():
 		r.campaign.contestedTerm = message.GetTerm()
-	case message.GetType() == raftpb.MsgAppResp && message.GetTo() == r.member.RaftID && r.leader != nil && message.GetTerm() == r.knownLeader.Term:
+	case message.GetType() == raftpb.MsgAppResp && message.GetTo() == r.member.RaftID &&
+		r.leader != nil && message.GetTerm() == r.knownLeader.Term:
 		r.leader.acknowledgements.RecordIndex(r.member.RaftID, message.GetIndex(), r.syncLeases.GetEndorsements().Write)
 	}
 }

@@ -16,7 +16,8 @@ const (
 	takeoverThreshold = 20
 )
 
-// coordinatorPhase is what the probes of a coordinator ask for. The phases follow each other in this order, and any can return to the first.
+// coordinatorPhase is what the probes of a coordinator ask for.
+// The phases follow each other in this order, and any can return to the first.
 type coordinatorPhase int
 
 const (

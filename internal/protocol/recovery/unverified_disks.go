@@ -73,7 +73,6 @@ func isFirstBoot(statuses []*wire.RecoveryStatus) bool {
 	return !slices.ContainsFunc(statuses, (*wire.RecoveryStatus).GetHasHistory)
 }
 
-
 // hasUnverifiedDisks reports whether the cold start can proceed without a loss only if an operator confirms that no disk was restored.
 func hasUnverifiedDisks(statuses []*wire.RecoveryStatus) bool {
 	lacksEvidence := len(listUnverifiedDisks(statuses)) > getFaultModel(statuses).GetMaxLostDiskCount()
