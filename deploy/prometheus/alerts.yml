@@ -128,8 +128,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} still lacks audit records that it must fetch from other voters."
+      # A file system that hangs causes no error.
       - alert: GrantdLogArchiveFailing
-        expr: grantd_log_archive_failing == 1
+        expr: grantd_log_archive_failing == 1 or (changes(grantd_log_archive_index[5m]) == 0 and changes(grantd_applied_index[5m]) > 0)
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -249,6 +249,8 @@ tests:
     interval: 1m
     input_series:
       - {series: 'grantd_log_archive_failing{job="grantd",instance="a1"}', values: 0x9 1x20}
+      - {series: 'grantd_log_archive_index{job="grantd",instance="a2"}', values: 0+60x6 360x20}
+      - {series: 'grantd_applied_index{job="grantd",instance="a2"}', values: 0+60x30}
     alert_rule_test:
       - {eval_time: 14m, alertname: GrantdLogArchiveFailing}
       - eval_time: 16m
@@ -256,6 +258,8 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: grantd, instance: a1}
             exp_annotations: {summary: "a1 cannot archive the log."}
+          - exp_labels: {severity: warning, job: grantd, instance: a2}
+            exp_annotations: {summary: "a2 cannot archive the log."}
   - name: GrantdLogNotCopied
     interval: 1m
     input_series:

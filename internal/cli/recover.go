@@ -180,7 +180,8 @@ cannot tell, start all five voters, and run "grantd recover accept-data-loss" if
 they still wait.
 
 Wrong witnesses also look like a long outage, so the command fails if three are
-over 10 s from --time. It also fails if --audit-export has a write that no disk has.
+over 10 s from --time. It also fails if --archive or --audit-export has a write
+that no disk has.
 
 A restored disk may lack the removal of an admin, so the command issues itself a
 temporary certificate with the CA key in --directory. With another CA, pass a
@@ -191,8 +192,14 @@ of three voters. It fails unless a node is waiting for it.`,
 	var presentTime timeValue
 	command.Flags().Var(&presentTime, "time", presentTimeUsage)
 	exportPath := command.Flags().String("audit-export", "", "`file` with the exported audit log, which the disks must cover")
+	archiveDirectory := command.Flags().String("archive", "", "`directory` with the archived log, which the disks must cover")
 	bindOperands(command)
 	return newClientCommand(command, func(ctx context.Context, s *session) error {
+		if command.Flags().Changed("archive") {
+			if err := s.cluster.VerifyDisksCoverArchive(ctx, *archiveDirectory); err != nil {
+				return fmt.Errorf("%s: %w", *archiveDirectory, err)
+			}
+		}
 		if command.Flags().Changed("audit-export") {
 			file, err := os.Open(*exportPath)
 			if err != nil {

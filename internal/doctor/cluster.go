@@ -10,7 +10,7 @@ import (
 	"polaris.example/grantd/internal/protocol/recovery"
 )
 
-const nextStepForQuarantine = "With the recovery certificate, run `grantd recover replay-audit FILE`, then `grantd recover accept-grants`."
+const nextStepForQuarantine = "With the recovery certificate, repeat the lost revocations, then run `grantd recover accept-grants`."
 
 const nextStepForLinks = "Check the network and the firewall on the peer port, in both directions."
 
@@ -161,7 +161,7 @@ func (s *diagnosisState) examineSuspension() {
 				"grants_suspended",
 				status.GetNode(),
 				"The cluster recovered with data loss, so all earlier grants are suspended.",
-				"Run `grantd recover replay-audit FILE`, then `grantd recover accept-grants`."+formatRunbookReference("Quorum loss"),
+				"Repeat the lost revocations, then run `grantd recover accept-grants`."+formatRunbookReference("Quorum loss"),
 			)
 		}
 	}

@@ -44,6 +44,7 @@ type mutant struct {
 
 var mutants = slices.Concat(
 	leaseMutants,
+	logArchiveMutants,
 	releaseMutants,
 	checkMutants,
 	checkProcessMutants,

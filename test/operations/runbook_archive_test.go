@@ -26,6 +26,7 @@ func (r *runbook) recoverWithTheArchivedLog() {
 		// The first backup, and one after each recovery, precede the writes.
 		r.runOnAdmin(fmt.Sprintf("until [ -d followed/generation-%08d ]; do sleep 0.1; done", round))
 		if round == 1 {
+			r.confirmDisksAgainstTheArchive()
 			r.runOnNodes("systemctl stop grantd", "a1", "a2")
 		}
 		granted, revoked := fmt.Sprint("user:granted", round), fmt.Sprint("user:revoked", round)
@@ -47,6 +48,16 @@ func (r *runbook) recoverWithTheArchivedLog() {
 	}
 	harness.RequireNoError(r, follower.Process.Signal(syscall.SIGTERM))
 	harness.RequireNoError(r, follower.Wait())
+}
+
+// confirmDisksAgainstTheArchive reboots every machine. The archive must not keep their current disks from being confirmed.
+func (r *runbook) confirmDisksAgainstTheArchive() {
+	issueGrant(r.T, "user:rebooted", "--ttl", "30d")
+	r.runOnAdmin("until ls followed/generation-00000001/*.entries; do sleep 0.1; done")
+	r.runOnNodes("systemctl stop grantd grantd-witness", devcluster.Voters...)
+	r.runOnNodes("systemctl start grantd-witness grantd", devcluster.Voters...)
+	waitForFindings(r.T, "disks_unverified a1,a2,b1,b2,c1")
+	r.runOnAdmin(strings.Replace(r.blocksByHeading["Confirm the disks"][0], "confirm-disks", "confirm-disks --archive followed", 1))
 }
 
 func (r *runbook) resumeWithoutReplay() {

@@ -10,6 +10,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/replica/logarchive"
 	"polaris.example/grantd/internal/state/audit"
 )
 
@@ -19,10 +20,25 @@ func (c *Cluster) VerifyDisksCoverExport(ctx context.Context, export io.Reader) 
 	if err != nil {
 		return err
 	}
+	return c.verifyDisksCoverEntry(ctx, clusterID, last)
+}
+
+// VerifyDisksCoverArchive fails if the log archive in directory has an entry beyond the log of every voter, which proves a data loss.
+func (c *Cluster) VerifyDisksCoverArchive(ctx context.Context, directory string) error {
+	header, err := logarchive.FindNewestHeader(logarchive.OpenDirectory(directory))
+	if err != nil {
+		return err
+	}
+	last := &pb.AuditRecord{Index: header.GetLast().GetIndex(), TimeFloor: model.Time(header.FloorUnixNanos).ToProto()}
+	return c.verifyDisksCoverEntry(ctx, header.ClusterId, last)
+}
+
+// verifyDisksCoverEntry uses only the index and the floor of last. An empty clusterID matches any cluster.
+func (c *Cluster) verifyDisksCoverEntry(ctx context.Context, clusterID string, last *pb.AuditRecord) error {
 	reports := c.CollectClusterStatuses(ctx)
 	for _, report := range reports {
 		if status := report.Status; status != nil && clusterID != "" && clusterID != status.GetClusterId() {
-			return fmt.Errorf("the export is of cluster %q, but node %q belongs to %q", clusterID, status.GetNode(), status.GetClusterId())
+			return fmt.Errorf("it is of cluster %q, but node %q belongs to %q", clusterID, status.GetNode(), status.GetClusterId())
 		}
 	}
 	return compareLogEnds(reports, last)
@@ -51,7 +67,7 @@ func compareLogEnds(reports []StatusReport, last *pb.AuditRecord) error {
 		}
 	}
 	slices.Sort(voters)
-	return fmt.Errorf("the export has log index %d of %s, but the logs of %q end earlier, so they lack acknowledged writes; "+
+	return fmt.Errorf("it has log index %d of %s, but the logs of %q end earlier, so they lack acknowledged writes; "+
 		`reconnect the other voters, attach a current disk, or run "grantd recover accept-data-loss"`,
 		last.GetIndex(), last.GetTimeFloor().AsTime().Format(time.RFC3339), slices.Compact(voters))
 }

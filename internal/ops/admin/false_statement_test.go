@@ -2,16 +2,21 @@ package admin
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/base/testutil"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/ops/replay"
+	"polaris.example/grantd/internal/replica/logarchive"
 	"polaris.example/grantd/internal/state/audit"
+	"polaris.example/grantd/internal/state/tables"
 )
 
 func TestDisksMustCoverTheAuditExport(t *testing.T) {
@@ -31,6 +36,24 @@ func TestDisksMustCoverTheAuditExport(t *testing.T) {
 			testutil.RequireNoError(t, audit.WriteRecord(&export, record))
 		}
 		requireErrorText(t, cluster.VerifyDisksCoverExport(t.Context(), &export), expectedError)
+	}
+}
+
+func TestDisksMustCoverTheLogArchive(t *testing.T) {
+	cluster, replica := startFakeCluster(t, func(status *pb.GetStatusResponse) { status.DisksUnverified, status.LastLogIndex = true, 1 })
+	directory := t.TempDir()
+	writer, err := logarchive.OpenWriter(directory)
+	testutil.RequireNoError(t, err)
+	defer writer.Close()
+	requireErrorText(t, cluster.VerifyDisksCoverArchive(t.Context(), directory), "has no log entry")
+	signer := logarchive.Signer{Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
+	signer.ClusterID = replica.status.ClusterId
+	for _, expectedError := range []string{"", "lack acknowledged"} {
+		previous := writer.GetLastPosition()
+		entry := &raftpb.Entry{Index: new(previous.Index + 1)}
+		span := logarchive.Span{Previous: previous, Last: previous.ChainEntry(entry), Entries: []*raftpb.Entry{entry}}
+		testutil.RequireNoError(t, writer.AppendSegment(span, signer.EncodeSegment(span, &tables.Summary{})))
+		requireErrorText(t, cluster.VerifyDisksCoverArchive(t.Context(), directory), expectedError)
 	}
 }
 

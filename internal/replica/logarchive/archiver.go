@@ -21,6 +21,7 @@ import (
 const (
 	// archiveInterval is the time between two segments, unless entries are waiting.
 	archiveInterval = time.Second
+	stopTimeout     = 10 * time.Second
 	// stepSize bounds the entries that a voter compresses without a pause, to a few milliseconds of one core.
 	stepSize = 1 << 20
 	// retentionAge is how long a voter keeps a file, if its disk budget allows.
@@ -82,12 +83,23 @@ func (a *Archiver) GetStatus() *pb.LogArchiveStatus {
 }
 
 // Run archives entries until ctx ends, and then those that are released by then.
+// It abandons that last step after stopTimeout, so that a file system that hangs cannot keep the replica from exiting.
 func (a *Archiver) Run(ctx context.Context) {
-	for isStopping := false; !isStopping; {
-		isStopping = wait.Sleep(ctx, archiveInterval) != nil
-		a.archiveReleasedEntries()
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		defer a.closeWriter()
+		for isStopping := false; !isStopping; {
+			isStopping = wait.Sleep(ctx, archiveInterval) != nil
+			a.archiveReleasedEntries()
+		}
+	}()
+	<-ctx.Done()
+	select {
+	case <-done:
+	case <-time.After(stopTimeout):
+		a.options.Logger.Warn("stopping without archiving the last entries, because the archive's file system does not respond")
 	}
-	a.closeWriter()
 }
 
 func (a *Archiver) closeWriter() {

@@ -89,6 +89,21 @@ func TestArchiverWritesOnlyReleasedEntries(t *testing.T) {
 	testutil.RequireEqual(t, "last index served", segment.Last.Index, 1)
 }
 
+func TestArchiverStopsAlthoughItsFileSystemHangs(t *testing.T) {
+	testutil.RunInBubble(t, func(t *testing.T) {
+		f, start := newArchiverFixture(t), time.Now()
+		archiver := NewArchiver(f.options, f.disk, f.getReleasedIndex)
+		archiver.readDiskCapacity = func(string) (resources.Capacity, error) {
+			<-t.Context().Done()
+			return resources.Capacity{}, context.Canceled
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		archiver.Run(ctx)
+		testutil.RequireEqual(t, "simulated duration of Run", time.Since(start), time.Minute+stopTimeout)
+	})
+}
+
 func TestCheckReplicaArchivesNothing(t *testing.T) {
 	f := newArchiverFixture(t)
 	f.options.Signer.Node = "c9"

@@ -14,6 +14,7 @@ import (
 
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/storage"
+	"polaris.example/grantd/internal/wire"
 )
 
 // End is an operator's choice of the last entry to apply.
@@ -308,4 +309,16 @@ func (c *Chain) ReadSegments() iter.Seq2[*Segment, error] {
 			afterIndex = lastIndex
 		}
 	}
+}
+
+// FindNewestHeader returns the header of the most recent intact segment in source, whoever has signed it.
+func FindNewestHeader(source Source) (*wire.LogSegmentHeader, error) {
+	files, err := scanSource(source, nil)
+	files = slices.DeleteFunc(files, func(f *file) bool { return f.lastHeader == nil || f.hasOnlyRestore() })
+	if err != nil || len(files) == 0 {
+		return nil, cmp.Or(err, fmt.Errorf("the archive %s has no log entry", source.Name))
+	}
+	return slices.MaxFunc(files, func(x, y *file) int {
+		return cmp.Or(cmp.Compare(x.getFloor(), y.getFloor()), cmp.Compare(x.last.Index, y.last.Index))
+	}).lastHeader, nil
 }
