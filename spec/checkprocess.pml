@@ -8,15 +8,20 @@
  *   - The answer is released, so no later check can contradict it.
  *   - The caller's rights are those at the index of the answer.
  *   - The check reads only the memory of its own index, and none that was reused.
+ *   - A check that waits for a round is signaled once the page proves that round.
  *
  * The grantors are reduced to what leases.pml proves of a majority: while it honors a lease, nothing is
  * released above the holder's report. Time is reduced to a lease that runs and then has expired.
  * Each process can stop between any two steps, which includes every pause of either alone.
- * A check that the child forwards is a check of leases.pml.
+ * A round is reduced to what quorumround.pml proves: its barrier covers what was released when it was sent.
+ * An attempt that the child forwards is a check of leases.pml.
  */
 
 #ifndef ENTRIES
 #define ENTRIES 2
+#endif
+#ifndef ROUNDS
+#define ROUNDS 0
 #endif
 #define RIGHTS_ENTRY ENTRIES
 #define RIGHTS_AT(index) ((index) >= RIGHTS_ENTRY)
@@ -27,14 +32,15 @@ byte released, reported;
 bool isHonored = true, isLeaseRunning = true;
 
 /* The replica. A block holds the grant in one of two indexes, between which a transfer switches. */
-byte applied, knownReleased;
+byte applied, knownReleased, sentRound, provenRound, roundBarrier;
 bool holdsLease = true, isReplicaAlive = true;
 bit indexNumber;
 byte indexContent[2];
 bool isBlockLinked = true, isBlockReused;
 
 /* The shared page, which is stored and loaded atomically, and the index's count of external readers. */
-byte pageRead, pageReleased;
+byte pageRead, pageReleased, pageSentRound, pageProvenRound;
+bool needsSignal, hasSignal;
 bool pageHasLease = true;
 bit pageIndexNumber;
 byte readerCount;
@@ -43,9 +49,22 @@ byte readerCount;
 bool isChildAlive = true, hasResumedFromImage;
 bit mappedIndex;
 byte rights = NO_RIGHTS;
+/* awaitedRound is nonzero while the child is blocked on the signal socket. */
+byte awaitedRound;
+
+#define SIGNAL_CHILD d_step { hasSignal = hasSignal || needsSignal; needsSignal = false }
 
 inline shareView() {
-	d_step { pageRead = applied; pageReleased = knownReleased; pageHasLease = holdsLease; pageIndexNumber = indexNumber }
+#ifdef MUTANT_SIGNAL_BEFORE_SHARING
+	SIGNAL_CHILD;
+#endif
+	d_step {
+		pageRead = applied; pageReleased = knownReleased; pageHasLease = holdsLease; pageIndexNumber = indexNumber;
+		pageSentRound = sentRound; pageProvenRound = provenRound
+	}
+#ifndef MUTANT_SIGNAL_BEFORE_SHARING
+	SIGNAL_CHILD
+#endif
 }
 
 active proctype cluster() {
@@ -86,7 +105,19 @@ active proctype replica() {
 #endif
 	:: d_step { indexNumber == 0 -> indexNumber = 1; indexContent[1] = applied }
 		shareView()
-	:: d_step { isBlockLinked -> isBlockLinked = false }
+	:: d_step { sentRound == provenRound && sentRound < ROUNDS -> sentRound++ }
+#ifdef MUTANT_ROUND_BEFORE_SHARING
+		roundBarrier = released;
+		shareView()
+#else
+		shareView();
+		roundBarrier = released
+#endif
+	:: d_step { provenRound < sentRound && applied >= roundBarrier -> provenRound = sentRound; roundBarrier = 0 }
+		shareView()
+	:: assert(awaitedRound == 0 || pageProvenRound < awaitedRound || hasSignal)
+	/* The reuse of memory does not depend on the kind of proof. */
+	:: d_step { ROUNDS == 0 && isBlockLinked -> isBlockLinked = false }
 	:: d_step { !isBlockLinked && !isBlockReused && readerCount == 0 -> isBlockReused = true }
 #ifdef MUTANT_FORGET_STALLED_READER
 	:: d_step { readerCount > 0 -> readerCount = 0 }
@@ -99,8 +130,8 @@ active proctype replica() {
 }
 
 active proctype child() {
-	byte arrivalReleased, viewRead, viewReleased, answer;
-	bool viewHasLease, isLeaseMeasured, holdsBlock;
+	byte arrivalReleased, viewRead, viewReleased, viewSentRound, answer;
+	bool viewHasLease, isLeaseMeasured, hasRound, holdsBlock;
 	bit viewIndexNumber;
 
 	do
@@ -110,7 +141,8 @@ active proctype child() {
 	:: break
 	od;
 
-#define LOAD_VIEW d_step { viewRead = pageRead; viewReleased = pageReleased; viewHasLease = pageHasLease; viewIndexNumber = pageIndexNumber }
+#define LOAD_VIEW d_step { viewRead = pageRead; viewReleased = pageReleased; viewHasLease = pageHasLease; \
+	viewIndexNumber = pageIndexNumber; viewSentRound = pageSentRound }
 	skip;
 #ifdef MUTANT_VIEW_BEFORE_SOCKET
 	LOAD_VIEW;
@@ -125,8 +157,35 @@ active proctype child() {
 #ifndef MUTANT_CLOCKS_BEFORE_SOCKET
 	isLeaseMeasured = isLeaseRunning;
 #endif
+#ifdef MUTANT_COUNT_EARLIER_ROUND
+#define FIRST_ROUND (viewSentRound > 0 -> viewSentRound : 1)
+#else
+#define FIRST_ROUND (viewSentRound + 1)
+#endif
+	do
+	:: viewHasLease && isLeaseMeasured || hasRound -> break
+	:: ROUNDS == 0 -> goto exit
+	:: else ->
+#ifdef MUTANT_FLAG_AFTER_LOAD
+		hasRound = pageProvenRound >= FIRST_ROUND;
+		needsSignal = true;
+#else
+		needsSignal = true;
+		hasRound = pageProvenRound >= FIRST_ROUND;
+#endif
+		if
+		:: hasRound ->
+#ifndef MUTANT_VIEW_FROM_BEFORE_WAIT
+			LOAD_VIEW;
+#endif
+			skip
+		:: else ->
+			awaitedRound = FIRST_ROUND;
+			d_step { hasSignal -> hasSignal = false; awaitedRound = 0 }
+		fi
+	od;
 	if
-	:: !viewHasLease || !isLeaseMeasured || rights == NO_RIGHTS -> goto exit
+	:: rights == NO_RIGHTS -> goto exit
 #ifndef MUTANT_NO_GENERATION_FENCE
 	:: hasResumedFromImage -> goto exit
 #endif
