@@ -15,8 +15,13 @@ const (
 	batchCheckDelayPerItem = 10 * time.Microsecond
 	// maxExplainedCount bounds the concurrent Explain calls of one batch.
 	maxExplainedCount = 256
-	// maxRepeatableRoundCount bounds the rounds of Explain calls in which a stalled call is repeated, so that the batch ends.
+	// maxRepeatableRoundCount bounds the rounds of Explain calls in which a briefly stalled call is repeated.
 	maxRepeatableRoundCount = 3
+	// The client turns an allow that may have expired into a denial only within these two limits, and otherwise asks again.
+	// maxResultDelay limits the time from the earliest possible decision to its receipt, by which the denial can be early.
+	// It is the default of max_clock_uncertainty. maxRemainingValidity limits the time in which a renewal can go unnoticed.
+	maxResultDelay       = 500 * time.Millisecond
+	maxRemainingValidity = time.Second
 )
 
 // batchEntry is one query of a batch with its latest decision, which was made at sentAt or later.
@@ -97,7 +102,7 @@ func listExpiringAllows(entries []*batchEntry, now, margin time.Duration) (expir
 			continue
 		}
 		switch isExpired := entry.decision.mayHaveExpired(now - entry.sentAt); {
-		case isExpired && entry.hasLatestExpiry:
+		case isExpired && entry.hasLatestExpiry && entry.decision.mayHaveExpired(maxRemainingValidity):
 			entry.decision.Allowed, entry.decision.Reason = false, ValidityUncertain
 		case isExpired:
 			expired, expiring = append(expired, entry), append(expiring, entry)
@@ -141,7 +146,7 @@ func (c *Client) explainEntries(ctx context.Context, entries []*batchEntry, cloc
 			response, err := c.Explain(ctx, *entry.query)
 			*entry.decision, entry.hasLatestExpiry = findLatestAllow(response)
 			entry.sentAt = clock.recordDecision(*entry.decision, sentAt, readClock())
-			if clock.isRepeatable(readClock()-sentAt, roundIndex) {
+			if now := readClock(); now-entry.sentAt > maxResultDelay || clock.isRepeatable(now-sentAt, roundIndex) {
 				entry.hasLatestExpiry = false
 			}
 			return err

@@ -75,10 +75,9 @@ func TestBatchCheckEndsWhileItsGrantsExpire(t *testing.T) {
 	}
 }
 
-// checkBatchWithStalls returns the reason for a valid query whose Explain calls all stall, and with isBatchStalled its first call too.
-func checkBatchWithStalls(t *testing.T, isBatchStalled bool, remaining time.Duration) client.Reason {
+// checkBatchWithStalls checks a valid query whose Explain calls all stall, and with isBatchStalled its first call too.
+func checkBatchWithStalls(t *testing.T, cluster *fakeCluster, isBatchStalled bool, remaining time.Duration) ([]client.Decision, error) {
 	const stallDuration = 2 * time.Second
-	cluster := newFakeCluster(t)
 	a1 := cluster.addReplica("a1")
 	var isExplained atomic.Bool
 	a1.onExplain = func() error {
@@ -95,13 +94,24 @@ func checkBatchWithStalls(t *testing.T, isBatchStalled bool, remaining time.Dura
 	sdk := cluster.newReadyClient()
 	a1.isPaused.Store(isBatchStalled)
 	time.AfterFunc(stallDuration, func() { a1.isPaused.Store(false) })
-	decisions, err := sdk.BatchCheck(t.Context(), []client.Query{aliceQuery})
-	testutil.RequireNoError(t, err)
-	return decisions[0].Reason
+	return sdk.BatchCheck(t.Context(), []client.Query{aliceQuery})
 }
 
 func TestBatchCheckAllowsIfOnlyItsFirstCallIsFast(t *testing.T) {
-	testutil.RequireEqual(t, "reason", checkBatchWithStalls(t, false, time.Second), client.Allowed)
+	runWithFakeTime(t, func(t *testing.T, cluster *fakeCluster) {
+		decisions, err := checkBatchWithStalls(t, cluster, false, time.Second)
+		testutil.RequireNoError(t, err)
+		testutil.RequireEqual(t, "reason", decisions[0].Reason, client.Allowed)
+	})
+}
+
+// The client cannot tell whether a stall preceded or followed the decision, so it may neither allow nor deny.
+func TestBatchCheckFailsRetryablyIfEveryCallStalls(t *testing.T) {
+	runWithFakeTime(t, func(t *testing.T, cluster *fakeCluster) {
+		if decisions, err := checkBatchWithStalls(t, cluster, true, 100*time.Millisecond); err == nil || !client.AsError(err).IsRetryable() {
+			t.Errorf("BatchCheck returned %+v and the error %v, expected a retryable error", decisions, err)
+		}
+	})
 }
 
 func TestBatchCheckAllowsAfterSlowExplains(t *testing.T) {
