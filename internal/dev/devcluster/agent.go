@@ -10,6 +10,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/agent"
 	"polaris.example/grantd/internal/config"
+	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/state/feed"
 )
 
@@ -53,6 +54,10 @@ func (c *Cluster) StartAgent(ctx context.Context, options AgentOptions) (Agent, 
 			return true, err
 		}
 		status, err := agent.GetStatus(ctx, result.Agent.HTTPSocket)
+		if strings.Contains(status.LocalError, apierror.FailedPrecondition) {
+			// The nodes grant no subleases, so the agent forwards every check.
+			status.LocalError = ""
+		}
 		if message := cmp.Or(status.Error, status.LocalError); message != "" {
 			err = fmt.Errorf("agent %s is not ready: %s", options.Name, message)
 		}

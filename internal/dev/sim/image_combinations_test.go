@@ -9,6 +9,7 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/protocol/mirror"
 )
 
 func runWithOldAndAdvancedClocks(t *testing.T, test func(s scenario, advancesClocks bool)) {
@@ -22,11 +23,19 @@ func runWithOldAndAdvancedClocks(t *testing.T, test func(s scenario, advancesClo
 
 // Site a and three agents miss a revoke that c1 forgets. One of the agents has a stream to the image of c1.
 func TestMemoryImageGrantsNoSublease(t *testing.T) {
-	runWithOldAndAdvancedClocks(t, func(s scenario, advancesClocks bool) {
-		b1 := s.getMachine("b1")
+	test := func(s scenario, advancesClocks bool) {
+		b1, parents := s.getMachine("b1"), s.getMachines("a1", "a2", "c1")
 		target := s.requireGrant(b1, time.Hour)
-		for _, parent := range []string{"a1", "a2", "c1"} {
-			s.expectLocalReason(s.requireAgent(parent, "db/**"), pb.Reason_ALLOWED)
+		expectAnswer := func(index int, expected pb.Reason) {
+			if parents[index].isResumable() {
+				s.expectForward(s.agents[index], productionQuery, mirror.CauseNoSnapshot)
+			} else {
+				s.expectLocalReason(s.agents[index], expected)
+			}
+		}
+		for index, parent := range parents {
+			s.addAgent(parent.name[:1], "db/**").connectToParent(parent)
+			expectAnswer(index, pb.Reason_ALLOWED)
 		}
 		s.isolateNodes("a1", "a2")
 		resume := takeMemoryImage(s.getMachine("c1"), advancesClocks)
@@ -39,9 +48,13 @@ func TestMemoryImageGrantsNoSublease(t *testing.T) {
 		}
 		s.expectNoMajority(s.getMachines("a1", "a2", "c1"), target)
 		s.requireRevokeSurvives()
-		for _, a := range s.agents {
-			s.expectLocalReason(a, pb.Reason_REVOKED)
+		for index := range parents {
+			expectAnswer(index, pb.Reason_REVOKED)
 		}
+	}
+	runWithOldAndAdvancedClocks(t, test)
+	t.Run("site a has VMClock devices", func(t *testing.T) {
+		test(newScenario(t, Options{Seed: 1, MayFreeze: true, RetainLog: true, VMClockNodes: []string{"a1", "a2"}}), false)
 	})
 }
 
