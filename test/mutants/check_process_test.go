@@ -60,6 +60,12 @@ var checkProcessMutants = []mutant{
 		expectedFailure: "expected ALLOWED",
 	},
 	{
+		name:            "read that waits for no final expiry",
+		edits:           []edit{{"protocol/check/read.go", "reader.AwaitsFinalExpiry()", "false"}},
+		scenario:        "TestDelayedRenewalFollowsNoDenial",
+		expectedFailure: "Explain answered",
+	},
+	{
 		name:            "check process without the lifetime pipe",
 		edits:           []edit{{"server/checkprocess/child.go", "append(files, options.LifetimePipe)", "files"}},
 		testPackage:     "../test/faults",

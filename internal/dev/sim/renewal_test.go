@@ -13,6 +13,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/protocol/mirror"
+	"polaris.example/grantd/internal/state/queries"
 )
 
 // The leader appends the renewal in time, but no other disk completes a sync until the old end has passed.
@@ -32,7 +33,9 @@ func TestDelayedRenewalFollowsNoDenial(t *testing.T) {
 				s.clients.sendWrite(leader, adminSubject, &pb.Write{Operation: &pb.Write_Renew{Renew: request}}, ignoreWrite)
 			}
 			replicaCounts, agentCounts := map[pb.Reason]int{}, map[pb.Reason]int{}
+			explanationCounts := map[pb.Reason]int{}
 			for range 600 {
+				s.sendExplain(s.getMachine("c1"), query, func(reason pb.Reason) { explanationCounts[reason]++ })
 				s.runFor(5 * time.Millisecond)
 				s.clients.sendCheck(s.drawMachine(), query, checkMode(s.random.IntN(int(checkModeCount))), func(check protocol.Check) {
 					if replicaCounts[check.Decision.Reason]++; check.Err != nil {
@@ -43,11 +46,33 @@ func TestDelayedRenewalFollowsNoDenial(t *testing.T) {
 					agentCounts[decision.Reason]++
 				}
 			}
-			for origin, counts := range map[string]map[pb.Reason]int{"the replicas": replicaCounts, "the agent": agentCounts} {
+			for origin, counts := range map[string]map[pb.Reason]int{
+				"the replicas": replicaCounts, "the agent": agentCounts, "Explain": explanationCounts,
+			} {
 				if counts[pb.Reason_ALLOWED] == 0 || isRenewed && len(counts) > 1 || !isRenewed && counts[pb.Reason_EXPIRED] == 0 {
 					t.Errorf("%s answered %v, expected denials only without a renewal", origin, counts)
 				}
 			}
 		})
 	}
+}
+
+// sendExplain passes the reason of the explained decision to done.
+func (s scenario) sendExplain(m *machine, query model.Query, done func(pb.Reason)) {
+	var response *pb.ExplainResponse
+	p, read := m.process, &protocol.Read{Caller: newCaller(adminSubject)}
+	read.Query = func(reader *queries.Reader, interval model.Interval) (err error) {
+		request := &pb.CheckRequest{Subject: query.Subject, Action: query.Action, Resource: query.Resource}
+		response, err = reader.ExplainCheck(read.Caller, request, interval)
+		return err
+	}
+	p.runCall(&call{wait: &read.Wait, attempt: func() bool {
+		isDone := p.node.TryRead(read)
+		if isDone && read.Err != nil {
+			s.recordFailure("Explain failed: %v", read.Err)
+		} else if isDone {
+			done(response.Decision.Reason)
+		}
+		return isDone
+	}})
 }

@@ -11,7 +11,7 @@ import (
 // Read is a linearizable query of the stored state.
 type Read struct {
 	Caller *wire.Caller
-	// Query runs once. Without a clock, its interval runs from the floor to the end of time.
+	// Query runs again if its answer rests on an expiry that is not final. Without a clock, its interval runs from the floor to the end of time.
 	Query func(*queries.Reader, model.Interval) error
 
 	// Err is the outcome once TryRead has returned true.
@@ -40,9 +40,10 @@ func (c *Checker) TryRead(read *Read) bool {
 			wait.round = wait.arrival.firstRound
 			return false
 		}
-		read.isExecuted, read.Err = true, read.executeQuery(view, now)
+		read.isExecuted = true
+		read.Err = read.executeQuery(view, now)
 	}
-	return view.ReleasedIndex >= read.Wait.index
+	return read.isExecuted && view.ReleasedIndex >= read.Wait.index
 }
 
 func (r *Read) executeQuery(view *View, now clock.Reading) error {
@@ -65,5 +66,8 @@ func (r *Read) executeQuery(view *View, now clock.Reading) error {
 	}
 	err = r.Query(reader, interval)
 	r.Wait.index = reader.GetChangedIndex()
+	if reader.AwaitsFinalExpiry() {
+		r.isExecuted, r.Wait.index = false, summary.Index+1
+	}
 	return err
 }

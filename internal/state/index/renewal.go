@@ -98,6 +98,12 @@ func (r *Reader) MayBeRenewed(
 	return overBudgetCount > 0 || widened[0].Reason == pb.Reason_VALIDITY_UNCERTAIN
 }
 
+// MayBeRenewed is Reader.MayBeRenewed for a decision of s.
+func (s *Snapshot) MayBeRenewed(query model.Query, decision *model.Decision, maxFinalExpiry model.Time) bool {
+	reader, budget := s.reader.index.GetReader(), Budget{Yield: s.reader.meter.yield}
+	return reader.MayBeRenewed(query, decision, s.reader.horizon, s.reader.interval, maxFinalExpiry, &budget)
+}
+
 // versionRetention is the least time, on the floor, for which a replaced version stays readable.
 const versionRetention = time.Minute
 

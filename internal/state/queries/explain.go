@@ -82,6 +82,7 @@ func (r *Reader) ExplainCheck(caller *wire.Caller, request *pb.CheckRequest, int
 	e := newExplainer(r, caller, query, interval)
 	defer e.snapshot.Close()
 	decision := e.snapshot.FindAccess(query).Decision
+	r.awaitsFinalExpiry = r.awaitsFinalExpiry || e.snapshot.MayBeRenewed(query, &decision, getMaxFinalExpiry(r))
 	candidates, isTruncated := e.findCandidates(decision.GrantID)
 	response := &pb.ExplainResponse{Truncated: isTruncated}
 	for _, c := range candidates {
@@ -235,6 +236,11 @@ func (e *explainer) explainCandidate(c candidate) *pb.ExplainedGrant {
 	notBefore, expiresAt := c.getStart(), c.getExpiry()
 	result := &pb.ExplainedGrant{
 		Chain: e.getVisibleChain(e.caller, c.Grant), Reason: c.reason, Path: convertPath(c.membership.Path), ExpiresAt: expiresAt.ToProto(),
+	}
+	if c.reason == pb.Reason_EXPIRED && expiresAt > getMaxFinalExpiry(e.Reader) {
+		result.Reason = pb.Reason_VALIDITY_UNCERTAIN
+		result.Explanation = fmt.Sprintf("it expired at %s, unless a delayed write renews it", expiresAt)
+		return result
 	}
 	ended := e.findEndedLink(c)
 	isSuspended := c.reason == pb.Reason_REVOKED && e.observeGrant(ended) == 0

@@ -26,6 +26,12 @@ func (r *Reader) ListSubjects(
 	request *pb.ListSubjectsRequest,
 	interval model.Interval,
 ) (*pb.ListSubjectsResponse, error) {
+	return runLookup(r, caller, request, interval, listSubjects)
+}
+
+func listSubjects(
+	r *Reader, caller *wire.Caller, request *pb.ListSubjectsRequest, interval model.Interval,
+) (*pb.ListSubjectsResponse, error) {
 	query := model.Query{Action: request.GetAction(), Resource: request.GetResource()}
 	if refusal := cmp.Or(
 		model.ValidateResourcePath("resource", query.Resource),
@@ -107,6 +113,12 @@ func (r *Reader) ListResources(
 	request *pb.ListResourcesRequest,
 	interval model.Interval,
 ) (*pb.ListResourcesResponse, error) {
+	return runLookup(r, caller, request, interval, listResources)
+}
+
+func listResources(
+	r *Reader, caller *wire.Caller, request *pb.ListResourcesRequest, interval model.Interval,
+) (*pb.ListResourcesResponse, error) {
 	subject := request.GetSubject()
 	action := request.GetAction()
 	within := cmp.Or(request.GetWithin(), model.AllResources)
@@ -181,6 +193,12 @@ func (r *Reader) ListActions(
 	caller *wire.Caller,
 	request *pb.ListActionsRequest,
 	interval model.Interval,
+) (*pb.ListActionsResponse, error) {
+	return runLookup(r, caller, request, interval, listActions)
+}
+
+func listActions(
+	r *Reader, caller *wire.Caller, request *pb.ListActionsRequest, interval model.Interval,
 ) (*pb.ListActionsResponse, error) {
 	query := model.Query{Subject: request.GetSubject(), Resource: request.GetResource()}
 	pageSize, refusal := resolvePageSize(request.GetPageSize())

@@ -18,7 +18,8 @@ type Reader struct {
 	summary *tables.Summary
 	archive auditlog.Archive
 	// changedIndex is the highest index that an answer so far depends on; 0 before the first.
-	changedIndex uint64
+	changedIndex      uint64
+	awaitsFinalExpiry bool
 }
 
 // NewReader returns a Reader that owns snapshot. archive has the audit records that have left the state.

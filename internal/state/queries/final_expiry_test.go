@@ -1,0 +1,66 @@
+package queries_test
+
+import (
+	"testing"
+	"time"
+
+	pb "polaris.example/grantd/api/grantdv1"
+	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/model"
+	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/state/queries"
+	"polaris.example/grantd/internal/state/statetest"
+)
+
+// expectQueriesToWait runs each query that depends on the time for the access of alice to resource.
+func expectQueriesToWait(f *statetest.Fixture, resource string, expected bool) {
+	f.Helper()
+	caller := statetest.NewCaller("auditor")
+	for name, runQuery := range map[string]func(*queries.Reader, model.Interval) *apierror.Error{
+		"Explain": func(r *queries.Reader, interval model.Interval) *apierror.Error {
+			return statetest.GetError(r.ExplainCheck(caller, &pb.CheckRequest{Subject: "alice", Action: "read", Resource: resource}, interval))
+		},
+		"ListSubjects": func(r *queries.Reader, interval model.Interval) *apierror.Error {
+			return statetest.GetError(r.ListSubjects(caller, &pb.ListSubjectsRequest{Action: "read", Resource: resource}, interval))
+		},
+		"ListResources": func(r *queries.Reader, interval model.Interval) *apierror.Error {
+			request := &pb.ListResourcesRequest{Subject: "alice", Action: "read", Within: resource}
+			return statetest.GetError(r.ListResources(caller, request, interval))
+		},
+		"ListActions": func(r *queries.Reader, interval model.Interval) *apierror.Error {
+			return statetest.GetError(r.ListActions(caller, &pb.ListActionsRequest{Subject: "alice", Resource: resource}, interval))
+		},
+	} {
+		reader := f.NewReader()
+		testutil.RequireEqual(f, "error of "+name, runQuery(reader, f.GetInterval()), nil)
+		testutil.RequireEqual(f, name+" of "+resource+" waits", reader.AwaitsFinalExpiry(), expected)
+	}
+}
+
+func TestQueriesWaitOnlyForAnExpiryThatARenewalCanExtend(t *testing.T) {
+	f, _, _ := statetest.NewGroupFixture(t)
+	for resource, seconds := range map[string]int{"ended": 60, "ending": 3600, "lasting": 7200} {
+		f.RunWrite("admin", `grant {subject: "alice" resource: %q actions: "read" ttl {seconds: %d}}`, resource, seconds)
+	}
+	f.AdvanceTime(time.Hour - time.Minute)
+	// Writes stall while the grant on "ending" and the membership that leads to "docs/a" expire.
+	f.Now = f.Now.Add(2 * time.Minute)
+	for resource, expected := range map[string]bool{"ended": false, "ending": true, "docs/a": true, "lasting": false, "absent": false} {
+		expectQueriesToWait(f, resource, expected)
+	}
+	f.AdvanceTime(0)
+	expectQueriesToWait(f, "ending", false)
+	expectQueriesToWait(f, "docs/a", false)
+}
+
+func TestExplanationOfAnAllowCallsNoRenewableGrantExpired(t *testing.T) {
+	f := statetest.NewFixture(t)
+	f.IssueGrant("alice", time.Hour)
+	f.IssueGrant("alice", time.Minute)
+	f.Now = f.Now.Add(2 * time.Minute)
+	reader, request := f.NewReader(), &pb.CheckRequest{Subject: "alice", Action: "read", Resource: "docs/a"}
+	response, err := reader.ExplainCheck(statetest.NewCaller("alice"), request, f.GetInterval())
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "the explanation waits", reader.AwaitsFinalExpiry(), false)
+	testutil.RequireEqual(t, "reason of the shorter grant", response.Candidates[1].Reason, pb.Reason_VALIDITY_UNCERTAIN)
+}
