@@ -21,7 +21,7 @@ import (
 	"polaris.example/grantd/client"
 	"polaris.example/grantd/internal/agent/local"
 	"polaris.example/grantd/internal/model"
-	"polaris.example/grantd/internal/protocol/check"
+	"polaris.example/grantd/internal/protocol/check/freshness"
 	"polaris.example/grantd/internal/protocol/mirror"
 )
 
@@ -106,7 +106,7 @@ func (c *Checker) TryCheck(query client.Query) (decision client.Decision, isLoca
 	return client.Decision{}, false
 }
 
-func convertDecision(decision *model.Decision, proof check.Proof) client.Decision {
+func convertDecision(decision *model.Decision, proof freshness.Proof) client.Decision {
 	result := client.Decision{
 		Allowed: decision.Reason == client.Allowed, Reason: decision.Reason, Index: proof.ReleasedIndex,
 		Earliest: proof.Interval.Earliest.ToTime(), Latest: proof.Interval.Latest.ToTime(),

@@ -8,7 +8,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
-	"polaris.example/grantd/internal/protocol/check"
+	"polaris.example/grantd/internal/protocol/check/freshness"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/wire"
@@ -32,8 +32,8 @@ func (n *Node) GetStatus() *pb.GetStatusResponse {
 		LeaseRemaining:   durationpb.New(max(0, view.GetLeaseRemaining(now))),
 		GrantCount:       uint64(n.disk.GetMachine().GetGrantCount()),
 		GrantsSuspended:  n.summary.GrantsSuspended,
-		LeaseCheckCount:  n.GetCheckCount(check.Lease),
-		QuorumCheckCount: n.GetCheckCount(check.QuorumRound),
+		LeaseCheckCount:  n.GetCheckCount(freshness.Lease),
+		QuorumCheckCount: n.GetCheckCount(freshness.QuorumRound),
 		CommitIndex:      n.disk.GetMetadata().Commit,
 		HostClockStopped: n.clocks.timebases.IsHostDead(),
 		FreezeDetected:   n.clocks.hasFrozen,

@@ -8,7 +8,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol"
-	"polaris.example/grantd/internal/protocol/check"
+	"polaris.example/grantd/internal/protocol/check/freshness"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/forwarder"
 	"polaris.example/grantd/internal/replica/waiters"
@@ -97,8 +97,8 @@ func (r *Replica) GetStatus() *pb.GetStatusResponse {
 	status.AuditArchive, status.Resources = r.archive.GetStatus(), r.resourceStatus.Load()
 	status.LogArchive = r.logArchiver.GetStatus()
 	if r.checkProcess != nil {
-		status.LeaseCheckCount += r.checkProcess.GetCheckCount(check.Lease)
-		status.QuorumCheckCount += r.checkProcess.GetCheckCount(check.QuorumRound)
+		status.LeaseCheckCount += r.checkProcess.GetCheckCount(freshness.Lease)
+		status.QuorumCheckCount += r.checkProcess.GetCheckCount(freshness.QuorumRound)
 	}
 	status.PeakQuotaUtilization = r.GetSummary().GetPeakQuotaUtilization()
 	return status

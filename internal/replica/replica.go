@@ -21,6 +21,7 @@ import (
 	"polaris.example/grantd/internal/model/evidence"
 	"polaris.example/grantd/internal/protocol"
 	"polaris.example/grantd/internal/protocol/check"
+	"polaris.example/grantd/internal/protocol/check/freshness"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/membership"
 	"polaris.example/grantd/internal/replica/auditarchive"
@@ -65,7 +66,7 @@ type CheckProcess interface {
 	NewIndex() *index.Index
 	ShareView(view *protocol.View, clocks witness.ClockMapping)
 	SetRoundRequester(requestRound func(round uint64))
-	GetCheckCount(kind check.ProofKind) uint64
+	GetCheckCount(kind freshness.ProofKind) uint64
 }
 
 // Replica runs a Node on real clocks, sockets and disks. It is safe for concurrent use.

@@ -79,7 +79,7 @@ var subleaseMutants = []mutant{
 	},
 	{
 		name:            "agent answers before the release",
-		edits:           []edit{{decideFile, "case obstacle != check.NoObstacle:", "case false:"}},
+		edits:           []edit{{decideFile, "case obstacle != freshness.NoObstacle:", "case false:"}},
 		scenario:        "TestAgentsAnswerLocallyAndFollowEveryWrite",
 		expectedFailure: `agent\d+`,
 	},

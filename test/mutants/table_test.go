@@ -29,7 +29,7 @@ var leaseMutants = []mutant{
 	{
 		name: "only the acknowledgement waits for the release",
 		edits: []edit{
-			{attemptFile, "obstacle == UnreleasedWrite", "false"},
+			{attemptFile, "obstacle == freshness.UnreleasedWrite", "false"},
 			{
 				attemptFile,
 				"decisions[position], proof.ReleasedIndex",
@@ -89,10 +89,14 @@ var checkMutants = []mutant{
 	{
 		name: "check waits for the index applied at its arrival",
 		edits: []edit{
-			{attemptFile, "if before.Kind == NoProof {", `if progress := &batch.Checks[0].Progress; !before.coversCheck(&batch.Checks[0]) {
+			{
+				attemptFile,
+				"if before.Kind == freshness.NoProof {",
+				`if progress := &batch.Checks[0].Progress; !batch.Checks[0].acceptsProof(&before) {
 				progress.readIndex = cmp.Or(progress.readIndex, v.ReadIndex)
 			}
-			if before.Kind == NoProof {`},
+			if before.Kind == freshness.NoProof {`,
+			},
 			{attemptFile, "released.Horizon.Index = v.ReleasedIndex", "released.Horizon.Index = progress.readIndex"},
 		},
 		scenario:        "TestCheckAnswersFromTheStateThatItsRoundProved",

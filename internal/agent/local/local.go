@@ -14,7 +14,7 @@ import (
 
 	"polaris.example/grantd/internal/base/wait"
 	"polaris.example/grantd/internal/model"
-	"polaris.example/grantd/internal/protocol/check"
+	"polaris.example/grantd/internal/protocol/check/freshness"
 	"polaris.example/grantd/internal/protocol/mirror"
 	"polaris.example/grantd/internal/replica/hostclock"
 	"polaris.example/grantd/internal/replica/witness"
@@ -107,7 +107,7 @@ func (d *Decider) setWitnessError(err error) {
 }
 
 // DecideQueries is mirror.Mirror.DecideQueries.
-func (d *Decider) DecideQueries(queries []model.Query, decisions []model.Decision, causes []mirror.Cause) check.Proof {
+func (d *Decider) DecideQueries(queries []model.Query, decisions []model.Decision, causes []mirror.Cause) freshness.Proof {
 	return d.mirror.DecideQueries(queries, decisions, causes)
 }
 

@@ -3,6 +3,7 @@ package sim
 import (
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol/check"
+	"polaris.example/grantd/internal/protocol/check/freshness"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -16,13 +17,13 @@ type checkProcess struct {
 	shared          check.SharedView
 	failure         *apierror.Error
 	rightsBySubject map[string]check.CallerRights
-	counts          *check.Counts
+	counts          *freshness.Counts
 	// ignoresPause is set while the replica alone is paused.
 	ignoresPause bool
 }
 
 func (p *process) startCheckProcess() {
-	p.child.rightsBySubject, p.child.counts = map[string]check.CallerRights{}, &check.Counts{}
+	p.child.rightsBySubject, p.child.counts = map[string]check.CallerRights{}, &freshness.Counts{}
 	p.node.ShareViews(func(view *check.View) {
 		p.child.source = view
 		p.child.shared, p.child.failure = view.Share()

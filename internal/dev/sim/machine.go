@@ -4,7 +4,7 @@ import (
 	"time"
 
 	pb "polaris.example/grantd/api/grantdv1"
-	"polaris.example/grantd/internal/protocol/check"
+	"polaris.example/grantd/internal/protocol/check/freshness"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/replica/witness"
 	"polaris.example/grantd/internal/storage"
@@ -149,8 +149,8 @@ func (m *machine) getStatus() *pb.GetStatusResponse {
 		return nil
 	}
 	status := m.process.node.GetStatus()
-	status.LeaseCheckCount += m.process.child.counts[check.Lease].Load()
-	status.QuorumCheckCount += m.process.child.counts[check.QuorumRound].Load()
+	status.LeaseCheckCount += m.process.child.counts[freshness.Lease].Load()
+	status.QuorumCheckCount += m.process.child.counts[freshness.QuorumRound].Load()
 	return status
 }
 

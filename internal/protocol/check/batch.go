@@ -5,6 +5,7 @@ import (
 
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/protocol/check/freshness"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/wire"
 )
@@ -34,7 +35,7 @@ type Progress struct {
 	// narrowingRound, if nonzero, is the round whose evidence must replace a wide interval in which the validity was uncertain.
 	narrowingRound uint64
 	// proofKind is the kind of the proof of readIndex.
-	proofKind ProofKind
+	proofKind freshness.ProofKind
 }
 
 // Batch is the checks of one caller that arrived together.

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/protocol/check/freshness"
 	"polaris.example/grantd/internal/protocol/clock"
 )
 
@@ -12,7 +13,7 @@ type Checker struct {
 	readClocks       func() clock.Reading
 	view             atomic.Pointer[View]
 	isRoundRequested atomic.Bool
-	counts           Counts
+	counts           freshness.Counts
 }
 
 // GetView returns the latest View.
@@ -45,7 +46,7 @@ func (c *Checker) GetReadiness() *apierror.Error {
 }
 
 // GetCheckCount returns the number of checks that c has decided with a proof of kind.
-func (c *Checker) GetCheckCount(kind ProofKind) uint64 { return c.counts[kind].Load() }
+func (c *Checker) GetCheckCount(kind freshness.ProofKind) uint64 { return c.counts[kind].Load() }
 
 // Publisher supplies the views of a Checker. It belongs to the replica's thread.
 type Publisher struct {

@@ -7,6 +7,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/protocol/check/freshness"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/state/index"
 )
@@ -31,14 +32,14 @@ func (v *View) tryChecks(
 	rights CallerRights,
 	readClocks func() clock.Reading,
 	getLatestView func() *View,
-	counts *Counts,
+	counts *freshness.Counts,
 ) bool {
 	batch.Wait.startAttempt(v)
 	before, failure := v.getProof(batch, readClocks())
 	if failure != nil {
 		return batch.Fail(failure)
 	}
-	if before.Kind == NoProof {
+	if before.Kind == freshness.NoProof {
 		batch.Wait.round = batch.Wait.arrival.firstRound
 		return batch.CountUndecided() == 0
 	}
@@ -63,7 +64,7 @@ func (v *View) tryChecks(
 }
 
 // evaluateChecks gives a provisional decision to each check that proof covers and whose answer is released.
-func (v *View) evaluateChecks(batch *Batch, proof *Proof, canCheckAnySubject bool) {
+func (v *View) evaluateChecks(batch *Batch, proof *freshness.Proof, canCheckAnySubject bool) {
 	var storage [model.QueryGroupSize]*Check
 	group := storage[:0]
 	for position := range batch.Checks {
@@ -72,7 +73,7 @@ func (v *View) evaluateChecks(batch *Batch, proof *Proof, canCheckAnySubject boo
 		progress.provisionalIndex = 0
 		switch {
 		case check.Decided:
-		case !proof.coversCheck(check):
+		case !check.acceptsProof(proof):
 			batch.Wait.round = batch.Wait.arrival.firstRound
 		case !canCheckAnySubject && check.Query.Subject != batch.Caller.Subject:
 			check.Decided, check.Err = true, errForeignSubject
@@ -96,7 +97,7 @@ func (v *View) evaluateChecks(batch *Batch, proof *Proof, canCheckAnySubject boo
 }
 
 // evaluateGroup looks up at most model.QueryGroupSize checks of batch, and extends its Wait for those that get no final answer.
-func (v *View) evaluateGroup(batch *Batch, proof *Proof, group []*Check) {
+func (v *View) evaluateGroup(batch *Batch, proof *freshness.Proof, group []*Check) {
 	wait := &batch.Wait
 	if wait.isExpensive {
 		return
@@ -115,12 +116,12 @@ func (v *View) evaluateGroup(batch *Batch, proof *Proof, group []*Check) {
 	for position, check := range group {
 		check.Decision, check.Index = decisions[position], proof.ReleasedIndex
 		switch obstacle := proof.FindObstacle(&v.CheckIndex, check.Query, &check.Decision, &budget); {
-		case obstacle == OverBudget:
-		case obstacle == PossibleRenewal:
+		case obstacle == freshness.OverBudget:
+		case obstacle == freshness.PossibleRenewal:
 			wait.lowerIndex(proof.ReleasedIndex + 1)
 		case v.awaitsNarrowerInterval(check, proof.Interval):
 			wait.round = cmp.Or(wait.round, check.Progress.narrowingRound)
-		case obstacle == UnreleasedWrite:
+		case obstacle == freshness.UnreleasedWrite:
 			wait.lowerIndex(min(check.Progress.readIndex, check.Decision.ChangedIndex))
 		default:
 			check.Progress.provisionalIndex = proof.Horizon.Index
@@ -138,8 +139,8 @@ func (v *View) awaitsNarrowerInterval(check *Check, interval model.Interval) boo
 }
 
 // confirmChecks makes final the provisional decisions that still hold under after, and reports whether all checks are decided.
-func (v *View) confirmChecks(batch *Batch, after *Proof, counts *Counts) (isDone bool) {
-	var confirmedCounts [proofKindCount]uint64
+func (v *View) confirmChecks(batch *Batch, after *freshness.Proof, counts *freshness.Counts) (isDone bool) {
+	var confirmedCounts [freshness.ProofKindCount]uint64
 	isDone = true
 	for position := range batch.Checks {
 		check := &batch.Checks[position]
@@ -147,7 +148,7 @@ func (v *View) confirmChecks(batch *Batch, after *Proof, counts *Counts) (isDone
 		case check.Decided:
 		case check.Progress.provisionalIndex == 0:
 			isDone = false
-		case after.coversCheck(check) && v.isConsistent(batch, check, after.Interval):
+		case check.acceptsProof(after) && v.isConsistent(batch, check, after.Interval):
 			check.Decided, check.Interval = true, after.Interval
 			confirmedCounts[check.Progress.proofKind]++
 		default:

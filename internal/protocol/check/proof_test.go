@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"polaris.example/grantd/internal/base/testutil"
+	"polaris.example/grantd/internal/protocol/check/freshness"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/protocol/lease"
 )
@@ -20,9 +21,9 @@ func TestQuorumRoundDecidesAtItsBarrier(t *testing.T) {
 	for _, test := range []struct {
 		firstRound    uint64
 		mayFreeze     bool
-		expectedKind  ProofKind
+		expectedKind  freshness.ProofKind
 		expectedIndex uint64
-	}{{0, true, QuorumRound, 7}, {0, false, QuorumRound, 7}, {1, false, Lease, 5}, {1, true, NoProof, 0}} {
+	}{{0, true, freshness.QuorumRound, 7}, {0, false, freshness.QuorumRound, 7}, {1, false, freshness.Lease, 5}, {1, true, freshness.NoProof, 0}} {
 		view := newLeasedView()
 		view.MayFreeze = test.mayFreeze
 		proof, failure := view.getProof(&Batch{Wait: Wait{arrival: arrival{test.firstRound}}}, clock.Reading{})

@@ -3,6 +3,7 @@ package check
 import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/protocol/check/freshness"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/state/queries"
 	"polaris.example/grantd/internal/wire"
@@ -11,7 +12,8 @@ import (
 // Read is a linearizable query of the stored state.
 type Read struct {
 	Caller *wire.Caller
-	// Query runs again if its answer rests on an expiry that is not final. Without a clock, its interval runs from the floor to the end of time.
+	// Query runs again if its answer rests on an expiry that is not final.
+	// Without a clock, its interval runs from the floor to the end of time.
 	Query func(*queries.Reader, model.Interval) error
 
 	// Err is the outcome once TryRead has returned true.
@@ -36,7 +38,12 @@ func (c *Checker) TryRead(read *Read) bool {
 		wait.ignoresClock = true
 		now := c.readClocks()
 		// After a freeze, only evidence from a round after the arrival yields an interval that contains true time.
-		if kind, _ := view.selectProofKind(wait.arrival, &clock.Stamp{}, now); kind == NoProof || kind == Lease && view.ClockFailure != nil {
+		if kind, _ := view.selectProofKind(
+			wait.arrival,
+			&clock.Stamp{},
+			now,
+		); kind == freshness.NoProof ||
+			kind == freshness.Lease && view.ClockFailure != nil {
 			wait.round = wait.arrival.firstRound
 			return false
 		}

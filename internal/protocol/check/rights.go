@@ -6,6 +6,7 @@ import (
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/protocol/check/freshness"
 	"polaris.example/grantd/internal/wire"
 )
 
@@ -30,7 +31,7 @@ func (v *View) GetCallerRights(caller *wire.Caller) CallerRights {
 }
 
 // authorizeCaller returns the rights of the caller of batch under proof, or its refusal. If it returns neither, it has set batch.Wait.
-func (v *View) authorizeCaller(batch *Batch, proof *Proof, cached CallerRights) (CallerRights, *apierror.Error) {
+func (v *View) authorizeCaller(batch *Batch, proof *freshness.Proof, cached CallerRights) (CallerRights, *apierror.Error) {
 	if v.AccessHistory == nil {
 		if cached.Generation != v.accessGeneration || !isWithinValidity(batch.Caller, proof.Interval) {
 			batch.Wait.RequireReplica()

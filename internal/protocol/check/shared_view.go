@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"polaris.example/grantd/internal/model/apierror"
+	"polaris.example/grantd/internal/protocol/check/freshness"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/state/index"
 )
@@ -54,7 +55,7 @@ func (s *SharedView) TryChecks(
 	rights CallerRights,
 	checkIndex index.Reader,
 	readClocks func() clock.Reading,
-	counts *Counts,
+	counts *freshness.Counts,
 ) bool {
 	view := s.toView()
 	view.CheckIndex = checkIndex

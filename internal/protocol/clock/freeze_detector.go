@@ -70,7 +70,8 @@ func (t *Tracker) isFreezeRefuted(now Reading) bool {
 	if t.local.isVoter && confirmsBaseline(&t.local) {
 		witnessCount++
 	}
-	return witnessCount >= quorumSize && suspected.GetWidth() < maxRefutableWidth && now.MinElapsedSince(t.freeze.changedAt) >= evidence.Lifetime
+	return witnessCount >= quorumSize && suspected.GetWidth() < maxRefutableWidth &&
+		now.MinElapsedSince(t.freeze.changedAt) >= evidence.Lifetime
 }
 
 // HasSavedFreeze reports whether the previous process had detected a freeze.

@@ -5,7 +5,7 @@ import (
 
 	pb "polaris.example/grantd/api/grantdv1"
 	"polaris.example/grantd/internal/model"
-	"polaris.example/grantd/internal/protocol/check"
+	"polaris.example/grantd/internal/protocol/check/freshness"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/state/index"
 )
@@ -43,7 +43,7 @@ type view struct {
 
 	index *index.Index
 	// While the sublease runs, proof.ReleasedIndex <= the cluster's released index <= proof.Horizon.Index.
-	proof check.Proof
+	proof freshness.Proof
 	// The sublease runs for lifetime from anchor.
 	anchor          clock.Reading
 	lifetime, delay time.Duration
@@ -69,9 +69,9 @@ func (v *view) lookUpQueries(queries []model.Query, decisions []model.Decision, 
 	reader.DecideWithinBudget(queries, v.proof.Horizon, v.proof.Interval, decisions, &budget)
 	for position, query := range queries {
 		switch obstacle := v.proof.FindObstacle(&reader, query, &decisions[position], &budget); {
-		case obstacle == check.OverBudget:
+		case obstacle == freshness.OverBudget:
 			causes[position] = CauseExpensive
-		case obstacle != check.NoObstacle:
+		case obstacle != freshness.NoObstacle:
 			causes[position] = CauseUnreleased
 		case decisions[position].Reason == pb.Reason_VALIDITY_UNCERTAIN:
 			causes[position] = CauseUncertain
@@ -86,7 +86,7 @@ func (v *view) lookUpQueries(queries []model.Query, decisions []model.Decision, 
 //
 // The sublease's interval holds until its end, so one reading of the clocks, after the
 // lookups, confirms the state, the time and the age of the evidence.
-func (m *Mirror) DecideQueries(queries []model.Query, decisions []model.Decision, causes []Cause) check.Proof {
+func (m *Mirror) DecideQueries(queries []model.Query, decisions []model.Decision, causes []Cause) freshness.Proof {
 	if !m.hasCheck.Load() {
 		m.hasCheck.Store(true)
 	}

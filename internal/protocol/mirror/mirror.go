@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"polaris.example/grantd/internal/model"
-	"polaris.example/grantd/internal/protocol/check"
+	"polaris.example/grantd/internal/protocol/check/freshness"
 	"polaris.example/grantd/internal/protocol/clock"
 	"polaris.example/grantd/internal/state/feed"
 	"polaris.example/grantd/internal/state/index"
@@ -176,8 +176,8 @@ func (m *Mirror) buildView(sublease *wire.Sublease, floor model.Time) *view {
 	}
 	return &view{
 		index: m.index,
-		proof: check.Proof{
-			Kind: check.Sublease, Horizon: model.Horizon{Index: m.cursor.Index, Floor: floor}, ReleasedIndex: sublease.ReleasedIndex,
+		proof: freshness.Proof{
+			Kind: freshness.Sublease, Horizon: model.Horizon{Index: m.cursor.Index, Floor: floor}, ReleasedIndex: sublease.ReleasedIndex,
 			MaxFinalExpiry: cmp.Or(model.Time(sublease.MaxFinalExpiryUnixNanos), model.MaxTime),
 			Interval:       model.Interval{Earliest: model.Time(sublease.EarliestUnixNanos), Latest: model.Time(sublease.LatestUnixNanos)},
 		},

@@ -11,6 +11,7 @@ import (
 	"polaris.example/grantd/internal/model"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol/check"
+	"polaris.example/grantd/internal/protocol/check/freshness"
 	"polaris.example/grantd/internal/replica/witness"
 	servercheck "polaris.example/grantd/internal/server/check"
 	"polaris.example/grantd/internal/server/metrics"
@@ -119,7 +120,7 @@ func (h *Host) updateIndex(view *check.View) (number uint64) {
 }
 
 // GetCheckCount returns the number of checks that all children have decided by themselves with a proof of kind.
-func (h *Host) GetCheckCount(kind check.ProofKind) uint64 { return h.page.checkCounts[kind].Load() }
+func (h *Host) GetCheckCount(kind freshness.ProofKind) uint64 { return h.page.checkCounts[kind].Load() }
 
 // hostService answers the calls of one child.
 type hostService struct {

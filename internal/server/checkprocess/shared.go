@@ -30,6 +30,7 @@ import (
 	"polaris.example/grantd/internal/base/sharedmemory"
 	"polaris.example/grantd/internal/model/apierror"
 	"polaris.example/grantd/internal/protocol/check"
+	"polaris.example/grantd/internal/protocol/check/freshness"
 	"polaris.example/grantd/internal/replica/witness"
 )
 
@@ -66,7 +67,7 @@ type page struct {
 	failure sharedmemory.Value[encodedError]
 
 	// The child writes the remaining fields.
-	checkCounts check.Counts
+	checkCounts freshness.Counts
 	// requestedRound is the highest round that a check has waited for.
 	requestedRound atomic.Uint64
 	// needsSignal asks for a signal at the next change of the check.WaitState. The replica clears it.

@@ -11,7 +11,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"polaris.example/grantd/internal/base/wait"
-	"polaris.example/grantd/internal/protocol/check"
+	"polaris.example/grantd/internal/protocol/check/freshness"
 	"polaris.example/grantd/internal/server/admission"
 	"polaris.example/grantd/internal/server/authn"
 	servercheck "polaris.example/grantd/internal/server/check"
@@ -59,7 +59,7 @@ func (h *Host) Run(ctx context.Context, options RunOptions) {
 // reportActivity is check.Pipeline.ReportActivity for the checks of the children. It returns when ctx ends.
 func (h *Host) reportActivity(ctx context.Context, controller *admission.Controller) {
 	for reportedCount := uint64(0); wait.Sleep(ctx, activityInterval) == nil; {
-		if count := h.GetCheckCount(check.Lease) + h.GetCheckCount(check.QuorumRound); count != reportedCount {
+		if count := h.GetCheckCount(freshness.Lease) + h.GetCheckCount(freshness.QuorumRound); count != reportedCount {
 			reportedCount = count
 			controller.ObserveChecks()
 		}
